@@ -13,9 +13,12 @@
 **A second fix.** The first went by addresses, so peers that came back empty at new ones still counted, and the third node again exited with 0. No name or address says which member a newcomer was.
 So when any directory that is no started member first speaks, every peer stops counting until it speaks again. A peer that was stopped before a newcomer came is thus no copy, even if it is intact.
 
+**A third fix.** All this was forgotten at a restart, after which the seal counted again. It now speaks only for peers that have spoken in this run. So a node that starts alone, and stops again, exits with 1.
+
 A node whose storage had failed went by the seal too. It now counts no peer. That case could not be staged: each attempt exited with 1 already, for the failure itself.
 
 **Still open.** A node cannot see that a stopped peer's directory was deleted while nothing runs in its place. Counting only running peers would make the last node of every fleet exit with 1.
 `known_issue_that_the_last_node_counts_stopped_peers_whose_directories_were_deleted` is expected to fail.
 
-**Tests.** `stops::a_seal_is_no_proof_for_members_that_have_come_back_empty` and `stops::peers_that_have_come_back_empty_at_other_addresses_are_no_copies`, in the simulator's suite, each fail without their fix.
+**Tests.** `stops::a_seal_is_no_proof_for_members_that_have_come_back_empty`, `stops::peers_that_have_come_back_empty_at_other_addresses_are_no_copies`
+and `stops::a_node_that_has_heard_no_peer_since_it_started_takes_no_seal_for_proof`, in the simulator's suite, each fail without their fix.

@@ -29,7 +29,7 @@ impl Engine {
             return self.out.act(Action::Rejected { from, reason: "it sent a malformed frame" });
         };
         if fleet != self.out.fleet {
-            self.handover.on_outsider((from, member), self.member, &self.durable);
+            self.handover.on_outsider((from, member), &self.durable);
         }
         if !self.is_for_this_fleet(now, (from, fleet), &message) {
             return;

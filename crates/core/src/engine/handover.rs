@@ -55,8 +55,8 @@ pub struct Handover {
     schema: (u64, u64),
     /// What members are known to hold, the latest to say so first.
     seen: VecDeque<(MemberId, Summary)>,
-    /// The members whose places another directory may have taken since they last spoke.
-    emptied: BTreeSet<MemberId>,
+    /// The members that have spoken in this run, and since another directory could have taken their place.
+    intact: BTreeSet<MemberId>,
     /// The directories that have spoken, and not as members that have started.
     outsiders: BTreeSet<(SocketAddr, MemberId)>,
     /// The time of the newest rows that it held while most voters were in reach.
@@ -93,11 +93,10 @@ struct Owed {
 }
 
 /// Whether a seal shows that enough members hold all the rows and the schema that a ledger does.
-/// It shows nothing of those whose directories may have been `emptied` since.
-fn owes_nothing(ledger: &Ledger, emptied: &BTreeSet<MemberId>) -> bool {
+/// It speaks only for those whose directories are known to be `intact`.
+fn owes_nothing(ledger: &Ledger, intact: impl Fn(MemberId) -> bool) -> bool {
     // One that has yet to start came after the seal, and may still be fetching.
-    let started =
-        ledger.members().filter(|it| it.1.started.is_some() && !emptied.contains(&it.0)).count();
+    let started = ledger.members().filter(|it| it.1.started.is_some() && intact(it.0)).count();
     let has_reported_schema =
         ledger.members().all(|it| it.1.report().decree >= ledger.schema_number());
     ledger.position().is_sealed()
@@ -137,16 +136,16 @@ impl Handover {
     /// Forgets the members that ran where another directory may run now. Theirs may have been emptied.
     fn forget(&mut self, address: SocketAddr, ledger: &Ledger) {
         self.seen.retain(|(id, _)| ledger.member(*id).is_none_or(|it| it.card.address != address));
-        self.emptied.retain(|id| ledger.member(*id).is_some());
-        self.emptied
-            .extend(ledger.members().filter(|it| it.1.card.address == address).map(|it| it.0));
+        for (id, _) in ledger.members().filter(|it| it.1.card.address == address) {
+            self.intact.remove(&id);
+        }
     }
 
     /// A directory that is no started member has spoken. It may be any peer's node, emptied and at
     /// another address, so only a peer that speaks after its first word is still a copy.
-    pub fn on_outsider(&mut self, sender: (SocketAddr, MemberId), own: MemberId, ledger: &Ledger) {
+    pub fn on_outsider(&mut self, sender: (SocketAddr, MemberId), ledger: &Ledger) {
         if self.outsiders.insert(sender) {
-            self.emptied.extend(ledger.members().map(|it| it.0).filter(|id| *id != own));
+            self.intact.clear();
         }
         if self.outsiders.len() > OUTSIDERS {
             self.outsiders.clear();
@@ -158,16 +157,15 @@ impl Handover {
         &mut self,
         (from, member): (SocketAddr, MemberId),
         summary: &Summary,
-        own: MemberId,
         ledger: &Ledger,
     ) {
         self.seen.retain(|(other, _)| *other != member);
         if summary.standing == Standing::Outsider {
-            self.on_outsider((from, member), own, ledger);
+            self.on_outsider((from, member), ledger);
         } else {
             self.forget(from, ledger);
             self.outsiders.remove(&(from, member));
-            self.emptied.remove(&member);
+            self.intact.insert(member);
             self.seen.push_front((member, summary.clone()));
             let mut rank = 0;
             self.seen.retain(|(id, _)| {
@@ -214,7 +212,7 @@ impl Handover {
         ledger: &'a Ledger,
     ) -> impl Iterator<Item = Vec<MemberId>> {
         let those = |holds: &dyn Fn(&Summary) -> bool| {
-            let copies = self.seen.iter().filter(|it| !self.emptied.contains(&it.0));
+            let copies = self.seen.iter().filter(|it| self.intact.contains(&it.0));
             copies.filter(|it| holds(&it.1)).map(|it| it.0).collect()
         };
         let schema = those(&|known| known.decree >= owed.schema_number);
@@ -348,7 +346,8 @@ impl Engine {
             () => usize::MAX,
         };
         let needed = others.len().div_ceil(2).min(most_needed).max(STRICT_COPIES.min(others.len()));
-        let is_spread = places.len() >= needed || owes_nothing(ledger, &self.handover.emptied);
+        let is_intact = |id| id == self.member || self.handover.intact.contains(&id);
+        let is_spread = places.len() >= needed || owes_nothing(ledger, is_intact);
         stop.progress.is_safe = is_spread || has_taker;
         let has_prospects = self.circle.iter().any(|(peer, _)| !places.contains(peer));
         if has_prospects {

@@ -55,7 +55,7 @@ impl Engine {
             self.gate.iter_mut().for_each(|gate| gate.forget(from));
             return self.pull_from_retired(now.steady, (from, sender), summary);
         }
-        self.handover.on_summary((from, sender), &summary, self.member, &self.durable);
+        self.handover.on_summary((from, sender), &summary, &self.durable);
         self.note_reach_of_writes(now.steady);
         self.alone &= summary.standing == Standing::Outsider;
         let reply = reply.filter(|reply| reply.tag.is_of(self.origin));

@@ -170,6 +170,19 @@ fn peers_that_have_come_back_empty_at_other_addresses_are_no_copies() {
 }
 
 #[test]
+fn a_node_that_has_heard_no_peer_since_it_started_takes_no_seal_for_proof() {
+    play(3, |world| {
+        world.commit(0, Upsert(1, 7))?;
+        world.prune(0)?;
+        assert_eq!([stop(world, &[1])?, stop(world, &[2])?].concat(), [1, 2]);
+        world.crash(0);
+        world.start(0)?;
+        assert_eq!(stop(world, &[0])?, []);
+        Ok(())
+    });
+}
+
+#[test]
 fn a_fleet_that_has_grown_is_spared_one_node_at_a_time() {
     for size in [1, 2, 4, 13] {
         play(size, |world| {

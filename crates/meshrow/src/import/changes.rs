@@ -8,7 +8,7 @@ use meshrow_values::{Type, normalise};
 use rusqlite::types::ValueRef;
 use rusqlite::{Connection, ErrorCode, params_from_iter};
 
-use super::source::{Source, Table};
+use super::source::{Source, Table, unless_damaged};
 
 /// The values of one column that change in one way.
 pub struct Change {
@@ -93,7 +93,7 @@ pub fn find(source: &Source, table: &Table, target: &meshrow_schema::Table) -> R
     let scratch = scratch(target)?;
     let add_key = format!("INSERT INTO keys VALUES ({})", vec!["?"; target.key.len()].join(", "));
     let mut rows = statement.query([])?;
-    while let Some(row) = rows.next()? {
+    while let Some(row) = unless_damaged(rows.next())? {
         let mut converted = Vec::new();
         for (at, column) in columns.iter_mut().enumerate() {
             let cell = row.get_ref_unwrap(at);

@@ -75,11 +75,11 @@ pub fn run(args: Args) -> anyhow::Result<()> {
                 copied += rows;
                 Ok(())
             });
-            copy.await.with_context(|| {
+            let damage = copy.await.with_context(|| {
                 let (name, done) = (&table.name, bar.position());
                 format!("stopped in {name} after {done} rows in all; mend the cause, and go on with --replace")
             })?;
-            let fault = source.fault_in(table, copied - before);
+            let fault = damage.or_else(|| source.fault_in(table, copied - before));
             faults.extend(fault.map(|fault| format!("{}: {fault}", table.name)));
         }
         drop(bar);

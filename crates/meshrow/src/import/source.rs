@@ -109,7 +109,7 @@ impl Source {
 
     pub fn has_null(&self, table: &Table, column: &str) -> Result<bool> {
         let sql = format!("SELECT 1 FROM {} WHERE {} IS NULL", quote(&table.name), quote(column));
-        Ok(self.conn.prepare(&sql)?.exists([])?)
+        Ok(unless_damaged(self.conn.prepare(&sql)?.exists([]))?)
     }
 
     /// Reads a table in key order, which is how a node takes rows fastest.
@@ -128,30 +128,65 @@ impl Source {
             return Some(format!("{read} rows could be read, of {} by its count", table.rows));
         }
         // Other findings are about values, and other errors about functions that only its program has.
-        let check = format!("PRAGMA quick_check({})", quote(&table.name));
-        match self.conn.query_row(&check, [], |row| row.get::<_, String>(0)) {
-            Ok(found) => {
-                found.strip_prefix("*** in database main ***\n")?.lines().next().map(Into::into)
-            }
-            Err(error) => (error.sqlite_error_code() == Some(ErrorCode::DatabaseCorrupt))
-                .then(|| error.to_string()),
-        }
+        let mut fault = None;
+        let checked = self.conn.pragma(None, "quick_check", &table.name, |row| {
+            let found: String = row.get(0)?;
+            let of_pages = found.strip_prefix("*** in database main ***\n");
+            // Rows are read through the key's index.
+            let of_index = found.starts_with("wrong # of entries").then_some(&*found);
+            fault = fault
+                .take()
+                .or(of_pages.or(of_index).and_then(|it| it.lines().next().map(Into::into)));
+            Ok(())
+        });
+        fault.or(checked.err().filter(is_damage).map(|error| error.to_string()))
     }
 
+    /// Gives the damage at which the reading ended, if any.
     pub async fn for_each_batch(
         &self,
         table: &Table,
         mut take: impl AsyncFnMut(Batch) -> Result<()>,
-    ) -> Result<()> {
+    ) -> Result<Option<String>> {
         let mut statement = self.select(table)?;
         let (mut rows, mut batch) = (statement.query([])?, Batch::default());
-        while let Some(row) = rows.next()? {
+        let damage = loop {
+            let row = match rows.next() {
+                Ok(Some(row)) => row,
+                Ok(None) => break None,
+                Err(error) if is_damage(&error) => break Some(error.to_string()),
+                Err(error) => return Err(error.into()),
+            };
             batch.push((0..table.columns.len()).map(|column| row.get_ref_unwrap(column)));
             if batch.bytes >= BATCH_BYTES || batch.params.len() >= BATCH_VALUES {
                 take(std::mem::take(&mut batch)).await?;
             }
+        };
+        if batch.rows > 0 {
+            take(batch).await?;
         }
-        if batch.rows > 0 { take(batch).await } else { Ok(()) }
+        Ok(damage)
+    }
+}
+
+fn is_damage(error: &rusqlite::Error) -> bool {
+    error.sqlite_error_code() == Some(ErrorCode::DatabaseCorrupt)
+}
+
+/// Takes damage for the end of a table's rows. The copying reports it.
+pub fn unless_damaged<T: Default>(read: rusqlite::Result<T>) -> rusqlite::Result<T> {
+    read.or_else(|error| if is_damage(&error) { Ok(T::default()) } else { Err(error) })
+}
+
+/// Of a damaged table, it counts the rows that come before the damage.
+fn count_rows(conn: &Connection, table: &str) -> rusqlite::Result<u64> {
+    let select = |what| format!("SELECT {what} FROM {}", quote(table));
+    match conn.query_row(&select("count(*)"), [], |row| row.get::<_, i64>(0)) {
+        Err(error) if is_damage(&error) => {
+            let mut all = conn.prepare(&(select("1") + " NOT INDEXED"))?;
+            Ok(all.query_map([], |_| Ok(()))?.map_while(Result::ok).count() as u64)
+        }
+        count => count.map(i64::cast_unsigned),
     }
 }
 
@@ -165,7 +200,6 @@ impl Table {
             let sql = format!("SELECT {what} FROM pragma_table_xinfo(?) WHERE {filter}");
             conn.prepare(&sql)?.query_map([name], |row| row.get(0))?.collect()
         };
-        let count = format!("SELECT count(*) FROM {}", quote(name));
         let generated = |what| list(what, "hidden > 1 ORDER BY cid");
         Ok(Self {
             generated: generated("name")?.into_iter().zip(generated("type")?).collect(),
@@ -175,7 +209,7 @@ impl Table {
             strict: conn
                 .query_row("SELECT strict FROM pragma_table_list(?)", [name], |row| row.get(0))?,
             key: list("name", "pk ORDER BY pk")?,
-            rows: conn.query_row(&count, [], |row| row.get::<_, i64>(0))?.cast_unsigned(),
+            rows: count_rows(conn, name)?,
         })
     }
 }

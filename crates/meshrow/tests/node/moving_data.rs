@@ -276,3 +276,41 @@ fn import_fails_after_copying_what_it_can_if_damage_hides_rows() {
         assert_eq!(fleet.n(0).rows(&format!("SELECT count(*) FROM {table}")), json!([[983]]));
     }
 }
+
+#[test]
+fn import_fails_if_the_keys_index_lacks_rows() {
+    let (fleet, temp) = (TestFleet::up(1, 1), tempfile::tempdir().unwrap());
+    let path = temp.path().join("old.db");
+    let file = Connection::open(&path).unwrap();
+    file.execute_batch("CREATE TABLE t (k TEXT PRIMARY KEY, v); INSERT INTO t VALUES ('a', 0)")
+        .unwrap();
+    let before = fs::read(&path).unwrap();
+    file.execute_batch("INSERT INTO t VALUES ('b', 0)").unwrap();
+    // The index is the third page.
+    fs::write(&path, [&fs::read(&path).unwrap()[..8192], &before[8192..]].concat()).unwrap();
+    let error = meshrow(temp.path(), &format!("import old.db --url {}", fleet.n(0).url));
+    assert!(error.unwrap_err().contains("may be missing:\n  t"));
+}
+
+#[test]
+fn import_copies_the_rows_before_a_zeroed_page_and_the_other_tables() {
+    for kind in ["", "WITHOUT ROWID"] {
+        let (fleet, temp) = (TestFleet::up(1, 1), tempfile::tempdir().unwrap());
+        let path = temp.path().join("old.db");
+        let fill = format!(
+            "CREATE TABLE t (id INTEGER PRIMARY KEY, v NOT NULL, day DATE) {kind};
+             CREATE TABLE sound (id INTEGER PRIMARY KEY); INSERT INTO sound VALUES (1);
+             {} INSERT INTO t SELECT i, 'row-' || i || hex(zeroblob(30)), NULL FROM n",
+            numbers(999)
+        );
+        Connection::open(&path).unwrap().execute_batch(&fill).unwrap();
+        let mut bytes = fs::read(&path).unwrap();
+        let page = bytes.windows(7).position(|it| it == b"row-555").unwrap() / 4096;
+        bytes[page * 4096..][..4096].fill(0);
+        fs::write(&path, bytes).unwrap();
+        let error = meshrow(temp.path(), &format!("import old.db --url {}", fleet.n(0).url));
+        assert!(error.unwrap_err().contains("may be missing:\n  t"));
+        let copied = "SELECT count(*) BETWEEN 490 AND 555, (SELECT count(*) FROM sound) FROM t";
+        assert_eq!(fleet.n(0).rows(copied), json!([[1, 1]]));
+    }
+}

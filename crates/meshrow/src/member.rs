@@ -47,9 +47,15 @@ pub fn run(args: Args) -> anyhow::Result<()> {
             Ok(printer.finish(list.members.into_iter().map(row))?)
         }
         Verb::Retire { members, force } => {
-            for member in &members {
+            // A retirement may admit a waiting node under one of the later names.
+            let listed = if members.len() > 1 { client.members().await?.members } else { vec![] };
+            let pinned = Vec::from_iter(members.iter().map(|who| id_of(who, &listed)));
+            for at in 0..members.len() {
+                // Only the node knows of replaced members, so it checks the names first.
+                let all = if at == 0 { &members } else { &pinned };
+                let member = &all[at];
                 let retired = match force && members.len() > 1 {
-                    true => client.retire_among(member, &members).await?,
+                    true => client.retire_among(member, all).await?,
                     false => client.retire(member, force).await?,
                 };
                 match args.json {
@@ -60,6 +66,14 @@ pub fn run(args: Args) -> anyhow::Result<()> {
             Ok(())
         }
     })
+}
+
+/// Leaves `who` as it is, unless it names one member.
+fn id_of(who: &str, members: &[Member]) -> String {
+    match Vec::from_iter(members.iter().filter(|it| it.name == who))[..] {
+        [member] => member.id.clone(),
+        _ => who.into(),
+    }
 }
 
 fn row(member: Member) -> Vec<Value> {

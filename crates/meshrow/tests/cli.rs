@@ -6,7 +6,7 @@ use std::io::Write;
 use std::process::{Command, Stdio};
 
 use convergence::{CONVERGE_SECONDS, converges};
-use meshrow_fleet::{Fleet, Options};
+use meshrow_fleet::{Fleet, Options, Verb};
 use serde_json::{Value, json};
 
 const BINARY: &str = env!("CARGO_BIN_EXE_meshrow");
@@ -287,6 +287,24 @@ fn verify_names_a_node_that_differs_or_is_silent_until_it_is_retired() {
         2
     );
     shell.converge();
+}
+
+#[test]
+fn names_mean_the_members_that_had_them_when_the_command_began() {
+    let shell = Shell::with_nodes(3);
+    let members = || shell.run(&["member", "list", "--json"]).json()["members"].clone();
+    converges("all vote", || members().as_array().unwrap().iter().all(|it| it["voter"] == true));
+    shell.run(&["exec", NOTES]).ok();
+    shell.converge();
+    let lost = members();
+    let wipe = Verb::Wipe { names: "n1,n2".into(), wait: Some(Default::default()) };
+    shell.fleet.run(wipe).unwrap();
+    for name in ["n1", "n2"] {
+        let waits = || shell.on(name, &["query", "SELECT 1"]).err.contains("admit");
+        converges("its replacement waits", waits);
+    }
+    let said = shell.run(&["member", "retire", "n1", "n2", "--force"]).ok();
+    assert!([1, 2].iter().all(|at| said.contains(lost[at]["id"].as_str().unwrap())), "{said}");
 }
 
 #[test]

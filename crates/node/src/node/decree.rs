@@ -26,6 +26,12 @@ impl Node {
         self.admit(Gate::admits_writes)?;
         let me = self.0.engine.inspect(|running| running.member).await;
         let me = me.ok_or_else(|| self.not_ready())?;
+        for other in gone {
+            match self.0.disk.with_ledger(|ledger| find_member(ledger, other, force)) {
+                Err(ambiguous) if ambiguous.code == Code::Conflict => return Err(ambiguous),
+                _ => {}
+            }
+        }
         if force && let Some(retired) = self.overrule_again(who).await? {
             return Ok(retired);
         }

@@ -8,12 +8,21 @@ After the upgrade its `data.db` was damaged, and the repair deleted the row on e
 **Cause.** [The first fix](discarded_writes_return_after_repair.md) notes in the log where a node gives up its state. Logs of earlier releases have no such note, and nothing added it.
 
 **Fix.** Each start compares the log's index with the ledger, and puts the note after the last record that the ledger lacks.
-If `data.db` is damaged already at the first start, there is no ledger to compare with. So in a directory that has a `stranded.db`, a repair applies a retired member's write only if `identity` says that it was held.
+Those that `stranded.db` no longer lists are noted there as settled, so that no salvage lists them again.
+
+If `data.db` is damaged or missing at the first start, or a backup is restored first, there is no ledger to compare with. In a directory that has a `stranded.db`, the note then goes after
+the last record which precedes the member's first start, and which neither `identity` nor a logged seal covers.
+
+**A failed attempt** had a repair doubt every write of a retired member that `identity` did not cover. It missed a missing file and a restored backup, which replay the log by another path.
+And `identity` is up to 2 s old, so it stranded a confirmed strict write whose last holder was being repaired. Nothing after the member's first start is doubted now.
 
 **Not chosen.** `stranded.db` lists what was discarded, but it may be damaged or deleted, and it does not list a fork's decrees.
 
-**Cost.** Such a directory may strand a retired member's write that it received in its last seconds, and join as a new member, where a repair used to apply that write.
+**Cost.** A repair of a directory with a `stranded.db` reads its log twice more.
 
-**Limits.** Nothing tells of the discard if `stranded.db` was deleted and `data.db` is damaged, both before this release first starts.
+**Limits.** If the tables are lost before this release first starts, nothing tells of the discard once `stranded.db` is deleted too, or the log's record of the member's start is damaged.
+A write that the fleet cannot be shown to have refused is then listed as stranded again, and not applied. After 0.1.0 that is any write which no seal has left out.
 
-**Tests.** `a_write_that_an_earlier_release_discarded_stays_so_through_a_repair_after_the_upgrade`, and the same with `at_the_upgrade`. Both fail without the fix.
+**Tests.** `a_write_that_an_earlier_release_discarded_stays_so_through_a_repair_after_the_upgrade`, the same with `at_the_upgrade`, and
+`a_write_that_an_earlier_release_discarded_is_neither_applied_nor_listed_without_the_tables` fail without the fix.
+`a_repair_spreads_a_retired_members_write_that_came_after_the_identity_was_saved` fails with the failed attempt.

@@ -15,7 +15,7 @@ use crate::directory::{DB, LOG};
 use crate::replica::Bookmarks;
 use crate::set_aside::{self, Files};
 use crate::snapshot::{Moment, check_room};
-use crate::{Directory, Error, Run, recovery, replies};
+use crate::{Directory, Error, Run, recovery, replies, stranded};
 
 /// The trailer is this, and then the XXH3-128 of all before it.
 const MAGIC: &[u8; 16] = b"Meshrow backup\n\0";
@@ -105,6 +105,7 @@ impl Directory {
             cause: error.to_string(),
         })?;
         if let Some(why) = self.why_tables_are_lost()? {
+            stranded::given_up::by_identity(self, &Default::default())?;
             set_aside::put(self, Files::Both, &why)?;
         }
         let damaged = set_aside::folders(self)?.pop();

@@ -184,6 +184,19 @@ impl Identity {
         self.last.iter().any(|&(origin, version)| origin == id.origin && version >= id.version)
     }
 
+    /// Whether it says how far each open origin was held.
+    pub fn lists_origins(&self) -> bool {
+        !self.last.is_empty()
+    }
+
+    pub fn is_open(&self, origin: OriginId) -> bool {
+        self.last.iter().any(|it| it.0 == origin)
+    }
+
+    pub fn is_of_log(&self, id: u64) -> bool {
+        self.log == id
+    }
+
     /// Whether the file in `folder` is the one that was written, and no copy of it.
     pub fn is_original(&self, folder: &Path) -> io::Result<bool> {
         Ok(FileId::of(&File::open(folder.join(FILE))?)?.is_same_as(&self.files.identity))

@@ -1,6 +1,5 @@
 //! What a node does when its files are damaged: it keeps whichever of them is sound.
 
-use meshrow_core::ids::TxnId;
 use meshrow_core::ledger::{Ledger, Verdict};
 use meshrow_core::txn::Txn;
 use meshrow_log::{Log, Options};
@@ -39,6 +38,9 @@ pub fn rebuild(dir: &Directory, options: &Options, reason: &str) -> Result<Recov
     } else {
         Files::Both
     };
+    if files == Files::Both {
+        stranded::given_up::by_identity(dir, options)?;
+    }
     let folder = set_aside::put(dir, files, reason)?;
     let recovered = match recover_in_place(dir, options) {
         Err(Error::Damaged(_)) if files != Files::Both => {
@@ -110,12 +112,7 @@ fn log_has_everything(dir: &Directory, options: &Options) -> Result<bool, Error>
             _ => return Ok(false),
         }
     }
-    let mut lasts =
-        ledger.origins().iter().map(|(id, it)| TxnId { origin: *id, version: it.version });
-    let has_more = lasts.any(|id| stranded::may_be_given_up(dir, &identity, &ledger, id));
-    Ok(!ledger.is_empty()
-        && !has_more
-        && identity.mismatch(dir.path(), log.id(), &ledger)?.is_none())
+    Ok(!ledger.is_empty() && identity.mismatch(dir.path(), log.id(), &ledger)?.is_none())
 }
 
 /// Whether the tables are sound and this directory's, and the ledger in them says all that they hold.

@@ -76,22 +76,13 @@ pub fn recover_in_place(dir: &Directory, options: &Options) -> Result<Recovered,
     replica.db.admit_readers()?;
     stranded::cuts::judge(dir, &mut replica, member, is_latest)?;
     Identity::save(dir, member, &mut replica)?;
-    give_up_what_was_left_out(&replica)?;
+    stranded::given_up::by_ledger(dir, &replica.log, &replica.ledger)?;
 
     let doubt =
         doubt.map(|doubt| format!("{doubt}, so this node joins as a new member {IF_ALONE}"));
     let damage = damage.map(|at| format!("the log is damaged at {at}; that part is not served"));
     let (new_member, warning) = (kept.is_none(), doubt.or(damage));
     Ok(Recovered { replica, member, new_member, warning, rebuilding })
-}
-
-/// A record that a settled replica lacks is of a state that the node gave up. Earlier releases did
-/// not note that in the log, so a repair would apply it.
-fn give_up_what_was_left_out(Replica { log, ledger, .. }: &Replica) -> Result<(), Error> {
-    let is_lacked = |payload| Txn::decode(payload).is_ok_and(|txn| !ledger.holds(txn.stamp()));
-    let beyond = log.reader().last_beyond(|origin| ledger.version(origin));
-    let floor = beyond.filter_map(|(end, record)| is_lacked(record.payload).then_some(end)).max();
-    Ok(floor.map_or(Ok(()), |floor| log.give_up_to(floor))?)
 }
 
 /// Refuses a SQLite file that is someone else's, before anything is written to it.
@@ -108,6 +99,9 @@ fn pair(dir: &Directory, options: &Options) -> Result<(Replica, Option<Position>
     let mut db = Database::open(&dir.db_path())?;
     replies::create_table(&mut db)?;
     let bookmarks = Bookmarks::read(&db)?;
+    if bookmarks.is_none() {
+        stranded::given_up::by_identity(dir, options)?;
+    }
     let (log, findings) = Log::open(&dir.log_path(), options.clone())?.unzip();
     let is_new = Identity::load(dir)?.is_some_and(|identity| !identity.has_fleet());
     let extent = log.as_ref().map(|log| LogExtent {

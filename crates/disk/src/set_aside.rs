@@ -8,7 +8,7 @@ use std::os::unix::fs::symlink;
 use std::path::{Path, PathBuf};
 use std::{fs, io};
 
-use meshrow_core::ids::{MemberId, Micros, TxnId};
+use meshrow_core::ids::{MemberId, Micros};
 use meshrow_core::ledger::{Ledger, Verdict};
 use meshrow_core::txn::Txn;
 use meshrow_log::{Log, Options};
@@ -139,14 +139,10 @@ pub fn awaits_replay(dir: &Directory) -> Result<Option<Rebuilding>, Error> {
 pub fn replay(dir: &Directory, replica: &mut Replica) -> Result<Option<MemberId>, Error> {
     let mut former = None;
     for folder in unreplayed(dir)? {
-        let identity = Identity::load_from(&folder)?;
-        let is_doubted = |ledger: &Ledger, id| {
-            identity.as_ref().is_some_and(|it| stranded::may_be_given_up(dir, it, ledger, id))
-        };
         let whole_log = match Log::open(&folder.join(LOG), Options::default()) {
-            Ok(Some((log, findings))) => (replay_log(&log, replica, is_doubted)?
-                && findings.damage.is_empty())
-            .then(|| log.id()),
+            Ok(Some((log, findings))) => {
+                (replay_log(&log, replica)? && findings.damage.is_empty()).then(|| log.id())
+            }
             Ok(None) | Err(meshrow_log::Error::Damaged(_)) => None,
             Err(error) => return Err(error.into()),
         };
@@ -187,20 +183,14 @@ fn member_of(
 }
 
 /// Says whether the replica then holds every record that was not given up.
-fn replay_log(
-    log: &Log,
-    replica: &mut Replica,
-    is_doubted: impl Fn(&Ledger, TxnId) -> bool,
-) -> Result<bool, Error> {
+fn replay_log(log: &Log, replica: &mut Replica) -> Result<bool, Error> {
     let (mut count, mut bytes, mut holds_all) = (0, 0, true);
     replica.begin()?;
     for (is_given_up, record) in log.reader().intact_with_standing() {
         holds_all &= record.is_ok();
         let Ok(record) = record else { continue };
         bytes += record.note.len();
-        let is_wanted = !is_given_up
-            && !replica.ledger.contains(record.id)
-            && !is_doubted(&replica.ledger, record.id);
+        let is_wanted = !is_given_up && !replica.ledger.contains(record.id);
         let txn = Some(record.payload).filter(|_| is_wanted);
         let txn = txn.and_then(|payload| Txn::decode(payload).ok());
         if let Some(txn) = txn.filter(|txn| replica.ledger.check(txn) == Verdict::Ready) {

@@ -137,13 +137,27 @@ impl Reader {
     pub fn intact_with_standing(
         &self,
     ) -> impl Iterator<Item = (bool, Result<Record, Error>)> + use<> {
-        let stops: Vec<_> = self.parts().iter().map(|p| (p.segment.clone(), p.offsets())).collect();
         let floor = self.floor;
-        stops.into_iter().flat_map(move |(segment, offsets)| {
-            offsets.into_iter().map(u64::from).map(move |offset| {
-                (segment.start + offset < floor, segment.read(offset).map(|(record, _)| record))
-            })
+        self.each().map(move |(at, read)| (at < floor, read.map(|(record, _)| record)))
+    }
+
+    /// Every record that can be read, each with the position after it.
+    pub fn readable(&self) -> impl Iterator<Item = (Position, Record)> + use<> {
+        self.each().filter_map(|(at, read)| read.ok().map(|(record, len)| (at + len, record)))
+    }
+
+    /// Each record that the index knows, with its position and its length.
+    fn each(&self) -> impl Iterator<Item = (Position, Result<(Record, u64), Error>)> + use<> {
+        let stops: Vec<_> = self.parts().iter().map(|p| (p.segment.clone(), p.offsets())).collect();
+        stops.into_iter().flat_map(|(segment, offsets)| {
+            let offsets = offsets.into_iter().map(u64::from);
+            offsets.map(move |offset| (segment.start + offset, segment.read(offset)))
         })
+    }
+
+    /// The position before which records had been [given up](crate::Log::give_up) when the log was opened.
+    pub fn floor(&self) -> Position {
+        self.floor
     }
 
     /// The records of the newest segments that together have at least `bytes`.

@@ -353,6 +353,56 @@ fn a_node_that_goes_back_to_the_previous_release_stays_its_member_and_takes_toke
     assert_eq!(nodes[4].rows_after(&token, "SELECT count(*) FROM items"), json!([[2]]));
 }
 
+/// Takes a node with one stranded write to this release and back, and has it strand again.
+fn go_back_and_strand(discards: bool) {
+    let previous = std::env::var_os("MESHROW_PREVIOUS").expect("MESHROW_PREVIOUS is not set");
+    let dir = tempfile::tempdir().unwrap();
+    let program = dir.path().join("meshrow");
+    point(&program, previous.as_ref());
+    let fleet = Fleet::up(Options::new(&program, dir.path().join("fleet")).size(4, 1)).unwrap();
+    let [peer, node] = [0, 3].map(|at| Http::new(&fleet.nodes().unwrap()[at].http));
+    node.rows_after(&peer.migrate(ITEMS).token(), "SELECT 1");
+    let restart = |binary: &Path| {
+        point(&program, binary);
+        fleet.stop("n3").and_then(|_| fleet.start("n3")).unwrap();
+        node.await_health();
+    };
+    fleet.partition("n3").unwrap();
+    node.write("INSERT INTO items VALUES (1, 0)").ok();
+    eventually("n3 is retired", || peer.post("/v1/members/n3/retire", "").status == 200);
+    fleet.heal().unwrap();
+    eventually("its write is stranded", || node.status()["stranded"] == 1);
+    node.await_health();
+    restart(BINARY.as_ref());
+    if discards {
+        node.post("/v1/stranded/discard", "").ok();
+    }
+    restart(previous.as_ref());
+
+    let file = rusqlite::Connection::open(fleet.node("n3").unwrap().dir.join("stranded.db"));
+    let insert = file.unwrap().prepare("INSERT INTO effects VALUES (?, ?, ?, ?, ?)").map(drop);
+    assert!(insert.is_ok(), "the previous release cannot strand");
+    let member = node.status()["member"].clone();
+    fleet.partition("n3").unwrap();
+    eventually("n3 is retired", || peer.post("/v1/members/n3/retire", "").status == 200);
+    fleet.heal().unwrap();
+    eventually("it is a new member", || node.status()["member"] != member);
+    node.await_health();
+}
+
+#[test]
+#[ignore = "needs the previous release's program"]
+fn a_node_that_goes_back_with_no_stranded_write_left_can_join_anew() {
+    go_back_and_strand(true);
+}
+
+#[test]
+#[ignore = "needs the previous release's program"]
+#[should_panic(expected = "the previous release cannot strand")]
+fn known_issue_a_node_that_goes_back_with_stranded_writes_cannot_join_anew() {
+    go_back_and_strand(false);
+}
+
 #[test]
 #[ignore = "needs the previous release's program"]
 #[should_panic(expected = "the orders differ")]

@@ -1,12 +1,9 @@
-//! Effects that an earlier release kept, with no basis and no note in the log.
+//! Effects that an earlier release kept, with no basis.
 
-use meshrow_core::ids::TxnId;
-use meshrow_core::ledger::Ledger;
 use meshrow_core::rows;
 
 use super::basis::{Basis, Fitter, Source};
-use super::{FILE, add_basis, is_sound, open, plain};
-use crate::identity::Identity;
+use super::{FILE, add_basis, is_sound, open, plain, stamps};
 use crate::replica::Replica;
 use crate::{Directory, Error};
 
@@ -15,17 +12,12 @@ pub fn disown(dir: &Directory) -> Result<(), Error> {
     let path = dir.path().join(FILE);
     if path.exists() && is_sound(&path)? {
         let disown = "PRAGMA synchronous = EXTRA; UPDATE effects SET basis = 0 WHERE basis IS NULL";
-        open(&path)?.execute_batch(disown).map_err(plain)?;
+        let conn = open(&path)?;
+        if !stamps(&conn, 1).map_err(plain)?.is_empty() {
+            conn.execute_batch(disown).map_err(plain)?;
+        }
     }
     Ok(())
-}
-
-/// Whether a logged transaction may be one that an earlier release stranded, with no note in the log.
-/// It is a retired member's, and the directory's identity does not say that it was held.
-pub fn may_be_given_up(dir: &Directory, identity: &Identity, ledger: &Ledger, id: TxnId) -> bool {
-    ledger.origins().get(&id.origin).is_some_and(|it| ledger.is_retired(it.member))
-        && !identity.held(id)
-        && dir.path().join(FILE).exists()
 }
 
 /// Makes the replica's schema the basis of those that fit it, so that they follow later renames.
@@ -41,6 +33,9 @@ fn try_to_infer_basis(dir: &Directory, replica: &Replica) -> Result<(), Error> {
         return Ok(());
     }
     let (mut conn, catalog, ledger) = (open(&path)?, replica.db.catalog(), &replica.ledger);
+    if stamps(&conn, 1).map_err(plain)?.is_empty() {
+        return Ok(());
+    }
     let (txn, fitter) =
         (conn.transaction().map_err(plain)?, Fitter { catalog, ledger, force: false });
     let sql = "SELECT rowid, sql, effect FROM effects WHERE basis IS NULL";

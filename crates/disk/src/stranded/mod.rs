@@ -8,10 +8,13 @@ mod basis;
 pub mod cuts;
 pub mod describe;
 mod earlier;
+pub mod given_up;
 mod replay;
 mod rivals;
 
 use std::collections::HashSet;
+use std::fs::Permissions;
+use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 use std::sync::atomic::Ordering::SeqCst;
 use std::time::SystemTime;
@@ -26,7 +29,7 @@ use meshrow_schema::Catalog;
 use rusqlite::{Connection, ErrorCode, Row};
 
 pub use self::basis::Basis;
-pub use self::earlier::{disown, infer_basis, may_be_given_up};
+pub use self::earlier::{disown, infer_basis};
 pub use self::replay::Replay;
 use crate::shared::Shared;
 use crate::snapshot::Context;
@@ -45,6 +48,8 @@ const SCHEMA: &str = "
         PRIMARY KEY (time, origin)) WITHOUT ROWID;
     CREATE TABLE IF NOT EXISTS bases (id INTEGER PRIMARY KEY, basis TEXT NOT NULL);
     CREATE INDEX IF NOT EXISTS effects_by_stamp ON effects (time, origin)";
+/// The table has this column only while it has rows, since the second release cannot add any beside it.
+const BASIS: &str = "basis";
 const RESCUE: &str = "read what you can from its column `sql`, then delete it and restart the node";
 /// A listing shows this many transactions, and this many row changes of each.
 const LISTED: i64 = 10_000;
@@ -54,16 +59,47 @@ fn path(shared: &Shared) -> PathBuf {
     shared.db_path.with_file_name(FILE)
 }
 
+/// SQLite takes a file that has lost all its contents for a new one.
+fn is_emptied(path: &Path) -> Result<bool, Error> {
+    Ok(path.metadata()?.len() < 512)
+}
+
+/// The file appears with its tables, so that no crash or full disk leaves an empty one.
+fn create(path: &Path) -> Result<(), Error> {
+    let dir = path.parent().unwrap_or(path);
+    let draft =
+        tempfile::Builder::new().permissions(Permissions::from_mode(0o644)).tempfile_in(dir)?;
+    Connection::open(&draft).and_then(|it| it.execute_batch(SCHEMA)).map_err(plain)?;
+    match draft.persist_noclobber(path) {
+        Err(failure) if !path.exists() => Err(failure.error.into()),
+        _ => Ok(meshrow_log::sync_dir(dir)?),
+    }
+}
+
+fn damaged() -> Error {
+    Error::Storage(format!("{FILE} is damaged: {RESCUE}"))
+}
+
 fn open(path: &Path) -> Result<Connection, Error> {
+    if !path.exists() {
+        create(path)?;
+    } else if is_emptied(path)? {
+        return Err(damaged());
+    }
     let conn = Connection::open(path).map_err(plain)?;
     conn.execute_batch(SCHEMA).map_err(plain)?;
-    for column in ["crc", "basis"] {
-        if !conn.column_exists(None, "effects", column).map_err(plain)? {
-            let add = format!("ALTER TABLE effects ADD COLUMN {column} INTEGER");
-            conn.execute_batch(&add).map_err(plain)?;
-        }
+    add_column(&conn, "crc").map_err(plain)?;
+    if !stamps(&conn, 1).map_err(plain)?.is_empty() {
+        add_column(&conn, BASIS).map_err(plain)?;
     }
     Ok(conn)
+}
+
+fn add_column(conn: &Connection, column: &str) -> rusqlite::Result<()> {
+    if conn.column_exists(None, "effects", column)? {
+        return Ok(());
+    }
+    conn.execute_batch(&format!("ALTER TABLE effects ADD COLUMN {column} INTEGER"))
 }
 
 fn crc((time, origin): (i64, i64), effect: &[u8]) -> u32 {
@@ -73,6 +109,9 @@ fn crc((time, origin): (i64, i64), effect: &[u8]) -> u32 {
 /// Whether the file's structure is sound, and each effect matches its checksum. Those that an older
 /// release kept have none.
 fn is_sound(path: &Path) -> Result<bool, Error> {
+    if is_emptied(path)? {
+        return Ok(false);
+    }
     let check = || {
         let conn = Connection::open(path)?;
         if conn.query_row("PRAGMA integrity_check(1)", [], |row| row.get::<_, String>(0))? != "ok" {
@@ -143,6 +182,7 @@ fn keep(
     let mut conn = open(&path)?;
     conn.execute_batch("PRAGMA synchronous = EXTRA").map_err(plain)?;
     let txn = conn.transaction().map_err(plain)?;
+    add_column(&txn, BASIS).map_err(plain)?;
     let earlier = "SELECT time, origin FROM effects UNION SELECT time, origin FROM settled";
     let earlier = txn.prepare(earlier).and_then(|mut it| it.query_map([], stamp_of)?.collect());
     let earlier: HashSet<_> = earlier.map_err(plain)?;
@@ -350,7 +390,7 @@ impl<'a> Stranded<'a> {
             return Ok(None);
         }
         if !is_sound(&path(shared))? {
-            return Err(Error::Storage(format!("{FILE} is damaged: {RESCUE}")));
+            return Err(damaged());
         }
         let stranded = Self { shared, conn: open(&path(shared))?, _turn: turn };
         // In this order, a transaction that has just been kept never meets the ledger that it left.
@@ -378,6 +418,9 @@ impl<'a> Stranded<'a> {
         }
         let count = "SELECT count(*) FROM (SELECT DISTINCT time, origin FROM effects)";
         let left = txn.query_row(count, [], |row| row.get(0).map(i64::cast_unsigned))?;
+        if left == 0 && txn.column_exists(None, "effects", BASIS)? {
+            txn.execute_batch("ALTER TABLE effects DROP COLUMN basis")?;
+        }
         txn.commit()?;
         self.shared.stats.lock().stranded = left;
         Ok(())

@@ -92,6 +92,9 @@ impl Stranded<'_> {
     /// So does, even with it, one that does not fit the fleet's tables, and any that builds on that.
     pub fn replay(self, force: bool) -> Result<StrandedOutcome, ApiError> {
         let all = stamps(&self.conn, -1).map_err(plain)?;
+        if all.is_empty() {
+            return Ok(StrandedOutcome::default());
+        }
         // What is left of a transaction that the log had lost is whole only with those that came later.
         let are_joined = self.count_whole().map_err(plain)? < all.len();
         let mut units = all.chunks(if are_joined { all.len() } else { 1 }).peekable();

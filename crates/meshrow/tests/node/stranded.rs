@@ -563,3 +563,15 @@ fn a_replay_covers_the_writes_of_a_run_that_a_later_run_overwrote() {
         node.write_keyed(key, "", SET).ok();
     }
 }
+
+#[test]
+fn a_file_of_stranded_writes_that_was_cut_to_nothing_counts_as_damaged() {
+    let fleet = with_n2_cut_off();
+    fleet.n(2).write("INSERT INTO items VALUES (11, 1)").ok();
+    strand(&fleet, 1);
+    fleet.stop("n2").unwrap();
+    std::fs::write(fleet.node("n2").unwrap().dir.join("stranded.db"), "").unwrap();
+    fleet.start("n2").unwrap();
+    assert!(fleet.n(2).status()["warnings"].to_string().contains("stranded.db is damaged"));
+    assert_eq!(fleet.stop("n2").unwrap().clean_stops, 0);
+}

@@ -291,12 +291,13 @@ fn a_new_fleet_strands_the_logged_writes_that_a_snapshot_parts_from_its_backup()
 }
 
 /// Five nodes of which `n4` is down, so that nothing is sealed. `n2` has discarded a stranded delete,
-/// and is stopped. Its log has no note of that, as an earlier release left it.
+/// and is stopped. No file has a note of that, as an earlier release left them.
 fn fleet_with_a_discard_of_an_earlier_release() -> TestFleet {
     let fleet = TestFleet::up(5, 1);
     let node = fleet.n(2);
     node.write("INSERT INTO items VALUES (1, 'wanted')").ok();
     fleet.converge();
+    back_up(&node, &fleet.dir().join("saved.db"));
     fleet.stop("n4").and_then(|_| fleet.partition("n2")).unwrap();
     node.write("DELETE FROM items").ok();
     eventually("n2 is retired", || fleet.n(0).post("/v1/members/n2/retire", "").status == 200);
@@ -305,6 +306,8 @@ fn fleet_with_a_discard_of_an_earlier_release() -> TestFleet {
     node.await_health();
     node.post("/v1/stranded/discard", "").ok();
     fleet.stop("n2").unwrap();
+    let file = rusqlite::Connection::open(dir_of(&fleet, "n2").join("stranded.db")).unwrap();
+    file.execute_batch("DROP TABLE settled").unwrap();
     for file in dir_of(&fleet, "n2").join("log").read_dir().unwrap().flatten() {
         if file.file_name().to_string_lossy().starts_with("given-up-") {
             fs::remove_file(file.path()).unwrap();
@@ -423,4 +426,83 @@ fn after_a_forced_replay_no_retry_is_told_that_a_write_counts_which_damage_destr
     assert_eq!(node.rows("SELECT id FROM items WHERE id IN (-20, -40)"), json!([[-40]]));
     insert(20).refused(409, "conflict", "not part of the fleet");
     insert(40).ok();
+}
+
+fn remove_tables(dir: &Path) {
+    for name in ["data.db", "data.db-wal", "data.db-shm"] {
+        _ = fs::remove_file(dir.join(name));
+    }
+}
+
+#[test]
+fn a_write_that_an_earlier_release_discarded_is_neither_applied_nor_listed_without_the_tables() {
+    for way in ["upgraded first", "missing", "restored", "new fleet"] {
+        let fleet = fleet_with_a_discard_of_an_earlier_release();
+        let (dir, backup) = (dir_of(&fleet, "n2"), fleet.dir().join("saved.db"));
+        if way == "upgraded first" {
+            come_back(&fleet);
+            fleet.stop("n2").unwrap();
+        }
+        remove_tables(&dir);
+        let flags: &[&str] = if way == "new fleet" { &["--new-fleet"] } else { &[] };
+        if ["restored", "new fleet"].contains(&way) {
+            assert!(meshrow("restore", &dir, flags).arg(&backup).status().unwrap().success());
+        }
+        let alone = (way == "new fleet").then(|| Process::start(&dir, &[]));
+        let node = alone.as_ref().map_or_else(|| fleet.n(2), |it| it.http.clone());
+        if alone.is_none() {
+            come_back(&fleet);
+        }
+        node.await_health();
+        let folder = dir.join("set-aside/0001");
+        eventually("it has salvaged", || !folder.exists() || folder.join("salvaged").exists());
+        assert_eq!(node.rows("SELECT id FROM items"), json!([[1]]), "{way}");
+        assert_eq!(node.get("/v1/stranded").ok()["transactions"], json!([]), "{way}");
+    }
+}
+
+#[test]
+fn a_repair_spreads_a_retired_members_write_that_came_after_the_identity_was_saved() {
+    let fleet = TestFleet::up(5, 1);
+    let (node, dir) = (fleet.n(2), dir_of(&fleet, "n2"));
+    fleet.converge();
+    fleet.partition("n2,n3").unwrap();
+    // Holding the file keeps its inode, by which the node knows it for its own.
+    let older = fleet.dir().join("identity");
+    fs::hard_link(dir.join("identity"), &older).unwrap();
+    node.rows_after(&fleet.n(3).write("INSERT INTO items VALUES (1, 0)").token(), "SELECT 1");
+    fleet.kill("n2,n3").unwrap();
+    fs::rename(older, dir.join("identity")).unwrap();
+    // Any node that was ever retired or repaired has this file.
+    let stranded = rusqlite::Connection::open(dir.join("stranded.db")).unwrap();
+    stranded.execute_batch("CREATE TABLE effects (time, origin, sql, effect)").unwrap();
+    fs::write(dir.join("data.db"), [7; 9000]).unwrap();
+    fleet.heal().unwrap();
+    eventually("n3 is retired", || fleet.n(0).post("/v1/members/n3/retire", "").status == 200);
+    come_back(&fleet);
+    assert_eq!(node.count(), 1, "the write was given up");
+    eventually("the fleet has it", || fleet.n(0).count() == 1);
+}
+
+#[test]
+#[should_panic = "it has left a member behind"]
+fn known_issue_that_a_head_start_with_a_retired_members_unsent_write_leaves_a_member_behind() {
+    let fleet = TestFleet::up(5, 1);
+    let (backup, dir) = (fleet.dir().join("saved.db"), fleet.dir().join("head-start"));
+    fleet.converge();
+    fleet.stop("n4").and_then(|_| fleet.partition("n2")).unwrap();
+    fleet.n(2).write("INSERT INTO items VALUES (1, 'unsent')").ok();
+    back_up(&fleet.n(2), &backup);
+    fleet.kill("n2").and_then(|_| fleet.heal()).unwrap();
+    eventually("n2 is retired", || fleet.n(0).post("/v1/members/n2/retire", "").status == 200);
+    assert!(meshrow("restore", &dir, &[]).arg(&backup).status().unwrap().success());
+    let secret = format!("--secret-file={}", fleet.dir().join("secret").display());
+    let seed = format!("--seed={}", fleet.node("n0").unwrap().peer);
+    let node = Process::start(&dir, &[&secret, &seed, "--name=head"]);
+    node.http.await_health();
+    let warnings = node.http.status()["warnings"].to_string();
+    assert!(
+        !warnings.contains("head started with another"),
+        "it has left a member behind: {warnings}"
+    );
 }

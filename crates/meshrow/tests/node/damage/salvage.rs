@@ -465,7 +465,12 @@ fn a_write_that_an_earlier_release_discarded_is_neither_applied_nor_listed_witho
 fn a_repair_spreads_a_retired_members_write_that_came_after_the_identity_was_saved() {
     let fleet = TestFleet::up(5, 1);
     let (node, dir) = (fleet.n(2), dir_of(&fleet, "n2"));
+    fleet.partition("n2").unwrap();
+    node.write("INSERT INTO items VALUES (2, 'unwanted')").ok();
+    strand(&fleet);
+    node.post("/v1/stranded/discard", "").ok();
     fleet.converge();
+    crate::members::await_voters(&fleet, 5);
     fleet.partition("n2,n3").unwrap();
     // Holding the file keeps its inode, by which the node knows it for its own.
     let older = fleet.dir().join("identity");
@@ -473,36 +478,41 @@ fn a_repair_spreads_a_retired_members_write_that_came_after_the_identity_was_sav
     node.rows_after(&fleet.n(3).write("INSERT INTO items VALUES (1, 0)").token(), "SELECT 1");
     fleet.kill("n2,n3").unwrap();
     fs::rename(older, dir.join("identity")).unwrap();
-    // Any node that was ever retired or repaired has this file.
-    let stranded = rusqlite::Connection::open(dir.join("stranded.db")).unwrap();
-    stranded.execute_batch("CREATE TABLE effects (time, origin, sql, effect)").unwrap();
     fs::write(dir.join("data.db"), [7; 9000]).unwrap();
     fleet.heal().unwrap();
     eventually("n3 is retired", || fleet.n(0).post("/v1/members/n3/retire", "").status == 200);
     come_back(&fleet);
-    assert_eq!(node.count(), 1, "the write was given up");
-    eventually("the fleet has it", || fleet.n(0).count() == 1);
+    let value = "SELECT value FROM items WHERE id = 1";
+    assert_eq!(node.rows(value), json!([[0]]), "the write was given up");
+    eventually("the fleet has it", || fleet.n(0).rows(value) == json!([[0]]));
 }
 
-#[test]
-#[should_panic = "it has left a member behind"]
-fn known_issue_that_a_head_start_with_a_retired_members_unsent_write_leaves_a_member_behind() {
+/// Whether a node that starts from a backup with a retired member's unsent write joins twice.
+fn head_start_leaves_a_member() -> bool {
     let fleet = TestFleet::up(5, 1);
     let (backup, dir) = (fleet.dir().join("saved.db"), fleet.dir().join("head-start"));
     fleet.converge();
-    fleet.stop("n4").and_then(|_| fleet.partition("n2")).unwrap();
+    fleet.stop("n4").unwrap();
+    let reported = || fleet.n(0).members()[2]["last_report"].clone();
+    let before = reported();
+    fleet.n(0).write("INSERT INTO items VALUES (2, 0)").ok();
+    eventually("n2 has outlived n4", || reported() != before);
+    fleet.partition("n2").unwrap();
     fleet.n(2).write("INSERT INTO items VALUES (1, 'unsent')").ok();
     back_up(&fleet.n(2), &backup);
     fleet.kill("n2").and_then(|_| fleet.heal()).unwrap();
     eventually("n2 is retired", || fleet.n(0).post("/v1/members/n2/retire", "").status == 200);
     assert!(meshrow("restore", &dir, &[]).arg(&backup).status().unwrap().success());
-    let secret = format!("--secret-file={}", fleet.dir().join("secret").display());
-    let seed = format!("--seed={}", fleet.node("n0").unwrap().peer);
-    let node = Process::start(&dir, &[&secret, &seed, "--name=head"]);
+    let mut args = vec![format!("--secret-file={}", fleet.dir().join("secret").display())];
+    args.extend(["n0", "n1", "n3"].map(|it| format!("--seed={}", fleet.node(it).unwrap().peer)));
+    let node = Process::start(&dir, &Vec::from_iter(args.iter().map(String::as_str)));
     node.http.await_health();
-    let warnings = node.http.status()["warnings"].to_string();
-    assert!(
-        !warnings.contains("head started with another"),
-        "it has left a member behind: {warnings}"
-    );
+    node.http.status()["warnings"].to_string().contains("started with another directory")
+}
+
+#[test]
+#[should_panic = "it has left a member behind"]
+fn known_issue_that_a_head_start_with_a_retired_members_unsent_write_leaves_a_member_behind() {
+    // It depends on the order of the fleet's reports.
+    assert!(!(0..16).any(|_| head_start_leaves_a_member()), "it has left a member behind");
 }

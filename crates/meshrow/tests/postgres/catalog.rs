@@ -13,6 +13,18 @@ async fn a_query_of_the_catalog_gets_postgresqls_answer_or_a_refusal() {
         ("SELECT 1, current_setting('transaction_read_only')", "1|off"),
         ("SELECT current_setting('transaction_isolation') level", "read committed"),
         ("SELECT 1, current_setting('meshrow.token')", &format!("1|{token}")),
+        ("SELECT pg_is_in_recovery() = 'f', pg_catalog.pg_is_in_recovery()::text", "t|false"),
+        (
+            &format!(
+                "SELECT a.attnotnull::varchar, CAST(attisdropped AS text), attnum::text {columns} AND attnum = 1"
+            ),
+            "true|false|1",
+        ),
+        (
+            "SELECT CAST(to_regclass('things') AS text), pg_catalog.to_regclass('things')::varchar,
+                 (SELECT to_regclass('things')) AS own",
+            "things|things|things",
+        ),
         ("SELECT format('%s: 5%%', viewname) FROM pg_views", "total: 5%"),
     ] {
         assert_eq!(text(&client, sql).await, expected, "{sql}");

@@ -89,8 +89,8 @@ known_issues! {
             "CREATE TABLE sizes (k bigint PRIMARY KEY, bytes bigint GENERATED ALWAYS AS (k * 4096) STORED)",
             "INSERT INTO sizes (k) VALUES (9000000000000000000)",
         ] => "22003";
-    known_issue_that_a_boolean_of_the_catalog_is_cast_to_a_digit:
-        ["SELECT pg_is_in_recovery()::text"] => "false";
+    known_issue_that_a_comparison_in_the_catalog_is_cast_to_a_digit:
+        ["SELECT (oid > 0)::text FROM pg_namespace"] => "true";
     known_issue_that_one_word_of_sqlites_makes_null_of_a_division_by_zero:
         ["SELECT ifnull(id, 0) / 0 FROM t"] => "42883";
 }

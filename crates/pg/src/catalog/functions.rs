@@ -94,6 +94,7 @@ pub(super) fn install(
         let own = computed.iter().find(|it| it.0.eq_ignore_ascii_case(name));
         own.map(|it| it.1.clone()).or_else(|| settings.get(name).ok()).map(Into::into)
     })?;
+    define(conn, "pg_bool_text", |call| Some(call.get::<bool>(0).ok()?.to_string().into()))?;
     define(conn, "quote_ident", |call| Some(quote_if_needed(text(call)?).into()))?;
     define(conn, "pg_get_expr", |call| Some(text(call)?.to_owned().into()))?;
     define(conn, "format_type", |call| {

@@ -1,12 +1,12 @@
 //! Puts the PostgreSQL syntax of catalog queries in SQLite's words.
 
-use std::collections::HashSet;
+use std::ops::Range;
 
 use meshrow_schema::lexer::{Kind, Token, closing, outermost, quote, starts_with};
 
-use super::TABLES;
+use super::{TABLES, result_type};
 use crate::error::{Error, Result};
-use crate::sql::{Rewrite, result_list, without_alias};
+use crate::sql::{Rewrite, operand_start, result_list, type_name, without_alias};
 use crate::types::{Type, by_affinity, parse_bool};
 
 /// Functions that PostgreSQL calls without parentheses.
@@ -42,9 +42,9 @@ pub(crate) fn translate(source: &str, tokens: &[Token]) -> String {
     while at < tokens.len() {
         at += edit(&mut rewrite, at).unwrap_or(1);
     }
-    show_regclasses(&mut rewrite);
+    show_as_text(&mut rewrite);
     for item in result_list(tokens) {
-        let call = if starts_with(item, &["pg_catalog", "."]) { &item[2..] } else { item };
+        let call = unqualified(item);
         let is_call = match call {
             [name] => name.is_any(NILADIC),
             [name, open, ..] => {
@@ -72,27 +72,56 @@ pub(crate) fn check_format(tokens: &[Token]) -> Result<()> {
     }
 }
 
-/// The value of a string such as `'t'`, if it follows `=` or `<>` and a column of booleans.
-fn compared_truth(before: &[Token], string: &Token) -> Option<bool> {
-    let [.., column, sign] = before else { return None };
-    let is_compared = string.kind == Kind::String && sign.is_any(&["=", "<>", "!="]);
-    let is_boolean =
-        || TABLES.contains(&format!(" {} BOOL", column.unquoted().to_ascii_lowercase()));
-    (is_compared && is_boolean()).then(|| parse_bool(&string.unquoted()))?
+/// Whether these end with one of the catalog's columns or functions that give a boolean.
+fn ends_with_boolean(tokens: &[Token]) -> bool {
+    let Some(last) = tokens.last() else { return false };
+    if last.is_name() {
+        return TABLES.contains(&format!(" {} BOOL", last.unquoted().to_ascii_lowercase()));
+    }
+    let operand = &tokens[operand_start(tokens, tokens.len() - 1)..];
+    unqualified(operand).first().and_then(result_type) == Some(Type::Bool)
 }
 
-/// A `regclass` is an OID, which is shown as its name: as a result, or when it is cast to text.
-fn show_regclasses(rewrite: &mut Rewrite) {
+/// The value of a string such as `'t'`, if it follows a boolean and `=` or `<>`.
+fn compared_truth(before: &[Token], string: &Token) -> Option<bool> {
+    let (sign, operand) = before.split_last()?;
+    let is_compared = string.kind == Kind::String && sign.is_any(&["=", "<>", "!="]);
+    is_compared.then(|| parse_bool(&string.unquoted()))?.filter(|_| ends_with_boolean(operand))
+}
+
+fn unqualified<'t>(tokens: &'t [Token<'t>]) -> &'t [Token<'t>] {
+    if starts_with(tokens, &["pg_catalog", "."]) { &tokens[2..] } else { tokens }
+}
+
+/// Each column or call that is cast to text.
+fn cast_to_text(tokens: &[Token]) -> Vec<Range<usize>> {
+    let operand = |at: usize| {
+        let (name, _) =
+            tokens[at].is_any(&["::", "AS"]).then(|| type_name(&tokens[at + 1..]))??;
+        let start =
+            (by_affinity(&name) == Some(Type::Text)).then(|| operand_start(tokens, at - 1))?;
+        let is_cast =
+            tokens[at].is("::") || starts_with(&tokens[start.saturating_sub(2)..], &["CAST", "("]);
+        is_cast.then_some(start..at)
+    };
+    (1..tokens.len()).filter_map(operand).collect()
+}
+
+/// A boolean is a number here, and a `regclass` an OID. Each has another text, and a `regclass` is
+/// shown as that in a result too.
+fn show_as_text(rewrite: &mut Rewrite) {
     let tokens = rewrite.tokens;
-    let results = result_list(tokens).into_iter().map(without_alias);
-    let results = results.map(|it| it.get(2..).filter(|_| it[0].is("pg_catalog")).unwrap_or(it));
-    let results: HashSet<_> =
-        results.filter_map(|it| Some((it.first()?.offset, it.len()))).collect();
-    for at in (0..tokens.len()).filter(|&at| starts_with(&tokens[at..], &["to_regclass", "("])) {
-        let Some(close) = closing(tokens, at + 1) else { continue };
-        if results.contains(&(tokens[at].offset, close + 1 - at))
-            || starts_with(&tokens[close + 1..], &["::", "text"])
-        {
+    let casts = cast_to_text(tokens);
+    for operand in casts.iter().filter(|it| ends_with_boolean(&tokens[(*it).clone()])) {
+        rewrite.call("pg_bool_text", operand.clone());
+    }
+    let results = result_list(tokens).into_iter().map(without_alias).map(|item| match item {
+        [open, select, value @ .., _] if open.is("(") && select.is("SELECT") => value,
+        _ => item,
+    });
+    for shown in results.chain(casts.into_iter().map(|it| &tokens[it])).map(unqualified) {
+        if starts_with(shown, &["to_regclass", "("]) && closing(shown, 1) == Some(shown.len() - 1) {
+            let at = tokens.partition_point(|it| it.offset < shown[0].offset);
             rewrite.replace(at..at + 1, "pg_regclass_name");
         }
     }

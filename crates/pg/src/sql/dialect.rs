@@ -140,7 +140,7 @@ pub(crate) fn parameter_number(token: &Token) -> Option<usize> {
 }
 
 /// The name of the type that starts `tokens`, as after `::`, and how many tokens it has.
-pub(super) fn type_name(tokens: &[Token]) -> Option<(String, usize)> {
+pub(crate) fn type_name(tokens: &[Token]) -> Option<(String, usize)> {
     let start = if starts_with(tokens, &["pg_catalog", "."]) { 2 } else { 0 };
     let name = tokens.get(start).filter(|token| token.is_name())?.unquoted().to_ascii_lowercase();
     let mut end = start + 1;
@@ -156,7 +156,7 @@ pub(super) fn type_name(tokens: &[Token]) -> Option<(String, usize)> {
 }
 
 /// Where the column, literal, call or group that ends at `end` starts.
-pub(super) fn operand_start(tokens: &[Token], end: usize) -> usize {
+pub(crate) fn operand_start(tokens: &[Token], end: usize) -> usize {
     let mut start = end;
     if tokens[end].is_any(&[")", "END"]) {
         let (open, close) = if tokens[end].is(")") { ("(", ")") } else { ("CASE", "END") };
@@ -217,6 +217,12 @@ impl<'t> Rewrite<'t> {
     /// Puts `text` after a token, or after what has replaced it.
     pub fn append(&mut self, at: usize, text: &str) {
         *self.replaced.entry(at).or_insert_with(|| self.tokens[at].text.to_owned()) += text;
+    }
+
+    /// Makes the tokens in `range` the argument of a call, inside any cast of theirs.
+    pub fn call(&mut self, function: &str, range: Range<usize>) {
+        self.openers.entry(range.start).or_default().insert(0, format!(" {function}("));
+        self.append(range.end - 1, ")");
     }
 
     /// Locks are left out: the commit checks what a locking read saw.

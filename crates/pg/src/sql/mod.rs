@@ -18,7 +18,9 @@ pub(crate) use command::{Argument, Command, Modes};
 pub(crate) use constants::{Lifted, lift_constants};
 pub(crate) use copy::{Copy, CopyKind};
 pub(crate) use ddl::checked_ddl;
-pub(crate) use dialect::{Rewrite, check_like, locking_clauses, mixed, parameter_number, plain};
+pub(crate) use dialect::{
+    Rewrite, check_like, locking_clauses, mixed, operand_start, parameter_number, plain, type_name,
+};
 pub(crate) use infer::{Typer, result_list, without_alias};
 pub(crate) use lexer::tokenize;
 pub(crate) use route::{Route, route};

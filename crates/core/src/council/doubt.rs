@@ -98,6 +98,14 @@ pub enum Footing {
 }
 
 impl Footing {
+    pub fn is_proven(self) -> bool {
+        self == Self::Proven
+    }
+
+    pub fn is_image(self) -> bool {
+        self == Self::Image
+    }
+
     pub(super) fn after_start(self, assurance: &Assurance, ledger: &Ledger) -> Self {
         match assurance {
             Assurance::Operator => Self::Proven,
@@ -109,11 +117,11 @@ impl Footing {
 
 impl Council {
     pub fn is_unproven(&self) -> bool {
-        self.voter.vote.footing != Footing::Proven
+        !self.voter.vote.footing.is_proven()
     }
 
     pub fn is_known_image(&self) -> bool {
-        self.voter.vote.footing == Footing::Image
+        self.voter.vote.footing.is_image()
     }
 
     /// An intact disk whose clone has run lacks some of its member's transactions too, and is no image.

@@ -28,6 +28,8 @@ const UNREACHABLE_ADDRESS: Micros = SECOND;
 pub struct Double {
     me: MemberId,
     origin: OriginId,
+    /// What the disk held of the member's origins when this run began.
+    came_with: BTreeMap<OriginId, u64>,
     /// What this run's start follows of the member's earlier origins, once it has been asked for.
     followed: Option<BTreeMap<OriginId, u64>>,
     /// When a peer first showed transactions of this member that this disk lacks.
@@ -57,6 +59,7 @@ impl Double {
         Self {
             me,
             origin,
+            came_with: held.holdings_of(me).into_iter().collect(),
             followed: None,
             doubted_at: None,
             cleared: false,
@@ -73,6 +76,14 @@ impl Double {
     /// Whether a peer has shown a starting node that its disk was rolled back.
     pub fn is_doubted(&self) -> bool {
         self.doubted_at.is_some()
+    }
+
+    /// Whether this run has taken any of the other copy's transactions. A snapshot brings them unasked.
+    pub fn has_other_copy(&self, held: &Ledger) -> bool {
+        let is_new =
+            |origin: &OriginId| *origin != self.origin && !self.came_with.contains_key(origin);
+        self.came_with.iter().any(|(origin, version)| held.version(*origin) > *version)
+            || held.holdings_of(self.me).iter().any(|(origin, _)| is_new(origin))
     }
 
     /// Whether a running node should look for a peer that takes its writes.

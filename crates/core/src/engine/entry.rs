@@ -75,6 +75,7 @@ impl Engine {
         for peer in self.gate.as_ref().map(|gate| gate.unheard(&self.durable)).unwrap_or_default() {
             self.send_summary(peer, Some(Purpose::Witness), None);
         }
+        self.seek_guarantor();
     }
 
     /// Works out whether the node may answer, and takes the next step towards it.
@@ -85,6 +86,10 @@ impl Engine {
         }
         if !self.must_join_anew() {
             self.double.tick(now.steady);
+        }
+        if self.council.is_unproven() && self.double.has_other_copy(ledger) {
+            // Its next start would pass for that copy's.
+            self.council.note_image();
         }
         let outcast = self.state == State::Outcast
             || ledger.is_closed_out()
@@ -158,6 +163,7 @@ impl Engine {
         }
         let Some(gate) = &mut self.gate else { return self.state };
         if let Some(assurance) = gate.take_assurance() {
+            gate.set_image(self.council.is_known_image());
             self.council.judge_disk(self.origin, &assurance, &self.durable);
             self.double.proof.is_lacking = self.council.is_unproven();
             self.strict.is_unproven = self.council.is_unproven();
@@ -171,6 +177,7 @@ impl Engine {
         if self.council.is_known_image() {
             gate.on_rolled_back();
         }
+        gate.set_image(self.council.is_known_image());
         let is_alive = |peer| self.overlay.is_alive(peer);
         let passage = gate.passage(now, &self.durable, &self.inbox, is_alive);
         let must_join_anew = gate.must_join_anew(&self.durable);

@@ -6,6 +6,7 @@
 //! its region.
 
 mod doubt;
+mod image;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
@@ -54,6 +55,10 @@ pub struct Gate {
     patience: Option<Micros>,
     doubt: Doubt,
     is_rolled_back: bool,
+    /// Whether it is known to be an image, and nothing has proven it since.
+    is_image: bool,
+    /// The same, even if an operator has since vouched for it.
+    was_image: bool,
     others: usize,
     targets: BTreeMap<SocketAddr, Target>,
     shunned: BTreeMap<SocketAddr, Micros>,
@@ -77,6 +82,8 @@ struct Target {
     goal: Summary,
     latest: Summary,
     is_witness: bool,
+    /// Whether it has answered a `Hold`, which only a proven member does.
+    is_proven: bool,
     /// See [`Reply::lacks`].
     lacks: Option<u64>,
     /// Whether what it holds of frozen origins is left for later.
@@ -98,6 +105,8 @@ impl Gate {
             me,
             doubt,
             is_rolled_back: false,
+            is_image: false,
+            was_image: false,
             others,
             targets: BTreeMap::new(),
             shunned: BTreeMap::new(),
@@ -205,6 +214,7 @@ impl Gate {
                     goal: summary.clone(),
                     latest: summary.clone(),
                     is_witness: is_witness || known.as_ref().is_some_and(|it| it.is_witness),
+                    is_proven: false,
                     lacks: reply.lacks.or(known.and_then(|it| it.lacks)),
                     skips_frozen: summary.standing == Standing::Starting,
                     first_at: now,
@@ -244,7 +254,7 @@ impl Gate {
         });
         let may_be_late = is_new && (self.me.has_data || held.has_ended_origins());
         // Some of the peers may be rolled-back disks, which take what nobody else does.
-        let takers = if self.is_rolled_back { usize::MAX } else { 2 * usize::from(may_be_late) };
+        let takers = if self.asks_all() { usize::MAX } else { 2 * usize::from(may_be_late) };
         self.review_unshared(now, takers, held);
         if self.unshared.is_some_and(|(_, since)| since + HANDOVER <= now) {
             return Passage::Outcast;
@@ -258,7 +268,15 @@ impl Gate {
         if self.unshared.is_some() {
             return Passage::Closed(Obstacle::Unshared);
         }
+        if !is_new && self.lacks_guarantor(held) {
+            return Passage::Closed(Obstacle::RolledBack);
+        }
         if is_new { self.as_newcomer(now, held, is_alive) } else { self.as_member(now, held) }
+    }
+
+    /// Whether every peer that answers must take what the disk could bring in late.
+    fn asks_all(&self) -> bool {
+        self.is_rolled_back || self.was_image
     }
 
     /// Notes how much is lacked by the last of the `takers` peers that lack the least.
@@ -269,13 +287,13 @@ impl Gate {
             let least = by_member.entry(target.member).or_insert(u64::MAX);
             let is_outdated = |lacks: &u64| *lacks == 0 && target.misses_a_restart(held);
             let lacks = target.lacks.filter(|it| !is_outdated(it));
-            awaits_count |= self.is_rolled_back && lacks != target.lacks;
+            awaits_count |= self.asks_all() && lacks != target.lacks;
             *least = lacks.unwrap_or(u64::MAX).min(*least);
         }
         let of_voters = self.lacked_by_voters(&by_member, held).filter(|_| takers > 0);
         let mut lacks: Vec<_> = by_member.into_values().collect();
         lacks.sort_unstable();
-        if self.is_rolled_back {
+        if self.asks_all() {
             // A peer that is in doubt itself gives no count.
             lacks.truncate(lacks.partition_point(|it| *it < u64::MAX).max(1));
         }

@@ -113,7 +113,9 @@ impl Engine {
         if is_handover && self.answers_as_stopping(now, from) {
             return;
         }
-        if !self.is_ready() || self.durable.has_left(asker) {
+        // A replaced disk that is an image must find a proven member before it can ask for its place.
+        let is_empty = hold.txn.is_none() && hold.found.is_none();
+        if !self.is_ready() || self.durable.has_left(asker) && !is_empty {
             return;
         }
         let Hold { ticket, txn, found } = hold;
@@ -144,6 +146,9 @@ impl Engine {
         self.handover.on_holding(member, ticket);
         if ticket == self.proof_ticket() {
             return self.on_proven();
+        }
+        if ticket == self.guarantor_ticket() {
+            return self.gate.iter_mut().for_each(|gate| gate.on_proven_peer(from, member));
         }
         let Some(waiting) = self.strict.confirming.get_mut(&ticket) else { return };
         waiting.hold.txn.into_iter().for_each(|id| self.handover.on_held(member, id, self.origin));

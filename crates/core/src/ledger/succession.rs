@@ -33,6 +33,11 @@ impl Origin {
     fn has_rows(&self) -> bool {
         self.wrote.time > 0
     }
+
+    /// Whether the start of `next` may follow all that is held of this run.
+    fn leads_to(&self, next: &Self) -> bool {
+        self.time < next.started && self.time <= self.claimed
+    }
 }
 
 impl Ledger {
@@ -53,19 +58,32 @@ impl Ledger {
         Some(Stamp { time: self.origins.get(&origin)?.time, origin })
     }
 
+    /// Whether a start or a report follows this transaction. A node may hold the rest of a member's
+    /// line beside a start that branched off before it, so holding it shows nothing.
+    fn has_claim_on(&self, last: Stamp) -> bool {
+        self.origins
+            .get(&last.origin)
+            .map_or_else(|| self.holds(last), |it| it.claimed >= last.time)
+    }
+
     /// Whether merging the ledger of member `owner` would bring in what is frozen here, with no
     /// running member's word for it. A snapshot shows no single transaction that depends on it.
     pub fn is_frozen_in(&self, donor: &Self, owner: MemberId) -> bool {
         let is_in_line = |member: MemberId, origin: OriginId| match self.origins.get(&origin) {
             Some(_) => !self.is_ended(origin),
             None if self.is_closed(origin) || self.is_retired(member) => false,
-            None => self.last_of(member).is_none_or(|last| donor.holds(last)),
+            None => self.last_of(member).is_none_or(|last| donor.has_claim_on(last)),
         };
-        if donor.last_of(owner).is_some_and(|last| is_in_line(owner, last.origin)) {
-            return false;
-        }
+        let word = donor.last_of(owner).filter(|last| is_in_line(owner, last.origin));
+        // An owner that has not written since a branch began may be an image that has yet to start.
+        let is_vouched = |origin: OriginId, held: &Origin| {
+            let is_branch = self.version(origin) == 0 && !self.is_retired(held.member);
+            word.is_some_and(|last| !is_branch || held.started <= last.time)
+        };
         donor.origins.iter().any(|(&origin, held)| {
-            held.version > self.version(origin) && !is_in_line(held.member, origin)
+            held.version > self.version(origin)
+                && !is_in_line(held.member, origin)
+                && !is_vouched(origin, held)
         })
     }
 
@@ -83,6 +101,16 @@ impl Ledger {
             && !self.is_member_for(donor, me)
     }
 
+    /// Whether the donor has the line that `me` has branched off, and its member `owner` has not run
+    /// since. With both in its ledger, this node's reports would make the branch look in line.
+    pub fn would_mask_branch(&self, donor: &Self, me: MemberId, owner: MemberId) -> bool {
+        let Some(start) = self.members.get(&me).and_then(|it| it.started) else { return false };
+        let is_left = |(origin, run): (&OriginId, &Origin)| {
+            run.member == me && run.started < start.time && run.version > self.version(*origin)
+        };
+        donor.origins.iter().any(is_left) && donor.last_of(owner).is_none_or(|it| it < start)
+    }
+
     /// Whether this node holds a start that the donor lacks, and that is not in line with the donor's
     /// last run of that member. The donor has pruned without waiting for that branch's writes, so
     /// they could revive its rows.
@@ -91,7 +119,7 @@ impl Ledger {
         self.has_ended_origins()
             && unknown.any(|(&origin, held)| {
                 let (member, start) = (held.member, Stamp { time: held.started, origin });
-                let is_apart = donor.last_of(member).is_some_and(|last| !self.holds(last));
+                let is_apart = donor.last_of(member).is_some_and(|last| !self.has_claim_on(last));
                 let is_overtaken =
                     donor.members.get(&member).is_some_and(|it| it.started > Some(start));
                 // A retired member may simply have rebooted while it was cut off.
@@ -193,7 +221,7 @@ impl Ledger {
             let has_new_run = known.is_none() || line.len() > 1;
             let is_in_line =
                 earlier.iter().all(|(held, it)| it.is_none_or(|it| it >= held.version))
-                    && line.windows(2).all(|pair| pair[0].0.time < pair[1].0.started)
+                    && line.windows(2).all(|pair| pair[0].0.leads_to(pair[1].0))
                     && (!has_new_run || version <= first.version);
             let mut new_runs = line.iter().skip(usize::from(known.is_some()));
             let may_revive = new_runs.any(|(held, _)| held.has_rows())

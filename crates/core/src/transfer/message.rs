@@ -64,6 +64,9 @@ impl Manifest {
             Install::Merge(_) if held.would_mask_late(&self.ledger, me) => Install::Refuse(
                 "another copy of this disk has run, and this one holds writes that the donor lacks",
             ),
+            Install::Merge(_) if held.would_mask_branch(&self.ledger, me, self.owner) => {
+                Install::Refuse("another copy of this disk has run, and the donor may be an image")
+            }
             plan => plan,
         }
     }

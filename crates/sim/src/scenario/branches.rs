@@ -23,6 +23,10 @@ impl Scenario {
         let key = self.rng.i64(1000..1004);
         let mut images = Vec::new();
         for &host in &group {
+            // A strict write may have had its machine destroyed meanwhile.
+            if !self.is_living(host) {
+                return Ok(false);
+            }
             images.push((host, self.world.disk(host).clone()));
             self.write(host);
             let gap = pick(&mut self.rng, &[0, 0, SECOND]);

@@ -1,7 +1,6 @@
 //! The marks in machines' memories, and checks on disks that start without one that fits.
 
-use meshrow_core::council::Vote;
-use meshrow_core::council::majority;
+use meshrow_core::council::{Vote, majority};
 use meshrow_core::engine::State;
 use meshrow_core::ids::{MemberId, OriginId};
 use meshrow_core::ledger::Member;
@@ -199,7 +198,7 @@ impl World {
     pub fn needs_trust(&self, host: Host) -> bool {
         let Disk { ledger, member: me, .. } = self.disk(host);
         let (assurance, living) = (self.assurance(host), self.living());
-        if self.needs_operator(host) {
+        if self.needs_operator(host) || self.is_image_without_guarantor(host) {
             return true;
         }
         let elsewhere = self.unreached_elsewhere(host);
@@ -245,6 +244,23 @@ impl World {
             return true;
         }
         voters.0 < voters.1 && (region.0 == 0 || region.0 < region.1)
+    }
+
+    /// Whether a known image waits for a voter whose machine is gone, and no proven member is left.
+    fn is_image_without_guarantor(&self, host: Host) -> bool {
+        let (Disk { ledger, member: me, past, .. }, living) = (self.disk(host), self.living());
+        let footing =
+            |host: Host| self.disk(host).vote.as_ref().map(|it| it.footing).unwrap_or_default();
+        let is_gone = |(id, member): (MemberId, &Member)| {
+            (ledger.voters().contains(&id) || ledger.voters() == [*me])
+                && living.iter().all(|it| address(*it) != member.card.address)
+        };
+        past.tampered
+            && footing(host).is_image()
+            && !self.answers(host)
+            && !self.is_misplaced(host)
+            && ledger.members().any(is_gone)
+            && !living.iter().any(|it| self.answers(*it) && footing(*it).is_proven())
     }
 
     /// Whether a voter has booted, and seen a sign that it may have lost votes that no other can

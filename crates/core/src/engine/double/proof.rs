@@ -66,6 +66,18 @@ impl Engine {
         }
     }
 
+    /// Asks for nothing to be held, so that any peer that is proven answers.
+    pub(in crate::engine) fn seek_guarantor(&mut self) {
+        let hold = Hold { ticket: self.guarantor_ticket(), txn: None, found: None };
+        for peer in self.gate.iter().flat_map(|gate| gate.possible_guarantors()) {
+            self.out.send(peer, Message::Hold(hold.clone()));
+        }
+    }
+
+    pub(in crate::engine) fn guarantor_ticket(&self) -> u64 {
+        self.origin.0.wrapping_sub(2)
+    }
+
     /// The tickets of strict writes count up from the origin.
     pub(in crate::engine) fn proof_ticket(&self) -> u64 {
         self.origin.0.wrapping_sub(1)

@@ -152,7 +152,7 @@ impl Gate {
     pub(super) fn unheard_by_member(&self, held: &Ledger) -> Vec<SocketAddr> {
         let Doubt { may_be_old, waits_for_voters, may_be_clone, .. } = self.doubt;
         let mut asked = if may_be_old { self.region(held) } else { Vec::new() };
-        if may_be_old || waits_for_voters {
+        if may_be_old || waits_for_voters || self.is_image {
             asked.extend(self.council(held));
         }
         let awaits_start = |id| may_be_clone && held.voters().contains(id) && !self.is_running(*id);
@@ -164,7 +164,7 @@ impl Gate {
     }
 
     /// The other voters that may answer. If there is none, any member may know what they did.
-    fn council<'a>(&self, held: &'a Ledger) -> Group<'a> {
+    pub(super) fn council<'a>(&self, held: &'a Ledger) -> Group<'a> {
         let voters = self.awaited(self.voters(held), held);
         if voters.is_empty() { self.awaited(self.fellows(held), held) } else { voters }
     }

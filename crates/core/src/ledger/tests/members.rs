@@ -17,10 +17,57 @@ fn a_start_that_branches_off_its_members_line_is_frozen_and_so_is_its_snapshot()
     report(&mut nodes, 1);
     let [a, b] = &mut nodes;
     assert!(a.ledger.is_frozen(&branch) && a.ledger.is_frozen_in(&backup.ledger, b.id));
+    assert!(a.ledger.is_frozen_in(&taker.ledger, taker.id), "it may be an image that is starting");
+    taker.write(&[]);
     assert!(!a.ledger.is_frozen_in(&taker.ledger, taker.id), "a running member vouches for it");
     assert!(taker.ledger.vouched().contains(&branch.stamp()));
     b.restart(202);
     assert!(!a.ledger.is_frozen(b.log.last().unwrap()));
+}
+
+/// A fleet whose second member has gone on, and a copy of that member which has started from before that.
+fn fleet_and_branch() -> ([Node; 3], Node) {
+    let mut nodes = fleet();
+    let mut image = nodes[1].clone();
+    report(&mut nodes, 1);
+    image.learn(
+        &nodes[2].log.iter().filter(|it| it.id().origin.0 != 200).cloned().collect::<Vec<_>>(),
+    );
+    image.restart(201);
+    (nodes, image)
+}
+
+#[test]
+fn a_branch_does_not_pass_for_a_restart_beside_the_rest_of_its_members_line() {
+    let ([a, mut b, _], image) = fleet_and_branch();
+    let mut newcomer = Node::empty(9);
+    newcomer.learn(&image.log);
+    newcomer.learn(&a.log);
+    let theirs = |origin| Some(a.ledger.version(origin));
+    assert!(a.ledger.is_frozen_in(&newcomer.ledger, newcomer.id));
+    assert!(newcomer.ledger.holds_branch_unknown_to(&a.ledger));
+    assert_eq!(newcomer.ledger.hindrance(theirs), Hindrance::Branch);
+
+    b.restart(202);
+    let mut newcomer = Node::empty(9);
+    newcomer.learn(&b.log);
+    assert!(!a.ledger.is_frozen_in(&newcomer.ledger, newcomer.id));
+    assert!(!newcomer.ledger.holds_branch_unknown_to(&a.ledger));
+    assert_eq!(newcomer.ledger.hindrance(theirs), Hindrance::Start);
+}
+
+#[test]
+fn a_branch_merges_its_members_line_only_from_a_donor_that_has_run_since_it_began() {
+    let ([_, _, mut donor], image) = fleet_and_branch();
+    donor.learn(&image.log);
+    let plan = |donor: &Node| {
+        let offer =
+            Manifest { owner: donor.id, ..Manifest::of_pages(1, donor.ledger.clone(), 1, 1) };
+        offer.plan(&image.ledger, image.id, false)
+    };
+    assert!(matches!(plan(&donor), Install::Refuse(_)));
+    donor.write(&[]);
+    assert!(matches!(plan(&donor), Install::Merge(_)));
 }
 
 #[test]

@@ -4,7 +4,6 @@ use meshrow_core::ids::SECOND;
 use meshrow_core::token::Token;
 use meshrow_sim::disk::Disk;
 use meshrow_sim::network::Host;
-use meshrow_sim::scenario;
 use meshrow_sim::world::Statement::{Delete, Upsert};
 use meshrow_sim::world::{Restore, Settings, World};
 
@@ -17,7 +16,15 @@ fn boots() -> Settings {
 
 /// The history gets the three hosts of a second region.
 fn play(others: usize, history: impl Fn(&mut World, [Host; 3]) -> Outcome) {
-    play_with(others, &boots(), |world| {
+    play_under(&boots(), others, history);
+}
+
+fn play_under(
+    settings: &Settings,
+    others: usize,
+    history: impl Fn(&mut World, [Host; 3]) -> Outcome,
+) {
+    play_with(others, settings, |world| {
         let region = [(); 3].map(|()| world.add_machine(&meshrow_geo::regions()[1]));
         region.into_iter().try_for_each(|host| world.start(host))?;
         world.run(30 * SECOND)?;
@@ -168,6 +175,74 @@ fn a_newcomer_does_not_bring_the_fleet_a_write_that_only_restored_nodes_take() {
     }
 }
 
+/// The mark of `x` keeps it waiting while `y` starts a branch, and inserts a key that the fleet has
+/// deleted. Then the fleet's history reaches both through a newcomer.
+fn catch_up_beside_a_branch(others: usize, then: impl Fn(&mut World, [Host; 3]) -> Outcome) {
+    play_under(&Settings { reboots: 0, ..boots() }, others, |world, region @ [x, y, new]| {
+        let images = images_of(world, &[x, y]);
+        world.commit(0, Upsert(1, 7))?;
+        world.commit(0, Delete(1, 7))?;
+        world.prune(0)?;
+        let cut = world.isolate(&region);
+        world.wipe(new);
+        world.reboot(y);
+        for (host, image) in images {
+            world.restore(host, image, Restore::Undetected);
+        }
+        region.into_iter().for_each(|host| world.boot(host));
+        world.start(y)?;
+        world.commit(y, Upsert(1, 7))?;
+        world.run(SECOND)?;
+        world.network.heal(cut);
+        world.network.cut([x, y].into(), (0..others).collect(), true);
+        world.run(15 * SECOND)?;
+        then(world, region)?;
+        world.converge()?;
+        assert_eq!(world.holders(7), []);
+        Ok(())
+    });
+}
+
+#[test]
+fn an_image_that_catches_up_late_does_not_bring_the_fleet_its_neighbours_branch() {
+    for others in [6, 2] {
+        catch_up_beside_a_branch(others, |_, _| Ok(()));
+    }
+}
+
+#[test]
+fn a_branch_does_not_pass_for_its_member_after_a_restart() {
+    catch_up_beside_a_branch(6, |world, [_, y, _]| {
+        world.kill(y);
+        world.boot(y);
+        world.run(6 * SECOND)
+    });
+}
+
+#[test]
+fn the_operators_word_for_an_image_does_not_overrule_a_peer_that_refuses_what_it_holds() {
+    catch_up_beside_a_branch(6, |world, [x, ..]| {
+        world.network.heal_all();
+        world.trust(x);
+        Ok(())
+    });
+}
+
+/// A voter is down, so only a proven member can vouch for the image.
+#[test]
+fn one_image_answers_beside_running_peers_while_a_voter_is_down() {
+    play(2, |world, [x, ..]| {
+        let images = images_of(world, &[x]);
+        world.commit(x, Upsert(1, 7))?;
+        world.run(SECOND)?;
+        world.crash(0);
+        let (member, booted) = (world.disk(x).member, world.now());
+        boot_from(world, images)?;
+        assert!(world.now() < booted + 5 * SECOND && world.disk(x).member == member);
+        Ok(())
+    });
+}
+
 #[test]
 fn a_restored_node_passes_no_token_whose_sealed_write_it_lacks() {
     play(6, |world, region @ [x, ..]| {
@@ -220,11 +295,35 @@ fn known_issue_most_voters_that_answer_from_images_before_the_rest_boot_lose_the
     });
 }
 
-/// n0 takes the run of n1, which is on an older image, and then catches up with its own past.
+/// Two images run, and get the fleet's history through a newcomer. Each one's reports then follow the
+/// rest of the other's line. A second newcomer takes their snapshot, and members take that one's.
 #[test]
-#[should_panic(expected = "StaysDeleted")]
-fn known_issue_an_image_that_catches_up_late_brings_the_fleet_its_neighbours_branch() {
-    for seed in 0..300 {
-        scenario::run(scenario::BRANCHES_FROM + seed, None, 0).result.unwrap();
+#[should_panic(expected = "the deleted row is back")]
+fn known_issue_two_images_that_vouch_for_each_other_pass_in_a_newcomers_snapshot() {
+    let settings = Settings { log_travels_with_snapshot: false, ..boots() };
+    for seconds in 6..14 {
+        play_under(&settings, 6, |world, region @ [x, y, new]| {
+            let images = images_of(world, &[x, y]);
+            world.commit(0, Upsert(1, 7))?;
+            world.commit(0, Delete(1, 7))?;
+            world.prune(0)?;
+            world.network.cut([x, y].into(), (0..6).collect(), true);
+            let cut = world.isolate(&region);
+            world.wipe(new);
+            world.boot(new);
+            boot_from(world, images)?;
+            world.commit(x, Upsert(1, 7))?;
+            world.run(6 * SECOND)?;
+            world.network.heal(cut);
+            world.run(seconds * SECOND)?;
+            let cut = world.isolate(&region);
+            world.wipe(new);
+            world.boot(new);
+            world.run(6 * SECOND)?;
+            world.network.heal(cut);
+            let outcome = world.run(15 * SECOND).and_then(|()| world.converge());
+            assert!(world.holders(7).is_empty(), "the deleted row is back");
+            outcome.map(drop)
+        });
     }
 }

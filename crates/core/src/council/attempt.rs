@@ -1,6 +1,7 @@
 //! One proposer's attempt, under one ballot, to have a slot decided.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::net::SocketAddr;
 
 use super::canvass::Canvass;
 use super::doubt::Run;
@@ -18,13 +19,21 @@ pub(super) const SURVEY: Micros = 3 * SECOND;
 
 #[derive(Debug)]
 enum Phase {
-    /// Forced attempts only: find out who is left. These members must be among them.
-    Survey(BTreeSet<MemberId>),
+    /// Forced attempts only: find out who is left.
+    Survey(Survey),
     Prepare,
     /// Ask the promisers again. If each is still in the run that promised, all the promises
     /// stood at one moment, and a voter that is rolled back later will recover its own.
     Confirm(BTreeMap<MemberId, Run>),
     Accept,
+}
+
+#[derive(Debug)]
+pub(super) struct Survey {
+    /// The members that must answer, and have not shown by a summary that they hold no later decree.
+    pub awaited: BTreeSet<MemberId>,
+    /// A peer whose summary has shown a later decree.
+    pub ahead: Option<SocketAddr>,
 }
 
 /// What the council must know after a step.
@@ -42,6 +51,8 @@ pub(super) enum Progress {
     MajorityAnswers,
     /// A forced attempt did not hear from these members, which may hold a later decree.
     Unheard(Vec<MemberId>),
+    /// A forced attempt learnt that this peer holds a later decree.
+    Behind(SocketAddr),
 }
 
 #[derive(Debug)]
@@ -95,7 +106,7 @@ impl Attempt {
         let canvass = out.canvass(now, slot, Ballot::default(), None, &members | &voters);
         let quorum = majority(voters.len());
         Self {
-            phase: Phase::Survey(awaited),
+            phase: Phase::Survey(Survey { awaited, ahead: None }),
             canvass,
             acceptors: voters,
             quorum,
@@ -108,6 +119,10 @@ impl Attempt {
 
     pub fn is_forced(&self) -> bool {
         self.forced
+    }
+
+    pub fn as_survey(&mut self) -> Option<&mut Survey> {
+        if let Phase::Survey(survey) = &mut self.phase { Some(survey) } else { None }
     }
 
     /// Whether it has been waiting for other successors than these.
@@ -149,10 +164,13 @@ impl Attempt {
         }
         let heard: BTreeSet<_> =
             canvass.answers.keys().chain(canvass.elsewhere.keys()).copied().collect();
-        if let Phase::Survey(awaited) = &self.phase
-            && !awaited.is_subset(&heard)
-        {
-            return Progress::Unheard(awaited.difference(&heard).copied().collect());
+        if let Phase::Survey(Survey { awaited, ahead }) = &self.phase {
+            if !awaited.is_subset(&heard) {
+                return Progress::Unheard(awaited.difference(&heard).copied().collect());
+            }
+            if let Some(peer) = ahead.filter(|_| !canvass.behind()) {
+                return Progress::Behind(peer);
+            }
         }
         let mut survivors = &heard & &self.acceptors;
         let lagging = survivors.iter().any(|id| canvass.elsewhere.contains_key(id));

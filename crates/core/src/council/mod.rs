@@ -23,6 +23,7 @@ mod tests;
 mod voter;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::net::SocketAddr;
 
 pub use choose::{Candidate, MAX_VOTERS, Presence, desired_voters};
 pub use doubt::Doubt;
@@ -285,6 +286,35 @@ impl Council {
         if let Some(queued) = self.requests.front_mut().filter(|it| it.id == request) {
             queued.gone = gone;
         }
+    }
+
+    /// A peer's summary shows a later decree. Force would give that number to another, so it is
+    /// refused, unless it was told that this member is gone.
+    pub fn on_peer_ahead(&mut self, member: MemberId, address: SocketAddr) {
+        if self.requests.front().is_some_and(|it| !it.gone.contains(&member))
+            && let Some(survey) = self.attempt.as_mut().and_then(Attempt::as_survey)
+        {
+            survey.ahead = Some(address);
+        }
+    }
+
+    /// A member's summary shows no later decree, which is all that force asks of one that is no voter.
+    pub fn on_peer_level(&mut self, member: MemberId) {
+        if let Some(survey) = self.attempt.as_mut().and_then(Attempt::as_survey) {
+            survey.awaited.remove(&member);
+        }
+    }
+
+    /// If a survey has run long enough for answers to come, the members that have given none.
+    pub fn unsurveyed(&mut self, now: Micros) -> Option<Vec<MemberId>> {
+        let attempt = self.attempt.as_mut()?;
+        attempt.as_survey()?;
+        let canvass = &attempt.canvass;
+        let is_silent = |id: &MemberId| {
+            !canvass.answers.contains_key(id) && !canvass.elsewhere.contains_key(id)
+        };
+        (now >= canvass.started + attempt::SURVEY / 6)
+            .then(|| canvass.asked.iter().copied().filter(is_silent).collect())
     }
 
     pub fn on_message(&mut self, now: Micros, from: MemberId, message: Message, ledger: &Ledger) {
@@ -568,6 +598,7 @@ impl Council {
             Progress::NothingToDo => self.rest_until = now + ORPHAN,
             Progress::MajorityAnswers => self.refuse_force(Refusal::MajorityAnswers),
             Progress::Unheard(members) => self.refuse_force(Refusal::Unheard(members)),
+            Progress::Behind(peer) => self.refuse_force(Refusal::Behind(peer)),
         }
         self.attempt = None;
     }

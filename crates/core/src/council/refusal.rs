@@ -1,5 +1,7 @@
 //! What a client is told when no decree comes of its request.
 
+use std::net::SocketAddr;
+
 use crate::ids::MemberId;
 
 /// Why a request did not succeed. Only after `Undecided` can it still take effect.
@@ -25,6 +27,10 @@ pub enum Refusal {
     MajorityAnswers,
     #[error("nothing changed: members that are not voters are silent too: {0:?}")]
     Unheard(Vec<MemberId>),
+    #[error(
+        "nothing changed: the node at {0} holds decrees that this one lacks, so force here would fork the fleet. Try again once this node has caught up, or use force on that one. If that one waits at its start for members that are gone, start it once with --trust-disk"
+    )]
+    Behind(SocketAddr),
     #[error(
         "nothing changed: the voters agreed on a decree that this node cannot apply: a seal, after which a rolled-back disk spread older writes; if every node says so, retire that disk's member with force"
     )]

@@ -85,6 +85,7 @@ impl Engine {
         } else if self.fork.peers.get(&from).is_some_and(|(member, _)| *member != sender) {
             self.fork.peers.remove(&from);
         }
+        self.note_decree_of(peer, its);
     }
 
     /// Whether a summary's sender is known to have passed other decrees than this node.

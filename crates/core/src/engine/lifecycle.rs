@@ -88,6 +88,7 @@ impl Engine {
             if self.is_ready() {
                 self.do_chores(steady);
                 self.tick_liveness(now);
+                self.help_survey(steady);
             }
             // Until others are seated, the loss of this one disk would stop all joins.
             let awaits_seats =

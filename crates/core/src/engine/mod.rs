@@ -11,6 +11,7 @@ mod clock;
 mod double;
 mod entry;
 mod feeds;
+mod force;
 mod forecast;
 mod fork;
 mod frames;
@@ -102,6 +103,7 @@ pub struct Engine {
     obstacle: Option<Obstacle>,
     double: Double,
     fork: Fork,
+    ahead: force::Ahead,
     admissions: Admissions,
     overlay: Overlay,
     pushes: u64,
@@ -173,6 +175,7 @@ impl Engine {
             obstacle: None,
             double: Double::new(member, origin, card.address, &ledger),
             fork: Fork::default(),
+            ahead: Default::default(),
             admissions: Admissions::default(),
             gate: Some(Gate::new(now.steady, me, &ledger, has_seeds, doubt)),
             overlay: Overlay::new(card.address, &card.region, rng.u64(..), now.steady),

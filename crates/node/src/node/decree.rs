@@ -205,6 +205,7 @@ impl Node {
             | Refusal::TooFewLeft
             | Refusal::MajorityAnswers
             | Refusal::Unheard(_)
+            | Refusal::Behind(_)
             | Refusal::Blocked => Code::Conflict,
             Refusal::Undecided => Code::UnknownOutcome,
         };

@@ -302,6 +302,7 @@ impl World {
             Err(Refusal::Running(_)) => "reply: the member is running",
             Err(Refusal::MajorityAnswers) => "reply: force refused",
             Err(Refusal::Unheard(_)) => "reply: members unheard",
+            Err(Refusal::Behind(_)) => "reply: a peer has later decrees",
             Err(Refusal::Undecided) => "reply: undecided",
         });
         match &result {

@@ -4,9 +4,9 @@ use meshrow_core::council::Refusal;
 use meshrow_core::ids::SECOND;
 use meshrow_sim::network::Host;
 use meshrow_sim::world::Statement::Upsert;
-use meshrow_sim::world::World;
+use meshrow_sim::world::{Settings, World, address};
 
-use crate::stage::{Outcome, Stage, play};
+use crate::stage::{Outcome, Stage, play, play_with};
 
 const MAJORITY: [Host; 3] = [0, 1, 2];
 const FORCED: [Host; 2] = [3, 4];
@@ -118,5 +118,79 @@ fn force_waits_for_a_member_that_is_no_voter_and_may_hold_the_lost_voters_last_d
         let request = world.force_without(asked, vec![gone]);
         assert!(matches!(world.reply_to(request)?, Some(Ok(_))));
         world.until("everywhere", |world| world.holders(7) == world.living())
+    });
+}
+
+/// The majority changes the schema, and writes more than its logs keep.
+fn leave_behind(world: &mut World, holder: Host) -> Outcome {
+    for key in 100..160 {
+        world.commit(0, Upsert(1, key))?;
+    }
+    world.must_change_schema(0)?;
+    let write = world.commit(0, Upsert(1, 7))?;
+    world.until("held", |world| world.disk(holder).ledger.holds(write))
+}
+
+#[test]
+fn force_is_refused_while_a_voter_that_waits_at_its_start_has_later_decrees() {
+    play_with(5, &Settings { log_limit: 16, ..Settings::default() }, |world| {
+        world.until("seated", |world| world.disk(4).ledger.voters().len() == 5)?;
+        let lost = MAJORITY.map(|host| world.disk(host).member).to_vec();
+        let cut = world.isolate(&[4]);
+        leave_behind(world, 3)?;
+        MAJORITY.into_iter().for_each(|host| drop(world.destroy(host)));
+        world.reboot(3);
+        world.run(SECOND)?;
+        world.network.heal(cut);
+        world.boot(3);
+        world.run(15 * SECOND)?;
+
+        let request = world.force_without(4, lost.clone());
+        assert_eq!(world.reply_to(request)?, Some(Err(Refusal::Behind(address(3)))));
+        world.trust(3);
+        world.until("everywhere", |world| world.holders(7) == world.living())?;
+        let request = world.force_without(4, lost);
+        assert!(matches!(world.reply_to(request)?, Some(Ok(_))));
+        Ok(())
+    });
+}
+
+#[test]
+fn force_is_refused_while_a_member_that_joined_unseen_has_later_decrees() {
+    let settings = Settings { log_limit: 16, transfer: 20 * SECOND, ..Settings::default() };
+    play_with(3, &settings, |world| {
+        world.until("seated", |world| world.disk(2).ledger.voters().len() == 3)?;
+        let lost = [0, 1].map(|host| world.disk(host).member).to_vec();
+        let newcomer = world.add_host();
+        let cut = world.network.cut([2].into(), [0, 1, newcomer].into(), true);
+        world.start(newcomer)?;
+        leave_behind(world, newcomer)?;
+        [0, 1].into_iter().for_each(|host| drop(world.destroy(host)));
+        world.run(SECOND)?;
+        world.network.heal(cut);
+        world.run(2 * SECOND)?;
+
+        // It passes only if the snapshot comes in time.
+        let request = world.force_without(2, lost);
+        world.reply_to(request)?;
+        world.until("everywhere", |world| world.holders(7) == world.living())
+    });
+}
+
+#[test]
+fn force_goes_on_with_a_member_that_waits_at_its_start_and_has_no_later_decree() {
+    play(9, |world| {
+        world.until("seated", |world| world.disk(0).ledger.voters().len() == 7)?;
+        world.run(10 * SECOND)?;
+        let votes = |host: &Host| world.disk(0).ledger.voters().contains(&world.disk(*host).member);
+        let (voters, others): (Vec<_>, Vec<_>) = world.hosts().partition(votes);
+        voters[..5].iter().for_each(|host| drop(world.destroy(*host)));
+        world.reboot(others[0]);
+        world.boot(others[0]);
+        world.run(10 * SECOND)?;
+        assert!(!world.answers(others[0]));
+        let request = world.force_without(voters[6], Vec::new());
+        assert!(matches!(world.reply_to(request)?, Some(Ok(_))));
+        Ok(())
     });
 }

@@ -308,6 +308,20 @@ fn names_mean_the_members_that_had_them_when_the_command_began() {
 }
 
 #[test]
+#[should_panic = "it went past a voter that was not named"]
+fn known_issue_that_force_takes_every_silent_voter_for_gone() {
+    let shell = Shell::with_nodes(5);
+    let members = || shell.run(&["member", "list", "--json"]).json()["members"].clone();
+    converges("all vote", || members().as_array().unwrap().iter().all(|it| it["voter"] == true));
+    shell.fleet.kill("n2,n3,n4").unwrap();
+    let outcome = shell.run(&["member", "retire", "n3", "n4", "--force"]);
+    assert!(
+        outcome.code == 1 && outcome.err.contains("n2"),
+        "it went past a voter that was not named"
+    );
+}
+
+#[test]
 fn a_retired_nodes_unsent_write_is_listed_and_replayed() {
     let shell = Shell::with_nodes(3);
     shell.run(&["exec", NOTES]).ok();

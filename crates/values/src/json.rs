@@ -16,6 +16,8 @@ const MAX_VALUES: usize = 500_000;
 const EXPONENT_VALUES: usize = 20;
 /// What comparing two short values takes.
 const COMPARISON_STEPS: u64 = 16;
+/// A search in an array may be ahead of an even use of its steps by this part of them.
+const HEAD_START: u64 = 32;
 
 #[derive(PartialEq)]
 pub(crate) enum Jsonb<'a> {
@@ -113,8 +115,8 @@ impl<'a> Jsonb<'a> {
         }
     }
 
-    /// The operator `@>`, unless it takes more than `steps`. Only at the top may an array contain a
-    /// bare value.
+    /// The operator `@>`, unless it is on course to take more than `steps`. Only at the top may an
+    /// array contain a bare value.
     pub fn contains(&self, part: &Self, is_top: bool, steps: &mut u64) -> Option<bool> {
         *steps = steps.checked_sub(part.steps_to_compare())?;
         match (self, part) {
@@ -129,8 +131,11 @@ impl<'a> Jsonb<'a> {
             }
             (Self::Array(own), Self::Array(wanted)) => {
                 // Elements tend to come in the same order, so each search starts at the last match.
-                let mut at = 0;
-                'wanted: for value in wanted {
+                let (mut at, given) = (0, *steps);
+                'wanted: for (found, value) in (0..).zip(wanted) {
+                    if given - *steps > given / HEAD_START + given / wanted.len() as u64 * found {
+                        return None;
+                    }
                     for next in (at..own.len()).chain(0..at) {
                         if own[next].contains(value, false, steps)? {
                             at = next;
@@ -205,4 +210,23 @@ pub(crate) fn type_name(text: &str) -> Result<&'static str> {
 
 pub(crate) fn array_length(text: &str) -> Result<usize> {
     elements(bounded(text)?).map(|items| items.len())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_search_is_given_up_early_only_if_its_steps_cannot_last() {
+        let forwards = format!("{:?}", Vec::from_iter(0..1000));
+        let backwards = format!("{:?}", Vec::from_iter((0..1000).rev()));
+        let (whole, part) = (Jsonb::parse(&forwards).unwrap(), Jsonb::parse(&backwards).unwrap());
+        let needed = 1000 * 1000 * COMPARISON_STEPS;
+        assert_eq!(whole.contains(&part, true, &mut (needed + needed / 100)), Some(true));
+
+        let given = needed / 10;
+        let mut left = given;
+        assert_eq!(whole.contains(&part, true, &mut left), None);
+        assert!(given - left < given / 20, "it took {} of {given} steps", given - left);
+    }
 }

@@ -104,6 +104,15 @@ fn queries_that_always_overlap_do_not_grow_the_wal() {
 
 #[test]
 fn live_totals_do_not_grow_the_wal() {
+    // Reads that were timed under a load which then passed were too short to overlap.
+    let mut steps = 0;
+    while let Some(more) = churn_beside_live_totals(steps) {
+        steps = more;
+    }
+}
+
+/// Reads take at least this many steps. Gives a greater number if they turned out too short.
+fn churn_beside_live_totals(least_steps: u64) -> Option<u64> {
     let dir = tempfile::tempdir().unwrap();
     let node = start(dir.path(), &[]);
     let http = &node.http;
@@ -115,7 +124,8 @@ fn live_totals_do_not_grow_the_wal() {
             numbers(steps)
         )
     };
-    let steps = steps_of_a_long_read(http, |steps| total(steps, 0));
+    let steps_now = || steps_of_a_long_read(http, |steps| total(steps, 0));
+    let steps = steps_now().max(least_steps);
     let subscribe = |at| http.agent.post(&url).send(json!(total(steps, at)).to_string()).unwrap();
     let streams: Vec<_> = (0..16).map(subscribe).collect();
     let most = churn_beside(http, &file_of(http), 400, 0, || {});
@@ -125,6 +135,7 @@ fn live_totals_do_not_grow_the_wal() {
             std::io::BufRead::lines(std::io::BufReader::new(stream.into_body().into_reader()));
         assert!(lines.any(|line| line.unwrap().contains(&format!("[1400,{at}]"))));
     }
+    Some(steps_now()).filter(|now| *now > 2 * steps)
 }
 
 #[test]

@@ -224,16 +224,26 @@ fn has_thread(node: &Confined, stat: &str) -> bool {
     threads.flatten().flat_map(line).any(|line| line.contains(stat))
 }
 
+/// The time for which the node has had a core. Unlike the clock's, it does not grow with the machine's load.
+fn cpu_time(node: &Confined) -> Duration {
+    let stat = std::fs::read_to_string(format!("/proc/{}/stat", node.process.child.id())).unwrap();
+    let user_and_system = stat.rsplit_once(") ").unwrap().1.split(' ').skip(11).take(2);
+    Duration::from_millis(10) * user_and_system.map(|it| it.parse::<u32>().unwrap()).sum()
+}
+
 fn assert_stops_at_its_time_limit(calls: &str) {
     let node = Confined::start();
     let sql = format!("WITH t(d) AS MATERIALIZED (SELECT ?1) SELECT ?2, {calls} FROM t");
     let query = json!([sql, [long_document(), "$.z"]]);
     node.post("/v1/queries?timeout=2", query).refused(408, "timeout", "time");
+    let before = cpu_time(&node);
     let is_idle = |_: &_| {
         std::thread::sleep(Duration::from_millis(100));
         !has_thread(&node, "(clients) R")
     };
     assert!((0..200).filter(is_idle).nth(15).is_some(), "the query still runs");
+    let spent = cpu_time(&node) - before;
+    assert!(spent < Duration::from_secs(3), "the query still runs for {spent:?}");
     node.assert_unharmed();
 }
 

@@ -51,3 +51,25 @@ To starve a test, we pinned it to two cores beside 12 or 20 busy loops.
 | Idle frames that grew 21% | They grew from about 63 bytes to between 64 and 67 in twelve runs. In the simulator no kind of frame grows by more than a byte in 16 replacements. We saw bursts the size of full probes up to 25 s after the last busy moment. The check starts to count after 10 s, and those would explain the figure |
 | The benchmark's resets in the blackout | The driver keeps its pool of connections across a node's restart, and excuses only requests that span one. So each connection that a power cut left open fails one later request. That is from reading the code, since staging it needs separate machines |
 | A run of 50 joiners that was stopped | We found no record of it beyond the mention, and did not run it again |
+
+## A second reading of changed tests
+
+A model that had written none of these changes read them, and planted bugs where it could.
+
+| Change | Verdict |
+|---|---|
+| A clone's staleness | It is milder only where an operator vouched for a clone, and no node can do better there. A node that asks too few voters fails 10 of 120 seeds under either check. Seed 2007000047 now passes the old check too, so its test no longer stages the case |
+| The live totals' shorter reads | Weaker: with 10,000 steps, as after a passing load, a node that makes no gap passed. The test now times the read again at its end, and repeats with longer reads if they were too short. That node then reached 413 MiB |
+| 20 s for a query to stop | Weaker: a node that stopped 10 s late passed. The earlier 3 s fails a sound node under load, so the test now also allows only 3 s of CPU. A sound node took at most 0.53 s, and the late one failed |
+| `stop_after_a_cut` | The last edit is stricter. It fails if six stopping peers are enough |
+| `retries` with 100 MB, and its wait for the cuts | As strict. One test fails if keys are not learned, and one if a snapshot is taken to save time |
+| The power cut that removes marks | As strict. The old staging is now a test that the fleet decides, which 033c57f fails |
+| Waiting for every thread, starting without earlier images, and three images of one moment | As strict, by reading only. The assertions are unchanged |
+| The operator vouches for an image that no proven member is left to guarantee | Milder, because the system now waits there. That is a recorded cost of a fix. The 300 seeds of the expected failure that went with it all pass |
+
+Two planted bugs pass the scripted histories and 500 seeds of voters' troubles, under the old check of staleness as under the new:
+a voter that vouches for freshness while it accepts a change of voters, and an answer that counts before its decree is known.
+
+`a_call_that_could_take_hours…` failed under load because `@>` made all of its 2²⁹ comparisons before it refused, which took over 20 s.
+A search in an array now gives up once it is a 32nd of its steps ahead of an even pace. The test is unchanged, and that call took under 2 s at a load of 110.
+The cost is that a search is also refused if its first elements take over 2²⁴ comparisons, though the rest would have been quick.

@@ -48,5 +48,5 @@ region whose machines have all booted, or after a power cut from which a voter d
 [takes force if most voters do so](restored_majority_is_cast_out_for_good.md). An ordinary restart or boot waits no longer than before.
 
 **Tests.** In the simulator's `doubles::branches`, `a_newcomer_does_not_bring_the_fleet_a_write_that_only_restored_nodes_take` and those that call `catch_up_beside_a_branch`. Among the ledger's, those whose names start with `a_branch_`.
-On real processes, `an_image_that_catches_up_through_a_newcomer_does_not_bring_the_fleet_its_neighbours_branch`.
+We staged the first of the table's histories on real processes, and no row came back even without the rules: the image stepped down first.
 No test fails without the second rule alone, since the fourth covers its histories. `known_issue_two_images_that_vouch_for_each_other_pass_in_a_newcomers_snapshot` is expected to fail.

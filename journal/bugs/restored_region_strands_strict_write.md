@@ -16,7 +16,7 @@ The state is saved with the vote, since a second start of the process would othe
 **Cost, which is open.** After a power cut from which one voter does not return, strict writes stay unconfirmed until it does, an empty directory takes its place, or an operator uses force or `--trust-disk`.
 [Decrees wait then too](power_cut_stops_decrees.md). So do strict writes in a region whose machines have all booted while it is cut off. Status says so. The `vote` file has one more byte, and a boot saves it once more.
 
-**What it does not cover.** One proven holder vouches for the others. If its disk is lost before it has reached the fleet, and both other holders are images, the write is stranded. Nobody has staged that.
+**What it does not cover.** One proven holder vouches for the others. If its disk is lost before it has reached the fleet, and both other holders are images, [the write is stranded](images_proven_by_lost_origin_strand_strict_write.md).
 
 **Tests.** `nodes_that_boot_from_images_together_confirm_no_strict_write_among_themselves` on real processes, and `doubles::branches` in the simulator, whose random runs now check that no confirmed write is stranded in this way.
 `known_issue_a_fleet_that_returns_from_a_power_cut_without_one_voter_confirms_nothing` is expected to fail.

@@ -50,7 +50,7 @@ const MUTANTS: &[(&str, &str, &str, &str)] = &[
     ("open-gate", "engine/gate.rs", "self.goal.held.iter().all(reached)", "true"),
     ("trust-old-summaries", "engine/summaries.rs", "reply.tag.is_of(self.origin)", "true"),
     ("ask-no-voters", "engine/gate.rs", "heard.len() < self.voters_needed(held)", "false"),
-    ("ask-no-neighbours", "engine/gate.rs", "is_awaited(&member.card)", "false"),
+    ("ask-no-neighbours", "engine/gate.rs", "is_awaited(id, member)", "false"),
     ("one-admission-for-any-run", "engine/gate.rs", "it.origin == self.me.origin", "true"),
     ("reorder-a-copys-writes", "author.rs", "is_copy || it.1.member == *member", "it.1.member == *member"),
     ("no-grace", "engine/upkeep.rs", "*left == 0", "true"),

@@ -15,7 +15,7 @@ pub use self::doubt::Doubt;
 use self::doubt::Outsider;
 use super::Obstacle;
 use super::inbox::Inbox;
-use crate::control::{Candidate, Card};
+use crate::control::Candidate;
 use crate::council::majority;
 use crate::ids::{MILLI, MemberId, Micros, OriginId, SECOND};
 use crate::ledger::{Ledger, Member, Origin};
@@ -337,12 +337,14 @@ impl Gate {
         if let Some(silent) = self.short_of_voters(held) {
             return Passage::Closed(silent);
         }
-        let is_awaited = |card: &Card| {
+        let is_awaited = |id, Member { card, .. }: &Member| {
+            // A member that has joined since the last seal may have had no ping yet.
+            let may_be_up = held.admitted(id).is_some() || is_alive(card.address);
             !self.absent.contains(&card.address)
-                && waited < NEIGHBOUR_PATIENCE[usize::from(is_alive(card.address))]
+                && waited < NEIGHBOUR_PATIENCE[usize::from(may_be_up)]
         };
         let mut unheard = self.neighbours(held).filter(|it| !self.has_testified(it));
-        if unheard.any(|(_, member)| is_awaited(&member.card)) {
+        if unheard.any(|(id, member)| is_awaited(id, member)) {
             return Passage::Closed(Obstacle::Neighbours);
         }
         Passage::Open { alone: false }
@@ -453,6 +455,7 @@ impl Target {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::control::Card;
     use crate::replica::mark::Assurance;
     use crate::wire::Tag;
 

@@ -3,7 +3,7 @@
 use std::fs;
 use std::process::Command;
 use std::thread::sleep;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use meshrow_fleet::{Cut, Verb};
 use serde_json::json;
@@ -362,53 +362,4 @@ fn nodes_that_boot_from_images_together_confirm_no_strict_write_among_themselves
     });
     node.await_health();
     node.write_with("strict=true&timeout=90", "INSERT INTO items VALUES (7, 'kept')").ok();
-}
-
-#[test]
-fn an_image_that_catches_up_through_a_newcomer_does_not_bring_the_fleet_its_neighbours_branch() {
-    let fleet = TestFleet::up(9, 3);
-    await_voters(&fleet, 7);
-    fleet.pause("n2,n5").unwrap();
-    let restored = ["n2", "n5"].map(|name| {
-        let image = fleet.dir().join(format!("image-{name}"));
-        take_image(&fleet, name, &image);
-        (dir(&fleet, name), image)
-    });
-    fleet.n(0).write("INSERT INTO items VALUES (1, 'first')").ok();
-    fleet.n(0).write("DELETE FROM items").ok();
-    fleet.n(2).write("INSERT INTO items VALUES (2, 'later')").ok();
-    fleet.converge();
-    eventually("all have pruned", || fleet.all().iter().all(|it| it.status()["markers"] == 0));
-    // The mark of n2 keeps it waiting while n5 starts a branch.
-    let mark = mark_of(&fleet.n(5));
-    fleet.kill("n2,n5,n8").and_then(|_| fleet.partition("n2,n5,n8")).unwrap();
-    fs::remove_file(mark).and_then(|()| fs::remove_dir_all(dir(&fleet, "n8"))).unwrap();
-    for (home, image) in restored {
-        fs::remove_dir_all(&home).and_then(|()| fs::rename(image, home)).unwrap();
-    }
-    launch(&fleet, "n2,n5,n8");
-    fleet.n(5).await_health();
-    fleet.n(5).write("INSERT INTO items VALUES (1, 'unaware of the delete')").ok();
-    await_reason(&fleet.n(8), "admit it");
-
-    let names = |names: &str| names.split(',').map(String::from).collect();
-    let (from, to) = (names("n2,n5"), names("n0,n1,n3,n4,n6,n7"));
-    fleet.pause("n2,n5").and_then(|_| fleet.heal()).unwrap();
-    fleet.cut(Cut { from, to, ..Cut::default() }).and_then(|_| fleet.resume("n2,n5")).unwrap();
-    let pruned = fleet.n(0).status()["prune_point"].clone();
-    // The newcomer may start again before it has passed that on.
-    let limit = Instant::now() + Duration::from_secs(15);
-    eventually("n2 has its past back, or will not get it", || {
-        fleet.n(2).status()["prune_point"] == pruned || Instant::now() > limit
-    });
-    let limit = Instant::now() + Duration::from_secs(3);
-    eventually("n2 has had its chance to start", || {
-        fleet.n(2).query("", "SELECT 1").status == 200 || Instant::now() > limit
-    });
-    fleet.heal().unwrap();
-    let is_whole = |node: &Http| {
-        let reply = node.query("", "SELECT id FROM items");
-        reply.status == 200 && reply.rows() == json!([[2]])
-    };
-    eventually("all have the fleet's history", || fleet.all().iter().all(is_whole));
 }

@@ -145,3 +145,26 @@ fn a_newcomer_catches_up_with_a_neighbour_whose_start_has_yet_to_reach_the_voter
         Ok(())
     });
 }
+
+#[test]
+fn a_newcomer_gives_a_neighbour_that_has_just_joined_as_long_as_one_that_seems_to_be_up() {
+    play_with(7, &Settings { seeds: 3, ..Settings::default() }, |world| {
+        let first = world.add_host();
+        world.boot(first);
+        world.just_until(|world| world.disk(first).ledger.has_started(world.disk(first).member))?;
+        world.network.cut([first].into(), (0..7).collect(), true);
+        world.until("answering", |world| world.answers(first))?;
+        let write = world.commit(first, Upsert(1, 7))?;
+        world.pause(first);
+        let second = world.add_host();
+        world.boot(second);
+        let member = world.disk(second).member;
+        world.just_until(|world| world.disk(second).ledger.admitted(member).is_some())?;
+        world.run(2 * SECOND)?;
+        assert!(!world.answers(second), "it has given up on its neighbour");
+        world.resume(first);
+        world.just_until(|world| world.answers(second))?;
+        assert!(world.disk(second).ledger.holds(write));
+        Ok(())
+    });
+}

@@ -327,3 +327,44 @@ fn known_issue_two_images_that_vouch_for_each_other_pass_in_a_newcomers_snapshot
         });
     }
 }
+
+/// The third node of the region has missed what the images lack, so it takes their runs and proves them.
+#[test]
+#[should_panic(expected = "it is stranded")]
+fn known_issue_images_that_only_a_lost_origin_has_proven_strand_its_strict_write() {
+    play(6, |world, region @ [x, y, origin]| {
+        let cut = world.isolate(&[origin]);
+        world.run(SECOND)?;
+        let images = images_of(world, &[x, y]);
+        world.commit(x, Upsert(1, 1))?;
+        world.commit(y, Upsert(1, 2))?;
+        world.run(SECOND)?;
+        world.isolate(&region);
+        world.network.heal(cut);
+        boot_from(world, images)?;
+        world.run(3 * SECOND)?;
+        assert!(world.commit_strict(origin, Upsert(1, 7))?);
+        let member = world.disk(origin).member;
+        world.destroy(origin);
+        world.must_retire(0, member)?;
+        let outcome = world.converge();
+        assert!(outcome.is_ok() && world.holders(7).contains(&0), "it is stranded: {outcome:?}");
+        Ok(())
+    });
+}
+
+#[test]
+#[should_panic(expected = "OneSchema")]
+fn known_issue_images_of_all_the_first_voters_decide_beside_a_fleet_that_has_outgrown_them() {
+    play_with(3, &boots(), |world| {
+        world.run(30 * SECOND)?;
+        let images = images_of(world, &[0, 1, 2]);
+        let later = [(); 4].map(|()| world.add_host());
+        start_all(world, &later)?;
+        world.run(30 * SECOND)?;
+        world.isolate(&[0, 1, 2]);
+        boot_from(world, images)?;
+        world.run(5 * SECOND)?;
+        world.must_change_schema(0)
+    });
+}

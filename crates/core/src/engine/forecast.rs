@@ -75,6 +75,7 @@ pub struct Forecast {
     /// The bytes that are still to be applied, whether they are here or there.
     owed: u64,
     began: Micros,
+    trial_ends: Micros,
     moved_at: Micros,
     link: Speed,
     /// Counts only the time for which the writer had plenty to do.
@@ -92,6 +93,7 @@ impl Forecast {
             left: Left::default(),
             owed: 0,
             began: now,
+            trial_ends: now + TRIAL,
             moved_at: now,
             link: Speed::default(),
             writer: Speed::default(),
@@ -111,6 +113,11 @@ impl Forecast {
         (self.peer, self.left, self.moved_at) = (peer, left, now);
         self.owed = left.log_bytes.saturating_add(here);
         self.link.add(link);
+    }
+
+    /// No snapshot came. The replay is as late as it was, but has its turn before the next search.
+    pub fn postpone(&mut self, now: Micros) {
+        self.trial_ends = now + TRIAL;
     }
 
     pub fn set_loaded(&mut self, now: Micros, is_loaded: bool) {
@@ -148,7 +155,7 @@ impl Forecast {
         let allowed = (self.began.max(live_at) + patience).saturating_sub(now);
         // Speeds may mislead, and one snapshot must not lead to the next for ever.
         let is_late = replay > allowed.max(snapshot).max(2 * last_took);
-        (is_late && now >= self.began + TRIAL).then_some(self.peer)
+        (is_late && now >= self.trial_ends).then_some(self.peer)
     }
 }
 

@@ -322,6 +322,7 @@ impl Repair {
 
     /// After a partition of many sides one snapshot is not enough, so the next need not wait.
     pub fn on_installed(&mut self, now: Micros) {
+        self.forecast = None;
         self.on_snapshot_ended(now);
         (self.snapshot, self.merging_until) = (Snapshot::Unneeded(now), now + VIEW_LIFE);
     }
@@ -331,7 +332,8 @@ impl Repair {
             self.last_snapshot = (began, now);
         }
         self.snapshot = Snapshot::Unneeded(now + SNAPSHOT_RETRY);
-        (self.pulls, self.forecast) = (Pulls::default(), None);
+        self.pulls = Pulls::default();
+        self.forecast.iter_mut().for_each(|it| it.postpone(now));
         self.gaps.clear();
         self.trailing = None;
         self.scan_by(now);

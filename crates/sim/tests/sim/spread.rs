@@ -252,3 +252,9 @@ fn known_issue_a_machine_whose_clocks_all_stood_still_understates_its_staleness_
 fn a_trusted_clone_is_as_fresh_as_it_says_by_the_voters_that_it_knew() {
     scenario::run(2_007_000_047, None, 0).result.unwrap();
 }
+
+/// The node's disk syncs slowly, and its first search finds the only donor busy.
+#[test]
+fn a_replay_that_is_still_late_asks_for_a_snapshot_again() {
+    scenario::run(770_017, None, 0).result.unwrap();
+}

@@ -47,21 +47,14 @@ pub fn check(model: &Model, finding: &mut Finding) {
     let is_query = |via| !matches!(via, Via::File | Via::Write | Via::StrictWrite);
     let cut_off = judge(model, "read", reads(model, is_query), finding);
     finding.needs(cut_off, "reads on a cut-off node");
-    judge(model, "write of nothing", reads(model, |via| via == Via::Write), finding);
+    let empty = reads(model, |via| via == Via::Write).filter(|it| !is_fenced(model, it));
+    judge(model, "write of nothing", empty, finding);
 
     let plain = model
         .txns()
         .filter(|txn| !txn.large)
         .map(|txn| &txn.attempts[0])
-        .filter(|write| !write.strict && write.after.is_none())
-        .filter(|write| {
-            let is_refused =
-                write.reply.as_ref().is_err_and(|it| matches!(it.code(), "no_majority" | "57000"));
-            !(is_refused
-                && write.done - write.sent <= SLOW
-                && model.timeline.faults.iter().any(|fault| fault.began <= write.done)
-                && may_await_vote(model, write.node, write.sent, write.done))
-        });
+        .filter(|write| !write.strict && write.after.is_none());
     let writes = plain.map(|write| Request {
         node: write.node,
         sent: write.sent,
@@ -72,11 +65,19 @@ pub fn check(model: &Model, finding: &mut Finding) {
             _ => &write.conflicts[..write.conflicts.len().min(BLOCK_TRIES)],
         },
     });
-    let cut_off = judge(model, "write", writes, finding);
+    let cut_off = judge(model, "write", writes.filter(|it| !is_fenced(model, it)), finding);
     finding.needs(cut_off, "plain writes on a cut-off node");
 }
 
-/// Whether the node had a migration with rows under way, or one whose outcome its client never learnt.
+/// Whether the write got the one refusal that its node's undecided migration allows.
+fn is_fenced(model: &Model, write: &Request) -> bool {
+    write.failure.is_some_and(|it| matches!(it.code(), "no_majority" | "57000"))
+        && write.done - write.sent <= SLOW
+        && model.timeline.faults.iter().any(|fault| fault.began <= write.done)
+        && may_await_vote(model, write.node, write.sent, write.done)
+}
+
+/// Whether the node had a migration under way, or one whose outcome its client never learnt.
 fn may_await_vote(model: &Model, node: NodeId, sent: Time, done: Time) -> bool {
     model.migrations.iter().any(|it| {
         let is_unknown = it.reply.as_ref().is_err_and(Failure::may_have_committed);

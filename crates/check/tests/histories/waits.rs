@@ -56,6 +56,22 @@ fn a_write_may_be_refused_only_for_its_own_nodes_undecided_migration() {
 }
 
 #[test]
+fn a_write_of_nothing_may_be_refused_as_any_write_may_and_a_query_may_not() {
+    let cases: [(_, _, &[Promise]); 3] =
+        [(0, Via::Write, &NONE), (1, Via::Write, &[Local]), (0, Via::Http, &[Local])];
+    for (node, via, broken) in cases {
+        let mut script = Script::new();
+        script.fault(FaultKind::Loss, &[]);
+        script.read(0, &[]);
+        script.migrate(node, 100, Err(error("unknown_outcome")));
+        script.read(0, &[]);
+        let read = script.last_read();
+        (read.via, read.reply) = (via, Err(error("no_majority")));
+        assert_eq!(script.end(&[]), broken, "{node} {via:?}");
+    }
+}
+
+#[test]
 fn no_write_may_be_refused_for_a_migration_before_any_fault() {
     let mut script = Script::new();
     script.read(0, &[]);

@@ -55,7 +55,8 @@ pub struct Handover {
     schema: (u64, u64),
     /// What members are known to hold, the latest to say so first.
     seen: VecDeque<(MemberId, Summary)>,
-    /// The members that have spoken in this run, and since another directory could have taken their place.
+    /// The members that have spoken in this run, and since another directory or an older image
+    /// could have taken their place.
     intact: BTreeSet<MemberId>,
     /// The directories that have spoken, and not as members that have started.
     outsiders: BTreeSet<(SocketAddr, MemberId)>,
@@ -102,6 +103,15 @@ fn owes_nothing(ledger: &Ledger, intact: impl Fn(MemberId) -> bool) -> bool {
     ledger.position().is_sealed()
         && started >= ledger.members().count().min(STRICT_COPIES + 1)
         && (has_reported_schema || ledger.schema_stamp().time <= ledger.prune_point())
+}
+
+/// Whether a member may run on an image from before the rows that a seal says it holds. Any other
+/// that is behind the seal lacks only the decree.
+fn may_lack_sealed(member: MemberId, summary: &Summary, ledger: &Ledger) -> bool {
+    let is_lacked = |&(origin, version): &_| summary.version(origin) < version;
+    summary.prune_point < ledger.prune_point()
+        && (summary.standing == Standing::Starting
+            || ledger.holdings_of(member).iter().any(is_lacked))
 }
 
 fn newest_rows(ledger: &Ledger) -> Micros {
@@ -165,7 +175,11 @@ impl Handover {
         } else {
             self.forget(from, ledger);
             self.outsiders.remove(&(from, member));
-            self.intact.insert(member);
+            if may_lack_sealed(member, summary, ledger) {
+                self.intact.remove(&member);
+            } else {
+                self.intact.insert(member);
+            }
             self.seen.push_front((member, summary.clone()));
             let mut rank = 0;
             self.seen.retain(|(id, _)| {

@@ -4,9 +4,9 @@ use meshrow_core::control::Seal;
 use meshrow_core::ids::{MILLI, Micros, SECOND};
 use meshrow_sim::network::Host;
 use meshrow_sim::world::Statement::Upsert;
-use meshrow_sim::world::{Mode, World};
+use meshrow_sim::world::{Mode, Restore, Settings, World};
 
-use crate::stage::{Outcome, Stage, play};
+use crate::stage::{Outcome, Stage, play, play_with};
 
 /// Stops nodes that have no clients, and gives those that can be spared.
 fn stop(world: &mut World, hosts: &[Host]) -> Outcome<Vec<Host>> {
@@ -135,6 +135,34 @@ fn a_seal_is_no_proof_for_members_that_have_come_back_empty() {
             }
             (1..size).for_each(|host| world.boot(host));
             world.run(pause)?;
+            let spared = stop(world, &[0])?;
+            assert!(spared.is_empty() || world.holders(7).len() > 1, "only it has the row");
+            world.settings.transfer = SECOND;
+            Ok(())
+        });
+    }
+}
+
+#[test]
+fn a_seal_is_no_proof_for_members_that_have_booted_from_older_images() {
+    // Those that boot cut off take it for a power cut, and answer.
+    for (size, is_cut) in [(2, false), (3, false), (5, false), (2, true), (3, true), (5, true)] {
+        play_with(size, &Settings { log_limit: 2, ..Settings::default() }, |world| {
+            let images = Vec::from_iter((1..size).map(|host| (host, world.disk(host).clone())));
+            world.commit(0, Upsert(1, 7))?;
+            world.prune(0)?;
+            world.settings.transfer = 60 * SECOND;
+            for (host, image) in images {
+                world.restore(host, image, Restore::Undetected);
+                world.reboot(host);
+            }
+            (1..size).for_each(|host| world.boot(host));
+            if is_cut {
+                let cut = world.isolate(&[0]);
+                world.until("answering", |world| (1..size).all(|host| world.answers(host)))?;
+                world.network.heal(cut);
+            }
+            world.run(500 * MILLI)?;
             let spared = stop(world, &[0])?;
             assert!(spared.is_empty() || world.holders(7).len() > 1, "only it has the row");
             world.settings.transfer = SECOND;

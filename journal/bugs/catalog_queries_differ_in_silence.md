@@ -11,5 +11,6 @@
 
 `catalog::a_query_of_the_catalog_gets_postgresqls_answer_or_a_refusal`, in the PostgreSQL suite, shows them.
 
-**Open.** These queries are not translated, so their values have no types. A comparison, or a boolean under an alias, gives `0` or `1` when it is cast to text. `character_maximum_length` is NULL, since
+**Open.** These queries are not translated, so their values have no types. A comparison, or a boolean under an alias, gives `0` or `1` when it is cast to text, as does any boolean in `format`.
+`'t' = attnotnull` and `attnotnull IN ('t')` find no row. `character_maximum_length` is NULL, since
 every text column is described as `text`. `known_issues::known_issue_that_a_comparison_in_the_catalog_is_cast_to_a_digit` is expected to fail.

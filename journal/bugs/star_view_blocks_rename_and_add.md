@@ -8,7 +8,7 @@ adding to `r` a name that `s` had. PostgreSQL and the second release accept both
 **Cause.** [Writing the `*` out](ddl_differs_from_postgres_in_silence.md) gave bare names, also for columns whose names follow a rename.
 
 **Fix.** A `*` is written out where it meets a table, with that table's name before each column. Over a source that cannot gain columns it stays. Under `USING` or
-`NATURAL` the names are still bare. A `NATURAL JOIN` with no shared column, which made a translated view unreadable, now joins all rows.
+`NATURAL` only the shared names are bare. A first fix left all of those bare, which a second independent test found, with a `*` under `EXISTS` and `EXCEPT` that was passed over. A `NATURAL JOIN` with no shared column, which made a translated view unreadable, now joins all rows.
 
 **Cost.** As in PostgreSQL, a column that an inner `*` stands for cannot be dropped under the view.
 

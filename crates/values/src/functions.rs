@@ -440,7 +440,7 @@ pub fn becomes_another_number(text: &str) -> bool {
 }
 
 /// A column declared `JSON` turns a bare number into one of SQLite's, which must print the same.
-fn storable_json(text: &str) -> Result<Value> {
+pub fn storable_json(text: &str) -> Result<Value> {
     let reads_back = match (text.parse::<i64>(), text.trim_ascii().parse::<f64>()) {
         (Ok(integer), _) => integer.to_string() == text,
         (_, Ok(real)) => {

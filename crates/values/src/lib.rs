@@ -19,7 +19,9 @@ mod types;
 
 pub use cast::{cast, is_regular, normalise, parse, parse_bool, print_float};
 pub use error::{Error, Result};
-pub use functions::{becomes_another_number, install, is_inexact_key, is_long_number, time_bound};
+pub use functions::{
+    becomes_another_number, install, is_inexact_key, is_long_number, storable_json, time_bound,
+};
 pub use interval::Interval;
 pub use numeric::{numeric_from_binary, numeric_to_binary};
 pub use text::{like_to_glob, without_padding};

@@ -284,6 +284,15 @@ fn check_accepted(client: &mut Client, columns: &str) {
 }
 
 #[test]
+fn a_json_default_may_be_a_fraction_that_keeps_its_digits() {
+    let cluster = Cluster::empty(1, &[]);
+    let mut client = cluster.raw("n0");
+    let create = "CREATE TABLE q (k int PRIMARY KEY, x jsonb DEFAULT '1.5')";
+    client.simple(&format!("{create}; INSERT INTO q (k) VALUES (1)")).unwrap();
+    assert_eq!(client.simple("SELECT k FROM q WHERE x::text = '1.5'").unwrap().rows.len(), 1);
+}
+
+#[test]
 fn a_table_is_not_made_like_another() {
     let cluster = Cluster::empty(1, &[]);
     let like = table("a int") + "; CREATE TABLE r (LIKE q, id int PRIMARY KEY)";

@@ -73,6 +73,13 @@ known_issues! {
             "ALTER TABLE u ADD r real",
             "SELECT count(*) FROM v",
         ] => "1";
+    known_issue_that_a_join_in_parentheses_blocks_a_new_column:
+        [
+            "CREATE TABLE parts (k int PRIMARY KEY)",
+            "CREATE VIEW joined AS SELECT * FROM (t JOIN parts ON k = id)",
+            "ALTER TABLE parts ADD r real",
+            "SELECT count(*) FROM joined",
+        ] => "0";
     known_issue_that_a_computed_default_has_sqlites_clock:
         [
             "CREATE TABLE stamps (k int PRIMARY KEY, at text DEFAULT CURRENT_TIMESTAMP)",

@@ -13,6 +13,7 @@ const TABLES: &str = "
 const ADD_NOTE: &str = "ALTER TABLE b ADD note text";
 const ADD_BOTH: &str = "ALTER TABLE a ADD z int DEFAULT 1; ALTER TABLE b ADD z int DEFAULT 2";
 const RENAME: &str = "ALTER TABLE a RENAME note TO remark";
+const DROP_X: &str = "ALTER TABLE b DROP COLUMN x";
 const CORRELATED: &str = "SELECT id FROM a WHERE EXISTS (SELECT 1 FROM b WHERE note = 'n')";
 
 /// A view's query, and a change that leaves its rows as they are.
@@ -35,6 +36,10 @@ const KEPT: &[(&str, &str)] = &[
     ("SELECT id, note FROM a NATURAL JOIN b", "ALTER TABLE b ADD other int"),
     ("SELECT x * 2 AS twice FROM b NATURAL JOIN (SELECT note FROM a) n", RENAME),
     (CORRELATED, RENAME),
+    (CORRELATED, DROP_X),
+    ("SELECT * FROM b FULL JOIN (SELECT id, note FROM a) n USING (id)", ADD_NOTE),
+    ("SELECT * FROM a JOIN b USING (id, x)", ADD_NOTE),
+    ("SELECT id FROM a WHERE EXISTS (SELECT * FROM b EXCEPT SELECT 1, 2)", ADD_NOTE),
 ];
 /// With these SQLite would read the view in another way.
 const REFUSED: &[(&str, &str)] = &[
@@ -79,6 +84,30 @@ fn a_name_that_would_change_a_views_rows_is_refused() {
             "{query}, then {ddl}"
         );
     }
+}
+
+#[test]
+fn a_column_that_a_view_reads_is_not_dropped_though_its_name_would_find_another() {
+    let cluster = Cluster::empty(1, &[]);
+    let mut client = cluster.raw("n0");
+    for query in [
+        "SELECT id FROM a WHERE EXISTS (SELECT 1 FROM b WHERE x = 2)",
+        "SELECT id, note FROM a NATURAL JOIN b",
+    ] {
+        assert_eq!(change(&mut client, query, DROP_X).as_deref(), Some("0A000"), "{query}");
+    }
+}
+
+#[test]
+fn a_with_query_does_not_take_the_place_of_a_table_that_has_its_schema() {
+    let cluster = Cluster::empty(1, &[]);
+    let mut client = cluster.raw("n0");
+    client.simple(TABLES).unwrap();
+    let view = "CREATE VIEW v AS WITH b AS (SELECT id FROM public.a) SELECT id FROM public.b";
+    assert_eq!(client.simple(view).err().map(|failure| failure.state).as_deref(), Some("0A000"));
+    client.simple(&view.replace("public.b", "b")).unwrap();
+    let twice = "CREATE VIEW w AS WITH c AS (SELECT id, x AS a FROM public.b) SELECT c.id, a AS n FROM c CROSS JOIN public.a";
+    client.simple(twice).unwrap();
 }
 
 #[test]

@@ -59,7 +59,7 @@ impl Session {
             None => Ok(()),
             Some(view) => fail!(
                 NOT_SUPPORTED,
-                "giving a column this name is not supported while the view {} exists, whose rows it \
+                "this change to a column is not supported while the view {} exists, whose rows it \
                  would change. Drop that view first, and create it again with a table's name before \
                  each column and without NATURAL",
                 view.name

@@ -12,6 +12,7 @@ use super::columns::settle_columns;
 use super::dialect::{is_in_cast, plain, type_name};
 use super::lexer::starts_operand;
 use super::route::{is_sqlites, starts_escaped};
+use super::wildcards::with_names;
 use crate::error::{Result, fail};
 use crate::prepared::Request;
 use crate::translate::{Definitions, difference_in_query, is_opaque, needs_translation, query_of};
@@ -187,6 +188,16 @@ fn difference_by_types(request: Request) -> Option<String> {
         |words: &[&str]| outermost(tokens).find(|(_, it)| it.is_any(words)).map(|it| it.0 + 1);
     if starts_with(tokens, &["CREATE", "VIEW"]) {
         let query = Some(&tokens[after(&["AS"])?..]).filter(|query| !query.is_empty())?;
+        // The schema's name is not stored.
+        let defined = with_names(query);
+        let is_hidden = |words: &[Token]| {
+            words[0].is_any(&["public", "\"public\""])
+                && words[1].is(".")
+                && defined.contains(&words[2].unquoted().to_ascii_lowercase())
+        };
+        if query.windows(3).any(is_hidden) {
+            return Some("public before a name that a WITH query also has".to_owned());
+        }
         return difference_in_query(source, query, schema, reading);
     }
     let (table, items) = definitions(tokens)?;

@@ -57,12 +57,17 @@ pub(super) fn column_names(query: &str, schema: &Schema) -> Option<Vec<String>> 
     Some(schema.describe(query).ok()?.columns.into_iter().map(|(name, _)| name).collect())
 }
 
-/// All but those of `EXISTS (SELECT *`, whose columns make no difference.
+/// All but those of `EXISTS (SELECT *`, whose columns make no difference outside a `UNION` or its like.
 fn wildcards<'t>(query: &'t [Token<'t>]) -> Vec<Wildcard<'t>> {
     let wildcard = |last: usize| {
         let before = &query[..last];
         let previous = before.last().filter(|_| query[last].is("*"))?;
-        let is_unused = starts_with(&before[last.saturating_sub(3)..], &["EXISTS", "(", "SELECT"]);
+        let is_alone = || {
+            let words = &query[last..closing(query, last - 2).unwrap_or(last)];
+            !outermost(words).any(|(_, it)| it.is_any(&["UNION", "INTERSECT", "EXCEPT"]))
+        };
+        let is_unused = starts_with(&before[last.saturating_sub(3)..], &["EXISTS", "(", "SELECT"])
+            && is_alone();
         if is_unused || !previous.is_any(&["SELECT", "DISTINCT", "ALL", ",", "."]) {
             return None;
         }
@@ -106,13 +111,19 @@ fn source<'t>(rest: &'t [Token<'t>]) -> Option<Source<'t>> {
     Some(Source { name: name.filter(|_| end == 0).map(Token::unquoted), qualifier: alias.or(name) })
 }
 
-/// Whether a `WITH` clause of the query may define this name.
-fn is_defined(name: &str, query: &[Token]) -> bool {
-    query.windows(3).any(|words| {
-        words[0].is_any(&["WITH", "RECURSIVE", ","])
-            && words[2].is_any(&["AS", "("])
-            && words[1].unquoted().eq_ignore_ascii_case(name)
-    }) && query.iter().any(|it| it.is("WITH"))
+/// The names that the query's `WITH` clauses define, in lower case.
+pub(super) fn with_names(query: &[Token]) -> HashSet<String> {
+    let defines = |at: usize| {
+        let has_columns = starts_with(&query[at + 1..], &["("]);
+        let end = if has_columns { closing(query, at + 1) } else { Some(at) };
+        let rest = end.map_or(&[][..], |end| &query[end + 1..]);
+        query[at - 1].is_any(&["WITH", "RECURSIVE", ","])
+            && matches!(rest, [word, body, ..] if word.is("AS") && body.is_any(&["(", "NOT", "MATERIALIZED"]))
+    };
+    (1..query.len())
+        .filter(|&at| defines(at))
+        .map(|at| query[at].unquoted().to_ascii_lowercase())
+        .collect()
 }
 
 /// Whether a later column can appear in this table or view.
@@ -154,7 +165,9 @@ impl<'t> Wildcard<'t> {
             return Some(self.text(query));
         }
         let merges = outermost(self.from).any(|(_, it)| it.is_any(&["USING", "NATURAL"]));
-        if merges || open.iter().flatten().any(|name| is_defined(name, query)) {
+        let defined = with_names(query);
+        if merges || open.iter().flatten().any(|name| defined.contains(&name.to_ascii_lowercase()))
+        {
             return None;
         }
         let list = |(source, open): (&Source, Option<&String>)| {
@@ -168,12 +181,30 @@ impl<'t> Wildcard<'t> {
     /// A list of the names that it has now. No `WITH` but the first of `query` may be in its view.
     fn by_name(&self, query: &[Token], schema: &Schema) -> Option<String> {
         let with = render(&query[..outermost(query).find(|(_, it)| it.is("SELECT"))?.0]);
-        let alone = format!("{with} SELECT {} FROM {}", self.text(query), render(self.from));
-        let names = column_names(&alone, schema)?;
+        let names_of = |item: &str| {
+            column_names(&format!("{with} SELECT {item} FROM {}", render(self.from)), schema)
+        };
+        let names = names_of(&self.text(query))?;
         // Two tables' columns of one name cannot be told apart by it.
         let distinct: HashSet<_> = names.iter().map(|it| it.to_ascii_lowercase()).collect();
         let prefix = render(&query[self.first..self.last]);
-        (distinct.len() == names.len()).then(|| listed(&prefix, &names))
+        let shown_by = |source: &Source| {
+            let prefix = format!("{}.", source.qualifier?.text);
+            Some((names_of(&format!("{prefix}*"))?, prefix))
+        };
+        let sources: Option<Vec<_>> =
+            self.sources().and_then(|all| all.iter().map(shown_by).collect());
+        // Only a column that a join merges goes without its table, since a later one may get its name.
+        let item = |name: &String| {
+            let mut owners = sources
+                .iter()
+                .flatten()
+                .filter(|it| it.0.iter().any(|it| it.eq_ignore_ascii_case(name)));
+            let owner = owners.next().filter(|_| owners.next().is_none());
+            listed(owner.map_or(&prefix, |it| &it.1), std::slice::from_ref(name))
+        };
+        (distinct.len() == names.len())
+            .then(|| names.iter().map(item).collect::<Vec<_>>().join(", "))
     }
 }
 

@@ -266,7 +266,7 @@ impl<'a> Translator<'a> {
                     Type::Bytes => false,
                     Type::Text => Padding::of(declared).keeps(text),
                     Type::Float8 => text.trim().parse().is_ok_and(f64::is_finite),
-                    _ => !to.is_json() || !meshrow_values::becomes_another_number(text),
+                    _ => !to.is_json() || meshrow_values::storable_json(text).is_ok(),
                 };
                 !is_kept || in_zone(self.reading) != in_zone(&Reading::default())
             }

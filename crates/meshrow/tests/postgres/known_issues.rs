@@ -78,7 +78,7 @@ known_issues! {
             "CREATE TABLE parts (k int PRIMARY KEY)",
             "CREATE VIEW joined AS SELECT * FROM (t JOIN parts ON k = id)",
             "ALTER TABLE parts ADD r real",
-            "SELECT count(*) FROM joined",
+            "SELECT count(r) FROM parts",
         ] => "0";
     known_issue_that_a_computed_default_has_sqlites_clock:
         [

@@ -61,7 +61,7 @@ The node first asks the voters for their latest decree, so one that is cut off r
 
 This wait is the one place where promise 10 gives way, so we looked for a way out once more, and found none. Once a voter has the decree, its rows can be
 neither withdrawn nor made again. A write to the same rows that is acknowledged before the outcome is known then cannot be put in series with them, in either order.
-So the node must lose an acknowledged update, wait, or refuse. The brief puts an acknowledged write before availability. Refusing would fail clients that never retry,
+So the node must lose an acknowledged update, wait, or refuse. The project's requirements put an acknowledged write before availability. Refusing would fail clients that never retry,
 to spare them a wait of one round of votes. Making the decree count only once its author confirms it moves the problem: if the author is lost, another decree must cancel
 it, and that can race a confirmation which some nodes have already shown.
 

@@ -98,7 +98,7 @@ Each half was one node, which wrote 32.5M changes, so each was both donor and re
 | Four | 28.9 | 163 | 4.2 |
 | Two, with writes paused | 29.0, 34.3 | 129 | |
 
-**So on two cores this reunion can break the promise of 30 s.** One more such run, under a profiler, took 50 s; its donor stood nearly still for 20 s, and we did not find why. The changes have 235 MB before compression.
+**So on two cores this reunion can break the promise of 30 s.** One more such run, under a profiler, took 50 s; its donor stood nearly still for 20 s, and we did not find why. No test shows this, since it depends on the machine's speed. The changes have 235 MB before compression.
 A node spends 13.5 CPU-seconds reading them out, 11 judging the other side's, 18.5 writing them and 4 installing, and no function has over 3% of that.
 
 ## The figures in full

@@ -1,6 +1,6 @@
 # The manual's exceptions
 
-A model listed every place where the manual of f7a35ee promised less than the brief, and every pair of pages that disagreed. There were 99 and 16.
+A model listed every place where the manual of f7a35ee promised less than the project's requirements, and every pair of pages that disagreed. There were 99 and 16.
 This is what became of those that described a lost write or a wrong answer. The others were about time, limits, upgrades or access.
 
 ## Gone with a fix
@@ -39,5 +39,5 @@ Each has a line in the README.
 
 ## The contradictions
 
-In every case one page had left out an exception that the other gave. Both now say the same. The promises of [the guarantees](../docs/guarantees.md) are as the brief has them,
+In every case one page had left out an exception that the other gave. Both now say the same. The promises of [the guarantees](../docs/guarantees.md) are as the requirements have them,
 and point to the known issues for the cases that break them.

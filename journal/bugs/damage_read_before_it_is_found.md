@@ -1,6 +1,6 @@
 # Damage can be read before the node has found it
 
-Open. Found by a model's comparison of the manual with the brief, and staged on real processes. No fix was tried, for the reasons below.
+Open. Found by a model's comparison of the manual with the project's requirements, and staged on real processes. No fix was tried, for the reasons below.
 
 | How it shows | Cause | Why it is open |
 |---|---|---|
@@ -10,4 +10,5 @@ Open. Found by a model's comparison of the manual with the brief, and staged on 
 
 The audit does not mend a row of over 2 MiB, or one on which the peers do not agree enough. It warns of those.
 
-**Tests.** The three in `crates/meshrow/tests/node/damage/unnoticed.rs` are expected to fail.
+**Tests.** `known_issue_that_another_program_reads_a_flipped_value_until_the_node_finds_it`, `known_issue_that_the_rescue_of_a_damaged_file_imports_a_flipped_value` and
+`known_issue_that_a_node_answers_with_a_row_that_was_wrong_when_it_was_written` are expected to fail.

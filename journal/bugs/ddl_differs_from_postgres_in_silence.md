@@ -16,5 +16,5 @@ All were on the PostgreSQL port. The fixes apply to new DDL in its own dialect, 
 
 ## Open
 
-A table that is older, or was made in SQLite's dialect, can still have such a key, and two spellings of a value are two rows there. The test is
-`known_issues::known_issue_that_an_inet_key_from_sqlites_dialect_is_compared_as_text`.
+A table that is older, or was made in SQLite's dialect, can still have such a key, and two spellings of a value are two rows there.
+`known_issues::known_issue_that_an_inet_key_from_sqlites_dialect_is_compared_as_text` is expected to fail.

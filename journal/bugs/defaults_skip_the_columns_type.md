@@ -9,4 +9,4 @@ whose digits would change, and `'Infinity'`. `definitions::values_that_sqlite_wo
 
 **Open.** `CURRENT_TIMESTAMP` as the default of a `TEXT` column, or inside an expression, is in UTC and in whole seconds. A generated value may be longer than its `VARCHAR(n)`.
 We did not try a fix. Other programs compute generated columns too, so only a refusal is possible there, and it would hit common definitions that are right for their data.
-The tests for these are in `crates/meshrow/tests/postgres/known_issues.rs`, and are expected to fail.
+`known_issue_that_a_computed_default_has_sqlites_clock` and `known_issue_that_a_generated_value_ignores_its_length`, in the PostgreSQL suite, are expected to fail.

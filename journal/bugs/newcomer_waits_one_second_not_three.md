@@ -8,8 +8,11 @@
 
 **Fix.** A neighbour that has joined since the last seal gets the 3 s. An older one that seems to be down still gets 1 s, and the manual now says so.
 A first fix covered only a neighbour whose start had yet to spread, and the finder's script still failed. With this one it passed once in two runs. In the other the newcomer answered after 1.8 s.
-We guess that a seal had passed meanwhile, and did not trace it. Giving every silent neighbour 3 s would slow each join beside a dead node.
+We guess that a seal had passed meanwhile, and did not trace it.
+
+**Still open.** A neighbour that seems to be down, and has not joined since the last seal, gets 1 s. If it was only paused, the newcomer can answer without a write that this neighbour alone holds.
+Giving every silent neighbour 3 s would slow each join beside a dead node. No test shows this, since on real processes it depends on timing.
 
 **Cost.** A join takes 2 s longer beside a neighbour that has joined since the last seal and is silent.
 
-**Test.** `a_newcomer_gives_a_neighbour_that_has_just_joined_as_long_as_one_that_seems_to_be_up`, in the simulator's `latecomers`.
+**Test** of the fix: `a_newcomer_gives_a_neighbour_that_has_just_joined_as_long_as_one_that_seems_to_be_up`, in the simulator's `latecomers`.

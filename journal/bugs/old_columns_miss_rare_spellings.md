@@ -26,6 +26,6 @@ once had, such as `-00:44:30`. The first two now have ranges of their own, which
 distinct value. For a time before 2007, the offsets come from the list of zones.
 
 **Still open.** An insert does not recognize a stored key with an offset that no time zone had at that time, such as `+00:07`. There are 115,199 offsets, so only reading
-32 hours of rows for each insert would find them all. `spellings::tests::known_issue_…` in the values crate shows it.
+32 hours of rows for each insert would find them all. `known_issue_that_a_time_with_an_offset_of_no_zone_is_missed`, in the values crate, is expected to fail.
 
 **Tests.** `typed::an_index_finds_every_spelling_…` in the PostgreSQL suite, `upgrade_typed`, and those of `spellings` in the values crate.

@@ -12,4 +12,4 @@ another's open files only if it may trace that process.
 
 **What to do.** Wipe before you stop the node, run the program as the node's user, or [compare the inode](../../docs/sql.md).
 
-**Test.** `known_issue_that_another_users_program_reads_a_file_that_was_wiped_while_the_node_was_down`, which needs root.
+**Test.** `known_issue_that_another_users_program_reads_a_file_that_was_wiped_while_the_node_was_down` is expected to fail. It needs root.

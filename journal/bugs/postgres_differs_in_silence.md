@@ -25,7 +25,7 @@ The tests are in `crates/meshrow/tests/postgres/exact.rs`. An ignored one checks
 
 ## Open
 
-Each has a test that is expected to fail in `crates/meshrow/tests/postgres/known_issues.rs`.
+`known_issue_that_a_real_has_double_precision`, `known_issue_that_an_integer_holds_64_bits` and `known_issue_that_one_word_of_sqlites_makes_null_of_a_division_by_zero`, in the PostgreSQL suite, are expected to fail.
 
 | How it shows | Why it stays |
 |---|---|

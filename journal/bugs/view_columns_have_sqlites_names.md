@@ -9,4 +9,4 @@ now refused. `definitions::a_new_columns_name_keeps_its_case_only_in_quotes` and
 In each case SQLite gives the name. An alias, or a name in lower case, avoids all three.
 
 We did not try a fix. Storing other names would change what HTTP, the file and programs of the second release see, and would make such views differ from their schema files.
-The tests for these are in `crates/meshrow/tests/postgres/known_issues.rs`, and are expected to fail.
+`known_issue_that_a_views_column_is_named_after_its_text`, `known_issue_that_a_views_column_follows_a_rename` and `known_issue_that_a_tables_name_keeps_its_capitals`, in the PostgreSQL suite, are expected to fail.

@@ -72,5 +72,5 @@ Two planted bugs pass the scripted histories and 500 seeds of voters' troubles, 
 a voter that vouches for freshness while it accepts a change of voters, and an answer that counts before its decree is known.
 
 `a_call_that_could_take_hours…` failed under load because `@>` made all of its 2²⁹ comparisons before it refused, which took over 20 s.
-A search in an array now gives up once it is a 32nd of its steps ahead of an even pace. The test is unchanged, and that call took under 2 s at a load of 110.
-The cost is that a search is also refused if its first elements take over 2²⁴ comparisons, though the rest would have been quick.
+A search in an array now gives up once it is an eighth of its steps ahead of an even pace. The test is unchanged.
+The cost is that a search is also refused if its first elements take over 2²⁶ comparisons, though the rest would have been quick. A 32nd [refused too much](bugs/contains_refuses_a_quick_search.md).

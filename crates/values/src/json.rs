@@ -17,7 +17,7 @@ const EXPONENT_VALUES: usize = 20;
 /// What comparing two short values takes.
 const COMPARISON_STEPS: u64 = 16;
 /// A search in an array may be ahead of an even use of its steps by this part of them.
-const HEAD_START: u64 = 32;
+const HEAD_START: u64 = 8;
 
 #[derive(PartialEq)]
 pub(crate) enum Jsonb<'a> {
@@ -227,6 +227,15 @@ mod tests {
         let given = needed / 10;
         let mut left = given;
         assert_eq!(whole.contains(&part, true, &mut left), None);
-        assert!(given - left < given / 20, "it took {} of {given} steps", given - left);
+        assert!(given - left < given / 6, "it took {} of {given} steps", given - left);
+    }
+
+    #[test]
+    fn a_search_that_starts_slowly_and_takes_a_tenth_of_its_steps_is_answered() {
+        let whole = format!("{:?}", Vec::from_iter(0..1000));
+        let newest_first = format!("{:?}", Vec::from_iter((990..1000).rev().chain(0..990)));
+        let (whole, part) = (Jsonb::parse(&whole).unwrap(), Jsonb::parse(&newest_first).unwrap());
+        let needed = 11 * 1000 * COMPARISON_STEPS;
+        assert_eq!(whole.contains(&part, true, &mut (10 * needed)), Some(true));
     }
 }

@@ -34,6 +34,8 @@ pub(super) struct Survey {
     pub awaited: BTreeSet<MemberId>,
     /// A peer whose summary has shown a later decree.
     pub ahead: Option<SocketAddr>,
+    /// Voters whose summaries have shown them running, and in this slot. Only an answer shows their votes.
+    pub running: BTreeMap<MemberId, SocketAddr>,
 }
 
 /// What the council must know after a step.
@@ -53,6 +55,8 @@ pub(super) enum Progress {
     Unheard(Vec<MemberId>),
     /// A forced attempt learnt that this peer holds a later decree.
     Behind(SocketAddr),
+    /// A forced attempt got no answer from the voter that runs at this address.
+    Voiceless(SocketAddr),
 }
 
 #[derive(Debug)]
@@ -106,7 +110,7 @@ impl Attempt {
         let canvass = out.canvass(now, slot, Ballot::default(), None, &members | &voters);
         let quorum = majority(voters.len());
         Self {
-            phase: Phase::Survey(Survey { awaited, ahead: None }),
+            phase: Phase::Survey(Survey { awaited, ahead: None, running: BTreeMap::new() }),
             canvass,
             acceptors: voters,
             quorum,
@@ -164,12 +168,15 @@ impl Attempt {
         }
         let heard: BTreeSet<_> =
             canvass.answers.keys().chain(canvass.elsewhere.keys()).copied().collect();
-        if let Phase::Survey(Survey { awaited, ahead }) = &self.phase {
+        if let Phase::Survey(Survey { awaited, ahead, running }) = &self.phase {
             if !awaited.is_subset(&heard) {
                 return Progress::Unheard(awaited.difference(&heard).copied().collect());
             }
             if let Some(peer) = ahead.filter(|_| !canvass.behind()) {
                 return Progress::Behind(peer);
+            }
+            if let Some((_, voter)) = running.iter().find(|(id, _)| !heard.contains(id)) {
+                return Progress::Voiceless(*voter);
             }
         }
         let mut survivors = &heard & &self.acceptors;

@@ -305,6 +305,16 @@ impl Council {
         }
     }
 
+    /// A voter's summary shows it running, and in this slot. It may have accepted a decree that has
+    /// passed, so force needs its answer, unless it was told that this member is gone.
+    pub fn on_voter_running(&mut self, member: MemberId, address: SocketAddr) {
+        if self.requests.front().is_some_and(|it| !it.justified && !it.gone.contains(&member))
+            && let Some(survey) = self.attempt.as_mut().and_then(Attempt::as_survey)
+        {
+            survey.running.insert(member, address);
+        }
+    }
+
     /// If a survey has run long enough for answers to come, the members that have given none.
     pub fn unsurveyed(&mut self, now: Micros) -> Option<Vec<MemberId>> {
         let attempt = self.attempt.as_mut()?;
@@ -599,6 +609,7 @@ impl Council {
             Progress::MajorityAnswers => self.refuse_force(Refusal::MajorityAnswers),
             Progress::Unheard(members) => self.refuse_force(Refusal::Unheard(members)),
             Progress::Behind(peer) => self.refuse_force(Refusal::Behind(peer)),
+            Progress::Voiceless(voter) => self.refuse_force(Refusal::Voiceless(voter)),
         }
         self.attempt = None;
     }

@@ -32,6 +32,10 @@ pub enum Refusal {
     )]
     Behind(SocketAddr),
     #[error(
+        "nothing changed: the voter at {0} is running but cannot vote yet, and it alone may know of the last schema change. If it waits at its start for members that are gone, start it once with --trust-disk. Then try again"
+    )]
+    Voiceless(SocketAddr),
+    #[error(
         "nothing changed: the voters agreed on a decree that this node cannot apply: a seal, after which a rolled-back disk spread older writes; if every node says so, retire that disk's member with force"
     )]
     Blocked,

@@ -30,6 +30,9 @@ impl Engine {
             self.council.on_peer_ahead(sender, from);
         } else if held.member(sender).is_some_and(|it| it.card.address == from) {
             self.council.on_peer_level(sender);
+            if its.decree == held.decree_number() && held.voters().contains(&sender) {
+                self.council.on_voter_running(sender, from);
+            }
         }
     }
 

@@ -206,6 +206,7 @@ impl Node {
             | Refusal::MajorityAnswers
             | Refusal::Unheard(_)
             | Refusal::Behind(_)
+            | Refusal::Voiceless(_)
             | Refusal::Blocked => Code::Conflict,
             Refusal::Undecided => Code::UnknownOutcome,
         };

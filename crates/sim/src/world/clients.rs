@@ -303,6 +303,7 @@ impl World {
             Err(Refusal::MajorityAnswers) => "reply: force refused",
             Err(Refusal::Unheard(_)) => "reply: members unheard",
             Err(Refusal::Behind(_)) => "reply: a peer has later decrees",
+            Err(Refusal::Voiceless(_)) => "reply: a running voter has no voice",
             Err(Refusal::Undecided) => "reply: undecided",
         });
         match &result {

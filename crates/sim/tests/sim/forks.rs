@@ -194,3 +194,38 @@ fn force_goes_on_with_a_member_that_waits_at_its_start_and_has_no_later_decree()
         Ok(())
     });
 }
+
+#[test]
+fn force_keeps_a_decree_that_only_a_voter_that_waits_at_its_start_has_accepted() {
+    play(5, |world| {
+        world.until("seated", |world| world.disk(4).ledger.voters().len() == 5)?;
+        world.run(10 * SECOND)?;
+        let lost = MAJORITY.map(|host| world.disk(host).member).to_vec();
+        world.isolate(&[4]);
+        world.isolate(&[2]);
+        let accepted = |world: &World| world.disk(3).vote.as_ref()?.accepted().cloned();
+        let (before, request) = (accepted(world), world.change_schema_at_length(0, 0));
+        world.just_until(|world| {
+            accepted(world).is_some_and(|it| it.schema_change().is_some() && Some(it) != before)
+        })?;
+        world.network.cut([0, 1].into(), [3].into(), false);
+        assert!(matches!(world.reply_to(request)?, Some(Ok(_))));
+        let confirmed = world.disk(0).ledger.schema_number();
+        assert!(world.disk(3).ledger.schema_number() < confirmed, "it has learnt the outcome");
+        MAJORITY.into_iter().for_each(|host| drop(world.destroy(host)));
+        world.reboot(3);
+        world.run(SECOND)?;
+        world.network.heal_all();
+        world.boot(3);
+        world.run(15 * SECOND)?;
+
+        let request = world.force_without(4, lost.clone());
+        assert_eq!(world.reply_to(request)?, Some(Err(Refusal::Voiceless(address(3)))));
+        world.trust(3);
+        world.until("started", |world| world.answers(3))?;
+        let request = world.force_without(4, lost);
+        assert!(matches!(world.reply_to(request)?, Some(Ok(_))));
+        assert_eq!(world.disk(4).ledger.schema_number(), confirmed);
+        Ok(())
+    });
+}

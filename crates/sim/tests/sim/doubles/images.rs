@@ -436,6 +436,20 @@ fn known_issue_a_fleet_that_returns_from_a_power_cut_without_one_voter_cannot_de
 }
 
 #[test]
+#[should_panic(expected = "none of the three can decide")]
+fn known_issue_two_of_three_voters_that_restart_without_a_link_between_them_stop_decrees() {
+    play_with(3, &settings(true), |world| {
+        world.until("seated", |world| world.disk(2).ledger.voters().len() == 3)?;
+        world.network.cut([0].into(), [1].into(), true);
+        (0..2).for_each(|host| world.crash(host));
+        (0..2).for_each(|host| world.boot(host));
+        world.run(20 * SECOND)?;
+        assert!(passes_a_schema_change(world, 2)?, "none of the three can decide");
+        Ok(())
+    });
+}
+
+#[test]
 fn the_seed_in_which_the_only_voters_clone_forked_the_schema_passes() {
     scenario::run(2_030_000_617, None, 0).result.unwrap();
 }

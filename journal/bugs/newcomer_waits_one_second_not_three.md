@@ -8,7 +8,7 @@
 
 **Fix.** A neighbour that has joined since the last seal gets the 3 s. An older one that seems to be down still gets 1 s, and the manual now says so.
 A first fix covered only a neighbour whose start had yet to spread, and the finder's script still failed. With this one it passed once in two runs. In the other the newcomer answered after 1.8 s.
-We guessed that a seal had passed meanwhile. A later test saw the script fail in 4 of 18 runs, and traced one: the neighbour was also a seed, and the newcomer's handshake with it timed out.
+We guessed that a seal had passed meanwhile. A later test saw the script fail in 4 of 15 runs, and traced one: the neighbour was also a seed, and the newcomer's handshake with it timed out.
 That ends the wait, 5 s after the first call to that neighbour, even if the admission came less than 3 s ago.
 
 **Still open.** A neighbour that seems to be down, and has not joined since the last seal, gets 1 s. If it was only paused, the newcomer can answer without a write that this neighbour alone holds.

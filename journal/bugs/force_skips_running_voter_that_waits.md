@@ -9,7 +9,7 @@ A third case had the same cause: a rebooted member that was no voter counted as 
 **Cause.** The survey before force asks the members in the forcing node's own ledger, and only a node that has finished its start answers it.
 
 **Fix.** Summaries count too, since every running node sends them. During the survey the node asks for those of the silent members, and of any peer that it has seen ahead. One that shows a later decree
-refuses the force, and the error gives the way out. One that does not counts as that member's answer. Members that are retired, named as gone or on the other side of a fork refuse nothing.
+refuses the force, and the error gives the way out. One that does not counts as that member's answer, [unless it is a voter](force_forgets_starting_voters_vote.md). Members that are retired, named as gone or on the other side of a fork refuse nothing.
 
 **Cost.** If the node that is ahead waits at its start, the operator must start it once with `--trust-disk`.
 

@@ -503,6 +503,9 @@ fn a_discard_says_whether_an_absent_member_may_still_bring_the_write() {
     let fleet = with_n2_cut_off();
     fleet.n(2).write("DELETE FROM items").ok();
     strand(&fleet, 1);
+    // The seal that `strand` saw may be from before the write. One past a later delete is not.
+    fleet.n(2).write("DELETE FROM items WHERE id = 1").ok();
+    crate::catch_up::await_seal(&fleet.n(2));
     assert_eq!(discard(fleet.n(2)), 0);
 
     let fleet = with_a_stranded_delete_on_an_absent_member();

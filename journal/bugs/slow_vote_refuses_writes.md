@@ -12,11 +12,14 @@ Once a voter has been silent for that long, the node has restarted, or a try to 
 
 Health says that a node answers and takes writes, and a node with failed storage fails it although it still reads. So it now fails after 10 s of such a stall, and status warns. A node that is merely cut off stays healthy.
 
+**A mistake on the way.** The first fix ignored a write's own `timeout`, so one that asked for 1 s waited 17. An independent attempt to break it, run by a model, saw that.
+Such a write is refused after 2 s again, as `a_write_with_a_short_timeout_does_not_sit_out_a_slow_vote` shows.
+
 **What was set aside.** Letting writes to other tables pass, or all writes during DDL without rows, as the second release did. That brings back the wrong order, and no variant avoids it.
 A node that is cut off after its offer cannot tell whether the change has passed, and the voters cannot tell whether it has applied the change.
 So either its writes wait for the voters, or every later decree waits for that node. Raising the fence only for the vote's last round would about halve the wait, but widens the gap in which others outbid the offer.
 
-**Cost.** Writes wait for as long as a sound vote takes, up to the change's `timeout` and 10 s more. A proxy that goes by health stops reading from a node whose vote has stalled.
+**Cost.** Writes wait for as long as a sound vote takes, up to their own `timeout`. A proxy that goes by health stops reading from a node whose vote has stalled.
 
 **What is left.** The wait: 1.2 s at the 99th percentile while four nodes change the schema. A link that is so jammed that a voter's answer takes 2 s looks like a fault.
 The checker's `local` now allows a refusal only after some fault. It cannot go back to allowing it only for changes with rows.

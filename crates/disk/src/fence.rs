@@ -211,23 +211,27 @@ pub fn restore(shared: &Shared) {
 /// Gives the write back, unless a fence makes it wait or refuses it. One that the writer's schema has
 /// passed does neither: the write may have waited only for the migration to be applied.
 pub fn admit(shared: &Shared, schema_number: u64, write: Write) -> Option<Write> {
-    let is_fenced = !shared.queue.lock().fences.up.is_empty()
-        && match &write.work {
-            Work::Client(request, _) | Work::Heavy(request, _) | Work::Slow(request, _) => {
-                request.sql().any(may_write)
-            }
-            Work::Replay(_) => true,
-            Work::Aside(_) => false,
-        };
-    if !is_fenced {
+    if shared.queue.lock().fences.up.is_empty() {
         return Some(write);
     }
+    let timeout = match &write.work {
+        Work::Client(request, limit) | Work::Heavy(request, limit) | Work::Slow(request, limit)
+            if request.sql().any(may_write) =>
+        {
+            *limit
+        }
+        Work::Replay(_) => Duration::MAX,
+        _ => return Some(write),
+    };
     let Queue { fences, schedule, .. } = &mut *shared.queue.lock();
     if fences.open(schema_number).next().is_none() {
         return Some(write);
     }
     if let Some(since) = fences.stalled_since(schema_number) {
-        if queue::now() >= write.since.max(since) + PATIENCE {
+        let waited_since = |time| queue::now().saturating_sub(time);
+        if waited_since(write.since.max(since)) >= PATIENCE
+            || waited_since(write.since) >= timeout.max(PATIENCE)
+        {
             let error = "this node waits for the voters to decide on its schema change; \
                          nothing was written, so try again";
             let _ = write.reply.send(Err(ApiError::new(Code::NoMajority, error)));

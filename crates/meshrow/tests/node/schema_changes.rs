@@ -246,3 +246,18 @@ fn schema_changes_do_not_lengthen_tokens() {
     assert!(token.len() < 100, "{token}");
     assert_eq!(fleet.n(1).rows_after(&token, "SELECT count(*) FROM items"), json!([[40]]));
 }
+
+#[test]
+fn a_write_with_a_short_timeout_does_not_sit_out_a_slow_vote() {
+    let fleet = slow_voters();
+    let (node, ddl) = (fleet.n(1), json!(["CREATE TABLE other (k INT PRIMARY KEY)"]));
+    let write = |id| node.write_with("timeout=1", &format!("INSERT INTO items VALUES ({id}, 0)"));
+    std::thread::scope(|scope| {
+        let change = scope.spawn(|| node.post("/v1/migrations?timeout=90", ddl));
+        let mut replies = (0..).take_while(|_| !change.is_finished()).map(|id| (id, write(id)));
+        let (id, reply) = replies.find(|it| it.1.status != 200).expect("every write sat it out");
+        reply.refused(503, "no_majority", "nothing was written");
+        change.join().unwrap().ok();
+        assert_eq!(node.count(), id);
+    });
+}

@@ -363,3 +363,38 @@ fn nodes_that_boot_from_images_together_confirm_no_strict_write_among_themselves
     node.await_health();
     node.write_with("strict=true&timeout=90", "INSERT INTO items VALUES (7, 'kept')").ok();
 }
+
+#[test]
+fn images_of_different_moments_confirm_no_strict_write_and_all_rejoin() {
+    let fleet = TestFleet::up(9, 3);
+    await_voters(&fleet, 7);
+    let restored = [2, 5, 8].map(|index| {
+        let (node, name) = (fleet.n(index), format!("n{index}"));
+        let (mark, image) = (mark_of(&node), fleet.dir().join(format!("image-{name}")));
+        take_image(&fleet, &name, &image);
+        node.write(&format!("INSERT INTO items VALUES ({index}, 'later')")).ok();
+        fleet.converge();
+        (mark, dir(&fleet, &name), image)
+    });
+    fleet.kill("n2,n5,n8").and_then(|_| fleet.partition("n2,n5,n8")).unwrap();
+    for (mark, home, image) in restored {
+        fs::remove_file(mark).and_then(|()| fs::remove_dir_all(&home)).unwrap();
+        fs::rename(image, home).unwrap();
+    }
+    launch(&fleet, "n2,n5,n8");
+    // The newest image shows the others what they lost, and nothing shows that to it.
+    await_reason(&fleet.n(2), "rolled back");
+    await_reason(&fleet.n(5), "rolled back");
+    let newest = fleet.n(8);
+    newest.await_health();
+    let insert = "INSERT INTO items VALUES (10, 'apart')";
+    newest.write_with("strict=true&timeout=3", insert).refused(504, "unconfirmed", "");
+    fleet.heal().unwrap();
+    let is_whole = |node: &Http| {
+        let reply = node.query("", "SELECT id FROM items WHERE value = 'later' ORDER BY id");
+        reply.status == 200 && reply.rows() == json!([[2], [5], [8]])
+    };
+    eventually("all have the fleet's history", || fleet.all().iter().all(is_whole));
+    newest.await_health();
+    newest.write_with("strict=true&timeout=90", "INSERT INTO items VALUES (7, 'kept')").ok();
+}

@@ -250,7 +250,36 @@ fn known_issue_a_machine_whose_clocks_all_stood_still_understates_its_staleness_
 /// An operator vouches for a voter's clone, and the original's side of a partition changes the voters.
 #[test]
 fn a_trusted_clone_is_as_fresh_as_it_says_by_the_voters_that_it_knew() {
-    scenario::run(2_007_000_047, None, 0).result.unwrap();
+    play(3, |world| {
+        world.run(20 * SECOND)?;
+        let (image, clone) = (world.disk(0).clone(), world.add_host());
+        let (old, cut) = (image.ledger.voters().to_vec(), world.isolate(&[2, clone]));
+        world.restore(clone, image, Restore::Undetected);
+        world.start(clone)?;
+        let newcomers = [(); 3].map(|()| world.add_host());
+        newcomers.into_iter().try_for_each(|host| world.start(host))?;
+        world.until("seated", |world| world.disk(1).ledger.voters().len() == 6)?;
+        world.run(SECOND)?;
+        world.isolate(&newcomers);
+        let write = world.commit(newcomers[0], Upsert(1, 7))?;
+        world.until("spread", |world| {
+            newcomers.iter().all(|it| world.disk(*it).ledger.holds(write))
+        })?;
+        world.check_staleness(2);
+        world.run(5 * SECOND)?;
+        assert_eq!(world.disk(2).ledger.voters(), old);
+        assert!(
+            world.staleness(2).unwrap() < 3 * SECOND,
+            "the clone does not answer for its voter"
+        );
+        world.destroy(clone);
+        world.network.heal(cut);
+        // It learns of the new voters, half of whom hold a write that it lacks.
+        world.just_until(|world| world.disk(2).ledger.voters().len() == 6)?;
+        assert!(!world.disk(2).ledger.holds(write) && world.staleness(2).unwrap() < 4 * SECOND);
+        world.check_staleness(2);
+        Ok(())
+    });
 }
 
 /// The node's disk syncs slowly, and its first search finds the only donor busy.

@@ -59,7 +59,7 @@ A model that had written none of these changes read them, and planted bugs where
 
 | Change | Verdict |
 |---|---|
-| A clone's staleness | It is milder only where an operator vouched for a clone, and no node can do better there. A node that asks too few voters fails 10 of 120 seeds under either check. Seed 2007000047 now passes the old check too, so its test no longer stages the case |
+| A clone's staleness | It is milder only where an operator vouched for a clone, and no node can do better there. A node that asks too few voters fails 10 of 120 seeds under either check. Seed 2007000047 now passes the old check too, so a scripted history took its place. That fails the old check |
 | The live totals' shorter reads | Weaker: with 10,000 steps, as after a passing load, a node that makes no gap passed. The test now times the read again at its end, and repeats with longer reads if they were too short. That node then reached 413 MiB |
 | 20 s for a query to stop | Weaker: a node that stopped 10 s late passed. The earlier 3 s fails a sound node under load, so the test now also allows only 3 s of CPU. A sound node took at most 0.53 s, and the late one failed |
 | `stop_after_a_cut` | The last edit is stricter. It fails if six stopping peers are enough |
@@ -74,3 +74,15 @@ a voter that vouches for freshness while it accepts a change of voters, and an a
 `a_call_that_could_take_hours…` failed under load because `@>` made all of its 2²⁹ comparisons before it refused, which took over 20 s.
 A search in an array now gives up once it is an eighth of its steps ahead of an even pace. The test is unchanged.
 The cost is that a search is also refused if its first elements take over 2²⁶ comparisons, though the rest would have been quick. A 32nd [refused too much](bugs/contains_refuses_a_quick_search.md).
+
+## A third reading
+
+Another model that had written none of these changes read them.
+
+| Change | Verdict |
+|---|---|
+| `local` on fenced writes | Stricter for writes, since a refusal now needs an earlier fault. Any earlier fault will do, even a healed one. A write of nothing is a `DELETE`, so it rightly gets the same excuse. Queries get none |
+| Three images of one moment | The assertions stand, but images of different moments lost their test on real processes, and now have a new one. The older two refuse to answer, and the newest confirms no strict write. That is also why the finder's script no longer stages its case. All agree 25 s after the heal, which is near the limit of 30 |
+| The ledger's test of a donor's word | Stricter. It keeps the old assertion, and adds that a donor which has not written is refused |
+| The operator vouches for an image with no guarantor | As narrow as the recorded cost: the disk was really rolled back, a voter's machine is gone, and no proven member answers. It takes the engine's word on who is proven |
+| A replay keeps its forecast | We gave a real node no room for a snapshot, in six pairs of runs against dc4e804. It replayed 3 to 7% slower on links of 1 and 2 Mbit/s, and from 8% faster to 2% slower with a tenth of its CPU time. Busy donors were not staged |

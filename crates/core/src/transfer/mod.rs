@@ -381,6 +381,12 @@ impl Transfer {
             self.avoid = Some(offer.id);
             // Only a whole image shows a node that it is left out.
             fetch.held.take_if(|_| offer.base.is_some() && offer.ledger.is_ahead_anywhere(held));
+            // A donor that has missed a seal can give only its changes. It will not ask a starting
+            // node for that seal, so the two would wait for each other.
+            let missed_a_seal = offer.ledger.prune_point() < held.prune_point();
+            if missed_a_seal && offer.base.is_none() && !outcast {
+                fetch.held.get_or_insert_with(|| held.base());
+            }
             return fetch.decline(now, offer.id, &mut self.out);
         }
         if fetch.accept(now, &offer, &mut self.out) {

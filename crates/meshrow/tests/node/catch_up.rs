@@ -5,11 +5,13 @@ use std::process::Command;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
-use meshrow_fleet::Verb;
+use meshrow_fleet::{Cut, Verb};
 use rusqlite::{Connection, ErrorCode};
 use serde_json::json;
 
+use crate::damage::write_until_the_log_is_cut;
 use crate::harness::{Http, TestFleet, converges, eventually, numbers};
+use crate::members::await_voters;
 
 /// Inserts rows after `first`, in `parts` transactions of 100 rows and 1.1 MB. A peer takes a
 /// snapshot rather than replay 28 of them.
@@ -494,4 +496,49 @@ fn a_node_killed_while_it_installs_has_the_old_state_or_the_new() {
     fleet.start("n1").unwrap();
     fleet.converge();
     assert_eq!(receiver.members().len(), 2);
+}
+
+#[test]
+fn a_starting_node_takes_the_changes_of_peers_that_missed_a_seal_and_wrote_past_their_logs() {
+    let fleet = TestFleet::up(5, 1);
+    await_voters(&fleet, 5);
+    let (sealed, apart) = (fleet.n(0), [fleet.n(3), fleet.n(4)]);
+    let point = |node: &Http| node.status()["prune_point"].as_u64().unwrap();
+    // Two nodes go deaf while their reports still get out, so the others can pass one more seal.
+    let names = |list: &str| list.split(',').map(String::from).collect();
+    let deaf = Cut { from: names("n0,n1,n2"), to: names("n3,n4"), one_way: true };
+    let churn = || {
+        sealed.write("INSERT INTO items VALUES (0, 0)").ok();
+        sealed.write("DELETE FROM items").ok();
+    };
+    let before = point(&sealed);
+    eventually("seals are passing", || {
+        churn();
+        apart.iter().all(|it| point(it) > before)
+    });
+    fleet.cut(deaf).unwrap();
+    eventually("two have missed a seal", || {
+        churn();
+        apart.iter().all(|it| point(&sealed) > point(it))
+    });
+    fleet.partition("n3,n4").unwrap();
+    let dir = |name| fleet.node(name).unwrap().dir;
+    write_much(&sealed, 1000, 1);
+    write_until_the_log_is_cut(&sealed, &dir("n0"));
+    fleet.kill("n0,n1,n2").unwrap();
+    write_much(&apart[0], 2000, 1);
+    write_until_the_log_is_cut(&apart[0], &dir("n3"));
+    eventually("both logs are cut", || !dir("n4").join("log/0000000000000000.log").exists());
+    assert!(apart.iter().all(|it| it.rows("SELECT 1 FROM items WHERE id = 1001") == json!([])));
+
+    fleet.heal().unwrap();
+    fleet.run(Verb::Start { names: "n0".into(), wait: Duration::ZERO }).unwrap();
+    for node in [&sealed, &apart[0], &apart[1]] {
+        converges("it has both sides' rows", || {
+            let reply = node.query("", "SELECT count(*) FROM items WHERE id > 1000");
+            reply.status == 200 && reply.rows()[0][0] == 200
+        });
+    }
+    fleet.start("n1,n2").unwrap();
+    fleet.converge();
 }

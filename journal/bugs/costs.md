@@ -73,3 +73,51 @@ An acknowledgement took 1.52 ms at p50 against 1.42, and a read 0.41 ms against 
 | CPU for a row change with 60 nodes, µs | 53 | 58 |
 
 In two of a6cf468's three runs the slowest acknowledgements took 26 to 32 ms, against 7. The cause of that was not traced.
+
+## All the fixes since the second release
+
+f7a35ee and dde01ee ran in turn, three times each and with no warm-up, on an otherwise idle virtual machine with 32 cores. The commands are the three
+above. Each figure is a median with its range, and every run passed its checks.
+
+| | f7a35ee | dde01ee | Worse in all three pairs |
+|---|---|---|---|
+| CPU for a row change, µs | 97 (92 to 100) | 106 (98 to 106) | No |
+| Acknowledgement at p50, ms | 1.39 (1.38 to 1.52) | 1.58 (1.57 to 1.59) | By 3 to 14% |
+| Acknowledgement at p99, ms | 4.1 (3.8 to 4.2) | 4.3 (4.2 to 4.9) | By up to 20% |
+| Slowest acknowledgement, ms | 11 (9 to 65) | 9 (9 to 75) | No |
+| Read at p50, ms | 0.40 (0.39 to 0.41) | 0.43 (0.41 to 0.44) | By 5 to 8% |
+| Lag at p99, ms | 119 (118 to 119) | 119 (119 to 122) | No |
+| Prepared point reads a second | 90,800 (86,100 to 91,900) | 83,300 (82,900 to 90,700) | By 1 to 8% |
+| Prepared one-row writes a second | 30,700 (29,800 to 30,700) | 26,300 (24,600 to 29,000) | By 6 to 20% |
+| Simple one-row writes a second | 30,200 (29,600 to 33,500) | 26,000 (25,600 to 28,000) | By 13 to 17% |
+| Excess lag of 60 nodes at p50, ms | 4.4 (4.4 to 4.6) | 4.9 (4.4 to 5.4) | No |
+| Excess lag of 60 nodes at p99, ms | 10.1 (9.5 to 11.1) | 12.5 (10.1 to 23.4) | No |
+| CPU for a row change with 60 nodes, µs | 52 (51 to 54) | 56 (54 to 60) | By 6 to 11% |
+
+The acknowledgements of 65 and 75 ms came in the only two six-node runs that drew a bulk edit. A strict write took 100 or 152 ms at p50, and both
+figures occurred on both commits. The host withheld 9% of the machine's time in the run with an excess of 5.4 ms, and 1 to 3% in the other five.
+
+f7a35ee and 64d93f8 then ran in the same way, for two paths that had not been timed. The first four rows are from `cost.sh`, with its point read replaced by
+`BEGIN`, five such reads and `COMMIT`. The rest are from `experiments/positions/subscriptions`, with 1M rows in place of 4M and `--seed 7`: one node of three
+serves 1,000 subscriptions by key and seven over whole tables. Every run passed its checks, and every stream ended equal to a fresh query.
+
+| | f7a35ee | 64d93f8 | Worse in all three pairs |
+|---|---|---|---|
+| Transactions of five prepared reads a second | 14,000 (13,500 to 14,500) | 12,900 (12,700 to 13,700) | By 2 to 10% |
+| CPU for one of them, µs | 533 (525 to 538) | 565 (561 to 567) | By 5 to 8% |
+| Prepared one-row writes a second | 32,000 (30,900 to 33,300) | 26,100 (24,700 to 26,900) | By 13 to 26% |
+| CPU for one of them, µs | 70 (70 to 73) | 85 (83 to 88) | By 14 to 26% |
+| Commit to event by key at p50, ms | 0.30 (0.24 to 0.31) | 0.28 (0.19 to 0.28) | No |
+| Commit to event by key at p99, ms | 1.4 (1.3 to 1.5) | 1.6 (1.4 to 1.8) | No |
+| The same over a whole table, ms | 2.3 (2.2 to 2.4) | 2.5 (2.5 to 2.7) | By 0.1 to 0.4 ms |
+| The same over a join, ms | 1.4 (1.3 to 1.7) | 1.9 (1.8 to 2.0) | By 0.2 to 0.7 ms |
+| The same over an anti-join, ms | 2.4 (2.2 to 2.4) | 3.1 (2.6 to 3.6) | By 0.1 to 1.4 ms |
+| The same over a join that bulk edits change, ms | 11 (2 to 11) | 39 (2 to 44) | No |
+| Cores that the node with the subscriptions used | 1.53 (1.53 to 1.61) | 1.72 (1.63 to 1.80) | By 7 to 12% |
+| CPU for a row change, µs | 101 (88 to 104) | 115 (105 to 117) | By 12 to 18% |
+| Acknowledgement at p50, ms | 0.87 (0.87 to 0.88) | 1.00 (0.99 to 1.05) | By 13 to 21% |
+
+The join that bulk edits change took 2 ms on both commits in a run with one bulk edit. In runs with two it took 11 ms before, and 39 and 44 ms after.
+
+The clearest cost is in one-row writes through the PostgreSQL port: they were slower in all six pairs and in every query mode, and the ranges do not overlap.
+In all six pairs the virtual machine also waited longer for its host during the newer commit's run, which may account for part of each difference.

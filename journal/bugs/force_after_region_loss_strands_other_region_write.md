@@ -12,7 +12,7 @@ for when they are all gone. `member retire` passes its whole list on as the new 
 
 **Cost.** A script that retires a lost region one member at a time is refused if the region had members that were not voters. It must name them together.
 
-Silent voters need no naming, because force has always meant that they are destroyed. A replaced directory needs none either.
+Silent voters needed no naming at first, which [forked a fleet](force_goes_past_a_silent_voter_that_was_not_named.md). A replaced directory needs none.
 
 **Tests.** `retiring::force_without_a_majority_names_the_silent_members_that_it_was_not_told_of`, and the simulator's
 `forks::force_waits_for_a_member_that_is_no_voter_and_may_hold_the_lost_voters_last_decree`.

@@ -5,9 +5,10 @@
 **How it showed.** Two of five voters were destroyed, and a third was rebooting. `member retire a b --force` went ahead with no word of the third. When that returned the fleet was forked,
 and the forced side lacked a confirmed schema change and a strict write.
 
-**Cause.** Force waits for each silent member that is not named, but takes every silent voter for gone.
+**Cause.** Force waited for each silent member that was not named, but took every silent voter for gone.
 
-**Not fixed.** No fix was tried. Waiting for unnamed voters too would refuse the command that the second release's manual and the node's own warnings give, which names one lost voter.
-Start every member that still exists before you use force.
+**Fix.** It waits for voters too. Status now gives a command that names all the missing voters.
 
-**Test.** `known_issue_that_force_takes_every_silent_voter_for_gone` is expected to fail.
+**Cost.** The second release's command, which names one lost voter, is refused if others are silent. The error gives the command that names them all. We first left the bug open for that reason.
+
+**Tests.** `force_is_refused_for_a_silent_voter_that_was_not_named` fails without the fix. The tests that use force without a majority now name every silent voter. Their assertions stand, except that one expects more members to be retired.

@@ -308,17 +308,16 @@ fn names_mean_the_members_that_had_them_when_the_command_began() {
 }
 
 #[test]
-#[should_panic = "it went past a voter that was not named"]
-fn known_issue_that_force_takes_every_silent_voter_for_gone() {
+fn force_is_refused_for_a_silent_voter_that_was_not_named() {
     let shell = Shell::with_nodes(5);
     let members = || shell.run(&["member", "list", "--json"]).json()["members"].clone();
     converges("all vote", || members().as_array().unwrap().iter().all(|it| it["voter"] == true));
     shell.fleet.kill("n2,n3,n4").unwrap();
     let outcome = shell.run(&["member", "retire", "n3", "n4", "--force"]);
-    assert!(
-        outcome.code == 1 && outcome.err.contains("n2"),
-        "it went past a voter that was not named"
-    );
+    assert!(outcome.code == 1 && outcome.err.contains("are silent: n2."), "{}", outcome.err);
+    assert_eq!(members().as_array().unwrap().iter().filter(|it| it["voter"] == true).count(), 5);
+    shell.run(&["member", "retire", "n2", "n3", "n4", "--force"]).ok();
+    shell.run(&["exec", NOTES]).ok();
 }
 
 #[test]

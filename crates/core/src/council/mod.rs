@@ -98,9 +98,7 @@ impl Request {
 impl Request {
     /// The members that must answer before force goes ahead. Once it has, there is no way back.
     fn awaited(&self, ledger: &Ledger) -> BTreeSet<MemberId> {
-        let is_excused = |id: &MemberId| {
-            self.justified || self.gone.contains(id) || ledger.voters().contains(id)
-        };
+        let is_excused = |id: &MemberId| self.justified || self.gone.contains(id);
         ledger.members().map(|(id, _)| id).filter(|id| !is_excused(id)).collect()
     }
 }
@@ -295,6 +293,7 @@ impl Council {
             && let Some(survey) = self.attempt.as_mut().and_then(Attempt::as_survey)
         {
             survey.ahead = Some(address);
+            survey.awaited.remove(&member);
         }
     }
 

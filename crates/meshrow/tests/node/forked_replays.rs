@@ -10,7 +10,7 @@ fn mended_fork(own: &str, writes: &[&[&str]], kept: &str) -> TestFleet {
     let (peer, node) = (fleet.n(0), fleet.n(2));
     fleet.partition("n2").unwrap();
     eventually("n2 has used force", || {
-        node.post("/v1/members/n0/retire?force=true", "").status == 200
+        node.post("/v1/members/n0/retire?force=true&gone=n1", "").status == 200
     });
     node.migrate(own).ok();
     for statements in writes {

@@ -266,6 +266,13 @@ fn retire_by_force(on: &Http, who: &str) {
     eventually("it is retired", || on.post(&path, "").status == 200);
 }
 
+/// Has `n2`, which is cut off, take the other two for gone.
+fn fork_off(n2: &Http) {
+    let path = "/v1/members/n0/retire?force=true&gone=n1";
+    eventually("it decides alone", || n2.post(path, "").status == 200);
+    retire_by_force(n2, "n1");
+}
+
 #[test]
 fn a_fork_whose_sides_have_retired_each_other_is_reported_and_the_operator_picks_one() {
     let fleet = TestFleet::up(3, 1);
@@ -273,7 +280,7 @@ fn a_fork_whose_sides_have_retired_each_other_is_reported_and_the_operator_picks
     let (kept, forced) = (fleet.n(0), fleet.n(2));
     let member = forced.status()["member"].as_str().unwrap().to_owned();
     fleet.partition("n2").unwrap();
-    ["n0", "n1"].into_iter().for_each(|name| retire_by_force(&forced, name));
+    fork_off(&forced);
     forced.write("INSERT INTO items VALUES (1, 'stranded')").ok();
     kept.migrate("CREATE TABLE kept (id INTEGER PRIMARY KEY)").ok();
     retire_by_force(&kept, "n2");
@@ -297,7 +304,7 @@ fn no_node_of_the_side_that_was_chosen_last_obeys_the_other_sides_earlier_order(
     let (kept, bystander, forced) = (fleet.n(0), fleet.n(1), fleet.n(2));
     let member = bystander.status()["member"].clone();
     fleet.partition("n2").unwrap();
-    ["n0", "n1"].into_iter().for_each(|name| retire_by_force(&forced, name));
+    fork_off(&forced);
     kept.migrate("CREATE TABLE kept (id INTEGER PRIMARY KEY)").ok();
     let loser = forced.status()["member"].as_str().unwrap().to_owned();
     retire_by_force(&kept, &loser);

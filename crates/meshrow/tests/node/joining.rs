@@ -236,7 +236,7 @@ fn half_of_the_voters_wiped_at_once_wait_for_force_and_then_all_come_back() {
     (3..6).for_each(|node| await_reason(&fleet.n(node), "--force"));
     await_warning(&fleet.n(0), "--force");
     fleet.n(1).write("INSERT INTO items (id) VALUES (2)").ok();
-    fleet.n(0).post("/v1/members/n3/retire?force=true", "").ok();
+    fleet.n(0).post("/v1/members/n3/retire?force=true&gone=n4,n5", "").ok();
     (3..6).for_each(|node| fleet.n(node).await_health());
     fleet.converge();
     assert_eq!(fleet.n(5).count(), 2);

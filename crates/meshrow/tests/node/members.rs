@@ -94,7 +94,7 @@ fn force_is_the_way_out_when_most_voters_are_gone() {
     fleet.kill("n0,n1").unwrap();
     let node = fleet.n(2);
     node.post("/v1/members/n0/retire", "").refused(503, "no_majority", "n1");
-    node.post("/v1/members/n0/retire?force=true", "").ok();
+    node.post("/v1/members/n0/retire?force=true&gone=n1", "").ok();
     node.post("/v1/members/n1/retire", "").ok();
     node.migrate("DROP TABLE items").ok();
 }
@@ -105,7 +105,7 @@ fn force_used_while_the_majority_was_only_cut_off_is_reported_as_a_fork() {
     await_voters(&fleet, 3);
     fleet.partition("n2").unwrap();
     fleet.n(0).migrate("ALTER TABLE items ADD COLUMN note").ok();
-    fleet.n(2).post("/v1/members/n1/retire?force=true", "").ok();
+    fleet.n(2).post("/v1/members/n1/retire?force=true&gone=n0", "").ok();
     fleet.heal().unwrap();
     for node in [fleet.n(0), fleet.n(2)] {
         eventually("health tells of it", || node.get("/v1/health").body.contains("other decrees"));

@@ -205,11 +205,12 @@ fn force_without_a_majority_names_the_silent_members_that_it_was_not_told_of() {
     fleet.kill(&[&voters[..4], &others].concat().join(",")).unwrap();
     let path = format!("/v1/members/{}/retire?force=true", voters[0]);
     let one_left = format!("are silent: {}.", others[1]);
-    node.post(&format!("{path}&gone={}", others[0]), "").refused(409, "conflict", &one_left);
+    let gone = [&voters[1..4], &others[..1]].concat().join(",");
+    node.post(&format!("{path}&gone={gone}"), "").refused(409, "conflict", &one_left);
 
     let refusal = node.post(&path, "").refused(409, "conflict", "are silent").to_string();
     let command = refusal.split('`').nth(1).unwrap().split(' ').skip(1);
     let status = Command::new(BINARY).args(command).env("MESHROW_URL", &node.url).status();
     assert!(status.unwrap().success());
-    assert_eq!(node.members().len(), 6);
+    assert_eq!(node.members().len(), 3);
 }

@@ -130,7 +130,7 @@ fn a_node_counts_a_suspend_and_does_not_trust_force_while_a_former_voter_may_run
     fleet.skew("n2", 600_000).unwrap();
     eventually("the suspend counts", || stale(2) > Some(600.0));
 
-    fleet.n(2).post("/v1/members/n0/retire?force=true", "").ok();
+    fleet.n(2).post("/v1/members/n0/retire?force=true&gone=n1", "").ok();
     assert!(stale(2) > Some(600.0));
     assert!(fleet.n(2).status()["warnings"].to_string().contains("member retire n1"));
     eventually("the majority is fresh", || (0..2).all(is_fresh));

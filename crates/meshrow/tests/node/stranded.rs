@@ -274,7 +274,7 @@ fn with_writes_of_a_fork() -> TestFleet {
     let fleet = with_n2_cut_off();
     let (peer, node) = (fleet.n(0), fleet.n(2));
     eventually("n2 has used force", || {
-        node.post("/v1/members/n0/retire?force=true", "").status == 200
+        node.post("/v1/members/n0/retire?force=true&gone=n1", "").status == 200
     });
     node.migrate("CREATE TABLE blocked (host TEXT PRIMARY KEY)").ok();
     node.migrate("ALTER TABLE items ADD COLUMN note").ok();
@@ -413,7 +413,7 @@ fn a_fork_that_has_pruned_its_own_writes_keeps_its_tables_and_tells_no_retry_tha
     let again =
         format!("/v1/members/{}/retire?force=true", node.status()["member"].as_str().unwrap());
     for name in ["n0", "n1"] {
-        let retire = format!("/v1/members/{name}/retire?force=true");
+        let retire = format!("/v1/members/{name}/retire?force=true&gone=n1");
         eventually("n2 has used force", || node.post(&retire, "").status == 200);
     }
     let [pruned, logged] =

@@ -21,7 +21,7 @@ const SILENCE_TIME: Duration = Duration::from_secs(6);
 impl Node {
     /// Retires the member with this name or id. With `force` it does so even if that may lose
     /// writes, and first makes this node the only voter if no majority answers. For that, every
-    /// other silent member must be a voter, or have its name or id among the `gone`.
+    /// other silent member must have its name or id among the `gone`.
     pub async fn retire(&self, who: &str, force: bool, gone: &[&str]) -> Result<Retired, ApiError> {
         self.admit(Gate::admits_writes)?;
         let me = self.0.engine.inspect(|running| running.member).await;
@@ -228,7 +228,7 @@ fn unheard(ledger: &Ledger, gone: &[MemberId], silent: &[MemberId]) -> ApiError 
         silent.iter().filter_map(|id| Some(&*ledger.member(*id)?.card.name)).collect();
     let ids: Vec<_> = gone.iter().chain(silent).map(MemberId::to_string).collect();
     let message = format!(
-        "nothing changed: besides voters, these members are silent: {}. They may hold the only copies of \
+        "nothing changed: these members were not named, and are silent: {}. They may hold the only copies of \
          a schema change and of the writes after it. Start those that still exist, and try again. If all \
          are gone for good, run `meshrow member retire {} --force`",
         names.join(", "),

@@ -183,7 +183,7 @@ fn member_warnings(ledger: &Ledger, status: &engine::Status, has_grace: bool) ->
         format!(
             "no majority of the voters can be reached (missing: {}), so joins, schema changes and pruning wait; if those are gone for good, run `meshrow member retire {} --force` on a member",
             missing.join(", "),
-            missing[0]
+            missing.join(" ")
         )
     });
     let doubted: Vec<_> = status.doubted_voters.iter().map(name).collect();

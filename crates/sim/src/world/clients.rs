@@ -253,7 +253,7 @@ impl World {
         self.force_without(host, self.disk(host).ledger.members().map(|(id, _)| id).collect())
     }
 
-    /// The same, if no member is silent but voters and the `gone`.
+    /// The same, if no member is silent but the `gone`.
     pub fn force_without(&mut self, host: Host, gone: Vec<MemberId>) -> Option<u64> {
         self.propose(host, Decree::Voters(vec![self.disk(host).member]), Some(gone))
     }

@@ -102,7 +102,8 @@ fn force_waits_for_a_member_that_is_no_voter_and_may_hold_the_lost_voters_last_d
         let votes = |host: &Host| world.disk(0).ledger.voters().contains(&world.disk(*host).member);
         let (voters, others): (Vec<_>, Vec<_>) = world.hosts().partition(votes);
         let (lost, asked) = (&voters[..4], voters[6]);
-        let [holder, gone] = [others[0], others[1]].map(|host| world.disk(host).member);
+        let holder = world.disk(others[0]).member;
+        let gone = Vec::from_iter(lost.iter().chain(&others[1..]).map(|it| world.disk(*it).member));
         let cut = world.isolate(&[lost, &others].concat());
         world.must_change_schema(lost[0])?;
         let write = world.commit(lost[0], Upsert(1, 7))?;
@@ -112,10 +113,10 @@ fn force_waits_for_a_member_that_is_no_voter_and_may_hold_the_lost_voters_last_d
         world.run(SECOND)?;
         world.network.heal(cut);
 
-        let request = world.force_without(asked, vec![gone]);
+        let request = world.force_without(asked, gone.clone());
         assert_eq!(world.reply_to(request)?, Some(Err(Refusal::Unheard(vec![holder]))));
         world.start(others[0])?;
-        let request = world.force_without(asked, vec![gone]);
+        let request = world.force_without(asked, gone);
         assert!(matches!(world.reply_to(request)?, Some(Ok(_))));
         world.until("everywhere", |world| world.holders(7) == world.living())
     });
@@ -184,12 +185,13 @@ fn force_goes_on_with_a_member_that_waits_at_its_start_and_has_no_later_decree()
         world.run(10 * SECOND)?;
         let votes = |host: &Host| world.disk(0).ledger.voters().contains(&world.disk(*host).member);
         let (voters, others): (Vec<_>, Vec<_>) = world.hosts().partition(votes);
+        let lost = voters[..5].iter().map(|host| world.disk(*host).member).collect();
         voters[..5].iter().for_each(|host| drop(world.destroy(*host)));
         world.reboot(others[0]);
         world.boot(others[0]);
         world.run(10 * SECOND)?;
         assert!(!world.answers(others[0]));
-        let request = world.force_without(voters[6], Vec::new());
+        let request = world.force_without(voters[6], lost);
         assert!(matches!(world.reply_to(request)?, Some(Ok(_))));
         Ok(())
     });

@@ -121,3 +121,8 @@ The join that bulk edits change took 2 ms on both commits in a run with one bulk
 
 The clearest cost is in one-row writes through the PostgreSQL port: they were slower in all six pairs and in every query mode, and the ranges do not overlap.
 In all six pairs the virtual machine also waited longer for its host during the newer commit's run, which may account for part of each difference.
+
+To place that cost, `cost.sh` also ran on dc4e804, which lies between the two, in turn with 64d93f8. Prepared writes were 27,300 a second (26,700 to 28,300)
+against 27,900 (27,800 to 31,200), and simple writes 27,400 (27,300 to 28,600) against 29,400 (28,200 to 29,500). Prepared reads were 90,500 (89,000 to 90,900)
+against 89,700 (84,600 to 90,700). Prepared and simple reads were slower in all three pairs, by up to 5%. So the writes had already slowed by dc4e804, and 64d93f8's
+own rate differs by 7% from one comparison to the next. The change that slowed them was not traced.

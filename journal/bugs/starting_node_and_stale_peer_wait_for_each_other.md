@@ -8,7 +8,8 @@ and the other two never got their rows.
 **Cause.** A node refuses the whole image of a donor that has missed a seal, since that may lack deletes. It can take such a donor's changes, but only a running node asked for those.
 And since [the fix for old images](newcomer_lets_in_restored_nodes_and_copies_diverge.md), a running node asks no starting one for a snapshot.
 
-**Fix.** A node that is offered the whole image of such a donor asks it for its changes, whatever its own state.
+**Fix.** A member that is offered the whole image of such a donor asks it for its changes, also while it starts. At first a copied directory did so too, but an independent test, run by a model,
+showed that the stale donor could then cast it out. So a copy waits for a donor with the seal, as before.
 
 **What was set aside.** Letting the running node ask the starting one again. That one may be an old image, and its snapshot would bring its branch along.
 

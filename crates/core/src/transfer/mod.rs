@@ -384,7 +384,7 @@ impl Transfer {
             // A donor that has missed a seal can give only its changes. It will not ask a starting
             // node for that seal, so the two would wait for each other.
             let missed_a_seal = offer.ledger.prune_point() < held.prune_point();
-            if missed_a_seal && offer.base.is_none() && !outcast {
+            if missed_a_seal && offer.base.is_none() && !outcast && held.has_started(self.me) {
                 fetch.held.get_or_insert_with(|| held.base());
             }
             return fetch.decline(now, offer.id, &mut self.out);

@@ -56,6 +56,11 @@ known_issues! {
             "RESET meshrow.dialect",
             "INSERT INTO hosts VALUES ('10.0.0.1'), ('10.0.0.1/32')",
         ] => "23505";
+    known_issue_that_a_later_with_query_hides_a_table_in_a_view:
+        [
+            "CREATE VIEW hidden AS WITH w AS (SELECT id FROM t), t AS (SELECT 9 AS id) SELECT id FROM w",
+            "SELECT id FROM hidden",
+        ] => "1";
     known_issue_that_a_views_column_is_named_after_its_text:
         ["CREATE VIEW v AS SELECT count(*) FROM t", "SELECT count FROM v"] => "1";
     known_issue_that_a_views_column_follows_a_rename:

@@ -5,11 +5,13 @@ use std::os::unix::fs::{MetadataExt, PermissionsExt};
 use std::os::unix::process::CommandExt;
 use std::path::Path;
 use std::process::Command;
+use std::time::Duration;
 
+use rusqlite::{Connection, OpenFlags};
 use tempfile::tempdir;
 
 use super::Program;
-use crate::harness::{BINARY, ITEMS, eventually};
+use crate::harness::{BINARY, ITEMS, TestFleet, eventually};
 use crate::process::{Process, meshrow};
 
 pub const VALUE: &str = "SELECT value FROM items";
@@ -197,4 +199,26 @@ fn answer_to_another_user_after_a_wipe() -> String {
     assert!(has_other_inode, "{answer}");
     assert_eq!(Program::open_in_mode(dir, "ro").ask(VALUE), "new");
     answer
+}
+
+#[test]
+#[should_panic = "it read a database with no tables"]
+fn known_issue_that_a_joining_nodes_file_is_readable_for_a_moment() {
+    let fleet = TestFleet::up(3, 1);
+    let path = fleet.node("n2").unwrap().dir.join("data.db");
+    let tables = || -> rusqlite::Result<u32> {
+        let file = Connection::open_with_flags(&path, OpenFlags::SQLITE_OPEN_READ_ONLY)?;
+        file.busy_timeout(Duration::ZERO)?;
+        file.query_row("SELECT count(*) FROM sqlite_schema WHERE name = 'items'", [], |it| {
+            it.get(0)
+        })
+    };
+    // The moment lasts for some milliseconds, so one try may miss it.
+    for _ in 0..30 {
+        let has_no_table = std::thread::scope(|scope| {
+            let wipe = scope.spawn(|| fleet.wipe("n2").unwrap());
+            std::iter::from_fn(|| (!wipe.is_finished()).then(tables)).any(|it| it == Ok(0))
+        });
+        assert!(!has_no_table, "it read a database with no tables");
+    }
 }

@@ -131,3 +131,15 @@ planted! {
     answering_while_behind_is_caught: AnswerEarly => NoStaleAnswers,
     keeping_markers_is_caught: NeverPrune => Pruning,
 }
+
+#[test]
+#[should_panic(expected = "Converges")]
+fn known_issue_a_booted_node_waits_for_voters_whose_disks_are_lost() {
+    scenario::run(901_726, None, 0).result.unwrap();
+}
+
+#[test]
+#[should_panic(expected = "Converges")]
+fn known_issue_an_outcast_image_that_restarts_joins_late() {
+    scenario::run(1_020_002_791, None, 0).result.unwrap();
+}

@@ -265,6 +265,17 @@ had been made inside the cut, and nine nodes lacked it. Voters that are not reco
 
 The new histories have not been run against a planted bug. A scripted history shows that `saved` fails on a write lost after a clean stop or a return. `flood` does not confirm that the node slowed its clients.
 
+## After the last fixes
+
+Both runs had 50 nodes for 600 s, in a release build with data in memory.
+
+| Commit | Seed | Load on 32 cores | Result |
+|---|---|---|---|
+| fcf899d | 146441580 | Up to 170 | **Failed `local`** with four writes of 5.2 to 7.6 s, while the recorder had between 1/20 and 1/38 of its speed. The other ten were kept |
+| 50f4c39 | 5198262 | 40 to 80 | All kept |
+
+An independent audit, written by a model, ran with real power cuts on five new seeds at each commit, and found no violation. In one run of each five its self-test missed a planted fault of order, so that run proves nothing about order.
+
 ## What it does not see
 
 A plain write that waits for the vote on its own node's change of its table, full or failing disks, power loss, `/v1/updates`, and whether a peer had *synced* a strict write when it confirmed. It never destroys a

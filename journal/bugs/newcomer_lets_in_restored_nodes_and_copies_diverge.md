@@ -33,6 +33,9 @@ No message is new: an image finds a proven member with an empty `Hold`. In the f
 - An image that held a branch pruned by the fleet's seals, and had a wrong row. It was not answering, and nor was the newcomer that took its snapshot.
 - The one sound node of three restarted, and answered without the branch that both its peers held. That is the right choice, but the check of stale answers does not know it.
 
+A later sweep of 1,000 seeds from 4,020,000,000, at dde01ee, had eight failures, and we traced none of them. Three had a deleted row (4020000788, 4020000800, 4020000941), and one a wrong row (4020000980).
+One used a decree's number twice (4020000671), one gave a stale answer (4020000226), and two did not converge (4020000095, 4020000592).
+
 **Mistakes on the way.** At first every refused node lost its voice. A voter then started without waiting for a refused peer's write, which an older test caught.
 We also made a known image wait for a majority of the voters. That left 2 of 9 deleted rows, since most voters may be images too, and it held up images that a running peer could vouch for.
 The rule on snapshots first left newcomers waiting for ever, for peers to take a snapshot that they now refused. A newcomer now judges its own ledger by the same rule, and starts again.

@@ -1,6 +1,6 @@
 # In rare simulated histories a node has not answered 30 s after the heal
 
-**Found by** the simulator, in 3 of 20,000 seeds. None has been staged on real processes, and none gave a wrong answer or lost a write. It is open.
+**Found by** the simulator, in 3 of 40,000 seeds. None has been staged on real processes, and none gave a wrong answer or lost a write. It is open.
 
 | Seed | What happened |
 |---|---|

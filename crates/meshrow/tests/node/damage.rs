@@ -439,6 +439,10 @@ fn a_flipped_value_in_a_snapshot_whose_changes_are_merged_reaches_no_table() {
         &node.migrate("CREATE TABLE bulk (id INTEGER PRIMARY KEY, v)").token(),
         "SELECT 1",
     );
+    // A donor that missed a seal would send only its changes, so none may be left to pass.
+    node.write("INSERT INTO items VALUES (0, 0)").ok();
+    donor.rows_after(&node.write("DELETE FROM items").token(), "SELECT 1");
+    [&node, &donor].into_iter().for_each(crate::catch_up::await_seal);
     fleet.partition("n1").unwrap();
     let fill =
         |rows| format!("{} REPLACE INTO bulk SELECT i, randomblob(300) FROM n", numbers(rows));

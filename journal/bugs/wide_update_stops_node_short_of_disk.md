@@ -19,3 +19,6 @@ It now counts the first two, and leaves 16 MiB for the third. A transaction of o
 and under such a stream health fails for a moment, about once a second.
 
 **Tests.** `a_peers_small_change_to_many_pages_waits_for_room_while_other_writes_go_on` and `a_stream_of_large_transactions_waits_before_it_fills_the_disk`.
+
+**What is left.** The script that first showed this still fails now and then: in 2 of 4 runs on 50f4c39, and in 1 of 3 on dc4e804. The node takes all of its own writes, and its storage stays sound.
+But after 20 s it does not show another peer's row. We did not trace that, and no test shows it.

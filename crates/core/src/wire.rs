@@ -1,6 +1,9 @@
 //! What peers say to each other. A later version may add messages, but sends them only once the
 //! fleet has decreed a [format](crate::ledger::FORMAT) that has them.
 
+pub mod freshness;
+pub mod reach;
+
 use std::net::SocketAddr;
 use std::ops::Range;
 
@@ -8,7 +11,6 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::control::Candidate;
-use crate::engine::{Channel, Want, freshness, reach};
 use crate::ids::{FleetId, MemberId, Micros, OriginId, TxnId};
 use crate::ledger::{Ledger, Line};
 use crate::token::Position;
@@ -79,7 +81,7 @@ pub enum Message {
     Position(freshness::Answer),
     Reach(reach::Message),
     /// The paces at which some members would take a backlog.
-    Offers(Vec<crate::engine::offers::Offer>),
+    Offers(Vec<Offer>),
     /// Asks whether the receiver lacks this transaction of the sender's.
     AskBehind(TxnId),
     /// If it does, the last version of that origin which it holds.
@@ -92,6 +94,33 @@ pub enum Message {
     },
     /// Answers a summary whose latest decree is too old for the sender to check. Since format 3.
     Line(Line),
+}
+
+/// A conversation between hosts, which the engine carries without looking at it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Channel {
+    /// Snapshot transfer.
+    Transfer,
+    /// Comparing and mending contents.
+    Audit,
+    /// Questions on behalf of an operator, such as `verify`.
+    Operator,
+}
+
+/// Versions `after + 1` to `until` of one origin.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Want {
+    pub origin: OriginId,
+    pub after: u64,
+    pub until: u64,
+}
+
+/// The pace at which one member would take a backlog, in row changes a second.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Offer {
+    pub member: MemberId,
+    pub rate: u32,
+    pub age_millis: u16,
 }
 
 /// A disk is starting as `member` at another address than that member's. A peer asks the member

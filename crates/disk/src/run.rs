@@ -92,7 +92,14 @@ impl Run {
                 self.enqueue(|queue| queue.tasks.push_back(Box::new(task)));
                 return Some(action);
             }
-            other => return Some(other),
+            Action::Send { .. }
+            | Action::KeepOpen(_)
+            | Action::Hindered(_)
+            | Action::Confirmed { .. }
+            | Action::Reached { .. }
+            | Action::Decided { .. }
+            | Action::Deliver { channel: Channel::Operator, .. }
+            | Action::Rejected { .. } => return Some(action),
         }
         None
     }

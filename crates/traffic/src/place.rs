@@ -192,7 +192,17 @@ impl Place {
                 }
                 Action::SaveVote(_) => Some((now + MILLI, Event::VoteSaved)),
                 Action::Snapshot { .. } => Some((now + MILLI, Event::SnapshotFailed)),
-                _ => None,
+                Action::Stage(_)
+                | Action::Discard(_)
+                | Action::JoinAnew
+                | Action::State(_)
+                | Action::CatchingUp(_)
+                | Action::Hindered(_)
+                | Action::SetClock(_)
+                | Action::Confirmed { .. }
+                | Action::Decided { .. }
+                | Action::Deliver { .. }
+                | Action::Rejected { .. } => None,
             };
             if let Some((at, event)) = answer {
                 self.queue.at(at, (id, Happening::Engine(event)));

@@ -14,8 +14,8 @@ use std::collections::BTreeMap;
 use super::doubt::Run;
 use super::message::{Answer, Ballot, Question, Vote};
 use crate::control::{Decree, Migration, MigrationRows};
-use crate::engine::Lane;
 use crate::ids::{MemberId, Micros, SECOND};
+use crate::lane::Lane;
 
 /// Smaller decrees are simply repeated.
 const LARGE: usize = 16 << 10;

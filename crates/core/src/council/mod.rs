@@ -31,8 +31,8 @@ pub use message::{Message, Vote};
 pub use refusal::Refusal;
 
 use crate::control::Decree;
-use crate::engine::Lane;
 use crate::ids::{MILLI, MemberId, Micros, OriginId, SECOND};
+use crate::lane::Lane;
 use crate::ledger::Ledger;
 use crate::replica::mark::Assurance;
 use attempt::{Attempt, Progress, seated_by};

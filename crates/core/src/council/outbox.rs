@@ -8,8 +8,8 @@ use super::doubt::Run;
 use super::freight::Freight;
 use super::message::{Ballot, Message, Question};
 use crate::control::Decree;
-use crate::engine::Lane;
 use crate::ids::{MemberId, Micros};
+use crate::lane::Lane;
 
 #[derive(Debug)]
 pub(super) struct Outbox {

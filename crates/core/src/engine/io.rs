@@ -3,19 +3,22 @@
 use std::net::SocketAddr;
 
 use bytes::Bytes;
-use serde::{Deserialize, Serialize};
 
 use super::Obstacle;
 use super::{Goal, Reached};
 use crate::control::{Card, Control, Decree};
 use crate::council::{Refusal, Vote};
 use crate::ids::{MemberId, Micros, OriginId, TxnId};
+use crate::lane::Lane;
 use crate::ledger::Ledger;
 use crate::overlay::{Peer, Relay};
 use crate::replica::mark::Assurance;
+use crate::state::State;
 use crate::timeline::Timeline;
 use crate::token::Position;
+use crate::transfer::Site;
 use crate::txn::{Piece, Txn};
+use crate::wire::{Channel, Want};
 
 /// What an engine starts from.
 #[derive(Clone, Debug)]
@@ -49,39 +52,6 @@ pub struct Now {
     pub wall: Micros,
 }
 
-/// The largest frame that goes in datagrams, with its envelope. It takes one for each 1,200 bytes,
-/// and is lost with any of them.
-pub const MAX_DATAGRAM_FRAME: usize = 4800;
-
-/// How a frame travels to a peer.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub enum Lane {
-    Live,
-    Bulk,
-    /// In datagrams of its own, so it may be lost or overtaken, and never holds up another. It takes the
-    /// live lane if it exceeds [`MAX_DATAGRAM_FRAME`], or while the path is blocked or congested.
-    Datagram,
-}
-
-/// A conversation between hosts, which the engine carries without looking at it.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Channel {
-    /// Snapshot transfer.
-    Transfer,
-    /// Comparing and mending contents.
-    Audit,
-    /// Questions on behalf of an operator, such as `verify`.
-    Operator,
-}
-
-/// Versions `after + 1` to `until` of one origin.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Want {
-    pub origin: OriginId,
-    pub after: u64,
-    pub until: u64,
-}
-
 /// What the host has for an [`Action::Serve`] or an [`Action::ServeStaged`].
 #[derive(Clone, Debug)]
 pub enum Found {
@@ -97,30 +67,6 @@ pub enum Found {
     Gone,
     /// The staged pieces that were asked for, without any that are lost or damaged.
     Pieces(Vec<Piece>),
-}
-
-/// Where a node stands, for choosing the sources of a snapshot.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub struct Site {
-    pub address: SocketAddr,
-    pub region: String,
-    /// The live peers of its region.
-    pub neighbours: Vec<SocketAddr>,
-}
-
-/// Whether a node may answer clients.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum State {
-    /// Not a member yet, or an intact member that is still asking its peers: no peer has answered.
-    Waiting,
-    /// Fetching what its peers held when they answered.
-    CatchingUp,
-    /// Caught up, and waiting for its admission and its witnesses.
-    Joining,
-    /// Answers reads and takes writes.
-    Ready,
-    /// Retired, closed out, or the losing copy of a disk. It needs a snapshot to start again as a new member.
-    Outcast,
 }
 
 /// What the host tells the engine.

@@ -7,11 +7,9 @@
 
 use std::collections::BTreeMap;
 
-use serde::{Deserialize, Serialize};
-
 use super::Engine;
 use crate::ids::{MILLI, MemberId, Micros, SECOND};
-use crate::wire::Message;
+use crate::wire::{Message, Offer};
 
 const SAMPLE: usize = 16;
 const PERIOD: Micros = 250 * MILLI;
@@ -19,13 +17,6 @@ const LIFE: Micros = 4 * SECOND;
 /// In row changes a second. At the floor, three hours of one region in sixty take 73 s.
 const FLOOR: u32 = 15_000;
 const CEILING: u32 = 100_000;
-
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub struct Offer {
-    member: MemberId,
-    rate: u32,
-    age_millis: u16,
-}
 
 #[derive(Debug, Default)]
 pub struct Offers {

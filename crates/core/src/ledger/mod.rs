@@ -34,6 +34,7 @@ pub use self::landmarks::Line;
 pub use self::migration::MIGRATION_KEYS;
 pub use self::position::{Awaited, LastWrite};
 pub use self::released::ReleasedLedger;
+pub use self::retirement::STRICT_COPIES;
 pub use self::succession::Hindrance;
 use crate::control::{Card, Control, Decree, MigrationKey, Report};
 use crate::ids::{FleetId, MemberId, Micros, OriginId, Stamp, TxnId};

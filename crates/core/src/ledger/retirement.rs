@@ -12,8 +12,10 @@
 use std::collections::BTreeSet;
 
 use super::{Ledger, Member};
-use crate::engine::STRICT_COPIES;
 use crate::ids::{MemberId, OriginId};
+
+/// How many other members must hold a strict write.
+pub const STRICT_COPIES: usize = 2;
 
 impl Ledger {
     /// Whether `member` can be retired, even if the disks of all who have left survive.

@@ -20,8 +20,8 @@ use self::clocks::Reading;
 pub use self::clocks::{ClockWarning, Clocks, JUMP_LIMIT};
 use self::members::Members;
 use self::push::Push;
-use crate::engine::Lane;
 use crate::ids::Micros;
+use crate::lane::Lane;
 use crate::txn::Piece;
 
 type Outbox = Vec<(SocketAddr, Message)>;

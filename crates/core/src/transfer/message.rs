@@ -5,8 +5,8 @@ use std::net::SocketAddr;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::engine::Lane;
 use crate::ids::{MemberId, Stamp, TxnId};
+use crate::lane::Lane;
 use crate::ledger::{Base, Install, Ledger};
 
 /// An image is cut into chunks of this many bytes, each compressed alone.

@@ -30,9 +30,9 @@ pub use self::fetch::{Partial, Progress};
 pub use self::message::{Ask, CHUNK_BYTES, ImageId, Manifest, Message, Presence, Route};
 use self::pacer::Pacer;
 use self::source::Source;
-use crate::engine::{Site, State};
 use crate::ids::{MemberId, Micros, SECOND, TxnId};
 use crate::ledger::{Base, Install, Ledger};
+use crate::state::State;
 
 /// An outcast stops waiting for a write that no donor has once its author has been silent, and the
 /// donors have got no nearer to it, for this long.
@@ -40,6 +40,15 @@ const AUTHOR_SILENCE: Micros = 10 * SECOND;
 
 /// With the direct path, three fill a source's link. The others stand in for those that fail.
 const MAX_DETOURS: usize = 5;
+
+/// Where a node stands, for choosing the sources of a snapshot.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Site {
+    pub address: SocketAddr,
+    pub region: String,
+    /// The live peers of its region.
+    pub neighbours: Vec<SocketAddr>,
+}
 
 /// The most that a node sends of images, in bytes a second. Zero means no limit.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -132,7 +132,7 @@ impl Net {
             let mut delay = if far { 130 * MILLI } else { MILLI / 4 };
             if let Some((rate, free_at)) = self.narrow.get_mut(&from)
                 && far
-                && message.lane() == crate::engine::Lane::Bulk
+                && message.lane() == crate::lane::Lane::Bulk
             {
                 let bytes = match message {
                     Message::Offer(_) => self.offer_bytes,

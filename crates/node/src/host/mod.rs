@@ -423,7 +423,23 @@ impl Host {
                         tracing::warn!(peer = %from, reason, "dropped a peer's frame");
                     }
                 }
-                Some(action) => tracing::debug!(?action, "nothing here performs an action"),
+                Some(
+                    action @ (Action::Apply(_)
+                    | Action::Author(_)
+                    | Action::SetClock(_)
+                    | Action::Serve { .. }
+                    | Action::Stage(_)
+                    | Action::ServeStaged { .. }
+                    | Action::Assemble(_)
+                    | Action::Discard(_)
+                    | Action::SaveVote(_)
+                    | Action::JoinAnew
+                    | Action::Snapshot { .. }
+                    | Action::Deliver {
+                        channel: Channel::Transfer | Channel::Audit, ..
+                    }
+                    | Action::CatchingUp(_)),
+                ) => unreachable!("the disk performs {action:?}"),
             }
         }
     }

@@ -7,6 +7,7 @@ use std::collections::BTreeMap;
 
 use crate::engine::Now;
 use crate::ids::{MILLI, MemberId, Micros};
+use crate::wire::freshness::PeerTime;
 
 /// Clocks drift, and are not read at the same instant, so a smaller leap means nothing.
 const LEAP: i64 = 100 * MILLI as i64;
@@ -18,13 +19,6 @@ pub struct Elapsed {
     /// The wall clock less the steady one, when they were last read.
     wall_lead: Option<i64>,
     peers: BTreeMap<MemberId, Peer>,
-}
-
-/// A peer's steady clock, which starts again with each run.
-#[derive(Clone, Copy, Debug, serde::Serialize, serde::Deserialize)]
-pub struct PeerTime {
-    pub run: u32,
-    pub steady: Micros,
 }
 
 #[derive(Debug)]

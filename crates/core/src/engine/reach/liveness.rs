@@ -8,11 +8,11 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use super::routing::Subject;
 use super::witnesses::Witnesses;
 use crate::engine::{Engine, Now};
 use crate::ids::{MILLI, MemberId, Micros, SECOND};
 use crate::token::Token;
+use crate::wire::reach::Subject;
 
 /// A node that is staler than this cannot tell whether its peers are down or it is cut off.
 const KNOWS_WITHIN: Micros = 5 * SECOND;

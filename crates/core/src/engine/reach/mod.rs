@@ -12,16 +12,14 @@ mod witnesses;
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
 
-use serde::{Deserialize, Serialize};
-
 use self::liveness::Liveness;
 use self::roll_call::RollCall;
-use self::routing::{Duty, Subject};
 use super::{Action, Engine};
 use crate::ids::{MILLI, MemberId, Micros, SECOND};
 use crate::ledger::Awaited;
 use crate::token::Token;
 use crate::wire;
+use crate::wire::reach::{Duty, Message, Subject};
 
 /// Longer than a round trip across the world.
 const RETRY: Micros = 400 * MILLI;
@@ -31,18 +29,6 @@ const LINGER: Micros = 10 * MILLI;
 const LIFE: Micros = 3 * RETRY;
 const MAX_QUESTIONS: usize = 4096;
 const LONGEST_RETRY: Micros = SECOND;
-
-#[derive(Debug, Serialize, Deserialize)]
-pub enum Message {
-    /// Asks whether the receiver holds this token, and which of `others` do.
-    Ask { subject: Subject, duty: Duty, others: Vec<MemberId> },
-    Held {
-        ticket: u64,
-        by: Vec<MemberId>,
-        /// The latest admission that any of them knew of.
-        admission: u64,
-    },
-}
 
 /// What a client waits for.
 #[derive(Clone, Debug)]

@@ -6,7 +6,6 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use super::routing::Subject;
 use super::witnesses::Witnesses;
 use crate::control::Decree;
 use crate::council::Refusal;
@@ -16,6 +15,7 @@ use crate::engine::{Action, CHORE, Engine};
 use crate::ids::{MILLI, MemberId, Micros, SECOND};
 use crate::ledger::Ledger;
 use crate::token::Token;
+use crate::wire::reach::Subject;
 
 const ROUND: Micros = 250 * MILLI;
 const LIMIT: Micros = 8 * SECOND;

@@ -7,53 +7,15 @@
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
 
-use bytes::Bytes;
-use serde::{Deserialize, Serialize};
-
-use super::{Message, Wait};
+use super::{Duty, Message, Subject, Wait};
 use crate::engine::Engine;
-use crate::ids::{MemberId, Stamp};
-use crate::token::{Position, Token};
+use crate::ids::MemberId;
 use crate::wire;
 
 /// The most members that one gatherer asks.
 const GROUP: usize = 32;
 /// So few members are asked without a gatherer.
 const FEW: usize = 3;
-
-/// What the receiver of a question does about the other members in it.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub enum Duty {
-    /// Passes it to an entry of each of their regions.
-    Exit,
-    /// Passes it to gatherers among them, which are others for each ticket.
-    Entry,
-    /// Asks each of them.
-    Gatherer,
-}
-
-/// A wait's ticket and token. The position stays encoded, since it is sent many times.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Subject {
-    pub ticket: u64,
-    write: Option<Stamp>,
-    found: Option<Bytes>,
-}
-
-impl Subject {
-    pub fn new(ticket: u64, token: &Token) -> Self {
-        let found = token.found.as_ref().map(|found| found.encode().into());
-        Self { ticket, write: token.write, found }
-    }
-
-    pub fn token(&self) -> Option<Token> {
-        let found = match &self.found {
-            Some(bytes) => Some(Position::decode(bytes)?),
-            None => None,
-        };
-        Some(Token { write: self.write, found })
-    }
-}
 
 impl Engine {
     /// Asks the members that a wait still misses.

@@ -236,7 +236,8 @@ fn a_run_whose_admission_has_passed_to_another_writes_no_first_start() {
 
 #[test]
 fn a_node_that_steps_down_during_a_fetch_takes_the_next_offer() {
-    use crate::engine::{Site, State};
+    use crate::state::State;
+    use crate::transfer::Site;
     use crate::transfer::{Budget, Message, Output, Transfer};
 
     let [donor, node, _] = fleet();

@@ -6,8 +6,8 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use crate::engine::{Lane, MAX_DATAGRAM_FRAME};
 use crate::ids::{MILLI, Micros};
+use crate::lane::{Lane, MAX_DATAGRAM_FRAME};
 use crate::txn::Piece;
 
 /// Small transactions, or one piece of a large one.

@@ -1,0 +1,15 @@
+//! How frames travel between peers.
+
+/// The largest frame that goes in datagrams, with its envelope. It takes one for each 1,200 bytes,
+/// and is lost with any of them.
+pub const MAX_DATAGRAM_FRAME: usize = 4800;
+
+/// How a frame travels to a peer.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub enum Lane {
+    Live,
+    Bulk,
+    /// In datagrams of its own, so it may be lost or overtaken, and never holds up another. It takes the
+    /// live lane if it exceeds [`MAX_DATAGRAM_FRAME`], or while the path is blocked or congested.
+    Datagram,
+}

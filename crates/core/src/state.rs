@@ -1,0 +1,16 @@
+//! Where a node is on its way from a start to its first answer.
+
+/// Whether a node may answer clients.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum State {
+    /// Not a member yet, or an intact member that is still asking its peers: no peer has answered.
+    Waiting,
+    /// Fetching what its peers held when they answered.
+    CatchingUp,
+    /// Caught up, and waiting for its admission and its witnesses.
+    Joining,
+    /// Answers reads and takes writes.
+    Ready,
+    /// Retired, closed out, or the losing copy of a disk. It needs a snapshot to start again as a new member.
+    Outcast,
+}

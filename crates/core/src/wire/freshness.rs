@@ -1,0 +1,31 @@
+//! The question by which a node learns how stale it is, and its answer.
+
+use serde::{Deserialize, Serialize};
+
+use crate::ids::Micros;
+use crate::token::Position;
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Question {
+    /// With `asked_at`, it means something only to the run that asked.
+    pub run: u32,
+    pub asked_at: Micros,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Answer {
+    pub question: Question,
+    pub position: Position,
+    /// The latest decree's number and digest. The asker's idea of who the voters are counts only
+    /// once it knows that decree.
+    pub decree: (u64, u64),
+    pub stale: Option<Micros>,
+    pub time: PeerTime,
+}
+
+/// A peer's steady clock, which starts again with each run.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct PeerTime {
+    pub run: u32,
+    pub steady: Micros,
+}

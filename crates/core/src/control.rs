@@ -1,11 +1,9 @@
 //! Transactions that carry the fleet's own bookkeeping instead of rows.
 
-use std::net::SocketAddr;
-
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::ids::{FleetId, MemberId, Micros, OriginId, Stamp};
+use crate::ids::{Address, FleetId, MemberId, Micros, OriginId, Stamp};
 
 /// What a member tells the fleet about itself.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -14,7 +12,7 @@ pub struct Card {
     /// Empty when the node has no region.
     pub region: String,
     /// Where peers reach it.
-    pub address: SocketAddr,
+    pub address: Address,
     /// Where clients reach it, as a URL.
     pub http: String,
 }

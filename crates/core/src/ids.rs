@@ -8,6 +8,9 @@ use serde::{Deserialize, Serialize};
 
 use crate::token::BadToken;
 
+/// Where peers reach a node.
+pub type Address = std::net::SocketAddr;
+
 /// Microseconds: since the Unix epoch in stamps, since any fixed moment in timers.
 pub type Micros = u64;
 

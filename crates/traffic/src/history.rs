@@ -1,13 +1,12 @@
 //! Every transaction that was made, kept once. It stands in for all the nodes' logs.
 
-use std::net::SocketAddr;
 use std::ops::Range;
 use std::sync::{RwLock, RwLockReadGuard};
 
 use meshrow_core::author::Author;
 use meshrow_core::control::{Card, Control};
 use meshrow_core::engine::{Found, Want};
-use meshrow_core::ids::{FleetId, MemberId, Micros, OriginId, SECOND, TxnId};
+use meshrow_core::ids::{Address, FleetId, MemberId, Micros, OriginId, SECOND, TxnId};
 use meshrow_core::ledger::Ledger;
 use meshrow_core::txn::Txn;
 
@@ -24,12 +23,12 @@ const SCATTER: u64 = 0x9e37_79b9_7f4a_7c15;
 const GATHER: u64 = 0xf1de_83e1_9937_733d;
 const _: () = assert!(SCATTER.wrapping_mul(GATHER) == 1);
 
-pub fn address(node: usize) -> SocketAddr {
+pub fn address(node: usize) -> Address {
     ([127, 0, (node / 256) as u8, node as u8], 7481).into()
 }
 
-pub fn node_at(address: SocketAddr) -> usize {
-    let SocketAddr::V4(address) = address else { unreachable!("all addresses are IPv4") };
+pub fn node_at(address: Address) -> usize {
+    let Address::V4(address) = address else { unreachable!("all addresses are IPv4") };
     address.ip().to_bits() as usize & 0xffff
 }
 

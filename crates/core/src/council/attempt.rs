@@ -1,7 +1,6 @@
 //! One proposer's attempt, under one ballot, to have a slot decided.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::net::SocketAddr;
 
 use super::canvass::Canvass;
 use super::doubt::Run;
@@ -9,7 +8,7 @@ use super::freight::is_large;
 use super::message::{Answer, Ballot};
 use super::{Outbox, majority};
 use crate::control::Decree;
-use crate::ids::{MemberId, Micros, SECOND};
+use crate::ids::{Address, MemberId, Micros, SECOND};
 use crate::ledger::Ledger;
 
 /// A phase that needs particular members to answer gives up on them after this long.
@@ -33,9 +32,9 @@ pub(super) struct Survey {
     /// The members that must answer, and have not shown by a summary that they hold no later decree.
     pub awaited: BTreeSet<MemberId>,
     /// A peer whose summary has shown a later decree.
-    pub ahead: Option<SocketAddr>,
+    pub ahead: Option<Address>,
     /// Voters whose summaries have shown them running, and in this slot. Only an answer shows their votes.
-    pub running: BTreeMap<MemberId, SocketAddr>,
+    pub running: BTreeMap<MemberId, Address>,
 }
 
 /// What the council must know after a step.
@@ -54,9 +53,9 @@ pub(super) enum Progress {
     /// A forced attempt did not hear from these members, which may hold a later decree.
     Unheard(Vec<MemberId>),
     /// A forced attempt learnt that this peer holds a later decree.
-    Behind(SocketAddr),
+    Behind(Address),
     /// A forced attempt got no answer from the voter that runs at this address.
-    Voiceless(SocketAddr),
+    Voiceless(Address),
 }
 
 #[derive(Debug)]

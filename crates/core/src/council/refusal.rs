@@ -1,8 +1,6 @@
 //! What a client is told when no decree comes of its request.
 
-use std::net::SocketAddr;
-
-use crate::ids::MemberId;
+use crate::ids::{Address, MemberId};
 
 /// Why a request did not succeed. Only after `Undecided` can it still take effect.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -30,11 +28,11 @@ pub enum Refusal {
     #[error(
         "nothing changed: the node at {0} holds decrees that this one lacks, so force here would fork the fleet. Try again once this node has caught up, or use force on that one. If that one waits at its start for members that are gone, start it once with --trust-disk"
     )]
-    Behind(SocketAddr),
+    Behind(Address),
     #[error(
         "nothing changed: the voter at {0} is running but cannot vote yet, and it alone may know of the last schema change. If it waits at its start for members that are gone, start it once with --trust-disk. Then try again"
     )]
-    Voiceless(SocketAddr),
+    Voiceless(Address),
     #[error(
         "nothing changed: the voters agreed on a decree that this node cannot apply: a seal, after which a rolled-back disk spread older writes; if every node says so, retire that disk's member with force"
     )]

@@ -2,12 +2,11 @@
 //! batches.
 
 use std::collections::BTreeMap;
-use std::net::SocketAddr;
 
 use super::gate::MAX_NEIGHBOURS;
 use super::{ADMISSION, Engine};
 use crate::control::{Admission, Candidate, Decree};
-use crate::ids::{MemberId, Micros, SECOND};
+use crate::ids::{Address, MemberId, Micros, SECOND};
 use crate::ledger::Member;
 use crate::wire::{Message, Purpose, Reply, Tag};
 
@@ -22,7 +21,7 @@ const MAX_BATCH: usize = 256;
 #[derive(Debug, Default)]
 pub struct Admissions {
     /// One node runs at an address, so a later request from there takes an earlier one's place.
-    waiting: BTreeMap<SocketAddr, Request>,
+    waiting: BTreeMap<Address, Request>,
     pub is_proposing: bool,
 }
 

@@ -1,13 +1,12 @@
 //! Which pieces of each large transaction are staged. The host keeps the bytes.
 
 use std::collections::BTreeMap;
-use std::net::SocketAddr;
 use std::ops::Range;
 
 use super::inbox::Way;
 use super::outbox::Outbox;
 use super::{Action, MAX_PUSHED_TXN_BYTES, Want};
-use crate::ids::{MILLI, Micros, OriginId, SECOND, TxnId};
+use crate::ids::{Address, MILLI, Micros, OriginId, SECOND, TxnId};
 use crate::ledger::Ledger;
 use crate::txn::{MAX_TXN_BYTES, Piece};
 
@@ -32,7 +31,7 @@ struct Partial {
     grew_at: Micros,
     pushed_at: Option<Micros>,
     /// Who sent the latest piece.
-    source: SocketAddr,
+    source: Address,
     way: Way,
 }
 
@@ -61,7 +60,7 @@ impl Assembly {
     pub fn add(
         &mut self,
         now: Micros,
-        source: SocketAddr,
+        source: Address,
         piece: &Piece,
         way: Way,
         out: &mut Outbox,
@@ -105,7 +104,7 @@ impl Assembly {
     }
 
     /// The host has answered [`Action::Assemble`]. Returns who sent the transaction, and how.
-    pub fn finish(&mut self, id: TxnId) -> Option<(SocketAddr, Way)> {
+    pub fn finish(&mut self, id: TxnId) -> Option<(Address, Way)> {
         self.0.remove(&id).map(|partial| (partial.source, partial.way))
     }
 
@@ -127,7 +126,7 @@ impl Assembly {
     }
 
     /// The origins with a transaction whose rest only a pull will bring, and who sent its latest piece.
-    pub fn unpushed(&self) -> impl Iterator<Item = (OriginId, SocketAddr)> {
+    pub fn unpushed(&self) -> impl Iterator<Item = (OriginId, Address)> {
         let is_unpushed =
             |it: &Partial| it.way != Way::Pushed || it.total as usize > MAX_PUSHED_TXN_BYTES;
         self.0.iter().filter(move |(_, it)| is_unpushed(it)).map(|(id, it)| (id.origin, it.source))

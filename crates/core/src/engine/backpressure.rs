@@ -6,11 +6,10 @@
 
 use std::collections::{BTreeMap, VecDeque};
 use std::hash::{DefaultHasher, Hash, Hasher};
-use std::net::SocketAddr;
 
 use super::Engine;
 use super::outbox::Outbox;
-use crate::ids::{MILLI, Micros, OriginId, SECOND, TxnId};
+use crate::ids::{Address, MILLI, Micros, OriginId, SECOND, TxnId};
 use crate::wire::Message;
 
 const ASKED: usize = 7;
@@ -32,7 +31,7 @@ pub struct Backpressure {
     due: u64,
     has_news: bool,
     next_ask: Micros,
-    asked: BTreeMap<SocketAddr, Option<Laggard>>,
+    asked: BTreeMap<Address, Option<Laggard>>,
     is_slowed: bool,
 }
 
@@ -61,13 +60,7 @@ impl Backpressure {
     }
 
     /// Each origin draws its own few of the live `members`, and keeps to them.
-    fn ask(
-        &mut self,
-        now: Micros,
-        origin: OriginId,
-        mut members: Vec<SocketAddr>,
-        out: &mut Outbox,
-    ) {
+    fn ask(&mut self, now: Micros, origin: OriginId, mut members: Vec<Address>, out: &mut Outbox) {
         members.sort_by_cached_key(|member| {
             let mut hasher = DefaultHasher::new();
             (origin.0, member).hash(&mut hasher);
@@ -83,7 +76,7 @@ impl Backpressure {
     }
 
     /// `behind_at` is the version that the member holds, if that is less than it was asked for.
-    pub fn on_answer(&mut self, now: Micros, from: SocketAddr, behind_at: Option<u64>) {
+    pub fn on_answer(&mut self, now: Micros, from: Address, behind_at: Option<u64>) {
         self.asked.entry(from).and_modify(|last| {
             *last = behind_at.map(|version| {
                 let unmoved = last.filter(|last| last.version >= version);
@@ -112,7 +105,7 @@ impl Engine {
     }
 
     /// A node that is still joining or starting is behind for reasons of its own.
-    pub(super) fn on_ask_behind(&mut self, from: SocketAddr, due: TxnId) {
+    pub(super) fn on_ask_behind(&mut self, from: Address, due: TxnId) {
         let is_behind = self.is_ready() && !self.durable.contains(due);
         self.out.send(from, Message::Behind(is_behind.then(|| self.durable.version(due.origin))));
     }
@@ -123,7 +116,7 @@ mod tests {
     use super::*;
     use crate::ids::{FleetId, MemberId};
 
-    fn ask(pressure: &mut Backpressure, now: Micros, members: u16) -> Vec<SocketAddr> {
+    fn ask(pressure: &mut Backpressure, now: Micros, members: u16) -> Vec<Address> {
         let members = (0..members).map(|port| ([127, 0, 0, 1], port).into()).collect();
         pressure.ask(now, OriginId(1), members, &mut Outbox::new(FleetId(1), MemberId(1)));
         pressure.asked.keys().copied().collect()
@@ -135,7 +128,7 @@ mod tests {
             let mut pressure = Backpressure::default();
             let asked = ask(&mut pressure, 0, members);
             assert_eq!(asked.len(), ASKED.min(members.into()));
-            let slows = |member: &SocketAddr| {
+            let slows = |member: &Address| {
                 pressure.on_answer(1, *member, Some(0));
                 pressure.is_slowed
             };

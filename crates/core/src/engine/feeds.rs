@@ -4,9 +4,8 @@
 //! none could help another. So the others are turned away, and pull from those who are fed.
 
 use std::collections::BTreeMap;
-use std::net::SocketAddr;
 
-use crate::ids::{MILLI, Micros, SECOND};
+use crate::ids::{Address, MILLI, Micros, SECOND};
 
 /// With one, the fleet would form a chain. With more, each would get too little of the uplink.
 const PLACES: usize = 2;
@@ -22,7 +21,7 @@ const SILENCE: Micros = 5 * SECOND;
 
 #[derive(Debug, Default)]
 pub struct Feeds {
-    places: BTreeMap<SocketAddr, Feed>,
+    places: BTreeMap<Address, Feed>,
     /// When a place was last taken.
     changed_at: Micros,
 }
@@ -36,14 +35,14 @@ struct Feed {
 
 impl Feeds {
     /// Whether the peer has a place, or could have one.
-    pub fn has_place(&mut self, now: Micros, peer: SocketAddr) -> bool {
+    pub fn has_place(&mut self, now: Micros, peer: Address) -> bool {
         self.places.retain(|_, feed| now < feed.until);
         self.places.contains_key(&peer)
             || self.places.len() < PLACES
             || self.outstayed(now).is_some()
     }
 
-    fn outstayed(&self, now: Micros) -> Option<SocketAddr> {
+    fn outstayed(&self, now: Micros) -> Option<Address> {
         let (peer, slowest) = self.places.iter().min_by_key(|(_, feed)| feed.bytes)?;
         let is_slow = self.places.values().any(|feed| feed.bytes > 3 * slowest.bytes);
         let has_had_turn = now >= self.changed_at + if is_slow { TRIAL } else { TURN };
@@ -51,7 +50,7 @@ impl Feeds {
     }
 
     /// Notes an answer. If it `leaves_more`, the peer must have had a place, and now takes it.
-    pub fn on_answer(&mut self, now: Micros, peer: SocketAddr, bytes: usize, leaves_more: bool) {
+    pub fn on_answer(&mut self, now: Micros, peer: Address, bytes: usize, leaves_more: bool) {
         if leaves_more && !self.places.contains_key(&peer) {
             if let Some(slowest) = self.outstayed(now).filter(|_| self.places.len() >= PLACES) {
                 self.places.remove(&slowest);
@@ -73,7 +72,7 @@ mod tests {
 
     /// Feeds two peers at these rates. Gives when a third gets a place, and who keeps one.
     fn displaced(rates: [usize; 2]) -> (Micros, [bool; 2]) {
-        let peers = [1, 2, 3].map(|port| SocketAddr::from(([127, 0, 0, 1], port)));
+        let peers = [1, 2, 3].map(|port| Address::from(([127, 0, 0, 1], port)));
         let (mut feeds, mut now) = (Feeds::default(), 0);
         while now == 0 || !feeds.has_place(now, peers[2]) {
             (0..2).for_each(|at| feeds.on_answer(now, peers[at], rates[at], true));

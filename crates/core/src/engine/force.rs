@@ -2,19 +2,18 @@
 //! and members that were admitted by a decree that this node lacks. Both still swap summaries.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::net::SocketAddr;
 
 use super::Engine;
-use crate::ids::{MemberId, Micros};
+use crate::ids::{Address, MemberId, Micros};
 use crate::wire::{Purpose, Summary};
 
 const MAX_AHEAD: usize = 64;
 
 /// Peers whose last summary had a later decree than this node, each with that decree's number.
-pub type Ahead = BTreeMap<SocketAddr, u64>;
+pub type Ahead = BTreeMap<Address, u64>;
 
 impl Engine {
-    pub(super) fn note_decree_of(&mut self, (from, sender): (SocketAddr, MemberId), its: &Summary) {
+    pub(super) fn note_decree_of(&mut self, (from, sender): (Address, MemberId), its: &Summary) {
         let held = &self.durable;
         // Force is also how an operator overrules the other side of a fork.
         let is_other_side = self.other_side().any(|(_, address)| address == from)

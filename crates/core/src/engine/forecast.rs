@@ -4,9 +4,7 @@
 //! the rows, their indexes, the machine and the link. So the node also times its own replay, and
 //! turns to a snapshot when that would end too late and a snapshot would end sooner.
 
-use std::net::SocketAddr;
-
-use crate::ids::{Micros, SECOND};
+use crate::ids::{Address, Micros, SECOND};
 use crate::wire::{Left, Rest};
 
 /// How much dearer a byte of log usually is than a byte of snapshot.
@@ -70,7 +68,7 @@ pub fn is_too_much(left: Left, is_serving: bool) -> bool {
 #[derive(Debug)]
 pub struct Forecast {
     /// The peer that answered last, and what it had left.
-    peer: SocketAddr,
+    peer: Address,
     left: Left,
     /// The bytes that are still to be applied, whether they are here or there.
     owed: u64,
@@ -87,7 +85,7 @@ pub struct Forecast {
 }
 
 impl Forecast {
-    pub fn new(now: Micros, peer: SocketAddr) -> Self {
+    pub fn new(now: Micros, peer: Address) -> Self {
         Self {
             peer,
             left: Left::default(),
@@ -107,7 +105,7 @@ impl Forecast {
     }
 
     /// A long answer has ended, and `here` bytes wait in the inbox.
-    pub fn on_answer(&mut self, now: Micros, peer: SocketAddr, link: Speed, rest: Rest, here: u64) {
+    pub fn on_answer(&mut self, now: Micros, peer: Address, link: Speed, rest: Rest, here: u64) {
         let left =
             if let Rest::More(left) = rest { left } else { Left { log_bytes: 0, ..self.left } };
         (self.peer, self.left, self.moved_at) = (peer, left, now);
@@ -140,7 +138,7 @@ impl Forecast {
 
     /// Gives a donor if the replay would end too late, and later than a snapshot. `live_at` is
     /// when the last live write came, and `last_took` how long a snapshot lately took this node.
-    pub fn donor(&self, now: Micros, live_at: Micros, last_took: Micros) -> Option<SocketAddr> {
+    pub fn donor(&self, now: Micros, live_at: Micros, last_took: Micros) -> Option<Address> {
         // A replay of one answer has not shown how large a snapshot is.
         let Left { log_bytes, file_bytes } = self.left;
         let file_bytes = (file_bytes > 0).then_some(file_bytes)?;

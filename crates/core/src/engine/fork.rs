@@ -5,10 +5,9 @@
 //! word decides.
 
 use std::collections::BTreeMap;
-use std::net::SocketAddr;
 
 use super::{Action, Engine, FORKED, Now};
-use crate::ids::{MemberId, Micros, SECOND};
+use crate::ids::{Address, MemberId, Micros, SECOND};
 use crate::ledger::Line;
 use crate::wire::{Message, Purpose, Standing, Summary};
 
@@ -23,12 +22,12 @@ const MAX_PEERS: usize = 1024;
 #[derive(Debug, Default)]
 pub struct Fork {
     /// Each peer's member, and when it last showed that it has passed other decrees.
-    peers: BTreeMap<SocketAddr, (MemberId, Micros)>,
+    peers: BTreeMap<Address, (MemberId, Micros)>,
     ask_at: Micros,
     /// The time of day at which this node's side was last chosen, by an order here or a retirement.
     chosen_at: Micros,
     /// The peer that this node is to give way to, and until when.
-    order: Option<(SocketAddr, Micros)>,
+    order: Option<(Address, Micros)>,
 }
 
 impl Fork {
@@ -40,12 +39,12 @@ impl Fork {
 
 impl Engine {
     /// The members that are known to run on the other side of a fork.
-    pub fn other_side(&self) -> impl Iterator<Item = (MemberId, SocketAddr)> {
+    pub fn other_side(&self) -> impl Iterator<Item = (MemberId, Address)> {
         self.fork.peers.iter().map(|(address, (member, _))| (*member, *address))
     }
 
     /// An operator has retired a member by force. It is to give way even if it has retired this one.
-    pub fn overrule(&mut self, now: Now, member: MemberId, address: SocketAddr) {
+    pub fn overrule(&mut self, now: Now, member: MemberId, address: Address) {
         let at = self.clocks().wall(now.steady);
         (self.fork.chosen_at, self.fork.order) = (at, None);
         if self.durable.has_landmarks() {
@@ -53,7 +52,7 @@ impl Engine {
         }
     }
 
-    pub(super) fn on_order_to_give_way(&mut self, now: Micros, from: SocketAddr, at: Micros) {
+    pub(super) fn on_order_to_give_way(&mut self, now: Micros, from: Address, at: Micros) {
         if at > self.fork.chosen_at {
             self.fork.order = Some((from, now + ORDER_LIFE));
             self.send_summary(from, Some(Purpose::Exchange), None);
@@ -61,7 +60,7 @@ impl Engine {
     }
 
     /// A peer says that this node's member is retired, or else has passed other decrees.
-    pub(super) fn on_rejection(&mut self, now: Now, peer: (SocketAddr, MemberId), retired: bool) {
+    pub(super) fn on_rejection(&mut self, now: Now, peer: (Address, MemberId), retired: bool) {
         let (from, sender) = peer;
         if !self.durable.is_retired(sender) || self.fork.order.is_some_and(|it| it.0 == from) {
             self.on_disowned(now, from, retired);
@@ -73,7 +72,7 @@ impl Engine {
         }
     }
 
-    pub(super) fn note_side(&mut self, now: Micros, peer: (SocketAddr, MemberId), its: &Summary) {
+    pub(super) fn note_side(&mut self, now: Micros, peer: (Address, MemberId), its: &Summary) {
         let (from, sender) = peer;
         if self.is_far_ahead_of(its) && self.is_ready() && self.durable.has_landmarks() {
             let line = self.durable.line_at(its.decree);
@@ -91,7 +90,7 @@ impl Engine {
     /// Whether a summary's sender is known to have passed other decrees than this node.
     pub(super) fn is_forked_from(
         &self,
-        (from, sender): (SocketAddr, MemberId),
+        (from, sender): (Address, MemberId),
         its: &Summary,
     ) -> bool {
         let has_said_so =
@@ -107,7 +106,7 @@ impl Engine {
     }
 
     /// A peer that is far ahead leaves it to this node to tell whether they have forked.
-    pub(super) fn on_line(&mut self, now: Now, (from, sender): (SocketAddr, MemberId), line: Line) {
+    pub(super) fn on_line(&mut self, now: Now, (from, sender): (Address, MemberId), line: Line) {
         if !self.durable.has_left_line(line) {
             return;
         }
@@ -117,7 +116,7 @@ impl Engine {
         self.on_rejection(now, (from, sender), false);
     }
 
-    fn note_other_side(&mut self, now: Micros, (from, member): (SocketAddr, MemberId)) {
+    fn note_other_side(&mut self, now: Micros, (from, member): (Address, MemberId)) {
         if self.fork.peers.len() < MAX_PEERS || self.fork.peers.contains_key(&from) {
             self.fork.peers.insert(from, (member, now));
         }

@@ -1,10 +1,8 @@
 //! What the engine does with each message from a peer.
 
-use std::net::SocketAddr;
-
 use super::inbox::Way;
 use super::{Action, Engine, Lane, Now, State, surroundings};
-use crate::ids::{FleetId, MemberId, Micros};
+use crate::ids::{Address, FleetId, MemberId, Micros};
 use crate::ledger::{FORMAT, Ledger};
 use crate::txn::Piece;
 use crate::wire::{Envelope, Message, Purpose, Reply, Standing, Summary};
@@ -24,7 +22,7 @@ const TOO_NEW: &str =
     "its fleet writes a format that this version of Meshrow does not understand; upgrade this node";
 
 impl Engine {
-    pub(super) fn on_frame(&mut self, now: Now, from: SocketAddr, frame: &[u8]) {
+    pub(super) fn on_frame(&mut self, now: Now, from: Address, frame: &[u8]) {
         let Ok(Envelope { fleet, member, message }) = Envelope::decode(frame) else {
             return self.out.act(Action::Rejected { from, reason: "it sent a malformed frame" });
         };
@@ -129,7 +127,7 @@ impl Engine {
     fn is_for_this_fleet(
         &mut self,
         now: Now,
-        (from, fleet): (SocketAddr, FleetId),
+        (from, fleet): (Address, FleetId),
         message: &Message,
     ) -> bool {
         let (own, none) = (self.out.fleet, FleetId::default());

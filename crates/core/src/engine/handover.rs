@@ -7,11 +7,10 @@
 //! voters hold, or that came while they were in reach and stayed so.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
-use std::net::SocketAddr;
 
 use super::{Engine, STRICT_COPIES};
 use crate::council::majority;
-use crate::ids::{MILLI, MemberId, Micros, OriginId, SECOND, TxnId};
+use crate::ids::{Address, MILLI, MemberId, Micros, OriginId, SECOND, TxnId};
 use crate::ledger::Ledger;
 use crate::token::Position;
 use crate::txn::Txn;
@@ -59,7 +58,7 @@ pub struct Handover {
     /// could have taken their place.
     intact: BTreeSet<MemberId>,
     /// The directories that have spoken, and not as members that have started.
-    outsiders: BTreeSet<(SocketAddr, MemberId)>,
+    outsiders: BTreeSet<(Address, MemberId)>,
     /// The time of the newest rows that it held while most voters were in reach.
     in_touch_until: Micros,
     /// What that becomes if they stay in reach, and when.
@@ -144,7 +143,7 @@ impl Handover {
     }
 
     /// Forgets the members that ran where another directory may run now. Theirs may have been emptied.
-    fn forget(&mut self, address: SocketAddr, ledger: &Ledger) {
+    fn forget(&mut self, address: Address, ledger: &Ledger) {
         self.seen.retain(|(id, _)| ledger.member(*id).is_none_or(|it| it.card.address != address));
         for (id, _) in ledger.members().filter(|it| it.1.card.address == address) {
             self.intact.remove(&id);
@@ -153,7 +152,7 @@ impl Handover {
 
     /// A directory that is no started member has spoken. It may be any peer's node, emptied and at
     /// another address, so only a peer that speaks after its first word is still a copy.
-    pub fn on_outsider(&mut self, sender: (SocketAddr, MemberId), ledger: &Ledger) {
+    pub fn on_outsider(&mut self, sender: (Address, MemberId), ledger: &Ledger) {
         if self.outsiders.insert(sender) {
             self.intact.clear();
         }
@@ -165,7 +164,7 @@ impl Handover {
 
     pub fn on_summary(
         &mut self,
-        (from, member): (SocketAddr, MemberId),
+        (from, member): (Address, MemberId),
         summary: &Summary,
         ledger: &Ledger,
     ) {
@@ -312,7 +311,7 @@ impl Engine {
     }
 
     /// The voters whose copies it may need, and has yet to see. They stay for as long as it asks.
-    fn voters_to_ask(&self, stop: &Stop) -> BTreeSet<SocketAddr> {
+    fn voters_to_ask(&self, stop: &Stop) -> BTreeSet<Address> {
         let ledger = &self.durable;
         let mut voters = ledger.voters().to_vec();
         let is_large = ledger.members().count() / 2 > MANY_COPIES;
@@ -375,7 +374,7 @@ impl Engine {
     }
 
     /// Takes a stopping peer's question, if this node is stopping too.
-    pub(super) fn answers_as_stopping(&mut self, now: Micros, peer: SocketAddr) -> bool {
+    pub(super) fn answers_as_stopping(&mut self, now: Micros, peer: Address) -> bool {
         let Some(stop) = &mut self.handover.stop else { return false };
         stop.stay_until = now + 2 * LINGER;
         self.send_summary(peer, Some(Purpose::Exchange), None);

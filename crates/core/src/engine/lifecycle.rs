@@ -1,12 +1,11 @@
 //! What the engine does at intervals.
 
 use std::collections::BTreeSet;
-use std::net::SocketAddr;
 
 use super::{Action, CHORE, Engine, Now, PROBE};
 use crate::control::{Control, Decree};
 use crate::council::{Refusal, majority};
-use crate::ids::{FleetId, MILLI, MemberId, Micros, SECOND};
+use crate::ids::{Address, FleetId, MILLI, MemberId, Micros, SECOND};
 use crate::ledger::FORMAT;
 use crate::wire::Purpose;
 
@@ -121,7 +120,7 @@ impl Engine {
         now >= self.timers.member_due && !self.overlay.neighbours().is_empty()
     }
 
-    fn exchange_partners(&mut self, now: Micros) -> BTreeSet<SocketAddr> {
+    fn exchange_partners(&mut self, now: Micros) -> BTreeSet<Address> {
         let mut partners = BTreeSet::from_iter(self.rng.choice(self.overlay.neighbours()));
         if self.is_in_doubt(now) {
             partners

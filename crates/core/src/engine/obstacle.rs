@@ -1,6 +1,6 @@
 //! What keeps a starting node from answering, in words for its operator.
 
-use std::net::SocketAddr;
+use crate::ids::Address;
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Obstacle {
@@ -13,17 +13,17 @@ pub enum Obstacle {
     #[error(
         "its seeds {0} and {1} belong to different fleets; stop the nodes of the fleet that is to end, or correct the seeds"
     )]
-    SeedsDisagree(SocketAddr, SocketAddr),
+    SeedsDisagree(Address, Address),
     #[error(
         "its seed {0} belongs to another fleet than its data; empty its directory, or correct the seeds"
     )]
-    ForeignSeed(SocketAddr),
+    ForeignSeed(Address),
     #[error("it is catching up with its peers")]
     Behind,
     #[error("it is checking that its peers hold every write that it does")]
     Unshared,
     #[error("it is checking that its member is not still running at {0}")]
-    Moved(SocketAddr),
+    Moved(Address),
     #[error(
         "it is waiting for a majority of the voters to admit it; if most of them are gone for good, run `meshrow member retire LOST_VOTER --force` on a member"
     )]
@@ -47,7 +47,7 @@ pub enum Obstacle {
     #[error(
         "its member last ran at {0}, so it could be a clone, and is waiting for a majority of the other voters to join as a new member; if the disk has moved and no copy of it is left, start it once with --trust-disk"
     )]
-    MayBeClone(SocketAddr),
+    MayBeClone(Address),
 }
 
 impl Obstacle {

@@ -1,10 +1,9 @@
 //! The actions that wait for the host.
 
 use std::collections::VecDeque;
-use std::net::SocketAddr;
 
 use super::{Action, Lane};
-use crate::ids::{FleetId, MemberId};
+use crate::ids::{Address, FleetId, MemberId};
 use crate::wire::{Envelope, Message};
 
 #[derive(Debug)]
@@ -23,11 +22,11 @@ impl Outbox {
         self.actions.push_back(action);
     }
 
-    pub fn send(&mut self, to: SocketAddr, message: Message) {
+    pub fn send(&mut self, to: Address, message: Message) {
         self.send_on(Lane::Live, to, message);
     }
 
-    pub fn send_on(&mut self, lane: Lane, to: SocketAddr, message: Message) {
+    pub fn send_on(&mut self, lane: Lane, to: Address, message: Message) {
         let frame = Envelope { fleet: self.fleet, member: self.member, message }.encode();
         self.act(Action::Send { to, lane, frame });
     }

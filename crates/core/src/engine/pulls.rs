@@ -4,13 +4,12 @@
 //! a silence must be, follow what the link delivered in the pull before it.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::net::SocketAddr;
 
 use super::Want;
 use super::forecast::Speed;
 use super::inbox::OVERHEAD_BYTES;
 use super::serve::MAX_PULL_BYTES;
-use crate::ids::{MILLI, Micros, OriginId, SECOND};
+use crate::ids::{Address, MILLI, Micros, OriginId, SECOND};
 use crate::wire::{Pulled, Rest};
 
 const FIRST_BUDGET: u32 = 256 << 10;
@@ -41,7 +40,7 @@ pub struct Pulls {
     /// How often pulls have been given up since an answer last ended.
     silences: usize,
     /// The patience for a first part, of the peers that need more than [`FIRST_PATIENCE`].
-    distant: BTreeMap<SocketAddr, Micros>,
+    distant: BTreeMap<Address, Micros>,
     /// The patience for later parts that the last long answer called for.
     patience: Micros,
     /// When a part of a long answer last came.
@@ -50,7 +49,7 @@ pub struct Pulls {
 
 #[derive(Debug)]
 struct Outstanding {
-    peer: SocketAddr,
+    peer: Address,
     wants: Vec<Want>,
     /// It has the full budget. Only one at a time does, so that the answers fit in the inbox.
     is_main: bool,
@@ -96,7 +95,7 @@ impl Pulls {
         self.asked.contains(&origin)
     }
 
-    pub fn awaits(&self, peer: SocketAddr) -> bool {
+    pub fn awaits(&self, peer: Address) -> bool {
         self.awaited().any(|pull| pull.peer == peer)
     }
 
@@ -109,7 +108,7 @@ impl Pulls {
     }
 
     /// Records a pull, and returns its budget in bytes.
-    pub fn begin(&mut self, now: Micros, request: u64, peer: SocketAddr, wants: Vec<Want>) -> u32 {
+    pub fn begin(&mut self, now: Micros, request: u64, peer: Address, wants: Vec<Want>) -> u32 {
         let is_main = !self.awaited().any(|pull| pull.is_main);
         self.asked.extend(wants.iter().map(|want| want.origin));
         let pull = Outstanding {
@@ -136,7 +135,7 @@ impl Pulls {
     pub fn on_part(
         &mut self,
         now: Micros,
-        from: SocketAddr,
+        from: Address,
         part: &Pulled,
     ) -> Option<(Vec<Want>, Rest, Speed)> {
         let pull = self.by_request.get_mut(&part.request).filter(|pull| pull.peer == from)?;
@@ -178,14 +177,14 @@ impl Pulls {
         Some((pull.wants, rest, Speed { bytes: pull.bytes, time: now - pull.begun_at }))
     }
 
-    pub fn on_unreachable(&mut self, peer: SocketAddr) {
+    pub fn on_unreachable(&mut self, peer: Address) {
         self.by_request.retain(|_, pull| pull.peer != peer);
         self.distant.remove(&peer);
         self.list_asked();
     }
 
     /// Gives up the pulls whose answers have fallen silent, and returns their peers.
-    pub fn expire(&mut self, now: Micros) -> Vec<SocketAddr> {
+    pub fn expire(&mut self, now: Micros) -> Vec<Address> {
         self.by_request.retain(|_, pull| !pull.is_given_up || now < pull.expires());
         let mut silent = Vec::new();
         for pull in self.by_request.values_mut().filter(|pull| pull.expires() <= now) {
@@ -212,7 +211,7 @@ mod tests {
     /// Makes pulls in turn, whose parts come after these waits. Says of each whether it was given up.
     fn given_up(pulls: &[&[Micros]]) -> Vec<bool> {
         let (mut state, mut now) = (Pulls::default(), 0);
-        let peer = SocketAddr::from(([127, 0, 0, 1], 1));
+        let peer = Address::from(([127, 0, 0, 1], 1));
         let pull = |(request, waits): (u64, &&[Micros])| {
             state.begin(now, request, peer, Vec::new());
             let mut was_given_up = false;

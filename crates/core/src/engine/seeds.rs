@@ -2,10 +2,9 @@
 //! though any fleet with the same secret may call at its address.
 
 use std::collections::BTreeMap;
-use std::net::SocketAddr;
 
 use super::Obstacle;
-use crate::ids::{FleetId, Micros, SECOND};
+use crate::ids::{Address, FleetId, Micros, SECOND};
 
 /// After one seed has named its fleet, the others have this long to name another.
 const PATIENCE: Micros = SECOND;
@@ -15,9 +14,9 @@ const MAX_ASKED: usize = 16;
 
 #[derive(Debug, Default)]
 pub struct Seeds {
-    pub addresses: Vec<SocketAddr>,
+    pub addresses: Vec<Address>,
     /// What each last said, and when. Zero is from one that has no fleet, or is not running.
-    answers: BTreeMap<SocketAddr, (FleetId, Micros)>,
+    answers: BTreeMap<Address, (FleetId, Micros)>,
     first_named_at: Option<Micros>,
     /// The fleet that they agreed on.
     pub agreed: Option<FleetId>,
@@ -25,19 +24,19 @@ pub struct Seeds {
 
 impl Seeds {
     /// Those to ask now.
-    pub fn to_ask(&self, rng: &mut fastrand::Rng) -> Vec<SocketAddr> {
+    pub fn to_ask(&self, rng: &mut fastrand::Rng) -> Vec<Address> {
         let count = if self.agreed.is_some() { 0 } else { MAX_ASKED };
         rng.choose_multiple(self.addresses.iter().copied(), count)
     }
 
-    pub fn on_answer(&mut self, now: Micros, seed: SocketAddr, fleet: FleetId) {
+    pub fn on_answer(&mut self, now: Micros, seed: Address, fleet: FleetId) {
         if self.addresses.contains(&seed) {
             self.answers.insert(seed, (fleet, now));
         }
     }
 
     /// Those that have named this fleet as theirs.
-    pub fn members_of(&self, fleet: FleetId) -> Vec<SocketAddr> {
+    pub fn members_of(&self, fleet: FleetId) -> Vec<Address> {
         self.answers.iter().filter(|(_, answer)| answer.0 == fleet).map(|(seed, _)| *seed).collect()
     }
 

@@ -1,7 +1,6 @@
 //! Answers peers' pulls from the log, and from large transactions that are not in it yet.
 
 use std::collections::BTreeMap;
-use std::net::SocketAddr;
 use std::ops::Range;
 
 use super::feeds::Feeds;
@@ -9,7 +8,7 @@ use super::forecast;
 use super::inbox::{Inbox, MAX_ARREARS_BYTES};
 use super::outbox::Outbox;
 use super::{Action, Found, Lane, Want};
-use crate::ids::{Micros, OriginId, TxnId};
+use crate::ids::{Address, Micros, OriginId, TxnId};
 use crate::ledger::Ledger;
 use crate::txn::{PIECE_BYTES, Piece, Txn};
 use crate::wire::{Left, Message, Pull, Pulled, Rest, Summary};
@@ -38,7 +37,7 @@ pub struct Server {
 /// A pull that waits for the host.
 #[derive(Debug)]
 struct Serving {
-    to: SocketAddr,
+    to: Address,
     pull: Pull,
     has_more_staged: bool,
 }
@@ -54,7 +53,7 @@ impl Server {
     pub fn on_pull(
         &mut self,
         now: Micros,
-        from: SocketAddr,
+        from: Address,
         mut pull: Pull,
         (held, inbox): (&Ledger, &Inbox),
         out: &mut Outbox,
@@ -84,14 +83,7 @@ impl Server {
 
     /// Answers from a transaction that is not committed here yet. Otherwise a large one would have
     /// to reach each node whole, and be applied there, before it set out for the next.
-    fn pass_on(
-        &mut self,
-        now: Micros,
-        to: SocketAddr,
-        pull: Pull,
-        inbox: &Inbox,
-        out: &mut Outbox,
-    ) {
+    fn pass_on(&mut self, now: Micros, to: Address, pull: Pull, inbox: &Inbox, out: &mut Outbox) {
         let resume: BTreeMap<_, _> = pull.resume.iter().cloned().collect();
         for want in pull.wants.iter().filter(|want| want.after < want.until) {
             let id = TxnId { origin: want.origin, version: want.after + 1 };
@@ -115,7 +107,7 @@ impl Server {
         answer(to, pull.request, Vec::new(), Rest::Nothing, out);
     }
 
-    fn begin(&mut self, to: SocketAddr, pull: Pull, has_more_staged: bool) -> u64 {
+    fn begin(&mut self, to: Address, pull: Pull, has_more_staged: bool) -> u64 {
         self.requests += 1;
         self.serving.insert(self.requests, Serving { to, pull, has_more_staged });
         self.requests
@@ -157,7 +149,7 @@ impl Server {
     fn reply(
         &mut self,
         now: Micros,
-        to: SocketAddr,
+        to: Address,
         pull: &Pull,
         mut pieces: Vec<Piece>,
         left: Option<Left>,
@@ -198,7 +190,7 @@ fn lacked_pieces(txn: &Txn, listed: Option<&Vec<Range<u32>>>) -> impl Iterator<I
     lacked(listed).flat_map(|range| txn.pieces(range.start).take(range.len()))
 }
 
-fn answer(to: SocketAddr, request: u64, pieces: Vec<Piece>, rest: Rest, out: &mut Outbox) {
+fn answer(to: Address, request: u64, pieces: Vec<Piece>, rest: Rest, out: &mut Outbox) {
     let bytes: usize = pieces.iter().map(|piece| piece.data.len()).sum();
     let lane = if bytes > PIECE_BYTES { Lane::Bulk } else { Lane::Live };
     let is_long = bytes > MAX_ARREARS_BYTES;

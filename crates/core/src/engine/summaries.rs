@@ -1,9 +1,7 @@
 //! Swapping summaries with peers, and what they show about this node and about the peer.
 
-use std::net::SocketAddr;
-
 use super::{Action, Engine, FORKED, Now, State, surroundings};
-use crate::ids::{MemberId, Micros};
+use crate::ids::{Address, MemberId, Micros};
 use crate::ledger::Hindrance;
 use crate::wire::{Message, Purpose, Reply, Rival, Standing, Summary, Tag};
 
@@ -14,7 +12,7 @@ impl Engine {
     pub(super) fn on_summary(
         &mut self,
         now: Now,
-        (from, sender): (SocketAddr, MemberId),
+        (from, sender): (Address, MemberId),
         summary: Summary,
         ask: Option<Tag>,
         reply: Option<Reply>,
@@ -91,7 +89,7 @@ impl Engine {
     fn pull_from_retired(
         &mut self,
         now: Micros,
-        (from, sender): (SocketAddr, MemberId),
+        (from, sender): (Address, MemberId),
         mut summary: Summary,
     ) {
         let held = &self.durable;
@@ -141,7 +139,7 @@ impl Engine {
     fn may_exchange(
         &mut self,
         now: Now,
-        from: SocketAddr,
+        from: Address,
         sender: MemberId,
         summary: &Summary,
     ) -> bool {
@@ -157,7 +155,7 @@ impl Engine {
         !forked || retired || self.state == State::Outcast || summary.standing == Standing::Outsider
     }
 
-    pub(super) fn on_disowned(&mut self, now: Now, from: SocketAddr, retired: bool) {
+    pub(super) fn on_disowned(&mut self, now: Now, from: Address, retired: bool) {
         // A copied disk is on no side. If nobody shares its decrees, it goes with those who answer.
         let adrift = !self.durable.has_started(self.member)
             && self.gate.as_ref().is_some_and(|gate| gate.is_friendless(now.steady));
@@ -169,7 +167,7 @@ impl Engine {
         self.out.act(Action::Rejected { from, reason: FORKED });
     }
 
-    pub(super) fn look_for_donors(&mut self, now: Micros, ahead: SocketAddr) {
+    pub(super) fn look_for_donors(&mut self, now: Micros, ahead: Address) {
         self.refresh_nearest(now);
         let near = self.nearest.iter().copied().filter(|peer| *peer != ahead).take(DONORS_ASKED);
         for peer in near.chain([ahead]).collect::<Vec<_>>() {
@@ -185,19 +183,14 @@ impl Engine {
         }
     }
 
-    pub(super) fn send_summary(
-        &mut self,
-        to: SocketAddr,
-        ask: Option<Purpose>,
-        reply: Option<Reply>,
-    ) {
+    pub(super) fn send_summary(&mut self, to: Address, ask: Option<Purpose>, reply: Option<Reply>) {
         self.send_summary_as(self.has_voice(), to, ask, reply);
     }
 
     fn send_summary_as(
         &mut self,
         is_ready: bool,
-        to: SocketAddr,
+        to: Address,
         ask: Option<Purpose>,
         reply: Option<Reply>,
     ) {

@@ -1,12 +1,11 @@
 //! A running member's chores: reporting, and proposing the decrees that nobody has to ask for.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::net::SocketAddr;
 
 use super::strict::strands_none;
 use crate::control::{Card, Decree, Report};
 use crate::council::{Candidate, Presence, desired_voters};
-use crate::ids::{MILLI, MemberId, Micros, SECOND, Stamp};
+use crate::ids::{Address, MILLI, MemberId, Micros, SECOND, Stamp};
 use crate::ledger::Ledger;
 
 /// A voter that has been down for this long gives its seat to a member that is up.
@@ -177,7 +176,7 @@ impl Upkeep {
         now: Micros,
         card: &Card,
         ledger: &Ledger,
-        is_alive: impl Fn(SocketAddr) -> bool,
+        is_alive: impl Fn(Address) -> bool,
     ) -> Option<Decree> {
         if !ledger.voters().contains(&self.me) {
             self.down_since.clear();

@@ -1,9 +1,7 @@
 //! What a donor's snapshot means for the node that receives it.
 
-use std::net::SocketAddr;
-
 use super::{Base, DIGESTS, Decreed, Ledger, Origin};
-use crate::ids::{MemberId, OriginId, Stamp, TxnId};
+use crate::ids::{Address, MemberId, OriginId, Stamp, TxnId};
 
 /// How to install a snapshot.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -136,7 +134,7 @@ impl Ledger {
 
     /// Of each other member's origin that the donor has yet to get more of, this node's last
     /// transaction and the member's address.
-    pub fn awaited_by(&self, donor: &Self, me: MemberId) -> Vec<(TxnId, SocketAddr)> {
+    pub fn awaited_by(&self, donor: &Self, me: MemberId) -> Vec<(TxnId, Address)> {
         let awaited = |(&origin, held): (&OriginId, &Origin)| {
             // A run that the donor has never seen may be a branch, and never come.
             let (has_no_rows, is_sealed) =

@@ -6,11 +6,10 @@
 //! first did so before the reports that a seal rests on, and its own report brings it to the rest.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::net::SocketAddr;
 
 use super::{Ledger, Origin, Verdict};
 use crate::control::{Control, Report, digest};
-use crate::ids::{MemberId, Micros, OriginId, Stamp};
+use crate::ids::{Address, MemberId, Micros, OriginId, Stamp};
 use crate::txn::Txn;
 
 /// What keeps a peer from having all that a new member's directory came with.
@@ -173,7 +172,7 @@ impl Ledger {
 
     /// Where another copy of a member's disk may be running, if this one is at `address`: where the
     /// member last ran, leaving out runs at `address` during which it heard from no other member.
-    pub fn former_address(&self, member: MemberId, address: SocketAddr) -> Option<SocketAddr> {
+    pub fn former_address(&self, member: MemberId, address: Address) -> Option<Address> {
         let last = self.member(member).filter(|it| it.started.is_some())?.card.address;
         if last != address {
             return Some(last);

@@ -4,11 +4,10 @@
 mod tests;
 
 use std::collections::BTreeMap;
-use std::net::SocketAddr;
 
 use serde::{Deserialize, Serialize};
 
-use crate::ids::{MILLI, Micros, SECOND};
+use crate::ids::{Address, MILLI, Micros, SECOND};
 use crate::timeline::{AGREEMENT, Timeline};
 
 /// A wall clock that moves this far at once has jumped, and one this far from its peers' is wrong.
@@ -45,7 +44,7 @@ pub enum ClockWarning {
     /// This machine's clock is this far from the last known time, so the node counts on from that.
     Unconfirmed(i64),
     /// A peer's clock differs by this much from the time that this node goes by.
-    Peer(SocketAddr, i64),
+    Peer(Address, i64),
     /// Stamps are this far ahead of the time of day.
     StampsAhead(Micros),
 }
@@ -55,7 +54,7 @@ pub enum ClockWarning {
 pub struct Clocks {
     own: i64,
     /// Each peer's offset, and when it was read. All were read since this clock last jumped.
-    peers: BTreeMap<SocketAddr, (i64, Micros)>,
+    peers: BTreeMap<Address, (i64, Micros)>,
     sorted: Vec<i64>,
     /// How far peers last found this clock to be ahead, unless it has jumped since.
     error: Option<i64>,
@@ -98,13 +97,7 @@ impl Clocks {
         Reading { wall, ahead: Some(ahead).filter(|(time, level_at)| time < level_at) }
     }
 
-    pub fn read_peer(
-        &mut self,
-        now: Micros,
-        peer: SocketAddr,
-        theirs: Reading,
-        round_trip: Micros,
-    ) {
+    pub fn read_peer(&mut self, now: Micros, peer: Address, theirs: Reading, round_trip: Micros) {
         if round_trip > MAX_ROUND_TRIP {
             return;
         }
@@ -120,7 +113,7 @@ impl Clocks {
     }
 
     /// Forgets the clocks of the other peers.
-    pub fn keep_only(&mut self, now: Micros, is_member: impl Fn(SocketAddr) -> bool) {
+    pub fn keep_only(&mut self, now: Micros, is_member: impl Fn(Address) -> bool) {
         let before = self.peers.len();
         self.peers.retain(|peer, _| is_member(*peer));
         if self.peers.len() < before {

@@ -1,10 +1,10 @@
 //! Who is in the fleet, and where.
 
 use std::collections::BTreeMap;
-use std::net::{IpAddr, SocketAddr};
+use std::net::IpAddr;
 use std::sync::Arc;
 
-use crate::ids::{Micros, SECOND};
+use crate::ids::{Address, Micros, SECOND};
 
 /// How long a peer outside the roster is remembered after the last news of it.
 const GUEST_STAY: Micros = 30 * SECOND;
@@ -13,18 +13,18 @@ const MAX_GUESTS: usize = 1024;
 /// The roster's members, this node, and guests: peers that are known only from the network,
 /// because they or this node have not joined yet.
 pub struct Directory {
-    me: SocketAddr,
+    me: Address,
     region: Arc<str>,
     /// Members by region, this node included. Each list is sorted.
-    regions: BTreeMap<Arc<str>, Vec<SocketAddr>>,
+    regions: BTreeMap<Arc<str>, Vec<Address>>,
     /// The same members, sorted by [`scatter`].
-    ring: Vec<(u64, SocketAddr, Arc<str>)>,
-    guests: BTreeMap<SocketAddr, (Arc<str>, Micros)>,
+    ring: Vec<(u64, Address, Arc<str>)>,
+    guests: BTreeMap<Address, (Arc<str>, Micros)>,
     listed: bool,
 }
 
 impl Directory {
-    pub fn new(me: SocketAddr, region: &str) -> Self {
+    pub fn new(me: Address, region: &str) -> Self {
         let mut directory = Self {
             me,
             region: region.into(),
@@ -37,7 +37,7 @@ impl Directory {
         directory
     }
 
-    pub fn me(&self) -> SocketAddr {
+    pub fn me(&self) -> Address {
         self.me
     }
 
@@ -45,7 +45,7 @@ impl Directory {
         &self.region
     }
 
-    pub fn regions(&self) -> &BTreeMap<Arc<str>, Vec<SocketAddr>> {
+    pub fn regions(&self) -> &BTreeMap<Arc<str>, Vec<Address>> {
         &self.regions
     }
 
@@ -55,7 +55,7 @@ impl Directory {
     }
 
     /// Replaces the members. Of two entries for one address, the later counts.
-    pub fn set_roster(&mut self, roster: Vec<(SocketAddr, String)>) {
+    pub fn set_roster(&mut self, roster: Vec<(Address, String)>) {
         let mut members: BTreeMap<_, _> = roster.into_iter().collect();
         self.listed = members.insert(self.me, self.region.to_string()).is_some();
         self.guests.retain(|addr, _| !members.contains_key(addr));
@@ -71,7 +71,7 @@ impl Directory {
     }
 
     /// Remembers a peer for a while, unless the roster has it. Returns whether it is new.
-    pub fn welcome(&mut self, now: Micros, addr: SocketAddr, region: &str) -> bool {
+    pub fn welcome(&mut self, now: Micros, addr: Address, region: &str) -> bool {
         let full = self.guests.len() >= MAX_GUESTS && !self.guests.contains_key(&addr);
         !full
             && !self.is_member(addr)
@@ -82,11 +82,11 @@ impl Directory {
         self.guests.retain(|_, (_, until)| *until > now);
     }
 
-    pub fn is_member(&self, addr: SocketAddr) -> bool {
+    pub fn is_member(&self, addr: Address) -> bool {
         self.place(addr).is_ok()
     }
 
-    pub fn region_of(&self, addr: SocketAddr) -> Option<&Arc<str>> {
+    pub fn region_of(&self, addr: Address) -> Option<&Arc<str>> {
         match self.place(addr) {
             Ok(place) => Some(&self.ring[place].2),
             Err(_) => self.guests.get(&addr).map(|(region, _)| region),
@@ -99,7 +99,7 @@ impl Directory {
     }
 
     /// Every other node: the members in ring order from this node on, then the guests.
-    pub fn peers(&self) -> impl Iterator<Item = (SocketAddr, &Arc<str>)> {
+    pub fn peers(&self) -> impl Iterator<Item = (Address, &Arc<str>)> {
         let (Ok(place) | Err(place)) = self.place(self.me);
         let members = self.ring[place + 1..].iter().chain(&self.ring[..place]);
         let guests = self.guests.iter().map(|(addr, (region, _))| (*addr, region));
@@ -107,21 +107,21 @@ impl Directory {
     }
 
     /// The other nodes of this region: members in address order from this node on, then guests.
-    pub fn locals(&self) -> impl Iterator<Item = SocketAddr> {
+    pub fn locals(&self) -> impl Iterator<Item = Address> {
         let members = &self.regions[&self.region];
         let (Ok(place) | Err(place)) = members.binary_search(&self.me);
         let guests = self.guests.iter().filter(|(_, (region, _))| *region == self.region);
         members[place + 1..].iter().chain(&members[..place]).chain(guests.map(|g| g.0)).copied()
     }
 
-    fn place(&self, addr: SocketAddr) -> Result<usize, usize> {
+    fn place(&self, addr: Address) -> Result<usize, usize> {
         let key = (scatter(addr, 0), addr);
         self.ring.binary_search_by_key(&key, |(hash, addr, _)| (*hash, *addr))
     }
 }
 
 /// A hash of an address that every node computes alike.
-pub fn scatter(addr: SocketAddr, salt: u64) -> u64 {
+pub fn scatter(addr: Address, salt: u64) -> u64 {
     let ip = match addr.ip() {
         IpAddr::V4(ip) => ip.to_bits().into(),
         IpAddr::V6(ip) => ip.to_bits(),

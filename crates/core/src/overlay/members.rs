@@ -6,13 +6,12 @@
 //! halves of the fleet is found. The cost does not grow with the fleet.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::net::SocketAddr;
 
 use super::clocks::Clocks;
 use super::directory::Directory;
 use super::rumours::Rumours;
 use super::{Message, Outbox, Peer, Ping, Pong, smooth};
-use crate::ids::{MILLI, Micros, SECOND};
+use crate::ids::{Address, MILLI, Micros, SECOND};
 
 const ROUND: Micros = SECOND;
 /// The pace of a node that has just started and found nobody yet.
@@ -58,12 +57,12 @@ pub struct Members {
     has_roster: bool,
     pub directory: Directory,
     pub clocks: Clocks,
-    seeds: Vec<SocketAddr>,
-    contacts: BTreeMap<SocketAddr, Contact>,
-    chosen: BTreeSet<SocketAddr>,
+    seeds: Vec<Address>,
+    contacts: BTreeMap<Address, Contact>,
+    chosen: BTreeSet<Address>,
     rumours: Rumours,
     /// The peer being visited, and since when.
-    visit: (Option<SocketAddr>, Micros),
+    visit: (Option<Address>, Micros),
     /// Since when some peer has answered, without a break.
     connected: Option<Micros>,
     started: Micros,
@@ -73,7 +72,7 @@ pub struct Members {
 }
 
 impl Members {
-    pub fn new(me: SocketAddr, region: &str, rng: fastrand::Rng, now: Micros) -> Self {
+    pub fn new(me: Address, region: &str, rng: fastrand::Rng, now: Micros) -> Self {
         Self {
             has_roster: false,
             directory: Directory::new(me, region),
@@ -91,13 +90,13 @@ impl Members {
         }
     }
 
-    pub fn set_seeds(&mut self, mut seeds: Vec<SocketAddr>) {
+    pub fn set_seeds(&mut self, mut seeds: Vec<Address>) {
         seeds.retain(|seed| *seed != self.directory.me());
         self.seeds = seeds;
         self.hurry();
     }
 
-    pub fn set_roster(&mut self, roster: Vec<(SocketAddr, String)>) {
+    pub fn set_roster(&mut self, roster: Vec<(Address, String)>) {
         self.has_roster = !roster.is_empty();
         self.directory.set_roster(roster);
         if self.has_roster {
@@ -112,7 +111,7 @@ impl Members {
     }
 
     /// A frame shows only that the peer can send, so a failed one is asked to answer.
-    pub fn heard(&mut self, now: Micros, from: SocketAddr, out: &mut Outbox) {
+    pub fn heard(&mut self, now: Micros, from: Address, out: &mut Outbox) {
         self.now = now;
         let doubted = |c: &Contact| c.failed.is_some() && !within(c.pinged, EAGER_ROUND, now);
         if self.contacts.get(&from).is_some_and(doubted) {
@@ -120,7 +119,7 @@ impl Members {
         }
     }
 
-    pub fn fail(&mut self, now: Micros, addr: SocketAddr) {
+    pub fn fail(&mut self, now: Micros, addr: Address) {
         self.now = now;
         self.contacts.entry(addr).or_default().failed.get_or_insert(now);
         if self.chosen.contains(&addr) {
@@ -128,7 +127,7 @@ impl Members {
         }
     }
 
-    pub fn probe(&mut self, now: Micros, addr: SocketAddr, out: &mut Outbox) -> bool {
+    pub fn probe(&mut self, now: Micros, addr: Address, out: &mut Outbox) -> bool {
         self.now = now;
         let may_answer = addr != self.directory.me() && !self.has_failed(addr);
         if may_answer {
@@ -137,11 +136,11 @@ impl Members {
         may_answer
     }
 
-    pub fn denials(&self, addr: SocketAddr) -> u32 {
+    pub fn denials(&self, addr: Address) -> u32 {
         self.rumours.denials(addr)
     }
 
-    pub fn on_ping(&mut self, wall: Micros, from: SocketAddr, ping: Ping, out: &mut Outbox) {
+    pub fn on_ping(&mut self, wall: Micros, from: Address, ping: Ping, out: &mut Outbox) {
         let now = self.now;
         self.directory.welcome(now, from, &ping.region);
         if ping.chosen {
@@ -161,7 +160,7 @@ impl Members {
         out.push((from, Message::Pong(pong)));
     }
 
-    pub fn on_pong(&mut self, from: SocketAddr, pong: Pong, out: &mut Outbox) {
+    pub fn on_pong(&mut self, from: Address, pong: Pong, out: &mut Outbox) {
         let now = self.now;
         // An answer to this address's previous process may carry any time.
         if !(self.started..=now).contains(&pong.sent) {
@@ -191,7 +190,7 @@ impl Members {
     }
 
     /// Merges a peer's rumours, and returns those that it lacks.
-    pub fn on_rumours(&mut self, counts: &[(SocketAddr, u32)]) -> Vec<(SocketAddr, u32)> {
+    pub fn on_rumours(&mut self, counts: &[(Address, u32)]) -> Vec<(Address, u32)> {
         self.rumours.merge(self.now, &self.directory, counts);
         self.rumours.beyond(counts)
     }
@@ -219,7 +218,7 @@ impl Members {
         self.next_round = now + round - self.rng.u64(..round / 8);
     }
 
-    pub fn is_alive(&self, addr: SocketAddr) -> bool {
+    pub fn is_alive(&self, addr: Address) -> bool {
         match self.contacts.get(&addr) {
             _ if addr == self.directory.me() => true,
             Some(contact) if contact.failed.is_some() => false,
@@ -233,12 +232,12 @@ impl Members {
         }
     }
 
-    fn has_failed(&self, addr: SocketAddr) -> bool {
+    fn has_failed(&self, addr: Address) -> bool {
         self.contacts.get(&addr).is_some_and(|contact| contact.failed.is_some())
     }
 
     pub fn peers(&self) -> Vec<Peer> {
-        let peer = |(addr, region): (SocketAddr, &std::sync::Arc<str>)| Peer {
+        let peer = |(addr, region): (Address, &std::sync::Arc<str>)| Peer {
             addr,
             region: region.to_string(),
             alive: self.is_alive(addr),
@@ -247,7 +246,7 @@ impl Members {
         self.directory.peers().map(peer).collect()
     }
 
-    pub fn nearest(&self) -> Vec<SocketAddr> {
+    pub fn nearest(&self) -> Vec<Address> {
         let mut distances = BTreeMap::from([(self.directory.region(), 0)]);
         for (addr, contact) in &self.contacts {
             if let (Some(region), Some(rtt)) = (self.directory.region_of(*addr), contact.round_trip)
@@ -263,8 +262,8 @@ impl Members {
         peers.into_iter().map(|(addr, _)| addr).collect()
     }
 
-    pub fn neighbours(&self) -> Vec<SocketAddr> {
-        let linked = |(addr, contact): &(&SocketAddr, &Contact)| {
+    pub fn neighbours(&self) -> Vec<Address> {
+        let linked = |(addr, contact): &(&Address, &Contact)| {
             contact.is_confirmed(self.now)
                 && (self.chosen.contains(addr) || within(contact.chose_me, MEMORY, self.now))
         };
@@ -276,7 +275,7 @@ impl Members {
         self.next_round = self.next_round.min(self.now + 50 * MILLI);
     }
 
-    fn ping(&mut self, to: SocketAddr, out: &mut Outbox) {
+    fn ping(&mut self, to: Address, out: &mut Outbox) {
         let contact = self.contacts.entry(to).or_default();
         contact.pinged = Some(self.now);
         contact.waiting_since.get_or_insert(self.now);
@@ -322,9 +321,9 @@ impl Members {
     }
 
     /// Chooses this round's neighbours, and returns the failed peers that were passed over.
-    fn choose(&mut self) -> Vec<SocketAddr> {
+    fn choose(&mut self) -> Vec<Address> {
         let (mut chosen, mut passed) = (BTreeSet::new(), Vec::new());
-        let mut take = |peers: &mut dyn Iterator<Item = SocketAddr>, count| {
+        let mut take = |peers: &mut dyn Iterator<Item = Address>, count| {
             let answering = peers.filter(|addr| {
                 passed.extend(self.has_failed(*addr).then_some(*addr));
                 !self.has_failed(*addr)
@@ -349,7 +348,7 @@ impl Members {
     }
 
     /// A random peer, or at times a seed: it may know a part of the fleet that the roster lacks.
-    fn anyone(&mut self) -> Option<SocketAddr> {
+    fn anyone(&mut self) -> Option<Address> {
         if self.rng.u8(..8) == 0 {
             return self.rng.choice(&self.seeds).copied();
         }
@@ -358,7 +357,7 @@ impl Members {
     }
 
     /// Drops what would go stale: contacts that nothing probes any more.
-    fn forget_all_but(&mut self, retries: &[SocketAddr]) {
+    fn forget_all_but(&mut self, retries: &[Address]) {
         let retries: BTreeSet<_> = retries.iter().collect();
         self.contacts.retain(|addr, contact| {
             let last = contact.failed.or(contact.pinged).max(contact.chose_me);
@@ -367,7 +366,7 @@ impl Members {
     }
 
     /// Some live peers for a newcomer in `region`: a few of its own, and a few of any.
-    fn introductions(&mut self, region: &str) -> Vec<(SocketAddr, String)> {
+    fn introductions(&mut self, region: &str) -> Vec<(Address, String)> {
         // Nodes that start together must meet before each goes abroad for a snapshot.
         let has_pinged =
             |addr| self.contacts.get(&addr).is_some_and(|it| within(it.chose_me, ROUND, self.now));

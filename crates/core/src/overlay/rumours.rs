@@ -1,35 +1,34 @@
 //! What the fleet says about who is down, for the peers that this node does not probe itself.
 
 use std::collections::BTreeMap;
-use std::net::SocketAddr;
 
 use super::directory::{Directory, scatter};
-use crate::ids::Micros;
+use crate::ids::{Address, Micros};
 
 /// A count for each member that was ever accused of being down, merged by maximum. An accusation
 /// makes it odd, and only the member itself makes it even again.
 #[derive(Default)]
 pub struct Rumours {
-    counts: BTreeMap<SocketAddr, u32>,
+    counts: BTreeMap<Address, u32>,
     /// When each count last rose.
-    changed: BTreeMap<SocketAddr, Micros>,
+    changed: BTreeMap<Address, Micros>,
     digest: u32,
 }
 
 impl Rumours {
-    pub fn is_down(&self, addr: SocketAddr) -> bool {
+    pub fn is_down(&self, addr: Address) -> bool {
         self.count(addr) % 2 == 1
     }
 
-    pub fn denials(&self, addr: SocketAddr) -> u32 {
+    pub fn denials(&self, addr: Address) -> u32 {
         self.count(addr) / 2
     }
 
-    pub fn changed(&self, addr: SocketAddr) -> Option<Micros> {
+    pub fn changed(&self, addr: Address) -> Option<Micros> {
         self.changed.get(&addr).copied()
     }
 
-    pub fn accuse(&mut self, now: Micros, addr: SocketAddr) {
+    pub fn accuse(&mut self, now: Micros, addr: Address) {
         self.raise(now, addr, self.count(addr) | 1);
     }
 
@@ -39,14 +38,14 @@ impl Rumours {
     }
 
     /// What a peer lacks that knows `theirs`.
-    pub fn beyond(&self, theirs: &[(SocketAddr, u32)]) -> Vec<(SocketAddr, u32)> {
+    pub fn beyond(&self, theirs: &[(Address, u32)]) -> Vec<(Address, u32)> {
         let theirs: BTreeMap<_, _> = theirs.iter().copied().collect();
         let ours = self.counts.iter().map(|(addr, count)| (*addr, *count));
         ours.filter(|(addr, count)| theirs.get(addr).is_none_or(|known| known < count)).collect()
     }
 
     /// Takes in a peer's counts, and denies any that has this node down.
-    pub fn merge(&mut self, now: Micros, directory: &Directory, theirs: &[(SocketAddr, u32)]) {
+    pub fn merge(&mut self, now: Micros, directory: &Directory, theirs: &[(Address, u32)]) {
         for &(addr, count) in theirs.iter().filter(|(addr, _)| directory.is_member(*addr)) {
             let denial = if addr == directory.me() { count % 2 } else { 0 };
             self.raise(now, addr, count.saturating_add(denial));
@@ -59,11 +58,11 @@ impl Rumours {
         self.digest = self.counts.iter().fold(0, |sum, (addr, count)| sum ^ hash(*addr, *count));
     }
 
-    fn count(&self, addr: SocketAddr) -> u32 {
+    fn count(&self, addr: Address) -> u32 {
         self.counts.get(&addr).copied().unwrap_or(0)
     }
 
-    fn raise(&mut self, now: Micros, addr: SocketAddr, count: u32) {
+    fn raise(&mut self, now: Micros, addr: Address, count: u32) {
         if count > self.count(addr) {
             self.changed.insert(addr, now);
             let old = self.counts.insert(addr, count);
@@ -72,6 +71,6 @@ impl Rumours {
     }
 }
 
-fn hash(addr: SocketAddr, count: u32) -> u32 {
+fn hash(addr: Address, count: u32) -> u32 {
     scatter(addr, count.into()) as u32
 }

@@ -1,9 +1,7 @@
 //! Keeps one donor's offer from costing a sound node its state.
 
-use std::net::SocketAddr;
-
 use super::{ImageId, Manifest};
-use crate::ids::{MemberId, Micros, SECOND};
+use crate::ids::{Address, MemberId, Micros, SECOND};
 use crate::ledger::Ledger;
 
 /// A donor may be the only member left, so its word counts once no other has answered for this long.
@@ -14,7 +12,7 @@ const PATIENCE: Micros = 10 * SECOND;
 /// that it holds.
 #[derive(Debug)]
 pub struct Accusation {
-    by: SocketAddr,
+    by: Address,
     image: ImageId,
     /// The donor's other members that have started. A newcomer may have its state from this node.
     witnesses: Vec<MemberId>,
@@ -31,7 +29,7 @@ impl Accusation {
     pub fn is_upheld(
         first: &mut Option<Self>,
         now: Micros,
-        by: SocketAddr,
+        by: Address,
         offer: &Manifest,
         (held, me): (&Ledger, MemberId),
     ) -> bool {
@@ -55,7 +53,7 @@ impl Accusation {
     }
 
     /// Gives its donor once, as soon as that one's word may count alone.
-    pub fn recall(&mut self, now: Micros) -> Option<SocketAddr> {
+    pub fn recall(&mut self, now: Micros) -> Option<Address> {
         let is_due = now >= self.at + PATIENCE && !std::mem::replace(&mut self.is_recalled, true);
         is_due.then_some(self.by)
     }
@@ -70,7 +68,7 @@ mod tests {
 
     #[test]
     fn it_takes_a_second_donor_with_an_image_of_its_own_or_a_long_wait_with_no_dissent() {
-        let address = |port| SocketAddr::from(([127, 0, 0, 1], port));
+        let address = |port| Address::from(([127, 0, 0, 1], port));
         let card =
             Card { name: "a".into(), region: "".into(), address: address(1), http: "".into() };
         let (witness, mut ledger) = (MemberId(1), Ledger::default());

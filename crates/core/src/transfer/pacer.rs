@@ -1,11 +1,10 @@
 //! Keeps all that a node sends of images within its budget, what it forwards included.
 
 use std::collections::VecDeque;
-use std::net::SocketAddr;
 
 use super::stream::MAX_WINDOW;
 use super::{Budget, Message, Output, Outputs};
-use crate::ids::{MILLI, Micros, SECOND};
+use crate::ids::{Address, MILLI, Micros, SECOND};
 
 /// How far a late tick may catch up with the budget.
 const BURST: Micros = 3 * MILLI;
@@ -15,7 +14,7 @@ pub struct Pacer {
     free_at: Micros,
     far_free_at: Micros,
     /// What this node forwards as part of a detour, within its region and to others.
-    waiting: [VecDeque<(SocketAddr, Message)>; 2],
+    waiting: [VecDeque<(Address, Message)>; 2],
     waiting_bytes: u64,
 }
 
@@ -50,7 +49,7 @@ impl Pacer {
     }
 
     /// Queues a chunk or a probe for its next hop, or drops it if too much waits.
-    pub fn forward(&mut self, from: SocketAddr, mut message: Message) {
+    pub fn forward(&mut self, from: Address, mut message: Message) {
         let bytes = size(&message);
         let Some(route) = message.route_mut().filter(|route| !route.ahead.is_empty()) else {
             return;

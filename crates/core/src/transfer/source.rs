@@ -1,11 +1,9 @@
 //! Feeding one image to other nodes: who is admitted, and whose turn it is.
 
-use std::net::SocketAddr;
-
 use super::pacer::Pacer;
 use super::stream::{Detour, Stream};
 use super::{Ask, CHUNK_BYTES, ImageId, MAX_DETOURS, Manifest, Message, Output, Outputs};
-use crate::ids::{MILLI, Micros, SECOND};
+use crate::ids::{Address, MILLI, Micros, SECOND};
 use crate::ledger::Base;
 
 /// Even those who insist are turned away past this many.
@@ -31,7 +29,7 @@ const SLOW_CHUNK: Micros = 4 * MILLI;
 const SLOW_REST: Micros = 10 * SECOND;
 
 struct Client {
-    address: SocketAddr,
+    address: Address,
     region: String,
     far: bool,
     heard_at: Micros,
@@ -40,7 +38,7 @@ struct Client {
     offer_at: Micros,
     detours: Vec<Detour>,
     /// This node's neighbours that have no partner yet, the best last.
-    unpaired: Vec<SocketAddr>,
+    unpaired: Vec<Address>,
     /// Once it has begun to fetch.
     stream: Option<Stream>,
 }
@@ -135,22 +133,16 @@ impl Source {
     }
 
     /// Whether `peer` is a client that still waits for the image to be made.
-    pub fn feeds(&self, peer: SocketAddr) -> bool {
+    pub fn feeds(&self, peer: Address) -> bool {
         self.manifest.is_none() && self.clients.iter().any(|client| client.address == peer)
     }
 
-    pub fn feeds_none_but(&self, peer: SocketAddr) -> bool {
+    pub fn feeds_none_but(&self, peer: Address) -> bool {
         self.manifest.is_some() && self.clients.iter().all(|client| client.address == peer)
     }
 
     /// `helpers` are neighbours of this node, for detours.
-    pub fn admit(
-        &mut self,
-        now: Micros,
-        from: SocketAddr,
-        ask: Ask,
-        helpers: &[SocketAddr],
-    ) -> Message {
+    pub fn admit(&mut self, now: Micros, from: Address, ask: Ask, helpers: &[Address]) -> Message {
         if let Some(client) = self.clients.iter_mut().find(|client| client.address == from) {
             if client.stream.take().is_some() {
                 (client.offers, client.offer_at) = (0, now);
@@ -173,7 +165,7 @@ impl Source {
         }
         let Ask { region, far, helpers: theirs, .. } = ask;
         // Each far client has helpers of its own, as far as they go round.
-        let is_taken = |ours: &&SocketAddr| {
+        let is_taken = |ours: &&Address| {
             self.clients.iter().flat_map(|client| &client.detours).any(|it| it[0] == **ours)
         };
         let mut ours: Vec<_> = helpers.iter().filter(|ours| far && **ours != from).collect();
@@ -198,7 +190,7 @@ impl Source {
     }
 
     /// Pairs a client's helpers with this node's.
-    pub fn add_detours(&mut self, client: SocketAddr, helpers: &[SocketAddr]) {
+    pub fn add_detours(&mut self, client: Address, helpers: &[Address]) {
         let Some(client) = self.clients.iter_mut().find(|it| it.address == client) else { return };
         for &theirs in helpers {
             if client.detours.iter().all(|it| it[1] != theirs)
@@ -214,7 +206,7 @@ impl Source {
     pub fn on_fetch(
         &mut self,
         now: Micros,
-        from: SocketAddr,
+        from: Address,
         have: u64,
         got: &[u64],
     ) -> Option<Message> {
@@ -259,7 +251,7 @@ impl Source {
         out.push_back(Output::Drop(self.id));
     }
 
-    pub fn leave(&mut self, peer: SocketAddr) {
+    pub fn leave(&mut self, peer: Address) {
         self.clients.retain(|client| client.address != peer);
     }
 

@@ -7,12 +7,11 @@
 //! one neighbour of the source and one of the client.
 
 use std::collections::{BTreeSet, VecDeque};
-use std::net::SocketAddr;
 use std::ops::RangeInclusive;
 
 use super::Route;
 use super::pacer::Pacer;
-use crate::ids::{MILLI, Micros, SECOND};
+use crate::ids::{Address, MILLI, Micros, SECOND};
 
 /// A path may carry this much, plus what it delivered in about the last few round trips. So a long
 /// link is filled, and on one that is slower than the budget, live changes find only a short queue.
@@ -33,7 +32,7 @@ const FIRST_REST: Micros = 10 * SECOND;
 const STALLED: Micros = 2 * SECOND;
 
 /// The source's neighbour and the client's.
-pub type Detour = [SocketAddr; 2];
+pub type Detour = [Address; 2];
 
 /// A chunk, or a probe, for which no receipt has come.
 struct Flight {
@@ -86,7 +85,7 @@ impl Path {
 
 /// `offsets` are the compressed bytes before each stored chunk, and after the last.
 pub struct Stream {
-    client: SocketAddr,
+    client: Address,
     far: bool,
     /// The first chunk that the client lacks, and the first that has not been sent.
     have: usize,
@@ -102,13 +101,7 @@ fn size(offsets: &[u64], index: usize) -> u64 {
 }
 
 impl Stream {
-    pub fn new(
-        now: Micros,
-        client: SocketAddr,
-        far: bool,
-        detours: &[Detour],
-        have: usize,
-    ) -> Self {
+    pub fn new(now: Micros, client: Address, far: bool, detours: &[Detour], have: usize) -> Self {
         let direct = Path { is_open: true, probe_at: now + PROBE_EVERY, ..Path::default() };
         let detours = detours.iter().map(|it| Path { detour: Some(*it), ..Path::default() });
         Self {
@@ -207,7 +200,7 @@ impl Stream {
         now: Micros,
         offsets: &[u64],
         pacer: &mut Pacer,
-    ) -> Option<(u64, SocketAddr, Route)> {
+    ) -> Option<(u64, Address, Route)> {
         let (index, at, _) = self.choose(offsets, pacer).filter(|(.., due)| *due <= now)?;
         if !self.lost.remove(&index) {
             self.next += 1;
@@ -232,13 +225,13 @@ impl Stream {
     }
 
     /// The same for a probe.
-    pub fn next_probe(&mut self, now: Micros, offsets: &[u64]) -> Option<(SocketAddr, Route)> {
+    pub fn next_probe(&mut self, now: Micros, offsets: &[u64]) -> Option<(Address, Route)> {
         let is_due = |at: &usize| self.probe_at(*at, offsets).is_some_and(|due| due <= now);
         let at = (0..self.paths.len()).find(is_due)?;
         Some(self.launch(now, at, None))
     }
 
-    fn launch(&mut self, now: Micros, at: usize, index: Option<usize>) -> (SocketAddr, Route) {
+    fn launch(&mut self, now: Micros, at: usize, index: Option<usize>) -> (Address, Route) {
         self.serial += 1;
         let (path, serial) = (&mut self.paths[at], self.serial);
         path.flights.push_back(Flight { serial, index, sent_at: now });

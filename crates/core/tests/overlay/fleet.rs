@@ -1,9 +1,8 @@
 //! Overlays alone, without engines or repair, on a virtual network.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::net::SocketAddr;
 
-use meshrow_core::ids::{MILLI, Micros, OriginId, SECOND, TxnId};
+use meshrow_core::ids::{Address, MILLI, Micros, OriginId, SECOND, TxnId};
 use meshrow_core::overlay::{Message, Overlay};
 use meshrow_core::txn::Txn;
 
@@ -37,11 +36,11 @@ pub struct Fleet {
 
 pub const WAN_DELAY: Micros = 40 * MILLI;
 
-pub fn addr(node: usize) -> SocketAddr {
+pub fn addr(node: usize) -> Address {
     ([127, 0, 0, 1], 1000 + node as u16).into()
 }
 
-pub fn index(addr: SocketAddr) -> usize {
+pub fn index(addr: Address) -> usize {
     usize::from(addr.port()) - 1000
 }
 

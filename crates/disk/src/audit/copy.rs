@@ -5,9 +5,8 @@
 //! overrule nobody.
 
 use std::collections::HashSet;
-use std::net::SocketAddr;
 
-use meshrow_core::ids::MemberId;
+use meshrow_core::ids::{Address, MemberId};
 use meshrow_core::ledger::Ledger;
 use meshrow_store::Database;
 
@@ -33,7 +32,7 @@ pub fn unchecked(db: &Database) -> Result<Option<Vec<u8>>, Error> {
 
 /// The two other members that joined first. Copies of a wrong row joined after those who have it
 /// right, so only one of these is the donor, and the other is no such copy.
-pub fn elders(ledger: &Ledger, me: MemberId) -> Vec<SocketAddr> {
+pub fn elders(ledger: &Ledger, me: MemberId) -> Vec<Address> {
     let mut others = Vec::from_iter(ledger.members().map(|(_, it)| (it.joined, it.card.address)));
     others.sort_unstable();
     let home = ledger.member(me).map(|it| it.card.address);
@@ -44,11 +43,11 @@ pub fn elders(ledger: &Ledger, me: MemberId) -> Vec<SocketAddr> {
 pub struct Check {
     pub name: Vec<u8>,
     /// The peers with which a whole pass has agreed.
-    pub agreed: HashSet<SocketAddr>,
+    pub agreed: HashSet<Address>,
 }
 
 impl Check {
-    pub fn is_over(&self, peers: &[(SocketAddr, String)], elders: &[SocketAddr]) -> bool {
+    pub fn is_over(&self, peers: &[(Address, String)], elders: &[Address]) -> bool {
         let agreed = peers.iter().filter(|(peer, _)| self.agreed.contains(peer));
         agreed.count() >= peers.len().min(SEATS) && elders.iter().all(|it| self.agreed.contains(it))
     }
@@ -70,7 +69,7 @@ mod tests {
 
     #[test]
     fn seven_peers_that_may_all_be_copies_of_one_donor_check_nothing() {
-        let address = |port| SocketAddr::from(([127, 0, 0, 1], port));
+        let address = |port| Address::from(([127, 0, 0, 1], port));
         let peers = Vec::from_iter((0..12).map(|port| (address(port), String::new())));
         let is_over = |agreed: std::ops::Range<u16>| {
             let check = Check { name: Vec::new(), agreed: agreed.map(address).collect() };

@@ -11,7 +11,6 @@ mod panel;
 pub mod undo;
 
 use std::collections::{BTreeSet, HashSet};
-use std::net::SocketAddr;
 use std::path::Path;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::mpsc::{Receiver, RecvTimeoutError};
@@ -19,6 +18,7 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use meshrow_core::engine::{Channel, Lane};
+use meshrow_core::ids::Address;
 use meshrow_schema::Catalog;
 use meshrow_store::{Bound, Readers};
 
@@ -41,7 +41,7 @@ const MAX_SILENCES: u32 = 32;
 const MAX_UNDO_BYTES: usize = 8 << 20;
 
 pub enum Input {
-    Frame(SocketAddr, Bytes),
+    Frame(Address, Bytes),
     Stop,
 }
 
@@ -50,9 +50,9 @@ struct Audit<'a> {
     inputs: Receiver<Input>,
     readers: Readers,
     /// Other members and their regions, this one's first. The first is kept while it answers.
-    peers: Vec<(SocketAddr, String)>,
+    peers: Vec<(Address, String)>,
     /// See [`copy::elders`].
-    elders: Vec<SocketAddr>,
+    elders: Vec<Address>,
     stopped: bool,
     /// What this pass has found and could not settle.
     unsettled: Option<String>,
@@ -280,7 +280,7 @@ impl Audit<'_> {
 
     fn ask_to_show(
         &mut self,
-        peer: SocketAddr,
+        peer: Address,
         subject: Subject,
         keys: &[Key],
         with_rows: bool,
@@ -291,18 +291,18 @@ impl Audit<'_> {
         }
     }
 
-    fn ask(&mut self, peer: SocketAddr, subject: Subject, question: Question) -> Option<Answer> {
+    fn ask(&mut self, peer: Address, subject: Subject, question: Question) -> Option<Answer> {
         let id = fastrand::u64(..1 << 28);
         self.send(peer, &Message::Question(id, subject, question));
         self.listen(ANSWER_TIME, Some((peer, id)))
     }
 
-    fn send(&self, to: SocketAddr, message: &Message) {
+    fn send(&self, to: Address, message: &Message) {
         self.run.carry(to, Lane::Bulk, Channel::Audit, message);
     }
 
     /// Answers peers for `time`, or until the awaited answer comes.
-    fn listen(&mut self, time: Duration, awaited: Option<(SocketAddr, u64)>) -> Option<Answer> {
+    fn listen(&mut self, time: Duration, awaited: Option<(Address, u64)>) -> Option<Answer> {
         let deadline = Some(Instant::now() + time).filter(|_| !self.stopped)?;
         loop {
             let left = deadline.checked_duration_since(Instant::now())?;

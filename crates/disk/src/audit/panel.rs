@@ -1,7 +1,8 @@
 //! Who is asked about a row that differs, and when their word overrules this node's.
 
 use std::collections::HashMap;
-use std::net::SocketAddr;
+
+use meshrow_core::ids::Address;
 
 use super::message::Shown;
 
@@ -10,7 +11,7 @@ pub const SEATS: usize = 7;
 
 /// Orders peers so that each region comes once before any comes twice. Nodes of one region often
 /// took the same snapshot.
-pub fn across_regions(peers: &[(SocketAddr, String)]) -> Vec<SocketAddr> {
+pub fn across_regions(peers: &[(Address, String)]) -> Vec<Address> {
     let mut seen = HashMap::<&str, usize>::new();
     let mut ranked: Vec<_> = (peers.iter())
         .map(|(peer, region)| (*seen.entry(region).and_modify(|n| *n += 1).or_default(), *peer))

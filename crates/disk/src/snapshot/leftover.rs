@@ -4,9 +4,9 @@
 
 use std::fs::{self, File};
 use std::io::{self, BufReader, Read, Write};
-use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 
+use meshrow_core::ids::Address;
 use meshrow_core::transfer::{CHUNK_BYTES, ImageId, Partial};
 
 use super::shelf::{Shelf, framed};
@@ -26,7 +26,7 @@ fn path(dir: &Directory) -> PathBuf {
 }
 
 /// A shelf that outlasts the process, in place of any earlier one.
-pub fn shelf(dir: &Directory, image: ImageId, source: SocketAddr) -> io::Result<Shelf> {
+pub fn shelf(dir: &Directory, image: ImageId, source: Address) -> io::Result<Shelf> {
     if_there(fs::remove_file(path(dir)))?;
     let mut file = File::options().read(true).write(true).create_new(true).open(path(dir))?;
     let header = postcard::to_stdvec(&(FORMAT, image, source)).map_err(io::Error::other)?;

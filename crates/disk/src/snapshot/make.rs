@@ -4,12 +4,12 @@
 
 use std::collections::VecDeque;
 use std::io;
-use std::net::SocketAddr;
 use std::sync::Arc;
 use std::sync::mpsc::{Receiver, TryRecvError};
 use std::time::Instant;
 
 use bytes::Bytes;
+use meshrow_core::ids::Address;
 use meshrow_core::ledger::Ledger;
 use meshrow_core::transfer::{CHUNK_BYTES, ImageId, Manifest, Message, Route};
 use meshrow_store::{Blanked, Still};
@@ -28,7 +28,7 @@ const AHEAD: u64 = 16;
 const REMEMBERED: usize = 96;
 
 /// Whom to send which chunk, or else a probe.
-pub type Order = (SocketAddr, Option<u64>, Route);
+pub type Order = (Address, Option<u64>, Route);
 
 /// An image before compression.
 struct Plain {

@@ -1,13 +1,12 @@
 //! How other threads talk to the engine's thread.
 
-use std::net::SocketAddr;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use meshrow_core::control::Decree;
 use meshrow_core::council::Refusal;
 use meshrow_core::engine::{Channel, Event, Goal, HandedOver, Lane, Reached};
-use meshrow_core::ids::{MemberId, Micros, TxnId};
+use meshrow_core::ids::{Address, MemberId, Micros, TxnId};
 use meshrow_core::token::{Position, Token};
 use meshrow_core::txn::Txn;
 use meshrow_disk::Notice;
@@ -21,7 +20,7 @@ pub(crate) enum Input {
     Disk(Notice),
     /// News of a commit that was made at this time, and postponed.
     Committed(Instant, Vec<Txn>),
-    Seeds(Vec<SocketAddr>),
+    Seeds(Vec<Address>),
     /// Dropped without a call while there is no engine.
     Call(Box<dyn FnOnce(&mut Running) + Send>),
 }
@@ -163,14 +162,14 @@ impl Link {
     }
 
     /// Tells a member that was retired by force to give way, if it is on the other side of a fork.
-    pub fn overrule(&self, member: MemberId, address: SocketAddr) {
+    pub fn overrule(&self, member: MemberId, address: Address) {
         self.send(Input::Call(Box::new(move |running| {
             running.engine.overrule(running.clock.now(), member, address);
         })));
     }
 
     /// Sends a message to a peer on the operator's channel, best effort.
-    pub fn carry(&self, to: SocketAddr, payload: Bytes) {
+    pub fn carry(&self, to: Address, payload: Bytes) {
         let event = Event::Carry { to, lane: Lane::Live, channel: Channel::Operator, payload };
         self.send(Input::Call(Box::new(|running| running.handle(event))));
     }

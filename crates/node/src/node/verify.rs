@@ -1,12 +1,11 @@
 //! Compares every member's contents, by asking each for its digest over the peer links.
 
 use std::collections::{BTreeSet, HashMap, HashSet};
-use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
 use meshrow_api::{ApiError, Digest, VerifiedNode, Verify};
-use meshrow_core::ids::MemberId;
+use meshrow_core::ids::{Address, MemberId};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::sync::mpsc;
@@ -99,7 +98,7 @@ impl Node {
         Ok(compare(answers.join_all().await.into_iter().chain(forked).collect()))
     }
 
-    async fn digest_of(&self, member: MemberId, address: SocketAddr) -> Result<Digest, String> {
+    async fn digest_of(&self, member: MemberId, address: Address) -> Result<Digest, String> {
         if address == self.0.transport.advertised() {
             return self.own_digest(member).await;
         }
@@ -145,7 +144,7 @@ impl Node {
     }
 
     /// Handles a peer's message on the operator's channel.
-    pub(crate) fn on_operator_message(&self, from: SocketAddr, payload: &[u8]) {
+    pub(crate) fn on_operator_message(&self, from: Address, payload: &[u8]) {
         let audits = &self.0.audits;
         match postcard::from_bytes(payload) {
             Ok(Message::Ask { id, member }) => {
@@ -165,7 +164,7 @@ impl Node {
         }
     }
 
-    async fn answer(self, to: SocketAddr, id: u64, member: MemberId) {
+    async fn answer(self, to: Address, id: u64, member: MemberId) {
         let digest = self.own_digest(member).await;
         self.tell(to, &Message::Answer { id, digest });
         // A repeat of the question may be on its way, and must not start another scan.
@@ -173,7 +172,7 @@ impl Node {
         self.0.audits.answering.lock().remove(&id);
     }
 
-    fn tell(&self, to: SocketAddr, message: &Message) {
+    fn tell(&self, to: Address, message: &Message) {
         let payload = postcard::to_stdvec(message).expect("a message always encodes");
         self.0.engine.carry(to, payload.into());
     }

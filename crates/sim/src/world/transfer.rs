@@ -1,11 +1,9 @@
 //! Snapshots. The real transfer protocol decides who sends what; an image is a copy of a disk,
 //! and its chunks are only tokens.
 
-use std::net::SocketAddr;
-
 use bytes::Bytes;
 use meshrow_core::engine::{Channel, Event, Site, State};
-use meshrow_core::ids::{MILLI, MemberId, Micros};
+use meshrow_core::ids::{Address, MILLI, MemberId, Micros};
 use meshrow_core::ledger::{Base, Ledger};
 use meshrow_core::transfer::{Budget, CHUNK_BYTES, ImageId, Manifest, Message, Output, Transfer};
 
@@ -39,7 +37,7 @@ impl World {
     pub(super) fn begin_transfer(
         &mut self,
         host: Host,
-        donors: Vec<SocketAddr>,
+        donors: Vec<Address>,
         outcast: bool,
         site: Site,
     ) {
@@ -49,7 +47,7 @@ impl World {
         });
     }
 
-    pub(super) fn on_transfer_frame(&mut self, host: Host, from: SocketAddr, payload: &[u8]) {
+    pub(super) fn on_transfer_frame(&mut self, host: Host, from: Address, payload: &[u8]) {
         let Ok(message) = postcard::from_bytes::<Message>(payload) else { return };
         match message {
             Message::Elsewhere { .. } => self.count("snapshot: referred to another node"),
@@ -160,7 +158,7 @@ impl World {
         }
     }
 
-    fn carry(&mut self, host: Host, to: SocketAddr, message: &Message) {
+    fn carry(&mut self, host: Host, to: Address, message: &Message) {
         let lane = message.lane();
         let payload = postcard::to_stdvec(message).expect("a message always encodes").into();
         self.notify(host, Event::Carry { to, lane, channel: Channel::Transfer, payload });

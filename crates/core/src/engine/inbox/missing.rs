@@ -1,19 +1,18 @@
 //! What the inbox lacks, and so what is worth pulling.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::net::SocketAddr;
 use std::ops::Range;
 
 use super::Inbox;
 use crate::engine::Want;
-use crate::ids::{Micros, OriginId, TxnId};
+use crate::ids::{Address, Micros, OriginId, TxnId};
 
 /// More is pulled ahead of the writer while less than this waits.
 const AHEAD_BYTES: usize = 3 << 20;
 
 /// The origins that waiting transactions of running origins depend on, directly or not, each with
 /// a peer that may hold them.
-pub type Needs = BTreeMap<OriginId, SocketAddr>;
+pub type Needs = BTreeMap<OriginId, Address>;
 
 impl Inbox {
     pub fn needs(&self) -> Needs {
@@ -57,7 +56,7 @@ impl Inbox {
     }
 
     /// The origins that hold something up, each with a peer that may have what is missing.
-    pub fn obstacles(&self, needs: &Needs) -> BTreeMap<OriginId, SocketAddr> {
+    pub fn obstacles(&self, needs: &Needs) -> BTreeMap<OriginId, Address> {
         let queued = self.queues.iter().map(|(origin, queue)| (*origin, queue.source));
         needs.clone().into_iter().chain(self.assembly.unpushed()).chain(queued).collect()
     }

@@ -1,10 +1,9 @@
 //! One origin's transactions that are here and not yet with the writer.
 
 use std::collections::BTreeMap;
-use std::net::SocketAddr;
 
 use super::{MAX_WRITER_BYTES, Way};
-use crate::ids::{Micros, Stamp, TxnId};
+use crate::ids::{Address, Micros, Stamp, TxnId};
 use crate::txn::Txn;
 
 /// About how much memory a waiting transaction takes besides its bytes.
@@ -27,11 +26,11 @@ pub struct Queue {
     pub is_backlog: bool,
     pub moved_at: Micros,
     /// Who sent the latest of them, and so is likely to hold what they wait for.
-    pub source: SocketAddr,
+    pub source: Address,
 }
 
 impl Queue {
-    pub fn new(now: Micros, source: SocketAddr) -> Self {
+    pub fn new(now: Micros, source: Address) -> Self {
         Self {
             txns: BTreeMap::new(),
             bytes: 0,

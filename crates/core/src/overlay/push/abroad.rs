@@ -2,14 +2,13 @@
 //! other regions' uplinks where its own would be too slow.
 
 use std::collections::BTreeMap;
-use std::net::SocketAddr;
 use std::sync::Arc;
 
 use super::links::{Links, Target};
 use super::message::{Batch, Duty, Plane, is_bulk, is_large, size};
 use super::routes::{Route, Way};
 use super::{Errand, Goal};
-use crate::ids::{MILLI, Micros};
+use crate::ids::{Address, MILLI, Micros};
 use crate::overlay::directory::Directory;
 use crate::txn::Piece;
 
@@ -29,7 +28,7 @@ pub struct Abroad {
     busy_until: Micros,
 }
 
-fn far(addr: SocketAddr) -> Target {
+fn far(addr: Address) -> Target {
     Target { addr, near: false }
 }
 
@@ -49,7 +48,7 @@ impl Abroad {
     }
 
     /// The entries that a plane's exit sends to, or is about to.
-    pub fn entries(&self, wall: Micros, plane: Plane, links: &Links<Errand>) -> Vec<SocketAddr> {
+    pub fn entries(&self, wall: Micros, plane: Plane, links: &Links<Errand>) -> Vec<Address> {
         let next: Vec<_> = self.routes.iter().filter_map(|route| route.successor(wall)).collect();
         self.routes.iter().chain(&next).filter_map(|route| route.entry(plane, links)).collect()
     }
@@ -148,7 +147,7 @@ impl Abroad {
         plane: Plane,
         batch: &Batch,
         links: &Links<Errand>,
-    ) -> Option<SocketAddr> {
+    ) -> Option<Address> {
         let start = self.busy_until.max(now);
         let is_fine = batch.first().is_some_and(Piece::is_fine);
         if start < now + if is_fine { WORTH_SHARING_FINE } else { WORTH_SHARING } {

@@ -1,13 +1,12 @@
 //! What a node does with a batch: the duty that came with it, and the hop that takes it on.
 
 use std::collections::BTreeMap;
-use std::net::SocketAddr;
 
 use super::message::{Batch, Duty, Message, PLANES, Plane, is_large, planes_of, size};
 use super::routes::{Route, first_of};
 use super::timing::{READINESS, WORTH_RESENDING};
 use super::{Errand, Goal, Push, local};
-use crate::ids::{Micros, SECOND};
+use crate::ids::{Address, Micros, SECOND};
 use crate::overlay::directory::Directory;
 use crate::txn::Piece;
 
@@ -59,7 +58,7 @@ impl Push {
     fn assign(
         &mut self,
         now: Micros,
-        to: SocketAddr,
+        to: Address,
         duty: Duty,
         batch: Batch,
         fallback: Option<Errand>,
@@ -75,7 +74,7 @@ impl Push {
     pub(super) fn carry_out(
         &mut self,
         now: Micros,
-        from: SocketAddr,
+        from: Address,
         duty: Duty,
         batch: Batch,
         directory: &Directory,
@@ -121,7 +120,7 @@ impl Push {
         }
     }
 
-    fn enter(&mut self, now: Micros, plane: Plane, from: SocketAddr, batch: &[Piece]) {
+    fn enter(&mut self, now: Micros, plane: Plane, from: Address, batch: &[Piece]) {
         self.entered_at[plane as usize] = Some(now);
         for piece in batch {
             if plane == Plane::First || piece.count() > 1 {
@@ -138,7 +137,7 @@ impl Push {
     }
 
     /// Queues a piece for this region, unless the region has had it.
-    pub(super) fn serve(&mut self, now: Micros, plane: Plane, from: SocketAddr, piece: &Piece) {
+    pub(super) fn serve(&mut self, now: Micros, plane: Plane, from: Address, piece: &Piece) {
         if self.served.insert(now, piece) {
             self.serving = if self.with_home.is_empty() { plane } else { self.serving.min(plane) };
             self.to_home.push(now, piece.clone());

@@ -4,13 +4,12 @@
 //! a hop, and one that would give a node too much spreads the work over more of them.
 
 use std::collections::BTreeMap;
-use std::net::SocketAddr;
 
 use super::links::Links;
 use super::message::Plane;
 use super::routes::{Route, first_of};
 use super::timing::READINESS;
-use crate::ids::{MILLI, Micros, SECOND};
+use crate::ids::{Address, MILLI, Micros, SECOND};
 
 /// What an origin lets one node send for it, in bytes a millisecond: 28 Mbit/s.
 const BUDGET: u64 = 3500;
@@ -28,13 +27,13 @@ const FREQUENT_RUN: u64 = 10;
 #[derive(Default)]
 pub struct Exits {
     /// When each node will have worked off what it was given, at the budget's rate.
-    busy_until: BTreeMap<SocketAddr, Micros>,
+    busy_until: BTreeMap<Address, Micros>,
     /// The nodes that were given notice, and the span in which they are ready.
-    ready: BTreeMap<(SocketAddr, Plane), std::ops::Range<Micros>>,
+    ready: BTreeMap<(Address, Plane), std::ops::Range<Micros>>,
     /// Runs ahead of the clock while the origin is frequent.
     eagerness: Micros,
     /// Those to give notice to.
-    pub notices: Vec<SocketAddr>,
+    pub notices: Vec<Address>,
 }
 
 impl Exits {
@@ -48,10 +47,10 @@ impl Exits {
         &mut self,
         now: Micros,
         (plane, bytes): (Plane, u64),
-        (me, taken): (SocketAddr, &[SocketAddr]),
+        (me, taken): (Address, &[Address]),
         home: &Route,
         links: &Links<T>,
-    ) -> SocketAddr {
+    ) -> Address {
         let rank = home.exits(plane);
         let standing = first_of(rank, links).unwrap_or(me);
         let is_frequent = plane == Plane::First && self.eagerness > now + FREQUENT_RUN * FREQUENT;
@@ -79,7 +78,7 @@ impl Exits {
     }
 
     /// Whether a node has had its notice. If it has had none lately, it gets one.
-    fn is_ready(&mut self, now: Micros, addr: SocketAddr, plane: Plane) -> bool {
+    fn is_ready(&mut self, now: Micros, addr: Address, plane: Plane) -> bool {
         let is_noticed = self.ready.get(&(addr, plane)).is_some_and(|span| now < span.end);
         let waiting = self.ready.iter().filter(|((_, of), span)| *of == plane && now < span.start);
         if !is_noticed && waiting.count() < NOTICES {
@@ -94,7 +93,7 @@ impl Exits {
         true
     }
 
-    pub fn retain(&mut self, keep: impl Fn(SocketAddr) -> bool) {
+    pub fn retain(&mut self, keep: impl Fn(Address) -> bool) {
         self.busy_until.retain(|addr, _| keep(*addr));
         self.ready.retain(|(addr, _), _| keep(*addr));
     }

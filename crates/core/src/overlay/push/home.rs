@@ -1,12 +1,10 @@
 //! An entry's work: one batch for its region in each tick, and the way down to every node.
 
-use std::net::SocketAddr;
-
 use super::message::{Batch, Beat, Duty, Offer, PLANES, Plane, fits_datagrams, is_large, size};
 use super::routes::first_of;
 use super::timing::{CALM_TAIL, CHOKED, LEAVE, TAIL_MARGIN, TICK};
 use super::{Errand, Goal, Push, local, tree};
-use crate::ids::{MILLI, Micros};
+use crate::ids::{Address, MILLI, Micros};
 use crate::overlay::directory::Directory;
 
 /// What an entry sends to its region before it shares the copying, in bytes a millisecond: 40 Mbit/s.
@@ -20,7 +18,7 @@ const WORTH_SHARING: usize = 3;
 #[derive(Default)]
 pub struct Tail {
     due: Option<(Micros, Beat)>,
-    receivers: Vec<SocketAddr>,
+    receivers: Vec<Address>,
     /// Until then it follows at once, because a batch was lost.
     pub prompt_until: Micros,
 }
@@ -30,7 +28,7 @@ impl Tail {
         self.due.map(|(due, _)| due)
     }
 
-    fn owe(&mut self, now: Micros, to: SocketAddr, beat: Beat) {
+    fn owe(&mut self, now: Micros, to: Address, beat: Beat) {
         let prompt = Micros::from(beat.tick_millis) * MILLI + TAIL_MARGIN;
         self.due = Some((now + if now < self.prompt_until { prompt } else { CALM_TAIL }, beat));
         if !self.receivers.contains(&to) {
@@ -71,7 +69,7 @@ impl Push {
 
     /// Whether this node's uplink seems too thin for its region's batches. Its few and short answers
     /// still get through, so no exit would doubt it.
-    fn is_choked(&mut self, now: Micros, nodes: &[SocketAddr], directory: &Directory) -> bool {
+    fn is_choked(&mut self, now: Micros, nodes: &[Address], directory: &Directory) -> bool {
         let then = now.saturating_sub(CHOKED);
         let late = nodes.iter().filter(|addr| self.links.is_late_since(**addr, then)).count();
         2 * late > nodes.len() && !self.home(directory).0.is_small()
@@ -81,10 +79,10 @@ impl Push {
     fn helper(
         &mut self,
         now: Micros,
-        nodes: &[SocketAddr],
+        nodes: &[Address],
         batch: &Batch,
         directory: &Directory,
-    ) -> Option<SocketAddr> {
+    ) -> Option<Address> {
         let is_over = is_large(batch) || self.home_busy_until > now + BURST;
         let helper = is_over.then(|| self.next_helper(nodes, directory)).flatten();
         if !is_large(batch) {
@@ -96,10 +94,10 @@ impl Push {
         helper
     }
 
-    fn next_helper(&mut self, nodes: &[SocketAddr], directory: &Directory) -> Option<SocketAddr> {
+    fn next_helper(&mut self, nodes: &[Address], directory: &Directory) -> Option<Address> {
         self.helper_turn += 1;
         let (turn, (home, links)) = (self.helper_turn, self.home(directory));
-        let is_fit = |addr: &SocketAddr| links.proven(*addr).is_some() && links.is_available(*addr);
+        let is_fit = |addr: &Address| links.proven(*addr).is_some() && links.is_available(*addr);
         let mut fit: Vec<_> = nodes.iter().copied().filter(is_fit).collect();
         // Exits have as much to send already.
         if fit.len() >= 3 * PLANES.len() {
@@ -112,7 +110,7 @@ impl Push {
     pub(super) fn send_down(
         &mut self,
         now: Micros,
-        (beat, nodes): (Beat, &[SocketAddr]),
+        (beat, nodes): (Beat, &[Address]),
         errand: &Errand,
         directory: &Directory,
     ) {
@@ -130,7 +128,7 @@ impl Push {
     fn send_branch(
         &mut self,
         now: Micros,
-        (beat, branch): (Beat, Vec<SocketAddr>),
+        (beat, branch): (Beat, Vec<Address>),
         errand: &Errand,
         directory: &Directory,
     ) {
@@ -151,12 +149,12 @@ impl Push {
     }
 
     /// The other members of this region, first those that should have no work in its tree.
-    fn locals(&mut self, directory: &Directory) -> Vec<SocketAddr> {
+    fn locals(&mut self, directory: &Directory) -> Vec<Address> {
         let (home, links) = self.home(directory);
         let (first, spares) = (home.entry(Plane::First, links), home.spare_entries(links));
         let exits = PLANES.map(|plane| first_of(home.exits(plane), links));
         let understudy = home.understudy(links);
-        let is_spared = |addr: SocketAddr| {
+        let is_spared = |addr: Address| {
             first == Some(addr)
                 || spares.contains(&addr)
                 || exits.contains(&Some(addr))

@@ -5,12 +5,11 @@
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BinaryHeap, VecDeque};
-use std::net::SocketAddr;
 
 use super::abroad::UPLINK;
 use super::mending::{Receiving, Sending};
 use super::message::{Batch, Duty, Message, Offer, fits_datagrams, is_bulk, size};
-use crate::ids::{MILLI, Micros, SECOND};
+use crate::ids::{Address, MILLI, Micros, SECOND};
 use crate::overlay::smooth;
 
 /// Allowed for an answer beyond the round trip and the link's own unevenness.
@@ -44,7 +43,7 @@ const GRID: Micros = 20 * MILLI;
 /// Where a message goes, and whether that is in the sender's own labelled region.
 #[derive(Clone, Copy)]
 pub struct Target {
-    pub addr: SocketAddr,
+    pub addr: Address,
     pub near: bool,
 }
 
@@ -142,26 +141,26 @@ impl<T> Link<T> {
 
 /// `T` is what the sender wants back if the receiver turns out to have been silent.
 pub struct Links<T> {
-    links: BTreeMap<SocketAddr, Link<T>>,
-    timers: BinaryHeap<Reverse<(Micros, SocketAddr)>>,
+    links: BTreeMap<Address, Link<T>>,
+    timers: BinaryHeap<Reverse<(Micros, Address)>>,
     /// What silent links have not taken, and when the next of it goes after all.
-    withheld: BTreeMap<SocketAddr, (Micros, VecDeque<(Duty, Batch)>)>,
-    me: SocketAddr,
+    withheld: BTreeMap<Address, (Micros, VecDeque<(Duty, Batch)>)>,
+    me: Address,
     /// This node's own.
     pub offer: Offer,
     /// The tick that this node would like.
     pub tick_millis: u8,
-    pub out: Vec<(SocketAddr, Message)>,
+    pub out: Vec<(Address, Message)>,
 }
 
 impl<T> Links<T> {
-    pub fn new(me: SocketAddr) -> Self {
+    pub fn new(me: Address) -> Self {
         let (links, timers, withheld, offer, out) = Default::default();
         Self { links, timers, withheld, me, offer, tick_millis: 0, out }
     }
 
     /// The latest offer of a peer, or of this node.
-    pub fn offer_of(&self, addr: SocketAddr) -> Offer {
+    pub fn offer_of(&self, addr: Address) -> Offer {
         match self.links.get(&addr) {
             _ if addr == self.me => self.offer,
             link => link.map(|link| link.offer).unwrap_or_default(),
@@ -169,22 +168,22 @@ impl<T> Links<T> {
     }
 
     /// The tick that a peer would like, if it answers.
-    pub fn tick_millis_of(&self, addr: SocketAddr) -> Option<u8> {
+    pub fn tick_millis_of(&self, addr: Address) -> Option<u8> {
         self.links.get(&addr).filter(|link| link.answered).map(|link| link.tick_millis)
     }
 
     /// Whether no answer of the peer's has been prompt since then.
-    pub fn is_late_since(&self, addr: SocketAddr, then: Micros) -> bool {
+    pub fn is_late_since(&self, addr: Address, then: Micros) -> bool {
         self.links.get(&addr).and_then(|link| link.late_since).is_some_and(|since| since <= then)
     }
 
     /// Whether the peer failed to answer, and has not answered since.
-    pub fn is_doubted(&self, addr: SocketAddr) -> bool {
+    pub fn is_doubted(&self, addr: Address) -> bool {
         self.links.get(&addr).is_some_and(|link| link.doubted)
     }
 
     /// Whether a node is neither doubted nor declining.
-    pub fn is_available(&self, addr: SocketAddr) -> bool {
+    pub fn is_available(&self, addr: Address) -> bool {
         match self.links.get(&addr) {
             _ if addr == self.me => self.offer != Offer::Declining,
             link => link.is_none_or(|link| !link.doubted && link.offer != Offer::Declining),
@@ -192,7 +191,7 @@ impl<T> Links<T> {
     }
 
     /// The round trip to a peer that has answered since it was last doubted.
-    pub fn proven(&self, addr: SocketAddr) -> Option<Micros> {
+    pub fn proven(&self, addr: Address) -> Option<Micros> {
         let link = self.links.get(&addr).filter(|link| link.answered)?;
         Some(link.round_trip.unwrap_or(FAR))
     }
@@ -239,12 +238,12 @@ impl<T> Links<T> {
     }
 
     /// Asks a peer for what its numbered batch shows to be missing.
-    pub fn on_numbered(&mut self, from: SocketAddr, number: u16) {
+    pub fn on_numbered(&mut self, from: Address, number: u16) {
         let missing = self.links.entry(from).or_default().receiving.on_batch(number);
         self.out.extend((!missing.is_empty()).then_some((from, Message::Missing(missing))));
     }
 
-    pub fn on_missing(&mut self, now: Micros, from: SocketAddr, numbers: &[u16]) {
+    pub fn on_missing(&mut self, now: Micros, from: Address, numbers: &[u16]) {
         let Some(link) = self.links.get_mut(&from) else { return };
         for &number in numbers {
             if let Some((duty, batch)) =
@@ -259,7 +258,7 @@ impl<T> Links<T> {
         self.send(now, to, Duty::Probe, Batch::default(), None);
     }
 
-    pub fn answer(&mut self, to: SocketAddr, ask: u32) {
+    pub fn answer(&mut self, to: Address, ask: u32) {
         self.out
             .push((to, Message::Answer { ask, offer: self.offer, tick_millis: self.tick_millis }));
     }
@@ -267,7 +266,7 @@ impl<T> Links<T> {
     pub fn on_answer(
         &mut self,
         now: Micros,
-        from: SocketAddr,
+        from: Address,
         ask: u32,
         (offer, tick_millis): (Offer, u8),
     ) {
@@ -291,18 +290,18 @@ impl<T> Links<T> {
     }
 
     /// The link has answered or broken, so it does not work one way.
-    fn leave_to_repair(&mut self, addr: SocketAddr) {
+    fn leave_to_repair(&mut self, addr: Address) {
         self.links.entry(addr).and_modify(|link| link.one_way_at = None);
         self.withheld.remove(&addr);
     }
 
     /// Doubts a peer whose connection has broken, and returns what it has not confirmed.
-    pub fn doubt(&mut self, addr: SocketAddr) -> Vec<T> {
+    pub fn doubt(&mut self, addr: Address) -> Vec<T> {
         self.leave_to_repair(addr);
         self.links.entry(addr).or_default().doubt().collect()
     }
 
-    pub fn retain(&mut self, keep: impl Fn(SocketAddr) -> bool) {
+    pub fn retain(&mut self, keep: impl Fn(Address) -> bool) {
         self.links.retain(|addr, _| keep(*addr));
         self.withheld.retain(|addr, _| keep(*addr));
     }

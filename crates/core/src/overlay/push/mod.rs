@@ -18,7 +18,6 @@ mod routes;
 mod timing;
 mod tree;
 
-use std::net::SocketAddr;
 use std::sync::Arc;
 
 use self::abroad::Abroad;
@@ -35,7 +34,7 @@ use self::timing::{
 use super::directory::Directory;
 use super::members::Members;
 use super::{Health, Relay};
-use crate::ids::{MILLI, Micros};
+use crate::ids::{Address, MILLI, Micros};
 use crate::txn::Piece;
 
 /// Up to this size, every node of a region keeps a link to every other.
@@ -53,7 +52,7 @@ enum Goal {
     /// Every other region.
     Abroad,
     Region(Arc<str>),
-    Nodes(Beat, Vec<SocketAddr>),
+    Nodes(Beat, Vec<Address>),
 }
 
 /// A batch on its way.
@@ -82,7 +81,7 @@ impl Errand {
     }
 }
 
-fn local(directory: &Directory, addr: SocketAddr) -> Target {
+fn local(directory: &Directory, addr: Address) -> Target {
     Target { addr, near: !directory.region().is_empty() }
 }
 
@@ -114,7 +113,7 @@ pub struct Push {
     retries: Retries,
     review_at: Micros,
     /// The peers that this node may need at any moment, and whether the host has yet to hear so.
-    open: (Vec<SocketAddr>, bool),
+    open: (Vec<Address>, bool),
     on_leave_until: Micros,
     wall: Micros,
 }
@@ -188,20 +187,14 @@ impl Push {
         self.own.push(now, piece);
     }
 
-    pub fn on_unreachable(&mut self, now: Micros, addr: SocketAddr, members: &Members) {
+    pub fn on_unreachable(&mut self, now: Micros, addr: Address, members: &Members) {
         if members.directory.is_member(addr) {
             let lost = self.links.doubt(addr);
             self.resend(now, lost, &members.directory);
         }
     }
 
-    pub fn on_message(
-        &mut self,
-        now: Micros,
-        from: SocketAddr,
-        message: Message,
-        members: &Members,
-    ) {
+    pub fn on_message(&mut self, now: Micros, from: Address, message: Message, members: &Members) {
         let directory = &members.directory;
         match message {
             Message::Work { ask, number, duty, batch } => {
@@ -344,17 +337,17 @@ impl Push {
         main.or(spare).filter(|_| directory.is_listed())
     }
 
-    pub fn spare_exit(&mut self, directory: &Directory) -> Option<SocketAddr> {
+    pub fn spare_exit(&mut self, directory: &Directory) -> Option<Address> {
         let (home, links) = self.home(directory);
         first_of(home.exits(Plane::Second), links)
     }
 
-    pub fn spare_entry(&mut self, region: &str, directory: &Directory) -> Option<SocketAddr> {
+    pub fn spare_entry(&mut self, region: &str, directory: &Directory) -> Option<Address> {
         let (abroad, links) = self.abroad(directory);
         abroad.route_to(region)?.entry(Plane::Second, links)
     }
 
-    pub fn take_outgoing(&mut self) -> impl Iterator<Item = (SocketAddr, Message)> {
+    pub fn take_outgoing(&mut self) -> impl Iterator<Item = (Address, Message)> {
         self.links.out.drain(..)
     }
 
@@ -362,7 +355,7 @@ impl Push {
         self.arrivals.drain(..)
     }
 
-    pub fn take_open(&mut self) -> Option<Vec<SocketAddr>> {
+    pub fn take_open(&mut self) -> Option<Vec<Address>> {
         std::mem::take(&mut self.open.1).then(|| self.open.0.clone())
     }
 

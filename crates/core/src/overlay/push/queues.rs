@@ -1,17 +1,16 @@
 //! Where pieces wait: to fill a batch, and to see whether a spare copy is needed.
 
 use std::collections::{HashSet, VecDeque};
-use std::net::SocketAddr;
 
 use super::abroad::UPLINK;
 use super::message::{Batch, Beat, DATAGRAM_BATCH_BYTES, PLANES, Plane, size};
 use super::timing::{LONGEST_PACING, SPARE_MARGIN, TICK};
-use crate::ids::{MILLI, Micros, SECOND};
+use crate::ids::{Address, MILLI, Micros, SECOND};
 use crate::overlay::directory::mix;
 use crate::txn::{PIECE_BYTES, Piece};
 
 /// A piece, and the peer that brought it.
-pub type Arrival = (SocketAddr, Piece);
+pub type Arrival = (Address, Piece);
 
 /// More than this at once is cheaper to send as a stream than in datagrams.
 const STREAM_BYTES: usize = 24 << 10;

@@ -5,12 +5,11 @@
 //! around, and for one plane at a time, so the other two cover the change.
 
 use std::collections::BTreeMap;
-use std::net::SocketAddr;
 use std::sync::Arc;
 
 use super::links::Links;
 use super::message::{PLANES, Plane};
-use crate::ids::{MILLI, Micros, SECOND};
+use crate::ids::{Address, MILLI, Micros, SECOND};
 use crate::overlay::directory::{Directory, mix, scatter};
 
 /// How long an entry serves. Terms end at different times in each region and on each plane.
@@ -28,15 +27,15 @@ const REFUSAL_LIFE: Micros = 20 * SECOND;
 const HALVED: usize = 12;
 
 /// Each plane's candidates, best first.
-type Ranks = [Vec<SocketAddr>; PLANES.len()];
+type Ranks = [Vec<Address>; PLANES.len()];
 
 /// How to reach a region at the moment.
 #[derive(Clone, Copy)]
 pub enum Way {
     /// Through an entry that there is no reason to doubt.
-    Open(SocketAddr),
+    Open(Address),
     /// Worth a try, but the batch should go another way too.
-    Unlikely(SocketAddr),
+    Unlikely(Address),
 }
 
 /// Picks peers that were passed over to probe in turn, at a bounded rate however many they are.
@@ -47,7 +46,7 @@ pub struct Retries {
 }
 
 impl Retries {
-    pub fn pick(&mut self, now: Micros, passed: &[SocketAddr]) -> Option<SocketAddr> {
+    pub fn pick(&mut self, now: Micros, passed: &[Address]) -> Option<Address> {
         (!passed.is_empty() && now >= self.next).then(|| {
             (self.next, self.turn) = (now + RETRY_GAP, self.turn + 1);
             passed[self.turn % passed.len()]
@@ -61,7 +60,7 @@ fn hash(region: &str) -> u64 {
 
 /// Sorts the ranks by `key`, but so that the planes begin with different nodes, and go on with
 /// different ones, as far as there are enough. They turn to each other's first nodes last.
-fn deal<K: Ord>(ranks: &mut Ranks, key: impl Fn(usize, SocketAddr) -> K) {
+fn deal<K: Ord>(ranks: &mut Ranks, key: impl Fn(usize, Address) -> K) {
     for (plane, rank) in ranks.iter_mut().enumerate() {
         rank.sort_by_cached_key(|addr| key(plane, *addr));
     }
@@ -76,13 +75,13 @@ fn deal<K: Ord>(ranks: &mut Ranks, key: impl Fn(usize, SocketAddr) -> K) {
 }
 
 /// The first of a rank that is available, or else the first that is not doubted.
-pub fn first_of<T>(rank: &[SocketAddr], links: &Links<T>) -> Option<SocketAddr> {
+pub fn first_of<T>(rank: &[Address], links: &Links<T>) -> Option<Address> {
     let available = rank.iter().find(|addr| links.is_available(**addr));
     available.or_else(|| rank.iter().find(|addr| !links.is_doubted(**addr))).copied()
 }
 
 /// Those at the head of a rank that are not available.
-pub fn passed_over<'a, T>(rank: &'a [SocketAddr], links: &Links<T>) -> &'a [SocketAddr] {
+pub fn passed_over<'a, T>(rank: &'a [Address], links: &Links<T>) -> &'a [Address] {
     &rank[..rank.iter().take_while(|addr| !links.is_available(**addr)).count()]
 }
 
@@ -107,7 +106,7 @@ impl Route {
         Self::between(directory.region().clone(), region.clone(), &directory.regions()[region])
     }
 
-    fn between(from: Arc<str>, region: Arc<str>, members: &[SocketAddr]) -> Self {
+    fn between(from: Arc<str>, region: Arc<str>, members: &[Address]) -> Self {
         let ranks = || PLANES.map(|_| members.to_vec());
         Self {
             entries: ranks(),
@@ -161,13 +160,13 @@ impl Route {
         self.entries[0].len() >= HALVED
     }
 
-    fn spare_heads(&self) -> Vec<SocketAddr> {
+    fn spare_heads(&self) -> Vec<Address> {
         let count = 1 + usize::from(self.is_halved());
         self.entries[1..].iter().flat_map(|rank| &rank[..count]).copied().collect()
     }
 
     /// The entries of the later planes, for all regions' writes.
-    pub fn spare_entries<T>(&self, links: &Links<T>) -> Vec<SocketAddr> {
+    pub fn spare_entries<T>(&self, links: &Links<T>) -> Vec<Address> {
         let ways = self.entries[1..]
             .iter()
             .flat_map(|rank| [Some(&rank[..]), rank.get(1..).filter(|_| self.is_halved())]);
@@ -184,21 +183,21 @@ impl Route {
         })
     }
 
-    pub fn entries(&self, plane: Plane) -> &[SocketAddr] {
+    pub fn entries(&self, plane: Plane) -> &[Address] {
         &self.entries[plane as usize]
     }
 
     /// Entries come last, since they have work enough.
-    pub fn exits(&self, plane: Plane) -> &[SocketAddr] {
+    pub fn exits(&self, plane: Plane) -> &[Address] {
         self.exits.as_ref().map_or(&[], |exits| &exits[plane as usize])
     }
 
-    pub fn entry<T>(&self, plane: Plane, links: &Links<T>) -> Option<SocketAddr> {
+    pub fn entry<T>(&self, plane: Plane, links: &Links<T>) -> Option<Address> {
         first_of(self.entries(plane), links)
     }
 
     /// Who would take over from the first entry.
-    pub fn understudy<T>(&self, links: &Links<T>) -> Option<SocketAddr> {
+    pub fn understudy<T>(&self, links: &Links<T>) -> Option<Address> {
         self.entries[0].iter().copied().filter(|addr| links.is_available(*addr)).nth(1)
     }
 
@@ -214,12 +213,12 @@ impl Route {
     }
 
     /// An entry that was passed over and is due to be probed.
-    pub fn retry<T>(&mut self, now: Micros, plane: Plane, links: &Links<T>) -> Option<SocketAddr> {
+    pub fn retry<T>(&mut self, now: Micros, plane: Plane, links: &Links<T>) -> Option<Address> {
         self.retries[plane as usize].pick(now, passed_over(&self.entries[plane as usize], links))
     }
 
     /// A plane's entry and its round trip, if it is known to answer.
-    pub fn proven<T>(&self, plane: Plane, links: &Links<T>) -> Option<(SocketAddr, Micros)> {
+    pub fn proven<T>(&self, plane: Plane, links: &Links<T>) -> Option<(Address, Micros)> {
         let entry = self.entry(plane, links)?;
         Some((entry, links.proven(entry)?))
     }

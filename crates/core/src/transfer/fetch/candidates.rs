@@ -1,16 +1,15 @@
 //! Whom a node asks for an image, and in which order.
 
 use std::collections::BTreeMap;
-use std::net::SocketAddr;
 
 use super::{Candidate, Contact, Fetch, Partial, Stage};
-use crate::ids::Micros;
+use crate::ids::{Address, Micros};
 use crate::transfer::{ImageId, MAX_DETOURS, Message, Output, Outputs, Presence};
 
 impl Fetch {
     /// Lists whom to ask: the region first. Of neighbours that all need an image, the one with the
     /// lowest address goes outside for it, unless another already has.
-    pub(super) fn choose(&mut self, answers: &BTreeMap<SocketAddr, Presence>) {
+    pub(super) fn choose(&mut self, answers: &BTreeMap<Address, Presence>) {
         self.helpers.retain(|helper| !answers.contains_key(helper));
         self.helpers = answers.keys().chain(&self.helpers).copied().take(MAX_DETOURS).collect();
         let mut near: Vec<_> = answers.iter().map(|(peer, presence)| (*presence, *peer)).collect();
@@ -59,8 +58,8 @@ impl Fetch {
         &mut self,
         now: Micros,
         by: Candidate,
-        near: Vec<SocketAddr>,
-        far: Vec<SocketAddr>,
+        near: Vec<Address>,
+        far: Vec<Address>,
     ) {
         let relay = |far| move |address| Candidate { address, far, relay: true, insist: false };
         let insisting = Candidate { insist: true, ..by };
@@ -105,8 +104,8 @@ impl Fetch {
     /// Adds a few of `members` to those who will be asked, for a second opinion on `donor`'s offer.
     pub fn ask_also(
         &mut self,
-        donor: SocketAddr,
-        members: impl Iterator<Item = SocketAddr>,
+        donor: Address,
+        members: impl Iterator<Item = Address>,
         rng: &mut fastrand::Rng,
     ) {
         const ASKED: usize = 3;
@@ -118,7 +117,7 @@ impl Fetch {
     }
 
     /// Asks `address` before the others that are left, though it has been asked before.
-    pub fn ask_first(&mut self, address: SocketAddr) {
+    pub fn ask_first(&mut self, address: Address) {
         let far = !self.site.neighbours.contains(&address);
         let candidate = Candidate { address, far, relay: false, insist: true };
         self.tried.remove(&candidate);

@@ -1,7 +1,7 @@
 //! Upgrades a fleet from each earlier release, one node at a time and under load.
 //!
-//! `MESHROW_RELEASED` must name the `meshrow` program of 0.1.0, and `MESHROW_PREVIOUS` that of the
-//! release after it. `.ci/upgrades` builds both.
+//! `MESHROW_RELEASED` must name the `meshrow` program of 0.1.0, `MESHROW_PREVIOUS` that of the
+//! second release, and `MESHROW_THIRD` that of the third. `.ci/upgrades` builds them.
 
 #[allow(dead_code)]
 #[path = "node/harness.rs"]
@@ -13,6 +13,7 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use harness::{BINARY, CONVERGE_SECONDS, Http, ITEMS, StopOnDrop, converges, eventually};
+use meshrow_core::ledger::FORMAT;
 use meshrow_fleet::{Fleet, Options, Verb};
 use serde_json::json;
 
@@ -67,10 +68,21 @@ fn a_fleet_of_the_first_release_that_is_upgraded_loses_no_write_and_converges() 
 #[test]
 #[ignore = "needs the previous release's program"]
 fn a_fleet_of_the_previous_release_stays_one_fleet_throughout_its_upgrade() {
+    upgrade_as_one_fleet("MESHROW_PREVIOUS", 2);
+}
+
+#[test]
+#[ignore = "needs the third release's program"]
+fn a_fleet_of_the_third_release_stays_one_fleet_throughout_its_upgrade() {
+    upgrade_as_one_fleet("MESHROW_THIRD", 3);
+}
+
+/// After each node's upgrade, it changes the schema, and every node makes a strict write.
+fn upgrade_as_one_fleet(variable: &str, old_format: u32) {
     let done = std::cell::Cell::new(0);
-    upgrade_under_load("MESHROW_PREVIOUS", |nodes, upgraded| {
+    upgrade_under_load(variable, |nodes, upgraded| {
         if done.replace(done.get() + 1) + 1 < NODES {
-            assert!(nodes.iter().all(|node| node.status()["format"] == 2));
+            assert!(nodes.iter().all(|node| node.status()["format"] == old_format));
         }
         let table = format!("after_{upgraded}");
         nodes[upgraded].migrate(&format!("CREATE TABLE {table} (id INTEGER PRIMARY KEY)")).ok();
@@ -160,7 +172,7 @@ fn upgrade_under_load(variable: &str, check: impl Fn(&[Http], usize)) {
     for node in &nodes {
         assert_holds(node, &expected);
         assert_eq!(node.members().len(), NODES);
-        eventually("the fleet writes the new format", || node.status()["format"] == 3);
+        eventually("the fleet writes the new format", || node.status()["format"] == FORMAT);
     }
     nodes[0].migrate("ALTER TABLE items ADD COLUMN note").ok();
 }
@@ -270,7 +282,7 @@ fn schema_changes_retirements_and_wipes_on_either_side_survive_the_upgrade() {
         nodes[0].post(&format!("/v1/members/{id}/retire?force=true"), "").ok();
     }
     for node in &nodes[..8] {
-        eventually("the fleet writes the new format", || node.status()["format"] == 3);
+        eventually("the fleet writes the new format", || node.status()["format"] == FORMAT);
         eventually("the markers go", || node.status()["markers"] == 0);
         assert_holds(node, &expected);
     }
@@ -336,7 +348,7 @@ fn a_node_that_goes_back_to_the_previous_release_stays_its_member_and_takes_toke
 
     fleet.stop("n4").unwrap();
     (0..4).for_each(|index| restart(&format!("n{index}"), BINARY.as_ref()));
-    eventually("the fleet writes the new format", || nodes[0].status()["format"] == 3);
+    eventually("the fleet writes the new format", || nodes[0].status()["format"] == FORMAT);
     nodes[0].migrate("ALTER TABLE items ADD COLUMN note").ok();
     point(&program, previous.as_ref());
     fleet.run(Verb::Start { names: "n4".into(), wait: Duration::ZERO }).unwrap();
@@ -421,7 +433,7 @@ fn known_issue_a_file_that_the_previous_release_compacted_lists_its_schema_in_an
     for name in ["n0", "n1", "n2"] {
         fleet.stop(name).and_then(|_| fleet.start(name)).unwrap();
     }
-    eventually("the fleet writes the new format", || nodes[0].status()["format"] == 3);
+    eventually("the fleet writes the new format", || nodes[0].status()["format"] == FORMAT);
     let [one, other] =
         [0, 1].map(|at| nodes[at].rows_after(&token, "SELECT name FROM sqlite_schema"));
     assert_eq!(one, other, "the orders differ");

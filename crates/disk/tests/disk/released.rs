@@ -8,9 +8,10 @@ use tempfile::TempDir;
 use crate::host::{Host, card};
 use crate::writes::everything;
 
-const RELEASES: [&[u8]; 2] = [
+const RELEASES: [&[u8]; 3] = [
     include_bytes!("../fixtures/first-release.tar.zst"),
     include_bytes!("../fixtures/second-release.tar.zst"),
+    include_bytes!("../fixtures/third-release.tar.zst"),
 ];
 const ENDS: [&str; 3] = ["stopped", "killed", "cut"];
 const UNSENT: usize = 2500;

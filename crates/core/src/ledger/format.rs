@@ -12,7 +12,7 @@ use crate::ids::OriginId;
 
 /// The newest format of transactions and messages that this program understands.
 /// Format 1 is that of version 0.1.0.
-pub const FORMAT: u32 = 3;
+pub const FORMAT: u32 = 4;
 
 impl Ledger {
     /// The newest format that members may write; zero in an empty ledger.
@@ -23,6 +23,11 @@ impl Ledger {
     /// Whether ledgers keep landmarks, and members send the messages that report and mend forks.
     pub fn has_landmarks(&self) -> bool {
         self.format() >= 3
+    }
+
+    /// Whether members may use the messages, decrees and rules that format 4 added.
+    pub fn has_format_4(&self) -> bool {
+        self.format() >= 4
     }
 
     /// Whether this program, running as `origin`, has yet to say that it understands a newer format.

@@ -188,8 +188,9 @@ fn a_newer_directory_or_someone_elses_database_is_refused_untouched() {
     assert!(matches!(started, Err(Error::Foreign(_))));
     assert!(fs::read(&db).unwrap() == before);
 
-    fs::write(dir.path().join("identity"), r#"{"format": 4}"#).unwrap();
-    assert!(matches!(Directory::lock(dir.path()), Err(Error::NewerFormat(4))));
+    const NEWER: u32 = FORMAT + 1;
+    fs::write(dir.path().join("identity"), format!(r#"{{"format": {NEWER}}}"#)).unwrap();
+    assert!(matches!(Directory::lock(dir.path()), Err(Error::NewerFormat(NEWER))));
 }
 
 #[test]

@@ -4,14 +4,13 @@
 pub mod freshness;
 pub mod reach;
 
-use std::net::SocketAddr;
 use std::ops::Range;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::control::Candidate;
-use crate::ids::{FleetId, MemberId, Micros, OriginId, TxnId};
+use crate::ids::{Address, FleetId, MemberId, Micros, OriginId, TxnId};
 use crate::ledger::{Ledger, Line};
 use crate::token::Position;
 use crate::txn::Piece;
@@ -128,7 +127,7 @@ pub struct Offer {
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Rival {
     pub member: MemberId,
-    pub address: SocketAddr,
+    pub address: Address,
     /// From the starting disk's summary.
     pub tag: Tag,
     /// False in the question.
@@ -157,7 +156,7 @@ impl Tag {
 pub enum Purpose {
     Exchange,
     /// The asker reached the receiver under this seed address, which may not be its own.
-    Seed(SocketAddr),
+    Seed(Address),
     /// The asker waits for this very peer. A newcomer asks so only once it is admitted.
     Witness,
 }

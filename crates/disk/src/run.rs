@@ -1,13 +1,12 @@
 //! The disk as one engine sees it.
 
 use std::fmt;
-use std::net::SocketAddr;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, mpsc};
 
 use bytes::Bytes;
 use meshrow_core::engine::{Action, Channel, Event, Lane, State};
-use meshrow_core::ids::{FleetId, MemberId, OriginId};
+use meshrow_core::ids::{Address, FleetId, MemberId, OriginId};
 use meshrow_core::replica::mark::{Assurance, Mark};
 use meshrow_core::txn::Txn;
 use meshrow_core::wire::{Envelope, Message};
@@ -22,7 +21,7 @@ use crate::writer::Writer;
 use crate::{Error, audit, random_id, set_aside, snapshot};
 
 /// Hands a frame to the transport's bulk lane, from any thread.
-pub type SendBulk = Box<dyn Fn(SocketAddr, Bytes) + Send + Sync>;
+pub type SendBulk = Box<dyn Fn(Address, Bytes) + Send + Sync>;
 
 /// The transport, and whom this run's envelopes name.
 pub(crate) struct Direct {
@@ -162,13 +161,7 @@ impl Run {
     }
 
     /// Sends a message to the same channel of a peer.
-    pub(crate) fn carry(
-        &self,
-        to: SocketAddr,
-        lane: Lane,
-        channel: Channel,
-        what: &impl Serialize,
-    ) {
+    pub(crate) fn carry(&self, to: Address, lane: Lane, channel: Channel, what: &impl Serialize) {
         let Ok(payload) = postcard::to_stdvec(what).map(Bytes::from) else { return };
         match &*self.direct.read() {
             Some(Direct { sender: (fleet, member), send }) if lane == Lane::Bulk => {

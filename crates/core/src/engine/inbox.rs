@@ -16,7 +16,6 @@ mod tests;
 mod waits;
 
 use std::collections::{BTreeMap, BinaryHeap, VecDeque};
-use std::net::SocketAddr;
 
 use self::backlog::{Pace, is_old, is_paced};
 pub use self::missing::Needs;
@@ -27,7 +26,7 @@ use super::Action;
 use super::assembly::Assembly;
 use super::outbox::Outbox;
 use crate::control::{Control, Decree};
-use crate::ids::{Micros, OriginId, SECOND, Stamp, TxnId};
+use crate::ids::{Address, Micros, OriginId, SECOND, Stamp, TxnId};
 use crate::ledger::{Ledger, Verdict};
 use crate::txn::{Piece, Txn};
 use crate::writer::LARGE_BYTES;
@@ -172,7 +171,7 @@ impl Inbox {
     pub fn offer(
         &mut self,
         now: Micros,
-        from: SocketAddr,
+        from: Address,
         piece: &Piece,
         way: Way,
         out: &mut Outbox,
@@ -205,7 +204,7 @@ impl Inbox {
         }
     }
 
-    fn enqueue(&mut self, now: Micros, source: SocketAddr, txn: Txn, way: Way, out: &mut Outbox) {
+    fn enqueue(&mut self, now: Micros, source: Address, txn: Txn, way: Way, out: &mut Outbox) {
         let id = txn.id();
         let queue = self.queues.entry(id.origin).or_insert_with(|| Queue::new(now, source));
         if queue.has(id) {

@@ -1,14 +1,12 @@
 //! What passes between an [`Engine`](super::Engine) and its host.
 
-use std::net::SocketAddr;
-
 use bytes::Bytes;
 
 use super::Obstacle;
 use super::{Goal, Reached};
 use crate::control::{Card, Control, Decree};
 use crate::council::{Refusal, Vote};
-use crate::ids::{MemberId, Micros, OriginId, TxnId};
+use crate::ids::{Address, MemberId, Micros, OriginId, TxnId};
 use crate::lane::Lane;
 use crate::ledger::Ledger;
 use crate::overlay::{Peer, Relay};
@@ -31,7 +29,7 @@ pub struct Boot {
     /// The writer's ledger after recovery.
     pub ledger: Ledger,
     pub vote: Option<Vote>,
-    pub seeds: Vec<SocketAddr>,
+    pub seeds: Vec<Address>,
     /// How long pruning waits for a member whose place another has taken.
     pub replaced_grace: Micros,
     /// Even an intact member answers only once it holds what a majority of the voters do.
@@ -73,13 +71,13 @@ pub enum Found {
 #[derive(Debug)]
 pub enum Event {
     Frame {
-        from: SocketAddr,
+        from: Address,
         frame: Bytes,
     },
     /// A connection to the peer failed or broke.
-    Unreachable(SocketAddr),
+    Unreachable(Address),
     /// The seed addresses resolved differently.
-    Seeds(Vec<SocketAddr>),
+    Seeds(Vec<Address>),
     /// The writer synced and committed these, its own included, in this order. It must report
     /// every transaction that it applies to its ledger.
     Committed(Vec<Txn>),
@@ -154,7 +152,7 @@ pub enum Event {
     },
     /// Send bytes to a peer's host, where they come out as [`Action::Deliver`].
     Carry {
-        to: SocketAddr,
+        to: Address,
         lane: Lane,
         channel: Channel,
         payload: Bytes,
@@ -165,12 +163,12 @@ pub enum Event {
 #[derive(Debug)]
 pub enum Action {
     Send {
-        to: SocketAddr,
+        to: Address,
         lane: Lane,
         frame: Bytes,
     },
     /// Keep sessions with these peers ready, in place of the last such list. It costs no frames.
-    KeepOpen(Vec<SocketAddr>),
+    KeepOpen(Vec<Address>),
     /// Log and apply a peer's transaction, if the writer's ledger finds it ready. The engine
     /// bounds the bytes that it has asked for and not yet seen committed.
     Apply(Txn),
@@ -199,7 +197,7 @@ pub enum Action {
     /// Fetch and install a snapshot from one of the donors, nearest first. Pass `outcast` to
     /// `Ledger::plan_install`. One is outstanding at a time.
     Snapshot {
-        donors: Vec<SocketAddr>,
+        donors: Vec<Address>,
         outcast: bool,
         site: Site,
     },
@@ -229,13 +227,13 @@ pub enum Action {
         result: Result<u64, Refusal>,
     },
     Deliver {
-        from: SocketAddr,
+        from: Address,
         channel: Channel,
         payload: Bytes,
     },
     /// A frame was dropped, for a reason that an operator should see.
     Rejected {
-        from: SocketAddr,
+        from: Address,
         reason: &'static str,
     },
 }

@@ -5,7 +5,6 @@
 //! most one pull at a time.
 
 use std::collections::BTreeMap;
-use std::net::SocketAddr;
 
 use super::Want;
 use super::forecast::{self, Forecast};
@@ -13,7 +12,7 @@ use super::inbox::{Inbox, Needs};
 use super::outbox::Outbox;
 use super::pulls::Pulls;
 use super::strict::Circle;
-use crate::ids::{MILLI, Micros, OriginId, SECOND, TxnId};
+use crate::ids::{Address, MILLI, Micros, OriginId, SECOND, TxnId};
 use crate::ledger::Ledger;
 use crate::wire::{Message, Pull, Pulled, Rest, Standing, Summary};
 
@@ -47,7 +46,7 @@ const MAX_LATER_WANTS: usize = 2048;
 pub struct Surroundings<'a> {
     pub inbox: &'a Inbox,
     /// Live peers, nearest first.
-    pub nearest: &'a [SocketAddr],
+    pub nearest: &'a [Address],
     /// Whether the node answers clients.
     pub ready: bool,
     pub outcast: bool,
@@ -55,10 +54,10 @@ pub struct Surroundings<'a> {
 
 #[derive(Debug)]
 pub struct Repair {
-    views: BTreeMap<SocketAddr, View>,
+    views: BTreeMap<Address, View>,
     gaps: BTreeMap<OriginId, Gap>,
     /// Transactions that a strict write waits on, each with its origin's node.
-    urgent: Vec<(TxnId, SocketAddr)>,
+    urgent: Vec<(TxnId, Address)>,
     pulls: Pulls,
     forecast: Option<Forecast>,
     /// When the last snapshot began and ended.
@@ -69,7 +68,7 @@ pub struct Repair {
     /// Whether the disk has lost transactions of its own member.
     is_rolled_back: bool,
     /// For a snapshot that the host is yet to be asked for.
-    donors: Option<Vec<SocketAddr>>,
+    donors: Option<Vec<Address>>,
     /// While behind the fleet's seals or decrees: how far it has got, and since when.
     trailing: Option<(Micros, Micros)>,
     scan_at: Option<Micros>,
@@ -94,7 +93,7 @@ struct Gap {
     pull_at: Micros,
     tries: u32,
     /// The peer that last brought some of it.
-    feeder: Option<SocketAddr>,
+    feeder: Option<Address>,
 }
 
 #[derive(Debug)]
@@ -102,7 +101,7 @@ enum Snapshot {
     /// None is asked for before this time.
     Unneeded(Micros),
     /// Unless all of `unless` make progress first.
-    Due { at: Micros, ahead: SocketAddr, unless: Vec<Want> },
+    Due { at: Micros, ahead: Address, unless: Vec<Want> },
     /// Since this time.
     Running(Micros),
 }
@@ -131,7 +130,7 @@ impl Repair {
     }
 
     /// The donors of a snapshot that `tick` has decided on, nearest first.
-    pub fn take_donors(&mut self) -> Option<Vec<SocketAddr>> {
+    pub fn take_donors(&mut self) -> Option<Vec<Address>> {
         self.donors.take()
     }
 
@@ -186,7 +185,7 @@ impl Repair {
     }
 
     /// Pulls a transaction from `holder` without the usual grace.
-    pub fn hurry(&mut self, now: Micros, id: TxnId, holder: SocketAddr) {
+    pub fn hurry(&mut self, now: Micros, id: TxnId, holder: Address) {
         self.urgent.push((id, holder));
         self.scan_by(now);
     }
@@ -195,7 +194,7 @@ impl Repair {
     pub fn on_summary(
         &mut self,
         now: Micros,
-        from: SocketAddr,
+        from: Address,
         summary: Summary,
         around: &Surroundings,
     ) -> bool {
@@ -248,7 +247,7 @@ impl Repair {
     pub fn on_pulled(
         &mut self,
         now: Micros,
-        from: SocketAddr,
+        from: Address,
         part: &Pulled,
         around: &Surroundings,
     ) -> bool {
@@ -295,7 +294,7 @@ impl Repair {
     }
 
     /// Gives a peer that is ahead, if a slow replay starts the search for a snapshot's donor.
-    pub fn review_replay(&mut self, now: Micros, inbox: &Inbox, ready: bool) -> Option<SocketAddr> {
+    pub fn review_replay(&mut self, now: Micros, inbox: &Inbox, ready: bool) -> Option<Address> {
         self.forecast.take_if(|forecast| forecast.is_over(now));
         let forecast = self.forecast.as_mut()?;
         forecast.set_loaded(now, inbox.is_writer_loaded());
@@ -306,16 +305,16 @@ impl Repair {
             .then_some(donor)
     }
 
-    fn is_starting(&self, peer: SocketAddr) -> bool {
+    fn is_starting(&self, peer: Address) -> bool {
         self.views.get(&peer).is_some_and(|view| view.summary.standing == Standing::Starting)
     }
 
     /// Asks for this peer's snapshot, unless another is on its way.
-    pub fn demand_snapshot(&mut self, now: Micros, donor: SocketAddr) {
+    pub fn demand_snapshot(&mut self, now: Micros, donor: Address) {
         self.plan_snapshot(now, 0, donor, Vec::new());
     }
 
-    pub fn on_unreachable(&mut self, peer: SocketAddr) {
+    pub fn on_unreachable(&mut self, peer: Address) {
         self.views.remove(&peer);
         self.pulls.on_unreachable(peer);
     }
@@ -343,7 +342,7 @@ impl Repair {
         &mut self,
         now: Micros,
         grace: Micros,
-        ahead: SocketAddr,
+        ahead: Address,
         unless: Vec<Want>,
     ) -> bool {
         let at = now + grace;
@@ -432,7 +431,7 @@ impl Repair {
         let near = self.rng.choice(around.nearest.iter().take(8)).copied();
         let home = &circle[..circle.iter().take_while(|(_, elsewhere)| !elsewhere).count()];
         let mut draw = None;
-        let mut asks = BTreeMap::<SocketAddr, Vec<_>>::new();
+        let mut asks = BTreeMap::<Address, Vec<_>>::new();
         for (origin, source) in obstacles {
             let Some(next) = inbox.next_missing(now, origin, needs) else { continue };
             if inbox.is_backlog(origin) && self.is_on_its_way(origin, next) {
@@ -484,7 +483,7 @@ impl Repair {
     fn pull(
         &mut self,
         now: Micros,
-        peer: SocketAddr,
+        peer: Address,
         by_origin: impl IntoIterator<Item = Vec<Want>>,
         around: &Surroundings,
         out: &mut Outbox,
@@ -542,8 +541,8 @@ impl Repair {
     }
 }
 
-fn by_distance(mut peers: Vec<SocketAddr>, nearest: &[SocketAddr]) -> Vec<SocketAddr> {
-    let rank = |peer: &SocketAddr| nearest.iter().position(|near| near == peer);
+fn by_distance(mut peers: Vec<Address>, nearest: &[Address]) -> Vec<Address> {
+    let rank = |peer: &Address| nearest.iter().position(|near| near == peer);
     peers.sort_by_cached_key(|peer| rank(peer).unwrap_or(usize::MAX));
     peers
 }

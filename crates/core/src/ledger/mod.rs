@@ -21,7 +21,6 @@ mod tests;
 mod unseating;
 
 use std::collections::{BTreeMap, VecDeque};
-use std::net::SocketAddr;
 
 use serde::{Deserialize, Serialize};
 
@@ -37,7 +36,7 @@ pub use self::released::ReleasedLedger;
 pub use self::retirement::STRICT_COPIES;
 pub use self::succession::Hindrance;
 use crate::control::{Card, Control, Decree, MigrationKey, Report};
-use crate::ids::{FleetId, MemberId, Micros, OriginId, Stamp, TxnId};
+use crate::ids::{Address, FleetId, MemberId, Micros, OriginId, Stamp, TxnId};
 use crate::txn::Txn;
 
 /// How many decrees' digests are remembered.
@@ -48,7 +47,7 @@ const DIGESTS: usize = 256;
 pub struct Origin {
     pub member: MemberId,
     /// Where it ran. Version 0.1.0 did not record that.
-    pub address: Option<SocketAddr>,
+    pub address: Option<Address>,
     /// The time of version 1.
     pub started: Micros,
     pub version: u64,

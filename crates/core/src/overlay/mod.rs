@@ -12,19 +12,17 @@ mod members;
 mod push;
 mod rumours;
 
-use std::net::SocketAddr;
-
 use serde::{Deserialize, Serialize};
 
 use self::clocks::Reading;
 pub use self::clocks::{ClockWarning, Clocks, JUMP_LIMIT};
 use self::members::Members;
 use self::push::Push;
-use crate::ids::Micros;
+use crate::ids::{Address, Micros};
 use crate::lane::Lane;
 use crate::txn::Piece;
 
-type Outbox = Vec<(SocketAddr, Message)>;
+type Outbox = Vec<(Address, Message)>;
 
 /// Blends a new round trip into an estimate. Dialling and queues only ever add, so a lower sample
 /// is believed at once.
@@ -40,7 +38,7 @@ pub enum Message {
     Pong(Pong),
     /// Who is said to be down, and whether the sender wants to hear what it lacks.
     Rumours {
-        counts: Vec<(SocketAddr, u32)>,
+        counts: Vec<(Address, u32)>,
         answer: bool,
     },
 }
@@ -73,13 +71,13 @@ pub struct Pong {
     region: String,
     /// A digest of the sender's rumours.
     rumours: u32,
-    peers: Vec<(SocketAddr, String)>,
+    peers: Vec<(Address, String)>,
 }
 
 /// Another node, as this one sees it.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Peer {
-    pub addr: SocketAddr,
+    pub addr: Address,
     pub region: String,
     pub alive: bool,
     /// Known only for the peers that this node probes.
@@ -114,19 +112,19 @@ pub struct Overlay {
 impl Overlay {
     /// `now` is a timer that never goes back. Wherever `wall` is asked for, it is the machine's
     /// own clock, without correction.
-    pub fn new(me: SocketAddr, region: &str, seed: u64, now: Micros) -> Self {
+    pub fn new(me: Address, region: &str, seed: u64, now: Micros) -> Self {
         let members = Members::new(me, region, fastrand::Rng::with_seed(seed), now);
         Self { push: Push::new(&members), members, out: Vec::new() }
     }
 
     /// Addresses to try when no peer answers.
-    pub fn set_seeds(&mut self, seeds: Vec<SocketAddr>) {
+    pub fn set_seeds(&mut self, seeds: Vec<Address>) {
         self.members.set_seeds(seeds);
     }
 
     /// Every member's address and region, this node's too once it has joined. It takes time in
     /// proportion to the fleet, so call it only when they change.
-    pub fn set_roster(&mut self, roster: Vec<(SocketAddr, String)>) {
+    pub fn set_roster(&mut self, roster: Vec<(Address, String)>) {
         self.members.set_roster(roster);
         self.push.on_roster(&self.members);
     }
@@ -142,17 +140,17 @@ impl Overlay {
     }
 
     /// A frame of any kind arrived.
-    pub fn heard(&mut self, now: Micros, from: SocketAddr) {
+    pub fn heard(&mut self, now: Micros, from: Address) {
         self.members.heard(now, from, &mut self.out);
     }
 
     /// A connection could not be made, or broke.
-    pub fn on_unreachable(&mut self, now: Micros, addr: SocketAddr) {
+    pub fn on_unreachable(&mut self, now: Micros, addr: Address) {
         self.members.fail(now, addr);
         self.push.on_unreachable(now, addr, &self.members);
     }
 
-    pub fn on_message(&mut self, now: Micros, wall: Micros, from: SocketAddr, message: Message) {
+    pub fn on_message(&mut self, now: Micros, wall: Micros, from: Address, message: Message) {
         // A seed's name may resolve to this very node.
         if from == self.members.directory.me() {
             return;
@@ -193,19 +191,19 @@ impl Overlay {
         self.push.rests_until(now)
     }
 
-    pub fn take_outgoing(&mut self) -> Vec<(SocketAddr, Message)> {
+    pub fn take_outgoing(&mut self) -> Vec<(Address, Message)> {
         self.out
             .extend(self.push.take_outgoing().map(|(to, message)| (to, Message::Push(message))));
         std::mem::take(&mut self.out)
     }
 
     /// The peers whose links should be kept open, if they have changed.
-    pub fn take_open(&mut self) -> Option<Vec<SocketAddr>> {
+    pub fn take_open(&mut self) -> Option<Vec<Address>> {
         self.push.take_open()
     }
 
     /// The pieces for this node itself, each with the peer that brought it.
-    pub fn take_arrivals(&mut self) -> impl Iterator<Item = (SocketAddr, Piece)> {
+    pub fn take_arrivals(&mut self) -> impl Iterator<Item = (Address, Piece)> {
         self.push.take_arrivals()
     }
 
@@ -216,12 +214,12 @@ impl Overlay {
 
     /// The node of this region whose links to each [`spare_entry`](Self::spare_entry) are open.
     /// Those two are on the second plane, so work that is given to them seldom delays a write.
-    pub fn spare_exit(&mut self) -> Option<SocketAddr> {
+    pub fn spare_exit(&mut self) -> Option<Address> {
         self.push.spare_exit(&self.members.directory)
     }
 
     /// `None` for this node's own region, and for one whose nodes all seem to be down.
-    pub fn spare_entry(&mut self, region: &str) -> Option<SocketAddr> {
+    pub fn spare_entry(&mut self, region: &str) -> Option<Address> {
         self.push.spare_entry(region, &self.members.directory)
     }
 
@@ -231,28 +229,28 @@ impl Overlay {
     }
 
     /// Live peers, nearest first. It sorts the whole fleet, so keep the result for a while.
-    pub fn nearest(&self) -> Vec<SocketAddr> {
+    pub fn nearest(&self) -> Vec<Address> {
         self.members.nearest()
     }
 
     /// The few peers, near and far, to swap summaries with. Each has just answered a ping, and
     /// counts this node among its own neighbours.
-    pub fn neighbours(&self) -> Vec<SocketAddr> {
+    pub fn neighbours(&self) -> Vec<Address> {
         self.members.neighbours()
     }
 
     /// Whether a peer answers this node or, if this node does not probe it, those that do.
-    pub fn is_alive(&self, addr: SocketAddr) -> bool {
+    pub fn is_alive(&self, addr: Address) -> bool {
         self.members.is_alive(addr)
     }
 
     /// Pings a peer that may not be a neighbour, unless it has failed already. Says whether it did.
-    pub fn probe(&mut self, now: Micros, addr: SocketAddr) -> bool {
+    pub fn probe(&mut self, now: Micros, addr: Address) -> bool {
         self.members.probe(now, addr, &mut self.out)
     }
 
     /// How often a member is known to have denied that it is down.
-    pub fn denials(&self, addr: SocketAddr) -> u32 {
+    pub fn denials(&self, addr: Address) -> u32 {
         self.members.denials(addr)
     }
 

@@ -3,13 +3,12 @@
 mod candidates;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
-use std::net::SocketAddr;
 
 use super::download::Download;
 use super::{
     Ask, CHUNK_BYTES, ImageId, MAX_DETOURS, Manifest, Message, Output, Outputs, Presence, Site,
 };
-use crate::ids::{MILLI, Micros, SECOND};
+use crate::ids::{Address, MILLI, Micros, SECOND};
 use crate::ledger::Base;
 
 /// How long the region's nodes have to say what they could give, and how many are asked.
@@ -40,7 +39,7 @@ pub enum Progress {
     Looking,
     /// Sizes are before compression. The total is zero while it is not known.
     Fetching {
-        from: SocketAddr,
+        from: Address,
         done: u64,
         total: u64,
         left: Option<Micros>,
@@ -52,7 +51,7 @@ pub enum Progress {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 struct Candidate {
-    address: SocketAddr,
+    address: Address,
     far: bool,
     relay: bool,
     insist: bool,
@@ -62,7 +61,7 @@ struct Candidate {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Partial {
     pub image: ImageId,
-    pub source: SocketAddr,
+    pub source: Address,
     pub chunks: u64,
 }
 
@@ -78,7 +77,7 @@ struct Contact {
 enum Stage {
     Canvassing {
         until: Micros,
-        answers: BTreeMap<SocketAddr, Presence>,
+        answers: BTreeMap<Address, Presence>,
         asked: usize,
     },
     Asking(Contact),
@@ -95,17 +94,17 @@ pub struct Fetch {
     pub held: Option<Base>,
     pub partial: Option<Partial>,
     /// The last node that kept answering and made no offer. It is asked after the others.
-    pub stuck: Option<SocketAddr>,
+    pub stuck: Option<Address>,
     /// Whether any running node's image would do, since this node has nothing to keep.
     takes_any: bool,
     site: Site,
-    donors: Vec<SocketAddr>,
+    donors: Vec<Address>,
     candidates: VecDeque<Candidate>,
     tried: BTreeSet<Candidate>,
     /// Those who pointed elsewhere, the latest last. They hold the image too.
     referrers: Vec<Candidate>,
     /// Neighbours for detours.
-    helpers: Vec<SocketAddr>,
+    helpers: Vec<Address>,
     /// It leaves one slow donor at most, since all of them may be slow.
     has_left_slow: bool,
     stall: Micros,
@@ -116,7 +115,7 @@ pub struct Fetch {
 impl Fetch {
     pub fn new(
         now: Micros,
-        donors: Vec<SocketAddr>,
+        donors: Vec<Address>,
         site: Site,
         outcast: bool,
         takes_any: bool,
@@ -162,19 +161,19 @@ impl Fetch {
         self.image() == Some(image) && !matches!(self.stage, Stage::Installing)
     }
 
-    pub fn is_asking(&self, peer: SocketAddr) -> bool {
+    pub fn is_asking(&self, peer: Address) -> bool {
         matches!(&self.stage, Stage::Asking(contact) if contact.to.address == peer)
     }
 
     /// Whether this node could be waiting, through other relays, for `asker`. Every such circle has
     /// a step from a lower address to a higher one, so refusing those steps breaks it.
-    pub fn may_wait_for(&self, now: Micros, asker: SocketAddr) -> bool {
+    pub fn may_wait_for(&self, now: Micros, asker: Address) -> bool {
         let Stage::Asking(contact) = &self.stage else { return false };
         contact.to.relay && asker < self.site.address && now >= contact.gained_at + ASK_SILENCE
     }
 
     /// A neighbour that asks is looking too, though it may just have said that it was not.
-    pub fn on_canvassed(&mut self, by: SocketAddr, out: &mut Outputs) {
+    pub fn on_canvassed(&mut self, by: Address, out: &mut Outputs) {
         self.add_helper(by, out);
         if let Stage::Canvassing { answers, asked, .. } = &mut self.stage
             && answers.insert(by, Presence::Looking).is_none()
@@ -184,7 +183,7 @@ impl Fetch {
         }
     }
 
-    pub fn add_helper(&mut self, neighbour: SocketAddr, out: &mut Outputs) {
+    pub fn add_helper(&mut self, neighbour: Address, out: &mut Outputs) {
         if self.helpers.len() < MAX_DETOURS && !self.helpers.contains(&neighbour) {
             self.helpers.push(neighbour);
             self.name_helpers(out);
@@ -200,13 +199,7 @@ impl Fetch {
         }
     }
 
-    pub fn on_reply(
-        &mut self,
-        now: Micros,
-        from: SocketAddr,
-        mut reply: Message,
-        out: &mut Outputs,
-    ) {
+    pub fn on_reply(&mut self, now: Micros, from: Address, mut reply: Message, out: &mut Outputs) {
         let from = reply.route_mut().and_then(|route| route.source).unwrap_or(from);
         let contact = match (&mut self.stage, &reply) {
             (Stage::Canvassing { answers, .. }, Message::Here(presence)) => {

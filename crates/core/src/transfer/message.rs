@@ -1,11 +1,9 @@
 //! What nodes say to each other about snapshots.
 
-use std::net::SocketAddr;
-
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::ids::{MemberId, Stamp, TxnId};
+use crate::ids::{Address, MemberId, Stamp, TxnId};
 use crate::lane::Lane;
 use crate::ledger::{Base, Install, Ledger};
 
@@ -138,7 +136,7 @@ pub struct Ask {
     /// What it holds, if it would take an image of changes.
     pub held: Option<Base>,
     /// Neighbours of its own through which a far source may send chunks too.
-    pub helpers: Vec<SocketAddr>,
+    pub helpers: Vec<Address>,
 }
 
 /// The way of a chunk or a probe to its client.
@@ -147,9 +145,9 @@ pub struct Route {
     /// The client names it in its receipt.
     pub serial: u64,
     /// The first node of a detour fills it in.
-    pub source: Option<SocketAddr>,
+    pub source: Option<Address>,
     /// The hops after the receiver. With none, the receiver is the client.
-    pub ahead: Vec<SocketAddr>,
+    pub ahead: Vec<Address>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -168,8 +166,8 @@ pub enum Message {
     Slow,
     /// Get it from these nodes, which got it here: `near` in the asker's region, `far` outside.
     Elsewhere {
-        near: Vec<SocketAddr>,
-        far: Vec<SocketAddr>,
+        near: Vec<Address>,
+        far: Vec<Address>,
     },
     No,
     /// The sender has stored `have` chunks and lacks the next. `got` has the serials of the chunks
@@ -188,7 +186,7 @@ pub enum Message {
     /// It follows a path's chunks, to show whether the path works and which of them are lost.
     Probe(Route),
     /// [`Ask::helpers`] again, since neighbours that start together learn of each other late.
-    Helpers(ImageId, Vec<SocketAddr>),
+    Helpers(ImageId, Vec<Address>),
     /// The sender wants no more of the image.
     Leave(ImageId),
     /// To its author, from an outcast that waits for this transaction to reach a donor.

@@ -20,7 +20,6 @@ mod stream;
 mod tests;
 
 use std::collections::{BTreeMap, VecDeque};
-use std::net::SocketAddr;
 
 use bytes::Bytes;
 
@@ -30,7 +29,7 @@ pub use self::fetch::{Partial, Progress};
 pub use self::message::{Ask, CHUNK_BYTES, ImageId, Manifest, Message, Presence, Route};
 use self::pacer::Pacer;
 use self::source::Source;
-use crate::ids::{MemberId, Micros, SECOND, TxnId};
+use crate::ids::{Address, MemberId, Micros, SECOND, TxnId};
 use crate::ledger::{Base, Install, Ledger};
 use crate::state::State;
 
@@ -44,10 +43,10 @@ const MAX_DETOURS: usize = 5;
 /// Where a node stands, for choosing the sources of a snapshot.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Site {
-    pub address: SocketAddr,
+    pub address: Address,
     pub region: String,
     /// The live peers of its region.
-    pub neighbours: Vec<SocketAddr>,
+    pub neighbours: Vec<Address>,
 }
 
 /// The most that a node sends of images, in bytes a second. Zero means no limit.
@@ -67,10 +66,10 @@ impl Default for Budget {
 
 #[derive(Debug, PartialEq, Eq)]
 pub enum Output {
-    Send(SocketAddr, Message),
+    Send(Address, Message),
     /// Send a stored chunk as a [`Message::Chunk`].
     SendChunk {
-        to: SocketAddr,
+        to: Address,
         image: ImageId,
         index: u64,
         route: Route,
@@ -127,10 +126,10 @@ pub struct Transfer {
     /// An image of changes was begun and never finished, so the next search is for pages.
     changes_failed: bool,
     /// A donor that the last search waited for in vain.
-    stuck: Option<SocketAddr>,
+    stuck: Option<Address>,
     accusation: Option<Accusation>,
     /// As of the last search.
-    neighbours: Vec<SocketAddr>,
+    neighbours: Vec<Address>,
     pacer: Pacer,
     rng: fastrand::Rng,
     out: Outputs,
@@ -190,7 +189,7 @@ impl Transfer {
     pub fn start(
         &mut self,
         now: Micros,
-        donors: Vec<SocketAddr>,
+        donors: Vec<Address>,
         site: Site,
         outcast: bool,
         held: &Ledger,
@@ -206,13 +205,7 @@ impl Transfer {
         self.tick(now);
     }
 
-    pub fn on_message(
-        &mut self,
-        now: Micros,
-        from: SocketAddr,
-        mut message: Message,
-        held: &Ledger,
-    ) {
+    pub fn on_message(&mut self, now: Micros, from: Address, mut message: Message, held: &Ledger) {
         let is_for_another = message.route_mut().is_some_and(|route| !route.ahead.is_empty());
         match message {
             // A donor needs its link for its own image, so it lets no new detour open.
@@ -276,7 +269,7 @@ impl Transfer {
     }
 
     /// Nodes of this one's region, in random order. A probe shows which of them are there.
-    fn helpers(&mut self, held: &Ledger) -> Vec<SocketAddr> {
+    fn helpers(&mut self, held: &Ledger) -> Vec<Address> {
         let mut helpers = match held.members().find(|(id, _)| *id == self.me) {
             Some((_, mine)) => {
                 let near = held.members().filter(|(_, it)| it.card.region == mine.card.region);
@@ -288,7 +281,7 @@ impl Transfer {
         helpers
     }
 
-    fn on_ask(&mut self, now: Micros, from: SocketAddr, ask: Ask, held: &Ledger) -> Message {
+    fn on_ask(&mut self, now: Micros, from: Address, ask: Ask, held: &Ledger) -> Message {
         let helpers = if ask.far { self.helpers(held) } else { Vec::new() };
         if let Some((image, have)) = ask.resume {
             let is_own = self.own.as_ref().is_some_and(|own| own.id == image);
@@ -333,7 +326,7 @@ impl Transfer {
         }
     }
 
-    fn on_offer(&mut self, now: Micros, from: SocketAddr, offer: Box<Manifest>, held: &Ledger) {
+    fn on_offer(&mut self, now: Micros, from: Address, offer: Box<Manifest>, held: &Ledger) {
         let Some(fetch) = self.fetch.as_mut().filter(|fetch| fetch.is_asking(from)) else { return };
         // The node may have stepped down since the fetch began.
         let outcast = fetch.outcast || self.state == State::Outcast;

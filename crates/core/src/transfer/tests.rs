@@ -17,8 +17,8 @@ const COPY: Micros = SECOND;
 const PACK: Micros = 1200;
 const DONOR: MemberId = MemberId(1);
 
-fn address(node: usize) -> SocketAddr {
-    SocketAddr::from(([127, 0, 0, 1], node as u16))
+fn address(node: usize) -> Address {
+    Address::from(([127, 0, 0, 1], node as u16))
 }
 
 fn good() -> Bytes {
@@ -123,7 +123,7 @@ impl Net {
         self.nodes[a].region != self.nodes[b].region
     }
 
-    fn send(&mut self, from: usize, to: SocketAddr, message: Message) {
+    fn send(&mut self, from: usize, to: Address, message: Message) {
         let to = usize::from(to.port());
         let is_chunk = matches!(message, Message::Chunk { .. });
         self.sent.extend(is_chunk.then_some((from, to, self.now)));
@@ -156,7 +156,7 @@ impl Net {
         }
     }
 
-    fn surroundings(&self, at: usize) -> (Vec<SocketAddr>, Site) {
+    fn surroundings(&self, at: usize) -> (Vec<Address>, Site) {
         let near = |node: &usize| *node != at && !self.is_far(at, *node);
         let known = if self.strangers { self.donors } else { self.nodes.len() };
         let neighbours = (0..known).filter(near).map(address).collect();

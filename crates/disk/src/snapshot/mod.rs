@@ -17,7 +17,6 @@ mod shelf;
 mod spare;
 
 use std::collections::HashMap;
-use std::net::SocketAddr;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::mpsc::{self, Receiver, RecvTimeoutError, Sender};
@@ -26,7 +25,7 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use meshrow_core::engine::{Action, Channel, Event, Site, State};
-use meshrow_core::ids::Micros;
+use meshrow_core::ids::{Address, Micros};
 use meshrow_core::ledger::{Base, Ledger};
 use meshrow_core::transfer::{ImageId, Manifest, Message, Output, Transfer};
 
@@ -46,11 +45,11 @@ const REPORT_EVERY: Duration = Duration::from_secs(5);
 
 pub enum Input {
     Start {
-        donors: Vec<SocketAddr>,
+        donors: Vec<Address>,
         outcast: bool,
         site: Site,
     },
-    Frame(SocketAddr, Bytes),
+    Frame(Address, Bytes),
     State(State),
     Made(Box<Manifest>),
     Packed(ImageId, usize),
@@ -69,7 +68,7 @@ pub struct Context<'a> {
 }
 
 impl Context<'_> {
-    fn send(&self, to: SocketAddr, message: &Message) {
+    fn send(&self, to: Address, message: &Message) {
         if let Message::Chunk { data, route, .. } = message {
             let mut stats = self.run.shared.stats.lock();
             match route.source {

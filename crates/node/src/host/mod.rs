@@ -6,7 +6,6 @@ mod mail;
 use std::collections::{BTreeSet, HashMap};
 use std::convert::Infallible;
 use std::io;
-use std::net::SocketAddr;
 use std::time::Duration;
 
 use meshrow_core::control::Card;
@@ -14,7 +13,7 @@ use meshrow_core::council::Refusal;
 use meshrow_core::engine::{
     Action, Boot, Channel, Engine, Event, FOREIGN, FORKED, Lane, REPLACED_GRACE, Reached, State,
 };
-use meshrow_core::ids::{FleetId, MILLI, MemberId, Micros, OriginId, SECOND};
+use meshrow_core::ids::{Address, FleetId, MILLI, MemberId, Micros, OriginId, SECOND};
 use meshrow_core::replica::mark::Assurance;
 use meshrow_core::wire::Envelope;
 use meshrow_disk::{Notice, Opened, Run};
@@ -46,7 +45,7 @@ pub(crate) struct Host {
     transport: Transport,
     card: Card,
     clock: Clock,
-    seeds: Vec<SocketAddr>,
+    seeds: Vec<Address>,
     /// `None` while the directory is not open.
     running: Option<Running>,
     /// The member that the directory was, if it has had to join anew.

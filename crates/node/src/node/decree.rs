@@ -1,13 +1,12 @@
 //! Asking the voters for a decree, and retiring members.
 
 use std::collections::BTreeMap;
-use std::net::SocketAddr;
 use std::time::{Duration, Instant};
 
 use meshrow_api::{ApiError, Code, Retired};
 use meshrow_core::control::Decree;
 use meshrow_core::council::{FORCE_TIMEOUT, Refusal};
-use meshrow_core::ids::MemberId;
+use meshrow_core::ids::{Address, MemberId};
 use meshrow_core::ledger::{Ledger, Member};
 
 use super::Node;
@@ -55,7 +54,7 @@ impl Node {
     }
 
     /// The members that are known to run on the other side of a fork, with their addresses.
-    pub(super) async fn other_side(&self) -> BTreeMap<MemberId, SocketAddr> {
+    pub(super) async fn other_side(&self) -> BTreeMap<MemberId, Address> {
         let look = |running: &Running| running.engine.other_side().collect();
         self.0.engine.inspect(look).await.unwrap_or_default()
     }

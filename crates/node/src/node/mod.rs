@@ -18,12 +18,12 @@ mod verify;
 mod wait;
 mod write;
 
-use std::net::SocketAddr;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use meshrow_api::{ApiError, Code, Health};
+use meshrow_core::ids::Address;
 use meshrow_disk::Disk;
 use meshrow_live::Live;
 use meshrow_net::Transport;
@@ -192,7 +192,7 @@ impl Node {
         }
     }
 
-    pub(crate) fn note_estranged(&self, peer: SocketAddr, reason: &'static str) {
+    pub(crate) fn note_estranged(&self, peer: Address, reason: &'static str) {
         *self.0.estranged.lock() =
             Some((format!("this node ignores the peer {peer}: {reason}"), Instant::now()));
     }

@@ -10,12 +10,11 @@ mod routing;
 mod witnesses;
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::net::SocketAddr;
 
 use self::liveness::Liveness;
 use self::roll_call::RollCall;
 use super::{Action, Engine};
-use crate::ids::{MILLI, MemberId, Micros, SECOND};
+use crate::ids::{Address, MILLI, MemberId, Micros, SECOND};
 use crate::ledger::Awaited;
 use crate::token::Token;
 use crate::wire;
@@ -55,7 +54,7 @@ pub struct Reach {
     /// This node's own, by ticket.
     waits: BTreeMap<u64, Wait>,
     /// By ticket and asker, who is `None` if that is this node.
-    questions: BTreeMap<(u64, Option<SocketAddr>), Question>,
+    questions: BTreeMap<(u64, Option<Address>), Question>,
     /// By ticket.
     roll_calls: BTreeMap<u64, RollCall>,
     liveness: Liveness,
@@ -193,7 +192,7 @@ impl Engine {
         self.out.act(Action::Reached { request: wait.request, reached });
     }
 
-    pub(super) fn on_reach(&mut self, now: Micros, from: SocketAddr, message: Message) {
+    pub(super) fn on_reach(&mut self, now: Micros, from: Address, message: Message) {
         match message {
             Message::Ask { subject, duty, mut others } => {
                 others.retain(|id| *id != self.member);
@@ -225,7 +224,7 @@ impl Engine {
     fn take_question(
         &mut self,
         now: Micros,
-        key: (u64, Option<SocketAddr>),
+        key: (u64, Option<Address>),
         token: Token,
         others: &[MemberId],
     ) {

@@ -5,11 +5,10 @@
 //! to a *gatherer*, which asks the members. A repeated question goes straight to other gatherers.
 
 use std::collections::BTreeMap;
-use std::net::SocketAddr;
 
 use super::{Duty, Message, Subject, Wait};
 use crate::engine::Engine;
-use crate::ids::MemberId;
+use crate::ids::{Address, MemberId};
 use crate::wire;
 
 /// The most members that one gatherer asks.
@@ -97,7 +96,7 @@ impl Engine {
         }
     }
 
-    fn ask(&mut self, to: SocketAddr, subject: &Subject, duty: Duty, others: Vec<MemberId>) {
+    fn ask(&mut self, to: Address, subject: &Subject, duty: Duty, others: Vec<MemberId>) {
         self.out.send(
             to,
             wire::Message::Reach(Message::Ask { subject: subject.clone(), duty, others }),

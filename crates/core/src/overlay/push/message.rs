@@ -1,12 +1,11 @@
 //! What crosses the wire. Each message names its receiver's duty, and any node carries out any
 //! duty, so nodes that disagree about who does what lose only some batching.
 
-use std::net::SocketAddr;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use crate::ids::{MILLI, Micros};
+use crate::ids::{Address, MILLI, Micros};
 use crate::lane::{Lane, MAX_DATAGRAM_FRAME};
 use crate::txn::Piece;
 
@@ -70,7 +69,7 @@ pub enum Duty {
     /// Bring it to these regions, which the sender cannot reach.
     Detour(Plane, Vec<String>),
     /// Apply it, and bring it to the `rest`, who are in your region.
-    Down { beat: Beat, rest: Vec<SocketAddr> },
+    Down { beat: Beat, rest: Vec<Address> },
     /// Only answer.
     Probe,
 }

@@ -3,7 +3,7 @@
 
 use std::collections::BTreeMap;
 
-use super::gate::MAX_NEIGHBOURS;
+use super::startup::MAX_NEIGHBOURS;
 use super::{ADMISSION, Engine};
 use crate::control::{Admission, Candidate, Decree};
 use crate::ids::{Address, MemberId, Micros, SECOND};

@@ -36,7 +36,7 @@ impl Engine {
             return;
         }
         let steady = now.steady;
-        if member == self.member && self.double.former_address() == Some(from) {
+        if member == self.member && self.startup.double.former_address() == Some(from) {
             // The original still runs.
             self.move_to(State::Outcast);
         }
@@ -63,7 +63,8 @@ impl Engine {
             Message::Line(line) => self.on_line(now, (from, member), line),
             Message::Rival(rival) => self.on_rival(from, rival),
             // A disk that must join anew has written nothing here, and may hold unsent writes.
-            Message::Pull(_) if self.double.withholds_writes() && !self.must_join_anew() => {}
+            Message::Pull(_)
+                if self.startup.double.withholds_writes() && !self.must_join_anew() => {}
             Message::Pull(pull) => {
                 self.server.on_pull(steady, from, pull, (&self.durable, &self.inbox), &mut self.out)
             }
@@ -167,7 +168,7 @@ impl Engine {
     pub(super) fn takes(&self, piece: &Piece) -> bool {
         self.state != State::Outcast
             && self.out.fleet != FleetId::default()
-            && !self.double.bars(piece, self.inbox.admitted())
+            && !self.startup.double.bars(piece, self.inbox.admitted())
     }
 
     /// If this node runs under the voter's name and address, the voter's directory is not there.

@@ -16,7 +16,8 @@ const NOTICED: Micros = 15 * SECOND;
 impl Engine {
     pub(super) fn take_over_seat(&mut self, now: Micros) {
         let is_due = self.has_voice() && self.council.is_idle();
-        let Some(former) = self.former_member.filter(|it| is_due && !self.is_up(*it)) else {
+        let Some(former) = self.startup.former_member.filter(|it| is_due && !self.is_up(*it))
+        else {
             return;
         };
         let voters = self.durable.voters().iter().copied();
@@ -27,7 +28,7 @@ impl Engine {
         }
         let decree = Decree::Voters(seated);
         if now >= self.timers.start_at + NOTICED {
-            self.former_member = None;
+            self.startup.former_member = None;
         } else if is_handover(&self.durable, &decree) {
             self.council.propose_if(now, CHORE, decree, TIMEOUT, is_handover);
         }

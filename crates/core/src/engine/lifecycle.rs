@@ -101,7 +101,7 @@ impl Engine {
                 self.is_ready() && !self.is_in_doubt(steady) && !self.lacks_members(steady);
             let period = if is_settled { usual } else { ASK };
             self.timers.exchange_at = steady + period / 2 + self.rng.u64(..period);
-            if self.gate.is_some() && !self.durable.has_started(self.member) {
+            if self.startup.gate.is_some() && !self.durable.has_started(self.member) {
                 for seed in self.seeds.to_ask(&mut self.rng) {
                     self.send_summary(seed, Some(Purpose::Seed(seed)), None);
                 }
@@ -123,8 +123,9 @@ impl Engine {
     fn exchange_partners(&mut self, now: Micros) -> BTreeSet<Address> {
         let mut partners = BTreeSet::from_iter(self.rng.choice(self.overlay.neighbours()));
         if self.is_in_doubt(now) {
-            partners
-                .extend(self.overlay.neighbours().into_iter().chain(self.double.former_address()));
+            partners.extend(
+                self.overlay.neighbours().into_iter().chain(self.startup.double.former_address()),
+            );
         } else if self.is_ready() && !partners.is_empty() && !self.lacks_members(now) {
             return partners;
         }
@@ -134,7 +135,7 @@ impl Engine {
         partners.extend(self.rng.choice(members));
         partners.extend(self.rng.choice(&self.seeds.addresses));
         partners.extend(self.nearest.iter().take(2));
-        partners.extend(self.gate.iter().flat_map(|gate| gate.peers(&self.inbox)));
+        partners.extend(self.startup.gate.iter().flat_map(|gate| gate.peers(&self.inbox)));
         partners.remove(&self.card.address);
         partners
     }

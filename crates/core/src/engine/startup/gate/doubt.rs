@@ -72,7 +72,7 @@ impl Engine {
     /// event. That mark says nothing of this disk's own past, so it makes no clone of one that has moved.
     pub fn hold_to(&mut self, mark: Mark) {
         let is_behind = self.durable.has_started(self.member) && !mark.is_reached_by(&self.durable);
-        if let Some(gate) = self.gate.as_mut().filter(|_| is_behind) {
+        if let Some(gate) = self.startup.gate.as_mut().filter(|_| is_behind) {
             (gate.doubt.may_be_old, gate.doubt.elsewhere) = (true, Some(mark));
             self.council.distrust_disk();
         }

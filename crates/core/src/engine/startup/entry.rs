@@ -1,8 +1,8 @@
 //! The engine's way from starting to answering.
 
 use super::gate::Passage;
-use super::{Action, Engine, Now, Obstacle, State};
 use crate::control::{Candidate, Control};
+use crate::engine::{Action, Engine, Now, Obstacle, State};
 use crate::ids::{Address, FleetId, Micros, SECOND};
 use crate::wire::{Message, Purpose, Rival};
 
@@ -11,19 +11,19 @@ const RETRY: Micros = SECOND;
 
 impl Engine {
     /// Whether it speaks for its member, in decrees, in waits and as a snapshot's donor.
-    pub(super) fn has_voice(&self) -> bool {
-        let is_refused = self.council.is_unproven() && self.double.has_refusers();
+    pub(in crate::engine) fn has_voice(&self) -> bool {
+        let is_refused = self.council.is_unproven() && self.startup.double.has_refusers();
         self.is_ready() && !self.may_be_clone() && !is_refused
     }
 
     /// Whether its member may still be running at another address.
-    pub(super) fn may_be_clone(&self) -> bool {
-        self.double.former_address().is_some()
+    pub(in crate::engine) fn may_be_clone(&self) -> bool {
+        self.startup.double.former_address().is_some()
     }
 
     /// Whether its disk has turned up at another address, with nothing to show that it is no clone.
-    pub(super) fn must_join_anew(&self) -> bool {
-        self.gate.as_ref().is_some_and(|gate| gate.must_join_anew(&self.durable))
+    pub(in crate::engine) fn must_join_anew(&self) -> bool {
+        self.startup.gate.as_ref().is_some_and(|gate| gate.must_join_anew(&self.durable))
     }
 
     /// Whether it is a voter whose votes do not count yet.
@@ -37,26 +37,26 @@ impl Engine {
     }
 
     /// Whether it must soon find out if another copy of its disk is the member.
-    pub(super) fn is_in_doubt(&self, now: Micros) -> bool {
-        self.may_be_clone() || self.double.is_refused(now)
+    pub(in crate::engine) fn is_in_doubt(&self, now: Micros) -> bool {
+        self.may_be_clone() || self.startup.double.is_refused(now)
     }
 
-    pub(super) fn candidate(&self) -> Candidate {
+    pub(in crate::engine) fn candidate(&self) -> Candidate {
         let (member, card) = (self.member, self.card.clone());
-        Candidate { member, card, origin: self.origin, has_data: self.came_with_data }
+        Candidate { member, card, origin: self.origin, has_data: self.startup.came_with_data }
     }
 
     /// Nothing listens at a peer's address.
-    pub(super) fn on_absent(&mut self, now: Now, peer: Address) {
-        self.double.on_unreachable(now.steady, peer);
-        if let Some(gate) = &mut self.gate {
+    pub(in crate::engine) fn on_absent(&mut self, now: Now, peer: Address) {
+        self.startup.double.on_unreachable(now.steady, peer);
+        if let Some(gate) = &mut self.startup.gate {
             gate.on_unreachable(peer);
             self.seeds.on_answer(now.steady, peer, FleetId::default());
         }
     }
 
     /// Passes on the question whether `member` still runs where the ledger says, and its answer.
-    pub(super) fn on_rival(&mut self, from: Address, rival: Rival) {
+    pub(in crate::engine) fn on_rival(&mut self, from: Address, rival: Rival) {
         match (rival.member == self.member, rival.is_running) {
             (false, true) => self.out.send(rival.address, Message::Rival(rival)),
             (true, false) if self.has_voice() && rival.address != self.card.address => {
@@ -69,23 +69,25 @@ impl Engine {
         }
     }
 
-    pub(super) fn ask_witnesses(&mut self) {
-        for peer in self.gate.as_ref().map(|gate| gate.unheard(&self.durable)).unwrap_or_default() {
+    pub(in crate::engine) fn ask_witnesses(&mut self) {
+        for peer in
+            self.startup.gate.as_ref().map(|gate| gate.unheard(&self.durable)).unwrap_or_default()
+        {
             self.send_summary(peer, Some(Purpose::Witness), None);
         }
         self.seek_guarantor();
     }
 
     /// Works out whether the node may answer, and takes the next step towards it.
-    pub(super) fn review_state(&mut self, now: Now) {
+    pub(in crate::engine) fn review_state(&mut self, now: Now) {
         let ledger = &self.durable;
         if self.may_be_clone() && ledger.members().all(|(id, _)| id == self.member) {
-            self.double.on_contact(now.steady);
+            self.startup.double.on_contact(now.steady);
         }
         if !self.must_join_anew() {
-            self.double.tick(now.steady);
+            self.startup.double.tick(now.steady);
         }
-        if self.council.is_unproven() && self.double.has_other_copy(ledger) {
+        if self.council.is_unproven() && self.startup.double.has_other_copy(ledger) {
             // Its next start would pass for that copy's.
             self.council.note_image();
         }
@@ -107,12 +109,13 @@ impl Engine {
         self.watch_other_side(now.steady);
     }
 
-    pub(super) fn move_to(&mut self, state: State) {
+    pub(in crate::engine) fn move_to(&mut self, state: State) {
         if state == self.state {
             return;
         }
         assert!(
-            self.state != State::Outcast && (self.gate.is_some() || state == State::Outcast),
+            self.state != State::Outcast
+                && (self.startup.gate.is_some() || state == State::Outcast),
             "{:?} cannot lead to {state:?}",
             self.state
         );
@@ -123,12 +126,12 @@ impl Engine {
         self.state = state;
         self.out.act(Action::State(state));
         if matches!(state, State::Ready | State::Outcast) {
-            self.gate = None;
+            self.startup.gate = None;
             self.timers.exchange_now();
             self.timers.chores_at = 0;
         }
         if state == State::Outcast {
-            self.double.on_stepping_down();
+            self.startup.double.on_stepping_down();
         }
     }
 
@@ -143,7 +146,7 @@ impl Engine {
     /// that, its first nodes could hear from nobody, so they start as 0.1.0 did.
     pub fn on_older_peer(&mut self) {
         if self.durable.format() == 1 {
-            self.gate.iter_mut().for_each(|gate| gate.waive_witnesses());
+            self.startup.gate.iter_mut().for_each(|gate| gate.waive_witnesses());
             self.on_proven();
         }
     }
@@ -152,21 +155,23 @@ impl Engine {
         let is_new = !self.durable.has_started(self.member);
         let fleet = if is_new { self.find_fleet(now) } else { Ok(()) };
         let home = self.durable.member(self.member).map(|me| me.card.address);
-        if is_new && (self.double.is_doubted() || home.is_some_and(|it| it != self.card.address)) {
+        if is_new
+            && (self.startup.double.is_doubted() || home.is_some_and(|it| it != self.card.address))
+        {
             // Another copy of this directory has got further under the same id.
             return State::Outcast;
         }
-        if self.double.is_left_behind(self.card.address, &self.durable) {
+        if self.startup.double.is_left_behind(self.card.address, &self.durable) {
             return State::Outcast;
         }
-        let Some(gate) = &mut self.gate else { return self.state };
+        let Some(gate) = &mut self.startup.gate else { return self.state };
         if let Some(assurance) = gate.take_assurance() {
             gate.set_image(self.council.is_known_image());
             self.council.judge_disk(self.origin, &assurance, &self.durable);
-            self.double.proof.is_lacking = self.council.is_unproven();
+            self.startup.double.proof.is_lacking = self.council.is_unproven();
             self.strict.is_unproven = self.council.is_unproven();
         }
-        if self.double.is_doubted() {
+        if self.startup.double.is_doubted() {
             gate.on_rolled_back();
             self.repair.on_rolled_back();
             self.council.on_rolled_back();
@@ -181,12 +186,13 @@ impl Engine {
         let must_join_anew = gate.must_join_anew(&self.durable);
         let could_join = must_join_anew && gate.could_be_admitted(&self.durable);
         // An empty directory is admitted while it catches up. Any other may yet be replaced.
-        let may_ask = !self.came_with_data || passage == Passage::Closed(Obstacle::Unadmitted);
+        let may_ask =
+            !self.startup.came_with_data || passage == Passage::Closed(Obstacle::Unadmitted);
         if is_new && may_ask && fleet.is_ok() && !gate.is_admitted(&self.durable) {
             let sponsors = gate.sponsors();
             self.ask_to_join(now, &sponsors);
         }
-        let obstacle = match (passage, fleet, self.double.former_address()) {
+        let obstacle = match (passage, fleet, self.startup.double.former_address()) {
             (Passage::Outcast, ..) => return State::Outcast,
             _ if could_join => {
                 if self.timers.start_at <= now {
@@ -210,11 +216,11 @@ impl Engine {
             }
             _ => State::Waiting,
         };
-        if self.obstacle.as_ref() != Some(&obstacle) {
+        if self.startup.obstacle.as_ref() != Some(&obstacle) {
             if obstacle.awaits_answers() {
                 self.timers.exchange_now();
             }
-            self.obstacle = Some(obstacle.clone());
+            self.startup.obstacle = Some(obstacle.clone());
             self.out.act(Action::Hindered(obstacle));
         }
         state
@@ -246,14 +252,14 @@ impl Engine {
             return;
         }
         self.timers.start_at = now + RETRY;
-        self.alone = alone && self.durable.members().nth(1).is_some();
+        self.startup.alone = alone && self.durable.members().nth(1).is_some();
         self.upkeep.on_started();
         let is_first = !self.durable.has_started(self.member);
         if is_first && self.durable.admitted(self.member).is_some_and(|it| !it.again) {
             // No other run of this member has been admitted, so none can have voted.
             self.council.mark_new_member();
         }
-        self.double.on_starting(self.inbox.admitted());
+        self.startup.double.on_starting(self.inbox.admitted());
         self.set_clock(now);
         let start = Control::Start { member: self.member, card: self.card.clone() };
         self.out.act(Action::Author(start));

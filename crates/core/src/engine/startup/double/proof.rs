@@ -30,14 +30,19 @@ impl Engine {
     /// Whether it has long answered clients, and still counts as no copy of a strict write.
     pub fn awaits_proof(&self) -> bool {
         self.strict.is_unproven
-            && self.double.proof.asked.is_some_and(|(first, last)| first + USUAL_WAIT <= last)
+            && self
+                .startup
+                .double
+                .proof
+                .asked
+                .is_some_and(|(first, last)| first + USUAL_WAIT <= last)
     }
 
     pub(in crate::engine) fn seek_proof(&mut self, now: Micros) {
         if !self.strict.is_unproven || !self.has_voice() {
             return;
         }
-        let (proof, voters) = (&mut self.double.proof, self.durable.voters());
+        let (proof, voters) = (&mut self.startup.double.proof, self.durable.voters());
         let unheard = voters.iter().filter(|id| **id != self.member && !proof.takers.contains(id));
         // A newcomer that has inherited a seat has no run to compare with this one.
         let unheard = unheard.filter_map(|id| self.durable.member(*id));
@@ -68,7 +73,7 @@ impl Engine {
     /// Asks for nothing to be held, so that any peer that is proven answers.
     pub(in crate::engine) fn seek_guarantor(&mut self) {
         let hold = Hold { ticket: self.guarantor_ticket(), txn: None, found: None };
-        for peer in self.gate.iter().flat_map(|gate| gate.possible_guarantors()) {
+        for peer in self.startup.gate.iter().flat_map(|gate| gate.possible_guarantors()) {
             self.out.send(peer, Message::Hold(hold.clone()));
         }
     }
@@ -85,7 +90,7 @@ impl Engine {
     pub(in crate::engine) fn on_proven(&mut self) {
         if std::mem::take(&mut self.strict.is_unproven) {
             self.council.on_proven();
-            self.double.proof.is_lacking = false;
+            self.startup.double.proof.is_lacking = false;
             self.strict.tell(self.timers.chores_at, &self.durable, &mut self.out);
         }
     }

@@ -7,17 +7,18 @@
 
 mod doubt;
 mod image;
+mod newcomer;
+mod unshared;
 
 use std::collections::{BTreeMap, BTreeSet};
 
 pub use self::doubt::Doubt;
 use self::doubt::Outsider;
 use super::Obstacle;
-use super::inbox::Inbox;
 use crate::control::Candidate;
-use crate::council::majority;
+use crate::engine::inbox::Inbox;
 use crate::ids::{Address, MILLI, MemberId, Micros, OriginId, SECOND};
-use crate::ledger::{Ledger, Member, Origin};
+use crate::ledger::{Ledger, Member};
 use crate::wire::{Purpose, Reply, Standing, Summary};
 
 /// An intact member serves alone after this long without word from a running peer.
@@ -31,8 +32,6 @@ const ENOUGH_OPINIONS: usize = 3;
 const STALL: Micros = SECOND;
 /// How long peers may take none of what only this disk holds, before it counts as refused.
 const HANDOVER: Micros = 8 * SECOND;
-/// How long a newcomer waits for a silent peer of its region, and for one that seems to be up.
-const NEIGHBOUR_PATIENCE: [Micros; 2] = [SECOND, 3 * SECOND];
 /// A newcomer asks no more peers of its region than this.
 pub const MAX_NEIGHBOURS: usize = 64;
 
@@ -126,16 +125,6 @@ impl Gate {
                     && (self.unshared.is_some() || !target.is_reached(inbox.admitted(), inbox))
         };
         self.targets.iter().filter(move |(_, target)| needed(target)).map(|(peer, _)| *peer)
-    }
-
-    /// Whether a peer has yet to fetch something that the disk came with, and that it takes from anyone.
-    pub fn has_backlog_for(&self, peer: &Summary, held: &Ledger) -> bool {
-        let is_open =
-            |origin| held.origins().get(origin).is_some_and(|it| !held.is_retired(it.member));
-        let mut brought = self.brought.iter();
-        brought.any(|(origin, version)| {
-            (1..*version).contains(&peer.version(*origin)) && is_open(origin)
-        })
     }
 
     /// A few peers that can pass a request to the voters.
@@ -278,77 +267,6 @@ impl Gate {
         self.is_rolled_back || self.was_image
     }
 
-    /// Notes how much is lacked by the last of the `takers` peers that lack the least.
-    fn review_unshared(&mut self, now: Micros, takers: usize, held: &Ledger) {
-        // Copies of one disk count as one.
-        let (mut by_member, mut awaits_count) = (BTreeMap::new(), false);
-        for target in self.targets.values() {
-            let least = by_member.entry(target.member).or_insert(u64::MAX);
-            let is_outdated = |lacks: &u64| *lacks == 0 && target.misses_a_restart(held);
-            let lacks = target.lacks.filter(|it| !is_outdated(it));
-            awaits_count |= self.asks_all() && lacks != target.lacks;
-            *least = lacks.unwrap_or(u64::MAX).min(*least);
-        }
-        let of_voters = self.lacked_by_voters(&by_member, held).filter(|_| takers > 0);
-        let mut lacks: Vec<_> = by_member.into_values().collect();
-        lacks.sort_unstable();
-        if self.asks_all() {
-            // A peer that is in doubt itself gives no count.
-            lacks.truncate(lacks.partition_point(|it| *it < u64::MAX).max(1));
-        }
-        let lacked = lacks.into_iter().take(takers).next_back().max(of_voters).filter(|it| *it > 0);
-        let lacked = lacked.or(awaits_count.then_some(u64::MAX));
-        let unchanged = self.unshared.filter(|(then, _)| Some(*then) == lacked && *then < u64::MAX);
-        self.unshared = unchanged.or(lacked.map(|lacked| (lacked, now)));
-    }
-
-    /// How much is lacked by the last of the majority of the voters that lack the least, once so many
-    /// have testified. A newcomer's reports would bring that to everyone. If the majority lacks nothing
-    /// and another voter that keeps up refuses something, it is too early to say.
-    fn lacked_by_voters(&self, lacks: &BTreeMap<MemberId, u64>, held: &Ledger) -> Option<u64> {
-        let admitted =
-            held.admitted(self.me.member).filter(|_| !held.has_started(self.me.member))?.number;
-        let heard = self.voters(held).filter(|it| self.has_testified(it));
-        let mut counts: Vec<_> = heard.map(|(id, _)| lacks[&id]).collect();
-        counts.sort_unstable();
-        let lacked = *counts.get(self.voters_needed(held).checked_sub(1)?)?;
-        let is_refusing = |it: &Target| {
-            held.voters().contains(&it.member)
-                && it.latest.decree >= admitted
-                && (1..u64::MAX).contains(&lacks[&it.member])
-        };
-        Some(if lacked == 0 && self.targets.values().any(is_refusing) { u64::MAX } else { lacked })
-    }
-
-    fn as_newcomer(
-        &mut self,
-        now: Micros,
-        held: &Ledger,
-        is_alive: impl Fn(Address) -> bool,
-    ) -> Passage {
-        if !self.is_admitted(held) {
-            return Passage::Closed(Obstacle::Unadmitted);
-        }
-        if self.admitted_at.is_none() {
-            self.absent.clear();
-        }
-        let waited = now - *self.admitted_at.get_or_insert(now);
-        if let Some(silent) = self.short_of_voters(held) {
-            return Passage::Closed(silent);
-        }
-        let is_awaited = |id, Member { card, .. }: &Member| {
-            // A member that has joined since the last seal may have had no ping yet.
-            let may_be_up = held.admitted(id).is_some() || is_alive(card.address);
-            !self.absent.contains(&card.address)
-                && waited < NEIGHBOUR_PATIENCE[usize::from(may_be_up)]
-        };
-        let mut unheard = self.neighbours(held).filter(|it| !self.has_testified(it));
-        if unheard.any(|(id, member)| is_awaited(id, member)) {
-            return Passage::Closed(Obstacle::Neighbours);
-        }
-        Passage::Open { alone: false }
-    }
-
     fn as_member(&self, now: Micros, held: &Ledger) -> Passage {
         if let Some(obstacle) = self.obstacle_of_doubt(now, held) {
             return Passage::Closed(obstacle);
@@ -376,36 +294,12 @@ impl Gate {
         now >= self.quiet_since + ALONE
     }
 
-    pub fn is_admitted(&self, held: &Ledger) -> bool {
-        held.admitted(self.me.member).is_some_and(|it| it.origin == self.me.origin)
-    }
-
     /// The witnesses that have yet to answer.
     pub fn unheard(&self, held: &Ledger) -> Vec<Address> {
-        if held.has_started(self.me.member) {
-            return self.unheard_by_member(held);
+        match held.has_started(self.me.member) {
+            true => self.unheard_by_member(held),
+            false => self.unheard_by_newcomer(held),
         }
-        let asks = self.is_admitted(held);
-        let all = self.voters(held).chain(self.neighbours(held));
-        let unheard = all.take_while(|_| asks).filter(|it| !self.has_testified(it));
-        unheard.map(|(_, member)| member.card.address).collect()
-    }
-
-    /// Names the silent voters, unless a majority has answered. A seat that it has inherited does
-    /// not count.
-    fn short_of_voters(&self, held: &Ledger) -> Option<Obstacle> {
-        let (heard, silent): (Vec<_>, Vec<_>) =
-            self.voters(held).partition(|it| self.has_testified(it));
-        let names = silent.into_iter().map(|(_, member)| member.card.name.clone());
-        (heard.len() < self.voters_needed(held)).then(|| Obstacle::Voters(names.collect()))
-    }
-
-    fn voters_needed(&self, held: &Ledger) -> usize {
-        majority(held.voters().len()).min(self.voters(held).count())
-    }
-
-    fn has_testified(&self, (id, _): &(MemberId, &Member)) -> bool {
-        self.targets.values().any(|target| target.member == *id && target.is_witness)
     }
 
     /// The other voters that have started.
@@ -414,31 +308,9 @@ impl Gate {
         let voters = others.filter_map(|id| Some((*id, held.member(*id)?)));
         voters.filter(|(_, member)| member.started.is_some())
     }
-
-    /// The peers of its region that were admitted before it. One may be answering clients while its
-    /// start has yet to spread, so only its own word shows that it holds nothing.
-    fn neighbours<'a>(&self, held: &'a Ledger) -> impl Iterator<Item = (MemberId, &'a Member)> {
-        let number = move |id| held.admitted(id).map_or(0, |it| it.number);
-        let (own, region) = (number(self.me.member), &self.me.card.region);
-        let near = held.members().filter(move |(_, member)| member.card.region == *region);
-        near.filter(move |(id, _)| number(*id) < own).take(MAX_NEIGHBOURS)
-    }
 }
 
 impl Target {
-    /// Whether this node holds a member's restart that the peer lacked when it last answered. That may
-    /// be a branch, and have come since the summary that the peer judged. One that lacks some of a
-    /// retired member's line may take nothing until this node has started.
-    fn misses_a_restart(&self, held: &Ledger) -> bool {
-        let is_missed = |(origin, run): (&OriginId, &Origin)| {
-            self.latest.version(*origin) == 0
-                && run.started > self.latest.prune_point
-                && held.admitted(run.member).is_none_or(|first| first.origin != *origin)
-        };
-        held.origins().iter().any(is_missed)
-            && !held.has_more_of_retired(|origin| self.latest.version(origin))
-    }
-
     fn is_reached(&self, held: &Ledger, inbox: &Inbox) -> bool {
         // The rest of an ended origin comes when a report vouches for it. A running peer soon
         // writes one, but a starting peer may be waiting for this node.

@@ -1,0 +1,80 @@
+//! Whom a new member hears from before it answers.
+//!
+//! It may lack what its machine once showed, so it must be admitted, and then goes by its
+//! *witnesses*: a majority of the voters, and the peers of its region.
+
+use super::{Gate, MAX_NEIGHBOURS, Obstacle, Passage};
+use crate::council::majority;
+use crate::ids::{Address, MemberId, Micros, SECOND};
+use crate::ledger::{Ledger, Member};
+
+/// How long a newcomer waits for a silent peer of its region, and for one that seems to be up.
+const NEIGHBOUR_PATIENCE: [Micros; 2] = [SECOND, 3 * SECOND];
+
+impl Gate {
+    pub(super) fn as_newcomer(
+        &mut self,
+        now: Micros,
+        held: &Ledger,
+        is_alive: impl Fn(Address) -> bool,
+    ) -> Passage {
+        if !self.is_admitted(held) {
+            return Passage::Closed(Obstacle::Unadmitted);
+        }
+        if self.admitted_at.is_none() {
+            self.absent.clear();
+        }
+        let waited = now - *self.admitted_at.get_or_insert(now);
+        if let Some(silent) = self.short_of_voters(held) {
+            return Passage::Closed(silent);
+        }
+        let is_awaited = |id, Member { card, .. }: &Member| {
+            // A member that has joined since the last seal may have had no ping yet.
+            let may_be_up = held.admitted(id).is_some() || is_alive(card.address);
+            !self.absent.contains(&card.address)
+                && waited < NEIGHBOUR_PATIENCE[usize::from(may_be_up)]
+        };
+        let mut unheard = self.neighbours(held).filter(|it| !self.has_testified(it));
+        if unheard.any(|(id, member)| is_awaited(id, member)) {
+            return Passage::Closed(Obstacle::Neighbours);
+        }
+        Passage::Open { alone: false }
+    }
+
+    pub fn is_admitted(&self, held: &Ledger) -> bool {
+        held.admitted(self.me.member).is_some_and(|it| it.origin == self.me.origin)
+    }
+
+    pub(super) fn unheard_by_newcomer(&self, held: &Ledger) -> Vec<Address> {
+        let asks = self.is_admitted(held);
+        let all = self.voters(held).chain(self.neighbours(held));
+        let unheard = all.take_while(|_| asks).filter(|it| !self.has_testified(it));
+        unheard.map(|(_, member)| member.card.address).collect()
+    }
+
+    /// Names the silent voters, unless a majority has answered. A seat that it has inherited does
+    /// not count.
+    fn short_of_voters(&self, held: &Ledger) -> Option<Obstacle> {
+        let (heard, silent): (Vec<_>, Vec<_>) =
+            self.voters(held).partition(|it| self.has_testified(it));
+        let names = silent.into_iter().map(|(_, member)| member.card.name.clone());
+        (heard.len() < self.voters_needed(held)).then(|| Obstacle::Voters(names.collect()))
+    }
+
+    pub(super) fn voters_needed(&self, held: &Ledger) -> usize {
+        majority(held.voters().len()).min(self.voters(held).count())
+    }
+
+    pub(super) fn has_testified(&self, (id, _): &(MemberId, &Member)) -> bool {
+        self.targets.values().any(|target| target.member == *id && target.is_witness)
+    }
+
+    /// The peers of its region that were admitted before it. One may be answering clients while its
+    /// start has yet to spread, so only its own word shows that it holds nothing.
+    fn neighbours<'a>(&self, held: &'a Ledger) -> impl Iterator<Item = (MemberId, &'a Member)> {
+        let number = move |id| held.admitted(id).map_or(0, |it| it.number);
+        let (own, region) = (number(self.me.member), &self.me.card.region);
+        let near = held.members().filter(move |(_, member)| member.card.region == *region);
+        near.filter(move |(id, _)| number(*id) < own).take(MAX_NEIGHBOURS)
+    }
+}

@@ -1,0 +1,115 @@
+//! Finds out whether peers take the transactions that only this disk holds.
+
+use std::collections::BTreeMap;
+
+use super::{Gate, Target};
+use crate::engine::Engine;
+use crate::ids::{MemberId, Micros, OriginId};
+use crate::ledger::{Hindrance, Ledger, Origin};
+use crate::wire::Summary;
+
+impl Gate {
+    /// Whether a peer has yet to fetch something that the disk came with, and that it takes from anyone.
+    pub fn has_backlog_for(&self, peer: &Summary, held: &Ledger) -> bool {
+        let is_open =
+            |origin| held.origins().get(origin).is_some_and(|it| !held.is_retired(it.member));
+        let mut brought = self.brought.iter();
+        brought.any(|(origin, version)| {
+            (1..*version).contains(&peer.version(*origin)) && is_open(origin)
+        })
+    }
+
+    /// Notes how much is lacked by the last of the `takers` peers that lack the least.
+    pub(super) fn review_unshared(&mut self, now: Micros, takers: usize, held: &Ledger) {
+        // Copies of one disk count as one.
+        let (mut by_member, mut awaits_count) = (BTreeMap::new(), false);
+        for target in self.targets.values() {
+            let least = by_member.entry(target.member).or_insert(u64::MAX);
+            let is_outdated = |lacks: &u64| *lacks == 0 && target.misses_a_restart(held);
+            let lacks = target.lacks.filter(|it| !is_outdated(it));
+            awaits_count |= self.asks_all() && lacks != target.lacks;
+            *least = lacks.unwrap_or(u64::MAX).min(*least);
+        }
+        let of_voters = self.lacked_by_voters(&by_member, held).filter(|_| takers > 0);
+        let mut lacks: Vec<_> = by_member.into_values().collect();
+        lacks.sort_unstable();
+        if self.asks_all() {
+            // A peer that is in doubt itself gives no count.
+            lacks.truncate(lacks.partition_point(|it| *it < u64::MAX).max(1));
+        }
+        let lacked = lacks.into_iter().take(takers).next_back().max(of_voters).filter(|it| *it > 0);
+        let lacked = lacked.or(awaits_count.then_some(u64::MAX));
+        let unchanged = self.unshared.filter(|(then, _)| Some(*then) == lacked && *then < u64::MAX);
+        self.unshared = unchanged.or(lacked.map(|lacked| (lacked, now)));
+    }
+
+    /// How much is lacked by the last of the majority of the voters that lack the least, once so many
+    /// have testified. A newcomer's reports would bring that to everyone. If the majority lacks nothing
+    /// and another voter that keeps up refuses something, it is too early to say.
+    fn lacked_by_voters(&self, lacks: &BTreeMap<MemberId, u64>, held: &Ledger) -> Option<u64> {
+        let admitted =
+            held.admitted(self.me.member).filter(|_| !held.has_started(self.me.member))?.number;
+        let heard = self.voters(held).filter(|it| self.has_testified(it));
+        let mut counts: Vec<_> = heard.map(|(id, _)| lacks[&id]).collect();
+        counts.sort_unstable();
+        let lacked = *counts.get(self.voters_needed(held).checked_sub(1)?)?;
+        let is_refusing = |it: &Target| {
+            held.voters().contains(&it.member)
+                && it.latest.decree >= admitted
+                && (1..u64::MAX).contains(&lacks[&it.member])
+        };
+        Some(if lacked == 0 && self.targets.values().any(is_refusing) { u64::MAX } else { lacked })
+    }
+}
+
+impl Target {
+    /// Whether this node holds a member's restart that the peer lacked when it last answered. That may
+    /// be a branch, and have come since the summary that the peer judged. One that lacks some of a
+    /// retired member's line may take nothing until this node has started.
+    fn misses_a_restart(&self, held: &Ledger) -> bool {
+        let is_missed = |(origin, run): (&OriginId, &Origin)| {
+            self.latest.version(*origin) == 0
+                && run.started > self.latest.prune_point
+                && held.admitted(run.member).is_none_or(|first| first.origin != *origin)
+        };
+        held.origins().iter().any(is_missed)
+            && !held.has_more_of_retired(|origin| self.latest.version(origin))
+    }
+}
+
+impl Engine {
+    /// Makes a peer's count of what it lacks of a new member's directory into a count of what it may be
+    /// refusing. Gives `None` while it is still fetching, which may take any time.
+    pub(in crate::engine::startup) fn refused_by(
+        &self,
+        peer: MemberId,
+        summary: &Summary,
+        lacks: Option<u64>,
+    ) -> Option<u64> {
+        let held = &self.durable;
+        if lacks.is_none_or(|it| it == 0) || held.has_started(self.member) {
+            return lacks;
+        }
+        let may_be_closed = summary.prune_point > held.prune_point();
+        let theirs = |origin| Some(summary.version(origin)).filter(|it| *it > 0 || !may_be_closed);
+        let unknown = || summary.held.iter().filter(|(origin, _)| held.version(*origin) == 0);
+        let has_backlog =
+            self.startup.gate.as_ref().is_some_and(|gate| gate.has_backlog_for(summary, held));
+        let needs_snapshot = self.server.falls_short_of(summary, held);
+        // A disk that has just changed its id knows that a remaining member held what it brings.
+        let is_anyones = self.startup.came_with_data && self.startup.former_member.is_none();
+        let may_be_discarded =
+            is_anyones && !has_backlog && held.has_spare_of_retired(peer, |it| summary.version(it));
+        match held.hindrance(theirs) {
+            _ if unknown().any(|(origin, _)| self.inbox.is_ended(*origin)) => lacks,
+            Hindrance::Branch => lacks,
+            _ if may_be_closed || unknown().next().is_some() => None,
+            Hindrance::None if may_be_discarded => lacks,
+            Hindrance::None => Some(0),
+            // A snapshot would bring the peer the same starts, but it takes none before this one's.
+            _ if needs_snapshot && held.has_more_of_retired(|it| summary.version(it)) => Some(0),
+            Hindrance::Start if !has_backlog && !needs_snapshot => lacks,
+            Hindrance::Start | Hindrance::Backlog => None,
+        }
+    }
+}

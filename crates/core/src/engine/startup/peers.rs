@@ -1,0 +1,97 @@
+//! What a peer's summary shows about this disk, and whether catch-up may use that summary.
+
+use crate::engine::{Engine, State};
+use crate::ids::{Address, MemberId, Micros};
+use crate::wire::{Message, Purpose, Reply, Rival, Standing, Summary, Tag};
+
+/// What catch-up may do with a peer's summary.
+pub enum PeerVerdict {
+    /// Fetch whatever it shows.
+    Accepted,
+    /// Nothing, until a later summary has shown that this is safe.
+    TooEarly,
+    /// The peer is retired, on the other side of a fork, or another copy of this member.
+    Rejected,
+}
+
+impl Engine {
+    /// Tells the asker what this node holds of its member. A starting node asks the same back.
+    pub(in crate::engine) fn answer_summary(
+        &mut self,
+        (from, sender): (Address, MemberId),
+        summary: &Summary,
+        ask: Option<Tag>,
+        is_reply: bool,
+    ) {
+        let home = self.durable.member(sender).map(|it| it.card.address);
+        let is_starting = sender != self.member && summary.standing == Standing::Starting;
+        let former_home = home.filter(|home| *home != from && is_starting);
+        if let Some((home, tag)) = former_home.zip(ask) {
+            // It may be a clone that cannot reach its original.
+            let rival = Rival { member: sender, address: from, tag, is_running: false };
+            self.out.send(home, Message::Rival(rival));
+        }
+        let ask_back = (self.startup.gate.is_some() && !is_reply).then_some(Purpose::Exchange);
+        if ask.is_some() || ask_back.is_some() {
+            let reply = ask.map(|tag| Reply {
+                tag,
+                yours: self.durable.holdings_of(sender),
+                newest: self.durable.member(sender).and_then(|it| Some(it.started?.origin)),
+                lacks: (!summary.held.is_empty() && !self.startup.double.has_refusers())
+                    .then(|| self.durable.lacks_late(sender, &summary.held)),
+            });
+            // A disk that has moved gives up its member once most voters are ready to admit another.
+            // A voter that has yet to recover its votes is not, and may be waiting for that member.
+            let is_voter = self.durable.voters().contains(&self.member);
+            let is_unable = former_home.is_some() && is_voter && !self.council.recovered();
+            self.send_summary_as(self.has_voice() && !is_unable, from, ask_back, reply);
+        }
+    }
+
+    /// `reply` is the peer's answer to a question of this run.
+    pub(in crate::engine) fn judge_peer(
+        &mut self,
+        now: Micros,
+        (from, sender): (Address, MemberId),
+        summary: &Summary,
+        reply: Option<Reply>,
+    ) -> PeerVerdict {
+        if sender == self.member
+            && summary.standing == Standing::Ready
+            && self.startup.gate.is_some()
+        {
+            // Another copy of this disk already answers as this member.
+            self.move_to(State::Outcast);
+        }
+        let forked = self.is_forked_from((from, sender), summary);
+        let is_ignored = (forked || sender == self.member) && self.state != State::Outcast;
+        if self.durable.is_retired(sender) || is_ignored {
+            self.startup.gate.iter_mut().for_each(|gate| gate.forget(from));
+            return PeerVerdict::Rejected;
+        }
+        self.handover.on_summary((from, sender), summary, &self.durable);
+        self.note_reach_of_writes(now);
+        self.startup.alone &= summary.standing == Standing::Outsider;
+        if reply.is_some() && summary.standing != Standing::Outsider {
+            self.timers.on_members_answer(now);
+        }
+        if self.startup.double.on_summary(now, (sender, summary), reply.as_ref(), &self.durable) {
+            self.move_to(State::Outcast);
+        }
+        let reply =
+            reply.map(|it| Reply { lacks: self.refused_by(sender, summary, it.lacks), ..it });
+        if let Some(gate) = &mut self.startup.gate {
+            // Only a reply says whether this disk was rolled back.
+            let Some(reply) = &reply else { return PeerVerdict::TooEarly };
+            gate.on_reply(now, (from, sender), summary, reply);
+            // What only another newcomer holds may be what every member refuses.
+            if summary.standing == Standing::Outsider
+                && !gate.is_friendless(now)
+                && !self.durable.has_started(self.member)
+            {
+                return PeerVerdict::TooEarly;
+            }
+        }
+        PeerVerdict::Accepted
+    }
+}

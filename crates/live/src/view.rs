@@ -141,6 +141,7 @@ impl View {
         (text, size): (usize, usize),
         work: impl FnOnce() -> Result<T>,
     ) -> Result<T> {
+        let _clock = meshrow_values::clock::stop(None);
         if !is_shared {
             return budget::bounded(&self.conn, budget::STEPS_ALONE, size, work);
         }

@@ -87,7 +87,11 @@ pub fn diff(live: &Catalog, file: &str) -> Result<Diff, Error> {
     }
     for view in wanted.views.iter().filter(|new| !keeps_view(new)) {
         // One that is only made again keeps its mark, which a file need not have.
-        let is_old = |old| same_view(live, old, view) || same_but_for_wildcards(live, old, view);
+        let is_old = |old: &View| {
+            let sql = ddl::view(live, &old.sql).unwrap_or_else(|_| old.sql.clone());
+            let old = &View { name: old.name.clone(), sql };
+            same_view(live, old, view) || same_but_for_wildcards(live, old, view)
+        };
         let lacks_mark =
             !view.is_marked() && live.views.iter().any(|old| old.is_marked() && is_old(old));
         diff.push(if lacks_mark { View::marked(&view.sql) } else { view.sql.clone() }, false);

@@ -31,7 +31,7 @@ pub use diff::{Diff, DiffStep, diff, is_blank};
 pub use error::Error;
 pub use forms::TypeName;
 pub use lexer::{all_of, quote};
-pub use normalise::{MEMBERS_COLUMNS, Normaliser, syntax_error};
+pub use normalise::{MEMBERS_COLUMNS, Normaliser, syntax_error, with_plain_clock};
 pub use oldest::OLDEST_SQLITE;
 pub use plan::{Draft, plan, plan_unjudged};
 pub use released::ReleasedSpelling;

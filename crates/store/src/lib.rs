@@ -73,6 +73,7 @@ pub use key::{key_bytes, key_bytes_under};
 pub use limits::{Limits, MAX_ROW_BYTES, MAX_STATEMENT_BYTES};
 pub use members::{MEMBERS_TABLE, MemberRow, members, pin_members, set_members};
 pub use memory::{configure, give_back};
+pub use meshrow_values::clock;
 pub use pin::Pin;
 pub use range::{Bound, Ranges, hash_row};
 pub use readers::{Moment, Readers};

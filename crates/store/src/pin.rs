@@ -5,6 +5,7 @@ use std::cell::RefCell;
 use std::ffi::c_int;
 use std::time::{SystemTime, UNIX_EPOCH};
 
+use meshrow_values::clock;
 use rand_chacha::ChaCha12Rng;
 use rand_chacha::rand_core::{RngCore, SeedableRng};
 use rusqlite::functions::FunctionFlags;
@@ -44,17 +45,18 @@ impl Pin {
             }
         }
         PINNED.set(Some((*self, None)));
-        let _unpin = Unpin;
+        let (_unpin, _stopped) = (Unpin, clock::stop(Some(self.time)));
         run()
     }
 }
 
 /// The clock that all of SQLite's date functions ask, through the file layer.
 pub(crate) unsafe extern "C" fn current_time(_: *mut ffi::sqlite3_vfs, out: *mut i64) -> c_int {
-    let pinned = PINNED.with_borrow(|pinned| pinned.as_ref().map(|(pin, _)| pin.time));
-    let since = pinned.unwrap_or_else(SystemTime::now).duration_since(UNIX_EPOCH);
+    let since = clock::now().duration_since(UNIX_EPOCH).unwrap_or_default();
+    // SQLite rounds a timestamp's text in this way, so `julianday` finds a row's stamp equal to 'now'.
+    let millis = ((since.subsec_micros() + 500) / 1000).min(999);
     // SAFETY: SQLite passes a pointer to its own variable.
-    unsafe { *out = JULIAN_EPOCH_MILLIS + since.unwrap_or_default().as_millis() as i64 };
+    unsafe { *out = JULIAN_EPOCH_MILLIS + since.as_secs() as i64 * 1000 + i64::from(millis) };
     ffi::SQLITE_OK
 }
 

@@ -10,6 +10,7 @@ use foldhash::HashMap;
 use meshrow_api::{self as api, ApiError, Code, Params, Statement};
 use meshrow_core::rows::ValueRef;
 use meshrow_schema::{RESERVED_PREFIX, lexer};
+use meshrow_values::clock;
 use parking_lot::Mutex;
 use rusqlite::Connection;
 use rusqlite::config::DbConfig;
@@ -104,6 +105,8 @@ pub(crate) struct Sandbox {
 pub(crate) struct Visit<'a> {
     sandbox: &'a mut Sandbox,
     conn: &'a Connection,
+    /// All of a request's statements have one time.
+    _clock: clock::Stopped,
 }
 
 impl Sandbox {
@@ -146,7 +149,7 @@ impl Sandbox {
         interrupt: Option<Interrupt>,
     ) -> Result<Visit<'a>> {
         *self.watch.lock() = Watch { deadline: Some(deadline), interrupt, ..Watch::default() };
-        Ok(Visit { sandbox: self, conn })
+        Ok(Visit { sandbox: self, conn, _clock: clock::stop(None) })
     }
 
     fn remember(&mut self, sql: &str, compiled: Compiled) {

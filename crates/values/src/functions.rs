@@ -196,6 +196,7 @@ pub fn install<Room: 'static>(
     conn.create_aggregate_function("pg_sum", 1, flags, Fold("pg_sum", admit, add))?;
     conn.create_aggregate_function("pg_only", 1, flags, Fold("pg_only", admit, only))?;
     once::install(conn)?;
+    crate::clock::install(conn)?;
     conn.create_collation("pg_numeric", numeric::compare)?;
     conn.create_collation("pg_char", |left, right| {
         left.trim_end_matches(' ').cmp(right.trim_end_matches(' '))

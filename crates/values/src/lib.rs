@@ -6,6 +6,7 @@
 //! a peer's write is applied.
 
 mod cast;
+pub mod clock;
 mod error;
 mod functions;
 mod interval;

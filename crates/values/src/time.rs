@@ -86,7 +86,7 @@ fn in_range<E>(time: Result<DateTime, E>) -> Result<DateTime> {
     time.ok().filter(|time| time.year() >= 1).ok_or_else(beyond_range)
 }
 
-fn shifted(time: DateTime, seconds: i64, micros: i64) -> Result<DateTime> {
+pub(crate) fn shifted(time: DateTime, seconds: i64, micros: i64) -> Result<DateTime> {
     let span = SignedDuration::from_secs(seconds).checked_add(SignedDuration::from_micros(micros));
     in_range(time.checked_add(span.ok_or_else(beyond_range)?))
 }

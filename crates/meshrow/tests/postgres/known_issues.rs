@@ -1,8 +1,8 @@
 //! Statements that get another answer than PostgreSQL's, with no error to say so. Each known issue
 //! is expected to fail. The ignored one checks the expected answers against a real server.
 
+use crate::Cluster;
 use crate::differential::wire::{Client, Postgres};
-use crate::{Cluster, send};
 
 const SCHEMA: &str = "
     CREATE TABLE t (id integer PRIMARY KEY, r real);
@@ -105,35 +105,4 @@ known_issues! {
         ["SELECT (oid > 0)::text FROM pg_namespace"] => "true";
     known_issue_that_one_word_of_sqlites_makes_null_of_a_division_by_zero:
         ["SELECT ifnull(id, 0) / 0 FROM t"] => "42883";
-}
-
-/// How many rows a sweep up to `mark` deletes, of those that were written over HTTP after its
-/// transaction began. There are several rounds, since a new second may begin in any one.
-async fn later_rows_swept(mark: &str) -> u64 {
-    let cluster = Cluster::empty(1, &[]);
-    let client = cluster.connect("n0").await;
-    let http = meshrow_client::Client::new(&cluster.fleet.node("n0").unwrap().http).unwrap();
-    send(&client, "CREATE TABLE t (k int PRIMARY KEY, seen timestamptz DEFAULT CURRENT_TIMESTAMP)")
-        .await;
-    let mut swept = 0;
-    for key in 0..50 {
-        send(&client, "BEGIN").await;
-        http.execute(&[format!("INSERT INTO t (k) VALUES ({key})").as_str().into()]).await.unwrap();
-        let sweep = format!("DELETE FROM t WHERE k = {key} AND seen < {mark}");
-        swept += client.execute(&sweep, &[]).await.unwrap();
-        send(&client, "COMMIT").await;
-    }
-    swept
-}
-
-#[tokio::test]
-#[should_panic(expected = "later rows were deleted")]
-async fn known_issue_that_a_row_stamped_over_http_is_older_than_an_earlier_now() {
-    assert_eq!(later_rows_swept("now()").await, 0, "later rows were deleted");
-}
-
-/// The README's way around that issue.
-#[tokio::test]
-async fn a_sweep_up_to_the_whole_second_spares_later_rows() {
-    assert_eq!(later_rows_swept("date_trunc('second', now())").await, 0);
 }

@@ -52,7 +52,7 @@ pub(super) async fn updates(State(app): State<App>, Path(table): Path<String>, u
 }
 
 fn options(params: &Params<'_>) -> Result<ReadOptions, ApiError> {
-    Ok(ReadOptions { after: params.after()?, timeout: params.timeout()? })
+    Ok(ReadOptions { after: params.after()?, timeout: params.timeout()?, time: None })
 }
 
 fn start(params: &Params<'_>) -> Result<Start, ApiError> {

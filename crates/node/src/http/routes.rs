@@ -99,7 +99,7 @@ async fn query(State(app): State<App>, request: Request) -> Reply {
     let (statement, _room) = body::statement(body).await?;
     let params = Params::of(&head.uri, &["after", "timeout", "token"])?;
     let wants_token = params.flag("token")?.unwrap_or(true);
-    let options = ReadOptions { after: params.after()?, timeout: params.timeout()? };
+    let options = ReadOptions { after: params.after()?, timeout: params.timeout()?, time: None };
     app.node.wait_for(&options.after, options.timeout).await?;
     let reading = app.node.begin_reading();
     let lines = app.node.query(statement, None, &options, Lines::new).await?;

@@ -2,11 +2,11 @@
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
-use std::time::{Duration, Instant};
+use std::time::{Duration, Instant, SystemTime};
 
 use meshrow_api::{ApiError, Code, Statement};
 use meshrow_core::token::Token;
-use meshrow_store::{Readers, RowSink, Schema, Spool, budget, timed_out};
+use meshrow_store::{Readers, RowSink, Schema, Spool, budget, clock, timed_out};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::timeout;
 
@@ -35,6 +35,8 @@ pub struct ReadOptions {
     pub after: Vec<Token>,
     /// Limits the wait for those writes, and then the run.
     pub timeout: Option<Duration>,
+    /// The time of the transaction that the query is part of.
+    pub time: Option<SystemTime>,
 }
 
 pub(super) struct Reads {
@@ -103,6 +105,7 @@ impl Node {
             statement.sql.len() <= INLINE_SQL_BYTES && !is_large([statement.size()].into_iter());
         if is_small && reads.runs_inline(shape, &readers) {
             let (mut sink, deadline) = (new_sink(readers.spool()), Instant::now() + INLINE_TIME);
+            let _clock = clock::stop(options.time);
             let outcome =
                 readers.query_briefly((&statement, made_for.map(Arc::as_ref)), deadline, &mut sink);
             reads.pace.record(shape, Instant::now() < deadline);
@@ -125,9 +128,10 @@ impl Node {
         let (mut time, mut stops) = (allowed(options.timeout, RUN_TIME), 0);
         loop {
             let (node, query, began) = (self.clone(), query.clone(), Instant::now());
-            let mut sink = new_sink();
+            let (mut sink, now) = (new_sink(), options.time);
             let read = self.read_aside(Some(time), move |readers, deadline, cancel| {
                 let (started, query) = (Instant::now(), (&query.0, query.1.as_deref()));
+                let _clock = clock::stop(now);
                 let outcome = readers.query_again(stops, query, deadline, Some(cancel), &mut sink);
                 node.0.reads.pace.record(shape, started.elapsed() < INLINE_TIME / 2);
                 outcome.map(|()| sink)

@@ -28,8 +28,8 @@ impl Session {
         self.transaction.as_deref().map_or_else(SystemTime::now, |it| it.time)
     }
 
-    fn statement(&self, prepared: &Prepared, mut values: Vec<Value>) -> Statement {
-        values.extend(prepared.takes_time.then(|| meshrow_values::timestamp_of(self.time())));
+    fn statement(prepared: &Prepared, mut values: Vec<Value>, time: SystemTime) -> Statement {
+        values.extend(prepared.takes_time.then(|| meshrow_values::timestamp_of(time)));
         Statement { sql: prepared.sql.clone(), params: Params::Positional(values) }
     }
 
@@ -49,10 +49,11 @@ impl Session {
                 return Box::pin(self.read_and_remember(prepared, values, layout, check)).await;
             }
         }
-        let options = ReadOptions { after: Vec::new(), timeout: self.settings.timeout };
+        let (time, timeout) = (self.time(), self.settings.timeout);
+        let options = ReadOptions { after: Vec::new(), timeout, time: Some(time) };
         let writer = |spool| RowWriter::new(layout.clone(), spool);
         let query = self.server.node.query(
-            self.statement(prepared, values),
+            Self::statement(prepared, values, time),
             Some(&prepared.made_for),
             &options,
             writer,
@@ -241,10 +242,11 @@ impl Session {
     }
 
     pub(super) fn line(&self, prepared: &Prepared, values: Vec<Value>) -> Line {
+        let time = self.time();
         Line {
-            statement: self.statement(prepared, values),
+            statement: Self::statement(prepared, values, time),
             made_for: Some(prepared.made_for.clone()),
-            pin: Pin::at(self.time()),
+            pin: Pin::at(time),
             input: None,
             copies: prepared.copies && !self.commit_follows,
         }

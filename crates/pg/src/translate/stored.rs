@@ -105,7 +105,8 @@ impl<'a> Translator<'a> {
         if let Some(known) = self.view_kinds.get(&view.name) {
             return known.clone();
         }
-        let (source, reading) = (with_same_types(&view.sql), Reading::default());
+        let (source, reading) =
+            (with_same_types(&meshrow_schema::with_plain_clock(&view.sql)), Reading::default());
         let tokens = tokenize(&source);
         let mut inner = Translator::auditor(&source, self.schema, &reading);
         inner.view_kinds = std::mem::take(&mut self.view_kinds);

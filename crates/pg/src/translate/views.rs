@@ -5,7 +5,7 @@ use std::mem::{replace, take};
 use std::sync::LazyLock;
 
 use meshrow_schema::lexer::{Token, outermost, tokenize};
-use meshrow_schema::{View, quote};
+use meshrow_schema::{View, quote, with_plain_clock};
 use sqlparser::ast::Statement;
 
 use super::casts::Context;
@@ -94,7 +94,11 @@ impl<'a> Translator<'a> {
             }
             Column { term, name: it.name }
         };
-        (quote(name), described.into_iter().enumerate().map(column).collect())
+        let exact = self.schema.stored.normaliser().exact_view(name);
+        (
+            exact.map_or_else(|| quote(name), str::to_owned),
+            described.into_iter().enumerate().map(column).collect(),
+        )
     }
 
     /// A search of the view itself, if an index is likely to serve it. It is right in any case.
@@ -113,7 +117,8 @@ impl<'a> Translator<'a> {
         described: &[ViewColumn],
         alias: &str,
     ) -> Result<(String, Vec<Column>)> {
-        let select = self.stored_query(&view.sql, query_of(&tokenize(&view.sql)))?;
+        let sql = with_plain_clock(&view.sql);
+        let select = self.stored_query(&sql, query_of(&tokenize(&sql)))?;
         if select.columns.len() != described.len() {
             return unsupported("this view");
         }

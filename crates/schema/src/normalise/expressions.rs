@@ -2,6 +2,7 @@
 
 use meshrow_values::Type;
 
+use super::clock::PORTABLE;
 use super::flow::{Id, Nature, Role};
 use super::queries::{Output, Unlisted};
 use super::reader::{Read, Reader, Unread};
@@ -329,7 +330,9 @@ impl Reader<'_> {
             ("datetime", _) if self.has_whole_seconds(arguments) => Nature::Shaped(Type::Timestamp),
             ("strftime", &[format, ..]) => match self.constant(format) {
                 Some("'%Y-%m-%d'" | "'%F'") => Nature::Shaped(Type::Date),
-                Some("'%Y-%m-%d %H:%M:%S'" | "'%F %T'") => Nature::Shaped(Type::Timestamp),
+                Some("'%Y-%m-%d %H:%M:%S'" | "'%F %T'" | PORTABLE) => {
+                    Nature::Shaped(Type::Timestamp)
+                }
                 _ => Nature::Computed,
             },
             ("replace", &[time, old, new])

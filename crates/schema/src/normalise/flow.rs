@@ -102,8 +102,21 @@ pub(super) enum Storage {
     NumericKey,
 }
 
+/// How much of a second a timestamp column keeps.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) struct Precision {
+    /// Decimal places. Any other column has none.
+    pub places: u8,
+    /// What meets the column here is put in its stored form.
+    pub is_converted: bool,
+}
+
 pub(super) struct Value {
     pub nature: Nature,
+    /// The most [places](Precision::places) of the columns that it may come from.
+    pub places: u8,
+    /// The most precise column that it is stored in, compared with or chosen beside.
+    pub meets: Precision,
     pub role: Role,
     /// Its tokens. A column of a star or of a compound query has none.
     pub site: Range<u32>,
@@ -150,6 +163,8 @@ impl Flow {
             || parts.iter().any(|&part| self.values[part].holds_text);
         self.values.push(Value {
             nature,
+            places: self.places(parts),
+            meets: Precision::default(),
             role,
             site: site.start as u32..site.end as u32,
             parts: first..self.parts.len() as u32,
@@ -168,7 +183,22 @@ impl Flow {
 
     pub fn choice(&mut self, site: Range<usize>, parts: &[Id]) -> Id {
         let nature = parts.iter().map(|&part| self.nature(part)).fold(Nature::Null, Nature::or);
-        self.add(nature, Role::Choice, site, parts)
+        let choice = self.add(nature, Role::Choice, site, parts);
+        self.meet_timestamp(choice, Precision { places: self.places(parts), is_converted: false });
+        choice
+    }
+
+    fn places(&self, values: &[Id]) -> u8 {
+        values.iter().map(|&id| self.values[id].places).max().unwrap_or(0)
+    }
+
+    /// Notes that a value meets a column of this precision.
+    pub fn meet_timestamp(&mut self, id: Id, precision: Precision) {
+        self.walk(id, |value| {
+            let is_new = precision.places > 0 && precision > value.meets;
+            value.meets = value.meets.max(precision);
+            is_new
+        });
     }
 
     pub fn nature(&self, id: Id) -> Nature {
@@ -285,6 +315,8 @@ impl Flow {
 
     fn meet(&mut self, values: &[Id], orders: bool, reach: Reach) -> Option<Type> {
         let kind = values.iter().filter_map(|&id| self.nature(id).kind()).max();
+        let precision = Precision { places: self.places(values), is_converted: kind.is_some() };
+        values.iter().for_each(|&id| self.meet_timestamp(id, precision));
         // An equality takes a column as it is stored, so that its index serves.
         let is_raw = |id: &Id| !orders && self.nature(*id).is_stored();
         let Some(kind) = kind.filter(|_| !is_raw(&values[0])) else {

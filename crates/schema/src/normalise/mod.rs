@@ -4,7 +4,9 @@
 //! where a value is stored or compared. [`rewrite`] then converts each value where it is used. A
 //! statement that cannot be read, or a value that would have to be in two forms at once, is refused.
 
+mod clock;
 pub(crate) mod ddl;
+mod defaults;
 mod expressions;
 mod flow;
 mod queries;
@@ -19,10 +21,11 @@ use meshrow_values::{Type, is_inexact_key};
 use rusqlite::Connection;
 use rusqlite::hooks::{AuthContext, Authorization};
 
+pub use self::clock::with_plain_clock;
 use self::flow::{Nature, Storage};
-use self::reader::Reader;
+use self::reader::{Reader, target};
 pub use self::relations::MEMBERS_COLUMNS;
-use self::relations::Relations;
+use self::relations::{Relations, Target};
 use self::rewrite::{constant, rewrite};
 use crate::Catalog;
 use crate::lexer::{self, Kind, Token, tokenize};
@@ -51,10 +54,14 @@ impl Normaliser {
         let relations = Relations::new(&catalog.tables, &catalog.views);
         let (mut names, mut keys) = (HashMap::<_, Needs>::new(), HashSet::new());
         for (name, columns) in &relations.columns {
-            if columns.iter().any(|column| column.nature.kind().is_some()) {
+            if columns.iter().any(|column| column.nature.kind().is_some() || column.places > 0)
+                || relations.exact_views.contains_key(name)
+            {
                 names.entry(name.clone()).or_default().form = true;
             }
-            for (column, storage) in relations.targets.get(name).into_iter().flatten() {
+            for Target { name: column, storage, .. } in
+                relations.targets.get(name).into_iter().flatten()
+            {
                 if *storage == Some(Storage::Json) {
                     names.entry(name.clone()).or_default().json = true;
                 } else if *storage == Some(Storage::NumericKey) {
@@ -77,6 +84,17 @@ impl Normaliser {
             Nature::Shaped(kind) if kind.is_time() => Some(kind),
             _ => nature.kind().filter(|&kind| nature.fits(kind) && !has_word(kind)),
         }
+    }
+
+    /// SQL for a timestamp column's default by the transaction's exact time, if it reads the clock.
+    pub fn exact_default(&self, table: &str, column: &str) -> Option<&str> {
+        let targets = self.relations.targets.get(&table.to_ascii_lowercase())?;
+        target(targets, column)?.exact_default.as_deref()
+    }
+
+    /// A subquery to read in place of a view, if SQLite's clock meets a timestamp column there.
+    pub fn exact_view(&self, name: &str) -> Option<&str> {
+        self.relations.exact_views.get(&name.to_ascii_lowercase()).map(String::as_str)
     }
 
     /// Whether [`apply`](Self::apply) may change the statement.

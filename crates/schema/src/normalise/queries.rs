@@ -68,6 +68,15 @@ pub(super) struct Star {
     pub is_complete: bool,
 }
 
+/// A place where a query reads a table or a view.
+pub(super) struct Named {
+    /// In lower case.
+    pub name: String,
+    pub site: Range<usize>,
+    /// It is in a `FROM` clause, where its columns go by this name.
+    pub lacks_alias: bool,
+}
+
 /// A query of a `WITH` clause. As in SQLite, it is read where it is first used.
 pub(super) struct Cte {
     name: String,
@@ -113,10 +122,17 @@ impl Reader<'_> {
 
     /// The columns of the table, view or `WITH` query whose name comes next, and that name.
     pub fn relation(&mut self) -> Read<(String, Option<Columns>)> {
-        let (name, is_qualified) = self.table_name()?;
+        let (start, (name, is_qualified)) = (self.at, self.table_name()?);
         self.spend(self.ctes.len())?;
         let Some(at) = self.ctes.iter().rposition(|it| !is_qualified && it.name == name) else {
             let columns = self.relations.find(&name);
+            if self.relations.columns.contains_key(&name) {
+                self.named.push(Named {
+                    name: name.clone(),
+                    site: start..self.at,
+                    lacks_alias: false,
+                });
+            }
             return Ok((name, columns));
         };
         self.ctes[at].is_recursive |= self.ctes[at].is_open;
@@ -161,8 +177,7 @@ impl Reader<'_> {
                 }
                 name = format!("{own}:{copy}").into();
             }
-            let nature = self.flow.nature(output.value);
-            columns.push(Column { name, nature, origin: Some(output.value) });
+            columns.push(self.column_for(name, output.value));
         }
         Ok(columns.into())
     }
@@ -351,6 +366,9 @@ impl Reader<'_> {
             return Ok(());
         };
         let alias = self.alias(true)?;
+        if let Some(named) = self.named.last_mut().filter(|it| it.site.start == first) {
+            named.lacks_alias = alias.is_none();
+        }
         let site = site.map(|site| (site, alias.is_some()));
         scope.sources.push(Source { site, ..Source::new(alias.or(name), columns) });
         self.index_hint();
@@ -410,13 +428,20 @@ impl Reader<'_> {
             [false, false] if !matches!(b, Nature::Typed(_)) => a,
             [false, _] => b,
         };
-        let origin = Some(self.flow.choice(0..0, &sides));
-        scope.merged.push(Column { name: left.name, nature, origin });
+        let either = self.flow.choice(0..0, &sides);
+        scope.merged.push(Column { nature, ..self.column_for(left.name, either) });
+    }
+
+    fn column_for(&self, name: Arc<str>, origin: Id) -> Column {
+        let Value { nature, places, .. } = self.flow.values[origin];
+        Column { name, nature, places, origin: Some(origin) }
     }
 
     /// A use of a column at these tokens.
     pub fn mention(&mut self, column: &Column, site: Range<usize>) -> Id {
-        self.flow.add(column.nature, Role::Name, site, column.origin.as_slice())
+        let value = self.flow.add(column.nature, Role::Name, site, column.origin.as_slice());
+        self.flow.values[value].places = column.places;
+        value
     }
 
     /// A list of results. Their aliases join the scope.
@@ -442,8 +467,8 @@ impl Reader<'_> {
             let mut output =
                 Output { value, name: it.shown_column(value, start), site: start..it.at };
             if let Some(alias) = it.alias(false)? {
-                let (name, nature) = (Arc::<str>::from(alias), it.flow.nature(value));
-                aliases.push(Column { name: name.clone(), nature, origin: Some(value) });
+                let name = Arc::<str>::from(alias);
+                aliases.push(it.column_for(name.clone(), value));
                 output.name = Some(name);
             } else if shows_names || output.name.is_some() {
                 it.unnamed.push(output.clone());

@@ -8,9 +8,9 @@ use std::ops::Range;
 use meshrow_values::{Type, normalise};
 
 use super::flow::{Flow, Id, Nature, Role, Storage, Value};
-use super::queries::{Cte, Output, Star};
-use super::relations::{Column, Columns, Relations, Scope, Source, Targets};
-use super::rewrite::constant;
+use super::queries::{Cte, Named, Output, Star};
+use super::relations::{Column, Columns, Relations, Scope, Source, Target, Targets};
+use super::rewrite::{Edit, constant};
 use crate::lexer::{Kind, Token, starts_with};
 use crate::syntax::Tokens;
 
@@ -36,6 +36,9 @@ pub(super) struct Reader<'t> {
     pub scopes: Vec<Scope>,
     pub ctes: Vec<Cte>,
     pub stars: Vec<Star>,
+    pub named: Vec<Named>,
+    /// The edits by which a write itself gives the defaults that read the clock.
+    pub defaults: Vec<(Range<usize>, Edit)>,
     /// The result columns that take their names from their text.
     pub unnamed: Vec<Output>,
     /// A `USING` matches a timestamp with a date of a table or a view, which has no text to convert.
@@ -72,6 +75,8 @@ impl<'t> Reader<'t> {
             scopes,
             ctes,
             stars,
+            named: Vec::new(),
+            defaults: Vec::new(),
             unnamed,
             joins_date_to_time: false,
             joins_function: false,
@@ -244,6 +249,7 @@ impl<'t> Reader<'t> {
         let verb = self.peek(0);
         self.skip();
         let ignores = self.sees(&["OR", "IGNORE"]);
+        let replaces = verb.is("REPLACE") || self.sees(&["OR", "REPLACE"]);
         if self.eat(&["OR"]) {
             self.skip();
         }
@@ -255,12 +261,12 @@ impl<'t> Reader<'t> {
         let targets = self.relations.targets.get(&name).unwrap_or(&NONE);
         let table = Source::new(Some(alias), self.relations.find(&name));
         if verb.is_any(&["INSERT", "REPLACE"]) {
-            self.insert(&table, targets)?;
+            self.insert(&table, targets, replaces)?;
         } else {
             self.scopes.push(Scope::of(table.clone()));
             if verb.is("UPDATE") {
                 self.expect("SET")?;
-                self.list_and_from(|it| it.assignments(targets, ignores))?;
+                self.list_and_from(|it| it.assignments(targets, ignores, replaces))?;
             }
             self.clause("WHERE")?;
         }
@@ -271,20 +277,24 @@ impl<'t> Reader<'t> {
         self.order_and_limit(&[], &[])
     }
 
-    fn insert(&mut self, table: &Source, targets: &Targets) -> Read {
-        let storage: Vec<_> = match self.names()? {
+    fn insert(&mut self, table: &Source, targets: &Targets, replaces: bool) -> Read {
+        let list = self.at;
+        let given: Vec<_> = match self.names()? {
             Some(names) => {
                 self.spend(names.len() * targets.len())?;
-                names.iter().map(|name| storage_of(targets, name)).collect()
+                names.iter().map(|name| target(targets, name)).collect()
             }
-            None => targets.iter().map(|target| target.1).collect(),
+            None => targets.iter().map(Some).collect(),
         };
+        let rows = self.at;
         if !self.eat(&["DEFAULT", "VALUES"]) {
             let is_copied = !self.sees(&["VALUES"]);
-            for (value, storage) in self.inserted()?.into_iter().zip(storage) {
-                self.flow.store(value, storage, is_copied);
+            for (value, target) in self.inserted()?.into_iter().zip(&given) {
+                target.inspect(|target| self.flow.meet_timestamp(value, target.precision));
+                self.flow.store(value, target.and_then(|it| it.storage), is_copied);
             }
         }
+        self.give_defaults(targets, &given, [list..rows, rows..self.at], replaces);
         let hidden = vec![true; table.all().len()];
         let excluded = Source { name: Some("excluded".into()), hidden, ..table.clone() };
         self.scopes.push(Scope { sources: vec![table.clone(), excluded], ..Scope::default() });
@@ -295,21 +305,26 @@ impl<'t> Reader<'t> {
             }
             if !self.eat(&["DO", "NOTHING"]) {
                 ["DO", "UPDATE", "SET"].iter().try_for_each(|word| self.expect(word))?;
-                self.assignments(targets, false)?;
+                self.assignments(targets, false, false)?;
                 self.clause("WHERE")?;
             }
         }
         Ok(())
     }
 
-    fn assignments(&mut self, targets: &Targets, ignores: bool) -> Read {
+    fn assignments(&mut self, targets: &Targets, ignores: bool, replaces: bool) -> Read {
         let assignment = |it: &mut Self| {
             let names = it.names()?.map_or_else(|| it.name().map(|name| vec![name]), Ok)?;
             it.spend(names.len() * targets.len())?;
             it.eat_any(&["=", "=="]).then_some(()).ok_or(Unread)?;
-            let row = it.expression()?;
-            for (name, value) in names.iter().zip(it.flow.columns(row)) {
-                let storage = match storage_of(targets, name) {
+            let (start, row) = (it.at, it.expression()?);
+            let assigned: Vec<_> = names.iter().map(|name| target(targets, name)).collect();
+            if replaces {
+                it.default_assigned_nulls(&assigned, start..it.at);
+            }
+            for (target, value) in assigned.into_iter().zip(it.flow.columns(row)) {
+                target.inspect(|target| it.flow.meet_timestamp(value, target.precision));
+                let storage = match target.and_then(|it| it.storage) {
                     Some(Storage::Form(kind)) if ignores => Some(Storage::StrictForm(kind)),
                     other => other,
                 };
@@ -332,6 +347,6 @@ impl<'t> Reader<'t> {
     }
 }
 
-fn storage_of(targets: &Targets, column: &str) -> Option<Storage> {
-    targets.iter().find(|(name, _)| name.eq_ignore_ascii_case(column))?.1
+pub(super) fn target<'t>(targets: &'t Targets, column: &str) -> Option<&'t Target> {
+    targets.iter().find(|it| it.name.eq_ignore_ascii_case(column))
 }

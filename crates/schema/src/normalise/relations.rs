@@ -6,12 +6,13 @@ use std::sync::{Arc, LazyLock};
 
 use meshrow_values::Type;
 
-use super::flow::{Id, Nature, Storage};
+use super::clock::{exact_default, exact_view};
+use super::flow::{Id, Nature, Precision, Storage};
 use super::reader::Reader;
 use crate::forms::{declared_type, form_of, held_form};
 use crate::lexer::tokenize;
 use crate::syntax::{TableSyntax, Tokens, clauses};
-use crate::{Affinity, Catalog, Table};
+use crate::{Affinity, Catalog, Table, TypeName};
 
 /// The node's table of members, as SQLite is told of it.
 pub const MEMBERS_COLUMNS: &std::ffi::CStr =
@@ -21,6 +22,8 @@ pub const MEMBERS_COLUMNS: &std::ffi::CStr =
 pub(super) struct Column {
     pub name: Arc<str>,
     pub nature: Nature,
+    /// See [`Precision::places`].
+    pub places: u8,
     /// What a query in the same statement gives it.
     pub origin: Option<Id>,
 }
@@ -33,8 +36,17 @@ impl Column {
 
 pub(super) type Columns = Arc<[Column]>;
 
-/// The columns that a write can assign, each with what it asks of a value.
-pub(super) type Targets = Vec<(String, Option<Storage>)>;
+/// A column that a write can assign.
+pub(super) struct Target {
+    pub name: String,
+    pub storage: Option<Storage>,
+    pub precision: Precision,
+    /// Its default by the exact time, if that reads the clock.
+    pub exact_default: Option<String>,
+    pub not_null: bool,
+}
+
+pub(super) type Targets = Vec<Target>;
 
 /// The tables and views of a schema, by their names in lower case.
 #[derive(Default)]
@@ -43,6 +55,8 @@ pub(super) struct Relations {
     pub targets: HashMap<String, Targets>,
     /// For each view, the types of its columns that may hold a word like `'never'` in place of a value.
     pub stand_ins: HashMap<String, Vec<Type>>,
+    /// The subquery to read in place of each view whose clock meets a timestamp column.
+    pub exact_views: HashMap<String, String>,
 }
 
 impl Relations {
@@ -70,17 +84,19 @@ impl Relations {
                 let tokens = tokenize(&view.sql);
                 let named = tokens.iter().map(|token| token.unquoted().to_ascii_lowercase());
                 let named: Vec<_> = named.filter(|name| waiting.contains_key(name)).collect();
-                stack.push((name, Some(tokens)));
+                stack.push((name, Some((&view.sql, tokens))));
                 stack.extend(named.into_iter().map(|name| (name, None)));
-            } else if let Some(tokens) = ready {
+            } else if let Some((sql, tokens)) = ready {
                 let mut reader = Reader::new(&all, &tokens);
                 let Ok(columns) = reader.view() else { continue };
+                let exact = exact_view(&reader, &name, sql);
                 let mut kinds = reader.stand_ins;
                 let names = tokens.iter().map(|token| token.unquoted().to_ascii_lowercase());
                 kinds.extend(names.filter_map(|name| all.stand_ins.get(&name)).flatten());
                 kinds.sort();
                 kinds.dedup();
                 all.stand_ins.insert(name.clone(), kinds);
+                all.exact_views.extend(exact.map(|exact| (name.clone(), exact)));
                 all.columns.insert(name, columns);
             }
         }
@@ -97,7 +113,8 @@ impl Relations {
     pub fn find(&self, name: &str) -> Option<Columns> {
         static JSON: LazyLock<Columns> = LazyLock::new(|| {
             let names = ["key", "value", "type", "atom", "id", "parent", "fullkey", "path"];
-            names.map(|it| Column { name: it.into(), nature: Nature::Given, origin: None }).into()
+            let nature = Nature::Given;
+            names.map(|it| Column { name: it.into(), nature, places: 0, origin: None }).into()
         });
         static MEMBERS: LazyLock<Columns> = LazyLock::new(|| {
             let tokens = tokenize(MEMBERS_COLUMNS.to_str().unwrap_or_default());
@@ -113,9 +130,25 @@ impl Relations {
 }
 
 fn column(definition: Tokens, form: Option<Type>) -> Column {
-    let is_numeric = declared_type(definition).to_ascii_uppercase().contains("INT");
+    let declared = declared_type(definition);
+    let is_numeric = declared.to_ascii_uppercase().contains("INT");
     let nature = form.map_or(Nature::Stored { is_numeric }, Nature::Typed);
-    Column { name: definition[0].unquoted().into(), nature, origin: None }
+    Column {
+        name: definition[0].unquoted().into(),
+        nature,
+        places: places(&declared),
+        origin: None,
+    }
+}
+
+/// The decimal places of a second that a column of this type keeps.
+fn places(declared: &str) -> u8 {
+    match form_of(declared) {
+        Some(Type::Timestamp | Type::Timestamptz) => {
+            TypeName::parse(declared).sizes.first().map_or(6, |&places| places.clamp(0, 6) as u8)
+        }
+        _ => 0,
+    }
 }
 
 /// The columns of a table with these definitions. A generated one has no constraint, so it is
@@ -142,7 +175,17 @@ fn targets(table: &Table, definitions: &[Tokens]) -> Targets {
         let is_json = ["json", "jsonb"].contains(&&*column.declared_type.to_ascii_lowercase());
         let is_key = table.is_key(column.id) && table.affinity(column) == Affinity::Numeric;
         let other = is_json.then_some(Storage::Json).or(is_key.then_some(Storage::NumericKey));
-        (column.name.clone(), held_form(definition).map(Storage::Form).or(other))
+        let form = held_form(definition);
+        let precision =
+            Precision { places: places(&column.declared_type), is_converted: form.is_some() };
+        let default = column.default.as_deref().filter(|_| precision.places > 0);
+        Target {
+            name: column.name.clone(),
+            storage: form.map(Storage::Form).or(other),
+            precision,
+            exact_default: default.and_then(|default| exact_default(default, precision)),
+            not_null: column.not_null,
+        }
     };
     let columns = table.columns.iter().zip(definitions);
     columns.filter(|(column, _)| column.generated.is_none()).map(target).collect()

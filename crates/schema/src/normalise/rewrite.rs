@@ -7,6 +7,7 @@ use std::ops::Range;
 use meshrow_api::Params;
 use meshrow_values::{Type, is_inexact_key, normalise, time_bound};
 
+use super::clock::{Clock, Wording, sharpen};
 use super::flow::{Comparison, Nature, Role, Storage, Value};
 use super::queries::Unlisted;
 use super::reader::Reader;
@@ -72,10 +73,10 @@ impl Step {
 
 /// Text to put around a range of the statement, or in its place.
 #[derive(Default)]
-struct Edit {
-    before: String,
-    instead: Option<String>,
-    after: String,
+pub(super) struct Edit {
+    pub before: String,
+    pub instead: Option<String>,
+    pub after: String,
 }
 
 impl Edit {
@@ -148,6 +149,21 @@ pub(super) fn rewrite(reader: &Reader, sql: &str, params: &mut Params) -> Result
         }
         edits.extend(is_changed.then_some(((star.site.start, Reverse(star.site.end)), edit)));
     }
+    sharpen(
+        reader,
+        if reader.flow.is_ddl { Wording::Portable } else { Wording::Exact },
+        &mut edits,
+    );
+    for (site, Edit { before, instead, after }) in &reader.defaults {
+        let edit = edits.entry((site.start, Reverse(site.end))).or_default();
+        edit.wrap((before.clone(), after.clone()));
+        edit.instead = edit.instead.take().or_else(|| instead.clone());
+    }
+    finish(reader, sql, edits)
+}
+
+/// The text with these edits, and with those that they call for.
+pub(super) fn finish(reader: &Reader, sql: &str, mut edits: Edits) -> Result<String, Error> {
     // A term would no longer match a result whose text has changed.
     for (term, result, number) in &reader.repeats {
         if edits.range(within(result)).chain(edits.range(within(term))).next().is_some() {
@@ -160,7 +176,7 @@ pub(super) fn rewrite(reader: &Reader, sql: &str, params: &mut Params) -> Result
     Ok(edited(sql, reader.tokens, &edits))
 }
 
-type Edits = BTreeMap<(usize, Reverse<usize>), Edit>;
+pub(super) type Edits = BTreeMap<(usize, Reverse<usize>), Edit>;
 
 /// The places of the edits to these tokens.
 fn within(site: &Range<usize>) -> Range<(usize, Reverse<usize>)> {
@@ -215,6 +231,13 @@ fn edited(sql: &str, tokens: Tokens, edits: &Edits) -> String {
 impl Rewriter<'_> {
     fn edit(&mut self, value: &Value, text: Tokens) -> Result<Edit, Error> {
         let only = text.first().filter(|_| value.role == Role::Whole && text.len() == 1);
+        let is_clock = Clock::of(value, self.reader.tokens).is_some_and(|it| !it.is_parameter);
+        if is_clock
+            && value.compared.is_none_or(|it| it.kind > Type::Date)
+            && !value.is_date_elsewhere
+        {
+            return Ok(Edit::default());
+        }
         let compared = value.compared.and_then(|it| self.compared(value, it));
         let is_late = value.compared.is_some_and(|it| it.kind > Type::Date);
         if is_late && value.is_date_elsewhere && compared.is_some() {

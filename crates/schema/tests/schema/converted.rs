@@ -19,7 +19,18 @@ pub type Outcome = Result<(Vec<String>, Vec<Vec<Cell>>), String>;
 
 impl Typed {
     pub fn with(ddl: &str) -> Self {
-        let mut node = Node::with(ddl);
+        Self::of(Node::with(ddl))
+    }
+
+    /// With a schema that is older than the rules.
+    pub fn unjudged(ddl: &str) -> Self {
+        let node = Node::with("");
+        meshrow_schema::apply(&node.conn, &plan_unjudged(&node.catalog(), &[ddl]).unwrap())
+            .unwrap();
+        Self::of(node)
+    }
+
+    fn of(mut node: Node) -> Self {
         meshrow_values::install(&mut node.conn, |_, _| Ok(()), || (u64::MAX, "")).unwrap();
         Self { normaliser: Normaliser::new(&node.catalog()), node }
     }
@@ -236,7 +247,7 @@ fn constants_in_ddl_are_converted_and_the_file_still_matches() {
 fn ddl_that_only_a_node_could_convert_is_refused_and_old_views_stay() {
     let node = Node::with(&format!("{SESSIONS}, note TEXT)"));
     for (condition, way) in [
-        ("at < strftime('%FT%TZ', 'now')", "datetime(…)"),
+        ("at < strftime('%FT%TZ', at)", "datetime(…)"),
         ("at < note", "datetime(…)"),
         ("at > 1799143200", "datetime(…)"),
         ("id = upper(note)", "lower(…)"),

@@ -1,6 +1,7 @@
 //! Plans DDL and applies it to real SQLite databases.
 
 mod changes;
+mod clock;
 mod converted;
 mod files;
 mod oldest;

@@ -7,6 +7,7 @@
 mod catalog;
 mod copy;
 mod error;
+mod names;
 mod parameter;
 mod prepared;
 mod rows;

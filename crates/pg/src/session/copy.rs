@@ -13,6 +13,7 @@ use super::prepare::Source;
 use super::{Outcome, Session};
 use crate::copy::{Encoder, Options, Receiver, Target};
 use crate::error::{Error, Result, fail, state};
+use crate::names;
 use crate::prepared::Prepared;
 use crate::rows::Layout;
 use crate::sql::{Command, Copy, CopyKind};
@@ -37,6 +38,8 @@ impl Session {
     /// The listed columns, or else the table's. A view has none.
     async fn columns_of(&mut self, table: &str, listed: &[String]) -> Result<Vec<String>> {
         let schema = self.schema().await?;
+        // The statement that does the work judges the name's case.
+        let table = names::relation_called(&schema.catalog, table).unwrap_or(table);
         let Some(table) = schema.catalog.table(table).filter(|_| listed.is_empty()) else {
             return Ok(listed.to_vec());
         };

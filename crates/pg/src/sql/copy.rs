@@ -4,6 +4,7 @@ use meshrow_schema::lexer::{Kind, Token, closing, items, render, starts_with};
 
 use crate::copy::{Columns, Format, Header, Options};
 use crate::error::{Result, fail};
+use crate::names;
 use crate::translate::string_value;
 use crate::types::parse_bool;
 
@@ -30,7 +31,7 @@ impl Copy {
         if starts_with(tokens, &["public", "."]) || starts_with(tokens, &["\"public\"", "."]) {
             tokens = &tokens[2..];
         }
-        let table = tokens.first().filter(|it| it.is_name()).map(Token::unquoted);
+        let table = tokens.first().filter(|it| it.is_name()).map(names::of_token);
         let (list, rest) = group(&tokens[usize::from(table.is_some())..]);
         let kind = match (table, rest) {
             (Some(table), [from, stdin, ..]) if from.is("FROM") && stdin.is("STDIN") => {
@@ -67,7 +68,7 @@ fn group<'t, 'a>(tokens: &'t [Token<'a>]) -> (&'t [Token<'a>], &'t [Token<'a>]) 
 
 fn names(list: &[Token]) -> Result<Vec<String>> {
     let name = |item: &[Token]| match item {
-        [name] if name.is_name() => Ok(name.unquoted()),
+        [name] if name.is_name() => Ok(names::of_token(name)),
         _ => fail!(SYNTAX, "syntax error in COPY's list of columns"),
     };
     if list.is_empty() { Ok(Vec::new()) } else { items(list).into_iter().map(name).collect() }

@@ -47,9 +47,17 @@ impl Translator<'_> {
         if self.audit.is_some() && sqlite_regroups(expr) {
             self.differs(|| format!("without more parentheses, {:.80}", expr.to_string()));
         }
-        let depth = self.scopes.len();
+        let (depth, queries) = (self.scopes.len(), self.counts.queries);
+        let uses = self.scopes.last().map_or(0, |it| it.uses.count());
         let term = check_grouping(expr).and_then(|()| deeper(|| self.any_term(expr)));
         let term = term.or_else(|stop| self.pass_over(expr, stop, depth))?;
+        if let Some(scope) = self.scopes.last_mut() {
+            scope.uses.note_expression(
+                uses,
+                &term,
+                (queries != self.counts.queries).then_some(expr),
+            );
+        }
         self.charge(term.sql.len()).map(|()| term)
     }
 

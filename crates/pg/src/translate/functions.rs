@@ -73,10 +73,21 @@ impl Translator<'_> {
             (function.null_treatment.is_some(), "IGNORE NULLS"),
             (function.parameters != FunctionArguments::None, "a second list of arguments"),
         ])?;
+        let uses = |it: &Self| Vec::from_iter(it.scopes.iter().map(|scope| scope.uses.count()));
+        let before = uses(self);
         let arguments = arguments_of(function)?;
         let arguments = arguments.map(|arguments| self.terms(arguments)).transpose()?;
         if super::aggregates::is_listed(&name) || self.is_rarer_window(&name) {
-            return self.aggregate(&name, function, arguments);
+            let term = self.aggregate(&name, function, arguments)?;
+            let after = uses(self);
+            if let Some(scope) = self.scopes.last_mut().filter(|_| function.over.is_none()) {
+                // PostgreSQL computes such an aggregate over the rows of the outer query.
+                if before != after && before.last() == after.last() {
+                    return unsupported("an aggregate of only an outer query's columns");
+                }
+                scope.uses.excuse(before[before.len() - 1]);
+            }
+            return Ok(term);
         }
         let has_clauses = matches!(&function.args, FunctionArguments::List(list)
             if list.duplicate_treatment.is_some() || !list.clauses.is_empty());

@@ -10,6 +10,7 @@ mod casts;
 mod comparisons;
 mod expressions;
 mod functions;
+mod grouping;
 mod operators;
 mod padding;
 mod parser;
@@ -39,6 +40,7 @@ pub(crate) use self::{
     sources::{column_type, is_opaque},
 };
 use crate::error::{Error, state};
+use crate::names;
 use crate::parameter::Parameter;
 use crate::schema::Schema;
 use crate::settings::Reading;
@@ -192,7 +194,13 @@ impl<'a> Translator<'a> {
     }
 
     /// Refuses a table's name that has no schema, if the session does not look in the only one.
+    /// Also refuses one that SQLite could take for an [alias](Self::alias).
     fn check_found(&self, name: &ObjectName) -> Result<()> {
+        let own = unqualified(name, "public")?.to_ascii_lowercase();
+        let is_alias = |it: &str| it.parse::<usize>().is_ok() || ["k", "w", "rows"].contains(&it);
+        if own.strip_prefix('#').is_some_and(is_alias) {
+            return unsupported(format_args!("a table named {name}"));
+        }
         match name.0.len() == 1 && !self.reading.sees_public {
             true => Err(Stop::Refused(not_on_path(&name.to_string()))),
             false => Ok(()),
@@ -222,7 +230,7 @@ impl<'a> Translator<'a> {
     /// The list of what goes to the client, and its description.
     fn results(&mut self, columns: Vec<sources::Column>) -> Result<(String, Vec<Field>)> {
         let (mut list, mut fields) = (Vec::new(), Vec::new());
-        for sources::Column { name, term } in columns {
+        for sources::Column { name, term, .. } in columns {
             let term = self.settle(term)?.into_result();
             let kind = if let Kind::Known(kind) = term.kind { Some(kind) } else { None };
             let Reading { prints_times, prints_intervals, prints_floats, .. } = *self.reading;
@@ -265,8 +273,8 @@ impl<'a> Translator<'a> {
 /// PostgreSQL folds a name to lower case unless it is quoted.
 fn folded(name: &Ident) -> Result<String> {
     match name.quote_style {
-        None => Ok(name.value.to_ascii_lowercase()),
-        Some('"') => Ok(name.value.clone()),
+        Some('"') if name.value.is_empty() => rejected(state::SYNTAX, "a name cannot be empty"),
+        None | Some('"') => Ok(names::fold(&name.value, name.quote_style.is_some())),
         Some(_) => unsupported(format_args!("the string {name} in this place")),
     }
 }

@@ -2,12 +2,13 @@
 
 use sqlparser::ast::{
     self, Cte, Distinct, Expr, GroupByExpr, LimitClause, OrderByExpr, OrderByKind, OrderBySort,
-    Query, SetExpr, SetOperator, SetQuantifier, With,
+    Query, SelectItem, SetExpr, SetOperator, SetQuantifier, With,
 };
 
 use super::casts::{Context, common_kind};
 use super::comparisons::check_comparable;
 use super::expressions::{bare, deeper, written_number};
+use super::grouping::{Uses, check_grouped};
 use super::padding::Padding;
 use super::sources::{Column, Scope, WithQuery, columns_of, renamed};
 use super::term::{Kind, Origin, Term, list};
@@ -72,9 +73,22 @@ fn place(key: &Expr, results: &[Column]) -> Result<Option<usize>> {
             _ => rejected("42P10", format!("position {digits} is not in the select list")),
         };
     }
-    let Expr::Identifier(name) = bare(key) else { return Ok(None) };
-    let name = folded(name)?;
-    Ok(results.iter().position(|column| column.name == name))
+    let name = match bare(key) {
+        Expr::Identifier(name) => folded(name)?,
+        Expr::Value(it)
+            if !results.is_empty() && !matches!(it.value, ast::Value::Placeholder(_)) =>
+        {
+            return rejected(state::SYNTAX, "non-integer constant in ORDER BY or GROUP BY");
+        }
+        _ => return Ok(None),
+    };
+    let mut found = (0..results.len()).filter(|&at| results[at].is_called(&name));
+    let first = found.next();
+    match first.is_some_and(|first| found.any(|at| results[at].term.sql != results[first].term.sql))
+    {
+        true => rejected("42702", format!("the result \"{name}\" is ambiguous")),
+        false => Ok(first),
+    }
 }
 
 impl Translator<'_> {
@@ -95,6 +109,12 @@ impl Translator<'_> {
                 let select = self.body(body)?;
                 let mut select = self.wrap(select);
                 self.scopes.push(Scope::of(select.columns.clone()));
+                // Any other name would be looked for inside the parentheses, or is an error.
+                for key in keys.iter().filter(|_| !matches!(body, SetExpr::Values(_))) {
+                    if place(&key.expr, &select.columns)?.is_none() {
+                        return unsupported("sorting such a query by anything but its results");
+                    }
+                }
                 select.tail += &self.order(keys, &select.columns)?;
                 self.scopes.pop();
                 select
@@ -118,7 +138,7 @@ impl Translator<'_> {
                 let alias = self.alias();
                 let column = |(at, term): (usize, &Term)| {
                     let name = format!("column{}", at + 1);
-                    Column { term: Term::new(format!("{alias}.{name}"), term.kind), name }
+                    Column::new(name.clone(), Term::new(format!("{alias}.{name}"), term.kind))
                 };
                 let columns = rows[0].iter().enumerate().map(column).collect();
                 let rows: Vec<_> = rows.iter().map(|row| list(row, Term::collated)).collect();
@@ -219,7 +239,7 @@ impl Translator<'_> {
     pub(super) fn scalar_subquery(&mut self, query: &Query) -> Result<Term> {
         let select = self.query(query)?;
         let select = self.settled(select)?;
-        let [Column { name, term }] = &select.columns[..] else {
+        let [Column { name, term, .. }] = &select.columns[..] else {
             return rejected(state::SYNTAX, "subquery must return only one column");
         };
         self.subquery_label.clone_from(name);
@@ -245,14 +265,17 @@ impl Translator<'_> {
             (!select.sort_by.is_empty() || !select.lateral_views.is_empty(), "SORT BY or VIEW"),
         ])?;
         let (from, scope) = self.from(&select.from)?;
-        self.scopes.push(scope);
+        self.scopes.push(Scope { uses: Uses::new(!groups.is_empty()), ..scope });
         let aggregates = self.counts.aggregates;
         let columns = self.select_list(&select.projection)?;
         let is_aggregate = aggregates != self.counts.aggregates;
         let mut tail = if from.is_empty() { from } else { format!(" FROM {from}") };
+        let uses = self.own_uses().count();
         tail += &self.filter("WHERE", select.selection.as_ref())?;
         let group = |key| self.group_key(key, &columns);
-        let group_keys = groups.iter().map(group).collect::<Result<Vec<_>>>()?;
+        let (group_keys, grouped): (Vec<_>, Vec<_>) =
+            groups.iter().map(group).collect::<Result<_>>()?;
+        self.own_uses().excuse(uses);
         if !groups.is_empty() {
             tail += &format!(" GROUP BY {}", group_keys.join(", "));
         }
@@ -269,12 +292,18 @@ impl Translator<'_> {
             );
         }
         tail += &self.order(keys, &columns)?;
-        self.scopes.pop();
+        let is_distinct = select.distinct == Some(Distinct::Distinct);
+        for key in keys.iter().filter(|_| is_distinct) {
+            self.check_is_result(&key.expr, &select.projection, &columns)?;
+        }
+        let scope = self.scopes.pop().unwrap_or_default();
         let is_whole = select.having.is_some() || aggregates != self.counts.aggregates;
+        if is_whole || !groups.is_empty() {
+            check_grouped(scope, &grouped)?;
+        }
         if is_whole && !is_aggregate && groups.is_empty() {
             return unsupported("an aggregate query with no aggregate in its results");
         }
-        let is_distinct = select.distinct == Some(Distinct::Distinct);
         if is_distinct {
             columns.iter().try_for_each(|column| check_comparable(&column.term))?;
         }
@@ -286,16 +315,42 @@ impl Translator<'_> {
         })
     }
 
+    fn own_uses(&mut self) -> &mut Uses {
+        &mut self.scopes.last_mut().expect("the query has put its scope there").uses
+    }
+
+    /// Under `DISTINCT`, a row has no other value to be sorted by.
+    fn check_is_result(
+        &mut self,
+        key: &Expr,
+        items: &[SelectItem],
+        results: &[Column],
+    ) -> Result<()> {
+        let is_written = items.iter().any(|item| {
+            matches!(item, SelectItem::UnnamedExpr(expr) | SelectItem::ExprWithAlias { expr, .. }
+                if bare(expr) == bare(key))
+        });
+        if is_written || place(key, results)?.is_some() {
+            return Ok(());
+        }
+        let key = self.term(key)?;
+        match results.iter().any(|it| it.term.sql == key.sql) {
+            true => Ok(()),
+            false => rejected("42P10", "SELECT DISTINCT can be sorted only by its results"),
+        }
+    }
+
     /// Here a bare name is first a column of the input, and only then one of the results.
-    fn group_key(&mut self, key: &Expr, results: &[Column]) -> Result<String> {
+    fn group_key(&mut self, key: &Expr, results: &[Column]) -> Result<(String, Term)> {
         let is_input = match bare(key) {
             Expr::Identifier(name) => self.is_local(&folded(name)?),
             _ => false,
         };
-        match place(key, results)?.filter(|_| !is_input) {
-            Some(at) => check_comparable(&results[at].term).map(|()| (at + 1).to_string()),
-            None => self.term(key).and_then(|term| check_comparable(&term).map(|()| as_key(&term))),
-        }
+        let (sql, term) = match if is_input { None } else { place(key, results)? } {
+            Some(at) => ((at + 1).to_string(), results[at].term.clone()),
+            None => self.term(key).map(|term| (as_key(&term), term))?,
+        };
+        check_comparable(&term).map(|()| (sql, term))
     }
 
     /// PostgreSQL sorts NULL as the greatest value, and SQLite as the least.
@@ -373,8 +428,15 @@ impl Translator<'_> {
     /// The clause, with a space after it. Its names stay in view for the caller to remove.
     pub(super) fn with(&mut self, with: Option<&With>) -> Result<String> {
         let Some(with) = with else { return Ok(String::new()) };
-        let mut definitions = Vec::new();
+        let (mut definitions, outer) = (Vec::new(), self.with_queries.len());
         for (at, cte) in with.cte_tables.iter().enumerate() {
+            let name = folded(&cte.alias.name)?;
+            if self.with_queries[outer..].iter().any(|it| it.name == name) {
+                return rejected(
+                    "42712",
+                    format!("WITH query \"{name}\" specified more than once"),
+                );
+            }
             let (known, alias) = (self.with_queries.len(), self.alias());
             // Under RECURSIVE, these names hide tables before their queries are translated.
             for later in with.cte_tables[at..].iter().rev().filter(|_| with.recursive) {
@@ -389,7 +451,7 @@ impl Translator<'_> {
             self.with_queries.truncate(known);
             let columns = Some(renamed(columns, &cte.alias)?);
             definitions.push(format!("{alias} AS {once}({sql})"));
-            self.with_queries.push(WithQuery { name: folded(&cte.alias.name)?, alias, columns });
+            self.with_queries.push(WithQuery { name, alias, columns });
         }
         Ok(format!("WITH {} ", definitions.join(", ")))
     }

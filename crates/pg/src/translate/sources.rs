@@ -1,6 +1,7 @@
 //! What a query reads from, and the names that this brings into view.
 
 use meshrow_schema::{Table, TypeName, quote};
+use meshrow_store::MEMBERS_TABLE;
 use sqlparser::ast::{
     Ident, Join, JoinConstraint, JoinOperator, ObjectName, SelectItem,
     SelectItemQualifiedWildcardKind, TableAlias, TableFactor, TableWithJoins,
@@ -8,36 +9,61 @@ use sqlparser::ast::{
 
 use super::casts::rounded;
 use super::expressions::deeper;
+use super::grouping::Uses;
 use super::padding::Padding;
 use super::spellings::Index;
 use super::term::{Kind, Origin, Term};
 use super::{
     MAX_COLUMNS, Result, Stop, Translator, folded, rejected, too_large, unqualified, unsupported,
 };
+use crate::names;
 use crate::types::{Type, by_affinity};
 
 /// Types of PostgreSQL's whose operators SQLite would get wrong.
 const OPAQUE_TYPES: &str = "bit cidr citext daterange hstore inet int4range int8range interval ltree \
     macaddr macaddr8 money name numrange point time timetz tsquery tsrange tstzrange tsvector \
     varbit xml";
-/// Names that mean something to PostgreSQL without being a column of the user's.
-const SYSTEM_NAMES: &str = "cmax cmin ctid current_catalog current_role current_schema current_user \
-    default session_user tableoid user xmax xmin";
+/// Columns that every table has in PostgreSQL.
+const SYSTEM_NAMES: &str = "cmax cmin ctid tableoid xmax xmin";
 
 #[derive(Clone, Debug)]
 pub(super) struct Column {
     pub name: String,
     pub term: Term,
+    /// It also answers to its name in lower case, as [`names`] explains.
+    pub is_bare: bool,
+}
+
+impl Column {
+    pub fn new(name: String, term: Term) -> Self {
+        Self { name, term, is_bare: false }
+    }
+
+    pub fn is_called(&self, name: &str) -> bool {
+        names::matches(&self.name, name, || self.is_bare)
+    }
+}
+
+/// An item of `FROM`.
+#[derive(Default)]
+pub(super) struct Relation {
+    pub name: String,
+    pub columns: Vec<Column>,
+    /// It is a table or a view under its own name, so its schema may stand before that.
+    pub is_in_schema: bool,
+    /// The places of a table's key among the columns.
+    pub key: Vec<usize>,
 }
 
 #[derive(Default)]
 pub(super) struct Scope {
     /// What a qualified name can reach.
-    pub tables: Vec<(String, Vec<Column>)>,
+    pub tables: Vec<Relation>,
     /// What a bare name can reach, in the order of `*`.
     pub columns: Vec<Column>,
     /// In an audit they are in SQLite's order, and PostgreSQL has another.
     pub is_reordered: bool,
+    pub uses: Uses,
 }
 
 pub(super) struct WithQuery {
@@ -53,34 +79,43 @@ impl Scope {
     }
 
     pub fn named(name: String, columns: Vec<Column>) -> Self {
-        Self { tables: vec![(name, columns.clone())], ..Self::of(columns) }
+        Self::of_relation(Relation { name, columns, ..Relation::default() })
     }
 
-    pub fn extend(&mut self, other: Self) {
+    pub fn of_relation(relation: Relation) -> Self {
+        let columns = relation.columns.clone();
+        Self { tables: vec![relation], ..Self::of(columns) }
+    }
+
+    pub fn extend(&mut self, other: Self) -> Result<()> {
+        let is_taken = |it: &&Relation| !it.name.is_empty() && self.table(&it.name).is_some();
+        if let Some(Relation { name, .. }) = other.tables.iter().find(is_taken) {
+            return rejected("42712", format!("table name \"{name}\" specified more than once"));
+        }
         self.tables.extend(other.tables);
         self.columns.extend(other.columns);
         self.is_reordered |= other.is_reordered;
+        Ok(())
     }
 
-    fn table(&self, name: &str) -> Option<&[Column]> {
-        let exact = self.tables.iter().find(|(own, _)| own == name);
-        let found = exact.or_else(|| self.tables.iter().find(|it| it.0.eq_ignore_ascii_case(name)));
-        found.map(|(_, columns)| &columns[..])
+    fn table(&self, name: &str) -> Option<&Relation> {
+        self.tables.iter().find(|it| it.name == name)
+    }
+
+    /// The columns that a name can reach after these qualifiers, if they lead here.
+    fn reached_by(&self, qualifiers: &[String]) -> Option<&[Column]> {
+        let Some((table, schema)) = qualifiers.split_last() else { return Some(&self.columns) };
+        self.table(table).filter(|it| schema.is_empty() || it.is_in_schema).map(|it| &*it.columns)
     }
 
     fn allow_nulls(&mut self) {
-        let qualified = self.tables.iter_mut().flat_map(|(_, columns)| columns);
+        let qualified = self.tables.iter_mut().flat_map(|it| &mut it.columns);
         qualified.chain(&mut self.columns).for_each(|column| column.term.not_null = false);
     }
 }
 
-/// Case counts only where it tells two columns apart, since the schema's names ignore it.
 fn find<'c>(columns: &'c [Column], name: &str) -> Result<Option<&'c Column>> {
-    let has_exact = columns.iter().any(|column| column.name == name);
-    let mut found = columns.iter().filter(|column| match has_exact {
-        true => column.name == name,
-        false => column.name.eq_ignore_ascii_case(name),
-    });
+    let mut found = columns.iter().filter(|column| column.is_called(name));
     match (found.next(), found.next()) {
         (first, None) => Ok(first),
         _ => rejected("42702", format!("column reference \"{name}\" is ambiguous")),
@@ -89,17 +124,20 @@ fn find<'c>(columns: &'c [Column], name: &str) -> Result<Option<&'c Column>> {
 
 /// The columns of a rendered query, as seen from outside it.
 pub(super) fn columns_of(alias: &str, inner: &[Column]) -> Vec<Column> {
-    let outer = |(at, Column { name, term }): (usize, &Column)| {
+    let outer = |(at, Column { name, term, is_bare }): (usize, &Column)| {
         let sql = format!("{alias}.c{at}");
         let term = Term { sql, origin: Origin::Column, ..*term };
-        Column { name: name.clone(), term }
+        Column { name: name.clone(), term, is_bare: *is_bare }
     };
     inner.iter().enumerate().map(outer).collect()
 }
 
 pub(super) fn renamed(mut columns: Vec<Column>, alias: &TableAlias) -> Result<Vec<Column>> {
+    if alias.columns.len() > columns.len() {
+        return rejected("42P10", format!("{} has only {} columns", alias.name, columns.len()));
+    }
     for (column, new) in columns.iter_mut().zip(&alias.columns) {
-        column.name = folded(&new.name)?;
+        (column.name, column.is_bare) = (folded(&new.name)?, false);
     }
     Ok(columns)
 }
@@ -162,28 +200,51 @@ impl Translator<'_> {
     }
 
     pub(super) fn column(&mut self, parts: &[Ident]) -> Result<Term> {
+        let is_quoted = parts[0].quote_style.is_some();
         let parts = parts.iter().map(folded).collect::<Result<Vec<_>>>()?;
-        let (table, name) = match &parts[..] {
-            [name] => (None, name),
-            [table, name] => (Some(table), name),
-            [schema, table, name] if schema == "public" || schema == "main" => (Some(table), name),
-            _ => return unsupported(format_args!("the qualified name {}", parts.join("."))),
-        };
-        for scope in self.scopes.iter().rev() {
-            let columns = table.map_or(Some(&scope.columns[..]), |table| scope.table(table));
-            match columns.map(|columns| find(columns, name)).transpose()? {
-                Some(Some(column)) => return Ok(column.term.clone()),
-                Some(None) if table.is_some() => break,
+        if !is_quoted && names::is_reserved(&parts[0]) {
+            return unsupported(format_args!("{} without quotes in this place", parts[0]));
+        }
+        let (name, qualifiers) = parts.split_last().expect("a name has a part");
+        check_qualifiers(qualifiers)?;
+        for scope in self.scopes.iter_mut().rev() {
+            match scope.reached_by(qualifiers).map(|it| find(it, name)).transpose()? {
+                Some(Some(column)) => {
+                    let column = column.clone();
+                    scope.uses.note_column(&column);
+                    return Ok(column.term);
+                }
+                Some(None) if !qualifiers.is_empty() => break,
                 _ => {}
             }
         }
         if SYSTEM_NAMES.split(' ').any(|it| it == name) {
-            return unsupported(format_args!("{name} in this place"));
+            return unsupported(format_args!("the system column {name}"));
         }
-        if table.is_none() && self.scopes.iter().any(|scope| scope.table(name).is_some()) {
+        if qualifiers.is_empty() && self.scopes.iter().any(|scope| scope.table(name).is_some()) {
             return unsupported(format_args!("the whole row {name} as a value"));
         }
-        rejected("42703", format!("no such column: {}", parts.join(".")))
+        let known = self.scopes.iter().flat_map(|it| &it.columns).map(|it| &it.name);
+        let advice = names::advice(name, known);
+        rejected("42703", format!("no such column: {}{advice}", parts.join(".")))
+    }
+
+    /// The columns of a `*` after these qualifiers.
+    fn wildcard(&mut self, qualifiers: &[String]) -> Result<Vec<Column>> {
+        check_qualifiers(qualifiers)?;
+        for scope in self.scopes.iter_mut().rev() {
+            match scope.reached_by(qualifiers).map(<[_]>::to_vec) {
+                Some(columns) if columns.is_empty() => {
+                    return rejected("42601", "SELECT * needs a table");
+                }
+                Some(columns) => {
+                    columns.iter().for_each(|it| scope.uses.note_column(it));
+                    return Ok(columns);
+                }
+                None => {}
+            }
+        }
+        rejected("42P01", format!("no such table: {}", qualifiers.join(".")))
     }
 
     pub(super) fn select_list(&mut self, items: &[SelectItem]) -> Result<Vec<Column>> {
@@ -192,10 +253,10 @@ impl Translator<'_> {
             match item {
                 SelectItem::UnnamedExpr(expr) => {
                     let term = self.term(expr)?;
-                    columns.push(Column { name: self.label(expr), term });
+                    columns.push(Column::new(self.label(expr), term));
                 }
                 SelectItem::ExprWithAlias { expr, alias } => {
-                    columns.push(Column { term: self.term(expr)?, name: folded(alias)? });
+                    columns.push(Column::new(folded(alias)?, self.term(expr)?));
                 }
                 SelectItem::Wildcard(options) if options.to_string().is_empty() => {
                     if self.scopes.last().is_some_and(|scope| scope.is_reordered) {
@@ -203,20 +264,14 @@ impl Translator<'_> {
                             "* for a join whose shared columns are not the first".into()
                         });
                     }
-                    match self.scopes.last().filter(|scope| !scope.columns.is_empty()) {
-                        Some(scope) => columns.extend_from_slice(&scope.columns),
-                        None => return rejected("42601", "SELECT * needs a table"),
-                    }
+                    columns.extend(self.wildcard(&[])?);
                 }
                 SelectItem::QualifiedWildcard(
                     SelectItemQualifiedWildcardKind::ObjectName(name),
-                    _,
-                ) => {
-                    let name = unqualified(name, "public")?;
-                    match self.scopes.iter().rev().find_map(|scope| scope.table(&name)) {
-                        Some(table) => columns.extend_from_slice(table),
-                        None => return rejected("42P01", format!("no such table: {name}")),
-                    }
+                    options,
+                ) if options.to_string().is_empty() => {
+                    let parts = name.0.iter().filter_map(|it| it.as_ident()).map(folded);
+                    columns.extend(self.wildcard(&parts.collect::<Result<Vec<_>>>()?)?);
                 }
                 other => return unsupported(format_args!("the result {:.80}", other.to_string())),
             }
@@ -252,7 +307,7 @@ impl Translator<'_> {
                 });
             }
             list.push(if is_apart { format!("({sql})") } else { sql });
-            all.extend(scope);
+            all.extend(scope)?;
         }
         Ok((list.join(", "), all))
     }
@@ -279,7 +334,7 @@ impl Translator<'_> {
             }
             let on = match constraint {
                 JoinConstraint::On(condition) => {
-                    scope.extend(right);
+                    scope.extend(right)?;
                     self.scopes.push(scope);
                     let on = self.filter("ON", Some(condition));
                     scope = self.scopes.pop().unwrap_or_default();
@@ -290,13 +345,13 @@ impl Translator<'_> {
                     self.using(&names.collect::<Result<Vec<_>>>()?, word, &mut scope, right)?
                 }
                 JoinConstraint::Natural if self.is_stored => {
-                    let names = scope.columns.iter().map(|column| column.name.clone());
+                    let names = scope.columns.iter().map(|it| names::fold(&it.name, !it.is_bare));
                     let is_shared = |name: &String| !matches!(find(&right.columns, name), Ok(None));
                     let names: Vec<_> = names.filter(is_shared).collect();
                     self.using(&names, word, &mut scope, right)?
                 }
                 JoinConstraint::None if word == "CROSS JOIN" => {
-                    scope.extend(right);
+                    scope.extend(right)?;
                     String::new()
                 }
                 JoinConstraint::None if item.joins.len() == 1 => {
@@ -319,7 +374,10 @@ impl Translator<'_> {
         mut right: Scope,
     ) -> Result<String> {
         let (mut tests, mut merged) = (Vec::new(), Vec::new());
-        for name in names {
+        for (at, name) in names.iter().enumerate() {
+            if names[..at].contains(name) {
+                return rejected("42701", format!("column \"{name}\" appears twice in USING"));
+            }
             let (Some(one), Some(other)) =
                 (find(&left.columns, name)?, find(&right.columns, name)?)
             else {
@@ -333,10 +391,10 @@ impl Translator<'_> {
                 "FULL JOIN" => self.call("coalesce", sides)?,
                 _ => sides.remove(usize::from(word == "RIGHT JOIN")),
             };
-            merged.push(Column { name: one.name.clone(), term });
+            merged.push(Column { term, ..one.clone() });
         }
         self.charge_columns(&merged)?;
-        let is_other = |it: &Column| !names.iter().any(|name| name.eq_ignore_ascii_case(&it.name));
+        let is_other = |it: &Column| !names.iter().any(|name| it.is_called(name));
         if self.audit.is_some() {
             for (at, column) in merged.into_iter().enumerate() {
                 let place = left.columns.iter().position(|it| it.name == column.name);
@@ -349,14 +407,14 @@ impl Translator<'_> {
             left.columns.splice(..0, merged);
         }
         right.columns.retain(is_other);
-        left.extend(right);
+        left.extend(right)?;
         // A natural join may find no shared column.
         Ok(format!(" ON {}", if tests.is_empty() { "1".to_owned() } else { tests.join(" AND ") }))
     }
 
     fn source(&mut self, source: &TableFactor) -> Result<(String, Scope)> {
         let own = self.alias();
-        let (sql, name, columns, alias) = match source {
+        let (sql, mut relation, alias) = match source {
             TableFactor::NestedJoin { table_with_joins, alias: None } => {
                 return deeper(|| self.joined(table_with_joins))
                     .map(|(sql, it)| (format!("({sql})"), it));
@@ -364,12 +422,14 @@ impl Translator<'_> {
             TableFactor::Derived { lateral: false, subquery, alias, sample: None } => {
                 let select = self.table_query(subquery)?;
                 let columns = columns_of(&own, &select.columns);
-                (format!("({})", select.render()), String::new(), columns, alias)
+                let relation = Relation { columns, ..Relation::default() };
+                (format!("({})", select.render()), relation, alias)
             }
-            TableFactor::Table { name: full, alias, args: None, sample: None, .. } => {
-                let name = unqualified(full, "public")?;
-                let (sql, columns) = self.relation(&name, full, &own)?;
-                (sql, name, columns, alias)
+            TableFactor::Table { name, alias, args: None, sample: None, with_hints, .. }
+                if with_hints.is_empty() =>
+            {
+                let (sql, relation) = self.relation(name, &own)?;
+                (sql, relation, alias)
             }
             TableFactor::Table { name, args: Some(_), .. }
                 if unqualified(name, "pg_catalog")? == "json_each" =>
@@ -379,39 +439,44 @@ impl Translator<'_> {
             }
             other => return unsupported(format_args!("reading from {:.80}", other.to_string())),
         };
-        self.charge_columns(&columns)?;
-        let scope = match alias {
-            Some(alias) => Scope::named(folded(&alias.name)?, renamed(columns, alias)?),
-            None => Scope::named(name, columns),
-        };
-        Ok((format!("{sql} AS {own}"), scope))
+        self.charge_columns(&relation.columns)?;
+        if let Some(alias) = alias {
+            (relation.name, relation.is_in_schema) = (folded(&alias.name)?, false);
+            relation.columns = renamed(relation.columns, alias)?;
+        }
+        Ok((format!("{sql} AS {own}"), Scope::of_relation(relation)))
     }
 
     /// A query of `WITH`, a table or a view.
-    fn relation(
-        &mut self,
-        name: &str,
-        full: &ObjectName,
-        alias: &str,
-    ) -> Result<(String, Vec<Column>)> {
-        let is_bare = full.0.len() == 1;
+    fn relation(&mut self, full: &ObjectName, alias: &str) -> Result<(String, Relation)> {
+        let (name, is_bare) = (unqualified(full, "public")?, full.0.len() == 1);
         if let Some(query) = self.with_queries.iter().rev().find(|it| is_bare && it.name == name) {
-            return match &query.columns {
-                Some(columns) => Ok((query.alias.clone(), columns_of(alias, columns))),
-                None => unsupported(format_args!("this use of {name} before it is defined")),
+            let Some(columns) = query.columns.as_ref().map(|it| columns_of(alias, it)) else {
+                return unsupported(format_args!("this use of {name} before it is defined"));
             };
+            return Ok((query.alias.clone(), Relation { name, columns, ..Relation::default() }));
         }
         self.check_found(full)?;
-        if let Some(table) = self.schema.catalog.table(name) {
-            return Ok((quote(&table.name), self.table_columns(table, alias)));
+        let catalog = &self.schema.catalog;
+        if let Some(table) = names::table_called(catalog, &name) {
+            let columns = self.table_columns(table, alias);
+            let key = (0..columns.len()).filter(|&at| table.is_key(table.columns[at].id)).collect();
+            return Ok((quote(&table.name), Relation { name, columns, is_in_schema: true, key }));
         }
-        match self.schema.view_columns(name).map_err(Stop::Refused)? {
-            Some(columns) => Ok(self.view(name, columns, alias)),
-            None if name.starts_with("pg_") || name == "only" => {
-                unsupported(format_args!("reading {name} here"))
-            }
-            None => rejected("42P01", format!("no such table: {name}")),
+        let view = names::view_called(catalog, &name);
+        let stored = view.map(|it| &*it.name).or((name == MEMBERS_TABLE).then_some(MEMBERS_TABLE));
+        let Some(stored) = stored else {
+            return match name.starts_with("pg_") || name == "only" {
+                true => unsupported(format_args!("reading {name} here")),
+                false => Err(Stop::NotPostgres(names::no_table(catalog, &name))),
+            };
+        };
+        let described = self.schema.view_columns(stored).map_err(Stop::Refused)?;
+        let (sql, mut columns) = self.view(stored, described.unwrap_or_default(), alias);
+        for Column { name, is_bare, .. } in &mut columns {
+            *is_bare = view.is_some_and(|view| names::is_bare_in_view(catalog, view, name));
         }
+        Ok((sql, Relation { name, columns, is_in_schema: true, key: Vec::new() }))
     }
 
     pub(super) fn table_columns(&self, table: &Table, alias: &str) -> Vec<Column> {
@@ -429,9 +494,19 @@ impl Translator<'_> {
             Column {
                 name: column.name.clone(),
                 term: Term { not_null: is_key || column.not_null, ..term },
+                is_bare: names::has_bare_column(table, &column.name),
             }
         };
         table.columns.iter().map(column).collect()
+    }
+}
+
+/// Before a column's name there may be its table's, and before that the one schema's.
+fn check_qualifiers(qualifiers: &[String]) -> Result<()> {
+    match qualifiers {
+        [] | [_] => Ok(()),
+        [schema, _] if schema == "public" => Ok(()),
+        _ => unsupported(format_args!("the qualifier {}", qualifiers.join("."))),
     }
 }
 

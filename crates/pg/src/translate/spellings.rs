@@ -39,16 +39,16 @@ impl Index {
         (table.key[0].column == column.id || indexes.any(starts)).then(|| Self::new(table, column))
     }
 
-    /// A query for the stored spellings of the `values`, among the rows `k` that meet `earlier`.
+    /// A query for the stored spellings of the `values`, among the rows `#k` that meet `earlier`.
     /// It also gives a NULL, so that a test against it never overrules the exact comparison's NULL.
     fn spellings(&self, values: &[&str], kind: Type, earlier: &str) -> String {
         let Self { relation, column, ignores_case } = self;
         let (oid, folds) = (kind.oid(), u8::from(*ignores_case));
         let sorted =
-            format!("k.{column} COLLATE {}", if *ignores_case { "NOCASE" } else { "BINARY" });
+            format!("\"#k\".{column} COLLATE {}", if *ignores_case { "NOCASE" } else { "BINARY" });
         let starts: Vec<_> = values.iter().map(|value| format!("({value}, '')")).collect();
         let next = format!(
-            "SELECT k.{column} FROM {relation} AS k WHERE {earlier}{sorted} > \
+            "SELECT \"#k\".{column} FROM {relation} AS \"#k\" WHERE {earlier}{sorted} > \
              pg_next_spelling(\"#w\".wanted, {oid}, {folds}, \"#w\".found) ORDER BY {sorted} LIMIT 1"
         );
         let not_text = match kind {
@@ -165,10 +165,10 @@ impl Translator<'_> {
             let (name, value) = (&index.column, &values[*at]);
             let own = if index.ignores_case { "NOCASE" } else { "BINARY" };
             tests += &match *kind {
-                None => format!("k.{name} = ({value}) AND "),
+                None => format!("\"#k\".{name} = ({value}) AND "),
                 Some(kind) => {
                     format!(
-                        "k.{name} COLLATE {own} IN ({}) AND ",
+                        "\"#k\".{name} COLLATE {own} IN ({}) AND ",
                         index.spellings(&[value], kind, &tests)
                     )
                 }
@@ -178,7 +178,7 @@ impl Translator<'_> {
         for (Index { relation, column, .. }, at, _) in key.parts.iter().filter(|it| it.2.is_some())
         {
             self.charge(tests.len())?;
-            let stored = format!("SELECT k.{column} FROM {relation} AS k WHERE {tests}1");
+            let stored = format!("SELECT \"#k\".{column} FROM {relation} AS \"#k\" WHERE {tests}1");
             values[*at] = format!("coalesce(({stored}), {})", values[*at]);
         }
         Ok(())

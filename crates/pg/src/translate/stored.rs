@@ -60,7 +60,7 @@ impl Definitions<'_> {
         translator.audit = Some(Audit { is_tables: true, ..Audit::default() });
         let column = |(name, declared): &(String, String)| {
             let term = stored(meshrow_schema::quote("column"), declared, true, false);
-            Column { name: name.clone(), term }
+            Column::new(name.clone(), term)
         };
         let columns = self.columns.iter().map(column).collect();
         translator.scopes.push(Scope::named(self.table.clone(), columns));

@@ -29,11 +29,11 @@ pub(super) fn without_repeats(
             None => format!("({default})"),
         };
         key += &format!(", {}", folded(&value, part));
-        tests.push(format!("k.{} = {value} COLLATE {}", quote(&column.name), part.collation));
+        tests.push(format!("\"#k\".{} = {value} COLLATE {}", quote(&column.name), part.collation));
     }
     let (table, tests) = (quote(&table.name), tests.join(" AND "));
     let writes = match has_condition {
-        true => format!("NOT EXISTS (SELECT 1 FROM {table} AS k WHERE {tests})"),
+        true => format!("NOT EXISTS (SELECT 1 FROM {table} AS \"#k\" WHERE {tests})"),
         false => "1".to_owned(),
     };
     // The limit keeps SQLite from computing a value again for the test.

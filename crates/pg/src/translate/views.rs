@@ -92,7 +92,7 @@ impl<'a> Translator<'a> {
             if let Origin::Irregular { indexed: true, index, .. } = &mut term.origin {
                 *index = view.and_then(|view| self.index_behind(view, &it.name));
             }
-            Column { term, name: it.name }
+            Column::new(it.name, term)
         };
         let exact = self.schema.stored.normaliser().exact_view(name);
         (

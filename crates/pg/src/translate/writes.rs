@@ -1,20 +1,25 @@
 //! `INSERT`, `UPDATE` and `DELETE`.
 
+use std::collections::HashSet;
+
 use meshrow_schema::{KeyPart, Table, quote};
 use sqlparser::ast::{
-    Assignment, AssignmentTarget, ConflictTarget, Delete, Expr, FromTable, Insert, ObjectName,
-    OnConflict, OnConflictAction, OnInsert, Query, SelectItem, SetExpr, Statement, TableFactor,
-    TableObject, TableWithJoins, Update, UpdateTableFromKind,
+    Assignment, AssignmentTarget, ConflictTarget, Delete, Expr, FromTable, Ident, Insert,
+    ObjectName, OnConflict, OnConflictAction, OnInsert, Query, SelectItem, SetExpr, Statement,
+    TableFactor, TableObject, TableWithJoins, Update, UpdateTableFromKind,
 };
 
 use super::casts::{Context, as_sqlite_value, rounded};
 use super::padding::Padding;
-use super::sources::{Scope, column_kind, column_type};
+use super::sources::{Relation, Scope, column_kind, column_type};
 use super::spellings::OldKey;
 use super::term::{Kind, Term};
 use super::upserts::{holding_once, without_repeats};
-use super::{Result, Translator, folded, parser, refuse_any, rejected, unqualified, unsupported};
+use super::{
+    Result, Stop, Translator, folded, parser, refuse_any, rejected, unqualified, unsupported,
+};
 use crate::error::state;
+use crate::names;
 use crate::types::{Field, Type};
 
 /// A column that is given a value.
@@ -42,10 +47,17 @@ impl<'t> Target<'t> {
 
     fn named(table: &'t Table, name: &ObjectName) -> Result<Self> {
         let name = unqualified(name, "")?;
-        match table.column(&name) {
-            Some(column) => Ok(Self::of(column)),
-            None => rejected("42703", format!("table {} has no column named {name}", table.name)),
-        }
+        let column = names::column_called(table, &name);
+        column.map(Self::of).ok_or_else(|| Stop::NotPostgres(names::no_column(table, &name)))
+    }
+}
+
+/// SQLite would take one of a column's two values.
+fn check_distinct(targets: &[Target], state: &'static str) -> Result<()> {
+    let mut seen = HashSet::new();
+    match targets.iter().find(|it| !seen.insert(it.column.id)) {
+        Some(it) => rejected(state, format!("column \"{}\" is given two values", it.column.name)),
+        None => Ok(()),
     }
 }
 
@@ -84,21 +96,24 @@ impl<'a> Translator<'a> {
         self.check_found(name)?;
         let name = unqualified(name, "public")?;
         let catalog = &self.schema.catalog;
-        let Some(table) = catalog.table(&name) else {
-            return match catalog.views.iter().any(|it| it.name.eq_ignore_ascii_case(&name)) {
+        let Some(table) = names::table_called(catalog, &name) else {
+            return match names::view_called(catalog, &name).is_some() {
                 true => unsupported(format_args!("writing to the view {name}")),
                 false if name == "only" => unsupported("ONLY"),
-                false => rejected("42P01", format!("no such table: {name}")),
+                false => Err(Stop::NotPostgres(names::no_table(catalog, &name))),
             };
         };
         self.writes = Some(table.name.clone());
         let columns = self.table_columns(table, &quote(&table.name));
-        Ok((table, Scope::named(alias.unwrap_or(name), columns)))
+        let (is_in_schema, name) = (alias.is_none(), alias.unwrap_or(name));
+        Ok((table, Scope::of_relation(Relation { name, columns, is_in_schema, key: Vec::new() })))
     }
 
     fn written_source(&mut self, source: &TableWithJoins) -> Result<(&'a Table, Scope)> {
         match &source.relation {
-            TableFactor::Table { name, alias, args: None, .. } if source.joins.is_empty() => {
+            TableFactor::Table { name, alias, args: None, .. }
+                if source.joins.is_empty() && alias.iter().all(|it| it.columns.is_empty()) =>
+            {
                 self.written(name, alias.as_ref().map(|alias| folded(&alias.name)).transpose()?)
             }
             _ => unsupported("a write to anything but one table"),
@@ -185,6 +200,7 @@ impl<'a> Translator<'a> {
         let (table, scope) = self.written(name, alias)?;
         let listed = insert.columns.iter().map(|name| Target::named(table, name));
         let mut targets = listed.collect::<Result<Vec<_>>>()?;
+        check_distinct(&targets, "42701")?;
         let listed_rows = insert.source.as_deref().and_then(plain_rows);
         let has_several =
             listed_rows.as_ref().is_none_or(|rows| rows.len() + self.more_rows.len() > 1);
@@ -321,11 +337,17 @@ impl<'a> Translator<'a> {
     ) -> Result<String> {
         let target = match &conflict.conflict_target {
             Some(ConflictTarget::Columns { columns, predicate: None }) => {
-                let names = columns.iter().map(|name| folded(name).map(|name| quote(&name)));
-                format!("({})", names.collect::<Result<Vec<_>>>()?.join(", "))
+                let column = |name: &Ident| {
+                    Target::named(table, &vec![name.clone()].into())
+                        .map(|it| quote(&it.column.name))
+                };
+                format!("({})", columns.iter().map(column).collect::<Result<Vec<_>>>()?.join(", "))
             }
             Some(ConflictTarget::OnConstraint(name))
-                if unqualified(name, "")?.eq_ignore_ascii_case(&format!("{}_pkey", table.name)) =>
+                if unqualified(name, "")?.strip_suffix("_pkey").is_some_and(|name| {
+                    names::table_called(&self.schema.catalog, name)
+                        .is_some_and(|it| it.id == table.id)
+                }) =>
             {
                 String::new()
             }
@@ -335,8 +357,17 @@ impl<'a> Translator<'a> {
         let OnConflictAction::DoUpdate(update) = &conflict.action else {
             return Ok(format!(" ON CONFLICT {target} DO NOTHING"));
         };
-        let excluded = ("excluded".to_owned(), self.table_columns(table, "excluded"));
-        self.scopes.push(Scope { tables: vec![excluded], ..Scope::default() });
+        if conflict.conflict_target.is_none() {
+            return rejected(state::SYNTAX, "ON CONFLICT DO UPDATE needs the key's columns");
+        }
+        refuse_any(&[(table.name.eq_ignore_ascii_case("excluded"), "DO UPDATE of this table")])?;
+        // A bare name could be either row's, so it is ambiguous.
+        let mut both = Scope::named("excluded".to_owned(), self.table_columns(table, "excluded"));
+        both.columns.extend_from_within(..);
+        if self.scopes.iter().flat_map(|it| &it.tables).any(|it| it.name == "excluded") {
+            return rejected("42712", "table name \"excluded\" specified more than once");
+        }
+        self.scopes.push(both);
         let queries = self.counts.queries;
         let set = self.assignments(table, &update.assignments)?;
         let condition = match update.selection.as_ref().filter(|_| has_several) {
@@ -350,7 +381,7 @@ impl<'a> Translator<'a> {
     }
 
     fn assignments(&mut self, table: &Table, assignments: &[Assignment]) -> Result<String> {
-        let mut list = Vec::new();
+        let (mut list, mut targets) = (Vec::new(), Vec::new());
         for Assignment { target, value } in assignments {
             let (names, values) = match (target, value) {
                 (AssignmentTarget::ColumnName(name), _) => {
@@ -373,9 +404,10 @@ impl<'a> Translator<'a> {
                     quote(&target.column.name),
                     self.stored_value(value, &target)?
                 ));
+                targets.push(target);
             }
         }
-        Ok(list.join(", "))
+        check_distinct(&targets, state::SYNTAX).map(|()| list.join(", "))
     }
 
     pub(super) fn update(&mut self, update: &Update) -> Result<(String, Vec<Field>)> {
@@ -428,7 +460,7 @@ impl<'a> Translator<'a> {
     /// Brings the written table and the others into view, and gives the list of the others.
     fn enter(&mut self, mut scope: Scope, others: &[TableWithJoins]) -> Result<String> {
         let (list, more) = self.from(others)?;
-        scope.extend(more);
+        scope.extend(more)?;
         self.scopes.push(scope);
         Ok(list)
     }

@@ -8,11 +8,11 @@ use std::time::{Duration, Instant};
 use meshrow_api::ApiError;
 use meshrow_core::rows::Value;
 use meshrow_schema::{Catalog, Table, quote};
+pub use meshrow_store::budget::cpu_time;
 use meshrow_store::{Lease, MemberRow, ReadKind, Readers, Schema, bound, budget, owned};
 use parking_lot::Mutex;
 use rusqlite::limits::Limit;
 use rusqlite::{Connection, Row};
-use rustix::time::{ClockId, clock_gettime};
 
 use crate::error::{Result, Stop, storage};
 
@@ -38,11 +38,6 @@ pub struct View {
     limit: Arc<AtomicU64>,
     /// Present while a snapshot is open.
     lease: Arc<Mutex<Option<Lease>>>,
-}
-
-/// The CPU time that this thread has used.
-pub fn cpu_time() -> Duration {
-    Duration::try_from(clock_gettime(ClockId::ThreadCPUTime)).unwrap_or_default()
 }
 
 /// Reading a `zeroblob` allocates it where SQLite cannot be refused.

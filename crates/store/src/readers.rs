@@ -212,19 +212,23 @@ impl Readers {
         self.0.drain.is_closed()
     }
 
-    /// Like [`query_again`](Self::query_again), on a thread that others need. It also gives up with
-    /// [`Code::Timeout`] at a value so large that one function call could hold the thread.
+    /// Like [`query_again`](Self::query_again), on a thread that others need. It gives up with
+    /// [`Code::Timeout`] after this much `work`, or at a value so large that one function call could
+    /// hold the thread. If it finishes, it says whether it kept within that work.
     pub fn query_briefly(
         &self,
         (statement, made_for): (&Statement, Option<&Schema>),
-        deadline: Instant,
+        work: Duration,
         sink: &mut dyn RowSink,
-    ) -> Result<(), ApiError> {
+    ) -> Result<bool, ApiError> {
+        /// The work runs out long before this time does.
+        const AMPLE: Duration = Duration::from_secs(60);
         self.borrow(|sandbox, conn, schema| {
-            let mut visit = sandbox.enter(conn, deadline, None)?;
-            // The deadline comes long before the turn's end.
-            visit.take_turn(Turn::new(Duration::from_secs(60), Box::new(|| 0)));
-            run(&mut visit, schema, statement, made_for, sink)
+            let mut visit = sandbox.enter(conn, Instant::now() + AMPLE, None)?;
+            visit.take_turn(Turn::new(AMPLE, Box::new(|| 0)));
+            visit.limit_work(work);
+            run(&mut visit, schema, statement, made_for, sink)?;
+            Ok(!visit.has_passed_work_limit())
         })
         .map_err(ApiError::from)
     }

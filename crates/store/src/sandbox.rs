@@ -18,7 +18,7 @@ use rusqlite::functions::FunctionFlags;
 use rusqlite::hooks::{AuthAction, AuthContext, Authorization};
 use rusqlite::limits::Limit;
 
-use crate::budget;
+use crate::budget::{self, Quota};
 use crate::prepared::{Prepared, Run};
 use crate::turn::{self, Turn};
 use crate::{
@@ -74,6 +74,7 @@ struct Watch {
     deadline: Option<Instant>,
     interrupt: Option<Interrupt>,
     turn: Option<Turn>,
+    quota: Option<Quota>,
     facts: Facts,
     /// Says more than the error that SQLite makes of it.
     failure: Option<Error>,
@@ -186,6 +187,16 @@ impl Visit<'_> {
     /// From here on, statements that outlast `turn` fail with [`Error::Slow`].
     pub fn take_turn(&mut self, turn: Turn) {
         self.sandbox.watch.lock().turn = Some(turn);
+    }
+
+    /// From here on, statements time out once they have done this much work.
+    pub fn limit_work(&mut self, limit: Duration) {
+        self.sandbox.watch.lock().quota = Some(Quota::begin(limit));
+    }
+
+    /// A statement can finish past that limit, since some steps cannot be cut short.
+    pub fn has_passed_work_limit(&self) -> bool {
+        self.sandbox.watch.lock().quota.as_mut().is_some_and(|it| it.is_spent(Duration::ZERO))
     }
 
     /// Whether SQLite has given up the whole transaction, as it does for `OR ROLLBACK`.
@@ -396,7 +407,7 @@ impl Watch {
             return Err(Error::Client(refusal));
         }
         let now = Instant::now();
-        if now + stall > deadline {
+        if now + stall > deadline || self.quota.as_mut().is_some_and(|it| it.is_spent(stall)) {
             return Err(Error::Client(timed_out()));
         }
         if self.turn.as_mut().is_some_and(|turn| turn.is_over(now)) {

@@ -1,10 +1,13 @@
-//! Connections that move between the threads that serve clients.
+//! Which threads serve clients' connections and queries.
 
 use std::fs;
+use std::io::Write;
+use std::net::TcpStream;
 
+use rustix::process::{Signal, kill_process};
 use serde_json::json;
 
-use crate::harness::{Http, ITEMS};
+use crate::harness::{Http, ITEMS, eventually, numbers};
 use crate::process::Process;
 
 #[tokio::test]
@@ -32,4 +35,35 @@ async fn connections_that_move_to_the_writers_threads_and_back_miss_no_request()
     let mut names = threads.flat_map(|thread| fs::read_to_string(thread.path().join("comm")));
     assert!(names.any(|name| name == "writing clients\n"));
     assert!(node.terminate().success());
+}
+
+#[test]
+fn a_quick_query_that_loses_its_core_does_not_queue_behind_slow_ones() {
+    let dir = tempfile::tempdir().unwrap();
+    let node = Process::start(dir.path(), &["--memory-mb=256"]);
+    node.http.await_health();
+    let count = |to| format!("{} SELECT max(i) FROM n", numbers(to));
+    let (quick, slow, endless) = (count(200), count(200_000), json!(count(1 << 40)).to_string());
+    (0..300).for_each(|_| drop(node.http.rows(&quick)));
+    let start_report = |_| {
+        let mut stream = TcpStream::connect(node.http.url.trim_start_matches("http://")).unwrap();
+        let head = "POST /v1/queries?timeout=600 HTTP/1.1\r\nHost: localhost";
+        let kind = "Content-Type: application/json";
+        write!(stream, "{head}\r\n{kind}\r\nContent-Length: {}\r\n\r\n{endless}", endless.len())
+            .unwrap();
+        stream
+    };
+    let _reports: Vec<_> = (0..8).map(start_report).collect();
+    eventually("slow queries have every thread", || node.http.query("", &slow).status == 429);
+    std::thread::scope(|scope| {
+        let (http, quick) = (&node.http, &quick);
+        let reads =
+            scope.spawn(|| (0..300).for_each(|_| assert_eq!(http.rows(quick), json!([[200]]))));
+        while !reads.is_finished() {
+            for (signal, micros) in [(Signal::STOP, 3000), (Signal::CONT, 300)] {
+                kill_process(node.pid(), signal).unwrap();
+                std::thread::sleep(std::time::Duration::from_micros(micros));
+            }
+        }
+    });
 }

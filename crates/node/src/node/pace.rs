@@ -7,8 +7,8 @@ const SLOTS: usize = 4096;
 const CREDIT: u64 = 0xff;
 /// The credit that a query needs to run inline.
 const ENOUGH: u64 = 4;
-/// What a slow run costs. Any run may look slow because its thread lost the core, and sending a
-/// busy query to other threads for that would make the machine busier still.
+/// What a slow run costs. Any run may be slow because its pages were cold, and sending a busy
+/// query to other threads for that would make the machine busier still.
 const PENALTY: u64 = 32;
 
 /// A lossy table: a collision or a race only sends a query the slower way, or tries it the quick way.
@@ -17,13 +17,6 @@ pub(super) struct Pace(Box<[AtomicU64]>);
 /// A query's text without its literals.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) struct Shape(u64);
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(super) enum Known {
-    Quick,
-    Slow,
-    Unseen,
-}
 
 impl Shape {
     pub fn of(sql: &str) -> Self {
@@ -59,12 +52,8 @@ impl Pace {
         (entry & !CREDIT == shape.0).then_some(entry & CREDIT)
     }
 
-    pub fn known(&self, shape: Shape) -> Known {
-        match self.credit(shape) {
-            Some(ENOUGH..) => Known::Quick,
-            Some(_) => Known::Slow,
-            None => Known::Unseen,
-        }
+    pub fn is_quick(&self, shape: Shape) -> bool {
+        self.credit(shape) >= Some(ENOUGH)
     }
 
     pub fn record(&self, shape: Shape, quick: bool) {
@@ -93,15 +82,15 @@ mod tests {
     #[test]
     fn a_slow_run_must_be_made_up_for_by_several_quick_ones() {
         let (pace, shape) = (Pace::default(), Shape::of("SELECT 1"));
-        assert_eq!(pace.known(shape), Known::Unseen);
+        assert!(!pace.is_quick(shape));
         pace.record(shape, true);
-        assert_eq!(pace.known(shape), Known::Quick);
+        assert!(pace.is_quick(shape));
         pace.record(shape, false);
         for _ in 0..ENOUGH {
-            assert_eq!(pace.known(shape), Known::Slow);
+            assert!(!pace.is_quick(shape));
             pace.record(shape, true);
         }
-        assert_eq!(pace.known(shape), Known::Quick);
+        assert!(pace.is_quick(shape));
     }
 
     #[test]
@@ -109,8 +98,8 @@ mod tests {
         let (pace, shape) = (Pace::default(), Shape::of("SELECT 1"));
         (0..1000).for_each(|_| pace.record(shape, true));
         pace.record(shape, false);
-        assert_eq!(pace.known(shape), Known::Quick);
+        assert!(pace.is_quick(shape));
         (0..7).for_each(|_| pace.record(shape, false));
-        assert_eq!(pace.known(shape), Known::Slow);
+        assert!(!pace.is_quick(shape));
     }
 }

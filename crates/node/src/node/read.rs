@@ -10,15 +10,15 @@ use meshrow_store::{Readers, RowSink, Schema, Spool, budget, clock, timed_out};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::timeout;
 
-use super::pace::{Known, Pace, Shape};
+use super::pace::{Pace, Shape};
 use super::{Node, allowed, is_large, unblock};
 
 const RUN_TIME: Duration = Duration::from_secs(60);
 /// How long after its deadline a query is given up on, if it has not stopped by itself.
 const OVERTIME: Duration = Duration::from_millis(50);
 const TOKEN_WAIT: Duration = Duration::from_secs(10);
-/// How long a query may hold a thread that other clients need. Past it, the query starts over.
-const INLINE_TIME: Duration = Duration::from_millis(1);
+/// The work that a query may do on a thread that other clients need. Past it, the query starts over.
+const INLINE_WORK: Duration = Duration::from_millis(1);
 /// A longer statement takes too long just to parse.
 const INLINE_SQL_BYTES: usize = 8 << 10;
 /// Queries on threads of their own at one time.
@@ -55,13 +55,13 @@ impl Default for Reads {
 }
 
 impl Reads {
-    fn runs_inline(&self, shape: Shape, readers: &Readers) -> bool {
-        match self.pace.known(shape) {
-            Known::Quick => true,
-            Known::Slow => false,
-            // A new quick query must not wait with the slow ones, for a thread or a checkpoint.
-            Known::Unseen => self.threads.available_permits() == 0 || readers.is_draining(),
-        }
+    /// Whether a query should run on the caller's thread, where it has given up `tries` times.
+    fn runs_inline(&self, is_quick: bool, tries: u8, readers: &Readers) -> bool {
+        // A query that was misjudged must not wait with the slow ones, for a thread or a checkpoint.
+        // So before any such wait it gets one more try.
+        let would_wait = || self.threads.available_permits() == 0 || readers.is_draining();
+        let earned = u8::from(is_quick);
+        tries < earned || tries == earned && would_wait()
     }
 
     async fn thread(&self) -> Result<OwnedSemaphorePermit, ApiError> {
@@ -103,15 +103,18 @@ impl Node {
         let shape = Shape::of(&statement.sql);
         let is_small =
             statement.sql.len() <= INLINE_SQL_BYTES && !is_large([statement.size()].into_iter());
-        if is_small && reads.runs_inline(shape, &readers) {
-            let (mut sink, deadline) = (new_sink(readers.spool()), Instant::now() + INLINE_TIME);
+        let (is_quick, mut tries) = (reads.pace.is_quick(shape), 0);
+        while is_small && reads.runs_inline(is_quick, tries, &readers) {
+            let (mut sink, query) =
+                (new_sink(readers.spool()), (&statement, made_for.map(Arc::as_ref)));
             let _clock = clock::stop(options.time);
-            let outcome =
-                readers.query_briefly((&statement, made_for.map(Arc::as_ref)), deadline, &mut sink);
-            reads.pace.record(shape, Instant::now() < deadline);
-            if !outcome.as_ref().is_err_and(|error| error.code == Code::Timeout) {
-                return outcome.map(|()| sink);
+            let outcome = readers.query_briefly(query, INLINE_WORK, &mut sink);
+            let gave_up = outcome.as_ref().is_err_and(|error| error.code == Code::Timeout);
+            reads.pace.record(shape, !gave_up && !matches!(outcome, Ok(false)));
+            if !gave_up {
+                return outcome.map(|_| sink);
             }
+            tries += 1;
         }
         // The rarer paths are boxed, so that the usual one has little to set up and copy.
         let query = Arc::new((statement, made_for.cloned()));
@@ -130,10 +133,11 @@ impl Node {
             let (node, query, began) = (self.clone(), query.clone(), Instant::now());
             let (mut sink, now) = (new_sink(), options.time);
             let read = self.read_aside(Some(time), move |readers, deadline, cancel| {
-                let (started, query) = (Instant::now(), (&query.0, query.1.as_deref()));
+                let (mut quota, query) =
+                    (budget::Quota::begin(INLINE_WORK / 2), (&query.0, query.1.as_deref()));
                 let _clock = clock::stop(now);
                 let outcome = readers.query_again(stops, query, deadline, Some(cancel), &mut sink);
-                node.0.reads.pace.record(shape, started.elapsed() < INLINE_TIME / 2);
+                node.0.reads.pace.record(shape, !quota.is_spent(Duration::ZERO));
                 outcome.map(|()| sink)
             });
             match read.await {

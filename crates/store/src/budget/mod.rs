@@ -12,6 +12,7 @@ mod overtime;
 mod statement;
 mod temporary;
 mod tidy;
+mod work;
 
 pub use self::descriptors::{check_files, socket_ceiling};
 pub(crate) use self::disk::Appetite;
@@ -33,3 +34,4 @@ pub(crate) use self::statement::{forget, is_confined, may_allocate, may_descend,
 pub(crate) use self::temporary::limit_temporary_files;
 pub(crate) use self::tidy::Idle;
 pub use self::tidy::keep_tidy;
+pub use self::work::{Quota, cpu_time};

@@ -32,7 +32,13 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} holds writes that the fleet lacks. Replay or discard them."
       - alert: MeshrowContentsDiverged
-        expr: increase(meshrow_rows_mended_total[1h]) > 0 or meshrow_warnings > 0
+        expr: increase(meshrow_rows_mended_total[1h]) > 0 or meshrow_diverged == 1
         labels: { severity: ticket }
         annotations:
-          summary: "{{ $labels.instance }} mended rows or has a warning. See its status, and check its disk."
+          summary: "{{ $labels.instance }} has had other rows than its peers. See its status, and check its disk and memory."
+      - alert: MeshrowWarning
+        expr: count(meshrow_warnings > 0) > 0
+        for: 5m
+        labels: { severity: ticket }
+        annotations:
+          summary: "{{ $value }} nodes have a warning. Their status says what to do."

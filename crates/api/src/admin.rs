@@ -25,12 +25,19 @@ pub enum State {
     Ready,
     /// Serving from an intact directory, though no peer has answered.
     Alone,
-    /// Serving reads only, until its disk takes writes again.
+    /// Serving reads only, until its disk takes writes again or the voters decide on its schema change.
     ReadOnly,
+    /// Its engine or its writer has stopped making progress, or it has run out of memory.
+    Stalled,
     Stopping,
 }
 
 impl State {
+    /// Whether clients should use the node. `GET /v1/health` gives 200 in just these states.
+    pub fn is_healthy(self) -> bool {
+        matches!(self, Self::Ready | Self::Alone)
+    }
+
     /// The name used in JSON.
     pub fn name(self) -> &'static str {
         match self {
@@ -39,6 +46,7 @@ impl State {
             Self::Ready => "ready",
             Self::Alone => "alone",
             Self::ReadOnly => "read_only",
+            Self::Stalled => "stalled",
             Self::Stopping => "stopping",
         }
     }
@@ -95,11 +103,23 @@ pub struct Status {
     pub snapshot: Option<Snapshot>,
     /// What needs an operator, though the node may go on answering.
     pub warnings: Vec<String>,
+    /// Whether one of those says that its rows differ from its peers', or did until they were mended.
+    pub diverged: bool,
     pub peers: Vec<Peer>,
     pub regions: Vec<Region>,
     /// The last ten minutes, oldest first, leaving out windows in which nothing arrived.
     pub lag: Vec<Lag>,
     pub counters: Counters,
+}
+
+impl Status {
+    /// Whether peers' writes may be failing to arrive. [`lag`](Self::lag) then says little, since it
+    /// counts only those that have arrived.
+    pub fn is_stale(&self) -> bool {
+        /// Twice what a healthy node shows.
+        const STALE_SECONDS: f64 = 5.0;
+        !self.peers.is_empty() && self.stale_seconds.is_none_or(|stale| stale > STALE_SECONDS)
+    }
 }
 
 /// A node's part in carrying its region's writes. It moves to another node every 15 minutes.
@@ -135,19 +155,23 @@ pub struct Peer {
     /// Its HTTP URL.
     pub http: String,
     pub alive: bool,
-    /// Transactions that it knew of and lacked, when it last reported.
+    /// Transactions that it knew of and lacked, when it last reported. Once a report is overdue, this
+    /// adds all that the answering node has committed since.
     pub behind: u64,
 }
 
 impl Peer {
+    /// More transactions than a busy fleet has on the way at any moment.
+    pub const BEHIND: u64 = 2_000;
+
     /// Its name, or its address while it is not a member.
     pub fn label(&self) -> &str {
         if self.name.is_empty() { &self.address } else { &self.name }
     }
 
-    /// Whether it lacks more than a busy fleet has on the way at any moment.
+    /// Whether it is up, and lacks more than [`BEHIND`](Self::BEHIND).
     pub fn is_behind(&self) -> bool {
-        self.alive && self.behind > 2_000
+        self.alive && self.behind > Self::BEHIND
     }
 }
 
@@ -158,7 +182,7 @@ pub struct Region {
     pub name: String,
     pub nodes: u64,
     pub up: u64,
-    /// The latest mean lag of its writes to this node.
+    /// The latest mean lag of its writes to this node. `None` while none of its nodes can be reached.
     pub lag_ms: Option<f64>,
 }
 

@@ -49,9 +49,11 @@ fn describe(status: &Status) -> Vec<(&'static str, String)> {
     let troubled = status.regions.iter().filter(|it| it.up < it.nodes);
     let troubled: Vec<_> =
         troubled.map(|it| format!("{} ({} of {} up)", it.name, it.up, it.nodes)).collect();
-    let lag = status.lag.last().map_or("no other node's write has arrived lately".into(), |lag| {
-        format!("p50 {} ms, p99 {} ms, {}", lag.p50_ms, lag.p99_ms, ago(lag.at))
-    });
+    let lag = match status.lag.last() {
+        _ if status.is_stale() => "unknown, since other nodes' writes may not be arriving".into(),
+        Some(lag) => format!("p50 {} ms, p99 {} ms, {}", lag.p50_ms, lag.p99_ms, ago(lag.at)),
+        None => "no other node's write has arrived lately".into(),
+    };
     let relay = match status.relay {
         Some(Relay::Main) => "its region's main relay",
         Some(Relay::Spare) => "a spare relay of its region",

@@ -77,8 +77,9 @@ impl Gate {
         self.joined_at.is_some_and(|at| at.elapsed() < SEATING)
     }
 
-    pub fn has_just_started(&self) -> bool {
-        !self.alone && self.ready_at.is_some_and(|at| at.elapsed() < RECOVERY)
+    /// How much longer health waits for a voter that has just started to recover its votes.
+    pub fn left_for_recovery(&self) -> Option<Duration> {
+        RECOVERY.checked_sub(self.ready_at?.elapsed())
     }
 
     pub fn set_damage(&mut self, damage: Option<String>) {

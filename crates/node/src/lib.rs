@@ -5,6 +5,7 @@
 //! interface goes through one [`Node`] handle, which holds the gate and the limits.
 
 mod access;
+mod backlogs;
 mod budget;
 mod clock;
 mod config;

@@ -8,7 +8,6 @@ use std::sync::LazyLock;
 use std::thread;
 use std::time::{Duration, Instant};
 
-use meshrow_api::{ApiError, Code};
 use meshrow_store::budget;
 use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
@@ -76,8 +75,8 @@ pub(crate) async fn take_pulse(engine: Link) {
 }
 
 /// Fails if the node has stopped replicating or serving.
-pub(crate) async fn check() -> Result<(), ApiError> {
-    judge(PULSE.subscribe()).await.map_err(|why| ApiError::new(Code::NotReady, why))
+pub(crate) async fn check() -> Result<(), String> {
+    judge(PULSE.subscribe()).await
 }
 
 async fn judge(mut pulses: watch::Receiver<Pulse>) -> Result<(), String> {
@@ -87,11 +86,11 @@ async fn judge(mut pulses: watch::Receiver<Pulse>) -> Result<(), String> {
     let pulse = *pulses.borrow();
     match pulse.short_since.map(|since| since.elapsed()) {
         _ if !is_fresh(&pulse) => Err(format!(
-            "this node is not replicating: its engine has been stalled for {:.0?}",
+            "it is not replicating, since its engine has been stalled for {:.0?}",
             pulse.answered.elapsed()
         )),
         Some(time) if time >= SHORTAGE_TIME => {
-            Err(format!("this node has refused all requests for {time:.0?}, for lack of memory"))
+            Err(format!("it has refused all requests for {time:.0?}, for lack of memory"))
         }
         _ => Ok(()),
     }

@@ -130,6 +130,11 @@ impl Inbox {
         self.admitted.is_ended(origin) || head.is_some_and(|txn| self.admitted.is_frozen(txn))
     }
 
+    /// How many transactions the writer was given and has yet to commit.
+    pub fn count_with_writer(&self) -> usize {
+        self.with_writer.len()
+    }
+
     /// Bytes that wait for other transactions or for the writer.
     pub fn backlog_bytes(&self) -> usize {
         self.waiting_bytes + self.writer_bytes

@@ -138,9 +138,10 @@ impl Repair {
         matches!(self.snapshot, Snapshot::Running(_))
     }
 
-    /// The most transactions that any peer lately showed and this node still lacks.
+    /// The most transactions that any peer lately showed and this node has yet to commit.
     pub fn behind(&self, inbox: &Inbox) -> u64 {
-        self.views.values().map(|view| view.summary.lacked_by(inbox.admitted())).max().unwrap_or(0)
+        let lacked = self.views.values().map(|view| view.summary.lacked_by(inbox.admitted()));
+        lacked.max().unwrap_or(0).saturating_add(inbox.count_with_writer() as u64)
     }
 
     /// Whether a peer that answers clients lately showed that it lacks this transaction.

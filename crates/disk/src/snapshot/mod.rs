@@ -319,7 +319,7 @@ impl<'scope, 'env> Snapshots<'scope, 'env> {
     fn report(&mut self) {
         let mut stats = self.context.run.shared.stats.lock();
         let before = stats.catch_up.take();
-        stats.catch_up = self.transfer.progress(self.now()).map(|now| CatchUp::new(now, before));
+        stats.catch_up = self.transfer.progress(self.now()).map(|progress| CatchUp { progress });
         if let Some(catch_up) = stats.catch_up.filter(|catch_up| catch_up.is_under_way())
             && (self.reported_at.elapsed() >= REPORT_EVERY || catch_up.is_new_stage(before))
         {

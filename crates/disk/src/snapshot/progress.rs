@@ -6,23 +6,12 @@ use std::time::{Duration, Instant};
 
 use meshrow_core::transfer::Progress;
 
-/// About how many bytes a second an install gets through, when there is little to merge.
-const INSTALL_RATE: f64 = 250e6;
-
 #[derive(Clone, Copy, Debug)]
 pub struct CatchUp {
     pub progress: Progress,
-    /// When this stage began.
-    since: Instant,
 }
 
 impl CatchUp {
-    pub(super) fn new(progress: Progress, before: Option<Self>) -> Self {
-        let fresh = Self { progress, since: Instant::now() };
-        let same_stage = before.filter(|_| !fresh.is_new_stage(before));
-        same_stage.map_or(fresh, |before| Self { progress, ..before })
-    }
-
     pub(super) fn is_new_stage(&self, before: Option<Self>) -> bool {
         before.is_none_or(|before| discriminant(&before.progress) != discriminant(&self.progress))
     }
@@ -31,15 +20,12 @@ impl CatchUp {
         self.progress != Progress::Looking
     }
 
-    /// An estimate of the time until the snapshot is live.
+    /// An estimate of the time until all of the snapshot has come. The install is left out, since it
+    /// takes an instant or minutes by how much there is to merge.
     pub fn time_left(&self) -> Option<Duration> {
-        let install = |total| Duration::from_secs_f64(total as f64 / INSTALL_RATE);
         match self.progress {
-            Progress::Looking => None,
-            Progress::Fetching { total, left, .. } => {
-                Some(Duration::from_micros(left?) + install(total))
-            }
-            Progress::Installing { total } => install(total).checked_sub(self.since.elapsed()),
+            Progress::Fetching { left, .. } => left.map(Duration::from_micros),
+            Progress::Looking | Progress::Installing { .. } => None,
         }
     }
 }
@@ -77,7 +63,7 @@ impl fmt::Display for CatchUp {
             }
         }
         match self.time_left() {
-            Some(left) => write!(f, ", about {} s left", left.as_secs() + 1),
+            Some(left) => write!(f, ", about {} s left to fetch", left.as_secs() + 1),
             None => Ok(()),
         }
     }
@@ -104,5 +90,18 @@ impl fmt::Display for Phases {
         let (find, fetch) = (self.offered - self.began, self.whole - self.offered);
         let (all, install) = (self.began.elapsed(), self.whole.elapsed());
         write!(f, "{all:.1?}: {find:.1?} to find, {fetch:.1?} to fetch, {install:.1?} to install")
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_estimate_holds_no_guess_at_the_install() {
+        let (from, total) = ("127.0.0.1:7481".parse().unwrap(), 8_000_000_000);
+        let progress = Progress::Fetching { from, done: total - 1, total, left: Some(100_000) };
+        assert!(CatchUp { progress }.to_string().ends_with("about 1 s left to fetch"));
+        assert_eq!(CatchUp { progress: Progress::Installing { total } }.time_left(), None);
     }
 }

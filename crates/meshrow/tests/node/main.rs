@@ -49,3 +49,4 @@ mod stranded;
 mod strict;
 mod threads;
 mod unit;
+mod verdict;

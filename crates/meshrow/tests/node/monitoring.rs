@@ -5,7 +5,7 @@ use std::process::Command;
 use crate::harness::{Http, TestFleet, eventually};
 use crate::process::Process;
 
-fn metric(node: &Http, name: &str) -> f64 {
+pub fn metric(node: &Http, name: &str) -> f64 {
     let text = node.get("/metrics").body;
     let value = text.lines().find_map(|line| line.strip_prefix(name)?.strip_prefix(' '));
     value.unwrap_or_else(|| panic!("no {name} in {text}")).parse().unwrap()

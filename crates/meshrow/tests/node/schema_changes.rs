@@ -200,7 +200,7 @@ fn a_node_that_is_cut_off_during_its_vote_refuses_writes_and_then_fails_health()
     };
     let change = (0..10).find_map(cut_short).expect("every cut came after the answers");
     eventually("health gives the reason", || node.get("/v1/health").body.contains("schema change"));
-    node.get("/v1/health").refused(503, "not_ready", "schema change");
+    crate::verdict::assert_unhealthy(&node, "read_only", "schema change");
     assert!(node.status()["warnings"].to_string().contains("schema change"));
     assert_eq!(node.count(), 0);
     fleet.set_links(LinkSettings { delay_scale: Some(1.0), ..LinkSettings::default() }).unwrap();

@@ -23,6 +23,7 @@ use tokio::sync::oneshot;
 
 pub(crate) use self::link::{Input, Link};
 use self::mail::Mailbox;
+use crate::backlogs::Backlogs;
 use crate::clock::{self, Clock};
 use crate::gate::Gate;
 use crate::lag::LagMeter;
@@ -64,6 +65,7 @@ pub(crate) struct Running {
     pub member: MemberId,
     pub origin: OriginId,
     pub lag: LagMeter,
+    pub backlogs: Backlogs,
     pub run: Run,
     clock: Clock,
     next_clock_warning: Micros,
@@ -118,6 +120,7 @@ impl Running {
             self.engine.time_commit(at, txns);
             let timeline = self.engine.clocks().timeline();
             self.lag.record(timeline, at, txns, self.origin, self.engine.ledger());
+            self.backlogs.count(txns);
         }
         self.engine.handle(now, event);
     }
@@ -232,6 +235,7 @@ impl Host {
         if running.engine.deadline() <= now.steady {
             running.engine.tick(now);
             running.lag.roll(running.engine.clocks().wall(now.steady), running.engine.ledger());
+            running.backlogs.review(now.steady, running.engine.ledger());
             running.log_clock_warnings(now.steady);
             self.perform_all();
         }
@@ -339,6 +343,7 @@ impl Host {
             member,
             origin,
             lag: LagMeter::new(),
+            backlogs: Backlogs::default(),
             run,
             clock: self.clock.clone(),
             next_clock_warning: 0,

@@ -1,6 +1,6 @@
 //! `GET /metrics`, in Prometheus's text format.
 
-use meshrow_api::{State, Status};
+use meshrow_api::Status;
 use prometheus::{Counter, Gauge, Histogram, Registry, TextEncoder};
 
 pub(super) fn render(status: &Status, lag: Option<Histogram>) -> prometheus::Result<String> {
@@ -23,18 +23,22 @@ pub(super) fn render(status: &Status, lag: Option<Histogram>) -> prometheus::Res
 
 type Metric = (&'static str, &'static str, f64);
 
-fn gauges(status: &Status) -> [Metric; 17] {
+fn gauges(status: &Status) -> [Metric; 18] {
     let up = status.peers.iter().filter(|peer| peer.alive).count();
     let snapshot = status.snapshot.clone().unwrap_or_default();
-    let ready = matches!(status.state, State::Ready | State::Alone);
     [
-        ("ready", "1 if the node answers reads and takes writes", ready.into()),
+        ("ready", "1 if /v1/health gives 200", status.state.is_healthy().into()),
         (
             "stale_seconds",
             "Time since it last held all that most voters did",
             status.stale_seconds.unwrap_or(f64::INFINITY),
         ),
         ("warnings", "Conditions that need an operator", status.warnings.len() as f64),
+        (
+            "diverged",
+            "1 if its rows differ from its peers', or were mended",
+            status.diverged.into(),
+        ),
         ("peers_up", "Other nodes that answer", up as f64),
         ("peers_down", "Other nodes that do not answer", (status.peers.len() - up) as f64),
         (

@@ -17,7 +17,6 @@ use super::ndjson::Lines;
 use super::params::Params;
 use super::reply::{self, Failure, Reply, json};
 use super::{metrics, page};
-use crate::vitals;
 use crate::{Node, ReadOptions, WaitOptions, WriteOptions};
 
 #[derive(Clone)]
@@ -118,12 +117,7 @@ async fn schema(State(app): State<App>, uri: Uri) -> Reply {
 }
 
 async fn health(State(app): State<App>, uri: Uri) -> Reply {
-    vitals::check().await?;
-    app.node.await_votes().await;
-    match Params::any(&uri).seconds("max_stale")? {
-        Some(max_stale) => Ok(json(&app.node.health_within(max_stale).await?)),
-        None => Ok(json(&app.node.health()?)),
-    }
+    Ok(json(&app.node.health(Params::any(&uri).seconds("max_stale")?).await?))
 }
 
 async fn wait(State(app): State<App>, uri: Uri) -> Reply {
@@ -152,7 +146,7 @@ async fn status_page(State(app): State<App>) -> impl IntoResponse {
 }
 
 async fn metrics(State(app): State<App>) -> Reply {
-    let text = metrics::render(&app.node.status().await, app.node.lag_histogram().await);
+    let text = metrics::render(&app.node.status().await, app.node.lag_histogram());
     let text = text.map_err(|error| ApiError::new(Code::Internal, error))?;
     Ok(reply::with_type(prometheus::TEXT_FORMAT, text))
 }

@@ -90,13 +90,18 @@ impl Node {
 
     /// Gives a voter that has just started the time to recover its votes. An operator takes health to
     /// mean that the next may restart, and voters that have yet to recover cannot help each other.
-    pub(crate) async fn await_votes(&self) {
+    pub(super) async fn await_votes(&self) {
+        let Some(patience) = self.0.gate.borrow().left_for_recovery() else { return };
         let is_recovering = |running: &Running| running.engine.is_recovering_votes();
-        while self.0.gate.borrow().has_just_started()
-            && self.0.engine.inspect(is_recovering).await == Some(true)
-        {
-            tokio::time::sleep(Duration::from_millis(10)).await;
-        }
+        let recovered = async {
+            while !self.0.gate.borrow().is_alone()
+                && self.0.engine.inspect(is_recovering).await == Some(true)
+            {
+                tokio::time::sleep(Duration::from_millis(10)).await;
+            }
+        };
+        // It cannot recover them while too many voters are down, and is healthy all the same.
+        let _ = tokio::time::timeout(patience, recovered).await;
     }
 
     /// Gives a member that has just stopped the time to seem so. The engine then asks others for it.

@@ -14,6 +14,7 @@ mod status;
 mod stranded;
 mod throttle;
 mod undecided;
+mod verdict;
 mod verify;
 mod wait;
 mod write;
@@ -22,7 +23,7 @@ use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use meshrow_api::{ApiError, Code, Health};
+use meshrow_api::{ApiError, Code};
 use meshrow_core::ids::Address;
 use meshrow_disk::Disk;
 use meshrow_live::Live;
@@ -78,6 +79,7 @@ struct Shared {
     no_majority: parking_lot::Mutex<Option<(ApiError, Instant)>>,
     backing_up: Arc<tokio::sync::Mutex<()>>,
     audits: verify::Audits,
+    last_view: status::LastView,
     /// The warning about the last peer heard from another fleet or fork, and its time.
     estranged: parking_lot::Mutex<Option<(String, Instant)>>,
 }
@@ -110,6 +112,7 @@ impl Node {
             no_majority: parking_lot::Mutex::default(),
             backing_up: Arc::default(),
             audits: verify::Audits::default(),
+            last_view: status::LastView::default(),
             estranged: Default::default(),
         }))
     }
@@ -133,27 +136,6 @@ impl Node {
         let node = self.clone();
         let stopping = async move { node.stopping().await };
         self.0.threads.attend(stream, |stream| ticket.serve(stream, stopping, serve))
-    }
-
-    /// The node's state, or the reason that it does not answer.
-    pub fn health(&self) -> Result<Health, ApiError> {
-        self.admit(Gate::admits_writes)?;
-        // An operator takes health to mean that the fleet can now spare another node.
-        let has_just_joined = self.0.gate.borrow().has_just_joined();
-        if has_just_joined && self.0.disk.with_ledger(|ledger| ledger.has_empty_seats()) {
-            return Err(ApiError::new(
-                Code::NotReady,
-                "it has joined, and the fleet is seating its voters",
-            ));
-        }
-        match self.0.disk.stats().stuck.or_else(|| self.stalled_vote()) {
-            Some(cause) => Err(ApiError::new(Code::NotReady, cause)),
-            None => {
-                // Both sides of a fork go on serving, so it is a reason and not a failure.
-                let health = self.0.gate.borrow().health();
-                Ok(Health { reason: self.estranged_warning().or(health.reason), ..health })
-            }
-        }
     }
 
     /// Resolves once the node has begun to shut down.
@@ -223,26 +205,6 @@ impl Node {
         let readers = self.0.readers.read().clone();
         self.admit(|gate| gate.admits_reads() && !readers.is_withdrawn())?;
         Ok(readers)
-    }
-
-    fn not_ready(&self) -> ApiError {
-        let reason = self.described_health().reason.unwrap_or_else(|| "try again".into());
-        ApiError::new(Code::NotReady, format!("this node is not ready: {reason}"))
-    }
-
-    /// The gate's view, with any refusal by a peer or snapshot under way that explains it.
-    fn described_health(&self) -> Health {
-        let mut health = self.0.gate.borrow().health();
-        if let (Some(reason), Some(refusal)) = (&mut health.reason, self.0.transport.refusal()) {
-            *reason = format!("{reason} ({refusal})");
-        }
-        if let Some(reason) = &mut health.reason {
-            let disk = self.0.disk.stats();
-            for detail in disk.catch_up.iter().map(ToString::to_string).chain(disk.snapshot_error) {
-                *reason = format!("{reason}; {detail}");
-            }
-        }
-        health
     }
 }
 

@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, HashMap, HashSet};
 use std::hash::{DefaultHasher, Hash, Hasher};
+use std::time::{Duration, Instant};
 
 use meshrow_api::{ApiError, Counters, Member, Members, Peer, Region, Relay, Status};
 use meshrow_core::ids::{MemberId, SECOND};
@@ -13,20 +14,24 @@ use crate::host::Running;
 use crate::lag::LagMeter;
 use crate::usage::process_counters;
 
+/// How long status waits for the engine, before it makes do with what that last said.
+const ENGINE_PATIENCE: Duration = Duration::from_secs(3);
+
+/// What the engine last told status, and when.
+#[derive(Default)]
+pub(super) struct LastView(parking_lot::Mutex<Option<(Status, prometheus::Histogram, Instant)>>);
+
 impl Node {
     /// Works in every state. What only the engine knows is empty while there is none.
     pub async fn status(&self) -> Status {
-        let region = self.0.config.region.clone();
-        let has_grace = self.0.config.replaced_grace.is_some();
-        let fleet = self.0.engine.inspect(move |running| fleet_status(running, region, has_grace));
-        let fleet = fleet.await.unwrap_or_default();
-        let (config, health, disk) = (&self.0.config, self.described_health(), self.0.disk.stats());
+        let fleet = self.engine_view().await;
+        let (config, health, disk) = (&self.0.config, self.verdict().await, self.0.disk.stats());
         let links = self.0.transport.counters();
         Status {
             name: config.name.clone(),
             region: config.region.clone(),
             state: health.state,
-            reason: health.reason.or(disk.stuck),
+            reason: health.reason,
             version: env!("CARGO_PKG_VERSION").into(),
             db_path: self.0.disk.db_path().display().to_string(),
             pid: std::process::id(),
@@ -36,6 +41,7 @@ impl Node {
             stranded: disk.stranded,
             subscriptions: self.0.live.count() as u64,
             snapshot: disk.catch_up.map(Into::into),
+            diverged: disk.divergence.is_some() || disk.mended.is_some(),
             warnings: (self.estranged_warning().into_iter())
                 .chain(self.stalled_vote())
                 .chain(disk.divergence)
@@ -47,7 +53,7 @@ impl Node {
                 .chain(disk.uncomputable)
                 .chain(fleet.warnings)
                 .collect(),
-            backlog: fleet.backlog + disk.queued,
+            backlog: fleet.backlog.max(disk.queued),
             counters: Counters {
                 peer_bytes_in: links.bytes_in + links.datagram_bytes_in,
                 peer_bytes_out: links.bytes_out + links.datagram_bytes_out,
@@ -74,8 +80,35 @@ impl Node {
         }
     }
 
-    pub(crate) async fn lag_histogram(&self) -> Option<prometheus::Histogram> {
-        self.0.engine.inspect(|running| running.lag.histogram.clone()).await
+    async fn engine_view(&self) -> Status {
+        let region = self.0.config.region.clone();
+        let has_grace = self.0.config.replaced_grace.is_some();
+        let view = self.0.engine.inspect(move |running| {
+            (
+                fleet_status(running, region, has_grace),
+                running.lag.histogram.clone(),
+                Instant::now(),
+            )
+        });
+        let answer = tokio::time::timeout(ENGINE_PATIENCE, view).await;
+        let mut last = self.0.last_view.0.lock();
+        let is_current = answer.map(|view| *last = view).is_ok();
+        let Some((status, _, at)) = &*last else { return Status::default() };
+        let mut status = status.clone();
+        if !is_current {
+            let age = at.elapsed();
+            status.stale_seconds = status.stale_seconds.map(|stale| stale + age.as_secs_f64());
+            status.warnings.push(format!(
+                "this node's engine does not answer, so its view of the fleet is {} s old",
+                age.as_secs()
+            ));
+        }
+        status
+    }
+
+    /// That of the engine which last answered [`status`](Self::status).
+    pub(crate) fn lag_histogram(&self) -> Option<prometheus::Histogram> {
+        self.0.last_view.0.lock().as_ref().map(|(_, histogram, _)| histogram.clone())
     }
 
     pub async fn members(&self) -> Result<Members, ApiError> {
@@ -101,14 +134,20 @@ fn fleet_status(running: &Running, region: String, has_grace: bool) -> Status {
         Vec::from_iter(running.engine.awaits_proof().then(|| UNPROVEN.to_owned())),
     ]
     .concat();
-    let members: HashMap<_, _> = ledger.members().map(|(_, m)| (m.card.address, m)).collect();
-    let peers = status.peers.into_iter().map(|peer| Peer {
-        name: members.get(&peer.addr).map(|m| m.card.name.clone()).unwrap_or_default(),
-        http: members.get(&peer.addr).map(|m| m.card.http.clone()).unwrap_or_default(),
-        region: peer.region,
-        address: peer.addr.to_string(),
-        alive: peer.alive,
-        behind: members.get(&peer.addr).map_or(0, |m| m.report().behind),
+    let members: HashMap<_, _> = ledger.members().map(|it| (it.1.card.address, it)).collect();
+    // A node that is behind itself may only have yet to apply a peer's reports.
+    let is_current = status.behind <= Peer::BEHIND;
+    let unreported = |id| if is_current { running.backlogs.unreported(id) } else { 0 };
+    let peers = status.peers.into_iter().map(|peer| {
+        let member = members.get(&peer.addr);
+        Peer {
+            name: member.map(|(_, it)| it.card.name.clone()).unwrap_or_default(),
+            http: member.map(|(_, it)| it.card.http.clone()).unwrap_or_default(),
+            region: peer.region,
+            address: peer.addr.to_string(),
+            alive: peer.alive,
+            behind: member.map_or(0, |(id, it)| it.report().behind.saturating_add(unreported(*id))),
+        }
     });
     let mut peers: Vec<_> = peers.collect();
     peers.sort_by(|a, b| by_name(&a.name).cmp(&by_name(&b.name)));
@@ -204,7 +243,7 @@ fn regions(own: String, peers: &[Peer], lag: &LagMeter) -> Vec<Region> {
         (*nodes, *up) = (*nodes + 1, *up + u64::from(peer.alive));
     }
     let region = |(name, (nodes, up)): (String, _)| Region {
-        lag_ms: lag.mean_ms_from(&name),
+        lag_ms: lag.mean_ms_from(&name).filter(|_| up > 0),
         name,
         nodes,
         up,

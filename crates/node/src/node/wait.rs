@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use meshrow_api::words::count;
-use meshrow_api::{ApiError, Code, Health, Waited};
+use meshrow_api::{ApiError, Code, Waited};
 use meshrow_core::engine::Goal;
 use meshrow_core::token::Token;
 use meshrow_disk::Reading;
@@ -13,8 +13,6 @@ use tokio::sync::Semaphore;
 
 use super::status::by_name;
 use super::{Node, allowed};
-use crate::host::Running;
-use crate::vitals::STALL_TIME;
 
 const WAIT_TIME: Duration = Duration::from_secs(30);
 const MAX_WAITS: usize = 1024;
@@ -97,21 +95,6 @@ impl Node {
             }
         });
         mistake.map_or(Ok(()), |mistake| Err(ApiError::new(Code::BadRequest, mistake)))
-    }
-
-    /// Like [`health`](Self::health), but it also fails if the node is staler than `max_stale`.
-    pub async fn health_within(&self, max_stale: Duration) -> Result<Health, ApiError> {
-        let health = self.health()?;
-        let staleness = tokio::time::timeout(STALL_TIME, self.0.engine.inspect(Running::staleness));
-        let why = match staleness.await.map(Option::flatten) {
-            Ok(Some(stale)) if stale <= max_stale => return Ok(health),
-            Ok(Some(stale)) => format!("it is {stale:.1?} stale"),
-            Err(_) => "its engine is stalled".into(),
-            Ok(None) => {
-                "it has not caught up with a majority of the voters since it started".into()
-            }
-        };
-        Err(ApiError::new(Code::NotReady, format!("this node may lack recent writes: {why}")))
     }
 
     /// Call it before a client reads, for [`read_token`](Self::read_token).

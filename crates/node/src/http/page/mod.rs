@@ -46,7 +46,7 @@ pub(super) fn render(status: &Status) -> String {
 fn heading(status: &Status) -> Markup {
     let tone = match status.state {
         State::Ready => "good",
-        State::ReadOnly | State::Stopping => "bad",
+        State::ReadOnly | State::Stalled | State::Stopping => "bad",
         _ => "slow",
     };
     html! {
@@ -63,10 +63,17 @@ fn heading(status: &Status) -> Markup {
 
 fn figures(status: &Status) -> Markup {
     let up = 1 + status.peers.iter().filter(|peer| peer.alive).count();
-    let lag = status.lag.last().map_or("–".into(), |lag| format!("{} ms", lag.p99_ms));
+    let (lag_label, lag) = match (status.is_stale(), status.stale_seconds, status.lag.last()) {
+        (true, Some(stale), _) => ("lag".into(), format!("up to {}", span(stale as u64))),
+        (true, None, _) => ("lag".into(), "unknown".into()),
+        (false, _, Some(lag)) => {
+            (format!("p99 lag, {}", ago(lag.at)), format!("{} ms", lag.p99_ms))
+        }
+        (false, _, None) => ("p99 lag".into(), "–".into()),
+    };
     let figures = [
         ("nodes up", format!("{up} of {}", 1 + status.peers.len())),
-        ("latest p99 lag", lag),
+        (lag_label.as_str(), lag),
         ("backlog", status.backlog.to_string()),
         ("delete markers", status.markers.to_string()),
         (

@@ -1,0 +1,90 @@
+//! How far behind each peer is.
+//!
+//! A member says so in its reports. But its writer makes those, so one whose writer has stopped
+//! goes on answering pings, and its last report says that all is well. Once a report is overdue,
+//! everything that this node has committed since then counts against that member.
+
+use std::collections::BTreeMap;
+
+use meshrow_core::engine::report_period;
+use meshrow_core::ids::{MemberId, Micros};
+use meshrow_core::ledger::Ledger;
+use meshrow_core::txn::Txn;
+
+#[derive(Default)]
+pub(crate) struct Backlogs {
+    /// Transactions of rows that this node has committed, its own and peers'.
+    committed: u64,
+    members: BTreeMap<MemberId, Silence>,
+    next_review: Micros,
+}
+
+/// The time since a member's latest transaction.
+#[derive(Clone, Copy)]
+struct Silence {
+    last_heard: Micros,
+    committed_then: u64,
+    /// Since when there has been something to report. An idle fleet writes no reports.
+    owed_since: Option<Micros>,
+    is_overdue: bool,
+}
+
+impl Backlogs {
+    pub fn count(&mut self, txns: &[Txn]) {
+        self.committed += txns.iter().filter(|txn| txn.control().is_none()).count() as u64;
+    }
+
+    pub fn review(&mut self, now: Micros, ledger: &Ledger) {
+        if now >= self.next_review {
+            let period = report_period(ledger);
+            self.next_review = now + period / 3;
+            let heard = ledger.members().map(|(id, member)| (id, ledger.last_heard(member)));
+            self.note(now, period, heard);
+        }
+    }
+
+    fn note(
+        &mut self,
+        now: Micros,
+        period: Micros,
+        heard: impl IntoIterator<Item = (MemberId, Micros)>,
+    ) {
+        let committed_then = self.committed;
+        let update = |(id, last_heard)| {
+            let fresh = Silence { last_heard, committed_then, owed_since: None, is_overdue: false };
+            let known = self.members.get(&id).filter(|it| it.last_heard == last_heard);
+            let mut silence = known.copied().unwrap_or(fresh);
+            if silence.committed_then < self.committed {
+                silence.is_overdue = now > *silence.owed_since.get_or_insert(now) + 2 * period;
+            }
+            (id, silence)
+        };
+        self.members = heard.into_iter().map(update).collect();
+    }
+
+    /// The transactions that a member with an overdue report is not known to hold.
+    pub fn unreported(&self, member: MemberId) -> u64 {
+        let overdue = self.members.get(&member).filter(|silence| silence.is_overdue);
+        overdue.map_or(0, |silence| self.committed - silence.committed_then)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_a_member_that_owes_a_report_is_charged_with_what_came_since_its_last() {
+        let (mut backlogs, members) = (Backlogs::default(), [MemberId(1), MemberId(2)]);
+        let mut at = |now, committed, heard: [Micros; 2]| {
+            backlogs.committed = committed;
+            backlogs.note(now, 3, members.into_iter().zip(heard));
+            members.map(|member| backlogs.unreported(member))
+        };
+        assert_eq!(at(0, 10, [0, 0]), [0, 0]);
+        // A burst after a long calm finds both silent, and neither late.
+        assert_eq!(at(1000, 5010, [0, 0]), [0, 0]);
+        assert_eq!(at(1007, 9010, [1006, 0]), [0, 9000]);
+        assert_eq!(at(1008, 9010, [1006, 1008]), [0, 0]);
+    }
+}

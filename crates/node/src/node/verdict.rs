@@ -1,0 +1,84 @@
+//! The one verdict on a node, which health, status, the page and the metrics all give.
+
+use std::time::Duration;
+
+use meshrow_api::{ApiError, Code, Health, State};
+
+use super::Node;
+use crate::host::Running;
+use crate::vitals::{self, STALL_TIME};
+
+impl Node {
+    /// The node's state and its reason. It never waits long, even while the engine is stalled.
+    pub async fn verdict(&self) -> Health {
+        let stall = vitals::check().await.err();
+        let gate = self.gate_state();
+        let hindrance = match stall {
+            Some(cause) => Some((State::Stalled, cause)),
+            None if gate.state.is_healthy() => self.hindrance(),
+            None => return gate,
+        };
+        match hindrance {
+            Some((state, reason)) => Health { state, reason: Some(reason) },
+            // Both sides of a fork go on serving, so it is a reason and not a failure.
+            None => Health { reason: self.estranged_warning().or(gate.reason), ..gate },
+        }
+    }
+
+    /// The verdict if it is healthy and the node is no staler than `max_stale`, or else the reason.
+    pub async fn health(&self, max_stale: Option<Duration>) -> Result<Health, ApiError> {
+        self.await_votes().await;
+        let health = self.verdict().await;
+        if !health.state.is_healthy() {
+            return Err(refusal(health));
+        }
+        let Some(max_stale) = max_stale else { return Ok(health) };
+        let staleness = tokio::time::timeout(STALL_TIME, self.0.engine.inspect(Running::staleness));
+        let why = match staleness.await.map(Option::flatten) {
+            Ok(Some(stale)) if stale <= max_stale => return Ok(health),
+            Ok(Some(stale)) => format!("it is {stale:.1?} stale"),
+            Err(_) => "its engine is stalled".into(),
+            Ok(None) => {
+                "it has not caught up with a majority of the voters since it started".into()
+            }
+        };
+        Err(ApiError::new(Code::NotReady, format!("this node may lack recent writes: {why}")))
+    }
+
+    /// The error for a client that the gate does not let in.
+    pub(super) fn not_ready(&self) -> ApiError {
+        refusal(self.gate_state())
+    }
+
+    /// What is wrong with a node whose gate is open.
+    fn hindrance(&self) -> Option<(State, String)> {
+        // An operator takes health to mean that the fleet can now spare another node.
+        let has_just_joined = self.0.gate.borrow().has_just_joined();
+        if has_just_joined && self.0.disk.with_ledger(|ledger| ledger.has_empty_seats()) {
+            let reason = "it has joined, and the fleet is seating its voters";
+            return Some((State::Starting, reason.into()));
+        }
+        let stuck = self.0.disk.stats().stuck.map(|cause| (State::Stalled, cause));
+        stuck.or_else(|| self.stalled_vote().map(|cause| (State::ReadOnly, cause)))
+    }
+
+    /// The gate's view, with any refusal by a peer or snapshot under way that explains it.
+    fn gate_state(&self) -> Health {
+        let mut health = self.0.gate.borrow().health();
+        if let Some(reason) = &mut health.reason {
+            if let Some(refusal) = self.0.transport.refusal() {
+                *reason = format!("{reason} ({refusal})");
+            }
+            let disk = self.0.disk.stats();
+            for detail in disk.catch_up.iter().map(ToString::to_string).chain(disk.snapshot_error) {
+                *reason = format!("{reason}; {detail}");
+            }
+        }
+        health
+    }
+}
+
+fn refusal(health: Health) -> ApiError {
+    let reason = health.reason.unwrap_or_else(|| "try again".into());
+    ApiError::new(Code::NotReady, format!("this node is not ready: {reason}"))
+}

@@ -121,8 +121,12 @@ impl View {
         format!("{} {MARK} {}", sql[..word.offset].trim_end(), &sql[word.offset..])
     }
 
-    /// `tokens` are one `CREATE VIEW` statement of `source`.
-    pub(crate) fn has_mark(source: &str, tokens: &[Token]) -> bool {
+    /// The `CREATE VIEW` statement of `source` that has these tokens, on one line and with its mark.
+    pub(crate) fn rendered(source: &str, tokens: &[Token]) -> String {
+        if Self::has_mark(source, tokens) { Self::marked(&render(tokens)) } else { render(tokens) }
+    }
+
+    fn has_mark(source: &str, tokens: &[Token]) -> bool {
         let word = outermost(tokens).find(|(_, it)| it.is("AS"));
         word.is_some_and(|(_, word)| source[..word.offset].trim_end().ends_with(MARK))
     }

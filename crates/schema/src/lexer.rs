@@ -45,6 +45,11 @@ impl Token<'_> {
         self.offset + self.text.len()
     }
 
+    /// The name as PostgreSQL takes it: in lower case, unless it is in quotes.
+    pub(crate) fn folded(&self) -> String {
+        if self.kind == Kind::Word { self.text.to_ascii_lowercase() } else { self.unquoted() }
+    }
+
     /// The name or string without its quotes.
     pub fn unquoted(&self) -> String {
         if !matches!(self.kind, Kind::Quoted | Kind::String) {

@@ -4,7 +4,6 @@
 //! or receives later. [`apply`] runs a change on a node's database and keeps the [`Catalog`] in
 //! step. [`diff`] finds the DDL that takes a live catalog to what a schema file describes.
 
-mod capture;
 mod catalog;
 mod change;
 pub mod computed;
@@ -22,9 +21,8 @@ mod rules;
 mod scratch;
 mod sizes;
 mod syntax;
-mod wildcards;
+mod views;
 
-pub use capture::view_changed_by;
 pub use catalog::{Affinity, Catalog, Column, Generated, Index, KeyPart, Table, View};
 pub use change::{Change, apply};
 pub use diff::{Diff, DiffStep, diff, is_blank};
@@ -36,6 +34,7 @@ pub use oldest::OLDEST_SQLITE;
 pub use plan::{Draft, plan, plan_unjudged};
 pub use released::ReleasedSpelling;
 pub use syntax::target_of;
+pub use views::with_postgres_names;
 
 /// Names that start with this belong to Meshrow.
 pub const RESERVED_PREFIX: &str = "_meshrow_";

@@ -8,13 +8,17 @@ use rusqlite::Connection;
 use rusqlite::config::DbConfig;
 use rusqlite::hooks::{AuthAction, AuthContext, Authorization};
 
-use crate::{Catalog, Error, quote};
+use crate::lexer::{outermost, tokenize};
+use crate::{Catalog, Error};
 
 /// A connection that can tell what a query uses.
 pub(crate) struct Scratch {
     conn: Connection,
     seen: Receiver<Use>,
 }
+
+/// Instructions without their texts. They give columns by their places.
+pub(crate) type Program = Vec<(String, [i64; 3])>;
 
 enum Use {
     Column { table: String, column: String },
@@ -54,12 +58,25 @@ impl Scratch {
         Ok(Self { conn, seen })
     }
 
-    /// The instructions that compute a view, without their texts. They give columns by their places.
-    pub fn program(&self, view: &str) -> rusqlite::Result<Vec<(String, [i64; 3])>> {
-        let mut explained = self.conn.prepare(&format!("EXPLAIN SELECT * FROM {}", quote(view)))?;
+    /// Whether two `CREATE VIEW` statements compile, and give the same names by the same program.
+    pub fn reads_alike(&self, one: &str, other: &str) -> bool {
+        let look = |view: &str| {
+            let tokens = tokenize(view);
+            let (_, word) = outermost(&tokens).find(|(_, it)| it.is("AS"))?;
+            let query = format!("({})", &view[word.end()..tokens.last()?.end()]);
+            let statement = self.conn.prepare(&format!("SELECT * FROM {query}")).ok()?;
+            let names: Vec<_> = statement.column_names().map(str::to_ascii_lowercase).collect();
+            Some((names, self.program(&query).ok()?))
+        };
+        look(one).is_some_and(|seen| Some(seen) == look(other))
+    }
+
+    /// How SQLite computes a view or a subquery.
+    pub fn program(&self, source: &str) -> rusqlite::Result<Program> {
+        let mut explained = self.conn.prepare(&format!("EXPLAIN SELECT * FROM {source}"))?;
         let rows = explained
             .query_map([], |row| Ok((row.get(1)?, [row.get(2)?, row.get(3)?, row.get(4)?])))?;
-        let mut program: Vec<(String, _)> = rows.collect::<Result<_, _>>()?;
+        let mut program: Program = rows.collect::<Result<_, _>>()?;
         // This one holds the schema's version.
         program.retain(|(opcode, _)| opcode != "Transaction");
         self.seen.try_iter().for_each(drop);

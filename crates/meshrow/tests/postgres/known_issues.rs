@@ -70,21 +70,6 @@ known_issues! {
             "CREATE TABLE Users (k int PRIMARY KEY)",
             "SELECT count(*) FROM pg_tables WHERE tablename = 'users'",
         ] => "1";
-    known_issue_that_a_column_added_in_sqlites_dialect_can_change_a_views_rows:
-        [
-            "CREATE TABLE u (id int PRIMARY KEY); INSERT INTO u VALUES (1)",
-            "CREATE VIEW v AS SELECT id FROM t NATURAL JOIN u",
-            "SET meshrow.dialect = sqlite",
-            "ALTER TABLE u ADD r real",
-            "SELECT count(*) FROM v",
-        ] => "1";
-    known_issue_that_a_join_in_parentheses_blocks_a_new_column:
-        [
-            "CREATE TABLE parts (k int PRIMARY KEY)",
-            "CREATE VIEW joined AS SELECT * FROM (t JOIN parts ON k = id)",
-            "ALTER TABLE parts ADD r real",
-            "SELECT count(r) FROM parts",
-        ] => "0";
     known_issue_that_a_computed_default_has_sqlites_clock:
         [
             "CREATE TABLE stamps (k int PRIMARY KEY, at text DEFAULT CURRENT_TIMESTAMP)",

@@ -40,14 +40,17 @@ const KEPT: &[(&str, &str)] = &[
     ("SELECT * FROM b FULL JOIN (SELECT id, note FROM a) n USING (id)", ADD_NOTE),
     ("SELECT * FROM a JOIN b USING (id, x)", ADD_NOTE),
     ("SELECT id FROM a WHERE EXISTS (SELECT * FROM b EXCEPT SELECT 1, 2)", ADD_NOTE),
-];
-/// With these SQLite would read the view in another way.
-const REFUSED: &[(&str, &str)] = &[
+    ("SELECT * FROM ((SELECT note FROM a) n JOIN b ON x = 1)", ADD_NOTE),
+    ("SELECT a.id FROM a JOIN (b JOIN notes ON n = b.id) ON b.x = a.id", RENAME),
     (CORRELATED, ADD_NOTE),
     (CORRELATED, "ALTER TABLE b RENAME COLUMN x TO note"),
     ("SELECT id, note FROM a NATURAL JOIN b", ADD_NOTE),
-    ("SELECT id, note FROM a NATURAL JOIN b", "ALTER TABLE b RENAME x TO y"),
     ("SELECT x AS note, count(*) AS n FROM b GROUP BY note", ADD_NOTE),
+];
+/// With these SQLite would read the view in another way.
+const REFUSED: &[(&str, &str)] = &[
+    ("SELECT id FROM a t WHERE EXISTS (SELECT 1 FROM b t WHERE note = 'n')", ADD_NOTE),
+    ("SELECT id, note FROM a NATURAL JOIN b", "ALTER TABLE b RENAME x TO y"),
 ];
 
 /// The change's SQLSTATE, if it fails.
@@ -69,7 +72,10 @@ fn a_later_column_or_name_leaves_a_views_rows_as_they_are() {
     let cluster = Cluster::empty(1, &[]);
     let mut client = cluster.raw("n0");
     for (query, ddl) in KEPT {
-        assert_eq!(change(&mut client, query, ddl), None, "{query}, then {ddl}");
+        let in_sqlites = format!("SET meshrow.dialect = sqlite; {ddl}; RESET meshrow.dialect");
+        for ddl in [ddl, &*in_sqlites] {
+            assert_eq!(change(&mut client, query, ddl), None, "{query}, then {ddl}");
+        }
     }
 }
 
@@ -90,11 +96,12 @@ fn a_name_that_would_change_a_views_rows_is_refused() {
 fn a_column_that_a_view_reads_is_not_dropped_though_its_name_would_find_another() {
     let cluster = Cluster::empty(1, &[]);
     let mut client = cluster.raw("n0");
-    for query in [
-        "SELECT id FROM a WHERE EXISTS (SELECT 1 FROM b WHERE x = 2)",
-        "SELECT id, note FROM a NATURAL JOIN b",
+    for (query, state) in [
+        ("SELECT id FROM a WHERE EXISTS (SELECT 1 FROM b WHERE x = 2)", "42703"),
+        ("SELECT id FROM a t WHERE EXISTS (SELECT 1 FROM b t WHERE x = 2)", "0A000"),
+        ("SELECT id, note FROM a NATURAL JOIN b", "0A000"),
     ] {
-        assert_eq!(change(&mut client, query, DROP_X).as_deref(), Some("0A000"), "{query}");
+        assert_eq!(change(&mut client, query, DROP_X).as_deref(), Some(state), "{query}");
     }
 }
 

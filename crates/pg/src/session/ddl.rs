@@ -1,9 +1,8 @@
 //! DDL on the node, alone or as part of a transaction.
 
-use meshrow_node::{Role, block_in_place};
+use meshrow_node::Role;
 use meshrow_schema::lexer::{starts_with, tokenize};
-use meshrow_schema::view_changed_by;
-use meshrow_store::{SCHEMA_CHANGED, budget};
+use meshrow_store::SCHEMA_CHANGED;
 
 use super::Session;
 use crate::error::{Error, Result, fail};
@@ -55,15 +54,6 @@ impl Session {
         if catalog.named_in(&tokens) != prepared.made_for.catalog().named_in(&tokens) {
             fail!(SERIALIZATION, "{SCHEMA_CHANGED}");
         }
-        match block_in_place(|| budget::confine(|| view_changed_by(&catalog, &prepared.sql)))?? {
-            None => Ok(()),
-            Some(view) => fail!(
-                NOT_SUPPORTED,
-                "this change to a column is not supported while the view {} exists, whose rows it \
-                 would change. Drop that view first, and create it again with a table's name before \
-                 each column and without NATURAL",
-                view.name
-            ),
-        }
+        Ok(())
     }
 }

@@ -7,7 +7,6 @@
 //! statement on the node reads an exact copy of such a view.
 
 use std::borrow::Cow;
-use std::cmp::Reverse;
 use std::ops::Range;
 
 use meshrow_values::Type;
@@ -16,7 +15,7 @@ use meshrow_values::clock::{FUNCTION, drops_fraction};
 use super::flow::{Precision, Role, Value};
 use super::reader::Reader;
 use super::relations::{Relations, Scope};
-use super::rewrite::{Edit, Edits, finish};
+use super::rewrite::{Edits, edit_at, finish};
 use crate::lexer::{Kind, Token, closing, outermost, starts_with, tokenize};
 use crate::quote;
 use crate::syntax::Tokens;
@@ -116,10 +115,6 @@ fn is_iso_format(format: &Token) -> Option<bool> {
     let seconds = rest.strip_prefix([' ', 'T'])?.strip_prefix("%H:%M:")?;
     let zone = ["%f999", "%f", "%S"].iter().find_map(|it| seconds.strip_prefix(it))?;
     ["", "Z", "+00", "+00:00"].contains(&zone).then(|| rest.starts_with('T') || !zone.is_empty())
-}
-
-fn edit_at(edits: &mut Edits, site: Range<usize>) -> &mut Edit {
-    edits.entry((site.start, Reverse(site.end))).or_default()
 }
 
 /// Adds the edits to each clock that `reader` has seen meet a timestamp column.

@@ -1,7 +1,7 @@
 //! Converts the constants that a view, a constraint, a generated column or an index compares with a
 //! typed column. The schema must run on any SQLite, so what only the node could convert is refused.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use meshrow_api::Params;
 use meshrow_values::Type;
@@ -24,9 +24,9 @@ pub(crate) fn view(catalog: &Catalog, sql: &str) -> Result<String, Error> {
     finish(&reader, read, sql)
 }
 
-/// The places of tokens, each with the type that it meets. They are counted from the end, since
-/// SQLite stores a statement without `IF NOT EXISTS`.
-pub(crate) type TypedConstants = BTreeSet<(usize, Type)>;
+/// Constants, each with the type that it meets and a number that tells equal ones apart. Their places
+/// would not do, since binding moves them.
+pub(crate) type TypedConstants = BTreeSet<(String, Type, usize)>;
 
 /// Which tokens of a view are constants that meet a typed column, and so may have been converted.
 pub(crate) fn typed_constants(catalog: &Catalog, sql: &str) -> TypedConstants {
@@ -39,7 +39,13 @@ pub(crate) fn typed_constants(catalog: &Catalog, sql: &str) -> TypedConstants {
     let values = reader.flow.values.iter().filter(|it| it.site.len() == 1);
     let places = values.filter_map(|it| Some((it.site.start as usize, it.compared?.kind)));
     let constants = places.filter(|&(at, _)| constant(&tokens[at]).is_some());
-    constants.map(|(at, kind)| (tokens.len() - at, kind)).collect()
+    let mut counts = BTreeMap::<_, usize>::new();
+    let numbered = |(at, kind): (usize, Type)| {
+        let count = counts.entry((tokens[at].text, kind)).or_default();
+        *count += 1;
+        (tokens[at].text.to_owned(), kind, *count)
+    };
+    constants.collect::<BTreeSet<_>>().into_iter().map(numbered).collect()
 }
 
 /// A `CREATE INDEX` statement for `table`, converted.

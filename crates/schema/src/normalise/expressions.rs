@@ -80,28 +80,35 @@ impl Reader<'_> {
     /// The operator that follows `left`, and the rest of its operands.
     fn operation(&mut self, start: usize, left: Id, level: usize) -> Read<Id> {
         self.eat(&["NOT"]);
+        let (place, mut values) = (self.at, vec![left]);
+        let result = self.operands(start, &mut values, level);
+        self.note(|trace| drop(trace.operations.insert(place, values)));
+        result
+    }
+
+    /// Reads an operator, and adds its other operands to the first of `values`.
+    fn operands(&mut self, start: usize, values: &mut Vec<Id>, level: usize) -> Read<Id> {
         let operator = self.peek(0);
         self.skip();
-        let mut values = vec![left];
         match level {
-            COLLATION => return self.name().map(|_| left),
+            COLLATION => return self.name().map(|_| values[0]),
             EQUALITY if operator.is_any(&["NULL", "ISNULL", "NOTNULL"]) => {}
             EQUALITY if operator.is("IN") => {
                 values.extend(self.members()?);
-                self.flow.compare(&values, false);
+                self.flow.compare(values, false);
             }
             EQUALITY if operator.is("BETWEEN") => {
                 values.push(self.above(NEGATION)?);
                 self.expect("AND")?;
                 values.push(self.above(ORDERING)?);
-                self.flow.compare(&values, true);
+                self.flow.compare(values, true);
             }
             EQUALITY if operator.kind == Kind::Word && !operator.is("IS") => {
                 values.push(self.above(ORDERING)?);
                 if self.eat(&["ESCAPE"]) {
                     values.push(self.above(ORDERING)?);
                 }
-                return Ok(self.computed(start, Nature::NUMBER, &values));
+                return Ok(self.computed(start, Nature::NUMBER, values));
             }
             EQUALITY | ORDERING => {
                 if operator.is("IS") {
@@ -109,14 +116,14 @@ impl Reader<'_> {
                 }
                 values.push(self.above(level + 1)?);
                 if self.flow.nature(values[1]) != Nature::Null {
-                    self.flow.compare(&values, level == ORDERING);
+                    self.flow.compare(values, level == ORDERING);
                 }
             }
             _ => {
                 values.push(self.above(level + 1)?);
                 let nature =
-                    if level == TEXT { self.joined(operator, &values) } else { Nature::NUMBER };
-                return Ok(self.computed(start, nature, &values));
+                    if level == TEXT { self.joined(operator, values) } else { Nature::NUMBER };
+                return Ok(self.computed(start, nature, values));
             }
         }
         Ok(self.computed(start, Nature::NUMBER, &[]))
@@ -173,6 +180,7 @@ impl Reader<'_> {
             Kind::Symbol if first.is("+") => return self.above(LEVELS.len()),
             _ if first.is_any(&["-", "~", "NOT"]) => {
                 let value = self.above(if first.is("NOT") { NEGATION } else { LEVELS.len() })?;
+                self.note(|trace| drop(trace.operations.insert(start, vec![value])));
                 return Ok(self.computed(start, Nature::NUMBER, &[value]));
             }
             Kind::Symbol => return Err(Unread),
@@ -205,6 +213,7 @@ impl Reader<'_> {
         let mut scopes = self.scopes.iter().rev().inspect(|scope| work += 1 + scope.width());
         let column = scopes.find_map(|scope| scope.find(table.as_deref(), &name)).cloned();
         self.spend(work)?;
+        self.note_mention(table.as_deref(), &name);
         let unknown = Nature::Stored { is_numeric: false };
         Ok(match column {
             Some(column) => self.mention(&column, start..self.at),
@@ -233,6 +242,7 @@ impl Reader<'_> {
             self.skip();
         }
         self.expect(")")?;
+        self.note(|trace| drop(trace.operations.insert(start, vec![value])));
         let nature = if is_integer { Nature::NUMBER } else { Nature::Computed };
         Ok(self.computed(start, nature, &[value]))
     }
@@ -291,7 +301,9 @@ impl Reader<'_> {
             let has_name = self.sees_name(0) && !self.sees(&["FROM"]) && !self.sees_clause();
             self.at = if has_name { self.at + 1 } else { self.at - 1 };
         }
-        Ok(self.function(start, &arguments))
+        let value = self.function(start, &arguments);
+        self.note(|trace| drop(trace.operations.insert(start, arguments)));
+        Ok(value)
     }
 
     fn function(&mut self, start: usize, arguments: &[Id]) -> Id {

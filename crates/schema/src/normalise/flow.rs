@@ -210,7 +210,7 @@ impl Flow {
         if self.values[id].role == Role::Row { self.parts(id).collect() } else { vec![id] }
     }
 
-    fn parts(&self, id: Id) -> impl Iterator<Item = Id> {
+    pub fn parts(&self, id: Id) -> impl Iterator<Item = Id> {
         let Range { start, end } = self.values[id].parts;
         self.parts[start as usize..end as usize].iter().map(|&part| part as usize)
     }

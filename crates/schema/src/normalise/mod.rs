@@ -4,6 +4,7 @@
 //! where a value is stored or compared. [`rewrite`] then converts each value where it is used. A
 //! statement that cannot be read, or a value that would have to be in two forms at once, is refused.
 
+pub(crate) mod bind;
 mod clock;
 pub(crate) mod ddl;
 mod defaults;
@@ -13,6 +14,7 @@ mod queries;
 mod reader;
 mod relations;
 mod rewrite;
+mod trace;
 
 use std::collections::{HashMap, HashSet};
 

@@ -9,6 +9,7 @@ use meshrow_values::Type;
 use super::flow::{Id, Nature, Role, Value};
 use super::reader::{Read, Reader, Unread};
 use super::relations::{Column, Columns, Scope, Source};
+use super::trace::{Shown, Starred};
 use crate::lexer::{Kind, Token, items, outermost, starts_with};
 use crate::quote;
 use crate::syntax::{Tokens, canonical};
@@ -80,6 +81,8 @@ pub(super) struct Named {
 /// A query of a `WITH` clause. As in SQLite, it is read where it is first used.
 pub(super) struct Cte {
     name: String,
+    /// The place of its name.
+    place: usize,
     names: Option<Vec<String>>,
     body: usize,
     /// How many such queries it can see.
@@ -105,26 +108,42 @@ impl Reader<'_> {
         if !self.eat(&["WITH"]) {
             return Ok(());
         }
-        self.eat(&["RECURSIVE"]);
+        let sees_all = self.eat(&["RECURSIVE"]) || !self.is_postgres();
         let ctes = self.list(|it| {
-            let (name, names) = (it.name()?.to_ascii_lowercase(), it.names()?);
+            let (place, name, names) = (it.at, it.name()?.to_ascii_lowercase(), it.names()?);
             it.expect("AS")?;
             let _ = (it.eat(&["NOT"]), it.eat(&["MATERIALIZED"]));
             let body = it.sees(&["("]).then_some(it.at + 1).ok_or(Unread)?;
             it.skip();
             let (reach, is_open, is_recursive, columns) = Default::default();
-            Ok(Cte { name, names, body, reach, is_open, is_recursive, columns })
+            it.note(|trace| _ = trace.relations.insert(place, Some(place)));
+            Ok(Cte { name, place, names, body, reach, is_open, is_recursive, columns })
         })?;
-        let reach = self.ctes.len() + ctes.len();
-        self.ctes.extend(ctes.into_iter().map(|cte| Cte { reach, ..cte }));
-        Ok(())
+        let new = self.ctes.len()..self.ctes.len() + ctes.len();
+        let placed = |(at, cte)| Cte { reach: if sees_all { new.end } else { at }, ..cte };
+        self.ctes.extend(new.clone().zip(ctes).map(placed));
+        // PostgreSQL reads each where it stands, also if nothing uses it.
+        let is_postgres = self.is_postgres();
+        new.filter(|_| is_postgres).try_for_each(|at| self.cte_columns(at).map(drop))
+    }
+
+    fn is_postgres(&self) -> bool {
+        self.trace.as_ref().is_some_and(|trace| trace.is_postgres)
     }
 
     /// The columns of the table, view or `WITH` query whose name comes next, and that name.
     pub fn relation(&mut self) -> Read<(String, Option<Columns>)> {
         let (start, (name, is_qualified)) = (self.at, self.table_name()?);
         self.spend(self.ctes.len())?;
-        let Some(at) = self.ctes.iter().rposition(|it| !is_qualified && it.name == name) else {
+        let last = self.at - 1;
+        let is_spelt = |it: &Cte| {
+            !self.is_postgres() || self.tokens[it.place].folded() == self.tokens[last].folded()
+        };
+        let found =
+            self.ctes.iter().rposition(|it| !is_qualified && it.name == name && is_spelt(it));
+        let definition = found.map(|at| self.ctes[at].place);
+        self.note(|trace| _ = trace.relations.insert(last, definition));
+        let Some(at) = found else {
             let columns = self.relations.find(&name);
             if self.relations.columns.contains_key(&name) {
                 self.named.push(Named {
@@ -135,22 +154,28 @@ impl Reader<'_> {
             }
             return Ok((name, columns));
         };
+        Ok((name, self.cte_columns(at)?))
+    }
+
+    fn cte_columns(&mut self, at: usize) -> Read<Option<Columns>> {
         self.ctes[at].is_recursive |= self.ctes[at].is_open;
         if !self.ctes[at].is_open && self.ctes[at].columns.is_none() {
-            let unseen = self.ctes.split_off(self.ctes[at].reach);
             self.ctes[at].is_open = true;
             self.read_cte(at)?;
             self.ctes[at].is_open = false;
-            self.ctes.extend(unseen);
         }
-        Ok((name, self.ctes[at].columns.clone()))
+        Ok(self.ctes[at].columns.clone())
     }
 
     /// A recursive query is read again until it has seen the natures of its own columns.
     fn read_cte(&mut self, at: usize) -> Read {
         let natures = |it: &Columns| it.iter().map(|column| column.nature).collect::<Vec<_>>();
         loop {
-            let outputs = self.elsewhere(self.ctes[at].body, |it| it.subquery(true))?;
+            let Cte { body, reach, .. } = self.ctes[at];
+            let unseen = self.ctes.split_off(reach);
+            self.spend(unseen.len())?;
+            let outputs = self.elsewhere(body, |it| it.subquery(true))?;
+            self.ctes.extend(unseen);
             let columns = self.columns(&outputs, self.ctes[at].names.clone().as_deref())?;
             let before = self.ctes[at].columns.replace(columns.clone());
             if !self.ctes[at].is_recursive
@@ -305,7 +330,7 @@ impl Reader<'_> {
     fn joins(&mut self, scope: &mut Scope, later: &mut Vec<Range<usize>>) -> Read {
         let mut operator = &self.tokens[..0];
         loop {
-            let first = scope.sources.len();
+            let (first, start) = (scope.sources.len(), self.at - operator.len());
             self.nested(|it| it.source(scope, later))?;
             let has = |word| operator.iter().any(|token| token.is(word));
             let mut names = Vec::new();
@@ -321,9 +346,15 @@ impl Reader<'_> {
                 later.push(start..self.at);
             } else if self.eat(&["USING"]) {
                 names = self.names()?.ok_or(Unread)?;
-            } else if has("NATURAL") {
+            } else if let Some(word) = operator.iter().position(|it| it.is("NATURAL")) {
                 let right = scope.sources[first..].iter().flat_map(Source::visible);
                 names = right.map(|column| column.name.to_string()).collect();
+                let last = self.at - 1;
+                self.note(|trace| {
+                    let left = || scope.sources[..first].iter().flat_map(Source::visible);
+                    let shared = names.iter().filter(|name| left().any(|it| it.is(name)));
+                    trace.naturals.insert(start + word, (last, shared.cloned().collect()));
+                });
             }
             for name in names {
                 self.spend(scope.width() + BYTE_WORK * name.len())?;
@@ -339,19 +370,20 @@ impl Reader<'_> {
 
     fn source(&mut self, scope: &mut Scope, later: &mut Vec<Range<usize>>) -> Read {
         let (first, mut site) = (self.at, None);
-        let (name, columns) = if !self.eat(&["("]) {
+        let (name, columns, place) = if !self.eat(&["("]) {
             let (name, columns) = self.relation()?;
             site = Some(first..self.at).filter(|_| self.relations.columns.contains_key(&name));
+            let place = self.at - 1;
             if self.sees(&["("]) {
                 // A function's arguments read as a row.
                 let start = self.at;
                 self.skip();
                 later.extend(Some(start..self.at).filter(|it| it.len() > 2));
             }
-            (Some(name), columns)
+            (Some(name), columns, place)
         } else if self.sees_query() {
             let outputs = self.subquery(true)?;
-            (None, Some(self.columns(&outputs, None)?))
+            (None, Some(self.columns(&outputs, None)?), self.at - 1)
         } else {
             let mut inner = Scope::default();
             self.joins(&mut inner, later)?;
@@ -360,7 +392,12 @@ impl Reader<'_> {
             self.spend(
                 inner.sources.len() * (COLUMN_WORK + group.as_ref().map_or(0, String::len)),
             )?;
-            let grouped = |it: Source| Source { group: group.clone().or(it.group), ..it };
+            let is_nested = group.is_some() || !scope.sources.is_empty();
+            self.note(|trace| trace.has_nested_join |= is_nested && inner.sources.len() > 1);
+            let grouped = |it: Source| match group {
+                Some(_) => Source { group: group.clone(), place: self.at - 1, ..it },
+                None => it,
+            };
             scope.sources.extend(inner.sources.into_iter().map(grouped));
             scope.merged.extend(inner.merged);
             return Ok(());
@@ -370,7 +407,9 @@ impl Reader<'_> {
             named.lacks_alias = alias.is_none();
         }
         let site = site.map(|site| (site, alias.is_some()));
-        scope.sources.push(Source { site, ..Source::new(alias.or(name), columns) });
+        let place = if alias.is_some() { self.at - 1 } else { place };
+        self.note(|trace| _ = trace.sources.insert(place));
+        scope.sources.push(Source { site, place, ..Source::new(alias.or(name), columns) });
         self.index_hint();
         Ok(())
     }
@@ -473,6 +512,9 @@ impl Reader<'_> {
             } else if shows_names || output.name.is_some() {
                 it.unnamed.push(output.clone());
             }
+            let alias = (it.at > output.site.end).then(|| it.at - 1);
+            let shown = Shown { site: output.site.clone(), alias, is_named: shows_names };
+            it.note(|trace| _ = trace.results.insert(value, shown));
             outputs.push(output);
             Ok(())
         })?;
@@ -496,6 +538,8 @@ impl Reader<'_> {
     ) -> Read<Vec<Output>> {
         self.spend(scope.width() * (COLUMN_WORK + scope.merged.len()))?;
         let mut star = Star { site, form, columns: Vec::new(), is_complete: true };
+        let (is_traced, mut starred) =
+            (self.trace.is_some() && matches!(form, Unlisted::Asterisk), Vec::new());
         for source in scope.sources.iter().filter(|it| table.is_none_or(|table| it.is(table))) {
             star.is_complete &= source.columns.is_some();
             let columns: Vec<_> = if table.is_some() {
@@ -510,8 +554,11 @@ impl Reader<'_> {
                 self.spend(BYTE_WORK * (prefix.len() + own.name.len()))?;
                 let value = self.mention(merged.unwrap_or(own), 0..0);
                 star.columns.push((value, own.name.clone(), prefix + &quote(&own.name)));
+                let source = merged.is_none().then_some(source.place);
+                starred.extend(is_traced.then(|| Starred { source, name: own.name.clone() }));
             }
         }
+        self.note(|trace| _ = trace.stars.insert(star.site.end - 1, starred));
         let output =
             |it: &(Id, Arc<str>, _)| Output { value: it.0, name: Some(it.1.clone()), site: 0..0 };
         let outputs = star.columns.iter().map(output).collect();
@@ -546,6 +593,9 @@ impl Reader<'_> {
             let start = self.at;
             self.sort_terms(outputs, true)?;
             self.note_repeats(start..self.at, arms)?;
+            if !arms.is_empty() {
+                self.forget_mentions(start);
+            }
         }
         ["LIMIT", "OFFSET", ","].iter().try_for_each(|word| self.clause(word))
     }
@@ -591,6 +641,13 @@ impl Reader<'_> {
                 _ => None,
             };
             let output = output.filter(|_| is_single);
+            if by_name
+                && is_single
+                && it.trace.is_some()
+                && it.scope().aliases.iter().any(|it| it.is(&first.unquoted()))
+            {
+                it.forget_mentions(start);
+            }
             it.flow.sort_by(output.map_or(own, |it| it.value), output.is_some());
             it.eat_any(&["ASC", "DESC"]);
             let _ = it.eat(&["NULLS"]) && it.eat_any(&["FIRST", "LAST"]);

@@ -11,6 +11,7 @@ use super::flow::{Flow, Id, Nature, Role, Storage, Value};
 use super::queries::{Cte, Named, Output, Star};
 use super::relations::{Column, Columns, Relations, Scope, Source, Target, Targets};
 use super::rewrite::{Edit, constant};
+use super::trace::Trace;
 use crate::lexer::{Kind, Token, starts_with};
 use crate::syntax::Tokens;
 
@@ -50,6 +51,8 @@ pub(super) struct Reader<'t> {
     pub repeats: Vec<(Range<usize>, Range<usize>, usize)>,
     /// The types of a view's columns that have a constant which is not of the type.
     pub stand_ins: Vec<Type>,
+    /// Present if someone wants to know what each name stands for.
+    pub trace: Option<Box<Trace>>,
     depth: usize,
     work: usize,
 }
@@ -82,6 +85,7 @@ impl<'t> Reader<'t> {
             joins_function: false,
             repeats: Vec::new(),
             stand_ins: Vec::new(),
+            trace: None,
             depth,
             work,
         }

@@ -203,6 +203,8 @@ pub(super) struct Source {
     pub hidden: Vec<bool>,
     /// For a table or a view: the tokens of its name, and whether an alias follows.
     pub site: Option<(Range<usize>, bool)>,
+    /// The place of the name or alias that its columns go by. Without one, that of a subquery's `)`.
+    pub place: usize,
 }
 
 impl Source {

@@ -178,6 +178,10 @@ pub(super) fn finish(reader: &Reader, sql: &str, mut edits: Edits) -> Result<Str
 
 pub(super) type Edits = BTreeMap<(usize, Reverse<usize>), Edit>;
 
+pub(super) fn edit_at(edits: &mut Edits, site: Range<usize>) -> &mut Edit {
+    edits.entry((site.start, Reverse(site.end))).or_default()
+}
+
 /// The places of the edits to these tokens.
 fn within(site: &Range<usize>) -> Range<(usize, Reverse<usize>)> {
     (site.start, Reverse(site.end))..(site.end, Reverse(usize::MAX))

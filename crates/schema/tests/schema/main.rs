@@ -9,6 +9,7 @@ mod poison;
 mod refusals;
 mod shared_values;
 mod spellings;
+mod views;
 
 use meshrow_schema::{Catalog, Change, Error, apply, plan};
 use rusqlite::Connection;

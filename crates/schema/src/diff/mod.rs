@@ -1,19 +1,19 @@
 //! The DDL that takes a live schema to the one that a file describes.
 
-use std::cell::LazyCell;
+mod views;
+
 use std::collections::BTreeSet;
 
 use serde::Serialize;
 
+use self::views::Views;
 use crate::error::refuse;
 use crate::expression::{is_document, leading_guard};
 use crate::lexer::{self, Kind, outermost, render, starts_with, tokenize};
 use crate::normalise::ddl;
-use crate::plan::rehearse;
+use crate::plan::described;
 use crate::rules::{is_checked_json, split_validity_tests};
-use crate::scratch::Scratch;
 use crate::syntax::{IndexSyntax, TableSyntax, Tokens, canonical, clauses};
-use crate::wildcards::{may_be_written_out, shows_the_same};
 use crate::{Catalog, Column, Error, Index, Table, View, forms, plan, quote};
 
 /// A plan for a schema file. It has no steps if the file describes the live schema.
@@ -48,7 +48,7 @@ impl Diff {
 /// order of columns make no difference. What the file lacks is dropped.
 pub fn diff(live: &Catalog, file: &str) -> Result<Diff, Error> {
     // Whatever differs from the live schema is judged at the end, with the whole plan.
-    let (_, wanted) = rehearse(&Catalog::default(), &[tidy(file)], &|name| live.has_name(name))?;
+    let wanted = described(&tidy(file), &|name| live.has_name(name))?;
     let mut edits = Vec::new();
     for table in &live.tables {
         if let Some(new) = wanted.table(&table.name) {
@@ -56,9 +56,11 @@ pub fn diff(live: &Catalog, file: &str) -> Result<Diff, Error> {
             edits.push(TableEdit::between(table, new).map_err(|it| it.blame(None, &context))?);
         }
     }
+    let views = Views::new(live, &wanted, &edits)?;
+    views.check_names()?;
     // SQLite compiles every view when it drops a column, and no index may name that column.
     let renew_views = edits.iter().any(|edit| !edit.dropped.is_empty());
-    let kept_views = if renew_views { Vec::new() } else { kept_views(live, &wanted) };
+    let kept_views = if renew_views { Vec::new() } else { views.kept() };
     let keeps_view = |view: &View| kept_views.iter().any(|it| it.eq_ignore_ascii_case(&view.name));
     let keeps_index = |old: &Index, new: &Index| {
         same_index(live, old, new) && !edits.iter().any(|it| it.disturbs(old))
@@ -86,15 +88,7 @@ pub fn diff(live: &Catalog, file: &str) -> Result<Diff, Error> {
         diff.push(&index.sql, false);
     }
     for view in wanted.views.iter().filter(|new| !keeps_view(new)) {
-        // One that is only made again keeps its mark, which a file need not have.
-        let is_old = |old: &View| {
-            let sql = ddl::view(live, &old.sql).unwrap_or_else(|_| old.sql.clone());
-            let old = &View { name: old.name.clone(), sql };
-            same_view(live, old, view) || same_but_for_wildcards(live, old, view)
-        };
-        let lacks_mark =
-            !view.is_marked() && live.views.iter().any(|old| old.is_marked() && is_old(old));
-        diff.push(if lacks_mark { View::marked(&view.sql) } else { view.sql.clone() }, false);
+        diff.push(views.statement_for(view), false);
     }
     diff.notes = plan(live, &diff.ddl())?.notes;
     Ok(diff)
@@ -249,44 +243,8 @@ fn checks(definitions: &[Tokens]) -> Vec<Vec<String>> {
     checks
 }
 
-/// The names of the live views that can stay. One that was converted for the types of a table or a
-/// view that goes is made again from the file, which alone has what its author wrote.
-fn kept_views<'a>(live: &'a Catalog, wanted: &Catalog) -> Vec<&'a str> {
-    let scratch = LazyCell::new(|| Scratch::new(wanted));
-    let is_same = |old, new| {
-        same_view(live, old, new)
-            || same_but_for_wildcards(live, old, new)
-                && scratch.as_ref().is_ok_and(|it| shows_the_same(it, old))
-    };
-    let with_new = |old| Some((old, wanted.views.iter().find(|new| is_same(old, new))?));
-    let same: Vec<_> = live.views.iter().filter_map(with_new).collect();
-    let is_outdated = |old: &View, new: &View| {
-        let tokens = tokenize(&old.sql);
-        let (tables, views) = live.named_in(&tokens);
-        let loses_source = tables.iter().any(|table| wanted.table(&table.name).is_none())
-            || views.iter().any(|view| same.iter().all(|(it, _)| it.name != view.name));
-        loses_source
-            && ddl::view(live, &new.sql).is_ok()
-            && (canonical(&tokens) != canonical(&tokenize(&new.sql))
-                || !ddl::typed_constants(live, &old.sql).is_empty())
-    };
-    same.iter().filter(|(old, new)| !is_outdated(old, new)).map(|(old, _)| &*old.name).collect()
-}
-
-/// Whether the view of the file is the live one, as planning converts it if it can. So a view that an
-/// earlier release stored with its constants unconverted is made again.
-fn same_view(live: &Catalog, old: &View, new: &View) -> bool {
-    let is_old = |sql: &str| canonical(&tokenize(sql)) == canonical(&tokenize(&old.sql));
-    old.name.eq_ignore_ascii_case(&new.name)
-        && is_old(ddl::view(live, &new.sql).as_ref().unwrap_or(&new.sql))
-}
-
-fn same_but_for_wildcards(live: &Catalog, old: &View, new: &View) -> bool {
-    old.name.eq_ignore_ascii_case(&new.name)
-        && may_be_written_out(&old.sql, ddl::view(live, &new.sql).as_ref().unwrap_or(&new.sql))
-}
-
-/// Like [`same_view`] for an index, to whose condition planning may have added tests.
+/// Whether the index of the file is the live one, as planning converts it. That may have added tests to
+/// its condition.
 fn same_index(live: &Catalog, old: &Index, new: &Index) -> bool {
     let Some(table) = live.table(&old.table).filter(|_| old.name.eq_ignore_ascii_case(&new.name))
     else {

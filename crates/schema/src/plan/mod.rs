@@ -1,19 +1,22 @@
 //! Turns DDL into a [`Change`] by rehearsing it on an empty copy of the schema.
 
+mod views;
+
 use std::collections::{BTreeMap, BTreeSet};
 
 use rusqlite::Connection;
 
+use self::views::Alteration;
 use crate::change::Step;
 use crate::computed::SUSPENDED;
 use crate::error::refuse;
-use crate::lexer::{self, Kind, has_prefix, render, render_with, tokenize};
+use crate::lexer::{self, Kind, render, render_with, tokenize};
 use crate::normalise::ddl;
 use crate::rules::{self, Judge, Rewrites};
 use crate::scratch::Scratch;
 use crate::sizes::Sizes;
 use crate::syntax::{Cursor, IndexSyntax, TableSyntax, Tokens, has_words};
-use crate::{Catalog, Change, Error, Table, View, forms, inspect, is_reserved, oldest, quote};
+use crate::{Catalog, Change, Error, Table, View, forms, inspect, oldest, quote};
 
 const MAX_DDL_BYTES: usize = 2 << 20;
 const MAX_STATEMENTS: usize = 5_000;
@@ -40,6 +43,20 @@ pub(crate) fn rehearse<S: AsRef<str>>(
     ddl: &[S],
     exempt: Exempt,
 ) -> Result<(Change, Catalog), Error> {
+    rehearse_on(Draft::new(catalog)?, ddl, exempt)
+}
+
+/// The schema that a file describes. Its views are not bound, since the live schema decides how.
+pub(crate) fn described(file: &str, exempt: Exempt) -> Result<Catalog, Error> {
+    let draft = Draft { binds: false, ..Draft::new(&Catalog::default())? };
+    rehearse_on(draft, &[file], exempt).map(|(_, catalog)| catalog)
+}
+
+fn rehearse_on<S: AsRef<str>>(
+    mut draft: Draft,
+    ddl: &[S],
+    exempt: Exempt,
+) -> Result<(Change, Catalog), Error> {
     let too_large = |what: String| Error::TooLarge(format!("{what}. Send it in parts"));
     if ddl.iter().map(|text| text.as_ref().len()).sum::<usize>() > MAX_DDL_BYTES {
         return Err(too_large(format!("a schema change is limited to {MAX_DDL_BYTES} bytes")));
@@ -50,7 +67,6 @@ pub(crate) fn rehearse<S: AsRef<str>>(
             "a schema change is limited to {MAX_STATEMENTS} statements"
         )));
     }
-    let mut draft = Draft::new(catalog)?;
     for (number, tokens) in texts.iter().enumerate() {
         for statement in lexer::statements(tokens) {
             draft.statement(ddl[number].as_ref(), statement, exempt).map_err(|error| {
@@ -81,6 +97,8 @@ pub struct Draft {
     /// The views that this change creates under the rules, each with its
     /// [typed constants](ddl::typed_constants) at that time.
     new_views: BTreeMap<String, ddl::TypedConstants>,
+    /// Whether views are [bound](crate::views).
+    binds: bool,
 }
 
 impl Draft {
@@ -89,7 +107,7 @@ impl Draft {
         let change =
             Change { base: catalog.version, nonce: 0, steps: Vec::new(), notes: Vec::new() };
         let (catalog, old) = (catalog.clone(), catalog.clone());
-        Ok(Self { conn, catalog, change, old, new_views: BTreeMap::new() })
+        Ok(Self { conn, catalog, change, old, new_views: BTreeMap::new(), binds: true })
     }
 
     /// Checks more DDL. After an error the draft must be dropped.
@@ -169,8 +187,7 @@ impl Draft {
         if if_absent && self.conn.prepare(exists)?.exists([&name])? {
             return Ok(self.conn.execute(&render(tokens), []).map(drop)?);
         }
-        let is_marked = kind == "VIEW" && View::has_mark(source, tokens);
-        let sql = || if is_marked { View::marked(&render(tokens)) } else { render(tokens) };
+        let sql = || if kind == "VIEW" { View::rendered(source, tokens) } else { render(tokens) };
         match kind {
             "TABLE" if exempt(&name) => self.create_exempt_table(tokens, name),
             _ if exempt(&name) => self.run(sql(), None, None),
@@ -179,20 +196,7 @@ impl Draft {
                 self.create_table(&forms::constrain(tokens, &columns)?, name)
             }
             "INDEX" => self.create_index(tokens, &name),
-            _ => {
-                // What cannot be converted yet is left for the end, when all its tables exist.
-                let sql = sql();
-                inspect::refresh_statements(&self.conn, &mut self.catalog)?;
-                let (sql, typed) = match ddl::view(&self.catalog, &sql) {
-                    Ok(converted) => {
-                        let typed = ddl::typed_constants(&self.catalog, &converted);
-                        (converted, typed)
-                    }
-                    Err(_) => (sql, BTreeSet::new()),
-                };
-                self.new_views.insert(name, typed);
-                self.run_judged(sql, None, None)
-            }
+            _ => self.create_view(sql(), name),
         }
     }
 
@@ -289,17 +293,37 @@ impl Draft {
                 "a column's type and constraints cannot change, since other nodes may hold rows \
                  that break them. Add a new column, copy the values, and drop the old one"
             );
-        } else if !exempt(&name) && cursor.eat(&["ADD"]) {
-            cursor.eat(&["COLUMN"]);
-            let constrained = forms::constrain(tokens, &[cursor.rest])?;
-            return self.add_column(&constrained, name, tokens.len() - cursor.rest.len());
-        } else if cursor.eat(&["RENAME", "TO"]) {
-            after = cursor.name()?;
-            rules::check_name(&after)?;
-        } else if let (true, Some(new_name)) = (cursor.eat(&["RENAME"]), tokens.last()) {
-            rules::check_column_name(&new_name.unquoted())?;
         }
-        self.run(render(tokens), Some(name), Some(after))
+        let verb = ["ADD", "DROP", "RENAME"].into_iter().find(|verb| cursor.eat(&[verb]));
+        let is_tables = verb == Some("RENAME") && cursor.eat(&["TO"]);
+        let _ = is_tables || cursor.eat(&["COLUMN"]);
+        let (definition, sql) = (cursor.rest, render(tokens));
+        let alteration = match (verb, cursor.name()) {
+            (Some("ADD"), Ok(column)) => Alteration::Add(column),
+            (Some("DROP"), Ok(column)) => Alteration::Drop(column),
+            (_, to) if is_tables => {
+                after = to?;
+                rules::check_name(&after)?;
+                Alteration::Rename { column: None, to: after.clone() }
+            }
+            (Some(_), Ok(column)) => {
+                let to = tokens[tokens.len() - 1].unquoted();
+                rules::check_column_name(&to)?;
+                Alteration::Rename { column: Some(column), to }
+            }
+            // SQLite says what is wrong with it.
+            _ => return self.run(sql, Some(name), Some(after)),
+        };
+        if exempt(&name) {
+            return self.run(sql, Some(name), Some(after));
+        }
+        self.keeping_views((&name, &alteration), &sql, |draft| match alteration {
+            Alteration::Add(_) => {
+                let constrained = forms::constrain(tokens, &[definition])?;
+                draft.add_column(&constrained, name.clone(), tokens.len() - definition.len())
+            }
+            _ => draft.run(sql.clone(), Some(name.clone()), Some(after)),
+        })
     }
 
     /// The column's definition starts at the token `start`.
@@ -400,51 +424,8 @@ impl Draft {
         Ok(())
     }
 
-    /// Makes a view again if this change made or replaced what it reads. One that is older than
-    /// these rules stays as it is.
-    fn convert_view(&mut self, view: &View) -> Result<(), Error> {
-        let fits =
-            |catalog, view: &View| ddl::view(catalog, &view.sql).is_ok_and(|it| it == view.sql);
-        let tokens = tokenize(&view.sql);
-        let old = self.old.views.iter().find(|it| it.name == view.name);
-        let was_typed = match (self.new_views.get(&view.name), old) {
-            (Some(typed), _) => typed.clone(),
-            (None, Some(old))
-                if self.old.named_in(&tokens) != self.catalog.named_in(&tokens)
-                    && fits(&self.old, old) =>
-            {
-                ddl::typed_constants(&self.old, &old.sql)
-            }
-            _ => return Ok(()),
-        };
-        // What its author wrote there is gone.
-        if !was_typed.is_empty()
-            && !was_typed.is_subset(&ddl::typed_constants(&self.catalog, &view.sql))
-        {
-            refuse!(
-                "it holds a constant in the stored form of a time, a UUID or a boolean, and this \
-                 change takes that type from the column beside it. Drop the view first, and create \
-                 it again at the end of the same change"
-            );
-        }
-        if fits(&self.catalog, view) {
-            return Ok(());
-        }
-        let converted = ddl::view(&self.catalog, &view.sql)?;
-        self.run(format!("DROP VIEW {}", quote(&view.name)), None, None)?;
-        self.run_judged(converted, None, None)
-    }
-
-    /// Views are judged last, so that a change may create them before their tables.
     fn finish(mut self) -> Result<(Change, Catalog), Error> {
-        inspect::refresh_statements(&self.conn, &mut self.catalog)?;
-        for view in self.catalog.views.clone() {
-            let is_new = self.new_views.contains_key(&view.name);
-            check_view(&self.conn, &self.catalog, &view, is_new)
-                .and_then(|()| self.convert_view(&view))
-                .map_err(|error| error.blame(None, &format!("view {}", view.name)))?;
-        }
-        inspect::refresh_statements(&self.conn, &mut self.catalog)?;
+        self.finish_views()?;
         let mut seen = BTreeSet::new();
         self.change.notes.retain(|note| seen.insert(note.clone()));
         Ok((self.change, self.catalog))
@@ -476,36 +457,5 @@ fn cannot_create(what: Tokens) -> &'static str {
              with an index"
         }
         _ => "syntax error: TABLE, INDEX or VIEW should follow CREATE",
-    }
-}
-
-fn check_view(conn: &Scratch, catalog: &Catalog, view: &View, is_new: bool) -> Result<(), Error> {
-    const PRIVATE: &str = "a view can read only your own tables and views";
-    let uses = match conn.uses(&format!("SELECT * FROM {}", quote(&view.name))) {
-        Ok(uses) => uses,
-        Err(error) if error.to_string().to_ascii_lowercase().contains(crate::RESERVED_PREFIX) => {
-            refuse!("{PRIVATE}, and names that start with _meshrow_ are reserved")
-        }
-        Err(Error::Sqlite(error)) => refuse!(
-            "it would not work after this change ({}). Correct it or drop it in the same change",
-            crate::error::sqlite_message(&error)
-        ),
-        Err(other) => return Err(other),
-    };
-    if is_new {
-        for view in catalog.named_in(&tokenize(&view.sql)).1 {
-            lexer::calls(&tokenize(&view.sql))
-                .filter(|name| uses.functions.contains(name))
-                .try_for_each(|name| rules::check_function(&name))?;
-        }
-    }
-    let is_local = |table: &&String| {
-        is_reserved(table)
-            || ["sqlite_", "pragma_"].iter().any(|prefix| has_prefix(table, prefix))
-            || table.eq_ignore_ascii_case("dbstat")
-    };
-    match uses.tables.iter().find(is_local) {
-        Some(table) => refuse!("{PRIVATE}, and {table} differs from node to node"),
-        None => Ok(()),
     }
 }

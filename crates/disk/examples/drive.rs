@@ -22,8 +22,9 @@ use std::time::{Duration, Instant};
 use std::{fs, thread};
 
 use clap::Parser;
+use meshrow_core::control::{Card, Control};
 use meshrow_core::engine::Event;
-use meshrow_core::ids::{OriginId, TxnId};
+use meshrow_core::ids::{MemberId, OriginId, TxnId};
 use meshrow_core::rows::{Effect, Op, Value, encode};
 use meshrow_core::txn::Txn;
 use meshrow_disk::{Directory, Disk, Notice, Options};
@@ -72,6 +73,7 @@ fn main() {
     let peer = Host::start(&args.dir, Options::default()).opened.origin;
     let second = Host::start(&args.dir, Options::default()).opened.origin;
     let host = Host::start(&args.dir, Options::default());
+    admit_another_member(&host);
     let bulk = bulk_update(&host, second, args.bulk, args.scattered);
     let (first, clock) = host.disk.with_ledger(|it| (it.version(peer) + 1, it.clock()));
     let data = traffic::dataset(args.rows);
@@ -135,6 +137,13 @@ fn main() {
     if !acks.is_empty() {
         println!("  ack {}", percentiles(acks));
     }
+}
+
+/// A fleet's only member syncs its tables at each commit as well as its log, which no other node does.
+fn admit_another_member(host: &Host) {
+    let card = Card { address: "127.0.0.1:2".parse().unwrap(), ..card("b") };
+    host.author(Control::Join { member: MemberId(2), card });
+    assert_eq!(host.disk.with_ledger(|ledger| ledger.members().count()), 2);
 }
 
 fn bulk_update(host: &Host, origin: OriginId, rows: u32, is_scattered: bool) -> Option<Txn> {

@@ -1,17 +1,21 @@
 #!/usr/bin/env bash
-# Prints the rate of synced one-row transactions with 1, 16 and 128 clients, in a node and in
-# PostgreSQL, both under the current directory. Usage: writes.sh MESHROW [SECONDS]
+# Prints the rate of synced one-row transactions with 1, 16 and 128 clients, in one node of three
+# and in PostgreSQL, both under the current directory. Usage: writes.sh MESHROW [SECONDS]
 set -euo pipefail
 dir=$(mktemp -d -p "$PWD") bin=$(pg_config --bindir) as=()
 ((EUID != 0)) || { as=(runuser -u nobody --) && chown nobody "$dir"; }
-"$1" node --dir "$dir/node" --http 127.0.0.1:7590 --peer 127.0.0.1:7591 --pg 127.0.0.1:7592 2>"$dir/log" &
-node=$!
+# A fleet of one would sync twice for each write. The peers keep their data in memory, since real
+# ones have disks of their own. They do take cores, so leave two spare.
+peers=$(mktemp -d -p /dev/shm)
+mkdir "$dir/node" && ln -s "$dir/node" "$peers/n0"
+"$1" fleet up --dir "$peers" --nodes 3 --regions 1 --port 0 &>"$dir/log" &
+fleet=$!
 control() { "${as[@]}" "$bin/pg_ctl" -D "$dir/pg" "$@" >/dev/null; }
-trap 'kill $node; wait $node || true; control stop; rm -rf "$dir"' EXIT
-control init -o '-A trust -U postgres'
-control start -l "$dir/pg.log" -o "-p 7593 -k $dir -N 200"
-urls=(postgresql://meshrow@127.0.0.1:7592/meshrow postgresql://postgres@127.0.0.1:7593/postgres)
-until psql "${urls[0]}" -Xqc 'SELECT 1' &>/dev/null; do kill -0 $node && sleep 0.2; done
+trap 'kill $fleet || true; wait $fleet || cat "$dir/log" >&2; control stop || true; rm -rf "$dir" "$peers"' EXIT
+control init -o '-A trust -U postgres --no-sync'
+control start -l "$dir/pg.log" -o "-p ${PGPORT:=7593} -k $dir -N 200"
+until [[ -e $peers/fleet.json ]]; do kill -0 $fleet || exit 1; sleep 0.2; done
+urls=("$(jq -r '.nodes[0].pg' "$peers/fleet.json")" "postgresql://postgres@127.0.0.1:$PGPORT/postgres")
 for url in "${urls[@]}"; do
     psql "$url" -Xq -v ON_ERROR_STOP=1 <<'SQL'
 CREATE TABLE t (id BIGINT PRIMARY KEY, port BIGINT);

@@ -13,8 +13,8 @@ use tokio::time::{Instant, sleep, timeout_at};
 use crate::http::Endpoint;
 use crate::target::{Node, StandIn, Target};
 
-/// Requests in flight on one node, for each of plain writes, strict writes and reads. Each has its
-/// own allowance, so strict writes that wait out a partition hold up nothing else.
+/// Requests in flight on one node, for reads and for each stream's plain and strict writes. Each has
+/// its own allowance, so neither a flood nor strict writes in a partition hold up anything else.
 const IN_FLIGHT: usize = 512;
 /// Corrosion refuses requests past 128 on a route, and reads share theirs with the watch for lag.
 const IN_FLIGHT_ON_CORROSION: usize = 120;
@@ -27,12 +27,16 @@ pub(crate) enum System {
     Corrosion,
 }
 
+impl System {
+    pub fn in_flight(self) -> usize {
+        if self == Self::Meshrow { IN_FLIGHT } else { IN_FLIGHT_ON_CORROSION }
+    }
+}
+
 pub(crate) struct Member {
     pub host: Host,
     pub pid: Option<u32>,
     pub http: Endpoint,
-    pub plain_slots: Semaphore,
-    pub strict_slots: Semaphore,
     pub read_slots: Semaphore,
     /// Counts each going down and each coming back, so it is odd while the node is down.
     outages: AtomicU32,
@@ -214,18 +218,30 @@ impl Fleet {
 
     /// Writes a mark on each of these nodes.
     pub async fn mark_all(&self, nodes: &[usize]) -> Result<Marks> {
-        // Negative, to stay apart from the marks of sampled writes.
-        let ids = self.members.len() as i64;
-        let first = self.last_mark.fetch_sub(ids, Ordering::Relaxed) - ids;
+        let (first, marks) = self.reserve_marks(nodes.len());
         let write = async |&node: &usize| {
             let member = &self.members[node];
             let written = member.http.execute(&[mark(first + node as i64, node)]).await;
             written.with_context(|| format!("{} takes no writes", member.host.name))
         };
         try_join_all(nodes.iter().map(write)).await?;
+        Ok(marks)
+    }
+
+    /// A mark for the caller to write on a node.
+    pub fn new_mark(&self, node: usize) -> (Statement, Marks) {
+        let (id, marks) = self.reserve_marks(1);
+        (mark(id, node), marks)
+    }
+
+    /// The first of a new range of ids, one for each node, of which `count` will be written.
+    fn reserve_marks(&self, count: usize) -> (i64, Marks) {
+        // Negative, to stay apart from the marks of sampled writes.
+        let ids = self.members.len() as i64;
+        let first = self.last_mark.fetch_sub(ids, Ordering::Relaxed) - ids;
         let sql = "SELECT count(*) FROM bench_marks WHERE id >= ? AND id < ?";
         let query = Statement::new(sql, [first.into(), (first + ids).into()]);
-        Ok(Marks { query, count: nodes.len() as i64 })
+        (first, Marks { query, count: count as i64 })
     }
 }
 
@@ -260,11 +276,6 @@ async fn connect((number, node): (usize, Node)) -> Result<(Member, System)> {
         name: node.name.or(name).unwrap_or_else(|| format!("n{number}")),
         region: node.region.or(region).unwrap_or_else(|| "local".to_owned()),
     };
-    let in_flight = if system == System::Meshrow { IN_FLIGHT } else { IN_FLIGHT_ON_CORROSION };
-    let [plain_slots, strict_slots, read_slots] = [in_flight; 3].map(Semaphore::new);
-    let outages = AtomicU32::new(0);
-    Ok((
-        Member { host, pid: node.pid, http, plain_slots, strict_slots, read_slots, outages },
-        system,
-    ))
+    let (read_slots, outages) = (Semaphore::new(system.in_flight()), AtomicU32::new(0));
+    Ok((Member { host, pid: node.pid, http, read_slots, outages }, system))
 }

@@ -19,6 +19,8 @@ use crate::connect::{Connector, as_request};
 
 /// How long a reply may take. A paused node holds its requests until it is resumed.
 const REPLY_TIMEOUT: Duration = Duration::from_secs(120);
+/// For the routes that scan or index whole tables.
+const SLOW_TIMEOUT: Duration = Duration::from_secs(600);
 const STATUS_TIMEOUT: Duration = Duration::from_secs(10);
 /// How long a node may go on saying "busy, nothing written" before the client gives up.
 const RETRY_FOR: Duration = Duration::from_secs(60);
@@ -31,6 +33,7 @@ pub(crate) enum Route {
     Query,
     Scan,
     Migrate,
+    SlowMigrate,
     Status,
     Health,
     Digest,
@@ -38,12 +41,13 @@ pub(crate) enum Route {
 }
 
 /// In the order of [`Route`].
-const PATHS: [&str; 9] = [
+const PATHS: [&str; 10] = [
     "/v1/transactions",
     "/v1/transactions?strict=true",
     "/v1/queries",
     "/v1/queries?timeout=600",
     "/v1/migrations",
+    "/v1/migrations?timeout=600",
     "/v1/status?brief",
     "/v1/health",
     "/v1/digest",
@@ -111,8 +115,11 @@ impl Endpoint {
 
     pub async fn send(&self, route: Route, body: Bytes) -> Result<Reply> {
         let exchange = async { collect(self.open(route, body).await?).await };
-        let is_probe = matches!(route, Route::Status | Route::Health);
-        let limit = if is_probe { STATUS_TIMEOUT } else { REPLY_TIMEOUT };
+        let limit = match route {
+            Route::Status | Route::Health => STATUS_TIMEOUT,
+            Route::Scan | Route::SlowMigrate | Route::Digest => SLOW_TIMEOUT,
+            _ => REPLY_TIMEOUT,
+        };
         timeout(limit, exchange).await.context("no reply in time")?
     }
 
@@ -134,13 +141,27 @@ impl Endpoint {
         self.insist(Route::Write, json(&statements)).await?.ok().map(drop)
     }
 
+    pub async fn migrate(&self, ddl: &[String]) -> Result<()> {
+        self.insist(Route::SlowMigrate, json(&ddl)).await?.ok().map(drop)
+    }
+
+    /// A query that may read whole tables.
+    pub async fn scan(&self, sql: &str) -> Result<Vec<Vec<Value>>> {
+        rows(&self.insist(Route::Scan, json(&sql)).await?.ok()?)
+    }
+
+    /// The integers in the reply to such a query.
+    pub async fn count(&self, sql: &str) -> Result<Vec<i64>> {
+        Ok(integers(&self.scan(sql).await?))
+    }
+
     pub async fn query(&self, statement: &Statement) -> Result<Vec<Vec<Value>>> {
         rows(&self.send(Route::Query, json(statement)).await?.ok()?)
     }
 
     /// The integers in a query's reply, row after row.
     pub async fn integers(&self, statement: &Statement) -> Result<Vec<i64>> {
-        Ok(self.query(statement).await?.iter().flatten().filter_map(Value::as_i64).collect())
+        Ok(integers(&self.query(statement).await?))
     }
 
     /// `None` from a server that has no status route, as Corrosion has not.
@@ -164,6 +185,10 @@ pub(crate) async fn collect(response: Response<Incoming>) -> Result<Reply> {
 
 pub(crate) fn json(value: &impl Serialize) -> Bytes {
     serde_json::to_vec(value).expect("statements are plain data").into()
+}
+
+fn integers(rows: &[Vec<Value>]) -> Vec<i64> {
+    rows.iter().flatten().filter_map(Value::as_i64).collect()
 }
 
 /// The rows of a query's reply, which must be complete.

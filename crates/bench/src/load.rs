@@ -5,11 +5,10 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use futures_util::{StreamExt, TryStreamExt, stream};
-use meshrow_workload::{Batch, Dataset, Statement, Table, schema_statements};
+use meshrow_workload::{Batch, Host, Shape, Statement, TableInfo, Workload};
 use tokio::time::Instant;
 
 use crate::fleet::{Fleet, System, unix_micros};
-use crate::http::{Route, json};
 use crate::report::LoadFigures;
 use crate::{Options, Scenario, progress};
 
@@ -25,14 +24,15 @@ const SCHEMA_TIMEOUT: Duration = Duration::from_secs(60);
 const SLOWEST_ROWS_PER_SEC: f64 = 1000.0;
 
 pub(crate) struct Loaded {
-    pub data: Arc<Dataset>,
+    pub data: Arc<dyn Workload>,
+    pub shape: Shape,
     /// How many runs, the load included, the data has been through.
     pub earlier_runs: u64,
     pub figures: Option<LoadFigures>,
 }
 
 /// The schema as a file for Corrosion, which needs a default on every `NOT NULL` column.
-pub fn portable_schema() -> String {
+pub fn portable_schema(shape: Shape) -> String {
     let with_default = |line: &str| {
         let default = match line.split_whitespace().nth(1) {
             _ if line.contains("DEFAULT") || line.contains("PRIMARY KEY") => {
@@ -45,12 +45,14 @@ pub fn portable_schema() -> String {
         };
         line.replace("NOT NULL", &format!("NOT NULL DEFAULT {default}"))
     };
-    let portable = |ddl: &str| ddl.lines().map(with_default).collect::<Vec<_>>().join("\n") + ";\n";
-    all_statements().into_iter().map(portable).collect()
+    let portable =
+        |ddl: String| ddl.lines().map(with_default).collect::<Vec<_>>().join("\n") + ";\n";
+    let data = shape.workload(0, 0, Host::numbered(1, &[""]));
+    all_statements(&*data).into_iter().map(portable).collect()
 }
 
-fn all_statements() -> Vec<&'static str> {
-    [schema_statements(), DRIVER_TABLES.to_vec()].concat()
+fn all_statements(data: &dyn Workload) -> Vec<String> {
+    data.tables().iter().flat_map(TableInfo::create).chain(DRIVER_TABLES.map(Into::into)).collect()
 }
 
 pub(crate) async fn prepare(fleet: &Arc<Fleet>, options: &Options, seed: u32) -> Result<Loaded> {
@@ -62,59 +64,62 @@ pub(crate) async fn prepare(fleet: &Arc<Fleet>, options: &Options, seed: u32) ->
         let [data_seed, rows, ..] = runs[..] else {
             bail!("--skip-load needs the data of an earlier run, and no load has finished here");
         };
-        let data = Arc::new(Dataset::new(data_seed as u64, rows as u64, fleet.hosts()));
+        let shape = Shape::from_code((data_seed >> 32) as u32);
+        let data = shape.workload((data_seed as u32).into(), rows as u64, fleet.hosts());
         if !only_reads {
-            record_run(fleet, &data).await?;
+            record_run(fleet, data_seed, rows).await?;
         }
         if !only_reads && !options.skip_gap && !options.only_gap {
-            wait_for_rows(fleet, &data, options).await?;
+            wait_for_rows(fleet, &*data, options).await?;
         }
-        return Ok(Loaded { data, earlier_runs: runs.len() as u64 / 2, figures: None });
+        return Ok(Loaded { data, shape, earlier_runs: runs.len() as u64 / 2, figures: None });
     }
+    let shape = options.shape;
+    let data = shape.workload(seed.into(), options.rows, fleet.hosts());
     match runs {
         Ok(runs) => {
             ensure!(runs.is_empty(), "the fleet holds an earlier run's data: add --skip-load")
         }
-        Err(_) => create_schema(fleet).await?,
+        Err(_) => create_schema(fleet, &*data).await?,
     }
-    let data = Arc::new(Dataset::new(seed.into(), options.rows, fleet.hosts()));
-    let empty = fleet.until_all(&count_rows(), &[0; 4], Instant::now()).await;
+    let none = vec![0; data.tables().len()];
+    let empty = fleet.until_all(&count_rows(&*data), &none, Instant::now()).await;
     empty.context("the workload's tables are not empty; start from an empty fleet")?;
 
     let started = Instant::now();
     insert_rows(fleet, &data, options.load_batch).await?;
     let acknowledged_secs = started.elapsed().as_secs_f64();
-    record_run(fleet, &data).await?;
-    wait_for_rows(fleet, &data, options).await?;
+    record_run(fleet, i64::from(shape.code()) << 32 | i64::from(seed), data.rows() as i64).await?;
+    wait_for_rows(fleet, &*data, options).await?;
     let figures =
         LoadFigures { acknowledged_secs, everywhere_secs: started.elapsed().as_secs_f64() };
-    Ok(Loaded { data, earlier_runs: 0, figures: Some(figures) })
+    Ok(Loaded { data, shape, earlier_runs: 0, figures: Some(figures) })
 }
 
-/// Counts each table of [`Table::ALL`].
-pub(crate) fn count_rows() -> Statement {
-    let counts = Table::ALL.map(|table| format!("(SELECT count(*) FROM {})", table.name()));
+/// Counts each of the workload's tables.
+pub(crate) fn count_rows(data: &dyn Workload) -> Statement {
+    let count = |table: &TableInfo| format!("(SELECT count(*) FROM {})", table.name);
+    let counts: Vec<_> = data.tables().iter().map(count).collect();
     Statement::new(format!("SELECT {}", counts.join(", ")), [])
 }
 
-pub(crate) fn expected_counts(data: &Dataset) -> [i64; 4] {
-    Table::ALL.map(|table| data.count(table).into())
+pub(crate) fn expected_counts(data: &dyn Workload) -> Vec<i64> {
+    data.tables().iter().map(|table| table.rows.into()).collect()
 }
 
-async fn create_schema(fleet: &Fleet) -> Result<()> {
+async fn create_schema(fleet: &Fleet, data: &dyn Workload) -> Result<()> {
     ensure!(
         fleet.system == System::Meshrow,
         "the nodes lack the schema and take none over HTTP: \
          start them with the file that `meshrow bench --print-schema` prints"
     );
-    let reply = fleet.members[0].http.insist(Route::Migrate, json(&all_statements())).await?;
-    reply.ok().context("the schema was refused")?;
+    fleet.members[0].http.migrate(&all_statements(data)).await.context("the schema was refused")?;
     let probe = Statement::new("SELECT count(*) FROM bench_history", []);
     let spread = fleet.until_all(&probe, &[0], Instant::now() + SCHEMA_TIMEOUT).await;
     spread.context("the schema did not reach every node")
 }
 
-async fn insert_rows(fleet: &Arc<Fleet>, data: &Arc<Dataset>, batch_rows: u64) -> Result<()> {
+async fn insert_rows(fleet: &Arc<Fleet>, data: &Arc<dyn Workload>, batch_rows: u64) -> Result<()> {
     let bar = progress::stage(format!("Loading {} rows", data.rows()), Some(data.rows()));
     let insert = |(number, batch): (usize, Batch)| {
         let (fleet, data, bar) = (fleet.clone(), data.clone(), bar.clone());
@@ -125,23 +130,24 @@ async fn insert_rows(fleet: &Arc<Fleet>, data: &Arc<Dataset>, batch_rows: u64) -
             inserted.with_context(|| format!("the load failed on {}", member.host.name))
         })
     };
-    let inserts = stream::iter(data.load(batch_rows).enumerate()).map(insert);
+    let inserts = stream::iter(Batch::all(data.rows(), batch_rows).enumerate()).map(insert);
     inserts.buffer_unordered(LOADS_IN_FLIGHT).map(|joined| joined?).try_collect().await
 }
 
-async fn record_run(fleet: &Fleet, data: &Dataset) -> Result<()> {
+/// The upper half of `data_seed` is the shape's code.
+async fn record_run(fleet: &Fleet, data_seed: i64, rows: i64) -> Result<()> {
     let sql = "INSERT INTO bench_history (id, data_seed, data_rows) VALUES (?, ?, ?)";
-    let params = [unix_micros(), data.seed() as i64, data.rows() as i64].map(Into::into);
+    let params = [unix_micros(), data_seed, rows].map(Into::into);
     fleet.members[0].http.execute(&[Statement::new(sql, params)]).await
 }
 
-async fn wait_for_rows(fleet: &Fleet, data: &Dataset, options: &Options) -> Result<()> {
+async fn wait_for_rows(fleet: &Fleet, data: &dyn Workload, options: &Options) -> Result<()> {
     let _bar = progress::stage("Waiting for every node to hold the data".into(), None);
     let patience = options.settle + data.rows() as f64 / SLOWEST_ROWS_PER_SEC;
     let deadline = Instant::now() + Duration::from_secs_f64(patience);
     let spread = async {
         fleet.fence(deadline).await?;
-        fleet.until_all(&count_rows(), &expected_counts(data), deadline).await
+        fleet.until_all(&count_rows(data), &expected_counts(data), deadline).await
     };
     spread.await.context("the data did not reach every node")
 }
@@ -152,7 +158,7 @@ mod tests {
 
     #[test]
     fn the_portable_schema_gives_every_required_column_a_default() {
-        let schema = portable_schema();
+        let schema = portable_schema(Shape::Larkspan);
         assert_eq!(schema.matches("CREATE TABLE").count(), 6);
         for line in schema.lines().filter(|line| line.contains("NOT NULL")) {
             assert!(line.contains("PRIMARY KEY") || line.matches("DEFAULT").count() == 1, "{line}");

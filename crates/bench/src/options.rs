@@ -6,10 +6,10 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use clap::ValueEnum;
-use meshrow_workload::Dataset;
+use meshrow_workload::{Dataset, Shape};
 use serde::Serialize;
 
-const LONGEST_SECS: f64 = 86_400.0;
+pub(crate) const LONGEST_SECS: f64 = 86_400.0;
 const HIGHEST_RATE: f64 = 10e6;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum, Serialize)]
@@ -29,6 +29,42 @@ pub enum Scenario {
     Region,
     /// The workload, during which two halves meet after each making half of --gap
     Halves,
+    /// The workload and small writes from every node, through one kind of trouble after another
+    BadHour,
+}
+
+impl Scenario {
+    /// Whether some nodes are away while row changes are written before the run.
+    pub(crate) fn has_gap(self) -> bool {
+        matches!(self, Self::Behind | Self::Region | Self::Halves)
+    }
+}
+
+/// One kind of trouble in the bad hour.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, ValueEnum, Serialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum Phase {
+    /// None
+    Calm,
+    /// Writes at --peak-rate
+    Burst,
+    /// One statement fills a new column of --large-rows rows
+    Backfill,
+    /// One statement deletes --large-rows rows
+    Delete,
+    /// A new index on a large table
+    Index,
+    /// A client sends one transaction again and again, without a pause
+    Retries,
+    /// A burst, in the middle of which a relay is killed
+    Death,
+    /// The fleet splits into --sides, which make --gap changes to the same rows
+    Split,
+}
+
+/// A value as the command line spells it.
+pub(crate) fn spelt(value: &impl ValueEnum) -> String {
+    value.to_possible_value().map(|it| it.get_name().to_owned()).unwrap_or_default()
 }
 
 /// Times are seconds from the end of the warm-up. Counts and rates may end in k or M.
@@ -46,8 +82,12 @@ pub struct Options {
     #[arg(long, default_value = "100k", value_parser = rows)]
     #[serde(skip)]
     pub rows: u64,
+    /// The tables: larkspan, a SEED to draw them from, or wide[:SEED] for well-indexed rows of 1 KB
+    #[arg(long, default_value = "larkspan")]
+    #[serde(skip)]
+    pub shape: Shape,
     /// Use the data that an earlier run loaded
-    #[arg(long, conflicts_with = "rows")]
+    #[arg(long, conflicts_with_all = ["rows", "shape"])]
     pub skip_load: bool,
     /// Rows in each transaction of the load
     #[arg(long, value_name = "ROWS", default_value = "1000", value_parser = rows)]
@@ -67,6 +107,9 @@ pub struct Options {
     /// Add a bulk edit at this time; drawn ones come about once in 330,000 row changes (repeatable)
     #[arg(long, value_name = "AT", value_parser = seconds)]
     pub bulk_at: Vec<f64>,
+    /// Make all of the workload's writes on these nodes
+    #[arg(long, value_name = "NAMES", value_delimiter = ',')]
+    pub write_on: Vec<String>,
     /// Make no write strict
     #[arg(long)]
     pub no_strict: bool,
@@ -112,7 +155,7 @@ pub struct Options {
     #[arg(long, value_name = "ROWS", default_value = "1000", help_heading = "Catch-up")]
     pub gap_batch: std::num::NonZeroUsize,
     /// Write the gap and stop. With --url, send the nodes away yourself first
-    #[arg(long, requires = "skip_load", conflicts_with = "skip_gap", help_heading = "Catch-up")]
+    #[arg(long, conflicts_with = "skip_gap", help_heading = "Catch-up")]
     pub only_gap: bool,
     /// Use the gap of an earlier run, whose nodes are still away
     #[arg(long, requires = "skip_load", help_heading = "Catch-up")]
@@ -121,6 +164,31 @@ pub struct Options {
     #[arg(long, value_name = "AT", default_value = "10", value_parser = seconds)]
     #[arg(help_heading = "Catch-up")]
     pub back_at: f64,
+    /// The phases to play, which keep this order [default: all]
+    #[arg(long, value_enum, value_delimiter = ',', help_heading = "Bad hour")]
+    pub phases: Vec<Phase>,
+    /// Seconds of calm, of each burst and of the retries
+    #[arg(long, value_name = "SECS", default_value = "10", value_parser = seconds)]
+    #[arg(help_heading = "Bad hour")]
+    pub phase_secs: f64,
+    /// Row changes a second that a burst or a split adds [default: 60k; 30k on drawn tables]
+    #[arg(long, value_name = "RATE", value_parser = rate, help_heading = "Bad hour")]
+    pub peak_rate: Option<f64>,
+    /// Rows of the backfill and of the mass delete, up to 90% of their table
+    #[arg(long, value_name = "ROWS", default_value = "1M", value_parser = rows)]
+    #[arg(help_heading = "Bad hour")]
+    pub large_rows: u64,
+    /// Also time those two statements in bare SQLite, on a copy of a node's file
+    #[arg(long, help_heading = "Bad hour")]
+    pub beside_sqlite: bool,
+    /// Sides of the split: whole regions if there are enough, and otherwise nodes
+    #[arg(long, value_name = "N", default_value_t = 3, value_parser = clap::value_parser!(u16).range(2..))]
+    #[arg(help_heading = "Bad hour")]
+    pub sides: u16,
+    /// Small writes a second from each node
+    #[arg(long, value_name = "RATE", default_value = "20", value_parser = rate)]
+    #[arg(help_heading = "Bad hour")]
+    pub small_rate: f64,
     /// Seconds that the nodes get to become identical at the end
     #[arg(long, value_name = "SECS", default_value = "30", value_parser = seconds)]
     pub settle: f64,
@@ -141,8 +209,22 @@ impl Options {
             self.away_gap <= Some(self.gap),
             "--away-gap is a part of --gap, and cannot be more"
         );
-        let catches_up =
-            !matches!(self.scenario, Scenario::Workload | Scenario::Load | Scenario::Reads);
+        if self.scenario == Scenario::BadHour {
+            ensure!(
+                bursts.len() + faults.len() + bulks.len() + ddl.len() == 0,
+                "bad-hour keeps its own time, and takes no --burst, --fault, --bulk-at or --ddl"
+            );
+            ensure!(
+                self.peak_rate.is_none_or(|rate| rate >= 1.0),
+                "--peak-rate must be at least 1"
+            );
+        } else {
+            ensure!(
+                self.phases.is_empty() && !self.beside_sqlite,
+                "--phases and --beside-sqlite are for `meshrow bench bad-hour`"
+            );
+        }
+        let catches_up = self.scenario.has_gap() || self.scenario == Scenario::Empty;
         let back = catches_up.then_some(("--back-at", self.back_at));
         for (flag, at) in bursts.chain(faults).chain(bulks).chain(ddl).chain(back) {
             ensure!(
@@ -152,6 +234,12 @@ impl Options {
             );
         }
         Ok(())
+    }
+
+    /// The phases of the bad hour to play, in order.
+    pub(crate) fn chosen_phases(&self) -> Vec<Phase> {
+        let all = Phase::value_variants().iter().copied();
+        all.filter(|phase| self.phases.is_empty() || self.phases.contains(phase)).collect()
     }
 
     /// A time in the options as a time from the start of the streams.
@@ -209,7 +297,7 @@ pub enum Action {
 
 impl fmt::Display for Action {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        f.write_str(self.to_possible_value().ok_or(fmt::Error)?.get_name())
+        f.write_str(&spelt(self))
     }
 }
 

@@ -1,6 +1,7 @@
 //! Where a run is aimed: a stand-in fleet, or any nodes by their URLs.
 
 use std::convert::Infallible;
+use std::path::{Path, PathBuf};
 use std::str::FromStr;
 use std::sync::Arc;
 use std::time::Duration;
@@ -19,6 +20,8 @@ pub struct Node {
     pub region: Option<String>,
     /// Its process on this machine, for CPU, memory and disk figures where it reports none.
     pub pid: Option<u32>,
+    /// Its data directory on this machine, for telling whether nodes share a disk.
+    pub dir: Option<PathBuf>,
 }
 
 impl FromStr for Node {
@@ -43,11 +46,12 @@ impl Target {
 
     /// Only a stand-in fleet takes faults.
     pub fn stand_in(fleet: Arc<meshrow_fleet::Fleet>) -> Result<Self> {
-        let node = |meshrow_fleet::Node { name, region, http, pid, .. }| Node {
+        let node = |meshrow_fleet::Node { name, region, http, pid, dir, .. }| Node {
             url: http,
             name: Some(name),
             region: Some(region),
             pid,
+            dir: Some(dir),
         };
         let nodes = fleet.nodes()?.into_iter().map(node).collect();
         Ok(Self { nodes, stand_in: Some(StandIn(fleet)) })
@@ -65,6 +69,10 @@ impl Target {
 pub(crate) struct StandIn(Arc<meshrow_fleet::Fleet>);
 
 impl StandIn {
+    pub fn dir(&self) -> &Path {
+        self.0.dir()
+    }
+
     /// Blocks until the fault is in force, but not until started nodes answer.
     pub fn act(&self, action: Action, nodes: &[String]) -> Result<()> {
         let names = nodes.join(",");

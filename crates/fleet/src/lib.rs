@@ -17,6 +17,7 @@
 //! verb reaches it through a socket in the fleet's directory, from that process or from another.
 
 mod control;
+mod cores;
 mod files;
 mod layout;
 mod manifest;
@@ -36,6 +37,7 @@ use std::{
 use anyhow::{Context, Result};
 
 pub use control::{Outcome, Verb};
+pub use cores::Cores;
 pub use manifest::{Manifest, Node, NodeState};
 pub use meshrow_net::shaping::{Cut, LinksFile};
 pub use network::LinkSettings;
@@ -64,6 +66,10 @@ pub struct Options {
     pub links: LinkSettings,
     /// Added to each `meshrow node` command.
     pub node_args: Vec<String>,
+    /// Also added while the fleet comes up, and not when a node is started later.
+    pub first_node_args: Vec<String>,
+    /// The cores of each node in turn, from the first again if they run out. Empty pins none.
+    pub pin: Vec<Cores>,
     /// Starting fails if no further node answers for this long.
     pub patience: Duration,
     /// Hears of progress, and of nodes that exit by themselves.
@@ -82,6 +88,8 @@ impl Options {
             unlabelled: false,
             links: LinkSettings::default(),
             node_args: Vec::new(),
+            first_node_args: Vec::new(),
+            pin: Vec::new(),
             patience: Duration::from_secs(120),
             notify: |_| (),
         }

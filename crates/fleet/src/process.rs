@@ -14,6 +14,8 @@ use std::{
 use anyhow::{Context, Result};
 use rustix::process::{self, Pid, Signal, WaitId, WaitIdOptions};
 
+use crate::Cores;
+
 const LOG_TAIL_LINES: usize = 8;
 const LOG_TAIL_BYTES: u64 = 4096;
 
@@ -60,6 +62,13 @@ fn die_with_parent(command: &mut Command) {
     };
     // SAFETY: between fork and exec the closure makes two system calls; it neither allocates nor locks.
     unsafe { command.pre_exec(arm) };
+}
+
+/// Pins from before the program starts, since a node counts its cores at once.
+#[allow(unsafe_code)]
+pub(crate) fn pin(command: &mut Command, cores: Cores) {
+    // SAFETY: between fork and exec the closure makes one system call; it neither allocates nor locks.
+    unsafe { command.pre_exec(move || cores.pin()) };
 }
 
 /// A child that has not been reaped, so its pid cannot belong to anyone else. Dropping it kills it.

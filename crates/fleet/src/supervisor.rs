@@ -12,7 +12,7 @@ use anyhow::{Context, Result, ensure};
 use meshrow_net::shaping::LinksFile;
 
 use crate::{
-    Manifest, Node, NodeState, Options,
+    Cores, Manifest, Node, NodeState, Options,
     files::{Files, if_present},
     layout::Layout,
     network,
@@ -63,6 +63,13 @@ pub(crate) struct Roster<'a> {
 impl Supervisor {
     pub fn open(files: Files, options: Options) -> Result<Arc<Supervisor>> {
         meshrow_net::raise_open_file_limit();
+        let allowed = Cores::allowed()?;
+        for cores in &options.pin {
+            ensure!(
+                cores.0.is_subset(&allowed.0),
+                "cannot pin a node to {cores}: this process may use only {allowed}"
+            );
+        }
         let lock = files.claim()?;
         // Scripts wait for this file to appear, so one left by a killed supervisor must go first.
         if_present(fs::remove_file(files.manifest()))?;
@@ -220,6 +227,10 @@ impl Roster<'_> {
                 command.args(["--seed", &self.node(seed).peer.to_string()]);
             }
             command.args(&self.supervisor.options.node_args);
+            if !self.state.published {
+                command.args(&self.supervisor.options.first_node_args);
+            }
+            self.share_cores(index, &mut command);
             let slot = &mut self.state.slots[index];
             (slot.process, slot.answered, slot.exit) =
                 (Some(spawner.spawn(command, &node.log)?), false, None);
@@ -281,12 +292,18 @@ impl Roster<'_> {
         }
         WITHHELD_ENV.iter().for_each(|name| _ = command.env_remove(name));
         command.env("MESHROW_PG", loopback(node.peer.port() + 1).to_string());
+        command
+    }
+
+    fn share_cores(&self, index: usize, command: &mut Command) {
+        if let Some(cores) = self.supervisor.options.pin.iter().cycle().nth(index) {
+            return process::pin(command, cores.clone());
+        }
         // Each node would otherwise size its thread pool as if it had the machine to itself.
         let share = thread::available_parallelism().map_or(1, usize::from) / self.state.slots.len();
         if share < 8 && std::env::var_os("MESHROW_CLIENT_THREADS").is_none() {
             command.env("MESHROW_CLIENT_THREADS", share.max(2).to_string());
         }
-        command
     }
 
     /// A few nodes of the same region, which a partition most likely leaves in reach, and a few from elsewhere.

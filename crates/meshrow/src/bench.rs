@@ -5,21 +5,22 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
-use meshrow_bench::{Node, Options, Report, Target};
+use meshrow_bench::{Launch, Node, Options, Report, Target, Targets};
 use meshrow_fleet::Fleet;
 
 #[derive(clap::Args)]
+#[command(
+    args_conflicts_with_subcommands = true,
+    args_override_self = true,
+    disable_help_subcommand = true
+)]
 pub struct Args {
+    #[command(subcommand)]
+    command: Option<Command>,
     /// The directory of a running stand-in fleet [default: ./meshrow-fleet], or with --nodes,
     /// where to keep the one started [default: a temporary directory here]
-    #[arg(long)]
+    #[arg(long, conflicts_with = "keep")]
     dir: Option<PathBuf>,
-    /// Start a stand-in fleet of this many nodes for the run
-    #[arg(long, value_name = "N")]
-    nodes: Option<usize>,
-    /// Regions of the fleet started [default: one for each node, up to 60]
-    #[arg(long, value_name = "N", requires = "nodes")]
-    regions: Option<usize>,
     /// Drive these nodes, Meshrow's or Corrosion's. With a region for each, the links are taken
     /// to have the workload's delays (a comma list; repeatable)
     #[arg(long, value_name = "[REGION=]URL", value_delimiter = ',', conflicts_with_all = ["dir", "nodes"])]
@@ -30,17 +31,28 @@ pub struct Args {
     /// Print the report as JSON
     #[arg(long)]
     json: bool,
-    /// Print the schema as a file for Corrosion, and do nothing else
-    #[arg(long, exclusive = true)]
+    /// Print the schema of --shape as a file for Corrosion, and do nothing else
+    #[arg(long, conflicts_with_all = ["scenario", "dir", "nodes", "url", "json"])]
     print_schema: bool,
     #[command(flatten)]
     options: Options,
+    #[command(flatten)]
+    launch: Launch,
+}
+
+#[derive(clap::Subcommand)]
+enum Command {
+    /// Measure each of the project's targets that one machine can, and print it beside its figure
+    Targets(Targets),
 }
 
 pub fn run(args: Args) -> Result<()> {
     let mut out = std::io::stdout();
+    if let Some(Command::Targets(targets)) = &args.command {
+        return targets.run(&mut out);
+    }
     if args.print_schema {
-        return Ok(write!(out, "{}", meshrow_bench::portable_schema())?);
+        return Ok(write!(out, "{}", meshrow_bench::portable_schema(args.options.shape))?);
     }
     args.options.validate()?;
     let report = measure(&args)?;
@@ -54,22 +66,15 @@ pub fn run(args: Args) -> Result<()> {
 }
 
 fn measure(args: &Args) -> Result<Report> {
-    let drive = |fleet| meshrow_bench::run(Target::stand_in(Arc::new(fleet))?, &args.options);
     if !args.url.is_empty() {
         return meshrow_bench::run(Target::nodes(listed_nodes(args)?), &args.options);
     }
-    match (args.nodes, &args.dir) {
-        (None, dir) => {
-            let fleet = Fleet::attach(dir.as_deref().unwrap_or(Path::new("meshrow-fleet")));
-            drive(fleet.context("no fleet to drive: start one, or give --nodes, --dir or --url")?)
-        }
-        (Some(_), Some(dir)) => drive(start(args, dir)?),
-        (Some(_), None) => {
-            // Not under /tmp, which is often memory and would flatter every figure.
-            let dir = tempfile::Builder::new().prefix("meshrow-bench-").tempdir_in(".")?;
-            drive(start(args, dir.path())?)
-        }
+    if args.launch.nodes.is_some() {
+        return args.launch.run(args.dir.as_deref(), &args.options);
     }
+    let fleet = Fleet::attach(args.dir.as_deref().unwrap_or(Path::new("meshrow-fleet")));
+    let fleet = fleet.context("no fleet to drive: start one, or give --nodes, --dir or --url")?;
+    meshrow_bench::run(Target::stand_in(Arc::new(fleet))?, &args.options)
 }
 
 fn listed_nodes(args: &Args) -> Result<Vec<Node>> {
@@ -78,13 +83,4 @@ fn listed_nodes(args: &Args) -> Result<Vec<Node>> {
     let with_pid =
         |(i, node): (usize, &Node)| Node { pid: args.pid.get(i).copied(), ..node.clone() };
     Ok(args.url.iter().enumerate().map(with_pid).collect())
-}
-
-fn start(args: &Args, dir: &Path) -> Result<Fleet> {
-    Fleet::up(meshrow_fleet::Options {
-        nodes: args.nodes,
-        regions: args.regions,
-        notify: |news| eprintln!("{news}"),
-        ..meshrow_fleet::Options::new(std::env::current_exe()?, dir)
-    })
 }

@@ -68,7 +68,7 @@ enum Command {
     /// Print a completion script for a shell
     Completions(completions::Args),
     /// Drive the Larkspan workload against a fleet, check the answers and measure
-    Bench(bench::Args),
+    Bench(Box<bench::Args>),
 }
 
 fn run(command: Command) -> anyhow::Result<()> {
@@ -90,7 +90,7 @@ fn run(command: Command) -> anyhow::Result<()> {
         Command::Import(args) => import::run(args),
         Command::Completions(args) => completions::run(args),
         Command::Init(args) => node::init(args),
-        Command::Bench(args) => bench::run(args),
+        Command::Bench(args) => bench::run(*args),
     }
 }
 

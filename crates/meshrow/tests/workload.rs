@@ -2,25 +2,43 @@
 
 mod convergence;
 
-use std::process::Command;
+use std::collections::BTreeSet;
+use std::io::{BufRead, BufReader};
+use std::process::{Command, Stdio};
+use std::time::Duration;
 
 use convergence::CONVERGE_SECONDS;
+use meshrow_fleet::{Cores, Manifest};
+use rustix::process::{Pid, Signal, kill_process};
 use serde_json::{Value, json};
+use tempfile::TempDir;
+
+const CHECKS: [&str; 7] =
+    ["writes", "reads", "settled", "arrived", "identical", "accounted", "indexed"];
 
 /// Runs the benchmark on a fleet of its own, and returns the figures if every check passed.
 fn checked_run(flags: &str) -> Value {
-    let dir = tempfile::tempdir().unwrap();
+    checked_run_in(&mut tempfile::tempdir().unwrap(), "--dir", flags)
+}
+
+fn checked_run_in(dir: &mut TempDir, dir_flag: &str, flags: &str) -> Value {
     let mut bench = Command::new(env!("CARGO_BIN_EXE_meshrow"));
-    bench.args(["bench", "--json", "--dir"]).arg(dir.path()).args(flags.split_whitespace());
+    bench.args(["bench", "--json", dir_flag]).arg(dir.path()).args(flags.split_whitespace());
     let output = bench.arg(format!("--settle={CONVERGE_SECONDS}")).output().unwrap();
     let report: Value = serde_json::from_slice(&output.stdout).unwrap_or_default();
     if !output.status.success() {
-        let (errors, logs) = (String::from_utf8_lossy(&output.stderr), dir.keep());
+        dir.disable_cleanup(true);
+        let (errors, logs) = (String::from_utf8_lossy(&output.stderr), dir.path());
         panic!("{errors}seed {}, logs in {logs:?}\n{:#}", report["seed"], report["checks"]);
     }
     let checks = report["checks"].as_array().unwrap();
     let passed = checks.iter().filter(|check| check["passed"] == true).map(|check| &check["name"]);
-    let expected = ["writes", "reads", "settled", "arrived", "identical", "accounted"];
+    let more: &[_] = match report["scenario"].as_str() {
+        Some("workload") => &[],
+        Some("bad-hour") => &["whole", "large"],
+        _ => &["merged"],
+    };
+    let expected = [&CHECKS, more].concat();
     assert_eq!(json!(passed.collect::<Vec<_>>()), json!(expected));
     report["figures"].clone()
 }
@@ -63,6 +81,22 @@ fn nodes_that_were_away_catch_up_under_load_in_every_scenario() {
 }
 
 #[test]
+fn values_of_the_gap_that_every_node_loses_are_noticed() {
+    let dir = tempfile::tempdir().unwrap();
+    let flags = format!(
+        "bench behind --json --nodes 3 --regions 1 --rows 400 --gap 400 --rate 0 --read-rate 0 \
+         --warmup 0 --back-at 0 --duration 0.1 --digests --settle {CONVERGE_SECONDS}"
+    );
+    let mut bench = Command::new(env!("CARGO_BIN_EXE_meshrow"));
+    bench.args(flags.split_whitespace()).arg("--ddl=0:ALTER TABLE health DROP COLUMN checked_at");
+    let output = bench.current_dir(dir.path()).output().unwrap();
+    let report: Value = serde_json::from_slice(&output.stdout)
+        .unwrap_or_else(|_| panic!("{}", String::from_utf8_lossy(&output.stderr)));
+    let failed = report["checks"].as_array().unwrap().iter().filter(|it| it["passed"] == false);
+    assert_eq!(Vec::from_iter(failed.map(|check| &check["name"])), ["merged"]);
+}
+
+#[test]
 fn one_run_can_kill_relays_cut_a_region_and_change_the_schema() {
     let figures = checked_run(
         "--nodes 12 --regions 4 --rows 8k --rate 300 --read-rate 50 --sample-every 1 --warmup 0 \
@@ -87,4 +121,118 @@ fn a_bulk_edit_drawn_on_a_dead_node_is_made_on_a_live_one() {
         (&figures["writes"]["bulk_edits"], &figures["writes"]["skipped"]),
         (&json!(8), &json!(0))
     );
+}
+
+fn plays_the_bad_hour(shape: &str) {
+    let figures = checked_run(&format!(
+        "bad-hour --shape {shape} --seed 1 --nodes 3 --rows 4k --rate 200 --read-rate 50 --no-strict \
+         --warmup 0 --phase-secs 0.5 --peak-rate 2000 --gap 2k --beside-sqlite"
+    ));
+    let phases = figures["bad_hour"].as_object().unwrap();
+    assert_eq!(phases.len(), 8);
+    for (name, phase) in phases {
+        assert!(
+            phase["small"]["lag_ms"]["p99"].is_number() && phase["read_ms"]["max"].is_number(),
+            "{name}"
+        );
+        assert_eq!(phase["rows"] == 0, name == "calm", "{name}");
+    }
+    assert!(
+        phases["split"]["excused"]["lag_ms"]["max"].as_f64() > Some(1000.0),
+        "nobody was cut off"
+    );
+    assert!(figures["writes"]["skipped"].as_u64() > Some(0), "nobody died");
+    assert!(phases["delete"]["times_sqlite"].is_number());
+}
+
+#[test]
+fn larkspan_passes_every_check_through_the_bad_hour() {
+    plays_the_bad_hour("larkspan");
+}
+
+#[test]
+fn drawn_tables_pass_every_check_through_the_bad_hour() {
+    plays_the_bad_hour("7");
+}
+
+fn writes_the_gap_once_and_crosses_it_twice(scenario: &str) {
+    let dir = &mut tempfile::tempdir().unwrap();
+    let flags = format!(
+        "{scenario} --seed 1 --nodes 4 --regions 1 --rows 4k --gap 10k --rate 100 --read-rate 20 \
+         --no-strict --warmup 0 --back-at 0.5 --duration 1"
+    );
+    let [first, second] = [(); 2].map(|()| {
+        let catch_up = &checked_run_in(dir, "--keep", &flags)["catch_up"];
+        assert!(catch_up["received_mb"]["max"].as_f64() > Some(0.1), "{catch_up:#}");
+        let states = dir.path().join("larkspan-4000-rows-4-nodes-1-regions").read_dir().unwrap();
+        BTreeSet::from_iter(states.map(|it| it.unwrap().metadata().unwrap().modified().unwrap()))
+    });
+    assert_eq!((first.len(), first), (2, second));
+}
+
+#[test]
+fn a_kept_node_is_behind_again_in_each_run() {
+    writes_the_gap_once_and_crosses_it_twice("behind");
+}
+
+#[test]
+fn kept_halves_are_apart_again_in_each_run() {
+    writes_the_gap_once_and_crosses_it_twice("halves");
+}
+
+#[test]
+fn another_program_runs_on_the_given_cores_and_a_stalled_driver_says_so() {
+    let (dir, core) =
+        (tempfile::tempdir().unwrap(), Cores::allowed().unwrap().0.pop_last().unwrap());
+    let (program, fleet) = (dir.path().join("other"), dir.path().join("fleet"));
+    let script =
+        format!("#!/bin/sh\necho another build\nexec {} \"$@\"\n", env!("CARGO_BIN_EXE_meshrow"));
+    std::fs::write(dir.path().join("script"), script).unwrap();
+    // A file that this process has written may still be open in a child of another test.
+    assert!(
+        Command::new("install")
+            .arg(dir.path().join("script"))
+            .arg(&program)
+            .status()
+            .unwrap()
+            .success()
+    );
+
+    let flags = format!(
+        "bench --json --nodes 2 --pin {core} --rows 400 --rate 500 --read-rate 0 --warmup 0 --duration 3"
+    );
+    let mut bench = Command::new(env!("CARGO_BIN_EXE_meshrow"));
+    bench.args(flags.split(' ')).arg("--binary").arg(program).arg("--dir").arg(&fleet);
+    let mut bench = bench.stdout(Stdio::piped()).stderr(Stdio::piped()).spawn().unwrap();
+    let mut progress = BufReader::new(bench.stderr.take().unwrap()).lines();
+    assert!(progress.any(|line| line.unwrap().starts_with("Driving")));
+    kill_process(Pid::from_child(&bench), Signal::STOP).unwrap();
+    let nodes = Manifest::read(&fleet).unwrap().nodes;
+    let cores: Vec<_> =
+        nodes.iter().map(|it| Cores::of_process(it.pid.unwrap()).unwrap()).collect();
+    std::thread::sleep(Duration::from_secs(1));
+    kill_process(Pid::from_child(&bench), Signal::CONT).unwrap();
+
+    let report: Value = serde_json::from_slice(&bench.wait_with_output().unwrap().stdout).unwrap();
+    assert_eq!(report["figures"]["bottlenecks"][0]["what"], "driver", "{report:#}");
+    assert_eq!(cores, vec![Cores([core].into()); 2]);
+    assert!(std::fs::read_to_string(&nodes[1].log).unwrap().starts_with("another build"));
+}
+
+#[test]
+fn chosen_targets_are_printed_beside_their_figures() {
+    let dir = tempfile::tempdir().unwrap();
+    let flags = "bench targets --short --json --only rate.load,size.fleet -- --rows 400";
+    let mut targets = Command::new(env!("CARGO_BIN_EXE_meshrow"));
+    let output = targets.args(flags.split(' ')).current_dir(dir.path()).output().unwrap();
+    assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
+    let report: Value = serde_json::from_slice(&output.stdout).unwrap();
+    let [load, beyond] = &report["rows"].as_array().unwrap()[..] else { panic!("{report:#}") };
+    let secs = report["runs"]["load"]["load"]["everywhere_secs"].as_f64().unwrap();
+    assert_eq!(
+        [&load["figure"], &load["target"], &load["met"]],
+        [&json!(secs), &json!("≤ 15 s"), &Value::Null]
+    );
+    assert!(beyond["figure"].is_null() && beyond["met"].is_null());
+    assert_eq!(dir.path().read_dir().unwrap().count(), 0);
 }

@@ -13,11 +13,11 @@ use crate::values::{self, CHECKS};
 use crate::{Statement, Table, Value};
 
 /// A *unit* is 9 services, 12 routes, 1 certificate and 18 health rows: the full size's ratios.
-const UNIT_ROWS: u64 = 40;
+pub(crate) const UNIT_ROWS: u64 = 40;
 const SERVICES_PER_APP: u32 = 6;
 /// Keeps a load statement under SQLite's smallest usual limit on parameters, 999.
 const ROWS_PER_INSERT: usize = 100;
-const DAY_MICROS: i64 = 86_400_000_000;
+pub(crate) const DAY_MICROS: i64 = 86_400_000_000;
 /// 2026-01-01 in microseconds. Initial rows are older.
 pub(crate) const EPOCH_MICROS: i64 = 1_767_225_600_000_000;
 
@@ -41,9 +41,16 @@ impl Host {
 
 /// One transaction of the initial load.
 #[derive(Clone, Debug)]
-pub struct Batch(Range<u32>);
+pub struct Batch(pub(crate) Range<u32>);
 
 impl Batch {
+    /// A load of `total` rows, cut into transactions of about `rows`.
+    pub fn all(total: u64, rows: u64) -> impl Iterator<Item = Self> {
+        let units = units(total);
+        let step = (rows / UNIT_ROWS).clamp(1, u64::from(units)) as u32;
+        (0..units).step_by(step as usize).map(move |first| Self(first..units.min(first + step)))
+    }
+
     pub fn rows(&self) -> u64 {
         self.0.len() as u64 * UNIT_ROWS
     }
@@ -59,14 +66,43 @@ enum Stream {
     Placement,
 }
 
+/// Which 5% of the nodes make half of the writes.
+#[derive(Clone, Debug)]
+pub(crate) struct Placement {
+    /// Node numbers, the busy ones first.
+    nodes: Vec<usize>,
+    busy: usize,
+}
+
+impl Placement {
+    pub fn new(seed: u64, count: usize) -> Self {
+        let mut nodes: Vec<usize> = (0..count).collect();
+        Rng::with_seed(hash(seed, Stream::Placement, 0)).shuffle(&mut nodes);
+        Self { nodes, busy: count.div_ceil(20) }
+    }
+
+    pub fn count(&self) -> usize {
+        self.nodes.len()
+    }
+
+    pub fn busy_nodes(&self) -> &[usize] {
+        &self.nodes[..self.busy]
+    }
+
+    /// Any node, and half of the time a busy one.
+    pub fn any(&self, rng: &mut Rng) -> usize {
+        let (busy, quiet) = self.nodes.split_at(self.busy);
+        let among = if quiet.is_empty() || rng.bool() { busy } else { quiet };
+        values::pick(rng, among)
+    }
+}
+
 #[derive(Clone, Debug)]
 pub struct Dataset {
     seed: u64,
     units: u32,
     hosts: Vec<Host>,
-    /// Node numbers, the busy 5% first.
-    placement: Vec<usize>,
-    busy: usize,
+    pub(crate) placement: Placement,
     /// Slots below this one run on the busy nodes; the others are dealt out over all nodes.
     head: u32,
 }
@@ -78,12 +114,9 @@ impl Dataset {
     /// About `rows` rows (the nearest multiple of 40) for a fleet of `hosts`, which is not empty.
     pub fn new(seed: u64, rows: u64, hosts: Vec<Host>) -> Self {
         assert!(!hosts.is_empty(), "a fleet has at least one node");
-        let units = ((rows.min(Self::MAX_ROWS) + UNIT_ROWS / 2) / UNIT_ROWS).max(1) as u32;
-        let busy = hosts.len().div_ceil(20);
-        let head = head_slots(units * 9, busy as f64 / hosts.len() as f64);
-        let mut placement: Vec<usize> = (0..hosts.len()).collect();
-        Rng::with_seed(hash(seed, Stream::Placement, 0)).shuffle(&mut placement);
-        Self { seed, units, hosts, placement, busy, head }
+        let (units, placement) = (units(rows), Placement::new(seed, hosts.len()));
+        let head = head_slots(units * 9, placement.busy as f64 / hosts.len() as f64);
+        Self { seed, units, hosts, placement, head }
     }
 
     pub fn seed(&self) -> u64 {
@@ -105,18 +138,12 @@ impl Dataset {
 
     /// The 5% of nodes that make half of the writes.
     pub fn busy_nodes(&self) -> &[usize] {
-        &self.placement[..self.busy]
-    }
-
-    pub(crate) fn quiet_nodes(&self) -> &[usize] {
-        &self.placement[self.busy..]
+        self.placement.busy_nodes()
     }
 
     /// The initial load, cut into transactions of about `rows` rows that may run in any order.
     pub fn load(&self, rows: u64) -> impl Iterator<Item = Batch> + use<> {
-        let units = self.units;
-        let step = (rows / UNIT_ROWS).clamp(1, u64::from(units)) as u32;
-        (0..units).step_by(step as usize).map(move |first| Batch(first..units.min(first + step)))
+        Batch::all(self.rows(), rows)
     }
 
     pub fn load_statements(&self, batch: Batch) -> Vec<Statement> {
@@ -189,8 +216,8 @@ impl Dataset {
 
     /// The node that runs a slot's service.
     pub(crate) fn owner(&self, slot: u32) -> usize {
-        let among = if slot < self.head { self.busy } else { self.hosts.len() };
-        self.placement[slot as usize % among]
+        let among = if slot < self.head { self.placement.busy } else { self.hosts.len() };
+        self.placement.nodes[slot as usize % among]
     }
 
     pub(crate) fn first_id(&self, slot: u32) -> u64 {
@@ -278,6 +305,10 @@ fn route_path(route: u32) -> &'static str {
     if route % 4 == 2 { "/api" } else { "/" }
 }
 
+pub(crate) fn units(rows: u64) -> u32 {
+    ((rows.min(Dataset::MAX_ROWS) + UNIT_ROWS / 2) / UNIT_ROWS).max(1) as u32
+}
+
 fn rows_per_unit(table: Table) -> u32 {
     match table {
         Table::Services => 9,
@@ -292,7 +323,7 @@ fn hash(seed: u64, stream: Stream, number: u64) -> u64 {
 }
 
 /// A bijection, so that names made from different numbers differ.
-fn unique(number: u32) -> u32 {
+pub(crate) fn unique(number: u32) -> u32 {
     number.wrapping_add(1).wrapping_mul(0x9e37_79b1)
 }
 

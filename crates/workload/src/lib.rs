@@ -1,4 +1,5 @@
 //! The Larkspan reference workload: the routing tables of an edge host, with its writes and reads.
+//! Other [`Shape`]s draw their tables from a seed, and [`Workload`] is what all have in common.
 //!
 //! Everything here is a pure function of seeds. A [`Dataset`] gives the initial rows, [`Writes`]
 //! and [`Reads`] are endless open-loop streams, and each [`Write`] renders either as SQL
@@ -16,16 +17,21 @@
 //! ```
 
 mod dataset;
+mod drawn;
+mod larkspan;
+mod mix;
 mod random;
 mod reads;
 mod render;
 mod sql;
 mod tables;
 mod values;
+mod workload;
 mod writes;
 
 pub use dataset::{Batch, Dataset, Host};
 pub use reads::{Read, ReadKind, Reads};
 pub use sql::{Statement, Value};
 pub use tables::{ChangeKind, RowChange, SCHEMA, Table, schema_statements};
-pub use writes::{BULK_ROWS, Burst, Write, WriteConfig, WriteKind, Writes};
+pub use workload::{Assigned, Index, Query, Shape, TableInfo, Workload};
+pub use writes::{BULK_ROWS, Burst, Traffic, Write, WriteConfig, WriteKind, Writes};

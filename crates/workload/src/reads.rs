@@ -6,8 +6,12 @@ use fastrand::Rng;
 
 use crate::dataset::slot_routes;
 use crate::random::{exponential, scatter, zipf};
-use crate::values::CHECKS;
-use crate::{Dataset, Statement, Table};
+use crate::values::{CHAIN_BYTES, CHECKS};
+use crate::{Dataset, Statement, Table, Value};
+
+/// Where a resolved hostname's rows have their service's id and status.
+const SERVICE_COLUMN: usize = 4;
+const STATUS_COLUMN: usize = 9;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum ReadKind {
@@ -57,6 +61,35 @@ pub struct Read {
 impl Read {
     pub fn statement(&self) -> Statement {
         Statement::new(self.kind.sql(), [self.key.as_str().into()])
+    }
+
+    /// No whole transaction changes an answer's size, so part of a deploy shows as a wrong one.
+    pub(crate) fn check(&self, rows: &[Vec<Value>]) -> Result<(), String> {
+        if rows.len() != self.rows {
+            return Err(format!("{} rows in place of {}", rows.len(), self.rows));
+        }
+        for row in rows {
+            let text = |column: usize| row.get(column).and_then(Value::as_str);
+            if text(0) != Some(&self.key) {
+                return Err("a row of another key".into());
+            }
+            let plausible = match self.kind {
+                ReadKind::Resolve => {
+                    row.get(SERVICE_COLUMN) == rows[0].get(SERVICE_COLUMN)
+                        && matches!(text(STATUS_COLUMN), Some("passing" | "warning" | "critical"))
+                }
+                ReadKind::Certificate => {
+                    matches!(row.get(1), Some(Value::Blob(chain)) if CHAIN_BYTES.contains(&chain.len()))
+                }
+                ReadKind::AppServices | ReadKind::Point => {
+                    text(1).is_some_and(|id| id.starts_with("svc-"))
+                }
+            };
+            if !plausible {
+                return Err("a row that no whole write made".into());
+            }
+        }
+        Ok(())
     }
 }
 
@@ -115,5 +148,25 @@ impl Iterator for Reads<'_> {
             }
         };
         Some(Read { due, kind, key, rows: rows.unwrap_or(0) })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn half_a_deploy_is_a_wrong_answer() {
+        let row = |service: &str| {
+            let mut row = vec![Value::Null; 10];
+            (row[0], row[SERVICE_COLUMN], row[STATUS_COLUMN]) =
+                ("h".into(), service.into(), "passing".into());
+            row
+        };
+        let read = Read { due: Duration::ZERO, kind: ReadKind::Resolve, key: "h".into(), rows: 2 };
+        assert!(read.check(&[row("svc-1"), row("svc-1")]).is_ok());
+        assert!(read.check(&[row("svc-1"), row("svc-2")]).is_err());
+        assert!(read.check(&[row("svc-1")]).is_err());
+        assert!(read.check(&[]).is_err());
     }
 }

@@ -57,10 +57,11 @@ impl Write {
             Operation::EditPriority { routes } | Operation::EditOptions { routes } => routes.len(),
             Operation::Renew { .. } => 1,
             Operation::Bulk { routes } => routes.len(),
+            Operation::Drawn(change) => change.rows(),
         }
     }
 
-    /// The row changes that [`Write::statements`] makes.
+    /// The row changes that [`Write::statements`] makes in Larkspan's tables.
     pub fn changes(&self, data: &Dataset) -> Vec<RowChange> {
         let rng = &mut Rng::with_seed(self.value_seed);
         let at = || Value::from(self.at_micros);
@@ -102,10 +103,11 @@ impl Write {
             Operation::Bulk { routes } => {
                 routes.clone().map(|route| edit(route, "priority", self.bulk_priority())).collect()
             }
+            Operation::Drawn(_) => Vec::new(),
         }
     }
 
-    /// The transaction's statements. Their `rows_affected` add up to [`Write::rows`].
+    /// Its statements on Larkspan's tables. Their `rows_affected` add up to [`Write::rows`].
     pub fn statements(&self, data: &Dataset) -> Vec<Statement> {
         let sql = match &self.operation {
             Operation::Health { upsert: true, .. } => UPSERT_HEALTH,
@@ -114,6 +116,7 @@ impl Write {
             Operation::EditPriority { .. } => SET_PRIORITY,
             Operation::EditOptions { .. } => SET_OPTIONS,
             Operation::Renew { .. } => RENEW,
+            Operation::Drawn(_) => return Vec::new(),
             Operation::Deploy { old_and_new } => return self.deploy_statements(data, old_and_new),
             Operation::Bulk { routes } => {
                 let keys = data.lookup_keys(Table::Routes, routes.clone());

@@ -1,6 +1,6 @@
 //! SQL statements with positional parameters.
 
-use std::borrow::Cow;
+use std::borrow::{Borrow, Cow};
 
 use serde::{Serialize, Serializer};
 
@@ -13,6 +13,12 @@ pub enum Value {
     Real(f64),
     Text(String),
     Blob(Vec<u8>),
+}
+
+impl Value {
+    pub(crate) fn as_str(&self) -> Option<&str> {
+        if let Self::Text(text) = self { Some(text) } else { None }
+    }
 }
 
 impl From<i64> for Value {
@@ -44,6 +50,23 @@ impl Statement {
     pub fn new(sql: impl Into<Cow<'static, str>>, params: impl Into<Vec<Value>>) -> Self {
         Self { sql: sql.into(), params: params.into() }
     }
+
+    /// One `INSERT` of whole rows.
+    pub(crate) fn insert(
+        table: &str,
+        columns: &[impl Borrow<str>],
+        rows: impl IntoIterator<Item = Vec<Value>>,
+    ) -> Self {
+        let params: Vec<Value> = rows.into_iter().flatten().collect();
+        let rows = placeholders(params.len() / columns.len(), columns.len());
+        Self::new(format!("INSERT INTO {table} ({}) VALUES {rows}", columns.join(", ")), params)
+    }
+}
+
+/// The rows of a `VALUES` list.
+pub(crate) fn placeholders(rows: usize, columns: usize) -> String {
+    let row = format!("({})", vec!["?"; columns].join(","));
+    vec![row.as_str(); rows].join(",")
 }
 
 impl Serialize for Statement {

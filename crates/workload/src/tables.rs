@@ -56,12 +56,7 @@ impl Table {
 
     /// One `INSERT` of whole rows.
     pub(crate) fn insert(self, rows: impl IntoIterator<Item = Vec<Value>>) -> Statement {
-        let params: Vec<Value> = rows.into_iter().flatten().collect();
-        let columns = self.columns();
-        let row = format!("({})", vec!["?"; columns.len()].join(","));
-        let rows = vec![row.as_str(); params.len() / columns.len()].join(",");
-        let sql = format!("INSERT INTO {} ({}) VALUES {rows}", self.name(), columns.join(", "));
-        Statement::new(sql, params)
+        Statement::insert(self.name(), self.columns(), rows)
     }
 }
 

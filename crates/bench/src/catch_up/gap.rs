@@ -7,10 +7,10 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use futures_util::{StreamExt, TryStreamExt, stream};
 use meshrow_progress::ProgressBar;
-use meshrow_workload::{Dataset, Table, Write, WriteConfig, WriteKind, Writes};
+use meshrow_workload::{Workload, Write, WriteConfig, WriteKind};
 use tokio::time::Instant;
 
-use super::PATIENCE;
+use super::{PATIENCE, RowId};
 use crate::fleet::{Fleet, unix_micros};
 
 /// The transactions in flight have about this many row changes, within these bounds on their number.
@@ -21,7 +21,7 @@ const NOMINAL_RATE: f64 = 6000.0;
 
 pub(super) struct Side<'a> {
     pub fleet: &'a Arc<Fleet>,
-    pub data: &'a Arc<Dataset>,
+    pub data: &'a Arc<dyn Workload>,
     pub nodes: &'a [usize],
     pub rows: u64,
     /// A node's writes are joined into transactions of at least this many row changes.
@@ -33,19 +33,19 @@ pub(super) struct Side<'a> {
 impl Side<'_> {
     /// Returns once all of the side's nodes hold the writes. With `for_all`, they also make the
     /// writes of the other nodes, so that a small fleet touches as many rows as a large one.
-    /// Gives the rows of `services` that were deployed again.
-    pub async fn write(&self, for_all: bool) -> Result<HashSet<u32>> {
+    /// Gives the rows that were replaced under new keys.
+    pub async fn write(&self, for_all: bool) -> Result<HashSet<RowId>> {
         let mut deployed = HashSet::new();
         if self.rows == 0 {
             return Ok(deployed);
         }
         let send = |(node, writes): (usize, Vec<Write>)| {
             let deploys = writes.iter().filter(|write| write.kind() == WriteKind::Deploy);
-            let changes = deploys.flat_map(|write| write.changes(self.data));
-            deployed.extend(changes.filter(|it| it.table == Table::Services).map(|it| it.row));
+            let changes = deploys.flat_map(|write| self.data.assigned(write));
+            deployed.extend(changes.filter(|it| it.replaces).map(|it| (it.table as u8, it.row)));
             let (fleet, data, bar) = (self.fleet.clone(), self.data.clone(), self.bar.clone());
             tokio::spawn(async move {
-                let statements: Vec<_> = writes.iter().flat_map(|w| w.statements(&data)).collect();
+                let statements: Vec<_> = writes.iter().flat_map(|w| data.statements(w)).collect();
                 let sent = fleet.members[node].http.execute(&statements).await;
                 bar.inc(writes.iter().map(|write| write.rows() as u64).sum());
                 sent.with_context(|| format!("writing the gap failed on {}", fleet.name(node)))
@@ -65,7 +65,7 @@ impl Side<'_> {
         let span = Duration::from_secs_f64(self.rows as f64 * everyone as f64 * 4.0 / NOMINAL_RATE);
         let start_micros = unix_micros() - span.as_micros() as i64;
         let config = WriteConfig { start_micros, ..WriteConfig::new(self.seed, NOMINAL_RATE) };
-        let mut writes = Writes::new(self.data, config);
+        let mut writes = self.data.writes(config);
         let (mut open, mut left) = (vec![(0, Vec::new()); everyone], self.rows);
         let mut turns = self.nodes.iter().cycle();
         std::iter::from_fn(move || {

@@ -10,9 +10,10 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use futures_util::future::join_all;
 use meshrow_api::{Counters, Members};
-use meshrow_workload::Dataset;
+use meshrow_workload::Workload;
 use tokio::time::{Instant, sleep, sleep_until};
 
+use crate::check::Sample;
 use crate::drive::Run;
 use crate::drive::faults::Injector;
 use crate::fleet::Fleet;
@@ -24,7 +25,7 @@ const REGIONS: u64 = 60;
 const MOST_VOTERS: usize = 7;
 const MEMORY_EVERY: Duration = Duration::from_millis(250);
 /// A fleet that takes longer has no use for figures.
-const PATIENCE: Duration = Duration::from_secs(600);
+pub(crate) const PATIENCE: Duration = Duration::from_secs(600);
 
 /// Who leaves and who stays.
 #[derive(Clone)]
@@ -35,24 +36,24 @@ pub(crate) struct Sides {
     pub cut_off: bool,
 }
 
+/// A table's position, and a row's number in it.
+pub(crate) type RowId = (u8, u32);
+
 /// What was written before the run, while the nodes were apart.
 #[derive(Default)]
 pub(crate) struct Gap {
     pub took: Duration,
-    /// For each side of a cut, its nodes and the services that the other side deployed again.
-    unseen: Vec<(Vec<usize>, HashSet<u32>)>,
-    /// An earlier run wrote it, so any service may be among those.
+    /// For each side of a cut, its nodes and the rows that the other side replaced.
+    unseen: Vec<(Vec<usize>, HashSet<RowId>)>,
+    /// An earlier run wrote it, so any row may be among those.
     unknown: bool,
 }
 
 impl Gap {
-    /// Whether `node` may have edited a service that had been replaced behind its back.
-    pub fn replaced_unseen(&self, service: u32, node: usize) -> bool {
+    /// Whether `node` may have edited a row that had been replaced behind its back.
+    pub fn replaced_unseen(&self, row: RowId, node: usize) -> bool {
         self.unknown
-            || self
-                .unseen
-                .iter()
-                .any(|(nodes, rows)| nodes.contains(&node) && rows.contains(&service))
+            || self.unseen.iter().any(|(nodes, rows)| nodes.contains(&node) && rows.contains(&row))
     }
 }
 
@@ -80,7 +81,9 @@ impl Sides {
             _ => node + usize::from(options.away) >= count,
         };
         let cut_off = match options.scenario {
-            Scenario::Workload | Scenario::Load | Scenario::Reads => return Ok(None),
+            Scenario::Workload | Scenario::Load | Scenario::Reads | Scenario::BadHour => {
+                return Ok(None);
+            }
             Scenario::Empty | Scenario::Behind => false,
             Scenario::Region | Scenario::Halves => true,
         };
@@ -98,7 +101,7 @@ impl Sides {
         &self,
         fleet: &Arc<Fleet>,
         faults: &Injector,
-        data: &Arc<Dataset>,
+        data: &Arc<dyn Workload>,
         options: &Options,
         seed: u64,
     ) -> Result<Gap> {
@@ -106,6 +109,10 @@ impl Sides {
             await_voters(fleet, self.home[0]).await?;
         }
         faults.act(if self.cut_off { Action::Partition } else { Action::Kill }, &self.away).await?;
+        if options.skip_gap && !self.cut_off {
+            // A kept fleet starts with a cut, so that those who are behind stay so.
+            faults.act(Action::Heal, &[]).await?;
+        }
         let away_rows = match options.scenario {
             _ if options.skip_gap => return Ok(Gap { unknown: true, ..Gap::default() }),
             Scenario::Empty => {
@@ -127,6 +134,13 @@ impl Sides {
         let unseen = vec![(self.away.clone(), by_home), (self.home.clone(), by_away)];
         let unseen = if self.cut_off { unseen } else { Vec::new() };
         Ok(Gap { took: started.elapsed(), unseen, unknown: false })
+    }
+
+    /// What each side holds before the return. Nodes that are stopped have nothing of their own.
+    pub async fn sample(&self, fleet: &Fleet, data: &dyn Workload) -> Result<[Sample; 2]> {
+        let other = if self.cut_off { &self.away } else { &self.home };
+        let [home, other] = [&self.home, other].map(|it| Sample::take(&fleet.members[it[0]], data));
+        Ok(tokio::try_join!(home, other)?.into())
     }
 
     /// Brings the nodes back at the set time, and follows them until all have caught up.

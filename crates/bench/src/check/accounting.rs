@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use meshrow_api::ValueRef;
-use meshrow_workload::{ChangeKind, Dataset, Table, Value};
+use meshrow_workload::{Assigned, TableInfo, Value, Workload};
 
 use super::{Check, Problems};
 use crate::catch_up::Gap;
@@ -26,13 +26,13 @@ const ROWS_PER_LOOKUP: usize = 2000;
 /// One write's value for one cell.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 struct Assignment {
-    table: Table,
+    table: u8,
     row: u32,
     column: u8,
     /// A position in the history.
     write: u32,
     value: u64,
-    /// It certainly took effect. An edit may rightly be lost with a service that a deploy replaced.
+    /// It certainly took effect. An edit may rightly be lost with a row that a deploy replaced.
     certain: bool,
 }
 
@@ -41,19 +41,21 @@ pub(crate) async fn accounted(run: &Run, writes: &[Record], gap: &Gap) -> Check 
     let node = &run.fleet.members[0].http;
     let tolerance = (run.fleet.system == System::Meshrow).then_some(CLOCK_TOLERANCE);
     let problems = async {
-        let (counts, expected) = (node.integers(&count_rows()).await?, expected_counts(&run.data));
+        let (data, tables) = (&*run.data, run.data.tables());
+        let (counts, expected) = (node.count(&count_rows(data).sql).await?, expected_counts(data));
         ensure!(counts == expected, "the tables hold {counts:?} rows in place of {expected:?}");
         let mut problems = check_marks(node, writes).await?;
-        let assignments = assignments(&run.data, writes, gap);
+        let assignments = assignments(data, writes, gap);
         for in_table in assignments.chunk_by(|a, b| a.table == b.table) {
             let rows: Vec<_> = in_table.chunk_by(|a, b| a.row == b.row).collect();
             for rows in rows.chunks(ROWS_PER_LOOKUP) {
-                let table = in_table[0].table;
+                let number = usize::from(in_table[0].table);
+                let table = &tables[number];
                 let numbers: Vec<u32> = rows.iter().map(|row| row[0].row).collect();
-                let found = node.query(&run.data.lookup(table, &numbers)).await?;
-                ensure!(found.len() == rows.len(), "rows of {} are missing", table.name());
+                let found = node.query(&data.lookup(number, &numbers)).await?;
+                ensure!(found.len() == rows.len(), "rows of {} are missing", table.name);
                 for (assignments, found) in rows.iter().zip(found) {
-                    problems.extend(check_row(assignments, &found[1..], writes, tolerance));
+                    problems.extend(check_row(table, assignments, &found[1..], writes, tolerance));
                 }
             }
         }
@@ -67,7 +69,7 @@ async fn check_marks(node: &Endpoint, writes: &[Record]) -> Result<Problems> {
     let marked: Vec<_> = writes.iter().filter(|record| record.marked).collect();
     let mut problems = Problems::default();
     for records in marked.chunks(ROWS_PER_LOOKUP) {
-        let ids: Vec<i64> = records.iter().map(|record| record.write.at_micros).collect();
+        let ids: Vec<i64> = records.iter().map(|record| record.id()).collect();
         let found: HashSet<i64> = node.integers(&find_marks(&ids)).await?.into_iter().collect();
         for (Record { outcome, .. }, id) in records.iter().zip(ids) {
             problems.extend(match found.contains(&id) {
@@ -81,29 +83,23 @@ async fn check_marks(node: &Endpoint, writes: &[Record]) -> Result<Problems> {
 }
 
 /// Sorted by cell.
-fn assignments(data: &Dataset, writes: &[Record], gap: &Gap) -> Vec<Assignment> {
-    let (mut all, mut edits, mut deployed) = (Vec::new(), Vec::new(), HashSet::new());
+fn assignments(data: &dyn Workload, writes: &[Record], gap: &Gap) -> Vec<Assignment> {
+    let (mut all, mut edits, mut replaced) = (Vec::new(), Vec::new(), HashSet::new());
     for (write, record) in (0..).zip(writes).filter(|(_, r)| r.outcome.may_be_committed()) {
-        for change in record.write.changes(data) {
-            let (table, row, certain) = (change.table, change.row, record.outcome.is_committed());
-            let new_key = (change.kind == ChangeKind::Insert).then(|| (0, &change.key[0]));
-            let cells = change.cells.iter().map(|(column, value)| (*column, value)).chain(new_key);
-            let cells = cells.map(|(column, value)| {
+        for Assigned { table, row, cells, replaces, may_vanish } in data.assigned(&record.write) {
+            let (table, certain) = (table as u8, record.outcome.is_committed());
+            let cells = cells.iter().map(|(column, value)| {
                 let value = fingerprint(borrowed(value));
-                Assignment { table, row, column: column as u8, write, value, certain }
+                Assignment { table, row, column: *column as u8, write, value, certain }
             });
-            if (table, change.kind) == (Table::Services, ChangeKind::Update) {
-                edits.extend(cells);
-            } else {
-                deployed.extend((table == Table::Services).then_some(row));
-                all.extend(cells);
-            }
+            replaced.extend(replaces.then_some((table, row)));
+            if may_vanish { edits.extend(cells) } else { all.extend(cells) }
         }
     }
     let doubt = |edit: Assignment| Assignment {
         certain: edit.certain
-            && !deployed.contains(&edit.row)
-            && !gap.replaced_unseen(edit.row, writes[edit.write as usize].write.node),
+            && !replaced.contains(&(edit.table, edit.row))
+            && !gap.replaced_unseen((edit.table, edit.row), writes[edit.write as usize].write.node),
         ..edit
     };
     all.extend(edits.into_iter().map(doubt));
@@ -112,6 +108,7 @@ fn assignments(data: &Dataset, writes: &[Record], gap: &Gap) -> Vec<Assignment> 
 }
 
 fn check_row(
+    table: &TableInfo,
     assignments: &[Assignment],
     found: &[meshrow_api::Value],
     writes: &[Record],
@@ -121,16 +118,15 @@ fn check_row(
         let value = found.get(usize::from(cell[0].column)).map(|value| fingerprint(value.as_ref()));
         !is_explained(cell, value, writes, tolerance)
     })?;
-    let (table, column) = (wrong[0].table, usize::from(wrong[0].column));
+    let column = usize::from(wrong[0].column);
     let last = wrong.iter().rfind(|assignment| assignment.certain)?;
-    let key: Vec<_> =
-        found.iter().take(table.key_columns().len()).map(ToString::to_string).collect();
+    let key: Vec<_> = found.iter().take(table.key_len).map(ToString::to_string).collect();
     Some(format!(
         "{}.{} of ({}) does not reflect acknowledged write {}",
-        table.name(),
-        table.columns()[column],
+        table.name,
+        table.columns[column],
         key.join(", "),
-        writes[last.write as usize].write.at_micros,
+        writes[last.write as usize].id(),
     ))
 }
 
@@ -155,7 +151,7 @@ fn follows(later: &Record, earlier: &Record, tolerance: Option<Duration>) -> boo
         && gap.is_some_and(|gap| later.started > earlier.ended + gap)
 }
 
-fn borrowed(value: &Value) -> ValueRef<'_> {
+pub(super) fn borrowed(value: &Value) -> ValueRef<'_> {
     match value {
         Value::Null => ValueRef::Null,
         Value::Integer(integer) => ValueRef::Integer(*integer),
@@ -165,7 +161,7 @@ fn borrowed(value: &Value) -> ValueRef<'_> {
     }
 }
 
-fn fingerprint(value: ValueRef<'_>) -> u64 {
+pub(super) fn fingerprint(value: ValueRef<'_>) -> u64 {
     let mut hasher = DefaultHasher::new();
     std::mem::discriminant(&value).hash(&mut hasher);
     match value {
@@ -180,9 +176,10 @@ fn fingerprint(value: ValueRef<'_>) -> u64 {
 
 #[cfg(test)]
 mod tests {
-    use meshrow_workload::{Host, WriteConfig, Writes};
+    use meshrow_workload::{Dataset, Host, WriteConfig, Writes};
 
     use super::*;
+    use crate::drive::stream::Source;
     use Outcome::{Acknowledged, Unknown};
 
     /// Which values a cell may end with after these writes (node, start and end in ms, outcome).
@@ -194,12 +191,21 @@ mod tests {
             history.iter().zip(Writes::new(&data, WriteConfig::new(1, 1.0)))
         {
             let (number, certain) = (writes.len() as u32, outcome.is_committed());
-            let (table, value) = (Table::Routes, number.into());
+            let (table, value) = (1, number.into());
             cell.push(Assignment { table, row: 0, column: 3, write: number, value, certain });
             write.node = node;
             let [started, ended] = [started, ended].map(Duration::from_millis);
-            let (marked, interrupted, problem) = (false, false, None);
-            writes.push(Record { write, marked, started, ended, outcome, interrupted, problem });
+            let (source, marked, interrupted, problem) = (Source::Workload, false, false, None);
+            writes.push(Record {
+                source,
+                write,
+                marked,
+                started,
+                ended,
+                outcome,
+                interrupted,
+                problem,
+            });
         }
         let may_end =
             |&value: &u64| is_explained(&cell, Some(value), &writes, Some(CLOCK_TOLERANCE));

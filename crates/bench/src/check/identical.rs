@@ -11,7 +11,7 @@ use futures_util::future::try_join_all;
 use futures_util::{StreamExt, TryStreamExt, stream};
 use http_body_util::BodyExt;
 use meshrow_api::Digest;
-use meshrow_workload::Table;
+use meshrow_workload::Workload;
 use tokio::time::{Instant, sleep, timeout};
 
 use super::{Check, Problems};
@@ -25,13 +25,18 @@ const SCAN_TIMEOUT: Duration = Duration::from_secs(600);
 /// Also returns when the last scan began.
 pub(crate) async fn identical(
     fleet: &Arc<Fleet>,
+    data: &dyn Workload,
     digests: bool,
     deadline: Instant,
 ) -> (Check, Instant) {
+    let scans = scans(fleet.system, data);
     loop {
         let began = Instant::now();
-        let found =
-            if digests { digest_differences(fleet).await } else { differences(fleet).await };
+        let found = if digests {
+            digest_differences(fleet, &scans).await
+        } else {
+            differences(fleet, &scans).await
+        };
         let check = Check::new("identical", found);
         if check.passed || began >= deadline {
             return (check, began);
@@ -40,11 +45,11 @@ pub(crate) async fn identical(
     }
 }
 
-async fn differences(fleet: &Arc<Fleet>) -> Result<Problems> {
+async fn differences(fleet: &Arc<Fleet>, scans: &[(String, String)]) -> Result<Problems> {
     let mut problems = Problems::default();
-    for (table, sql) in scans(fleet.system) {
+    for (table, sql) in scans {
         let scan = |node: usize| {
-            let (fleet, sql) = (fleet.clone(), sql.clone());
+            let (fleet, table, sql) = (fleet.clone(), table.clone(), sql.clone());
             tokio::spawn(async move {
                 let hash =
                     timeout(SCAN_TIMEOUT, hash_reply(&fleet.members[node].http, &sql)).await?;
@@ -58,7 +63,7 @@ async fn differences(fleet: &Arc<Fleet>) -> Result<Problems> {
     Ok(problems)
 }
 
-async fn digest_differences(fleet: &Fleet) -> Result<Problems> {
+async fn digest_differences(fleet: &Fleet, scans: &[(String, String)]) -> Result<Problems> {
     let digest = async |member: &Member| {
         let reply = async { member.http.insist(Route::Digest, Bytes::new()).await?.ok() };
         let reply = reply.await.with_context(|| format!("no digest from {}", member.host.name))?;
@@ -72,7 +77,7 @@ async fn digest_differences(fleet: &Fleet) -> Result<Problems> {
         digests.iter().map(|it| &it.schema).collect(),
     ));
     // The same tables as a scan covers: other clients may still be writing to theirs.
-    for (table, _) in scans(fleet.system) {
+    for (table, _) in scans {
         let hash = |digest: &Digest| Some(digest.tables.get(table)?.hash.clone());
         let hashes = digests.iter().map(hash).collect::<Option<Vec<_>>>();
         problems.extend(odd_ones_out(
@@ -97,19 +102,24 @@ fn odd_ones_out<T: Ord>(fleet: &Fleet, what: &str, hashes: Vec<T>) -> Vec<String
     groups.into_iter().flatten().map(differs).collect()
 }
 
-/// Meshrow promises one order of rows even without `ORDER BY`; Corrosion does not.
-fn scans(system: System) -> Vec<(&'static str, String)> {
-    let workload = Table::ALL.map(|table| {
+/// Each table's name and scan. Meshrow promises one order of rows even without `ORDER BY`;
+/// Corrosion does not.
+fn scans(system: System, data: &dyn Workload) -> Vec<(String, String)> {
+    let workload = data.tables().into_iter().map(|table| {
         // A blob's JSON is an array of numbers, about twice as long and far slower.
-        let columns = table.columns().join(", ").replace("chain", "hex(chain)");
-        (table.name(), columns, table.key_columns().join(", "))
+        let shown =
+            |it: &String| if table.blobs.contains(it) { format!("hex({it})") } else { it.clone() };
+        let columns: Vec<_> = table.columns.iter().chain(&table.generated).map(shown).collect();
+        (table.name.clone(), columns.join(", "), table.key().join(", "))
     });
-    let marks = ("bench_marks", "id, node".to_owned(), "id".to_owned());
-    let scan = |(table, columns, key)| match system {
-        System::Meshrow => (table, format!("SELECT {columns} FROM {table}")),
-        System::Corrosion => (table, format!("SELECT {columns} FROM {table} ORDER BY {key}")),
+    let marks = ("bench_marks".to_owned(), "id, node".to_owned(), "id".to_owned());
+    let scan = |(table, columns, key)| {
+        let order =
+            if system == System::Meshrow { String::new() } else { format!(" ORDER BY {key}") };
+        let sql = format!("SELECT {columns} FROM {table}{order}");
+        (table, sql)
     };
-    workload.into_iter().chain([marks]).map(scan).collect()
+    workload.chain([marks]).map(scan).collect()
 }
 
 /// Hashes a query's reply as it streams in, except the last line, which holds the query's time.

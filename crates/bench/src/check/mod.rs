@@ -2,12 +2,16 @@
 
 mod accounting;
 mod identical;
+mod indexed;
+mod merged;
 
 use anyhow::Result;
 use serde::Serialize;
 
 pub(crate) use self::accounting::accounted;
 pub(crate) use self::identical::identical;
+pub(crate) use self::indexed::indexed;
+pub(crate) use self::merged::{Sample, merged};
 use crate::drive::lag::Sightings;
 use crate::drive::reads::Log;
 use crate::drive::{History, Run};
@@ -58,7 +62,7 @@ pub(crate) struct Check {
 
 impl Check {
     /// A check that could not be carried out has failed.
-    fn new(name: &'static str, problems: Result<Problems>) -> Self {
+    pub fn new(name: &'static str, problems: Result<Problems>) -> Self {
         let problems =
             problems.unwrap_or_else(|error| [format!("{error:#}")].into_iter().collect());
         Self { name, passed: problems.count == 0, problems }
@@ -85,7 +89,7 @@ pub(crate) fn reads<'a>(logs: impl IntoIterator<Item = &'a Log>) -> Check {
 pub(crate) fn arrived(run: &Run, history: &History, sightings: &[Sightings]) -> Check {
     let mut problems = Problems::default();
     for record in history.writes.iter().filter(|r| r.marked && r.outcome.is_committed()) {
-        let (id, origin) = (record.write.at_micros, record.write.node);
+        let (id, origin) = (record.id(), record.write.node);
         let missed = sightings.iter().filter(|s| s.node != origin && !s.seen.contains_key(&id));
         problems.extend(missed.map(|sightings| {
             let (from, to) = (run.fleet.name(origin), run.fleet.name(sightings.node));

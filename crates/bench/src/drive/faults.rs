@@ -81,7 +81,7 @@ impl Injector {
             self.act(*action, &nodes).await?;
             done.push(Done { at, action: *action, nodes, relays, caught_up: None });
         }
-        sleep_until(run.start + run.end()).await;
+        run.ended().await;
         self.undo().await?;
         let deadline = Instant::now() + RECOVERY_TIMEOUT;
         while let Some(member) = self.fleet.members.iter().find(|member| member.uptime().is_none())
@@ -195,7 +195,7 @@ async fn time_return(
 }
 
 /// Those of `nodes` that say they are their region's main relay, in the same order.
-async fn main_relays(fleet: &Fleet, nodes: &[usize]) -> Vec<usize> {
+pub(crate) async fn main_relays(fleet: &Fleet, nodes: &[usize]) -> Vec<usize> {
     let ask = async |&node: &usize| {
         let status = fleet.members[node].http.status().await.ok()??;
         (status.relay == Some(Relay::Main)).then_some(node)

@@ -3,18 +3,20 @@
 //! A sampled write also inserts a mark. Its own rows would not do: hot ones are overwritten within
 //! milliseconds, and cold ones would leave the busiest nodes' writes out of the sample.
 
-use std::collections::HashMap;
+use std::cmp::Reverse;
+use std::collections::binary_heap::PeekMut;
+use std::collections::{BinaryHeap, HashMap};
 use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Result;
 use futures_util::future::try_join_all;
-use meshrow_workload::Write;
 use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
 use tokio::task::JoinHandle;
 use tokio::time::sleep_until;
 
 use super::Run;
+use super::writes::Record;
 use crate::fleet::find_marks;
 
 /// Timers round up to a whole millisecond, so this asks at every one.
@@ -43,10 +45,10 @@ struct Sample {
 pub(super) struct Announcer(Arc<[UnboundedSender<Sample>]>);
 
 impl Announcer {
-    pub fn announce(&self, write: &Write) {
+    pub fn announce(&self, record: &Record) {
+        let sample = Sample { id: record.id(), origin: record.write.node, due: record.write.due };
         for observer in self.0.iter() {
-            let _ =
-                observer.send(Sample { id: write.at_micros, origin: write.node, due: write.due });
+            let _ = observer.send(sample);
         }
     }
 }
@@ -60,8 +62,12 @@ impl Watch {
     pub fn start(run: &Arc<Run>) -> Self {
         let start = |&node: &usize| {
             let (sender, samples) = unbounded_channel();
-            let observer =
-                Observer { run: run.clone(), node, waiting: Vec::new(), seen: HashMap::new() };
+            let observer = Observer {
+                run: run.clone(),
+                node,
+                waiting: BinaryHeap::new(),
+                seen: HashMap::new(),
+            };
             (sender, tokio::spawn(observer.watch(samples)))
         };
         let (senders, observers): (Vec<_>, _) = run.observers.iter().map(start).unzip();
@@ -79,11 +85,13 @@ impl Watch {
     }
 }
 
+/// The next to be asked for is the greatest.
+#[derive(PartialEq, Eq, PartialOrd, Ord)]
 struct Waiting {
+    ask_at: Reverse<Duration>,
     id: i64,
     /// The due time plus the floor.
     earliest: Duration,
-    ask_at: Duration,
 }
 
 fn next_poll(earliest: Duration, now: Duration) -> Duration {
@@ -96,7 +104,7 @@ fn next_poll(earliest: Duration, now: Duration) -> Duration {
 struct Observer {
     run: Arc<Run>,
     node: usize,
-    waiting: Vec<Waiting>,
+    waiting: BinaryHeap<Waiting>,
     seen: HashMap<i64, Duration>,
 }
 
@@ -104,7 +112,7 @@ impl Observer {
     async fn watch(mut self, mut samples: UnboundedReceiver<Sample>) -> Sightings {
         let mut fresh = Vec::new();
         loop {
-            let next = self.waiting.iter().map(|waiting| waiting.ask_at).min();
+            let next = self.waiting.peek().map(|waiting| waiting.ask_at.0);
             tokio::select! {
                 count = samples.recv_many(&mut fresh, usize::MAX) => match count {
                     0 => break,
@@ -121,28 +129,27 @@ impl Observer {
     fn expect(&mut self, Sample { id, origin, due }: Sample) {
         if origin != self.node {
             let earliest = due + self.run.fleet.floor(origin, self.node).unwrap_or_default();
-            self.waiting.push(Waiting { id, earliest, ask_at: next_poll(earliest, due) });
+            self.waiting.push(Waiting { id, earliest, ask_at: Reverse(next_poll(earliest, due)) });
         }
     }
 
     /// Asks for the marks whose turn has come by `until`.
     async fn poll(&mut self, until: Duration) {
-        let now = self.run.now();
-        let mut ids = Vec::new();
-        for waiting in self.waiting.iter_mut().filter(|waiting| waiting.ask_at <= until) {
-            ids.push(waiting.id);
-            waiting.ask_at = next_poll(waiting.earliest, now);
+        let (now, mut asked) = (self.run.now(), Vec::new());
+        while let Some(next) = self.waiting.peek_mut().filter(|next| next.ask_at.0 <= until) {
+            asked.push(PeekMut::pop(next));
         }
         let member = &self.run.fleet.members[self.node];
-        let before = self.seen.len();
-        for ids in ids.chunks(MARKS_PER_QUERY).filter(|_| member.uptime().is_some()) {
+        for marks in asked.chunks(MARKS_PER_QUERY).filter(|_| member.uptime().is_some()) {
+            let ids: Vec<_> = marks.iter().map(|mark| mark.id).collect();
             // A node that does not answer has not shown the write, and is asked again.
-            let found = member.http.integers(&find_marks(ids)).await.unwrap_or_default();
+            let found = member.http.integers(&find_marks(&ids)).await.unwrap_or_default();
             let answered = self.run.now();
             self.seen.extend(found.into_iter().map(|id| (id, answered)));
         }
-        if self.seen.len() > before {
-            self.waiting.retain(|waiting| !self.seen.contains_key(&waiting.id));
-        }
+        let missing = asked.into_iter().filter(|mark| !self.seen.contains_key(&mark.id));
+        let again =
+            |mark: Waiting| Waiting { ask_at: Reverse(next_poll(mark.earliest, now)), ..mark };
+        self.waiting.extend(missing.map(again));
     }
 }

@@ -4,11 +4,10 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Result, ensure};
+use anyhow::Result;
 use futures_util::future::try_join_all;
-use meshrow_api::Value;
 use meshrow_net::shaping::FineTimer;
-use meshrow_workload::{Read, ReadKind, Reads};
+use meshrow_workload::{Query, Value};
 use tokio::task::JoinSet;
 use tokio::time::sleep_until;
 
@@ -17,9 +16,6 @@ use crate::check::Problems;
 use crate::http::{self, Endpoint, Route};
 use crate::report::Percentiles;
 
-/// Where a resolved hostname's rows have their service's id and status.
-const SERVICE_COLUMN: usize = 4;
-const STATUS_COLUMN: usize = 9;
 /// Reads a second that keep one thread about a tenth busy, so that few wait for it.
 const LANE_RATE: f64 = 1500.0;
 
@@ -41,7 +37,15 @@ struct Record {
 
 impl Log {
     pub fn latency_in(&self, during: &Range<Duration>) -> Option<Percentiles> {
-        let reads = self.due.iter().zip(&self.latency_ms);
+        self.due_in(during, &self.latency_ms)
+    }
+
+    pub fn lateness_in(&self, during: &Range<Duration>) -> Option<Percentiles> {
+        self.due_in(during, &self.lateness_ms)
+    }
+
+    fn due_in(&self, during: &Range<Duration>, times: &[f32]) -> Option<Percentiles> {
+        let reads = self.due.iter().zip(times);
         Percentiles::of(reads.filter(|read| during.contains(read.0)).map(|read| *read.1))
     }
 
@@ -68,14 +72,10 @@ impl Log {
 }
 
 /// The workload's mix, on the observed nodes.
-///
-/// Each lane has its share of the reads, and one thread that times, sends and checks them. A read
-/// that is handed from thread to thread waits for a core each time, which would count as the node's.
 pub(crate) async fn open_loop(run: Arc<Run>) -> Result<Log> {
-    let count = run.options.read_nodes.unwrap_or(usize::MAX).min(run.observers.len());
+    let count = run.readers().len();
     let rate = run.options.read_rate * count as f64;
-    let cores = std::thread::available_parallelism()?.get() as u64;
-    let lanes = ((rate / LANE_RATE).ceil() as u64).min(cores);
+    let lanes = pace::lanes(rate, LANE_RATE)? as u64;
     let lane = |number: u64| {
         let (run, seed) = (run.clone(), run.seed.wrapping_sub(number));
         pace::on_own_thread(move || lane(run, count, seed, rate / lanes as f64))
@@ -88,13 +88,13 @@ async fn lane(run: Arc<Run>, count: usize, seed: u64, rate: f64) -> Result<Log> 
     let nodes: Vec<_> = run.observers[..count].iter().map(separate).collect();
     let (timer, mut rng) = (FineTimer::new()?, fastrand::Rng::with_seed(seed));
     let (mut log, mut sent) = (Log::default(), JoinSet::new());
-    for read in Reads::new(&run.data, seed, rate).take_while(|read| read.due <= run.end()) {
-        timer.sleep_until(run.start + read.due).await?;
+    for (due, query) in run.data.reads(seed, rate).take_while(|read| read.0 <= run.end()) {
+        timer.sleep_until(run.start + due).await?;
         let (shared, (node, http)) = (run.clone(), nodes[rng.usize(..count)].clone());
         sent.spawn(async move {
             let started = shared.now();
             let _slot = shared.fleet.members[node].read_slots.acquire().await;
-            send(&shared, node, &http, &read, started).await
+            send(&shared, node, &http, &query, due, started).await
         });
         while let Some(record) = sent.try_join_next() {
             log.add(&run, record?);
@@ -109,15 +109,18 @@ pub(super) async fn closed_loop(run: Arc<Run>) -> Result<Log> {
     let connection = |number: u16| {
         let run = run.clone();
         tokio::spawn(async move {
-            let mut reads = Reads::new(&run.data, run.seed.wrapping_add(number.into()), 0.0);
+            let reads = run.data.point_reads(run.seed.wrapping_add(number.into()));
             let mut log = Log::default();
             sleep_until(run.start).await;
-            while run.now() < run.end() {
-                let read = Read { due: run.now(), ..reads.point() };
-                let node = run.observers[0];
-                let record = send(&run, node, &run.fleet.members[node].http, &read, read.due).await;
+            for query in reads {
+                let (due, node) = (run.now(), run.observers[0]);
+                if due >= run.end() {
+                    break;
+                }
+                let record =
+                    send(&run, node, &run.fleet.members[node].http, &query, due, due).await;
                 if record.is_none() {
-                    sleep_until(run.start + read.due + Duration::from_millis(10)).await;
+                    sleep_until(run.start + due + Duration::from_millis(10)).await;
                 }
                 log.add(&run, record);
             }
@@ -132,64 +135,31 @@ async fn send(
     run: &Run,
     node: usize,
     http: &Endpoint,
-    read: &Read,
+    query: &Query,
+    due: Duration,
     started: Duration,
 ) -> Option<Record> {
     let member = &run.fleet.members[node];
     let uptime = member.uptime()?;
-    let reply = http.send(Route::Query, http::json(&read.statement())).await;
+    let reply = http.send(Route::Query, http::json(&query.statement)).await;
     let ended = run.now();
     let rows = reply.and_then(|reply| http::rows(&reply.ok()?));
-    let verdict = rows.map(|rows| check(read, &rows));
+    let verdict = rows.map(|rows| query.check(&rows.into_iter().map(cells).collect::<Vec<_>>()));
     if member.uptime() != Some(uptime) && !matches!(verdict, Ok(Err(_))) {
         return None;
     }
-    let problem = verdict
-        .flatten()
-        .err()
-        .map(|error| format!("{:?} of {} on {}: {error:#}", read.kind, read.key, member.host.name));
-    Some(Record { due: read.due, started, ended, problem })
+    let problem = verdict.unwrap_or_else(|error| Err(format!("{error:#}"))).err();
+    let problem = problem.map(|problem| format!("a read on {}: {problem}", member.host.name));
+    Some(Record { due, started, ended, problem })
 }
 
-/// No whole transaction changes an answer's size, so part of a deploy shows as a wrong one.
-fn check(read: &Read, rows: &[Vec<Value>]) -> Result<()> {
-    ensure!(rows.len() == read.rows, "{} rows in place of {}", rows.len(), read.rows);
-    for row in rows {
-        let text = |column: usize| row.get(column).and_then(Value::as_str);
-        ensure!(text(0) == Some(&read.key), "a row of another key");
-        let plausible = match read.kind {
-            ReadKind::Resolve => {
-                row.get(SERVICE_COLUMN) == rows[0].get(SERVICE_COLUMN)
-                    && matches!(text(STATUS_COLUMN), Some("passing" | "warning" | "critical"))
-            }
-            ReadKind::Certificate => {
-                matches!(row.get(1), Some(Value::Blob(chain)) if (1024..=2048).contains(&chain.len()))
-            }
-            ReadKind::AppServices | ReadKind::Point => {
-                text(1).is_some_and(|id| id.starts_with("svc-"))
-            }
-        };
-        ensure!(plausible, "a row that no whole write made");
-    }
-    Ok(())
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn half_a_deploy_is_a_wrong_answer() {
-        let row = |service: &str| {
-            let mut row = vec![Value::Null; 10];
-            (row[0], row[SERVICE_COLUMN], row[STATUS_COLUMN]) =
-                ("h".into(), service.into(), "passing".into());
-            row
-        };
-        let read = Read { due: Duration::ZERO, kind: ReadKind::Resolve, key: "h".into(), rows: 2 };
-        assert!(check(&read, &[row("svc-1"), row("svc-1")]).is_ok());
-        assert!(check(&read, &[row("svc-1"), row("svc-2")]).is_err());
-        assert!(check(&read, &[row("svc-1")]).is_err());
-        assert!(check(&read, &[]).is_err());
-    }
+fn cells(row: Vec<meshrow_api::Value>) -> Vec<Value> {
+    let cell = |value| match value {
+        meshrow_api::Value::Null => Value::Null,
+        meshrow_api::Value::Integer(integer) => Value::Integer(integer),
+        meshrow_api::Value::Real(real) => Value::Real(real),
+        meshrow_api::Value::Text(text) => Value::Text(text),
+        meshrow_api::Value::Blob(blob) => Value::Blob(blob),
+    };
+    row.into_iter().map(cell).collect()
 }

@@ -1,21 +1,30 @@
-//! Sends the write stream and records what became of each write.
+//! Sends a stream of writes, each when it is due, and records what became of it.
 
 use std::sync::Arc;
+use std::thread;
 use std::time::Duration;
 
-use anyhow::Result;
-use bytes::Bytes;
+use anyhow::{Result, anyhow};
+use futures_util::future::try_join_all;
 use hyper::StatusCode;
-use meshrow_api::{ApiError, Code, WriteReply};
-use meshrow_workload::{Burst, Write, WriteConfig, WriteKind, Writes};
+use meshrow_api::{ApiError, Code};
+use meshrow_net::shaping::FineTimer;
+use meshrow_workload::Write;
+use serde::Deserialize;
+use tokio::sync::{Semaphore, mpsc};
+use tokio::task::JoinSet;
 
-use super::lag::Announcer;
+use super::lag::{Announcer, Watch};
+use super::stream::{Prepared, Source, Stream};
 use super::{Run, pace};
-use crate::fleet::{System, mark, unix_micros};
-use crate::http::{Reply, Route, json};
+use crate::fleet::Member;
+use crate::http::{Endpoint, Reply, Route};
 
-/// A strict write needs two other nodes.
-const FEWEST_NODES_FOR_STRICT: usize = 3;
+/// Row changes a second that keep one thread about a quarter busy.
+const LANE_RATE: f64 = 40_000.0;
+/// Writes are prepared in lots, this many lots ahead, so that a large one makes no other late.
+const LOT: usize = 32;
+const LOTS_AHEAD: usize = 64;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Outcome {
@@ -41,8 +50,9 @@ impl Outcome {
 }
 
 pub(crate) struct Record {
+    pub source: Source,
     pub write: Write,
-    /// It carries a mark, whose id is its `at_micros`.
+    /// It carries a mark.
     pub marked: bool,
     /// When the driver turned to it.
     pub started: Duration,
@@ -55,115 +65,147 @@ pub(crate) struct Record {
 }
 
 impl Record {
+    pub fn id(&self) -> i64 {
+        self.source.mark_id(&self.write)
+    }
+
     /// Row changes, the mark included.
     pub fn rows(&self) -> usize {
         self.write.rows() + usize::from(self.marked)
     }
 }
 
-struct Prepared {
-    write: Write,
-    marked: bool,
-    body: Bytes,
+/// Returns once every write has ended.
+pub(crate) async fn drive(run: &Arc<Run>, watch: &Watch, stream: Stream) -> Result<Vec<Record>> {
+    let lanes = pace::lanes(stream.highest_rate(), LANE_RATE)?.max(1);
+    let lane = |number| {
+        let (client, stream) = (Client::new(run, watch, lanes), stream.clone());
+        pace::on_own_thread(move || lane(client, stream, number, lanes))
+    };
+    Ok(try_join_all((0..lanes).map(lane)).await?.into_iter().flatten().collect())
 }
 
-impl Prepared {
-    fn new(run: &Run, write: Write, marked: bool) -> Self {
-        let mut statements = write.statements(&run.data);
-        statements.extend(marked.then(|| mark(write.at_micros, write.node)));
-        Self { write, marked, body: json(&statements) }
-    }
-
-    /// Any node can make a bulk edit, and there are too few to skip one because its node is down.
-    fn placed(mut self, run: &Run) -> Self {
-        let (members, drawn) = (&run.fleet.members, self.write.node);
-        if self.write.kind() != WriteKind::Bulk {
-            return self;
-        }
-        match (drawn..members.len()).chain(0..drawn).find(|&n| members[n].uptime().is_some()) {
-            Some(node) if node != drawn => {
-                self.write.node = node;
-                Self::new(run, self.write, self.marked)
+async fn lane(
+    client: Arc<Client>,
+    stream: Stream,
+    number: usize,
+    lanes: usize,
+) -> Result<Vec<Record>> {
+    let ((ready, mut lots), run) = (mpsc::channel::<Vec<_>>(LOTS_AHEAD), client.run.clone());
+    let preparing = thread::Builder::new().name("prepare".into()).spawn(move || {
+        let mut writes = stream.share(&run, number, lanes).peekable();
+        while writes.peek().is_some()
+            && ready.blocking_send(writes.by_ref().take(LOT).collect()).is_ok()
+        {}
+    })?;
+    let (run, timer) = (&client.run, FineTimer::new()?);
+    let (mut records, mut sent) = (Vec::new(), JoinSet::new());
+    'stream: while let Some(lot) = lots.recv().await {
+        for prepared in lot {
+            timer.sleep_until(run.start + prepared.write.due).await?;
+            if prepared.write.due > run.end() {
+                break 'stream;
             }
-            _ => self,
+            let client = client.clone();
+            sent.spawn(async move { client.send(prepared, Manner::Patient).await });
+            while let Some(record) = sent.try_join_next() {
+                records.push(record?);
+            }
         }
     }
-}
-
-pub(super) async fn drive(run: Arc<Run>, announcer: Announcer) -> Result<Vec<Record>> {
-    let generator = run.clone();
-    let mut finished = pace::open_loop(
-        run.start,
-        move |schedule| generate(&generator, &schedule),
-        move |prepared| send(run.clone(), announcer.clone(), prepared),
-    );
-    let mut records = Vec::new();
-    while let Some(record) = finished.recv().await {
-        records.push(record);
-    }
-    records.sort_by_key(|record| record.write.at_micros);
+    drop(lots);
+    records.extend(sent.join_all().await);
+    preparing.join().map_err(|_| anyhow!("the stream of writes broke off"))?;
     Ok(records)
 }
 
-fn generate(run: &Run, schedule: &pace::Schedule<Prepared>) {
-    let options = &run.options;
-    let bursts = options.burst.iter().map(|burst| Burst {
-        during: options.offset(burst.at)..options.offset(burst.at + burst.secs),
-        rows_per_sec: burst.rate,
-    });
-    let config = WriteConfig {
-        start_micros: unix_micros(),
-        bursts: bursts.collect(),
-        extra_bulk_edits: options.bulk_at.iter().map(|&at| options.offset(at)).collect(),
-        ..WriteConfig::new(run.seed, options.rate)
-    };
-    let allows_strict = !options.no_strict
-        && run.fleet.system == System::Meshrow
-        && run.fleet.members.len() >= FEWEST_NODES_FOR_STRICT;
-    let writes = Writes::new(&run.data, config).take_while(|write| write.due <= run.end());
-    for (number, mut write) in writes.enumerate() {
-        write.strict &= allows_strict;
-        let every = options.sample_every;
-        let marked = every > 0 && (number % every == 0 || write.kind() == WriteKind::Bulk);
-        if schedule.send((write.due, Prepared::new(run, write, marked))).is_err() {
-            return;
+/// What a client does when its node says that it is busy.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Manner {
+    /// It pauses and sends the write again.
+    Patient,
+    /// It takes that as the end of this try.
+    Hasty,
+}
+
+/// One lane's connections to every node.
+pub(crate) struct Client {
+    run: Arc<Run>,
+    announcer: Announcer,
+    nodes: Vec<Connections>,
+}
+
+struct Connections {
+    http: Endpoint,
+    plain_slots: Semaphore,
+    strict_slots: Semaphore,
+}
+
+impl Client {
+    /// The lanes of a stream divide its allowance of requests in flight.
+    pub fn new(run: &Arc<Run>, watch: &Watch, lanes: usize) -> Arc<Self> {
+        let slots = || Semaphore::new(run.fleet.system.in_flight() / lanes);
+        let connections = |member: &Member| Connections {
+            http: member.http.separate(),
+            plain_slots: slots(),
+            strict_slots: slots(),
+        };
+        let nodes = run.fleet.members.iter().map(connections).collect();
+        Arc::new(Self { run: run.clone(), announcer: watch.announcer(), nodes })
+    }
+
+    pub async fn send(&self, prepared: Prepared, manner: Manner) -> Record {
+        let run = &self.run;
+        let Prepared { source, write, marked, body } = prepared.placed(run);
+        let (member, node) = (&run.fleet.members[write.node], &self.nodes[write.node]);
+        let (started, outcome) = (run.now(), Outcome::Skipped);
+        let mut record = Record {
+            source,
+            write,
+            marked,
+            started,
+            ended: started,
+            outcome,
+            interrupted: false,
+            problem: None,
+        };
+        let Some(uptime) = member.uptime() else { return record };
+        if marked {
+            self.announcer.announce(&record);
         }
+        let (route, slots) = match record.write.strict {
+            true => (Route::StrictWrite, &node.strict_slots),
+            false => (Route::Write, &node.plain_slots),
+        };
+        let _slot = slots.acquire().await;
+        // Boxed, so that the many writes that wait for a slot in an overload stay small.
+        let reply = match manner {
+            Manner::Patient => Box::pin(node.http.insist(route, body)).await,
+            Manner::Hasty => Box::pin(node.http.send(route, body)).await,
+        };
+        record.ended = run.now();
+        record.interrupted = member.uptime() != Some(uptime);
+        let turned_away = manner == Manner::Hasty && reply.as_ref().is_ok_and(Reply::is_busy);
+        (record.outcome, record.problem) = judge(reply, record.rows());
+        if turned_away || (record.interrupted && !record.outcome.is_committed()) {
+            record.problem = None;
+        }
+        record
     }
 }
 
-async fn send(run: Arc<Run>, announcer: Announcer, prepared: Prepared) -> Record {
-    let Prepared { write, marked, body } = prepared.placed(&run);
-    let member = &run.fleet.members[write.node];
-    let (started, outcome) = (run.now(), Outcome::Skipped);
-    let mut record = Record {
-        write,
-        marked,
-        started,
-        ended: started,
-        outcome,
-        interrupted: false,
-        problem: None,
-    };
-    let Some(uptime) = member.uptime() else { return record };
-    if marked {
-        announcer.announce(&record.write);
-    }
-    let (route, slots) = match record.write.strict {
-        true => (Route::StrictWrite, &member.strict_slots),
-        false => (Route::Write, &member.plain_slots),
-    };
-    let _slot = slots.acquire().await;
-    let reply = member.http.insist(route, body).await;
-    record.ended = run.now();
-    record.interrupted = member.uptime() != Some(uptime);
-    (record.outcome, record.problem) = judge(reply, record.rows());
-    if record.interrupted && !record.outcome.is_committed() {
-        record.problem = None;
-    }
-    record
+/// All that is checked of a write's reply.
+#[derive(Deserialize)]
+struct WriteReply {
+    results: Vec<Changed>,
 }
 
-fn judge(reply: Result<Reply>, rows: usize) -> (Outcome, Option<String>) {
+#[derive(Deserialize)]
+struct Changed {
+    rows_affected: u64,
+}
+
+pub(crate) fn judge(reply: Result<Reply>, rows: usize) -> (Outcome, Option<String>) {
     let reply = match reply {
         Ok(reply) => reply,
         Err(error) => return (Outcome::Unknown, Some(format!("{error:#}"))),

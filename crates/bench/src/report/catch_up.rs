@@ -7,7 +7,7 @@ use std::time::Duration;
 use meshrow_api::Counters;
 use serde::Serialize;
 
-use super::lag::lag_between;
+use super::lag::{Pairs, excess_of, lag_of};
 use super::stats::{Percentiles, Spread, millis};
 use super::table::times;
 use crate::catch_up::{Return, Sides};
@@ -26,6 +26,8 @@ pub(crate) struct CatchUp {
     snapshots_made: u64,
     snapshots_installed: u64,
     snapshot_mb: f64,
+    /// What each node got from its peers meanwhile.
+    received_mb: Option<Spread>,
     away_memory_mb: Option<Spread>,
     home_memory_mb: Option<Spread>,
     /// Among the nodes that stayed: before the return, and from then until all had caught up.
@@ -38,6 +40,7 @@ pub(crate) struct CatchUp {
 #[derive(Debug, Serialize)]
 struct Service {
     lag_ms: Option<Percentiles>,
+    above_floor_ms: Option<Percentiles>,
     read_ms: Option<Percentiles>,
 }
 
@@ -59,9 +62,15 @@ impl CatchUp {
             let pairs = back.after.iter().zip(&back.before);
             pairs.map(|(after, before)| counter(after).saturating_sub(counter(before))).sum()
         };
-        let service = |time: Range<Duration>| Service {
-            read_ms: history.reads.latency_in(&time),
-            lag_ms: lag_between(run, &history.writes, sightings, &sides.home, time),
+        let pairs = Pairs::new(run, &history.writes, sightings);
+        let service = |time: Range<Duration>| {
+            let at_home =
+                || pairs.due_in(time.clone()).iter().filter(|it| sides.home.contains(&it.origin));
+            Service {
+                lag_ms: lag_of(at_home()),
+                above_floor_ms: excess_of(at_home()),
+                read_ms: history.reads.latency_in(&time),
+            }
         };
         let waits = history.writes.iter().filter(|record| {
             !record.write.strict
@@ -77,6 +86,9 @@ impl CatchUp {
             snapshots_made: grown(|counters| counters.snapshots_made),
             snapshots_installed: grown(|counters| counters.snapshots_installed),
             snapshot_mb: grown(|counters| counters.snapshot_bytes_out) as f64 / 1e6,
+            received_mb: Spread::of(back.after.iter().zip(&back.before).map(|(after, before)| {
+                after.peer_bytes_in.saturating_sub(before.peer_bytes_in) as f64 / 1e6
+            })),
             away_memory_mb: memory(&sides.away),
             home_memory_mb: memory(&sides.home),
             longest_ack_ms: waits
@@ -115,6 +127,7 @@ impl Display for CatchUp {
         writeln!(f, "{:<36}{p50:>9}{p99:>9}{p999:>9}{max:>9}{count:>10}", "Nodes that stayed, ms")?;
         times(f, "Lag, before the return", self.usual.lag_ms)?;
         times(f, "  during catch-up", self.during.lag_ms)?;
+        times(f, "    above each pair's floor", self.during.above_floor_ms)?;
         times(f, "Read, before the return", self.usual.read_ms)?;
         times(f, "  during catch-up", self.during.read_ms)
     }

@@ -13,6 +13,7 @@ use crate::Action;
 use crate::drive::Run;
 use crate::drive::faults::Done;
 use crate::drive::lag::Sightings;
+use crate::drive::stream::Source;
 use crate::drive::writes::Record;
 use crate::options::Burst;
 
@@ -69,31 +70,46 @@ pub(crate) struct FaultLag {
     pub above_floor_ms: Option<Percentiles>,
 }
 
-struct Pair {
+pub(super) struct Pair {
+    pub source: Source,
     due: Duration,
-    origin: usize,
-    observer: usize,
+    pub origin: usize,
+    pub observer: usize,
     bulk: bool,
     lag_ms: f32,
     floor_ms: Option<f32>,
+}
+
+impl Pair {
+    /// From when the write was due until the observer showed it.
+    pub fn wait(&self) -> Range<Duration> {
+        let lag = Duration::try_from_secs_f32(self.lag_ms / 1e3).unwrap_or(Duration::MAX);
+        self.due..self.due.saturating_add(lag)
+    }
 }
 
 /// In order of due time.
 pub(super) struct Pairs(Vec<Pair>);
 
 impl Pairs {
-    /// A write that got no reply counts if it turned out to be committed.
+    /// With the observed nodes that were never down.
     pub fn new(run: &Run, writes: &[Record], sightings: &[Sightings]) -> Self {
         let live: Vec<_> =
             sightings.iter().filter(|s| !run.fleet.members[s.node].was_ever_down()).collect();
+        Self::seen_by(run, writes, &live)
+    }
+
+    /// A write that got no reply counts if it turned out to be committed.
+    pub fn seen_by(run: &Run, writes: &[Record], live: &[&Sightings]) -> Self {
         let mut pairs = Vec::new();
-        for Record { write, outcome, .. } in writes.iter().filter(|record| record.marked) {
-            let seen = |sightings: &Sightings| sightings.seen.get(&write.at_micros).copied();
+        for record @ Record { source, write, outcome, .. } in writes.iter().filter(|it| it.marked) {
+            let seen = |sightings: &Sightings| sightings.seen.get(&record.id()).copied();
             if !outcome.is_committed() && live.iter().all(|sightings| seen(sightings).is_none()) {
                 continue;
             }
             pairs.extend(
                 live.iter().filter(|s| s.node != write.node).map(|sightings| Pair {
+                    source: *source,
                     due: write.due,
                     origin: write.node,
                     observer: sightings.node,
@@ -134,10 +150,10 @@ impl Pairs {
             let start = run.options.offset(second.into());
             self.lag(start..start + Duration::from_secs(1))
         };
-        (0..run.options.duration.ceil() as u32).map(second).collect()
+        (0..run.measured_secs().ceil() as u32).map(second).collect()
     }
 
-    fn due_in(&self, during: Range<Duration>) -> &[Pair] {
+    pub fn due_in(&self, during: Range<Duration>) -> &[Pair] {
         let before = |time| self.0.partition_point(|pair| pair.due < time);
         &self.0[before(during.start)..before(during.end)]
     }
@@ -168,24 +184,12 @@ impl Pairs {
     }
 }
 
-fn lag_of<'a>(pairs: impl IntoIterator<Item = &'a Pair>) -> Option<Percentiles> {
+pub(super) fn lag_of<'a>(pairs: impl IntoIterator<Item = &'a Pair>) -> Option<Percentiles> {
     Percentiles::of(pairs.into_iter().map(|pair| pair.lag_ms))
 }
 
-fn excess_of<'a>(pairs: impl IntoIterator<Item = &'a Pair>) -> Option<Percentiles> {
+pub(super) fn excess_of<'a>(pairs: impl IntoIterator<Item = &'a Pair>) -> Option<Percentiles> {
     Percentiles::of(pairs.into_iter().filter_map(|pair| Some(pair.lag_ms - pair.floor_ms?)))
-}
-
-/// The lag of the writes that these nodes made in a stretch of time.
-pub(super) fn lag_between(
-    run: &Run,
-    writes: &[Record],
-    sightings: &[Sightings],
-    origins: &[usize],
-    during: Range<Duration>,
-) -> Option<Percentiles> {
-    let pairs = Pairs::new(run, writes, sightings);
-    lag_of(pairs.due_in(during).iter().filter(|pair| origins.contains(&pair.origin)))
 }
 
 impl Lag {

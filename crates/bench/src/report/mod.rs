@@ -1,5 +1,7 @@
 //! The result of a run. Figures are compared across versions, so fields are added and never changed.
 
+mod bad_hour;
+mod bottlenecks;
 mod catch_up;
 mod lag;
 mod phases;
@@ -9,21 +11,25 @@ mod table;
 
 use std::time::Duration;
 
-use meshrow_workload::{Dataset, WriteKind};
+use meshrow_workload::{Shape, WriteKind};
 use serde::Serialize;
 
+pub(crate) use self::bad_hour::BadHourFigures;
+use self::bottlenecks::Bottleneck;
 pub(crate) use self::catch_up::CatchUp;
 use self::lag::Lag;
 use self::phases::Untouched;
 use self::resources::Resources;
 pub(crate) use self::stats::Percentiles;
 use self::stats::millis;
+pub(crate) use self::table::figure;
 use crate::check::Check;
 use crate::drive::lag::Sightings;
 use crate::drive::reads::Log;
 use crate::drive::writes::{Outcome, Record};
 use crate::drive::{History, Run};
 use crate::fleet::{Fleet, System};
+use crate::load::Loaded;
 use crate::{Options, Scenario};
 
 /// The version of the JSON's layout.
@@ -37,6 +43,7 @@ pub struct Report {
     system: System,
     nodes: usize,
     regions: usize,
+    shape: Shape,
     rows: u64,
     seed: u32,
     options: Options,
@@ -50,7 +57,7 @@ pub struct Report {
 impl Report {
     pub(crate) fn new(
         fleet: &Fleet,
-        data: &Dataset,
+        loaded: &Loaded,
         options: &Options,
         seed: u32,
         checks: Vec<Check>,
@@ -65,7 +72,8 @@ impl Report {
             system: fleet.system,
             nodes: fleet.members.len(),
             regions: fleet.regions().len(),
-            rows: data.rows(),
+            shape: loaded.shape,
+            rows: loaded.data.rows(),
             seed,
             options: options.clone(),
             valid,
@@ -91,14 +99,17 @@ pub(crate) struct Figures {
     pub lag: Option<Lag>,
     pub resources: Option<Resources>,
     pub catch_up: Option<CatchUp>,
+    pub bad_hour: Option<BadHourFigures>,
     pub untouched: Option<Untouched>,
     /// From the end of the run until the nodes were identical.
     pub settle_secs: Option<f64>,
     /// How long after their due times the driver turned to requests. Every other time includes it.
     pub driver_lateness_ms: Option<Percentiles>,
+    /// What, besides the nodes, held the run back.
+    pub bottlenecks: Vec<Bottleneck>,
 }
 
-#[derive(Debug, Serialize)]
+#[derive(Clone, Copy, Debug, Serialize)]
 pub(crate) struct LoadFigures {
     pub acknowledged_secs: f64,
     pub everywhere_secs: f64,
@@ -130,7 +141,14 @@ pub(crate) struct ReadFigures {
 impl Figures {
     pub fn of_reads(run: &Run, log: Log) -> Self {
         let reads = ReadFigures::new(run, &log);
-        Self { reads, driver_lateness_ms: Percentiles::of(log.lateness_ms), ..Self::default() }
+        let bottlenecks =
+            Bottleneck::in_reads(&log, &(run.measured_from()..run.end())).into_iter().collect();
+        Self {
+            reads,
+            bottlenecks,
+            driver_lateness_ms: Percentiles::of(log.lateness_ms),
+            ..Self::default()
+        }
     }
 
     pub fn of_workload(
@@ -148,9 +166,16 @@ impl Figures {
         Self {
             load: None,
             catch_up: None,
+            bad_hour: None,
+            bottlenecks: Bottleneck::all(&history, &(run.measured_from()..run.end())),
             untouched: Untouched::new(run, &history, sightings),
             lag: Lag::new(run, measured, sightings, &history.faults),
-            resources: Resources::new(run, &history.usage, writes.row_changes),
+            resources: Resources::new(
+                run,
+                &history.usage,
+                writes.row_changes,
+                history.reads.due.len(),
+            ),
             writes: (!measured.is_empty()).then_some(writes),
             reads: ReadFigures::new(run, &history.reads),
             point_reads: ReadFigures::new(run, &history.point_reads),
@@ -190,9 +215,9 @@ impl ReadFigures {
     fn new(run: &Run, log: &Log) -> Option<Self> {
         let ms = Percentiles::of(log.latency_ms.iter().copied())?;
         let from = |tens: u32| run.options.offset(f64::from(tens * 10));
-        let tens = 0..(run.options.duration / 10.0).ceil() as u32;
+        let tens = 0..(run.measured_secs() / 10.0).ceil() as u32;
         let p99 = |ten| Some(log.latency_in(&(from(ten)..from(ten + 1)))?.p99);
-        let per_sec = ms.count as f64 / run.options.duration;
+        let per_sec = ms.count as f64 / run.measured_secs();
         Some(Self { per_sec, ms, p99_by_ten_secs: tens.map(p99).collect() })
     }
 }

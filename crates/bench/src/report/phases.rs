@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use serde::Serialize;
 
-use super::lag::{AFTER_FAULT, Pairs};
+use super::lag::{AFTER_FAULT, Pairs, excess_of};
 use super::resources::Resources;
 use super::stats::{Percentiles, Spread, millis};
 use super::table::times;
@@ -30,6 +30,7 @@ struct Phase {
     took_secs: Option<Spread>,
     lag_ms: Option<Percentiles>,
     floor_ms: Option<Percentiles>,
+    above_floor_ms: Option<Percentiles>,
     worst_node_p99_ms: Option<f32>,
     read_ms: Option<Percentiles>,
     plain_ack_ms: Option<Percentiles>,
@@ -84,7 +85,7 @@ impl Untouched {
             let resources = usage.first().zip(usage.last()).and_then(|(first, last)| {
                 let between = first.at - run.start..last.at - run.start;
                 let rows = writes().filter(|r| between.contains(&r.write.due)).map(Record::rows);
-                Resources::new(run, usage, rows.sum())
+                Resources::new(run, usage, rows.sum(), 0)
             });
             Phase {
                 event: event.name.clone(),
@@ -93,6 +94,7 @@ impl Untouched {
                 took_secs: Spread::of(event.took.iter().map(Duration::as_secs_f64)),
                 lag_ms: pairs.lag(during.clone()),
                 floor_ms: pairs.floor(during.clone()),
+                above_floor_ms: excess_of(pairs.due_in(during.clone())),
                 worst_node_p99_ms: pairs.worst_node(run, during.clone()),
                 read_ms: history.reads.latency_in(&during),
                 plain_ack_ms: acks(false),

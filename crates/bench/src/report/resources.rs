@@ -4,6 +4,7 @@ use meshrow_api::Counters;
 use serde::Serialize;
 
 use super::stats::Spread;
+use crate::Scenario;
 use crate::drive::Run;
 use crate::fleet::System;
 use crate::usage::Usage;
@@ -14,6 +15,8 @@ pub(crate) struct Resources {
     pub cpu_us_per_row: Option<Spread>,
     /// This also pays for the reads and the queries that watch for lag.
     pub observed_cpu_us_per_row: Option<Spread>,
+    /// On the reading nodes, in a run without writes.
+    pub cpu_us_per_read: Option<Spread>,
     pub cpu_cores: Option<Spread>,
     /// The highest sample of anonymous memory.
     pub memory_mb: Option<Spread>,
@@ -26,9 +29,13 @@ pub(crate) struct Resources {
 }
 
 impl Resources {
-    pub fn new(run: &Run, usage: &[Usage], row_changes: usize) -> Option<Self> {
+    pub fn new(run: &Run, usage: &[Usage], row_changes: usize, reads: usize) -> Option<Self> {
         let (first, last) = (usage.first()?, usage.last()?);
-        let (rows, secs) = (row_changes as f64, (last.at - first.at).as_secs_f64());
+        // Indexes and restarts leave a row change in the bad hour no cost that means anything.
+        let rows =
+            if run.options.scenario == Scenario::BadHour { f64::NAN } else { row_changes as f64 };
+        let secs = (last.at - first.at).as_secs_f64();
+        let readers = if row_changes == 0 { run.readers() } else { &[] };
         let all: Vec<usize> = (0..run.fleet.members.len()).collect();
         let mut quiet: Vec<usize> =
             all.iter().copied().filter(|n| !run.observers.contains(n)).collect();
@@ -54,6 +61,7 @@ impl Resources {
         Some(Self {
             cpu_us_per_row: each(&quiet, cpu, rows),
             observed_cpu_us_per_row: each(&run.observers, cpu, rows),
+            cpu_us_per_read: each(readers, cpu, reads as f64 / readers.len() as f64),
             cpu_cores: each(&quiet, cpu, secs * 1e6),
             memory_mb: Spread::of(all.iter().filter_map(peak_mb)),
             peer_bytes_in_per_row: each(on_wire, |c| c.peer_bytes_in, rows),

@@ -9,8 +9,11 @@ use super::{Figures, Report};
 
 impl Display for Report {
     fn fmt(&self, f: &mut Formatter<'_>) -> Result {
-        let Self { system, nodes, regions, rows, seed, .. } = self;
-        writeln!(f, "{system:?}: {nodes} nodes in {regions} regions, {rows} rows, seed {seed}")?;
+        let Self { system, nodes, regions, shape, rows, seed, .. } = self;
+        writeln!(
+            f,
+            "{system:?}: {nodes} nodes in {regions} regions, {rows} rows, shape {shape}, seed {seed}"
+        )?;
         let passed: Vec<_> = self.checks.iter().filter(|c| c.passed).map(|c| c.name).collect();
         if !passed.is_empty() {
             writeln!(f, "Checks passed: {}", passed.join(", "))?;
@@ -47,7 +50,11 @@ impl Display for Figures {
         self.resources.iter().try_for_each(|resources| resource_rows(f, resources))?;
         self.lag.iter().try_for_each(|lag| lag_by_second(f, lag))?;
         self.untouched.iter().try_for_each(|untouched| write!(f, "{untouched}"))?;
-        self.catch_up.iter().try_for_each(|catch_up| write!(f, "{catch_up}"))
+        self.catch_up.iter().try_for_each(|catch_up| write!(f, "{catch_up}"))?;
+        match &self.bad_hour {
+            Some(bad_hour) => write!(f, "{bad_hour}"),
+            None => self.bottlenecks.iter().try_for_each(|it| writeln!(f, "Bottleneck: {it}")),
+        }
     }
 }
 
@@ -115,6 +122,7 @@ fn resource_rows(f: &mut Formatter<'_>, resources: &Resources) -> Result {
     let rows = [
         ("CPU for a row change, µs", resources.cpu_us_per_row),
         ("  on observed nodes", resources.observed_cpu_us_per_row),
+        ("CPU for a read, µs", resources.cpu_us_per_read),
         ("CPU, cores", resources.cpu_cores),
         ("Memory, MB", resources.memory_mb),
         ("Bytes from peers for a row change", resources.peer_bytes_in_per_row),
@@ -151,7 +159,7 @@ pub(super) fn times(f: &mut Formatter<'_>, title: &str, times: Option<Percentile
 }
 
 /// About three significant digits.
-fn figure(value: f32) -> String {
+pub(crate) fn figure(value: f32) -> String {
     let decimals = [100.0, 10.0, 0.1].into_iter().filter(|&limit| value.abs() < limit).count();
     format!("{value:.decimals$}")
 }

@@ -8,7 +8,7 @@ use std::{
 };
 
 use anyhow::{Context, Result};
-use meshrow_fleet::{Fleet, Node, Options};
+use meshrow_fleet::{Cores, Fleet, Node, Options};
 use tokio::signal::unix::{SignalKind, signal};
 
 use super::{DEFAULT_DIR, LinkFlags, report};
@@ -30,6 +30,9 @@ pub struct Args {
     /// Keep the regions' delays, but do not tell the nodes their regions
     #[arg(long)]
     unlabelled: bool,
+    /// Pin the nodes to these cores in turn, such as 0-1,2-3,4-5
+    #[arg(long, value_name = "CORES", value_delimiter = ',')]
+    pin: Vec<Cores>,
     #[command(flatten)]
     links: LinkFlags,
     /// Flags for every `meshrow node`, such as `-- --strict`
@@ -38,7 +41,7 @@ pub struct Args {
 }
 
 pub fn run(dir: PathBuf, args: Args) -> Result<()> {
-    let Args { nodes, regions, port, unlabelled, links, node_args } = args;
+    let Args { nodes, regions, port, unlabelled, pin, links, node_args } = args;
     let binary = std::env::current_exe().context("cannot find this program's own path")?;
     let (links, notify) = (links.settings(), |line: &str| drop(writeln!(io::stderr(), "{line}")));
     let options = Options {
@@ -46,6 +49,7 @@ pub fn run(dir: PathBuf, args: Args) -> Result<()> {
         regions,
         port,
         unlabelled,
+        pin,
         links,
         node_args,
         notify,

@@ -168,3 +168,25 @@ fn a_newcomer_gives_a_neighbour_that_has_just_joined_as_long_as_one_that_seems_t
         Ok(())
     });
 }
+
+/// It has been silent for so long that every member takes it for down, and calls to it time out.
+#[test]
+fn a_newcomer_gives_a_neighbour_that_seems_to_be_down_three_seconds_too() {
+    play_with(7, &Settings { seeds: 3, ..Settings::default() }, |world| {
+        world.commit(0, Upsert(1, 1))?;
+        world.prune(0)?;
+        let cut = world.isolate(&[6]);
+        let write = world.commit(6, Upsert(1, 7))?;
+        world.run(20 * SECOND)?;
+        let newcomer = world.add_host();
+        world.boot(newcomer);
+        let member = world.disk(newcomer).member;
+        world.just_until(|world| world.disk(newcomer).ledger.admitted(member).is_some())?;
+        world.run(2 * SECOND)?;
+        assert!(!world.answers(newcomer), "it has given up on its neighbour");
+        world.network.heal(cut);
+        world.just_until(|world| world.answers(newcomer))?;
+        assert!(world.disk(newcomer).ledger.holds(write));
+        Ok(())
+    });
+}

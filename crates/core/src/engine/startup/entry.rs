@@ -49,8 +49,7 @@ impl Engine {
     /// Nothing listens at a peer's address.
     pub(in crate::engine) fn on_absent(&mut self, now: Now, peer: Address) {
         self.startup.double.on_unreachable(now.steady, peer);
-        if let Some(gate) = &mut self.startup.gate {
-            gate.on_unreachable(peer);
+        if self.startup.gate.is_some() {
             self.seeds.on_answer(now.steady, peer, FleetId::default());
         }
     }
@@ -181,8 +180,7 @@ impl Engine {
             gate.on_rolled_back();
         }
         gate.set_image(self.council.is_known_image());
-        let is_alive = |peer| self.overlay.is_alive(peer);
-        let passage = gate.passage(now, &self.durable, &self.inbox, is_alive);
+        let passage = gate.passage(now, &self.durable, &self.inbox);
         let must_join_anew = gate.must_join_anew(&self.durable);
         let could_join = must_join_anew && gate.could_be_admitted(&self.durable);
         // An empty directory is admitted while it catches up. Any other may yet be replaced.

@@ -60,7 +60,7 @@ pub struct Gate {
     others: usize,
     targets: BTreeMap<Address, Target>,
     shunned: BTreeMap<Address, Micros>,
-    /// Addresses at which no member runs.
+    /// Addresses at which something other than a member has answered.
     absent: BTreeSet<Address>,
     /// When it started, or last heard from a running peer.
     quiet_since: Micros,
@@ -135,10 +135,6 @@ impl Gate {
     pub fn forget(&mut self, peer: Address) {
         self.targets.remove(&peer);
         self.doubt.outsiders.insert(peer, Outsider::default());
-        self.on_unreachable(peer);
-    }
-
-    pub fn on_unreachable(&mut self, peer: Address) {
         self.absent.insert(peer);
     }
 
@@ -217,13 +213,7 @@ impl Gate {
         self.targets.iter().filter(|(_, target)| target.latest.standing == Standing::Ready)
     }
 
-    pub fn passage(
-        &mut self,
-        now: Micros,
-        held: &Ledger,
-        inbox: &Inbox,
-        is_alive: impl Fn(Address) -> bool,
-    ) -> Passage {
+    pub fn passage(&mut self, now: Micros, held: &Ledger, inbox: &Inbox) -> Passage {
         if std::mem::replace(&mut self.looked_at, now) + STALL < now {
             // The process was paused, so the silence was its own.
             (self.quiet_since, self.doubt.since, self.unshared) = (now, now, None);
@@ -259,7 +249,7 @@ impl Gate {
         if !is_new && self.lacks_guarantor(held) {
             return Passage::Closed(Obstacle::RolledBack);
         }
-        if is_new { self.as_newcomer(now, held, is_alive) } else { self.as_member(now, held) }
+        if is_new { self.as_newcomer(now, held) } else { self.as_member(now, held) }
     }
 
     /// Whether every peer that answers must take what the disk could bring in late.
@@ -350,7 +340,7 @@ mod tests {
             let summary = Summary::of(&ledger, Standing::Ready);
             gate.on_reply(0, (address(port), MemberId(member)), &summary, &reply);
         }
-        let passage = gate.passage(0, &ledger, &Inbox::new(ledger.clone()), |_| true);
+        let passage = gate.passage(0, &ledger, &Inbox::new(ledger.clone()));
         assert_eq!(passage, Passage::Closed(Obstacle::Unshared));
     }
 

@@ -8,16 +8,12 @@ use crate::council::majority;
 use crate::ids::{Address, MemberId, Micros, SECOND};
 use crate::ledger::{Ledger, Member};
 
-/// How long a newcomer waits for a silent peer of its region, and for one that seems to be up.
-const NEIGHBOUR_PATIENCE: [Micros; 2] = [SECOND, 3 * SECOND];
+/// How long after its admission a newcomer waits for a silent peer of its region. One that seems
+/// to be down may only be paused, so it gets as long as any other.
+const NEIGHBOUR_PATIENCE: Micros = 3 * SECOND;
 
 impl Gate {
-    pub(super) fn as_newcomer(
-        &mut self,
-        now: Micros,
-        held: &Ledger,
-        is_alive: impl Fn(Address) -> bool,
-    ) -> Passage {
+    pub(super) fn as_newcomer(&mut self, now: Micros, held: &Ledger) -> Passage {
         if !self.is_admitted(held) {
             return Passage::Closed(Obstacle::Unadmitted);
         }
@@ -28,14 +24,9 @@ impl Gate {
         if let Some(silent) = self.short_of_voters(held) {
             return Passage::Closed(silent);
         }
-        let is_awaited = |id, Member { card, .. }: &Member| {
-            // A member that has joined since the last seal may have had no ping yet.
-            let may_be_up = held.admitted(id).is_some() || is_alive(card.address);
-            !self.absent.contains(&card.address)
-                && waited < NEIGHBOUR_PATIENCE[usize::from(may_be_up)]
-        };
+        let is_awaited = |member: &Member| !self.absent.contains(&member.card.address);
         let mut unheard = self.neighbours(held).filter(|it| !self.has_testified(it));
-        if unheard.any(|(id, member)| is_awaited(id, member)) {
+        if waited < NEIGHBOUR_PATIENCE && unheard.any(|(_, member)| is_awaited(member)) {
             return Passage::Closed(Obstacle::Neighbours);
         }
         Passage::Open { alone: false }

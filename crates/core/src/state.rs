@@ -9,6 +9,8 @@ pub enum State {
     CatchingUp,
     /// Caught up, and waiting for its admission and its witnesses.
     Joining,
+    /// Has written its start, and waits for those who vouch for its disk to hold that.
+    Announcing,
     /// Answers reads and takes writes.
     Ready,
     /// Retired, closed out, or the losing copy of a disk. It needs a snapshot to start again as a new member.

@@ -5,6 +5,7 @@ use std::path::Path;
 
 use meshrow_core::council::{Doubt, Vote};
 use meshrow_core::ids::MemberId;
+use meshrow_core::replica::trust::DiskTrust;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
@@ -14,7 +15,14 @@ use crate::{Directory, Error};
 const FILE: &str = "vote";
 
 pub fn save(dir: &Directory, member: MemberId, vote: &Vote) -> Result<(), Error> {
-    write_checked(&dir.path().join(FILE), &(member, vote, vote.doubt, vote.footing))
+    // The third release reads only the first of the two.
+    let trust: (u8, bool) = match vote.trust {
+        DiskTrust::Proven => (0, false),
+        DiskTrust::Vouched => (1, false),
+        DiskTrust::Unvouched => (1, true),
+        DiskTrust::Image => (2, true),
+    };
+    write_checked(&dir.path().join(FILE), &(member, vote, vote.doubt, trust))
 }
 
 /// The member's last vote. A damaged one counts as lost, which is safe: a restarted voter
@@ -22,11 +30,17 @@ pub fn save(dir: &Directory, member: MemberId, vote: &Vote) -> Result<(), Error>
 pub fn load(dir: &Directory, member: MemberId) -> Result<Option<Vote>, Error> {
     let Some(bytes) = if_there(fs::read(dir.path().join(FILE)))? else { return Ok(None) };
     let Some((voter, mut vote)) = read_checked::<(MemberId, Vote)>(&bytes) else { return Ok(None) };
-    // Earlier releases saved neither.
+    // Each release added to the end. Under the third, an unproven member that had a mark served.
     let doubt = read_checked::<(MemberId, Vote, Doubt)>(&bytes);
     vote.doubt = doubt.map(|(.., doubt)| doubt).unwrap_or_default();
-    let footing = read_checked::<(MemberId, Vote, Doubt, _)>(&bytes);
-    vote.footing = footing.map(|(.., footing)| footing).unwrap_or_default();
+    let level = read_checked::<(MemberId, Vote, Doubt, u8)>(&bytes).map(|(.., level)| level);
+    let waits = read_checked::<(MemberId, Vote, Doubt, u8, bool)>(&bytes).is_some_and(|it| it.4);
+    vote.trust = match (level.unwrap_or(0), waits) {
+        (0, _) => DiskTrust::Proven,
+        (1, false) => DiskTrust::Vouched,
+        (1, true) => DiskTrust::Unvouched,
+        _ => DiskTrust::Image,
+    };
     Ok((voter == member).then_some(vote))
 }
 

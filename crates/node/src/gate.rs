@@ -64,7 +64,7 @@ impl Gate {
         match state {
             engine::State::Ready => (self.caught_up, self.failure) = (true, None),
             engine::State::Outcast | engine::State::Joining => self.caught_up = false,
-            engine::State::Waiting | engine::State::CatchingUp => {}
+            engine::State::Waiting | engine::State::CatchingUp | engine::State::Announcing => {}
         }
     }
 
@@ -121,7 +121,7 @@ impl Gate {
     }
 
     pub fn health(&self) -> Health {
-        use engine::State::{CatchingUp, Joining, Outcast, Ready, Waiting};
+        use engine::State::{Announcing, CatchingUp, Joining, Outcast, Ready, Waiting};
         let obstacle = self.obstacle.as_ref().unwrap_or(&engine::Obstacle::NoPeer);
         let (state, reason) = match (self.engine, &self.failure) {
             _ if self.stopping => (State::Stopping, "it is shutting down".into()),
@@ -135,7 +135,7 @@ impl Gate {
             _ if self.caught_up => (State::ReadOnly, "it is rejoining its peers".into()),
             (None, Some(cause)) => (State::Starting, format!("its storage failed: {cause}")),
             (None, None) => (State::Starting, "it is opening its data directory".into()),
-            (Some(Waiting), _) => (State::Starting, obstacle.to_string()),
+            (Some(Waiting | Announcing), _) => (State::Starting, obstacle.to_string()),
             (Some(CatchingUp | Joining), _) => (State::CatchingUp, obstacle.to_string()),
             (Some(Outcast), _) => {
                 let why =

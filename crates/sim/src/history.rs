@@ -118,6 +118,9 @@ pub struct Acceptance {
 
 #[derive(Debug, Default)]
 pub struct History {
+    pub is_beyond_model: bool,
+    /// The disks that were cast out inside the fault model, before any retirement or force.
+    pub cast_out_unasked: BTreeSet<u64>,
     pub acceptances: Vec<Acceptance>,
     pub spread: crate::world::spread::Spread,
     pub tokens: crate::world::tokens::Tokens,

@@ -63,6 +63,7 @@ impl Node {
             replaced_grace: REPLACED_GRACE,
             waits_for_voters: false,
             assurance: Assurance::Operator,
+            shown_elsewhere: None,
             former_member: None,
             seed: rng.u64(..),
         };

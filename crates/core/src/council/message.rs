@@ -2,8 +2,9 @@
 
 use serde::{Deserialize, Serialize};
 
-use super::doubt::{Doubt, Footing, Run};
+use super::doubt::{Doubt, Run};
 use crate::control::{Decree, digest};
+use crate::replica::trust::DiskTrust;
 
 /// Orders the attempts at one decree number. The default ballot is below every real one.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -24,7 +25,7 @@ pub struct Vote {
     pub doubt: Doubt,
     /// Likewise.
     #[serde(skip)]
-    pub footing: Footing,
+    pub trust: DiskTrust,
     /// It is known to include all that the member's earlier runs said. Only the mark keeps that.
     #[serde(skip)]
     pub(super) is_whole: bool,

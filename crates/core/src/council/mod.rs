@@ -35,6 +35,7 @@ use crate::ids::{MILLI, MemberId, Micros, OriginId, SECOND};
 use crate::lane::Lane;
 use crate::ledger::Ledger;
 use crate::replica::mark::Assurance;
+use crate::replica::trust::DiskTrust;
 use attempt::{Attempt, Progress, seated_by};
 use barrier::Barrier;
 use doubt::Run;
@@ -177,6 +178,16 @@ impl Council {
     /// Says that this node's disk may be an old image.
     pub fn distrust_disk(&mut self) {
         self.voter.may_be_old = true;
+    }
+
+    /// Keeps start-up's verdict in the vote's file, for the next start.
+    pub fn save_trust(&mut self, trust: DiskTrust) {
+        self.voter.save_trust(trust, &mut self.out);
+    }
+
+    /// Whether the host has synced every [`Output::SaveVote`].
+    pub fn is_saved(&self) -> bool {
+        self.voter.is_saved()
     }
 
     /// A peer holds transactions of this member that the disk lacks.

@@ -3,13 +3,13 @@
 use std::collections::{BTreeSet, VecDeque};
 
 use super::canvass::Canvass;
-use super::doubt::Footing;
 use super::message::{Answer, Ballot, Question, Vote};
 use super::{Doubt, Outbox, Output, majority};
 use crate::control::Decree;
 use crate::ids::{MemberId, Micros, OriginId};
 use crate::ledger::Ledger;
 use crate::replica::mark::Assurance;
+use crate::replica::trust::DiskTrust;
 
 /// Answers held for a slow disk. Askers repeat their questions, so the rest can be dropped.
 const MAX_HELD: usize = 256;
@@ -62,7 +62,6 @@ impl Voter {
         self.vote.is_whole |= matches!(assurance, Assurance::Mark(mark)
             if mark.is_reached_by(ledger) && self.loaded.is_some_and(|it| mark.has_vote(it)));
         self.change_doubt(|it| it.after_start(assurance, ledger), out);
-        self.set_footing(self.vote.footing.after_start(assurance, ledger), out);
         self.may_be_old |= self.vote.doubt.has_booted();
         self.known_runs = ledger.origins().keys().copied().collect();
     }
@@ -74,8 +73,12 @@ impl Voter {
         }
     }
 
-    pub fn set_footing(&mut self, footing: Footing, out: &mut Outbox) {
-        if std::mem::replace(&mut self.vote.footing, footing) != footing {
+    pub fn is_saved(&self) -> bool {
+        self.saves_done == self.saves_asked
+    }
+
+    pub fn save_trust(&mut self, trust: DiskTrust, out: &mut Outbox) {
+        if std::mem::replace(&mut self.vote.trust, trust) != trust {
             self.save(out);
         }
     }
@@ -96,8 +99,8 @@ impl Voter {
     /// Forgets the vote on a slot that the ledger has passed.
     pub fn enter(&mut self, slot: u64) {
         if self.vote.slot < slot {
-            let Vote { doubt, footing, is_whole, .. } = self.vote;
-            self.vote = Vote { slot, doubt, footing, is_whole, ..Vote::default() };
+            let Vote { doubt, trust, is_whole, .. } = self.vote;
+            self.vote = Vote { slot, doubt, trust, is_whole, ..Vote::default() };
             self.recovery = None;
         }
     }

@@ -75,7 +75,7 @@ impl Engine {
                         self.inbox.offer(steady, from, piece, way, &mut self.out);
                     }
                 }
-                let around = surroundings(&self.inbox, &self.nearest, self.state);
+                let around = surroundings(&self.inbox, &self.nearest, self.state, &self.startup);
                 if self.repair.on_pulled(steady, from, &part, &around) {
                     self.look_for_donors(steady, from);
                 }

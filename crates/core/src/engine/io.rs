@@ -10,7 +10,7 @@ use crate::ids::{Address, MemberId, Micros, OriginId, TxnId};
 use crate::lane::Lane;
 use crate::ledger::Ledger;
 use crate::overlay::{Peer, Relay};
-use crate::replica::mark::Assurance;
+use crate::replica::mark::{Assurance, Mark};
 use crate::state::State;
 use crate::timeline::Timeline;
 use crate::token::Position;
@@ -32,9 +32,11 @@ pub struct Boot {
     pub seeds: Vec<Address>,
     /// How long pruning waits for a member whose place another has taken.
     pub replaced_grace: Micros,
-    /// Even an intact member answers only once it holds what a majority of the voters do.
+    /// Even an intact member answers only once it holds what a majority of the voters do, and is proven.
     pub waits_for_voters: bool,
     pub assurance: Assurance,
+    /// The mark of what the node has shown on other directories. It says nothing of this disk's past.
+    pub shown_elsewhere: Option<Mark>,
     /// The member that the directory was, if [`Action::JoinAnew`] ended the last run.
     pub former_member: Option<MemberId>,
     /// Seeds the engine's random choices.

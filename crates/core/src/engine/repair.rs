@@ -50,6 +50,8 @@ pub struct Surroundings<'a> {
     /// Whether the node answers clients.
     pub ready: bool,
     pub outcast: bool,
+    /// Whether a snapshot may take the place of a log that is only slower.
+    pub may_save_time: bool,
 }
 
 #[derive(Debug)]
@@ -65,8 +67,6 @@ pub struct Repair {
     /// Until then, what a peer's log lacks is taken for another side of the partition just merged.
     merging_until: Micros,
     snapshot: Snapshot,
-    /// Whether the disk has lost transactions of its own member.
-    is_rolled_back: bool,
     /// For a snapshot that the host is yet to be asked for.
     donors: Option<Vec<Address>>,
     /// While behind the fleet's seals or decrees: how far it has got, and since when.
@@ -117,7 +117,6 @@ impl Repair {
             last_snapshot: (0, 0),
             merging_until: 0,
             snapshot: Snapshot::Unneeded(0),
-            is_rolled_back: false,
             donors: None,
             trailing: None,
             scan_at: None,
@@ -164,16 +163,6 @@ impl Repair {
             || self.is_snapshot_running()
             || self.pulls.deadline().is_some()
             || self.gaps.values().any(|gap| gap.tries > 0)
-    }
-
-    pub fn on_rolled_back(&mut self) {
-        self.is_rolled_back = true;
-    }
-
-    /// Only its own transactions tell a rolled-back disk which idempotency keys it has used. So it
-    /// takes no snapshot just to start sooner.
-    fn may_save_time(&self, ready: bool) -> bool {
-        ready || !self.is_rolled_back
     }
 
     fn scan_by(&mut self, at: Micros) {
@@ -283,7 +272,7 @@ impl Repair {
                     (view.seen_at, view.pull_at) = (now, Some(now));
                 }
                 forecast::is_too_much(left, around.ready)
-                    && self.may_save_time(around.ready)
+                    && around.may_save_time
                     && self.plan_snapshot(now, DONOR_GRACE, from, Vec::new())
             }
         }
@@ -295,15 +284,15 @@ impl Repair {
     }
 
     /// Gives a peer that is ahead, if a slow replay starts the search for a snapshot's donor.
-    pub fn review_replay(&mut self, now: Micros, inbox: &Inbox, ready: bool) -> Option<Address> {
+    pub fn review_replay(&mut self, now: Micros, around: &Surroundings) -> Option<Address> {
+        let Surroundings { inbox, ready, may_save_time, .. } = *around;
         self.forecast.take_if(|forecast| forecast.is_over(now));
         let forecast = self.forecast.as_mut()?;
         forecast.set_loaded(now, inbox.is_writer_loaded());
         let (began, ended) = self.last_snapshot;
         let last_took = if now < ended + SNAPSHOT_MEMORY { ended - began } else { 0 };
         let donor = forecast.donor(now, if ready { inbox.live_at() } else { 0 }, last_took)?;
-        (self.may_save_time(ready) && self.plan_snapshot(now, DONOR_GRACE, donor, Vec::new()))
-            .then_some(donor)
+        (may_save_time && self.plan_snapshot(now, DONOR_GRACE, donor, Vec::new())).then_some(donor)
     }
 
     fn is_starting(&self, peer: Address) -> bool {

@@ -29,7 +29,7 @@ impl Engine {
             PeerVerdict::TooEarly => return,
             PeerVerdict::Accepted => {}
         }
-        let around = surroundings(&self.inbox, &self.nearest, self.state);
+        let around = surroundings(&self.inbox, &self.nearest, self.state, &self.startup);
         if self.repair.on_summary(now.steady, from, summary, &around) {
             self.look_for_donors(now.steady, from);
         }
@@ -51,7 +51,7 @@ impl Engine {
             && held.decree_digest(summary.decree) == Some(summary.decree_digest)
         {
             summary.standing = Standing::Outsider;
-            let around = surroundings(&self.inbox, &self.nearest, self.state);
+            let around = surroundings(&self.inbox, &self.nearest, self.state, &self.startup);
             self.repair.on_summary(now, from, summary, &around);
         }
     }
@@ -85,7 +85,7 @@ impl Engine {
             // The snapshot's ledger will show that this node's state cannot be kept.
             return self.repair.demand_snapshot(now.steady, from);
         }
-        self.startup.gate.iter_mut().for_each(|gate| gate.shun(now.steady, from));
+        self.startup.shun(now.steady, from);
         self.out.act(Action::Rejected { from, reason: FORKED });
     }
 
@@ -106,7 +106,7 @@ impl Engine {
     }
 
     pub(super) fn send_summary(&mut self, to: Address, ask: Option<Purpose>, reply: Option<Reply>) {
-        self.send_summary_as(self.has_voice(), to, ask, reply);
+        self.send_summary_as(self.runs_as_member(), to, ask, reply);
     }
 
     pub(super) fn send_summary_as(

@@ -4,6 +4,7 @@
 pub mod install;
 pub mod mark;
 pub mod recovery;
+pub mod trust;
 
 /// A place in the log. It grows with each record.
 pub type Position = u64;

@@ -30,6 +30,7 @@ fn founder(format: u32) -> Engine {
         replaced_grace: REPLACED_GRACE,
         waits_for_voters: false,
         assurance: Assurance::Operator,
+        shown_elsewhere: None,
         former_member: None,
         seed: 1,
     };

@@ -335,11 +335,12 @@ fn voters_that_are_all_killed_decide_and_admit_without_one_that_stays_down() {
 }
 
 #[test]
-fn nodes_that_boot_from_images_together_confirm_no_strict_write_among_themselves() {
+fn nodes_that_boot_from_images_together_do_not_vouch_for_each_other() {
     let fleet = TestFleet::up(9, 3);
     await_voters(&fleet, 7);
     let marks = [2, 5, 8].map(|index| (format!("n{index}"), mark_of(&fleet.n(index))));
-    // The images are of one moment. One that a neighbour showed to be older would not answer at all.
+    let before = members(&fleet);
+    // The images are of one moment, so none shows that another is old.
     fleet.pause("n2,n5,n8").unwrap();
     let restored = marks.map(|(name, mark)| {
         let image = fleet.dir().join(format!("image-{name}"));
@@ -356,23 +357,20 @@ fn nodes_that_boot_from_images_together_confirm_no_strict_write_among_themselves
         fs::rename(image, home).unwrap();
     }
     let node = fleet.n(2);
-    // The second time they have marks, which must not count as proof.
-    for id in [10, 11] {
-        fleet.kill("n2,n5,n8").and_then(|_| fleet.start("n2,n5,n8")).unwrap();
-        let insert = format!("INSERT INTO items VALUES ({id}, 'apart')");
-        node.write_with("strict=true&timeout=3", &insert).refused(504, "unconfirmed", "");
-    }
-    await_warning(&node, "no copy of a strict write");
+    launch(&fleet, "n2,n5,n8");
+    await_reason(&node, "to vouch for it");
+    node.write("INSERT INTO items VALUES (10, 'apart')").refused(503, "not_ready", "");
     fleet.heal().unwrap();
     eventually("it has the fleet's history", || {
         node.query("", "SELECT value FROM items WHERE id = 2").body.contains("later")
     });
     node.await_health();
     node.write_with("strict=true&timeout=90", "INSERT INTO items VALUES (7, 'kept')").ok();
+    assert_eq!(members(&fleet), before);
 }
 
 #[test]
-fn images_of_different_moments_confirm_no_strict_write_and_all_rejoin() {
+fn images_of_different_moments_take_no_write_and_all_rejoin() {
     let fleet = TestFleet::up(9, 3);
     await_voters(&fleet, 7);
     let restored = [2, 5, 8].map(|index| {
@@ -393,9 +391,8 @@ fn images_of_different_moments_confirm_no_strict_write_and_all_rejoin() {
     await_reason(&fleet.n(2), "rolled back");
     await_reason(&fleet.n(5), "rolled back");
     let newest = fleet.n(8);
-    newest.await_health();
-    let insert = "INSERT INTO items VALUES (10, 'apart')";
-    newest.write_with("strict=true&timeout=3", insert).refused(504, "unconfirmed", "");
+    await_reason(&newest, "to vouch for it");
+    newest.write("INSERT INTO items VALUES (10, 'apart')").refused(503, "not_ready", "");
     fleet.heal().unwrap();
     let is_whole = |node: &Http| {
         let reply = node.query("", "SELECT id FROM items WHERE value = 'later' ORDER BY id");

@@ -4,6 +4,7 @@ mod access;
 mod acknowledgements;
 mod audit;
 mod beside;
+mod booting;
 mod budgets;
 mod catch_up;
 mod clocks;

@@ -327,13 +327,11 @@ impl Host {
             } else {
                 run.assurance.clone()
             },
+            shown_elsewhere: run.shown_elsewhere(),
             former_member: self.former_member,
             seed: fastrand::u64(..),
         };
         let mut engine = Engine::new(boot, self.clock.now());
-        if let Some(mark) = run.shown_elsewhere().filter(|_| !self.node.config().trust_disk) {
-            engine.hold_to(mark);
-        }
         if let Some(rebuilding) = rebuilding {
             engine.postpone_joining(rebuilding.fleet);
         }

@@ -15,7 +15,8 @@ use meshrow_core::ids::{MILLI, Micros, SECOND};
 use meshrow_geo::Region;
 
 pub use self::faults::{
-    BRANCHES_FROM, DEPARTURES_FROM, LATE_WRITES_FROM, VOTER_TROUBLE_FROM, fault_names,
+    BRANCHES_FROM, DEPARTURES_FROM, GUARANTORS_FROM, LATE_WRITES_FROM, MINORITIES_FROM,
+    VOTER_TROUBLE_FROM, fault_names,
 };
 use self::faults::{Fault, Undo};
 use crate::disk::Disk;
@@ -33,6 +34,8 @@ pub struct Report {
     pub result: Result<Micros, Violation>,
     pub counts: Counts,
     pub simulated: Micros,
+    /// Half of the voters were on old, cloned or empty disks at once, or an image was trusted.
+    pub is_beyond_model: bool,
 }
 
 struct Scenario {
@@ -65,7 +68,8 @@ pub fn run(seed: u64, bug: Option<Bug>, trace: u8) -> Report {
         let panicked = Violation { check: Check::Health, at: scenario.world.now(), detail };
         Err(scenario.world.violation().unwrap_or(panicked))
     });
-    Report { result, simulated: scenario.world.now(), counts: scenario.world.counts }
+    let (simulated, World { counts, history, .. }) = (scenario.world.now(), scenario.world);
+    Report { result, simulated, counts, is_beyond_model: history.is_beyond_model }
 }
 
 fn pick<T: Copy>(rng: &mut fastrand::Rng, options: &[T]) -> T {

@@ -11,6 +11,9 @@ use crate::network::Host;
 impl World {
     pub(super) fn note_vote(&mut self, host: Host, vote: &Vote) {
         self.mark_vote(host, vote);
+        if vote.trust.is_vouched() {
+            self.check_vouched(host);
+        }
         let Some(decree) = vote.accepted().cloned() else { return };
         let (member, lineage) = (self.disk(host).member, self.disk(host).past.lineage);
         let acceptance = Acceptance { number: vote.slot(), decree, host, member, lineage };

@@ -181,6 +181,9 @@ impl World {
         *self.counts.entry("writes stranded").or_default() += stranded.len() as u64;
         if let Some(former) = former {
             self.history.lost.insert(former.past.lineage);
+            if self.must_strand_nothing() {
+                self.history.cast_out_unasked.insert(former.past.lineage);
+            }
             let is_given_up = self.history.retired.contains(&former.member)
                 || !former.past.served
                 || self.settings.trusts_images;

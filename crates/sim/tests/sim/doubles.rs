@@ -3,6 +3,7 @@
 mod branches;
 mod images;
 mod marks;
+mod vouchers;
 
 use meshrow_core::control::Card;
 use meshrow_core::engine::{Boot, Engine, Event, Now, State};
@@ -275,6 +276,7 @@ fn a_newcomer_that_finds_its_twins_start_in_a_snapshot_does_not_pass_for_that_me
             replaced_grace: world.settings.replaced_grace,
             waits_for_voters: false,
             assurance: Assurance::None,
+            shown_elsewhere: None,
             former_member: None,
             seed: 0,
         };

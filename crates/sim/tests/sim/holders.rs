@@ -238,11 +238,13 @@ fn a_copy_of_a_retired_disk_strands_what_that_disk_has_stranded() {
 fn known_issue_a_copy_spreads_a_stranded_write_if_a_second_member_fell_silent_as_it_restarted() {
     restore_a_stranded_write(|world| {
         let member = world.disk(3).member;
-        let start = |world: &World| world.disk(0).ledger.member(member).unwrap().started;
+        let start = |world: &World| world.disk(3).ledger.member(member).unwrap().started;
         let before = start(world);
         world.crash(3);
         world.boot(3);
         world.just_until(|world| start(world) != before)?;
+        // The start is sent by then, and the next report is not.
+        world.run(SECOND / 4000)?;
         world.isolate(&[3]);
         Ok(())
     });

@@ -133,8 +133,7 @@ planted! {
 }
 
 #[test]
-#[should_panic(expected = "Converges")]
-fn known_issue_a_booted_node_waits_for_voters_whose_disks_are_lost() {
+fn a_booted_node_does_not_wait_for_voters_whose_disks_are_lost() {
     scenario::run(901_726, None, 0).result.unwrap();
 }
 

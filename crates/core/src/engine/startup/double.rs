@@ -3,14 +3,12 @@
 //! The identity file cannot tell a disk that was rolled back or cloned beneath the file system.
 //! Peers can: they hold transactions of this member that this disk never wrote.
 
-mod proof;
-
 use std::collections::BTreeMap;
 
-use self::proof::Proof;
 use crate::control::Control;
 use crate::ids::{Address, MILLI, MemberId, Micros, OriginId, SECOND};
 use crate::ledger::Ledger;
+use crate::replica::trust::DiskTrust;
 use crate::txn::{Piece, Txn};
 use crate::wire::{Reply, Standing, Summary};
 
@@ -49,7 +47,6 @@ pub struct Double {
     home: Option<Address>,
     /// Whether the member had never started, as far as this disk knew when the run began.
     was_new: bool,
-    pub proof: Proof,
 }
 
 impl Double {
@@ -68,7 +65,6 @@ impl Double {
             gave_way: false,
             home: held.member(me).map(|me| me.card.address),
             was_new: !held.has_started(me),
-            proof: Proof::default(),
         }
     }
 
@@ -114,7 +110,7 @@ impl Double {
         now: Micros,
         (peer, summary): (MemberId, &Summary),
         reply: Option<&Reply>,
-        held: &Ledger,
+        (held, trust): (&Ledger, DiskTrust),
     ) -> bool {
         let is_lacked = |(origin, version): &(OriginId, u64)| {
             let followed = self.followed.as_ref().map(|it| it.get(origin).copied().unwrap_or(0));
@@ -136,10 +132,9 @@ impl Double {
                 && reply.lacks == Some(0)
                 && !self.has_refusers()
                 && held.has_started(self.me)
-                && (self.followed.is_none() || !self.proof.is_lacking);
+                && (self.followed.is_none() || trust.is_vouched());
         }
         if takes_run {
-            self.proof.takers.insert(peer);
             (self.doubted_at, self.taken_until) = (None, now + TAKEN);
             // The start that ended this run may be in no log any more.
             return reply.and_then(|it| it.newest).is_some_and(|newest| newest != self.origin);
@@ -165,12 +160,12 @@ impl Double {
     }
 
     /// This run's start will follow `held`, so doubts from before that are settled.
-    pub fn on_starting(&mut self, held: &Ledger) {
+    pub fn on_starting(&mut self, held: &Ledger, trust: DiskTrust) {
         self.followed = Some(held.holdings_of(self.me).into_iter().collect());
         self.doubted_at = None;
         self.refusers.clear();
         // The peers that cleared it may have been rolled back too.
-        self.cleared &= !self.proof.is_lacking;
+        self.cleared &= trust.is_vouched();
     }
 
     /// The address at which the original may still run.

@@ -4,16 +4,35 @@ use super::gate::Passage;
 use crate::control::{Candidate, Control};
 use crate::engine::{Action, Engine, Now, Obstacle, State};
 use crate::ids::{Address, FleetId, Micros, SECOND};
+use crate::replica::mark::Assurance;
+use crate::replica::trust::DiskTrust;
 use crate::wire::{Message, Purpose, Rival};
 
 /// How long a request to be admitted or started is given before it is repeated.
 const RETRY: Micros = SECOND;
 
 impl Engine {
-    /// Whether it speaks for its member, in decrees, in waits and as a snapshot's donor.
+    /// Tells the council what it must know of the disk, before any event.
+    pub(in crate::engine) fn judge_disk(&mut self, assurance: &Assurance) {
+        let is_behind = !assurance.covers(&self.durable) || self.startup.shown_elsewhere.is_some();
+        if is_behind && self.durable.has_started(self.member) {
+            self.council.distrust_disk();
+        }
+        self.council.save_trust(self.startup.trust);
+        self.council.judge_disk(self.origin, assurance, &self.durable);
+    }
+
+    /// Whether it speaks for its member, in decrees and in waits.
     pub(in crate::engine) fn has_voice(&self) -> bool {
-        let is_refused = self.council.is_unproven() && self.startup.double.has_refusers();
-        self.is_ready() && !self.may_be_clone() && !is_refused
+        self.is_ready() && self.runs_as_member()
+    }
+
+    /// Whether it has written its start, and nothing shows that the fleet may refuse that.
+    pub(in crate::engine) fn runs_as_member(&self) -> bool {
+        let is_refused = !self.disk_trust().is_proven() && self.startup.double.has_refusers();
+        matches!(self.state, State::Announcing | State::Ready)
+            && !self.may_be_clone()
+            && !is_refused
     }
 
     /// Whether its member may still be running at another address.
@@ -23,7 +42,10 @@ impl Engine {
 
     /// Whether its disk has turned up at another address, with nothing to show that it is no clone.
     pub(in crate::engine) fn must_join_anew(&self) -> bool {
-        self.startup.gate.as_ref().is_some_and(|gate| gate.must_join_anew(&self.durable))
+        // A fleet of one has nobody to admit another member.
+        self.startup.is_misplaced
+            && self.startup.gate.is_some()
+            && self.durable.members().any(|(id, _)| id != self.member)
     }
 
     /// Whether it is a voter whose votes do not count yet.
@@ -69,12 +91,15 @@ impl Engine {
     }
 
     pub(in crate::engine) fn ask_witnesses(&mut self) {
-        for peer in
-            self.startup.gate.as_ref().map(|gate| gate.unheard(&self.durable)).unwrap_or_default()
-        {
+        let unheard = match &self.startup.gate {
+            Some(gate) if !self.durable.has_started(self.member) => {
+                gate.unheard_by_newcomer(&self.durable)
+            }
+            _ => self.unheard_by_member(),
+        };
+        for peer in unheard {
             self.send_summary(peer, Some(Purpose::Witness), None);
         }
-        self.seek_guarantor();
     }
 
     /// Works out whether the node may answer, and takes the next step towards it.
@@ -86,10 +111,11 @@ impl Engine {
         if !self.must_join_anew() {
             self.startup.double.tick(now.steady);
         }
-        if self.council.is_unproven() && self.startup.double.has_other_copy(ledger) {
+        if !self.disk_trust().is_vouched() && self.startup.double.has_other_copy(ledger) {
             // Its next start would pass for that copy's.
-            self.council.note_image();
+            self.set_trust(DiskTrust::Image);
         }
+        let ledger = &self.durable;
         let outcast = self.state == State::Outcast
             || ledger.is_closed_out()
             || ledger.is_retired(self.member)
@@ -98,12 +124,14 @@ impl Engine {
         let state = if outcast {
             State::Outcast
         } else if ledger.origins().contains_key(&self.origin) {
-            State::Ready
+            self.await_vouchers()
         } else {
             self.approach(now.steady)
         };
         self.move_to(state);
-        self.seek_proof(now.steady);
+        if state != State::Outcast {
+            self.seek_vouchers(now.steady);
+        }
         self.take_over_seat(now.steady);
         self.watch_other_side(now.steady);
     }
@@ -113,8 +141,7 @@ impl Engine {
             return;
         }
         assert!(
-            self.state != State::Outcast
-                && (self.startup.gate.is_some() || state == State::Outcast),
+            self.state != State::Outcast && (!self.is_ready() || state == State::Outcast),
             "{:?} cannot lead to {state:?}",
             self.state
         );
@@ -124,7 +151,7 @@ impl Engine {
         );
         self.state = state;
         self.out.act(Action::State(state));
-        if matches!(state, State::Ready | State::Outcast) {
+        if matches!(state, State::Announcing | State::Ready | State::Outcast) {
             self.startup.gate = None;
             self.timers.exchange_now();
             self.timers.chores_at = 0;
@@ -144,10 +171,29 @@ impl Engine {
     /// A peer runs version 0.1.0, which cannot talk to this one. If the fleet is being upgraded from
     /// that, its first nodes could hear from nobody, so they start as 0.1.0 did.
     pub fn on_older_peer(&mut self) {
-        if self.durable.format() == 1 {
-            self.startup.gate.iter_mut().for_each(|gate| gate.waive_witnesses());
-            self.on_proven();
+        let is_behind =
+            self.startup.mark.as_ref().is_some_and(|it| !it.is_reached_by(&self.durable));
+        if self.durable.format() == 1 && !is_behind {
+            self.set_trust(DiskTrust::Proven);
         }
+    }
+
+    /// The state of a run whose start is synced.
+    fn await_vouchers(&mut self) -> State {
+        if self.startup.gate.take().is_some() {
+            self.announce_start();
+        }
+        self.review_trust();
+        if self.is_ready() {
+            return State::Ready;
+        }
+        match self.lack_of_vouchers() {
+            // Otherwise a restart would not carry on as it was.
+            None if self.council.is_saved() => return State::Ready,
+            None => {}
+            Some(obstacle) => self.note_obstacle(obstacle),
+        }
+        State::Announcing
     }
 
     fn approach(&mut self, now: Micros) -> State {
@@ -163,25 +209,17 @@ impl Engine {
         if self.startup.double.is_left_behind(self.card.address, &self.durable) {
             return State::Outcast;
         }
-        let Some(gate) = &mut self.startup.gate else { return self.state };
-        if let Some(assurance) = gate.take_assurance() {
-            gate.set_image(self.council.is_known_image());
-            self.council.judge_disk(self.origin, &assurance, &self.durable);
-            self.startup.double.proof.is_lacking = self.council.is_unproven();
-            self.strict.is_unproven = self.council.is_unproven();
-        }
         if self.startup.double.is_doubted() {
-            gate.on_rolled_back();
-            self.repair.on_rolled_back();
             self.council.on_rolled_back();
-            self.council.note_image();
+            if !self.disk_trust().is_vouched() {
+                self.set_trust(DiskTrust::Image);
+            }
         }
-        if self.council.is_known_image() {
-            gate.on_rolled_back();
-        }
-        gate.set_image(self.council.is_known_image());
-        let passage = gate.passage(now, &self.durable, &self.inbox);
-        let must_join_anew = gate.must_join_anew(&self.durable);
+        let (must_join_anew, is_rolled_back) =
+            (self.must_join_anew(), self.startup.is_rolled_back());
+        let Some(gate) = &mut self.startup.gate else { return self.state };
+        let passage = gate.passage(now, &self.durable, &self.inbox, is_rolled_back);
+        let waited = now - gate.since;
         let could_join = must_join_anew && gate.could_be_admitted(&self.durable);
         // An empty directory is admitted while it catches up. Any other may yet be replaced.
         let may_ask =
@@ -190,6 +228,15 @@ impl Engine {
             let sponsors = gate.sponsors();
             self.ask_to_join(now, &sponsors);
         }
+        let passage = match passage {
+            Passage::Open { alone: true } if self.startup.double.is_doubted() => {
+                Passage::Closed(Obstacle::NoPeer)
+            }
+            Passage::Open { .. } if !is_new => {
+                self.obstacle_of_doubt(waited).map_or(passage, Passage::Closed)
+            }
+            _ => passage,
+        };
         let obstacle = match (passage, fleet, self.startup.double.former_address()) {
             (Passage::Outcast, ..) => return State::Outcast,
             _ if could_join => {
@@ -214,6 +261,11 @@ impl Engine {
             }
             _ => State::Waiting,
         };
+        self.note_obstacle(obstacle);
+        state
+    }
+
+    fn note_obstacle(&mut self, obstacle: Obstacle) {
         if self.startup.obstacle.as_ref() != Some(&obstacle) {
             if obstacle.awaits_answers() {
                 self.timers.exchange_now();
@@ -221,7 +273,6 @@ impl Engine {
             self.startup.obstacle = Some(obstacle.clone());
             self.out.act(Action::Hindered(obstacle));
         }
-        state
     }
 
     /// Makes sure that a newcomer speaks for the fleet of its seeds.
@@ -246,7 +297,8 @@ impl Engine {
     }
 
     fn start_origin(&mut self, now: Micros, alone: bool) {
-        if now < self.timers.start_at {
+        // The start brings a mark, which must not cover a disk whose doubt is not yet saved.
+        if now < self.timers.start_at || !self.council.is_saved() {
             return;
         }
         self.timers.start_at = now + RETRY;
@@ -257,7 +309,7 @@ impl Engine {
             // No other run of this member has been admitted, so none can have voted.
             self.council.mark_new_member();
         }
-        self.startup.double.on_starting(self.inbox.admitted());
+        self.startup.double.on_starting(self.inbox.admitted(), self.startup.trust);
         self.set_clock(now);
         let start = Control::Start { member: self.member, card: self.card.clone() };
         self.out.act(Action::Author(start));

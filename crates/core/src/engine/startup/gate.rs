@@ -1,28 +1,24 @@
 //! Keeps a starting node from answering until it holds what its peers held when they first spoke.
 //!
-//! A member whose disk is known to be intact goes by any few peers, or by none. Any other must hear
-//! from enough of them to settle the [`Doubt`]. A newcomer may lack what its machine once showed, so
-//! it must be admitted, and then goes by its *witnesses*: a majority of the voters, and the peers of
-//! its region.
+//! A member goes by any few peers, or by none, and then by what else its disk needs. A newcomer may
+//! lack what its machine once showed, so it must be admitted, and then goes by its *witnesses*: a
+//! majority of the voters, and the peers of its region.
 
-mod doubt;
-mod image;
 mod newcomer;
 mod unshared;
 
 use std::collections::{BTreeMap, BTreeSet};
 
-pub use self::doubt::Doubt;
-use self::doubt::Outsider;
 use super::Obstacle;
 use crate::control::Candidate;
+use crate::council::majority;
 use crate::engine::inbox::Inbox;
 use crate::ids::{Address, MILLI, MemberId, Micros, OriginId, SECOND};
 use crate::ledger::{Ledger, Member};
 use crate::wire::{Purpose, Reply, Standing, Summary};
 
 /// An intact member serves alone after this long without word from a running peer.
-const ALONE: Micros = 4 * SECOND;
+pub const ALONE: Micros = 4 * SECOND;
 /// The same, for one that knows of no other member and has only its seeds to try.
 const ONLY_SEEDS: Micros = SECOND;
 /// After the first running peer answers, others have this long to show that they hold more.
@@ -51,12 +47,6 @@ pub struct Gate {
     /// How long it may wait for a peer before it serves alone. An intact member holds all that
     /// it ever showed. Any other disk must hear from a peer.
     patience: Option<Micros>,
-    doubt: Doubt,
-    is_rolled_back: bool,
-    /// Whether it is known to be an image, and nothing has proven it since.
-    is_image: bool,
-    /// The same, even if an operator has since vouched for it.
-    was_image: bool,
     others: usize,
     targets: BTreeMap<Address, Target>,
     shunned: BTreeMap<Address, Micros>,
@@ -65,6 +55,8 @@ pub struct Gate {
     /// When it started, or last heard from a running peer.
     quiet_since: Micros,
     looked_at: Micros,
+    /// Since when it has been listening for peers.
+    pub since: Micros,
     /// When it first knew of its admission.
     admitted_at: Option<Micros>,
     /// What the disk held when the run began.
@@ -80,8 +72,6 @@ struct Target {
     goal: Summary,
     latest: Summary,
     is_witness: bool,
-    /// Whether it has answered a `Hold`, which only a proven member does.
-    is_proven: bool,
     /// See [`Reply::lacks`].
     lacks: Option<u64>,
     /// Whether what it holds of frozen origins is left for later.
@@ -91,7 +81,7 @@ struct Target {
 }
 
 impl Gate {
-    pub fn new(now: Micros, me: Candidate, ledger: &Ledger, has_seeds: bool, doubt: Doubt) -> Self {
+    pub fn new(now: Micros, me: Candidate, ledger: &Ledger, has_seeds: bool) -> Self {
         let others = ledger.members().filter(|(id, _)| *id != me.member).count();
         let patience = match (others, has_seeds) {
             (0, false) => 0,
@@ -101,16 +91,13 @@ impl Gate {
         Self {
             patience: ledger.has_started(me.member).then_some(patience),
             me,
-            doubt,
-            is_rolled_back: false,
-            is_image: false,
-            was_image: false,
             others,
             targets: BTreeMap::new(),
             shunned: BTreeMap::new(),
             absent: BTreeSet::new(),
             quiet_since: now,
             looked_at: now,
+            since: now,
             admitted_at: None,
             brought: ledger.origins().iter().map(|(id, held)| (*id, held.version)).collect(),
             unshared: None,
@@ -134,20 +121,13 @@ impl Gate {
 
     pub fn forget(&mut self, peer: Address) {
         self.targets.remove(&peer);
-        self.doubt.outsiders.insert(peer, Outsider::default());
         self.absent.insert(peer);
     }
 
-    /// The peer has passed other decrees than this node, so its holdings cannot be reached.
     pub fn shun(&mut self, now: Micros, peer: Address) {
         self.forget(peer);
         self.shunned.retain(|_, until| now < *until);
         self.shunned.insert(peer, now + ALONE);
-    }
-
-    /// The disk may lack writes that it once acknowledged, and hold some that are late.
-    pub fn on_rolled_back(&mut self) {
-        self.is_rolled_back = true;
     }
 
     pub fn on_reply(
@@ -158,16 +138,9 @@ impl Gate {
         reply: &Reply,
     ) {
         let shunned = self.shunned.get(&from).is_some_and(|until| now < *until);
-        if shunned {
+        if shunned || summary.standing == Standing::Outsider {
             return self.forget(from);
         }
-        if summary.standing == Standing::Outsider {
-            self.forget(from);
-            let answer = Outsider { decree: summary.decree, yours: reply.yours.clone() };
-            self.doubt.outsiders.insert(from, answer);
-            return;
-        }
-        self.doubt.outsiders.remove(&from);
         if summary.standing == Standing::Ready {
             self.quiet_since = now;
         }
@@ -184,10 +157,7 @@ impl Gate {
                 if target.latest.standing == summary.standing
                     && target.is_witness >= is_witness =>
             {
-                for (origin, version) in &mut target.goal.held {
-                    *version = summary.version(*origin).min(*version);
-                }
-                target.goal.decree = target.goal.decree.min(summary.decree);
+                target.goal.lower_to(summary);
                 (target.latest, target.latest_at) = (summary.clone(), now);
                 target.lacks = reply.lacks;
             }
@@ -198,7 +168,6 @@ impl Gate {
                     goal: summary.clone(),
                     latest: summary.clone(),
                     is_witness: is_witness || known.as_ref().is_some_and(|it| it.is_witness),
-                    is_proven: false,
                     lacks: reply.lacks.or(known.and_then(|it| it.lacks)),
                     skips_frozen: summary.standing == Standing::Starting,
                     first_at: now,
@@ -213,10 +182,31 @@ impl Gate {
         self.targets.iter().filter(|(_, target)| target.latest.standing == Standing::Ready)
     }
 
-    pub fn passage(&mut self, now: Micros, held: &Ledger, inbox: &Inbox) -> Passage {
+    pub fn has_answered(&self, member: MemberId) -> bool {
+        self.targets.values().any(|target| target.member == member)
+    }
+
+    pub fn is_running(&self, member: MemberId) -> bool {
+        self.running().any(|(_, target)| target.member == member)
+    }
+
+    /// Whether enough voters are running to admit this disk as a new member.
+    pub fn could_be_admitted(&self, held: &Ledger) -> bool {
+        let running = self.voters(held).filter(|(id, _)| self.is_running(*id));
+        running.count() >= majority(held.voters().len())
+    }
+
+    /// If the disk `is_rolled_back`, every peer that answers must take what it could bring in late.
+    pub fn passage(
+        &mut self,
+        now: Micros,
+        held: &Ledger,
+        inbox: &Inbox,
+        is_rolled_back: bool,
+    ) -> Passage {
         if std::mem::replace(&mut self.looked_at, now) + STALL < now {
             // The process was paused, so the silence was its own.
-            (self.quiet_since, self.doubt.since, self.unshared) = (now, now, None);
+            (self.quiet_since, self.since, self.unshared) = (now, now, None);
         }
         let is_new = !held.has_started(self.me.member);
         self.targets.retain(|_, target| {
@@ -232,7 +222,7 @@ impl Gate {
         });
         let may_be_late = is_new && (self.me.has_data || held.has_ended_origins());
         // Some of the peers may be rolled-back disks, which take what nobody else does.
-        let takers = if self.asks_all() { usize::MAX } else { 2 * usize::from(may_be_late) };
+        let takers = if is_rolled_back { usize::MAX } else { 2 * usize::from(may_be_late) };
         self.review_unshared(now, takers, held);
         if self.unshared.is_some_and(|(_, since)| since + HANDOVER <= now) {
             return Passage::Outcast;
@@ -240,27 +230,16 @@ impl Gate {
         if !self.targets.values().all(|target| target.is_reached(held, inbox)) {
             return Passage::Closed(Obstacle::Behind);
         }
-        if self.targets.is_empty() && (is_new || self.is_rolled_back) {
+        if self.targets.is_empty() && is_new {
             return Passage::Closed(Obstacle::NoPeer);
         }
         if self.unshared.is_some() {
             return Passage::Closed(Obstacle::Unshared);
         }
-        if !is_new && self.lacks_guarantor(held) {
-            return Passage::Closed(Obstacle::RolledBack);
-        }
-        if is_new { self.as_newcomer(now, held) } else { self.as_member(now, held) }
+        if is_new { self.as_newcomer(now, held) } else { self.as_member(now) }
     }
 
-    /// Whether every peer that answers must take what the disk could bring in late.
-    fn asks_all(&self) -> bool {
-        self.is_rolled_back || self.was_image
-    }
-
-    fn as_member(&self, now: Micros, held: &Ledger) -> Passage {
-        if let Some(obstacle) = self.obstacle_of_doubt(now, held) {
-            return Passage::Closed(obstacle);
-        }
+    fn as_member(&self, now: Micros) -> Passage {
         let Some(first_at) = self.running().map(|(_, target)| target.first_at).min() else {
             return self.without_running_peers(now);
         };
@@ -284,14 +263,6 @@ impl Gate {
         now >= self.quiet_since + ALONE
     }
 
-    /// The witnesses that have yet to answer.
-    pub fn unheard(&self, held: &Ledger) -> Vec<Address> {
-        match held.has_started(self.me.member) {
-            true => self.unheard_by_member(held),
-            false => self.unheard_by_newcomer(held),
-        }
-    }
-
     /// The other voters that have started.
     fn voters<'a>(&self, held: &'a Ledger) -> impl Iterator<Item = (MemberId, &'a Member)> {
         let others = held.voters().iter().filter(|id| **id != self.me.member);
@@ -304,12 +275,25 @@ impl Target {
     fn is_reached(&self, held: &Ledger, inbox: &Inbox) -> bool {
         // The rest of an ended origin comes when a report vouches for it. A running peer soon
         // writes one, but a starting peer may be waiting for this node.
+        self.goal.is_reached_by(held, |origin| self.skips_frozen && inbox.is_ended(origin))
+    }
+}
+
+/// A peer's summary as a goal for catching up.
+impl Summary {
+    /// Leaves out whatever the peer has since ceased to hold.
+    pub(super) fn lower_to(&mut self, later: &Self) {
+        self.decree = self.decree.min(later.decree);
+        for (origin, version) in &mut self.held {
+            *version = later.version(*origin).min(*version);
+        }
+    }
+
+    pub(super) fn is_reached_by(&self, held: &Ledger, skips: impl Fn(OriginId) -> bool) -> bool {
         let reached = |(origin, version): &(OriginId, u64)| {
-            held.version(*origin) >= *version
-                || held.is_closed(*origin)
-                || (self.skips_frozen && inbox.is_ended(*origin))
+            held.version(*origin) >= *version || held.is_closed(*origin) || skips(*origin)
         };
-        held.decree_number() >= self.goal.decree && self.goal.held.iter().all(reached)
+        held.decree_number() >= self.decree && self.held.iter().all(reached)
     }
 }
 
@@ -317,13 +301,10 @@ impl Target {
 mod tests {
     use super::*;
     use crate::control::Card;
-    use crate::replica::mark::Assurance;
     use crate::wire::Tag;
 
     fn gate_of(me: &Candidate) -> Gate {
-        let ledger = Ledger::default();
-        let doubt = Doubt::new(0, (me.member, me.card.address), &ledger, Assurance::None, false);
-        Gate::new(0, me.clone(), &ledger, true, doubt)
+        Gate::new(0, me.clone(), &Ledger::default(), true)
     }
 
     #[test]
@@ -340,7 +321,7 @@ mod tests {
             let summary = Summary::of(&ledger, Standing::Ready);
             gate.on_reply(0, (address(port), MemberId(member)), &summary, &reply);
         }
-        let passage = gate.passage(0, &ledger, &Inbox::new(ledger.clone()));
+        let passage = gate.passage(0, &ledger, &Inbox::new(ledger.clone()), false);
         assert_eq!(passage, Passage::Closed(Obstacle::Unshared));
     }
 

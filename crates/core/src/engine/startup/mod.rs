@@ -1,28 +1,44 @@
 //! Decides when a starting node may serve, and how far its disk is trusted.
 
 mod double;
+mod doubt;
 mod entry;
 mod gate;
 mod obstacle;
 mod peers;
+mod vouchers;
 
 use self::double::Double;
+use self::gate::Gate;
 pub use self::gate::MAX_NEIGHBOURS;
-use self::gate::{Doubt, Gate};
 pub use self::obstacle::Obstacle;
 pub use self::peers::PeerVerdict;
+use self::vouchers::Vouchers;
 use super::Boot;
 use crate::control::Candidate;
-use crate::ids::{MemberId, Micros};
+use crate::ids::{Address, MemberId, Micros};
+use crate::replica::mark::{Assurance, Mark};
+use crate::replica::trust::DiskTrust;
 
 pub struct Startup {
+    trust: DiskTrust,
+    /// Whether an earlier start found the disk to be an image. An operator's word does not undo that.
+    came_as_image: bool,
+    /// The member's mark, unless an operator vouches for the disk.
+    mark: Option<Mark>,
+    /// The mark of what the node showed as another member, if the disk came without some of that.
+    shown_elsewhere: Option<Mark>,
+    waits_for_voters: bool,
+    /// Whether the disk is at another address than its member, with nothing to show that it is no clone.
+    is_misplaced: bool,
+    vouchers: Vouchers,
     /// Whether the directory held a fleet's data when this run began.
     pub came_with_data: bool,
     /// The member that this directory was, while that one may have a seat to give up.
     pub former_member: Option<MemberId>,
     /// Whether it answers although no peer has been heard since it started.
     pub alone: bool,
-    /// Present until the node first answers.
+    /// Present until the run has written its start.
     pub gate: Option<Gate>,
     pub double: Double,
     obstacle: Option<Obstacle>,
@@ -34,20 +50,37 @@ impl Startup {
         let came_with_data = !ledger.is_empty();
         let me = Candidate { member, card: card.clone(), origin, has_data: came_with_data };
         let has_seeds = boot.seeds.iter().any(|seed| *seed != card.address);
-        let doubt = Doubt::new(
-            now,
-            (member, card.address),
-            ledger,
-            assurance.clone(),
-            boot.waits_for_voters,
-        );
+        let is_member = ledger.has_started(member);
+        let saved = boot.vote.as_ref().map(|vote| vote.trust).unwrap_or_default();
+        let elsewhere = boot.shown_elsewhere.clone();
         Self {
+            // A newcomer's admission proves it, since no seal passes without it from then on.
+            trust: if is_member { saved.after_start(assurance, ledger) } else { DiskTrust::Proven },
+            came_as_image: saved == DiskTrust::Image,
+            mark: if let Assurance::Mark(mark) = assurance { Some(mark.clone()) } else { None },
+            shown_elsewhere: elsewhere.filter(|it| is_member && !it.is_reached_by(ledger)),
+            waits_for_voters: boot.waits_for_voters && *assurance != Assurance::Operator,
+            is_misplaced: is_member
+                && !assurance.covers(ledger)
+                && ledger.member(member).is_some_and(|me| me.card.address != card.address),
+            vouchers: Vouchers::default(),
             came_with_data,
             former_member: boot.former_member,
             alone: false,
-            gate: Some(Gate::new(now, me, ledger, has_seeds, doubt)),
+            gate: Some(Gate::new(now, me, ledger, has_seeds)),
             double: Double::new(member, origin, card.address, ledger),
             obstacle: None,
         }
+    }
+
+    /// Whether the disk may lack writes that it once acknowledged, and hold some that are late.
+    pub fn is_rolled_back(&self) -> bool {
+        self.came_as_image || self.trust == DiskTrust::Image || self.double.is_doubted()
+    }
+
+    /// The peer has passed other decrees than this node, so its holdings cannot be reached.
+    pub fn shun(&mut self, now: Micros, peer: Address) {
+        self.vouchers.on_stranger(peer);
+        self.gate.iter_mut().for_each(|gate| gate.shun(now, peer));
     }
 }

@@ -33,9 +33,9 @@ pub enum Obstacle {
     #[error("it is waiting to hear what the peers of its region hold")]
     Neighbours,
     #[error(
-        "its disk could be an old image, so it is waiting to hear from half of its region or of the voters (silent: {}); if they are gone for good, start it once with --trust-disk", .0.join(", ")
+        "its disk could be an old image, so it is waiting for running members or the voters to vouch for it (silent: {}); if they are gone for good, start it once with --trust-disk", .0.join(", ")
     )]
-    Unwitnessed(Vec<String>),
+    Unvouched(Vec<String>),
     #[error(
         "its disk could be an old image, so it is listening for members that have joined since"
     )]
@@ -45,6 +45,10 @@ pub enum Obstacle {
     )]
     RolledBack,
     #[error(
+        "it was rolled back to an earlier directory, so it is waiting for the voters, or for peers that hold what it has shown; if they are gone for good, remove its marks in /dev/shm and start it once with --trust-disk"
+    )]
+    ShownElsewhere,
+    #[error(
         "its member last ran at {0}, so it could be a clone, and is waiting for a majority of the other voters to join as a new member; if the disk has moved and no copy of it is left, start it once with --trust-disk"
     )]
     MayBeClone(Address),
@@ -53,6 +57,6 @@ pub enum Obstacle {
 impl Obstacle {
     /// Whether asking peers at once may remove it.
     pub(super) fn awaits_answers(&self) -> bool {
-        matches!(self, Self::Voters(_) | Self::Neighbours | Self::Unshared | Self::Unwitnessed(_))
+        matches!(self, Self::Voters(_) | Self::Neighbours | Self::Unshared | Self::Unvouched(_))
     }
 }

@@ -44,7 +44,7 @@ impl Engine {
             // A voter that has yet to recover its votes is not, and may be waiting for that member.
             let is_voter = self.durable.voters().contains(&self.member);
             let is_unable = former_home.is_some() && is_voter && !self.council.recovered();
-            self.send_summary_as(self.has_voice() && !is_unable, from, ask_back, reply);
+            self.send_summary_as(self.runs_as_member() && !is_unable, from, ask_back, reply);
         }
     }
 
@@ -66,6 +66,7 @@ impl Engine {
         let forked = self.is_forked_from((from, sender), summary);
         let is_ignored = (forked || sender == self.member) && self.state != State::Outcast;
         if self.durable.is_retired(sender) || is_ignored {
+            self.startup.vouchers.on_stranger(from);
             self.startup.gate.iter_mut().for_each(|gate| gate.forget(from));
             return PeerVerdict::Rejected;
         }
@@ -75,7 +76,11 @@ impl Engine {
         if reply.is_some() && summary.standing != Standing::Outsider {
             self.timers.on_members_answer(now);
         }
-        if self.startup.double.on_summary(now, (sender, summary), reply.as_ref(), &self.durable) {
+        if !self.is_ready() || !self.disk_trust().is_proven() {
+            self.startup.vouchers.on_summary((from, sender), summary, reply.as_ref(), self.origin);
+        }
+        let own = (&self.durable, self.disk_trust());
+        if self.startup.double.on_summary(now, (sender, summary), reply.as_ref(), own) {
             self.move_to(State::Outcast);
         }
         let reply =

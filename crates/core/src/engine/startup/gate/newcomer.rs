@@ -36,7 +36,8 @@ impl Gate {
         held.admitted(self.me.member).is_some_and(|it| it.origin == self.me.origin)
     }
 
-    pub(super) fn unheard_by_newcomer(&self, held: &Ledger) -> Vec<Address> {
+    /// The witnesses that have yet to answer.
+    pub fn unheard_by_newcomer(&self, held: &Ledger) -> Vec<Address> {
         let asks = self.is_admitted(held);
         let all = self.voters(held).chain(self.neighbours(held));
         let unheard = all.take_while(|_| asks).filter(|it| !self.has_testified(it));

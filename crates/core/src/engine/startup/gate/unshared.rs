@@ -21,19 +21,20 @@ impl Gate {
 
     /// Notes how much is lacked by the last of the `takers` peers that lack the least.
     pub(super) fn review_unshared(&mut self, now: Micros, takers: usize, held: &Ledger) {
+        let asks_all = takers == usize::MAX;
         // Copies of one disk count as one.
         let (mut by_member, mut awaits_count) = (BTreeMap::new(), false);
         for target in self.targets.values() {
             let least = by_member.entry(target.member).or_insert(u64::MAX);
             let is_outdated = |lacks: &u64| *lacks == 0 && target.misses_a_restart(held);
             let lacks = target.lacks.filter(|it| !is_outdated(it));
-            awaits_count |= self.asks_all() && lacks != target.lacks;
+            awaits_count |= asks_all && lacks != target.lacks;
             *least = lacks.unwrap_or(u64::MAX).min(*least);
         }
         let of_voters = self.lacked_by_voters(&by_member, held).filter(|_| takers > 0);
         let mut lacks: Vec<_> = by_member.into_values().collect();
         lacks.sort_unstable();
-        if self.asks_all() {
+        if asks_all {
             // A peer that is in doubt itself gives no count.
             lacks.truncate(lacks.partition_point(|it| *it < u64::MAX).max(1));
         }

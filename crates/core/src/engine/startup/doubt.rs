@@ -1,0 +1,75 @@
+//! What a member waits for before it writes its start, once it has caught up with all who answered.
+//!
+//! Besides its [vouchers](super::vouchers), that is whatever shows that it lacks something. A voucher
+//! may itself be behind, so a disk that is known to be old goes by a majority of the voters.
+
+use super::Obstacle;
+use super::gate::ALONE;
+use super::vouchers::Group;
+use crate::council::majority;
+use crate::engine::Engine;
+use crate::ids::{Address, Micros, SECOND};
+use crate::replica::mark::Mark;
+use crate::replica::trust::DiskTrust;
+
+/// How long the rest of its region and of the voters have to show that they hold more.
+const PATIENCE: Micros = 3 * SECOND;
+
+impl Engine {
+    /// `waited` is how long it has been listening for peers.
+    pub(super) fn obstacle_of_doubt(&self, waited: Micros) -> Option<Obstacle> {
+        let (held, startup, voters) = (&self.durable, &self.startup, self.other_voters());
+        // Its own seat does not count, since its own disk is the one in doubt.
+        let heard = voters.iter().filter(|it| self.has_heard(it.0)).count();
+        let is_short = heard < majority(held.voters().len()).min(voters.len());
+        if startup.waits_for_voters && is_short {
+            return Some(Obstacle::Voters(self.silent(voters)));
+        }
+        let awaits = |mark: &Mark| {
+            // Then no disk has more, and what this one has lost is lost for good.
+            let has_heard_all = mark.has_members_of(held)
+                && held.members().all(|(id, _)| id == self.member || self.has_heard(id));
+            !mark.is_reached_by(held)
+                && !has_heard_all
+                && (is_short || held.decree_number() < mark.decree())
+        };
+        if startup.shown_elsewhere.as_ref().is_some_and(awaits) {
+            return Some(Obstacle::ShownElsewhere);
+        }
+        if startup.mark.as_ref().map_or(startup.trust == DiskTrust::Image && is_short, awaits) {
+            return Some(Obstacle::RolledBack);
+        }
+        let lack = self.lack_of_vouchers();
+        if lack.is_some() || startup.trust.is_vouched() {
+            return lack;
+        }
+        let slow = self.silent([self.region(), voters].concat());
+        if !slow.is_empty() && waited < PATIENCE {
+            return Some(Obstacle::Unvouched(slow));
+        }
+        // A sole voter would decide at once, and members that joined after its image may yet call.
+        (held.voters() == [self.member] && waited < ALONE).then_some(Obstacle::Listening)
+    }
+
+    /// The members that it may have to wait for, and that have yet to answer.
+    pub(super) fn unheard_by_member(&self) -> Vec<Address> {
+        let (startup, is_vouched) = (&self.startup, self.disk_trust().is_vouched());
+        let Some(gate) = &startup.gate else { return Vec::new() };
+        if is_vouched && !startup.waits_for_voters && startup.shown_elsewhere.is_none() {
+            return Vec::new();
+        }
+        let awaits_start = |id| {
+            self.must_join_anew() && self.durable.voters().contains(&id) && !gate.is_running(id)
+        };
+        let asked = self.region().into_iter().chain(self.other_voters());
+        let unheard = asked.filter(|(id, _)| !self.has_heard(*id) || awaits_start(*id));
+        let mut addresses: Vec<_> = unheard.map(|(_, member)| member.card.address).collect();
+        addresses.sort_unstable();
+        addresses.dedup();
+        addresses
+    }
+
+    fn region(&self) -> Group<'_> {
+        self.group(|_, it| it.started.is_some() && it.card.region == self.card.region)
+    }
+}

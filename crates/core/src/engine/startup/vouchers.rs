@@ -1,0 +1,222 @@
+//! The rule for a disk that no mark covers: whose word lets it serve, and whose proves it.
+//!
+//! Such a disk may be an old image, and its run a branch that the fleet refuses. But once a sound
+//! member holds the run's start, that member's reports bring it to the rest. A proven member is sound,
+//! and so is one in any majority of the voters. So the node catches up with such *vouchers*, writes
+//! its start, and serves when they hold it. A proof must outlast the loss of one voucher, so it takes
+//! two proven members or every voter.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use super::{MAX_NEIGHBOURS, Obstacle};
+use crate::council::majority;
+use crate::engine::Engine;
+use crate::ids::{Address, MILLI, MemberId, Micros, OriginId, SECOND, TxnId};
+use crate::ledger::{Ledger, Member};
+use crate::replica::trust::DiskTrust;
+use crate::wire::{Hold, Message, Purpose, Reply, Standing, Summary};
+
+const ASK: Micros = 300 * MILLI;
+const NEAREST_ASKED: usize = 3;
+/// How many more members a waiting node asks each time. One that serves asks one.
+const ASKED_IN_TURN: usize = 12;
+/// A boot beside running peers, or with all of them, has its proof well before this.
+const USUAL_WAIT: Micros = 10 * SECOND;
+
+pub type Group<'a> = Vec<(MemberId, &'a Member)>;
+
+#[derive(Debug, Default)]
+pub struct Vouchers {
+    /// The proven members that hold this run's start, or that run while it has none.
+    proven: BTreeSet<MemberId>,
+    /// The members that hold the start, and what else each held when it first said so.
+    takers: BTreeMap<MemberId, Summary>,
+    /// For each address at which no member speaks: its decrees, and what it holds of this member.
+    outsiders: BTreeMap<Address, (u64, Vec<(OriginId, u64)>)>,
+    /// When it first and last asked.
+    asked: Option<(Micros, Micros)>,
+    turn: usize,
+}
+
+impl Vouchers {
+    pub fn on_summary(
+        &mut self,
+        (from, peer): (Address, MemberId),
+        summary: &Summary,
+        reply: Option<&Reply>,
+        run: OriginId,
+    ) {
+        if summary.standing == Standing::Outsider {
+            self.takers.remove(&peer);
+            self.outsiders.extend(reply.map(|it| (from, (summary.decree, it.yours.clone()))));
+            return;
+        }
+        self.outsiders.remove(&from);
+        if summary.version(run) > 0 {
+            self.takers.entry(peer).or_insert_with(|| summary.clone()).lower_to(summary);
+        } else {
+            self.takers.remove(&peer);
+        }
+    }
+
+    /// What runs at this address is retired, or on the other side of a fork.
+    pub fn on_stranger(&mut self, from: Address) {
+        self.outsiders.insert(from, Default::default());
+    }
+
+    /// Whether no member runs at an address. An outsider that holds more decrees or more of this
+    /// node's writes shows that there is more to hear.
+    fn is_vacant(&self, address: Address, held: &Ledger) -> bool {
+        let is_held = |(origin, version): &(OriginId, u64)| {
+            held.version(*origin) >= *version || held.is_closed(*origin)
+        };
+        let outsider = self.outsiders.get(&address);
+        outsider.is_some_and(|it| it.0 <= held.decree_number() && it.1.iter().all(is_held))
+    }
+}
+
+impl Engine {
+    pub fn disk_trust(&self) -> DiskTrust {
+        self.startup.trust
+    }
+
+    /// Whether it has long answered clients, and still counts as no copy of a strict write.
+    pub fn awaits_proof(&self) -> bool {
+        let asked = self.startup.vouchers.asked.filter(|_| !self.disk_trust().is_proven());
+        self.is_ready() && asked.is_some_and(|(first, last)| first + USUAL_WAIT <= last)
+    }
+
+    /// Whether it has caught up with a member, which also holds this run's start if there is one.
+    pub(super) fn has_heard(&self, id: MemberId) -> bool {
+        if let Some(gate) = &self.startup.gate {
+            return gate.has_answered(id);
+        }
+        // The rest of an ended origin comes only with a report, and that peer may be waiting too.
+        let goal = self.startup.vouchers.takers.get(&id);
+        goal.is_some_and(|it| it.is_reached_by(&self.durable, |run| self.inbox.is_ended(run)))
+    }
+
+    /// The other members that `is_in` picks, less those at whose address something else runs.
+    pub(super) fn group(&self, is_in: impl Fn(MemberId, &Member) -> bool) -> Group<'_> {
+        let may_answer = |id, address| {
+            self.has_heard(id)
+                || address != self.card.address
+                    && !self.startup.vouchers.is_vacant(address, &self.durable)
+        };
+        let others = self.durable.members().filter(|(id, it)| *id != self.member && is_in(*id, it));
+        others.filter(|(id, it)| may_answer(*id, it.card.address)).take(MAX_NEIGHBOURS).collect()
+    }
+
+    /// The other voters that may answer. If there is none, any member may know what they did.
+    pub(super) fn other_voters(&self) -> Group<'_> {
+        let voters =
+            self.group(|id, it| it.started.is_some() && self.durable.voters().contains(&id));
+        if voters.is_empty() { self.group(|_, _| true) } else { voters }
+    }
+
+    pub(super) fn silent(&self, group: Group) -> Vec<String> {
+        let silent: BTreeMap<_, _> = group.into_iter().filter(|it| !self.has_heard(it.0)).collect();
+        silent.into_values().map(|member| member.card.name.clone()).collect()
+    }
+
+    /// What the word of the members that it has heard is worth.
+    fn earned_trust(&self) -> DiskTrust {
+        let proven = self.startup.vouchers.proven.iter().filter(|id| self.has_heard(**id)).count();
+        let voters = self.durable.voters();
+        // A sole voter has only the other members to go by.
+        let (heard, seats) = if voters == [self.member] {
+            let others = self.other_voters();
+            (1 + others.iter().filter(|it| self.has_heard(it.0)).count(), 1 + others.len())
+        } else {
+            let heard = voters.iter().filter(|id| **id == self.member || self.has_heard(**id));
+            (heard.count(), voters.len())
+        };
+        if proven >= 2 || self.other_voters().iter().all(|it| self.has_heard(it.0)) {
+            DiskTrust::Proven
+        } else if proven == 1 || heard >= majority(seats) {
+            DiskTrust::Vouched
+        } else {
+            DiskTrust::Unvouched
+        }
+    }
+
+    /// Names the silent voters, unless it has all the vouchers that it needs to serve.
+    pub(super) fn lack_of_vouchers(&self) -> Option<Obstacle> {
+        let needed =
+            if self.startup.waits_for_voters { DiskTrust::Proven } else { DiskTrust::Vouched };
+        (self.disk_trust() < needed && self.earned_trust() < needed)
+            .then(|| Obstacle::Unvouched(self.silent(self.other_voters())))
+    }
+
+    /// The start is synced, so only a word that covers it counts from now on.
+    pub(super) fn announce_start(&mut self) {
+        let proven = std::mem::take(&mut self.startup.vouchers.proven);
+        let proven = self.group(|id, _| proven.contains(&id));
+        self.ask_if_proven(proven.iter().map(|it| it.1.card.address).collect());
+    }
+
+    pub(super) fn review_trust(&mut self) {
+        if self.disk_trust().is_proven() {
+            return;
+        }
+        // A sole voter has recovered once it has heard from every member, or by force.
+        let decides_alone = self.durable.voters() == [self.member] && self.council.recovered();
+        let earned = if decides_alone { DiskTrust::Proven } else { self.earned_trust() };
+        if earned.is_vouched() && !self.startup.double.has_refusers() {
+            self.set_trust(earned);
+        }
+    }
+
+    pub(super) fn set_trust(&mut self, trust: DiskTrust) {
+        if std::mem::replace(&mut self.startup.trust, trust) != trust {
+            self.council.save_trust(trust);
+            self.answer_holds(self.timers.chores_at);
+        }
+    }
+
+    pub(super) fn seek_vouchers(&mut self, now: Micros) {
+        let (trust, asked) = (self.disk_trust(), self.startup.vouchers.asked);
+        if trust.is_proven() || asked.is_some_and(|(_, last)| now < last + ASK) {
+            return;
+        }
+        let since = asked.map_or(now, |(first, _)| first);
+        self.startup.vouchers.asked = Some((since, now));
+        // Its neighbours may all have booted too, and one far member be the only proven one.
+        let more = if trust.is_vouched() || now < since + SECOND { 1 } else { ASKED_IN_TURN };
+        self.startup.vouchers.turn += more;
+        self.refresh_nearest(now);
+        let all: Vec<_> = self.durable.members().map(|(_, it)| it.card.address).collect();
+        let turn = self.startup.vouchers.turn.wrapping_add(self.origin.0 as usize);
+        let in_turn = all.iter().cycle().skip(turn % all.len().max(1)).take(more).copied();
+        let near = self.circle.iter().take(NEAREST_ASKED).map(|peer| peer.0);
+        let running = self.startup.gate.iter().flat_map(|gate| gate.sponsors());
+        self.ask_if_proven(in_turn.chain(near).chain(running).collect());
+        if self.startup.gate.is_none() {
+            let unheard = self.other_voters().into_iter().filter(|it| !self.has_heard(it.0));
+            for voter in unheard.map(|it| it.1.card.address).collect::<Vec<_>>() {
+                self.send_summary(voter, Some(Purpose::Exchange), None);
+            }
+        }
+    }
+
+    /// Only a proven member answers a `Hold`.
+    fn ask_if_proven(&mut self, mut peers: BTreeSet<Address>) {
+        let start = TxnId { origin: self.origin, version: 1 };
+        let txn = self.startup.gate.is_none().then_some(start);
+        let hold = Hold { ticket: self.voucher_ticket(), txn, found: None };
+        peers.remove(&self.card.address);
+        peers.into_iter().for_each(|peer| self.out.send(peer, Message::Hold(hold.clone())));
+    }
+
+    /// It changes with the start. The tickets of strict writes count up from the origin.
+    pub(in crate::engine) fn voucher_ticket(&self) -> u64 {
+        self.origin.0.wrapping_sub(1 + u64::from(self.startup.gate.is_some()))
+    }
+
+    pub(in crate::engine) fn on_proven_peer(&mut self, from: Address, member: MemberId) {
+        self.startup.vouchers.proven.insert(member);
+        if !self.disk_trust().is_proven() && !self.has_heard(member) {
+            self.send_summary(from, Some(Purpose::Witness), None);
+        }
+    }
+}

@@ -1,0 +1,206 @@
+//! Whose word lets a booted machine serve, and whose proves it.
+
+use meshrow_core::ids::{MILLI, SECOND};
+use meshrow_core::replica::trust::DiskTrust;
+use meshrow_sim::network::Host;
+use meshrow_sim::world::Statement::{Delete, Upsert};
+use meshrow_sim::world::{Restore, Settings, World};
+
+use crate::stage::{Outcome, Stage, play_with};
+
+fn settings() -> Settings {
+    Settings { trusts_images: false, ..Settings::default() }
+}
+
+fn play(size: usize, history: impl Fn(&mut World) -> Outcome) {
+    play_with(size, &settings(), |world| world.run(30 * SECOND).and_then(|()| history(world)));
+}
+
+fn cut_power(world: &mut World) {
+    world.hosts().for_each(|host| world.reboot(host));
+}
+
+fn start_all(world: &mut World, hosts: &[Host]) -> Outcome {
+    hosts.iter().for_each(|host| world.boot(*host));
+    world.until("answering", |world| hosts.iter().all(|host| world.answers(*host)))
+}
+
+fn add_region<const N: usize>(world: &mut World) -> Outcome<[Host; N]> {
+    let region = [(); N].map(|()| world.add_machine(&meshrow_geo::regions()[1]));
+    start_all(world, &region)?;
+    world.run(40 * SECOND).map(|()| region)
+}
+
+fn trust(world: &World, host: Host) -> DiskTrust {
+    world.disk(host).vote.as_ref().unwrap().trust
+}
+
+#[test]
+fn a_fleet_serves_after_a_power_cut_from_which_one_voter_does_not_return() {
+    for size in [3, 7, 12] {
+        play(size, |world| {
+            cut_power(world);
+            let (rest, booted) = (Vec::from_iter(1..size), world.now());
+            start_all(world, &rest)?;
+            assert!(world.now() < booted + 8 * SECOND);
+            world.commit(1, Upsert(1, 7))?;
+            world.until("spread", |world| world.holders(7) == rest)?;
+            assert!(rest.iter().all(|host| trust(world, *host) == DiskTrust::Vouched));
+            Ok(())
+        });
+    }
+}
+
+#[test]
+fn a_boot_beside_running_peers_serves_and_is_proven_within_a_second() {
+    play(9, |world| {
+        world.reboot(8);
+        world.boot(8);
+        world.run(SECOND)?;
+        assert!(world.answers(8) && trust(world, 8).is_proven());
+        Ok(())
+    });
+}
+
+#[test]
+fn a_region_that_loses_power_while_cut_off_serves_nothing_until_its_link_returns() {
+    play(7, |world| {
+        let region = add_region::<3>(world)?;
+        let cut = world.isolate(&region);
+        // The second start has no more to go by than the first.
+        for restart in [World::reboot, World::kill] {
+            region.into_iter().for_each(|host| restart(world, host));
+            region.into_iter().for_each(|host| world.boot(host));
+            world.run(20 * SECOND)?;
+            assert!(!region.iter().any(|host| world.answers(*host)));
+        }
+        world.network.heal(cut);
+        world.run(3 * SECOND)?;
+        assert!(region.iter().all(|host| world.answers(*host)));
+        Ok(())
+    });
+}
+
+#[test]
+fn one_proven_member_lets_a_node_serve_and_that_outlasts_a_restart() {
+    play(5, |world| {
+        world.isolate(&[3, 4]);
+        world.reboot(4);
+        world.boot(4);
+        world.just_until(|world| world.answers(4))?;
+        world.isolate(&[4]);
+        world.kill(4);
+        world.start(4)?;
+        assert_eq!(trust(world, 4), DiskTrust::Vouched);
+        Ok(())
+    });
+}
+
+#[test]
+fn a_node_that_serves_unproven_vouches_for_nobody() {
+    play(7, |world| {
+        world.isolate(&[5, 6]);
+        world.reboot(5);
+        world.start(5)?;
+        world.reboot(6);
+        world.boot(6);
+        world.run(20 * SECOND)?;
+        assert!(world.answers(5) && !world.answers(6));
+        Ok(())
+    });
+}
+
+#[test]
+fn a_start_that_no_voucher_holds_lets_neither_that_run_serve_nor_the_next() {
+    play(3, |world| {
+        world.reboot(2);
+        world.boot(2);
+        world.just_until(|world| world.is_about_to_start(2))?;
+        world.isolate(&[2]);
+        for _ in 0..2 {
+            world.run(15 * SECOND)?;
+            assert!(!world.answers(2));
+            world.kill(2);
+            world.boot(2);
+        }
+        Ok(())
+    });
+}
+
+#[test]
+fn a_node_that_waits_for_voters_serves_only_once_it_is_proven() {
+    play_with(5, &Settings { waits_for_voters: true, ..settings() }, |world| {
+        world.run(30 * SECOND)?;
+        cut_power(world);
+        (0..4).for_each(|host| world.boot(host));
+        world.run(20 * SECOND)?;
+        assert!(!(0..4).any(|host| world.answers(host)));
+        start_all(world, &[0, 1, 2, 3, 4])?;
+        assert!(world.hosts().all(|host| trust(world, host).is_proven()));
+        Ok(())
+    });
+}
+
+/// The voters are down, and its neighbours serve unproven.
+#[test]
+fn a_booted_node_finds_the_one_distant_proven_member() {
+    play(10, |world| {
+        let far = add_region::<6>(world)?;
+        let voters = world.disk(0).ledger.voters().to_vec();
+        let mut near: Vec<_> =
+            world.hosts().filter(|it| !voters.contains(&world.disk(*it).member)).collect();
+        let proven = near.pop().unwrap();
+        near.retain(|it| !far.contains(it));
+        world.hosts().filter(|it| *it != proven).for_each(|host| world.reboot(host));
+        start_all(world, &near)?;
+        world.reboot(near[0]);
+        world.start(near[0])
+    });
+}
+
+/// n6 goes back to before its delete, and boots beside two voters that missed it and have booted too.
+#[test]
+fn an_image_shows_no_old_row_beside_stale_peers_that_have_booted_too() {
+    play(7, |world| {
+        world.commit(6, Upsert(1, 7))?;
+        world.run(30 * SECOND)?;
+        let (image, cut) = (world.disk(6).clone(), world.isolate(&[4, 5]));
+        assert!(world.commit_strict(6, Delete(1, 7))?);
+        world.restore(6, image, Restore::Undetected);
+        world.network.heal(cut);
+        world.isolate(&[4, 5, 6]);
+        (4..7).for_each(|host| world.reboot(host));
+        (4..7).for_each(|host| world.boot(host));
+        world.run(20 * SECOND)?;
+        assert!(!world.answers(6), "it shows a deleted row");
+        Ok(())
+    });
+}
+
+/// n6 boots from an image beside `stale`, which have missed its last write. It inserts 8.
+fn branch_beside(world: &mut World, stale: &[Host], before_boot: impl Fn(&mut World)) -> Outcome {
+    let (image, cut) = (world.disk(6).clone(), world.isolate(stale));
+    world.commit(6, Upsert(1, 7))?;
+    world.run(100 * MILLI)?;
+    world.restore(6, image, Restore::Undetected);
+    world.reboot(6);
+    let side = [stale, &[6]].concat();
+    world.isolate(&side);
+    world.network.heal(cut);
+    before_boot(world);
+    start_all(world, &side)?;
+    world.commit(6, Upsert(1, 8)).map(drop)
+}
+
+#[test]
+fn an_image_that_serves_unproven_takes_back_its_own_lost_write() {
+    play(7, |world| {
+        branch_beside(world, &[3, 4, 5], cut_power)?;
+        world.network.heal_all();
+        start_all(world, &[1, 2])?;
+        world.run(30 * SECOND)?;
+        assert_eq!(world.divergence_among(&[1, 2, 3, 4, 5, 6]), None);
+        assert!(world.holders(7).contains(&6) && world.holders(8).contains(&6));
+        Ok(())
+    });
+}

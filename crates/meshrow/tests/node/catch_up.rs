@@ -424,7 +424,7 @@ fn a_wrong_row_and_its_copy_by_snapshot_do_not_overrule_the_right_one() {
 
 #[test]
 fn a_copy_by_snapshot_helps_to_mend_rows_once_its_peers_have_agreed_with_it() {
-    let fleet = TestFleet::up(3, 1);
+    let fleet = TestFleet::up(3, 1).without_images();
     fleet.n(0).write("INSERT INTO items VALUES (1, 'right'), (2, 0)").ok();
     fleet.n(0).write("DELETE FROM items WHERE id = 2").ok();
     fleet.all().iter().for_each(await_seal);

@@ -30,19 +30,10 @@ impl TestFleet {
     }
 
     pub fn up_with(nodes: usize, regions: usize, node_args: &[&str]) -> Self {
-        let form = || {
-            let dir = tempfile::tempdir().unwrap();
-            let mut options = Options::new(BINARY, dir.path()).size(nodes, regions);
-            options.node_args = node_args.iter().map(|&arg| arg.into()).collect();
-            Self { fleet: Fleet::up(options).unwrap(), _dir: dir }
-        };
-        // A small fleet joins from the founder's log, unless a busy machine delays it past the
-        // first seal. Tests presume that, since a snapshot leaves images and unchecked copies.
-        let is_usual = |it: &Self| {
-            let has_none = |node: &Http| node.status()["counters"]["snapshots_installed"] == 0;
-            nodes > 5 || regions > 1 || it.all().iter().all(has_none)
-        };
-        let this = std::iter::repeat_with(form).take(3).find(is_usual).unwrap_or_else(form);
+        let dir = tempfile::tempdir().unwrap();
+        let mut options = Options::new(BINARY, dir.path()).size(nodes, regions);
+        options.node_args = node_args.iter().map(|&arg| arg.into()).collect();
+        let this = Self { fleet: Fleet::up(options).unwrap(), _dir: dir };
         let token = this.n(0).migrate(ITEMS).token();
         for node in this.all() {
             node.rows_after(&token, "SELECT * FROM items");

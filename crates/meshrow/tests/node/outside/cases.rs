@@ -327,6 +327,7 @@ fn pages_that_a_sync_could_not_write_are_mended_once_the_kernel_has_dropped_them
 /// `settle_cache` decides what the kernel keeps of the pages that the disk did not take.
 fn outlives_a_failed_sync<T>(settle_cache: impl Fn(&fs::File) -> T) {
     let pool = tempdir().unwrap();
+    super::volume::keep_mounts_private();
     run(Command::new("mount").args(["-t", "tmpfs", "-o", "size=300m", "none"]).arg(pool.path()));
     let volume = Volume::new(pool.path());
     let dir = &volume.path.join("node");

@@ -1,6 +1,7 @@
 //! A private ext4 file system whose power can be cut. It needs root.
 #![allow(unsafe_code)]
 
+use std::cell::Cell;
 use std::fs::{self, File};
 use std::os::fd::AsRawFd;
 use std::path::{Path, PathBuf};
@@ -23,6 +24,17 @@ pub fn unmount(path: &Path) {
     let _ = Command::new("umount").arg("--lazy").arg(path).output();
 }
 
+/// Gives this thread, and the threads and programs that it starts from now on, mounts of their own.
+/// Otherwise another test's mount namespace could copy a mount, and keep its cache through a cut.
+pub fn keep_mounts_private() {
+    thread_local!(static IS_PRIVATE: Cell<bool> = const { Cell::new(false) });
+    if !IS_PRIVATE.replace(true) {
+        // SAFETY: the call takes no pointers, and leaves the descriptors shared.
+        assert_eq!(unsafe { libc::unshare(libc::CLONE_NEWNS) }, 0, "this test needs root");
+        run(Command::new("mount").args(["--make-rprivate", "/"]));
+    }
+}
+
 impl Volume {
     /// Its blocks take room in `dir` only once they are written.
     pub fn new(dir: &Path) -> Self {
@@ -30,6 +42,7 @@ impl Volume {
     }
 
     pub fn made_with(dir: &Path, options: &[&str]) -> Self {
+        keep_mounts_private();
         let volume = Self { image: dir.join("image"), path: dir.join("volume") };
         File::create(&volume.image).unwrap().set_len(1 << 30).unwrap();
         fs::create_dir(&volume.path).unwrap();
@@ -52,14 +65,6 @@ impl Volume {
         crate::harness::eventually("it is unmounted", || {
             Command::new("umount").arg(&self.path).output().unwrap().status.success()
         });
-        // A mount namespace that began meanwhile keeps the old mount, and the same file would get it.
-        let copy = self.image.with_extension("copy");
-        let cp = Command::new("cp").arg("--sparse=always").args([&self.image, &copy]).output();
-        match cp.unwrap().status.success() {
-            true => fs::rename(copy, &self.image).unwrap(),
-            // One test keeps the image on a small disk.
-            false => fs::remove_file(copy).unwrap(),
-        }
         self.mount();
     }
 

@@ -5,7 +5,7 @@ meshrow=${MESHROW:-target/release/meshrow}
 
 # Starts NODES in REGIONS in the directory $dir, until the script ends.
 fleet_up() {
-  rm -f "$dir/fleet.json"
+  rm -f "${dir:?}/fleet.json"
   "$meshrow" fleet up --nodes "$1" --regions "$2" --port 0 --dir "$dir" >"$dir.log" 2>&1 &
   fleet=$!
   trap 'kill $fleet; wait' EXIT

@@ -19,11 +19,15 @@ mine = threading.local()
 
 def post(url: str, path: str, body: object) -> bytes:
     if url not in vars(mine):
-        vars(mine)[url] = http.client.HTTPConnection(url.removeprefix("http://"), timeout=90)
+        vars(mine)[url] = http.client.HTTPConnection(
+            url.removeprefix("http://"), timeout=90
+        )
     connection = vars(mine).pop(url)
-    connection.request("POST", path, json.dumps(body), {"content-type": "application/json"})
+    connection.request(
+        "POST", path, json.dumps(body), {"content-type": "application/json"}
+    )
     response = connection.getresponse()
-    reply = response.read()
+    reply: bytes = response.read()
     vars(mine)[url] = connection
     if response.status != 200:
         raise OSError(reply)

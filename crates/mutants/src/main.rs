@@ -9,22 +9,35 @@ mod check;
 mod copy;
 mod mutant;
 
-use std::env;
 use std::process::ExitCode;
 
 use anyhow::{Result, ensure};
+use clap::Parser;
 use rayon::prelude::*;
 
 use crate::check::Programs;
 use crate::mutant::Mutant;
 
+#[derive(Parser)]
+#[command(about)]
+struct Args {
+    /// The bugs or areas to try. The default is all of them.
+    names: Vec<String>,
+    /// Stop once the copy is built.
+    #[arg(long)]
+    build_only: bool,
+}
+
 fn main() -> Result<ExitCode> {
-    let names: Vec<_> = env::args().skip(1).collect();
+    let Args { names, build_only } = Args::parse();
     let all = mutant::all()?;
     for name in &names {
         ensure!(all.iter().any(|it| it.answers_to(name)), "no bug or area is called {name}");
     }
     let programs = copy::build(&all)?;
+    if build_only {
+        return Ok(ExitCode::SUCCESS);
+    }
     let is_chosen = |it: &&Mutant| names.is_empty() || names.iter().any(|name| it.answers_to(name));
     let chosen: Vec<_> = all.iter().filter(is_chosen).collect();
     let caught = chosen.par_iter().filter(|it| is_caught(it, &programs)).count();

@@ -161,7 +161,7 @@ fn versions_that_were_trimmed_or_skipped_are_gone() {
 
 #[test]
 fn a_last_batch_torn_anywhere_is_cut_back_to_whole_records() {
-    for seed in 0..150 {
+    for seed in meshrow_seeds::seeds(0..150) {
         let dir = tempfile::tempdir().unwrap();
         let options = Options { segment_bytes: 16 << 10, ..Options::default() };
         let mut log = Log::create(dir.path(), seed, options).unwrap();
@@ -218,7 +218,7 @@ fn two_batches(dir: &Path) -> (u64, u64) {
 
 #[test]
 fn a_last_batch_that_was_synced_and_then_zeroed_or_cut_off_is_damage() {
-    for seed in 0..60 {
+    for seed in meshrow_seeds::seeds(0..60) {
         let (dir, mut rng) = (tempfile::tempdir().unwrap(), fastrand::Rng::with_seed(seed));
         let (last, end) = two_batches(dir.path());
         let path = &segments(dir.path())[0];
@@ -295,8 +295,7 @@ fn a_newer_format_is_refused() {
 
 #[test]
 fn mangled_files_never_panic_and_never_yield_a_record_that_was_not_written() {
-    let seeds = std::env::var("MESHROW_FUZZ_SEEDS").map_or(200, |text| text.parse().unwrap());
-    for seed in 0..seeds {
+    for seed in meshrow_seeds::seeds(0..200) {
         let (dir, mut rng) = (tempfile::tempdir().unwrap(), fastrand::Rng::with_seed(seed));
         let mut log = Log::create(dir.path(), seed, small()).unwrap();
         for batch in 0..4 {
@@ -330,7 +329,7 @@ fn mangled_files_never_panic_and_never_yield_a_record_that_was_not_written() {
 
 #[test]
 fn any_block_that_the_last_batch_loses_after_a_power_cut_is_made_again() {
-    for seed in 0..40 {
+    for seed in meshrow_seeds::seeds(0..40) {
         let (dir, mut rng) = (tempfile::tempdir().unwrap(), fastrand::Rng::with_seed(seed));
         let mut log = Log::create(dir.path(), 7, Options::default()).unwrap();
         let (before, count) = (rng.u64(1..60), rng.u64(1..[3, 30, 200, 1500][seed as usize % 4]));
@@ -366,7 +365,7 @@ fn any_block_that_the_last_batch_loses_after_a_power_cut_is_made_again() {
 /// A sector that is not saved keeps what it had, which may be the parity of the batch before.
 #[test]
 fn any_sectors_of_a_batch_and_its_parity_may_be_unsaved_which_is_damage_only_after_its_sync() {
-    for seed in 0..200 {
+    for seed in meshrow_seeds::seeds(0..200) {
         let (dir, mut rng) = (tempfile::tempdir().unwrap(), fastrand::Rng::with_seed(seed));
         let options = Options { segment_bytes: 64 << 10, ..Options::default() };
         let mut log = Log::create(dir.path(), 7, options).unwrap();

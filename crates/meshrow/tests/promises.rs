@@ -31,8 +31,14 @@ fn a_round_of_faults_breaks_no_promise() {
         gap: 0,
         staged: Vec::new(),
     };
-    let load =
-        Load { rate: 60.0, read_rate: 40.0, large_rows: 2000, schema_rate: 1.0, ..Load::default() };
+    let load = Load {
+        rate: 60.0,
+        read_rate: 40.0,
+        large_rows: 2000,
+        schema_rate: 1.0,
+        seed: Some(meshrow_seeds::seed(0)),
+        ..Load::default()
+    };
     let out = dir.path().join("history.jsonl");
     nemesis::run(&fleet, &schedule, load, &out).unwrap();
 

@@ -1,7 +1,7 @@
 //! Upgrades a fleet from each earlier release, one node at a time and under load.
 //!
 //! `MESHROW_RELEASED` must name the `meshrow` program of 0.1.0, `MESHROW_PREVIOUS` that of the
-//! second release, and `MESHROW_THIRD` that of the third. `.ci/upgrades` builds them.
+//! second release, and `MESHROW_THIRD` that of the third. `.ci/run` builds them.
 
 #[allow(dead_code)]
 #[path = "node/harness.rs"]
@@ -24,7 +24,8 @@ type Expected = BTreeMap<u64, Option<u64>>;
 
 /// Inserts, updates, deletes and inserts again keys that no other client touches.
 fn write_until(stop: &AtomicBool, node: &Http, client: u64) -> Expected {
-    let (mut expected, mut rng) = (Expected::new(), fastrand::Rng::new());
+    let (mut expected, mut rng) =
+        (Expected::new(), fastrand::Rng::with_seed(meshrow_seeds::seed(0) + client));
     let mut known = Vec::new();
     for serial in (1..).take_while(|_| !stop.load(Relaxed)) {
         let old = (rng.bool() && !known.is_empty()).then(|| rng.usize(..known.len()));
@@ -151,10 +152,11 @@ fn upgrade_under_load(variable: &str, check: impl Fn(&[Http], usize)) {
         std::thread::sleep(Duration::from_secs(20));
         point(&program, BINARY.as_ref());
         let mut order: Vec<_> = (0..NODES).collect();
-        fastrand::shuffle(&mut order);
+        let mut rng = fastrand::Rng::with_seed(meshrow_seeds::seed(0));
+        rng.shuffle(&mut order);
         for index in order {
             let name = format!("n{index}");
-            if fastrand::bool() { fleet.stop(&name) } else { fleet.kill(&name) }.unwrap();
+            if rng.bool() { fleet.stop(&name) } else { fleet.kill(&name) }.unwrap();
             fleet.start(&name).unwrap();
             nodes[index].await_health();
             last_restart = Instant::now();

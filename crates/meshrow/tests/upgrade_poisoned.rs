@@ -25,10 +25,10 @@ fn flap_under_faults(fleet: &Fleet, nodes: &[Http]) {
     let stop = &AtomicBool::new(false);
     let wiped = nodes[0].members().into_iter().find(|member| member["name"] == "n1").unwrap();
     let client = |node: &Http, id: u64, flips: [&str; 2]| {
-        let mut acknowledged = 0;
+        let (mut acknowledged, mut rng) =
+            (0, fastrand::Rng::with_seed(meshrow_seeds::seed(0) + id));
         while !stop.load(Relaxed) {
-            let flip =
-                format!("UPDATE t SET {} WHERE id = 1", flips[usize::from(fastrand::bool())]);
+            let flip = format!("UPDATE t SET {} WHERE id = 1", flips[usize::from(rng.bool())]);
             let key = id << 32 | acknowledged;
             let add =
                 format!("INSERT INTO t (id, meta, flag) VALUES ({key}, '{{\"a\": {id}}}', 1)");

@@ -217,8 +217,9 @@ async fn a_listener_learns_each_diallers_own_key() {
 async fn stray_datagrams_are_counted_and_change_nothing() {
     let (mut a, mut b) = pair("iad").await;
     let stranger = UdpSocket::bind("127.0.0.1:0").await.unwrap();
+    let mut rng = fastrand::Rng::with_seed(0);
     for length in [0, 1, 4, 5, 20, 21, 22, 1232, 1233, 9000] {
-        let noise: Vec<_> = (0..length).map(|_| fastrand::u8(..)).collect();
+        let noise: Vec<_> = (0..length).map(|_| rng.u8(..)).collect();
         stranger.send_to(&noise, b.addr).await.unwrap();
     }
     while b.transport.counters().datagrams_refused < 10 {

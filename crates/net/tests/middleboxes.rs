@@ -113,6 +113,7 @@ async fn frames_get_through_a_path_that_begins_to_drop_large_datagrams() {
 
 #[tokio::test]
 async fn frames_get_through_a_path_that_begins_to_drop_many_datagrams() {
+    fastrand::seed(0);
     Path::open("127.0.0.82").await.outlast(|_| usize::from(fastrand::u8(..10) >= 3)).await;
 }
 

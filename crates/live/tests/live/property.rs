@@ -1,5 +1,5 @@
 //! For random queries, and random writes on several nodes, the folded stream equals a fresh query
-//! at every boundary. `SEEDS=FIRST..END` runs other seeds.
+//! at every boundary.
 
 use std::collections::VecDeque;
 
@@ -86,9 +86,7 @@ async fn run(seed: u64) -> usize {
 }
 
 fn seeds() -> std::ops::Range<u64> {
-    let given = std::env::var("SEEDS").unwrap_or_else(|_| "0..40".into());
-    let (first, end) = given.split_once("..").expect("SEEDS=FIRST..END");
-    first.parse().unwrap()..end.parse().unwrap()
+    meshrow_seeds::range(0..40)
 }
 
 #[tokio::test]

@@ -1,6 +1,6 @@
 //! Damages one file of a node at random, and watches what clients see while the fleet takes writes.
 //!
-//! `MESHROW_DAMAGE_SEEDS=0..2000` runs more seeds than the default, ten to a fleet.
+//! `TEST_SEEDS=0..2000` runs more seeds than the default, ten to a fleet.
 
 use std::fs::{self, File};
 use std::os::unix::fs::FileExt;
@@ -246,9 +246,7 @@ impl Sweep {
 
 #[test]
 fn a_node_with_one_damaged_file_gives_no_wrong_answer_harms_no_peer_and_recovers() {
-    let range = std::env::var("MESHROW_DAMAGE_SEEDS").unwrap_or_else(|_| "0..6".into());
-    let (first, end) = range.split_once("..").expect("MESHROW_DAMAGE_SEEDS is FIRST..END");
-    let seeds: Vec<u64> = (first.parse().unwrap()..end.parse().unwrap()).collect();
+    let seeds: Vec<u64> = meshrow_seeds::range(0..6).collect();
     for seeds in seeds.chunks(SEEDS_PER_FLEET as usize) {
         let mut sweep = Sweep::up();
         seeds.iter().for_each(|seed| sweep.run(*seed));

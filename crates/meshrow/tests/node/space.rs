@@ -409,9 +409,11 @@ fn other_programs_reads_that_always_overlap_keep_the_wal_near_its_share() {
     let disk = SmallDisk::of(600);
     let node = disk.start(&[]);
     fill(&node.http);
+    let rng = std::sync::Mutex::new(fastrand::Rng::with_seed(meshrow_seeds::seed(0)));
     let most = churn_beside(&node.http, &disk.file(), 700, 4, || {
         let _read = disk.hold_read();
-        thread::sleep(Duration::from_millis(fastrand::u64(600..1200)));
+        let millis = rng.lock().unwrap().u64(600..1200);
+        thread::sleep(Duration::from_millis(millis));
     });
     assert!(most < 200 * MIB, "the WAL grew to {} MiB", most / MIB);
 }

@@ -1,6 +1,6 @@
 //! PostgreSQL clients against a running fleet.
 //!
-//! The ignored tests need programs that `.ci/postgres-clients` installs.
+//! The ignored tests need programs that `.ci/run` installs.
 
 mod catalog;
 mod commits;

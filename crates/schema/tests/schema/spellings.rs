@@ -244,7 +244,7 @@ impl Refusals {
 fn a_statement_gives_what_it_would_with_its_values_in_their_stored_form() {
     const SEEDS: u64 = 6_000;
     let (typed, mut refusals) = (filled(), Refusals(0));
-    for seed in 0..SEEDS {
+    for seed in meshrow_seeds::seeds(0..SEEDS) {
         let mut rng = Rng::with_seed(seed);
         let style = [Style::Literal, Style::Positional, Style::Named][rng.usize(..3)];
         let [loose, stored] = statements(&mut rng, if seed % 3 == 0 { 'W' } else { 'R' }, style);
@@ -271,7 +271,7 @@ fn a_statement_gives_what_it_would_with_its_values_in_their_stored_form() {
 fn a_view_gives_what_its_query_would_with_its_values_in_their_stored_form() {
     const SEEDS: u64 = 600;
     let (typed, mut refusals) = (filled(), Refusals(0));
-    for seed in 0..SEEDS {
+    for seed in meshrow_seeds::seeds(0..SEEDS) {
         let [loose, stored] = statements(&mut Rng::with_seed(seed), 'R', Style::Literal);
         match typed.node.migrate(&format!("CREATE VIEW v AS {}", loose.sql)) {
             Ok(_) => {
@@ -324,7 +324,7 @@ fn whatever_sqlite_compiles_can_be_read_and_still_compiles() {
         let prepared = typed.node.conn.prepare(sql)?;
         Ok::<_, rusqlite::Error>(prepared.column_names().map(str::to_owned).collect::<Vec<_>>())
     };
-    for seed in 0..20_000 {
+    for seed in meshrow_seeds::seeds(0..20_000) {
         let mut rng = Rng::with_seed(seed);
         let [loose, _] =
             statements(&mut rng, if seed % 3 == 0 { 'W' } else { 'R' }, Style::Literal);

@@ -39,55 +39,49 @@ const RARE_PATHS: [&str; 32] = [
     "writes stranded",
 ];
 
+/// Runs `count` seeds of the kind that starts at `from`, and then more until each of the `paths` has
+/// been reached. So a change in the protocol's timing, which redraws every run, cannot fail this by luck.
+fn assert_sound(from: u64, count: u64, paths: &[&str]) {
+    let (mut seeds, mut unreached) = (meshrow_seeds::range(0..count), paths.to_vec());
+    let end = seeds.end + 1000;
+    while !unreached.is_empty() {
+        assert!(seeds.start < end, "no seed reached {unreached:?}");
+        let sweep = Sweep::run(from + seeds.start..from + seeds.end, None, None);
+        assert!(sweep.failures.is_empty(), "{sweep}");
+        unreached.retain(|path| !sweep.counts.contains_key(path));
+        seeds = seeds.end..seeds.end + 30;
+    }
+}
+
 #[test]
 fn random_faults_break_no_promise_and_reach_the_rare_paths() {
-    let sweep = Sweep::run(0..150, None, None);
-    assert!(sweep.failures.is_empty(), "{sweep}");
-    for path in scenario::fault_names().chain(RARE_PATHS) {
-        assert!(sweep.counts.contains_key(path), "no seed reached {path:?}");
-    }
+    assert_sound(0, 150, &Vec::from_iter(scenario::fault_names().chain(RARE_PATHS)));
 }
 
 #[test]
 fn late_writes_break_no_promise() {
-    let sweep = Sweep::run(scenario::LATE_WRITES_FROM..scenario::LATE_WRITES_FROM + 40, None, None);
-    assert!(sweep.failures.is_empty(), "{sweep}");
-    assert!(sweep.counts.contains_key("writes stranded"));
+    assert_sound(scenario::LATE_WRITES_FROM, 40, &["writes stranded"]);
 }
 
 #[test]
 fn trouble_among_the_voters_breaks_no_promise() {
-    let mut unreached = vec![
+    let paths = [
         "fault: old clone of a voter",
         "node: joins anew at another address",
         "reply: too few voters would be left",
     ];
-    // The last comes in about one seed of 60.
-    for from in (scenario::VOTER_TROUBLE_FROM..).step_by(30).take(10) {
-        let sweep = Sweep::run(from..from + 30, None, None);
-        assert!(sweep.failures.is_empty(), "{sweep}");
-        unreached.retain(|path| !sweep.counts.contains_key(path));
-        if unreached.is_empty() {
-            return;
-        }
-    }
-    panic!("no seed reached {unreached:?}");
+    assert_sound(scenario::VOTER_TROUBLE_FROM, 30, &paths);
 }
 
 #[test]
 fn departures_break_no_promise() {
-    let sweep = Sweep::run(scenario::DEPARTURES_FROM..scenario::DEPARTURES_FROM + 40, None, None);
-    assert!(sweep.failures.is_empty(), "{sweep}");
-    for path in ["stop: spared", "stop: not spared", "reply: the member is running"] {
-        assert!(sweep.counts.contains_key(path), "no seed reached {path:?}");
-    }
+    let paths = ["stop: spared", "stop: not spared", "reply: the member is running"];
+    assert_sound(scenario::DEPARTURES_FROM, 40, &paths);
 }
 
 #[test]
 fn disks_that_boot_from_images_together_break_no_promise() {
-    let sweep = Sweep::run(scenario::BRANCHES_FROM..scenario::BRANCHES_FROM + 40, None, None);
-    assert!(sweep.failures.is_empty(), "{sweep}");
-    assert!(sweep.counts.contains_key("fault: several disks boot from images together"));
+    assert_sound(scenario::BRANCHES_FROM, 40, &["fault: several disks boot from images together"]);
 }
 
 #[test]

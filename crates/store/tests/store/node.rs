@@ -1,12 +1,12 @@
 //! A store in a temporary directory, with a transaction at a time.
 
-use std::ops::Range;
 use std::path::PathBuf;
 
 use bytes::Bytes;
 use meshrow_api::{ApiError, Statement};
 use meshrow_core::ids::{OriginId, Stamp};
 use meshrow_core::rows::{Effect, decode};
+pub use meshrow_seeds::seeds;
 use meshrow_store::{Database, Error, Judge, Limits, Local, Merge};
 use rusqlite::Connection;
 use rusqlite::types::ValueRef;
@@ -40,15 +40,6 @@ pub fn fleet<const N: usize>(ddl: &str) -> [Node; N] {
         node.migrate(ddl);
         node
     })
-}
-
-/// `MESHROW_SEEDS=100..5000` runs other seeds than a test's own.
-pub fn seeds(own: Range<u64>) -> impl Iterator<Item = u64> {
-    let parse = |text: String| {
-        let (first, end) = text.split_once("..").expect("MESHROW_SEEDS is FIRST..END");
-        first.parse().unwrap()..end.parse().unwrap()
-    };
-    std::env::var("MESHROW_SEEDS").map_or(own, parse).inspect(|seed| println!("seed {seed}"))
 }
 
 pub fn statements(sql: &[&str]) -> Vec<Statement> {

@@ -50,7 +50,7 @@ fn a_workspace_keeps_one_commit_while_the_file_moves_on_and_leaves_the_file_alon
     node.write(1, &[&format!("{} INSERT INTO t SELECT i, 1, zeroblob(400) FROM n", numbers(9000))]);
     let (path, done) = (node.path(), AtomicBool::new(false));
     let look = || {
-        let mut seen = 0;
+        let (mut seen, mut rng) = (0, fastrand::Rng::with_seed(0));
         while !done.load(Relaxed) || seen == 0 {
             let mut workspace = Workspace::open(&path).unwrap();
             let before = first(run(&mut workspace, CHECK));
@@ -60,7 +60,7 @@ fn a_workspace_keeps_one_commit_while_the_file_moves_on_and_leaves_the_file_alon
             assert_eq!(first(run(&mut workspace, CHECK)), before);
             run(&mut workspace, "DELETE FROM t WHERE k % 2");
             seen += 1;
-            std::thread::sleep(Duration::from_millis(fastrand::u64(..100)));
+            std::thread::sleep(Duration::from_millis(rng.u64(..100)));
         }
     };
     std::thread::scope(|scope| {

@@ -1,5 +1,5 @@
 //! Programs open, read, checkpoint and close at random, while a node that takes writes and snapshots
-//! is killed, stopped and cut from power at random. `OUTSIDE_SEEDS=0..1000` runs other seeds.
+//! is killed, stopped and cut from power at random.
 
 use std::path::{Path, PathBuf};
 use std::sync::Mutex;
@@ -260,19 +260,13 @@ fn run(seed: u64, cuts_power: bool) {
     println!("passed: {writes} writes, {answers:?} answers, {errors:?} clean errors");
 }
 
-fn seeds() -> std::ops::Range<u64> {
-    let Ok(text) = std::env::var("OUTSIDE_SEEDS") else { return 0..3 };
-    let (first, end) = text.split_once("..").expect("OUTSIDE_SEEDS is FIRST..END");
-    first.parse().unwrap()..end.parse().unwrap()
-}
-
 #[test]
 fn programs_see_whole_states_and_do_no_harm_around_kills() {
-    seeds().for_each(|seed| run(seed, false));
+    meshrow_seeds::seeds(0..3).for_each(|seed| run(seed, false));
 }
 
 #[test]
 #[ignore = "needs root, to mount a disk"]
 fn programs_see_whole_states_and_do_no_harm_around_power_cuts() {
-    seeds().for_each(|seed| run(seed, true));
+    meshrow_seeds::seeds(0..3).for_each(|seed| run(seed, true));
 }

@@ -1,6 +1,6 @@
 //! Sends the same random statements to PostgreSQL and to a node, from two sessions.
 //!
-//! `MESHROW_STATEMENTS` sets how many, and `MESHROW_SEED` which.
+//! `MESHROW_STATEMENTS` sets how many, and `TEST_SEEDS` which.
 
 mod grammar;
 mod statements;
@@ -49,8 +49,8 @@ fn send(client: &mut Client, statement: &Statement, binary: bool) -> Outcome {
 }
 
 fn count_and_seed() -> (u64, u64) {
-    let setting = |name, default| std::env::var(name).map_or(default, |it| it.parse().unwrap());
-    (setting("MESHROW_STATEMENTS", 4000), setting("MESHROW_SEED", 1))
+    let count = std::env::var("MESHROW_STATEMENTS").map_or(4000, |it| it.parse().unwrap());
+    (count, meshrow_seeds::seed(1))
 }
 
 fn has_state(outcome: &Outcome, state: &str) -> bool {

@@ -30,6 +30,7 @@ fn a_round_of_faults_breaks_no_promise() {
         lasting: vec![Lasting::DestroyAfterStrict],
         gap: 0,
         staged: Vec::new(),
+        skip_pruning: false,
     };
     let load = Load {
         rate: 60.0,

@@ -1,10 +1,16 @@
-//! The tests and seeds that may catch a bug.
+//! The tests and seeds that may catch a bug in the protocol.
 
 use std::fmt;
 use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
 
+use anyhow::Result;
+use rayon::prelude::*;
 use serde::Deserialize;
+
+use crate::Catcher;
+use crate::copy::Source;
+use crate::mutant::Mutant;
 
 /// The simulator's plain seeds, and those that stage late writes.
 const SEEDS: [std::ops::Range<u64>; 2] = [0..200, 1_000_000_000..1_000_000_200];
@@ -45,19 +51,45 @@ impl fmt::Display for Check {
 
 /// What the copy with the bugs in it was built into.
 pub struct Programs {
-    pub core: PathBuf,
-    pub sim: PathBuf,
-    pub sweep: PathBuf,
+    core: PathBuf,
+    sim: PathBuf,
+    sweep: PathBuf,
+}
+
+impl Catcher for Programs {
+    const FOLDER: &str = "bugs";
+    type Check = Check;
+
+    fn build(copy: Source) -> Result<Self> {
+        let command = "test --no-run -p meshrow-core -p meshrow-sim --lib --test sim";
+        let [core, sim, sweep] = copy.build(command, ["meshrow_core", "sim", "meshrow-sim"])?;
+        Ok(Self { core, sim, sweep })
+    }
+
+    /// Tries the check that the mutant names, and every other one only if that misses the bug.
+    fn is_caught(&self, Mutant { name, area, caught_by, .. }: &Mutant<Check>) -> bool {
+        if self.catches(caught_by, name) {
+            println!("{name:30}{caught_by}");
+            return true;
+        }
+        println!("{name:30}is not caught by {caught_by}. Trying all checks, which is slow.");
+        let found = self.checks().into_iter().par_bridge().find_any(|it| self.catches(it, name));
+        match &found {
+            Some(check) => println!("{name:30}set caught_by = \"{check}\" in bugs/{area}.toml"),
+            None => println!("{name:30}NOT CAUGHT"),
+        }
+        found.is_some()
+    }
 }
 
 impl Programs {
     /// Whether the check fails with the bug and passes without it.
-    pub fn catches(&self, check: &Check, mutant: &str) -> bool {
+    fn catches(&self, check: &Check, mutant: &str) -> bool {
         !self.passes(check, mutant) && self.passes(check, "")
     }
 
     /// Every check, the quicker kinds first.
-    pub fn checks(&self) -> Vec<Check> {
+    fn checks(&self) -> Vec<Check> {
         let core = tests(&self.core).into_iter().map(Check::Core);
         let sim = tests(&self.sim).into_iter().filter(|it| !it.starts_with("seeds::"));
         let seeds = SEEDS.into_iter().flatten().map(|seed| Check::Seed(seed.to_string()));

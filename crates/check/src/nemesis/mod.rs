@@ -53,6 +53,9 @@ pub struct Schedule {
     /// Start each round with one of these histories, which random faults do not come upon
     #[arg(long, value_delimiter = ',', value_name = "HISTORIES")]
     pub staged: Vec<Staged>,
+    /// End each round once the nodes agree, without waiting for the fleet to prune
+    #[arg(long)]
+    pub skip_pruning: bool,
 }
 
 struct Deck<T> {
@@ -132,7 +135,7 @@ impl Nemesis<'_> {
             self.back_up()?;
             if let Some(&history) = staged.next() {
                 self.stage(history)?;
-                if !self.recover()? {
+                if !self.recover(schedule)? {
                     return Ok(());
                 }
             }
@@ -145,7 +148,7 @@ impl Nemesis<'_> {
                 }
             }
             self.storm(schedule.faults, &mut passing, &mut lasting)?;
-            if !self.recover()? {
+            if !self.recover(schedule)? {
                 return Ok(());
             }
             if Instant::now() > end {
@@ -156,13 +159,15 @@ impl Nemesis<'_> {
 
     /// Heals the fleet, and waits until it agrees and has pruned. If it never agrees the run must end: more
     /// faults could destroy a strict write's last copy, and would bury the evidence.
-    fn recover(&mut self) -> Result<bool> {
+    fn recover(&mut self, schedule: &Schedule) -> Result<bool> {
         self.restore_all()?;
         self.finish_retirements()?;
         if !self.runtime.block_on(self.recorder.settle(&self.present())) {
             return Ok(false);
         }
-        self.calm()?;
+        if !schedule.skip_pruning {
+            self.calm()?;
+        }
         self.victims.clear();
         self.away.clear();
         Ok(true)

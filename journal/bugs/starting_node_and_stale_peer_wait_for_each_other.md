@@ -15,5 +15,5 @@ showed that the stale donor could then cast it out. So a copy waits for a donor 
 
 **Cost.** One more question to that donor.
 
-**Tests.** `a_starting_node_takes_the_changes_of_peers_that_missed_a_seal_and_wrote_past_their_logs` on real processes, and seed 909831 in the simulator. Both fail without the fix.
+**Tests.** `a_starting_node_takes_the_changes_of_peers_that_missed_a_seal_and_wrote_past_their_logs` on real processes, and `a_starting_node_and_a_running_one_do_not_wait_for_each_others_snapshot` in the simulator. Both fail without the fix.
 The first staging had one node write alone, but a log keeps every write that no peer holds. The second cut the fleet at random moments, and met no missed seal.

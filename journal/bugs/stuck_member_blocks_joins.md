@@ -10,4 +10,4 @@ something late. Peers would take that write only once it vouched for it, and it 
 **Fix.** The rule no longer applies when the donor has taken this disk's newest run as the member's. The disk then has nobody to pass for, and seals wait for
 its reports. We had expected to cast such a member out, which would have stranded the write.
 
-**Tests.** `holders::a_rolled_back_disk_that_is_the_member_again_takes_a_snapshot_though_it_holds_a_late_write`, and the seed, in the simulator's suite. Both fail without the fix.
+**Tests.** `holders::a_rolled_back_disk_that_is_the_member_again_takes_a_snapshot_though_it_holds_a_late_write`, in the simulator's suite. It fails without the fix.

@@ -75,6 +75,8 @@ impl ThinLink {
 #[derive(Debug)]
 pub struct Network {
     pub weather: Weather,
+    /// No message about a snapshot arrives.
+    pub loses_snapshots: bool,
     rng: fastrand::Rng,
     cuts: BTreeMap<CutId, Cut>,
     cuts_made: u64,
@@ -90,6 +92,7 @@ impl Network {
     pub fn new(seed: u64) -> Self {
         Self {
             weather: Weather::default(),
+            loses_snapshots: false,
             rng: fastrand::Rng::with_seed(seed),
             cuts: BTreeMap::new(),
             cuts_made: 0,

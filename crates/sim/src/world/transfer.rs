@@ -159,6 +159,9 @@ impl World {
     }
 
     fn carry(&mut self, host: Host, to: Address, message: &Message) {
+        if self.network.loses_snapshots {
+            return;
+        }
         let lane = message.lane();
         let payload = postcard::to_stdvec(message).expect("a message always encodes").into();
         self.notify(host, Event::Carry { to, lane, channel: Channel::Transfer, payload });

@@ -2,7 +2,6 @@
 
 use meshrow_core::ids::SECOND;
 use meshrow_sim::network::Host;
-use meshrow_sim::scenario;
 use meshrow_sim::verdict::Check;
 use meshrow_sim::world::Statement::{Delete, Pad, Upsert};
 use meshrow_sim::world::{Mode, Restore, Settings, World};
@@ -378,12 +377,6 @@ fn a_rolled_back_disk_that_is_the_member_again_takes_a_snapshot_though_it_holds_
         world.until("deleted", |world| world.holders(1).is_empty())?;
         assert_everywhere(world, 5)
     });
-}
-
-/// The same history, by chance.
-#[test]
-fn a_member_that_missed_a_retirement_does_not_refuse_every_snapshot() {
-    scenario::run(2_031_002_544, None, 0).result.unwrap();
 }
 
 #[test]

@@ -2,10 +2,10 @@
 
 use meshrow_core::ids::{MILLI, SECOND, Stamp};
 use meshrow_core::wire::{Envelope, Message};
-use meshrow_sim::world::Statement::{Pad, Upsert};
-use meshrow_sim::world::{Mode, World};
+use meshrow_sim::world::Statement::{Delete, Pad, Upsert};
+use meshrow_sim::world::{Mode, Settings, World};
 
-use crate::stage::{Outcome, Stage, play};
+use crate::stage::{Outcome, Stage, play, play_with};
 
 const MISSED_BYTES: usize = 3_000_000;
 
@@ -90,6 +90,60 @@ fn nodes_that_replay_slowly_converge_in_time_and_quick_ones_take_no_snapshot() {
             Ok(())
         });
     }
+}
+
+#[test]
+fn a_replay_that_is_still_late_asks_for_a_snapshot_again() {
+    let failures = |world: &World| world.counts.get("snapshot: failed").copied();
+    play(3, |world| {
+        let (last, before) = (write_apart(world, 12_000_000, 20_000)?, failures(world));
+        world.machines[2].writer_speed = Some(100_000);
+        world.network.loses_snapshots = true;
+        world.until("refused", |world| failures(world) > before)?;
+        world.network.loses_snapshots = false;
+        world.run(15 * SECOND)?;
+        assert!(holds_all(world, last));
+        Ok(())
+    });
+}
+
+/// The running nodes have missed a seal, and no log reaches back to where the other side is.
+#[test]
+fn a_starting_node_and_a_running_one_do_not_wait_for_each_others_snapshot() {
+    play_with(3, &Settings { log_limit: 5, ..Settings::default() }, |world| {
+        world.run(10 * SECOND)?;
+        world.commit(0, Upsert(1, 0))?;
+        let delete = world.commit(0, Delete(1, 0))?;
+        // The seal waits for the report of the last node to settle.
+        let has_settled = |world: &World, host| {
+            let disk = world.disk(host);
+            disk.ledger.member(disk.member).unwrap().report().settled >= delete.time
+        };
+        let unsettled =
+            |world: &World| Vec::from_iter((0..3).filter(|it| !has_settled(world, *it)));
+        world.just_until(|world| unsettled(world).len() == 1)?;
+        let apart = unsettled(world)[0];
+        let sealed = [1, 2].map(|step| (apart + step) % 3);
+        world.just_until(|world| has_settled(world, apart))?;
+        let deaf = world.network.cut(sealed.into(), [apart].into(), false);
+        world.until("sealed", |world| world.disk(sealed[0]).ledger.prune_point() >= delete.time)?;
+        assert!(world.disk(apart).ledger.prune_point() < delete.time);
+        let cut = world.isolate(&[apart]);
+        let mut writes = Vec::new();
+        for key in 1..20 {
+            writes.extend([
+                world.commit(apart, Upsert(1, key))?,
+                world.commit(sealed[0], Upsert(1, -key))?,
+            ]);
+        }
+        sealed.into_iter().for_each(|host| world.crash(host));
+        [deaf, cut].into_iter().for_each(|it| world.network.heal(it));
+        world.boot(sealed[0]);
+        world.until("merged", |world| {
+            let has_all = |host| writes.iter().all(|it| world.disk(host).ledger.holds(*it));
+            has_all(apart) && has_all(sealed[0]) && world.answers(sealed[0])
+        })
+    });
 }
 
 #[test]

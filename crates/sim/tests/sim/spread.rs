@@ -2,7 +2,6 @@
 
 use meshrow_core::ids::{MILLI, SECOND};
 use meshrow_sim::network::Host;
-use meshrow_sim::scenario;
 use meshrow_sim::world::Statement::{Pad, Upsert};
 use meshrow_sim::world::{Mode, Restore, Settings, World};
 
@@ -280,16 +279,4 @@ fn a_trusted_clone_is_as_fresh_as_it_says_by_the_voters_that_it_knew() {
         world.check_staleness(2);
         Ok(())
     });
-}
-
-/// The node's disk syncs slowly, and its first search finds the only donor busy.
-#[test]
-fn a_replay_that_is_still_late_asks_for_a_snapshot_again() {
-    scenario::run(770_017, None, 0).result.unwrap();
-}
-
-/// The one running node has missed a seal, and no log reaches back to where the others are.
-#[test]
-fn a_starting_node_and_a_running_one_do_not_wait_for_each_others_snapshot() {
-    scenario::run(909_831, None, 0).result.unwrap();
 }

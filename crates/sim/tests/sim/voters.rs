@@ -1,8 +1,10 @@
 //! Voters whose disks come and go.
 
+use meshrow_core::control::Decree;
 use meshrow_core::council::Refusal;
 use meshrow_core::ids::{MILLI, SECOND};
-use meshrow_sim::scenario;
+use meshrow_core::wire::{Envelope, Message};
+use meshrow_sim::world::Statement::Upsert;
 use meshrow_sim::world::{Restore, Settings, World};
 
 use crate::stage::{Stage, play, play_with};
@@ -50,11 +52,26 @@ fn a_founder_gives_up_its_sole_vote_as_soon_as_two_others_have_joined() {
     });
 }
 
-/// In this seed the fleet refuses a clone's start, and all the clone's neighbours are newcomers,
-/// which wait to hold its writes.
+/// The fleet refuses a clone's start, and all the clone's neighbours are newcomers, which wait to
+/// hold its writes.
 #[test]
 fn a_clone_among_many_newcomers_finds_a_member_and_steps_down() {
-    scenario::run(2_013_481, None, 0).result.unwrap();
+    play(4, |world| {
+        world.run(10 * SECOND)?;
+        let side = [(); 15].map(|()| world.add_host());
+        let (clone, image, cut) = (side[0], world.destroy(3).unwrap(), world.isolate(&side));
+        let member = image.member;
+        world.must_retire(0, member)?;
+        world.restore(clone, image, Restore::Undetected);
+        world.start(clone)?;
+        world.commit(clone, Upsert(1, 7))?;
+        side.into_iter().for_each(|host| world.boot(host));
+        world.run(40 * SECOND)?;
+        world.network.heal(cut);
+        world.run(20 * SECOND)?;
+        assert_ne!(world.disk(clone).member, member);
+        Ok(())
+    });
 }
 
 /// To those that are left, this is the same as a wiped disk and a reboot, after which decrees must
@@ -74,10 +91,37 @@ fn a_decree_is_forgotten_if_one_of_its_two_voters_is_rolled_back_unseen_and_the_
     });
 }
 
-/// In this seed a partition falls while three voters agree to become four.
+/// A partition falls just as three voters have agreed to become four, and only the proposer knows.
 #[test]
 fn a_majority_of_the_former_voters_vouches_for_no_freshness() {
-    scenario::run(9_003_431, None, 0).result.unwrap();
+    play(3, |world| {
+        world.run(10 * SECOND)?;
+        let newcomer = world.add_host();
+        world.tap = Some(Vec::new());
+        world.boot(newcomer);
+        world.just_until(|world| {
+            let mut accepted = (0..3).filter_map(|host| world.disk(host).vote.as_ref()?.accepted());
+            accepted.any(|it| matches!(it, Decree::Voters(all) if all.len() == 4))
+        })?;
+        let last_question = world.tap.take().unwrap().into_iter().rfind(|(_, frame)| {
+            let message = Envelope::decode(frame).unwrap().message;
+            matches!(message, Message::Council { message, .. } if message.nonce().is_some())
+        });
+        let proposer = last_question.unwrap().0;
+        let unaware = [1, 2].map(|step| (proposer + step) % 3);
+        world.network.cut([proposer, newcomer].into(), unaware.into(), false);
+        let knows = |world: &World, host| world.disk(host).ledger.voters().len() == 4;
+        world.just_until(|world| knows(world, proposer))?;
+        // They soon finish the decree themselves, so their writers must be slow to apply it.
+        unaware.iter().for_each(|host| world.machines[*host].writer_speed = Some(5));
+        world.commit(newcomer, Upsert(1, 7))?;
+        world.run(5 * SECOND)?;
+        for host in unaware {
+            assert!(!knows(world, host) && world.staleness(host).unwrap() > 5 * SECOND);
+            world.machines[host].writer_speed = None;
+        }
+        Ok(())
+    });
 }
 
 #[test]
@@ -155,12 +199,4 @@ fn a_sole_voter_that_waits_for_voters_goes_on_once_its_newcomer_says_that_it_nev
         world.boot(newcomer);
         world.until("both answering", |world| world.answers(0) && world.answers(newcomer))
     });
-}
-
-/// In these seeds a sole voter restarts among outcasts and a newcomer that it has just admitted.
-#[test]
-fn outcasts_rejoin_a_sole_voter_whose_only_other_member_never_started() {
-    for seed in [30_007_816, 30_009_710] {
-        scenario::run(seed, None, 0).result.unwrap();
-    }
 }

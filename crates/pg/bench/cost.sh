@@ -10,6 +10,7 @@ trap 'kill $node; wait $node || true; rm -rf "$dir"' EXIT
 until psql "$url" -Xqc 'SELECT 1' &>/dev/null; do kill -0 $node && sleep 0.2; done
 psql "$url" -Xq -v ON_ERROR_STOP=1 <<'SQL'
 CREATE TABLE t (id BIGINT PRIMARY KEY, app TEXT, port BIGINT, meta TEXT);
+SET meshrow.dialect = sqlite;
 INSERT INTO t WITH RECURSIVE n(i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n WHERE i < 100000)
 SELECT i, 'app-' || i % 5000, i % 65536, hex(randomblob(50)) FROM n;
 SQL

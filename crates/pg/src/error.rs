@@ -100,8 +100,14 @@ impl Error {
         }
         Self::new(
             state::NOT_SUPPORTED,
-            format!("{} (only SQLite's DDL is supported)", self.message),
+            format!("{} (this form of DDL is not supported)", self.message),
         )
+    }
+
+    /// The same, of a statement that SQLite's dialect would take.
+    pub fn naming_other_dialect(self) -> Self {
+        let advice = "For SQLite's reading of this statement, first SET meshrow.dialect = sqlite";
+        Self { message: format!("{}. {advice}", self.message), ..self }
     }
 
     /// What this catalog lacks may well be in PostgreSQL's.

@@ -1,7 +1,9 @@
 //! Reads the values of a `Bind` message.
 
 use meshrow_api::Value;
-use meshrow_values::{Interval, Zone, numeric_from_binary, parse, time_from_binary};
+use meshrow_values::{
+    Array, Interval, MAX_DIMENSIONS, Zone, numeric_from_binary, parse, time_from_binary,
+};
 
 use crate::error::{Error, Result, fail, state};
 use crate::types::{Type, UNKNOWN_OID};
@@ -153,39 +155,8 @@ fn as_json(elements: Vec<Value>) -> Value {
 
 /// Reads an array such as `{1,"a b",NULL}`.
 pub(crate) fn text_list(text: &str, kind: Type, zone: &Zone) -> Result<Vec<Value>> {
-    let malformed = || Error::unsupported(format_args!("the array {text:.80}, unlike {{a,b}},"));
-    let inside = text.trim_ascii().strip_prefix('{').and_then(|rest| rest.strip_suffix('}'));
-    let (mut rest, mut elements) = (inside.ok_or_else(malformed)?.trim_ascii(), Vec::new());
-    meshrow_store::budget::check(rest.len() * size_of::<Value>())?;
-    while !rest.is_empty() {
-        let (element, after) = match rest.strip_prefix('"') {
-            Some(quoted) => {
-                let (mut element, mut chars) = (String::new(), quoted.chars());
-                loop {
-                    match chars.next().ok_or_else(malformed)? {
-                        '"' => break (Some(element), chars.as_str().trim_ascii_start()),
-                        '\\' => element.push(chars.next().ok_or_else(malformed)?),
-                        other => element.push(other),
-                    }
-                }
-            }
-            None => {
-                let (word, after) = rest.split_at(rest.find(',').unwrap_or(rest.len()));
-                if word.is_empty() || word.contains(['{', '}', '"', '\\']) {
-                    return Err(malformed());
-                }
-                let word = Some(word.trim_ascii()).filter(|it| !it.eq_ignore_ascii_case("NULL"));
-                (word.map(str::to_owned), after)
-            }
-        };
-        elements.push(element.map_or(Ok(Value::Null), |text| parse(&text, kind, zone))?);
-        rest = match after.strip_prefix(',').map(str::trim_ascii_start) {
-            Some(more) if !more.is_empty() => more,
-            None if after.is_empty() => after,
-            _ => return Err(malformed()),
-        };
-    }
-    Ok(elements)
+    meshrow_store::budget::check(text.len() * size_of::<Value>())?;
+    Ok(Array::parse(text, kind, zone)?.elements)
 }
 
 /// A binary array as PostgreSQL prints it.
@@ -194,7 +165,7 @@ fn array_text(bytes: &[u8], kind: Type) -> Result<Value> {
     let numbers: Vec<_> = bounds.as_chunks().0.iter().map(|it| i32::from_be_bytes(*it)).collect();
     let lengths = numbers.iter().step_by(2).map(|&length| length as usize);
     let count = lengths.clone().try_fold(usize::from(!bounds.is_empty()), usize::checked_mul);
-    if count != Some(elements.len()) || lengths.len() > 6 {
+    if count != Some(elements.len()) || lengths.len() > MAX_DIMENSIONS {
         fail!(BAD_BINARY, "a binary array is malformed");
     }
     let is_printed_as_stored = kind.is_integer()
@@ -203,26 +174,7 @@ fn array_text(bytes: &[u8], kind: Type) -> Result<Value> {
     if !is_printed_as_stored || numbers.iter().skip(1).step_by(2).any(|&first| first != 1) {
         fail!(NOT_SUPPORTED, "this binary array of {} is not supported: send text", kind.name());
     }
-    let print = |element: Value| match element {
-        Value::Null => "NULL".to_owned(),
-        Value::Integer(truth) if kind == Type::Bool => {
-            if truth == 0 { "f" } else { "t" }.to_owned()
-        }
-        other => {
-            let text = other.to_string();
-            let is_special = |it: char| "{},\"\\ \t\n\r\x0b\x0c".contains(it);
-            match text.is_empty() || text.eq_ignore_ascii_case("NULL") || text.contains(is_special)
-            {
-                true => format!("\"{}\"", text.replace('\\', r"\\").replace('"', "\\\"")),
-                false => text,
-            }
-        }
-    };
-    let mut items: Vec<_> = elements.into_iter().map(print).collect();
-    for length in lengths.rev() {
-        items = items.chunks(length.max(1)).map(|it| format!("{{{}}}", it.join(","))).collect();
-    }
-    Ok(items.pop().unwrap_or_else(|| "{}".to_owned()).into())
+    Ok(Array { lengths: lengths.collect(), elements }.print(kind)?.into())
 }
 
 /// Gives the length and the first index of each dimension, and the elements, each of which follows its length.

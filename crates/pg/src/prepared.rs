@@ -7,12 +7,12 @@ use meshrow_schema::lexer::{Token, outermost, starts_with};
 use meshrow_store::Description;
 
 use crate::catalog::{self, array_types};
-use crate::error::{Error, Result, fail};
+use crate::error::{Error, Result, fail, state};
 use crate::parameter::Parameter;
 use crate::schema::Schema;
 use crate::settings::{Dialect, Reading};
-use crate::sql::{self, Command, Route, Typer};
-use crate::translate::{Stop, column_type, translate};
+use crate::sql::{self, Command, Typer};
+use crate::translate::{Stop, translate};
 use crate::types::{Field, Type, in_sqlite};
 
 const EXPLAIN: [&str; 3] = ["EXPLAIN", "QUERY", "PLAN"];
@@ -23,6 +23,8 @@ pub(crate) struct Prepared {
     pub sql: String,
     /// It was read as PostgreSQL's dialect.
     pub is_translated: bool,
+    /// Why this DDL cannot run. That counts only once the node is known to have the agreed schema.
+    pub refusal: Option<Error>,
     pub parameters: Vec<Parameter>,
     /// How many of them the statement uses. A client may declare more.
     pub bound: usize,
@@ -72,6 +74,7 @@ impl Prepared {
             command,
             sql: String::new(),
             is_translated: false,
+            refusal: None,
             parameters: Vec::new(),
             bound: 0,
             takes_time: false,
@@ -131,10 +134,13 @@ impl Prepared {
                 fail!(NOT_SUPPORTED, "a schema change takes no parameters")
             }
             Command::Ddl(_) => {
-                prepared.sql = match reading.dialect {
-                    Dialect::Postgres => sql::checked_ddl(request)?,
-                    Dialect::Sqlite => sql::plain(source, tokens),
-                };
+                prepared.sql = sql::plain(source, tokens);
+                if reading.dialect == Dialect::Postgres {
+                    match sql::checked_ddl(request) {
+                        Ok(sql) => prepared.sql = sql,
+                        Err(error) => prepared.refusal = Some(error),
+                    }
+                }
             }
             other => {
                 let field = |name: &str| Field { name: name.to_owned(), kind: Some(Type::Text) };
@@ -152,69 +158,52 @@ impl Prepared {
         self.schema == schema && *self.reading == *reading
     }
 
-    /// A statement is PostgreSQL's unless PostgreSQL would reject it.
     fn read_or_write(&mut self, request: Request) -> Result<()> {
-        let Request { source, tokens, declared, schema, reading } = request;
-        if reading.dialect == Dialect::Sqlite {
-            return self.in_sqlite(sql::plain(source, tokens), request);
+        let Request { source, tokens, schema, reading, .. } = request;
+        if reading.dialect == Dialect::Postgres {
+            return self.translate(request).map_err(|stop| match stop {
+                Stop::Refused(error) if error.state != state::NOT_SUPPORTED => error,
+                _ if schema.describe(&sql::plain(source, tokens)).is_err() => stop.into(),
+                _ => Error::from(stop).naming_other_dialect(),
+            });
         }
-        let explains = starts_with(tokens, &EXPLAIN) && tokens.len() > EXPLAIN.len();
-        let statement = if explains { &tokens[EXPLAIN.len()..] } else { tokens };
-        let rejection = match sql::route(statement)? {
-            Route::Sqlite => None,
-            Route::Postgres => match translate(source, statement, declared, schema, reading) {
-                Ok(translation) => {
-                    (self.is_translated, self.takes_time) = (true, translation.takes_time);
-                    self.bound = translation.parameters.len();
-                    self.parameters = translation.parameters;
-                    let unused = declared.iter().skip(self.bound);
-                    self.parameters.extend(unused.map(|&oid| Parameter::in_postgres(oid)));
-                    if explains {
-                        self.sql = format!("{} {}", EXPLAIN.join(" "), translation.sql);
-                        let field = |(name, _)| Field { name, kind: None };
-                        self.fields =
-                            schema.describe(&self.sql)?.columns.into_iter().map(field).collect();
-                    } else {
-                        (self.sql, self.writes) = (translation.sql, translation.writes);
-                        self.fields = translation.fields.into();
-                    }
-                    return Ok(());
-                }
-                Err(Stop::Refused(error)) => return Err(error),
-                Err(Stop::NotPostgres(error)) => Some(error),
-            },
-        };
-        let outcome = sql::mixed(source, tokens, reading, &schema.catalog, rejection.is_some())
-            .and_then(|sql| self.in_sqlite(sql, request))
-            .and_then(|()| sql::check_like(statement, &schema.catalog));
-        // If neither dialect takes it, PostgreSQL's complaint is the one that its client expects.
-        outcome.map_err(|error: Error| match rejection {
-            Some(rejection) if error.is_mistake() => rejection,
-            _ => error,
-        })
-    }
-
-    fn in_sqlite(&mut self, sql: String, request: Request) -> Result<()> {
-        self.sql = request.schema.stored.convert(&Statement::new(sql, []))?.into_owned().sql;
-        let description = request.schema.describe(&self.sql)?;
+        let statement = Statement::new(sql::plain(source, tokens), []);
+        self.sql = schema.stored.convert(&statement)?.into_owned().sql;
+        let description = schema.describe(&self.sql)?;
         self.infer_types(&description, request);
         self.writes = description.written;
         Ok(())
     }
 
+    fn translate(&mut self, request: Request) -> Result<(), Stop> {
+        let Request { source, tokens, declared, schema, reading } = request;
+        let explains = starts_with(tokens, &EXPLAIN) && tokens.len() > EXPLAIN.len();
+        let statement = if explains { &tokens[EXPLAIN.len()..] } else { tokens };
+        sql::check_verb(&statement[0]).map_err(Stop::NotPostgres)?;
+        sql::check_words(statement).map_err(Stop::NotPostgres)?;
+        let translation = translate(source, statement, declared, schema, reading)?;
+        (self.is_translated, self.takes_time) = (true, translation.takes_time);
+        self.bound = translation.parameters.len();
+        self.parameters = translation.parameters;
+        let unused = declared.iter().skip(self.bound);
+        self.parameters.extend(unused.map(|&oid| Parameter::in_postgres(oid)));
+        if explains {
+            self.sql = format!("{} {}", EXPLAIN.join(" "), translation.sql);
+            let columns = schema.describe(&self.sql).map_err(Stop::Refused)?.columns;
+            self.fields = columns.into_iter().map(|(name, _)| Field { name, kind: None }).collect();
+        } else {
+            (self.sql, self.writes) = (translation.sql, translation.writes);
+            self.fields = translation.fields.into();
+        }
+        Ok(())
+    }
+
     fn infer_types(&mut self, description: &Description, request: Request) {
-        let Request { tokens, declared, schema, reading, .. } = request;
+        let Request { tokens, declared, schema, .. } = request;
         let mut typer = Typer::new(tokens, description, &schema.catalog, declared);
         typer.reads_catalog = self.command == Command::Catalog;
         self.set_parameters(declared, typer.parameters());
-        let mut fields = typer.fields();
-        // A column of times or UUIDs has its type whichever dialect the statement turns out to be.
-        for (field, (_, declared)) in fields.iter_mut().zip(&description.columns) {
-            if field.kind.is_none() && reading.dialect == Dialect::Postgres {
-                field.kind = declared.as_deref().and_then(column_type);
-            }
-        }
-        self.fields = fields.into();
+        self.fields = typer.fields().into();
     }
 
     fn set_parameters(&mut self, declared: &[u32], inferred: &[Option<Type>]) {

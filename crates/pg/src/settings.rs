@@ -144,15 +144,20 @@ pub(crate) struct Settings {
 }
 
 impl Settings {
-    /// The node's defaults, then the start-up message's parameters and its `-c name=value` options.
+    /// The node's defaults, then the start-up message's `-c name=value` options, then its parameters.
     pub fn at_startup(node: &Config, parameters: &BTreeMap<String, String>) -> Result<Self> {
-        let user = parameters.get("user").cloned().unwrap_or_default();
-        let database = parameters.get("database").unwrap_or(&user).clone();
+        let given = |name| parameters.get(name).filter(|it| !it.is_empty()).cloned();
+        let Some(user) = given("user") else {
+            fail!(NOT_AUTHORIZED, "no user name is specified in the start-up message");
+        };
+        let database = given("database").unwrap_or_else(|| user.clone());
         let mut settings = Self { node_is_strict: node.strict, user, database, ..Self::default() };
+        settings.set_options(&given("options").unwrap_or_default())?;
         for (name, value) in parameters {
             match name.as_str() {
-                "user" | "database" => {}
-                "options" => settings.set_options(value)?,
+                "user" | "database" | "options" => {}
+                "replication" if parse_bool(value) == Some(false) => {}
+                "replication" => return Err(Error::unsupported("a replication connection")),
                 _ if name.starts_with("_pq_.") => {}
                 _ => settings.set(name, value)?,
             }
@@ -161,13 +166,21 @@ impl Settings {
     }
 
     fn set_options(&mut self, options: &str) -> Result<()> {
-        let options = options.replace("\\ ", "\0");
-        for option in options.split_whitespace().filter(|&option| option != "-c") {
+        let (mut words, mut chars) = (vec![String::new()], options.chars());
+        while let Some(next) = chars.next() {
+            let word = words.last_mut().expect("there is always one");
+            match next {
+                '\\' => word.extend(chars.next()),
+                _ if next.is_ascii_whitespace() => words.push(String::new()),
+                _ => word.push(next),
+            }
+        }
+        for option in words.iter().filter(|&option| !option.is_empty() && option != "-c") {
             let setting = option.strip_prefix("-c").or_else(|| option.strip_prefix("--"));
             let Some((name, value)) = setting.unwrap_or(option).split_once('=') else {
                 fail!(BAD_SETTING, "the option {option} should look like -c name=value");
             };
-            self.set(&name.replace('-', "_"), &value.replace('\0', " "))?;
+            self.set(&name.replace('-', "_"), value)?;
         }
         Ok(())
     }

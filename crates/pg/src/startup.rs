@@ -17,8 +17,8 @@ use pgwire::api::{
     ClientInfo, PgWireConnectionState, PidSecretKeyGenerator, RandomPidSecretKeyGenerator,
 };
 use pgwire::error::{ErrorInfo, PgWireError, PgWireResult};
-use pgwire::messages::startup::SecretKey;
-use pgwire::messages::{PgWireBackendMessage, PgWireFrontendMessage as Request};
+use pgwire::messages::startup::{NegotiateProtocolVersion, SecretKey, Startup};
+use pgwire::messages::{PgWireBackendMessage, PgWireFrontendMessage as Request, ProtocolVersion};
 use pgwire::tokio::TlsAcceptor;
 use pgwire::tokio::server::negotiate_tls;
 use pgwire::tokio::tokio_rustls::rustls::ServerConfig;
@@ -109,7 +109,7 @@ impl Door {
         refusal: Option<ApiError>,
     ) -> Option<Admitted> {
         let mut client = negotiate_tls::<()>(socket, self.tls.clone()).await.ok()??;
-        let startup = match client.next().await?.ok()? {
+        let mut startup = match client.next().await?.ok()? {
             Request::Startup(startup) => startup,
             Request::CancelRequest(request) => {
                 let sessions = self.sessions.lock();
@@ -126,6 +126,9 @@ impl Door {
                 return Err(Error::fatal(state::TOO_MANY_CONNECTIONS, full).into());
             }
             self.check_room(node, client.is_secure())?;
+            if let Some(answer) = step_down(&mut startup) {
+                client.send(PgWireBackendMessage::NegotiateProtocolVersion(answer)).await?;
+            }
             let settings = Settings::at_startup(node.config(), &startup.parameters)?;
             node.wait_for(&settings.after, settings.timeout).await.map_err(Error::from)?;
             let reported = Arc::new(Reported(settings.reported()));
@@ -182,6 +185,17 @@ impl Door {
         // So that a client with several hosts goes on to the next.
         Ok(node.admit_reader()?)
     }
+}
+
+/// Answers a client that asks for version 3.1, which was never defined, with 3.0. `pgwire` would name
+/// 3.2, and no answer may be later than the request.
+fn step_down(startup: &mut Startup) -> Option<NegotiateProtocolVersion> {
+    ((startup.protocol_number_major, startup.protocol_number_minor) == (3, 1)).then(|| {
+        startup.protocol_number_minor = 0;
+        let unknown = startup.parameters.extract_if(.., |name, _| name.starts_with("_pq_."));
+        let unknown = unknown.map(|(name, _)| name).collect();
+        NegotiateProtocolVersion::new(ProtocolVersion::PROTOCOL3_0.into(), unknown)
+    })
 }
 
 impl From<Error> for PgWireError {

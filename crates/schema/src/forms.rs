@@ -12,6 +12,11 @@ use crate::lexer::{Kind, Token, outermost, render, render_with, tokenize};
 use crate::syntax::{TableSyntax, Tokens, canonical, has_words};
 use crate::{Column, Error, Table, quote};
 
+/// A default that gives a UUID of version 4.
+pub const RANDOM_UUID: &str = "(lower(hex(randomblob(4)) || '-' || hex(randomblob(2)) || '-4' || \
+    substr(hex(randomblob(2)), 2) || '-a' || substr(hex(randomblob(2)), 2) || '-' || \
+    hex(randomblob(6))))";
+
 /// Each type, the name of its constraint, the constraint with `#` for the column, and a default.
 const FORMS: [(Type, &str, &str, &str); 5] = [
     (Type::Bool, "valid_boolean", "# IN (0, 1)", "TRUE or FALSE"),
@@ -20,9 +25,7 @@ const FORMS: [(Type, &str, &str, &str); 5] = [
         "valid_uuid",
         "typeof(#) <> 'blob' AND length(CAST(# AS BLOB)) = 36 AND length(replace(#, '-', '')) = 32 \
          AND # GLOB '????????-????-????-????-????????????' AND # NOT GLOB '*[^0-9a-f-]*'",
-        "(lower(hex(randomblob(4)) || '-' || hex(randomblob(2)) || '-4' || \
-         substr(hex(randomblob(2)), 2) || '-a' || substr(hex(randomblob(2)), 2) || '-' || \
-         hex(randomblob(6))))",
+        RANDOM_UUID,
     ),
     (
         Type::Date,
@@ -93,9 +96,14 @@ pub(crate) fn declared_type(definition: Tokens) -> String {
     render(&rest[..rest.iter().take_while(|it| !it.is_any(CONSTRAINTS)).count()])
 }
 
+/// A column's definition without what planning and the PostgreSQL port add at its end.
+pub(crate) fn as_written<'t>(definition: Tokens<'t>) -> Tokens<'t> {
+    crate::postgres::without_mark(without_form(definition))
+}
+
 /// A column's definition without the constraint that planning adds at its end. A user's own may have
 /// the same name, so the whole text must match. Renames and formatters change its quotes and case.
-pub(crate) fn as_written<'t>(definition: Tokens<'t>) -> Tokens<'t> {
+fn without_form<'t>(definition: Tokens<'t>) -> Tokens<'t> {
     let last = outermost(definition).filter(|(_, token)| token.is("CONSTRAINT")).last();
     let is_added = |&(at, _): &(usize, _)| {
         form_of(&declared_type(definition)).and_then(entry).is_some_and(|(_, name, check, _)| {
@@ -109,7 +117,7 @@ pub(crate) fn as_written<'t>(definition: Tokens<'t>) -> Tokens<'t> {
 
 /// The type that a column's definition holds it to, if any.
 pub(crate) fn held_form(definition: Tokens) -> Option<Type> {
-    let is_held = as_written(definition).len() < definition.len();
+    let is_held = without_form(definition).len() < definition.len();
     is_held.then(|| form_of(&declared_type(definition)))?
 }
 
@@ -126,7 +134,7 @@ pub(crate) fn regular_literal(literal: &Token, kind: Type) -> Option<String> {
 pub(crate) fn constrain(statement: Tokens, columns: &[Tokens]) -> Result<String, Error> {
     let mut edits = std::collections::HashMap::new();
     for &whole in columns.iter().filter(|it| !it.is_empty()) {
-        let definition = as_written(whole);
+        let definition = without_form(whole);
         let ([name, ..], declared) = (definition, declared_type(definition)) else { continue };
         check_exact(name, &declared)?;
         let Some(&(kind, constraint, check, default)) = form_of(&declared).and_then(entry) else {

@@ -133,6 +133,7 @@ pub fn normalise(value: &Value, kind: Type) -> Result<Value> {
     let normal = match value {
         Value::Null => Ok(Value::Null),
         Value::Text(text) => parse(text, kind, &Zone::default()),
+        Value::Real(number) if kind == Type::Float4 => from_float(*number, Type::Float8, kind),
         Value::Integer(_) | Value::Real(_) => parse(&value.to_string(), kind, &Zone::default()),
         Value::Blob(bytes) if kind == Type::Uuid => {
             parse(&hexadecimal(bytes), kind, &Zone::default())

@@ -10,7 +10,7 @@ use rusqlite::types::{Value as SqlValue, ValueRef};
 use crate::cast::{mismatch, real};
 use crate::error::{BAD_ARGUMENT, MANY_ROWS, OUT_OF_RANGE, UNSUPPORTED};
 use crate::json::{self, Jsonb};
-use crate::{Error, Interval, Result, Type, Zone, cast, normalise, numeric, parse};
+use crate::{Error, Interval, Opaque, Result, Type, Zone, cast, normalise, numeric, parse};
 use crate::{once, spellings, text, time};
 
 type Function = fn(&Arguments) -> Result<Value>;
@@ -121,14 +121,6 @@ const FUNCTIONS: &[(&str, i32, Function)] = &[
     ("pg_json_length", 1, |it| Ok((json::array_length(it.text(0)?)? as i64).into())),
     ("pg_json_equal", 2, |it| Ok((it.jsonb(0)? == it.jsonb(1)?).into())),
     ("pg_json_has", 2, |it| Ok(it.jsonb(0)?.has(it.text(1)?).into())),
-    ("pg_json_list", 1, |it| {
-        match it.0[0].as_str().is_some_and(|text| text.trim_start().starts_with('{')) {
-            true => Err(Error::unsupported(
-                "json_each of an object, unless it is SQLite's json_each(x, '$'),",
-            )),
-            false => Ok(it.0[0].clone()),
-        }
-    }),
     ("pg_json_storable", 1, |it| storable_json(it.text(0)?)),
     ("pg_json_given", 2, |it| match &it.0[0] {
         Value::Blob(bytes) if !is_document(bytes) => Err(Error::new(BAD_ARGUMENT, NO_DOCUMENT)),
@@ -154,6 +146,12 @@ const FUNCTIONS: &[(&str, i32, Function)] = &[
             true => numeric::print(&number.with_scale(number.fractional_digit_count().max(0))),
             false => Err(Error::unsupported("storing a numeric of over 15 digits")),
         }
+    }),
+    ("pg_opaque", 3, |it| {
+        let kind = Opaque::called(it.text(1)?).ok_or_else(|| Error::unsupported("that type"))?;
+        Ok(kind
+            .stored(&it.0[0].to_string(), Some(it.integer(2)?).filter(|&size| size >= 0))?
+            .into())
     }),
     ("pg_text_storable", 1, |it| storable_text(&it.0[0])),
 ];
@@ -194,6 +192,7 @@ pub fn install<Room: 'static>(
         answer.map(Some).ok_or_else(|| rusqlite::Error::UserFunctionError(refusal.into()))
     })?;
     conn.create_aggregate_function("pg_sum", 1, flags, Fold("pg_sum", admit, add))?;
+    conn.create_aggregate_function("pg_real_sum", 1, flags, Fold("pg_sum", admit, add_reals))?;
     conn.create_aggregate_function("pg_only", 1, flags, Fold("pg_only", admit, only))?;
     once::install(conn)?;
     crate::clock::install(conn)?;
@@ -321,6 +320,15 @@ fn math(name: &str, value: &Value) -> Result<Value> {
         "round" => number.round_ties_even(),
         "sign" if number == 0.0 => 0.0,
         "sign" => number.signum(),
+        "exp" => return numeric::float(number.exp(), Type::Float8, number.is_finite()),
+        "ln" | "log" | "log10" if number <= 0.0 => {
+            return Err(Error::new(
+                BAD_ARGUMENT,
+                "cannot take logarithm of zero or a negative number",
+            ));
+        }
+        "ln" => number.ln(),
+        "log" | "log10" => number.log10(),
         _ if number < 0.0 => {
             return Err(Error::new(BAD_ARGUMENT, "cannot take square root of a negative number"));
         }
@@ -493,6 +501,10 @@ fn add(sum: Option<Value>, next: Value) -> Result<Option<Value>> {
         (Some(sum), next) => numeric::on_numerics("+", &exact(&sum)?, &exact(&next)?)?,
     };
     Ok(Some(sum))
+}
+
+fn add_reals(sum: Option<Value>, next: Value) -> Result<Option<Value>> {
+    add(sum, next)?.map(|sum| normalise(&sum, Type::Float4)).transpose()
 }
 
 /// The value of a subquery that must give one row at most.

@@ -5,6 +5,7 @@
 //! The functions serve clients' statements only. No schema can name them, so none of them runs while
 //! a peer's write is applied.
 
+mod array;
 mod cast;
 pub mod clock;
 mod error;
@@ -13,11 +14,13 @@ mod interval;
 mod json;
 mod numeric;
 mod once;
+mod opaque;
 mod spellings;
 mod text;
 mod time;
 mod types;
 
+pub use array::{Array, MAX_DIMENSIONS};
 pub use cast::{cast, is_regular, normalise, parse, parse_bool, print_float};
 pub use error::{Error, Result};
 pub use functions::{
@@ -25,6 +28,7 @@ pub use functions::{
 };
 pub use interval::Interval;
 pub use numeric::{numeric_from_binary, numeric_to_binary};
+pub use opaque::Opaque;
 pub use text::{like_to_glob, without_padding};
 pub use time::{Zone, time_from_binary, time_to_binary, timestamp_of};
 pub use types::Type;

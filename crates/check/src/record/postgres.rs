@@ -60,7 +60,10 @@ impl Session {
             *latest = connection.parameter("meshrow.token").map(String::from);
             poll
         }));
-        Ok(Session { client, token, driver: driver.abort_handle() })
+        let session = Session { client, token, driver: driver.abort_handle() };
+        // Reads are in this dialect. A write or a schema change sets its own.
+        session.client.batch_execute("SET meshrow.dialect = sqlite").await?;
+        Ok(session)
     }
 
     fn token(&self) -> Option<String> {
@@ -104,7 +107,10 @@ impl Postgres {
         self.committing = false;
         let block = async {
             let session = self.session(url).await?;
-            session.client.batch_execute("SET statement_timeout = 3000").await?;
+            session
+                .client
+                .batch_execute("RESET meshrow.dialect; SET statement_timeout = 3000")
+                .await?;
             session.client.batch_execute("BEGIN").await?;
             for sql in statements {
                 session.client.batch_execute(sql).await?;
@@ -172,9 +178,10 @@ impl Postgres {
             Mode::Strict => ("on", "off", 3000),
             Mode::OtherRegion => ("off", "on", 3000),
         };
+        let dialect = if plan.is_translated() { "postgres" } else { "sqlite" };
         let settings = format!(
             "SET meshrow.strict = {strict}; SET meshrow.other_region = {other_region}; \
-             SET statement_timeout = {millis}"
+             SET statement_timeout = {millis}; SET meshrow.dialect = {dialect}"
         );
         session.client.batch_execute(&settings).await?;
         let earlier = session.token();

@@ -58,6 +58,13 @@ pub struct Plan {
     pub after: Option<Token>,
 }
 
+impl Plan {
+    /// Whether the PostgreSQL wire gets it in PostgreSQL's dialect, which has no `REPLACE`.
+    pub fn is_translated(&self) -> bool {
+        !self.id.is_multiple_of(4) && !matches!(self.edit, Edit::Replace)
+    }
+}
+
 /// The answer to [`Workload::probe`].
 #[derive(Debug, Default, PartialEq, Deserialize)]
 pub struct Probe {
@@ -80,6 +87,20 @@ impl Probe {
     pub fn schema(&self) -> Schema {
         let (changes, rows) = (self.changes.clone(), self.migrated.clone());
         Schema { changes, hash: hash(&self.definitions), rows }
+    }
+}
+
+/// A statement of a transaction in PostgreSQL's words.
+fn in_postgres(sql: &str) -> String {
+    match sql.strip_prefix("INSERT OR IGNORE ") {
+        Some(rest) => format!("INSERT {rest} ON CONFLICT DO NOTHING"),
+        None => sql
+            .replace("ifnull(", "coalesce(")
+            .replace("ON CONFLICT DO", "ON CONFLICT (k) DO")
+            .replace(
+                "randomblob(64)",
+                "left(concat(gen_random_uuid(), gen_random_uuid()), 64)::bytea",
+            ),
     }
 }
 
@@ -159,6 +180,7 @@ impl Workload {
                     false => sql.replacen('?', &value, 1),
                 };
             }
+            let sql = if plan.is_translated() { in_postgres(&sql) } else { sql };
             if sql.starts_with("SELECT") { sql + " FOR UPDATE" } else { sql }
         };
         self.transaction(plan).as_array().into_iter().flatten().map(inline).collect()
@@ -296,6 +318,6 @@ impl Workload {
     }
 
     pub fn signature(&self, id: Id) -> String {
-        format!("ALTER TABLE {}changes ADD COLUMN c{id}", self.prefix)
+        format!("ALTER TABLE {}changes ADD COLUMN c{id} TEXT", self.prefix)
     }
 }

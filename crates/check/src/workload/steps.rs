@@ -30,11 +30,16 @@ impl Workload {
     fn with_savepoints(&self, plan: &Plan, statements: Vec<String>) -> Vec<Step> {
         let (p, Plan { stream, id, key, .. }) = (&self.prefix, plan);
         let stray = format!("INSERT INTO {p}opened VALUES ({stream}, {NOBODY})");
+        let into = format!("INTO {p}contest (k, a, b) VALUES ({key}, {NOBODY}, 0)");
+        let replace = match plan.is_translated() {
+            true => format!("INSERT {into} ON CONFLICT (k) DO UPDATE SET a = {NOBODY}, b = 0"),
+            false => format!("REPLACE {into}"),
+        };
         let detour = [
             Step::Sql("SAVEPOINT a".into()),
             Step::Sql(format!("DELETE FROM {p}opened WHERE stream = {stream} AND id = {id}")),
             Step::Sql(format!("SAVEPOINT b; {stray}; RELEASE b")),
-            Step::Sql(format!("REPLACE INTO {p}contest (k, a, b) VALUES ({key}, {NOBODY}, 0)")),
+            Step::Sql(replace),
             Step::Collide(stray),
             Step::Sql("ROLLBACK TO a".into()),
         ];

@@ -52,6 +52,7 @@ fn edits_on(node: &Http) -> u64 {
 async fn edit_in_blocks(url: &str, client: u64, edits: &AtomicU64, stop: &AtomicBool) {
     let (session, connection) = tokio_postgres::connect(url, tokio_postgres::NoTls).await.unwrap();
     tokio::spawn(connection);
+    session.batch_execute("SET meshrow.dialect = sqlite").await.unwrap();
     while !stop.load(Relaxed) {
         for sql in ["BEGIN", &bulk_edit(client), "COMMIT"] {
             session.batch_execute(sql).await.unwrap();

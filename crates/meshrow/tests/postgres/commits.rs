@@ -10,7 +10,7 @@ use crate::{Cluster, state, text};
 const TABLES: &str = "
     CREATE TABLE jobs (id INTEGER PRIMARY KEY, owner TEXT);
     CREATE TABLE teams (id INTEGER PRIMARY KEY, touched INTEGER);
-    CREATE TABLE seats (id INTEGER PRIMARY KEY, team INTEGER);
+    CREATE TABLE seats (id BIGINT PRIMARY KEY, team INTEGER);
     INSERT INTO jobs VALUES (2, NULL), (3, NULL);
     INSERT INTO teams VALUES (1, 0), (2, 0)";
 
@@ -105,7 +105,7 @@ async fn a_row_that_an_upsert_has_locked_is_contended_if_another_deletes_it() {
         ("DELETE FROM teams WHERE id = 1", "UPDATE teams SET id = 5 WHERE id = 1");
     for (lock, rival, last) in [
         (upsert, delete, "SELECT 1"),
-        ("REPLACE INTO teams VALUES (1, 1)", rekey, "SELECT 1"),
+        ("SET LOCAL meshrow.dialect = sqlite; REPLACE INTO teams VALUES (1, 1)", rekey, "SELECT 1"),
         (upsert, delete, delete),
     ] {
         run(&client, &["BEGIN", lock, "SELECT count(*) FROM seats"]).await;

@@ -6,7 +6,7 @@ use tokio_postgres::binary_copy::{BinaryCopyInWriter, BinaryCopyOutStream};
 use tokio_postgres::types::Type;
 use tokio_postgres::{Client, Error};
 
-use crate::{Cluster, catch_up, state, text};
+use crate::{Cluster, catch_up, in_sqlite, state, text};
 
 const ALL: &str = "SELECT id, quote(n), quote(r), quote(b), quote(ok), quote(at) FROM things";
 
@@ -30,8 +30,8 @@ async fn awkward_values_come_back_the_same_through_every_format() {
     let rows = r#"INSERT INTO things (id, n, r, b, ok, at) VALUES
         ('', NULL, 0.1, x'', 1, ''), ('\N', -9223372036854775807, 1e300, x'005c0a', 0, NULL),
         ('a,"b";' || char(9, 10, 13) || 'é\', 0, -9e999, NULL, NULL, '\.'), (' x ', 1, 2, NULL, 1, 'NULL')"#;
-    client.batch_execute(rows).await.unwrap();
-    let expected = text(&client, ALL).await;
+    client.batch_execute(&in_sqlite(rows)).await.unwrap();
+    let expected = text(&client, &in_sqlite(ALL)).await;
     for options in [
         "",
         "(FORMAT csv)",
@@ -42,7 +42,11 @@ async fn awkward_values_come_back_the_same_through_every_format() {
         let data = copy_out(&client, &format!("COPY public.things TO STDOUT {options}")).await;
         client.batch_execute("DELETE FROM things").await.unwrap();
         let count = copy_in(&client, &format!("COPY things FROM STDIN {options}"), &data).await;
-        assert_eq!((count.unwrap(), &text(&client, ALL).await), (4, &expected), "{options}");
+        assert_eq!(
+            (count.unwrap(), &text(&client, &in_sqlite(ALL)).await),
+            (4, &expected),
+            "{options}"
+        );
     }
     let query = "COPY (SELECT id, NULL AS z, 'a\"b' AS s FROM accounts) TO STDOUT";
     let csv = copy_out(&client, &format!("{query} CSV HEADER FORCE QUOTE id, z")).await;

@@ -173,7 +173,6 @@ const BY_WORDS: &[&str] = &[
     "x text DEFAULT current_user",
     "x serial",
     "x double precision DEFAULT (random())",
-    r"x bytea DEFAULT '\x00'",
     "x text GENERATED ALWAYS AS (upper(name)) STORED",
     "x int GENERATED ALWAYS AS (k * 1.5) STORED",
 ];
@@ -184,11 +183,8 @@ const BY_VALUES: &[&str] = &[
     "x int GENERATED ALWAYS AS (6 / k) STORED",
     "x int CHECK (x >= 0 AND 60 % x < 1)",
     "x float8 CHECK (9 / (x - 1) > 2)",
-    "x text DEFAULT 1.10",
     "x char(3) DEFAULT 'a'",
-    "x varchar(3) DEFAULT 'abcdef'",
     "x json DEFAULT '1.0'",
-    "x float8 DEFAULT 'Infinity'",
     "x bit(3) DEFAULT '001'",
     "x time DEFAULT CURRENT_TIMESTAMP",
 ];
@@ -204,7 +200,7 @@ const ORDINARY: &[&str] = &[
        "d" character(2) DEFAULT 'en' NOT NULL, "e" text[] DEFAULT '{}' NOT NULL, "f" varchar(9) DEFAULT NULL"#,
     r#""a" TIMESTAMP(3) NOT NULL DEFAULT CURRENT_TIMESTAMP, "b" DOUBLE PRECISION NOT NULL DEFAULT 0,
        "c" time(0) NOT NULL DEFAULT '09:00:00', "d" inet DEFAULT '10.0.0.1', "e" text DEFAULT 1.5, "f" text DEFAULT 7,
-       key bit(8)"#,
+       key bytea"#,
     "a float8 CHECK (a * 0.1 < 5), b float8 GENERATED ALWAYS AS (k / 100.0) STORED, c int CHECK (c * 0.5 <= 9),
      d int DEFAULT (60 * 60) CHECK (d % 60 = 0 AND d / (2 * 30) < 99), e int GENERATED ALWAYS AS (6 / nullif(k, 0)) STORED",
     "a int CHECK (a > 0), b int GENERATED ALWAYS AS (k / a) STORED,
@@ -231,10 +227,6 @@ fn not_null_does_not_hide_a_column_that_sqlite_would_read_otherwise() {
     for sql in BY_WORDS.iter().flat_map(beside).chain([added]) {
         check_refused(&mut client, &sql);
     }
-    // PostgreSQL has neither this operator nor a column without a type.
-    for column in ["a int CHECK (abs(a) NOT NULL)", "a NOT NULL"] {
-        check_accepted(&mut client, &format!("{column}, x serial"));
-    }
 }
 
 /// The starts of views in which `#` is only a name.
@@ -258,9 +250,7 @@ fn a_name_that_is_a_word_of_sqlites_does_not_hide_what_it_would_read_otherwise()
     let cluster = Cluster::empty(1, &[]);
     let mut client = cluster.raw("n0");
     named_views("name LIKE 'a%'").for_each(|sql| check_refused(&mut client, &sql));
-    // PostgreSQL has no such type, so these can have only SQLite's meaning.
-    let casts = ["CAST(name AS blob) LIKE 'a%'", "name::blob LIKE 'a%'"];
-    for sql in casts.into_iter().chain(["k > 0"]).flat_map(named_views) {
+    for sql in named_views("k > 0") {
         client.simple(&format!("{sql}; ROLLBACK")).unwrap_or_else(|it| panic!("{sql}: {it:?}"));
     }
 }

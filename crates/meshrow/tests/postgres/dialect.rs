@@ -6,7 +6,7 @@ use meshrow_client::api::{Statement, Value};
 use tokio_postgres::Client;
 use tokio_postgres::types::Type;
 
-use crate::{Cluster, connect, state, text};
+use crate::{Cluster, connect, in_sqlite, state, text};
 
 const SCHEMA: &str = r#"
     CREATE TABLE c (h TEXT PRIMARY KEY, t TIMESTAMPTZ, b BOOLEAN DEFAULT 'false', meta JSONB, d DATE);
@@ -82,21 +82,17 @@ async fn what_is_outside_the_list_is_refused_by_name_and_bad_values_are_errors()
     let (_cluster, client) = start().await;
     for (sql, expected, words) in [
         ("SELECT meta - 'a' FROM c", "0A000", "- on jsonb"),
-        ("SELECT meta ->> '$.port' FROM c", "0A000", "json_extract"),
+        ("SELECT meta ->> '$.port' FROM c", "0A000", "one key"),
         ("SELECT md5(h) FROM c", "0A000", "md5(text)"),
         ("SELECT DISTINCT ON (b) h FROM c", "0A000", "DISTINCT ON"),
         ("SELECT 'Jan 5 2027'::date", "0A000", "Jan 5 2027"),
-        ("DELETE FROM c WHERE b = 1 AND t > CURRENT_DATE - 1", "0A000", "arithmetic on a time"),
-        (
-            "DELETE FROM c WHERE ifnull(b, 0) AND t > CAST('2028-01-01' AS date)",
-            "0A000",
-            "CAST to date",
-        ),
+        ("DELETE FROM c WHERE b = 1 AND t > CURRENT_DATE - 1", "42883", "boolean = integer"),
+        ("DELETE FROM c WHERE ifnull(b, 0) AND t > CAST('2028-01-01' AS date)", "42883", "ifnull"),
         ("SET TIME ZONE 'CET'", "0A000", "CET"),
         ("CREATE TABLE p (id INT PRIMARY KEY, price NUMERIC(10, 2))", "0A000", "cents"),
         ("ALTER TABLE c ADD price decimal", "0A000", "cents"),
-        ("ALTER TABLE c ADD e DATE DEFAULT 5", "0A000", "CURRENT_DATE"),
-        ("CREATE SEQUENCE s", "0A000", "SQLite's DDL"),
+        ("ALTER TABLE c ADD e DATE DEFAULT 5", "42804", "date"),
+        ("CREATE SEQUENCE s", "0A000", "DDL"),
         ("SELECT x'41'", "0A000", "bit string"),
         ("UPDATE c SET meta = '1.50'", "0A000", "bare number"),
         ("SELECT 'abc'::int", "22P02", "abc"),
@@ -120,14 +116,15 @@ async fn what_is_outside_the_list_is_refused_by_name_and_bad_values_are_errors()
 }
 
 #[tokio::test]
-async fn what_postgresql_would_reject_is_read_as_sqlite_and_a_setting_reads_everything_so() {
+async fn what_postgresql_would_reject_is_read_as_sqlite_only_under_the_setting_that_the_error_names()
+ {
     let (cluster, client) = start().await;
     for (sql, expected) in [
         (
             "SELECT ifnull(t, 'never'), hex('a') FROM c ORDER BY t",
-            "2027-01-05 00:00:00|61,never|61",
+            "never|61,2027-01-05 00:00:00|61",
         ),
-        ("SELECT h, t FROM c WHERE b = 1", "x|2027-01-05 00:00:00+00"),
+        ("SELECT h, t FROM c WHERE b = 1", "x|2027-01-05 00:00:00"),
         ("SELECT h FROM c WHERE h GLOB 'x*' AND t == '2027-01-05T00:00:00Z' LIMIT 0, 1", "x"),
         (
             "SELECT json_extract(meta, '$.port'), date('2027-01-05', '+1 day') FROM c WHERE b",
@@ -144,7 +141,10 @@ async fn what_postgresql_would_reject_is_read_as_sqlite_and_a_setting_reads_ever
             UUID,
         ),
     ] {
-        assert_eq!(text(&client, sql).await, expected, "{sql}");
+        let error = client.batch_execute(sql).await.expect_err(sql);
+        let message = error.as_db_error().unwrap().message();
+        assert!(message.ends_with("SET meshrow.dialect = sqlite"), "{sql}: {message}");
+        assert_eq!(text(&client, &in_sqlite(sql)).await, expected, "{sql}");
     }
     let url = format!("{}?options=-c%20meshrow.dialect%3Dsqlite", cluster.url("n0"));
     let plain = connect(&url).await.unwrap();
@@ -222,9 +222,9 @@ async fn a_schema_file_matches_the_table_that_it_made() {
         assert!(meshrow(&["schema", "apply", "schema.sql"]).contains("already matches"));
     }
     client.batch_execute("SET meshrow.dialect = sqlite").await.unwrap();
-    client.batch_execute(&format!("INSERT INTO u VALUES ('{UUID}', 'many')")).await.unwrap();
+    client.batch_execute(&format!("INSERT INTO u VALUES ('{UUID}', 1.5)")).await.unwrap();
     let listed = meshrow(&["schema", "irregular", "--format", "csv"]);
-    assert_eq!(listed.lines().skip(1).collect::<Vec<_>>(), [format!("u,n,'{UUID}',many")]);
+    assert_eq!(listed.lines().skip(1).collect::<Vec<_>>(), [format!("u,n,'{UUID}',1.5")]);
 }
 
 /// A generated column has no constraint, like the columns of version 0.1.0.
@@ -237,7 +237,7 @@ async fn a_column_with_values_in_any_form_is_compared_by_what_they_mean() {
          INSERT INTO old VALUES (x'01', '2027-01-05T01:00:00+09:00', upper('{UUID}')),
             (2, '2027-01-04 20:00:00', NULL), (3, '2027-01-04T19:00:00.0-05', NULL)"
     );
-    client.batch_execute(&ddl).await.unwrap();
+    client.batch_execute(&in_sqlite(&ddl)).await.unwrap();
     for (condition, expected) in [
         ("t < '2027-01-04 18:00Z'", r"\x01"),
         ("t >= '2027-01-04 18:00Z'", "2,3"),

@@ -5,7 +5,7 @@ use futures_util::SinkExt;
 
 use crate::dialect::{http, rows};
 use crate::differential::wire::{Client, Postgres};
-use crate::{Cluster, state, text};
+use crate::{Cluster, in_sqlite, state, text};
 
 const SCHEMA: &str = "
     CREATE TABLE t (id bigint PRIMARY KEY, c char(3), v varchar(9), f float8, word text);
@@ -109,31 +109,29 @@ const ZONES: Cases = &[
     ),
 ];
 
-/// With `coalesce` for `ifnull`, these are PostgreSQL's.
 const NULLS: Cases = &[
-    ("SELECT ifnull(id, 0) FROM t ORDER BY word", "1,2"),
-    ("SELECT ifnull(id, 0) FROM t ORDER BY word DESC, id LIMIT 1", "2"),
-    ("SELECT ifnull(id, 0) FROM t ORDER BY word NULLS FIRST", "2,1"),
-    ("SELECT ifnull(id, 0) FROM t ORDER BY f, t.word::text FOR UPDATE", "1,2"),
-    ("SELECT word AS id, ifnull(id, 0) FROM t ORDER BY id", "abc |1,2"),
-    ("SELECT ifnull(t.id, 0) FROM t LEFT JOIN p ON t.id = 1 ORDER BY p.a", "1,2"),
-    ("SELECT (SELECT ifnull(id, 0) FROM t ORDER BY (word) ASC LIMIT 1)", "1"),
+    ("SELECT coalesce(id, 0) FROM t ORDER BY word", "1,2"),
+    ("SELECT coalesce(id, 0) FROM t ORDER BY word DESC, id LIMIT 1", "2"),
+    ("SELECT coalesce(id, 0) FROM t ORDER BY word NULLS FIRST", "2,1"),
+    ("SELECT coalesce(id, 0) FROM t ORDER BY f, t.word::text FOR UPDATE", "1,2"),
+    ("SELECT word AS id, coalesce(id, 0) FROM t ORDER BY id", "abc |1,2"),
+    ("SELECT coalesce(t.id, 0) FROM t LEFT JOIN p ON t.id = 1 ORDER BY p.a", "1,2"),
+    ("SELECT (SELECT coalesce(id, 0) FROM t ORDER BY (word) ASC LIMIT 1)", "1"),
     (
-        "SELECT ifnull(id, 0), count(*) OVER (ORDER BY word ROWS 1 PRECEDING) FROM t ORDER BY 1",
+        "SELECT coalesce(id, 0), count(*) OVER (ORDER BY word ROWS 1 PRECEDING) FROM t ORDER BY 1",
         "1|1,2|2",
     ),
-    ("SELECT string_agg(ifnull(word, '-'), '' ORDER BY word) FROM t", "abc -"),
-    ("SELECT word AS rows FROM t UNION SELECT ifnull(a, '') FROM p ORDER BY rows", "abc ,x,"),
+    ("SELECT string_agg(coalesce(word, '-'), '' ORDER BY word) FROM t", "abc -"),
+    ("SELECT word AS rows FROM t UNION SELECT coalesce(a, '') FROM p ORDER BY rows", "abc ,x,"),
     (
-        "INSERT INTO p (a, n) SELECT 'y', ifnull(id, 0) FROM t ORDER BY word ON CONFLICT DO NOTHING RETURNING n",
+        "INSERT INTO p (a, n) SELECT 'y', coalesce(id, 0) FROM t ORDER BY word ON CONFLICT DO NOTHING RETURNING n",
         "1",
     ),
 ];
 
-fn check_nulls(client: &mut Client, function: &str) {
+fn check_nulls(client: &mut Client) {
     for (sql, expected) in NULLS {
-        let sql =
-            format!("BEGIN; INSERT INTO t (id) VALUES (2); {sql}").replace("ifnull", function);
+        let sql = format!("BEGIN; INSERT INTO t (id) VALUES (2); {sql}");
         assert_eq!(answer(client, &sql), *expected, "{sql}");
         client.simple("ROLLBACK").unwrap();
     }
@@ -215,6 +213,7 @@ fn check_defaults(client: &mut Client) {
 
 const SETTINGS: Cases = &[
     ("SELECT id FROM t LIMIT -1", "2201W"),
+    ("SELECT id FROM t LIMIT -1 OFFSET 0", "2201W"),
     ("SELECT id FROM t OFFSET -1", "2201X"),
     ("SET synchronous_commit = nonsense", "22023"),
     ("SET synchronous_commit = false; SHOW synchronous_commit", "off"),
@@ -281,7 +280,7 @@ fn the_expected_answers_are_those_of_postgresql() {
         .into_iter()
         .for_each(|cases| check(&mut client, cases));
     check_parameters(&mut client);
-    check_nulls(&mut client, "coalesce");
+    check_nulls(&mut client);
     check_defaults(&mut client);
     check_later_mistakes(&mut client);
 }
@@ -290,7 +289,9 @@ fn the_expected_answers_are_those_of_postgresql() {
 fn an_upsert_writes_no_row_twice() {
     let (_cluster, mut client) = start();
     check(&mut client, UPSERTS);
-    client.simple("CREATE TABLE k (name TEXT COLLATE NOCASE PRIMARY KEY, n bigint)").unwrap();
+    client
+        .simple(&in_sqlite("CREATE TABLE k (name TEXT COLLATE NOCASE PRIMARY KEY, n bigint)"))
+        .unwrap();
     let mut upsert = |names: &[String]| {
         let names = names.join("'), ('");
         let sql =
@@ -318,21 +319,17 @@ fn spaces_at_the_end_do_not_count_beside_a_char() {
 fn a_view_has_the_time_and_the_zone_of_the_session_that_reads_it() {
     let (_cluster, mut client) = start();
     check(&mut client, ZONES);
-    let untranslated = "CREATE VIEW w AS SELECT current_date AS day, ln(f) AS x FROM t";
+    let untranslated = "CREATE VIEW w AS SELECT current_date AS day, sin(f) AS x FROM t";
     assert_eq!(answer(&mut client, untranslated), "0A000");
 }
 
 #[test]
-fn a_word_of_sqlites_does_not_move_null_in_the_order() {
+fn null_sorts_last_except_in_sqlites_dialect() {
     let (_cluster, mut client) = start();
-    check_nulls(&mut client, "coalesce");
-    check_nulls(&mut client, "ifnull");
-    let renamed = "BEGIN; INSERT INTO t (id) VALUES (2); SELECT lower(word) 'id', ifnull(1, 1) FROM t ORDER BY id";
-    assert_eq!(answer(&mut client, renamed), "abc |1,1");
-    client.simple("ROLLBACK").unwrap();
+    check_nulls(&mut client);
     client.simple("CREATE INDEX by_word ON t (word)").unwrap();
     for rest in ["p ORDER BY a, p.b", "t ORDER BY word DESC"] {
-        let plan = answer(&mut client, &format!("EXPLAIN QUERY PLAN SELECT hex(1) FROM {rest}"));
+        let plan = answer(&mut client, &format!("EXPLAIN QUERY PLAN SELECT 1 FROM {rest}"));
         assert!(plan.contains("SCAN") && !plan.contains("B-TREE"), "{plan}");
     }
     client.simple("INSERT INTO t (id) VALUES (2); SET meshrow.dialect = sqlite").unwrap();
@@ -409,7 +406,7 @@ fn a_view_that_is_made_on_this_port_computes_as_in_postgresql() {
     client.simple("CREATE VIEW w AS SELECT id, id * 0.5 AS half, 1 + 1 AS two FROM t").unwrap();
     let types: Vec<_> =
         client.simple("SELECT * FROM w").unwrap().columns.into_iter().map(|it| it.1).collect();
-    assert_eq!(types, [20, 701, 20]);
+    assert_eq!(types, [20, 701, 23]);
     assert!(
         answer(&mut client, "EXPLAIN QUERY PLAN SELECT * FROM w WHERE id = 1").contains("SEARCH")
     );
@@ -441,7 +438,7 @@ fn a_string_takes_the_type_of_each_value_in_a_column_that_has_none() {
     let (_cluster, mut client) = start();
     let table = "CREATE TABLE s (id bigint PRIMARY KEY, port); CREATE INDEX by_port ON s (port);
         INSERT INTO s VALUES (1, 80), (2, 443), (3, '80'), (4, 'web'), (5, NULL)";
-    client.simple(table).unwrap();
+    client.simple(&in_sqlite(table)).unwrap();
     for (condition, value, expected) in [
         ("port = #", "80", "1,3"),
         ("# <> port", "80", "2,4"),
@@ -487,14 +484,14 @@ fn a_views_column_with_a_word_for_null_is_text() {
 fn bad_counts_and_settings_are_refused() {
     let (_cluster, mut client) = start();
     check(&mut client, SETTINGS);
-    assert_eq!(answer(&mut client, "SELECT id FROM t LIMIT -1 OFFSET 0"), "1");
 }
 
 #[test]
 fn nothing_commits_before_a_syntax_error_in_its_query_string() {
     let (_cluster, mut client) = start();
     check_later_mistakes(&mut client);
-    let either = "BEGIN; COMMIT; SELECT now() AT TIME ZONE 'UTC' WHERE false; SELECT `id` FROM t";
+    let either = "BEGIN; COMMIT; SELECT now() AT TIME ZONE 'UTC' WHERE false;
+        SET meshrow.dialect = sqlite; SELECT `id` FROM t";
     assert_eq!(answer(&mut client, either), "1");
 }
 
@@ -502,10 +499,9 @@ fn nothing_commits_before_a_syntax_error_in_its_query_string() {
 fn one_word_of_sqlites_does_not_make_like_ignore_case() {
     let (_cluster, mut client) = start();
     for (sql, expected) in [
-        ("SELECT count(*) FROM t WHERE word LIKE 'A%' AND ifnull(id, 0) = 1", "0A000"),
-        ("DELETE FROM t WHERE id AND word NOT LIKE '%' || 'A'", "0A000"),
-        ("SELECT hex(id) FROM t WHERE word LIKE '% '", "31"),
-        ("SELECT count(*) FROM sqlite_schema WHERE name LIKE 'P'", "1"),
+        ("SELECT count(*) FROM t WHERE word LIKE 'A%' AND ifnull(id, 0) = 1", "42883"),
+        ("DELETE FROM t WHERE id AND word NOT LIKE '%' || 'A'", "42804"),
+        ("SELECT count(*) FROM sqlite_schema WHERE name LIKE 'P'", "42P01"),
         ("SET meshrow.dialect = sqlite; SELECT id FROM t WHERE word LIKE 'A%'", "1"),
     ] {
         assert_eq!(answer(&mut client, sql), expected, "{sql}");
@@ -519,7 +515,7 @@ fn booleans_and_times_have_their_types_in_a_view_that_only_sqlite_can_read() {
     let view =
         "CREATE VIEW w AS SELECT id > 0 AS ok, (word GLOB 'b*'), CASE WHEN id > 0 THEN 1 END,
         id & 1, datetime('2027-01-05 12:00') AS at FROM t LIMIT 0, 9";
-    client.simple(view).unwrap();
+    client.simple(&in_sqlite(view)).unwrap();
     assert_eq!(answer(&mut client, "SELECT * FROM w"), "t|f|1|1|2027-01-05 12:00:00");
     assert_eq!(answer(&mut client, "SELECT at < '2027-01-05T08:00Z' FROM w"), "f");
 }

@@ -18,6 +18,7 @@ mod options;
 mod programs;
 mod protocol;
 mod schema_changes;
+mod scripts;
 mod shortcuts;
 mod transactions;
 mod typed;
@@ -28,6 +29,7 @@ use meshrow_fleet::{Fleet, Options};
 use tokio_postgres::{Client, NoTls, SimpleQueryMessage};
 
 const SCHEMA: &str = "
+    SET meshrow.dialect = sqlite;
     CREATE TABLE accounts (id INTEGER PRIMARY KEY, balance INTEGER NOT NULL CHECK (balance >= 0));
     CREATE TABLE things (
         id TEXT PRIMARY KEY DEFAULT (lower(hex(randomblob(16)))),
@@ -36,6 +38,7 @@ const SCHEMA: &str = "
     );
     CREATE INDEX things_by_n ON things (n);
     CREATE VIEW total AS SELECT sum(balance) AS total FROM accounts;
+    RESET meshrow.dialect;
     INSERT INTO accounts VALUES (1, 100), (2, 100)";
 
 struct Cluster {
@@ -80,6 +83,11 @@ async fn connect(url: &str) -> Result<Client, tokio_postgres::Error> {
     let (client, connection) = tokio_postgres::connect(url, NoTls).await?;
     tokio::spawn(connection);
     Ok(client)
+}
+
+/// These statements between two that change the dialect.
+fn in_sqlite(statements: &str) -> String {
+    format!("SET meshrow.dialect = sqlite; {statements}; RESET meshrow.dialect")
 }
 
 /// Sends each statement by itself.

@@ -4,7 +4,7 @@
 use tokio_postgres::types::Type;
 
 use crate::differential::wire::{Client, Postgres};
-use crate::{Cluster, state, text};
+use crate::{Cluster, in_sqlite, state, text};
 
 const SCHEMA: &str = r#"
     CREATE TABLE beats (host text, n bigint, at timestamptz, id uuid, PRIMARY KEY (host, n));
@@ -127,9 +127,9 @@ async fn search_path_and_computed_times_count_in_sqlites_dialect_too() {
     let (_cluster, client) = start().await;
     let view =
         "CREATE VIEW odd AS SELECT hex(host), ifnull(at, at) AS t FROM beats WHERE host GLOB '*e*'";
-    client.batch_execute(view).await.unwrap();
+    client.batch_execute(&in_sqlite(view)).await.unwrap();
     assert_eq!(text(&client, "SELECT count(*) FROM odd WHERE t < '2027-01-05T08:00Z'").await, "1");
-    client.batch_execute("SET search_path = ''").await.unwrap();
+    client.batch_execute("SET search_path = ''; SET meshrow.dialect = sqlite").await.unwrap();
     for sql in [
         "DELETE FROM jobs WHERE ifnull(tag, 1)",
         "UPDATE OR IGNORE jobs SET tag = 'a'",
@@ -261,13 +261,10 @@ const DIFFERENT: &[&str] = &[
     "CREATE VIEW v AS SELECT 'is ' || ok AS words FROM t",
     "CREATE VIEW v AS SELECT host FROM seen WHERE latest > '2027-01-05T08:00Z'",
     "CREATE VIEW v AS SELECT format('%s %L', host, host) FROM beats",
-    r"CREATE TABLE c (id bigint PRIMARY KEY, raw bytea DEFAULT '\x00ff')",
     "CREATE TABLE c (id bigint PRIMARY KEY, n serial)",
     "CREATE TABLE c (id bigint PRIMARY KEY, who text DEFAULT current_user)",
-    "CREATE TABLE c (id bigint PRIMARY KEY, n integer DEFAULT -1.5)",
     "CREATE TABLE c (id bigint PRIMARY KEY, f float8, g bigint GENERATED ALWAYS AS (f * 2) STORED)",
     "CREATE TABLE c (id bigint PRIMARY KEY, j jsonb, CONSTRAINT filled CHECK (j <> '{}'))",
-    "ALTER TABLE t ADD COLUMN more bytea DEFAULT ''",
     "CREATE VIEW v AS SELECT x / 2 AS half FROM (SELECT coalesce(f, 1) AS x FROM t) q",
     "CREATE VIEW v AS SELECT (SELECT f FROM t UNION SELECT 1) / 2 AS half",
     "CREATE VIEW v AS SELECT 'v' || 1.50 AS label",
@@ -290,7 +287,7 @@ const DIFFERENT: &[&str] = &[
     // These are words of SQLite's, but here they are names.
     "CREATE TABLE c (code text PRIMARY KEY CHECK (code LIKE 'A%'), datetime timestamp, blob bytea)",
     "CREATE TABLE c (strict boolean, virtual boolean CHECK (NOT virtual OR c.strict), k text PRIMARY KEY CHECK (k LIKE 'A%'))",
-    "ALTER TABLE t ADD COLUMN blob bytea DEFAULT ''",
+    "ALTER TABLE t ADD COLUMN blob bytea CHECK (blob <> '')",
     "CREATE VIEW v AS SELECT sum(id) / 2 AS half, max(ts) AS datetime FROM t",
 ];
 const ALIKE: &[&str] = &[
@@ -298,7 +295,7 @@ const ALIKE: &[&str] = &[
     "CREATE VIEW v AS SELECT avg(id) AS a, 100.0 * sum(id) / count(*) AS b, coalesce(sum(f), 0) AS c FROM t",
     "CREATE VIEW v AS SELECT id, lag(id, 2) OVER (ORDER BY id NULLS LAST), ln(f) FROM t WHERE ts < CURRENT_TIMESTAMP",
     "CREATE VIEW v AS SELECT id FROM t INTERSECT SELECT id FROM jobs UNION SELECT n FROM beats",
-    "CREATE TABLE c (id serial PRIMARY KEY, n integer NOT NULL DEFAULT '5' CHECK (n BETWEEN 0 AND 9),
+    "CREATE TABLE c (id integer PRIMARY KEY, n integer NOT NULL DEFAULT '5' CHECK (n BETWEEN 0 AND 9),
         f double precision DEFAULT 1 CHECK (f > 0.5), s varchar(5) DEFAULT 'a' CHECK (length(s) < 3 AND s IN ('a', 'b')),
         ok boolean DEFAULT 'false', at timestamptz DEFAULT CURRENT_TIMESTAMP, d date DEFAULT CURRENT_DATE,
         j jsonb DEFAULT '{}', tags text[] DEFAULT '{}', g bigint GENERATED ALWAYS AS (n * 2) STORED)",
@@ -330,6 +327,11 @@ async fn ddl_is_refused_only_where_sqlite_would_read_it_otherwise() {
         format!("CREATE TABLE c ({like}) STRICT"),
         "CREATE VIEW v AS SELECT CAST(tag AS BLOB) AS b FROM jobs WHERE tag LIKE 'a'".to_owned(),
     ];
+    for ddl in &only_sqlites {
+        let error = client.batch_execute(ddl).await.expect_err(ddl);
+        assert!(error.as_db_error().unwrap().message().contains("dialect = sqlite"), "{ddl}");
+    }
+    let only_sqlites = only_sqlites.map(|ddl| in_sqlite(&ddl));
     for ddl in ALIKE.iter().copied().chain(only_sqlites.iter().map(String::as_str)) {
         let outcome = client.batch_execute(&format!("BEGIN; {ddl}; ROLLBACK")).await;
         outcome.unwrap_or_else(|error| panic!("{ddl}: {error:?}"));

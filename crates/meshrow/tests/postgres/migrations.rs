@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 
 use meshrow_fleet::{Fleet, Options};
 
-use crate::{Cluster, SCHEMA, catch_up, state, text};
+use crate::{Cluster, SCHEMA, catch_up, in_sqlite, state, text};
 
 #[tokio::test(flavor = "multi_thread")]
 async fn no_node_shows_a_schema_change_without_its_rows() {
@@ -17,7 +17,8 @@ async fn no_node_shows_a_schema_change_without_its_rows() {
         let (reader, done) = (cluster.connect(node).await, done.clone());
         readers.push(tokio::spawn(async move {
             // One statement, so one moment: each view comes with one row and one more in the balance.
-            let sql = "SELECT (SELECT count(*) FROM sqlite_schema WHERE name GLOB 'step_*'),
+            let sql = "SET meshrow.dialect = sqlite;
+                SELECT (SELECT count(*) FROM sqlite_schema WHERE name GLOB 'step_*'),
                 (SELECT count(*) FROM things), (SELECT balance - 100 FROM accounts WHERE id = 1)";
             while !done.load(Relaxed) {
                 let seen = text(&reader, sql).await;
@@ -45,7 +46,7 @@ async fn no_node_shows_a_schema_change_without_its_rows() {
     writer.batch_execute("DELETE FROM step_0; UPDATE step_1 SET id = 2").await.unwrap();
     let all =
         "SELECT (SELECT count(*) FROM step_0), (SELECT id FROM step_1), (SELECT id FROM step_19),
-        (SELECT group_concat(id) FROM things), (SELECT total FROM total)";
+        (SELECT string_agg(id, ',') FROM things), (SELECT total FROM total)";
     let expected = text(&writer, all).await;
     assert!(expected.starts_with("0|2|1|") && expected.ends_with("|240"), "{expected}");
     for node in ["n1", "n2", "n3"] {
@@ -58,6 +59,7 @@ async fn no_node_shows_a_schema_change_without_its_rows() {
 #[tokio::test]
 async fn a_transaction_with_ddl_that_fails_or_is_too_large_changes_nothing() {
     let (_cluster, client) = Cluster::start(1).await;
+    client.batch_execute("SET meshrow.dialect = sqlite").await.unwrap();
     let create = "CREATE TABLE big (id INTEGER PRIMARY KEY, v BLOB)";
     let large = format!("{create}; INSERT INTO big VALUES (1, randomblob(2200000))");
     assert_eq!(state(client.batch_execute(&large).await), "54000");
@@ -73,7 +75,8 @@ async fn the_largest_rows_reach_a_node_that_was_away_and_can_recreate_a_deleted_
     let (cluster, client) = Cluster::start(5).await;
     cluster.fleet.stop("n4").unwrap();
     client.batch_execute("DELETE FROM accounts WHERE id = 2").await.unwrap();
-    let block = "SET meshrow.strict = on; BEGIN; ALTER TABLE accounts ADD COLUMN photo BLOB;
+    let block = "SET meshrow.dialect = sqlite; SET meshrow.strict = on;
+        BEGIN; ALTER TABLE accounts ADD COLUMN photo BLOB;
         INSERT INTO accounts VALUES (2, 7, randomblob(2000000)); COMMIT";
     client.batch_execute(block).await.unwrap();
     cluster.fleet.start("n4").unwrap();
@@ -189,7 +192,7 @@ async fn a_node_that_is_killed_during_its_vote_refuses_writes_until_it_knows() {
             .unwrap();
         let sql = "SELECT balance - (SELECT count(*) FROM sqlite_schema WHERE name GLOB 'step_*')
                    FROM accounts WHERE id = 1";
-        assert_eq!(text(&writer, sql).await, (100 + raised).to_string());
+        assert_eq!(text(&writer, &in_sqlite(sql)).await, (100 + raised).to_string());
         if was_refused {
             return;
         }

@@ -5,7 +5,7 @@ use std::time::Duration;
 use meshrow_fleet::Cut;
 use tokio_postgres::{Client, NoTls};
 
-use crate::{Cluster, catch_up, send, state, text};
+use crate::{Cluster, catch_up, in_sqlite, send, state, text};
 
 const CREATE: &str = "CREATE TABLE more (id INTEGER PRIMARY KEY)";
 
@@ -67,7 +67,7 @@ async fn strict_ddl_waits_for_its_copies_and_ddl_can_be_cancelled() {
     let watcher = cluster.connect("n0").await;
     let http = meshrow_client::Client::new(&cluster.fleet.node("n1").unwrap().http).unwrap();
     let drop = async {
-        let has_table = "SELECT count(*) FROM sqlite_schema WHERE name = 'more'";
+        let has_table = "SELECT count(*) FROM pg_tables WHERE tablename = 'more'";
         while text(&watcher, has_table).await != "0" {
             tokio::time::sleep(Duration::from_millis(20)).await;
         }
@@ -99,14 +99,14 @@ async fn every_token_that_was_set_holds_back_the_next_write_or_ddl() {
             "WITH RECURSIVE c (i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM c WHERE i < 20)
              INSERT INTO things (n, b) SELECT {round}, randomblob(1000000) FROM c"
         );
-        first.batch_execute(&large).await.unwrap();
+        first.batch_execute(&in_sqlite(&large)).await.unwrap();
         catch_up(&session, &first).await;
         send(&session, &format!("SET meshrow.after = '{old}'; {change}")).await;
         // Its token may cover all that its node held, so n2 is watched instead.
-        let both = format!(
+        let both = in_sqlite(&format!(
             "SELECT (SELECT count(*) FROM things WHERE n = {round}),
                     2 - (SELECT count(*) FROM accounts) + (SELECT count(*) FROM sqlite_schema WHERE name = 'more')"
-        );
+        ));
         let shown = loop {
             if let Some(rows) = text(&far, &both).await.strip_suffix(&format!("|{}", round + 1)) {
                 break rows.to_owned();

@@ -157,7 +157,7 @@ async fn pgbench_loses_no_update_in_any_query_mode() {
         assert!(succeed("pgbench", &flags).contains("processed: 200/200"));
         client.batch_execute("INSERT INTO things (n) VALUES (0)").await.unwrap();
         catch_up(&far, &client).await;
-        let books = text(&far, "SELECT total - sum(n), count(*) FROM total, things").await;
+        let books = text(&far, "SELECT max(total) - sum(n), count(*) FROM total, things").await;
         assert_eq!(books, format!("200|{}", 201 * round));
     }
 }

@@ -34,7 +34,7 @@ async fn values_keep_their_types_in_binary_and_in_text() {
     assert_eq!(shown, r"9223372036854775807|0.1|\x00ff|t|NULL|Infinity");
 
     let row = client
-        .query_one("SELECT count(*), $1::int8 + 1, total FROM total", &[&1i64])
+        .query_one("SELECT count(*), $1::int8 + 1, max(total) FROM total", &[&1i64])
         .await
         .unwrap();
     assert_eq!((row.get(0), row.get(1), row.get(2)), (1i64, 2i64, 200i64));
@@ -67,11 +67,11 @@ async fn mistakes_have_their_sqlstate_and_leave_the_session_usable() {
         ("INSERT INTO accounts VALUES (1, 1)", "23505"),
         ("INSERT INTO accounts VALUES (3, NULL)", "23502"),
         ("UPDATE accounts SET balance = -1", "23514"),
-        ("CREATE TABLE things (id PRIMARY KEY)", "42P07"),
-        ("CREATE TABLE t (id PRIMARY KEY, a UNIQUE)", "0A000"),
+        ("CREATE TABLE things (id INT PRIMARY KEY)", "42P07"),
+        ("CREATE TABLE t (id INT PRIMARY KEY, a INT UNIQUE)", "0A000"),
         ("SELECT * FROM _meshrow_meta", "42P01 42501"),
-        ("ATTACH ':memory:' AS other", "42501"),
-        ("PRAGMA journal_mode = OFF", "42501"),
+        ("ATTACH ':memory:' AS other", "42601"),
+        ("PRAGMA journal_mode = OFF", "42601"),
         ("COPY things FROM 'things.csv'", "0A000"),
         ("SET meshrow.strct = on", "42704"),
         ("SET meshrow.strict = maybe", "22023"),
@@ -82,6 +82,11 @@ async fn mistakes_have_their_sqlstate_and_leave_the_session_usable() {
         for got in [state(client.batch_execute(sql).await), state(client.execute(sql, &[]).await)] {
             assert!(expected.contains(&got), "{sql}: {got}");
         }
+    }
+    client.batch_execute("SET meshrow.dialect = sqlite").await.unwrap();
+    for sql in ["ATTACH ':memory:' AS other", "PRAGMA journal_mode = OFF"] {
+        assert_eq!(state(client.batch_execute(sql).await), "42501");
+        assert_eq!(state(client.execute(sql, &[]).await), "42501");
     }
     assert_eq!(text(&client, "; SELECT total FROM total; -- end").await, "200");
 }
@@ -144,7 +149,7 @@ async fn a_million_rows_wait_for_a_slow_client_outside_the_heap() {
     let (cluster, client) = Cluster::start(1).await;
     let status = meshrow_client::Client::new(&cluster.fleet.node("n0").unwrap().http).unwrap();
     let mut socket = raw_session(&cluster).await;
-    let sql = format!("{} SELECT i, printf('%0200d', i) FROM n\0", series(1_000_000));
+    let sql = format!("{} SELECT i, '{:0194}' || i FROM n\0", series(1_000_000), 0);
     socket.write_all(&message(b'Q', sql.as_bytes())).await.unwrap();
     assert_eq!(read_message(&mut socket).await.0, b'T');
 
@@ -235,7 +240,9 @@ async fn the_catalog_matches_the_schema() {
     assert!(text(&client, "SELECT version(), current_user").await.ends_with(")|meshrow"));
 
     client
-        .batch_execute("CREATE TABLE pg_mine (version PRIMARY KEY); INSERT INTO pg_mine VALUES (7)")
+        .batch_execute(
+            "CREATE TABLE pg_mine (version INT PRIMARY KEY); INSERT INTO pg_mine VALUES (7)",
+        )
         .await
         .unwrap();
     assert_eq!(text(&client, "SELECT version FROM public.pg_mine").await, "7");
@@ -258,7 +265,7 @@ async fn a_user_logs_in_with_its_token_and_keeps_to_its_role() {
     assert!(connect(&cluster.url("n0")).await.is_err());
 
     let admin = login("admin", "admin").await.unwrap();
-    admin.batch_execute("CREATE TABLE t (id PRIMARY KEY)").await.unwrap();
+    admin.batch_execute("CREATE TABLE t (id INT PRIMARY KEY)").await.unwrap();
     let (writer, reader) =
         (login("write", "write").await.unwrap(), login("read", "read").await.unwrap());
     writer.batch_execute("INSERT INTO t VALUES (1)").await.unwrap();
@@ -298,6 +305,7 @@ async fn a_portal_that_is_not_described_keeps_the_types_told_before() {
     let mut socket = raw_session(&cluster).await;
     let execute = message(b'E', b"\0\0\0\0\0");
     let exchange = [
+        message(b'Q', b"SET meshrow.dialect = sqlite\0"),
         message(b'P', b"s\0SELECT '[7]' ->> 0\0\0\0"),
         message(b'B', b"\0s\0\0\0\0\0\0\0"),
         message(b'D', b"P\0"),
@@ -308,12 +316,54 @@ async fn a_portal_that_is_not_described_keeps_the_types_told_before() {
     ];
     socket.write_all(&exchange.concat()).await.unwrap();
     let mut values = Vec::new();
-    for expected in *b"12TDC2DCZ" {
+    for expected in *b"CZ12TDC2DCZ" {
         let (kind, body) = read_message(&mut socket).await;
         assert_eq!(kind, expected);
         values.extend((kind == b'D').then(|| body[6..].to_vec()));
     }
     assert_eq!(values, [&b"7"[..], &7i64.to_be_bytes()]);
+}
+
+#[tokio::test]
+async fn a_start_up_message_is_read_as_the_protocol_says() {
+    let cluster = Cluster::empty(1, &[]);
+    let url = cluster.url("n0");
+    for (minor, parameters, kind, expected) in [
+        (0, "user|u|replication|false|", b'Z', "I"),
+        (0, "user|u|replication|database|", b'E', "C0A000"),
+        (0, "database|d|", b'E', "C28000"),
+        (
+            0,
+            "user|u|application_name|a|options|-c application_name=b|",
+            b'S',
+            "application_name|a|",
+        ),
+        (
+            0,
+            r"user|u|options|-c application_name=a\ b\\ -c jit=on|",
+            b'S',
+            r"application_name|a b\|",
+        ),
+        (1, "user|u|", b'v', "|\x03||||||"),
+        (1, "user|u|_pq_.x|y|", b'v', "|\x03|||||\x01_pq_.x|"),
+        (3, "user|u|", b'v', "|\x03|\x02||||"),
+    ] {
+        let address = url.split(['@', '/']).nth(3).unwrap();
+        let mut socket = tokio::net::TcpStream::connect(address).await.unwrap();
+        let body = [&[0, 3, 0, minor], parameters.replace('|', "\0").as_bytes(), &[0]].concat();
+        socket.write_all(&message(0, &body)[1..]).await.unwrap();
+        let mut replies = Vec::new();
+        while !matches!(replies.last(), Some((b'Z' | b'E', _))) {
+            let (kind, body) = read_message(&mut socket).await;
+            assert!(
+                kind != b'K' || minor > 1 || body.len() == 8,
+                "a long key in version 3.{minor}"
+            );
+            replies.push((kind, String::from_utf8_lossy(&body).replace('\0', "|")));
+        }
+        let is_expected = |reply: &(u8, String)| reply.0 == kind && reply.1.contains(expected);
+        assert!(replies.iter().any(is_expected), "3.{minor} {parameters}: {replies:?}");
+    }
 }
 
 #[tokio::test]

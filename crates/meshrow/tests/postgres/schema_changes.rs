@@ -11,7 +11,7 @@ use tokio::net::TcpStream;
 
 use crate::differential::wire;
 use crate::protocol::{message, raw_session, read_message};
-use crate::{Cluster, catch_up, send, state, text};
+use crate::{Cluster, catch_up, in_sqlite, send, state, text};
 
 const ROUTES: &str = "DROP TABLE IF EXISTS routes;
     CREATE TABLE routes (id bigint PRIMARY KEY, legacy text, target text, at timestamp)";
@@ -78,7 +78,7 @@ async fn ddl_commits_only_if_its_names_still_mean_what_they_did_when_it_ran() {
         other.batch_execute(start).await.unwrap();
         send(&client, &format!("BEGIN; {mine}")).await;
         other.batch_execute(theirs).await.unwrap();
-        let schema = "SELECT sql FROM sqlite_schema ORDER BY name";
+        let schema = &in_sqlite("SELECT sql FROM sqlite_schema ORDER BY name");
         let before = text(&other, schema).await;
         let outcome = client.batch_execute("COMMIT").await;
         assert_eq!(outcome.is_ok(), commits, "{mine}, beside {theirs}: {outcome:?}");

@@ -2,7 +2,7 @@
 
 use tokio_postgres::Client;
 
-use crate::{Cluster, send, state, text};
+use crate::{Cluster, in_sqlite, send, state, text};
 
 const TABLES: &str = "
     CREATE TABLE teams (id INTEGER PRIMARY KEY, touched INTEGER);
@@ -213,7 +213,7 @@ async fn a_schema_change_can_be_rolled_back_past_reads_that_it_did_not_touch() {
             assert_eq!(state(client.batch_execute("COMMIT").await), "40001", "{block}");
             send(&other, "DELETE FROM seats WHERE team = 1").await;
         }
-        for read in ["SELECT * FROM more", "SELECT name FROM sqlite_schema"] {
+        for read in ["SELECT * FROM more", &in_sqlite("SELECT name FROM sqlite_schema")] {
             send(&client, &format!("BEGIN; {lock}; {create}; {read}")).await;
             assert_eq!(state(client.batch_execute(back).await), "0A000", "{read}");
             send(&client, "ROLLBACK").await;

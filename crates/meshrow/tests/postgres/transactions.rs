@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use tokio_postgres::Client;
 
-use crate::{Cluster, catch_up, connect, send, state, text};
+use crate::{Cluster, catch_up, connect, in_sqlite, send, state, text};
 
 #[tokio::test]
 async fn a_transaction_sees_its_own_writes_and_others_see_them_only_after_the_commit() {
@@ -28,7 +28,7 @@ async fn own_writes_are_seen_however_their_table_is_reached() {
     let (_cluster, client) = Cluster::start(1).await;
     send(
         &client,
-        "CREATE VIEW some AS SELECT 1 FROM Accounts; CREATE VIEW more AS SELECT * FROM some",
+        "CREATE VIEW few AS SELECT 1 FROM Accounts; CREATE VIEW more AS SELECT * FROM few",
     )
     .await;
     send(&client, "BEGIN; DELETE FROM accounts WHERE id = 1").await;
@@ -159,16 +159,20 @@ async fn ddl_in_a_transaction_takes_effect_only_at_the_commit() {
     let (cluster, client) = Cluster::start(1).await;
     let other = cluster.connect("n0").await;
     for ending in ["ROLLBACK", "COMMIT"] {
-        send(&client, "BEGIN; DROP TABLE things; CREATE TABLE notes (id PRIMARY KEY, n INT)").await;
+        send(
+            &client,
+            "BEGIN; DROP TABLE things; CREATE TABLE notes (id TEXT PRIMARY KEY, n BIGINT)",
+        )
+        .await;
         client.execute("INSERT INTO notes VALUES ('a', $1)", &[&1i64]).await.unwrap();
         send(&client, "CREATE INDEX by_n ON notes (n); SAVEPOINT a").await;
-        assert_eq!(state(client.batch_execute("ALTER TABLE notes ADD x").await), "0A000");
+        assert_eq!(state(client.batch_execute("ALTER TABLE notes ADD x INT").await), "0A000");
         assert_eq!(text(&client, "ROLLBACK TO a; SELECT * FROM notes").await, "a|1");
         assert_eq!(state(other.batch_execute("SELECT * FROM notes").await), "42P01");
         send(&other, "INSERT INTO things (n) VALUES (1)").await;
         send(&client, ending).await;
     }
-    assert_eq!(text(&other, "SELECT * FROM notes INDEXED BY by_n").await, "a|1");
+    assert_eq!(text(&other, &in_sqlite("SELECT * FROM notes INDEXED BY by_n")).await, "a|1");
     assert_eq!(state(other.batch_execute("SELECT * FROM things").await), "42P01");
 }
 
@@ -176,6 +180,7 @@ async fn ddl_in_a_transaction_takes_effect_only_at_the_commit() {
 #[tokio::test]
 async fn long_random_transactions_give_what_plain_sqlite_gives() {
     let (_cluster, client) = Cluster::start(1).await;
+    send(&client, "SET meshrow.dialect = sqlite").await;
     let ddl = "CREATE TABLE t (k TEXT COLLATE NOCASE PRIMARY KEY, v INTEGER CHECK (v < 12))";
     let oracle = rusqlite::Connection::open_in_memory().unwrap();
     let mut rng = fastrand::Rng::with_seed(7);
@@ -307,8 +312,11 @@ async fn what_a_serializable_transaction_learnt_after_a_rolled_back_write_still_
         "INSERT INTO accounts VALUES (1, 0)".to_owned(),
     ] {
         for is_disturbed in [false, true] {
-            send(&other, "REPLACE INTO accounts VALUES (1, 100), (2, 100); DELETE FROM things")
-                .await;
+            send(
+                &other,
+                &in_sqlite("REPLACE INTO accounts VALUES (1, 100), (2, 100); DELETE FROM things"),
+            )
+            .await;
             send(&client, "BEGIN ISOLATION LEVEL SERIALIZABLE; SAVEPOINT a").await;
             for sql in inner.split(';') {
                 assert_eq!(
@@ -331,12 +339,12 @@ async fn what_a_serializable_transaction_learnt_after_a_rolled_back_write_still_
             } else {
                 send(&client, "COMMIT").await;
                 let all = "SELECT group_concat(balance), (SELECT group_concat(id) FROM things) FROM accounts";
-                assert_eq!(text(&other, all).await, "100,100|kept", "{inner}");
+                assert_eq!(text(&other, &in_sqlite(all)).await, "100,100|kept", "{inner}");
             }
         }
     }
     send(&client, "BEGIN ISOLATION LEVEL SERIALIZABLE; SAVEPOINT a").await;
-    send(&client, "CREATE TABLE t (k PRIMARY KEY); SELECT * FROM total").await;
+    send(&client, "CREATE TABLE t (k INT PRIMARY KEY); SELECT * FROM total").await;
     assert_eq!(state(client.batch_execute("ROLLBACK TO a").await), "0A000");
 }
 
@@ -346,7 +354,7 @@ async fn a_long_transaction_sees_each_commit_of_others_beside_its_own_writes() {
     let other = cluster.connect("n0").await;
     send(&client, "BEGIN").await;
     for round in 1..=60 {
-        send(&client, "INSERT INTO things (n) SELECT 1 WHERE random() NOT NULL").await;
+        send(&client, "INSERT INTO things (n) SELECT 1 WHERE random() IS NOT NULL").await;
         send(&other, "UPDATE accounts SET balance = balance + 1 WHERE id = 1").await;
         send(&client, "DELETE FROM accounts WHERE balance < 0").await;
         let seen = text(&client, "SELECT balance FROM accounts WHERE id = 1").await;

@@ -3,7 +3,7 @@
 use meshrow_client::api::{Params, Statement, Value};
 
 use crate::dialect::{http, rows};
-use crate::{Cluster, state, text};
+use crate::{Cluster, in_sqlite, state, text};
 
 const SCHEMA: &str = "
     CREATE TABLE e (id INT PRIMARY KEY, at TIMESTAMPTZ, till TIMESTAMPTZ, u UUID, d DATE, b BOOLEAN);
@@ -15,7 +15,7 @@ const SCHEMA: &str = "
 async fn start() -> (Cluster, tokio_postgres::Client, meshrow_client::Client) {
     let cluster = Cluster::empty(1, &[]);
     let (client, http) = (cluster.connect("n0").await, http(&cluster));
-    client.batch_execute(SCHEMA).await.unwrap();
+    client.batch_execute(&in_sqlite(SCHEMA)).await.unwrap();
     (cluster, client, http)
 }
 
@@ -129,7 +129,7 @@ async fn an_index_hides_no_value_that_sorts_apart_from_its_type() {
          CREATE INDEX old_at ON old (at); CREATE INDEX old_id ON old (id);
          INSERT INTO old VALUES (1, ' 2027-01-05', '{{{uuid}}}')"
     );
-    client.batch_execute(&ddl).await.unwrap();
+    client.batch_execute(&in_sqlite(&ddl)).await.unwrap();
     let late = "SELECT k FROM old WHERE at > '2027-01-01'";
     assert_eq!(text(&client, late).await, "1");
     assert_eq!(text(&client, &format!("SELECT k FROM old WHERE id = '{uuid}'")).await, "1");
@@ -146,7 +146,7 @@ async fn an_index_finds_every_spelling_in_a_column_without_a_constraint() {
         INSERT INTO old VALUES (1, '2027-1-5', 'abCDef87-2436-4587-8564-51e415501559'),
             (2, '2027-01-5 00:00', 'ABCD-EF87-2436-4587-8564-51E4-1550-1559'),
             (3, '2027-02-01', 'abcdef87-2436-4587-8564-51e415501558'), (4, NULL, NULL)";
-    client.batch_execute(ddl).await.unwrap();
+    client.batch_execute(&in_sqlite(ddl)).await.unwrap();
     let uuid = "'abcdef87-2436-4587-8564-51e415501559'";
     for rest in [
         format!("old WHERE id = {uuid}"),
@@ -216,8 +216,7 @@ async fn a_view_or_a_check_that_sqlite_would_read_another_way_is_refused() {
     let fine = "
         CREATE VIEW a AS SELECT d, count(*) AS n FROM e WHERE b AND d IN ('2027-01-05') GROUP BY d;
         CREATE VIEW b AS SELECT id FROM e ORDER BY till NULLS LAST LIMIT 1;
-        CREATE VIEW c AS SELECT json_extract(doc, '$.port') AS port FROM j ORDER BY 1;
-        CREATE TABLE x (k TEXT PRIMARY KEY DEFAULT ('a'::text) CHECK (length(k) > 0), l AS (lower(k)));
+        CREATE TABLE x (k TEXT PRIMARY KEY DEFAULT ('a'::text) CHECK (length(k) > 0));
         CREATE INDEX by_port ON j (doc ->> 'port')";
     client.batch_execute(fine).await.unwrap();
     assert_eq!(text(&client, "SELECT * FROM a, b").await, "2027-01-05|1|1");

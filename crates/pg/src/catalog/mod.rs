@@ -96,6 +96,18 @@ pub(crate) fn query(
     })?
 }
 
+/// The value of a translated expression that names no column.
+pub(crate) fn value_of(sql: &str) -> Result<Value, ApiError> {
+    let value = || {
+        let mut conn = Connection::open_in_memory()?;
+        meshrow_values::install(&mut conn, budget::admit_call, budget::allowance)?;
+        budget::bound_functions(&mut conn)?;
+        conn.set_limit(Limit::SQLITE_LIMIT_LENGTH, MAX_VALUE_BYTES)?;
+        conn.query_row(&format!("SELECT {sql}"), [], |row| Ok(cell(row.get_ref(0)?).into()))
+    };
+    value().map_err(|error: rusqlite::Error| ApiError::new(Code::BadSql, error.to_string()))
+}
+
 fn run(
     conn: &Connection,
     sql: &str,

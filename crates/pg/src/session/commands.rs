@@ -55,9 +55,11 @@ impl Session {
             }
             Command::Ddl(tag) => {
                 let outcome = self.change_schema(prepared, last).await;
-                outcome
-                    .map_err(|error| error.of_ddl_in(prepared.reading.dialect))
-                    .map(|()| &**tag)?
+                let reworded = |error: Error| match prepared.refusal {
+                    Some(_) => error,
+                    None => error.of_ddl_in(prepared.reading.dialect),
+                };
+                outcome.map_err(reworded).map(|()| &**tag)?
             }
             Command::Catalog => return self.read_catalog(prepared, values, layout).await,
             Command::Copy(copy) => return self.copy(copy, last).await,

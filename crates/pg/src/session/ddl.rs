@@ -17,6 +17,7 @@ impl Session {
         let is_alone = self.commits(last) && self.begin().is_empty() && !has_read;
         if prepared.reading.dialect == Dialect::Postgres {
             self.check_meaning(prepared, is_alone).await?;
+            prepared.refusal.clone().map_or(Ok(()), Err)?;
         }
         if is_alone {
             // No statement needs the new schema, so only the voters' schema judges the change.
@@ -40,9 +41,8 @@ impl Session {
     /// transaction's DDL starts from the agreed one, which has every change that any node has confirmed.
     async fn check_meaning(&mut self, prepared: &Prepared, is_alone: bool) -> Result<()> {
         let tokens = tokenize(&prepared.sql);
-        let depends = starts_with(&tokens, &["CREATE", "VIEW"])
-            || starts_with(&tokens, &["ALTER"])
-            || starts_with(&tokens, &["CREATE", "TABLE", "IF"]);
+        let depends =
+            !starts_with(&tokens, &["CREATE", "TABLE"]) || starts_with(&tokens[2..], &["IF"]);
         if self.begin().ddl.is_empty() && (depends || !is_alone) {
             let agreed = self.server.node.agreed_catalog(self.settings.timeout);
             self.link.attend(async { agreed.await.map_err(Error::of_ddl) }).await?;

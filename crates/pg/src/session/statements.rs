@@ -258,7 +258,8 @@ impl Session {
         result: &StatementResult,
         layout: Layout,
     ) -> Result<Outcome> {
-        let rows = match &result.rows {
+        // A write that has no results may still return a NULL for each row that it checked.
+        let rows = match result.rows.as_ref().filter(|_| !prepared.fields.is_empty()) {
             Some(rows) => {
                 RowWriter::new(layout, self.server.node.spool()).write_all(&result.columns, rows)?
             }

@@ -1,11 +1,10 @@
-//! Gives a new table or view the columns that PostgreSQL would. SQLite keeps the case of a name that
+//! Gives a new view the columns that PostgreSQL would. SQLite keeps the case of a name that
 //! has no quotes.
 
 use std::collections::HashSet;
 
 use meshrow_schema::lexer::{Kind, render, starts_with, tokenize};
 
-use super::ddl::{CONSTRAINTS, definitions};
 use super::dialect::Rewrite;
 use super::wildcards::{column_names, expand_wildcards};
 use crate::schema::Schema;
@@ -15,7 +14,7 @@ use crate::translate::query_of;
 pub(super) fn settle_columns(sql: &str, schema: &Schema) -> String {
     let tokens = tokenize(sql);
     let mut rewrite = Rewrite::new(sql, &tokens);
-    let names: HashSet<_> = if starts_with(&tokens, &["CREATE", "VIEW"]) {
+    let names: HashSet<_> = {
         let query = query_of(&tokens);
         let head = &tokens[..tokens.len() - query.len()];
         let results = column_names(&render(query), schema).unwrap_or_default();
@@ -25,16 +24,6 @@ pub(super) fn settle_columns(sql: &str, schema: &Schema) -> String {
         let listed = head.iter().skip_while(|it| !it.is("(")).filter(|it| !it.is("AS"));
         let aliases = query.iter().filter(|it| results.iter().any(|name| name == it.text));
         listed.chain(aliases).map(|it| it.offset).collect()
-    } else if let Some((_, items)) = definitions(&tokens) {
-        let firsts = items.into_iter().filter_map(<[_]>::first);
-        firsts.filter(|it| !it.is_any(CONSTRAINTS)).map(|it| it.offset).collect()
-    } else {
-        match &tokens[..] {
-            [verb, .., old, to, new] if verb.is("ALTER") && to.is("TO") && !old.is("RENAME") => {
-                [new.offset].into()
-            }
-            _ => HashSet::new(),
-        }
     };
     for (at, token) in tokens.iter().enumerate() {
         let has_capital = token.text.contains(|it: char| it.is_ascii_uppercase());

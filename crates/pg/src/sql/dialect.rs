@@ -4,100 +4,15 @@
 use std::collections::{BTreeMap, HashMap};
 use std::ops::Range;
 
-use meshrow_schema::Catalog;
 use meshrow_schema::lexer::{Kind, Token, closing, outermost, starts_with};
 
-use super::lexer::{BEFORE_OPERAND, starts_operand};
-use crate::error::{Error, Result, fail};
-use crate::settings::Reading;
+use super::lexer::BEFORE_OPERAND;
 use crate::translate::string_value;
 use crate::types::{Type, by_affinity, parse_bool};
 
-const WHY: &str = "in a statement that PostgreSQL would reject, and so is read as SQLite's,";
-
 /// `$1` becomes `?1`, `x::type` a `CAST`, `E'…'` a plain string, and the schema `public` goes.
 pub(crate) fn plain(source: &str, tokens: &[Token]) -> String {
-    let mut rewrite = Rewrite::new(source, tokens);
-    rewrite.common(&mut sqlite_cast);
-    rewrite.render()
-}
-
-/// The same, for a session in PostgreSQL's dialect. What is plainly meant in that dialect keeps its
-/// meaning or is refused. `looks_shared` says that nothing in the text is SQLite's alone.
-pub(crate) fn mixed(
-    source: &str,
-    tokens: &[Token],
-    reading: &Reading,
-    catalog: &Catalog,
-    looks_shared: bool,
-) -> Result<String> {
-    let (mut rewrite, mut refused) = (Rewrite::new(source, tokens), None);
-    rewrite.common(&mut |name| match Type::called(name) {
-        Some(Type::Numeric) => sqlite_cast("real"),
-        Some(Type::Text | Type::Bytes) => sqlite_cast(name),
-        Some(kind) if kind != Type::Interval => {
-            let kind = if kind.is_float() { Type::Float8 } else { kind };
-            ("pg_cast_any(".to_owned(), format!(", {}, '{}')", kind.oid(), reading.zone_name))
-        }
-        _ if by_affinity(name).is_some_and(|kind| kind != Type::Text) => sqlite_cast(name),
-        _ => sqlite_cast(refused.insert(name.to_owned())),
-    });
-    if let Some(name) = refused {
-        return Err(Error::unsupported(format_args!("a cast to {name} {WHY}")));
-    }
-    for (at, words) in tokens.windows(3).enumerate() {
-        let is_now = |it: &Token| it.is_any(&["CURRENT_TIMESTAMP", "CURRENT_DATE"]);
-        if words[1].is_any(&["+", "-"]) && (is_now(&words[0]) || is_now(&words[2])) {
-            fail!(NOT_SUPPORTED, "arithmetic on a time {WHY} is not supported: use datetime()");
-        }
-        let is_lost = words[1].is_any(&["date", "timestamp", "timestamptz", "uuid", "interval"]);
-        if words[0].is("AS") && is_lost && is_in_cast(&tokens[..at]) {
-            return Err(Error::unsupported(format_args!("CAST to {} {WHY}", words[1].text)));
-        }
-        // On an object, PostgreSQL's json_each works, and gives other values.
-        if let Some(close) =
-            (looks_shared && words[0].is("json_each")).then(|| closing(tokens, at + 1)).flatten()
-        {
-            rewrite.replace(at + 1..at + 2, "(pg_json_list(");
-            rewrite.replace(close..close + 1, "))");
-        }
-    }
-    super::nulls::sort_last(&mut rewrite, catalog);
-    Ok(rewrite.render())
-}
-
-/// Refuses a `LIKE` on the user's tables that might match other rows in SQLite than in PostgreSQL.
-/// It is for the same statements as [`mixed`], where one word elsewhere would decide which.
-pub(crate) fn check_like(tokens: &[Token], catalog: &Catalog) -> Result<()> {
-    let differs = |(at, token): (usize, &Token)| {
-        let is_alike = |pattern: &Token| {
-            pattern.kind == Kind::String
-                && !pattern.text.contains(|it: char| it.is_ascii_alphabetic() || it == '\\')
-                && !starts_with(&tokens[at + 2..], &["||"])
-        };
-        let is_operator = || !starts_operand(tokens[..at].last()) || tokens[at - 1].is("NOT");
-        token.is("LIKE") && is_operator() && !tokens.get(at + 1).is_some_and(is_alike)
-    };
-    let names = || Vec::from_iter(tokens.iter().copied().filter(Token::is_name));
-    if tokens.iter().enumerate().any(differs) && !catalog.named_in(&names()).0.is_empty() {
-        fail!(
-            NOT_SUPPORTED,
-            "LIKE {WHY} is not supported, since it would ignore case. Write the rest as PostgreSQL \
-             has it, such as coalesce for ifnull and true for 1. For SQLite's LIKE, first \
-             SET meshrow.dialect = sqlite"
-        );
-    }
-    Ok(())
-}
-
-/// Whether the innermost open parenthesis is that of a `CAST`.
-pub(super) fn is_in_cast(before: &[Token]) -> bool {
-    let mut depth = 0;
-    let open = before.iter().rposition(|token| {
-        depth += i32::from(token.is(")")) - i32::from(token.is("("));
-        depth < 0
-    });
-    open.and_then(|open| before[..open].last()).is_some_and(|word| word.is("CAST"))
+    Rewrite::plain(source, tokens).render()
 }
 
 /// Each `FOR UPDATE` or `FOR SHARE` clause, with the tables that it names and what it does at a lock.
@@ -203,6 +118,18 @@ pub(crate) struct Rewrite<'t> {
 impl<'t> Rewrite<'t> {
     pub fn new(source: &'t str, tokens: &'t [Token<'t>]) -> Self {
         Self { source, tokens, replaced: BTreeMap::new(), openers: HashMap::new() }
+    }
+
+    /// With the edits of [`plain`].
+    pub fn plain(source: &'t str, tokens: &'t [Token<'t>]) -> Self {
+        let mut rewrite = Self::new(source, tokens);
+        rewrite.common(&mut sqlite_cast);
+        rewrite
+    }
+
+    /// Takes back the start of any cast whose operand begins at this token.
+    pub fn remove_openers(&mut self, at: usize) {
+        self.openers.remove(&at);
     }
 
     /// Puts `text` in place of the tokens in `range`.

@@ -8,21 +8,21 @@ mod ddl;
 mod dialect;
 mod infer;
 mod lexer;
-mod nulls;
-mod route;
 mod search_path;
 mod syntax;
+mod tables;
 mod wildcards;
+mod words;
 
 pub(crate) use command::{Argument, Command, Modes};
 pub(crate) use constants::{Lifted, lift_constants};
 pub(crate) use copy::{Copy, CopyKind};
 pub(crate) use ddl::checked_ddl;
 pub(crate) use dialect::{
-    Rewrite, check_like, locking_clauses, mixed, operand_start, parameter_number, plain, type_name,
+    Rewrite, locking_clauses, operand_start, parameter_number, plain, type_name,
 };
 pub(crate) use infer::{Typer, result_list, without_alias};
 pub(crate) use lexer::tokenize;
-pub(crate) use route::{Route, route};
 pub(crate) use search_path::{check_qualified, has_public, not_on_path};
 pub(crate) use syntax::{check_ahead, check_size};
+pub(crate) use words::{check_verb, check_words};

@@ -3,8 +3,8 @@
 use meshrow_schema::lexer::Token;
 use meshrow_schema::{Catalog, syntax_error};
 
-use super::{Command, Route, plain, route};
-use crate::error::{Error, Result, fail, state};
+use super::{Command, check_verb, plain};
+use crate::error::{Result, fail, state};
 use crate::{catalog, translate};
 
 /// Each level makes another pass over its tokens. The first is for any statement, and the second
@@ -46,11 +46,9 @@ pub(crate) fn check_ahead(source: &str, statements: &[&[Token]], schema: &Catalo
         check_size(&command, tokens)?;
         let Err(refusal) = translate::check_syntax(source, tokens) else { continue };
         let rewrite = if command == Command::Catalog { catalog::translate } else { plain };
-        if let Some(message) = syntax_error(&rewrite(source, tokens)) {
-            return Err(match route(tokens)? {
-                Route::Postgres => refusal,
-                Route::Sqlite => Error::new(state::SYNTAX, message),
-            });
+        if syntax_error(&rewrite(source, tokens)).is_some() {
+            let is_ddl = matches!(command, Command::Ddl(_));
+            return Err(check_verb(&tokens[0]).err().filter(|_| !is_ddl).unwrap_or(refusal));
         }
     }
     Ok(())

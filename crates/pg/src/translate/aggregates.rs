@@ -90,6 +90,10 @@ impl Translator<'_> {
                 let own = match value.kind {
                     Kind::Known(own) if own.is_integer() => own,
                     Kind::Known(own @ (Type::Numeric | Type::Float8)) if !is_window => own,
+                    Kind::Known(own @ Type::Float4) if !is_window && name == "sum" => {
+                        return Ok(Term::new(call("pg_real_sum", &value.sql), own));
+                    }
+                    Kind::Known(Type::Float4) if !is_window => Type::Float8,
                     Kind::Known(own) if !own.is_number() && own != Type::Interval => {
                         return no_function(name, &arguments);
                     }

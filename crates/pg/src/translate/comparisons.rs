@@ -133,9 +133,12 @@ impl Translator<'_> {
         // PostgreSQL may then read the subject as another type for each item.
         let is_mixed = items.iter().any(|item| item.kind != items[0].kind)
             && !matches!(common_kind(items.iter().map(|it| it.kind)), Ok(Kind::Known(Type::Text)));
-        if subject.kind == Kind::Unknown && is_mixed
-            || items.iter().chain([&subject]).any(|term| term.is(Type::Float4))
-        {
+        let is_fixed = |it: &Term| matches!(it.origin, Origin::Constant(_) | Origin::Parameter(_));
+        let has_real = items.iter().chain([&subject]).any(|term| term.is(Type::Float4));
+        if has_real {
+            self.differs(|| "IN of a real".into());
+        }
+        if subject.kind == Kind::Unknown && is_mixed || has_real && !items.iter().all(is_fixed) {
             return unsupported("IN with this mix of types");
         }
         let numbers = items.iter().filter_map(|item| untyped::as_number(&subject, item));
@@ -234,7 +237,7 @@ impl Translator<'_> {
                     let items = items.map_err(super::Stop::Refused)?.into_iter();
                     let item = |item| Term::constant(item, element_kind).padded(padding);
                     let items = items.map(item).collect();
-                    return self.is_in_list(subject, items);
+                    return self.is_in_array(subject, items);
                 }
                 _ => return unsupported("ANY of this kind of array"),
             },
@@ -244,6 +247,16 @@ impl Translator<'_> {
             Some(kind) => items.into_iter().map(|item| self.cast(item, kind)).collect(),
             None => self.unify(items),
         }?;
+        self.is_in_array(subject, items)
+    }
+
+    /// Unlike the items of a list, an array's do not become `real` beside a `real`.
+    fn is_in_array(&mut self, subject: Term, items: Vec<Term>) -> Result<Term> {
+        let kinds = subject.kind.known().zip(items.first().and_then(|it| it.kind.known()));
+        let subject = match kinds.filter(|(one, other)| one.is_number() && other.is_number()) {
+            Some((one, other)) => self.coerce(subject, wider(one, other))?,
+            None => subject,
+        };
         self.is_in_list(subject, items)
     }
 

@@ -136,9 +136,11 @@ impl Translator<'_> {
             ("concat", [_, ..]) => {
                 Ok(Term::new(format!("concat({})", self.printed(arguments)?), Text))
             }
-            ("abs" | "floor" | "ceil" | "ceiling" | "round" | "trunc" | "sqrt", [_]) => {
-                self.math(name, arguments.remove(0))
-            }
+            (
+                "abs" | "floor" | "ceil" | "ceiling" | "round" | "trunc" | "sqrt" | "exp" | "ln"
+                | "log" | "log10",
+                [_],
+            ) => self.math(name, arguments.remove(0)),
             ("mod" | "power" | "pow", [left, right]) => {
                 self.operator(left.clone(), if name == "mod" { "%" } else { "^" }, right.clone())
             }
@@ -238,7 +240,9 @@ impl Translator<'_> {
                 let sql = format!("pg_arithmetic(abs({}), '+', 0, {})", number.sql, kind.oid());
                 return Ok(Term::new(sql, kind));
             }
-            ("sqrt", Kind::Known(Numeric)) => return unsupported("sqrt of a numeric"),
+            ("sqrt" | "exp" | "ln" | "log" | "log10", Kind::Known(Numeric)) => {
+                return unsupported(format_args!("{name} of a numeric"));
+            }
             (_, Kind::Known(Numeric)) => Numeric,
             ("abs", Kind::Known(Type::Float4)) => Type::Float4,
             _ => Float8,

@@ -1,13 +1,13 @@
 //! Turns a read or a write in PostgreSQL's dialect into one in SQLite's that gives the same answer.
 //!
 //! Every name is resolved and every expression is given a type, as PostgreSQL would do it. Only the
-//! constructs listed in `docs/postgres.md` are translated, and any other is refused. A statement
-//! that PostgreSQL itself would reject is not a failure here: it may be meant for SQLite.
+//! constructs listed in `docs/postgres-sql.md` are translated, and any other is refused.
 
 mod aggregates;
 mod arrays;
 mod casts;
 mod comparisons;
+mod definitions;
 mod expressions;
 mod functions;
 mod grouping;
@@ -19,6 +19,7 @@ mod rarer;
 mod sources;
 mod spellings;
 mod stored;
+mod targets;
 mod term;
 mod untyped;
 mod upserts;
@@ -30,9 +31,10 @@ use meshrow_store::budget::{self, Reservation};
 use sqlparser::ast::{Ident, ObjectName, Statement};
 
 use self::arrays::ArrayUses;
+pub(crate) use self::definitions::{Definitions, NewDefault};
 use self::sources::{Scope, WithQuery};
+pub(crate) use self::stored::difference_in_query;
 use self::stored::{Audit, ViewKinds};
-pub(crate) use self::stored::{Definitions, difference_in_query};
 use self::term::Kind;
 pub(crate) use self::views::{needs_translation, query_of};
 pub(crate) use self::{
@@ -82,6 +84,13 @@ impl From<meshrow_values::Error> for Stop {
     }
 }
 
+impl From<Stop> for Error {
+    fn from(stop: Stop) -> Self {
+        let (Stop::Refused(error) | Stop::NotPostgres(error)) = stop;
+        error
+    }
+}
+
 fn unsupported<T>(what: impl std::fmt::Display) -> Result<T> {
     Err(Stop::Refused(Error::unsupported(what)))
 }
@@ -116,8 +125,6 @@ struct Translator<'a> {
     source: &'a str,
     writes: Option<String>,
     takes_time: bool,
-    /// A refusal that counts only if PostgreSQL would accept the rest of the statement.
-    doubt: Option<Error>,
     /// The name of the column of the last subquery that was used as a value.
     subquery_label: String,
     array_uses: ArrayUses,
@@ -160,11 +167,8 @@ pub(crate) fn translate(
         translator.statement(statement)
     })?;
     translator.array_uses.settle(&mut translator.parameters)?;
-    let Translator { parameters, writes, takes_time, doubt, .. } = translator;
-    match doubt {
-        Some(error) => Err(Stop::Refused(error)),
-        None => Ok(Translation { sql, parameters, fields, writes, takes_time }),
-    }
+    let Translator { parameters, writes, takes_time, .. } = translator;
+    Ok(Translation { sql, parameters, fields, writes, takes_time })
 }
 
 impl<'a> Translator<'a> {
@@ -181,7 +185,6 @@ impl<'a> Translator<'a> {
             source,
             writes: None,
             takes_time: false,
-            doubt: None,
             subquery_label: String::new(),
             array_uses: ArrayUses::default(),
             is_filter: false,

@@ -5,7 +5,6 @@ use sqlparser::ast::{BinaryOperator, CastKind, Expr, UnaryOperator};
 use super::casts::{Context, opaque};
 use super::term::{Kind, Term};
 use super::{Result, Translator, rejected, unsupported};
-use crate::error::Error;
 use crate::types::Type;
 
 /// How tightly PostgreSQL binds each kind of operator.
@@ -286,10 +285,12 @@ impl Translator<'_> {
             return no_operator(&document, sign, &step);
         };
         if let Some(path) = step.text().filter(|it| it.starts_with("$.") || it.starts_with("$[")) {
-            self.doubt = Some(Error::new(
+            return rejected(
                 crate::error::state::NOT_SUPPORTED,
-                format!("PostgreSQL would take '{path}' after {sign} as one key: use json_extract"),
-            ));
+                format!(
+                    "PostgreSQL would take '{path}' after {sign} as one key: give each key its own ->"
+                ),
+            );
         }
         let member = format!("pg_json_get({}, {}, {})", document.sql, step.sql, kind.oid());
         Ok(match sign {

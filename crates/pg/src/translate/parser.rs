@@ -42,8 +42,7 @@ pub(super) fn with_statement<'t, T>(
 
 /// Parses a statement, and no more.
 pub(crate) fn check_syntax(source: &str, tokens: Tokens) -> crate::error::Result<()> {
-    with_statement(source, tokens, |_, _| Ok(()))
-        .map_err(|(Stop::Refused(error) | Stop::NotPostgres(error))| error)
+    with_statement(source, tokens, |_, _| Ok(())).map_err(Error::from)
 }
 
 /// Runs `work` on one parsed expression.

@@ -12,8 +12,8 @@ use super::grouping::{Uses, check_grouped};
 use super::padding::Padding;
 use super::sources::{Column, Scope, WithQuery, columns_of, renamed};
 use super::term::{Kind, Origin, Term, list};
-use super::{Result, Stop, Translator, folded, refuse_any, rejected, unsupported};
-use crate::error::{Error, state};
+use super::{Result, Translator, folded, refuse_any, rejected, unsupported};
+use crate::error::state;
 use crate::types::Type;
 
 /// A translated query, whose list of columns is not yet text.
@@ -401,15 +401,7 @@ impl Translator<'_> {
             let term = self.term(expr)?;
             let term = self.convert(term, Type::Int8, Context::Assignment)?;
             match term.origin {
-                // SQLite has no other way to write an OFFSET alone.
-                Origin::Constant(meshrow_api::Value::Integer(count @ ..0))
-                    if self.is_stored || count == -1 && is_limit && offset.is_some() =>
-                {
-                    rejected(state, message)
-                }
-                Origin::Constant(meshrow_api::Value::Integer(..0)) => {
-                    Err(Stop::Refused(Error::new(state, message)))
-                }
+                Origin::Constant(meshrow_api::Value::Integer(..0)) => rejected(state, message),
                 Origin::Constant(meshrow_api::Value::Integer(_)) => Ok(term.sql),
                 _ => Ok(format!("coalesce(pg_count({}), {if_null})", term.sql)),
             }

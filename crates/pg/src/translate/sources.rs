@@ -158,6 +158,28 @@ pub(super) fn column_kind(declared: &str) -> (Kind, Vec<i64>) {
     (kind, sizes)
 }
 
+/// The same for a column that was made in this dialect, and so has PostgreSQL's narrow numbers.
+pub(super) fn marked_kind(declared: &str) -> (Kind, Vec<i64>) {
+    let TypeName { name, sizes } = TypeName::parse(declared);
+    Type::called(&name).map_or_else(|| column_kind(declared), |kind| (kind.into(), sizes))
+}
+
+/// Reads such a column. Other interfaces do not round what they store in a `real`.
+pub(super) fn marked(sql: String, declared: &str, is_regular: bool, indexed: bool) -> Term {
+    match marked_kind(declared).0.known() {
+        Some(kind @ Type::Float4) => Term {
+            origin: Origin::Irregular { stored: sql.clone(), indexed, index: None },
+            ..regular(&sql, kind)
+        },
+        Some(kind) if kind.is_integer() => Term { origin: Origin::Column, ..Term::new(sql, kind) },
+        _ => stored(sql, declared, is_regular, indexed),
+    }
+}
+
+fn regular(sql: &str, kind: Type) -> Term {
+    Term::new(format!("pg_regular({sql}, {})", kind.oid()), kind)
+}
+
 /// The type in which a column that is declared so is sent, if it has one.
 pub(crate) fn column_type(declared: &str) -> Option<Type> {
     column_kind(declared).0.known()
@@ -171,8 +193,6 @@ pub(crate) fn is_opaque(declared: &str) -> bool {
 /// Reads a stored column. `is_regular` says that a constraint holds it to its type's one form.
 pub(super) fn stored(sql: String, declared: &str, is_regular: bool, indexed: bool) -> Term {
     let (kind, sizes) = column_kind(declared);
-    let regular =
-        |sql: &str, kind: Type| Term::new(format!("pg_regular({sql}, {})", kind.oid()), kind);
     match kind.known() {
         Some(kind) if kind.is_json() => {
             let stored = format!("iif(typeof({sql}) = 'blob', json({sql}), {sql})");
@@ -434,8 +454,7 @@ impl Translator<'_> {
             TableFactor::Table { name, args: Some(_), .. }
                 if unqualified(name, "pg_catalog")? == "json_each" =>
             {
-                // PostgreSQL rejects it on an array, and SQLite's dialect gets to see only arrays.
-                return rejected("0A000", "json_each is supported only in SQLite's dialect");
+                return rejected("0A000", "json_each is not supported");
             }
             other => return unsupported(format_args!("reading from {:.80}", other.to_string())),
         };
@@ -480,14 +499,15 @@ impl Translator<'_> {
     }
 
     pub(super) fn table_columns(&self, table: &Table, alias: &str) -> Vec<Column> {
-        let regular = table.regular_columns();
+        let (regular, own) = (table.regular_columns(), table.postgres_columns());
         let indexes = || self.schema.catalog.indexes.iter().filter(|it| it.table == table.name);
         let column = |column: &meshrow_schema::Column| {
             let is_key = table.is_key(column.id);
             let indexed = is_key || indexes().any(|index| index.sql.contains(&column.name));
             let is_regular = regular.iter().any(|(it, _)| it.id == column.id);
             let sql = format!("{alias}.{}", quote(&column.name));
-            let mut term = stored(sql, &column.declared_type, is_regular, indexed);
+            let read = if own.iter().any(|it| it.id == column.id) { marked } else { stored };
+            let mut term = read(sql, &column.declared_type, is_regular, indexed);
             if let Origin::Irregular { indexed: true, index, .. } = &mut term.origin {
                 *index = Index::starting_with(&self.schema.catalog, table, column);
             }

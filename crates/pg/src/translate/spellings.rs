@@ -84,6 +84,13 @@ pub(super) fn index_hint(
             "{stored} IN ({}) AND ",
             index.as_ref()?.spellings(&values, Type::Uuid, "")
         )),
+        (kind, "=" | "<" | "<=" | ">" | ">=", [value]) if kind.is_float() => {
+            // Rounding to a `real` moves a value by less than this.
+            let near = format!("({value} * 0.999999, {value} * 1.000001)");
+            let low = (!sign.contains('<')).then(|| format!("{stored} >= min{near} - 1e-44 AND "));
+            let high = (!sign.contains('>')).then(|| format!("{stored} <= max{near} + 1e-44 AND "));
+            Some(low.into_iter().chain(high).collect())
+        }
         (kind, "=", [value]) if kind.is_time() => Some(days_around(stored, value, true, true)),
         (kind, ">" | ">=", [value]) if kind.is_time() => {
             Some(days_around(stored, value, true, false))

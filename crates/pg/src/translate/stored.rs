@@ -1,4 +1,4 @@
-//! Reads the schema's own SQL as PostgreSQL would: views, checks, defaults and generated columns.
+//! Reads the schema's own SQL as PostgreSQL would: views, checks and generated columns.
 //!
 //! SQLite runs that SQL as it is written, so the translation is thrown away. What is kept is the type
 //! of each result, and whether the translation had to do something that SQLite will not.
@@ -13,17 +13,16 @@ use super::casts::Context;
 use super::expressions::{bare, deeper};
 use super::functions::arguments_of;
 use super::padding::Padding;
-use super::sources::{Column, Scope, column_kind, stored};
+use super::sources::{Column, column_kind};
 use super::term::{Kind, Origin, Term};
-use super::writes::keeps_text;
 use super::{Result, Stop, Translator, parser, query_of, refuse_any, unsupported};
+use crate::error::Error;
 use crate::schema::Schema;
 use crate::settings::Reading;
 use crate::types::Type;
 
-/// Functions that are not translated, and that give the same in both dialects or are only SQLite's.
-const ALIKE: &str = "acos asin atan atan2 avg cos current_time degrees exp json json_object jsonb ln log \
-    log10 log2 pi radians sin sum tan";
+/// Functions that are not translated for every type, and that give the same in both dialects.
+const ALIKE: &str = "acos asin atan atan2 avg cos degrees exp ln log log10 pi radians sin sum tan";
 
 /// The types of the columns of each view that a statement has met.
 pub(super) type ViewKinds = HashMap<String, Arc<[Kind]>>;
@@ -32,8 +31,8 @@ pub(super) type ViewKinds = HashMap<String, Arc<[Kind]>>;
 pub(super) struct Audit {
     /// The first thing that SQLite would read otherwise, or that is not known to be the same.
     difference: Option<String>,
-    /// PostgreSQL would reject it, so it can have only SQLite's meaning.
-    is_sqlites: bool,
+    /// The error with which PostgreSQL would reject it.
+    rejection: Option<Error>,
     /// An integer stands where PostgreSQL would make a fraction of it.
     has_unwidened: bool,
     has_quotient: bool,
@@ -43,43 +42,13 @@ pub(super) struct Audit {
     is_tables: bool,
 }
 
-/// The columns of a table, as names and declared types.
-pub(crate) struct Definitions<'a> {
-    pub table: String,
-    pub columns: Vec<(String, String)>,
-    pub source: &'a str,
-    pub schema: &'a Schema,
-    pub reading: &'a Reading,
-}
-
-impl Definitions<'_> {
-    /// What SQLite would read otherwise in a check, or in a value for a column that is `declared` so.
-    pub fn difference(&self, expression: &[Token], declared: Option<&str>) -> Option<String> {
-        let reading = Reading { sees_public: true, ..self.reading.clone() };
-        let mut translator = Translator::auditor(self.source, self.schema, &reading);
-        translator.audit = Some(Audit { is_tables: true, ..Audit::default() });
-        let column = |(name, declared): &(String, String)| {
-            let term = stored(meshrow_schema::quote("column"), declared, true, false);
-            Column::new(name.clone(), term)
-        };
-        let columns = self.columns.iter().map(column).collect();
-        translator.scopes.push(Scope::named(self.table.clone(), columns));
-        let outcome = parser::with_expression(self.source, expression, |expr| {
-            let term = translator.term(expr)?;
-            declared.inspect(|declared| translator.audit_assignment(&term, declared));
-            Ok(())
-        });
-        translator.verdict(outcome)
-    }
-}
-
 /// What SQLite would read otherwise in a view's query.
 pub(crate) fn difference_in_query(
     source: &str,
     query: &[Token],
     schema: &Schema,
     reading: &Reading,
-) -> Option<String> {
+) -> crate::error::Result<Option<String>> {
     let reading = Reading { sees_public: true, ..reading.clone() };
     let mut translator = Translator::auditor(source, schema, &reading);
     let has_bits = |kinds: Vec<Kind>| refuse_any(&[(kinds.contains(&Kind::Bits), "a bit string")]);
@@ -88,7 +57,7 @@ pub(crate) fn difference_in_query(
 }
 
 impl<'a> Translator<'a> {
-    fn auditor(source: &'a str, schema: &'a Schema, reading: &'a Reading) -> Self {
+    pub(super) fn auditor(source: &'a str, schema: &'a Schema, reading: &'a Reading) -> Self {
         Self {
             audit: Some(Audit::default()),
             is_stored: true,
@@ -117,22 +86,32 @@ impl<'a> Translator<'a> {
         kinds
     }
 
-    fn kinds_of(&mut self, query: &[Token]) -> Result<Vec<Kind>> {
-        parser::with_statement(self.source, query, |statement, _| match statement {
+    fn kinds_of(&mut self, tokens: &[Token]) -> Result<Vec<Kind>> {
+        parser::with_statement(self.source, tokens, |statement, _| match statement {
             Statement::Query(query) => {
-                Ok(self.query(query)?.columns.iter().map(|column| column.term.kind).collect())
+                let select = self.query(query)?;
+                // SQLite computes with 64 bits.
+                let sql = select.render();
+                let computes = tokens.iter().any(|it| it.is("CAST"))
+                    || ["pg_arithmetic(", "pg_real_sum("].iter().any(|it| sql.contains(it));
+                let kind = |column: &Column| match column.term.kind.known().filter(|_| computes) {
+                    Some(Type::Int2 | Type::Int4) => Type::WideInt4.into(),
+                    Some(Type::Float4) => Type::Float8.into(),
+                    _ => column.term.kind,
+                };
+                Ok(select.columns.iter().map(kind).collect())
             }
             _ => unsupported("this kind of query"),
         })
     }
 
-    fn verdict(mut self, outcome: Result<()>) -> Option<String> {
+    pub(super) fn verdict(mut self, outcome: Result<()>) -> crate::error::Result<Option<String>> {
         let mut audit = self.audit.take().unwrap_or_default();
         outcome.unwrap_or_else(|stop| audit.note(stop));
         let truncates = audit.has_unwidened && audit.has_quotient;
         let quotient =
             truncates.then(|| "dividing what may be an integer or a fraction".to_owned());
-        audit.difference.or(quotient).filter(|_| !audit.is_sqlites)
+        audit.rejection.map_or(Ok(audit.difference.or(quotient)), Err)
     }
 
     /// An audit goes on past what it cannot translate, so that other columns still get their types.
@@ -152,7 +131,8 @@ impl<'a> Translator<'a> {
         match stop {
             Stop::Refused(_) if is_alike => audit.has_untyped = true,
             // What has no type here has one in PostgreSQL, which may well accept it.
-            Stop::NotPostgres(_) if audit.has_untyped => {}
+            Stop::NotPostgres(error)
+                if audit.has_untyped && ["42883", "42804"].contains(&error.state) => {}
             stop => audit.note(stop),
         }
         Ok(Term::new("NULL".to_owned(), Kind::Any))
@@ -186,7 +166,10 @@ impl<'a> Translator<'a> {
             text.len() <= 15 && text.bytes().all(|it| it.is_ascii_digit() || b"-.".contains(&it))
         };
         let number = || {
-            let kind = column.kind.known().filter(|kind| kind.is_number() && is_stored)?;
+            let kind = column
+                .kind
+                .known()
+                .filter(|&it| it.is_number() && it != Type::Float4 && is_stored)?;
             let text = other.text().filter(is_plain).filter(|_| other.kind == Kind::Unknown)?;
             Some(Term::constant(meshrow_values::parse(text, kind, &self.reading.zone).ok()?, kind))
         };
@@ -234,6 +217,9 @@ impl<'a> Translator<'a> {
             {
                 self.differs(|| "arithmetic on a decimal that a float cannot hold exactly".into());
             }
+            _ if audit.is_tables && left.is(Type::Float4) && right.is(Type::Float4) => {
+                self.differs(|| "arithmetic between two values of type real".into());
+            }
             "%" => self.differs(|| "% of a fraction".into()),
             "/" if is_truncated(left) && is_truncated(right) => {
                 self.differs(|| "dividing the sum of a bigint, without a 1.0 * before it,".into());
@@ -257,9 +243,9 @@ impl<'a> Translator<'a> {
         }
     }
 
-    /// A default or a generated value. SQLite rounds nothing, and decodes no `bytea`. The schema's
+    /// A generated value. SQLite rounds nothing, and decodes no `bytea`. The schema's
     /// own rules see to times, UUIDs and booleans, in UTC.
-    fn audit_assignment(&mut self, term: &Term, declared: &str) {
+    pub(super) fn audit_assignment(&mut self, term: &Term, declared: &str) {
         let differs = match (column_kind(declared).0, term.kind, term.text()) {
             (Kind::Known(to), Kind::Unknown, Some(text)) => {
                 let in_zone = |it: &Reading| meshrow_values::parse(text, to, &it.zone).ok();
@@ -283,10 +269,7 @@ impl<'a> Translator<'a> {
                     || from.is_float()
                     || from == Type::Numeric && !text.is_some_and(is_kept)
             }
-            (Kind::Opaque, Kind::Known(from), _) => from.is_time(),
-            (Kind::Opaque, Kind::Unknown, Some(text)) => {
-                !keeps_text(declared) && meshrow_values::becomes_another_number(text)
-            }
+            (Kind::Opaque, ..) => true,
             _ => false,
         };
         if differs {
@@ -296,9 +279,15 @@ impl<'a> Translator<'a> {
 }
 
 impl Audit {
+    pub fn of_table() -> Self {
+        Self { is_tables: true, ..Self::default() }
+    }
+
     fn note(&mut self, stop: Stop) {
         match stop {
-            Stop::NotPostgres(_) => self.is_sqlites |= self.difference.is_none(),
+            // After a refusal, a value may have lost its type.
+            Stop::NotPostgres(_) if self.difference.is_some() => {}
+            Stop::NotPostgres(error) => _ = self.rejection.get_or_insert(error),
             Stop::Refused(error) => {
                 let what = error.message.trim_end_matches(" is not supported");
                 self.difference.get_or_insert_with(|| what.to_owned());

@@ -148,7 +148,7 @@ impl Term {
     /// A stored value that is not of its column's type can still be shown as it is.
     pub fn into_result(self) -> Self {
         match (&self.origin, self.kind) {
-            (Origin::Irregular { stored, .. }, Kind::Known(kind)) => {
+            (Origin::Irregular { stored, .. }, Kind::Known(kind)) if kind != Type::Float8 => {
                 Self::new(format!("pg_regular_if_valid({stored}, {})", kind.oid()), kind)
             }
             _ => self,

@@ -11,7 +11,7 @@ use sqlparser::ast::Statement;
 use super::casts::Context;
 use super::expressions::deeper;
 use super::queries::Select;
-use super::sources::{Column, column_type, columns_of, stored};
+use super::sources::{Column, column_type, columns_of, marked, stored};
 use super::spellings::Index;
 use super::term::{Origin, Term};
 use super::{Result, Stop, Translator, parser, unsupported};
@@ -43,7 +43,9 @@ pub(crate) fn needs_translation(
             Error::unsupported("so long an expression")
         }
         Ok(sql) => {
-            let differs = ["pg_only(", "pg_unpadded(", "pg_char"].iter().any(|it| sql.contains(it));
+            let differs = ["pg_only(", "pg_unpadded(", "pg_char", "pg_arithmetic(", "pg_real_sum("]
+                .iter()
+                .any(|it| sql.contains(it));
             return Ok(has_arithmetic || differs || translator.takes_time || translator.heeds_zone);
         }
         Err(Stop::Refused(error)) => error,
@@ -86,6 +88,9 @@ impl<'a> Translator<'a> {
                     && column_type(&it.declared_type) != Some(kind)
             });
             let mut term = match computed {
+                _ if let Some(kind @ (Type::Int2 | Type::Int4 | Type::Float4)) = translated => {
+                    marked(sql, kind.name(), false, true)
+                }
                 Some(kind) => stored(sql, kind.short_name(), false, false),
                 None => stored(sql, &it.declared_type, it.is_regular, true),
             };
@@ -135,10 +140,9 @@ impl<'a> Translator<'a> {
         Ok((format!("({unused} SELECT * FROM ({}))", select.render()), columns))
     }
 
-    /// The numbers of a view are `bigint` and `double precision`, whoever computes them.
+    /// A view has `bigint` or `double precision` for `numeric`, whoever computes it.
     fn as_in_any_view(&mut self, term: Term) -> Result<Term> {
         let to = match term.kind.known() {
-            Some(Type::Int2 | Type::Int4) => Type::WideInt4,
             Some(Type::Numeric) if term.is_whole => Type::Int8,
             Some(Type::Numeric) => Type::Float8,
             _ => return Ok(term),

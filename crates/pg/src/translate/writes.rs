@@ -1,7 +1,5 @@
 //! `INSERT`, `UPDATE` and `DELETE`.
 
-use std::collections::HashSet;
-
 use meshrow_schema::{KeyPart, Table, quote};
 use sqlparser::ast::{
     Assignment, AssignmentTarget, ConflictTarget, Delete, Expr, FromTable, Ident, Insert,
@@ -9,10 +7,9 @@ use sqlparser::ast::{
     TableFactor, TableObject, TableWithJoins, Update, UpdateTableFromKind,
 };
 
-use super::casts::{Context, as_sqlite_value, rounded};
-use super::padding::Padding;
-use super::sources::{Relation, Scope, column_kind, column_type};
+use super::sources::{Relation, Scope};
 use super::spellings::OldKey;
+use super::targets::{Target, Targets, check_distinct, is_default};
 use super::term::{Kind, Term};
 use super::upserts::{holding_once, without_repeats};
 use super::{
@@ -20,52 +17,7 @@ use super::{
 };
 use crate::error::state;
 use crate::names;
-use crate::types::{Field, Type};
-
-/// A column that is given a value.
-struct Target<'t> {
-    column: &'t meshrow_schema::Column,
-    kind: Kind,
-    sizes: Vec<i64>,
-}
-
-impl<'t> Target<'t> {
-    fn of(column: &'t meshrow_schema::Column) -> Self {
-        let (kind, sizes) = column_kind(&column.declared_type);
-        Self { column, kind, sizes }
-    }
-
-    /// Refuses text that the column would not keep, such as `00101` for a `BIT(5)`, or that is too long.
-    fn as_text(&self, sql: String) -> String {
-        match Padding::of(&self.column.declared_type) {
-            _ if !keeps_text(&self.column.declared_type) => format!("pg_text_storable({sql})"),
-            Padding::Fixed(length) => format!("pg_fit({sql}, {length}, 1)"),
-            Padding::Varying(Some(length)) => format!("pg_fit({sql}, {length}, 0)"),
-            _ => sql,
-        }
-    }
-
-    fn named(table: &'t Table, name: &ObjectName) -> Result<Self> {
-        let name = unqualified(name, "")?;
-        let column = names::column_called(table, &name);
-        column.map(Self::of).ok_or_else(|| Stop::NotPostgres(names::no_column(table, &name)))
-    }
-}
-
-/// SQLite would take one of a column's two values.
-fn check_distinct(targets: &[Target], state: &'static str) -> Result<()> {
-    let mut seen = HashSet::new();
-    match targets.iter().find(|it| !seen.insert(it.column.id)) {
-        Some(it) => rejected(state, format!("column \"{}\" is given two values", it.column.name)),
-        None => Ok(()),
-    }
-}
-
-/// Whether SQLite leaves digits as they are in a column that is declared so.
-pub(super) fn keeps_text(declared: &str) -> bool {
-    let declared = declared.to_ascii_uppercase();
-    ["CHAR", "CLOB", "TEXT"].iter().any(|word| declared.contains(word))
-}
+use crate::types::Field;
 
 /// The write in `WITH … INSERT` and its like.
 pub(super) fn write_after_with(query: &Query) -> Option<&Statement> {
@@ -73,11 +25,6 @@ pub(super) fn write_after_with(query: &Query) -> Option<&Statement> {
         SetExpr::Insert(write) | SetExpr::Update(write) | SetExpr::Delete(write) => Some(write),
         _ => None,
     }
-}
-
-fn is_default(expr: &Expr) -> bool {
-    matches!(expr, Expr::Identifier(word)
-        if word.quote_style.is_none() && word.value.eq_ignore_ascii_case("default"))
 }
 
 /// The rows of a query that is only `VALUES`.
@@ -120,74 +67,6 @@ impl<'a> Translator<'a> {
         }
     }
 
-    fn store(&mut self, term: Term, target: &Target) -> Result<String> {
-        let Kind::Known(kind) = target.kind else {
-            if target.kind == Kind::Opaque && term.kind.known().is_some_and(Type::is_time) {
-                let (from, to) = (term.kind.name(), &target.column.declared_type);
-                return unsupported(format_args!("storing a {from} in a column of type {to}"));
-            }
-            let sql = as_sqlite_value(term).sql;
-            return Ok(if target.kind == Kind::Opaque { target.as_text(sql) } else { sql });
-        };
-        let term = rounded(self.convert(term, kind, Context::Assignment)?, &target.sizes);
-        Ok(match kind {
-            Type::Json | Type::Jsonb => format!("pg_json_storable({})", term.sql),
-            Type::Numeric => format!("pg_numeric_storable({})", term.sql),
-            Type::Text => target.as_text(term.sql),
-            _ => term.sql,
-        })
-    }
-
-    fn stored_value(&mut self, expr: &Expr, target: &Target) -> Result<String> {
-        if is_default(expr) {
-            return self.default_value(target);
-        }
-        let term = self.term(expr)?;
-        self.store(term, target)
-    }
-
-    /// What a column takes from the clock by default, if SQLite would take it in the wrong zone or
-    /// in whole seconds.
-    fn local_default(&self, column: &meshrow_schema::Column) -> Option<Type> {
-        let word = column.default.as_deref()?.trim_matches(['(', ' ', ')']);
-        let kind = column_type(&column.declared_type).filter(|kind| kind.is_time())?;
-        match &*word.to_ascii_uppercase() {
-            "CURRENT_DATE" if self.is_in_zone(column) => Some(Type::Date),
-            "CURRENT_TIMESTAMP" if kind != Type::Date => Some(kind),
-            _ => None,
-        }
-    }
-
-    /// Whether its default follows a zone other than UTC. That of a column of version 0.1.0 never has.
-    fn is_in_zone(&self, column: &meshrow_schema::Column) -> bool {
-        let is_regular =
-            |table: &Table| table.regular_columns().iter().any(|(it, _)| it.id == column.id);
-        let table = self.writes.as_ref().and_then(|name| self.schema.catalog.table(name));
-        self.reading.zone_name != "UTC" && table.is_some_and(is_regular)
-    }
-
-    /// Adds the columns that are left out, and that have such a default.
-    fn add_local_defaults<'t>(&self, targets: &mut Vec<Target<'t>>, table: &'t Table) {
-        for column in table.columns.iter().filter(|it| self.local_default(it).is_some()) {
-            if targets.iter().all(|target| target.column.id != column.id) {
-                targets.push(Target::of(column));
-            }
-        }
-    }
-
-    fn default_value(&mut self, target: &Target) -> Result<String> {
-        let Some(kind) = self.local_default(target.column) else {
-            let default = target.column.default.as_deref().unwrap_or("NULL");
-            return self.charge(default.len()).map(|()| format!("({default})"));
-        };
-        let now = self.now();
-        let term = match self.is_in_zone(target.column) {
-            true => self.convert(now, kind, Context::Explicit)?,
-            false => Term::new(now.sql, kind),
-        };
-        self.store(term, target)
-    }
-
     pub(super) fn insert(&mut self, insert: &Insert) -> Result<(String, Vec<Field>)> {
         refuse_any(&[
             (insert.overriding.is_some(), "OVERRIDING"),
@@ -198,7 +77,9 @@ impl<'a> Translator<'a> {
         };
         let alias = insert.table_alias.as_ref().map(|it| folded(&it.alias)).transpose()?;
         let (table, scope) = self.written(name, alias)?;
-        let listed = insert.columns.iter().map(|name| Target::named(table, name));
+        let all = &Targets::of(table);
+        all.check_key(&all.all)?;
+        let listed = insert.columns.iter().map(|name| all.named(name));
         let mut targets = listed.collect::<Result<Vec<_>>>()?;
         check_distinct(&targets, "42701")?;
         let listed_rows = insert.source.as_deref().and_then(plain_rows);
@@ -206,7 +87,7 @@ impl<'a> Translator<'a> {
             listed_rows.as_ref().is_none_or(|rows| rows.len() + self.more_rows.len() > 1);
         let rows = match insert.source.as_deref() {
             None => {
-                self.add_local_defaults(&mut targets, table);
+                self.add_local_defaults(&mut targets, all);
                 let names: Vec<_> = targets.iter().map(|it| quote(&it.column.name)).collect();
                 match self.inserted_rows(&[&[]], table, &targets)? {
                     _ if names.is_empty() => "DEFAULT VALUES".to_owned(),
@@ -216,14 +97,12 @@ impl<'a> Translator<'a> {
             Some(query) => {
                 let (mut rows, name): (_, fn(usize) -> String) = match &listed_rows {
                     Some(rows) => {
-                        fit(&mut targets, table, rows[0].len())?;
-                        self.add_local_defaults(&mut targets, table);
+                        fit(&mut targets, all, rows[0].len())?;
+                        self.add_local_defaults(&mut targets, all);
                         let rows = self.inserted_rows(rows, table, &targets)?;
                         (rows, |at| format!("column{}", at + 1))
                     }
-                    None => {
-                        (self.inserted_query(query, table, &mut targets)?, |at| format!("c{at}"))
-                    }
+                    None => (self.inserted_query(query, all, &mut targets)?, |at| format!("c{at}")),
                 };
                 let given = stored_columns(&targets);
                 if let Some(OnInsert::OnConflict(conflict)) = &insert.on
@@ -243,11 +122,12 @@ impl<'a> Translator<'a> {
         match &insert.on {
             None => {}
             Some(OnInsert::OnConflict(conflict)) if insert.source.is_some() => {
-                sql += &self.on_conflict(table, conflict, has_several)?;
+                sql += &self.on_conflict(all, conflict, has_several)?;
             }
             Some(_) => return unsupported("this form of ON CONFLICT"),
         }
-        self.returning(sql, insert.returning.as_deref())
+        let checks = self.generated_checks(all, None)?;
+        self.returning(sql, insert.returning.as_deref(), &checks)
     }
 
     fn inserted_rows(
@@ -303,12 +183,12 @@ impl<'a> Translator<'a> {
     fn inserted_query<'t>(
         &mut self,
         query: &Query,
-        table: &'t Table,
+        all: &Targets<'t>,
         targets: &mut Vec<Target<'t>>,
     ) -> Result<String> {
         let select = self.query(query)?;
         let mut select = self.wrap(select);
-        fit(targets, table, select.columns.len())?;
+        fit(targets, all, select.columns.len())?;
         let mut values = Vec::new();
         for (column, target) in select.columns.iter().zip(&*targets) {
             if target.column.generated.is_some() {
@@ -316,12 +196,12 @@ impl<'a> Translator<'a> {
             }
             values.push(self.store(column.term.clone(), target)?);
         }
-        self.add_local_defaults(targets, table);
+        self.add_local_defaults(targets, all);
         for target in &targets[values.len()..] {
             values.push(self.default_value(target)?);
             select.columns.push(select.columns[0].clone());
         }
-        old_key(table, targets).map_or(Ok(()), |key| self.keep_spellings(&key, &mut values))?;
+        old_key(all.table, targets).map_or(Ok(()), |key| self.keep_spellings(&key, &mut values))?;
         for (column, value) in select.columns.iter_mut().zip(values) {
             column.term = Term::new(value, Kind::Any);
         }
@@ -331,15 +211,15 @@ impl<'a> Translator<'a> {
 
     fn on_conflict(
         &mut self,
-        table: &Table,
+        all: &Targets,
         conflict: &OnConflict,
         has_several: bool,
     ) -> Result<String> {
+        let table = all.table;
         let target = match &conflict.conflict_target {
             Some(ConflictTarget::Columns { columns, predicate: None }) => {
                 let column = |name: &Ident| {
-                    Target::named(table, &vec![name.clone()].into())
-                        .map(|it| quote(&it.column.name))
+                    all.named(&vec![name.clone()].into()).map(|it| quote(&it.column.name))
                 };
                 format!("({})", columns.iter().map(column).collect::<Result<Vec<_>>>()?.join(", "))
             }
@@ -369,7 +249,7 @@ impl<'a> Translator<'a> {
         }
         self.scopes.push(both);
         let queries = self.counts.queries;
-        let set = self.assignments(table, &update.assignments)?;
+        let (set, _) = self.assignments(all, &update.assignments)?;
         let condition = match update.selection.as_ref().filter(|_| has_several) {
             Some(it) => format!(" WHERE {}", holding_once(&self.condition(it)?, table)),
             None => self.clause("WHERE", update.selection.as_ref())?,
@@ -380,7 +260,11 @@ impl<'a> Translator<'a> {
         Ok(format!(" ON CONFLICT {target} DO UPDATE SET {set}{condition}"))
     }
 
-    fn assignments(&mut self, table: &Table, assignments: &[Assignment]) -> Result<String> {
+    fn assignments<'t>(
+        &mut self,
+        all: &Targets<'t>,
+        assignments: &[Assignment],
+    ) -> Result<(String, Vec<Target<'t>>)> {
         let (mut list, mut targets) = (Vec::new(), Vec::new());
         for Assignment { target, value } in assignments {
             let (names, values) = match (target, value) {
@@ -395,7 +279,7 @@ impl<'a> Translator<'a> {
                 _ => return unsupported("setting several columns from one value"),
             };
             for (name, value) in names.iter().zip(values) {
-                let target = Target::named(table, name)?;
+                let target = all.named(name)?;
                 if target.column.generated.is_some() && is_default(value) {
                     return unsupported("setting a generated column to DEFAULT");
                 }
@@ -407,7 +291,8 @@ impl<'a> Translator<'a> {
                 targets.push(target);
             }
         }
-        check_distinct(&targets, state::SYNTAX).map(|()| list.join(", "))
+        all.check_key(&targets)?;
+        check_distinct(&targets, state::SYNTAX).map(|()| (list.join(", "), targets))
     }
 
     pub(super) fn update(&mut self, update: &Update) -> Result<(String, Vec<Field>)> {
@@ -421,7 +306,8 @@ impl<'a> Translator<'a> {
         };
         let mut from = self.enter(scope, others)?;
         let queries = self.counts.queries;
-        let set = self.assignments(table, &update.assignments)?;
+        let all = &Targets::of(table);
+        let (set, assigned) = self.assignments(all, &update.assignments)?;
         // With a FROM, SQLite computes every new value before it changes a row, as PostgreSQL does.
         if from.is_empty() && queries != self.counts.queries {
             from = "(SELECT 1)".to_owned();
@@ -429,7 +315,8 @@ impl<'a> Translator<'a> {
         let from = if from.is_empty() { from } else { format!(" FROM {from}") };
         let condition = self.filter("WHERE", update.selection.as_ref())?;
         let sql = format!("UPDATE {} SET {set}{from}{condition}", quote(&table.name));
-        self.returning(sql, update.returning.as_deref())
+        let checks = self.generated_checks(all, Some(&assigned))?;
+        self.returning(sql, update.returning.as_deref(), &checks)
     }
 
     pub(super) fn delete(&mut self, delete: &Delete) -> Result<(String, Vec<Field>)> {
@@ -454,7 +341,7 @@ impl<'a> Translator<'a> {
             condition = format!(" WHERE ({key}) IN (SELECT {key} FROM {from}{condition})");
         }
         let sql = format!("DELETE FROM {}{condition}", quote(&table.name));
-        self.returning(sql, delete.returning.as_deref())
+        self.returning(sql, delete.returning.as_deref(), &[])
     }
 
     /// Brings the written table and the others into view, and gives the list of the others.
@@ -465,27 +352,38 @@ impl<'a> Translator<'a> {
         Ok(list)
     }
 
+    /// Each of the `checks` on a written row gives NULL, or fails.
     fn returning(
         &mut self,
         sql: String,
         items: Option<&[SelectItem]>,
+        checks: &[String],
     ) -> Result<(String, Vec<Field>)> {
-        let Some(items) = items else { return Ok((sql, Vec::new())) };
+        let checked = |value: &str| format!("coalesce({}, {value})", checks.join(", "));
+        let items = match items {
+            Some(items) => items,
+            None if checks.is_empty() => return Ok((sql, Vec::new())),
+            None => return Ok((format!("{sql} RETURNING {} AS c0", checked("NULL")), Vec::new())),
+        };
         let queries = self.counts.queries;
-        let columns = self.select_list(items)?;
+        let mut columns = self.select_list(items)?;
         refuse_any(&[
             (queries != self.counts.queries, "a subquery in RETURNING"),
             (columns.iter().any(|it| it.term.sql.contains("\"#")), "RETURNING from another table"),
         ])?;
+        if !checks.is_empty() {
+            let first = self.settle(columns[0].term.clone())?.into_result();
+            columns[0].term = first.chosen_by(checked(&first.sql));
+        }
         let (list, fields) = self.results(columns)?;
         Ok((format!("{sql} RETURNING {list}"), fields))
     }
 }
 
 /// Without a list of columns, values go to the table's first columns.
-fn fit<'t>(targets: &mut Vec<Target<'t>>, table: &'t Table, count: usize) -> Result<()> {
+fn fit<'t>(targets: &mut Vec<Target<'t>>, all: &Targets<'t>, count: usize) -> Result<()> {
     if targets.is_empty() {
-        targets.extend(table.columns.iter().take(count).map(Target::of));
+        targets.extend(all.all.iter().take(count).cloned());
     }
     match targets.len() == count {
         true => Ok(()),

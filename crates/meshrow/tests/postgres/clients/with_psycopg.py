@@ -35,8 +35,10 @@ def values_survive(conn: Connection) -> None:
     for query in ("SELECT %t, %t, %t, %t, %t", "SELECT %b, %b, %b, %b, %b"):
         for binary in (False, True):
             assert conn.execute(query, given, binary=binary).fetchone() == given
+    conn.execute("SET meshrow.dialect = sqlite")
     mixed = conn.execute("SELECT 1, doc ->> '$.a[0]' FROM things UNION SELECT 2.5, 2")
     assert mixed.fetchall() == [(1.0, 1), (2.5, 2)]
+    conn.execute("RESET meshrow.dialect")
     conn.commit()
 
 

@@ -1,4 +1,4 @@
-//! Tells a statement that only SQLite could take, by syntax or functions that PostgreSQL lacks.
+//! Rejects the syntax and functions that only SQLite has. The parser would take some of them.
 
 use meshrow_schema::lexer::{Kind, Token, closing, starts_with};
 
@@ -32,18 +32,12 @@ const AFTER_IS: &[&str] = &[
     "NOT",
 ];
 
-pub(crate) enum Route {
-    /// PostgreSQL may accept it.
-    Postgres,
-    Sqlite,
-}
-
 fn among(words: &str, token: &Token) -> bool {
     words.split(' ').any(|word| token.is(word))
 }
 
-pub(crate) fn route(tokens: &[Token]) -> Result<Route> {
-    let verb = &tokens[0];
+/// Refuses the first word of anything but a read or a write.
+pub(crate) fn check_verb(verb: &Token) -> Result<()> {
     if verb.is("EXPLAIN") {
         fail!(NOT_SUPPORTED, "PostgreSQL's EXPLAIN is not supported: use EXPLAIN QUERY PLAN");
     }
@@ -53,16 +47,29 @@ pub(crate) fn route(tokens: &[Token]) -> Result<Route> {
     if verb.is_any(&["ANALYZE", "VACUUM", "REINDEX"]) {
         fail!(NOT_SUPPORTED, "{} is not supported: the node looks after its own file", verb.text);
     }
-    let is_shared = verb.is_any(&["SELECT", "WITH", "VALUES", "INSERT", "UPDATE", "DELETE", "("]);
-    let is_sqlites = !is_shared || (1..tokens.len()).any(|at| is_sqlites(tokens, at));
-    if is_sqlites {
-        return Ok(Route::Sqlite);
+    if !verb.is_any(&["SELECT", "WITH", "VALUES", "INSERT", "UPDATE", "DELETE", "("]) {
+        fail!(SYNTAX, "syntax error at or near \"{:.80}\"", verb.text);
+    }
+    Ok(())
+}
+
+/// `tokens` are a statement, or an expression after any one token.
+pub(crate) fn check_words(tokens: &[Token]) -> Result<()> {
+    if let Some(at) = (1..tokens.len()).find(|&at| is_sqlites(tokens, at)) {
+        let word = tokens[at].text;
+        if tokens[at].kind == Kind::Word && starts_with(&tokens[at + 1..], &["("]) {
+            return Err(Error::new(
+                "42883",
+                format!("this call of {word}() is SQLite's, and PostgreSQL has no such function"),
+            ));
+        }
+        fail!(SYNTAX, "syntax error at or near \"{word:.80}\"");
     }
     // The parser would take such a name for an operation on two columns.
     if (0..tokens.len()).any(|at| starts_escaped(&tokens[at..], &['"'])) {
         return Err(Error::unsupported("a name with U&"));
     }
-    Ok(Route::Postgres)
+    Ok(())
 }
 
 /// Whether these start with `U&` and then one of the `quotes`, with no space between.
@@ -72,7 +79,7 @@ pub(super) fn starts_escaped(tokens: &[Token], quotes: &[char]) -> bool {
 }
 
 /// Whether PostgreSQL would reject any statement that has this token in this place.
-pub(super) fn is_sqlites(tokens: &[Token], at: usize) -> bool {
+fn is_sqlites(tokens: &[Token], at: usize) -> bool {
     let (previous, token, rest) = (&tokens[at - 1], &tokens[at], &tokens[at + 1..]);
     let next_is = |words: &[&str]| rest.first().is_some_and(|next| next.is_any(words));
     let starts_operand = || starts_operand(Some(previous));

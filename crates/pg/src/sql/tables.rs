@@ -1,0 +1,398 @@
+//! Reads PostgreSQL's DDL for tables and indexes, and puts it in SQLite's words.
+//!
+//! Every name, type and clause is either known here or refused. What cannot replicate, such as
+//! `UNIQUE`, is left for the planner of schema changes, which says why.
+
+use std::ops::Range;
+
+use meshrow_schema::lexer::{Kind, Token, closing, items, outermost, render, starts_with};
+use meshrow_schema::{Table, TypeName, postgres_mark, quote};
+use meshrow_values::Opaque;
+
+use super::dialect::Rewrite;
+use crate::error::{Error, Result, fail, state};
+use crate::names;
+use crate::prepared::Request;
+use crate::translate::{Definitions, NewDefault, is_opaque};
+use crate::types::Type;
+
+type Tokens<'t> = &'t [Token<'t>];
+
+/// Words that start a constraint of a table.
+const TABLE_CLAUSES: &[&str] = &["CHECK", "CONSTRAINT", "FOREIGN", "PRIMARY", "UNIQUE"];
+/// Words that end a column's type or its default.
+const COLUMN_CLAUSES: &[&str] = &[
+    "AS",
+    "CHECK",
+    "COLLATE",
+    "CONSTRAINT",
+    "DEFAULT",
+    "GENERATED",
+    "NOT",
+    "NULL",
+    "PRIMARY",
+    "REFERENCES",
+    "UNIQUE",
+];
+
+struct Reader<'t> {
+    request: Request<'t>,
+    rewrite: Rewrite<'t>,
+    /// The table's columns, old and new.
+    definitions: Definitions<'t>,
+    stored: Option<&'t Table>,
+}
+
+/// The statement as the node takes it. Of a view, only the name is read.
+pub(super) fn translated(request: Request) -> Result<String> {
+    let Request { source, tokens, schema, reading, .. } = request;
+    let definitions = Definitions::new(source, schema, reading);
+    let rewrite = Rewrite::plain(source, tokens);
+    let mut reader = Reader { request, rewrite, definitions, stored: None };
+    reader.statement(tokens).map(|()| reader.rewrite.render())
+}
+
+fn eat(rest: &mut Tokens, words: &[&str]) -> bool {
+    starts_with(rest, words) && rest.split_off(..words.len()).is_some()
+}
+
+/// Takes a pair of parentheses, and gives what is inside.
+fn group<'t>(rest: &mut Tokens<'t>) -> Result<Tokens<'t>> {
+    let close = closing(rest, 0).filter(|&close| close > 1).ok_or_else(|| unexpected(rest))?;
+    Ok(&std::mem::replace(rest, &rest[close + 1..])[1..close])
+}
+
+fn unexpected(rest: Tokens) -> Error {
+    match rest.first() {
+        Some(word) => Error::unsupported(format_args!("{:.80} in this place", word.text)),
+        None => Error::new(state::SYNTAX, "syntax error: a definition ends too early"),
+    }
+}
+
+fn end(rest: Tokens) -> Result<()> {
+    if rest.is_empty() { Ok(()) } else { Err(unexpected(rest)) }
+}
+
+/// Takes a name, and gives it with its token.
+fn name<'t>(rest: &mut Tokens<'t>) -> Result<(String, Tokens<'t>)> {
+    let token = rest.first().filter(|it| it.is_name()).ok_or_else(|| unexpected(rest))?;
+    let name = names::of_token(token);
+    if token.kind == Kind::Word && names::is_reserved(&name) || token.text.starts_with(['[', '`']) {
+        fail!(
+            SYNTAX,
+            "syntax error at or near {}: write such a name as {}",
+            token.text,
+            quote(&name)
+        );
+    }
+    Ok((name, rest.split_off(..1).unwrap_or_default()))
+}
+
+impl<'t> Reader<'t> {
+    fn place(&self, part: Tokens) -> Range<usize> {
+        let start = self.request.tokens.partition_point(|it| it.offset < part[0].offset);
+        start..start + part.len()
+    }
+
+    /// Spells the name at `token` as the schema does, or will.
+    fn spell(&mut self, token: Tokens, name: &str) {
+        let is_bare = token[0].kind == Kind::Word && name == names::of_token(&token[0]);
+        let text = if is_bare { name.to_owned() } else { quote(name) };
+        self.rewrite.replace(self.place(token), text);
+    }
+
+    fn statement(&mut self, mut rest: Tokens<'t>) -> Result<()> {
+        let rest = &mut rest;
+        let mut starts =
+            |verb| ["TABLE", "INDEX", "VIEW"].into_iter().find(|it| eat(rest, &[verb, it]));
+        if let Some(kind) = starts("CREATE") {
+            eat(rest, &["IF", "NOT", "EXISTS"]);
+            if kind == "INDEX" && rest.first().is_some_and(|it| it.is_any(&["ON", "CONCURRENTLY"]))
+            {
+                return Err(Error::unsupported(
+                    "an index that has no name, or is made CONCURRENTLY,",
+                ));
+            }
+            self.definitions.table = self.new_relation(rest)?;
+            match kind {
+                "TABLE" if !starts_with(rest, &["AS"]) => {
+                    self.define(&items(group(rest)?)).and_then(|()| end(rest))
+                }
+                "INDEX" if eat(rest, &["ON"]) => self.index(rest),
+                _ => Ok(()),
+            }
+        } else if starts("DROP").is_some() {
+            eat(rest, &["IF", "EXISTS"]);
+            self.old_relation(rest).and_then(|()| end(rest))
+        } else if eat(rest, &["ALTER", "TABLE"]) {
+            if starts_with(rest, &["IF", "EXISTS"]) || starts_with(rest, &["ONLY"]) {
+                return Err(unexpected(rest));
+            }
+            self.old_relation(rest).and_then(|()| self.alter(rest))
+        } else {
+            Ok(())
+        }
+    }
+
+    fn relation_name(&mut self, rest: &mut Tokens<'t>) -> Result<(String, Tokens<'t>)> {
+        let whole = *rest;
+        match name(rest)? {
+            own if !eat(rest, &["."]) => Ok(own),
+            (schema, _) if schema == "public" => {
+                self.rewrite.replace(self.place(&whole[..2]), " ");
+                name(rest)
+            }
+            (schema, _) => Err(Error::new("3F000", format!("schema \"{schema}\" does not exist"))),
+        }
+    }
+
+    fn new_relation(&mut self, rest: &mut Tokens<'t>) -> Result<String> {
+        let (catalog, (name, token)) = (&self.request.schema.catalog, self.relation_name(rest)?);
+        let known = names::relation_called(catalog, &name);
+        if known.is_none() && catalog.has_name(&name) {
+            return Err(differs_in_case(&name));
+        }
+        self.spell(token, known.unwrap_or(&name));
+        Ok(name)
+    }
+
+    /// If nothing has this name in any case, the planner says so.
+    fn old_relation(&mut self, rest: &mut Tokens<'t>) -> Result<()> {
+        let (catalog, (name, token)) = (&self.request.schema.catalog, self.relation_name(rest)?);
+        let known = names::relation_called(catalog, &name);
+        if known.is_none() && catalog.has_name(&name) {
+            let may_be_absent = starts_with(&self.request.tokens[2..], &["IF", "EXISTS"]);
+            return Err(if may_be_absent {
+                differs_in_case(&name)
+            } else {
+                names::no_table(catalog, &name)
+            });
+        }
+        self.spell(token, known.unwrap_or(&name));
+        self.stored = names::table_called(catalog, &name);
+        self.stored.inspect(|table| self.definitions.add_stored(table));
+        self.definitions.table = name;
+        Ok(())
+    }
+
+    fn old_column(&mut self, table: &Table, rest: &mut Tokens<'t>) -> Result<()> {
+        let (name, token) = name(rest)?;
+        let column =
+            names::column_called(table, &name).ok_or_else(|| names::no_column(table, &name))?;
+        self.spell(token, &column.name);
+        Ok(())
+    }
+
+    fn new_column(&mut self, rest: &mut Tokens<'t>) -> Result<String> {
+        let (name, token) = name(rest)?;
+        self.spell(token, &name);
+        Ok(name)
+    }
+
+    fn alter(&mut self, rest: &mut Tokens<'t>) -> Result<()> {
+        let is_constraint = rest.get(1).is_some_and(|it| it.is_any(TABLE_CLAUSES));
+        let Some(table) = self.stored.filter(|_| !is_constraint) else { return Ok(()) };
+        if eat(rest, &["RENAME", "TO"]) {
+            return self.new_relation(rest).and_then(|_| end(rest));
+        }
+        let Some(verb) = ["ADD", "DROP", "RENAME"].into_iter().find(|it| eat(rest, &[it])) else {
+            return Ok(());
+        };
+        eat(rest, &["COLUMN"]);
+        let has_condition =
+            starts_with(rest, &["IF", "NOT"]) || starts_with(rest, &["IF", "EXISTS"]);
+        if has_condition || items(rest).len() > 1 {
+            return Err(Error::unsupported("ALTER TABLE with IF, or with several changes,"));
+        }
+        if verb == "ADD" {
+            return self.define(&[rest]);
+        }
+        self.old_column(table, rest)?;
+        if verb == "RENAME" && eat(rest, &["TO"]) {
+            self.new_column(rest)?;
+        }
+        end(rest)
+    }
+
+    fn index(&mut self, rest: &mut Tokens<'t>) -> Result<()> {
+        self.old_relation(rest)?;
+        if starts_with(rest, &["USING", "btree"]) {
+            self.rewrite.replace(self.place(rest.split_off(..2).unwrap_or_default()), "");
+        }
+        let mut expressions = items(group(rest)?);
+        if eat(rest, &["WHERE"]) {
+            expressions.push(rest)
+        } else {
+            end(rest)?
+        }
+        for expression in expressions.into_iter().filter(|_| self.stored.is_some()) {
+            self.definitions.check_indexed(match expression {
+                [term @ .., order] if order.is_any(&["ASC", "DESC"]) => term,
+                term => term,
+            })?;
+        }
+        Ok(())
+    }
+
+    /// Reads columns and constraints. Any of them may name a later column.
+    fn define(&mut self, items: &[Tokens<'t>]) -> Result<()> {
+        let mut parts = Vec::new();
+        for mut rest in items.iter().copied() {
+            if starts_with(rest, &["LIKE"]) {
+                return Err(unexpected(rest));
+            }
+            let is_column = !rest.first().is_some_and(|it| it.is_any(TABLE_CLAUSES));
+            let column = is_column.then(|| self.name_and_type(&mut rest)).transpose()?;
+            parts.push((column, rest));
+        }
+        for ((column, clauses), item) in parts.into_iter().zip(items) {
+            let declared = column.as_ref().map(|(_, declared)| &**declared);
+            let is_computed = self.clauses(clauses, column.as_ref().map(|it| &*it.0), declared)?;
+            if let Some((name, declared)) =
+                column.filter(|it| is_computed || differs_in_sqlite(&it.1))
+            {
+                let is_generated = outermost(clauses).any(|(_, it)| it.is("AS"));
+                let mark = postgres_mark(&name, &declared, is_generated);
+                self.rewrite.append(self.place(item).end - 1, &format!(" {mark}"));
+            }
+        }
+        Ok(())
+    }
+
+    fn name_and_type(&mut self, rest: &mut Tokens<'t>) -> Result<(String, String)> {
+        let name = self.new_column(rest)?;
+        let length = rest.iter().take_while(|it| !it.is_any(COLUMN_CLAUSES)).count();
+        let Some(words) = rest.split_off(..length).filter(|it| !it.is_empty()) else {
+            fail!(SYNTAX, "syntax error: column {name} needs a type");
+        };
+        let declared = checked_type(&render(words))?;
+        self.rewrite.replace(self.place(words), &declared);
+        self.definitions.add(&name, &declared);
+        Ok((name, declared))
+    }
+
+    /// Reads what follows a column's type, or a table's constraint. Says whether the port has to
+    /// compute the column's value, where SQLite would give another.
+    fn clauses(
+        &mut self,
+        mut rest: Tokens<'t>,
+        column: Option<&str>,
+        declared: Option<&str>,
+    ) -> Result<bool> {
+        let (rest, mut is_computed, mut seen) = (&mut rest, false, Vec::new());
+        while let Some(word) = rest.first() {
+            let conflicts =
+                |a, b| word.is_any(&[a, b]) && seen.iter().any(|it: &&Token| it.is_any(&[a, b]));
+            if conflicts("DEFAULT", "GENERATED")
+                || conflicts("NULL", "NOT") && !seen.iter().any(|it| it.is(word.text))
+            {
+                fail!(SYNTAX, "{} conflicts with an earlier clause of its column", word.text);
+            }
+            seen.push(word);
+            if word.is_any(&["UNIQUE", "REFERENCES", "FOREIGN", "AUTOINCREMENT"]) {
+                break;
+            } else if eat(rest, &["CONSTRAINT"]) {
+                name(rest)?;
+            } else if eat(rest, &["CHECK"]) {
+                self.expression(group(rest)?, None)?;
+            } else if eat(rest, &["PRIMARY", "KEY"]) {
+                match column {
+                    Some(column) => self.definitions.check_key(column)?,
+                    None => {
+                        for mut part in items(group(rest)?) {
+                            let column = self.new_column(&mut part)?;
+                            end(part).and_then(|()| self.definitions.check_key(&column))?;
+                        }
+                    }
+                }
+            } else if let Some(declared) = declared.filter(|_| eat(rest, &["DEFAULT"])) {
+                is_computed |= self.default(rest, declared)?;
+            } else if declared.is_some() && eat(rest, &["GENERATED"]) {
+                if rest.iter().take(4).any(|it| it.is("IDENTITY"))
+                    && !starts_with(rest, &["ALWAYS", "AS", "("])
+                {
+                    return Err(numbers_rows("an identity column"));
+                }
+                eat(rest, &["ALWAYS", "AS"]);
+                self.expression(group(rest)?, declared)?;
+                _ = eat(rest, &["STORED"]) || eat(rest, &["VIRTUAL"]);
+                is_computed = true;
+            } else if !(eat(rest, &["NOT", "NULL"]) || eat(rest, &["NULL"])) {
+                return Err(unexpected(rest));
+            }
+        }
+        Ok(is_computed)
+    }
+
+    /// A check, or the value of a generated column that is `declared` so.
+    fn expression(&self, tokens: Tokens, declared: Option<&str>) -> Result<()> {
+        let Range { start, end } = self.place(tokens);
+        super::check_words(&self.request.tokens[start - 1..end])?;
+        let difference = self.definitions.difference(tokens, declared)?;
+        super::ddl::check_expression(self.request, tokens, difference)
+    }
+
+    fn default(&mut self, rest: &mut Tokens<'t>, declared: &str) -> Result<bool> {
+        let ends = outermost(rest).find(|(at, it)| *at > 0 && it.is_any(COLUMN_CLAUSES));
+        let value = rest.split_off(..ends.map_or(rest.len(), |(at, _)| at)).unwrap_or_default();
+        if value.is_empty() {
+            return Err(unexpected(rest));
+        }
+        let NewDefault { sql, needs_mark } = self.definitions.default(value, declared)?;
+        self.rewrite.replace(self.place(value), format!(" {sql}"));
+        self.rewrite.remove_openers(self.place(value).start);
+        Ok(needs_mark)
+    }
+}
+
+fn differs_in_case(name: &str) -> Error {
+    Error::unsupported(format_args!(
+        "the name {}, which differs from another only in its case,",
+        quote(name)
+    ))
+}
+
+fn numbers_rows(what: &str) -> Error {
+    let message = format!(
+        "{what} is not supported, since two nodes would give the same number to different rows. \
+         Supply values from the client, or use UUID DEFAULT gen_random_uuid()"
+    );
+    Error::new(state::NOT_SUPPORTED, message)
+}
+
+/// Whether a column that is declared so is another thing without its mark.
+fn differs_in_sqlite(declared: &str) -> bool {
+    let name = TypeName::parse(declared).name;
+    matches!(Type::called(&name), Some(Type::Int2 | Type::Int4 | Type::Float4))
+        || Opaque::called(&name).is_some()
+}
+
+/// The type as it is stored, if it does its job here.
+fn checked_type(declared: &str) -> Result<String> {
+    let TypeName { name, sizes } = TypeName::parse(declared);
+    let element = name.trim_end_matches(" []");
+    let is_char = ["char", "character"].contains(&&*name);
+    let kind = Type::called(element);
+    if name.contains("serial") {
+        return Err(numbers_rows(declared));
+    }
+    // The planner has advice for these.
+    if matches!(kind, Some(Type::Numeric | Type::Interval)) || name == "money" {
+        return Ok(declared.to_owned());
+    }
+    let is_known = is_char || Type::called(&name).is_some() || Opaque::called(&name).is_some();
+    if !is_known || declared.contains('"') {
+        let advice = if is_opaque(declared) { ": use TEXT" } else { "" };
+        fail!(NOT_SUPPORTED, "the type {declared} is not supported{advice}");
+    }
+    let is_text = is_char || kind == Some(Type::Text) && element != "text";
+    Ok(match sizes[..] {
+        [] if is_char => format!("{declared}(1)"),
+        [1..=24] if name == "float" => "real".to_owned(),
+        [25..=53] if name == "float" => declared.to_owned(),
+        [1..=10_485_760] if is_text => declared.to_owned(),
+        [0..=6] if name.starts_with("time") => declared.to_owned(),
+        [] if !declared.contains('(') => declared.to_owned(),
+        _ => fail!(SYNTAX, "the type {declared} cannot have that size"),
+    })
+}

@@ -1,0 +1,190 @@
+//! The expressions in a new table or index: defaults, checks, generated values and indexed terms.
+
+use meshrow_api::Value;
+use meshrow_schema::lexer::{Kind as Lexeme, Token, render};
+use meshrow_schema::{RANDOM_UUID, Table, quote};
+use meshrow_store::budget;
+use sqlparser::ast::Expr;
+
+use super::expressions::bare;
+use super::sources::{Column, Scope, marked, marked_kind};
+use super::stored::Audit;
+use super::targets::Target;
+use super::term::{Kind, string};
+use super::{Stop, Translator, parser, rejected, unsupported};
+use crate::error::{Error, Result, fail};
+use crate::schema::Schema;
+use crate::settings::Reading;
+use crate::types::Type;
+
+/// The columns that those expressions can name.
+pub(crate) struct Definitions<'a> {
+    pub table: String,
+    columns: Vec<Column>,
+    source: &'a str,
+    schema: &'a Schema,
+    reading: Reading,
+}
+
+/// A default in SQLite's words.
+pub(crate) struct NewDefault {
+    pub sql: String,
+    /// Only the column's mark tells it from one that has SQLite's meaning.
+    pub needs_mark: bool,
+}
+
+impl<'a> Definitions<'a> {
+    pub fn new(source: &'a str, schema: &'a Schema, reading: &Reading) -> Self {
+        Self { table: String::new(), columns: Vec::new(), source, schema, reading: reading.clone() }
+    }
+
+    pub fn add_stored(&mut self, table: &Table) {
+        self.columns = self.translator().table_columns(table, "t");
+    }
+
+    pub fn add(&mut self, name: &str, declared: &str) {
+        self.columns
+            .push(Column::new(name.to_owned(), marked(quote("column"), declared, true, false)));
+    }
+
+    fn translator(&self) -> Translator<'_> {
+        Translator::new(self.source, self.schema, &self.reading)
+    }
+
+    fn scope(&self) -> Scope {
+        Scope::named(self.table.clone(), self.columns.clone())
+    }
+
+    /// SQLite would take two spellings of one value for two keys.
+    pub fn check_key(&self, name: &str) -> Result<()> {
+        match self.columns.iter().find(|it| it.is_called(name)).map(|it| it.term.kind) {
+            None => Err(Error::new("42703", format!("no such column for the key: {name}"))),
+            Some(Kind::Opaque | Kind::Known(Type::Float4)) => fail!(
+                NOT_SUPPORTED,
+                "the type of {name} is not supported in a key: use TEXT or DOUBLE PRECISION"
+            ),
+            Some(_) => Ok(()),
+        }
+    }
+
+    /// An index changes no answer, so it need only be one that PostgreSQL may take.
+    pub fn check_indexed(&self, expression: &[Token]) -> Result<()> {
+        let mut translator = self.translator();
+        translator.scopes.push(self.scope());
+        match parser::with_expression(self.source, expression, |expr| translator.term(expr)) {
+            Err(Stop::NotPostgres(error)) => Err(error),
+            _ => Ok(()),
+        }
+    }
+
+    /// What SQLite would read otherwise in a check, or in a value for a column that is `declared` so.
+    pub fn difference(
+        &self,
+        expression: &[Token],
+        declared: Option<&str>,
+    ) -> Result<Option<String>> {
+        let mut translator = Translator::auditor(self.source, self.schema, &self.reading);
+        translator.audit = Some(Audit::of_table());
+        translator.scopes.push(self.scope());
+        let outcome = parser::with_expression(self.source, expression, |expr| {
+            let Some(declared) = declared else { return translator.condition(expr).map(drop) };
+            let term = translator.term(expr)?;
+            translator.audit_assignment(&term, declared);
+            let audit = translator.audit.take();
+            let stored = translator.store(term, &Target::new(&column_of(declared), true));
+            translator.audit = audit;
+            match stored? {
+                _ if translator.heeds_zone => {
+                    rejected("42P17", "a generated value cannot depend on the time zone")
+                }
+                _ => Ok(()),
+            }
+        });
+        translator.verdict(outcome)
+    }
+
+    /// A default becomes SQLite's word for the time, a random UUID, or the constant that it gives.
+    pub fn default(&self, expression: &[Token], declared: &str) -> Result<NewDefault> {
+        let (mut translator, kind) = (self.translator(), marked_kind(declared).0);
+        let is = |wanted| kind == Kind::Known(wanted);
+        let mut needs_mark = false;
+        let sql = parser::with_expression(self.source, expression, |expr| {
+            let term = translator.term(expr)?;
+            let value = translator.store(term, &Target::new(&column_of(declared), true))?;
+            let call = matches!(bare(expr), Expr::Function(_)).then(|| translator.label(expr));
+            let is_computed = translator.takes_time || translator.counts.random_values > 0;
+            needs_mark = translator.takes_time && is(Type::Text);
+            let takes_time = is(Type::Text) || kind.known().is_some_and(Type::is_time);
+            Ok(match call.as_deref().filter(|_| takes_time || !translator.takes_time) {
+                Some("gen_random_uuid")
+                    if is(Type::Uuid) || is(Type::Text) && !value.starts_with("pg_fit") =>
+                {
+                    RANDOM_UUID.to_owned()
+                }
+                Some("gen_random_uuid") if is(Type::Text) => {
+                    evaluate(&value).map(|_| RANDOM_UUID.to_owned()).map_err(Stop::Refused)?
+                }
+                Some("current_date") => "CURRENT_DATE".to_owned(),
+                Some(
+                    name @ ("now"
+                    | "current_timestamp"
+                    | "transaction_timestamp"
+                    | "localtimestamp"),
+                ) if name != "localtimestamp" || !is(Type::Text) && !is(Type::Timestamptz) => {
+                    if is(Type::Date) { "CURRENT_DATE" } else { "CURRENT_TIMESTAMP" }.to_owned()
+                }
+                _ if is_computed
+                    || translator.heeds_zone
+                    || translator.counts.queries + translator.counts.aggregates > 0 =>
+                {
+                    return unsupported(
+                        "a default other than a constant, now(), CURRENT_DATE or gen_random_uuid()",
+                    );
+                }
+                _ => constant(expression, &value, kind).map_err(Stop::Refused)?,
+            })
+        });
+        Ok(NewDefault { sql: sql?, needs_mark })
+    }
+}
+
+fn column_of(declared: &str) -> meshrow_schema::Column {
+    let (id, name, not_null, default, generated) = Default::default();
+    meshrow_schema::Column {
+        id,
+        name,
+        declared_type: declared.to_owned(),
+        not_null,
+        default,
+        generated,
+    }
+}
+
+/// A literal for the translated `value`. One that SQLite reads alike stays as it is `written`, so
+/// that it still matches a schema file.
+fn constant(written: &[Token], value: &str, kind: Kind) -> Result<String> {
+    let value = evaluate(value)?;
+    let is_alike = match (written, kind.known()) {
+        ([word], Some(Type::Bool)) => word.is_any(&["TRUE", "FALSE"]),
+        ([.., last], Some(kind)) if kind.is_number() && written.len() <= 2 => {
+            let digits = render(written).replace('\'', "");
+            let is_literal = last.kind == Lexeme::Number || written.len() == 1;
+            is_literal
+                && digits.parse().is_ok_and(f64::is_finite)
+                && meshrow_values::parse(&digits, kind, &Default::default()).as_ref() == Ok(&value)
+        }
+        ([text], Some(Type::Jsonb)) => text.text.starts_with("'{") || text.text.starts_with("'["),
+        _ => false,
+    };
+    Ok(match value {
+        _ if is_alike => render(written),
+        Value::Text(text) => string(&text),
+        Value::Real(number) => format!("{number:?}").replace("inf", "9e999"),
+        other => other.to_string(),
+    })
+}
+
+/// The value of a translated expression that names no column.
+fn evaluate(sql: &str) -> Result<Value> {
+    Ok(meshrow_node::block_in_place(|| budget::confine(|| crate::catalog::value_of(sql)))??)
+}

@@ -1,0 +1,229 @@
+//! The values that a write gives to columns: those that it names, defaults and generated ones.
+
+use std::collections::HashSet;
+use std::mem::replace;
+
+use meshrow_schema::lexer::tokenize;
+use meshrow_schema::{Column, Generated, Table, TypeName, quote};
+use sqlparser::ast::{Expr, ObjectName};
+
+use super::casts::{Context, as_sqlite_value, rounded};
+use super::padding::Padding;
+use super::sources::{Scope, column_kind, marked_kind};
+use super::term::{Kind, Term, string};
+use super::{Result, Stop, Translator, parser, rejected, unqualified, unsupported};
+use crate::names;
+use crate::types::Type;
+
+/// A column that is given a value.
+#[derive(Clone)]
+pub(super) struct Target<'t> {
+    pub column: &'t Column,
+    pub kind: Kind,
+    sizes: Vec<i64>,
+    /// It was made in this dialect.
+    is_marked: bool,
+}
+
+/// All those of a table.
+pub(super) struct Targets<'t> {
+    pub table: &'t Table,
+    pub all: Vec<Target<'t>>,
+}
+
+impl<'t> Target<'t> {
+    pub fn new(column: &'t Column, is_marked: bool) -> Self {
+        let (kind, sizes) =
+            if is_marked { marked_kind } else { column_kind }(&column.declared_type);
+        Self { column, kind, sizes, is_marked }
+    }
+
+    /// Refuses text that the column would not keep, such as `00101` for a `BIT(5)`, or that is too long.
+    fn as_text(&self, sql: String) -> String {
+        match Padding::of(&self.column.declared_type) {
+            _ if self.is_marked && self.kind == Kind::Opaque => {
+                let name = string(&TypeName::parse(&self.column.declared_type).name);
+                format!("pg_opaque({sql}, {name}, {})", self.sizes.first().unwrap_or(&-1))
+            }
+            _ if !keeps_text(&self.column.declared_type) => format!("pg_text_storable({sql})"),
+            Padding::Fixed(length) => format!("pg_fit({sql}, {length}, 1)"),
+            Padding::Varying(Some(length)) => format!("pg_fit({sql}, {length}, 0)"),
+            _ => sql,
+        }
+    }
+}
+
+impl<'t> Targets<'t> {
+    pub fn of(table: &'t Table) -> Self {
+        let marked = table.postgres_columns();
+        let target =
+            |column: &'t Column| Target::new(column, marked.iter().any(|it| it.id == column.id));
+        Self { table, all: table.columns.iter().map(target).collect() }
+    }
+
+    pub fn named(&self, name: &ObjectName) -> Result<Target<'t>> {
+        let name = unqualified(name, "")?;
+        let column = names::column_called(self.table, &name);
+        let target = column.and_then(|column| self.all.iter().find(|it| it.column.id == column.id));
+        target.cloned().ok_or_else(|| Stop::NotPostgres(names::no_column(self.table, &name)))
+    }
+
+    /// SQLite would take two spellings of one such value for two keys.
+    pub fn check_key(&self, given: &[Target]) -> Result<()> {
+        match given.iter().find(|it| it.kind == Kind::Opaque && self.table.is_key(it.column.id)) {
+            None => Ok(()),
+            Some(Target { column, .. }) => rejected(
+                crate::error::state::NOT_SUPPORTED,
+                format!(
+                    "writing a key of type {} is not supported, since it is compared as text",
+                    column.declared_type
+                ),
+            ),
+        }
+    }
+}
+
+/// SQLite would take one of a column's two values.
+pub(super) fn check_distinct(targets: &[Target], state: &'static str) -> Result<()> {
+    let mut seen = HashSet::new();
+    match targets.iter().find(|it| !seen.insert(it.column.id)) {
+        Some(it) => rejected(state, format!("column \"{}\" is given two values", it.column.name)),
+        None => Ok(()),
+    }
+}
+
+/// Whether SQLite leaves digits as they are in a column that is declared so.
+fn keeps_text(declared: &str) -> bool {
+    let declared = declared.to_ascii_uppercase();
+    ["CHAR", "CLOB", "TEXT"].iter().any(|word| declared.contains(word))
+}
+
+pub(super) fn is_default(expr: &Expr) -> bool {
+    matches!(expr, Expr::Identifier(word)
+        if word.quote_style.is_none() && word.value.eq_ignore_ascii_case("default"))
+}
+
+impl Translator<'_> {
+    pub(super) fn store(&mut self, term: Term, target: &Target) -> Result<String> {
+        let Kind::Known(kind) = target.kind else {
+            if target.kind == Kind::Opaque && term.kind.known().is_some_and(Type::is_time) {
+                let (from, to) = (term.kind.name(), &target.column.declared_type);
+                return unsupported(format_args!("storing a {from} in a column of type {to}"));
+            }
+            let sql = as_sqlite_value(term).sql;
+            return Ok(if target.kind == Kind::Opaque { target.as_text(sql) } else { sql });
+        };
+        let term = rounded(self.convert(term, kind, Context::Assignment)?, &target.sizes);
+        Ok(match kind {
+            Type::Json | Type::Jsonb => format!("pg_json_storable({})", term.sql),
+            Type::Numeric => format!("pg_numeric_storable({})", term.sql),
+            Type::Text => target.as_text(term.sql),
+            _ => term.sql,
+        })
+    }
+
+    pub(super) fn stored_value(&mut self, expr: &Expr, target: &Target) -> Result<String> {
+        if is_default(expr) {
+            return self.default_value(target);
+        }
+        let term = self.term(expr)?;
+        self.store(term, target)
+    }
+
+    /// What a column takes from the clock by default, if SQLite would take it in the wrong zone or
+    /// in whole seconds.
+    fn local_default(&self, target: &Target) -> Option<Type> {
+        let column = target.column;
+        let word = column.default.as_deref()?.trim_matches(['(', ' ', ')']);
+        let kind = match target.kind.known()? {
+            Type::Text if target.is_marked => Type::Timestamptz,
+            kind => Some(kind).filter(|kind| kind.is_time())?,
+        };
+        match &*word.to_ascii_uppercase() {
+            "CURRENT_DATE" if self.is_in_zone(target) => Some(Type::Date),
+            "CURRENT_TIMESTAMP" if kind != Type::Date => Some(kind),
+            _ => None,
+        }
+    }
+
+    /// Whether its default follows a zone other than UTC. That of a column of version 0.1.0 never has.
+    fn is_in_zone(&self, target: &Target) -> bool {
+        let is_regular =
+            |table: &Table| table.regular_columns().iter().any(|(it, _)| it.id == target.column.id);
+        let table = self.writes.as_ref().and_then(|name| self.schema.catalog.table(name));
+        self.reading.zone_name != "UTC" && (target.is_marked || table.is_some_and(is_regular))
+    }
+
+    /// Adds the columns that are left out, and that have such a default.
+    pub(super) fn add_local_defaults<'t>(&self, targets: &mut Vec<Target<'t>>, all: &Targets<'t>) {
+        for absent in all.all.iter().filter(|it| self.local_default(it).is_some()) {
+            if targets.iter().all(|target| target.column.id != absent.column.id) {
+                targets.push(absent.clone());
+            }
+        }
+    }
+
+    pub(super) fn default_value(&mut self, target: &Target) -> Result<String> {
+        let Some(kind) = self.local_default(target) else {
+            let default = target.column.default.as_deref().unwrap_or("NULL");
+            return self.charge(default.len()).map(|()| format!("({default})"));
+        };
+        let now = self.now();
+        let term = match self.is_in_zone(target) {
+            true => self.convert(now, kind, Context::Explicit)?,
+            false => Term::new(now.sql, kind),
+        };
+        self.store(term, target)
+    }
+
+    /// SQLite computes generated values, on every node, and raises no error for them. This gives
+    /// expressions on a written row that compute each again, and fail where PostgreSQL would or
+    /// where the two differ. An update passes the columns that it has `assigned`.
+    pub(super) fn generated_checks(
+        &mut self,
+        targets: &Targets,
+        assigned: Option<&[Target]>,
+    ) -> Result<Vec<String>> {
+        let (table, mut checks) = (targets.table, Vec::new());
+        for (at, target) in targets.all.iter().enumerate() {
+            let Column { name, generated, .. } = target.column;
+            let is_checked = target.is_marked || *generated == Some(Generated::Stored);
+            let expression = table.generation(name).filter(|_| is_checked);
+            let (Some(expression), Kind::Known(kind)) = (expression, target.kind) else { continue };
+            let tokens = tokenize(&expression);
+            let mut sources = tokens.iter().filter_map(|it| table.column(&it.unquoted()));
+            let is_assigned = |column: &Column| {
+                assigned.is_none_or(|all| all.iter().any(|it| it.column.id == column.id))
+            };
+            if assigned.is_some() && !sources.any(|it| it.generated.is_some() || is_assigned(it)) {
+                continue;
+            }
+            let columns = self.table_columns(table, &quote(&table.name));
+            let found = columns[at].term.sql.clone();
+            let scopes = replace(&mut self.scopes, vec![Scope::named(table.name.clone(), columns)]);
+            let was_stored = replace(&mut self.is_stored, true);
+            let translated = target
+                .is_marked
+                .then(|| parser::with_expression(&expression, &tokens, |it| self.term(it)));
+            (self.scopes, self.is_stored) = (scopes, was_stored);
+            // An expression that is SQLite's own must still give a value of the column's type.
+            let wanted = match translated {
+                Some(Ok(term)) => term,
+                _ if kind.is_integer() => {
+                    Term::new(format!("pg_cast_any({found}, {}, 'UTC')", kind.oid()), kind)
+                }
+                _ if kind == Type::Text && !target.sizes.is_empty() => {
+                    Term::new(found.clone(), kind)
+                }
+                _ => continue,
+            };
+            let wanted = self.store(wanted, target)?;
+            let refusal = string(&format!(
+                "this row is not supported, since SQLite would give its generated column {name} \
+                 another value than PostgreSQL"
+            ));
+            checks.push(format!("iif({found} IS {wanted}, NULL, pg_refuse({refusal}))"));
+        }
+        Ok(checks)
+    }
+}

@@ -93,6 +93,16 @@ pub enum Message {
     },
     /// Answers a summary whose latest decree is too old for the sender to check. Since format 3.
     Line(Line),
+    /// Since format 4.
+    Relayed(Relayed),
+}
+
+/// A council's message on its way through a third member, with the addresses that its sender knows.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Relayed {
+    pub from: (MemberId, Address),
+    pub to: (MemberId, Address),
+    pub message: council::Message,
 }
 
 /// A conversation between hosts, which the engine carries without looking at it.

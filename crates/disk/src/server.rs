@@ -32,16 +32,15 @@ pub fn run(context: &Context, errands: Receiver<Errand>) {
     let mut staging = Staging::new(dir.scratch());
     let (mut waiting, mut next_look) = (Vec::new(), Instant::now());
     loop {
-        if !waiting.is_empty() && Instant::now() >= next_look {
+        if Instant::now() >= next_look {
             next_look = Instant::now() + LOOK_EVERY;
+            shared.shown.mark.lock().tend();
             look_for_room(context, &mut staging, &mut waiting);
         }
-        let errand =
-            match errands.recv_timeout(if waiting.is_empty() { Duration::MAX } else { LOOK_EVERY })
-            {
-                Err(RecvTimeoutError::Timeout) => continue,
-                errand => errand.unwrap_or(Errand::Stop),
-            };
+        let errand = match errands.recv_timeout(LOOK_EVERY) {
+            Err(RecvTimeoutError::Timeout) => continue,
+            errand => errand.unwrap_or(Errand::Stop),
+        };
         match errand {
             Errand::Serve { request, wants, budget_bytes } => {
                 let found = serve(shared, log, &wants, budget_bytes).unwrap_or(Found::Gone);

@@ -164,7 +164,7 @@ fn restore_replies(folder: &Path, replica: &mut Replica) -> Result<(), Error> {
     replica.commit()
 }
 
-/// The member whose files these were, if it is one still, and held no more than `ledger`. The only
+/// The member whose files these were, if it is one still, and held no more than `ledger`. An indispensable
 /// voter stays even if it has lost something, since nobody else could admit it as a new member.
 fn member_of(
     folder: &Path,
@@ -173,7 +173,7 @@ fn member_of(
 ) -> Result<Option<MemberId>, Error> {
     let Some(identity) = Identity::load_from(folder)? else { return Ok(None) };
     let is_same = match whole_log {
-        _ if ledger.voters() == [identity.member] => identity.is_original(folder)?,
+        _ if ledger.is_indispensable(identity.member) => identity.is_original(folder)?,
         Some(log_id) => {
             identity.mismatch(folder, log_id, ledger)?.is_none() && identity.is_covered_by(ledger)
         }

@@ -36,7 +36,7 @@ pub fn run(dir: &Directory, shared: &Arc<Shared>) -> Result<(), Error> {
             full::await_room(dir, shared, || room_to_start(dir, failure.is_some()));
         }
         if shared.is_stopping() {
-            std::mem::take(&mut *shared.shown.mark.lock());
+            std::mem::take(&mut *shared.shown.mark.lock()).tend();
             return failure.map_or(Ok(()), Err);
         }
         let began = Instant::now();

@@ -23,6 +23,7 @@ mod watch;
 use std::process::ExitCode;
 
 use clap::{Parser, Subcommand};
+use meshrow_node::StoppedLast;
 
 #[derive(Parser)]
 #[command(version, about)]
@@ -106,13 +107,14 @@ fn main() -> ExitCode {
     meshrow_store::configure();
     let outcome = run(Cli::parse().command);
     let is_heard = meshrow_node::log_queue::flush();
-    match outcome {
-        Ok(()) => ExitCode::SUCCESS,
-        // Standard error is not being read, and writing to it would keep the process alive.
-        Err(_) if !is_heard => ExitCode::FAILURE,
-        Err(error) => {
-            terminal::remark(format!("error: {error:#}"));
-            ExitCode::FAILURE
-        }
+    let (remark, status) = match outcome {
+        Ok(()) => return ExitCode::SUCCESS,
+        Err(end) if end.is::<StoppedLast>() => (end.to_string(), StoppedLast::EXIT_STATUS.into()),
+        Err(error) => (format!("error: {error:#}"), ExitCode::FAILURE),
+    };
+    // If standard error is not being read, writing to it would keep the process alive.
+    if is_heard {
+        terminal::remark(remark);
     }
+    status
 }

@@ -16,7 +16,7 @@ use tokio::signal::unix::{SignalKind, signal};
 use crate::clock::Clock;
 use crate::gate::Gate;
 use crate::host::{Host, Input, Link};
-use crate::node::NOT_HANDED_OVER;
+use crate::node::{NOT_HANDED_OVER, StoppedLast};
 use crate::threads::ClientThreads;
 use crate::{Config, Node, http, listen, prompt, secret, seeds, vitals};
 
@@ -131,10 +131,12 @@ async fn live<F: Future<Output = ()> + Send + 'static>(
         for port in [Some(serving), pg].into_iter().flatten() {
             node.announce_stop_during(port).await?;
         }
-        ensure!(node.hand_over(hurried).await, NOT_HANDED_OVER);
+        let handed = node.hand_over(hurried).await;
+        ensure!(handed.is_safe || handed.was_shared, NOT_HANDED_OVER);
         match node.left_behind() {
             Some(what) => bail!("stopped, but do not delete the directory yet: {what}"),
-            None => Ok(()),
+            None if handed.is_safe => Ok(()),
+            None => bail!(StoppedLast),
         }
     };
     let outcome = tokio::select! {

@@ -133,6 +133,14 @@ impl Attempt {
         !self.forced && !matches!(self.phase, Phase::Accept) && self.successors != *successors
     }
 
+    /// Another directory has answered in the place of a pair's second voter. If our value unseats that
+    /// voter, the `first` decides alone.
+    pub fn on_second_vacant(&mut self, first: MemberId, nonce: u64) {
+        if nonce == self.canvass.question.nonce && self.successors == [first].into() {
+            (self.acceptors, self.quorum) = ([first].into(), 1);
+        }
+    }
+
     /// Moves on if the answers allow. `own` is the value to offer if the slot is free.
     pub fn step(
         &mut self,

@@ -37,8 +37,8 @@ pub fn desired_voters(current: &BTreeSet<MemberId>, members: &[Candidate]) -> BT
         return current.clone();
     }
     // Four voters survive one loss, like three, but can also recover a restarted voter meanwhile.
-    // Two would survive nothing that one does not.
-    let seats = if pool.len() == 2 { 1 } else { pool.len().min(MAX_VOTERS) };
+    // Two survive none. But neither can decide without the other, so an old image of one cannot either.
+    let seats = pool.len().min(MAX_VOTERS);
     let mut taken = BTreeMap::<&str, usize>::new();
     let mut voters = BTreeSet::new();
     while voters.len() < seats {
@@ -74,10 +74,10 @@ mod tests {
     }
 
     #[test]
-    fn up_to_seven_members_all_vote_except_in_a_pair() {
+    fn up_to_seven_members_all_vote() {
         let counts: Vec<_> =
             (1..=9).map(|n| desired_voters(&ids(&[0]), &fleet(n, 1)).len()).collect();
-        assert_eq!(counts, [1, 1, 3, 4, 5, 6, 7, 7, 7]);
+        assert_eq!(counts, [1, 2, 3, 4, 5, 6, 7, 7, 7]);
     }
 
     #[test]

@@ -12,7 +12,7 @@
 use std::collections::BTreeMap;
 
 use super::doubt::Run;
-use super::message::{Answer, Ballot, Question, Vote};
+use super::message::{Answer, Ballot, Message, Question, Vote};
 use crate::control::{Decree, Migration, MigrationRows};
 use crate::ids::{MemberId, Micros, SECOND};
 use crate::lane::Lane;
@@ -71,6 +71,13 @@ fn bulk(decree: &Decree) -> Option<usize> {
 
 pub(super) fn is_large(decree: &Decree) -> bool {
     bulk(decree).is_some()
+}
+
+impl Message {
+    /// A large offer is sent once, and a tracer must not overtake what it follows.
+    pub fn may_be_relayed(&self) -> bool {
+        !matches!(self, Self::Ask(it) if it.slot == 0 || it.value.as_ref().is_some_and(is_large))
+    }
 }
 
 impl Question {

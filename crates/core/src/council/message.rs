@@ -64,6 +64,8 @@ impl Vote {
 pub enum Message {
     Ask(Question),
     Tell(Answer),
+    /// The answer to a question waits for its sender's disk. Since format 4.
+    Saving,
 }
 
 impl Message {
@@ -77,6 +79,7 @@ impl Message {
         match self {
             Self::Ask(question) => question.value.as_ref().filter(|_| question.slot == slot),
             Self::Tell(answer) => answer.vote.accepted().filter(|_| answer.vote.slot == slot),
+            Self::Saving => None,
         }
     }
 }

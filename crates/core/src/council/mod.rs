@@ -343,7 +343,11 @@ impl Council {
         // Such a message counts as lost, and is repeated. So whoever has accepted a migration holds
         // the writes that its rows follow, and those last as long as the votes do.
         if message.value_for(self.slot).is_none_or(|value| ledger.has_causes_of(value)) {
+            let is_question = message.nonce().is_some();
             self.receive(now, from, message);
+            if is_question && self.voter.is_saving() && ledger.has_format_4() {
+                self.out.send(from, Message::Saving);
+            }
         }
         self.tick(now, ledger);
     }
@@ -352,6 +356,11 @@ impl Council {
     pub fn on_vacant(&mut self, now: Micros, voter: MemberId, nonce: u64, ledger: &Ledger) {
         self.voter.on_vacant(voter, nonce);
         self.out.freight.on_vacant(voter);
+        if let Some(attempt) = &mut self.attempt
+            && ledger.second_to(self.out.me) == Some(voter)
+        {
+            attempt.on_second_vacant(self.out.me, nonce);
+        }
         self.tick(now, ledger);
     }
 
@@ -521,6 +530,7 @@ impl Council {
                 self.voter.on_question(from, question, &mut self.out);
             }
             Message::Tell(answer) => self.on_answer(now, from, &answer),
+            Message::Saving => {}
         }
     }
 
@@ -574,7 +584,11 @@ impl Council {
             Attempt::forced(now, self.slot, voters.clone(), members, awaited, &mut self.out)
         } else {
             let above = self.highest.max(vote.promised);
-            Attempt::new(now, self.slot, above, voters.clone(), successors, &mut self.out)
+            let deciders = match own {
+                Some(it) => BTreeSet::from_iter(ledger.deciders(self.out.me, &it.decree)),
+                None => voters.clone(),
+            };
+            Attempt::new(now, self.slot, above, deciders, successors, &mut self.out)
         });
     }
 

@@ -10,7 +10,7 @@ pub enum Refusal {
     )]
     NoMajority { silent: Vec<MemberId>, recovering: Vec<MemberId> },
     #[error(
-        "nothing changed: other decrees kept the voters busy, or this node is behind; try again"
+        "nothing changed: time ran out, because other decrees kept the voters busy, their disks or links are slow, or this node is behind; try again"
     )]
     Busy,
     #[error("nothing changed: another decree came first, and this one no longer applies")]

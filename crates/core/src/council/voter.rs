@@ -128,6 +128,11 @@ impl Voter {
         self.release(out);
     }
 
+    /// Whether answers wait for the disk.
+    pub fn is_saving(&self) -> bool {
+        self.saves_done < self.saves_asked
+    }
+
     pub fn on_saved(&mut self, out: &mut Outbox) {
         self.saves_done = (self.saves_done + 1).min(self.saves_asked);
         self.release(out);

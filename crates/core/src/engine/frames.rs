@@ -1,12 +1,12 @@
 //! What the engine does with each message from a peer.
 
 use super::inbox::Way;
-use super::{Action, Engine, Lane, Now, State, surroundings};
+use super::{Action, Engine, Now, State, surroundings};
 use crate::ids::{Address, FleetId, MemberId, Micros};
 use crate::ledger::{FORMAT, Ledger};
+use crate::overlay;
 use crate::txn::Piece;
 use crate::wire::{Envelope, Message, Purpose, Reply, Standing, Summary};
-use crate::{council, overlay};
 
 /// How many council messages of unknown members are kept. Their senders repeat the others.
 const MAX_EARLY: usize = 16;
@@ -47,6 +47,7 @@ impl Engine {
                 self.out.act(Action::Rejected { from, reason: TOO_NEW });
             }
             Message::Summary { summary, ask, reply } => {
+                self.handover.on_reply(member, reply.as_ref(), self.origin);
                 self.note_side(steady, (from, member), &summary);
                 self.on_summary(now, (from, member), summary, ask, reply);
             }
@@ -113,7 +114,9 @@ impl Engine {
                 self.early.truncate(MAX_EARLY - 1);
                 self.early.push_front((member, message));
             }
+            Message::Relayed(relayed) => self.on_relayed(steady, from, relayed),
             Message::Council { message, .. } => {
+                self.voter_links.on_direct(member, &message);
                 if self.has_voice() && member != self.member {
                     self.council.on_message(steady, member, message, &self.durable);
                 }
@@ -169,22 +172,6 @@ impl Engine {
         self.state != State::Outcast
             && self.out.fleet != FleetId::default()
             && !self.startup.double.bars(piece, self.inbox.admitted())
-    }
-
-    /// If this node runs under the voter's name and address, the voter's directory is not there.
-    pub(super) fn send_to_voter(
-        &mut self,
-        now: Micros,
-        to: MemberId,
-        lane: Lane,
-        message: council::Message,
-    ) {
-        let Some(card) = self.durable.member(to).map(|voter| &voter.card) else { return };
-        if card.address != self.card.address {
-            self.out.send_on(lane, card.address, Message::Council { to, message });
-        } else if let Some(nonce) = message.nonce().filter(|_| card.name == self.card.name) {
-            self.council.on_vacant(now, to, nonce, &self.durable);
-        }
     }
 
     fn is_stranger(&self, member: MemberId) -> bool {

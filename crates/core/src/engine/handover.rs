@@ -5,6 +5,8 @@
 //! count only if most members have one, so that a few who are cut off cannot vouch for each other.
 //! A large fleet has no time to hear from so many, and there six will do: for rows that most
 //! voters hold, or that came while they were in reach and stayed so.
+//!
+//! Only a peer that answers during the stop counts. The directory of any other may have been deleted.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
@@ -14,7 +16,7 @@ use crate::ids::{Address, MILLI, MemberId, Micros, OriginId, SECOND, TxnId};
 use crate::ledger::Ledger;
 use crate::token::Position;
 use crate::txn::Txn;
-use crate::wire::{Hold, Message, Purpose, Standing, Summary};
+use crate::wire::{Hold, Message, Purpose, Reply, Standing, Summary, Tag};
 
 /// How many peers a stopping node tells what it holds, nearest first.
 const TOLD: usize = 32;
@@ -42,6 +44,8 @@ const OUTSIDERS: usize = 1024;
 pub struct HandedOver {
     /// Nothing would be lost with its directory.
     pub is_safe: bool,
+    /// The same would hold if peers that have stopped still had their directories.
+    pub was_shared: bool,
     /// There is nothing more to wait for.
     pub is_over: bool,
 }
@@ -73,6 +77,8 @@ struct Stop {
     ticket: u64,
     /// The running members that have said that they hold what is owed.
     takers: BTreeSet<MemberId>,
+    /// The members that have answered a request for a summary which this stop made.
+    present: BTreeSet<MemberId>,
     ask_at: Micros,
     /// What it held when it last told its peers, and when it may tell them again.
     told: (Option<Position>, Micros),
@@ -115,6 +121,11 @@ fn may_lack_sealed(member: MemberId, summary: &Summary, ledger: &Ledger) -> bool
 
 fn newest_rows(ledger: &Ledger) -> Micros {
     ledger.origins().values().map(|it| it.wrote.time).max().unwrap_or(0)
+}
+
+/// Marks a stopping run's requests for summaries. Any other summary may have lain long in a buffer.
+fn stop_tag(run: OriginId) -> Tag {
+    Tag::new(OriginId(!run.0), Purpose::Exchange)
 }
 
 impl Hold {
@@ -185,6 +196,15 @@ impl Handover {
                 rank += 1;
                 rank <= REMEMBERED || ledger.voters().contains(id)
             });
+        }
+    }
+
+    /// A summary of a member has come, perhaps as a reply to the run `own`.
+    pub fn on_reply(&mut self, member: MemberId, reply: Option<&Reply>, own: OriginId) {
+        if let Some(stop) = &mut self.stop
+            && reply.is_some_and(|it| it.tag == stop_tag(own))
+        {
+            stop.present.insert(member);
         }
     }
 
@@ -286,7 +306,7 @@ impl Engine {
             let copies = self.handover.seen.iter().filter_map(|it| self.durable.member(it.0));
             for peer in Vec::from_iter(copies.map(|it| it.card.address)) {
                 stop.stay_until = stop.stay_until.max(now + LINGER);
-                self.send_summary(peer, Some(Purpose::Exchange), None);
+                self.call_on(peer);
             }
         }
         if stop.owed.is_some() {
@@ -305,9 +325,16 @@ impl Engine {
             for peer in asked {
                 let hold = Hold { ticket: stop.ticket, txn, found: found.clone() };
                 self.out.send(peer, Message::Hold(hold));
+                self.call_on(peer);
             }
         }
         self.handover.stop = Some(stop);
+    }
+
+    /// Tells a peer what this node holds, and asks it to show that it is still there.
+    fn call_on(&mut self, peer: Address) {
+        let (summary, ask) = (self.summary(self.has_voice()), Some(stop_tag(self.origin)));
+        self.out.send(peer, Message::Summary { summary, ask, reply: None });
     }
 
     /// The voters whose copies it may need, and has yet to see. They stay for as long as it asks.
@@ -330,54 +357,72 @@ impl Engine {
         if now >= stop.told.1 && position != stop.told.0 {
             stop.told = (position, now + ROUND);
             for (peer, _) in self.circle.iter().take(TOLD).copied().collect::<Vec<_>>() {
-                self.send_summary(peer, None, None);
+                self.call_on(peer);
             }
         }
     }
 
     /// Says whether the node has got all that it can from its peers.
     fn review_handover(&self, now: Micros, stop: &mut Stop) -> bool {
-        let (ledger, Some(owed)) = (&self.durable, &stop.owed) else { return false };
-        let others: BTreeMap<_, _> = ledger.members().filter(|it| it.0 != self.member).collect();
-        // Two members at one address are two directories of one node.
-        let places_of = |holders: Vec<MemberId>| -> BTreeSet<_> {
-            let all = holders.iter().chain(&stop.takers);
-            all.filter_map(|id| Some(others.get(id)?.card.address)).collect()
-        };
-        let rarest = self.handover.holders(owed, ledger).map(places_of).min_by_key(BTreeSet::len);
-        let places = rarest.unwrap_or_default();
-        let has_taker = stop.takers.iter().any(|id| others.contains_key(id));
-        let voters = ledger.voters();
-        let has_most_voters = |holders: Vec<MemberId>| {
-            let holding = voters.iter().filter(|id| **id == self.member || holders.contains(id));
-            holding.count() >= majority(voters.len())
-        };
-        let most_needed = match () {
-            () if has_taker => 0,
-            () if !owed.may_be_apart => MANY_COPIES,
-            () if self.handover.holders(owed, ledger).all(has_most_voters) => MANY_COPIES,
-            () => usize::MAX,
-        };
-        let needed = others.len().div_ceil(2).min(most_needed).max(STRICT_COPIES.min(others.len()));
-        let is_intact = |id| id == self.member || self.handover.intact.contains(&id);
-        let is_spread = places.len() >= needed || owes_nothing(ledger, is_intact);
-        stop.progress.is_safe = is_spread || has_taker;
+        let Some(owed) = &stop.owed else { return false };
+        let (places, is_spread) = self.copies(stop, owed, |id| stop.present.contains(&id));
+        let (_, was_shared) = self.copies(stop, owed, |_| true);
+        stop.progress.is_safe = is_spread || self.has_taker(stop);
+        stop.progress.was_shared = was_shared;
         let has_prospects = self.circle.iter().any(|(peer, _)| !places.contains(peer));
         if has_prospects {
             stop.hope_until = now + HOPE;
         }
         if stop.progress.is_safe {
-            is_spread || !has_prospects || now >= *stop.safe_since.get_or_insert(now) + SPARE_COPY
+            was_shared || !has_prospects || now >= *stop.safe_since.get_or_insert(now) + SPARE_COPY
         } else {
             now >= stop.hope_until
         }
+    }
+
+    fn has_taker(&self, stop: &Stop) -> bool {
+        self.durable.members().any(|(id, _)| id != self.member && stop.takers.contains(&id))
+    }
+
+    /// Where the rarest part of what is owed has copies, and whether those are enough without a taker.
+    /// A summary is believed only if its member `counts`.
+    fn copies(
+        &self,
+        stop: &Stop,
+        owed: &Owed,
+        counts: impl Fn(MemberId) -> bool,
+    ) -> (BTreeSet<Address>, bool) {
+        let ledger = &self.durable;
+        let others: BTreeMap<_, _> = ledger.members().filter(|it| it.0 != self.member).collect();
+        let mut holders = Vec::from_iter(self.handover.holders(owed, ledger));
+        holders.iter_mut().for_each(|it| it.retain(|id| counts(*id)));
+        // Two members at one address are two directories of one node.
+        let places_of = |holders: &Vec<MemberId>| -> BTreeSet<_> {
+            let all = holders.iter().chain(&stop.takers);
+            all.filter_map(|id| Some(others.get(id)?.card.address)).collect()
+        };
+        let places = holders.iter().map(places_of).min_by_key(BTreeSet::len).unwrap_or_default();
+        let voters = ledger.voters();
+        let has_most_voters = |holders: &Vec<MemberId>| {
+            let holding = voters.iter().filter(|id| **id == self.member || holders.contains(id));
+            holding.count() >= majority(voters.len())
+        };
+        let most_needed = match () {
+            () if self.has_taker(stop) => 0,
+            () if !owed.may_be_apart || holders.iter().all(has_most_voters) => MANY_COPIES,
+            () => usize::MAX,
+        };
+        let needed = others.len().div_ceil(2).min(most_needed).max(STRICT_COPIES.min(others.len()));
+        let is_intact = |id| id == self.member || self.handover.intact.contains(&id) && counts(id);
+        let is_spread = places.len() >= needed || owes_nothing(ledger, is_intact);
+        (places, is_spread)
     }
 
     /// Takes a stopping peer's question, if this node is stopping too.
     pub(super) fn answers_as_stopping(&mut self, now: Micros, peer: Address) -> bool {
         let Some(stop) = &mut self.handover.stop else { return false };
         stop.stay_until = now + 2 * LINGER;
-        self.send_summary(peer, Some(Purpose::Exchange), None);
+        self.call_on(peer);
         true
     }
 

@@ -22,8 +22,7 @@ impl Engine {
         };
         let voters = self.durable.voters().iter().copied();
         let mut seated: Vec<_> = voters.filter(|id| ![former, self.member].contains(id)).collect();
-        // A pair has one voter, though its three members may all have been seated for a moment.
-        if seated.len() > 1 {
+        if self.durable.may_seat(seated.len() + 1) {
             seated.push(self.member);
         }
         let decree = Decree::Voters(seated);
@@ -35,11 +34,11 @@ impl Engine {
     }
 }
 
-/// Whether the decree undoes no other change of the voters, and leaves at least three, or a pair's one.
+/// Whether the decree undoes no other change of the voters.
 fn is_handover(ledger: &Ledger, decree: &Decree) -> bool {
     let (before, after) = (ledger.voters(), ledger.voters_after(decree));
     let missing =
         |of: &[MemberId], from: &[MemberId]| of.iter().filter(|id| !from.contains(id)).count();
     let change = (missing(before, &after), missing(&after, before));
-    matches!((after.len(), change), (3.., (1, 0 | 1)) | (1, (2, 0)))
+    matches!((after.len(), change), (2.., (1, 0 | 1)) | (1, (2, 0)))
 }

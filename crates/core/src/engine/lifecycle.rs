@@ -91,7 +91,7 @@ impl Engine {
             }
             // Until others are seated, the loss of this one disk would stop all joins.
             let awaits_seats =
-                self.durable.voters() == [self.member] && self.durable.members().nth(2).is_some();
+                self.durable.is_indispensable(self.member) && self.durable.has_empty_seats();
             let is_hurried = !self.is_ready() || awaits_seats;
             self.timers.chores_at = steady + if is_hurried { STARTING_CHORES } else { CHORES };
         }
@@ -169,14 +169,14 @@ impl Engine {
         self.timers.reviewed_at = now;
         // Another directory may have run here meanwhile, and taken this member's place.
         self.on_join(now, self.member, self.candidate());
-        // A sole voter does not wait for a ping to seat a member that has just started.
-        let (is_sole, time) =
-            (self.durable.voters() == [self.member], self.clocks().timeline().stamp_time(now));
+        // The first seats are too urgent to wait for a ping of a member that has just started.
+        let (is_urgent, time) =
+            (self.durable.is_indispensable(self.member), self.clocks().timeline().stamp_time(now));
         let is_fresh = |peer| {
             let mut there = self.durable.members().filter(|it| it.1.card.address == peer);
             there.any(|(_, it)| it.started.is_some_and(|start| time < start.time + SECOND))
         };
-        let is_alive = |peer| self.overlay.is_alive(peer) || is_sole && is_fresh(peer);
+        let is_alive = |peer| self.overlay.is_alive(peer) || is_urgent && is_fresh(peer);
         if self.council.is_idle()
             && !self.is_calling_roll()
             && self.has_voice()

@@ -116,6 +116,11 @@ impl Engine {
         ask: Option<Purpose>,
         reply: Option<Reply>,
     ) {
+        let ask = ask.map(|purpose| Tag::new(self.origin, purpose));
+        self.out.send(to, Message::Summary { summary: self.summary(is_ready), ask, reply });
+    }
+
+    pub(super) fn summary(&self, is_ready: bool) -> Summary {
         let standing = match self.state {
             State::Outcast => Standing::Outsider,
             _ if !self.durable.has_started(self.member) => Standing::Outsider,
@@ -138,7 +143,6 @@ impl Engine {
             };
             summary.held.retain(|(origin, _)| !ran_here(*origin));
         }
-        let ask = ask.map(|purpose| Tag::new(self.origin, purpose));
-        self.out.send(to, Message::Summary { summary, ask, reply });
+        summary
     }
 }

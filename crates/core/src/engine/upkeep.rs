@@ -252,7 +252,15 @@ impl Upkeep {
             .collect();
         let current: BTreeSet<_> = ledger.voters().iter().copied().collect();
         let desired = desired_voters(&current, &members);
-        (desired != current).then(|| Decree::Voters(desired.into_iter().collect()))
+        if desired == current || !ledger.may_seat(desired.len()) {
+            return None;
+        }
+        let mut seated = Vec::from_iter(desired);
+        if let [_, _] = seated[..] {
+            // A sole voter stays the first of its pair.
+            seated.sort_by_key(|id| !current.contains(id));
+        }
+        Some(Decree::Voters(seated))
     }
 
     fn seal(&self, now: Micros, ledger: &Ledger) -> Option<Decree> {

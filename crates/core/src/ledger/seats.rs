@@ -6,10 +6,39 @@ use crate::council::MAX_VOTERS;
 use crate::ids::MemberId;
 
 impl Ledger {
-    /// Whether the fleet has members for more voters than it has. A fleet of two keeps one.
+    /// Whether the fleet has members for more voters than it has.
     pub fn has_empty_seats(&self) -> bool {
-        let members = self.members().count();
-        members > 2 && self.voters().len() < members.min(MAX_VOTERS)
+        let seats = self.members().count().min(MAX_VOTERS);
+        self.may_seat(seats) && self.voters().len() < seats
+    }
+
+    /// Whether the fleet may choose this many voters. Earlier releases would unseat one of two.
+    pub fn may_seat(&self, voters: usize) -> bool {
+        voters != 2 || self.has_format_4()
+    }
+
+    /// Whether this is the only voter, or the first of two. Without it, any decree takes force.
+    pub fn is_indispensable(&self, voter: MemberId) -> bool {
+        matches!(self.voters(), [first] | [first, _] if *first == voter)
+    }
+
+    /// The other voter of a pair, if `voter` is the first of the two. The first may unseat it without
+    /// its vote, once an operator or an empty directory says that it is gone. The second never decides
+    /// alone, so no partition lets both.
+    pub fn second_to(&self, voter: MemberId) -> Option<MemberId> {
+        let &[first, second] = self.voters() else { return None };
+        // A disk that has moved may be a clone, whose original could decide alone too.
+        (first == voter && self.has_format_4() && !self.has_moved(voter)).then_some(second)
+    }
+
+    /// The voters whose majority passes a decree that `proposer` asks for.
+    pub fn deciders(&self, proposer: MemberId, decree: &Decree) -> Vec<MemberId> {
+        match decree {
+            Decree::Retire { member, .. } if self.second_to(proposer) == Some(*member) => {
+                vec![proposer]
+            }
+            _ => self.voters().to_vec(),
+        }
     }
 
     /// The voters that there would be if this were the next decree.
@@ -27,7 +56,12 @@ impl Ledger {
             Decree::Admit(batch) => {
                 for admission in batch {
                     for predecessor in &admission.replaces {
-                        hand_seat(&mut voters, *predecessor, admission.candidate.member);
+                        if voters.len() == 2 && self.has_format_4() {
+                            // The other voter could decide nothing until the newcomer had started.
+                            voters.retain(|voter| voter != predecessor);
+                        } else {
+                            hand_seat(&mut voters, *predecessor, admission.candidate.member);
+                        }
                     }
                 }
             }

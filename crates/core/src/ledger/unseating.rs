@@ -6,10 +6,11 @@ use crate::ids::MemberId;
 
 impl Decreed {
     /// Force always seats a single voter. The others are then noted, if they are enough to go on
-    /// without it.
+    /// without it. So is the other voter of a pair, which may have been forced too.
     pub(super) fn note_unseated(&mut self, voters: &[MemberId]) {
         let others: Vec<_> = self.voters.iter().filter(|id| !voters.contains(id)).collect();
-        if voters.len() == 1 && others.len() >= majority(self.voters.len()) {
+        let is_pair = self.voters.len() == 2 && self.format >= 4;
+        if voters.len() == 1 && (is_pair || others.len() >= majority(self.voters.len())) {
             self.unseated.extend(others.into_iter().map(|id| (*id, self.number)));
             self.forced = (self.number, self.digests.back().map_or(0, |digest| *digest as u32));
         }

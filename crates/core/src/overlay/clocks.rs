@@ -62,6 +62,8 @@ pub struct Clocks {
     /// The offset that peers last confirmed, or that of a later stamp. A node that is its whole
     /// fleet has none.
     last_known: Option<i64>,
+    /// The newest time that the node held at its start, and how long at least it had held that.
+    downtime: (Micros, Micros),
     /// When stamps last leapt ahead.
     leapt_at: Micros,
     timeline: Timeline,
@@ -140,12 +142,19 @@ impl Clocks {
         }
     }
 
+    /// Says how long the process was down, as far as a clock that nobody sets can tell.
+    pub fn note_downtime(&mut self, newest: Micros, downtime: Micros) {
+        self.downtime = (newest, downtime);
+    }
+
     /// Takes in the `newest` time that the node holds, the level that its fleet has recorded, and
     /// whether that has other members.
     pub fn follow(&mut self, now: Micros, (newest, level_at): (Micros, Micros), has_peers: bool) {
         // The newest stamp was made at a time of day between these two.
         let earliest = newest.saturating_sub(level_at.saturating_sub(newest));
-        let [earliest, latest] = [earliest, newest].map(|time| time.wrapping_sub(now) as i64);
+        let since = if self.downtime.0 == newest { self.downtime.1 } else { 0 };
+        let offset = |time: Micros| time.saturating_add(since).wrapping_sub(now) as i64;
+        let [earliest, latest] = [earliest, newest].map(offset);
         if !has_peers {
             self.last_known = None;
         } else if self.error.is_none() {

@@ -6,7 +6,7 @@
 use serde::{Deserialize, Serialize};
 
 use crate::council::Vote;
-use crate::ids::{OriginId, Stamp, TxnId};
+use crate::ids::{Micros, OriginId, Stamp, TxnId};
 use crate::ledger::Ledger;
 
 /// How far a member had got. It is moved after each sync, before anyone is shown or told anything.
@@ -25,6 +25,9 @@ pub struct Mark {
     /// What it was before those of the node's other directories were added.
     #[serde(skip)]
     own: Option<Box<Self>>,
+    /// How long ago it was last moved, by its machine's uptime. The host sets that as it reads the mark.
+    #[serde(skip)]
+    pub age: Micros,
 }
 
 impl Mark {
@@ -38,7 +41,15 @@ impl Mark {
         let writes =
             ledger.origins().iter().map(|(&origin, it)| Stamp { time: it.wrote.time, origin });
         let writes = writes.filter(|write| write.time > ledger.prune_point()).collect();
-        Some(Self { last, extent, members, writes, vote: before.and_then(|it| it.vote), own: None })
+        Some(Self {
+            last,
+            extent,
+            members,
+            writes,
+            vote: before.and_then(|it| it.vote),
+            own: None,
+            age: 0,
+        })
     }
 
     /// Call it once the vote is synced, and before the engine is told.

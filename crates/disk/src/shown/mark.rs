@@ -5,33 +5,46 @@
 //!
 //! A node can run as one member after another, as on an empty mount point or a copy. So links stand
 //! for the node, and lead to the file of whichever member last started there.
+//!
+//! A running node puts back what a cleaner removes. A starting one removes the marks that nothing has
+//! used for a month, since nothing else runs on behalf of a node that is gone.
 
 use std::fs::{self, File, OpenOptions};
 use std::io::{self, Read};
 use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt, symlink};
 use std::path::{Path, PathBuf};
+use std::time::{Duration, SystemTime};
 
 use meshrow_core::control::Card;
 use meshrow_core::council::Vote;
-use meshrow_core::ids::{MemberId, OriginId};
+use meshrow_core::ids::{MemberId, Micros, OriginId};
 use meshrow_core::ledger::Ledger;
 use meshrow_core::replica::mark::{Assurance, Mark};
 use rustix::process::geteuid;
-use xxhash_rust::xxh3::xxh3_64;
+use rustix::time::{ClockId, clock_gettime};
+use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use crate::Directory;
 
+const SHARED_MEMORY: &str = "/dev/shm";
+const UNUSED_LIFE: Duration = Duration::from_secs(30 * 24 * 3600);
+
+/// Begins the names of this user's marks and links.
+fn prefix() -> String {
+    format!("meshrow-{}-", geteuid().as_raw())
+}
+
 /// Where this user's processes keep a member's mark. Removing it has the effect of a boot.
 fn mark_path(member: MemberId) -> PathBuf {
-    format!("/dev/shm/meshrow-{}-{member}", geteuid().as_raw()).into()
+    format!("{SHARED_MEMORY}/{}{member}", prefix()).into()
 }
 
 /// A node is known by its fleet and name, with either its peer address or its directory's path.
 fn node_paths(dir: &Path, card: &Card, ledger: &Ledger) -> [PathBuf; 2] {
-    let (user, fleet) = (geteuid().as_raw(), ledger.fleet());
+    let (prefix, fleet) = (prefix(), ledger.fleet());
     let path = |place: &str| {
         let node = xxh3_64(format!("{}\0{place}", card.name).as_bytes());
-        format!("/dev/shm/meshrow-{user}-{fleet}-{node:016x}").into()
+        format!("{SHARED_MEMORY}/{prefix}{fleet}-{node:016x}").into()
     };
     [path(&card.address.to_string()), path(&dir.to_string_lossy())]
 }
@@ -44,10 +57,14 @@ pub struct MarkFile {
     file: Option<File>,
     is_locked: bool,
     mark: Option<Mark>,
+    /// The machine's uptime when the mark was last moved.
+    moved_at: Micros,
     /// What the node had shown on another directory when this run began.
     pub elsewhere: Option<Mark>,
-    /// Whether this run has started, and linked its node's names to the file.
-    is_named: bool,
+    /// The files that say so.
+    others: Vec<PathBuf>,
+    /// The node's links, once this run has started.
+    names: Option<[PathBuf; 2]>,
 }
 
 impl MarkFile {
@@ -60,6 +77,7 @@ impl MarkFile {
         ledger: &Ledger,
     ) -> Assurance {
         if self.member != member {
+            remove_unused();
             let path = mark_path(member);
             let file = open(&path, true).inspect_err(|error| {
                 tracing::warn!(%error, "cannot use {path:?}, so each start will wait for peers");
@@ -67,26 +85,48 @@ impl MarkFile {
             let file = file.ok();
             let is_locked = file.as_ref().is_some_and(|file| file.try_lock().is_ok());
             let mark = file.as_ref().filter(|_| is_locked).and_then(read);
+            let moved_at = uptime().saturating_sub(mark.as_ref().map_or(0, |it| it.age));
             let dir = dir.path().to_owned();
-            *self = Self { dir, member, file, is_locked, mark, ..Self::default() };
+            *self = Self { dir, member, file, is_locked, mark, moved_at, ..Self::default() };
         }
-        (self.origin, self.is_named) = (origin, false);
-        self.elsewhere = elsewhere(dir, member, ledger);
+        (self.origin, self.names) = (origin, None);
+        self.others = others(dir, member, ledger);
+        self.elsewhere = read_all(&self.others);
+        self.tend();
         self.mark.clone().map_or(Assurance::None, Assurance::Mark)
     }
 
     /// The disk has synced all of `ledger`.
     pub fn advance(&mut self, ledger: &Ledger) {
         let Some(mark) = Mark::of(ledger, self.origin, self.mark.as_ref()) else { return };
-        self.mark = Some(mark);
+        (self.mark, self.moved_at) = (Some(mark), uptime());
         self.write();
-        if self.file.is_some() && !std::mem::replace(&mut self.is_named, true) {
-            let card = ledger.member(self.member).map(|me| &me.card);
-            for name in card.into_iter().flat_map(|it| node_paths(&self.dir, it, ledger)) {
-                let _ = fs::remove_file(&name);
-                let _ = symlink(mark_path(self.member), name);
+        if self.names.is_none() {
+            self.names =
+                ledger.member(self.member).map(|me| node_paths(&self.dir, &me.card, ledger));
+            self.others.clear();
+            if self.file.is_some() {
+                self.names.iter().flatten().for_each(|name| _ = fs::remove_file(name));
+                self.tend();
             }
         }
+    }
+
+    /// Puts back the file and the links, if something has removed them.
+    pub fn tend(&mut self) {
+        // These show that the member's own mark is too low, so they must not expire before it does.
+        for file in self.others.iter().filter_map(|path| open(path, false).ok()) {
+            let _ = file.set_modified(SystemTime::now());
+        }
+        // Before its start, the member's mark alone may say less than the node has shown.
+        let Some(names) = self.names.clone() else { return };
+        let path = mark_path(self.member);
+        if !self.file.as_ref().is_some_and(|it| it.metadata().is_ok_and(|it| it.nlink() > 0)) {
+            (self.file, self.is_locked) = (open(&path, true).ok(), false);
+            self.write();
+        }
+        // This fails if the name is there, whichever member it leads to.
+        names.iter().for_each(|name| _ = symlink(&path, name));
     }
 
     /// The disk has synced this vote.
@@ -99,7 +139,9 @@ impl MarkFile {
     fn write(&mut self) {
         let Some(file) = &self.file else { return };
         self.is_locked = self.is_locked || file.try_lock().is_ok();
-        let bytes = postcard::to_stdvec(&self.mark).expect("a mark always encodes");
+        let mut bytes = postcard::to_stdvec(&self.mark).expect("a mark always encodes");
+        let check = xxh3_64_with_seed(&bytes, self.moved_at);
+        bytes.extend([self.moved_at, check].map(u64::to_le_bytes).as_flattened());
         if file.write_all_at(&bytes, 0).is_err() {
             // No mark is safe, and an older one is not.
             let _ = file.set_len(0);
@@ -110,14 +152,42 @@ impl MarkFile {
 /// What the member's mark says, whoever holds it, together with [`MarkFile::elsewhere`].
 pub fn peek(dir: &Directory, member: MemberId, ledger: &Ledger) -> Assurance {
     let Some(own) = read_path(&mark_path(member)) else { return Assurance::None };
-    Assurance::Mark(elsewhere(dir, member, ledger).iter().fold(own, Mark::and))
+    Assurance::Mark(read_all(&others(dir, member, ledger)).iter().fold(own, Mark::and))
 }
 
 /// The marks of the other members that last ran as the directory's node.
-fn elsewhere(dir: &Directory, member: MemberId, ledger: &Ledger) -> Option<Mark> {
+fn others(dir: &Directory, member: MemberId, ledger: &Ledger) -> Vec<PathBuf> {
     let links = dir.node.iter().flat_map(|card| node_paths(dir.path(), card, ledger));
-    let files = links.filter_map(|link| follow(&link)).filter(|it| *it != mark_path(member));
-    files.filter_map(|file| read_path(&file)).reduce(|all, it| all.and(&it))
+    links.filter_map(|link| follow(&link)).filter(|it| *it != mark_path(member)).collect()
+}
+
+fn read_all(files: &[PathBuf]) -> Option<Mark> {
+    files.iter().filter_map(|file| read_path(file)).reduce(|all, it| all.and(&it))
+}
+
+/// Removes this user's old marks that no process holds, and the links that lead to no mark.
+fn remove_unused() {
+    let (entries, prefix) = (fs::read_dir(SHARED_MEMORY).into_iter().flatten().flatten(), prefix());
+    let own = entries.filter(|it| it.file_name().as_encoded_bytes().starts_with(prefix.as_bytes()));
+    let (links, files): (Vec<_>, Vec<_>) =
+        own.partition(|it| it.file_type().is_ok_and(|it| it.is_symlink()));
+    for entry in files {
+        let age = entry.metadata().and_then(|it| it.modified()).map(|it| it.elapsed());
+        if matches!(age, Ok(Ok(age)) if age >= UNUSED_LIFE)
+            && let Ok(file) = open(&entry.path(), false)
+            && file.try_lock().is_ok()
+        {
+            let _ = fs::remove_file(entry.path());
+        }
+    }
+    for link in links.iter().map(fs::DirEntry::path).filter(|link| !link.exists()) {
+        let _ = fs::remove_file(link);
+    }
+}
+
+/// It counts on while the machine sleeps, and nobody can set it.
+fn uptime() -> Micros {
+    Duration::try_from(clock_gettime(ClockId::Boottime)).map_or(0, |it| it.as_micros() as Micros)
 }
 
 /// Marks the disk of a fleet's founder, so that its first start need not listen for other members.
@@ -148,9 +218,49 @@ fn read_path(path: &Path) -> Option<Mark> {
     read(&open(path, false).ok()?)
 }
 
-/// What follows a mark is left from a longer one.
+/// Earlier releases wrote no uptime. What follows their mark is left from a longer one.
 fn read(mut file: &File) -> Option<Mark> {
     let mut bytes = Vec::new();
     file.read_to_end(&mut bytes).ok()?;
-    postcard::from_bytes(&bytes).ok()?
+    let (mark, rest) = postcard::take_from_bytes::<Option<Mark>>(&bytes).ok()?;
+    let (mut mark, encoded) = (mark?, &bytes[..bytes.len() - rest.len()]);
+    if let [moved_at, check, ..] = *rest.as_chunks().0
+        && let [moved_at, check] = [moved_at, check].map(u64::from_le_bytes)
+        && check == xxh3_64_with_seed(encoded, moved_at)
+    {
+        mark.age = uptime().saturating_sub(moved_at);
+    }
+    Some(mark)
+}
+
+#[cfg(test)]
+mod tests {
+    use meshrow_core::author::Author;
+    use meshrow_core::ids::FleetId;
+
+    use super::*;
+
+    #[test]
+    fn a_mark_keeps_its_age_through_a_run_that_never_starts() {
+        let temp = tempfile::tempdir().unwrap();
+        let (dir, member) =
+            (Directory::lock(&temp).unwrap(), MemberId(crate::random_id().unwrap()));
+        let address = "127.0.0.1:1".parse().unwrap();
+        let card = Card { name: "a".into(), region: "".into(), address, http: "".into() };
+        let mut ledger = Ledger::default();
+        ledger.apply(&Author::new(OriginId(1)).found(5, FleetId(member.0), member, card));
+        let begin = |origin| {
+            let mut file = MarkFile::default();
+            file.begin(&dir, member, OriginId(origin), &ledger);
+            file
+        };
+        let (mut first, age) = (begin(1), uptime() / 2);
+        first.advance(&ledger);
+        first.moved_at -= age;
+        first.write();
+        drop(first);
+        begin(2).note_vote(&Vote::default());
+        assert!(begin(3).mark.unwrap().age >= age);
+        fs::remove_file(mark_path(member)).unwrap();
+    }
 }

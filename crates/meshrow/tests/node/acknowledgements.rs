@@ -194,7 +194,7 @@ fn the_last_node_to_stop_knows_that_the_others_had_its_writes() {
             node.http.rows_after(&token, "SELECT 1");
             assert!(node.terminate().success());
         }
-        assert!(last.terminate().success(), "strict: {is_strict}");
+        assert_eq!(last.terminate().code(), Some(3), "strict: {is_strict}");
     }
 }
 

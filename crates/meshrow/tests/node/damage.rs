@@ -117,7 +117,7 @@ fn the_only_voter_rebuilds_from_its_one_peer_though_it_has_no_seeds() {
 }
 
 #[test]
-fn the_only_voter_needs_no_operator_when_the_end_of_its_log_is_damaged() {
+fn the_first_voter_of_a_pair_needs_no_operator_when_the_end_of_its_log_is_damaged() {
     let fleet = TestFleet::up(2, 1);
     let (node, old) = (fleet.n(0), member(&fleet.n(0)));
     let token = node.write("INSERT INTO items VALUES (1, 'the last record')").token();

@@ -71,7 +71,7 @@ fn a_restored_image_that_waits_for_the_voters_does_not_count_its_own_seat() {
 fn a_fleet_that_cannot_decide_since_a_voter_restarted_while_another_was_down_says_so() {
     for size in [2, 3] {
         let (fleet, down) = (TestFleet::up(size, 1), format!("n{}", size - 1));
-        await_voters(&fleet, if size == 2 { 1 } else { size });
+        await_voters(&fleet, size);
         fleet.kill(&format!("n0,{down}")).and_then(|_| fleet.start("n0")).unwrap();
         for node in &fleet.all()[..size - 1] {
             await_warning(node, &format!("meshrow member retire {down} --force"));
@@ -157,9 +157,9 @@ fn a_fleet_of_two_decides_again_when_its_voter_reboots_while_the_other_disk_is_w
 }
 
 #[test]
-fn a_pair_decides_after_a_shutdown_or_a_power_cut_but_not_from_an_image_that_outlived_its_peer() {
+fn a_pair_decides_after_any_shutdown_or_power_cut_and_only_with_both_nodes() {
     let fleet = TestFleet::up(2, 1);
-    await_voters(&fleet, 1);
+    await_voters(&fleet, 2);
     let (voter, marks) = (fleet.n(0), fleet.all().iter().map(mark_of).collect::<Vec<_>>());
     let boot = || {
         marks.iter().for_each(|mark| fs::remove_file(mark).unwrap());
@@ -173,19 +173,19 @@ fn a_pair_decides_after_a_shutdown_or_a_power_cut_but_not_from_an_image_that_out
     boot();
     voter.migrate("CREATE TABLE after_power_cut (id INTEGER PRIMARY KEY)").ok();
 
-    // A disk that ends here is just like an image, after which the fleet may have grown.
-    fleet.stop("n1").and_then(|_| fleet.kill("n0")).unwrap();
-    boot();
-    await_warning(&voter, "--trust-disk");
+    fleet.stop("n1").unwrap();
     let change = json!(["CREATE TABLE later (id INTEGER PRIMARY KEY)"]);
-    voter.post("/v1/migrations?timeout=1", &change).refused(503, "no_majority", "n0");
+    voter.post("/v1/migrations?timeout=2", &change).refused(503, "no_majority", "n1");
     voter.write("INSERT INTO items VALUES (1, 'rows go on')").ok();
+    fleet.kill("n0").unwrap();
+    boot();
+    voter.post("/v1/migrations", &change).ok();
 }
 
 #[test]
-fn a_sole_voters_clone_that_boots_alone_does_not_call_itself_fresh() {
+fn a_first_voters_clone_that_boots_alone_does_not_call_itself_fresh() {
     let fleet = TestFleet::up(2, 1);
-    await_voters(&fleet, 1);
+    await_voters(&fleet, 2);
     let image = fleet.dir().join("image");
     take_image(&fleet, "n0", &image);
     fleet.pause("n0,n1").unwrap();
@@ -246,9 +246,9 @@ fn a_clone_that_boots_while_its_original_is_away_costs_it_no_write() {
 }
 
 #[test]
-fn the_only_voters_clone_waits_and_its_original_goes_on_deciding() {
+fn the_first_voters_clone_waits_and_its_original_goes_on_deciding() {
     let fleet = TestFleet::up(2, 1);
-    await_voters(&fleet, 1);
+    await_voters(&fleet, 2);
     let image = fleet.dir().join("image");
     take_image(&fleet, "n0", &image);
     fleet.pause("n0").unwrap();

@@ -1,6 +1,8 @@
 //! Directories that hold less than their running machines have shown.
 
 use std::fs;
+use std::path::{Path, PathBuf};
+use std::time::{Duration, SystemTime};
 
 use crate::harness::{Http, TestFleet, eventually};
 use crate::joining::{await_reason, dir, launch, mark_of, run};
@@ -75,12 +77,34 @@ fn two_of_three_nodes_that_swap_directories_stay_members_though_one_starts_late(
 }
 
 #[test]
-#[should_panic = "its mark is still there"]
-fn known_issue_that_the_mark_of_a_removed_node_stays_until_its_machine_boots() {
-    let fleet = TestFleet::up(2, 1);
-    let mark = mark_of(&fleet.n(1));
-    fleet.stop("n1").unwrap();
-    fs::remove_dir_all(dir(&fleet, "n1")).unwrap();
-    eventually("n1 is retired", || fleet.n(0).post("/v1/members/n1/retire", "").status == 200);
-    assert!(!mark.exists(), "its mark is still there");
+fn a_starting_node_removes_month_old_marks_unless_their_nodes_run() {
+    let fleet = TestFleet::up(4, 1);
+    let [running, recent, old] = [0, 1, 2].map(|index| mark_of(&fleet.n(index)));
+    let links = links_to(&old);
+    fleet.stop("n1,n2,n3").and_then(|_| fleet.pause("n0")).unwrap();
+    for (mark, days) in [(&running, 31), (&recent, 29), (&old, 31)] {
+        let then = SystemTime::now() - Duration::from_secs(days * 24 * 3600);
+        fs::File::open(mark).and_then(|file| file.set_modified(then)).unwrap();
+    }
+    launch(&fleet, "n3");
+    eventually("the old mark is gone", || !old.exists() && !links.iter().any(|it| it.is_symlink()));
+    assert!(running.exists() && recent.exists() && links.len() == 2);
+}
+
+#[test]
+fn a_running_node_puts_back_a_mark_that_a_cleaner_has_removed() {
+    let fleet = TestFleet::up(3, 1);
+    await_voters(&fleet, 3);
+    let (node, mark) = (fleet.n(2), mark_of(&fleet.n(2)));
+    links_to(&mark).iter().chain([&mark]).for_each(|path| fs::remove_file(path).unwrap());
+    let is_written = || mark.metadata().is_ok_and(|it| it.len() > 0);
+    eventually("the mark is back", || is_written() && links_to(&mark).len() == 2);
+    fleet.partition("n2").and_then(|_| fleet.kill("n2")).unwrap();
+    launch(&fleet, "n2");
+    node.await_health();
+}
+
+fn links_to(mark: &Path) -> Vec<PathBuf> {
+    let paths = mark.parent().unwrap().read_dir().unwrap().flatten().map(|it| it.path());
+    paths.filter(|path| path.read_link().is_ok_and(|it| it == mark)).collect()
 }

@@ -58,11 +58,13 @@ fn the_last_holder_of_another_nodes_write_says_so() {
 }
 
 #[test]
-fn the_only_holder_of_a_schema_change_says_so() {
+fn the_last_holder_of_a_schema_change_says_so() {
     let dir = tempfile::tempdir().unwrap();
-    let (mut nodes, _) = processes(dir.path(), &[&[], &[]]);
+    let (mut nodes, _) = processes(dir.path(), &[&[], &[], &[]]);
+    eventually("all vote", || nodes[0].http.members().iter().all(|it| it["voter"] == true));
     drop(nodes.pop());
     nodes[0].http.migrate("CREATE TABLE more (id INTEGER PRIMARY KEY)").ok();
+    assert!(nodes.pop().unwrap().terminate().success());
     assert_warns_of_loss(nodes.remove(0));
 }
 
@@ -140,12 +142,11 @@ fn a_node_whose_storage_has_failed_takes_no_seal_for_proof() {
 }
 
 #[test]
-#[should_panic = "only its directory has the row"]
-fn known_issue_that_the_last_node_counts_stopped_peers_whose_directories_were_deleted() {
+fn the_last_node_has_its_own_exit_status_since_stopped_peers_may_have_been_deleted() {
     let dir = tempfile::tempdir().unwrap();
     let mut nodes = sealed_processes(dir.path());
     delete_peers(dir.path(), &mut nodes);
-    assert!(!nodes[0].terminate().success(), "only its directory has the row");
+    assert_eq!(nodes[0].terminate().code(), Some(3), "only its directory has the row");
 }
 
 #[test]

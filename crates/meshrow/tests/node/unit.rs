@@ -5,6 +5,8 @@ use std::os::unix::fs::symlink;
 use std::path::{Path, PathBuf};
 use std::process::Command;
 
+use meshrow_node::StoppedLast;
+
 use crate::harness::{BINARY, ITEMS};
 use crate::process::Process;
 
@@ -61,4 +63,14 @@ fn the_units_command_line_runs_a_node_that_stops_cleanly_and_keeps_its_rows() {
         assert!(node.terminate().success());
     }
     assert!(root.path().join("var/lib/meshrow/data.db").exists());
+}
+
+#[test]
+fn the_unit_never_gives_up_on_a_start_and_takes_the_last_nodes_stop_for_clean() {
+    let unit = include_str!("../../../../deploy/meshrow.service");
+    let (general, service) = unit.split_once("[Service]").unwrap();
+    assert!(
+        general.contains("\nStartLimitIntervalSec=0\n") && service.contains("\nRestart=always\n")
+    );
+    assert!(service.contains(&format!("\nSuccessExitStatus={}\n", StoppedLast::EXIT_STATUS)));
 }

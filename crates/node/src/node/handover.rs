@@ -1,5 +1,6 @@
 //! Giving peers what this node holds, before it stops.
 
+use std::fmt;
 use std::time::Duration;
 
 use meshrow_api::words::count;
@@ -16,8 +17,27 @@ const STOP_STEP: Duration = Duration::from_millis(20);
 /// How long it still waits when it is hurried. A wrapper may pass on a signal that the node got too.
 const HURRIED_TIME: Duration = Duration::from_secs(1);
 
+const OVER: HandedOver = HandedOver { is_safe: false, was_shared: false, is_over: true };
+
 pub(crate) const NOT_HANDED_OVER: &str = "stopped, but no peer confirmed that it will keep the last writes that this node holds. They are safe in its \
      directory and will spread when it starts again: do not retire it or delete the directory first";
+
+/// The end of a stop that was clean, but after which this directory may be the last copy.
+#[derive(Debug)]
+pub struct StoppedLast;
+
+impl StoppedLast {
+    pub const EXIT_STATUS: u8 = 3;
+}
+
+impl fmt::Display for StoppedLast {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str(
+            "stopped after its peers. They had all that this node holds, but too few still answer to \
+             show that their directories exist: keep this one",
+        )
+    }
+}
 
 impl Node {
     /// Tells peers, while `work` goes on, that this node is stopping and may still write.
@@ -33,7 +53,7 @@ impl Node {
 
     /// The last step of a clean stop, once clients have had their time. It says whether peers hold
     /// all that this node does. `hurried` cuts the wait short.
-    pub(crate) async fn hand_over(&self, hurried: impl Future<Output = ()>) -> bool {
+    pub(crate) async fn hand_over(&self, hurried: impl Future<Output = ()>) -> HandedOver {
         let mut progress = HandedOver::default();
         let handing_over = async {
             self.announce_stop_during(self.end_writes()).await;
@@ -51,7 +71,7 @@ impl Node {
             _ = timeout(STOP_TIME, handing_over) => {}
             () = hurried => {}
         }
-        progress.is_safe
+        progress
     }
 
     /// What else of value the directory has, that no peer will take.
@@ -73,13 +93,13 @@ impl Node {
         let progress = self.0.engine.hand_over(false).await;
         let gate = self.0.gate.borrow().clone();
         match progress {
-            _ if gate.is_rebuilding() => HandedOver { is_safe: false, is_over: true },
+            _ if gate.is_rebuilding() => OVER,
             Some(progress) => progress,
             None if gate.has_failed() => {
                 // With its storage down, the node hears no peer, and cannot tell what any still holds.
                 let needs_no_peer =
                     |ledger: &Ledger| !ledger.is_empty() && ledger.members().nth(1).is_none();
-                HandedOver { is_safe: self.0.disk.with_ledger(needs_no_peer), is_over: true }
+                HandedOver { is_safe: self.0.disk.with_ledger(needs_no_peer), ..OVER }
             }
             None => HandedOver::default(),
         }

@@ -35,6 +35,7 @@ use tokio::sync::watch;
 use tokio::task::JoinHandle;
 
 pub(crate) use self::handover::NOT_HANDED_OVER;
+pub use self::handover::StoppedLast;
 pub(crate) use self::members_table::Sighting;
 pub use self::read::ReadOptions;
 pub use self::wait::WaitOptions;

@@ -33,6 +33,8 @@ impl World {
                     if let Some(owed) = owed.take().filter(|_| progress.is_safe) {
                         self.check_spared(host, &owed);
                         spared.push(host);
+                    } else if progress.was_shared {
+                        self.count("stop: after its peers");
                     }
                     self.disk_mut(host).past.has_stopped = progress.is_over && is_synced;
                     self.crash(host);

@@ -171,11 +171,11 @@ fn a_seated_newcomer_that_restarts_before_its_first_start_holds_up_no_restarted_
 }
 
 #[test]
-fn a_fleet_of_two_needs_force_only_when_its_voters_disk_is_replaced() {
+fn a_fleet_of_two_needs_force_only_when_its_first_voters_disk_is_replaced() {
     for wiped in [0, 1] {
         play(2, |world| {
             let survivor = 1 - wiped;
-            let needs_force = world.disk(0).ledger.voters() == [world.disk(wiped).member];
+            let needs_force = world.disk(0).ledger.voters()[0] == world.disk(wiped).member;
             world.wipe(wiped);
             world.crash(survivor);
             world.heal();

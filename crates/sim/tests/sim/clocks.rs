@@ -156,19 +156,25 @@ fn a_node_that_was_down_while_slow_clocks_were_put_right_moves_no_stamps_ahead()
 }
 
 #[test]
-#[should_panic(expected = "the later edit loses")]
-fn known_issue_a_right_clock_that_starts_cut_off_after_days_switched_off_stamps_too_early() {
-    play(3, |world| {
-        world.crash(2);
-        world.machines.iter_mut().for_each(|machine| machine.skew = 72 * HOUR);
-        world.run(15 * SECOND)?;
-        world.isolate(&[2]);
-        world.start(2)?;
-        let older = world.commit(0, Upsert(1, 7))?;
-        world.run(3 * SECOND)?;
-        assert!(world.commit(2, Upsert(1, 7))? > older, "the later edit loses");
-        Ok(())
-    });
+fn a_process_that_starts_cut_off_after_days_keeps_edits_in_order_whatever_its_clock_says() {
+    for error in [0, 365 * 24 * HOUR, -72 * HOUR] {
+        play(3, |world| {
+            world.commit(2, Upsert(1, 7))?;
+            world.kill(2);
+            world.skip(72 * HOUR as u64);
+            world.run(5 * SECOND)?;
+            world.isolate(&[2]);
+            world.machines[2].skew += error;
+            world.start(2)?;
+            for (early, late) in [(0, 2), (2, 0)] {
+                let older = world.commit(early, Upsert(1, 7))?;
+                // A simulated mark ages only by the time that is skipped.
+                world.run(if error == 0 { 3 * SECOND } else { 10 * SECOND })?;
+                assert!(world.commit(late, Upsert(1, 7))? > older, "the later edit loses");
+            }
+            Ok(())
+        });
+    }
 }
 
 #[test]

@@ -109,6 +109,8 @@ fn every_write_crosses_links_that_work_one_way() {
     for (silent, deaf) in [(&[1, 2][..], &[0][..]), (&[2], &[0, 1])] {
         for (lead, count, bytes) in [(1, 1, 300_000), (8, 1, 2 * MB), (0, 300, 4000)] {
             play((3, 3), 30 * MB as u64, |world| {
+                // A node that cannot send could never ask again for pieces that its disk has lost.
+                world.settings.staging_failures = Some(0);
                 world.commit(0, Upsert(1, 0))?;
                 world.run(SECOND)?;
                 let [from, to] = [silent, deaf].map(|hosts| hosts.iter().copied().collect());

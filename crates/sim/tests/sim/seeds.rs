@@ -12,7 +12,7 @@ const RARE_PATHS: [&str; 32] = [
     "decree: forced",
     "decree: retirement after the grace period",
     "decree: seal that closes origins",
-    "fault: a sole voter is rolled back",
+    "fault: the first voter of one or two is rolled back",
     "frame: duplicated",
     "frame: lost",
     "frame: reordered",

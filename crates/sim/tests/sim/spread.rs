@@ -152,7 +152,7 @@ fn the_side_that_used_force_stays_stale_past_a_seal_that_rests_on_earlier_report
 fn a_clone_that_boots_alone_does_not_speak_for_its_member() {
     play(2, |world| {
         let (image, clone) = (world.disk(0).clone(), world.add_host());
-        assert_eq!(image.ledger.voters(), [image.member]);
+        assert_eq!(image.ledger.voters()[0], image.member);
         let member = image.member;
         world.restore(clone, image, Restore::Undetected);
         world.isolate(&[clone]);

@@ -13,6 +13,41 @@ fn stop(world: &mut World, hosts: &[Host]) -> Outcome<Vec<Host>> {
     world.stop(&Vec::from_iter(hosts.iter().map(|host| (*host, 0))), |_, _| {})
 }
 
+/// Stops a node that can rely only on peers that have stopped, and must say so.
+fn stop_last(world: &mut World, host: Host) -> Outcome {
+    world.counts.remove("stop: after its peers");
+    assert_eq!(stop(world, &[host])?, []);
+    assert_eq!(world.counts.get("stop: after its peers"), Some(&1));
+    Ok(())
+}
+
+/// Stops every node in turn. All but the last can be spared.
+fn stop_in_turn(world: &mut World, pause: Micros) -> Outcome {
+    let last = world.hosts().count() - 1;
+    for host in 0..last {
+        assert_eq!(stop(world, &[host])?, [host]);
+        world.run(pause)?;
+    }
+    stop_last(world, last)
+}
+
+#[test]
+fn peers_that_have_stopped_are_no_copies_since_their_directories_may_be_gone() {
+    for (size, is_sealed) in [(2, true), (3, true), (3, false), (5, true), (5, false)] {
+        play(size, |world| {
+            world.commit(0, Upsert(1, 7))?;
+            if is_sealed {
+                world.prune(0)?;
+            }
+            for host in 1..size {
+                assert_eq!(stop(world, &[host])?, [host]);
+                world.destroy(host);
+            }
+            stop_last(world, 0)
+        });
+    }
+}
+
 #[test]
 fn two_nodes_that_are_cut_off_do_not_both_rely_on_the_other() {
     for is_at_once in [false, true] {
@@ -159,7 +194,10 @@ fn a_seal_is_no_proof_for_members_that_have_booted_from_older_images() {
             (1..size).for_each(|host| world.boot(host));
             if is_cut {
                 let cut = world.isolate(&[0]);
+                // An image that lagged behind the others may first need a snapshot of theirs.
+                let slow = std::mem::replace(&mut world.settings.transfer, SECOND);
                 world.until("answering", |world| (1..size).all(|host| world.answers(host)))?;
+                world.settings.transfer = slow;
                 world.network.heal(cut);
             }
             world.run(500 * MILLI)?;
@@ -217,10 +255,7 @@ fn a_fleet_that_has_grown_is_spared_one_node_at_a_time() {
             world.commit(0, Upsert(1, 7))?;
             let newcomer = world.add_host();
             world.start(newcomer)?;
-            for host in world.hosts() {
-                assert_eq!(stop(world, &[host])?, [host]);
-            }
-            Ok(())
+            stop_in_turn(world, 0)
         });
     }
 }
@@ -244,11 +279,7 @@ fn a_fleet_that_is_stopped_one_node_at_a_time_is_spared_though_the_rest_go_on_re
         play(size, |world| {
             world.must_change_schema(0)?;
             world.hosts().try_for_each(|host| world.commit(host, Upsert(1, 7)).map(drop))?;
-            for host in world.hosts() {
-                assert_eq!(stop(world, &[host])?, [host]);
-                world.run(4 * SECOND)?;
-            }
-            Ok(())
+            stop_in_turn(world, 4 * SECOND)
         });
     }
 }
@@ -279,10 +310,7 @@ fn what_was_sealed_before_a_member_joined_is_not_taken_to_be_on_it() {
 fn a_stopping_node_tells_its_peers_of_writes_that_reach_it_before_it_leaves() {
     play(3, |world| {
         world.write(2, vec![Upsert(1, 7)], Mode::Local);
-        for host in world.hosts() {
-            assert_eq!(stop(world, &[host])?, [host]);
-        }
-        Ok(())
+        stop_in_turn(world, 0)
     });
 }
 
@@ -297,8 +325,7 @@ fn peers_that_each_left_with_a_part_are_copies_together() {
             world.until("shared", |world| world.holders(key).contains(&4))?;
             stop(world, &pair)?;
         }
-        assert_eq!(stop(world, &[4])?, [4]);
-        Ok(())
+        stop_last(world, 4)
     });
 }
 

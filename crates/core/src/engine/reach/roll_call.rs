@@ -40,7 +40,12 @@ pub struct RollCall {
 }
 
 impl RollCall {
-    fn verdict(&mut self, now: Micros, ledger: &Ledger) -> Option<Result<(), Refusal>> {
+    fn verdict(
+        &mut self,
+        now: Micros,
+        me: MemberId,
+        ledger: &Ledger,
+    ) -> Option<Result<(), Refusal>> {
         let is_outdated =
             matches!(self.decree, Decree::Voters(_)) && self.voters != ledger.voters();
         if is_outdated || !ledger.allows(&self.decree) {
@@ -52,7 +57,8 @@ impl RollCall {
                 self.witnesses = Witnesses::default();
             }
         }
-        let Err(silent) = self.witnesses.prove_silence(now, ledger.voters()) else {
+        let Err(silent) = self.witnesses.prove_silence(now, &ledger.deciders(me, &self.decree))
+        else {
             return Some(Ok(()));
         };
         let no_majority = || Refusal::NoMajority { silent, recovering: Vec::new() };
@@ -108,7 +114,7 @@ impl Engine {
         let due = self.reach.roll_calls.extract_if(.., |_, call| call.ask_at <= now);
         for (ticket, mut call) in due.collect::<Vec<_>>() {
             call.witnesses.note(now, self.member);
-            if let Some(verdict) = call.verdict(now, &self.durable) {
+            if let Some(verdict) = call.verdict(now, self.member, &self.durable) {
                 self.end_roll_call(now, call, verdict);
                 continue;
             }

@@ -214,12 +214,14 @@ fn a_disk_whose_backup_has_run_merges_no_snapshot_while_it_holds_an_unsent_write
 #[test]
 fn a_voter_closes_its_own_earlier_origin_only_once_the_others_know_its_latest() {
     let mut nodes = fleet::<2>();
+    let same_voters = Decree::Voters(nodes.iter().map(|it| it.id).collect());
+    nodes[0].decree(same_voters.clone());
     nodes[0].restart(101);
     report(&mut nodes, 4);
     let Node { id, ledger, .. } = &nodes[0];
     let mut upkeep = Upkeep::new(*id, 0, fastrand::Rng::with_seed(0));
     assert!(ledger.next_seal().is_some());
-    assert_eq!(upkeep.decree(0, &card(*id), ledger, |_| true), Some(Decree::Voters(vec![*id])));
+    assert_eq!(upkeep.decree(0, &card(*id), ledger, |_| true), Some(same_voters));
 }
 
 #[test]

@@ -1,0 +1,126 @@
+//! Carries the council's messages, and tells a silent voter from one that was given no time.
+//!
+//! Voters recover their votes from each other, so one missing link could stop every decree. A question
+//! that gets no direct answer therefore also goes through another voter, and its answer comes back
+//! the same way. To the council that is only a network which repeats and reorders messages.
+
+use std::collections::BTreeMap;
+
+use super::{Engine, Lane};
+use crate::council::{self, Refusal, majority};
+use crate::ids::{Address, MILLI, MemberId, Micros, SECOND};
+use crate::wire::{Message, Relayed};
+
+/// A voter that runs, and is in reach, has answered a question by then.
+const ANSWER_TIME: Micros = 700 * MILLI;
+/// How long answers follow a question that was relayed. Its asker repeats it well before.
+const RELAY_LIFE: Micros = 2 * SECOND;
+
+#[derive(Debug, Default)]
+pub struct VoterLinks {
+    /// When each member was first asked since its last answer.
+    unanswered: BTreeMap<MemberId, Micros>,
+    /// The same, if only answers that came directly count.
+    unlinked: BTreeMap<MemberId, Micros>,
+    /// Who last relayed each member's question, and when.
+    relays: BTreeMap<MemberId, (Address, Micros)>,
+}
+
+impl VoterLinks {
+    pub fn on_direct(&mut self, from: MemberId, message: &council::Message) {
+        if message.nonce().is_none() {
+            self.unanswered.remove(&from);
+            self.unlinked.remove(&from);
+        }
+    }
+}
+
+fn is_overdue(asked: &BTreeMap<MemberId, Micros>, member: MemberId, now: Micros) -> bool {
+    asked.get(&member).is_some_and(|since| since + ANSWER_TIME <= now)
+}
+
+impl Engine {
+    /// If this node runs under the voter's name and address, the voter's directory is not there.
+    pub(super) fn send_to_voter(
+        &mut self,
+        now: Micros,
+        to: MemberId,
+        lane: Lane,
+        message: council::Message,
+    ) {
+        let Some(card) = self.durable.member(to).map(|voter| &voter.card) else { return };
+        if card.address != self.card.address {
+            let address = card.address;
+            if let Some(relay) = self.relay_for(now, to, &message) {
+                let (from, to) = ((self.member, self.card.address), (to, address));
+                self.out
+                    .send(relay, Message::Relayed(Relayed { from, to, message: message.clone() }));
+            }
+            self.out.send_on(lane, address, Message::Council { to, message });
+        } else if let Some(nonce) = message.nonce().filter(|_| card.name == self.card.name) {
+            self.council.on_vacant(now, to, nonce, &self.durable);
+        }
+    }
+
+    /// Notes that a message goes out, and gives the voter that should carry a copy.
+    fn relay_for(
+        &mut self,
+        now: Micros,
+        to: MemberId,
+        message: &council::Message,
+    ) -> Option<Address> {
+        let VoterLinks { unanswered, unlinked, relays } = &mut self.voter_links;
+        if message.nonce().is_none() {
+            relays.retain(|_, (_, at)| now < *at + RELAY_LIFE);
+            return relays.get(&to).map(|(relay, _)| *relay);
+        }
+        for asked in [unanswered, unlinked] {
+            if !asked.contains_key(&to) {
+                asked.retain(|id, _| self.durable.member(*id).is_some());
+                asked.insert(to, now);
+            }
+        }
+        let is_unlinked = |id| is_overdue(&self.voter_links.unlinked, id, now);
+        if !self.durable.has_format_4() || !is_unlinked(to) || !message.may_be_relayed() {
+            return None;
+        }
+        let mut voters = self.durable.voters().to_vec();
+        voters.retain(|id| *id != self.member && !is_unlinked(*id));
+        Some(self.durable.member(self.rng.choice(voters)?)?.card.address)
+    }
+
+    pub(super) fn on_relayed(&mut self, now: Micros, relay: Address, relayed: Relayed) {
+        // A member's id at another address may be a clone's.
+        let is_at_home = |(id, address): (MemberId, Address)| {
+            self.durable.member(id).is_some_and(|it| it.card.address == address)
+        };
+        if !is_at_home(relayed.from) || !is_at_home(relayed.to) {
+            return;
+        }
+        if relay == relayed.from.1 && relayed.to.1 != self.card.address {
+            return self.out.send(relayed.to.1, Message::Relayed(relayed));
+        }
+        let Relayed { from: (sender, _), to, message } = relayed;
+        if to != (self.member, self.card.address) || !self.has_voice() {
+            return;
+        }
+        if message.nonce().is_some() {
+            self.voter_links.relays.insert(sender, (relay, now));
+        } else {
+            self.voter_links.unanswered.remove(&sender);
+        }
+        self.council.on_message(now, sender, message, &self.durable);
+    }
+
+    /// The council names each voter that did not answer during a request. That may have been too
+    /// short for a round trip, or for the voter's disk.
+    pub(super) fn excuse_running_voters(&self, now: Micros, refusal: Refusal) -> Refusal {
+        let Refusal::NoMajority { mut silent, recovering } = refusal else { return refusal };
+        silent.retain(|id| !self.is_up(*id) || is_overdue(&self.voter_links.unanswered, *id, now));
+        let voters = self.durable.voters().len();
+        match silent.len() + recovering.len() + majority(voters) > voters {
+            true => Refusal::NoMajority { silent, recovering },
+            false => Refusal::Busy,
+        }
+    }
+}

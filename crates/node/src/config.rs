@@ -81,12 +81,12 @@ pub struct Options {
     #[arg(long, env = "MESHROW_REPLACED_GRACE_SECONDS", value_name = "SECONDS")]
     pub replaced_grace_seconds: Option<NonZeroU32>,
 
-    /// At every start, answer only after hearing from a majority of the voters
+    /// At every start, answer only after hearing from a majority of the voters, and after a boot only once proven
     #[arg(long, env = "MESHROW_WAIT_FOR_VOTERS", value_name = "BOOL", value_parser = BoolishValueParser::new())]
     #[arg(num_args = 0..=1, require_equals = true, default_missing_value = "true")]
     pub wait_for_voters: Option<bool>,
 
-    /// Start without waiting for peers, since this disk is its member's latest and has no copy
+    /// This disk is never rolled back or cloned, so after a boot or a move the node is its member, and needs no peer to vouch for it
     #[arg(long, env = "MESHROW_TRUST_DISK", value_name = "BOOL", value_parser = BoolishValueParser::new())]
     #[arg(num_args = 0..=1, require_equals = true, default_missing_value = "true")]
     pub trust_disk: Option<bool>,

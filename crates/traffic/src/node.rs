@@ -62,7 +62,7 @@ impl Node {
             seeds: vec![history::address(0)],
             replaced_grace: REPLACED_GRACE,
             waits_for_voters: false,
-            assurance: Assurance::Operator,
+            assurance: Assurance::Operator(None),
             shown_elsewhere: None,
             former_member: None,
             seed: rng.u64(..),

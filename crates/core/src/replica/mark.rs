@@ -100,23 +100,36 @@ pub enum Assurance {
     /// Its machine has booted since the member last ran there, or another process has the mark.
     None,
     Mark(Mark),
-    /// An operator says that it is the member's latest disk, and the only one.
-    Operator,
+    /// An operator says that it is the member's latest disk, and the only one. Only a mark shows
+    /// that it also has all the member's votes.
+    Operator(Option<Mark>),
 }
 
 impl Assurance {
+    /// Adds an operator's word.
+    pub fn trusted(&self) -> Self {
+        Self::Operator(self.mark().cloned())
+    }
+
+    pub fn mark(&self) -> Option<&Mark> {
+        match self {
+            Self::Mark(mark) | Self::Operator(Some(mark)) => Some(mark),
+            Self::None | Self::Operator(None) => None,
+        }
+    }
+
     /// Whether a disk with this ledger holds all that its node ever showed.
     pub fn covers(&self, ledger: &Ledger) -> bool {
         match self {
             Self::None => false,
             Self::Mark(mark) => mark.is_reached_by(ledger),
-            Self::Operator => true,
+            Self::Operator(_) => true,
         }
     }
 
     /// The member's last run, if a disk with this ledger is known to hold all that it did.
     pub fn whole_run(&self, ledger: &Ledger) -> Option<OriginId> {
-        let Self::Mark(mark) = self else { return None };
+        let mark = self.mark()?;
         mark.own.as_deref().unwrap_or(mark).is_reached_by(ledger).then_some(mark.last.origin)
     }
 }

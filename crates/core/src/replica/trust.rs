@@ -30,7 +30,7 @@ impl DiskTrust {
     /// What is left of it when a member that has run before starts on a disk with this ledger.
     pub(crate) fn after_start(self, assurance: &Assurance, ledger: &Ledger) -> Self {
         match assurance {
-            Assurance::Operator => Self::Proven,
+            Assurance::Operator(_) => Self::Proven,
             _ if assurance.covers(ledger) => self,
             _ => self.min(Self::Unvouched),
         }

@@ -29,7 +29,7 @@ fn founder(format: u32) -> Engine {
         seeds: Vec::new(),
         replaced_grace: REPLACED_GRACE,
         waits_for_voters: false,
-        assurance: Assurance::Operator,
+        assurance: Assurance::Operator(None),
         shown_elsewhere: None,
         former_member: None,
         seed: 1,

@@ -3,8 +3,9 @@
 use std::fs;
 
 use crate::harness::{Http, TestFleet, eventually};
-use crate::joining::{await_reason, launch, mark_of};
+use crate::joining::{await_reason, dir, launch, mark_of, secret};
 use crate::members::await_voters;
+use crate::process::Process;
 
 fn names(nodes: impl IntoIterator<Item = usize>) -> String {
     nodes.into_iter().map(|index| format!("n{index}")).collect::<Vec<_>>().join(",")
@@ -66,4 +67,24 @@ fn a_booted_node_waits_for_a_running_member_and_then_restarts_without_one() {
     launch(&fleet, "n4");
     node.await_health();
     node.write("INSERT INTO items VALUES (1, 'alone')").ok();
+}
+
+#[test]
+fn with_trusted_disks_a_node_that_boots_cut_off_or_at_another_address_is_the_member() {
+    let fleet = TestFleet::up_with(3, 1, &["--trust-disk"]);
+    await_voters(&fleet, 3);
+    let (node, member) = (fleet.n(2), fleet.n(2).status()["member"].clone());
+    fleet.partition("n2").unwrap();
+    cut_power(&fleet, [2]);
+    launch(&fleet, "n2");
+    node.await_health();
+    let token = node.write("INSERT INTO items VALUES (1, 'unsent')").token();
+    cut_power(&fleet, [2]);
+    fleet.heal().unwrap();
+    let moved = Process::start(&dir(&fleet, "n2"), &["--name=n2", "--trust-disk", &secret(&fleet)]);
+    moved.http.await_health();
+    assert_eq!(moved.http.status()["member"], member);
+    assert_eq!(fleet.n(0).rows_after(&token, "SELECT value FROM items")[0][0], "unsent");
+    moved.http.write_with("strict=true&timeout=90", "INSERT INTO items VALUES (2, 'moved')").ok();
+    assert_eq!(fleet.n(0).members().len(), 3);
 }

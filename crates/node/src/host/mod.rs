@@ -14,7 +14,6 @@ use meshrow_core::engine::{
     Action, Boot, Channel, Engine, Event, FOREIGN, FORKED, Lane, REPLACED_GRACE, Reached, State,
 };
 use meshrow_core::ids::{Address, FleetId, MILLI, MemberId, Micros, OriginId, SECOND};
-use meshrow_core::replica::mark::Assurance;
 use meshrow_core::wire::Envelope;
 use meshrow_disk::{Notice, Opened, Run};
 use meshrow_net::shaping::FineTimer;
@@ -323,7 +322,7 @@ impl Host {
                 .map_or(REPLACED_GRACE, |it| it.as_micros() as Micros),
             waits_for_voters: self.node.config().wait_for_voters,
             assurance: if self.node.config().trust_disk {
-                Assurance::Operator
+                run.assurance.trusted()
             } else {
                 run.assurance.clone()
             },

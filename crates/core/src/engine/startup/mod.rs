@@ -59,7 +59,7 @@ impl Startup {
             came_as_image: saved == DiskTrust::Image,
             mark: if let Assurance::Mark(mark) = assurance { Some(mark.clone()) } else { None },
             shown_elsewhere: elsewhere.filter(|it| is_member && !it.is_reached_by(ledger)),
-            waits_for_voters: boot.waits_for_voters && *assurance != Assurance::Operator,
+            waits_for_voters: boot.waits_for_voters && !matches!(assurance, Assurance::Operator(_)),
             is_misplaced: is_member
                 && !assurance.covers(ledger)
                 && ledger.member(member).is_some_and(|me| me.card.address != card.address),

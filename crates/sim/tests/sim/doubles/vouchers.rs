@@ -204,3 +204,88 @@ fn an_image_that_serves_unproven_takes_back_its_own_lost_write() {
         Ok(())
     });
 }
+
+#[test]
+fn an_image_keeps_what_it_acknowledged_while_its_only_voucher_is_down() {
+    for restarts in [false, true] {
+        play(7, |world| {
+            branch_beside(world, &[5], |_| {})?;
+            world.kill(5);
+            if restarts {
+                world.kill(6);
+                world.boot(6);
+            }
+            world.network.heal_all();
+            world.run(30 * SECOND)?;
+            assert_eq!(
+                [world.holders(7), world.holders(8)].map(|it| it.contains(&0) && it.contains(&6)),
+                [true; 2]
+            );
+            Ok(())
+        });
+    }
+}
+
+/// n5 is retired, so the fleet prunes a delete that neither it nor the image knows.
+#[test]
+fn the_fleet_takes_no_branch_that_has_missed_a_pruned_delete() {
+    play(7, |world| {
+        let (image, cut) = (world.disk(6).clone(), world.isolate(&[5]));
+        world.must_retire(0, world.disk(5).member)?;
+        world.commit(0, Upsert(1, 8))?;
+        world.commit(0, Delete(1, 8))?;
+        world.prune(0)?;
+        world.restore(6, image, Restore::Undetected);
+        world.reboot(6);
+        world.isolate(&[5, 6]);
+        world.network.heal(cut);
+        world.start(6)?;
+        world.commit(6, Upsert(1, 8))?;
+        world.destroy(5);
+        world.converge()?;
+        assert_eq!(world.holders(8), []);
+        Ok(())
+    });
+}
+
+fn play_trusting(size: usize, history: impl Fn(&mut World) -> Outcome) {
+    let settings = Settings { trusts_disks: true, ..settings() };
+    play_with(size, &settings, |world| world.run(30 * SECOND).and_then(|()| history(world)));
+}
+
+#[test]
+fn with_trusted_disks_a_region_that_loses_power_while_cut_off_confirms_strict_writes() {
+    play_trusting(7, |world| {
+        world.isolate(&[4, 5, 6]);
+        (4..7).for_each(|host| world.reboot(host));
+        start_all(world, &[4, 5, 6])?;
+        assert!(world.commit_strict(4, Upsert(1, 7))?);
+        Ok(())
+    });
+}
+
+#[test]
+fn with_trusted_disks_voters_whose_processes_restart_still_decide_without_one() {
+    play_trusting(5, |world| {
+        world.hosts().for_each(|host| world.kill(host));
+        start_all(world, &[0, 1, 2, 3])?;
+        world.must_change_schema(0)
+    });
+}
+
+#[test]
+fn a_trusted_disk_that_is_mounted_late_still_waits_for_what_its_node_showed_meanwhile() {
+    play_trusting(5, |world| {
+        world.commit(0, Upsert(1, 7))?;
+        world.run(SECOND)?;
+        world.unmount(4);
+        world.start(4)?;
+        assert!(world.commit_strict(4, Delete(1, 7))?);
+        world.remount(4);
+        world.isolate(&[4]);
+        world.boot(4);
+        world.run(15 * SECOND)?;
+        assert!(!world.answers(4), "it shows a deleted row");
+        Ok(())
+    });
+}

@@ -9,4 +9,4 @@
 
 **Fix.** When the 10 s are over, the donor is asked next. The wait itself is no shorter.
 
-**Test.** `the_seed_in_which_a_retired_image_asked_dead_members_for_22_seconds_passes`, in the simulator.
+**Test.** `a_retired_image_steps_down_in_time_though_only_one_member_is_left`, in the simulator.

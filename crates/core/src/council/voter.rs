@@ -59,7 +59,9 @@ impl Voter {
     }
 
     pub fn judge_disk(&mut self, assurance: &Assurance, ledger: &Ledger, out: &mut Outbox) {
-        self.vote.is_whole |= assurance.mark().is_some_and(|mark| mark.is_reached_by(ledger) && self.loaded.is_some_and(|it| mark.has_vote(it)));
+        self.vote.is_whole |= assurance.mark().is_some_and(|mark| {
+            mark.is_reached_by(ledger) && self.loaded.is_some_and(|it| mark.has_vote(it))
+        });
         self.change_doubt(|it| it.after_start(assurance, ledger), out);
         self.may_be_old |= self.vote.doubt.has_booted();
         self.known_runs = ledger.origins().keys().copied().collect();

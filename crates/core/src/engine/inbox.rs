@@ -220,7 +220,9 @@ impl Inbox {
         self.waiting_len += txn.encoded_len();
         self.pulled_bytes += if way == Way::Pushed { 0 } else { weight(&txn) };
         queue.source = source;
-        if queue.insert(txn, way) {
+        // A report may show that the start before it can be taken.
+        let is_news = txn.control().is_some() && queue.has(TxnId { version: 1, ..id });
+        if queue.insert(txn, way) || is_news {
             self.advance(now, id.origin, None, out);
         }
         if self.waiting_bytes > MAX_WAITING_BYTES {
@@ -348,7 +350,8 @@ impl Inbox {
                 }
                 Verdict::Ready => {
                     let is_unneeded = self.admitted.is_frozen(head)
-                        && self.needed_until(origin) < head.stamp().time;
+                        && self.needed_until(origin) < head.stamp().time
+                        && !self.admitted.can_take_branch(head, queue.heard_before_rows());
                     let is_held = self.holds_seals
                         && matches!(
                             head.control(),

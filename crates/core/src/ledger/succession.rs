@@ -51,6 +51,22 @@ impl Ledger {
         self.is_superseded(*member, txn.stamp()) || !self.last_of(*member).is_none_or(follows)
     }
 
+    /// Whether a frozen start can be taken on its own word: it follows all that any seal can cover
+    /// before this node reports again. `heard` is what its run reported before it wrote a row.
+    pub fn can_take_branch(&self, start: &Txn, heard: Micros) -> bool {
+        let Some(Control::Start { member, .. }) = start.control() else { return false };
+        let deps = || start.deps().iter().filter(|dep| dep.time > 0);
+        let is_own =
+            |dep: &&Stamp| self.origins.get(&dep.origin).is_some_and(|it| it.member == *member);
+        let branched_at = deps().filter(is_own).map(|dep| dep.time).max().unwrap_or(0);
+        // This node has never called more settled than any one member has reported hearing.
+        let reports = self.unretired().map(|(_, it)| it.report().heard).filter(|it| *it > 0);
+        let sealable = reports.min().unwrap_or(Micros::MAX).max(self.prune_point());
+        !self.is_superseded(*member, start.stamp())
+            && deps().all(|dep| self.holds(*dep))
+            && sealable <= heard.min(branched_at)
+    }
+
     /// The last transaction held of a member's newest origin.
     fn last_of(&self, member: MemberId) -> Option<Stamp> {
         let origin = self.members.get(&member)?.started?.origin;

@@ -97,7 +97,7 @@ pub struct Fetch {
     pub stuck: Option<Address>,
     /// Whether any running node's image would do, since this node has nothing to keep.
     takes_any: bool,
-    site: Site,
+    pub site: Site,
     donors: Vec<Address>,
     candidates: VecDeque<Candidate>,
     tried: BTreeSet<Candidate>,

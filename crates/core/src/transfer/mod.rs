@@ -364,6 +364,7 @@ impl Transfer {
                 (fetch.outcast, fetch.held) = (true, None);
                 // The image may be old, or its donor behind. Taking it would send reads backwards.
                 let mut awaited = held.awaited_by(&offer.ledger, self.me);
+                awaited.retain(|(_, author)| *author != fetch.site.address);
                 awaited.retain(|(id, _)| {
                     let offered = (now + AUTHOR_SILENCE, offer.ledger.version(id.origin));
                     let wait = self.awaited.entry(*id).or_insert(offered);

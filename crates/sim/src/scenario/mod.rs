@@ -101,7 +101,8 @@ impl Scenario {
         // With most voters gone, an operator would have to turn this off.
         settings.waits_for_voters =
             seed.is_multiple_of(2) && deck.iter().all(|(fault, _)| fault.keeps_disks());
-        settings.trusts_disks = seed % 8 == 1 && !deck.iter().any(|(fault, _)| fault.makes_images());
+        settings.trusts_disks =
+            seed % 8 == 1 && !deck.iter().any(|(fault, _)| fault.makes_images());
         settings.reboots = [0, 30, 100][(seed / 4 % 3) as usize];
         // In a small fleet a trusted clone may become the only voter, and that is as good as force.
         settings.trusts_images = size >= 4 && (seed / 12).is_multiple_of(3) && seed < BRANCHES_FROM;

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 
 use super::{MAX_WRITER_BYTES, Way};
+use crate::control::Control;
 use crate::ids::{Address, Micros, Stamp, TxnId};
 use crate::txn::Txn;
 
@@ -51,6 +52,13 @@ impl Queue {
 
     pub fn head(&self) -> Option<&Txn> {
         self.txns.values().next().map(|(txn, _)| txn)
+    }
+
+    /// How far the origin last reported hearing, between its start and any rows or gap.
+    pub fn heard_before_rows(&self) -> Micros {
+        let unbroken = self.txns.iter().zip(1..).take_while(|((version, _), due)| *version == due);
+        let controls = unbroken.map_while(|((_, (txn, _)), _)| txn.control());
+        controls.fold(0, |heard, it| if let Control::Report(it) = it { it.heard } else { heard })
     }
 
     pub fn is_head_pushed(&self) -> bool {

@@ -154,7 +154,10 @@ impl Double {
         let is_older = |(origin, version): &(_, u64)| summary.version(*origin) < *version;
         let is_in_step = summary.prune_point <= held.prune_point();
         let outranks = self.me < peer && is_in_step && held.holdings_of(peer).iter().any(is_older);
-        let is_untaken = now >= self.taken_until.max(*self.doubted_at.get_or_insert(now) + REFUSED);
+        // A peer that has sealed no more may only have yet to fetch this run.
+        let patience = if is_in_step && trust.is_vouched() { TAKEN } else { REFUSED };
+        let is_untaken =
+            now >= self.taken_until.max(*self.doubted_at.get_or_insert(now) + patience);
         let is_taken_in_vain = self.refusers.get(&peer).is_some_and(|it| now >= it.0 + 2 * TAKEN);
         (is_untaken || is_taken_in_vain) && !outranks
     }

@@ -19,6 +19,7 @@ use crate::control::Candidate;
 use crate::ids::{Address, MemberId, Micros};
 use crate::replica::mark::{Assurance, Mark};
 use crate::replica::trust::DiskTrust;
+use crate::txn::Piece;
 
 pub struct Startup {
     trust: DiskTrust,
@@ -32,6 +33,8 @@ pub struct Startup {
     /// Whether the disk is at another address than its member, with nothing to show that it is no clone.
     is_misplaced: bool,
     vouchers: Vouchers,
+    /// The run's start and first reports, for a peer that lacks them when no log has them any more.
+    pub opening: Vec<Piece>,
     /// Whether the directory held a fleet's data when this run began.
     pub came_with_data: bool,
     /// The member that this directory was, while that one may have a seat to give up.
@@ -64,6 +67,7 @@ impl Startup {
                 && !assurance.covers(ledger)
                 && ledger.member(member).is_some_and(|me| me.card.address != card.address),
             vouchers: Vouchers::default(),
+            opening: Vec::new(),
             came_with_data,
             former_member: boot.former_member,
             alone: false,

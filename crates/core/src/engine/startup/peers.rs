@@ -2,7 +2,7 @@
 
 use crate::engine::{Engine, State};
 use crate::ids::{Address, MemberId, Micros};
-use crate::wire::{Message, Purpose, Reply, Rival, Standing, Summary, Tag};
+use crate::wire::{Message, Pulled, Purpose, Reply, Rival, Standing, Summary, Tag};
 
 /// What catch-up may do with a peer's summary.
 pub enum PeerVerdict {
@@ -82,6 +82,13 @@ impl Engine {
         let own = (&self.durable, self.disk_trust());
         if self.startup.double.on_summary(now, (sender, summary), reply.as_ref(), own) {
             self.move_to(State::Outcast);
+        }
+        if self.startup.double.has_refusers() && summary.version(self.origin) == 0 {
+            let pieces = self.startup.opening.clone();
+            self.out.send(
+                from,
+                Message::Pulled(Pulled { request: 0, pieces, is_long: false, rest: None }),
+            );
         }
         let reply =
             reply.map(|it| Reply { lacks: self.refused_by(sender, summary, it.lacks), ..it });

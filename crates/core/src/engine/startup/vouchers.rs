@@ -9,8 +9,9 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use super::{MAX_NEIGHBOURS, Obstacle};
+use crate::control::Control;
 use crate::council::majority;
-use crate::engine::Engine;
+use crate::engine::{Action, Engine};
 use crate::ids::{Address, MILLI, MemberId, Micros, OriginId, SECOND, TxnId};
 use crate::ledger::{Ledger, Member};
 use crate::replica::trust::DiskTrust;
@@ -99,8 +100,12 @@ impl Engine {
     /// The other members that `is_in` picks, less those at whose address something else runs.
     pub(super) fn group(&self, is_in: impl Fn(MemberId, &Member) -> bool) -> Group<'_> {
         let may_answer = |id, address| {
+            let mut replaced = self.durable.replaced().filter(|it| self.has_heard(it.0));
+            let is_there =
+                |id| self.durable.member(id).is_some_and(|it| it.card.address == address);
             self.has_heard(id)
                 || address != self.card.address
+                    && !replaced.any(|it| is_there(it.0))
                     && !self.startup.vouchers.is_vacant(address, &self.durable)
         };
         let others = self.durable.members().filter(|(id, it)| *id != self.member && is_in(*id, it));
@@ -163,6 +168,10 @@ impl Engine {
         let decides_alone = self.durable.voters() == [self.member] && self.council.recovered();
         let earned = if decides_alone { DiskTrust::Proven } else { self.earned_trust() };
         if earned.is_vouched() && !self.startup.double.has_refusers() {
+            if !self.disk_trust().is_vouched() {
+                // With this, others can take the run even while its vouchers are down.
+                self.out.act(Action::Author(Control::Report(self.durable.report())));
+            }
             self.set_trust(earned);
         }
     }

@@ -1,5 +1,6 @@
 //! Whose word lets a booted machine serve, and whose proves it.
 
+use meshrow_core::engine::State;
 use meshrow_core::ids::{MILLI, SECOND};
 use meshrow_core::replica::trust::DiskTrust;
 use meshrow_sim::network::Host;
@@ -224,6 +225,81 @@ fn an_image_keeps_what_it_acknowledged_while_its_only_voucher_is_down() {
             Ok(())
         });
     }
+}
+
+#[test]
+fn the_fleet_takes_that_run_even_when_no_log_has_its_start() {
+    play_with(7, &Settings { log_limit: 16, ..settings() }, |world| {
+        world.run(30 * SECOND)?;
+        branch_beside(world, &[5], |_| {})?;
+        (100..130).try_for_each(|key| world.commit(6, Upsert(1, key)).map(drop))?;
+        world.destroy(5);
+        world.converge()?;
+        assert_eq!([world.holders(7), world.holders(8)], [world.living(), world.living()]);
+        Ok(())
+    });
+}
+
+/// n2's seat has gone to a directory that never started, and n1's disk is lost.
+#[test]
+fn a_booted_voter_does_not_wait_for_a_newcomer_whose_predecessor_is_back() {
+    play(3, |world| {
+        world.unmount(2);
+        world.boot(2);
+        let newcomer = world.disk(2).member;
+        world.just_until(|world| world.disk(0).ledger.admitted(newcomer).is_some())?;
+        world.remount(2);
+        cut_power(world);
+        world.wipe(1);
+        world.boot(1);
+        start_all(world, &[0, 2])
+    });
+}
+
+/// The retired disk holds a write that the fleet refuses, and runs where that write's author did.
+#[test]
+fn an_outcast_does_not_wait_for_an_author_whose_address_is_its_own() {
+    play(7, |world| {
+        let (image, cut) = (world.disk(4).clone(), world.isolate(&[3, 4]));
+        world.commit(4, Upsert(1, 7))?;
+        let retired = world.destroy(3).unwrap();
+        world.restore(4, image, Restore::Undetected);
+        world.network.heal(cut);
+        world.start(4)?;
+        world.destroy(4);
+        world.must_retire(0, retired.member)?;
+        world.restore(4, retired, Restore::Detected);
+        world.boot(4);
+        world.run(16 * SECOND)?;
+        assert!(world.answers(4));
+        Ok(())
+    });
+}
+
+/// One donor's word counts after 10 s, however long a round of the dead members takes.
+#[test]
+fn a_retired_image_steps_down_in_time_though_only_one_member_is_left() {
+    play(13, |world| {
+        let image = world.destroy(12).unwrap();
+        world.must_retire(0, image.member)?;
+        world.prune(0)?;
+        (1..12).for_each(|host| drop(world.destroy(host)));
+        world.restore(12, image, Restore::Undetected);
+        world.boot(12);
+        let booted = world.now();
+        world.just_until(|world| world.state(12) == Some(State::Outcast))?;
+        assert!(world.now() < booted + 16 * SECOND);
+        Ok(())
+    });
+}
+
+#[test]
+fn a_booted_node_does_not_wait_for_voters_whose_disks_are_lost() {
+    play(7, |world| {
+        world.reboot(6);
+        (0..4).for_each(|host| drop(world.destroy(host)));
+        world.start(6)
+    });
 }
 
 /// n5 is retired, so the fleet prunes a delete that neither it nor the image knows.

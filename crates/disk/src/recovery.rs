@@ -189,6 +189,7 @@ impl Replayed for Replica {
             Err(meshrow_store::Error::Unappliable(why)) => return Err(Self::broken(&why)),
             other => other?,
         };
+        self.keys.note(&self.ledger, txn);
         replies::save(&mut self.db, note)
     }
 

@@ -11,6 +11,7 @@ use meshrow_store::{Database, Graft, PreparedRows};
 use rusqlite::Connection;
 
 use crate::ledger_tail::LedgerTail;
+use crate::replies::used::UsedKeys;
 use crate::saved_ledger::SavedLedger;
 use crate::{Error, audit, replies};
 
@@ -62,6 +63,7 @@ impl Bookmarks {
 
     /// Makes a donor's file, which holds exactly `ledger`, this node's own for good.
     pub fn claim(db: &mut Database, log: &Log, ledger: &Ledger) -> Result<(), Error> {
+        replies::create_table(db)?;
         db.begin()?;
         replies::forget_all(db.connection())?;
         audit::copy::mark(db)?;
@@ -81,6 +83,8 @@ pub struct Replica {
     /// Whether the next commit saves the ledger.
     save: bool,
     tail: LedgerTail,
+    /// Those of the open batch.
+    pub keys: UsedKeys,
 }
 
 impl Replica {
@@ -89,7 +93,16 @@ impl Replica {
         let Bookmarks { applied, saved } = bookmarks;
         // The tail starts anew, and so must start at a saved ledger.
         let (save, tail) = (saved.position != log.end(), LedgerTail::default());
-        Self { db, log, ledger: saved.ledger, applied, saved: saved.position, save, tail }
+        Self {
+            db,
+            log,
+            ledger: saved.ledger,
+            applied,
+            saved: saved.position,
+            save,
+            tail,
+            keys: UsedKeys::default(),
+        }
     }
 
     /// Joins a SQLite file that holds exactly `ledger` to a new log.
@@ -129,6 +142,7 @@ impl Replica {
         assert_eq!(id.version - 1, self.ledger.version(id.origin), "an origin's order has no gaps");
         self.log.append(id, &txn.encoded(), note)?;
         self.tail.add(txn);
+        self.keys.note(&self.ledger, txn);
         // With this, the saved ledger always has the file's own schema and prune point.
         self.save |= self.ledger.apply(txn).is_some();
         Ok(())
@@ -145,6 +159,7 @@ impl Replica {
             self.tail.write(&mut self.db, id, self.applied, end)?;
             self.db.put_meta(APPLIED, &postcard::to_stdvec(&end)?)?;
         }
+        self.keys.save(&mut self.db)?;
         self.db.write_ahead()?;
         Ok(self.log.sync()?)
     }
@@ -162,6 +177,7 @@ impl Replica {
     /// Commits a batch that has applied the log up to `position`, and saves the ledger.
     pub fn commit_with_ledger(&mut self, position: Position) -> Result<(), Error> {
         Bookmarks::write_at(&mut self.db, self.log.id(), position, &self.ledger)?;
+        self.keys.save(&mut self.db)?;
         self.save = true;
         self.commit_at(position)?;
         // The tail is not told of what is replayed, so the commit of the rest must save the ledger too.
@@ -187,6 +203,7 @@ impl Replica {
         let applied = postcard::to_stdvec(&position)?;
         self.db.commit_prepared(prepared, |fork| {
             self.tail.write(fork, self.log.id(), self.applied, position)?;
+            self.keys.save(fork)?;
             fork.put_meta(APPLIED, &applied)
         })?;
         self.tail.end_batch();

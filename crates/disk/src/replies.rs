@@ -6,6 +6,7 @@
 //! which keys it has used.
 
 pub mod spare;
+pub mod used;
 
 use std::io;
 
@@ -260,7 +261,8 @@ pub fn lacked_by(ledger: &Ledger, db: &Database) -> Result<Vec<Stamp>, Error> {
 }
 
 pub fn create_table(db: &mut Database) -> Result<(), Error> {
-    Ok(db.connection().execute_batch(TABLES)?)
+    db.connection().execute_batch(TABLES)?;
+    Ok(db.connection().execute_batch(used::TABLE)?)
 }
 
 /// Keeps a log record's note, if it has one, in the open batch.

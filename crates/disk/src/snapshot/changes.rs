@@ -16,6 +16,7 @@ use super::moment::{self, Moment};
 use super::shelf::{Packer, Shelf, Unpacker};
 use super::{Context, Input, make, receive};
 use crate::Error;
+use crate::replies::used::UsedKeys;
 
 /// Makes an image of this node's changes, less `base`, and puts its chunks on the shelf.
 pub fn make(
@@ -28,6 +29,7 @@ pub fn make(
     let (run, began) = (context.run, Instant::now());
     let Moment { pages, ledger, .. } = Moment::take(context.run)?;
     let (file, tail) = (moment::read(pages, context.dir)?, make::recent_log(context.log, &ledger));
+    let keys = ledger.has_format_4().then(|| UsedKeys::of(&file)).transpose()?;
     let manifest = Manifest::of_changes(id, ledger, base.clone());
     run.tell_snapshots(Input::Made(Box::new(manifest)));
 
@@ -41,6 +43,7 @@ pub fn make(
     out.write_all(&(tail.len() as u32).to_le_bytes())?;
     out.write_all(&tail)?;
     drop(tail);
+    keys.map_or(Ok(()), |keys| keys.write_to(&mut out))?;
     meshrow_store::write_changes(&file, |stamp| !base.holds(stamp), &mut out)?;
     let megabytes = out.finish()? / 1_000_000;
     tracing::info!(

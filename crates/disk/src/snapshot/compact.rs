@@ -42,7 +42,8 @@ impl Run {
         check_room(&scratch, 2 * file.path().metadata()?.len())?;
         let mut db = Database::open_scratch(file.path())?;
         db.order_schema_like(&{ original })?;
-        let mut staged = Staged { db, _file: Some(file), donor: ledger, position };
+        let mut staged =
+            Staged { db, _file: Some(file), donor: ledger, position, keys: Default::default() };
         staged.draw_level(&log)?;
         self.on_writer(move |writer| take_over(writer, staged, changes))??;
         drop(no_trimming);
@@ -89,7 +90,7 @@ fn take_over(
     let (replica, began) = (&mut writer.replica, Instant::now());
     let ledger = replica.ledger.clone();
     let prepared =
-        staged.follow(replica.log.reader()).and_then(|()| replica.prepare(&mut staged.db, &ledger));
+        staged.follow_to_end(replica).and_then(|()| replica.prepare(&mut staged.db, &ledger));
     if prepared.is_ok() {
         replica.install(&staged.db, ledger, &[])?;
         writer.publish_state();

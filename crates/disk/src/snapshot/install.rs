@@ -25,7 +25,8 @@ use super::moment::{self, Moment};
 use super::receive::Received;
 use super::{Context, memory, shelf};
 use crate::identity::Identity;
-use crate::replica::carry_out_decree;
+use crate::replica::{Replica, carry_out_decree};
+use crate::replies::used::UsedKeys;
 use crate::writer::Writer;
 use crate::{Error, random_id, replies, stranded};
 
@@ -41,6 +42,8 @@ pub(super) struct Staged {
     pub donor: Ledger,
     /// It holds the donor's transactions and this node's log up to here.
     pub position: Position,
+    /// The keys in the donor's list that the live file's lacked.
+    pub keys: UsedKeys,
 }
 
 /// An image of pages that is still on its way.
@@ -58,10 +61,13 @@ impl Awaited<'_> {
 
 /// Installs an image in place of an outcast's state.
 pub fn replace_with(context: &Context, donor: Ledger, image: Received) -> Result<(), Error> {
-    let db = Database::open_scratch(image.staged.path())?;
+    let mut db = Database::open_scratch(image.staged.path())?;
     // This node's own state is about to go, and it answers nobody meanwhile.
     meshrow_store::check_structure(db.connection())?;
-    let staged = Staged { db, _file: Some(image.staged), donor, position: 0 };
+    replies::create_table(&mut db)?;
+    let own = UsedKeys::of(&context.run.on_writer(|writer| writer.replica.freeze())?)?;
+    let keys = UsedKeys::of(db.connection())?.without(&own);
+    let staged = Staged { db, _file: Some(image.staged), donor, position: 0, keys };
     context.run.on_writer(move |writer| replace(writer, staged, &image.recent))?
 }
 
@@ -79,7 +85,8 @@ pub fn merge_with(context: &Context, image: Awaited) -> Result<(), Error> {
         let Received { staged, recent } = image.wait()?;
         let file = staged.connect()?;
         file.execute_batch("BEGIN")?;
-        let merge = |theirs: ChunkReader| merge_into_local(context, &image.manifest, theirs);
+        let keys = UsedKeys::of(&file)?;
+        let merge = |theirs: ChunkReader| merge_into_local(context, &image.manifest, keys, theirs);
         (with_changes_of(context.dir, file, &ledger, image.cancel, merge)?, recent)
     };
     staged.finish(context, image.manifest, recent)
@@ -93,7 +100,9 @@ pub fn merge_changes(
 ) -> Result<(), Error> {
     let _no_trimming = context.run.shared.trimming.read();
     let recent = changes::read_recent(&mut image)?;
-    let staged = merge_into_local(context, &manifest, &mut image)?;
+    let keys = manifest.ledger.has_format_4().then(|| UsedKeys::read_from(&mut image));
+    let keys = keys.transpose()?.unwrap_or_default();
+    let staged = merge_into_local(context, &manifest, keys, &mut image)?;
     // The transfer must end before the install does.
     io::copy(&mut image, &mut io::sink())?;
     staged.finish(context, manifest, recent)
@@ -115,8 +124,10 @@ fn merge_into_image(
         let mut db = Database::open_scratch(staged.path())?;
         ours.map(|ours| difference::merge(ours, &mut db, donor, None)).transpose()?;
         // Replies that come later are in the log, and repeating some does no harm.
-        replies::copy(&context.run.on_writer(|writer| writer.replica.freeze())?, &mut db)?;
-        Ok((Staged { db, _file: Some(staged), donor: donor.clone(), position }, recent))
+        let live = context.run.on_writer(|writer| writer.replica.freeze())?;
+        replies::copy(&live, &mut db)?;
+        let keys = UsedKeys::swap_in(&live, &mut db)?;
+        Ok((Staged { db, _file: Some(staged), donor: donor.clone(), position, keys }, recent))
     };
     if !has_own {
         drop(pages);
@@ -130,6 +141,7 @@ fn merge_into_image(
 fn merge_into_local(
     context: &Context,
     image: &Manifest,
+    keys: UsedKeys,
     changes: impl Read + Send,
 ) -> Result<Staged, Error> {
     let (scratch, began) = (context.dir.scratch(), Instant::now());
@@ -146,7 +158,8 @@ fn merge_into_local(
     let mut db = Database::fork(pages, &scratch)?;
     difference::merge(changes, &mut db, &ledger, Some(original))?;
     tracing::info!("merged a snapshot into this node's rows in {:.1?}", began.elapsed());
-    Ok(Staged { db, _file: None, donor: image.ledger.clone(), position })
+    let keys = keys.without(&UsedKeys::of(db.connection())?);
+    Ok(Staged { db, _file: None, donor: image.ledger.clone(), position, keys })
 }
 
 impl Staged {
@@ -173,8 +186,18 @@ impl Staged {
         Ok(())
     }
 
+    /// Takes the last of what the live file has, while the writer waits.
+    pub fn follow_to_end(&mut self, live: &Replica) -> Result<(), Error> {
+        self.follow(live.log.reader())?;
+        let mut later = UsedKeys::since_copy(live.db.connection(), self.db.connection())?;
+        self.db.begin()?;
+        later.save(&mut self.db)?;
+        self.keys.clone().save(&mut self.db)?;
+        Ok(self.db.commit()?)
+    }
+
     /// Applies what the node has logged since.
-    pub fn follow(&mut self, log: &Reader) -> Result<(), Error> {
+    fn follow(&mut self, log: &Reader) -> Result<(), Error> {
         self.db.begin()?;
         for (count, record) in log.replay(self.position)?.enumerate() {
             let (end, record) = record?;
@@ -224,7 +247,7 @@ impl Handover for Files<'_, '_> {
     }
 
     fn follow_log(&mut self) -> Result<(), Error> {
-        self.staged.follow(self.writer.replica.log.reader())
+        self.staged.follow_to_end(&self.writer.replica)
     }
 
     fn keep_stranded(&mut self, donor: &Ledger) -> Result<(), Error> {
@@ -238,6 +261,8 @@ impl Handover for Files<'_, '_> {
         let (replica, scratch) = (&self.writer.replica, self.writer.dir.scratch());
         let lacked = self.recent.iter().filter(|txn| !replica.ledger.contains(txn.id()));
         self.staged.db.begin()?;
+        self.staged.keys.regain(self.writer.member, &mut self.staged.db)?;
+        // A donor of an earlier release has only these.
         for note in
             lacked.filter_map(|txn| replies::note_of_regained(ledger, self.writer.member, txn))
         {

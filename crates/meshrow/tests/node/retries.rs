@@ -15,8 +15,12 @@ fn log_bytes(fleet: &TestFleet, name: &str) -> u64 {
     files.filter_map(|file| file.ok()?.metadata().ok()).map(|file| file.len()).sum()
 }
 
-/// The node loses two keyed writes, and about this many megabytes between them.
-fn rolled_back_past_two_keys(megabytes: u64, snapshots: u64) -> TestFleet {
+/// The node loses two keyed writes, and about this many megabytes between them. It is down `meanwhile`.
+fn rolled_back_past_two_keys(
+    megabytes: u64,
+    snapshots: u64,
+    meanwhile: fn(&TestFleet),
+) -> TestFleet {
     let fleet = TestFleet::up(3, 1).without_images();
     let (node, home, image) = (fleet.n(2), dir(&fleet, "n2"), fleet.dir().join("image"));
     node.write("INSERT INTO items VALUES (0, 0)").ok();
@@ -34,6 +38,7 @@ fn rolled_back_past_two_keys(megabytes: u64, snapshots: u64) -> TestFleet {
     // A log is cut some seconds after it has grown. Until then it would still bring the early key.
     let is_cut = |peer| log_bytes(&fleet, peer) < BEYOND_THE_LOGS * 1_000_000;
     eventually("its peers have cut their logs", || is_cut("n0") && is_cut("n1"));
+    meanwhile(&fleet);
     fleet.start("n2").unwrap();
     node.await_health();
     assert_eq!(
@@ -46,25 +51,41 @@ fn rolled_back_past_two_keys(megabytes: u64, snapshots: u64) -> TestFleet {
 /// More than a log keeps.
 const BEYOND_THE_LOGS: u64 = 100;
 
+fn assert_knows_both_keys(fleet: &TestFleet) {
+    let node = fleet.n(2);
+    for key in ["early", "late"] {
+        node.write_keyed(key, "", RAISE).refused(409, "conflict", "committed already");
+    }
+    node.write_keyed("new", "", RAISE).ok();
+    assert_eq!(node.rows("SELECT value FROM items WHERE id = 0"), json!([[3]]));
+    fleet.n(0).write_keyed("early", "", RAISE).ok();
+}
+
 #[test]
 fn a_disk_that_was_rolled_back_learns_all_its_keys_though_a_snapshot_would_be_quicker() {
-    let fleet = rolled_back_past_two_keys(30, 0);
-    for key in ["early", "late"] {
-        fleet.n(2).write_keyed(key, "", RAISE).refused(409, "conflict", "committed already");
-    }
-    assert_eq!(fleet.n(2).rows("SELECT value FROM items WHERE id = 0"), json!([[2]]));
+    assert_knows_both_keys(&rolled_back_past_two_keys(30, 0, |_| {}));
 }
 
 #[test]
-fn a_disk_that_was_rolled_back_learns_its_latest_keys_from_a_snapshot() {
-    let fleet = rolled_back_past_two_keys(BEYOND_THE_LOGS, 1);
-    fleet.n(2).write_keyed("late", "", RAISE).refused(409, "conflict", "committed already");
-    assert_eq!(fleet.n(2).rows("SELECT value FROM items WHERE id = 0"), json!([[2]]));
+fn a_disk_that_was_rolled_back_beyond_the_logs_learns_all_its_keys_from_a_snapshot() {
+    assert_knows_both_keys(&rolled_back_past_two_keys(BEYOND_THE_LOGS, 1, |fleet| {
+        (0..2).for_each(|peer| drop(fleet.n(peer).post("/v1/compact", "").ok()));
+    }));
 }
 
 #[test]
-#[should_panic = "the write ran again"]
-fn known_issue_that_a_snapshot_brings_a_disk_that_was_rolled_back_only_its_latest_keys() {
-    let fleet = rolled_back_past_two_keys(BEYOND_THE_LOGS, 1);
-    assert_eq!(fleet.n(2).write_keyed("early", "", RAISE).status, 409, "the write ran again");
+fn a_node_that_catches_up_by_a_snapshot_can_pass_on_the_keys_of_writes_that_it_never_saw() {
+    let fleet = TestFleet::up(3, 1);
+    fleet.n(0).write("INSERT INTO items VALUES (0, 0)").ok();
+    fleet.converge();
+    fleet.partition("n2").unwrap();
+    fleet.n(0).write_keyed("theirs", "", RAISE).ok();
+    fleet.n(2).write_keyed("own", "", RAISE).ok();
+    (0..4).for_each(|part| drop(write_much(&fleet.n(0), part * 1000, 10)));
+    fleet.heal().unwrap();
+    fleet.converge();
+    assert!(counter(&fleet.n(2), "snapshots_installed") > 0);
+    let file = rusqlite::Connection::open(dir(&fleet, "n2").join("data.db")).unwrap();
+    let keys = "SELECT sum(length(entries)) / 12 FROM _meshrow_keys";
+    assert_eq!(file.query_row(keys, [], |row| row.get(0)), Ok(2));
 }

@@ -334,12 +334,23 @@ impl Client {
     /// Writes the stranded transactions again, as new ones. It skips those that might overwrite a
     /// newer value or revive a row.
     pub async fn replay_stranded(&self) -> Result<StrandedOutcome, Error> {
-        self.call(self.http.post(self.url(&["stranded", "replay"], &[])), SLOW).await
+        self.replay_stranded_with(false, &[]).await
     }
 
     /// Writes all the stranded transactions again, whatever the fleet has done since.
     pub async fn force_stranded(&self) -> Result<StrandedOutcome, Error> {
-        let url = self.url(&["stranded", "replay"], &[flag("force", true)]);
+        self.replay_stranded_with(true, &[]).await
+    }
+
+    /// Replays them after `renames`, which those that an earlier release stranded cannot follow
+    /// unaided. Each is `OLD=NEW` for a table, or `TABLE.OLD=NEW` for a column.
+    pub async fn replay_stranded_with(
+        &self,
+        force: bool,
+        renames: &[String],
+    ) -> Result<StrandedOutcome, Error> {
+        let renamed = (!renames.is_empty()).then(|| renames.join(","));
+        let url = self.url(&["stranded", "replay"], &[flag("force", force), ("renamed", renamed)]);
         self.call(self.http.post(url), SLOW).await
     }
 

@@ -223,8 +223,12 @@ impl Disk {
 
     /// Writes the stranded transactions again. Without `force` it skips those that might undo what
     /// the fleet has done. This blocks.
-    pub fn replay_stranded(&self, force: bool) -> Result<StrandedOutcome, ApiError> {
-        self.with_stranded(|stranded| stranded.replay(force))
+    pub fn replay_stranded(
+        &self,
+        force: bool,
+        renames: &[String],
+    ) -> Result<StrandedOutcome, ApiError> {
+        self.with_stranded(|stranded| stranded.replay(force, renames))
     }
 
     /// Forgets all stranded transactions. This blocks.

@@ -29,6 +29,10 @@ enum Verb {
         /// Also replay those that might overwrite a newer value or revive a deleted row
         #[arg(long)]
         force: bool,
+        /// A rename from before this node's upgrade, for writes that an earlier release stranded:
+        /// OLD=NEW for a table, or TABLE.OLD=NEW for a column. Repeat it for each
+        #[arg(long, value_name = "OLD=NEW")]
+        renamed: Vec<String>,
     },
     /// Drop this node's copy of them
     Discard,
@@ -38,8 +42,9 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     args.target.run(async |client| {
         let (done, outcome) = match args.verb {
             Verb::List => return list(client.stranded().await?, args.json),
-            Verb::Replay { force: true } => ("replayed", client.force_stranded().await?),
-            Verb::Replay { .. } => ("replayed", client.replay_stranded().await?),
+            Verb::Replay { force, renamed } => {
+                ("replayed", client.replay_stranded_with(force, &renamed).await?)
+            }
             Verb::Discard => ("discarded", client.discard_stranded().await?),
         };
         if args.json { print_json(&outcome) } else { report(done, &outcome) }?;

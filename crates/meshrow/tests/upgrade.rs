@@ -412,8 +412,7 @@ fn a_node_that_goes_back_with_no_stranded_write_left_can_join_anew() {
 
 #[test]
 #[ignore = "needs the previous release's program"]
-#[should_panic(expected = "the previous release cannot strand")]
-fn known_issue_a_node_that_goes_back_with_stranded_writes_cannot_join_anew() {
+fn a_node_that_goes_back_with_stranded_writes_can_join_anew() {
     go_back_and_strand(false);
 }
 

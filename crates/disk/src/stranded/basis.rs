@@ -18,7 +18,7 @@ const OTHER_FLEET: &str =
 const UNPROVEN: &str = "it was read from a damaged file, so a value in it may be wrong";
 const UNKNOWN: &str = "this node cannot tell which table or columns it changed";
 const OTHER_NAMES: &str = "an earlier release kept it, and its table or a column is missing or has \
-                           another name now; undo a rename to replay it";
+                           another name now; name any rename with --renamed";
 const DROPPED: &str =
     "an earlier release kept it, and its table or a column seems to have been dropped since";
 
@@ -64,6 +64,8 @@ pub type Fit = Result<Option<Effect>, String>;
 /// Fits stranded effects to the node's present schema.
 pub struct Fitter<'a> {
     pub catalog: &'a Catalog,
+    /// The same, under the names that an earlier release's descriptions use.
+    pub as_described: &'a Catalog,
     pub ledger: &'a Ledger,
     pub force: bool,
 }
@@ -176,7 +178,7 @@ impl Fitter<'_> {
             };
         }
         let table = self.catalog.table_by_id(effect.table).ok_or(OTHER_NAMES)?;
-        let (mut then, now) = (words(sql), describe::effect(self.catalog, effect));
+        let (mut then, now) = (words(sql), describe::effect(self.as_described, effect));
         let is_same = effect.cells.iter().all(|(id, _)| *id < table.next_column_id)
             && words(&now).all(|word| then.any(|old| old == word));
         match is_same {

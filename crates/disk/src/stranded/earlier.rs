@@ -1,9 +1,13 @@
-//! Effects that an earlier release kept, with no basis.
+//! Transactions that an earlier release kept, with no basis.
 
+use std::collections::BTreeMap;
+
+use meshrow_api::{ApiError, Code};
 use meshrow_core::rows;
+use meshrow_schema::Catalog;
 
 use super::basis::{Basis, Fitter, Source};
-use super::{FILE, add_basis, is_sound, open, plain, stamps};
+use super::{FILE, bases, is_sound, open, plain};
 use crate::replica::Replica;
 use crate::{Directory, Error};
 
@@ -11,11 +15,9 @@ use crate::{Directory, Error};
 pub fn disown(dir: &Directory) -> Result<(), Error> {
     let path = dir.path().join(FILE);
     if path.exists() && is_sound(&path)? {
-        let disown = "PRAGMA synchronous = EXTRA; UPDATE effects SET basis = 0 WHERE basis IS NULL";
-        let conn = open(&path)?;
-        if !stamps(&conn, 1).map_err(plain)?.is_empty() {
-            conn.execute_batch(disown).map_err(plain)?;
-        }
+        let disown = "PRAGMA synchronous = EXTRA;
+                      INSERT OR IGNORE INTO basis_of SELECT time, origin, 0 FROM effects";
+        open(&path)?.execute_batch(disown).map_err(plain)?;
     }
     Ok(())
 }
@@ -29,33 +31,58 @@ pub fn infer_basis(dir: &Directory, replica: &Replica) {
 
 fn try_to_infer_basis(dir: &Directory, replica: &Replica) -> Result<(), Error> {
     let path = dir.path().join(FILE);
-    if !path.exists() {
+    if !path.exists() || !is_sound(&path)? {
         return Ok(());
     }
     let (mut conn, catalog, ledger) = (open(&path)?, replica.db.catalog(), &replica.ledger);
-    if stamps(&conn, 1).map_err(plain)?.is_empty() {
-        return Ok(());
-    }
-    let (txn, fitter) =
-        (conn.transaction().map_err(plain)?, Fitter { catalog, ledger, force: false });
-    let sql = "SELECT rowid, sql, effect FROM effects WHERE basis IS NULL";
-    let (mut select, mut fitting) = (txn.prepare(sql).map_err(plain)?, Vec::new());
+    let fitter = Fitter { catalog, as_described: catalog, ledger, force: false };
+    let txn = conn.transaction().map_err(plain)?;
+    let sql = "SELECT time, origin, sql, effect
+               FROM effects LEFT JOIN basis_of USING (time, origin) WHERE basis IS NULL";
+    let (mut select, mut fitting) = (txn.prepare(sql).map_err(plain)?, BTreeMap::new());
     for row in select.query_map([], |row| row.try_into()).map_err(plain)? {
-        let (rowid, sql, bytes): (i64, String, Vec<u8>) = row.map_err(plain)?;
+        let (time, origin, sql, bytes): (i64, i64, String, Vec<u8>) = row.map_err(plain)?;
         let source = Source::Described { sql: &sql, is_of_this_fleet: true };
         let fits = |effect| matches!(fitter.fit(&source, &effect), Ok(Some(_)));
-        fitting
-            .extend(rows::decode(&bytes).is_ok_and(|it| it.into_iter().all(fits)).then_some(rowid));
+        *fitting.entry((time, origin)).or_insert(true) &=
+            rows::decode(&bytes).is_ok_and(|it| it.into_iter().all(fits));
     }
     drop(select);
-    if fitting.is_empty() || !is_sound(&path)? {
+    fitting.retain(|_, fits| *fits);
+    if fitting.is_empty() {
         return Ok(());
     }
     let basis = Basis { is_inferred: true, ..Basis::new((**catalog).clone(), ledger) };
-    let id = add_basis(&txn, &basis)?;
-    for rowid in fitting {
-        let update = txn.prepare_cached("UPDATE effects SET basis = ? WHERE rowid = ?");
-        update.and_then(|mut it| it.execute([id, rowid])).map_err(plain)?;
+    let checksum = bases::add(&txn, &basis)?;
+    for (time, origin) in fitting.into_keys() {
+        let assign = txn.prepare_cached(bases::ASSIGN);
+        assign.and_then(|mut it| it.execute([time, origin, checksum])).map_err(plain)?;
     }
     txn.commit().map_err(plain)
+}
+
+/// Today's schema under its earlier names. An operator gives each rename as `OLD=NEW` for a table,
+/// or as `TABLE.OLD=NEW` for a column of the table that is now called so.
+pub fn before_renames(catalog: &Catalog, renames: &[String]) -> Result<Catalog, ApiError> {
+    let mut before = catalog.clone();
+    for rename in renames {
+        let refuse = |why| ApiError::new(Code::BadRequest, format!("the rename {rename:?} {why}"));
+        let table_at = |name: &str| {
+            let at = catalog.tables.iter().position(|it| it.name.eq_ignore_ascii_case(name));
+            at.ok_or_else(|| refuse(format!("needs a table {name}, and the fleet has none")))
+        };
+        let (old, new) = rename
+            .split_once('=')
+            .ok_or_else(|| refuse("must be OLD=NEW or TABLE.OLD=NEW".into()))?;
+        let Some((table, old)) = old.split_once('.') else {
+            before.tables[table_at(new)?].name = old.into();
+            continue;
+        };
+        let at = table_at(table)?;
+        let column =
+            catalog.tables[at].columns.iter().position(|it| it.name.eq_ignore_ascii_case(new));
+        let missing = || refuse(format!("needs a column {table}.{new}, and the fleet has none"));
+        before.tables[at].columns[column.ok_or_else(missing)?].name = old.into();
+    }
+    Ok(before)
 }

@@ -4,6 +4,7 @@
 //! They are taken whole from the log. For those that the log no longer has, the SQLite file's
 //! versions give the changes that nothing has overwritten since.
 
+mod bases;
 mod basis;
 pub mod cuts;
 pub mod describe;
@@ -46,10 +47,7 @@ const SCHEMA: &str = "
     CREATE TABLE IF NOT EXISTS settled (
         time INTEGER, origin INTEGER, is_discarded INTEGER NOT NULL,
         PRIMARY KEY (time, origin)) WITHOUT ROWID;
-    CREATE TABLE IF NOT EXISTS bases (id INTEGER PRIMARY KEY, basis TEXT NOT NULL);
     CREATE INDEX IF NOT EXISTS effects_by_stamp ON effects (time, origin)";
-/// The table has this column only while it has rows, since the second release cannot add any beside it.
-const BASIS: &str = "basis";
 const RESCUE: &str = "read what you can from its column `sql`, then delete it and restart the node";
 /// A listing shows this many transactions, and this many row changes of each.
 const LISTED: i64 = 10_000;
@@ -86,20 +84,13 @@ fn open(path: &Path) -> Result<Connection, Error> {
     } else if is_emptied(path)? {
         return Err(damaged());
     }
-    let conn = Connection::open(path).map_err(plain)?;
+    let mut conn = Connection::open(path).map_err(plain)?;
     conn.execute_batch(SCHEMA).map_err(plain)?;
-    add_column(&conn, "crc").map_err(plain)?;
-    if !stamps(&conn, 1).map_err(plain)?.is_empty() {
-        add_column(&conn, BASIS).map_err(plain)?;
+    if !conn.column_exists(None, "effects", "crc").map_err(plain)? {
+        conn.execute_batch("ALTER TABLE effects ADD COLUMN crc INTEGER").map_err(plain)?;
     }
+    bases::prepare(&mut conn).map_err(plain)?;
     Ok(conn)
-}
-
-fn add_column(conn: &Connection, column: &str) -> rusqlite::Result<()> {
-    if conn.column_exists(None, "effects", column)? {
-        return Ok(());
-    }
-    conn.execute_batch(&format!("ALTER TABLE effects ADD COLUMN {column} INTEGER"))
 }
 
 fn crc((time, origin): (i64, i64), effect: &[u8]) -> u32 {
@@ -153,13 +144,6 @@ fn stamps(conn: &Connection, limit: i64) -> rusqlite::Result<Vec<Stamp>> {
     conn.prepare_cached(sql)?.query_map([limit], stamp_of)?.collect()
 }
 
-/// Gives its id.
-fn add_basis(conn: &Connection, basis: &Basis) -> Result<i64, Error> {
-    let json = serde_json::to_string(basis).map_err(std::io::Error::from)?;
-    conn.execute("INSERT INTO bases (basis) VALUES (?)", [json]).map_err(plain)?;
-    Ok(conn.last_insert_rowid())
-}
-
 type Add<'a> = &'a mut dyn FnMut(Stamp, &Effect) -> Result<(), Error>;
 
 /// Durably keeps the effects that `find` adds, except those of transactions that are kept already, or
@@ -182,31 +166,33 @@ fn keep(
     let mut conn = open(&path)?;
     conn.execute_batch("PRAGMA synchronous = EXTRA").map_err(plain)?;
     let txn = conn.transaction().map_err(plain)?;
-    add_column(&txn, BASIS).map_err(plain)?;
     let earlier = "SELECT time, origin FROM effects UNION SELECT time, origin FROM settled";
     let earlier = txn.prepare(earlier).and_then(|mut it| it.query_map([], stamp_of)?.collect());
     let earlier: HashSet<_> = earlier.map_err(plain)?;
+    txn.execute_batch(bases::FORGET_UNUSED).map_err(plain)?;
     // Effects come in key order, so a sort at the end is far cheaper than keeping the index up.
     txn.execute_batch("DROP INDEX effects_by_stamp").map_err(plain)?;
-    txn.execute_batch("DELETE FROM bases WHERE id NOT IN (SELECT coalesce(basis, 0) FROM effects)")
-        .map_err(plain)?;
-    let basis_id = add_basis(&txn, basis)?;
-    let mut insert = txn.prepare("INSERT INTO effects VALUES (?, ?, ?, ?, ?, ?)").map_err(plain)?;
+    let checksum = bases::add(&txn, basis)?;
+    let mut assign = txn.prepare(bases::ASSIGN).map_err(plain)?;
+    let mut insert = txn.prepare("INSERT INTO effects VALUES (?, ?, ?, ?, ?)").map_err(plain)?;
     let mut mark = txn.prepare("INSERT OR IGNORE INTO whole VALUES (?, ?)").map_err(plain)?;
     let mut last = None;
     find(&mut |stamp, effect| {
         if earlier.contains(&stamp) {
             return Ok(());
         }
-        if are_whole && last.replace(stamp) != Some(stamp) {
-            mark.execute(columns(stamp)).map_err(plain)?;
-        }
         let ((time, origin), sql) = (columns(stamp), describe::effect(&basis.catalog, effect));
+        if last.replace(stamp) != Some(stamp) {
+            assign.execute((time, origin, checksum)).map_err(plain)?;
+            if are_whole {
+                mark.execute((time, origin)).map_err(plain)?;
+            }
+        }
         let effect = rows::encode([effect.clone()]);
         let crc = crc((time, origin), &effect);
-        insert.execute((time, origin, sql, effect, crc, basis_id)).map(drop).map_err(plain)
+        insert.execute((time, origin, sql, effect, crc)).map(drop).map_err(plain)
     })?;
-    drop((insert, mark));
+    drop((assign, insert, mark));
     txn.execute_batch(SCHEMA).map_err(plain)?;
     txn.commit().map_err(plain)
 }
@@ -418,9 +404,6 @@ impl<'a> Stranded<'a> {
         }
         let count = "SELECT count(*) FROM (SELECT DISTINCT time, origin FROM effects)";
         let left = txn.query_row(count, [], |row| row.get(0).map(i64::cast_unsigned))?;
-        if left == 0 && txn.column_exists(None, "effects", BASIS)? {
-            txn.execute_batch("ALTER TABLE effects DROP COLUMN basis")?;
-        }
         txn.commit()?;
         self.shared.stats.lock().stranded = left;
         Ok(())

@@ -1,6 +1,6 @@
 //! Writes stranded transactions again, each as one new transaction.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::HashSet;
 use std::io::{self, Write as _};
 use std::sync::Arc;
 
@@ -14,7 +14,9 @@ use meshrow_store::{Database, Local, Spool};
 use parking_lot::Mutex;
 use rusqlite::Row;
 
-use super::basis::{Basis, Fitter, Source};
+use super::bases::{self, Bases};
+use super::basis::{Fitter, Source};
+use super::earlier::before_renames;
 use super::rivals::Rivals;
 use super::{Fate, LISTED, Stranded, columns, give_up, plain, stamp_of, stamps};
 use crate::queue::{Terms, Work};
@@ -24,8 +26,6 @@ use crate::{Error, Written};
 /// How many transactions, and about how many bytes, may wait for the writer together.
 const GROUP: (usize, usize) = (256, 4 << 20);
 const FOLLOWS: &str = "it changes a row of an earlier transaction that was skipped";
-
-type Bases = HashMap<i64, Basis>;
 
 /// A stranded transaction on its way to the writer.
 #[derive(Default)]
@@ -90,7 +90,7 @@ impl Stranded<'_> {
     /// Writes each again, oldest first. An idempotency key keeps a crash from making any count
     /// twice. Without `force`, one that might undo what the fleet has done stays in the list.
     /// So does, even with it, one that does not fit the fleet's tables, and any that builds on that.
-    pub fn replay(self, force: bool) -> Result<StrandedOutcome, ApiError> {
+    pub fn replay(self, force: bool, renames: &[String]) -> Result<StrandedOutcome, ApiError> {
         let all = stamps(&self.conn, -1).map_err(plain)?;
         if all.is_empty() {
             return Ok(StrandedOutcome::default());
@@ -103,7 +103,9 @@ impl Stranded<'_> {
         let (catalog, ledger) = self.shared.on_writer(|writer| {
             Ok((writer.replica.db.catalog().clone(), writer.replica.ledger.clone()))
         })?;
-        let (fitter, bases) = (Fitter { catalog: &catalog, ledger: &ledger, force }, self.bases()?);
+        let as_described = &before_renames(&catalog, renames)?;
+        let fitter = Fitter { catalog: &catalog, as_described, ledger: &ledger, force };
+        let bases = bases::load(&self.conn).map_err(plain)?;
         let rivals = (!force).then(|| self.rivals(catalog.clone())).transpose()?;
         let rivals = rivals.map(|it| Arc::new(Mutex::new(it)));
         let (mut outcome, skipped) = (StrandedOutcome::default(), Arc::default());
@@ -167,7 +169,8 @@ impl Stranded<'_> {
     /// The key of a joined replay leaves out all up to `time`, so each of those gets its own. One that
     /// was read from a damaged file gets none, since a part of it may be missing.
     fn note_replayed_until(&self, time: Micros, bases: &Bases) -> Result<(), ApiError> {
-        let sql = "SELECT DISTINCT time, origin, basis FROM effects WHERE time <= ?";
+        let sql = "SELECT DISTINCT time, origin, basis
+                   FROM effects LEFT JOIN basis_of USING (time, origin) WHERE time <= ?";
         let mut select = self.conn.prepare(sql).map_err(plain)?;
         let read = |row: &Row| Ok((stamp_of(row)?, row.get::<_, Option<i64>>(2)?));
         let listed = select.query_map([time.cast_signed()], read).and_then(Iterator::collect);
@@ -210,17 +213,6 @@ impl Stranded<'_> {
         Ok(count as usize)
     }
 
-    /// Those that can be read.
-    fn bases(&self) -> Result<Bases, Error> {
-        let mut select = self.conn.prepare("SELECT id, basis FROM bases").map_err(plain)?;
-        let mut bases = Bases::new();
-        for row in select.query_map([], |row| row.try_into()).map_err(plain)? {
-            let (id, json): (i64, String) = row.map_err(plain)?;
-            bases.extend(serde_json::from_str(&json).ok().map(|basis| (id, basis)));
-        }
-        Ok(bases)
-    }
-
     fn rivals(&self, catalog: Arc<Catalog>) -> Result<Rivals, ApiError> {
         let mut rivals = Rivals::new(catalog);
         let mut select = self.conn.prepare("SELECT effect FROM effects").map_err(plain)?;
@@ -242,8 +234,8 @@ impl Stranded<'_> {
     }
 
     fn spool(&self, unit: &[Stamp], fitter: &Fitter, bases: &Bases) -> Result<Replay, Error> {
-        let sql =
-            "SELECT effect, sql, basis FROM effects WHERE time = ? AND origin = ? ORDER BY rowid";
+        let sql = "SELECT effect, sql, basis FROM effects LEFT JOIN basis_of USING (time, origin)
+                   WHERE time = ? AND origin = ? ORDER BY rowid";
         let mut select = self.conn.prepare_cached(sql).map_err(plain)?;
         let mut spool = Spool::new(self.shared.scratch());
         let (mut writer, mut buffer) = (EffectWriter::default(), Vec::new());

@@ -207,13 +207,10 @@ fn replay(node: &Http, force: bool) -> (u64, String) {
     (outcome["transactions"].as_u64().unwrap(), outcome["reasons"].to_string())
 }
 
-/// Makes `stranded.db` what the releases before this one wrote.
+/// Makes `stranded.db` what the first two releases wrote.
 fn forget_bases(dir: &std::path::Path) {
     let file = rusqlite::Connection::open(dir.join("stranded.db")).unwrap();
-    file.execute_batch("DROP TABLE IF EXISTS bases").unwrap();
-    if file.column_exists(None, "effects", "basis").unwrap() {
-        file.execute_batch("ALTER TABLE effects DROP COLUMN basis").unwrap();
-    }
+    file.execute_batch("DROP TABLE basis_texts; DROP TABLE basis_of").unwrap();
 }
 
 /// Strands one transaction on two tables, while the fleet runs `ddl`.
@@ -260,7 +257,7 @@ fn what_was_dropped_is_left_out_long_afterwards_and_by_force_for_an_earlier_rele
             forget_bases(&dir);
         } else {
             // As if the fleet no longer remembered that decree.
-            let forget = "UPDATE bases SET basis = json_set(basis, '$.decree', NULL)";
+            let forget = "UPDATE basis_texts SET text = json_set(text, '$.decree', NULL)";
             let file = rusqlite::Connection::open(dir.join("stranded.db")).unwrap();
             file.execute_batch(forget).unwrap();
         }
@@ -471,14 +468,32 @@ fn writes_that_an_earlier_release_stranded_follow_a_rename_after_the_upgrade() {
 }
 
 #[test]
-#[should_panic = "the write was skipped"]
-fn known_issue_that_writes_which_an_earlier_release_stranded_follow_no_rename_before_the_upgrade() {
+fn writes_that_an_earlier_release_stranded_follow_the_earlier_renames_that_the_operator_names() {
     let fleet = with_n2_cut_off();
-    fleet.n(2).write("INSERT INTO items VALUES (11, 1)").ok();
+    let node = fleet.n(2);
+    node.write("INSERT INTO items VALUES (11, 1)").ok();
     strand(&fleet, 1);
-    fleet.n(2).migrate("ALTER TABLE items RENAME TO things").ok();
+    node.migrate("ALTER TABLE items RENAME TO things").ok();
+    node.migrate("ALTER TABLE things RENAME value TO amount").ok();
     upgrade(&fleet);
-    assert_eq!(replay(&fleet.n(2), true).0, 1, "the write was skipped");
+    let replay = |renames| node.post(&format!("/v1/stranded/replay?force&renamed={renames}"), "");
+    replay("things=items").refused(400, "bad_request", "needs a table items");
+    assert_eq!(replay("items=things").ok()["skipped"], 1);
+    assert_eq!(replay("items=things,things.value=amount").ok()["transactions"], 1);
+    assert_eq!(node.rows("SELECT amount FROM things WHERE id = 11"), json!([[1]]));
+}
+
+#[test]
+fn writes_that_the_third_release_stranded_still_follow_renames() {
+    let fleet = with_a_write_stranded_behind(&["ALTER TABLE items RENAME TO things"]);
+    let file = rusqlite::Connection::open(fleet.node("n2").unwrap().dir.join("stranded.db"));
+    let as_released = "ALTER TABLE effects ADD COLUMN basis INTEGER; UPDATE effects SET basis = 1;
+                       CREATE TABLE bases (id INTEGER PRIMARY KEY, basis TEXT NOT NULL);
+                       INSERT INTO bases SELECT DISTINCT 1, text FROM basis_texts;
+                       DROP TABLE basis_texts; DROP TABLE basis_of";
+    file.unwrap().execute_batch(&format!("BEGIN IMMEDIATE; {as_released}; COMMIT")).unwrap();
+    assert_eq!(replay(&fleet.n(2), false).0, 1);
+    assert_eq!(fleet.n(2).rows("SELECT value FROM things"), json!([["kept"]]));
 }
 
 /// Five nodes with one row. n2's delete of it is stranded, and n3, which is down, holds that too.

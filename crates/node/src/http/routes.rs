@@ -191,8 +191,10 @@ async fn stranded(State(app): State<App>) -> Reply {
 }
 
 async fn replay_stranded(State(app): State<App>, uri: Uri) -> Reply {
-    let force = Params::of(&uri, &["force"])?.flag("force")?.unwrap_or(false);
-    Ok(json(&app.node.replay_stranded(force).await?))
+    let params = Params::of(&uri, &["force", "renamed"])?;
+    let force = params.flag("force")?.unwrap_or(false);
+    let renames = params.list("renamed").map(String::from).collect();
+    Ok(json(&app.node.replay_stranded(force, renames).await?))
 }
 
 async fn discard_stranded(State(app): State<App>) -> Reply {

@@ -17,13 +17,17 @@ impl Node {
         Ok(Stranded { transactions: unblock(move || disk.stranded()).await? })
     }
 
-    pub async fn replay_stranded(&self, force: bool) -> Result<StrandedOutcome, ApiError> {
+    pub async fn replay_stranded(
+        &self,
+        force: bool,
+        renames: Vec<String>,
+    ) -> Result<StrandedOutcome, ApiError> {
         self.admit(Gate::admits_writes)?;
         if !force {
             self.catch_up_with_voters().await?;
         }
         let disk = self.0.disk.clone();
-        unblock(move || disk.replay_stranded(force)).await
+        unblock(move || disk.replay_stranded(force, &renames)).await
     }
 
     /// Waits until this node holds all that a majority of the voters hold now. It would otherwise

@@ -333,8 +333,7 @@ pub struct StrandedOutcome {
     /// The oldest 10,000 of those.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub reasons: Vec<SkippedTransaction>,
-    /// How many discarded ones the fleet has yet to close out. Those still take effect if another
-    /// member holds them.
+    /// How many discarded ones may still take effect. Only a node of the third release discards any such.
     #[serde(default)]
     pub may_arrive: u64,
 }

@@ -1,5 +1,7 @@
 //! Transactions that carry the fleet's own bookkeeping instead of rows.
 
+use std::collections::BTreeMap;
+
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
@@ -107,7 +109,7 @@ pub enum Decree {
         heir: MemberId,
     },
     Seal(Seal),
-    /// Voids all reports. Only version 0.1.0 proposed it.
+    /// Voids all reports, so that even an idle fleet seals once more.
     Reopen {
         after: u64,
     },
@@ -117,6 +119,28 @@ pub enum Decree {
     Migration(Box<Migration>),
     /// Makes nodes members. Pruning waits for them from here on.
     Admit(Vec<Admission>),
+    /// Gives up stranded writes that a seal has left out, on every node that lists them. Since format 4.
+    Discard(Vec<Span>),
+}
+
+/// The writes of one origin from one time to another, both included.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Span {
+    pub origin: OriginId,
+    pub first: Micros,
+    pub last: Micros,
+}
+
+impl Span {
+    /// One for each origin of these writes.
+    pub fn around(writes: &[Stamp]) -> Vec<Self> {
+        let mut spans = BTreeMap::new();
+        for &Stamp { time, origin } in writes {
+            let span = spans.entry(origin).or_insert(Self { origin, first: time, last: time });
+            (span.first, span.last) = (span.first.min(time), span.last.max(time));
+        }
+        spans.into_values().collect()
+    }
 }
 
 /// A node that asks for a place in the fleet.

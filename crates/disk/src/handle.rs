@@ -231,9 +231,14 @@ impl Disk {
         self.with_stranded(|stranded| stranded.replay(force, renames))
     }
 
-    /// Forgets all stranded transactions. This blocks.
-    pub fn discard_stranded(&self) -> Result<StrandedOutcome, ApiError> {
-        self.with_stranded(|stranded| Ok(stranded.discard()?))
+    /// The stamps of all stranded transactions. This blocks.
+    pub fn stranded_stamps(&self) -> Result<Vec<Stamp>, ApiError> {
+        self.with_stranded(|stranded| Ok(stranded.stamps()?))
+    }
+
+    /// Forgets these stranded transactions. This blocks.
+    pub fn discard_stranded(&self, stamps: &[Stamp]) -> Result<(), ApiError> {
+        self.with_stranded(|stranded| Ok(stranded.discard(stamps)?))
     }
 
     fn with_stranded<'a, T: Default>(

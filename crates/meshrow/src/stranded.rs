@@ -34,7 +34,7 @@ enum Verb {
         #[arg(long, value_name = "OLD=NEW")]
         renamed: Vec<String>,
     },
-    /// Drop this node's copy of them
+    /// Give them up for good, once the fleet knows that no member can still bring them
     Discard,
 }
 
@@ -61,13 +61,6 @@ fn report(done: &str, outcome: &StrandedOutcome) -> anyhow::Result<()> {
     say(format!("{done} {}", count(outcome.transactions, "transaction")))?;
     for skipped in &outcome.reasons {
         say(format!("skipped {}: {}", skipped.token, skipped.reason))?;
-    }
-    if outcome.may_arrive > 0 {
-        say(format!(
-            "{} may still take effect, if another member holds a copy. That ends once every \
-             member has been heard from or retired: see `meshrow status`",
-            count(outcome.may_arrive, "transaction")
-        ))?;
     }
     Ok(())
 }

@@ -66,10 +66,15 @@ impl<'de> Deserialize<'de> for Common<Ledger> {
 /// A ledger is encoded in its fleet's format, so every member can read it.
 impl Serialize for Ledger {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        let mut parts = serializer.serialize_tuple(1 + usize::from(self.has_landmarks()))?;
+        let mut parts = serializer.serialize_tuple(
+            1 + usize::from(self.has_landmarks()) + usize::from(self.has_format_4()),
+        )?;
         parts.serialize_element(&Common(self))?;
         if self.has_landmarks() {
             parts.serialize_element(&self.decreed.landmarks)?;
+        }
+        if self.has_format_4() {
+            parts.serialize_element(&self.decreed.discarded)?;
         }
         parts.end()
     }
@@ -77,7 +82,7 @@ impl Serialize for Ledger {
 
 impl<'de> Deserialize<'de> for Ledger {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
-        deserializer.deserialize_tuple(2, Parts)
+        deserializer.deserialize_tuple(3, Parts)
     }
 }
 
@@ -97,6 +102,9 @@ impl<'de> Visitor<'de> for Parts {
             // A node that went back to an earlier release as the format changed saved none.
             let saved = parts.next_element().ok().flatten();
             ledger.decreed.landmarks = saved.unwrap_or_else(|| ledger.possible_landmarks());
+        }
+        if ledger.has_format_4() {
+            ledger.decreed.discarded = parts.next_element().ok().flatten().unwrap_or_default();
         }
         Ok(ledger)
     }

@@ -5,6 +5,7 @@
 
 mod admission;
 mod base;
+mod discards;
 mod format;
 mod horizon;
 mod install;
@@ -35,7 +36,7 @@ pub use self::position::{Awaited, LastWrite};
 pub use self::released::ReleasedLedger;
 pub use self::retirement::STRICT_COPIES;
 pub use self::succession::Hindrance;
-use crate::control::{Card, Control, Decree, MigrationKey, Report};
+use crate::control::{Card, Control, Decree, MigrationKey, Report, Span};
 use crate::ids::{Address, FleetId, MemberId, Micros, OriginId, Stamp, TxnId};
 use crate::txn::Txn;
 
@@ -123,6 +124,9 @@ struct Decreed {
     /// Encoded after the rest of the ledger, in the formats that have them.
     #[serde(skip)]
     landmarks: Landmarks,
+    /// The latest, oldest first. They are encoded likewise.
+    #[serde(skip)]
+    discarded: VecDeque<Span>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -457,6 +461,7 @@ impl Ledger {
             Decree::Seal(seal) => self.seal(seal),
             Decree::Reopen { .. } => decreed.epoch = number,
             Decree::Admit(batch) => batch.iter().for_each(|it| self.admit(it, stamp)),
+            Decree::Discard(spans) => self.discard(spans),
             Decree::Format(format) => decreed.format = decreed.format.max(*format),
         }
         self.decreed.voters = voters;
@@ -479,7 +484,8 @@ impl Ledger {
                 member != heir && self.member(*member).is_some() && self.member(*heir).is_some()
             }
             Decree::Seal(seal) => self.seal_at(seal.point).as_ref() == Some(seal),
-            Decree::Reopen { .. } => false,
+            Decree::Reopen { .. } => !self.awaits_seal(),
+            Decree::Discard(_) => self.has_format_4(),
             Decree::Admit(batch) => self.allows_admissions(batch),
             Decree::Format(format) => self.next_format() == Some(*format),
         }

@@ -8,6 +8,7 @@ mod bases;
 mod basis;
 pub mod cuts;
 pub mod describe;
+mod discard;
 mod earlier;
 pub mod given_up;
 mod replay;
@@ -20,7 +21,7 @@ use std::path::{Path, PathBuf};
 use std::sync::atomic::Ordering::SeqCst;
 use std::time::SystemTime;
 
-use meshrow_api::{StrandedOutcome, StrandedTransaction};
+use meshrow_api::StrandedTransaction;
 use meshrow_core::ids::{Micros, OriginId, Stamp};
 use meshrow_core::ledger::Ledger;
 use meshrow_core::rows::{self, Effect, EffectReader};
@@ -368,7 +369,7 @@ pub struct Stranded<'a> {
 
 impl<'a> Stranded<'a> {
     /// Opens the file, if there is one, and refuses it if it is damaged. A node that answers clients
-    /// also forgets what has reached the fleet by another way. Any other may be about to give up the
+    /// also forgets what has reached the fleet by another way, or was discarded. Any other may be about to give up the
     /// state that its ledger is of.
     pub fn open(shared: &'a Shared) -> Result<Option<Self>, Error> {
         let turn = shared.stranded.lock();
@@ -385,6 +386,9 @@ impl<'a> Stranded<'a> {
         let fleet = shared.committed.lock().ledger.clone();
         arrived.retain(|stamp| is_ready && fleet.has_record_of(*stamp));
         stranded.forget(&arrived, Fate::Arrived).map_err(plain)?;
+        if is_ready {
+            stranded.follow_discards(&fleet).map_err(plain)?;
+        }
         Ok(Some(stranded))
     }
 
@@ -431,14 +435,5 @@ impl<'a> Stranded<'a> {
         };
         let stamps = stamps(&self.conn, LISTED);
         stamps.and_then(|stamps| stamps.into_iter().map(describe).collect()).map_err(plain)
-    }
-
-    pub fn discard(self) -> Result<StrandedOutcome, Error> {
-        let stamps = stamps(&self.conn, -1).map_err(plain)?;
-        self.forget(&stamps, Fate::Discarded).map_err(plain)?;
-        let fleet = self.shared.committed.lock().ledger.clone();
-        let is_open = |it: &&Stamp| !fleet.is_closed(it.origin) && it.time > fleet.prune_point();
-        let may_arrive = stamps.iter().filter(is_open).count() as u64;
-        Ok(StrandedOutcome { transactions: stamps.len() as u64, may_arrive, ..Default::default() })
     }
 }

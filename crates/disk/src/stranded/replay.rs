@@ -25,6 +25,7 @@ use crate::{Error, Written};
 
 /// How many transactions, and about how many bytes, may wait for the writer together.
 const GROUP: (usize, usize) = (256, 4 << 20);
+const DISCARDED: &str = "it is whole only with a transaction that was discarded on another node";
 const FOLLOWS: &str = "it changes a row of an earlier transaction that was skipped";
 
 /// A stranded transaction on its way to the writer.
@@ -241,6 +242,9 @@ impl Stranded<'_> {
         let (mut writer, mut buffer) = (EffectWriter::default(), Vec::new());
         let mut replay = Replay { written: unit[0], ..Replay::default() };
         for &stamp in unit {
+            if fitter.ledger.is_discarded(stamp) && !fitter.force {
+                replay.misfit.get_or_insert(DISCARDED.into());
+            }
             for row in select.query_map(columns(stamp), |row| row.try_into()).map_err(plain)? {
                 let (bytes, sql, basis): (Vec<u8>, String, Option<i64>) = row.map_err(plain)?;
                 let described = Source::Described { sql: &sql, is_of_this_fleet: basis.is_none() };

@@ -200,6 +200,7 @@ fn unsent_writes_in_the_tables_outlive_a_power_cut_that_damages_their_log_record
 #[test]
 fn an_unsent_write_whose_log_record_is_damaged_is_stranded_and_can_be_discarded() {
     let fleet = TestFleet::up(3, 1);
+    let retirement = format!("/v1/members/{}/retire", member(&fleet.n(2)).as_str().unwrap());
     let (node, dir) = (fleet.n(2), dir_of(&fleet, "n2"));
     fleet.partition("n2").unwrap();
     // The ledger is saved 2 s after a write, and the log is needed only until then.
@@ -214,6 +215,7 @@ fn an_unsent_write_whose_log_record_is_damaged_is_stranded_and_can_be_discarded(
     if node.count() == 0 {
         let listed = node.get("/v1/stranded").ok()["transactions"][0]["token"].clone();
         assert!(token.starts_with(listed.as_str().unwrap()));
+        eventually("its old member is retired", || node.post(&retirement, "").status == 200);
         assert_eq!(node.post("/v1/stranded/discard", "").ok()["transactions"], 1);
         assert_eq!((node.count(), &node.status()["stranded"]), (0, &json!(0)));
     }

@@ -81,7 +81,7 @@ fn a_node_that_catches_up_by_a_snapshot_can_pass_on_the_keys_of_writes_that_it_n
     fleet.partition("n2").unwrap();
     fleet.n(0).write_keyed("theirs", "", RAISE).ok();
     fleet.n(2).write_keyed("own", "", RAISE).ok();
-    (0..4).for_each(|part| drop(write_much(&fleet.n(0), part * 1000, 10)));
+    (0..4).for_each(|part| write_much(&fleet.n(0), part * 1000, 10));
     fleet.heal().unwrap();
     fleet.converge();
     assert!(counter(&fleet.n(2), "snapshots_installed") > 0);

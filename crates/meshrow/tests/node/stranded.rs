@@ -513,30 +513,44 @@ fn with_a_stranded_delete_on_an_absent_member() -> TestFleet {
 }
 
 #[test]
-fn a_discard_says_whether_an_absent_member_may_still_bring_the_write() {
-    let discard = |node: Http| node.post("/v1/stranded/discard", "").ok()["may_arrive"].clone();
-    let fleet = with_n2_cut_off();
-    fleet.n(2).write("DELETE FROM items").ok();
-    strand(&fleet, 1);
-    // The seal that `strand` saw may be from before the write. One past a later delete is not.
-    fleet.n(2).write("DELETE FROM items WHERE id = 1").ok();
-    crate::catch_up::await_seal(&fleet.n(2));
-    assert_eq!(discard(fleet.n(2)), 0);
-
+fn a_discard_is_refused_while_an_absent_member_may_bring_the_write() {
     let fleet = with_a_stranded_delete_on_an_absent_member();
-    assert_eq!(discard(fleet.n(2)), 1);
+    fleet.n(2).post("/v1/stranded/discard", "").refused(409, "conflict", "start or retire n3");
+    assert_eq!(fleet.n(2).status()["stranded"], 1);
     fleet.start("n3").unwrap();
     eventually("what a member holds is kept", || fleet.n(0).count() == 0);
 }
 
 #[test]
-#[should_panic = "the discarded write has taken effect"]
-fn known_issue_that_an_absent_member_brings_a_discarded_write() {
+fn a_discard_also_holds_for_a_disk_that_returns_with_the_write_afterwards() {
     let fleet = with_a_stranded_delete_on_an_absent_member();
-    fleet.n(2).post("/v1/stranded/discard", "").ok();
+    eventually("n3 is retired", || fleet.n(0).post("/v1/members/n3/retire", "").status == 200);
+    assert_eq!(fleet.n(2).post("/v1/stranded/discard", "").ok()["transactions"], 1);
     fleet.start("n3").unwrap();
     fleet.converge();
-    assert_eq!(fleet.n(0).count(), 1, "the discarded write has taken effect");
+    assert_eq!(replay(&fleet.n(3), true).0, 0);
+    assert_eq!([0, 3].map(|index| fleet.n(index).count()), [1, 1], "it has taken effect");
+}
+
+#[test]
+fn an_idle_fleet_seals_for_the_discard_of_a_run_that_it_never_heard_of() {
+    let fleet = with_n2_cut_off();
+    let (peer, node) = (fleet.n(0), fleet.n(2));
+    eventually("n2 is retired", || peer.post("/v1/members/n2/retire", "").status == 200);
+    let mut last = (peer.status()["prune_point"].clone(), std::time::Instant::now());
+    eventually("the fleet has stopped sealing", || {
+        let point = peer.status()["prune_point"].clone();
+        if point != last.0 {
+            last = (point, std::time::Instant::now());
+        }
+        last.1.elapsed().as_secs() >= 10
+    });
+    fleet.kill("n2").and_then(|_| fleet.start("n2")).unwrap();
+    node.write("DELETE FROM items").ok();
+    fleet.heal().unwrap();
+    eventually("its write is stranded", || node.status()["stranded"] == 1);
+    node.await_health();
+    assert_eq!(node.post("/v1/stranded/discard", "").ok()["transactions"], 1);
 }
 
 #[test]

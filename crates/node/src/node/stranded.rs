@@ -2,14 +2,23 @@
 
 use std::time::{Duration, Instant};
 
+use meshrow_api::words::count;
 use meshrow_api::{ApiError, Code, Stranded, StrandedOutcome};
+use meshrow_core::control::{Decree, Span};
+use meshrow_core::ids::Stamp;
+use meshrow_core::ledger::Ledger;
 
+use super::decree::DECREE_TIME;
 use super::{Node, unblock};
 use crate::gate::Gate;
+use crate::host::Running;
 
 /// How long a replay waits to hold what the voters do, and how often it looks.
 const PATIENCE: Duration = Duration::from_secs(10);
 const LOOK_EVERY: Duration = Duration::from_millis(50);
+/// How long a discard waits for a seal, and how long if a member that the seal needs seems to be down.
+const SEAL_TIME: Duration = Duration::from_secs(40);
+const ABSENCE_TIME: Duration = Duration::from_secs(3);
 
 impl Node {
     pub async fn stranded(&self) -> Result<Stranded, ApiError> {
@@ -47,9 +56,66 @@ impl Node {
         Err(ApiError::new(Code::NoMajority, error))
     }
 
+    /// Gives up all that is listed, here and on every other node that lists it.
     pub async fn discard_stranded(&self) -> Result<StrandedOutcome, ApiError> {
         self.admit(Gate::admits_writes)?;
+        let stamps = self.await_left_out().await?;
+        let transactions = stamps.len() as u64;
+        if transactions > 0 && self.0.disk.with_ledger(Ledger::has_format_4) {
+            let decree = Decree::Discard(Span::around(&stamps));
+            self.decided(self.0.engine.propose(decree, DECREE_TIME).await)?;
+        }
         let disk = self.0.disk.clone();
-        unblock(move || disk.discard_stranded()).await
+        unblock(move || disk.discard_stranded(&stamps)).await?;
+        Ok(StrandedOutcome { transactions, ..Default::default() })
     }
+
+    /// Gives the stranded transactions, once a seal has shown that none of them can still arrive.
+    async fn await_left_out(&self) -> Result<Vec<Stamp>, ApiError> {
+        let (began, disk) = (Instant::now(), self.0.disk.clone());
+        let stamps = unblock(move || disk.stranded_stamps()).await?;
+        let mut open = stamps.clone();
+        loop {
+            let seen = self.0.engine.inspect(|running| (running.member, absent_members(running)));
+            let (me, absent) = seen.await.ok_or_else(|| self.not_ready())?;
+            let ledger = self.0.disk.with_ledger(Ledger::clone);
+            open.retain(|write| !ledger.has_left_out(*write, me));
+            if open.is_empty() {
+                return Ok(stamps);
+            }
+            if open.iter().any(|write| ledger.has_record_of(*write)) {
+                let error = "nothing was discarded: a member has just brought some of these writes, and \
+                             they have taken effect. See `meshrow stranded list` for what is left";
+                return Err(ApiError::new(Code::Conflict, error));
+            }
+            if began.elapsed() >= if absent.is_empty() { SEAL_TIME } else { ABSENCE_TIME } {
+                return Err(may_arrive(open.len(), &absent));
+            }
+            let reopen = Decree::Reopen { after: ledger.decree_number() };
+            if absent.is_empty() && ledger.allows(&reopen) {
+                // If it fails, the next round asks again.
+                let _ = self.0.engine.propose(reopen, DECREE_TIME).await;
+            }
+            tokio::time::sleep(4 * LOOK_EVERY).await;
+        }
+    }
+}
+
+/// The names and ids of the members that a seal waits for, and that do not seem to run.
+fn absent_members(running: &Running) -> Vec<String> {
+    let up = running.engine.running_members();
+    let absent = running.engine.ledger().unretired().filter(|(id, _)| !up.contains(id));
+    absent.map(|(id, member)| format!("{} ({id})", member.card.name)).collect()
+}
+
+fn may_arrive(transactions: usize, absent: &[String]) -> ApiError {
+    let remedy = match absent {
+        [] => "The fleet has yet to hear from every member: try again in a few minutes".into(),
+        _ => format!("First start or retire {}", absent.join(", ")),
+    };
+    let error = format!(
+        "nothing was discarded: {} would still take effect if another member has a copy. {remedy}",
+        count(transactions as u64, "transaction")
+    );
+    ApiError::new(Code::Conflict, error)
 }

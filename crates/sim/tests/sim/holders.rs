@@ -1,6 +1,6 @@
 //! A disk gives up no write that the fleet can still take.
 
-use meshrow_core::ids::SECOND;
+use meshrow_core::ids::{SECOND, Stamp};
 use meshrow_sim::network::Host;
 use meshrow_sim::verdict::Check;
 use meshrow_sim::world::Statement::{Delete, Pad, Upsert};
@@ -203,7 +203,7 @@ fn a_strict_write_survives_its_retired_author_when_its_holders_move_to_new_disks
 }
 
 /// A retired disk strands a write. After `meanwhile`, a copy of that disk joins.
-fn restore_a_stranded_write(meanwhile: impl Fn(&mut World) -> Outcome) {
+fn restore_a_stranded_write(meanwhile: impl Fn(&mut World, Stamp) -> Outcome) {
     play(5, |world| {
         world.run(10 * SECOND)?;
         // With a member away nothing is sealed.
@@ -216,7 +216,7 @@ fn restore_a_stranded_write(meanwhile: impl Fn(&mut World) -> Outcome) {
         world.until("stranded", |world| world.disk(2).stranded.contains(&write))?;
         world.until("answering", |world| world.answers(2))?;
         world.run(10 * SECOND)?;
-        meanwhile(world)?;
+        meanwhile(world, write)?;
         let host = world.add_host();
         world.crash(host);
         world.restore(host, copy, Restore::Detected);
@@ -228,14 +228,13 @@ fn restore_a_stranded_write(meanwhile: impl Fn(&mut World) -> Outcome) {
 
 #[test]
 fn a_copy_of_a_retired_disk_strands_what_that_disk_has_stranded() {
-    restore_a_stranded_write(|_| Ok(()));
-    restore_a_stranded_write(|world| reboot(world, 3));
+    restore_a_stranded_write(|_, _| Ok(()));
+    restore_a_stranded_write(|world, _| reboot(world, 3));
 }
 
 #[test]
-#[should_panic(expected = "the stranded write is back")]
-fn known_issue_a_copy_spreads_a_stranded_write_if_a_second_member_fell_silent_as_it_restarted() {
-    restore_a_stranded_write(|world| {
+fn a_write_is_left_out_only_once_no_copy_can_spread_it_though_two_members_fell_silent() {
+    restore_a_stranded_write(|world, write| {
         let member = world.disk(3).member;
         let start = |world: &World| world.disk(3).ledger.member(member).unwrap().started;
         let before = start(world);
@@ -245,7 +244,18 @@ fn known_issue_a_copy_spreads_a_stranded_write_if_a_second_member_fell_silent_as
         // The start is sent by then, and the next report is not.
         world.run(SECOND / 4000)?;
         world.isolate(&[3]);
-        Ok(())
+        let is_left_out =
+            |world: &World| world.disk(2).ledger.has_left_out(write, world.disk(2).member);
+        // An operator retires the silent members only if the discard is refused.
+        if !is_left_out(world) {
+            for host in [3, 4] {
+                world.must_retire(0, world.disk(host).member)?;
+            }
+            world.until("left out", is_left_out)?;
+        }
+        let request = world.discard(2, write);
+        assert!(matches!(world.reply_to(request)?, Some(Ok(_))));
+        world.until("known", |world| world.disk(0).ledger.is_discarded(write))
     });
 }
 

@@ -83,9 +83,9 @@ fn a_node_whose_landmarks_an_earlier_release_left_out_shares_tokens_and_sees_no_
         let mut nodes = fleet::<2>();
         nodes.iter_mut().for_each(|node| node.ledger.decreed.format = 2);
         change_schema(&mut nodes[0], "a");
-        nodes.iter_mut().for_each(|node| _ = node.control(Control::Understands(FORMAT)));
+        nodes.iter_mut().for_each(|node| _ = node.control(Control::Understands(3)));
         share(&mut nodes);
-        nodes[0].decree(Decree::Format(FORMAT));
+        nodes[0].decree(Decree::Format(3));
         let mut stranger = nodes[0].clone();
         change_schema(&mut stranger, "other");
         if changes_schema_again {

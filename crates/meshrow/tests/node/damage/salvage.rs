@@ -200,6 +200,15 @@ fn a_node_that_starts_from_anothers_backup_knows_none_of_its_keys() {
     assert_eq!(node.http.count(), 2);
 }
 
+/// Stops `n2`, and empties its list without waiting for a seal.
+fn discard_as_earlier_releases_did(fleet: &TestFleet) {
+    fleet.stop("n2").unwrap();
+    let file = rusqlite::Connection::open(dir_of(fleet, "n2").join("stranded.db")).unwrap();
+    let discard = "REPLACE INTO settled SELECT time, origin, true FROM effects;
+                   DELETE FROM effects; DELETE FROM whole";
+    file.execute_batch(discard).unwrap();
+}
+
 #[test]
 fn discarded_writes_stay_discarded_through_a_repair_before_any_seal() {
     // With a member away nothing is sealed, so the retired member's writes could still be applied.
@@ -214,8 +223,7 @@ fn discarded_writes_stay_discarded_through_a_repair_before_any_seal() {
     fleet.heal().unwrap();
     eventually("its write is stranded", || node.status()["stranded"] == 1);
     node.await_health();
-    node.post("/v1/stranded/discard", "").ok();
-    fleet.stop("n2").unwrap();
+    discard_as_earlier_releases_did(&fleet);
 
     // The log continues the backup, and reaches back to the fleet's founding too.
     fs::write(dir.join("data.db"), [7; 9000]).unwrap();
@@ -227,7 +235,7 @@ fn discarded_writes_stay_discarded_through_a_repair_before_any_seal() {
 }
 
 #[test]
-fn a_backup_that_holds_a_discarded_write_does_not_bring_it_back_before_any_seal() {
+fn a_backup_that_holds_a_stranded_write_does_not_bring_it_back_before_any_seal() {
     let fleet = TestFleet::up(5, 1);
     let (node, dir, backup) = (fleet.n(2), dir_of(&fleet, "n2"), fleet.dir().join("saved.db"));
     node.write("INSERT INTO items VALUES (1, 'wanted')").ok();
@@ -239,7 +247,7 @@ fn a_backup_that_holds_a_discarded_write_does_not_bring_it_back_before_any_seal(
     fleet.heal().unwrap();
     eventually("its write is stranded", || node.status()["stranded"] == 1);
     node.await_health();
-    node.post("/v1/stranded/discard", "").ok();
+    node.post("/v1/stranded/discard", "").refused(409, "conflict", "start or retire n4");
     fleet.stop("n2").unwrap();
 
     fs::write(dir.join("data.db"), [7; 9000]).unwrap();
@@ -304,8 +312,7 @@ fn fleet_with_a_discard_of_an_earlier_release() -> TestFleet {
     fleet.heal().unwrap();
     eventually("its write is stranded", || node.status()["stranded"] == 1);
     node.await_health();
-    node.post("/v1/stranded/discard", "").ok();
-    fleet.stop("n2").unwrap();
+    discard_as_earlier_releases_did(&fleet);
     let file = rusqlite::Connection::open(dir_of(&fleet, "n2").join("stranded.db")).unwrap();
     file.execute_batch("DROP TABLE settled").unwrap();
     for file in dir_of(&fleet, "n2").join("log").read_dir().unwrap().flatten() {

@@ -1,9 +1,8 @@
 //! The threads that follow the database, and which subscription runs on which.
 
-use std::cell::Cell;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use meshrow_api::{ApiError, Code};
@@ -324,10 +323,10 @@ impl Lane {
         let moves_under = if self.kind == Kind::Light { QUICK } else { Duration::ZERO };
         let asked_for = subscription.missed || !subscription.joiners.is_empty();
         let (stream, is_new) = (subscription.stream.clone(), !subscription.started);
-        let was_left = Cell::new(false);
+        let (was_left, used) = (AtomicBool::new(false), budget::cpu_stopwatch());
         let should_stop = || {
-            was_left.set(was_left.get() || is_new && !stream.has_listeners());
-            was_left.get() || cpu_time() - started > OWN_BUDGET
+            was_left.fetch_or(is_new && !stream.has_listeners(), Relaxed);
+            was_left.load(Relaxed) || used() > OWN_BUDGET
         };
         let outcome = budget::confine(|| {
             view.stoppable(should_stop, || {
@@ -355,7 +354,7 @@ impl Lane {
             }
             Err(Stop::OverBudget) if !self.is_own() => give_own_lane(&self.shared, subscription),
             // The next round ends it, unless a listener has come since.
-            Err(Stop::OverBudget) if was_left.get() => {
+            Err(Stop::OverBudget) if was_left.load(Relaxed) => {
                 subscription.missed = true;
                 self.subscriptions.insert(slot, subscription);
                 self.waiting.insert(slot);

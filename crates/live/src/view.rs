@@ -1,8 +1,7 @@
 //! A lane's connection to the database, and the limit on its work.
 
-use std::cell::Cell;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use meshrow_api::ApiError;
@@ -152,18 +151,19 @@ impl View {
     /// checkpoint needs it. It then fails with [`Stop::OverBudget`], and the snapshot may be gone.
     pub fn stoppable<T>(
         &self,
-        should_stop: impl Fn() -> bool,
+        should_stop: impl Fn() -> bool + Sync,
         work: impl FnOnce() -> Result<T>,
     ) -> Result<T> {
-        let (was_due, stopped) = (Cell::new(false), Cell::new(false));
+        let (was_due, stopped) = (AtomicBool::new(false), AtomicBool::new(false));
+        let lease = &*self.lease;
         // The progress handler spares the snapshot, so it gets its chance first.
         let refuses = || {
-            let is_due = should_stop() || self.must_stop(0).is_some();
-            stopped.set(stopped.get() || was_due.replace(is_due) && is_due);
-            stopped.get()
+            let is_due = should_stop() || must_stop(lease, 0).is_some();
+            stopped.fetch_or(was_due.swap(is_due, Relaxed) && is_due, Relaxed);
+            stopped.load(Relaxed)
         };
-        budget::watched(&refuses, work)
-            .map_err(|stop| if stopped.get() { Stop::OverBudget } else { stop })
+        budget::watched(&self.conn, &refuses, work)
+            .map_err(|stop| if stopped.load(Relaxed) { Stop::OverBudget } else { stop })
     }
 
     /// Fails if statements are being stopped.

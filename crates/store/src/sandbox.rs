@@ -1,9 +1,8 @@
 //! Runs clients' statements on a connection that the store also uses for its own.
 
 use std::borrow::Cow;
-use std::cell::{Cell, OnceCell};
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
 use foldhash::HashMap;
@@ -264,14 +263,16 @@ impl Visit<'_> {
             Ok(changed)
         };
         let size = size.unwrap_or_else(|| statement.size());
-        let (stopped, was_due) = (OnceCell::new(), Cell::new(false));
+        let (stopped, was_due) = (OnceLock::new(), AtomicBool::new(false));
         let should_stop = || {
-            let reason = watch.try_lock().and_then(|mut it| it.check(Duration::ZERO).err());
+            let reason = watch.try_lock().and_then(|mut it| it.check_request(Duration::ZERO).err());
             // A refused allocation ends even a reader's transaction, so `tick` gets its chance first.
-            let reason = reason.filter(|it| !matches!(it, Error::Slow) && was_due.replace(true));
+            let reason = reason.filter(|_| was_due.swap(true, Relaxed));
             reason.map(|reason| stopped.get_or_init(|| reason)).is_some()
         };
-        let result = budget::watched(&should_stop, || budget::bounded(self.conn, steps, size, run));
+        let result = budget::watched(self.conn, &should_stop, || {
+            budget::bounded(self.conn, steps, size, run)
+        });
         let result = stopped.into_inner().map_or(result, Err);
         self.conn.set_limit(Limit::SQLITE_LIMIT_LENGTH, MERGED_ROW_BYTES)?;
         if let Some(compiled) = fresh {
@@ -402,16 +403,24 @@ impl Watch {
 
     /// Fails if the statement must stop, or would be past its deadline after `stall`.
     fn check(&mut self, stall: Duration) -> Result<()> {
-        let Some(deadline) = self.deadline else { return Ok(()) };
+        if self.deadline.is_none() {
+            return Ok(());
+        }
         if let Some(refusal) = budget::refusal() {
             return Err(Error::Client(refusal));
         }
-        let now = Instant::now();
-        if now + stall > deadline || self.quota.as_mut().is_some_and(|it| it.is_spent(stall)) {
+        self.check_request(stall)?;
+        if self.quota.as_mut().is_some_and(|it| it.is_spent(stall)) {
             return Err(Error::Client(timed_out()));
         }
-        if self.turn.as_mut().is_some_and(|turn| turn.is_over(now)) {
-            return Err(Error::Slow);
+        let is_slow = self.turn.as_mut().is_some_and(|turn| turn.is_over(Instant::now()));
+        if is_slow { Err(Error::Slow) } else { Ok(()) }
+    }
+
+    /// The part of [`check`](Self::check) that any thread can do.
+    fn check_request(&mut self, stall: Duration) -> Result<()> {
+        if self.deadline.is_some_and(|deadline| Instant::now() + stall > deadline) {
+            return Err(Error::Client(timed_out()));
         }
         let interrupted = self.interrupt.as_mut().and_then(|interrupt| interrupt());
         interrupted.map_or(Ok(()), |error| Err(Error::Client(error)))

@@ -283,10 +283,9 @@ fn a_subscription_with_thousands_of_calls_stops_when_its_client_goes() {
     node.assert_unharmed();
 }
 
-/// A known issue: these calls have no jump between them, and allocate nothing.
 #[test]
-#[should_panic(expected = "the query still runs")]
-fn known_issue_that_thousands_of_calls_that_allocate_nothing_outlast_the_time_limit() {
-    let call = vec!["length(d)"; 200].join("+");
-    assert_stops_at_its_time_limit(&vec![call; 200].join(", "));
+fn thousands_of_calls_that_allocate_nothing_stop_at_the_time_limit() {
+    for call in ["length(d)", "(d LIKE '%~%')", "(d GLOB '*~*')", "(d = ?1 COLLATE NOCASE)"] {
+        assert_stops_at_its_time_limit(&vec![[call; 200].join("+"); 200].join(", "));
+    }
 }

@@ -34,4 +34,4 @@ pub(crate) use self::statement::{forget, is_confined, may_allocate, may_descend,
 pub(crate) use self::temporary::limit_temporary_files;
 pub(crate) use self::tidy::Idle;
 pub use self::tidy::keep_tidy;
-pub use self::work::{Quota, cpu_time};
+pub use self::work::{Quota, cpu_stopwatch, cpu_time};

@@ -14,6 +14,19 @@ pub fn cpu_time() -> Duration {
     Duration::try_from(clock_gettime(ClockId::ThreadCPUTime)).unwrap_or_default()
 }
 
+/// Gives a function that tells any thread how much CPU time this one has used from now on.
+pub fn cpu_stopwatch() -> impl Fn() -> Duration + Sync {
+    let (mut clock, began) = (0, cpu_time());
+    // SAFETY: the call only fills in the number.
+    unsafe { libc::pthread_getcpuclockid(libc::pthread_self(), &raw mut clock) };
+    move || {
+        let mut time = libc::timespec { tv_sec: 0, tv_nsec: 0 };
+        // SAFETY: the call only fills in the time, or fails if the thread has ended.
+        unsafe { libc::clock_gettime(clock, &raw mut time) };
+        Duration::new(time.tv_sec as u64, time.tv_nsec as u32).saturating_sub(began)
+    }
+}
+
 /// How often this thread has given up its core to wait for something.
 fn sleeps() -> u32 {
     // SAFETY: a zeroed `rusage` is valid, and the call only fills it in.

@@ -56,6 +56,10 @@ impl Bookmarks {
         ledger: &Ledger,
     ) -> Result<(), Error> {
         let saved = SavedLedger { log_id, position, ledger };
+        // Every decree and every snapshot ends here.
+        if ledger.has_format_4() {
+            db.tidy_schema()?;
+        }
         LedgerTail::clear(db)?;
         db.put_meta(LEDGER, &saved.encode()?)?;
         Ok(db.put_meta(APPLIED, &postcard::to_stdvec(&position)?)?)

@@ -418,8 +418,7 @@ fn a_node_that_goes_back_with_stranded_writes_can_join_anew() {
 
 #[test]
 #[ignore = "needs the previous release's program"]
-#[should_panic(expected = "the orders differ")]
-fn known_issue_a_file_that_the_previous_release_compacted_lists_its_schema_in_another_order() {
+fn a_file_that_the_previous_release_compacted_lists_its_schema_as_its_peers_do() {
     let previous = std::env::var_os("MESHROW_PREVIOUS").expect("MESHROW_PREVIOUS is not set");
     let dir = tempfile::tempdir().unwrap();
     let program = dir.path().join("meshrow");
@@ -438,4 +437,38 @@ fn known_issue_a_file_that_the_previous_release_compacted_lists_its_schema_in_an
     let [one, other] =
         [0, 1].map(|at| nodes[at].rows_after(&token, "SELECT name FROM sqlite_schema"));
     assert_eq!(one, other, "the orders differ");
+}
+
+#[test]
+#[ignore = "needs the third release's program"]
+fn every_node_stores_one_schema_at_each_step_of_the_upgrade_from_the_third_release() {
+    const STORED: &str = "SELECT sql FROM sqlite_schema WHERE tbl_name NOT GLOB '_meshrow_*'";
+    let dir = tempfile::tempdir().unwrap();
+    let program = dir.path().join("meshrow");
+    point(&program, std::env::var_os("MESHROW_THIRD").expect("MESHROW_THIRD is not set").as_ref());
+    let fleet = Fleet::up(Options::new(&program, dir.path().join("fleet")).size(3, 1)).unwrap();
+    let nodes: Vec<_> = fleet.nodes().unwrap().iter().map(|node| Http::new(&node.http)).collect();
+    let change = |at: usize, ddl: &str| {
+        let token = nodes[at].migrate(ddl).token();
+        let all: Vec<_> = nodes.iter().map(|node| node.rows_after(&token, STORED)).collect();
+        assert!(all.iter().all(|it| *it == all[0]), "after {ddl}: {all:?}");
+        format!("{:?}", all[0])
+    };
+    change(
+        0,
+        "CREATE TABLE a (k PRIMARY KEY, v TEXT DEFAULT 1.10); CREATE TABLE b (k PRIMARY KEY)",
+    );
+    point(&program, BINARY.as_ref());
+    for at in 0..3 {
+        // The last node is the last to run the old program.
+        let old = change(2, &format!("CREATE VIEW old{at} AS SELECT v FROM a NATURAL JOIN b"));
+        assert!(old.contains("DEFAULT 1.10"));
+        let name = format!("n{at}");
+        fleet.stop(&name).and_then(|_| fleet.start(&name)).unwrap();
+        let new =
+            format!("ALTER TABLE b ADD c{at}; CREATE TABLE t{at} (k PRIMARY KEY, g AS (k || ''))");
+        assert!(!change(at, &new).contains("NATURAL"));
+    }
+    eventually("the fleet writes the new format", || nodes[0].status()["format"] == FORMAT);
+    assert!(change(0, "ALTER TABLE a RENAME v TO w").contains("DEFAULT '1.1'"));
 }

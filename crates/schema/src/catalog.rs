@@ -61,13 +61,32 @@ pub struct Column {
 }
 
 /// What SQLite converts a value to, if it can, before it stores it in a column.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum Affinity {
     /// An integer if it is whole, and otherwise a real.
     Numeric,
     Real,
     Text,
     None,
+}
+
+impl Affinity {
+    /// By SQLite's rules, which look for these letters in the declared type, in this order.
+    pub(crate) fn of(declared: &str) -> Self {
+        let declared = declared.to_ascii_uppercase();
+        let has = |parts: &[&str]| parts.iter().any(|part| declared.contains(part));
+        if has(&["INT"]) {
+            Self::Numeric
+        } else if has(&["CHAR", "CLOB", "TEXT"]) {
+            Self::Text
+        } else if has(&["BLOB"]) || declared.is_empty() {
+            Self::None
+        } else if has(&["REAL", "FLOA", "DOUB"]) {
+            Self::Real
+        } else {
+            Self::Numeric
+        }
+    }
 }
 
 /// How SQLite keeps a generated column.
@@ -260,21 +279,9 @@ impl Table {
         self.key.iter().any(|part| part.column == column)
     }
 
-    /// By SQLite's rules, which look for these letters in the declared type, in this order.
     pub fn affinity(&self, column: &Column) -> Affinity {
-        let declared = column.declared_type.to_ascii_uppercase();
-        let has = |parts: &[&str]| parts.iter().any(|part| declared.contains(part));
-        if has(&["INT"]) {
-            Affinity::Numeric
-        } else if has(&["CHAR", "CLOB", "TEXT"]) {
-            Affinity::Text
-        } else if has(&["BLOB"]) || declared.is_empty() || self.strict && declared == "ANY" {
-            Affinity::None
-        } else if has(&["REAL", "FLOA", "DOUB"]) {
-            Affinity::Real
-        } else {
-            Affinity::Numeric
-        }
+        let is_any = self.strict && column.declared_type.eq_ignore_ascii_case("ANY");
+        if is_any { Affinity::None } else { Affinity::of(&column.declared_type) }
     }
 
     /// The key's columns, in key order.

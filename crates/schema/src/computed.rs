@@ -86,20 +86,27 @@ fn stored_sql(conn: &Connection, name: &str) -> rusqlite::Result<String> {
 
 /// Changes an object's statement in place. Creating an index again would change its order in the
 /// schema, by which the planner breaks ties.
-fn set_stored_sql(conn: &Connection, name: &str, sql: &str) -> Result<(), Error> {
+pub(crate) fn set_stored_sql(conn: &Connection, name: &str, sql: &str) -> Result<(), Error> {
+    let version: i32 = conn.pragma_query_value(None, "schema_version", |row| row.get(0))?;
+    edit_schema(conn, || {
+        let update = "UPDATE main.sqlite_schema SET sql = ?2 WHERE name = ?1 COLLATE NOCASE";
+        conn.execute(update, [name, sql])?;
+        conn.execute_batch("PRAGMA writable_schema = RESET")?;
+        conn.pragma_update(None, "schema_version", version.wrapping_add(1))
+    })
+}
+
+/// Lets `edit` write to `sqlite_schema`.
+pub(crate) fn edit_schema(
+    conn: &Connection,
+    edit: impl FnOnce() -> rusqlite::Result<()>,
+) -> Result<(), Error> {
     let was_defensive = conn.db_config(SQLITE_DBCONFIG_DEFENSIVE)?;
     conn.set_db_config(SQLITE_DBCONFIG_DEFENSIVE, false)?;
-    let edit = || {
-        let version: i32 = conn.pragma_query_value(None, "schema_version", |row| row.get(0))?;
-        conn.execute_batch("PRAGMA writable_schema = ON")?;
-        let update = "UPDATE main.sqlite_schema SET sql = ?2 WHERE name = ?1 COLLATE NOCASE";
-        let updated = conn.execute(update, [name, sql]);
-        conn.execute_batch("PRAGMA writable_schema = RESET")?;
-        updated.and_then(|_| conn.pragma_update(None, "schema_version", version.wrapping_add(1)))
-    };
-    let edited = edit();
+    let edited = conn.execute_batch("PRAGMA writable_schema = ON").and_then(|()| edit());
+    let closed = conn.execute_batch("PRAGMA writable_schema = OFF");
     conn.set_db_config(SQLITE_DBCONFIG_DEFENSIVE, was_defensive)?;
-    Ok(edited?)
+    Ok(edited.and(closed)?)
 }
 
 /// The indexes that are in force in `conn`, or those that are suspended, each as it was declared.

@@ -7,6 +7,7 @@
 mod catalog;
 mod change;
 pub mod computed;
+mod defaults;
 mod diff;
 mod error;
 mod expression;
@@ -22,6 +23,7 @@ mod rules;
 mod scratch;
 mod sizes;
 mod syntax;
+mod tidy;
 mod views;
 
 pub use catalog::{Affinity, Catalog, Column, Generated, Index, KeyPart, Table, View};
@@ -36,6 +38,7 @@ pub use plan::{Draft, plan, plan_unjudged};
 pub use postgres::postgres_mark;
 pub use released::ReleasedSpelling;
 pub use syntax::target_of;
+pub use tidy::tidy;
 pub use views::with_postgres_names;
 
 /// Names that start with this belong to Meshrow.

@@ -3,12 +3,10 @@
 //! SQLite parses the whole schema when it opens a file, and one statement that it does not
 //! understand makes every table unreadable.
 
-use rusqlite::types::Value;
-
+use crate::Error;
 use crate::error::refuse;
-use crate::lexer::{Kind, Token, closing, items, starts_with, tokenize};
+use crate::lexer::{Kind, Token, closing, items, starts_with};
 use crate::syntax::{Tokens, has_words};
-use crate::{Affinity, Error, Table};
 
 /// The oldest SQLite that can read `data.db`, whatever its schema. Debian 12 has it.
 pub const OLDEST_SQLITE: &str = "3.40";
@@ -97,53 +95,6 @@ pub(crate) fn check_depth(statement: Tokens) -> Result<(), Error> {
         true => Err(unreadable("cannot parse such deep nesting. Use views or generated columns")),
         false => Ok(()),
     }
-}
-
-/// Refuses a default for the table's last column that the oldest SQLite takes for another `value`.
-/// Rows from before the column do not store it, and that version converts a constant's text where
-/// the node converts its number.
-pub(crate) fn check_added_default(table: &Table, value: &Value) -> Result<(), Error> {
-    let Some(column) = table.columns.last() else { return Ok(()) };
-    let default = tokenize(column.default.as_deref().unwrap_or_default());
-    let [is_cast, is_negative] = ["CAST", "-"].map(|word| default.iter().any(|it| it.is(word)));
-    let is_converted = is_cast || default.iter().filter(|it| it.is("-")).count() > 1;
-    // The versions also cast, negate and print a fraction or an exponent by different rules.
-    let converts_otherwise = |token: &Token| {
-        let text = match token.kind {
-            Kind::String if is_cast || is_negative => token.unquoted(),
-            Kind::Number if is_converted => token.text.into(),
-            _ => return false,
-        };
-        let text = text.trim();
-        let stays = matches!(value, Value::Real(real) if real.fract() != 0.0 && text.parse() == Ok(real.abs()));
-        let is_numeric = text.starts_with(|it: char| it.is_ascii_digit() || "+-.".contains(it));
-        is_numeric && text.parse::<f64>().is_ok() && text.parse::<i64>().is_err() && !stays
-    };
-    let differs = |token: &Token| {
-        let hex = token.text.strip_prefix("0x").or_else(|| token.text.strip_prefix("0X"));
-        let is_small = hex.map_or(token.text.parse(), |it| i32::from_str_radix(it, 16)).is_ok();
-        let is_untyped = table.affinity(column) == Affinity::None;
-        match value {
-            Value::Text(_) | Value::Blob(_) if token.is_any(&["TRUE", "FALSE"]) => true,
-            _ if token.kind != Kind::Number || is_small => false,
-            _ if hex.is_some() || is_negative && token.text.parse() == Ok(0.0) => true,
-            Value::Text(text) => text.trim_start_matches('-') != token.text,
-            Value::Blob(_) => true,
-            Value::Real(real) => is_untyped && !is_cast && real.fract() == 0.0,
-            _ => false,
-        }
-    };
-    let advice = match value {
-        _ if !default.iter().any(|it| differs(it) || converts_otherwise(it)) => return Ok(()),
-        Value::Integer(number) => format!("Write DEFAULT {number}"),
-        Value::Text(text) => format!("Write DEFAULT '{text}'"),
-        Value::Real(real) => format!("Declare the column REAL, with DEFAULT {:?}", real + 0.0),
-        _ => "Write it as a literal of the column's type".to_owned(),
-    };
-    refuse!(
-        "programs with SQLite {OLDEST_SQLITE} would read another value for this default in \
-         existing rows of data.db. {advice}"
-    )
 }
 
 fn unreadable(reason: impl std::fmt::Display) -> Error {

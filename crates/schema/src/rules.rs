@@ -3,23 +3,20 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use rusqlite::Connection;
-use rusqlite::types::Value;
 
-use crate::error::{refuse, sqlite_message};
+use crate::error::refuse;
 use crate::expression::{self, leading_validity_test};
 use crate::lexer::{Token, calls, closing, has_prefix, render, starts_with, tokenize};
 use crate::scratch::{Scratch, Uses};
-use crate::sizes::Sizes;
+use crate::sizes::{MAX_GROWTH, Sizes};
 use crate::syntax::{IndexSyntax, TableSyntax, Tokens, clauses, has_words};
-use crate::{Affinity, Column, Error, RESERVED_PREFIX, Table, is_reserved, oldest, quote};
+use crate::{Affinity, Column, Error, RESERVED_PREFIX, Table, is_reserved, quote};
 
 pub(crate) const NO_UNIQUE: &str = "UNIQUE cannot be kept, since two nodes may each accept the \
     same value. Make those columns the primary key, so that such rows merge into one, or use a \
     plain index";
 /// PostgreSQL's limit is 32.
 const MAX_KEY_COLUMNS: usize = 100;
-/// How many times longer than a column's value an expression's result may be, at worst.
-const MAX_GROWTH: u64 = 256;
 
 /// Text to put in place of tokens, by their offsets.
 pub(crate) type Rewrites = BTreeMap<usize, String>;
@@ -81,44 +78,6 @@ pub(crate) fn check_unique(conn: &Connection, table: &str) -> Result<(), Error> 
         refuse!("{NO_UNIQUE}");
     }
     Ok(())
-}
-
-/// Refuses a column whose value in existing rows is invalid, or differs from what an insert that
-/// predates the column would store. SQLite would object only on nodes that hold rows.
-pub(crate) fn check_added_default(table: &Table, definition: Tokens) -> Result<(), Error> {
-    let probe = || -> rusqlite::Result<[Value; 3]> {
-        let (name, column) = (quote(&table.name), quote(&definition[0].unquoted()));
-        let strict = if table.strict { "STRICT" } else { "" };
-        let conn = Connection::open_in_memory()?;
-        conn.execute_batch(&format!(
-            "CREATE TABLE {name} (_meshrow_row INTEGER PRIMARY KEY) {strict};
-             INSERT INTO {name} VALUES (1);
-             ALTER TABLE {name} ADD COLUMN {};
-             INSERT INTO {name} (_meshrow_row) VALUES (2)",
-            render(definition)
-        ))?;
-        let read = format!("SELECT {column} FROM {name} WHERE _meshrow_row = ?1");
-        let value = |row: i32| conn.query_row(&read, [row], |found| found.get(0));
-        let (old, new) = (value(1)?, value(2)?);
-        // An update of any column writes the default out, and so converts it once more.
-        conn.execute_batch(&format!("UPDATE {name} SET {column} = {column}"))?;
-        Ok([old, new, value(1)?])
-    };
-    match probe() {
-        // As text, so that 0.0 and -0.0 differ.
-        Ok([old, rest @ ..]) if rest.iter().all(|it| format!("{it:?}") == format!("{old:?}")) => {
-            oldest::check_added_default(table, &old)
-        }
-        Ok(_) => refuse!(
-            "SQLite would give old and new rows different forms of this default. Write it as a \
-             literal of the column's type"
-        ),
-        Err(error) => refuse!(
-            "the column cannot be added on a node that holds rows ({}). Give it a constant \
-             DEFAULT that meets its constraints, and make no CHECK on other columns",
-            sqlite_message(&error)
-        ),
-    }
 }
 
 /// Judges the parts of a table that exists in the scratch database.

@@ -3,13 +3,15 @@
 
 use std::collections::HashMap;
 
-use crate::Error;
 use crate::error::refuse;
-use crate::lexer::{Token, closing, items, starts_with};
+use crate::lexer::{Token, closing, items, starts_with, tokenize};
 use crate::syntax::{TableSyntax, Tokens, clauses};
+use crate::{Error, Generated, Table};
 
 /// What the generated columns that one definition reads may add to it, once they are written out.
 const MAX_ADDED_TOKENS: u64 = 20_000;
+/// How many times longer than a column's value an expression's result may be, at worst.
+pub(crate) const MAX_GROWTH: u64 = 256;
 
 /// Upper bounds for one expression.
 #[derive(Clone, Copy)]
@@ -92,4 +94,18 @@ fn names(expression: Tokens) -> impl Iterator<Item = String> {
 
 fn lower_name(token: &Token) -> String {
     token.unquoted().to_ascii_lowercase()
+}
+
+impl Table {
+    /// How many times longer than its longest written value a row can be, with its stored generated columns.
+    pub fn row_growth(&self) -> u64 {
+        let stored: Vec<_> =
+            self.columns.iter().filter(|it| it.generated == Some(Generated::Stored)).collect();
+        let tokens = if stored.is_empty() { Vec::new() } else { tokenize(&self.sql) };
+        let sizes = Sizes::new(&tokens);
+        let growths = stored.iter().filter_map(|it| sizes.0.get(&it.name.to_ascii_lowercase()));
+        // One that may grow further reads a single value, and so is no longer than a row as it is written.
+        self.stored_columns().count() as u64
+            + growths.map(|it| it.growth.min(MAX_GROWTH)).sum::<u64>()
+    }
 }

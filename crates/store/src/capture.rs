@@ -335,6 +335,7 @@ impl Recorder {
     }
 
     fn emit(&mut self, layout: &Layout, op: Op, key: Vec<Value>, cells: Vec<Cell>) -> Result<()> {
+        check_lengths(layout, &cells)?;
         self.touched.iter_mut().for_each(|touched| touched.add(layout, op, &key, &cells));
         if self.paused {
             return Ok(());
@@ -375,6 +376,20 @@ fn check_key(layout: &Layout, row: &[Value]) -> Result<()> {
         return Err(Error::client(Code::Constraint, message));
     }
     Ok(())
+}
+
+/// No merge of values that pass this can make a row that SQLite cannot store.
+fn check_lengths(layout: &Layout, cells: &[Cell]) -> Result<()> {
+    let is_long = |cell: &&Cell| cell.1.as_ref().identity().2.len() as u64 > layout.max_value_bytes;
+    let Some(at) = cells.iter().find(is_long).and_then(|cell| layout.position(cell.0)) else {
+        return Ok(());
+    };
+    let message = format!(
+        "{}.{}: a value in a table with this many columns is limited to {} bytes. Keep long values \
+         in a narrower table",
+        layout.name, layout.columns[at].name, layout.max_value_bytes
+    );
+    Err(Error::client(Code::TooLarge, message))
 }
 
 /// SQLite makes the real -2^63 of some texts, and the least integer of that real. It is the one

@@ -64,6 +64,7 @@ pub struct Local {
 enum Step {
     Rows(Stamp, Bytes),
     Schema(Change),
+    Tidy,
     Sql(&'static str, Vec<Value>),
     /// Effects from another file, too many to keep.
     Unrepeatable,
@@ -75,7 +76,7 @@ fn summarise(batch: &[Step]) -> Commit {
         match step {
             Step::Rows(_, effects) => commit.effects.push(effects.clone()),
             Step::Schema(_) => commit.schema = true,
-            Step::Sql(..) => {}
+            Step::Sql(..) | Step::Tidy => {}
             Step::Unrepeatable => return Commit::of_anything(),
         }
     }
@@ -103,6 +104,8 @@ pub struct Database {
     dir: Arc<Path>,
     batch: Vec<Step>,
     is_written_ahead: bool,
+    /// Nothing has changed the schema since [`tidy_schema`](Self::tidy_schema).
+    is_tidy: bool,
     /// Of the effects that it has merged in bulk.
     bulk_bytes: usize,
     /// The row changes that clients have made or tried in this batch.
@@ -186,6 +189,7 @@ impl Database {
             dir: path.parent().unwrap_or(Path::new(".")).into(),
             batch: Vec::new(),
             is_written_ahead: false,
+            is_tidy: false,
             bulk_bytes: 0,
             own_rows: 0,
             rivals: None,
@@ -209,6 +213,7 @@ impl Database {
         self.capture.attach(&self.conn, &layouts, &self.sandbox.trigger_prefix)?;
         self.replica.set_layouts(&layouts);
         self.sandbox.forget();
+        self.is_tidy = false;
         self.schema = Schema::new(catalog);
         self.catalog = self.schema.catalog().clone();
         Ok(())
@@ -408,6 +413,24 @@ impl Database {
         self.adopt(catalog)
     }
 
+    /// Does what [`meshrow_schema::tidy`] says, as part of the batch.
+    pub fn tidy_schema(&mut self) -> Result<()> {
+        if !self.is_tidy {
+            self.assert_in_batch();
+            self.tidy().map_err(Error::blame_storage)?;
+            self.batch.push(Step::Tidy);
+        }
+        Ok(())
+    }
+
+    fn tidy(&mut self) -> Result<()> {
+        if let Some(catalog) = meshrow_schema::tidy(&self.conn, &self.catalog)? {
+            self.adopt(catalog)?;
+        }
+        self.is_tidy = true;
+        Ok(())
+    }
+
     /// Runs the caller's own SQL on its own `_meshrow_` table, as part of the batch, and gives the
     /// number of rows changed.
     pub fn execute(&mut self, sql: &'static str, values: Vec<Value>) -> Result<u64> {
@@ -473,9 +496,10 @@ impl Database {
         if !self.conn.is_autocommit() {
             self.own("ROLLBACK", &[])?;
         }
+        self.is_tidy = false;
         self.replica.lost_inserts.clear();
         self.replica.versions.rolled_back(&self.conn)?;
-        let same = Catalog::load(&self.conn).is_ok_and(|old| old.version == self.catalog.version);
+        let same = Catalog::load(&self.conn).is_ok_and(|old| old == *self.catalog);
         if same { Ok(()) } else { self.reload_schema() }
     }
 
@@ -500,6 +524,7 @@ impl Database {
         match step {
             Step::Rows(stamp, rows) => self.replica.apply(&self.conn, *stamp, rows).map(drop),
             Step::Schema(change) => self.change_schema(change),
+            Step::Tidy => self.tidy(),
             Step::Sql(sql, values) => self.own(sql, values).map(drop),
             Step::Unrepeatable => Err(Error::Storage("a merge was cut short".into())),
         }

@@ -6,6 +6,7 @@ use meshrow_core::rows::{ColumnId, TableId, Value};
 use meshrow_schema::Affinity;
 
 use crate::key::{self, Collation};
+use crate::limits::SHARED_ROW_BYTES;
 use crate::{Error, Result, pitfalls};
 
 pub(crate) struct Layout {
@@ -14,6 +15,8 @@ pub(crate) struct Layout {
     /// In order of id. Each node computes generated columns itself, so they are left out.
     pub columns: Vec<Column>,
     pub has_generated: bool,
+    /// Each column's share of [`SHARED_ROW_BYTES`].
+    pub max_value_bytes: u64,
     pub key: Vec<KeyPart>,
     /// See [`pitfalls::guard`].
     pub guard: String,
@@ -55,6 +58,7 @@ impl Layout {
             name,
             columns,
             has_generated,
+            max_value_bytes: SHARED_ROW_BYTES / table.row_growth().max(1),
             key: Vec::new(),
             guard: pitfalls::guard(table),
         };

@@ -6,6 +6,9 @@ use std::time::Duration;
 pub const MAX_STATEMENT_BYTES: usize = 8 << 20;
 /// One value, and one row as it is written.
 pub const MAX_ROW_BYTES: usize = 64 << 20;
+/// Nodes can each fill another column of one row, and SQLite stores no row over 1 GB. So a table's
+/// columns share this equally.
+pub(crate) const SHARED_ROW_BYTES: u64 = 900_000_000;
 
 /// Limits on one transaction.
 #[derive(Clone, Copy, Debug)]

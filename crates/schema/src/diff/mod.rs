@@ -11,10 +11,10 @@ use crate::error::refuse;
 use crate::expression::{is_document, leading_guard};
 use crate::lexer::{self, Kind, outermost, render, starts_with, tokenize};
 use crate::normalise::ddl;
-use crate::plan::described;
+use crate::plan::{described, doubt_in_column};
 use crate::rules::{is_checked_json, split_validity_tests};
-use crate::syntax::{IndexSyntax, TableSyntax, Tokens, canonical, clauses};
-use crate::{Catalog, Column, Error, Index, Table, View, forms, plan, quote};
+use crate::syntax::{IndexSyntax, TableSyntax, Tokens, canonical, clauses, has_words};
+use crate::{Catalog, Column, Error, Generated, Index, Table, View, forms, plan, quote};
 
 /// A plan for a schema file. It has no steps if the file describes the live schema.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize)]
@@ -145,9 +145,15 @@ impl<'a> TableEdit<'a> {
                 dropped.push(column);
                 continue;
             };
+            let is_stored_unasked = |text: Tokens| {
+                wanted.generated == Some(Generated::Virtual)
+                    && !has_words(text, &["VIRTUAL"])
+                    && doubt_in_column(old, column).is_some()
+            };
             let is_old = |text: Tokens| {
                 let expression = |it| clauses(it, "AS").pop().unwrap_or_default();
-                column_traits(column, definition) == column_traits(wanted, text)
+                column_traits(old, column, definition) == column_traits(new, wanted, text)
+                    && (column.generated == wanted.generated || is_stored_unasked(text))
                     && same_expression(old, expression(definition), expression(text))
             };
             let changed = !forms.iter().filter_map(|form| form.column(&column.name)).any(is_old);
@@ -205,7 +211,7 @@ fn table_traits(table: &Table, syntax: &TableSyntax) -> impl PartialEq + use<> {
     (names.zip(orders).collect::<Vec<_>>(), checks(&syntax.constraints), table.strict)
 }
 
-fn column_traits(column: &Column, definition: Tokens) -> impl PartialEq + use<> {
+fn column_traits(table: &Table, column: &Column, definition: Tokens) -> impl PartialEq + use<> {
     let collation = outermost(definition)
         .filter(|(_, token)| token.is("COLLATE"))
         .filter_map(|(at, _)| definition.get(at + 1))
@@ -216,10 +222,13 @@ fn column_traits(column: &Column, definition: Tokens) -> impl PartialEq + use<> 
         _ => None,
     };
     let default = column.default.as_deref().filter(|it| !it.eq_ignore_ascii_case("NULL"));
-    let default = default.map(name_as_string);
+    // SQLite reports a default without its outer parentheses.
+    let bare =
+        |it: String| it.strip_prefix('(').map_or(&*it, |rest| &rest[..rest.len() - 1]).to_owned();
+    let default = crate::defaults::plain(table, column).map(bare).or(default.map(name_as_string));
     (
         canonical(&tokenize(&column.declared_type)),
-        (column.not_null, column.generated, collation),
+        (column.not_null, collation),
         default.map(|default| canonical(&tokenize(&regular(&default).unwrap_or(default)))),
         checks(&[forms::as_written(definition)]),
     )

@@ -81,9 +81,8 @@ impl Reader<'_> {
     fn operation(&mut self, start: usize, left: Id, level: usize) -> Read<Id> {
         self.eat(&["NOT"]);
         let (place, mut values) = (self.at, vec![left]);
-        let result = self.operands(start, &mut values, level);
-        self.note(|trace| drop(trace.operations.insert(place, values)));
-        result
+        let result = self.operands(start, &mut values, level)?;
+        Ok(self.note_operation(place, &values, result))
     }
 
     /// Reads an operator, and adds its other operands to the first of `values`.
@@ -180,8 +179,8 @@ impl Reader<'_> {
             Kind::Symbol if first.is("+") => return self.above(LEVELS.len()),
             _ if first.is_any(&["-", "~", "NOT"]) => {
                 let value = self.above(if first.is("NOT") { NEGATION } else { LEVELS.len() })?;
-                self.note(|trace| drop(trace.operations.insert(start, vec![value])));
-                return Ok(self.computed(start, Nature::NUMBER, &[value]));
+                let result = self.computed(start, Nature::NUMBER, &[value]);
+                return Ok(self.note_operation(start, &[value], result));
             }
             Kind::Symbol => return Err(Unread),
             _ if first.is("NULL") => Nature::Null,
@@ -242,9 +241,9 @@ impl Reader<'_> {
             self.skip();
         }
         self.expect(")")?;
-        self.note(|trace| drop(trace.operations.insert(start, vec![value])));
         let nature = if is_integer { Nature::NUMBER } else { Nature::Computed };
-        Ok(self.computed(start, nature, &[value]))
+        let result = self.computed(start, nature, &[value]);
+        Ok(self.note_operation(start, &[value], result))
     }
 
     fn case(&mut self, start: usize) -> Read<Id> {
@@ -259,10 +258,12 @@ impl Reader<'_> {
             results.push(self.expression()?);
         }
         self.expect("END")?;
-        if base.is_some() {
-            self.flow.compare(&tests, false);
+        if base.is_none() {
+            return Ok(self.one_of(start, &results));
         }
-        Ok(self.one_of(start, &results))
+        self.flow.compare(&tests, false);
+        let result = self.one_of(start, &results);
+        Ok(self.note_operation(start, &tests, result))
     }
 
     fn one_of(&mut self, start: usize, values: &[Id]) -> Id {
@@ -302,8 +303,7 @@ impl Reader<'_> {
             self.at = if has_name { self.at + 1 } else { self.at - 1 };
         }
         let value = self.function(start, &arguments);
-        self.note(|trace| drop(trace.operations.insert(start, arguments)));
-        Ok(value)
+        Ok(self.note_operation(start, &arguments, value))
     }
 
     fn function(&mut self, start: usize, arguments: &[Id]) -> Id {

@@ -27,8 +27,8 @@ pub(super) struct Trace {
     pub relations: BTreeMap<usize, Option<usize>>,
     /// The [place](Source::place) of each item of a `FROM` clause.
     pub sources: BTreeSet<usize>,
-    /// Each operator, function and cast, by its place, with its operands.
-    pub operations: BTreeMap<usize, Vec<Id>>,
+    /// Each operator, function and cast, by its place.
+    pub operations: BTreeMap<usize, Operation>,
     /// It has a join in parentheses, which SQLite keeps as a subquery.
     pub has_nested_join: bool,
 }
@@ -46,6 +46,11 @@ pub(super) enum Mention {
     },
     /// It is the alias of the result with this value.
     Alias(Id),
+}
+
+pub(super) struct Operation {
+    pub operands: Vec<Id>,
+    pub result: Id,
 }
 
 /// A result of a query.
@@ -66,6 +71,14 @@ pub(super) struct Starred {
 impl Reader<'_> {
     pub fn note(&mut self, note: impl FnOnce(&mut Trace)) {
         self.trace.as_deref_mut().map(note);
+    }
+
+    /// Notes the operator or function at this place, and gives its result.
+    pub fn note_operation(&mut self, at: usize, operands: &[Id], result: Id) -> Id {
+        self.note(|it| {
+            _ = it.operations.insert(at, Operation { operands: operands.into(), result })
+        });
+        result
     }
 
     /// Notes the column whose name has just been read.

@@ -1,11 +1,13 @@
 //! Turns DDL into a [`Change`] by rehearsing it on an empty copy of the schema.
 
+mod readers;
 mod views;
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use rusqlite::Connection;
 
+pub(crate) use self::readers::doubt_in_column;
 use self::views::Alteration;
 use crate::change::Step;
 use crate::computed::SUSPENDED;
@@ -232,6 +234,7 @@ impl Draft {
             Ok(rewrites)
         })?;
         let sql = self.rewritten(tokens, &name, &rewrites) + suffix;
+        let sql = self.with_doubtful_columns_stored(sql, &name)?;
         // SQLite looks for the functions in a key's default only when it compiles an insert that uses it.
         let insert = format!("INSERT INTO {} DEFAULT VALUES", quote(&name));
         self.run_judged(sql, None, Some(name))?;
@@ -344,7 +347,7 @@ impl Draft {
             let rewrites = judge.column(column)?;
             match judge.table.columns.last().and_then(|added| added.generated) {
                 _ if fresh => {}
-                None => rules::check_added_default(judge.table, column)?,
+                None => crate::defaults::check_added(judge.table, column)?,
                 Some(crate::Generated::Virtual) => {}
                 Some(crate::Generated::Stored) => refuse!(
                     "SQLite cannot add a STORED column on a node that holds rows. Make it VIRTUAL"
@@ -426,6 +429,7 @@ impl Draft {
 
     fn finish(mut self) -> Result<(Change, Catalog), Error> {
         self.finish_views()?;
+        self.note_doubts();
         let mut seen = BTreeSet::new();
         self.change.notes.retain(|note| seen.insert(note.clone()));
         Ok((self.change, self.catalog))

@@ -6,6 +6,7 @@ mod converted;
 mod files;
 mod oldest;
 mod poison;
+mod readers;
 mod refusals;
 mod shared_values;
 mod spellings;

@@ -4,7 +4,7 @@ use std::io::Write;
 use std::process::{Command, Stdio};
 
 use fastrand::Rng;
-use meshrow_schema::{Catalog, OLDEST_SQLITE, apply, plan, plan_unjudged};
+use meshrow_schema::{Catalog, OLDEST_SQLITE, plan};
 
 use crate::Node;
 
@@ -124,22 +124,6 @@ fn functions_that_the_oldest_sqlite_lacks_leave_the_other_columns_readable() {
     node.run("INSERT INTO t (id, a) VALUES (1, 2)");
     let read = Command::new("sqlite3").arg(&path).arg("SELECT id, s FROM t WHERE a = 2").output();
     assert_eq!(read.unwrap().stdout, b"1|1\n");
-}
-
-#[test]
-#[ignore = "needs the sqlite3 program, in the oldest version that the manual names"]
-#[should_panic(expected = "the program reads another default")]
-fn known_issue_that_the_oldest_sqlite_misreads_a_default_that_an_earlier_release_added() {
-    let dir = tempfile::tempdir().unwrap();
-    let path = dir.path().join("data.db");
-    let node = Node { conn: rusqlite::Connection::open(&path).unwrap() };
-    node.migrate(LIVE).unwrap();
-    node.run("INSERT INTO t (id) VALUES (1)");
-    let change = plan_unjudged(&node.catalog(), &["ALTER TABLE t ADD c TEXT DEFAULT 1.10"]);
-    apply(&node.conn, &change.unwrap()).unwrap();
-    let read = Command::new("sqlite3").arg(&path).arg("SELECT c FROM t").output().unwrap();
-    let read = String::from_utf8(read.stdout).unwrap();
-    assert_eq!(node.rows("SELECT c FROM t"), [read.trim()], "the program reads another default");
 }
 
 #[test]

@@ -210,7 +210,8 @@ fn expand(form: &str, depth: u32, rng: &mut Rng) -> String {
 
 #[test]
 fn no_random_change_that_is_accepted_changes_a_random_views_rows() {
-    let (mut rng, trial, mut accepted) = (Rng::with_seed(1), Node::with(TABLES), 0);
+    let (mut rng, trial, mut accepted) =
+        (Rng::with_seed(meshrow_seeds::seed(1)), Node::with(TABLES), 0);
     while accepted < 1_000 {
         let (query, maker) = (expand("<query>", 0, &mut rng), MAKERS[rng.usize(..3)]);
         let maker = if query.contains('*') { Maker::Postgres } else { maker };

@@ -228,23 +228,23 @@ fn markers_are_counted_across_restarts_and_go_only_at_the_prune_point() {
     assert_eq!(a.rows("t").len(), 3);
 }
 
-/// One writer stands for sixteen, each of which fills another column.
+/// Other nodes may fill the other columns at once, and SQLite stores no row over 1 GB.
 #[test]
-#[ignore = "it takes 4 GB of memory and of disk"]
-#[should_panic(expected = "the update is held")]
-fn known_issue_that_an_update_is_held_while_its_row_would_merge_past_1_gb() {
-    let columns: Vec<_> = (0..16).map(|at| format!("c{at}")).collect();
-    let ddl = format!("CREATE TABLE t (k PRIMARY KEY, {})", columns.join(", "));
-    let ([mut writer, mut node], _) = starting_from(&ddl, "INSERT INTO t (k) VALUES (1)");
-    for (column, time) in columns.iter().zip((2..).step_by(2)) {
-        let txn = writer.write(time, &[&format!("UPDATE t SET {column} = zeroblob(63000000)")]);
-        writer.write(time + 1, &[&format!("UPDATE t SET {column} = NULL")]);
-        if let Err(error) = node.batch(|db| db.apply_rows(txn.stamp, &txn.rows)) {
-            node.write(100, &["DELETE FROM t"]);
-            node.apply(&[&txn]);
-            panic!("the update is held until the row is deleted: {error}");
-        }
+fn a_value_may_take_only_its_columns_share_of_the_largest_row() {
+    let columns: String = (0..897).map(|at| format!(", c{at}")).collect();
+    let ddl = format!("CREATE TABLE t (k PRIMARY KEY{columns}, twice AS (c1 || c2) STORED)");
+    let ([mut node], _) =
+        starting_from(&ddl, "INSERT INTO t (k, c0) VALUES (1, zeroblob(1000000))");
+    for write in [
+        "UPDATE t SET c1 = zeroblob(1000001)",
+        "INSERT INTO t (k, c9) VALUES (2, hex(zeroblob(500001)))",
+    ] {
+        let error = node.run(2, &[write.into()], Default::default()).expect_err(write);
+        assert!(error.error.contains("is limited to 1000000 bytes"), "{error}");
     }
+    // A value that is over a later, lower limit does not keep its row from changing.
+    node.migrate("ALTER TABLE t ADD later");
+    node.write(3, &["UPDATE t SET later = 1"]);
 }
 
 #[allow(unsafe_code)]

@@ -1,0 +1,84 @@
+//! Sees to it that a program which reads the file computes what the node does, or is told otherwise.
+
+use super::Draft;
+use crate::lexer::{render_with, tokenize};
+use crate::normalise::portable::{doubt_in, doubt_in_view};
+use crate::rules::Rewrites;
+use crate::syntax::{IndexSyntax, TableSyntax, clauses, has_words};
+use crate::{Affinity, Column, Error, Generated, Table};
+
+/// What in a generated column another version of SQLite may compute otherwise.
+pub(crate) fn doubt_in_column(table: &Table, column: &Column) -> Option<String> {
+    doubt_in(table, &tokenize(&table.generation(&column.name)?), table.affinity(column))
+}
+
+impl Draft {
+    /// A `CREATE TABLE` statement that stores each such column, unless it says `VIRTUAL`. No reader
+    /// then computes it.
+    pub(super) fn with_doubtful_columns_stored(
+        &self,
+        sql: String,
+        name: &str,
+    ) -> Result<String, Error> {
+        let tokens = tokenize(&sql);
+        let mut open = Vec::new();
+        for (at, definition) in TableSyntax::of(&tokens)?.columns.into_iter().enumerate() {
+            let last = clauses(definition, "AS").pop().and_then(<[_]>::last);
+            let rest = last.map(|last| {
+                &definition[definition.partition_point(|it| it.offset <= last.offset)..]
+            });
+            if let Some([close, rest @ ..]) = rest
+                && !has_words(rest, &["STORED"])
+                && !has_words(rest, &["VIRTUAL"])
+            {
+                open.push((at, close.offset));
+            }
+        }
+        if open.is_empty() {
+            return Ok(sql);
+        }
+        let stored = self.trial(&sql, name, true, |judge| {
+            open.retain(|(at, _)| {
+                doubt_in_column(judge.table, &judge.table.columns[*at]).is_some()
+            });
+            Ok(open.iter().map(|(_, close)| (*close, ") STORED ".into())).collect::<Rewrites>())
+        })?;
+        Ok(render_with(&tokens, |token| stored.get(&token.offset).cloned()))
+    }
+
+    /// Adds a note on each new expression that readers must still compute.
+    pub(super) fn note_doubts(&mut self) {
+        let (old, new, mut doubts) = (&self.old, &self.catalog, Vec::new());
+        for table in &new.tables {
+            let first_new = old.table_by_id(table.id).map_or(0, |it| it.next_column_id);
+            let is_new =
+                |it: &&Column| it.id >= first_new && it.generated == Some(Generated::Virtual);
+            for column in table.columns.iter().filter(is_new) {
+                let subject = format!("the column {}.{}", table.name, column.name);
+                doubts.push((subject, doubt_in_column(table, column)));
+            }
+        }
+        for index in new.indexes.iter().filter(|it| !old.indexes.contains(it)) {
+            let tokens = tokenize(&index.sql);
+            let (Some(table), Ok(syntax)) = (new.table(&index.table), IndexSyntax::of(&tokens))
+            else {
+                continue;
+            };
+            let mut all =
+                syntax.terms.into_iter().chain([syntax.condition]).filter(|it| it.len() > 1);
+            let doubt = all.find_map(|it| doubt_in(table, it, Affinity::None));
+            doubts.push((format!("the index {}", index.name), doubt));
+        }
+        for view in new.views.iter().filter(|it| self.new_views.contains_key(&it.name)) {
+            doubts.push((format!("the view {}", view.name), doubt_in_view(new, &view.sql)));
+        }
+        let (version, _) = rusqlite::version().rsplit_once('.').unwrap_or_default();
+        self.change.notes.extend(doubts.into_iter().filter_map(|(subject, doubt)| {
+            Some(format!(
+                "a program that reads data.db needs SQLite {version} to compute {subject} just as the \
+                 node does, since versions differ in {}",
+                doubt?
+            ))
+        }));
+    }
+}

@@ -41,6 +41,14 @@ async fn an_old_key_in_another_spelling_is_the_same_key_and_an_old_numeric_loses
         http.migrate(&format!("CREATE TABLE rare{at} (k {kind} PRIMARY KEY)")).ok();
         http.write(&format!("INSERT INTO rare{at} VALUES ({stored})")).ok();
     }
+    // No zone had these offsets. A search also lands on whatever follows a range, so other keys lie between.
+    http.migrate("CREATE TABLE offsets (k TIMESTAMPTZ PRIMARY KEY)").ok();
+    http.write(
+        "WITH RECURSIVE n (i) AS (SELECT 0 UNION ALL SELECT i + 1 FROM n WHERE i < 4000)
+         INSERT INTO offsets SELECT datetime('2027-01-04 00:00:03', i || ' minutes') FROM n UNION ALL
+         VALUES ('2027-01-05 09:07+00:07'), ('2027-01-05T09:59:53-00:00:07'), ('2027-01-06 02:00+15')",
+    )
+    .ok();
     std::fs::remove_file(&program).unwrap();
     std::os::unix::fs::symlink(BINARY, &program).unwrap();
     fleet.stop("n0").unwrap();
@@ -55,6 +63,11 @@ async fn an_old_key_in_another_spelling_is_the_same_key_and_an_old_numeric_loses
         assert_eq!(client.execute(&insert, &[]).await.unwrap(), 0, "{stored}");
     }
     assert_eq!(client.execute("INSERT INTO rare0 VALUES (false)", &[]).await.unwrap(), 1);
+    let hours = ["09", "10", "11"].map(|hour| format!("('2027-01-05 {hour}:00Z')"));
+    for rows in hours.iter().chain([&hours.join(", ")]) {
+        let insert = format!("INSERT INTO offsets VALUES {rows} ON CONFLICT DO NOTHING");
+        assert_eq!(client.execute(&insert, &[]).await.unwrap(), 0, "{rows}");
+    }
     let insert = format!("INSERT INTO t VALUES ('{upper}', 2.50)");
     let long = "UPDATE t SET price = 12345678901234567890.12";
     for (sql, state) in [(insert.as_str(), "23505"), (long, "0A000")] {

@@ -63,6 +63,20 @@ impl Index {
             starts.join(", ")
         )
     }
+
+    /// More of that query, for a time whose stored offset may be no zone's. No range of the index is
+    /// narrow for those, so this reads the days around the time.
+    fn with_any_offset(&self, value: &str, earlier: &str) -> String {
+        let (stored, oid) = (format!("\"#k\".{}", self.column), Type::Timestamptz.oid());
+        format!(
+            " UNION ALL SELECT {stored} FROM {} AS \"#k\" WHERE {earlier}{}CASE \
+             WHEN {stored} NOT GLOB '*+*' AND {stored} NOT GLOB '*-*-*-*' THEN 0 \
+             WHEN {stored} GLOB '*+0[0-9]:00' OR {stored} GLOB '*+0[0-9]' THEN 0 \
+             ELSE pg_regular_if_valid({stored}, {oid}) = {value} END",
+            self.relation,
+            days_around(&stored, value, true, true)
+        )
+    }
 }
 
 /// A test on a column as it is stored, with ` AND ` after it. It follows from the comparison with
@@ -174,10 +188,11 @@ impl Translator<'_> {
             tests += &match *kind {
                 None => format!("\"#k\".{name} = ({value}) AND "),
                 Some(kind) => {
-                    format!(
-                        "\"#k\".{name} COLLATE {own} IN ({}) AND ",
-                        index.spellings(&[value], kind, &tests)
-                    )
+                    let mut query = index.spellings(&[value], kind, &tests);
+                    if kind == Type::Timestamptz {
+                        query += &index.with_any_offset(value, &tests);
+                    }
+                    format!("\"#k\".{name} COLLATE {own} IN ({query}) AND ")
                 }
             };
             self.charge(tests.len())?;

@@ -45,15 +45,6 @@ macro_rules! known_issues {
 }
 
 known_issues! {
-    known_issue_that_a_later_with_query_hides_a_table_in_a_view:
-        [
-            "CREATE VIEW hidden AS WITH w AS (SELECT id FROM t), t AS (SELECT 9 AS id) SELECT id FROM w",
-            "SELECT id FROM hidden",
-        ] => "1";
-    known_issue_that_a_views_column_is_named_after_its_text:
-        ["CREATE VIEW v AS SELECT count(*) FROM t", "SELECT count FROM v"] => "1";
-    known_issue_that_a_views_column_follows_a_rename:
-        ["CREATE VIEW v AS SELECT id FROM t", "ALTER TABLE t RENAME id TO k", "SELECT id FROM v"] => "1";
     known_issue_that_a_comparison_in_the_catalog_is_cast_to_a_digit:
         ["SELECT (oid > 0)::text FROM pg_namespace"] => "true";
 }

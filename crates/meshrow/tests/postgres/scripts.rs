@@ -49,4 +49,4 @@ macro_rules! scripts {
     )*};
 }
 
-scripts!(columns, names);
+scripts!(columns, names, views);

@@ -3,16 +3,16 @@
 //! SQLite reads a stored expression on every node, so it must mean the same there. Those of an index
 //! are let through, since they change no answer.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 
-use meshrow_schema::lexer::{Kind, Token, closing, items, starts_with, tokenize};
-use meshrow_schema::{Catalog, TypeName, View, syntax_error, target_of};
+use meshrow_node::block_in_place;
+use meshrow_schema::lexer::{Kind, Token, closing, items, render, starts_with, tokenize};
+use meshrow_schema::{Catalog, TypeName, View, syntax_error, target_of, with_postgres_names};
+use meshrow_store::budget;
 
-use super::columns::settle_columns;
 use super::dialect::plain;
 use super::lexer::starts_operand;
 use super::tables::translated;
-use super::wildcards::with_names;
 use super::words::{check_words, starts_escaped};
 use crate::error::{Error, Result, state};
 use crate::names;
@@ -67,10 +67,32 @@ fn checked_view(request: Request, sql: &str) -> Result<String> {
     check_words(request.tokens)?;
     let by_types = difference_by_types(request)?;
     let difference = difference_by_words(request, request.tokens).or(by_types);
-    match difference.map_or_else(|| needs_mark(request), Err) {
-        Ok(true) => Ok(View::marked(&settle_columns(sql, request.schema))),
-        Ok(false) => Ok(settle_columns(sql, request.schema)),
-        Err(what) => Err(read_otherwise(&what)),
+    let is_marked =
+        difference.map_or_else(|| needs_mark(request), Err).map_err(|it| read_otherwise(&it))?;
+    let bind =
+        || budget::compiling(sql.len(), || with_postgres_names(&request.schema.catalog, sql));
+    let sql = block_in_place(|| budget::confine(bind))?
+        .map_err(|error| Error::new(state::NOT_SUPPORTED, error.to_string()))?;
+    check_distinct_names(&sql, request)?;
+    Ok(if is_marked { View::marked(&sql) } else { sql })
+}
+
+/// SQLite would number the second of two such columns of a view.
+fn check_distinct_names(view: &str, request: Request) -> Result<()> {
+    let tokens = tokenize(view);
+    let query = query_of(&tokens);
+    if tokens[..tokens.len() - query.len()].iter().any(|it| it.is("(")) {
+        return Ok(());
+    }
+    // Planning says what is wrong with a query that does not compile.
+    let (described, mut seen) =
+        (request.schema.describe(&render(query)).unwrap_or_default(), HashSet::new());
+    match described.columns.iter().find(|(name, _)| !seen.insert(name.to_ascii_lowercase())) {
+        Some((name, _)) => Err(Error::new(
+            "42701",
+            format!("the view has two columns named {name}. Give one an alias"),
+        )),
+        None => Ok(()),
     }
 }
 
@@ -174,6 +196,21 @@ fn difference_by_types(request: Request) -> Result<Option<String>> {
         return Ok(Some("public before a name that a WITH query also has".to_owned()));
     }
     difference_in_query(source, query, schema, reading)
+}
+
+/// The names that the query's `WITH` clauses define, in lower case.
+fn with_names(query: &[Token]) -> HashSet<String> {
+    let defines = |at: usize| {
+        let has_columns = starts_with(&query[at + 1..], &["("]);
+        let end = if has_columns { closing(query, at + 1) } else { Some(at) };
+        let rest = end.map_or(&[][..], |end| &query[end + 1..]);
+        query[at - 1].is_any(&["WITH", "RECURSIVE", ","])
+            && matches!(rest, [word, body, ..] if word.is("AS") && body.is_any(&["(", "NOT", "MATERIALIZED"]))
+    };
+    (1..query.len())
+        .filter(|&at| defines(at))
+        .map(|at| query[at].unquoted().to_ascii_lowercase())
+        .collect()
 }
 
 /// The times, UUIDs and booleans of the tables that the statement names or defines.

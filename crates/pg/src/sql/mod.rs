@@ -1,6 +1,5 @@
 //! What can be told from a statement's tokens.
 
-mod columns;
 mod command;
 mod constants;
 mod copy;
@@ -11,7 +10,6 @@ mod lexer;
 mod search_path;
 mod syntax;
 mod tables;
-mod wildcards;
 mod words;
 
 pub(crate) use command::{Argument, Command, Modes};

@@ -64,7 +64,10 @@ impl Binder {
             Binding::Joins => editor.list_natural_columns(),
             Binding::Stars => editor.list_stars(),
             Binding::ColumnNames => editor.name_results(Editor::column_name),
-            Binding::PostgresNames => editor.name_results(Editor::postgres_name),
+            Binding::PostgresNames => {
+                editor.fold_names();
+                editor.name_results(Editor::postgres_name);
+            }
             Binding::PostgresScopes => editor.rename_with_queries(),
             Binding::Rename { table, column, to } => editor.rename(table, column, to),
         }
@@ -180,6 +183,17 @@ impl Editor<'_> {
             };
             let list = columns.iter().map(result).collect::<Vec<_>>().join(", ");
             self.replace(if self.tokens[at - 1].is(".") { at - 2 } else { at }..at + 1, &list);
+        }
+    }
+
+    /// SQLite keeps the case of a name that has no quotes.
+    fn fold_names(&mut self) {
+        let aliases = self.trace.results.values().filter_map(|result| result.alias);
+        for at in aliases.chain(self.trace.listed.iter().copied()) {
+            let name = self.tokens[at];
+            if name.kind == Kind::Word && name.text != name.folded() {
+                self.replace(at..at + 1, &name.folded());
+            }
         }
     }
 

@@ -145,7 +145,8 @@ impl<'t> Reader<'t> {
         if !self.eat(&["("]) {
             return Ok(None);
         }
-        let names = self.list(Self::name)?;
+        let (start, names) = (self.at, self.list(Self::name)?);
+        self.note(|trace| trace.listed.extend((start..).step_by(2).take(names.len())));
         self.expect(")").map(|()| Some(names))
     }
 

@@ -27,6 +27,8 @@ pub(super) struct Trace {
     pub relations: BTreeMap<usize, Option<usize>>,
     /// The [place](Source::place) of each item of a `FROM` clause.
     pub sources: BTreeSet<usize>,
+    /// The places of the names in lists, such as those of a view's columns.
+    pub listed: BTreeSet<usize>,
     /// Each operator, function and cast, by its place.
     pub operations: BTreeMap<usize, Operation>,
     /// It has a join in parentheses, which SQLite keeps as a subquery.

@@ -66,3 +66,19 @@ async fn a_view_up_to_the_present_has_a_fresh_row_on_every_interface_and_in_the_
         assert_eq!(text(&client, &query).await, key.to_string());
     }
 }
+
+#[tokio::test]
+async fn a_default_in_sqlites_words_has_the_exact_time_in_postgresqls_dialect() {
+    let (_cluster, client, http) = start().await;
+    let column = "until TIMESTAMPTZ DEFAULT (datetime('now', '+1 hour'))";
+    http.migrate(&[format!("CREATE TABLE leases (k INT PRIMARY KEY, {column})")]).await.unwrap();
+    for write in [
+        "INSERT INTO leases (k) VALUES (1)",
+        "INSERT INTO leases SELECT 2",
+        "INSERT INTO leases VALUES (3, DEFAULT)",
+        "UPDATE leases SET until = DEFAULT WHERE k = 1",
+    ] {
+        let sql = format!("{write} RETURNING until = now() + interval '1 hour'");
+        assert_eq!(text(&client, &sql).await, "t", "{write}");
+    }
+}

@@ -69,10 +69,8 @@ impl Index {
     fn with_any_offset(&self, value: &str, earlier: &str) -> String {
         let (stored, oid) = (format!("\"#k\".{}", self.column), Type::Timestamptz.oid());
         format!(
-            " UNION ALL SELECT {stored} FROM {} AS \"#k\" WHERE {earlier}{}CASE \
-             WHEN {stored} NOT GLOB '*+*' AND {stored} NOT GLOB '*-*-*-*' THEN 0 \
-             WHEN {stored} GLOB '*+0[0-9]:00' OR {stored} GLOB '*+0[0-9]' THEN 0 \
-             ELSE pg_regular_if_valid({stored}, {oid}) = {value} END",
+            " UNION ALL SELECT {stored} FROM {} AS \"#k\" WHERE {earlier}\
+             {stored} GLOB '*-*-*[+-]*' AND {}pg_regular_if_valid({stored}, {oid}) = {value}",
             self.relation,
             days_around(&stored, value, true, true)
         )

@@ -13,6 +13,7 @@ use super::sources::{Scope, column_kind, marked_kind};
 use super::term::{Kind, Term, string};
 use super::{Result, Stop, Translator, parser, rejected, unqualified, unsupported};
 use crate::names;
+use crate::schema::Schema;
 use crate::types::Type;
 
 /// A column that is given a value.
@@ -23,6 +24,8 @@ pub(super) struct Target<'t> {
     sizes: Vec<i64>,
     /// It was made in this dialect.
     is_marked: bool,
+    /// Its default by the transaction's time, if that reads SQLite's clock.
+    exact_default: Option<&'t str>,
 }
 
 /// All those of a table.
@@ -35,7 +38,7 @@ impl<'t> Target<'t> {
     pub fn new(column: &'t Column, is_marked: bool) -> Self {
         let (kind, sizes) =
             if is_marked { marked_kind } else { column_kind }(&column.declared_type);
-        Self { column, kind, sizes, is_marked }
+        Self { column, kind, sizes, is_marked, exact_default: None }
     }
 
     /// Refuses text that the column would not keep, such as `00101` for a `BIT(5)`, or that is too long.
@@ -54,10 +57,12 @@ impl<'t> Target<'t> {
 }
 
 impl<'t> Targets<'t> {
-    pub fn of(table: &'t Table) -> Self {
+    pub fn of(table: &'t Table, schema: &'t Schema) -> Self {
         let marked = table.postgres_columns();
-        let target =
-            |column: &'t Column| Target::new(column, marked.iter().any(|it| it.id == column.id));
+        let target = |column: &'t Column| Target {
+            exact_default: schema.stored.normaliser().exact_default(&table.name, &column.name),
+            ..Target::new(column, marked.iter().any(|it| it.id == column.id))
+        };
         Self { table, all: table.columns.iter().map(target).collect() }
     }
 
@@ -156,7 +161,9 @@ impl Translator<'_> {
 
     /// Adds the columns that are left out, and that have such a default.
     pub(super) fn add_local_defaults<'t>(&self, targets: &mut Vec<Target<'t>>, all: &Targets<'t>) {
-        for absent in all.all.iter().filter(|it| self.local_default(it).is_some()) {
+        let is_local =
+            |it: &&Target| self.local_default(it).is_some() || it.exact_default.is_some();
+        for absent in all.all.iter().filter(is_local) {
             if targets.iter().all(|target| target.column.id != absent.column.id) {
                 targets.push(absent.clone());
             }
@@ -165,7 +172,8 @@ impl Translator<'_> {
 
     pub(super) fn default_value(&mut self, target: &Target) -> Result<String> {
         let Some(kind) = self.local_default(target) else {
-            let default = target.column.default.as_deref().unwrap_or("NULL");
+            let default =
+                target.exact_default.or(target.column.default.as_deref()).unwrap_or("NULL");
             return self.charge(default.len()).map(|()| format!("({default})"));
         };
         let now = self.now();

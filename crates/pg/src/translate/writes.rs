@@ -77,7 +77,7 @@ impl<'a> Translator<'a> {
         };
         let alias = insert.table_alias.as_ref().map(|it| folded(&it.alias)).transpose()?;
         let (table, scope) = self.written(name, alias)?;
-        let all = &Targets::of(table);
+        let all = &Targets::of(table, self.schema);
         all.check_key(&all.all)?;
         let listed = insert.columns.iter().map(|name| all.named(name));
         let mut targets = listed.collect::<Result<Vec<_>>>()?;
@@ -306,7 +306,7 @@ impl<'a> Translator<'a> {
         };
         let mut from = self.enter(scope, others)?;
         let queries = self.counts.queries;
-        let all = &Targets::of(table);
+        let all = &Targets::of(table, self.schema);
         let (set, assigned) = self.assignments(all, &update.assignments)?;
         // With a FROM, SQLite computes every new value before it changes a row, as PostgreSQL does.
         if from.is_empty() && queries != self.counts.queries {

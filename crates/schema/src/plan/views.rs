@@ -4,11 +4,11 @@
 //! alias, or become part of a `NATURAL JOIN`. A dropped name does the reverse. So views are
 //! [bound](crate::views), and a change is refused if SQLite would still read one in another way.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, HashSet};
 
 use super::Draft;
 use crate::error::refuse;
-use crate::lexer::{self, has_prefix, tokenize};
+use crate::lexer::{self, Token, has_prefix, tokenize};
 use crate::normalise::bind::{Binder, Binding};
 use crate::normalise::ddl;
 use crate::scratch::{Program, Scratch};
@@ -100,8 +100,8 @@ impl Draft {
     ) -> Result<(), Error> {
         inspect::refresh_statements(&self.conn, &mut self.catalog)?;
         // Those of earlier releases are not bound yet.
-        self.bind(self.readers_of(table), REFERENCES)?;
-        let readers = self.readers_of(table);
+        self.bind(self.readers_of([table]), REFERENCES)?;
+        let readers = self.readers_of([table]);
         match alteration {
             Alteration::Add(column) => {
                 self.check_unused(&readers, table, column)?;
@@ -122,12 +122,19 @@ impl Draft {
         }
     }
 
-    fn readers_of(&self, table: &str) -> Vec<View> {
-        let reads = |view: &&View| {
-            let (tables, _) = self.catalog.named_in(&tokenize(&view.sql));
-            tables.iter().any(|it| it.name.eq_ignore_ascii_case(table))
-        };
-        self.catalog.views.iter().filter(reads).cloned().collect()
+    /// The views that name one of these tables or views, also through others.
+    fn readers_of<'n>(&self, names: impl IntoIterator<Item = &'n str>) -> Vec<View> {
+        let mut named: HashSet<_> = names.into_iter().map(str::to_ascii_lowercase).collect();
+        loop {
+            let is_named = |it: Token| named.contains(&it.unquoted().to_ascii_lowercase());
+            let readers =
+                self.catalog.views.iter().filter(|it| lexer::tokens(&it.sql).any(is_named));
+            let (readers, known): (Vec<_>, _) = (readers.cloned().collect(), named.len());
+            named.extend(readers.iter().map(|view| view.name.to_ascii_lowercase()));
+            if named.len() == known {
+                return readers;
+            }
+        }
     }
 
     fn programs(&self, views: &[View]) -> Vec<Option<Program>> {
@@ -164,7 +171,7 @@ impl Draft {
     /// A view's column follows a rename, and SQLite does not tell the views that read it. If the
     /// rename `sql` fails for that, the views that others read keep their columns' names.
     fn keep_names_in_use(&mut self, table: &str, sql: &str) -> Result<(), Error> {
-        let mut read = self.readers_of(table);
+        let mut read = self.readers_of([table]);
         read.retain(|view| self.catalog.views.iter().any(|it| it != view && names(it, &view.name)));
         if read.is_empty() || self.after(sql, || ())?.is_some() {
             return Ok(());
@@ -185,19 +192,18 @@ impl Draft {
         alter: impl FnOnce(&mut Self) -> Result<(), Error>,
     ) -> Result<(), Error> {
         let binder = |view: &View| Binder::new(&self.catalog, &view.sql);
-        let views = || self.catalog.views.iter();
-        let nested: Vec<_> = views().filter(|it| binder(it).has_nested_join(&it.sql)).collect();
-        if nested.is_empty() {
+        let is_nested =
+            |view: &&View| view.sql.contains('(') && binder(view).has_nested_join(&view.sql);
+        let lifted =
+            self.readers_of(self.catalog.views.iter().filter(is_nested).map(|it| &*it.name));
+        if lifted.is_empty() {
             return alter(self);
         }
-        let needs_one = |view: &&View| {
-            self.catalog.named_in(&tokenize(&view.sql)).1.iter().any(|it| nested.contains(it))
-        };
         let renamed = |view: &View| {
             let sql = rename.and_then(|it| binder(view).bind(&view.sql, it));
             View { name: view.name.clone(), sql: sql.unwrap_or_else(|| view.sql.clone()) }
         };
-        let lifted: Vec<_> = views().filter(needs_one).map(renamed).collect();
+        let lifted: Vec<_> = lifted.iter().map(renamed).collect();
         for view in &lifted {
             self.run(format!("DROP VIEW {}", quote(&view.name)), None, None)?;
         }

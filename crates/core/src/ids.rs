@@ -4,12 +4,10 @@ use std::fmt;
 use std::num::ParseIntError;
 use std::str::FromStr;
 
+pub use meshrow_address::Address;
 use serde::{Deserialize, Serialize};
 
 use crate::token::BadToken;
-
-/// Where peers reach a node.
-pub type Address = std::net::SocketAddr;
 
 /// Microseconds: since the Unix epoch in stamps, since any fixed moment in timers.
 pub type Micros = u64;

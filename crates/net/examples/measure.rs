@@ -91,7 +91,7 @@ impl Bench<'_> {
         let ((sender, _events), (receiver, mut events)) =
             (self.node(from).await?, self.node(to).await?);
         let (addr, chunk, epoch) =
-            (receiver.local_addr(), Bytes::from(vec![0; 64 << 10]), Instant::now());
+            (receiver.advertised(), Bytes::from(vec![0; 64 << 10]), Instant::now());
         let model = meshrow_geo::delay(from, to)
             .filter(|_| !from.is_empty())
             .unwrap_or_default()
@@ -132,7 +132,7 @@ impl Bench<'_> {
         for from in 0..NODES {
             for to in 0..NODES {
                 nodes[from].0.send(
-                    nodes[to].0.local_addr(),
+                    nodes[to].0.advertised(),
                     Lane::Live,
                     Bytes::from_static(b"hello"),
                 );
@@ -149,7 +149,7 @@ impl Bench<'_> {
     async fn heal(&self) -> Result<()> {
         let ((sender, _events), (receiver, mut events)) =
             (self.node("iad").await?, self.node("sin").await?);
-        let addr = receiver.local_addr();
+        let addr = receiver.advertised();
         tokio::spawn(async move {
             while sender.send(addr, Lane::Live, Bytes::new()) {
                 sleep(Duration::from_millis(50)).await;

@@ -9,7 +9,7 @@ use std::{
     collections::{BinaryHeap, HashMap},
     future::pending,
     io,
-    net::{SocketAddr, TcpStream, UdpSocket},
+    net::{TcpStream, UdpSocket},
     os::fd::OwnedFd,
     sync::{Arc, Mutex},
     time::Duration,
@@ -30,7 +30,7 @@ use tokio::{
 };
 
 use crate::{
-    Event, Lane,
+    Address, Event, Lane,
     counters::Tally,
     datagram::{Buffers, Datagrams},
     handshake::Hello,
@@ -58,7 +58,7 @@ pub(crate) struct Sockets {
 struct Connection {
     socket: TcpStream,
     decoder: Decoder,
-    from: SocketAddr,
+    from: Address,
     shaped: Option<Path>,
     read_at: Instant,
     last_due: Instant,
@@ -116,7 +116,7 @@ impl Sockets {
 }
 
 /// When it is due, its place in the order of reading, its sender, its bytes and its lane.
-type HeldFrame = (Instant, u64, SocketAddr, Bytes, Lane);
+type HeldFrame = (Instant, u64, Address, Bytes, Lane);
 
 /// Frames that were read, until they are due. Only link shaping makes that later than at once.
 #[derive(Default)]
@@ -303,7 +303,7 @@ impl Held {
         })
     }
 
-    fn push(&mut self, due: Instant, from: SocketAddr, frame: Bytes, lane: Lane) {
+    fn push(&mut self, due: Instant, from: Address, frame: Bytes, lane: Lane) {
         self.count += 1;
         self.bytes += frame.len() + FRAME_OVERHEAD;
         self.frames.push(Reverse((due, self.count, from, frame, lane)));

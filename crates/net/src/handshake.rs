@@ -1,7 +1,7 @@
 //! Opens a connection: a versioned preamble, then a Noise handshake under the fleet secret, in which
 //! each side proves its own key.
 
-use std::{io, net::SocketAddr};
+use std::io;
 
 use serde::{Deserialize, Serialize};
 use snow::{Builder, HandshakeState, TransportState};
@@ -10,7 +10,7 @@ use tokio::{
     net::TcpStream,
 };
 
-use crate::{Key, Lane, PublicKey, Secret, Shared, counters::Tally, datagram::Offer};
+use crate::{Address, Key, Lane, PublicKey, Secret, Shared, counters::Tally, datagram::Offer};
 
 /// The version of the handshake, the records and the frames of format 2. Nodes that differ in it
 /// cannot talk, so later changes come as new formats, which a fleet switches on by decree.
@@ -38,7 +38,7 @@ impl Identity {
 /// the listener trusts nothing until it arrives.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Hello {
-    pub advertised: SocketAddr,
+    pub advertised: Address,
     pub lane: Lane,
     /// The same for a connection and those that replace it.
     pub stream: u64,

@@ -21,7 +21,7 @@ use tokio::{
 };
 
 use crate::{
-    PublicKey, Shared,
+    Address, PublicKey, Shared,
     handshake::{self, Hello},
     lock,
     record::Decoder,
@@ -117,8 +117,10 @@ async fn admit(
     match result {
         Ok((cipher, mut hello, key)) => {
             hello.lane = hello.lane.connection();
-            if hello.advertised.ip().is_unspecified() {
-                hello.advertised.set_ip(remote.ip().to_canonical());
+            if let Address::Ip(socket) = &mut hello.advertised
+                && socket.ip().is_unspecified()
+            {
+                socket.set_ip(remote.ip().to_canonical());
             }
             Some((Decoder::new(cipher), hello, key))
         }
@@ -144,7 +146,12 @@ async fn read_frames(
     let patience = 2 * shared.timeouts.idle;
     let path = || shared.path_to(&hello.identity);
     let offer = hello.datagrams.as_ref();
-    let session = offer.and_then(|offer| shared.datagrams.accept(hello.advertised, offer, path()));
+    let socket = match hello.advertised {
+        Address::Ip(socket) => socket,
+        Address::Name(_, port) => SocketAddr::new(stream.peer_addr()?.ip(), port),
+    };
+    let session =
+        offer.and_then(|offer| shared.datagrams.accept((hello.advertised, socket), offer, path()));
     if let Some(session) = &session {
         // A dialler that has gone may still have left frames to read.
         let _ = stream.write_all(&session.id.to_be_bytes()).await;

@@ -1,11 +1,11 @@
 //! Hands received frames to the caller, live ones first, and stops reading when the caller falls behind.
 
-use std::{future::poll_fn, net::SocketAddr, sync::Arc, task::Poll};
+use std::{future::poll_fn, sync::Arc, task::Poll};
 
 use bytes::Bytes;
 use tokio::sync::{Semaphore, mpsc};
 
-use crate::{Lane, MAX_FRAME, far, outbox::FRAME_OVERHEAD};
+use crate::{Address, Lane, MAX_FRAME, far, outbox::FRAME_OVERHEAD};
 
 /// Bytes of one lane that may wait for the caller.
 pub(crate) const LANE_LIMIT: usize = 2 * MAX_FRAME;
@@ -13,9 +13,9 @@ pub(crate) const LANE_LIMIT: usize = 2 * MAX_FRAME;
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub enum Event {
     /// `from` is the sender's advertised address.
-    Frame { from: SocketAddr, lane: Lane, bytes: Bytes },
+    Frame { from: Address, lane: Lane, bytes: Bytes },
     /// A connection to this address failed or broke. Frames sent to it earlier may be lost.
-    Unreachable(SocketAddr),
+    Unreachable(Address),
 }
 
 /// The receiving half of a transport.
@@ -40,7 +40,7 @@ pub(crate) fn channel(far: far::Reader) -> (Inbox, Events) {
 }
 
 impl Inbox {
-    pub async fn deliver(&self, from: SocketAddr, lane: Lane, bytes: Bytes) {
+    pub async fn deliver(&self, from: Address, lane: Lane, bytes: Bytes) {
         if let Ok(permit) =
             self.room[lane as usize].acquire_many((bytes.len() + FRAME_OVERHEAD) as u32).await
         {
@@ -50,7 +50,7 @@ impl Inbox {
     }
 
     /// Needs no room of its own: a route reports at most once for each attempt to connect.
-    pub fn report_unreachable(&self, addr: SocketAddr) {
+    pub fn report_unreachable(&self, addr: Address) {
         let _ = self.queues[Lane::Live as usize].send(Event::Unreachable(addr));
     }
 }

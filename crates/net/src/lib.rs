@@ -35,13 +35,14 @@ use std::{
 use bytes::Bytes;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use serde::{Deserialize, Serialize};
-use tokio::{net::TcpSocket, runtime::Handle, task::JoinSet};
+use tokio::{net::TcpSocket, runtime::Handle, sync::Semaphore, task::JoinSet};
 
 pub use counters::Counters;
 pub use datagram::MAX_DATAGRAM_FRAME;
 pub use handshake::WIRE_VERSION;
 pub use inbox::{Event, Events};
 pub use key::{Key, PublicKey};
+pub use meshrow_address::Address;
 pub use secret::{EmptySecret, Secret};
 pub use shaping::Links;
 
@@ -58,6 +59,8 @@ const MAX_LABEL: usize = 255;
 const MAX_PREFIX: usize = 64;
 /// A frame that was meant for a datagram is dropped rather than wait behind this many bytes.
 const MAX_DIVERTED: usize = 2 << 20;
+/// Each lookup of a name takes a thread for as long as the resolver is silent.
+const MAX_LOOKUPS: usize = 32;
 const LISTEN_BACKLOG: u32 = 4096;
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -91,7 +94,7 @@ pub struct Config {
     pub listen: SocketAddr,
     /// The address that receivers see frames come from; the bound address by default. Receivers replace an
     /// unspecified IP with the one that the connection came from.
-    pub advertise: Option<SocketAddr>,
+    pub advertise: Option<Address>,
     pub name: String,
     pub region: String,
     /// Peers holding any of these are accepted. Dialling tries them in order.
@@ -123,11 +126,11 @@ pub struct Transport {
 struct Shared {
     identity: Identity,
     bound: SocketAddr,
-    advertised: SocketAddr,
+    advertised: Address,
     secrets: Vec<Secret>,
     key: Key,
     /// Who dialled each stream that is open: its advertised address, and the key that it proved.
-    peer_keys: Mutex<HashMap<u64, (SocketAddr, PublicKey)>>,
+    peer_keys: Mutex<HashMap<u64, (Address, PublicKey)>>,
     links: Option<Links>,
     timeouts: Timeouts,
     outbox: Outbox,
@@ -138,7 +141,8 @@ struct Shared {
     tally: Arc<Tally>,
     log_limit: LogLimit,
     stream_ids: RandomState,
-    refusal: Mutex<Option<(SocketAddr, String)>>,
+    lookups: Semaphore,
+    refusal: Mutex<Option<(Address, String)>>,
     has_met_older_peer: Mutex<bool>,
 }
 
@@ -204,7 +208,7 @@ impl Transport {
         let shared = Arc::new(Shared {
             identity: Identity { name, region },
             bound,
-            advertised: advertise.unwrap_or(bound),
+            advertised: advertise.unwrap_or(bound.into()),
             secrets,
             key,
             peer_keys: Mutex::default(),
@@ -218,6 +222,7 @@ impl Transport {
             tally,
             log_limit: LogLimit::default(),
             stream_ids: RandomState::new(),
+            lookups: Semaphore::new(MAX_LOOKUPS),
             refusal: Mutex::default(),
             has_met_older_peer: Mutex::default(),
         });
@@ -231,7 +236,7 @@ impl Transport {
     /// Queues a frame without blocking. Returns false, and drops the frame, if the queue is full or the frame
     /// is larger than [`MAX_FRAME`]. Frames queued before the caller next yields leave in one write,
     /// except for datagrams, which leave together at the next [`flush`](Self::flush).
-    pub fn send(&self, to: SocketAddr, lane: Lane, frame: Bytes) -> bool {
+    pub fn send(&self, to: Address, lane: Lane, frame: Bytes) -> bool {
         let Shared { datagrams, outbox, tally, .. } = &*self.shared;
         let route = outbox::Route { to, lane: lane.connection() };
         if lane == Lane::Datagram {
@@ -267,7 +272,7 @@ impl Transport {
 
     /// Keeps sessions with these peers ready from now on, and dials again when one breaks. Those of
     /// the last call close once they are unused.
-    pub fn keep_open(&self, peers: &[SocketAddr]) {
+    pub fn keep_open(&self, peers: &[Address]) {
         self.shared
             .outbox
             .keep(peers)
@@ -287,7 +292,7 @@ impl Transport {
     }
 
     /// Bytes that wait to be sent to one peer.
-    pub fn queued(&self, to: SocketAddr, lane: Lane) -> usize {
+    pub fn queued(&self, to: Address, lane: Lane) -> usize {
         self.shared.outbox.queued(outbox::Route { to, lane: lane.connection() })
     }
 
@@ -304,12 +309,12 @@ impl Transport {
         self.shared.bound
     }
 
-    pub fn advertised(&self) -> SocketAddr {
+    pub fn advertised(&self) -> Address {
         self.shared.advertised
     }
 
     /// The key that the peer with this advertised address proved, while it has a connection to this node.
-    pub fn key_of(&self, peer: SocketAddr) -> Option<PublicKey> {
+    pub fn key_of(&self, peer: Address) -> Option<PublicKey> {
         lock(&self.shared.peer_keys).values().find(|it| it.0 == peer).map(|it| it.1)
     }
 

@@ -3,7 +3,6 @@
 use std::{
     collections::HashMap,
     fmt::Display,
-    net::SocketAddr,
     sync::Mutex,
     time::{Duration, Instant},
 };
@@ -17,7 +16,7 @@ const PERIOD: Duration = Duration::from_secs(10);
 pub(crate) struct LogLimit(Mutex<HashMap<&'static str, (Instant, u64)>>);
 
 impl LogLimit {
-    pub fn warn(&self, what: &'static str, peer: SocketAddr, reason: &dyn Display) {
+    pub fn warn(&self, what: &'static str, peer: impl Display, reason: &dyn Display) {
         if let Some(similar_skipped) = self.admit(what, Instant::now()) {
             tracing::warn!(%peer, similar_skipped, "{what}: {reason}");
         }

@@ -1,18 +1,18 @@
 //! One task for each peer and lane: dials when it is wanted, writes frames, and dials again after a failure.
 
-use std::{hash::BuildHasher, io, pin::pin, sync::Arc, time::Duration};
+use std::{hash::BuildHasher, io, net::SocketAddr, pin::pin, sync::Arc, time::Duration};
 
 use snow::TransportState;
 use socket2::SockRef;
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt},
-    net::{TcpStream, tcp::WriteHalf},
+    net::{TcpStream, lookup_host, tcp::WriteHalf},
     sync::Notify,
     time::{Instant, sleep, timeout, timeout_at},
 };
 
 use crate::{
-    Lane, PublicKey, Shared,
+    Address, Lane, PublicKey, Shared,
     datagram::Offer,
     handshake::{self, HandshakeError, Hello, Identity},
     lock,
@@ -88,6 +88,7 @@ impl Sender<'_> {
         // Boxed, so that the handshake's state is freed and does not stay part of the task.
         let (mut stream, cipher, peer) = Box::pin(self.open(offer.clone())).await?;
         let _open = self.shared.tally.connections.hold();
+        let to = (self.route.to, stream.peer_addr()?);
         let (mut reader, writer) = stream.split();
         let closed = async {
             let (shared, mut _session) = (self.shared, None);
@@ -95,8 +96,7 @@ impl Sender<'_> {
                 && let Ok(id) = reader.read_u16().await
             {
                 let is_far = shared.identity.is_far(&peer, Lane::Live);
-                _session =
-                    shared.datagrams.start(self.route.to, offer, id, is_far, shared.path_to(&peer));
+                _session = shared.datagrams.start(to, offer, id, is_far, shared.path_to(&peer));
             }
             // A listener says nothing more, so any outcome of a read is the end.
             let error = reader.read(&mut [0]).await.err();
@@ -157,17 +157,36 @@ impl Sender<'_> {
         Err(HandshakeError::WrongSecret)
     }
 
+    /// A name is looked up each time, and its addresses are tried in turn.
     async fn connect(&self) -> io::Result<TcpStream> {
-        let socket = socket_for(self.route.to)?;
+        let sockets = match self.route.to {
+            Address::Ip(socket) => return self.connect_to(socket).await,
+            Address::Name(name, port) => {
+                let _turn = self.shared.lookups.acquire().await;
+                lookup_host((name.as_str(), port)).await?
+            }
+        };
+        let mut error = io::Error::other("its name has no address");
+        for socket in sockets {
+            match self.connect_to(socket).await {
+                Ok(stream) => return Ok(stream),
+                Err(latest) => error = latest,
+            }
+        }
+        Err(error)
+    }
+
+    async fn connect_to(&self, to: SocketAddr) -> io::Result<TcpStream> {
+        let socket = socket_for(to)?;
         let options = SockRef::from(&socket);
         options.set_tcp_user_timeout(Some(self.shared.timeouts.stall))?;
         options.set_tcp_notsent_lowat(KERNEL_BACKLOG)?;
         // The usual algorithms slow to some 70 KB/s at 1% loss across the world, and BBR does not.
         // A kernel that does not offer it keeps its default.
         let _ = options.set_tcp_congestion(b"bbr");
-        let stream = timeout(self.shared.timeouts.connect, socket.connect(self.route.to)).await??;
+        let stream = timeout(self.shared.timeouts.connect, socket.connect(to)).await??;
         // Dialling a closed local port in the ephemeral range can connect the socket to itself.
-        if stream.local_addr()? == self.route.to {
+        if stream.local_addr()? == to {
             return Err(io::ErrorKind::ConnectionRefused.into());
         }
         Ok(stream)

@@ -2,7 +2,6 @@
 
 use std::{
     collections::{HashMap, HashSet, VecDeque},
-    net::SocketAddr,
     sync::{Arc, Mutex},
 };
 
@@ -10,7 +9,7 @@ use bytes::{Buf, Bytes};
 use tokio::sync::Notify;
 
 use crate::{
-    Lane, MAX_FRAME, lock,
+    Address, Lane, MAX_FRAME, lock,
     record::{MAX_LENGTH_BYTES, MAX_PLAIN, put_length},
 };
 
@@ -27,7 +26,7 @@ const IDLE_CAPACITY: usize = 16;
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Hash)]
 pub(crate) struct Route {
-    pub to: SocketAddr,
+    pub to: Address,
     pub lane: Lane,
 }
 
@@ -96,7 +95,7 @@ impl Outbox {
     }
 
     /// Keeps the live routes to these peers and no others. Returns the new ones, as [`Self::push`] does.
-    pub fn keep(&self, peers: &[SocketAddr]) -> Vec<(Route, Arc<Notify>)> {
+    pub fn keep(&self, peers: &[Address]) -> Vec<(Route, Arc<Notify>)> {
         let routes = &mut lock(&self.0).routes;
         let mut wanted: HashSet<_> =
             peers.iter().map(|&to| Route { to, lane: Lane::Live }).collect();

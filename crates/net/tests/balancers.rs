@@ -32,7 +32,10 @@ async fn a_node_that_keeps_asking_gets_past_itself_and_past_a_node_that_is_of_no
     let mut asker = Peer::bind(config("a", "iad")).await;
     let mut unhelpful = Peer::bind(config("b", "iad")).await;
     let mut wanted = Peer::bind(config("c", "iad")).await;
-    let balancer = balance(vec![asker.addr, unhelpful.addr, wanted.addr]).await;
+    let balancer =
+        balance([&asker, &unhelpful, &wanted].map(|it| it.transport.local_addr()).into())
+            .await
+            .into();
     eventually(|| {
         asker.transport.send(balancer, Lane::Live, numbered(0, 8));
         assert!(!matches!(asker.events.try_recv(), Some(Event::Unreachable(_))));

@@ -66,6 +66,21 @@ async fn pair(b_region: &str) -> (Peer, Peer) {
     (a, b)
 }
 
+#[tokio::test]
+async fn peers_that_go_by_names_exchange_datagrams() {
+    let named = |port: u16| format!("localhost:{port}").parse().unwrap();
+    let listen = std::net::TcpListener::bind("127.0.0.1:0").unwrap().local_addr().unwrap();
+    let advertise = Some(named(listen.port()));
+    let mut a = Peer::bind(Config { listen, advertise, ..config("a", "iad") }).await;
+    let mut b = Peer::bind(config("b", "fra")).await;
+    (a.addr, b.addr) = (a.transport.advertised(), named(b.addr.port()));
+
+    a.send(&b, Lane::Live, numbered(1, 8));
+    assert!(matches!(b.next().await, Event::Frame { from, .. } if Some(from) == advertise));
+    send_until(Lane::Datagram, &mut a, &mut b).await;
+    send_until(Lane::Datagram, &mut b, &mut a).await;
+}
+
 struct Shaped(TempDir);
 
 impl Shaped {
@@ -176,9 +191,9 @@ async fn a_kept_session_outlasts_the_idle_time_and_comes_back_after_a_restart() 
     sleep(4 * timeouts.idle).await;
     assert_eq!(a.transport.counters().dials, 1);
 
-    let listen = b.addr;
+    let listen = b.transport.local_addr();
     drop(b);
-    assert_eq!(a.next().await, Event::Unreachable(listen));
+    assert_eq!(a.next().await, Event::Unreachable(listen.into()));
     assert_eq!(a.transport.counters().udp_peers, 0);
     let mut b = Peer::bind_with(Config { listen, ..config("b", "iad") }, timeouts).await;
     wait_for_session(&mut a, &mut b).await;
@@ -220,7 +235,7 @@ async fn stray_datagrams_are_counted_and_change_nothing() {
     let mut rng = fastrand::Rng::with_seed(0);
     for length in [0, 1, 4, 5, 20, 21, 22, 1232, 1233, 9000] {
         let noise: Vec<_> = (0..length).map(|_| rng.u8(..)).collect();
-        stranger.send_to(&noise, b.addr).await.unwrap();
+        stranger.send_to(&noise, b.transport.local_addr()).await.unwrap();
     }
     while b.transport.counters().datagrams_refused < 10 {
         assert_eq!(run(&mut a, &mut b).await, []);

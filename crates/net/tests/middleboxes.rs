@@ -37,7 +37,7 @@ impl Path {
         let sender = Peer::bind(config("a", "iad")).await;
         let receiver = Peer::bind(config("b", "iad")).await;
         let tcp = TcpListener::bind((ip, 0)).await.unwrap();
-        let (middlebox, to) = (tcp.local_addr().unwrap(), receiver.addr);
+        let (middlebox, to) = (tcp.local_addr().unwrap(), receiver.transport.local_addr());
         let udp = UdpSocket::bind(middlebox).await.unwrap();
         tokio::spawn(async move {
             let mut near = tcp.accept().await.unwrap().0;
@@ -69,7 +69,7 @@ impl Path {
             self.sent = numbers.end;
             for number in numbers.clone() {
                 let frame = numbered(number, if number % 4 == 0 { 1100 } else { 100 });
-                self.sender.transport.send(self.middlebox, Lane::Datagram, frame);
+                self.sender.transport.send(self.middlebox.into(), Lane::Datagram, frame);
                 self.sender.transport.flush();
                 frames.extend(self.receive(Duration::from_millis(1)).await);
             }

@@ -23,7 +23,7 @@ async fn with_secrets(texts: &[&str]) -> Peer {
 
 /// What a listener answers to these bytes before it closes.
 async fn answer_to(peer: &Peer, bytes: &[u8]) -> Vec<u8> {
-    let mut stream = TcpStream::connect(peer.addr).await.unwrap();
+    let mut stream = TcpStream::connect(peer.transport.local_addr()).await.unwrap();
     let _ = stream.write_all(bytes).await;
     let mut answer = Vec::new();
     let _ = timeout(PATIENCE, stream.read_to_end(&mut answer)).await.expect("the listener closes");
@@ -104,10 +104,10 @@ async fn a_newer_wire_version_is_refused_on_both_sides() {
 
     let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
     let addr = listener.local_addr().unwrap();
-    a.transport.send(addr, Lane::Live, numbered(1, 8));
+    a.transport.send(addr.into(), Lane::Live, numbered(1, 8));
     let (mut stream, _) = listener.accept().await.unwrap();
     stream.write_all(&newer).await.unwrap();
-    assert_eq!(a.next().await, Event::Unreachable(addr));
+    assert_eq!(a.next().await, Event::Unreachable(addr.into()));
     assert!(a.transport.refusal().unwrap().contains(&format!("wire version {}", WIRE_VERSION + 1)));
 }
 
@@ -138,7 +138,7 @@ async fn past_the_limit_on_handshakes_the_oldest_gives_way() {
     .await;
     let mut silent = Vec::new();
     for _ in 0..1100 {
-        silent.push(TcpStream::connect(b.addr).await.unwrap());
+        silent.push(TcpStream::connect(b.transport.local_addr()).await.unwrap());
     }
     let files = rustix::process::getrlimit(rustix::process::Resource::Nofile).current.unwrap();
     eventually(|| b.transport.counters().refused == 1100 - (files / 8).min(1024)).await;
@@ -149,14 +149,14 @@ async fn past_the_limit_on_handshakes_the_oldest_gives_way() {
 async fn a_stopped_peer_is_reported_and_reached_again_after_its_restart() {
     let (mut a, mut b) = pair().await;
     a.reach(&mut b).await;
-    let addr = b.addr;
+    let (addr, listen) = (b.addr, b.transport.local_addr());
     drop(b);
     assert_eq!(a.next().await, Event::Unreachable(addr));
     a.transport.send(addr, Lane::Live, numbered(1, 8));
     assert_eq!(a.next().await, Event::Unreachable(addr));
     assert_eq!(a.transport.queued_total(Lane::Live), 0);
 
-    let mut b = Peer::bind(Config { listen: addr, ..config("b", "iad") }).await;
+    let mut b = Peer::bind(Config { listen, ..config("b", "iad") }).await;
     a.send(&b, Lane::Live, numbered(2, 8));
     assert_eq!(b.next_number().await, 2);
 }
@@ -216,8 +216,10 @@ async fn an_idle_connection_closes_quietly_and_reopens_on_demand() {
 #[tokio::test]
 async fn a_busy_port_is_named_in_the_error() {
     let a = Peer::bind(config("a", "iad")).await;
-    let error =
-        Transport::bind(Config { listen: a.addr, ..config("b", "iad") }).await.err().unwrap();
+    let error = Transport::bind(Config { listen: a.transport.local_addr(), ..config("b", "iad") })
+        .await
+        .err()
+        .unwrap();
     assert!(
         matches!(error, BindError::Listen { .. })
             && error.to_string().contains(&a.addr.to_string())

@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use clap::builder::BoolishValueParser;
+use meshrow_core::ids::Address;
 use meshrow_core::transfer::Budget;
 use serde::Deserialize;
 
@@ -56,9 +57,9 @@ pub struct Options {
     #[arg(long, env = "MESHROW_PEER", value_name = "ADDR")]
     pub peer: Option<SocketAddr>,
 
-    /// The address at which peers reach this node [default: that of --peer]
-    #[arg(long, env = "MESHROW_ADVERTISE", value_name = "ADDR")]
-    pub advertise: Option<SocketAddr>,
+    /// The address or DNS name at which peers reach this node [default: that of --peer]
+    #[arg(long, env = "MESHROW_ADVERTISE", value_name = "HOST:PORT")]
+    pub advertise: Option<Address>,
 
     /// The peer address or DNS name of any node of the fleet (repeatable)
     #[arg(long = "seed", env = "MESHROW_SEEDS", value_name = "HOST:PORT", value_delimiter = ',')]
@@ -139,7 +140,7 @@ pub struct Config {
     pub http: SocketAddr,
     pub pg: Option<SocketAddr>,
     pub peer: SocketAddr,
-    pub advertise: Option<SocketAddr>,
+    pub advertise: Option<Address>,
     pub seeds: Vec<Seed>,
     /// The secret that was given. Without one, the node uses the secret in its directory.
     pub secret: Option<String>,
@@ -240,10 +241,10 @@ impl Config {
         );
         self.access.check_listener("http", self.http)?;
         self.pg.map(|address| self.access.check_listener("pg", address)).transpose()?;
-        let reachable = self.advertise.unwrap_or(self.peer);
+        let reachable = self.advertise.unwrap_or(self.peer.into());
         ensure!(
-            !reachable.ip().is_unspecified(),
-            "peers cannot dial {reachable}: set `advertise` to an address at which they reach this node"
+            !matches!(reachable, Address::Ip(socket) if socket.ip().is_unspecified()),
+            "peers cannot dial {reachable}: set `advertise` to an address or name at which they reach this node"
         );
         ensure!(self.advertise.is_none_or(|addr| addr.port() != 0), "`advertise` needs a port");
         Ok(())

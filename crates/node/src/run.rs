@@ -6,6 +6,7 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result, bail, ensure};
 use meshrow_core::control::Card;
+use meshrow_core::ids::Address;
 use meshrow_disk::{Directory, Disk};
 use meshrow_net::{Links, Transport};
 use rustix::process::Signal;
@@ -28,13 +29,13 @@ pub fn init(config: &Config) -> Result<()> {
         "{} already belongs to a fleet: start it with `meshrow node`",
         config.dir.display()
     );
-    let card = card(config, config.advertise.unwrap_or(config.peer), config.http);
+    let card = card(config, config.advertise.unwrap_or(config.peer.into()), config.http);
     found(config, &directory, card, &Clock::new(None))
 }
 
 /// Founds a new fleet with the tables that the directory holds.
 pub fn init_from_existing(config: &Config) -> Result<()> {
-    let card = card(config, config.advertise.unwrap_or(config.peer), config.http);
+    let card = card(config, config.advertise.unwrap_or(config.peer.into()), config.http);
     let directory = Directory::lock(&config.dir)?;
     directory.found_from_existing(card, Clock::new(None).wall())?;
     secret::provide(config)?;
@@ -157,10 +158,12 @@ fn found(config: &Config, directory: &Directory, card: Card, clock: &Clock) -> R
     Ok(())
 }
 
-fn card(config: &Config, address: SocketAddr, mut http: SocketAddr) -> Card {
-    if http.ip().is_unspecified() {
-        http.set_ip(address.ip());
-    }
+fn card(config: &Config, address: Address, http: SocketAddr) -> Card {
+    let http = match address {
+        _ if !http.ip().is_unspecified() => Address::Ip(http),
+        Address::Ip(peer) => (peer.ip(), http.port()).into(),
+        Address::Name(name, _) => Address::Name(name, http.port()),
+    };
     let (name, region) = (config.name.clone(), config.region.clone());
     let scheme = if config.access.tls().is_some() { "https" } else { "http" };
     Card { name, region, address, http: format!("{scheme}://{http}") }

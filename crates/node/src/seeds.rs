@@ -5,6 +5,7 @@ use std::net::{IpAddr, SocketAddr};
 use std::str::FromStr;
 use std::time::Duration;
 
+use meshrow_core::ids::Address;
 use serde::Deserialize;
 use tokio::time::{sleep, timeout};
 
@@ -55,20 +56,20 @@ impl TryFrom<String> for Seed {
 
 impl Seed {
     /// The seed's address, unless it is a name.
-    pub(crate) fn address(&self) -> Option<SocketAddr> {
-        Some(SocketAddr::new(self.host.parse().ok()?, self.port))
+    pub(crate) fn address(&self) -> Option<Address> {
+        Some(SocketAddr::new(self.host.parse().ok()?, self.port).into())
     }
 
-    async fn look_up(&self) -> std::io::Result<Vec<SocketAddr>> {
+    async fn look_up(&self) -> std::io::Result<Vec<Address>> {
         let lookup = tokio::net::lookup_host((self.host.as_str(), self.port));
-        Ok(timeout(LOOKUP_TIMEOUT, lookup).await??.collect())
+        Ok(timeout(LOOKUP_TIMEOUT, lookup).await??.map(Address::Ip).collect())
     }
 }
 
 /// Looks the names up again and again, and reports every seed's addresses when they change.
 ///
 /// A name that fails keeps its last answer, so a DNS outage takes no seed away.
-pub(crate) async fn follow(seeds: Vec<Seed>, mut report: impl FnMut(Vec<SocketAddr>)) {
+pub(crate) async fn follow(seeds: Vec<Seed>, mut report: impl FnMut(Vec<Address>)) {
     let (fixed, names): (Vec<_>, Vec<_>) = seeds.iter().partition(|seed| seed.address().is_some());
     let fixed: BTreeSet<_> = fixed.into_iter().filter_map(Seed::address).collect();
     let mut answers = HashMap::new();
@@ -117,6 +118,8 @@ mod tests {
         tokio::spawn(follow(seeds.into(), move |addresses| sender.send(addresses).unwrap()));
         let addresses = reports.recv().await.unwrap();
         assert!(addresses.contains(&"127.0.0.2:8".parse().unwrap()));
-        assert!(addresses.iter().any(|addr| addr.port() == 9 && addr.ip().is_loopback()));
+        assert!(addresses.iter().any(
+            |addr| matches!(addr, Address::Ip(it) if it.port() == 9 && it.ip().is_loopback())
+        ));
     }
 }

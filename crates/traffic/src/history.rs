@@ -28,7 +28,9 @@ pub fn address(node: usize) -> Address {
 }
 
 pub fn node_at(address: Address) -> usize {
-    let Address::V4(address) = address else { unreachable!("all addresses are IPv4") };
+    let Address::Ip(std::net::SocketAddr::V4(address)) = address else {
+        unreachable!("all addresses are IPv4")
+    };
     address.ip().to_bits() as usize & 0xffff
 }
 

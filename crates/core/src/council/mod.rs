@@ -23,7 +23,6 @@ mod tests;
 mod voter;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
-use std::net::SocketAddr;
 
 pub use choose::{Candidate, MAX_VOTERS, Presence, desired_voters};
 pub use doubt::Doubt;
@@ -31,7 +30,7 @@ pub use message::{Message, Vote};
 pub use refusal::Refusal;
 
 use crate::control::Decree;
-use crate::ids::{MILLI, MemberId, Micros, OriginId, SECOND};
+use crate::ids::{Address, MILLI, MemberId, Micros, OriginId, SECOND};
 use crate::lane::Lane;
 use crate::ledger::Ledger;
 use crate::replica::mark::Assurance;
@@ -299,7 +298,7 @@ impl Council {
 
     /// A peer's summary shows a later decree. Force would give that number to another, so it is
     /// refused, unless it was told that this member is gone.
-    pub fn on_peer_ahead(&mut self, member: MemberId, address: SocketAddr) {
+    pub fn on_peer_ahead(&mut self, member: MemberId, address: Address) {
         if self.requests.front().is_some_and(|it| !it.gone.contains(&member))
             && let Some(survey) = self.attempt.as_mut().and_then(Attempt::as_survey)
         {
@@ -317,7 +316,7 @@ impl Council {
 
     /// A voter's summary shows it running, and in this slot. It may have accepted a decree that has
     /// passed, so force needs its answer, unless it was told that this member is gone.
-    pub fn on_voter_running(&mut self, member: MemberId, address: SocketAddr) {
+    pub fn on_voter_running(&mut self, member: MemberId, address: Address) {
         if self.requests.front().is_some_and(|it| !it.justified && !it.gone.contains(&member))
             && let Some(survey) = self.attempt.as_mut().and_then(Attempt::as_survey)
         {

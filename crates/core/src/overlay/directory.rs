@@ -1,9 +1,10 @@
 //! Who is in the fleet, and where.
 
 use std::collections::BTreeMap;
-use std::net::IpAddr;
+use std::net::SocketAddr;
 use std::sync::Arc;
 
+use crate::control::digest;
 use crate::ids::{Address, Micros, SECOND};
 
 /// How long a peer outside the roster is remembered after the last news of it.
@@ -122,9 +123,10 @@ impl Directory {
 
 /// A hash of an address that every node computes alike.
 pub fn scatter(addr: Address, salt: u64) -> u64 {
-    let ip = match addr.ip() {
-        IpAddr::V4(ip) => ip.to_bits().into(),
-        IpAddr::V6(ip) => ip.to_bits(),
+    let ip = match addr {
+        Address::Ip(SocketAddr::V4(socket)) => socket.ip().to_bits().into(),
+        Address::Ip(SocketAddr::V6(socket)) => socket.ip().to_bits(),
+        Address::Name(name, _) => digest(&name.as_str()).into(),
     };
     [(ip >> 64) as u64, ip as u64, addr.port().into()]
         .into_iter()

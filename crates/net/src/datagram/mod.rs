@@ -28,6 +28,7 @@ use self::{
 };
 pub(crate) use self::{session::Offer, socket::Buffers};
 use crate::{
+    Address,
     counters::Tally,
     lock,
     shaping::{FineTimer, Path},
@@ -57,7 +58,7 @@ pub(crate) struct Datagrams {
 #[derive(Default)]
 struct State {
     outgoing: HashMap<u16, Outgoing>,
-    by_address: HashMap<SocketAddr, u16>,
+    by_address: HashMap<Address, u16>,
     incoming: HashMap<u16, Incoming>,
     prefix: Vec<u8>,
     queue: Queue,
@@ -67,14 +68,18 @@ struct State {
 }
 
 struct Outgoing {
-    to: SocketAddr,
+    to: Address,
+    /// Where its connection found that peer.
+    socket: SocketAddr,
     end: Sending,
     path: Option<Path>,
     was_used: bool,
 }
 
 struct Incoming {
-    from: SocketAddr,
+    from: Address,
+    /// Where reports go until this node has dialled that peer itself.
+    socket: SocketAddr,
     end: Receiving,
     path: Option<Path>,
 }
@@ -115,20 +120,20 @@ impl Datagrams {
     /// Takes up a dialler's offer.
     pub fn accept(
         &self,
-        from: SocketAddr,
+        (from, socket): (Address, SocketAddr),
         offer: &Offer,
         path: Option<Path>,
     ) -> Option<Session<'_>> {
         let incoming = &mut lock(&self.state).incoming;
         let id = free_id(incoming)?;
-        incoming.insert(id, Incoming { from, end: Receiving::new(offer), path });
+        incoming.insert(id, Incoming { from, socket, end: Receiving::new(offer), path });
         Some(Session { datagrams: self, id, is_outgoing: false })
     }
 
     /// Starts probing a listener that took up the offer under the name `peer_id`.
     pub fn start(
         &self,
-        to: SocketAddr,
+        (to, socket): (Address, SocketAddr),
         offer: Offer,
         peer_id: u16,
         is_far: bool,
@@ -137,9 +142,9 @@ impl Datagrams {
         let (state, now) = (&mut *lock(&self.state), Instant::now());
         let id = free_id(&state.outgoing)?;
         let mut end = Sending::new(offer, id, peer_id, is_far, now);
-        state.queue.push(to, end.probe(now), path.as_ref(), now, &self.tally);
+        state.queue.push(socket, end.probe(now), path.as_ref(), now, &self.tally);
         state.probes_at = earlier(state.probes_at, Some(end.window.probe_at()));
-        state.outgoing.insert(id, Outgoing { to, end, path, was_used: false });
+        state.outgoing.insert(id, Outgoing { to, socket, end, path, was_used: false });
         state.by_address.insert(to, id);
         self.flush_in(state);
         Some(Session { datagrams: self, id, is_outgoing: true })
@@ -147,7 +152,7 @@ impl Datagrams {
 
     /// Seals a frame for the next [`Self::flush`]. Returns false if it must go by TCP, instead or
     /// as well.
-    pub fn send(&self, to: SocketAddr, frame: &[u8]) -> bool {
+    pub fn send(&self, to: Address, frame: &[u8]) -> bool {
         let (state, now) = (&mut *lock(&self.state), Instant::now());
         let session = state.by_address.get(&to).and_then(|id| state.outgoing.get_mut(id));
         let Some(session) = session.filter(|_| frame.len() <= MAX_DATAGRAM_FRAME) else {
@@ -158,7 +163,7 @@ impl Datagrams {
         self.tally.frames_out.add(1);
         let again = if twice { packets.clone() } else { Vec::new() };
         for packet in packets.into_iter().chain(again) {
-            state.queue.push(to, packet, session.path.as_ref(), now, &self.tally);
+            state.queue.push(session.socket, packet, session.path.as_ref(), now, &self.tally);
         }
         state.probes_at = earlier(state.probes_at, Some(session.end.window.probe_at()));
         !session.end.window.is_in_doubt()
@@ -169,11 +174,11 @@ impl Datagrams {
     }
 
     /// Whether the session with this peer sent frames since the last call.
-    pub fn take_used(&self, to: SocketAddr) -> bool {
+    pub fn take_used(&self, to: Address) -> bool {
         lock(&self.state).session_with(to).is_some_and(|it| std::mem::take(&mut it.was_used))
     }
 
-    pub fn needs_new_key(&self, to: SocketAddr) -> bool {
+    pub fn needs_new_key(&self, to: Address) -> bool {
         lock(&self.state).session_with(to).is_some_and(|it| it.end.is_worn_out())
     }
 
@@ -190,7 +195,7 @@ impl Datagrams {
         &self,
         socket: &UdpSocket,
         buffers: &mut Buffers,
-        mut deliver: impl FnMut(Instant, SocketAddr, Bytes),
+        mut deliver: impl FnMut(Instant, Address, Bytes),
     ) -> bool {
         let (state, mut now) = (&mut *lock(&self.state), None);
         let more = buffers.read(socket, |packet, age| {
@@ -229,9 +234,9 @@ impl Datagrams {
             state.queue.ready.append(&mut first.remove());
         }
         if state.probes_at.take_if(|at| *at <= now).is_some() {
-            for Outgoing { to, end, path, .. } in state.outgoing.values_mut() {
+            for Outgoing { socket, end, path, .. } in state.outgoing.values_mut() {
                 if end.window.probe_at() <= now {
-                    state.queue.push(*to, end.probe(now), path.as_ref(), now, &self.tally);
+                    state.queue.push(*socket, end.probe(now), path.as_ref(), now, &self.tally);
                 }
                 state.probes_at = earlier(state.probes_at, Some(end.window.probe_at()));
             }
@@ -264,7 +269,7 @@ impl Datagrams {
 }
 
 impl State {
-    fn session_with(&mut self, to: SocketAddr) -> Option<&mut Outgoing> {
+    fn session_with(&mut self, to: Address) -> Option<&mut Outgoing> {
         self.outgoing.get_mut(self.by_address.get(&to)?)
     }
 
@@ -279,7 +284,7 @@ impl State {
         now: Instant,
         age: Duration,
         tally: &Tally,
-        deliver: &mut impl FnMut(Instant, SocketAddr, Bytes),
+        deliver: &mut impl FnMut(Instant, Address, Bytes),
     ) -> Option<()> {
         let header = Header::read(packet)?;
         if header.kind == Kind::Report {
@@ -288,14 +293,15 @@ impl State {
             self.probes_at = earlier(self.probes_at, Some(end.window.probe_at()));
             return Some(());
         }
-        let Incoming { from, end, path } = self.incoming.get_mut(&header.session)?;
+        let Incoming { from, socket, end, path } = self.incoming.get_mut(&header.session)?;
         let due = path.as_ref().map_or(Some(now), |path| path.arrival(packet.len(), now, age));
         let Some(due) = due else { return Some(()) };
         let opened = end.open(header, packet)?;
         if let Some(report) = opened.report {
             let leaves =
                 path.as_ref().map_or(Some(now), |path| path.answer(report.len(), now, due));
-            self.queue.hold(*from, report, leaves, now, tally);
+            let dialled = self.by_address.get(from).and_then(|id| self.outgoing.get(id));
+            self.queue.hold(dialled.map_or(*socket, |it| it.socket), report, leaves, now, tally);
         }
         if let Some(frame) = opened.frame {
             tally.frames_in.add(1);

@@ -1,9 +1,9 @@
 //! A transport on a free loopback port, with waits that fail instead of hanging.
 
-use std::{net::SocketAddr, sync::LazyLock, time::Duration};
+use std::{sync::LazyLock, time::Duration};
 
 use bytes::Bytes;
-use meshrow_net::{Config, Event, Events, Key, Lane, Secret, Timeouts, Transport};
+use meshrow_net::{Address, Config, Event, Events, Key, Lane, Secret, Timeouts, Transport};
 use tokio::time::{sleep, timeout};
 
 pub const PATIENCE: Duration = Duration::from_secs(60);
@@ -11,7 +11,7 @@ pub const PATIENCE: Duration = Duration::from_secs(60);
 pub struct Peer {
     pub transport: Transport,
     pub events: Events,
-    pub addr: SocketAddr,
+    pub addr: Address,
 }
 
 pub fn secrets(texts: &[&str]) -> Vec<Secret> {
@@ -56,7 +56,7 @@ impl Peer {
 
     pub async fn bind_with(config: Config, timeouts: Timeouts) -> Peer {
         let (transport, events) = Transport::bind_with(config, timeouts).await.unwrap();
-        Peer { addr: transport.local_addr(), transport, events }
+        Peer { addr: transport.local_addr().into(), transport, events }
     }
 
     pub fn send(&self, to: &Peer, lane: Lane, frame: Bytes) {

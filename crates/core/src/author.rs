@@ -85,7 +85,7 @@ impl Author {
                 let record = ledger.member(*member)?;
                 let is_first = record.started.is_none();
                 let admitted = ledger.admitted(*member).filter(|_| is_first);
-                if admitted.is_some_and(|it| it.origin != self.origin) {
+                if admitted.is_some() && !ledger.admits_run(*member, self.origin) {
                     return None;
                 }
                 // A copy may hold writes that it made under another id, which must come first.

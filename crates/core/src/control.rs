@@ -121,6 +121,16 @@ pub enum Decree {
     Admit(Vec<Admission>),
     /// Gives up stranded writes that a seal has left out, on every node that lists them. Since format 4.
     Discard(Vec<Span>),
+    /// Admits disks that have moved, each in the place of the member that it was. Since format 4.
+    Move(Vec<Move>),
+}
+
+/// The disk of member `from` has started at another address, and goes on as `member`.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Move {
+    pub from: MemberId,
+    pub member: MemberId,
+    pub card: Card,
 }
 
 /// The writes of one origin from one time to another, both included.

@@ -9,7 +9,7 @@ use std::ops::Range;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::control::Candidate;
+use crate::control::{Candidate, Move};
 use crate::ids::{Address, FleetId, MemberId, Micros, OriginId, TxnId};
 use crate::ledger::{Ledger, Line};
 use crate::token::Position;
@@ -95,6 +95,10 @@ pub enum Message {
     Line(Line),
     /// Since format 4.
     Relayed(Relayed),
+    /// Asks the voters to admit a disk that has moved. Any node passes it on. Since format 4.
+    Move(Move),
+    /// The sender has this origin's start, and finds it out of line. Since format 4.
+    Refusing(OriginId),
 }
 
 /// A council's message on its way through a third member, with the addresses that its sender knows.

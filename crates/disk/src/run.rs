@@ -68,7 +68,12 @@ impl Run {
             Action::Assemble(id) => self.send(Errand::Assemble(id)),
             Action::Discard(id) => self.send(Errand::Discard(id)),
             Action::SaveVote(vote) => self.send(Errand::SaveVote(self.member, vote)),
-            Action::JoinAnew => self.enqueue(|queue| queue.tasks.push_back(Box::new(join_anew))),
+            Action::JoinAnew => self.enqueue(|queue| {
+                queue.tasks.push_back(Box::new(|writer| go_on_as(writer, MemberId(random_id()?))))
+            }),
+            Action::GoOnAs(member) => self.enqueue(|queue| {
+                queue.tasks.push_back(Box::new(move |writer| go_on_as(writer, member)))
+            }),
             Action::Snapshot { donors, outcast, site } => {
                 self.tell_snapshots(snapshot::Input::Start { donors, outcast, site });
             }
@@ -185,8 +190,8 @@ fn replay_set_aside(writer: &mut Writer) -> Result<(), Error> {
 }
 
 /// Ends the run. The identity is saved with the new id, and the next engine starts as from a copy.
-fn join_anew(writer: &mut Writer) -> Result<(), Error> {
-    (writer.member, writer.restart) = (MemberId(random_id()?), true);
+fn go_on_as(writer: &mut Writer, member: MemberId) -> Result<(), Error> {
+    (writer.member, writer.restart) = (member, true);
     Ok(())
 }
 

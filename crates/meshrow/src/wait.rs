@@ -17,8 +17,8 @@ pub struct Args {
     /// The part of the members that is enough, such as 99%
     #[arg(long, default_value = "100%", value_parser = parse_share)]
     share: f64,
-    /// Members that do not count, by name
-    #[arg(long, value_name = "NAME", value_delimiter = ',')]
+    /// Members that do not count, by name or id
+    #[arg(long, value_name = "MEMBER", value_delimiter = ',')]
     except: Vec<String>,
     /// Give up after this long, and name the members that are missing [default: 30]
     #[arg(long, value_name = "SECONDS", value_parser = parse_seconds)]

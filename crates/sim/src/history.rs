@@ -7,7 +7,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::iter::successors;
 
-use meshrow_core::control::{Admission, Decree};
+use meshrow_core::control::{Admission, Decree, Move};
 use meshrow_core::ids::{MemberId, Micros, OriginId, Stamp, TxnId};
 use meshrow_core::rows::{Effect, Knew, Op, Row, RowKey, Tables, Value, oracle};
 
@@ -121,6 +121,10 @@ pub struct History {
     pub is_beyond_model: bool,
     /// The disks that were cast out inside the fault model, before any retirement or force.
     pub cast_out_unasked: BTreeSet<u64>,
+    /// A disk has moved to another address.
+    pub has_moves: bool,
+    /// A machine has lost its disk, or run on another.
+    pub has_other_disks: bool,
     pub acceptances: Vec<Acceptance>,
     pub spread: crate::world::spread::Spread,
     pub tokens: crate::world::tokens::Tokens,
@@ -191,6 +195,13 @@ impl History {
         }
     }
 
+    pub fn moves(&self) -> impl Iterator<Item = &Move> {
+        self.decrees.values().flat_map(|it| match &it.decree {
+            Decree::Move(batch) => &batch[..],
+            _ => &[],
+        })
+    }
+
     /// The decrees up to `digest`, newest first.
     pub fn decrees_to(&self, digest: u64) -> impl Iterator<Item = &Passed> {
         successors(self.decrees.get(&digest), |next| self.decrees.get(&next.after))
@@ -212,6 +223,7 @@ impl History {
         let admitted = self.decrees_to(digest).flat_map(Passed::admissions);
         let is_replaced = |id: &MemberId| {
             self.decrees.values().flat_map(Passed::admissions).any(|it| it.replaces.contains(id))
+                || self.moves().any(|it| it.from == *id)
         };
         let known = authors.chain(admitted.map(|it| it.candidate.member));
         known.filter(|id| !self.retired.contains(id) && !is_replaced(id)).collect()

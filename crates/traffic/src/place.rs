@@ -195,6 +195,7 @@ impl Place {
                 Action::Stage(_)
                 | Action::Discard(_)
                 | Action::JoinAnew
+                | Action::GoOnAs(_)
                 | Action::State(_)
                 | Action::CatchingUp(_)
                 | Action::Hindered(_)

@@ -66,6 +66,8 @@ pub(super) struct Attempt {
     quorum: usize,
     /// The voters that our own value would seat, if it changes them.
     successors: BTreeSet<MemberId>,
+    /// The members that have answered for a voter whose disk has moved.
+    pub stand_ins: BTreeSet<MemberId>,
     forced: bool,
     /// Until then a forced attempt that is outbid bids again without another survey.
     rebid_until: Micros,
@@ -91,6 +93,7 @@ impl Attempt {
             acceptors: voters,
             quorum,
             successors,
+            stand_ins: BTreeSet::new(),
             forced: false,
             delay: 0,
             rebid_until: 0,
@@ -114,6 +117,7 @@ impl Attempt {
             acceptors: voters,
             quorum,
             successors: BTreeSet::new(),
+            stand_ins: BTreeSet::new(),
             forced: true,
             delay: 0,
             rebid_until: 0,
@@ -219,8 +223,12 @@ impl Attempt {
         out: &mut Outbox,
     ) -> Progress {
         let (slot, ballot) = (self.canvass.question.slot, self.canvass.question.ballot);
+        let is_unanimous = self.canvass.is_full_house(&self.acceptors)
+            && self.acceptors.iter().all(|id| self.agrees(id, &self.canvass.answers[id]));
+        let counts =
+            |id, answer| self.counts(id, answer) || is_unanimous && self.acceptors.contains(id);
         let ayes: BTreeMap<_, _> = (self.canvass.answers.iter())
-            .filter(|(id, answer)| self.is_aye(id, answer))
+            .filter(|(id, answer)| self.agrees(id, answer) && counts(id, answer))
             .map(|(id, answer)| (*id, answer.run))
             .collect();
         if ayes.len() < self.quorum {
@@ -235,10 +243,13 @@ impl Attempt {
             return Progress::Chosen(value.clone());
         }
         if matches!(self.phase, Phase::Prepare) {
-            if self.awaits_successors() {
+            // A successor needs no decree to start, and its disk has just answered.
+            let are_coming = is_unanimous && matches!(own, Some(Decree::Move(_)));
+            if self.awaits_successors() && !are_coming {
                 return Progress::Waiting;
             }
-            self.canvass = out.canvass(now, slot, ballot, None, ayes.keys().copied().collect());
+            let asked = ayes.keys().chain(&self.stand_ins).copied().collect();
+            self.canvass = out.canvass(now, slot, ballot, None, asked);
             self.phase = Phase::Confirm(ayes);
             return Progress::Waiting;
         }
@@ -246,7 +257,8 @@ impl Attempt {
         // Nobody has applied this seal, and it could block the slot for ever.
         let found = found.filter(|value| !self.forced || ledger.can_publish(slot, value));
         let Some(value) = found.or_else(|| own.cloned()) else { return Progress::NothingToDo };
-        self.canvass = out.canvass(now, slot, ballot, Some(value.clone()), self.acceptors.clone());
+        let asked = &self.acceptors | &self.stand_ins;
+        self.canvass = out.canvass(now, slot, ballot, Some(value.clone()), asked);
         self.phase = Phase::Accept;
         Progress::Offered(value)
     }
@@ -267,9 +279,8 @@ impl Attempt {
         let outbid = highest > question.ballot;
         let failed = if matches!(self.phase, Phase::Prepare) && !self.forced {
             // A minority that bids higher gains nothing, and would keep outbidding a forced attempt.
-            outbid
-                && answers.iter().filter(|(id, answer)| self.counts(id, answer)).count()
-                    >= self.quorum
+            let counted = answers.iter().filter(|(id, answer)| self.counts(id, answer)).count();
+            outbid && (counted >= self.quorum || self.canvass.is_full_house(&self.acceptors))
         } else if !self.forced && question.value.as_ref().is_some_and(is_large) {
             // Another ballot would only void the copies that are on their way.
             outbid
@@ -279,17 +290,16 @@ impl Attempt {
         if failed { Progress::Failed(highest.max(question.ballot)) } else { Progress::Waiting }
     }
 
-    fn is_aye(&self, id: &MemberId, answer: &Answer) -> bool {
+    fn agrees(&self, id: &MemberId, answer: &Answer) -> bool {
         let ballot = self.canvass.question.ballot;
-        let agrees = match &self.phase {
+        match &self.phase {
             Phase::Survey(_) => false,
             Phase::Prepare => answer.vote.promised == ballot,
             Phase::Confirm(runs) => {
                 answer.vote.promised == ballot && runs.get(id) == Some(&answer.run)
             }
             Phase::Accept => answer.vote.accepted.as_ref().is_some_and(|(at, _)| *at == ballot),
-        };
-        agrees && self.counts(id, answer)
+        }
     }
 
     fn counts(&self, id: &MemberId, answer: &Answer) -> bool {

@@ -23,6 +23,8 @@ pub(super) struct Canvass {
     pub elsewhere: BTreeMap<MemberId, u64>,
     /// Members at whose place another directory answered.
     pub vacant: BTreeSet<MemberId>,
+    /// Voters for which only a disk that has moved has answered.
+    pub moved: BTreeSet<MemberId>,
     pub started: Micros,
     pub resend_at: Micros,
     pub sent_at: Micros,
@@ -31,7 +33,7 @@ pub(super) struct Canvass {
 
 impl Canvass {
     pub fn new(now: Micros, question: Question, addresses: u64, asked: BTreeSet<MemberId>) -> Self {
-        let (answers, elsewhere, vacant) = Default::default();
+        let (answers, elsewhere, vacant, moved) = Default::default();
         Self {
             question,
             addresses,
@@ -39,6 +41,7 @@ impl Canvass {
             answers,
             elsewhere,
             vacant,
+            moved,
             started: now,
             resend_at: now,
             sent_at: now,
@@ -65,6 +68,7 @@ impl Canvass {
         // Otherwise a voter's original could complete one majority, and its clone another.
         if answer.vote.slot == self.question.slot && answer.addresses == self.addresses {
             self.elsewhere.remove(&from);
+            self.moved.remove(&from);
             self.answers.insert(from, answer.clone());
         } else {
             self.elsewhere.insert(from, answer.vote.slot);

@@ -16,6 +16,7 @@ mod choose;
 mod doubt;
 mod freight;
 mod message;
+mod moved;
 mod outbox;
 mod refusal;
 #[cfg(test)]
@@ -214,7 +215,7 @@ impl Council {
         let vote = &self.voter.vote;
         vote.slot > ledger.decree_number()
             && match vote.accepted() {
-                Some(Decree::Voters(_) | Decree::Retire { .. }) => true,
+                Some(Decree::Voters(_) | Decree::Retire { .. } | Decree::Move(_)) => true,
                 Some(Decree::Admit(batch)) => batch.iter().any(|it| !it.replaces.is_empty()),
                 _ => false,
             }
@@ -337,11 +338,10 @@ impl Council {
     }
 
     pub fn on_message(&mut self, now: Micros, from: MemberId, message: Message, ledger: &Ledger) {
-        self.follow(ledger);
-        self.out.freight.note(message.value_for(self.slot));
-        // Such a message counts as lost, and is repeated. So whoever has accepted a migration holds
-        // the writes that its rows follow, and those last as long as the votes do.
-        if message.value_for(self.slot).is_none_or(|value| ledger.has_causes_of(value)) {
+        if self.takes(&message, ledger) {
+            if let Some(twin) = ledger.idle_twin(from) {
+                self.note_stand_in((from, twin), &message);
+            }
             let is_question = message.nonce().is_some();
             self.receive(now, from, message);
             if is_question && self.voter.is_saving() && ledger.has_format_4() {
@@ -349,6 +349,14 @@ impl Council {
             }
         }
         self.tick(now, ledger);
+    }
+
+    /// A message that is not taken counts as lost, and is repeated. So whoever has accepted a migration
+    /// holds the writes that its rows follow, and those last as long as the votes do.
+    fn takes(&mut self, message: &Message, ledger: &Ledger) -> bool {
+        self.follow(ledger);
+        self.out.freight.note(message.value_for(self.slot));
+        message.value_for(self.slot).is_none_or(|value| ledger.has_causes_of(value))
     }
 
     /// Another directory answered a question under this voter's name and address.

@@ -11,25 +11,25 @@ use crate::ledger::Member;
 use crate::wire::{Message, Purpose, Reply, Tag};
 
 /// A candidate that still waits has asked again by then.
-const REQUEST_LIFE: Micros = 3 * SECOND;
+pub const REQUEST_LIFE: Micros = 3 * SECOND;
 /// How long a voter leaves a request to each voter that is ahead of it, so that they do not duel.
 const TURN: Micros = 2 * SECOND;
 const TIMEOUT: Micros = 5 * SECOND;
 const MAX_WAITING: usize = 4096;
-const MAX_BATCH: usize = 256;
+pub const MAX_BATCH: usize = 256;
 
 #[derive(Debug, Default)]
 pub struct Admissions {
     /// One node runs at an address, so a later request from there takes an earlier one's place.
-    waiting: BTreeMap<Address, Request>,
+    waiting: BTreeMap<Address, Request<Candidate>>,
     pub is_proposing: bool,
 }
 
 #[derive(Debug)]
-struct Request {
-    candidate: Candidate,
-    first_at: Micros,
-    latest_at: Micros,
+pub struct Request<T> {
+    pub wish: T,
+    pub first_at: Micros,
+    pub latest_at: Micros,
 }
 
 impl Engine {
@@ -47,7 +47,7 @@ impl Engine {
         let (waiting, address) = (&mut self.admissions.waiting, candidate.card.address);
         let first_at = waiting.get(&address).map_or(now, |known| known.first_at);
         if waiting.len() < MAX_WAITING || first_at < now {
-            waiting.insert(address, Request { candidate, first_at, latest_at: now });
+            waiting.insert(address, Request { wish: candidate, first_at, latest_at: now });
         }
         if self.voters_ahead() == Some(0) {
             self.propose_admissions(now);
@@ -55,26 +55,32 @@ impl Engine {
     }
 
     pub(super) fn propose_admissions(&mut self, now: Micros) {
-        if self.admissions.is_proposing || !self.has_voice() {
-            return;
+        // A move may bring back the majority that admissions need.
+        let moves = self.waiting_moves(now);
+        if !self.admissions.is_proposing
+            && self.has_voice()
+            && let Some((decree, since)) = moves.or_else(|| self.waiting_admissions(now))
+            && self.voters_ahead().is_some_and(|ahead| since + ahead as Micros * TURN <= now)
+        {
+            self.admissions.is_proposing = true;
+            self.council.propose(now, ADMISSION, decree, TIMEOUT);
         }
+    }
+
+    /// The decree for the candidates that still wait, and since when the first has.
+    fn waiting_admissions(&mut self, now: Micros) -> Option<(Decree, Micros)> {
         let (mut batch, mut since) = (BTreeMap::new(), now);
         self.admissions.waiting.retain(|_, request| {
             let is_live = now < request.latest_at + REQUEST_LIFE;
-            let Some(admission) = self.durable.admission(&request.candidate).filter(|_| is_live)
-            else {
+            let Some(admission) = self.durable.admission(&request.wish).filter(|_| is_live) else {
                 return false;
             };
             since = since.min(request.first_at);
-            batch.insert(request.candidate.member, admission);
+            batch.insert(request.wish.member, admission);
             true
         });
-        let turn = self.voters_ahead().map(|ahead| since + ahead as Micros * TURN);
-        if !batch.is_empty() && turn.is_some_and(|at| at <= now) {
-            self.admissions.is_proposing = true;
-            let decree = Decree::Admit(batch.into_values().take(MAX_BATCH).collect());
-            self.council.propose(now, ADMISSION, decree, TIMEOUT);
-        }
+        let batch: Vec<_> = batch.into_values().take(MAX_BATCH).collect();
+        (!batch.is_empty()).then_some((Decree::Admit(batch), since))
     }
 
     /// How many voters that are up come before this node, if it is one.
@@ -96,7 +102,8 @@ impl Engine {
         id == self.member
             || self.overlay.is_alive(member.card.address)
                 && member.card.address != self.card.address
-                && tenant.is_none_or(|request| request.candidate.member == id)
+                && self.moves.address_of(id).is_none()
+                && tenant.is_none_or(|request| request.wish.member == id)
                 && !self.durable.members().any(|(_, it)| is_successor(it))
     }
 

@@ -36,12 +36,13 @@ impl Engine {
             return;
         }
         let steady = now.steady;
-        if member == self.member && self.startup.double.former_address() == Some(from) {
-            // The original still runs.
-            self.move_to(State::Outcast);
+        if member == self.member {
+            self.startup.double.on_own_frame(steady, from);
         }
         self.overlay.heard(steady, from);
         match message {
+            // Gossip would bring the name to nodes that cannot read it.
+            Message::Overlay(_) if !self.durable.is_empty() && !self.durable.can_record(from) => {}
             Message::Overlay(message) => self.overlay.on_message(steady, now.wall, from, message),
             Message::Summary { summary, .. } if summary.format > FORMAT => {
                 self.out.act(Action::Rejected { from, reason: TOO_NEW });
@@ -64,8 +65,7 @@ impl Engine {
             Message::Line(line) => self.on_line(now, (from, member), line),
             Message::Rival(rival) => self.on_rival(from, rival),
             // A disk that must join anew has written nothing here, and may hold unsent writes.
-            Message::Pull(_)
-                if self.startup.double.withholds_writes() && !self.must_join_anew() => {}
+            Message::Pull(_) if self.startup.double.withholds_writes() && !self.is_moving() => {}
             Message::Pull(pull) => {
                 self.server.on_pull(steady, from, pull, (&self.durable, &self.inbox), &mut self.out)
             }
@@ -83,6 +83,8 @@ impl Engine {
             }
             Message::Offers(offers) => self.on_offers(steady, offers),
             Message::Join(candidate) => self.on_join(steady, member, candidate),
+            Message::Refusing(origin) => self.on_refusal(member, origin),
+            Message::Move(wish) => self.on_move(steady, member, wish),
             Message::AskPosition(question) => {
                 if let Some(answer) = self.position_for(now, question) {
                     self.out.send(from, answer);
@@ -96,7 +98,8 @@ impl Engine {
             Message::Holding(ticket) => self.on_holding(from, member, ticket),
             // A member that has never started has cast no vote.
             Message::Council { to: voter, message }
-                if voter != self.member || !self.durable.has_started(voter) =>
+                if voter != self.member
+                    || !self.durable.has_started(voter) && !self.is_moving() =>
             {
                 if let Some(nonce) = message.nonce() {
                     self.out
@@ -116,10 +119,7 @@ impl Engine {
             }
             Message::Relayed(relayed) => self.on_relayed(steady, from, relayed),
             Message::Council { message, .. } => {
-                self.voter_links.on_direct(member, &message);
-                if self.has_voice() && member != self.member {
-                    self.council.on_message(steady, member, message, &self.durable);
-                }
+                self.on_council_message(steady, (from, member), message)
             }
             Message::Host(channel, payload) => {
                 self.out.act(Action::Deliver { from, channel, payload })

@@ -1,4 +1,5 @@
-//! A disk that turned up at another address and joined anew takes over its former member's seat.
+//! Until a fleet has format 4, a disk that has moved joins like any newcomer, and then takes over its
+//! former member's seat. An upgrade of containers makes just such moves.
 //!
 //! That member stays one, since its original may return with writes that nobody else holds. But if
 //! it kept its seat, voters that move one after another would soon leave no majority.
@@ -14,15 +15,21 @@ const TIMEOUT: Micros = 5 * SECOND;
 const NOTICED: Micros = 15 * SECOND;
 
 impl Engine {
+    pub(super) fn awaits_seat(&self) -> bool {
+        !self.durable.has_format_4()
+            && self.startup.former_member.is_some_and(|it| self.durable.voters().contains(&it))
+    }
+
     pub(super) fn take_over_seat(&mut self, now: Micros) {
-        let is_due = self.has_voice() && self.council.is_idle();
+        let is_due = !self.durable.has_format_4() && self.has_voice() && self.council.is_idle();
         let Some(former) = self.startup.former_member.filter(|it| is_due && !self.is_up(*it))
         else {
             return;
         };
         let voters = self.durable.voters().iter().copied();
         let mut seated: Vec<_> = voters.filter(|id| ![former, self.member].contains(id)).collect();
-        if self.durable.may_seat(seated.len() + 1) {
+        // A pair has one voter, though its three members may all have been seated for a moment.
+        if seated.len() > 1 {
             seated.push(self.member);
         }
         let decree = Decree::Voters(seated);
@@ -34,11 +41,11 @@ impl Engine {
     }
 }
 
-/// Whether the decree undoes no other change of the voters.
+/// Whether the decree undoes no other change of the voters, and leaves at least three, or a pair's one.
 fn is_handover(ledger: &Ledger, decree: &Decree) -> bool {
     let (before, after) = (ledger.voters(), ledger.voters_after(decree));
     let missing =
         |of: &[MemberId], from: &[MemberId]| of.iter().filter(|id| !from.contains(id)).count();
     let change = (missing(before, &after), missing(&after, before));
-    matches!((after.len(), change), (2.., (1, 0 | 1)) | (1, (2, 0)))
+    matches!((after.len(), change), (3.., (1, 0 | 1)) | (1, (2, 0)))
 }

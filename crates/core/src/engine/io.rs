@@ -205,6 +205,8 @@ pub enum Action {
     },
     /// Give the directory a new member id, keep its data, and start another engine from it.
     JoinAnew,
+    /// The same with this id, which is that of the member's successor.
+    GoOnAs(MemberId),
     /// The state changed. It starts as `Waiting`.
     State(State),
     /// Whether the node is fetching what it has missed, and needs its link for that. It starts false.

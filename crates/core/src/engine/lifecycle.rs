@@ -101,7 +101,9 @@ impl Engine {
                 self.is_ready() && !self.is_in_doubt(steady) && !self.lacks_members(steady);
             let period = if is_settled { usual } else { ASK };
             self.timers.exchange_at = steady + period / 2 + self.rng.u64(..period);
-            if self.startup.gate.is_some() && !self.durable.has_started(self.member) {
+            if self.startup.gate.is_some() && !self.durable.has_started(self.member)
+                || self.is_moving()
+            {
                 for seed in self.seeds.to_ask(&mut self.rng) {
                     self.send_summary(seed, Some(Purpose::Seed(seed)), None);
                 }

@@ -123,7 +123,7 @@ impl Engine {
     pub(super) fn summary(&self, is_ready: bool) -> Summary {
         let standing = match self.state {
             State::Outcast => Standing::Outsider,
-            _ if !self.durable.has_started(self.member) => Standing::Outsider,
+            _ if !self.durable.has_history(self.member) => Standing::Outsider,
             _ if is_ready => Standing::Ready,
             _ => Standing::Starting,
         };

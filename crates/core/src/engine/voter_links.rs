@@ -9,7 +9,7 @@ use std::collections::BTreeMap;
 use super::{Engine, Lane};
 use crate::council::{self, Refusal, majority};
 use crate::ids::{Address, MILLI, MemberId, Micros, SECOND};
-use crate::wire::{Message, Relayed};
+use crate::wire::{Message, Purpose, Relayed};
 
 /// A voter that runs, and is in reach, has answered a question by then.
 const ANSWER_TIME: Micros = 700 * MILLI;
@@ -27,7 +27,7 @@ pub struct VoterLinks {
 }
 
 impl VoterLinks {
-    pub fn on_direct(&mut self, from: MemberId, message: &council::Message) {
+    fn on_direct(&mut self, from: MemberId, message: &council::Message) {
         if message.nonce().is_none() {
             self.unanswered.remove(&from);
             self.unlinked.remove(&from);
@@ -49,6 +49,9 @@ impl Engine {
         message: council::Message,
     ) {
         let Some(card) = self.durable.member(to).map(|voter| &voter.card) else { return };
+        if let Some(address) = self.moves.address_of(to) {
+            self.out.send_on(lane, address, Message::Council { to, message: message.clone() });
+        }
         if card.address != self.card.address {
             let address = card.address;
             if let Some(relay) = self.relay_for(now, to, &message) {
@@ -87,6 +90,31 @@ impl Engine {
         let mut voters = self.durable.voters().to_vec();
         voters.retain(|id| *id != self.member && !is_unlinked(*id));
         Some(self.durable.member(self.rng.choice(voters)?)?.card.address)
+    }
+
+    pub(super) fn on_council_message(
+        &mut self,
+        now: Micros,
+        (from, member): (Address, MemberId),
+        message: council::Message,
+    ) {
+        if member == self.member {
+            return;
+        }
+        let has_moved = self.durable.member(member).is_some_and(|it| it.card.address != from);
+        if !has_moved {
+            self.voter_links.on_direct(member, &message);
+        } else if message.nonce().is_some() {
+            // It has started there, and gets no answer until this node holds that start.
+            self.send_summary(from, Some(Purpose::Exchange), None);
+        }
+        if self.is_moving() {
+            self.council.answer_as_moved(now, member, message, &self.durable);
+        } else if self.has_voice() && has_moved {
+            self.council.on_message_of_moved(now, member, message, &self.durable);
+        } else if self.has_voice() {
+            self.council.on_message(now, member, message, &self.durable);
+        }
     }
 
     pub(super) fn on_relayed(&mut self, now: Micros, relay: Address, relayed: Relayed) {

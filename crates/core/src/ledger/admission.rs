@@ -4,14 +4,14 @@ use serde::{Deserialize, Serialize};
 
 use super::{Ledger, Member};
 use crate::control::{Admission, Candidate};
-use crate::ids::{MemberId, OriginId, Stamp};
+use crate::ids::{Address, MemberId, OriginId, Stamp};
 
 /// A member's latest admission. The next seal forgets it, since the member has started by then.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Admitted {
     /// The decree's number.
     pub number: u64,
-    /// The only run that may be the member's first.
+    /// The only run that may be the member's first, unless it is a moved disk's successor.
     pub origin: OriginId,
     pub has_data: bool,
     /// It was a member already, so another run of it may have started too.
@@ -21,6 +21,12 @@ pub struct Admitted {
 impl Ledger {
     pub fn admitted(&self, member: MemberId) -> Option<Admitted> {
         self.decreed.admitted.get(&member).copied()
+    }
+
+    /// Whether this run may be the first of a member.
+    pub fn admits_run(&self, member: MemberId, origin: OriginId) -> bool {
+        self.admitted(member).is_some_and(|it| it.origin == origin)
+            || self.moved_from(member).is_some()
     }
 
     /// A decree's number that is no less than the latest admission's, or zero if every member knows
@@ -61,10 +67,17 @@ impl Ledger {
 
     /// The members, and any replaced one that has started again at an address of its own. That one
     /// answers clients before it is admitted again. At its old address, its successor is missed instead.
+    /// One whose disk has moved counts too, since that disk may be a clone.
     pub fn answerable(&self) -> impl Iterator<Item = (MemberId, &Member)> {
         let is_apart = |it: &Member| self.members().all(|(_, m)| m.card.address != it.card.address);
+        let may_run = |id| self.has_moved(id) || self.moved_to(id).is_some();
         self.unretired()
-            .filter(move |(id, it)| !self.is_replaced(*id) || self.has_moved(*id) && is_apart(it))
+            .filter(move |(id, it)| !self.is_replaced(*id) || may_run(*id) && is_apart(it))
+    }
+
+    /// Whether every member could read this address.
+    pub fn can_record(&self, address: Address) -> bool {
+        self.has_format_4() || !address.is_name()
     }
 
     /// What a decree must say to give a node its place, unless it has that or is retired.
@@ -72,19 +85,20 @@ impl Ledger {
         let Candidate { member: id, card, origin, has_data } = candidate;
         // A newcomer that moves before its first start passes for a clone, and asks under a new id.
         let may_have_moved = *has_data && !self.members.contains_key(id);
+        let twin = self.idle_twin(*id);
         let is_predecessor = |(other, member): &(MemberId, &Member)| {
             let is_left_behind = may_have_moved && member.started.is_none();
             other != id
                 && member.card.name == card.name
                 && (member.card.address == card.address || is_left_behind)
+                || twin == Some(*other)
         };
         let replaces: Vec<_> = self.members().filter(is_predecessor).map(|it| it.0).collect();
-        let may_run =
-            self.has_started(*id) || self.admitted(*id).is_some_and(|it| it.origin == *origin);
+        let may_run = self.has_started(*id) || self.admits_run(*id, *origin);
         let has_place = may_run && !self.is_replaced(*id) && replaces.is_empty();
         // A member's id at another address is a clone's, until a start has moved the member there.
         let is_clone = self.member(*id).is_some_and(|it| it.card.address != card.address);
-        (!has_place && !is_clone && !self.is_retired(*id))
+        (!has_place && !is_clone && self.can_record(card.address) && !self.is_retired(*id))
             .then(|| Admission { candidate: candidate.clone(), replaces })
     }
 

@@ -74,7 +74,7 @@ impl Serialize for Ledger {
             parts.serialize_element(&self.decreed.landmarks)?;
         }
         if self.has_format_4() {
-            parts.serialize_element(&self.decreed.discarded)?;
+            parts.serialize_element(&(&self.decreed.discarded, &self.decreed.moves))?;
         }
         parts.end()
     }
@@ -104,7 +104,8 @@ impl<'de> Visitor<'de> for Parts {
             ledger.decreed.landmarks = saved.unwrap_or_else(|| ledger.possible_landmarks());
         }
         if ledger.has_format_4() {
-            ledger.decreed.discarded = parts.next_element().ok().flatten().unwrap_or_default();
+            (ledger.decreed.discarded, ledger.decreed.moves) =
+                parts.next_element()?.unwrap_or_default();
         }
         Ok(ledger)
     }

@@ -173,6 +173,7 @@ impl Ledger {
         decreed.unseated.retain(|_, number| *number > decreed.seal_number);
         decreed.seal_number = decreed.number;
         decreed.admitted.clear();
+        decreed.moves.clear();
         for end in &seal.ends {
             if let Some(held) = self.origins.remove(&end.origin) {
                 decreed.closed.insert(end.origin, End { version: held.version, time: held.time });

@@ -11,6 +11,7 @@ mod horizon;
 mod install;
 mod landmarks;
 mod migration;
+mod moves;
 mod position;
 mod prunable;
 mod released;
@@ -32,6 +33,7 @@ pub use self::install::Install;
 use self::landmarks::Landmarks;
 pub use self::landmarks::Line;
 pub use self::migration::MIGRATION_KEYS;
+use self::moves::Moved;
 pub use self::position::{Awaited, LastWrite};
 pub use self::released::ReleasedLedger;
 pub use self::retirement::STRICT_COPIES;
@@ -127,6 +129,9 @@ struct Decreed {
     /// The latest, oldest first. They are encoded likewise.
     #[serde(skip)]
     discarded: VecDeque<Span>,
+    /// The successors since the last seal. They are encoded likewise.
+    #[serde(skip)]
+    moves: BTreeMap<MemberId, Moved>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -462,6 +467,7 @@ impl Ledger {
             Decree::Reopen { .. } => decreed.epoch = number,
             Decree::Admit(batch) => batch.iter().for_each(|it| self.admit(it, stamp)),
             Decree::Discard(spans) => self.discard(spans),
+            Decree::Move(batch) => batch.iter().for_each(|it| self.enact_move(it, stamp)),
             Decree::Format(format) => decreed.format = decreed.format.max(*format),
         }
         self.decreed.voters = voters;
@@ -487,6 +493,7 @@ impl Ledger {
             Decree::Reopen { .. } => !self.awaits_seal(),
             Decree::Discard(_) => self.has_format_4(),
             Decree::Admit(batch) => self.allows_admissions(batch),
+            Decree::Move(batch) => self.allows_moves(batch),
             Decree::Format(format) => self.next_format() == Some(*format),
         }
     }

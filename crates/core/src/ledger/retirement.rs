@@ -8,6 +8,8 @@
 //!
 //! A member that started with no mark may have come back on an older image, so its word says nothing
 //! of what its earlier run held. It counts as one of the three, beside two that were silent meanwhile.
+//!
+//! A member whose disk has moved has not left with it. Its successor counts in its place.
 
 use std::collections::BTreeSet;
 
@@ -21,7 +23,15 @@ impl Ledger {
     /// Whether `member` can be retired, even if the disks of all who have left survive.
     pub fn can_spare(&self, member: MemberId) -> bool {
         let Some((id, record)) = self.members.get_key_value(&member) else { return true };
-        let is_gone = |(other, _): &(&MemberId, &Member)| *other == id || self.has_left(**other);
+        if self.has_handed_over(member) {
+            return true;
+        }
+        if self.is_in_transit(member) {
+            return false;
+        }
+        let is_gone = |(other, _): &(&MemberId, &Member)| {
+            *other == id || self.has_left(**other) && !self.has_handed_over(**other)
+        };
         let gone: Vec<_> = self.members.iter().filter(is_gone).collect();
         let may_be_author = |(author, its): (&MemberId, &Member)| {
             let together = gone.iter().filter(|(other, _)| self.left_together(*author, **other));
@@ -36,14 +46,17 @@ impl Ledger {
             && !self.booted().any(may_have_forgotten)
     }
 
-    /// The members with an earlier run that is neither closed nor known to be whole.
+    /// The members with an earlier run that is neither closed nor known to be whole, or whose
+    /// disk has moved.
     fn booted(&self) -> impl Iterator<Item = &Member> {
-        self.origins.iter().filter(|(_, held)| held.claimed <= held.time).filter_map(
-            |(origin, held)| {
+        self.origins
+            .iter()
+            .filter(|(_, held)| held.claimed <= held.time)
+            .filter_map(|(origin, held)| {
                 let member = self.members.get(&held.member)?;
                 member.started.is_some_and(|start| start.origin != *origin).then_some(member)
-            },
-        )
+            })
+            .chain(self.decreed.moves.keys().filter_map(|id| self.members.get(id)))
     }
 
     /// Whether every remaining member has reported since `member` left. Until then, those that are

@@ -56,7 +56,9 @@ impl Ledger {
             Decree::Admit(batch) => {
                 for admission in batch {
                     for predecessor in &admission.replaces {
-                        if voters.len() == 2 && self.has_format_4() {
+                        let is_back =
+                            self.idle_twin(admission.candidate.member) == Some(*predecessor);
+                        if voters.len() == 2 && self.has_format_4() && !is_back {
                             // The other voter could decide nothing until the newcomer had started.
                             voters.retain(|voter| voter != predecessor);
                         } else {
@@ -64,6 +66,9 @@ impl Ledger {
                         }
                     }
                 }
+            }
+            Decree::Move(batch) => {
+                batch.iter().for_each(|it| hand_seat(&mut voters, it.from, it.member));
             }
             _ => {}
         }

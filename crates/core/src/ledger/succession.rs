@@ -19,10 +19,7 @@ pub enum Hindrance {
     /// It takes those once the new member's start depends on them, and that member's admission either
     /// comes before the seal that closes them or shows that they are left out.
     None,
-    /// It has all that comes before a start. It takes that at once, unless the start is frozen.
-    Start,
-    /// It has yet to fetch what comes before a start. A member's first may follow anything, and is
-    /// never frozen.
+    /// It has yet to fetch a start that is in line, and whatever comes before that.
     Backlog,
     /// A member has run twice from one point, and the peer has the other run.
     Branch,
@@ -245,8 +242,7 @@ impl Ledger {
                 (false, ..) => Hindrance::Branch,
                 (_, true, _) if may_revive => Hindrance::Branch,
                 (_, true, _) => Hindrance::None,
-                (.., true) if known.is_none() || version < first.version => Hindrance::Backlog,
-                (.., true) => Hindrance::Start,
+                (.., true) => Hindrance::Backlog,
                 _ => Hindrance::None,
             }
         };

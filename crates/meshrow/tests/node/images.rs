@@ -246,16 +246,19 @@ fn a_clone_that_boots_while_its_original_is_away_costs_it_no_write() {
 }
 
 #[test]
-fn the_first_voters_clone_waits_and_its_original_goes_on_deciding() {
+fn the_first_voters_clone_passes_for_a_move_and_its_original_goes_on_deciding() {
     let fleet = TestFleet::up(2, 1);
     await_voters(&fleet, 2);
     let image = fleet.dir().join("image");
     take_image(&fleet, "n0", &image);
+    let before = members(&fleet);
     fleet.pause("n0").unwrap();
     let clone = Process::start(&image, &["--name=clone", &secret(&fleet)]);
-    sleep(Duration::from_secs(5));
-    await_reason(&clone.http, "could be a clone");
+    clone.http.await_health();
+    assert!(!before.contains(&clone.http.status()["member"]));
     fleet.resume("n0").unwrap();
+    await_voters(&fleet, 3);
+    assert_eq!(members(&fleet), before);
     let token = fleet.n(0).migrate("CREATE TABLE later (id INTEGER PRIMARY KEY)").token();
     clone.http.await_health();
     assert_eq!(clone.http.rows_after(&token, "SELECT count(*) FROM later"), json!([[0]]));

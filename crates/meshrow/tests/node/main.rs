@@ -29,6 +29,7 @@ mod liveness;
 mod marks;
 mod members;
 mod monitoring;
+mod moves;
 mod moving_data;
 mod outside;
 mod overload;

@@ -380,7 +380,7 @@ impl Host {
                 self.has_applied = true;
                 continue;
             }
-            if let Action::JoinAnew = action {
+            if let Action::JoinAnew | Action::GoOnAs(_) = action {
                 let former = self.former_member.insert(running.member);
                 tracing::warn!(
                     "this disk last ran at another address and could be a clone, so it joins as a new \
@@ -435,6 +435,7 @@ impl Host {
                     | Action::Discard(_)
                     | Action::SaveVote(_)
                     | Action::JoinAnew
+                    | Action::GoOnAs(_)
                     | Action::Snapshot { .. }
                     | Action::Deliver {
                         channel: Channel::Transfer | Channel::Audit, ..

@@ -1,5 +1,6 @@
 //! Keeps the `meshrow_members` table current.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use meshrow_store::{MemberRow, set_members};
@@ -18,7 +19,13 @@ impl Sighting {
     pub fn of(running: &Running) -> Self {
         let staleness = running.staleness().map(|it| it.as_micros() as u64);
         let (ledger, liveness) = (running.engine.ledger(), running.engine.liveness(staleness));
-        let rows = ledger.members().map(|(id, member)| MemberRow {
+        // A join by name must find one row. So a member that is alive hides one that may not be, and
+        // otherwise the last to start hides the others.
+        let mut members: Vec<_> = ledger.members().collect();
+        let rank = |id| liveness.get(&id).map_or(1, |is_alive| 2 * u8::from(*is_alive));
+        members.sort_by_key(|(id, member)| (rank(*id), member.started));
+        let by_name: BTreeMap<_, _> = members.into_iter().map(|it| (&it.1.card.name, it)).collect();
+        let rows = by_name.into_values().map(|(id, member)| MemberRow {
             name: member.card.name.clone(),
             region: member.card.region.clone(),
             address: member.card.address.to_string(),

@@ -196,8 +196,8 @@ fn fork_warning(running: &Running) -> Vec<String> {
 
 fn member_warnings(ledger: &Ledger, status: &engine::Status, has_grace: bool) -> Vec<String> {
     let name = |id: &MemberId| ledger.member(*id).map_or("a member", |it| it.card.name.as_str());
-    let (kept, replaced): (Vec<_>, Vec<_>) =
-        status.replaced.iter().partition(|(id, _)| !ledger.can_spare(*id));
+    let settled = status.replaced.iter().filter(|(id, _)| !ledger.is_in_transit(*id));
+    let (kept, replaced): (Vec<_>, Vec<_>) = settled.partition(|(id, _)| !ledger.can_spare(*id));
     let kept = (!kept.is_empty()).then(|| {
         let names: Vec<_> = kept.iter().map(|(id, _)| name(id)).collect();
         let ids: Vec<_> = kept.iter().map(|(id, _)| id.to_string()).collect();
@@ -212,6 +212,12 @@ fn member_warnings(ledger: &Ledger, status: &engine::Status, has_grace: bool) ->
             true => format!("{} s more for its old one; after that, writes that only the old one holds are stranded", left / SECOND),
             false => "for its old one, which may hold writes that no other node does".into(),
         };
+        if ledger.moved_to(*id).is_some() {
+            return format!(
+                "{} has moved to another address, and its disk could be a copy, so pruning waits {wait}; if no other copy is left, run `meshrow member retire {id}`",
+                name(id)
+            );
+        }
         format!(
             "{} started with another directory, so pruning waits {wait}; if it is gone for good, run `meshrow member retire {id}`",
             name(id)

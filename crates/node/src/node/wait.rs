@@ -31,7 +31,7 @@ impl Default for Waits {
 pub struct WaitOptions {
     /// The part of the members that must hold the write, above 0 and up to 1.
     pub share: f64,
-    /// The names of members that do not count.
+    /// The names or ids of members that do not count.
     pub except: BTreeSet<String>,
     pub timeout: Option<Duration>,
 }
@@ -41,12 +41,12 @@ impl Node {
     pub async fn wait(&self, token: Token, options: WaitOptions) -> Result<Waited, ApiError> {
         let (started, WaitOptions { share, except, timeout }) = (Instant::now(), options);
         self.readers()?;
-        self.check_except(&except)?;
-        self.check_age(&token)?;
+        let goal = Goal { token, millionths: ((share * 1e6).round() as u32).max(1), except };
+        self.check_except(&goal)?;
+        self.check_age(&goal.token)?;
         let _slot = self.0.waits.0.try_acquire().map_err(|_| {
             ApiError::new(Code::Overloaded, format!("{MAX_WAITS} waits are running already"))
         })?;
-        let goal = Goal { token, millionths: ((share * 1e6).round() as u32).max(1), except };
         let timeout = allowed(timeout, WAIT_TIME);
         let reached = self.0.engine.reach(goal, timeout).await.ok_or_else(|| self.not_ready())?;
         let mut missing: Vec<_> = self.0.disk.with_ledger(|ledger| {
@@ -83,12 +83,14 @@ impl Node {
     }
 
     /// A misspelt name must not pass for a member that was left out.
-    fn check_except(&self, except: &BTreeSet<String>) -> Result<(), ApiError> {
+    fn check_except(&self, goal: &Goal) -> Result<(), ApiError> {
         let mistake = self.0.disk.with_ledger(|ledger| {
-            let names = || ledger.members().map(|(_, member)| &member.card.name);
-            match except.iter().find(|name| names().all(|known| known != *name)) {
+            let is_known = |who: &String| {
+                ledger.unretired().any(|(id, it)| it.card.name == *who || id.to_string() == *who)
+            };
+            match goal.except.iter().find(|who| !is_known(who)) {
                 Some(name) => Some(format!("`except` names {name:?}, which is not a member")),
-                None if names().all(|name| except.contains(name)) => {
+                None if ledger.members().all(|(id, it)| goal.leaves_out(id, &it.card.name)) => {
                     Some("`except` leaves out every member".into())
                 }
                 None => None,

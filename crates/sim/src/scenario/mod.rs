@@ -7,6 +7,7 @@ mod branches;
 mod departures;
 mod faults;
 mod late;
+mod moves;
 mod voters;
 
 use std::panic::{AssertUnwindSafe, catch_unwind};
@@ -15,7 +16,7 @@ use meshrow_core::ids::{MILLI, Micros, SECOND};
 use meshrow_geo::Region;
 
 pub use self::faults::{
-    BRANCHES_FROM, DEPARTURES_FROM, GUARANTORS_FROM, LATE_WRITES_FROM, MINORITIES_FROM,
+    BRANCHES_FROM, DEPARTURES_FROM, GUARANTORS_FROM, LATE_WRITES_FROM, MINORITIES_FROM, MOVES_FROM,
     VOTER_TROUBLE_FROM, fault_names,
 };
 use self::faults::{Fault, Undo};

@@ -1,6 +1,6 @@
 //! Checks on how nodes become members.
 
-use meshrow_core::control::Admission;
+use meshrow_core::control::Decree;
 use meshrow_core::council::majority;
 use meshrow_core::engine::State;
 use meshrow_core::ids::MemberId;
@@ -13,12 +13,17 @@ use crate::network::Host;
 use crate::verdict::Check;
 
 impl World {
-    pub(super) fn note_admissions(&mut self, number: u64, batch: &[Admission]) {
-        for Admission { candidate, .. } in batch {
+    pub(super) fn note_admissions(&mut self, number: u64, decree: &Decree) {
+        let admitted = match decree {
+            Decree::Admit(batch) => batch.iter().map(|it| it.candidate.member).collect(),
+            Decree::Move(batch) => batch.iter().map(|it| it.member).collect(),
+            _ => Vec::new(),
+        };
+        for member in admitted {
             let members = self.living().into_iter().filter(|host| self.disk(*host).past.served);
             let held =
                 members.map(|host| (self.disk(host).past.lineage, self.held(host))).collect();
-            self.history.admissions.insert((candidate.member, number), held);
+            self.history.admissions.insert((member, number), held);
         }
     }
 
@@ -44,7 +49,7 @@ impl World {
             self.history.drop_sealed_off(&mut floor, ledger.latest_digest());
             Some(format!("against n{peer} {}", lacking(&held, &floor)?))
         };
-        let voters = ledger.voters().iter().filter(|id| *id != member && ledger.has_started(**id));
+        let voters = ledger.voters().iter().filter(|id| *id != member && ledger.has_history(**id));
         let voters: Vec<_> = voters.collect();
         let spare = voters.len().saturating_sub(majority(ledger.voters().len()));
         let living = self.living();
@@ -62,9 +67,13 @@ impl World {
     }
 
     /// Only lost disks may make force necessary, and no decree: most of the voters that it leaves
-    /// must have started.
-    pub(super) fn check_seats(&mut self, Passed { voters, number, .. }: &Passed) {
-        let has_started = |id: &&MemberId| self.history.starts.values().any(|it| it.0 == **id);
+    /// must have started, or have the disk of a member that has.
+    pub(super) fn check_seats(&mut self, Passed { voters, number, decree, .. }: &Passed) {
+        let moves = if let Decree::Move(batch) = decree { &batch[..] } else { &[] };
+        let has_started = |id: &&MemberId| {
+            self.history.starts.values().any(|it| it.0 == **id)
+                || self.history.moves().chain(moves).any(|it| it.member == **id)
+        };
         if voters.iter().filter(has_started).count() < majority(voters.len()) {
             let detail = format!("decree {number} leaves voters that need newcomers to decide");
             self.violate(Check::Decrees, detail);
@@ -96,6 +105,9 @@ impl World {
         let Some(ledger) = ledgers.max_by_key(|ledger| ledger.decree_number()) else {
             return false;
         };
+        if self.is_full_house(ledger) {
+            return true;
+        }
         let is_present = |id: &MemberId| {
             living.iter().any(|host| {
                 let disk = self.disk(*host);

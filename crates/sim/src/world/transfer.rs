@@ -142,7 +142,7 @@ impl World {
             Output::LeftOut => self.notify(host, Event::LeftOut),
             Output::Rejoin => {
                 self.count("node: retired, and rejoins with its writes");
-                self.later(host, MILLI, Step::JoinAnew);
+                self.later(host, MILLI, Step::JoinAnew(None));
             }
             Output::Install(image) => {
                 let delay = self.rng.u64(..=self.settings.transfer / 3);

@@ -330,7 +330,10 @@ impl World {
         match txn.control() {
             Some(Control::Start { member, .. }) => {
                 // The admission of an earlier run would be an older floor, and counts for nothing.
-                let own = disk.ledger.admitted(*member).filter(|it| it.origin == run.origin);
+                let own = disk
+                    .ledger
+                    .admitted(*member)
+                    .filter(|_| disk.ledger.admits_run(*member, run.origin));
                 run.startup.admitted_by = own.map_or(0, |it| it.number);
                 if disk.past.is_clone {
                     self.history.usurped.insert(*member);

@@ -17,6 +17,7 @@ mod latecomers;
 mod liveness;
 mod many_sides;
 mod migrations;
+mod moves;
 mod pairs;
 mod relays;
 mod seats;

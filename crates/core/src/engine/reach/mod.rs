@@ -35,8 +35,15 @@ pub struct Goal {
     pub token: Token,
     /// How many in a million of the members must hold it.
     pub millionths: u32,
-    /// The names of members that do not count.
+    /// The names or ids of members that do not count.
     pub except: BTreeSet<String>,
+}
+
+impl Goal {
+    pub fn leaves_out(&self, id: MemberId, name: &str) -> bool {
+        !self.except.is_empty()
+            && (self.except.contains(name) || self.except.contains(&id.to_string()))
+    }
 }
 
 /// How far a write has got.
@@ -164,7 +171,7 @@ impl Engine {
     fn ask_round(&mut self, now: Micros, ticket: u64) {
         let Some(mut wait) = self.reach.waits.remove(&ticket) else { return };
         let counted =
-            self.durable.answerable().filter(|it| !wait.goal.except.contains(&it.1.card.name));
+            self.durable.answerable().filter(|(id, it)| !wait.goal.leaves_out(*id, &it.card.name));
         let counts = |id: &_| !wait.counts_only_voters || self.durable.voters().contains(id);
         let counted: Vec<_> = counted.map(|(id, _)| id).filter(counts).collect();
         wait.members = counted.len();

@@ -45,8 +45,6 @@ pub struct Double {
     gave_way: bool,
     /// The address at which this run last knew the member to have run.
     home: Option<Address>,
-    /// Whether the member had never started, as far as this disk knew when the run began.
-    was_new: bool,
 }
 
 impl Double {
@@ -64,7 +62,6 @@ impl Double {
             former,
             gave_way: false,
             home: held.member(me).map(|me| me.card.address),
-            was_new: !held.has_started(me),
         }
     }
 
@@ -192,6 +189,14 @@ impl Double {
         }
     }
 
+    /// A frame in this member's name may be the original's, or one that this disk sent before it moved.
+    /// Only an answer to this run shows which.
+    pub fn on_own_frame(&mut self, now: Micros, from: Address) {
+        if let Some((_, gone_at)) = self.former.as_mut().filter(|it| it.0 == from) {
+            *gone_at = (now + FORMER_ADDRESS).max(*gone_at);
+        }
+    }
+
     pub fn on_unreachable(&mut self, now: Micros, peer: Address) {
         if let Some((former, gone_at)) = &mut self.former
             && *former == peer
@@ -201,13 +206,10 @@ impl Double {
         }
     }
 
-    /// Says whether a starting node has just learned that its member went on at another address,
-    /// or that another copy of a new directory was the first to start.
+    /// Says whether a starting node has just learned that its member went on at another address.
     pub fn is_left_behind(&self, address: Address, held: &Ledger) -> bool {
         let now = held.member(self.me).map(|me| me.card.address);
-        let has_moved =
-            self.home.is_some() && now != self.home && now.is_some_and(|now| now != address);
-        has_moved || self.was_new && held.has_started(self.me)
+        self.home.is_some() && now != self.home && now.is_some_and(|now| now != address)
     }
 
     /// Gives up on the earlier address and on silent refusers, if it is time.

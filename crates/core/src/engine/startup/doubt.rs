@@ -58,9 +58,8 @@ impl Engine {
         if is_vouched && !startup.waits_for_voters && startup.shown_elsewhere.is_none() {
             return Vec::new();
         }
-        let awaits_start = |id| {
-            self.must_join_anew() && self.durable.voters().contains(&id) && !gate.is_running(id)
-        };
+        let awaits_start =
+            |id| self.is_moving() && self.durable.voters().contains(&id) && !gate.is_running(id);
         let asked = self.region().into_iter().chain(self.other_voters());
         let unheard = asked.filter(|(id, _)| !self.has_heard(*id) || awaits_start(*id));
         let mut addresses: Vec<_> = unheard.map(|(_, member)| member.card.address).collect();

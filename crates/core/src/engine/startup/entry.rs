@@ -40,17 +40,10 @@ impl Engine {
         self.startup.double.former_address().is_some()
     }
 
-    /// Whether its disk has turned up at another address, with nothing to show that it is no clone.
-    pub(in crate::engine) fn must_join_anew(&self) -> bool {
-        // A fleet of one has nobody to admit another member.
-        self.startup.is_misplaced
-            && self.startup.gate.is_some()
-            && self.durable.members().any(|(id, _)| id != self.member)
-    }
-
     /// Whether it is a voter whose votes do not count yet.
     pub fn is_recovering_votes(&self) -> bool {
         self.durable.voters().contains(&self.member) && !self.council.recovered()
+            || self.awaits_seat()
     }
 
     /// Whether it is a voter that will not vote until an operator vouches for its disk.
@@ -84,7 +77,7 @@ impl Engine {
                 self.out.send(from, Message::Rival(Rival { is_running: true, ..rival }));
             }
             (true, true) if self.may_be_clone() && rival.tag.is_of(self.origin) => {
-                self.move_to(State::Outcast);
+                self.on_original_running();
             }
             _ => {}
         }
@@ -108,7 +101,7 @@ impl Engine {
         if self.may_be_clone() && ledger.members().all(|(id, _)| id == self.member) {
             self.startup.double.on_contact(now.steady);
         }
-        if !self.must_join_anew() {
+        if !self.is_moving() {
             self.startup.double.tick(now.steady);
         }
         if !self.disk_trust().is_vouched() && self.startup.double.has_other_copy(ledger) {
@@ -198,15 +191,11 @@ impl Engine {
 
     fn approach(&mut self, now: Micros) -> State {
         let is_new = !self.durable.has_started(self.member);
-        let fleet = if is_new { self.find_fleet(now) } else { Ok(()) };
-        let home = self.durable.member(self.member).map(|me| me.card.address);
-        if is_new
-            && (self.startup.double.is_doubted() || home.is_some_and(|it| it != self.card.address))
+        let fleet = if is_new || self.is_moving() { self.find_fleet(now) } else { Ok(()) };
+        // An empty directory whose id another copy has used has nothing to keep.
+        if self.startup.double.is_left_behind(self.card.address, &self.durable)
+            || !is_new && !self.startup.came_with_data
         {
-            // Another copy of this directory has got further under the same id.
-            return State::Outcast;
-        }
-        if self.startup.double.is_left_behind(self.card.address, &self.durable) {
             return State::Outcast;
         }
         if self.startup.double.is_doubted() {
@@ -215,12 +204,10 @@ impl Engine {
                 self.set_trust(DiskTrust::Image);
             }
         }
-        let (must_join_anew, is_rolled_back) =
-            (self.must_join_anew(), self.startup.is_rolled_back());
+        let is_rolled_back = self.startup.is_rolled_back();
         let Some(gate) = &mut self.startup.gate else { return self.state };
         let passage = gate.passage(now, &self.durable, &self.inbox, is_rolled_back);
         let waited = now - gate.since;
-        let could_join = must_join_anew && gate.could_be_admitted(&self.durable);
         // An empty directory is admitted while it catches up. Any other may yet be replaced.
         let may_ask =
             !self.startup.came_with_data || passage == Passage::Closed(Obstacle::Unadmitted);
@@ -237,16 +224,12 @@ impl Engine {
             }
             _ => passage,
         };
-        let obstacle = match (passage, fleet, self.startup.double.former_address()) {
+        let is_too_early = !self.durable.is_empty() && !self.durable.can_record(self.card.address);
+        let may_start = fleet
+            .and(if is_too_early { Err(Obstacle::NameTooEarly) } else { Ok(()) })
+            .and_then(|()| self.advance_move(now, &passage).map_or(Ok(()), Err));
+        let obstacle = match (passage, may_start, self.startup.double.former_address()) {
             (Passage::Outcast, ..) => return State::Outcast,
-            _ if could_join => {
-                if self.timers.start_at <= now {
-                    self.timers.start_at = now + RETRY;
-                    self.out.act(Action::JoinAnew);
-                }
-                Obstacle::Unadmitted
-            }
-            _ if must_join_anew => Obstacle::MayBeClone(home.unwrap_or(self.card.address)),
             (_, Err(obstacle), _) | (Passage::Closed(obstacle), ..) => obstacle,
             (Passage::Open { alone: false }, _, Some(former)) => Obstacle::Moved(former),
             (Passage::Open { alone }, ..) => {
@@ -275,9 +258,15 @@ impl Engine {
         }
     }
 
-    /// Makes sure that a newcomer speaks for the fleet of its seeds.
+    /// Makes sure that a newcomer speaks for the fleet of its seeds. A disk that has moved needs no
+    /// answer from them.
     fn find_fleet(&mut self, now: Micros) -> Result<(), Obstacle> {
-        let fleet = self.seeds.fleet(now, self.durable.fleet())?;
+        let knows_peers =
+            self.durable.has_history(self.member) || self.startup.former_member.is_some();
+        let fleet = match self.seeds.fleet(now, self.durable.fleet()) {
+            Err(Obstacle::SilentSeeds) if knows_peers && !self.durable.is_empty() => return Ok(()),
+            fleet => fleet?,
+        };
         if std::mem::replace(&mut self.out.fleet, fleet) != fleet {
             // The nearest answers first, and catching up begins with that one.
             for seed in self.seeds.members_of(fleet) {

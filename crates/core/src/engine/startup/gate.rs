@@ -63,6 +63,8 @@ pub struct Gate {
     brought: Vec<(OriginId, u64)>,
     /// How much of this disk its peers lack, and since when that has not changed.
     unshared: Option<(u64, Micros)>,
+    /// The run that each peer last said that it refuses.
+    refused: BTreeMap<MemberId, OriginId>,
 }
 
 #[derive(Debug)]
@@ -101,6 +103,7 @@ impl Gate {
             admitted_at: None,
             brought: ledger.origins().iter().map(|(id, held)| (*id, held.version)).collect(),
             unshared: None,
+            refused: BTreeMap::new(),
         }
     }
 
@@ -112,6 +115,11 @@ impl Gate {
                     && (self.unshared.is_some() || !target.is_reached(inbox.admitted(), inbox))
         };
         self.targets.iter().filter(move |(_, target)| needed(target)).map(|(peer, _)| *peer)
+    }
+
+    /// The members' disks that have answered lately.
+    pub fn answering(&self) -> impl Iterator<Item = Address> {
+        self.targets.keys().copied()
     }
 
     /// A few peers that can pass a request to the voters.
@@ -263,11 +271,11 @@ impl Gate {
         now >= self.quiet_since + ALONE
     }
 
-    /// The other voters that have started.
+    /// The other voters that have started, or whose disks have.
     fn voters<'a>(&self, held: &'a Ledger) -> impl Iterator<Item = (MemberId, &'a Member)> {
         let others = held.voters().iter().filter(|id| **id != self.me.member);
         let voters = others.filter_map(|id| Some((*id, held.member(*id)?)));
-        voters.filter(|(_, member)| member.started.is_some())
+        voters.filter(|(id, _)| held.has_history(*id))
     }
 }
 

@@ -4,6 +4,7 @@ mod double;
 mod doubt;
 mod entry;
 mod gate;
+mod moved;
 mod obstacle;
 mod peers;
 mod vouchers;
@@ -11,6 +12,7 @@ mod vouchers;
 use self::double::Double;
 use self::gate::Gate;
 pub use self::gate::MAX_NEIGHBOURS;
+use self::moved::MovedDisk;
 pub use self::obstacle::Obstacle;
 pub use self::peers::PeerVerdict;
 use self::vouchers::Vouchers;
@@ -30,8 +32,6 @@ pub struct Startup {
     /// The mark of what the node showed as another member, if the disk came without some of that.
     shown_elsewhere: Option<Mark>,
     waits_for_voters: bool,
-    /// Whether the disk is at another address than its member, with nothing to show that it is no clone.
-    is_misplaced: bool,
     vouchers: Vouchers,
     /// The run's start and first reports, for a peer that lacks them when no log has them any more.
     pub opening: Vec<Piece>,
@@ -44,6 +44,7 @@ pub struct Startup {
     /// Present until the run has written its start.
     pub gate: Option<Gate>,
     pub double: Double,
+    moved: MovedDisk,
     obstacle: Option<Obstacle>,
 }
 
@@ -63,9 +64,6 @@ impl Startup {
             mark: if let Assurance::Mark(mark) = assurance { Some(mark.clone()) } else { None },
             shown_elsewhere: elsewhere.filter(|it| is_member && !it.is_reached_by(ledger)),
             waits_for_voters: boot.waits_for_voters && !matches!(assurance, Assurance::Operator(_)),
-            is_misplaced: is_member
-                && !assurance.covers(ledger)
-                && ledger.member(member).is_some_and(|me| me.card.address != card.address),
             vouchers: Vouchers::default(),
             opening: Vec::new(),
             came_with_data,
@@ -73,6 +71,7 @@ impl Startup {
             alone: false,
             gate: Some(Gate::new(now, me, ledger, has_seeds)),
             double: Double::new(member, origin, card.address, ledger),
+            moved: MovedDisk::new(boot),
             obstacle: None,
         }
     }

@@ -49,9 +49,13 @@ pub enum Obstacle {
     )]
     ShownElsewhere,
     #[error(
-        "its member last ran at {0}, so it could be a clone, and is waiting for a majority of the other voters to join as a new member; if the disk has moved and no copy of it is left, start it once with --trust-disk"
+        "its member last ran at {0}, so it could be a clone, and is waiting for the voters to agree to its move; if most voters have moved at once, or are gone, and no copy of this disk is left, start it with --trust-disk"
     )]
     MayBeClone(Address),
+    #[error(
+        "it advertises a DNS name, which needs a fleet of format 4; advertise an IP address until every node is upgraded"
+    )]
+    NameTooEarly,
 }
 
 impl Obstacle {

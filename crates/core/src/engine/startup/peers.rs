@@ -31,19 +31,28 @@ impl Engine {
             let rival = Rival { member: sender, address: from, tag, is_running: false };
             self.out.send(home, Message::Rival(rival));
         }
-        let ask_back = (self.startup.gate.is_some() && !is_reply).then_some(Purpose::Exchange);
+        // A newcomer asks a voter that has moved at its old address, and so in vain.
+        let is_witness = former_home.is_some()
+            && !self.durable.has_started(self.member)
+            && self.durable.admits_run(self.member, self.origin);
+        let purpose = if is_witness { Purpose::Witness } else { Purpose::Exchange };
+        let ask_back = (self.startup.gate.is_some() && !is_reply).then_some(purpose);
         if ask.is_some() || ask_back.is_some() {
             let reply = ask.map(|tag| Reply {
                 tag,
                 yours: self.durable.holdings_of(sender),
                 newest: self.durable.member(sender).and_then(|it| Some(it.started?.origin)),
                 lacks: (!summary.held.is_empty() && !self.startup.double.has_refusers())
-                    .then(|| self.durable.lacks_late(sender, &summary.held)),
+                    .then(|| self.judge_holdings((from, sender), summary))
+                    .flatten(),
             });
-            // A disk that has moved gives up its member once most voters are ready to admit another.
+            // Before format 4, a moved disk gives up its id once most voters are ready to admit another.
             // A voter that has yet to recover its votes is not, and may be waiting for that member.
             let is_voter = self.durable.voters().contains(&self.member);
-            let is_unable = former_home.is_some() && is_voter && !self.council.recovered();
+            let is_unable = former_home.is_some()
+                && is_voter
+                && !self.council.recovered()
+                && !self.durable.has_format_4();
             self.send_summary_as(self.runs_as_member() && !is_unable, from, ask_back, reply);
         }
     }
@@ -56,12 +65,10 @@ impl Engine {
         summary: &Summary,
         reply: Option<Reply>,
     ) -> PeerVerdict {
-        if sender == self.member
-            && summary.standing == Standing::Ready
-            && self.startup.gate.is_some()
-        {
-            // Another copy of this disk already answers as this member.
-            self.move_to(State::Outcast);
+        let is_original = summary.standing == Standing::Ready && self.startup.gate.is_some()
+            || self.startup.double.former_address() == Some(from);
+        if sender == self.member && reply.is_some() && is_original {
+            self.on_original_running();
         }
         let forked = self.is_forked_from((from, sender), summary);
         let is_ignored = (forked || sender == self.member) && self.state != State::Outcast;
@@ -80,7 +87,9 @@ impl Engine {
             self.startup.vouchers.on_summary((from, sender), summary, reply.as_ref(), self.origin);
         }
         let own = (&self.durable, self.disk_trust());
-        if self.startup.double.on_summary(now, (sender, summary), reply.as_ref(), own) {
+        if self.startup.double.on_summary(now, (sender, summary), reply.as_ref(), own)
+            && !self.is_moving()
+        {
             self.move_to(State::Outcast);
         }
         if self.startup.double.has_refusers() && summary.version(self.origin) == 0 {

@@ -114,8 +114,9 @@ impl Engine {
 
     /// The other voters that may answer. If there is none, any member may know what they did.
     pub(super) fn other_voters(&self) -> Group<'_> {
-        let voters =
-            self.group(|id, it| it.started.is_some() && self.durable.voters().contains(&id));
+        let (held, twin) = (&self.durable, self.durable.idle_twin(self.member));
+        let voters = self
+            .group(|id, _| held.voters().contains(&id) && held.has_history(id) && twin != Some(id));
         if voters.is_empty() { self.group(|_, _| true) } else { voters }
     }
 

@@ -53,7 +53,7 @@ fn a_branch_does_not_pass_for_a_restart_beside_the_rest_of_its_members_line() {
     newcomer.learn(&b.log);
     assert!(!a.ledger.is_frozen_in(&newcomer.ledger, newcomer.id));
     assert!(!newcomer.ledger.holds_branch_unknown_to(&a.ledger));
-    assert_eq!(newcomer.ledger.hindrance(theirs), Hindrance::Start);
+    assert_eq!(newcomer.ledger.hindrance(theirs), Hindrance::Backlog);
 }
 
 #[test]

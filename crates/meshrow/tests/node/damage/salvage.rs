@@ -518,8 +518,7 @@ fn head_start_leaves_a_member() -> bool {
 }
 
 #[test]
-#[should_panic = "it has left a member behind"]
-fn known_issue_that_a_head_start_with_a_retired_members_unsent_write_leaves_a_member_behind() {
-    // It depends on the order of the fleet's reports.
-    assert!(!(0..16).any(|_| head_start_leaves_a_member()), "it has left a member behind");
+fn a_head_start_with_a_retired_members_unsent_write_leaves_no_member_behind() {
+    // It depends on the order of the fleet's reports. The simulator stages the worst.
+    assert!(!head_start_leaves_a_member(), "it has left a member behind");
 }

@@ -33,7 +33,7 @@ impl Gate {
     }
 
     pub fn is_admitted(&self, held: &Ledger) -> bool {
-        held.admitted(self.me.member).is_some_and(|it| it.origin == self.me.origin)
+        held.admits_run(self.me.member, self.me.origin)
     }
 
     /// The witnesses that have yet to answer.
@@ -66,7 +66,7 @@ impl Gate {
     fn neighbours<'a>(&self, held: &'a Ledger) -> impl Iterator<Item = (MemberId, &'a Member)> {
         let number = move |id| held.admitted(id).map_or(0, |it| it.number);
         let (own, region) = (number(self.me.member), &self.me.card.region);
-        let near = held.members().filter(move |(_, member)| member.card.region == *region);
+        let near = held.answerable().filter(move |(_, member)| member.card.region == *region);
         near.filter(move |(id, _)| number(*id) < own).take(MAX_NEIGHBOURS)
     }
 }

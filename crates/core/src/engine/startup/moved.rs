@@ -1,0 +1,108 @@
+//! What a disk does when it starts at another address than its member's, and may be a clone.
+//!
+//! It must not start as that member, which would end the run of an original that is only cut off.
+//! It catches up under the member's id, asks for a [`Decree::Move`](crate::control::Decree::Move),
+//! and changes its id only once its own ledger names its successor. So it keeps no other record of
+//! the move, and a restart or a second move goes on from whatever the ledger says.
+
+use super::gate::Passage;
+use crate::control::{Move, digest};
+use crate::engine::{Action, Boot, Engine, Obstacle, State};
+use crate::ids::{MILLI, MemberId, Micros, SECOND};
+
+/// A running original, or a seed of another fleet, has this long to speak up. An original that is
+/// heard later is admitted again.
+const LISTEN: Micros = SECOND;
+const REPEAT: Micros = 500 * MILLI;
+
+#[derive(Debug)]
+pub struct MovedDisk {
+    /// Whether the disk was known to be its member's latest when the run began.
+    is_assured: bool,
+    /// Whether its member had never started by then.
+    was_new: bool,
+    /// Whether another copy of the disk is known to run as its member.
+    is_clone: bool,
+    ask_at: Option<Micros>,
+    has_given_up_id: bool,
+}
+
+impl MovedDisk {
+    pub fn new(Boot { member, ledger, assurance, .. }: &Boot) -> Self {
+        let was_new = !ledger.has_started(*member);
+        let is_assured = ledger.has_history(*member) && assurance.covers(ledger);
+        Self { is_assured, was_new, is_clone: false, ask_at: None, has_given_up_id: false }
+    }
+}
+
+impl Engine {
+    /// Whether its disk is at another address than its member, with nothing to show that it is no
+    /// clone. A fleet of one has nobody to ask.
+    pub(in crate::engine) fn is_moving(&self) -> bool {
+        let held = &self.durable;
+        self.startup.gate.is_some()
+            && !self.startup.moved.is_assured
+            && held.member(self.member).is_some_and(|me| me.card.address != self.card.address)
+            && held.members().any(|(id, _)| id != self.member)
+    }
+
+    /// Another copy of this disk runs as this member.
+    pub(in crate::engine) fn on_original_running(&mut self) {
+        if self.is_moving() || self.startup.moved.was_new && self.startup.gate.is_some() {
+            self.startup.moved.is_clone = true;
+        } else {
+            self.move_to(State::Outcast);
+        }
+    }
+
+    /// Takes the next step of a move, and says what the node waits for. Gives `None` if the node
+    /// may start under the id that it has.
+    pub(super) fn advance_move(&mut self, now: Micros, passage: &Passage) -> Option<Obstacle> {
+        let (held, moved, double) = (&self.durable, &self.startup.moved, &self.startup.double);
+        let has_other_copy = double.is_doubted() || moved.was_new && held.has_started(self.member);
+        let is_overtaken = has_other_copy && (moved.was_new || self.is_moving());
+        if moved.has_given_up_id || moved.is_clone || is_overtaken {
+            return Some(self.give_up_id(Action::JoinAnew));
+        }
+        let successor = held.pending_successor(self.member).filter(|_| !moved.is_assured);
+        if successor.is_none() && !self.is_moving() {
+            return None;
+        }
+        let home = held.member(self.member)?.card.address;
+        Some(match (passage, successor) {
+            (_, Some(successor)) => self.give_up_id(Action::GoOnAs(successor)),
+            (Passage::Closed(Obstacle::Behind), _) => Obstacle::Behind,
+            _ if !held.has_history(self.member) => self.give_up_id(Action::JoinAnew),
+            _ if !self.has_peer() => Obstacle::MayBeClone(home),
+            _ if held.has_format_4() && !held.is_replaced(self.member) => {
+                self.ask_to_move(now);
+                Obstacle::MayBeClone(home)
+            }
+            _ if self.startup.gate.as_ref()?.could_be_admitted(held) => {
+                self.give_up_id(Action::JoinAnew)
+            }
+            _ => Obstacle::MayBeClone(home),
+        })
+    }
+
+    fn has_peer(&self) -> bool {
+        self.startup.gate.as_ref().is_some_and(|gate| gate.answering().next().is_some())
+    }
+
+    fn give_up_id(&mut self, action: Action) -> Obstacle {
+        if !std::mem::replace(&mut self.startup.moved.has_given_up_id, true) {
+            self.out.act(action);
+        }
+        Obstacle::Unadmitted
+    }
+
+    fn ask_to_move(&mut self, now: Micros) {
+        let ask_at = self.startup.moved.ask_at.get_or_insert(now + LISTEN);
+        if *ask_at <= now {
+            *ask_at = now + REPEAT;
+            let (from, card) = (self.member, self.card.clone());
+            let member = MemberId(digest(&(from, self.origin)));
+            self.on_move(now, from, Move { from, member, card });
+        }
+    }
+}

@@ -1,0 +1,95 @@
+//! A disk that starts at another address, and may be a clone, goes on as its member's *successor*.
+//!
+//! One decree admits the successor, hands it the member's seat and replaces the member. Pruning
+//! still waits for that member, since its original may be running somewhere with unsent writes.
+
+use std::collections::BTreeSet;
+
+use serde::{Deserialize, Serialize};
+
+use super::{Admitted, Ledger};
+use crate::control::Move;
+use crate::ids::{MemberId, OriginId, Stamp};
+
+/// How a successor became a member.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct Moved {
+    from: MemberId,
+    /// The decree's number.
+    number: u64,
+}
+
+impl Ledger {
+    /// The member whose disk this one came with. The next seal forgets that.
+    pub fn moved_from(&self, successor: MemberId) -> Option<MemberId> {
+        self.decreed.moves.get(&successor).map(|it| it.from)
+    }
+
+    /// Whether a member has started, or came with the disk of one that had.
+    pub fn has_history(&self, member: MemberId) -> bool {
+        self.has_started(member) || self.moved_from(member).is_some() && !self.is_retired(member)
+    }
+
+    /// The successor that a member's disk must go on as, because it has yet to start.
+    pub fn pending_successor(&self, member: MemberId) -> Option<MemberId> {
+        self.moved_to(member).filter(|id| self.member(*id).is_some_and(|it| it.started.is_none()))
+    }
+
+    /// The successor that replaced a member, unless the member has come back since.
+    pub fn moved_to(&self, member: MemberId) -> Option<MemberId> {
+        let moved = Moved { from: member, number: *self.decreed.replaced.get(&member)? };
+        self.decreed.moves.iter().find(|(_, it)| **it == moved).map(|(id, _)| *id)
+    }
+
+    /// The other id of a replaced member's disk, if that id has been given its place and has not run
+    /// since. A decree may pass long after it was asked for, when the disk has turned back.
+    pub fn idle_twin(&self, member: MemberId) -> Option<MemberId> {
+        let start = self.member(member).filter(|_| self.is_replaced(member))?.started?;
+        let is_idle =
+            |id: &MemberId| self.member(*id).is_some_and(|it| self.last_heard(it) < start.time);
+        self.pending_successor(member).or_else(|| self.moved_from(member).filter(is_idle))
+    }
+
+    /// The members that this one's disk has been since, in order.
+    fn successors(&self, member: MemberId) -> impl Iterator<Item = MemberId> {
+        let first = self.moved_to(member);
+        std::iter::successors(first, |it| self.moved_to(*it)).take(self.decreed.moves.len())
+    }
+
+    /// Whether a member's disk has started as a successor. That start depends on all that it held.
+    pub fn has_handed_over(&self, member: MemberId) -> bool {
+        let mut later = self.successors(member).filter_map(|id| self.members.get(&id));
+        later.any(|it| it.started.is_some())
+    }
+
+    /// Whether a member's disk has been admitted elsewhere, and has yet to start there.
+    pub fn is_in_transit(&self, member: MemberId) -> bool {
+        !self.has_handed_over(member) && self.successors(member).any(|id| !self.has_left(id))
+    }
+
+    pub fn allows_move(&self, Move { from, member, card }: &Move) -> bool {
+        self.has_format_4()
+            && self.member(*from).is_some_and(|it| it.card.address != card.address)
+            && !self.is_replaced(*from)
+            && !self.members.contains_key(member)
+            && !self.is_retired(*member)
+    }
+
+    pub(super) fn allows_moves(&self, batch: &[Move]) -> bool {
+        let ids: BTreeSet<_> = batch.iter().flat_map(|it| [it.from, it.member]).collect();
+        !batch.is_empty()
+            && ids.len() == 2 * batch.len()
+            && batch.iter().all(|it| self.allows_move(it))
+    }
+
+    pub(super) fn enact_move(&mut self, Move { from, member, card }: &Move, stamp: Stamp) {
+        self.join(*member, card, stamp);
+        let (number, decreed) = (self.decreed.number, &mut self.decreed);
+        // Any run may be its first, so that a restart needs no second decree.
+        let admitted =
+            Admitted { number, origin: OriginId::default(), has_data: true, again: true };
+        decreed.admitted.insert(*member, admitted);
+        decreed.replaced.insert(*from, number);
+        decreed.moves.insert(*member, Moved { from: *from, number });
+    }
+}

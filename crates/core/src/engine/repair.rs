@@ -260,7 +260,14 @@ impl Repair {
         match rest {
             Rest::Nothing => false,
             // Its snapshot would pass for its member's word, and it may yet prove to hold a branch.
-            Rest::Gone if around.ready && self.is_starting(from) => false,
+            // But it may be waiting for this node to take a whole run, and its ledger shows if that is safe.
+            Rest::Gone
+                if around.ready
+                    && self.is_starting(from)
+                    && wants.iter().all(|it| it.after > 0) =>
+            {
+                false
+            }
             Rest::Gone => {
                 let is_long = wants.iter().any(|want| want.until - want.after > SHORT_GAP);
                 let goes_on = around.ready && is_long && now < self.merging_until;

@@ -67,7 +67,7 @@ impl<'de> Deserialize<'de> for Common<Ledger> {
 impl Serialize for Ledger {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
         let mut parts = serializer.serialize_tuple(
-            1 + usize::from(self.has_landmarks()) + usize::from(self.has_format_4()),
+            1 + usize::from(self.has_landmarks()) + 2 * usize::from(self.has_format_4()),
         )?;
         parts.serialize_element(&Common(self))?;
         if self.has_landmarks() {
@@ -75,6 +75,7 @@ impl Serialize for Ledger {
         }
         if self.has_format_4() {
             parts.serialize_element(&(&self.decreed.discarded, &self.decreed.moves))?;
+            parts.serialize_element(&self.outsets())?;
         }
         parts.end()
     }
@@ -82,7 +83,7 @@ impl Serialize for Ledger {
 
 impl<'de> Deserialize<'de> for Ledger {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
-        deserializer.deserialize_tuple(3, Parts)
+        deserializer.deserialize_tuple(4, Parts)
     }
 }
 
@@ -106,6 +107,7 @@ impl<'de> Visitor<'de> for Parts {
         if ledger.has_format_4() {
             (ledger.decreed.discarded, ledger.decreed.moves) =
                 parts.next_element()?.unwrap_or_default();
+            ledger.set_outsets(parts.next_element()?.unwrap_or_default());
         }
         Ok(ledger)
     }

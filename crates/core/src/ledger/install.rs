@@ -182,6 +182,7 @@ impl Ledger {
             (both.version, both.time) = (both.version, both.time).max((held.version, held.time));
             both.address = both.address.or(held.address);
             both.wrote = both.wrote.max(held.wrote);
+            both.outset = both.outset.max(held.outset);
             both.claimed = both.claimed.max(held.claimed);
             both.understands = both.understands.max(held.understands);
         }

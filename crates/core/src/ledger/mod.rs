@@ -12,6 +12,7 @@ mod install;
 mod landmarks;
 mod migration;
 mod moves;
+mod outset;
 mod position;
 mod prunable;
 mod released;
@@ -34,6 +35,7 @@ use self::landmarks::Landmarks;
 pub use self::landmarks::Line;
 pub use self::migration::MIGRATION_KEYS;
 use self::moves::Moved;
+use self::outset::Outset;
 pub use self::position::{Awaited, LastWrite};
 pub use self::released::ReleasedLedger;
 pub use self::retirement::STRICT_COPIES;
@@ -62,6 +64,9 @@ pub struct Origin {
     claimed: Micros,
     /// The newest format that its program has said that it understands; zero until it has.
     understands: u32,
+    /// Format 4 records it, for every run but a member's first.
+    #[serde(skip)]
+    outset: Option<Outset>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -386,9 +391,13 @@ impl Ledger {
             Some(Control::Found { .. } | Control::FoundInFormat1 { .. }) => {}
             Some(Control::Understands(format)) => origin.understands = *format,
             Some(Control::Level(at)) => self.level = self.level.max((stamp, *at)),
-            Some(Control::Start { .. }) => self.claim(txn.deps()),
+            Some(Control::Start { .. }) => {
+                self.claim(txn.deps());
+                self.note_outset(txn);
+            }
             Some(Control::Join { member, card }) => self.join(*member, card, stamp),
             Some(Control::Report(report)) => {
+                origin.note_heard(report.heard);
                 self.claim(txn.deps());
                 if let Some(member) = self.members.get_mut(&author)
                     && member.started.is_some_and(|start| start.origin == stamp.origin)
@@ -425,6 +434,7 @@ impl Ledger {
             wrote: LastWrite::default(),
             claimed: 0,
             understands: 0,
+            outset: None,
         };
         self.origins.insert(stamp.origin, origin);
         if let Some(member) = self.members.get_mut(&id).filter(|m| m.started < Some(stamp)) {

@@ -79,7 +79,17 @@ impl ReleasedOrigin {
     fn upgrade(self, last_rows: Micros) -> Origin {
         let Self { member, started, version, time, claimed } = self;
         let wrote = LastWrite::by(if started < last_rows { time.min(last_rows) } else { 0 });
-        Origin { member, address: None, started, version, time, wrote, claimed, understands: 0 }
+        Origin {
+            member,
+            address: None,
+            started,
+            version,
+            time,
+            wrote,
+            claimed,
+            understands: 0,
+            outset: None,
+        }
     }
 }
 

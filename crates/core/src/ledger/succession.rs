@@ -26,13 +26,15 @@ pub enum Hindrance {
 }
 
 impl Origin {
-    fn has_rows(&self) -> bool {
+    pub(super) fn has_rows(&self) -> bool {
         self.wrote.time > 0
     }
 
     /// Whether the start of `next` may follow all that is held of this run.
     fn leads_to(&self, next: &Self) -> bool {
-        self.time < next.started && self.time <= self.claimed
+        self.time < next.started
+            && self.time <= self.claimed
+            && next.outset.is_none_or(|it| self.time <= it.follows)
     }
 }
 
@@ -48,34 +50,18 @@ impl Ledger {
         self.is_superseded(*member, txn.stamp()) || !self.last_of(*member).is_none_or(follows)
     }
 
-    /// Whether a frozen start can be taken on its own word: it follows all that any seal can cover
-    /// before this node reports again. `heard` is what its run reported before it wrote a row.
-    pub fn can_take_branch(&self, start: &Txn, heard: Micros) -> bool {
-        let Some(Control::Start { member, .. }) = start.control() else { return false };
-        let deps = || start.deps().iter().filter(|dep| dep.time > 0);
-        let is_own =
-            |dep: &&Stamp| self.origins.get(&dep.origin).is_some_and(|it| it.member == *member);
-        let branched_at = deps().filter(is_own).map(|dep| dep.time).max().unwrap_or(0);
-        // This node has never called more settled than any one member has reported hearing.
-        let reports = self.unretired().map(|(_, it)| it.report().heard).filter(|it| *it > 0);
-        let sealable = reports.min().unwrap_or(Micros::MAX).max(self.prune_point());
-        !self.is_superseded(*member, start.stamp())
-            && deps().all(|dep| self.holds(*dep))
-            && sealable <= heard.min(branched_at)
-    }
-
     /// The last transaction held of a member's newest origin.
     fn last_of(&self, member: MemberId) -> Option<Stamp> {
         let origin = self.members.get(&member)?.started?.origin;
         Some(Stamp { time: self.origins.get(&origin)?.time, origin })
     }
 
-    /// Whether a start or a report follows this transaction. A node may hold the rest of a member's
-    /// line beside a start that branched off before it, so holding it shows nothing.
-    fn has_claim_on(&self, last: Stamp) -> bool {
-        self.origins
-            .get(&last.origin)
-            .map_or_else(|| self.holds(last), |it| it.claimed >= last.time)
+    /// Whether this node's runs of a member follow `last`, the other's last transaction of that member.
+    /// A node may hold the rest of a line beside a start that branched off it, so holding shows nothing.
+    fn follows_line(&self, last: Stamp, other: &Self) -> bool {
+        let run = self.origins.get(&last.origin);
+        run.map_or_else(|| self.holds(last), |it| it.claimed >= last.time)
+            && !self.branches_before(last, other)
     }
 
     /// Whether merging the ledger of member `owner` would bring in what is frozen here, with no
@@ -84,7 +70,9 @@ impl Ledger {
         let is_in_line = |member: MemberId, origin: OriginId| match self.origins.get(&origin) {
             Some(_) => !self.is_ended(origin),
             None if self.is_closed(origin) || self.is_retired(member) => false,
-            None => self.last_of(member).is_none_or(|last| donor.has_claim_on(last)),
+            None => self.last_of(member).is_none_or(|last| {
+                donor.follows_line(last, self) || self.can_take_branch_of(member, donor)
+            }),
         };
         let word = donor.last_of(owner).filter(|last| is_in_line(owner, last.origin));
         // An owner that has not written since a branch began may be an image that has yet to start.
@@ -131,7 +119,8 @@ impl Ledger {
         self.has_ended_origins()
             && unknown.any(|(&origin, held)| {
                 let (member, start) = (held.member, Stamp { time: held.started, origin });
-                let is_apart = donor.last_of(member).is_some_and(|last| !self.has_claim_on(last));
+                let is_apart =
+                    donor.last_of(member).is_some_and(|last| !self.follows_line(last, donor));
                 let is_overtaken =
                     donor.members.get(&member).is_some_and(|it| it.started > Some(start));
                 // A retired member may simply have rebooted while it was cut off.

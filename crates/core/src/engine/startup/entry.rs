@@ -190,6 +190,7 @@ impl Engine {
     }
 
     fn approach(&mut self, now: Micros) -> State {
+        self.review_trust();
         let is_new = !self.durable.has_started(self.member);
         let fleet = if is_new || self.is_moving() { self.find_fleet(now) } else { Ok(()) };
         // An empty directory whose id another copy has used has nothing to keep.

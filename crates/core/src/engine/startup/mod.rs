@@ -21,7 +21,6 @@ use crate::control::Candidate;
 use crate::ids::{Address, MemberId, Micros};
 use crate::replica::mark::{Assurance, Mark};
 use crate::replica::trust::DiskTrust;
-use crate::txn::Piece;
 
 pub struct Startup {
     trust: DiskTrust,
@@ -33,8 +32,6 @@ pub struct Startup {
     shown_elsewhere: Option<Mark>,
     waits_for_voters: bool,
     vouchers: Vouchers,
-    /// The run's start and first reports, for a peer that lacks them when no log has them any more.
-    pub opening: Vec<Piece>,
     /// Whether the directory held a fleet's data when this run began.
     pub came_with_data: bool,
     /// The member that this directory was, while that one may have a seat to give up.
@@ -65,7 +62,6 @@ impl Startup {
             shown_elsewhere: elsewhere.filter(|it| is_member && !it.is_reached_by(ledger)),
             waits_for_voters: boot.waits_for_voters && !matches!(assurance, Assurance::Operator(_)),
             vouchers: Vouchers::default(),
-            opening: Vec::new(),
             came_with_data,
             former_member: boot.former_member,
             alone: false,

@@ -2,7 +2,8 @@
 
 use crate::engine::{Engine, State};
 use crate::ids::{Address, MemberId, Micros};
-use crate::wire::{Message, Pulled, Purpose, Reply, Rival, Standing, Summary, Tag};
+use crate::replica::trust::DiskTrust;
+use crate::wire::{Message, Purpose, Reply, Rival, Standing, Summary, Tag};
 
 /// What catch-up may do with a peer's summary.
 pub enum PeerVerdict {
@@ -86,18 +87,15 @@ impl Engine {
         if !self.is_ready() || !self.disk_trust().is_proven() {
             self.startup.vouchers.on_summary((from, sender), summary, reply.as_ref(), self.origin);
         }
+        if self.is_sealed_off(summary, reply.as_ref()) {
+            self.set_trust(DiskTrust::Image);
+            self.move_to(State::Outcast);
+        }
         let own = (&self.durable, self.disk_trust());
         if self.startup.double.on_summary(now, (sender, summary), reply.as_ref(), own)
             && !self.is_moving()
         {
             self.move_to(State::Outcast);
-        }
-        if self.startup.double.has_refusers() && summary.version(self.origin) == 0 {
-            let pieces = self.startup.opening.clone();
-            self.out.send(
-                from,
-                Message::Pulled(Pulled { request: 0, pieces, is_long: false, rest: None }),
-            );
         }
         let reply =
             reply.map(|it| Reply { lacks: self.refused_by(sender, summary, it.lacks), ..it });

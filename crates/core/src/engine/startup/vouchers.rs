@@ -37,6 +37,8 @@ pub struct Vouchers {
     /// When it first and last asked.
     asked: Option<(Micros, Micros)>,
     turn: usize,
+    /// No seal can go further on this run's word. It is set once the node serves.
+    sealable: Option<Micros>,
 }
 
 impl Vouchers {
@@ -165,6 +167,16 @@ impl Engine {
         if self.disk_trust().is_proven() {
             return;
         }
+        if let Some(me) =
+            self.durable.member(self.member).filter(|_| self.disk_trust().is_vouched())
+        {
+            let sealable =
+                self.startup.vouchers.sealable.get_or_insert_with(|| self.durable.heard());
+            *sealable = me.report().settled.max(*sealable);
+        }
+        if self.startup.gate.is_some() {
+            return;
+        }
         // A sole voter has recovered once it has heard from every member, or by force.
         let decides_alone = self.durable.voters() == [self.member] && self.council.recovered();
         let earned = if decides_alone { DiskTrust::Proven } else { self.earned_trust() };
@@ -175,6 +187,17 @@ impl Engine {
             }
             self.set_trust(earned);
         }
+    }
+
+    /// Whether a peer has a seal that rests on reports which this disk has lost. Its vouchers were then
+    /// retired or unsound, and its rows may undo pruned deletes. With that peer's history they would pass.
+    pub(super) fn is_sealed_off(&self, summary: &Summary, reply: Option<&Reply>) -> bool {
+        let is_shared = |(origin, _): &(OriginId, u64)| summary.version(*origin) > 0;
+        !self.disk_trust().is_proven()
+            && self.startup.vouchers.sealable.is_some_and(|it| it < summary.prune_point)
+            // The seals of a fleet that has retired it need none of its reports.
+            && (reply.is_some_and(|it| !it.yours.is_empty())
+                || self.durable.holdings_of(self.member).iter().any(is_shared))
     }
 
     pub(super) fn set_trust(&mut self, trust: DiskTrust) {

@@ -234,6 +234,7 @@ fn the_fleet_takes_that_run_even_when_no_log_has_its_start() {
         branch_beside(world, &[5], |_| {})?;
         (100..130).try_for_each(|key| world.commit(6, Upsert(1, key)).map(drop))?;
         world.destroy(5);
+        world.kill(6);
         world.converge()?;
         assert_eq!([world.holders(7), world.holders(8)], [world.living(), world.living()]);
         Ok(())
@@ -288,7 +289,7 @@ fn a_retired_image_steps_down_in_time_though_only_one_member_is_left() {
         world.boot(12);
         let booted = world.now();
         world.just_until(|world| world.state(12) == Some(State::Outcast))?;
-        assert!(world.now() < booted + 16 * SECOND);
+        assert!(world.now() < booted + 12 * SECOND);
         Ok(())
     });
 }

@@ -114,7 +114,7 @@ Someone must write to one of those files, and needs a descriptor or a name for t
 | Nobody | The node was down, and the program is another user's or in another PID namespace | Impossible. The manual gives the inode check, and a test follows it. |
 
 The search first went by the path alone. So it also spoiled a deleted `data.db` that was not Meshrow's, and one at the same path in another container. It now looks at the file's header,
-and at which folder the process means by that path. A file that still has a name anywhere is never written to.
+and at [the file's place in its file system](bugs/container_reader_keeps_wiped_file.md). A file that still has a name anywhere is never written to.
 
 The last row could be closed only at a cost to every ordinary stop, or outside the directory:
 
@@ -133,5 +133,5 @@ through that header, so the node could let it finish only by showing no commit m
 ## What remains
 
 - After a kill, a connection from before it can still checkpoint. If it has set `synchronous = OFF`, and the power fails before the node restarts or the kernel
-  has written those pages, the file is torn beyond the journal. The seal shows it, and the node treats it as damage.
+  has written those pages, the file is torn beyond the journal. The seal shows it, and the node rebuilds from a peer. A fleet of one [journals every commit](bugs/outside_checkpoint_then_power_cut.md), so it is safe.
 - Another user's connection cannot be made to fail when the directory is deleted while the node is down: see above.

@@ -11,4 +11,4 @@ the next commit was sealed with a count that was one frame ahead.
 
 **Cost.** None while the disk works, beyond one lock for each batch.
 
-**Test.** `a_sync_that_fails_during_a_backup_leaves_the_file_sound`, which injects the fault with `strace`.
+**Test.** `a_sync_that_fails_during_a_backup_leaves_the_file_sound`, which injects the fault with `strace`. A commit's sync now goes to the page journal, so that is the one which fails.

@@ -1,11 +1,11 @@
-# The warning of a held read outlives the read
+# The warning of a held read outlived the read
 
-**Found by** an independent check of recorded histories, run by a model. It is open.
+**Found by** an independent check of recorded histories, run by a model.
 
-**How it shows.** A program holds a read of `data.db` during heavy writes, and closes it. Under light writes, status then goes on saying that a read "has been open", once for 210 s.
+**How it showed.** A program held a read of `data.db` during heavy writes, and closed it. Under light writes, status went on saying that a read "has been open", once for 210 s.
 
-**Cause.** The node looks again only after 6,000 more pages have been written, and keeps the warning until then.
+**Cause.** The node looked again only after 6,000 more pages had been written.
 
-**Not fixed.** No fix was tried. It could also look again after some seconds.
+**Fix.** While a read holds the WAL, the writer also looks every 2 s.
 
-**Test.** `known_issue_that_a_held_read_is_reported_after_it_has_ended` is expected to fail.
+**Test.** `the_warning_of_a_held_read_ends_with_the_read_though_nothing_more_is_written`.

@@ -1,11 +1,11 @@
-# A joining node's file reads as an empty database for a moment
+# A joining node's file read as an empty database for a moment
 
-**Found by** an independent check of recorded histories, run by a model. It is open.
+**Found by** an independent check of recorded histories, run by a model.
 
-**How it shows.** A program opens `data.db` within 15 to 40 ms of a node's first start on an empty directory. It finds no tables, where the manual promises the error "file is not a database". No old row shows.
+**How it showed.** A program opened `data.db` within 15 to 40 ms of a node's first start on an empty directory. It found no tables, where the manual promises the error "file is not a database". No old row showed.
 
-**Cause.** The node creates the file and its own tables, and only then hides the file from other programs.
+**Cause.** The node created the file and its own tables, and only then hid the file from other programs.
 
-**Not fixed.** No fix was tried. The node could create the file under another name, hide it, and then rename it.
+**Fix.** The draft is hidden before it gets its name.
 
-**Test.** `known_issue_that_a_joining_nodes_file_is_readable_for_a_moment` is expected to fail.
+**Test.** `a_new_file_is_hidden_from_its_first_moment`.

@@ -2,11 +2,12 @@
 
 use std::fs::{self, DirBuilder, File, TryLockError};
 use std::io;
-use std::os::unix::fs::{DirBuilderExt, PermissionsExt};
+use std::os::unix::fs::{DirBuilderExt, MetadataExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 
 use meshrow_core::control::Card;
 use meshrow_store::StagedFile;
+use meshrow_store::budget::free_disk;
 use tempfile::TempDir;
 
 use crate::identity::Identity;
@@ -20,7 +21,8 @@ const SCRATCH_FOLDER: &str = ".meshrow-";
 pub(crate) const LOG: &str = "log";
 /// In the order in which they are moved. The SQLite file goes after its WAL, which is thus never
 /// left beside another one, and before its fence.
-pub(crate) const DB_FILES: [&str; 4] = ["data.db-patches", "data.db-wal", DB, "data.db-journal"];
+pub(crate) const DB_FILES: [&str; 5] =
+    ["data.db-patches", "data.db-checksums", "data.db-wal", DB, "data.db-journal"];
 
 /// A data directory that only this process may use.
 #[derive(Debug)]
@@ -109,6 +111,13 @@ impl Directory {
 
     pub(crate) fn log_path(&self) -> PathBuf {
         self.path.join(LOG)
+    }
+
+    /// The free bytes of the log's disk, if that is not the one that has the tables.
+    pub(crate) fn free_on_log_disk(&self) -> Option<u64> {
+        let (device, log) =
+            (|path: &Path| path.metadata().ok().map(|it| it.dev()), self.log_path());
+        (device(&log)? != device(&self.path)?).then(|| free_disk(&log))
     }
 
     /// For files that no restart needs.

@@ -131,6 +131,9 @@ impl Replica {
         // The only member has no peer to rebuild its file from.
         let mut members = self.ledger.members();
         self.db.sync_commits(members.next().is_some() && members.next().is_none())?;
+        if self.ledger.has_format_4() {
+            self.db.guard_second_names()?;
+        }
         self.db.assume_pruned(self.ledger.prune_point())?;
         Ok(self.db.begin()?)
     }

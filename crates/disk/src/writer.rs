@@ -20,6 +20,8 @@ use crate::{Directory, Error, aside};
 const SAVE_AFTER: Duration = Duration::from_secs(2);
 /// A snapshot or a digest holds a read open for a few seconds, which is no news.
 const REPORT_HELD_READ: Duration = Duration::from_secs(10);
+/// While one is held, the writer looks this often whether it has ended.
+const LOOK_AT_HELD_READ: Duration = Duration::from_secs(2);
 /// While reads wait for a checkpoint, it is taken a step further this often.
 const TEND_EVERY: Duration = Duration::from_millis(2);
 /// How many version entries one pruning step looks at.
@@ -42,6 +44,7 @@ pub struct Writer<'a> {
     pub trim: Trim,
     author: Author,
     save_at: Option<Instant>,
+    held_read_look_at: Option<Instant>,
     /// The furthest that the ledger has allowed pruning to go.
     prunable: Micros,
     prune_at: Instant,
@@ -69,6 +72,7 @@ impl<'a> Writer<'a> {
             trim: Trim::default(),
             author,
             save_at: None,
+            held_read_look_at: None,
             prunable: 0,
             prune_at: Instant::now(),
         }
@@ -109,7 +113,10 @@ impl<'a> Writer<'a> {
     /// Sleeps until there is something to do, and says whether jobs are waiting.
     fn wait(&self) -> Result<bool, Error> {
         let tend = self.replica.db.is_awaited().then(|| Instant::now() + TEND_EVERY);
-        let chore = self.save_at.into_iter().chain(self.next_pruning()).chain(tend).min();
+        let chore = [self.save_at, self.next_pruning(), tend, self.held_read_look_at]
+            .into_iter()
+            .flatten()
+            .min();
         let mut queue = self.shared.queue.lock();
         let look = queue.aside().map(|running| {
             running.start(self.shared);
@@ -162,6 +169,13 @@ impl<'a> Writer<'a> {
             Identity::refresh(self.dir, self.member, &self.replica)?;
             self.trim_later()?;
             self.measure();
+        }
+        if self.held_read_look_at.take_if(|due| *due <= now).is_some() {
+            self.replica.db.look_at_held_read()?;
+            self.measure();
+        }
+        if self.replica.db.wal_held_for().is_some() {
+            self.held_read_look_at.get_or_insert(now + LOOK_AT_HELD_READ);
         }
         Ok(())
     }

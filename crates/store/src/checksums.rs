@@ -1,6 +1,6 @@
 //! The checksum of every page of a live file, and of every frame of its write-ahead log.
 //!
-//! They are kept only in memory. Each commit stores their total in the file's [`seal`], and opening
+//! They are kept in memory. Each commit stores their total in the file's [`seal`], and opening
 //! the file works them out again and checks them against that.
 
 use std::io;
@@ -11,6 +11,7 @@ use std::sync::atomic::{AtomicBool, AtomicU32, AtomicUsize};
 use parking_lot::Mutex;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
+use crate::durable::second_names::Guard;
 use crate::seal;
 
 /// Zero stands for a page that nothing is known of.
@@ -25,6 +26,10 @@ pub(crate) fn checksum(page: &[u8]) -> Checksum {
 
 /// XXH3, from the library that uses the widest instructions which the processor turns out to have.
 pub(crate) fn hash(page: &[u8]) -> u64 {
+    if seal::is_first_page(page) && seal::is_sealed(page) {
+        // It is copied even if it looks unguarded, since the file's header may change meanwhile.
+        return twox_hash::XxHash3_64::oneshot(&seal::unguarded(page));
+    }
     twox_hash::XxHash3_64::oneshot(page)
 }
 
@@ -73,8 +78,14 @@ impl Table {
     }
 
     fn clear(&self) {
-        let entries = self.0.iter().filter_map(OnceLock::get).flatten();
-        entries.for_each(|entry| entry.store(0, Release));
+        self.clear_from(0);
+    }
+
+    fn clear_from(&self, index: u32) {
+        let (part, at) = Self::place(index);
+        let first = self.0[part].get().into_iter().flat_map(|part| &part[at..]);
+        let rest = self.0[part + 1..].iter().filter_map(OnceLock::get).flatten();
+        first.chain(rest).for_each(|entry| entry.store(0, Release));
     }
 
     fn set(&self, index: u32, value: u32) {
@@ -117,6 +128,7 @@ pub(crate) struct Checksums {
     damaged: AtomicBool,
     /// Whether seals keep other programs from reading.
     pub is_hidden: AtomicBool,
+    pub guard: Guard,
     /// The open transaction may write only this many frames, unless it is zero.
     pub frame_limit: AtomicU32,
     /// Whether that has failed a write.
@@ -133,6 +145,8 @@ struct Commits {
     /// The log's committed frames, and the page of each frame after those.
     frames: u32,
     uncommitted: Vec<u32>,
+    /// The number of the last commit that changed the length, or any page but the first.
+    last_change: u32,
     /// The last seal's commit is not known to be in the log. If it failed, no other may follow.
     in_doubt: bool,
 }
@@ -161,6 +175,7 @@ impl Checksums {
         ] {
             (0..).zip(list).for_each(|(index, checksum)| table.set(index, *checksum));
         }
+        self.in_file.clear_from(in_file.len() as u32);
         [&self.outdated_in_file, &self.outdated_frames].into_iter().for_each(Table::clear);
         for (frame, &page) in (0..).zip(pages) {
             self.note_last_frame(page, frame, commits);
@@ -195,6 +210,16 @@ impl Checksums {
     /// The database's length at the last commit.
     pub fn committed_bytes(&self) -> u64 {
         u64::from(self.commits.lock().len) * self.page_size.load(Relaxed) as u64
+    }
+
+    /// The log's frames, up to the end of the last commit that was written to it.
+    pub fn committed_frames(&self) -> u32 {
+        self.commits.lock().frames
+    }
+
+    /// The number of the last commit that was not empty.
+    pub fn last_change(&self) -> u32 {
+        self.commits.lock().last_change
     }
 
     /// What the open transaction has written to the log, or else the last that was rolled back.
@@ -245,7 +270,9 @@ impl Checksums {
     /// The same, but a mismatch raises no alarm.
     pub fn is_page_sound(&self, page: u32, bytes: Option<&[u8]>, began: Option<u32>) -> bool {
         // A staged file has no commits, and only one version of each page.
-        let (found, began) = (bytes.map(checksum), began.filter(|_| self.page_size().is_some()));
+        let began = began.filter(|_| self.page_size().is_some());
+        // SQLite reads zeros past the file's end.
+        let found = bytes.map(checksum).or_else(|| Some(checksum(&vec![0; self.page_size()?])));
         let is_older = || {
             let expected = self.in_file.get(page);
             (expected == 0 || found == Some(expected))
@@ -292,7 +319,12 @@ impl Checksums {
 
     /// Like [`of_last_commit`](Self::of_last_commit), for a staged file of `len` pages.
     pub fn of_staged(&self, len: u32) -> Option<Box<[Checksum]>> {
-        self.staged_page_size().map(|_| (1..=len).map(|page| self.in_file.get(page)).collect())
+        self.staged_page_size().map(|_| self.of_file(len))
+    }
+
+    /// The checksums of the first `len` pages of the file itself.
+    pub fn of_file(&self, len: u32) -> Box<[Checksum]> {
+        (1..=len).map(|page| self.in_file.get(page)).collect()
     }
 
     pub fn on_checkpoint(&self, page: u32, bytes: &[u8]) {
@@ -305,6 +337,14 @@ impl Checksums {
             .find(|frame| self.frames.get(*frame) == copied);
         self.outdated_in_file.set(page, source.map_or(0, |it| self.outdated_frames.get(it)));
         self.in_file.set(page, copied);
+    }
+
+    /// The file is being cut from one of these lengths to the other. If it grows again, it may have
+    /// holes where those pages were.
+    pub fn on_cut(&self, from: u64, to: u64) {
+        let Some(size) = self.page_size() else { return };
+        (to / size as u64 + 1..=from / size as u64)
+            .for_each(|page| self.in_file.set(page as u32, 0));
     }
 
     /// A page past the database's end has gone straight into the file.
@@ -390,8 +430,16 @@ impl Checksums {
         }
         total = (commits.len + 1..=len).map(share).fold(total, u64::wrapping_add);
         total = (len + 1..=commits.len).map(share).fold(total, u64::wrapping_sub);
+        if frame > commits.frames || len != commits.len {
+            commits.last_change = count;
+        }
         (commits.total, commits.len) = (total, len);
-        seal::put(first, total, count, self.is_hidden.load(Relaxed));
+        let read_version = match (self.is_hidden.load(Relaxed), self.guard.is_on()) {
+            (true, _) => seal::UNKNOWN_VERSION,
+            (false, true) => seal::STANDS_ALONE,
+            (false, false) => seal::WAL_MODE,
+        };
+        seal::put(first, total, count, read_version);
         self.on_frame(frame, first);
         commit(frame, 1);
         self.count.store(count, Release);

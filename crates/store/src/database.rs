@@ -125,7 +125,7 @@ impl Database {
         let attempt = |_| -> Result<_> {
             let repaired = durable::lock_and_repair(path, Purpose::Write)?;
             if repaired.is_none() && !path.try_exists()? {
-                return file::create(path, |draft| Self::open(draft)?.close()).map(|()| None);
+                return file::create(path, Self::fill_draft).map(|()| None);
             }
             Ok(repaired.zip(file::open(path)?))
         };
@@ -140,10 +140,20 @@ impl Database {
         };
         let (repaired, mut conn) = opened.ok_or_else(no_wal)??;
         let checkpointer = Checkpointer::start(&mut conn, path, repaired)?;
-        let database = Self::on(conn, Some(checkpointer), path)?;
+        let mut database = Self::on(conn, Some(checkpointer), path)?;
         // It may have had no seal.
         durable::commit_nothing(&database.conn)?;
+        if database.live()?.checksums().guard.is_on() {
+            database.guard_second_names()?;
+        }
         Ok(database)
+    }
+
+    /// A new file is hidden, or another program would take it for a database with no tables.
+    fn fill_draft(draft: &Path) -> Result<()> {
+        let mut database = Self::open(draft)?;
+        database.set_hidden(true)?;
+        database.close()
     }
 
     /// After a crash, lets other programs connect again. Call it once the file has all that it had.
@@ -235,7 +245,7 @@ impl Database {
     pub fn begin(&mut self) -> Result<()> {
         assert!(self.batch.is_empty(), "the last batch was neither committed nor rolled back");
         self.narrow_cache()?;
-        self.tend()?;
+        self.checkpointer.iter_mut().try_for_each(|it| it.before_batch(&self.conn))?;
         self.own("BEGIN IMMEDIATE", &[]).map(drop)
     }
 

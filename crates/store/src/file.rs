@@ -111,7 +111,7 @@ pub(crate) fn open(path: &Path) -> Result<Option<Connection>> {
             versions::SCHEMA.join(";")
         ))?;
     }
-    set_stock(&conn, false)?;
+    leave_unsynced(&conn)?;
     Ok(Some(conn))
 }
 
@@ -144,6 +144,13 @@ pub(crate) fn forget_statistics(conn: &Connection) -> Result<()> {
 /// passes the fence of one that has only been repaired.
 pub fn open_to_read(path: &Path) -> Result<Connection> {
     vfs::connect(path, OpenFlags::SQLITE_OPEN_READ_ONLY)
+}
+
+/// The same for a file that could not be repaired, and so may be shorter than its header says.
+pub fn open_to_salvage(path: &Path) -> Result<Connection> {
+    let conn = open_to_read(path)?;
+    conn.set_db_config(DbConfig::SQLITE_DBCONFIG_WRITABLE_SCHEMA, true)?;
+    Ok(conn)
 }
 
 /// Brings a file of an older format up to date, in one transaction.
@@ -180,14 +187,15 @@ pub(crate) fn connect_unsynced(path: &Path) -> Result<Connection> {
     let conn =
         vfs::connect(path, OpenFlags::SQLITE_OPEN_READ_WRITE | OpenFlags::SQLITE_OPEN_CREATE)?;
     conn.busy_timeout(BUSY_WAIT)?;
-    set_stock(&conn, false)?;
+    leave_unsynced(&conn)?;
     Ok(conn)
 }
 
-/// Turns SQLite's own syncs on or off, and its checkpoint at the last close.
-pub(crate) fn set_stock(conn: &Connection, stock: bool) -> Result<()> {
-    conn.set_db_config(DbConfig::SQLITE_DBCONFIG_NO_CKPT_ON_CLOSE, !stock)?;
-    Ok(conn.pragma_update(None, "synchronous", if stock { "NORMAL" } else { "OFF" })?)
+/// Turns off SQLite's own syncs, and its checkpoint at the last close. That would also delete the log
+/// and its index, which a program that may not write to the directory cannot make again.
+fn leave_unsynced(conn: &Connection) -> Result<()> {
+    conn.set_db_config(DbConfig::SQLITE_DBCONFIG_NO_CKPT_ON_CLOSE, true)?;
+    Ok(conn.pragma_update(None, "synchronous", "OFF")?)
 }
 
 /// Moves the WAL into a file that has no journals, unless a read is in the way. A stopped node's
@@ -196,7 +204,7 @@ pub(crate) fn empty_wal(conn: &Connection) -> Result<()> {
     if !conn.is_autocommit() {
         conn.execute_batch("ROLLBACK")?;
     }
-    set_stock(conn, true)?;
+    conn.pragma_update(None, "synchronous", "NORMAL")?;
     conn.busy_timeout(Duration::from_millis(100))?;
     Ok(conn.query_row("PRAGMA main.wal_checkpoint(TRUNCATE)", [], |_| Ok(()))?)
 }

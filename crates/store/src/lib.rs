@@ -63,12 +63,12 @@ pub use describe::{Describer, Description};
 pub use digest::digest;
 pub use drain::{Lease, ReadKind};
 pub use durable::{
-    Blanked, Companions, Exposure, Graft, Still, Usage, consolidate, disconnect_orphans,
-    disconnect_readers, has_lost_name, repair, unseal,
+    Blanked, Companions, Exposure, Graft, Rescued, Still, Usage, consolidate, disconnect_orphans,
+    disconnect_readers, has_lost_name, repair, rescue, unseal,
 };
 pub use error::{Error, Result};
 pub use feed::{Commit, Feed, Follower};
-pub use file::{keep_temporary_files_in, open_to_read, read_meta};
+pub use file::{keep_temporary_files_in, open_to_read, open_to_salvage, read_meta};
 pub use key::{key_bytes, key_bytes_under};
 pub use limits::{Limits, MAX_ROW_BYTES, MAX_STATEMENT_BYTES};
 pub use members::{MEMBERS_TABLE, MemberRow, members, pin_members, set_members};

@@ -11,14 +11,16 @@ use std::mem::ManuallyDrop;
 use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::{MetadataExt, OpenOptionsExt};
 use std::path::Path;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicPtr, AtomicUsize, Ordering};
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use memmap2::{MmapOptions, MmapRaw};
 use parking_lot::Mutex;
 
 use crate::checksums::Checksums;
+use crate::durable::Recorder;
+use crate::durable::second_names::Guard;
 
 const SMALLEST_MAP: usize = 1 << 30;
 
@@ -39,6 +41,8 @@ struct Shared {
     sync_failed: AtomicBool,
     checksums: Checksums,
     locks: Locks,
+    /// Of a database whose every commit is journalled before it is shown.
+    recorder: Mutex<Weak<Mutex<Recorder>>>,
 }
 
 /// Of a database.
@@ -58,24 +62,28 @@ pub(crate) struct Mapped(ManuallyDrop<Arc<Shared>>);
 
 impl Mapped {
     pub fn open(path: &Path) -> io::Result<Self> {
-        let (metadata, mut open) = (path.metadata()?, OPEN.lock());
-        let id = (metadata.dev(), metadata.ino());
-        let shared = match open.get(&id) {
-            Some(shared) => shared.clone(),
-            None => Arc::new(Shared {
-                id,
-                file: File::options().read(true).write(true).open(path)?,
-                maps: Mutex::default(),
-                start: AtomicPtr::default(),
-                len: AtomicUsize::new(0),
-                is_writable: path.as_os_str().as_bytes().ends_with(b"-wal")
-                    && overwrites_in_place(path),
-                overwrites_in_place: overwrites_in_place(path),
-                sync_failed: AtomicBool::new(false),
-                checksums: Checksums::default(),
-                locks: Locks::default(),
-            }),
-        };
+        let id_of = |metadata: Metadata| (metadata.dev(), metadata.ino());
+        let (named, mut open) = (id_of(path.metadata()?), OPEN.lock());
+        if let Some(shared) = open.get(&named) {
+            return Ok(Self(ManuallyDrop::new(shared.clone())));
+        }
+        let file = File::options().read(true).write(true).open(path)?;
+        // On overlayfs a file may get another number when it is first opened for writing.
+        let id = id_of(file.metadata()?);
+        let shared = Arc::new(Shared {
+            id,
+            file,
+            maps: Mutex::default(),
+            start: AtomicPtr::default(),
+            len: AtomicUsize::new(0),
+            is_writable: path.as_os_str().as_bytes().ends_with(b"-wal")
+                && overwrites_in_place(path),
+            overwrites_in_place: overwrites_in_place(path),
+            sync_failed: AtomicBool::new(false),
+            checksums: Checksums::default(),
+            locks: Locks::default(),
+            recorder: Mutex::default(),
+        });
         open.insert(id, shared.clone());
         Ok(Self(ManuallyDrop::new(shared)))
     }
@@ -94,6 +102,22 @@ impl Mapped {
 
     pub fn locks(&self) -> &Locks {
         &self.0.locks
+    }
+
+    pub fn guard(&self) -> &Guard {
+        &self.0.checksums.guard
+    }
+
+    pub fn record_commits_with(&self, recorder: Option<&Arc<Mutex<Recorder>>>) {
+        *self.0.recorder.lock() = recorder.map(Arc::downgrade).unwrap_or_default();
+    }
+
+    /// Journals the commit that has just been written to the log, if this database's are.
+    pub fn record_commit(&self) -> Option<crate::Result<()>> {
+        let recorder = self.0.recorder.lock().upgrade()?;
+        // SQLite also asks for a sync of a new log's header.
+        let frames = Some(self.checksums().committed_frames()).filter(|frames| *frames > 0);
+        Some(frames.map_or(Ok(()), |frames| recorder.lock().record(frames)))
     }
 
     /// Opens or creates the index of this database's log. It stays open as long as the database

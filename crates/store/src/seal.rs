@@ -15,8 +15,15 @@ pub(crate) const HEADER_BYTES: usize = 100;
 /// SQLite only reads a file whose write version is over 2, and refuses one whose read version is.
 const WRITE_VERSION: usize = 18;
 const READ_VERSION: usize = 19;
-const WAL_MODE: u8 = 2;
-const UNKNOWN_VERSION: u8 = 3;
+pub(crate) const WAL_MODE: u8 = 2;
+pub(crate) const UNKNOWN_VERSION: u8 = 3;
+/// The read versions of a [guarded](crate::durable::second_names) file, in place of [`WAL_MODE`]. With the
+/// first, SQLite uses a write-ahead log only if it finds one. It refuses the second, which no frame has.
+pub(crate) const STANDS_ALONE: u8 = 1;
+const NEEDS_WAL: u8 = 4;
+/// The first bytes of SQLite's count of changes, and of its copy of that.
+const CHANGES: usize = 24;
+const CHANGES_COPY: usize = 92;
 pub(crate) const PAGE_COUNT: Range<usize> = 28..32;
 /// These three fill the bytes that SQLite's header keeps for expansion.
 const DIGEST: Range<usize> = 72..80;
@@ -34,7 +41,8 @@ pub(crate) fn is_first_page(page: &[u8]) -> bool {
 pub(crate) fn page_size_in_wal_mode(header: &[u8]) -> Option<usize> {
     let size = usize::from(u16::from_be_bytes([header[16], header[17]]));
     let is_valid = is_first_page(header) && size >= 512 && size.is_power_of_two();
-    (is_valid && (header[READ_VERSION] == WAL_MODE || is_hidden(header))).then_some(size)
+    (is_valid && (header[READ_VERSION] == WAL_MODE || is_hidden(header) || is_guarded(header)))
+        .then_some(size)
 }
 
 /// The database's length in pages.
@@ -58,6 +66,36 @@ pub(crate) fn is_hidden(header: &[u8]) -> bool {
 /// Makes SQLite refuse the file. The seal no longer matches.
 pub(crate) fn hide(header: &mut [u8]) {
     header[READ_VERSION] = UNKNOWN_VERSION;
+    header[CHANGES] = !header[CHANGES_COPY];
+}
+
+pub(crate) fn is_guarded(header: &[u8]) -> bool {
+    is_sealed(header) && [STANDS_ALONE, NEEDS_WAL].contains(&header[READ_VERSION])
+}
+
+/// Says in a sealed file's own header whether SQLite may read it without its log. The seal still
+/// matches. The count of changes makes connections without a log read the header again.
+pub(crate) fn set_needs_wal(header: &mut [u8], needs_wal: bool) {
+    if !is_hidden(header) {
+        header[READ_VERSION] = if needs_wal { NEEDS_WAL } else { STANDS_ALONE };
+        header[CHANGES] = if needs_wal { !header[CHANGES_COPY] } else { header[CHANGES_COPY] };
+    }
+}
+
+/// A sealed first page without what [`set_needs_wal`] has done to it, wholly or in part.
+pub(crate) fn unguarded(first: &[u8]) -> Vec<u8> {
+    let mut first = first.to_vec();
+    unguard(&mut first);
+    first
+}
+
+fn unguard(header: &mut [u8]) {
+    if is_guarded(header) {
+        header[READ_VERSION] = WAL_MODE;
+    }
+    if header[CHANGES] == !header[CHANGES_COPY] {
+        header[CHANGES] = header[CHANGES_COPY];
+    }
 }
 
 /// Whether the seal is that of a database whose other pages have this total.
@@ -67,7 +105,7 @@ pub(crate) fn matches(first: &[u8], total: u64) -> bool {
 
 /// SQLite has summed the page for its frame already. The filler keeps that sum as it was, which two
 /// words can do whatever came before the page, because the sum is linear.
-pub(crate) fn put(first: &mut [u8], total: u64, commits: u32, is_hidden: bool) {
+pub(crate) fn put(first: &mut [u8], total: u64, commits: u32, read_version: u8) {
     let sum = |first: &[u8]| {
         let pairs = first[..FILLER.start + 4].as_chunks().0.as_chunks().0.iter();
         wal_checksum([0, 0], pairs.map(|pair| pair.map(u32::from_ne_bytes)))
@@ -75,7 +113,7 @@ pub(crate) fn put(first: &mut [u8], total: u64, commits: u32, is_hidden: bool) {
     let before = sum(first);
     let last = u32::from_ne_bytes(std::array::from_fn(|at| first[FILLER.start + 4 + at]));
     first[WRITE_VERSION] = UNKNOWN_VERSION;
-    first[READ_VERSION] = if is_hidden { UNKNOWN_VERSION } else { WAL_MODE };
+    first[READ_VERSION] = read_version;
     first[COMMITS].copy_from_slice(&commits.to_be_bytes());
     let digest = digest(first, total);
     first[DIGEST].copy_from_slice(&digest.to_be_bytes());
@@ -87,6 +125,7 @@ pub(crate) fn put(first: &mut [u8], total: u64, commits: u32, is_hidden: bool) {
 
 /// Makes it an ordinary database's header.
 pub(crate) fn remove(header: &mut [u8]) {
+    unguard(header);
     if is_hidden(header) {
         header[READ_VERSION] = WAL_MODE;
     }
@@ -97,6 +136,7 @@ pub(crate) fn remove(header: &mut [u8]) {
 fn digest(first: &[u8], total: u64) -> u64 {
     let mut header = [0; HEADER_BYTES];
     header.copy_from_slice(&first[..HEADER_BYTES]);
+    unguard(&mut header);
     COUNTERS.into_iter().chain([DIGEST, FILLER]).for_each(|range| header[range].fill(0));
     total.wrapping_add(xxh3_64(&header)).wrapping_add(xxh3_64(&first[HEADER_BYTES..]))
 }

@@ -21,9 +21,17 @@ impl Database {
     }
 
     /// While the file is hidden, every read by another program fails, on open connections too. It
-    /// stays so through restarts. Call it between batches.
+    /// stays so through restarts, and a new file begins so. Call it between batches.
     pub fn set_hidden(&mut self, is_hidden: bool) -> Result<()> {
         self.live()?.set_hidden(&self.conn, is_hidden)
+    }
+
+    /// From now on the file can be read without its write-ahead log only while it is closed. That lasts
+    /// through restarts, and releases before the fleet's format 4 may not open such a file.
+    pub fn guard_second_names(&mut self) -> Result<()> {
+        self.checkpointer
+            .as_mut()
+            .map_or(Ok(()), |it| it.guard_second_names(&self.conn, &self.path))
     }
 
     /// Begins to take another file's pages. This one must never have been larger than it is, and

@@ -23,7 +23,13 @@ impl Database {
 
     /// Takes checkpoints a step further, as each batch does.
     pub fn tend(&mut self) -> Result<()> {
-        self.checkpointer.as_mut().map_or(Ok(()), Checkpointer::tend)
+        self.checkpointer.as_mut().map_or(Ok(()), |it| it.tend(&self.conn))
+    }
+
+    /// Call it every few seconds while [`wal_held_for`](Self::wal_held_for) gives a time. Otherwise only
+    /// heavy writes would show that the read has ended.
+    pub fn look_at_held_read(&mut self) -> Result<()> {
+        self.checkpointer.as_mut().map_or(Ok(()), |it| it.look_at_held_read(&self.conn))
     }
 
     /// Gives work for another thread, which does what [`make_durable`](Self::make_durable) would now.
@@ -31,8 +37,8 @@ impl Database {
         Ok(self.live()?.make_durable_later())
     }
 
-    /// Makes each commit durable before it is shown, or no longer. Only then can the file be mended
-    /// after a crash, a checkpoint by another program that syncs nothing, and a power cut.
+    /// Puts each commit in the page journal before it is shown, or no longer. Only then can the
+    /// file be mended after a crash, a checkpoint by another program that syncs nothing, and a power cut.
     pub fn sync_commits(&mut self, syncs: bool) -> Result<()> {
         self.checkpointer.as_mut().map_or(Ok(()), |it| it.sync_commits(&self.conn, syncs))
     }

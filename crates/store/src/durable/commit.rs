@@ -9,7 +9,7 @@ use std::os::unix::fs::FileExt;
 use std::path::Path;
 
 use foldhash::HashMap;
-use rusqlite::Connection;
+use rusqlite::{Connection, Transaction, TransactionBehavior};
 
 use super::hold::{Hold, wal_changed};
 use super::index::Index;
@@ -24,13 +24,20 @@ const LOT_BYTES: usize = 256 << 10;
 const MUST_MATCH: [Range<usize>; 3] = [16..18, 60..64, 68..72];
 /// Both are 2 in a file with a write-ahead log.
 const JOURNAL_MODE: Range<usize> = 18..20;
+/// A connection without the log drops its cache when this count changes, so it must never go back.
+const CHANGE_COUNTS: [Range<usize>; 2] = [24..28, 92..96];
 /// Connections read the schema again when this changes.
 const SCHEMA_COOKIE: Range<usize> = 40..44;
 
 pub(super) struct RawCommit<'a> {
     /// Holds the write lock. The writer's own connection would not see that its cache is stale.
-    lock: Connection,
-    hold: &'a Hold,
+    lock: Transaction<'a>,
+    main: &'a Mapped,
+    file: &'a Mapped,
+    /// The frames that the log had.
+    start: u32,
+    /// The first page as of those.
+    pub old_first: &'a [u8],
     wal: Wal<'a>,
     sum: [u32; 2],
     /// The page of each new frame.
@@ -50,37 +57,48 @@ pub(super) fn check_fit(hold: &Hold, first: &[u8]) -> Result<()> {
 }
 
 impl<'a> RawCommit<'a> {
-    pub fn begin(hold: &'a Hold, path: &Path) -> Result<Self> {
-        let lock = file::connect_unsynced(path)?;
-        lock.execute_batch("BEGIN IMMEDIATE")?;
-        if !Index::of(&lock)?.ends_at(hold.frames)? {
+    /// `lock` must be an idle connection, other than the writer's.
+    pub fn begin(hold: &'a Hold, lock: &'a Connection) -> Result<Self> {
+        let commit = Self::unsynced(lock, (&hold.main, &hold.file), hold.frames)?;
+        Ok(Self { behind: Some(WriteBehind::default()), ..commit })
+    }
+
+    /// One that need not reach the disk. The log must have `start` frames, and at least one.
+    pub fn unsynced(
+        lock: &'a Connection,
+        (main, file): (&'a Mapped, &'a Mapped),
+        start: u32,
+    ) -> Result<Self> {
+        let lock = Transaction::new_unchecked(lock, TransactionBehavior::Immediate)?;
+        if start == 0 || !Index::of(&lock)?.ends_at(start)? {
             return Err(wal_changed());
         }
-        let (wal, sum) = (hold.wal()?, hold.last()?.sum());
-        let ((pages, buffer), behind) = (Default::default(), Some(WriteBehind::default()));
-        Ok(Self { lock, hold, wal, sum, pages, buffer, behind })
+        let wal = Wal::open(file)?.ok_or_else(wal_changed)?;
+        let last = wal.frame(start - 1)?.ok_or_else(wal_changed)?;
+        let ((pages, buffer), sum, old_first) = (Default::default(), last.sum(), last.bytes);
+        Ok(Self { lock, main, file, start, old_first, wal, sum, pages, buffer, behind: None })
     }
 
     /// Any page but the first.
     pub fn add(&mut self, page: u32, bytes: &[u8]) -> Result<()> {
-        self.hold.main.checksums().on_frame(self.frames(), bytes);
+        self.main.checksums().on_frame(self.frames(), bytes);
         self.frame(page, bytes, 0)?;
         if self.buffer.len() >= LOT_BYTES { self.write() } else { Ok(()) }
     }
 
     fn frame(&mut self, page: u32, bytes: &[u8], commits: u32) -> Result<()> {
-        self.hold.main.checksums().on_frame_header(self.frames(), page, commits)?;
+        self.main.checksums().on_frame_header(self.frames(), page, commits)?;
         self.sum = self.wal.encode(self.sum, page, commits, bytes, &mut self.buffer);
         self.pages.push(page);
         Ok(())
     }
 
     fn frames(&self) -> u32 {
-        self.hold.frames + self.pages.len() as u32
+        self.start + self.pages.len() as u32
     }
 
     fn write(&mut self) -> Result<()> {
-        let (log, end) = (&self.hold.file, self.wal.offset(self.frames()) as u64);
+        let (log, end) = (self.file, self.wal.offset(self.frames()) as u64);
         log.file().write_all_at(&self.buffer, end - self.buffer.len() as u64)?;
         self.buffer.clear();
         Ok(log.synced(self.behind.as_mut().map_or(Ok(()), |it| it.follow(log.file(), end)))?)
@@ -95,10 +113,14 @@ impl<'a> RawCommit<'a> {
         self.end_with(first, len)
     }
 
-    fn end_with(mut self, mut first: Vec<u8>, len: u32) -> Result<u32> {
+    /// The same, for a commit that leaves the schema as it is.
+    pub fn end_with(mut self, mut first: Vec<u8>, len: u32) -> Result<u32> {
         first[JOURNAL_MODE].fill(2);
+        for count in CHANGE_COUNTS {
+            first[count.clone()].copy_from_slice(&self.old_first[count]);
+        }
         first[seal::PAGE_COUNT].copy_from_slice(&len.to_be_bytes());
-        let checksums = self.hold.main.checksums();
+        let checksums = self.main.checksums();
         checksums.seal(self.frames(), &mut first)?;
         self.publish(&first, len).inspect_err(|_| checksums.on_failed_commit())?;
         checksums.on_shown();
@@ -109,8 +131,9 @@ impl<'a> RawCommit<'a> {
         self.frame(1, first, len)?;
         self.write()?;
         if self.behind.is_some() {
-            self.hold.file.sync()?;
+            self.file.sync()?;
         }
+        self.main.record_commit().transpose()?;
         Index::of(&self.lock)?.append(&self.pages, len, self.sum)?;
         Ok(self.lock.execute_batch("COMMIT")?)
     }
@@ -150,7 +173,8 @@ pub(crate) fn replace(writer: &Connection, path: &Path, new: &dyn Pages) -> Resu
     let mut first = vec![0; hold.page_size];
     new.read(0, &mut first)?;
     check_fit(&hold, &first)?;
-    let mut commit = RawCommit::begin(&hold, path)?;
+    let lock = file::connect_unsynced(path)?;
+    let mut commit = RawCommit::begin(&hold, &lock)?;
     let len = for_each_difference(&hold, new, |page, bytes| commit.add(page, bytes))?;
     commit.finish(&first, len)
 }
@@ -198,7 +222,8 @@ fn for_each_difference(
 /// only at the pages that either has written since, and syncs nothing.
 pub(crate) fn patch(writer: &Connection, path: &Path, new: &dyn Pages, began: u32) -> Result<u32> {
     let hold = Hold::begin(writer, path)?;
-    let mut commit = RawCommit { behind: None, ..RawCommit::begin(&hold, path)? };
+    let lock = file::connect_unsynced(path)?;
+    let mut commit = RawCommit::unsynced(&lock, (&hold.main, &hold.file), hold.frames)?;
     let (size, checksums) = (hold.page_size as u64, hold.main.checksums());
     let (len, mut bytes) = ((new.bytes() / size) as u32, vec![0; hold.page_size]);
     for page in 2..=len {

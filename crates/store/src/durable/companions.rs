@@ -7,7 +7,7 @@ use std::sync::{Arc, Weak};
 use parking_lot::Mutex;
 
 use super::fence::{has_lost_name, spoil_index};
-use super::keeper::Keeper;
+use super::recorder::Recorder;
 use super::wal::beside;
 use crate::unreadable;
 
@@ -15,14 +15,14 @@ use crate::unreadable;
 pub struct Companions {
     pub(super) database: PathBuf,
     pub(super) index: Option<Arc<File>>,
-    pub(super) keeper: Weak<Mutex<Keeper>>,
+    pub(super) recorder: Weak<Mutex<Recorder>>,
 }
 
 impl Companions {
     /// Whether the patches that would mend the file after a power cut go to a file without a name.
     pub fn has_lost_patches(&self) -> bool {
-        let keeper = self.keeper.upgrade();
-        keeper.is_some_and(|it| it.try_lock().is_some_and(|it| it.has_lost_journal()))
+        let recorder = self.recorder.upgrade();
+        recorder.is_some_and(|it| it.try_lock().is_some_and(|it| it.has_lost_journal()))
     }
 
     /// Starts the program again if the index of the write-ahead log has lost its name. Other

@@ -16,6 +16,9 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
 use std::time::{Duration, Instant};
 
+use rustix::fs::Access;
+use rustix::io::Errno;
+
 use super::index;
 use super::journal::{if_there, sync_parent};
 use super::wal::beside;
@@ -24,11 +27,16 @@ use crate::file::BUSY_WAIT;
 use crate::mapped::Mapped;
 use crate::{Error, Result};
 
-/// The bytes that stand for SQLite's locks, as a start and a length. The last two are in the log's index.
+/// The bytes that stand for SQLite's locks, as a start and a length. The last three are in the log's index.
+const PENDING: (usize, usize) = (LOCK_BYTE, 1);
 const RESERVED: (usize, usize) = (LOCK_BYTE + 1, 1);
 const SHARED: (usize, usize) = (LOCK_BYTE + 2, 510);
 const WRITE_AND_CHECKPOINT: (usize, usize) = (120, 2);
+const READ_WITHOUT_WAL: (usize, usize) = (123, 1);
 const IN_USE: (usize, usize) = (128, 1);
+/// A read takes the first page as it begins, so one that has lasted this long has it already.
+const TIME_TO_BEGIN_READ: Duration = Duration::from_millis(500);
+const PAUSE: Duration = Duration::from_micros(200);
 
 /// While it lives, no other program writes to the file, checkpoints it or deletes its log.
 pub(crate) struct Fence {
@@ -50,10 +58,74 @@ impl Fence {
         let mut fence = Self { main, index: None, path: path.to_owned(), dir, admits: false };
         // The last connection to close would checkpoint, and delete the log and its index.
         wait_for(fence.main.file(), libc::F_RDLCK, SHARED)?;
+        fence.remove_foreign_files()?;
         let index = fence.index.insert(fence.main.index_file(&beside(path, "-shm"))?);
         wait_for(index, libc::F_WRLCK, WRITE_AND_CHECKPOINT)?;
         fence.main.locks().lends.store(true, SeqCst);
         Ok(fence)
+    }
+
+    /// Removes an index and an empty log that another user's program has made while they were missing.
+    fn remove_foreign_files(&self) -> Result<()> {
+        let [index, wal] = ["-shm", "-wal"].map(|suffix| beside(&self.path, suffix));
+        // A log with frames in it is the node's own, under a wrong owner.
+        let mut files = if is_empty(&wal)? { vec![index, wal] } else { vec![index] };
+        files.retain(|path| rustix::fs::access(path, Access::WRITE_OK) == Err(Errno::ACCESS));
+        if files.is_empty() {
+            return Ok(());
+        }
+        self.alone(|| files.iter().try_for_each(fs::remove_file))
+    }
+
+    /// Makes every connection use the log. Those that find none beside a guarded file read without
+    /// one, and no checkpoint would wait for them.
+    pub fn provide_wal(&self) -> Result<()> {
+        if !self.main.guard().is_on() || self.is_up() || !is_empty(&beside(&self.path, "-wal"))? {
+            return Ok(());
+        }
+        // A connection that has the index keeps its lock between reads too.
+        match self.has_readers()? {
+            true => Ok(self.keep_wal()?),
+            false => self.alone(|| self.keep_wal()),
+        }
+    }
+
+    /// Gives an empty log one byte, since SQLite would take it for a missing one.
+    pub fn keep_wal(&self) -> io::Result<()> {
+        let path = beside(&self.path, "-wal");
+        if self.main.guard().is_on() && is_empty(&path)? {
+            let wal = File::options().create(true).append(true).open(path)?;
+            // Its owner may be another user. SQLite too only tries.
+            let _ = wal.set_permissions(self.main.file().metadata()?.permissions());
+            wal.set_len(1)?;
+        }
+        Ok(())
+    }
+
+    /// Does `work` while no other program reads the file, or has its log open.
+    fn alone(&self, work: impl FnOnce() -> io::Result<()>) -> Result<()> {
+        let main = self.main.file();
+        let why =
+            "another program is reading data.db without this node's data.db-wal, and must close it";
+        for bytes in [PENDING, SHARED] {
+            wait_for(main, libc::F_WRLCK, bytes).map_err(|_| Error::Storage(why.into()))?;
+        }
+        work()?;
+        set_lock(main, libc::F_RDLCK, SHARED)?;
+        Ok(set_lock(main, libc::F_UNLCK, PENDING)?)
+    }
+
+    /// Waits until no other program is about to take the first page from the file itself. The log must
+    /// have a commit that the file lacks.
+    pub fn await_reads_without_wal(&self) -> io::Result<()> {
+        let (Some(index), started) = (&self.index, Instant::now()) else { return Ok(()) };
+        // This command does not see the locks of this process's own connections.
+        let holder = || lock_call(index, libc::F_GETLK, libc::F_WRLCK, READ_WITHOUT_WAL);
+        while i32::from(holder()?.l_type) != libc::F_UNLCK && started.elapsed() < TIME_TO_BEGIN_READ
+        {
+            std::thread::sleep(PAUSE);
+        }
+        Ok(())
     }
 
     pub fn is_up(&self) -> bool {
@@ -101,12 +173,15 @@ impl Fence {
     /// Makes reads fail until [`forget_index`](Self::forget_index), if any connection has the file
     /// open. Says whether one has.
     pub fn stop_readers(&self) -> io::Result<bool> {
+        let has_readers = self.has_readers()?;
+        self.index.iter().filter(|_| has_readers).try_for_each(|index| spoil_index(index))?;
+        Ok(has_readers)
+    }
+
+    fn has_readers(&self) -> io::Result<bool> {
         let Some(index) = &self.index else { return Ok(false) };
         let found = lock_call(index, libc::F_OFD_GETLK, libc::F_WRLCK, IN_USE)?;
-        if i32::from(found.l_type) == libc::F_UNLCK {
-            return Ok(false);
-        }
-        spoil_index(index).map(|()| true)
+        Ok(i32::from(found.l_type) != libc::F_UNLCK)
     }
 
     /// Whether the file was removed, moved or replaced while it was open.
@@ -132,6 +207,16 @@ impl Drop for Fence {
         }
         self.main.locks().claimed.store(false, SeqCst);
     }
+}
+
+fn is_empty(path: &Path) -> io::Result<bool> {
+    Ok(if_there(path.metadata())?.is_none_or(|it| it.len() == 0))
+}
+
+/// Whether a running node lets programs read this file.
+pub(super) fn is_served(file: &File) -> io::Result<bool> {
+    let holder = lock_call(file, libc::F_OFD_GETLK, libc::F_RDLCK, RESERVED)?;
+    Ok(i32::from(holder.l_type) != libc::F_UNLCK)
 }
 
 /// Takes away the fence of a file that is gone, or that is to be taken as it is.
@@ -179,7 +264,7 @@ fn wait_for(file: &File, kind: impl Into<i32> + Copy, bytes: (usize, usize)) -> 
         if started.elapsed() > BUSY_WAIT {
             return Err(Error::Storage("another program has locked data.db".into()));
         }
-        std::thread::sleep(Duration::from_micros(200));
+        std::thread::sleep(PAUSE);
     }
 }
 

@@ -39,6 +39,9 @@ impl Flush {
         let (hurry, told) = mpsc::sync_channel(1);
         let thread = std::thread::Builder::new().name("flush".into()).spawn(move || {
             job.sync(&told)?;
+            let pages = (job.main.file().metadata()?.len() / job.page_size) as u32;
+            let checksums = job.main.checksums().of_file(pages);
+            super::saved_checksums::save(&job.folder.saved_checksums(), &checksums);
             job.folder.remove_before(job.current)
         })?;
         Ok(Self { thread, hurry })

@@ -13,6 +13,7 @@ use rusqlite::Connection;
 use super::commit::{RawCommit, check_fit};
 use super::hold::Hold;
 use super::keeper::committed_frames;
+use super::second_names::PADDING_PAGES;
 use crate::copy::WriteBehind;
 use crate::mapped::Mapped;
 use crate::{Error, Result};
@@ -43,9 +44,12 @@ impl Graft {
             // No graft can be committed until the file has been opened and repaired again.
             return Err(Error::Storage("a sync failed during the last snapshot".into()));
         }
-        let head_len = hold.pages as usize * hold.page_size;
+        // The journals may have patches for the padding's pages.
+        let head_len = (hold.pages + PADDING_PAGES) as usize * hold.page_size;
         Ok(Self {
-            found_len: Some(main.file().metadata()?.len().max(head_len as u64)),
+            found_len: Some(
+                main.file().metadata()?.len().max(u64::from(hold.pages) * hold.page_size as u64),
+            ),
             main,
             hold,
             head: Vec::new(),
@@ -109,7 +113,8 @@ impl Graft {
     /// Readers see the new state once it is durable. Gives the frames that the log then has.
     pub(crate) fn commit(mut self, path: &Path) -> Result<u32> {
         self.main.sync()?;
-        let (mut commit, size) = (RawCommit::begin(&self.hold, path)?, self.hold.page_size);
+        let lock = crate::file::connect_unsynced(path)?;
+        let (mut commit, size) = (RawCommit::begin(&self.hold, &lock)?, self.hold.page_size);
         for (page, bytes) in (1..).zip(self.head.chunks(size)).skip(1) {
             commit.add(page, bytes)?;
         }

@@ -16,7 +16,10 @@ const WRITE_BYTES: usize = 256 << 10;
 
 /// The folder of journals beside a database.
 #[derive(Clone)]
-pub(super) struct Folder(PathBuf);
+pub(super) struct Folder {
+    dir: PathBuf,
+    database: PathBuf,
+}
 
 /// The state of the database that a record's patches lead to.
 #[derive(Clone, Copy, Debug, Default)]
@@ -38,22 +41,27 @@ pub(super) struct Patch<'a> {
 
 impl Folder {
     pub fn of(database: &Path) -> Self {
-        Self(beside(database, "-patches"))
+        Self { dir: beside(database, "-patches"), database: database.to_owned() }
     }
 
     /// A second name for the write-ahead log. After a crash another program may checkpoint that log
     /// with no sync and delete it, and only the log can then mend what a power cut leaves.
     pub fn wal_link(&self) -> PathBuf {
-        self.0.join("wal")
+        self.dir.join("wal")
+    }
+
+    /// The file that keeps the checksums of pages whose journals are gone.
+    pub fn saved_checksums(&self) -> PathBuf {
+        beside(&self.database, "-checksums")
     }
 
     pub fn path(&self, number: u64) -> PathBuf {
-        self.0.join(number.to_string())
+        self.dir.join(number.to_string())
     }
 
     /// The journals' numbers, in order.
     pub fn list(&self) -> io::Result<Vec<u64>> {
-        let Some(entries) = if_there(self.0.read_dir())? else { return Ok(Vec::new()) };
+        let Some(entries) = if_there(self.dir.read_dir())? else { return Ok(Vec::new()) };
         let mut numbers = Vec::new();
         for entry in entries {
             numbers.extend(entry?.file_name().to_str().and_then(|name| name.parse::<u64>().ok()));
@@ -63,24 +71,24 @@ impl Folder {
     }
 
     pub fn create(&self, wal: &Path) -> io::Result<()> {
-        fs::create_dir_all(&self.0)?;
+        fs::create_dir_all(&self.dir)?;
         if_there(fs::remove_file(self.wal_link()))?;
         fs::hard_link(wal, self.wal_link())?;
-        sync_parent(&self.0)
+        sync_parent(&self.dir)
     }
 
     /// Oldest first, each for good before the next: an old one alone would undo the others' work.
     pub fn remove_before(&self, end: u64) -> io::Result<()> {
         for number in self.list()?.into_iter().filter(|number| *number < end) {
             fs::remove_file(self.path(number))?;
-            sync_dir(&self.0)?;
+            sync_dir(&self.dir)?;
         }
         Ok(())
     }
 
     pub fn remove(&self) -> io::Result<()> {
         self.remove_before(u64::MAX)?;
-        if_there(fs::remove_dir_all(&self.0)).map(drop)
+        if_there(fs::remove_dir_all(&self.dir)).map(drop)
     }
 }
 
@@ -116,7 +124,7 @@ impl Journal {
     pub fn create(folder: &Folder) -> io::Result<Self> {
         let number = folder.list()?.last().map_or(1, |last| last + 1);
         let file = File::create_new(folder.path(number))?;
-        sync_dir(&folder.0)?;
+        sync_dir(&folder.dir)?;
         let (buffer, runs) = Default::default();
         Ok(Self { number, bytes: 0, file, buffer, runs, hasher: Xxh3Default::new() })
     }

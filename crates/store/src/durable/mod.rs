@@ -24,8 +24,12 @@ mod journal;
 mod keeper;
 mod orphans;
 mod patch;
+mod recorder;
 mod remnants;
 mod repair;
+mod rescue;
+mod saved_checksums;
+pub(crate) mod second_names;
 mod state;
 mod still;
 mod wal;
@@ -51,16 +55,19 @@ pub(crate) use self::hold::commit_nothing;
 pub(crate) use self::journal::if_there;
 use self::keeper::{Keeper, Outcome};
 pub use self::orphans::disconnect_orphans;
+pub(crate) use self::recorder::Recorder;
 pub use self::remnants::Blanked;
 pub(crate) use self::repair::{Purpose, Repaired, lock_and_repair};
 pub use self::repair::{consolidate, repair, unseal};
+pub use self::rescue::{Rescued, rescue};
+use self::second_names::Padding;
 pub(crate) use self::still::Stills;
 pub use self::still::{Exposure, Still};
 pub(crate) use self::wal::{FRAME_HEADER, WAL_HEADER, beside, checksum as wal_checksum};
 use crate::checksums::Checksums;
 use crate::drain::Drain;
 use crate::mapped::Mapped;
-use crate::{Error, Result};
+use crate::{Error, Result, seal};
 
 /// Frames in the log at which copying starts. Each lookup of a page searches one hash table for
 /// every 4,096 frames.
@@ -91,6 +98,7 @@ pub(crate) struct Checkpointer {
     pub fence: Fence,
     main: Mapped,
     keeper: Arc<Mutex<Keeper>>,
+    recorder: Arc<Mutex<Recorder>>,
     wal: Mapped,
     /// Frames in the log after the last commit.
     frames: Arc<AtomicU32>,
@@ -103,8 +111,12 @@ pub(crate) struct Checkpointer {
     last_copied: Option<u32>,
     running: bool,
     held_since: Option<Instant>,
+    /// How many frames that read has let a checkpoint copy.
+    held_at: u32,
     reported: bool,
     syncs_commits: bool,
+    /// Present once [`second_names`] are guarded.
+    padding: Option<Padding>,
     requests: Option<Sender<()>>,
     copied: Receiver<Result<u32>>,
     thread: Option<JoinHandle<()>>,
@@ -128,6 +140,7 @@ impl Checkpointer {
         let page_size: u32 = writer.pragma_query_value(None, "page_size", |row| row.get(0))?;
         let stills = Stills::default();
         let keeper = Arc::new(Mutex::new(Keeper::start(path, stills.clone(), unsynced)?));
+        let recorder = keeper.lock().recorder.clone();
         let ((requests, asked), (answers, copied)) = (mpsc::channel(), mpsc::channel());
         let shared = keeper.clone();
         let thread = std::thread::Builder::new().name("checkpoint".into()).spawn(move || {
@@ -138,6 +151,7 @@ impl Checkpointer {
             fence,
             main: Mapped::open(path)?,
             keeper,
+            recorder,
             wal: Mapped::open(&beside(path, "-wal"))?,
             frames,
             frame_bytes: u64::from(page_size) + FRAME_HEADER as u64,
@@ -149,8 +163,10 @@ impl Checkpointer {
             last_copied: None,
             running: false,
             held_since: None,
+            held_at: 0,
             reported: false,
             syncs_commits: false,
+            padding: None,
             requests: Some(requests),
             copied,
             thread: Some(thread),
@@ -158,8 +174,8 @@ impl Checkpointer {
     }
 
     pub fn companions(&self, database: &Path) -> Companions {
-        let (index, keeper) = (self.fence.index.clone(), Arc::downgrade(&self.keeper));
-        Companions { database: database.to_owned(), index, keeper }
+        let (index, recorder) = (self.fence.index.clone(), Arc::downgrade(&self.recorder));
+        Companions { database: database.to_owned(), index, recorder }
     }
 
     /// The number that the seal gives the last commit.
@@ -186,10 +202,34 @@ impl Checkpointer {
     pub fn sync_commits(&mut self, writer: &Connection, syncs: bool) -> Result<()> {
         if self.syncs_commits != syncs {
             writer.pragma_update(None, "synchronous", if syncs { "FULL" } else { "OFF" })?;
-            self.make_durable()?;
+            self.main.record_commits_with(syncs.then_some(&self.recorder));
+            self.recorder.lock().record(self.main.checksums().committed_frames())?;
             self.syncs_commits = syncs;
         }
         Ok(())
+    }
+
+    /// See [`second_names`].
+    pub fn guard_second_names(&mut self, writer: &Connection, path: &Path) -> Result<()> {
+        if self.padding.is_some() {
+            return Ok(());
+        }
+        let lock = crate::file::connect_unsynced(path)?;
+        // A pass that is planned or under way stops short of this commit.
+        commit_nothing(writer)?;
+        self.fence.await_reads_without_wal()?;
+        second_names::turn_on(&self.main)?;
+        self.padding = Some(Padding::new(&self.main, &self.wal, lock));
+        if !self.main.bytes(0, seal::HEADER_BYTES)?.is_some_and(seal::is_sealed) {
+            // Only a sealed header can be guarded, and a checkpoint brings the first.
+            self.finish(writer, self.frames.load(Ordering::Relaxed))?;
+        }
+        Ok(())
+    }
+
+    pub fn before_batch(&mut self, writer: &Connection) -> Result<()> {
+        self.tend(writer)?;
+        self.padding.as_mut().map_or(Ok(()), |it| it.remove(writer))
     }
 
     pub fn checksums(&self) -> &Checksums {
@@ -224,7 +264,7 @@ impl Checkpointer {
     }
 
     /// Called by the writer between transactions.
-    pub fn tend(&mut self) -> Result<()> {
+    pub fn tend(&mut self, writer: &Connection) -> Result<()> {
         if self.main.checksums().met_damage() {
             return Err(keeper::damaged());
         }
@@ -251,7 +291,7 @@ impl Checkpointer {
                 || frames.saturating_sub(copied) <= tail
                 || frames > self.start_at + SLACK_FRAMES && self.passes >= self.least_passes
             {
-                return self.finish(frames).map(drop);
+                return self.finish(writer, frames).map(drop);
             }
         } else if frames < self.start_at && !self.gaps.is_open() {
             if frames < self.start_at - START_FRAMES {
@@ -260,20 +300,31 @@ impl Checkpointer {
             }
             return Ok(());
         }
+        self.keeper.lock().plan_pass()?;
+        if self.padding.is_some() {
+            // The pass then cannot reach the log's end.
+            commit_nothing(writer)?;
+        }
         self.passes += 1;
         self.running = self.requests.as_ref().is_some_and(|requests| requests.send(()).is_ok());
         Ok(())
     }
 
     /// Says whether the log will start over.
-    fn finish(&mut self, frames: u32) -> Result<bool> {
+    fn finish(&mut self, writer: &Connection, frames: u32) -> Result<bool> {
         (self.passes, self.least_passes, self.last_copied) = (0, 0, None);
-        let Outcome { held, copied, .. } = self.keeper.lock().finish(self.gaps.patience())?;
+        let (mut keeper, patience) = (self.keeper.lock(), self.gaps.patience());
+        let Outcome { held, copied, .. } = match &mut self.padding {
+            Some(padding) => padding.around(writer, || keeper.finish(patience))?,
+            None => keeper.finish(patience)?,
+        };
+        drop(keeper);
         if !held {
             self.frames.store(0, Ordering::Relaxed);
             self.started_over();
             return Ok(true);
         }
+        self.held_at = copied;
         let again_at = if self.gaps.on_held(copied) { frames } else { frames + START_FRAMES };
         self.start_at = again_at.max(START_FRAMES);
         let held_for = self.held_since.get_or_insert_with(Instant::now).elapsed();
@@ -308,16 +359,30 @@ impl Checkpointer {
     /// Empties the log's file now, and says whether reads let it.
     pub fn cut_wal(&mut self, writer: &Connection) -> Result<bool> {
         let frames = self.frames.load(Ordering::Relaxed);
-        if self.gaps.is_waiting(self.wal_bytes()) || !self.finish(frames)? {
+        if self.gaps.is_waiting(self.wal_bytes()) || !self.finish(writer, frames)? {
             return Ok(false);
         }
         // SQLite cuts the file to this length at the commit that starts the log over.
         let usual: i64 = writer.pragma_query_value(None, "journal_size_limit", |row| row.get(0))?;
         writer.pragma_update(None, "journal_size_limit", 0)?;
-        hold::commit_nothing(writer)?;
+        commit_nothing(writer)?;
         writer.pragma_update(None, "journal_size_limit", usual)?;
-        // Journals that are over their limit go after the first pass through a new log.
-        self.keeper.lock().pass().map(|_| true)
+        // Journals that are over their limit go after the first record of a new log.
+        self.keeper.lock().record().map(|()| true)
+    }
+
+    /// Finds out whether the read that held the log has ended, though little has been written since.
+    /// It may take a few calls, with time between them for the thread to copy.
+    pub fn look_at_held_read(&mut self, writer: &Connection) -> Result<()> {
+        let frames = self.frames.load(Ordering::Relaxed);
+        if self.held_since.is_none() || self.gaps.is_open() {
+            Ok(())
+        } else if frames < self.held_at + START_FRAMES && !self.running {
+            self.finish(writer, frames).map(drop)
+        } else {
+            self.start_at = frames.max(START_FRAMES);
+            self.tend(writer)
+        }
     }
 
     fn started_over(&mut self) {
@@ -333,10 +398,13 @@ impl Checkpointer {
             // What is at the path now is not this file's to touch.
             return Ok(self.fence.disconnect_readers()?);
         }
-        self.keeper.lock().close()?;
+        self.main.record_commits_with(None);
+        self.recorder.lock().close()?;
         // Its reads would be in the way.
         drop(self.keeper);
+        self.padding.take().map_or(Ok(()), |mut it| it.remove(writer))?;
         self.fence.lower()?;
-        crate::file::empty_wal(writer)
+        crate::file::empty_wal(writer)?;
+        Ok(self.fence.keep_wal()?)
     }
 }

@@ -14,8 +14,8 @@ use super::Still;
 
 const INDEX_INTERIOR: u8 = 2;
 const TABLE_INTERIOR: u8 = 5;
-const INDEX_LEAF: u8 = 10;
-const TABLE_LEAF: u8 = 13;
+pub(super) const INDEX_LEAF: u8 = 10;
+pub(super) const TABLE_LEAF: u8 = 13;
 /// Every page that is not a tree's begins with a page number. Below this one, its first byte is
 /// none of the kinds above.
 const MAX_PAGES: u64 = 1 << 25;
@@ -39,7 +39,7 @@ struct Layout {
     used: HashMap<u32, usize>,
 }
 
-fn number<const N: usize>(bytes: &[u8], at: usize) -> Option<usize> {
+pub(super) fn number<const N: usize>(bytes: &[u8], at: usize) -> Option<usize> {
     Some(bytes.get(at..at + N)?.iter().fold(0, |sum, byte| sum << 8 | usize::from(*byte)))
 }
 
@@ -56,14 +56,14 @@ fn varint(bytes: &[u8], at: usize) -> Option<(usize, usize)> {
 }
 
 /// A page of a B-tree.
-struct Node {
-    kind: u8,
+pub(super) struct Node {
+    pub kind: u8,
     header: usize,
-    pointers: Range<usize>,
+    pub pointers: Range<usize>,
 }
 
 impl Node {
-    fn of(page: u32, bytes: &[u8]) -> Option<Self> {
+    pub fn of(page: u32, bytes: &[u8]) -> Option<Self> {
         let header = if page == 1 { FILE_HEADER } else { 0 };
         let start = match bytes[header] {
             INDEX_INTERIOR | TABLE_INTERIOR => header + 12,
@@ -88,7 +88,7 @@ impl Node {
     }
 
     /// The first page and the length of what the cell at `pointer` keeps outside this page.
-    fn overflow(&self, bytes: &[u8], pointer: usize) -> Option<(u32, usize)> {
+    pub fn overflow(&self, bytes: &[u8], pointer: usize) -> Option<(u32, usize)> {
         let (cell, usable) = (number::<2>(bytes, pointer)?, bytes.len());
         let (most, least) = ((usable - 12) * 64 / 255 - 23, (usable - 12) * 32 / 255 - 23);
         let (size, start, most) = match self.kind {

@@ -15,9 +15,9 @@ use memmap2::Mmap;
 
 use super::fence::{self, Fence};
 use super::journal::{self, Folder, Mark, Patch, if_there};
-use super::patch;
 use super::state::{State, Verdict};
 use super::wal::{Frame, Wal, beside};
+use super::{patch, saved_checksums, second_names};
 use crate::checksums::{self, Found, checksum};
 use crate::drain::Drain;
 use crate::mapped::Mapped;
@@ -26,7 +26,7 @@ use crate::{Error, Result, file, seal};
 /// Pages are mended this many bytes at a time, each lot with one scan of the journals.
 const MEND_BYTES: usize = 64 << 20;
 
-type Record<'a> = (Mark, &'a [u8]);
+pub(super) type Record<'a> = (Mark, &'a [u8]);
 
 /// A whole file, whose every read is checked from now on.
 pub(crate) struct Repaired {
@@ -44,9 +44,9 @@ pub(crate) enum Purpose {
 }
 
 #[derive(Clone, Copy)]
-struct Choice {
-    mended: bool,
-    with_wal: bool,
+pub(super) struct Choice {
+    pub mended: bool,
+    pub with_wal: bool,
 }
 
 /// Makes the SQLite file at `path` whole after a crash or a power cut, or finds it damaged.
@@ -66,14 +66,16 @@ pub fn repair(path: &Path) -> Result<()> {
 /// whether reads and the disk allowed that. Opening the file would first need as much room again as
 /// that log takes.
 pub fn consolidate(path: &Path) -> Result<bool> {
-    let Some(Repaired { fence: _locked, unsynced }) = lock_and_repair(path, Purpose::Write)? else {
+    let Some(Repaired { fence, unsynced }) = lock_and_repair(path, Purpose::Write)? else {
         return Ok(true);
     };
     let (main, wal) = (Mapped::open(path)?, if_there(Mapped::open(&beside(path, "-wal")))?);
     write_again(&main, unsynced.into_iter())?;
     settle(&Folder::of(path), &main, wal.as_ref())?;
     let emptied = file::connect_unsynced(path).and_then(|conn| file::empty_wal(&conn));
-    Ok(emptied.is_ok() && wal.is_none_or(|wal| wal.file().metadata().is_ok_and(|it| it.len() == 0)))
+    let is_empty = wal.is_none_or(|wal| wal.file().metadata().is_ok_and(|it| it.len() == 0));
+    fence.keep_wal()?;
+    Ok(emptied.is_ok() && is_empty)
 }
 
 /// Makes a closed file an ordinary one, which any SQLite may write to and which the node next takes
@@ -114,8 +116,11 @@ pub(crate) fn lock_and_repair(path: &Path, purpose: Purpose) -> Result<Option<Re
         return Ok(None);
     };
     let fence = Fence::lock(path)?;
+    main.guard().resume(header.is_some_and(seal::is_guarded));
     if has_journals {
         fence.raise()?;
+    } else if purpose == Purpose::Write {
+        fence.provide_wal()?;
     }
     match bring_back(path, main, &fence, page_size, purpose) {
         Ok(unsynced) => Ok(Some(Repaired { fence, unsynced })),
@@ -148,8 +153,9 @@ fn bring_back(
     let in_wal: Vec<_> = frames.iter().map(|frame| checksum(frame.bytes)).collect();
 
     let hashes = last_hashes(&records);
-    let is_named = |page: usize| hashes.get(page).is_some_and(Option::is_some);
-    let (mut found, lost) = State::scan(main, page_size, is_named)?;
+    // The database can also do without the pages that have left it.
+    let is_spare = |page: usize| hashes.get(page).map_or(!records.is_empty(), Option::is_some);
+    let (mut found, lost) = State::scan(main, page_size, is_spare)?;
     let named: Vec<_> = (0..).zip(&hashes).filter_map(|(page, it)| Some((page, (*it)?))).collect();
     let mut journalled = found.clone();
     named.iter().for_each(|(page, hash)| journalled.set(*page, checksums::from_hash(*hash)));
@@ -199,13 +205,22 @@ fn bring_back(
     let wrong: Vec<_> = named.iter().map(|(page, _)| *page).filter(is_wrong).collect();
     for lot in wrong.chunks(MEND_BYTES / page_size) {
         let pages = mended(Some(main), lot, &records, &hashes, page_size)?.ok_or_else(broken)?;
+        second_names::set_needs_wal(main, true)?;
         for (page, bytes) in lot.iter().zip(pages.chunks(page_size)) {
+            let guarded = second_names::guarded_copy(main, bytes);
+            let bytes = guarded.as_deref().unwrap_or(bytes);
             main.file().write_all_at(bytes, u64::from(page - 1) * page_size as u64)?;
             found.set(*page, latest.get(*page));
         }
     }
     if !wrong.is_empty() {
         tracing::info!(pages = wrong.len(), "mended data.db, whose last writes were lost");
+    }
+    let len = u64::from(seal::pages(first)) * page_size as u64;
+    if kept == 0 && main.file().metadata()?.len() < len {
+        // It is padded, and no log says how long.
+        second_names::set_needs_wal(main, true)?;
+        main.file().set_len(len)?;
     }
 
     main.checksums().start(&Found {
@@ -254,7 +269,7 @@ fn commit_hidden(
 ) -> io::Result<()> {
     let (path, pages, mut page) = (beside(path, "-wal"), seal::pages(first), first.to_vec());
     let total = checksums::total(&state.checksums, pages, first.len());
-    seal::put(&mut page, total, seal::commits(first).wrapping_add(1), true);
+    seal::put(&mut page, total, seal::commits(first).wrapping_add(1), seal::UNKNOWN_VERSION);
     File::options().create(true).append(true).open(&path)?;
     let (file, mut frame) = (Mapped::open(&path)?, Vec::new());
     let mut fresh = None;
@@ -269,7 +284,7 @@ fn commit_hidden(
     file.file().write_all_at(&frame, wal.offset(kept as u32) as u64)
 }
 
-fn newest_whole(verdict: impl Fn(Choice) -> Verdict) -> Option<Choice> {
+pub(super) fn newest_whole(verdict: impl Fn(Choice) -> Verdict) -> Option<Choice> {
     let mut best: Option<(Choice, u32)> = None;
     // Among equals, the first lets the journals and the log carry on.
     for (mended, with_wal) in [(true, true), (true, false), (false, true), (false, false)] {
@@ -307,7 +322,7 @@ fn unsealed_choice(
 fn open_wal(path: &Path, folder: &Folder) -> io::Result<Option<Mapped>> {
     let (wal, link) = (beside(path, "-wal"), folder.wal_link());
     let len = |path: &Path| if_there(path.metadata()).map(|it| it.map_or(0, |it| it.len()));
-    if len(&wal)? == 0 && len(&link)? > 0 {
+    if len(&wal)? <= 1 && len(&link)? > 1 {
         fs::copy(&link, &wal)?;
         File::open(&wal)?.sync_all()?;
         journal::sync_parent(&wal)?;
@@ -347,6 +362,7 @@ pub(super) fn write_again(main: &Mapped, pages: impl Iterator<Item = u32>) -> io
 pub(super) fn settle(folder: &Folder, main: &Mapped, wal: Option<&Mapped>) -> Result<()> {
     wal.map(Mapped::sync).transpose()?;
     main.sync()?;
+    saved_checksums::save(&folder.saved_checksums(), &main.checksums().of_last_commit());
     Ok(folder.remove()?)
 }
 
@@ -359,14 +375,14 @@ fn map(journal: &Path) -> io::Result<Mmap> {
     unsafe { Mmap::map(&file) }
 }
 
-fn patches<'a>(records: &[Record<'a>]) -> impl Iterator<Item = Patch<'a>> {
+pub(super) fn patches<'a>(records: &[Record<'a>]) -> impl Iterator<Item = Patch<'a>> {
     records
         .iter()
         .flat_map(|&(_, mut rest)| std::iter::from_fn(move || journal::take_patch(&mut rest)))
 }
 
 /// By page number.
-fn last_hashes(records: &[Record<'_>]) -> Vec<Option<u64>> {
+pub(super) fn last_hashes(records: &[Record<'_>]) -> Vec<Option<u64>> {
     let pages = records.last().map_or(0, |(mark, _)| mark.pages);
     let mut hashes = vec![None; pages as usize + 1];
     for patch in patches(records).filter(|patch| patch.page <= pages) {
@@ -391,7 +407,10 @@ fn blank(
     let mut blocks: Vec<_> = lost.iter().map(|page| (page - 1) / each).collect();
     blocks.dedup();
     let pages = blocks.iter().flat_map(|it| it * each + 1..=last.min((it + 1) * each));
-    for lot in pages.collect::<Vec<_>>().chunks(MEND_BYTES / page_size) {
+    let has_left = |page: &u32| *page as usize >= hashes.len() && lost.binary_search(page).is_ok();
+    for lot in
+        pages.filter(|page| !has_left(page)).collect::<Vec<_>>().chunks(MEND_BYTES / page_size)
+    {
         if mended(None, lot, records, hashes, page_size)?.is_none() {
             return Ok(false);
         }

@@ -79,7 +79,14 @@ impl State {
         })?;
         let mut lost = lost.into_inner();
         lost.sort_unstable();
-        Ok((Self { checksums, first: bytes.get(..page_size).map(<[u8]>::to_vec) }, lost))
+        Ok((Self::of_file(checksums, bytes.get(..page_size).map(<[u8]>::to_vec)), lost))
+    }
+
+    /// A [padded](super::second_names) file lacks its last page, which reads as zeros.
+    pub fn of_file(mut checksums: Vec<Checksum>, first: Option<Vec<u8>>) -> Self {
+        let sealed = first.as_ref().filter(|first| seal::is_sealed(first));
+        checksums.extend(sealed.map(|first| checksum(&vec![0; first.len()])));
+        Self { checksums, first }
     }
 
     pub fn get(&self, page: u32) -> Checksum {

@@ -9,7 +9,7 @@ use rusqlite::ffi::{
 
 use super::{State, flush, state, writer};
 use crate::cache::IS_WIDE;
-use crate::durable::{FRAME_HEADER, WAL_HEADER};
+use crate::durable::{FRAME_HEADER, WAL_HEADER, second_names};
 use crate::mapped::prefetch;
 use crate::seal;
 
@@ -140,14 +140,26 @@ pub(super) unsafe extern "C" fn write_page(
 ) -> c_int {
     // SAFETY: SQLite gives `len` readable bytes.
     unsafe {
-        let state = &*state(file);
+        let state = state(file);
+        if std::mem::take(&mut state.is_before_first_write)
+            && second_names::set_needs_wal(&state.main, true).is_err()
+        {
+            return SQLITE_IOERR_WRITE;
+        }
         let checksums = state.main.checksums();
         let _writing = checksums.writing.lock();
-        let code = real!(state, xWrite(file, bytes, len, at));
+        let page = slice::from_raw_parts(bytes.cast(), len as usize);
+        let guarded = (at == 0).then(|| second_names::guarded_copy(&state.main, page)).flatten();
+        let code = match state.main.guard().leaves_out(at as u64) {
+            true => SQLITE_OK,
+            false => real!(
+                state,
+                xWrite(file, guarded.as_deref().unwrap_or(page).as_ptr().cast(), len, at)
+            ),
+        };
         let size = checksums.page_size().or(checksums.staged_page_size());
         if code == SQLITE_OK && size == Some(len as usize) {
-            let page = (at / i64::from(len)) as u32 + 1;
-            checksums.on_checkpoint(page, slice::from_raw_parts(bytes.cast(), len as usize));
+            checksums.on_checkpoint((at / i64::from(len)) as u32 + 1, page);
         }
         code
     }

@@ -32,6 +32,7 @@ use rusqlite::{Connection, OpenFlags};
 
 use self::pending::Pending;
 use crate::Result;
+use crate::durable::second_names;
 use crate::mapped::Mapped;
 
 const NAME: &CStr = c"meshrow";
@@ -94,6 +95,8 @@ struct State {
     /// Where the first page is sealed.
     first_page: Vec<u8>,
     in_checkpoint: bool,
+    /// Whether that checkpoint has yet to write a page.
+    is_before_first_write: bool,
     /// The last commit that was shown when the connection's open read began.
     began: Option<u32>,
     /// The commit of the first page that the connection last read.
@@ -162,6 +165,7 @@ unsafe extern "C" fn open(
             pending: Pending::default(),
             first_page: Vec::new(),
             in_checkpoint: false,
+            is_before_first_write: false,
             began: None,
             first_page_read: 0,
             has_borrowed: [false; 2],
@@ -214,6 +218,7 @@ unsafe extern "C" fn control(file: *mut sqlite3_file, op: c_int, argument: *mut 
     unsafe {
         if matches!(op, ffi::SQLITE_FCNTL_CKPT_START | ffi::SQLITE_FCNTL_CKPT_DONE) {
             state(file).in_checkpoint = op == ffi::SQLITE_FCNTL_CKPT_START;
+            state(file).is_before_first_write = state(file).in_checkpoint;
         }
         real!(state(file), xFileControl(file, op, argument))
     }
@@ -271,30 +276,43 @@ unsafe extern "C" fn lock_as_reader(file: *mut sqlite3_file, _: c_int) -> c_int 
     unsafe { real!(state(file), xLock(file, ffi::SQLITE_LOCK_SHARED)) }
 }
 
+/// A live database gets this call just when a checkpoint has copied all of its log.
 unsafe extern "C" fn truncate(file: *mut sqlite3_file, len: i64) -> c_int {
-    // SAFETY: SQLite's arguments are passed on as they came.
+    // SAFETY: SQLite's file is passed on as it came.
     unsafe {
-        match (flush(file), state(file)) {
-            // Every full checkpoint asks for this, and the kernel would stop page faults for it.
-            (SQLITE_OK, state) if has_len(state.mapped.file(), len) => SQLITE_OK,
-            (SQLITE_OK, state) => {
-                let _writing = state.main.checksums().writing.lock();
-                state.mapped.shrink(len as usize, || real!(state, xTruncate(file, len)))
-            }
-            (code, _) => code,
+        let (code, state) = (flush(file), state(file));
+        if code != SQLITE_OK {
+            return code;
         }
+        let len = state.mapped.guard().file_len(len as u64);
+        let Ok(found) = state.mapped.file().metadata() else { return ffi::SQLITE_IOERR_FSTAT };
+        // The kernel would stop page faults even for the length that the file has.
+        if found.len() != len {
+            let _writing = state.main.checksums().writing.lock();
+            state.mapped.checksums().on_cut(found.len(), len);
+            let cut = || real!(state, xTruncate(file, len as i64));
+            match state.mapped.shrink(len as usize, cut) {
+                SQLITE_OK => {}
+                code => return code,
+            }
+        }
+        second_names::set_needs_wal(&state.mapped, false)
+            .map_or(ffi::SQLITE_IOERR_WRITE, |()| SQLITE_OK)
     }
-}
-
-fn has_len(file: &std::fs::File, len: i64) -> bool {
-    file.metadata().is_ok_and(|metadata| metadata.len() == len as u64)
 }
 
 unsafe extern "C" fn sync(file: *mut sqlite3_file, flags: c_int) -> c_int {
     // SAFETY: SQLite's arguments are passed on as they came.
     unsafe {
         let code = match flush(file) {
-            SQLITE_OK => real!(state(file), xSync(file, flags)),
+            SQLITE_OK => match state(file).main.record_commit() {
+                None => real!(state(file), xSync(file, flags)),
+                Some(Ok(())) => SQLITE_OK,
+                Some(Err(error)) => {
+                    tracing::error!("cannot write to data.db-patches: {error}");
+                    ffi::SQLITE_IOERR_FSYNC
+                }
+            },
             code => code,
         };
         // SQLite rolls back the commit that it was syncing, though that is sealed and counted.

@@ -33,9 +33,17 @@ impl Txn {
 
 /// `N` nodes with the same schema.
 pub fn fleet<const N: usize>(ddl: &str) -> [Node; N] {
+    let mut nodes = unguarded_fleet(ddl);
+    nodes.iter_mut().try_for_each(|node| node.db.guard_second_names()).unwrap();
+    nodes
+}
+
+/// The same, as before the fleet's format 4.
+pub fn unguarded_fleet<const N: usize>(ddl: &str) -> [Node; N] {
     std::array::from_fn(|index| {
         let dir = tempfile::tempdir().unwrap();
-        let db = Database::open(&dir.path().join("data.db")).unwrap();
+        let mut db = Database::open(&dir.path().join("data.db")).unwrap();
+        db.set_hidden(false).unwrap();
         let mut node = Node { db, origin: OriginId(index as u64 + 1), dir };
         node.migrate(ddl);
         node

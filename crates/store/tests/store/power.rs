@@ -8,7 +8,7 @@ use meshrow_store::{Database, Error, digest};
 use rusqlite::{Connection, OpenFlags};
 use tempfile::TempDir;
 
-use crate::node::{Node, fleet, seeds};
+use crate::node::{Node, fleet, seeds, unguarded_fleet};
 
 pub const T: &str = "CREATE TABLE t (k PRIMARY KEY, a, b); CREATE INDEX by_a ON t (a)";
 pub const UNSYNCED: [&str; 2] = ["data.db", "data.db-wal"];
@@ -156,6 +156,23 @@ pub fn cut_the_power_during(seed: u64, work: impl Fn(&mut Node, &mut Rng, &mut V
     }
 }
 
+#[test]
+fn journalled_commits_all_outlive_a_power_cut_that_takes_the_whole_wal() {
+    for seed in seeds(0..3) {
+        let (rng, [mut node]) = (&mut Rng::with_seed(seed), fleet(T));
+        let dir = &node.path().with_file_name("");
+        node.db.sync_commits(true).unwrap();
+        let mut disk = image(dir);
+        for time in 1..30 {
+            churn(&mut node, rng, time);
+            assert!(rng.u8(..4) > 0 || node.db.cut_wal().unwrap());
+            write_back(rng, &mut disk, &image(dir));
+            let cut = after_cut(dir, &[1], &[disk[0].clone(), Vec::new()]).unwrap();
+            reopen(cut.path(), rng, &[contents(node.db.connection())]);
+        }
+    }
+}
+
 /// A node's files as a crash of the process leaves them, well into a later pass through its log.
 pub fn crashed(rng: &mut Rng) -> (TempDir, String) {
     let [mut node] = fleet(T);
@@ -203,13 +220,18 @@ fn a_file_that_does_not_belong_to_its_journal_is_called_damaged() {
 }
 
 #[test]
-fn a_clean_stop_leaves_one_ordinary_file() {
+fn a_clean_stop_leaves_a_file_that_any_sqlite_reads_by_itself() {
     let dir = tempfile::tempdir().unwrap();
     let mut db = Database::open(&dir.path().join("data.db")).unwrap();
     db.begin().and_then(|()| db.put_meta("kept", b"1")).and_then(|()| db.commit()).unwrap();
+    db.set_hidden(false).and_then(|()| db.guard_second_names()).unwrap();
     drop(db);
-    assert_eq!(dir.path().read_dir().unwrap().count(), 1);
-    let conn = Connection::open(dir.path().join("data.db")).unwrap();
+    let mut names: Vec<_> =
+        dir.path().read_dir().unwrap().map(|it| it.unwrap().file_name()).collect();
+    names.sort();
+    assert_eq!(names, ["data.db", "data.db-checksums", "data.db-shm", "data.db-wal"]);
+    fs::copy(dir.path().join("data.db"), dir.path().join("copy.db")).unwrap();
+    let conn = Connection::open(dir.path().join("copy.db")).unwrap();
     assert_eq!(meshrow_store::read_meta(&conn, "kept").unwrap(), Some(b"1".into()));
 }
 
@@ -217,7 +239,8 @@ fn a_clean_stop_leaves_one_ordinary_file() {
 fn pages_that_a_snapshot_cut_off_are_mended_after_they_are_written_again() {
     const FILL: &str = "WITH RECURSIVE n(i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n)
         INSERT INTO t SELECT i, 2, printf('%.400c', 'x') FROM n LIMIT 40000";
-    let [mut node, small] = fleet("CREATE TABLE t (k PRIMARY KEY, a, b)");
+    // Padding would put the read below behind the log's end.
+    let [mut node, small] = unguarded_fleet("CREATE TABLE t (k PRIMARY KEY, a, b)");
     let (path, dir) = (node.path(), &node.path().with_file_name(""));
     let length = || path.metadata().unwrap().len();
     node.write(1, &[FILL]);

@@ -113,22 +113,6 @@ fn a_program_that_holds_a_read_open_is_reported_and_stops_no_write() {
 }
 
 #[test]
-#[should_panic = "the read is still reported"]
-fn known_issue_that_a_held_read_is_reported_after_it_has_ended() {
-    let [mut a] = fleet(T);
-    a.write(1, &["INSERT INTO t VALUES (1, 0)"]);
-    let outside = Connection::open(a.path()).unwrap();
-    outside.execute_batch("BEGIN; SELECT count(*) FROM t").unwrap();
-    let mut times = 2..20_000;
-    while a.db.wal_held_for().is_none() {
-        a.write(times.next().unwrap(), &["UPDATE t SET a = randomblob(100000)"]);
-    }
-    drop(outside);
-    times.take(100).for_each(|time| drop(a.write(time, &["UPDATE t SET a = random()"])));
-    assert!(a.db.wal_held_for().is_none(), "the read is still reported");
-}
-
-#[test]
 fn the_digest_shows_a_write_made_behind_the_node_s_back() {
     let [mut a, mut b] = fleet(T);
     let txn = a.write(1, &["INSERT INTO t VALUES (1, 1), (2, 'x')"]);

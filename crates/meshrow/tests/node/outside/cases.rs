@@ -138,6 +138,23 @@ fn a_checkpoint_or_a_write_beside_a_running_node_is_refused_at_once() {
 }
 
 #[test]
+fn the_warning_of_a_held_read_ends_with_the_read_though_nothing_more_is_written() {
+    let dir = tempdir().unwrap();
+    let (node, mut program) = (start(dir.path()), Program::open(dir.path()));
+    node.http.migrate(ITEMS).ok();
+    program.ask("BEGIN; SELECT count(*) FROM items");
+    (0..25).for_each(|_| {
+        drop(node.http.write("REPLACE INTO items VALUES (1, randomblob(1000000))").ok())
+    });
+    let warns = || node.http.status()["warnings"].to_string().contains("has been open");
+    eventually("it warns", || {
+        node.http.write("REPLACE INTO items VALUES (2, 0)").status == 200 && warns()
+    });
+    program.close();
+    eventually("the warning ends", || !warns());
+}
+
+#[test]
 fn a_program_may_create_and_analyse_the_file_before_the_node_first_starts() {
     for sql in ["SELECT 1 FROM sqlite_schema", "ANALYZE", "PRAGMA journal_mode = WAL; ANALYZE"] {
         let dir = tempdir().unwrap();

@@ -5,8 +5,10 @@ mod identity;
 mod random;
 mod rebuilds;
 mod removals;
+mod second_names;
 mod setbacks;
 mod trims;
+mod users;
 mod volume;
 mod wipes;
 
@@ -29,8 +31,12 @@ impl Program {
     }
 
     fn open_in_mode(dir: &Path, mode: &str) -> Self {
+        Self::open_with(&mut Command::new("sqlite3"), dir, mode)
+    }
+
+    /// `command` runs `sqlite3` with the arguments that are added to it.
+    fn open_with(command: &mut Command, dir: &Path, mode: &str) -> Self {
         let (output, sink) = std::io::pipe().unwrap();
-        let mut command = Command::new("sqlite3");
         command.args(["-batch", "-init", "/dev/null"]);
         command.arg(format!("file:{}/data.db?mode={mode}", dir.display()));
         command.stdin(Stdio::piped()).stdout(sink.try_clone().unwrap()).stderr(sink);

@@ -22,7 +22,7 @@ fn start(dir: &Path) -> Process {
 }
 
 /// Overwrites bytes that are this far from the last copy of `mark`.
-fn spoil(path: &Path, mark: &[u8], offset: usize, bytes: &[u8]) {
+pub fn spoil(path: &Path, mark: &[u8], offset: usize, bytes: &[u8]) {
     let at = fs::read(path).unwrap().windows(mark.len()).rposition(|it| it == mark).unwrap();
     let file = File::options().write(true).open(path).unwrap();
     file.write_all_at(bytes, (at + offset) as u64).unwrap();
@@ -120,8 +120,7 @@ fn a_fleet_of_one_outlives_a_kill_an_unsynced_checkpoint_by_a_reader_and_a_power
 }
 
 #[test]
-#[should_panic = "the file is ruined"]
-fn known_issue_that_a_reader_which_truncates_the_wal_with_no_sync_can_ruin_a_fleet_of_one() {
+fn a_fleet_of_one_outlives_a_kill_a_reader_that_truncates_the_wal_with_no_sync_and_a_power_cut() {
     let temp = tempdir().unwrap();
     let (dir, file) = (temp.path(), temp.path().join("data.db"));
     let (mut program, synced) = (kill_beside_a_reader(dir), fs::read(&file).unwrap());
@@ -139,6 +138,7 @@ fn known_issue_that_a_reader_which_truncates_the_wal_with_no_sync_can_ruin_a_fle
         assert!(!health.body.contains("were damaged"), "the file is ruined");
         health.status == 200
     });
+    assert_eq!(node.http.rows("SELECT sum(value + 0) FROM items"), json!([[5001]]));
 }
 
 #[test]
@@ -235,8 +235,8 @@ fn a_sync_that_fails_during_a_backup_leaves_the_file_sound() {
     };
     assert!(back_up());
     let mut strace = Command::new("strace");
-    strace.args(["-f", "-e", "trace=fsync", "-e", "inject=fsync:error=EIO:when=1", "-p"]);
-    strace.arg(node.child.id().to_string()).arg("-P").arg(dir.join("data.db-wal"));
+    strace.args(["-f", "-e", "trace=fdatasync", "-e", "inject=fdatasync:error=EIO:when=1", "-p"]);
+    strace.arg(node.child.id().to_string()).arg("-P").arg(dir.join("data.db-patches/1"));
     let mut strace = strace.arg("-o").arg(&trace).stderr(Stdio::null()).spawn().unwrap();
     eventually("a sync has failed", || {
         back_up();

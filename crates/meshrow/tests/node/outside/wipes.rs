@@ -1,22 +1,18 @@
 //! A program that keeps the file open while the node's directory is wiped.
 
 use std::fs;
-use std::os::unix::fs::{MetadataExt, PermissionsExt};
-use std::os::unix::process::CommandExt;
 use std::path::Path;
 use std::process::Command;
-use std::time::Duration;
 
-use rusqlite::{Connection, OpenFlags};
 use tempfile::tempdir;
 
 use super::Program;
-use crate::harness::{BINARY, ITEMS, TestFleet, eventually};
+use crate::harness::{ITEMS, eventually};
 use crate::process::{Process, meshrow};
 
 pub const VALUE: &str = "SELECT value FROM items";
 
-fn with_value(node: Process, value: &str) -> Process {
+pub fn with_value(node: Process, value: &str) -> Process {
     node.http.await_health();
     node.http.migrate(&ITEMS.replace("TABLE", "TABLE IF NOT EXISTS")).ok();
     node.http.write(&format!("REPLACE INTO items VALUES (1, '{value}')")).ok();
@@ -31,7 +27,7 @@ pub fn is_error(answer: &str) -> bool {
     ["unable to open", "not a database", "disk I/O error"].iter().any(|it| answer.contains(it))
 }
 
-fn wipe(dir: &Path) {
+pub fn wipe(dir: &Path) {
     // A running node may add a file meanwhile.
     eventually("it is gone", || fs::remove_dir_all(dir).is_ok());
 }
@@ -157,68 +153,10 @@ fn a_file_with_the_same_path_in_another_container_is_left_alone() {
 }
 
 #[test]
-#[ignore = "needs root, to run the node as another user"]
-fn another_users_program_notices_a_wipe_as_the_manual_says() {
-    let answer = answer_to_another_user_after_a_wipe();
-    assert!(answer.starts_with("1\n"), "{answer}");
-}
-
-/// No process of the node's user can reach such a connection once the node has stopped.
-#[test]
-#[ignore = "needs root, to run the node as another user"]
-#[should_panic = "it still reads"]
-fn known_issue_that_another_users_program_reads_a_file_that_was_wiped_while_the_node_was_down() {
-    assert!(is_error(&answer_to_another_user_after_a_wipe()), "it still reads the deleted file");
-}
-
-/// Whether the program finds that its file has moved, and then what it reads.
-fn answer_to_another_user_after_a_wipe() -> String {
-    const NOBODY: u32 = 65534;
-    let temp = tempdir().unwrap();
-    fs::set_permissions(temp.path(), fs::Permissions::from_mode(0o777)).unwrap();
-    let (dir, binary) = (&temp.path().join("node"), temp.path().join("meshrow"));
-    // Through another process, since a file that any child of this one has open for writing cannot run.
-    super::volume::run(Command::new("install").arg(BINARY).arg(&binary));
-    let start = |value| {
-        let mut command = Command::new(&binary);
-        command.args(meshrow("node", dir, &[]).get_args()).uid(NOBODY).gid(NOBODY);
-        with_value(Process::of(command), value)
-    };
-    let inode = || dir.join("data.db").metadata().unwrap().ino();
-    let node = start("old");
-    let (opened, mut program) = (inode(), Program::open_in_mode(dir, "ro"));
-    let mut look = || (program.ask(&format!(".filectrl has_moved\n{VALUE}")), inode() != opened);
-    assert_eq!(look(), ("0\nold".into(), false));
-    drop(node);
-    let node = start("restarted");
-    assert_eq!(look(), ("0\nrestarted".into(), false));
-    drop(node);
-    wipe(dir);
-    let _node = start("new");
-    let (answer, has_other_inode) = look();
-    assert!(has_other_inode, "{answer}");
-    assert_eq!(Program::open_in_mode(dir, "ro").ask(VALUE), "new");
-    answer
-}
-
-#[test]
-#[should_panic = "it read a database with no tables"]
-fn known_issue_that_a_joining_nodes_file_is_readable_for_a_moment() {
-    let fleet = TestFleet::up(3, 1);
-    let path = fleet.node("n2").unwrap().dir.join("data.db");
-    let tables = || -> rusqlite::Result<u32> {
-        let file = Connection::open_with_flags(&path, OpenFlags::SQLITE_OPEN_READ_ONLY)?;
-        file.busy_timeout(Duration::ZERO)?;
-        file.query_row("SELECT count(*) FROM sqlite_schema WHERE name = 'items'", [], |it| {
-            it.get(0)
-        })
-    };
-    // The moment lasts for some milliseconds, so one try may miss it.
-    for _ in 0..30 {
-        let has_no_table = std::thread::scope(|scope| {
-            let wipe = scope.spawn(|| fleet.wipe("n2").unwrap());
-            std::iter::from_fn(|| (!wipe.is_finished()).then(tables)).any(|it| it == Ok(0))
-        });
-        assert!(!has_no_table, "it read a database with no tables");
-    }
+fn a_new_file_is_hidden_from_its_first_moment() {
+    let dir = tempdir().unwrap();
+    // The first step of a start, so that the test need not race the rest.
+    let _db = meshrow_store::Database::open(&dir.path().join("data.db")).unwrap();
+    let answer = Program::open(dir.path()).ask("SELECT count(*) FROM sqlite_schema");
+    assert!(answer.contains("not a database"), "{answer}");
 }

@@ -1,0 +1,257 @@
+//! Turns the write-ahead log's frames into the journal's patches, and ends journals that are full.
+//!
+//! A repair applies every patch of a page, in order, to whatever the disk has. So a patch may build
+//! only on the version that the one before it led to. That chain breaks when a page leaves the
+//! database: no checkpoint or repair keeps it current, and the file may or may not lose it. A page that
+//! enters the database is therefore journalled whole, whatever the file has in its place.
+
+use std::io;
+use std::path::Path;
+use std::sync::Arc;
+use std::time::Instant;
+
+use foldhash::HashMap;
+use rusqlite::Connection;
+
+use super::flush::{self, Flush};
+use super::journal::{Folder, Journal, Mark};
+use super::keeper::{committed_frames, damaged};
+use super::repair::{settle, write_again};
+use super::still::Stills;
+use super::wal::{Wal, beside};
+use crate::drain::Drain;
+use crate::mapped::{Mapped, prefetch};
+use crate::{Error, Result};
+
+/// The file is synced, and the journals go, when they reach half its size, within these bounds.
+/// More means fewer writes of each page, and a longer repair.
+const JOURNAL_BYTES: std::ops::RangeInclusive<u64> = 16 << 20..=1 << 30;
+
+pub(crate) struct Recorder {
+    main: Mapped,
+    wal: Mapped,
+    folder: Folder,
+    journal: Journal,
+    /// What earlier runs left in their journals.
+    inherited_bytes: u64,
+    /// The pages that those name.
+    unsynced: Vec<u32>,
+    mark: Mark,
+    /// The last journalled frame of each page in this generation of the log, unless the page has
+    /// left the database since.
+    frames: HashMap<u32, u32>,
+    /// The fewest pages that the database has had since this generation began. Patches may build on
+    /// the file's version of these, and of no others.
+    fewest_pages: u32,
+    flush: Option<Flush>,
+    /// Of the journals that it will remove.
+    flushing_bytes: u64,
+    journal_began: Instant,
+    stills: Stills,
+    /// The journals keep to its limit too.
+    drain: Arc<Drain>,
+    /// After a failure the journal may end in a torn record, so nothing more is tried.
+    failure: Option<Error>,
+}
+
+impl Recorder {
+    pub(super) fn start(
+        conn: &Connection,
+        path: &Path,
+        stills: Stills,
+        unsynced: Vec<u32>,
+    ) -> Result<Self> {
+        let number = |pragma| conn.pragma_query_value(None, pragma, |row| row.get::<_, u32>(0));
+        let (page_size, pages) = (number("page_size")? as usize, number("page_count")?);
+        let (main, wal) = (Mapped::open(path)?, Mapped::open(&beside(path, "-wal"))?);
+        let (folder, mut inherited_bytes) = (Folder::of(path), 0);
+        for number in folder.list()? {
+            inherited_bytes += folder.path(number).metadata()?.len().max(1 << 20);
+        }
+        if inherited_bytes == 0 {
+            settle(&folder, &main, Some(&wal))?;
+        }
+        folder.create(&beside(path, "-wal"))?;
+        let mut recorder = Self {
+            journal: Journal::create(&folder)?,
+            mark: Mark { page_size, pages, ..Mark::default() },
+            main,
+            wal,
+            folder,
+            inherited_bytes,
+            unsynced,
+            frames: HashMap::default(),
+            fewest_pages: pages,
+            flush: None,
+            flushing_bytes: 0,
+            journal_began: Instant::now(),
+            stills,
+            drain: Drain::of(path),
+            failure: None,
+        };
+        recorder.write_record(committed_frames(conn)?, true)?;
+        Ok(recorder)
+    }
+
+    /// Makes the log's frames before `end`, which ends a commit, survive a power cut.
+    pub fn record(&mut self, end: u32) -> Result<()> {
+        self.failure.clone().map_or(Ok(()), Err)?;
+        self.write_record(end, false).inspect_err(|error| self.failure = Some(error.clone()))
+    }
+
+    /// Leaves the file as any SQLite would, with no journals.
+    pub(super) fn close(&mut self) -> Result<()> {
+        self.stills.spoil();
+        self.flush.iter().for_each(Flush::hurry);
+        // A failure of the flush or of the journal matters no more, once the files are synced.
+        let _ = self.end_flush();
+        if self.main.checksums().met_damage() {
+            return Err(damaged());
+        }
+        write_again(&self.main, self.unsynced.drain(..))?;
+        settle(&self.folder, &self.main, Some(&self.wal))
+    }
+
+    pub(super) fn has_lost_journal(&self) -> bool {
+        self.journal.is_missing_from(&self.folder)
+    }
+
+    /// The first record of a run has whole pages, since it does not know what was journalled last.
+    fn write_record(&mut self, end: u32, first: bool) -> Result<()> {
+        if self.flush.as_ref().is_some_and(Flush::is_finished) {
+            self.end_flush()?;
+        }
+        self.hurry_if_short_of_room();
+        let file = self.wal.clone();
+        let Some(wal) = Wal::open(&file)? else {
+            self.journal.start_record(self.mark);
+            return Ok(self.journal.finish_record()?);
+        };
+        // A new generation means that the file has all of the last, so it can be synced with that.
+        let fresh = wal.generation() != self.mark.generation;
+        let turn = fresh && !first && self.flush.is_none() && self.is_full();
+        if turn {
+            self.flushing_bytes = self.inherited_bytes + self.journal.bytes;
+            (self.journal, self.inherited_bytes) = (Journal::create(&self.folder)?, 0);
+        }
+        if fresh {
+            self.mark = Mark { generation: wal.generation(), frames: 0, ..self.mark };
+            self.frames.clear();
+            self.fewest_pages = self.mark.pages;
+        }
+        if turn {
+            self.record_missing_page()?;
+        }
+        if fresh || end > self.mark.frames {
+            self.write_patches(&wal, end, first)?;
+        }
+        if turn { self.start_flush() } else { Ok(()) }
+    }
+
+    /// A [padded](super::second_names) file lacks its last page, so no sync of it can stand in for that
+    /// page's patch.
+    fn record_missing_page(&mut self) -> io::Result<()> {
+        let Mark { pages, page_size, .. } = self.mark;
+        if self.main.file().metadata()?.len() != u64::from(pages - 1) * page_size as u64 {
+            return Ok(());
+        }
+        self.journal.start_record(self.mark);
+        self.journal.add(pages, &[], &vec![0; page_size])?;
+        self.journal.finish_record()
+    }
+
+    fn write_patches(&mut self, wal: &Wal<'_>, end: u32, whole: bool) -> Result<()> {
+        let missing = || Error::Storage("the write-ahead log changed under its journal".into());
+        let frame = |number| wal.frame(number)?.ok_or_else(missing);
+        let (mut changed, mut shrunk_to) = (Vec::new(), u32::MAX);
+        for number in self.mark.frames..end {
+            let frame = frame(number)?;
+            changed.push((frame.page, number, frame.bytes));
+            if frame.commits > 0 {
+                if frame.commits < self.mark.pages {
+                    shrunk_to = shrunk_to.min(frame.commits);
+                }
+                self.mark = Mark { frames: end, pages: frame.commits, ..self.mark };
+            }
+        }
+        if shrunk_to < u32::MAX {
+            self.fewest_pages = self.fewest_pages.min(shrunk_to);
+            self.frames.retain(|page, _| *page <= shrunk_to);
+        }
+        changed.sort_unstable_by_key(|(page, number, _)| (*page, *number));
+        self.stills.before_change(changed.iter().map(|(page, ..)| *page), shrunk_to);
+        let (page_size, mut pages) = (self.mark.page_size, Vec::new());
+        for versions in changed.chunk_by(|a, b| a.0 == b.0) {
+            let (page, last, _) = versions[versions.len() - 1];
+            let old = match self.frames.insert(page, last) {
+                Some(earlier) => Some(frame(earlier)?.bytes),
+                // The file's header changes outside of commits: see `second_names`.
+                None if whole || page == 1 || page > self.fewest_pages => None,
+                None => self.main.bytes((page as usize - 1) * page_size, page_size)?,
+            };
+            pages.push((old, versions));
+        }
+        self.journal.start_record(self.mark);
+        add_patches(&mut self.journal, &pages)?;
+        Ok(self.journal.finish_record()?)
+    }
+
+    fn is_full(&self) -> bool {
+        self.inherited_bytes + self.journal.bytes >= self.limit()
+    }
+
+    fn limit(&self) -> u64 {
+        let half = u64::from(self.mark.pages) * self.mark.page_size as u64 / 2;
+        half.clamp(*JOURNAL_BYTES.start(), *JOURNAL_BYTES.end()).min(self.drain.limit())
+    }
+
+    fn start_flush(&mut self) -> Result<()> {
+        let job = flush::Job {
+            main: self.main.clone(),
+            wal: self.wal.clone(),
+            folder: self.folder.clone(),
+            current: self.journal.number,
+            unsynced: std::mem::take(&mut self.unsynced),
+            page_size: self.mark.page_size as u64,
+            filled_in: std::mem::replace(&mut self.journal_began, Instant::now()).elapsed(),
+        };
+        self.flush = Some(Flush::start(job)?);
+        self.hurry_if_short_of_room();
+        Ok(())
+    }
+
+    fn hurry_if_short_of_room(&self) {
+        let bytes = self.journal.bytes;
+        if 2 * bytes >= self.limit() || self.flushing_bytes + bytes >= self.drain.limit() {
+            self.flush.iter().for_each(Flush::hurry);
+        }
+    }
+
+    fn end_flush(&mut self) -> Result<()> {
+        Ok(self.flush.take().map_or(Ok(()), Flush::join)?)
+    }
+}
+
+/// A frame's page number, its own number and its bytes.
+type Version<'a> = (u32, u32, &'a [u8]);
+
+/// Takes each page's journalled bytes, if it has any, and its versions since.
+fn add_patches(journal: &mut Journal, pages: &[(Option<&[u8]>, &[Version<'_>])]) -> io::Result<()> {
+    let mut older = Vec::new();
+    for (at, (old, versions)) in pages.iter().enumerate() {
+        if let Some((old, versions)) = pages.get(at + 1) {
+            old.iter()
+                .chain(versions.iter().map(|(.., bytes)| bytes).take(4))
+                .for_each(|it| prefetch(it));
+        }
+        let Some((&(page, _, new), between)) = versions.split_last() else { continue };
+        older.clear();
+        // A page that was never written reads as zeros, but the disk may hold anything there.
+        if let Some(old) = old.filter(|old| old.iter().any(|byte| *byte != 0)) {
+            // Another program may checkpoint any commit in between, if a power cut ends the log there.
+            older.extend(between.iter().map(|(.., bytes)| *bytes).chain([old]));
+        }
+        journal.add(page, &older, new)?;
+    }
+    Ok(())
+}

@@ -24,6 +24,7 @@ mod journal;
 mod keeper;
 mod orphans;
 mod patch;
+mod places;
 mod recorder;
 mod remnants;
 mod repair;

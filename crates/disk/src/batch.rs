@@ -171,7 +171,10 @@ impl Storage for Batch<'_> {
         };
         // At the worst each page is set aside, changed in the fork, and then written to the WAL.
         let db_bytes = self.shared.stats.lock().db_bytes;
-        if free_disk(&scratch) / 4 < db_bytes + 4 * txn.rows().len() as u64 {
+        let free = free_disk(&scratch).min(free_disk(&self.shared.db_path));
+        if free / 4 < db_bytes + 4 * txn.rows().len() as u64
+            || !self.room.can_log(txn.encoded_len())
+        {
             return when_over();
         }
         let rows = (txn.stamp(), txn.rows().clone());

@@ -2,6 +2,7 @@
 //! Recovery has to write. Until it can, a fleet's only member answers reads from the file as it was found.
 
 use std::io::{self, Write};
+use std::path::Path;
 use std::time::{Duration, Instant};
 
 use meshrow_core::control::{Control, Decree};
@@ -31,13 +32,14 @@ pub fn wal_bytes(dir: &Directory) -> u64 {
 /// If the disk is too full for recovery, gives back the room of the WAL, the page journal and the
 /// log. The file must be closed. A failure is left for recovery to meet and report.
 pub fn reclaim(dir: &Directory, shared: &Shared) {
+    let is_log_short = free_disk(&dir.log_path()) < LEAST_FREE;
     // Recovery journals the WAL's pages, and the file may grow by as many.
-    if free_disk(dir.path()) >= LEAST_FREE + 2 * wal_bytes(dir) {
+    if !is_log_short && free_disk(dir.path()) >= LEAST_FREE + 2 * wal_bytes(dir) {
         return;
     }
     let work = || {
         let is_empty = consolidate(&dir.db_path())?;
-        let is_short = !is_empty || free_disk(dir.path()) < LEAST_FREE;
+        let is_short = !is_empty || free_disk(&dir.log_path()) < LEAST_FREE;
         if is_short && trim_log(dir, shared)? && !is_empty {
             // The file may have lacked just that room to take the WAL's pages.
             consolidate(&dir.db_path())?;
@@ -85,7 +87,7 @@ fn serve_until_room(dir: &Directory, shared: &Shared, bytes: u64, give_up: Insta
     if let Some(readers) = &readers {
         shared.announce(None, Notice::AsFound(readers.clone()));
     }
-    let may_reclaim = wal_bytes(dir) > 0 && free_disk(dir.path()) < bytes;
+    let may_reclaim = wal_bytes(dir) > 1 && free_disk(dir.path()) < bytes;
     let is_over = loop {
         let is_over = shared.is_stopping() || probe(dir, bytes).is_ok();
         if is_over || may_reclaim && Instant::now() > give_up {
@@ -97,9 +99,18 @@ fn serve_until_room(dir: &Directory, shared: &Shared, bytes: u64, give_up: Insta
     is_over
 }
 
+/// The log and the scratch folder may each be on another disk than the tables.
 fn probe(dir: &Directory, bytes: u64) -> io::Result<()> {
-    let (mut file, block) = (tempfile::tempfile_in(dir.scratch())?, vec![0; 1 << 20]);
-    (0..bytes >> 20).try_for_each(|_| file.write_all(&block))
+    let write = |folder: &Path, bytes: u64| {
+        let (mut file, block) = (tempfile::tempfile_in(folder)?, vec![0; 1 << 20]);
+        (0..bytes >> 20).try_for_each(|_| file.write_all(&block))
+    };
+    write(dir.path(), bytes)?;
+    let in_log = |error: io::Error| io::Error::new(error.kind(), format!("{error}, in log/"));
+    match dir.free_on_log_disk() {
+        Some(_) => write(&dir.log_path(), supervisor::ROOM as u64).map_err(in_log),
+        None => Ok(()),
+    }
 }
 
 /// Readers of the file, if it is an intact member's, and no write of the fleet can be missing from it.

@@ -1,7 +1,7 @@
 //! Keeps the node's own files from filling its disk.
 //!
-//! The log, the WAL and the page journal each get a share of the room. Only another program's read
-//! can push the WAL past its share, and then the writer stops until that read ends. A peer's
+//! The log, the WAL and the page journal each get a share of the room on their disk. Only another
+//! program's read can push the WAL past its share, and then the writer stops until that read ends. A peer's
 //! transaction whose pages do not fit is undone and waits, while other origins go on.
 
 use std::collections::HashMap;
@@ -38,7 +38,9 @@ pub struct Room {
     for_batch: u64,
     /// What the log has taken of that since the last look.
     logged: u64,
-    /// That room at the last try of each transaction that waits for more, and the time.
+    /// The most that a batch may add to a log that has a disk of its own.
+    for_log: u64,
+    /// The lesser of the two rooms at the last try of each transaction that waits for more, and the time.
     postponed: HashMap<Stamp, (u64, Instant)>,
     /// The most that the log may keep.
     pub share: u64,
@@ -52,6 +54,7 @@ impl Default for Room {
         Self {
             for_batch,
             logged: 0,
+            for_log: u64::MAX,
             postponed,
             share,
             next_look: Instant::now(),
@@ -70,7 +73,7 @@ impl Room {
         work: impl FnOnce(&mut Database) -> meshrow_store::Result<T>,
     ) -> meshrow_store::Result<Option<T>> {
         let logged = |done: &T| self.logged + log_bytes(done) as u64;
-        let done = db.within_room(self.for_batch, logged, work)?;
+        let done = db.within_room(self.for_batch, |done| self.charge(logged(done)), work)?;
         self.logged = done.as_ref().map_or(self.logged, logged);
         Ok(done)
     }
@@ -87,10 +90,27 @@ impl Room {
         if txns.len() > 1 || bytes as u64 <= FOR_PIECES {
             return self.fit(db, |_| bytes, work);
         }
-        let done =
-            db.within_room(self.for_batch.saturating_add(FOR_PIECES), |_| self.logged, work)?;
+        if !self.can_log(bytes) {
+            return Ok(None);
+        }
+        let room = self.for_batch.saturating_add(FOR_PIECES);
+        let done = db.within_room(room, |_| self.charge(self.logged), work)?;
         self.logged += done.as_ref().map_or(0, |_| bytes as u64);
         Ok(done)
+    }
+
+    /// Whether a log on a disk of its own has room for this much more.
+    pub fn can_log(&self, bytes: usize) -> bool {
+        self.logged + bytes as u64 <= self.for_log
+    }
+
+    /// What this much of the log takes of the batch's room. It takes all, if its own disk is too small.
+    fn charge(&self, logged: u64) -> u64 {
+        match self.for_log {
+            u64::MAX => logged,
+            room if logged <= room => 0,
+            _ => u64::MAX,
+        }
     }
 
     /// Whether the transaction is known not to fit.
@@ -102,13 +122,17 @@ impl Room {
     pub fn postpone(&mut self, stamp: Stamp, db: &Database) {
         // Otherwise it may fit into the next.
         if db.batch_bytes() < self.for_batch / 4 {
-            self.postponed.insert(stamp, (self.for_batch, Instant::now()));
+            self.postponed.insert(stamp, (self.for_batch.min(self.for_log), Instant::now()));
         }
     }
 
     pub fn shortage(&self) -> String {
+        let in_log = match self.for_log {
+            u64::MAX => String::new(),
+            room => format!(", or its record more than the {} MiB on the log's disk", room >> 20),
+        };
         format!(
-            "its pages need more of the disk than the {} MiB that they may take",
+            "its pages need more of the disk than the {} MiB that they may take{in_log}",
             self.for_batch >> 20
         )
     }
@@ -125,17 +149,21 @@ impl Writer<'_> {
         let (usage, log) = (self.replica.db.usage()?, &self.replica.log);
         let log_bytes = log.end() - log.reader().start();
         let left = free_disk(self.dir.path()).saturating_sub(usage.growth);
-        let share =
-            (left.saturating_add(usage.wal_file + log_bytes) / SHARE_DIVISOR).max(LEAST_SHARE);
-        self.room.share = share;
+        let share_of =
+            |left: u64, used| (left.saturating_add(used) / SHARE_DIVISOR).max(LEAST_SHARE);
+        let left_for_log = self.dir.free_on_log_disk();
+        let share = share_of(left, usage.wal_file + left_for_log.map_or(log_bytes, |_| 0));
+        self.room.share = left_for_log.map_or(share, |left| share_of(left, log_bytes));
+        self.room.for_log =
+            left_for_log.map_or(u64::MAX, |left| left.saturating_sub(LEAST_SHARE).max(LEAST_SHARE));
         // What the WAL holds has yet to be journalled, and peers' pieces arrive while a batch runs.
         let owed = 2 * usage.wal + FOR_PIECES;
         let for_batch = left.saturating_add(usage.wal_file).saturating_sub(owed);
         (self.room.for_batch, self.room.logged) = (for_batch.max(LEAST_BATCH), 0);
-        self.room
-            .postponed
-            .retain(|_, (room, at)| for_batch < *room / 4 * 5 && now < *at + TRY_AGAIN);
-        self.room.next_look = now + LOOK_EVERY * if share < AMPLE_SHARE { 1 } else { 8 };
+        let least = for_batch.min(self.room.for_log);
+        self.room.postponed.retain(|_, (room, at)| least < *room / 4 * 5 && now < *at + TRY_AGAIN);
+        self.room.next_look =
+            now + LOOK_EVERY * if share.min(self.room.share) < AMPLE_SHARE { 1 } else { 8 };
         self.replica.db.limit_files(share);
         let is_in_the_way = !self.room.postponed.is_empty() && usage.wal > LEAST_SHARE;
         let is_held =
@@ -143,7 +171,8 @@ impl Writer<'_> {
         if is_held {
             // Each try costs the writer a sync.
             self.room.next_look += 2 * LOOK_EVERY;
-        } else if log_bytes / 2 > share {
+        }
+        if (!is_held || left_for_log.is_some()) && log_bytes / 2 > self.room.share {
             self.trim_now()?;
         }
         // Its end needs room too, for the page journal.

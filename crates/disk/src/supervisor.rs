@@ -22,7 +22,7 @@ const FIRST_RETRY: Duration = Duration::from_millis(100);
 const SLOWEST_RETRY: Duration = Duration::from_secs(2);
 /// After a failure the disk must have this much room. Each reopening starts an origin that the
 /// whole fleet must track, so it should not fail again at once.
-const ROOM: usize = 4 << 20;
+pub const ROOM: usize = 4 << 20;
 
 /// Runs on the writer's thread until the disk is stopped. Fails if it was not left in order.
 pub fn run(dir: &Directory, shared: &Arc<Shared>) -> Result<(), Error> {

@@ -39,7 +39,7 @@ impl Run {
         let mut original = meshrow_store::fork(pages, &scratch)?;
         pack(&mut original, &scratch, file.path())?;
         // Its pages go through the WAL and the page journal.
-        check_room(&scratch, 2 * file.path().metadata()?.len())?;
+        check_room(&self.shared.db_path, 2 * file.path().metadata()?.len())?;
         let mut db = Database::open_scratch(file.path())?;
         db.order_schema_like(&{ original })?;
         let mut staged =

@@ -258,7 +258,7 @@ impl Handover for Files<'_, '_> {
     }
 
     fn label(&mut self, ledger: &Ledger) -> Result<(), Error> {
-        let (replica, scratch) = (&self.writer.replica, self.writer.dir.scratch());
+        let replica = &self.writer.replica;
         let lacked = self.recent.iter().filter(|txn| !replica.ledger.contains(txn.id()));
         self.staged.db.begin()?;
         self.staged.keys.regain(self.writer.member, &mut self.staged.db)?;
@@ -273,9 +273,10 @@ impl Handover for Files<'_, '_> {
         replica.prepare(&mut self.staged.db, ledger)?;
         // This is the last step whose failure costs only the snapshot. The page journal will get the
         // draft's room.
-        let enough = free_disk(&scratch).saturating_sub(shelf::RESERVE);
+        let file = &self.writer.shared.db_path;
+        let enough = free_disk(file).saturating_sub(shelf::RESERVE);
         let needed = replica.db.room_to_replace_with(&self.staged.db, enough)?;
-        Ok(shelf::check_room(&scratch, needed)?)
+        Ok(shelf::check_room(file, needed)?)
     }
 
     fn become_new_member(&mut self) -> Result<(), Error> {

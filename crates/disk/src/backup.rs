@@ -1,7 +1,7 @@
 //! A backup is the SQLite file as it was at one moment, with its ledger saved inside, and then a
 //! checksum. SQLite ignores what follows a file's last page.
 
-use std::fs::{self, File};
+use std::fs::File;
 use std::io::{self, Read, Seek, Write};
 use std::ops::Range;
 use std::os::unix::fs::FileExt;
@@ -129,7 +129,7 @@ impl Directory {
             tracing::info!("the log in {} has the writes since the backup", folder.display());
             set_aside::move_files(Files::Log, &folder, self.path())?;
         }
-        fs::rename(&staged, self.db_path())?;
+        meshrow_log::move_path(&staged, &self.db_path())?;
         Ok(meshrow_log::sync_dir(self.path())?)
     }
 

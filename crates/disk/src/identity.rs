@@ -147,6 +147,17 @@ impl Identity {
         Ok(())
     }
 
+    /// Writes an original file anew, so that a hard link to it is an original too. To link a file of a
+    /// lower layer, overlayfs would copy it.
+    pub fn renew(dir: &Directory) -> Result<(), Error> {
+        let mut refresh = dir.identity_refresh.lock();
+        refresh.take().map(thread::JoinHandle::join);
+        match Self::load(dir)? {
+            Some(identity) if identity.is_original(dir.path())? => Ok(identity.write(dir.path())?),
+            _ => Ok(()),
+        }
+    }
+
     fn of(member: MemberId, log: u64, ledger: &Ledger) -> Self {
         let (fleet, held) = (ledger.fleet(), ledger.extent());
         let last = ledger.origins().iter().map(|(id, it)| (*id, it.version)).collect();

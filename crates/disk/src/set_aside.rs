@@ -61,6 +61,7 @@ pub fn put(dir: &Directory, files: Files, reason: &str) -> io::Result<PathBuf> {
     let folder = new_folder(dir)?;
     // A full disk costs only the explanation, and the member's id.
     let _ = fs::write(folder.join(REASON), reason);
+    let _ = Identity::renew(dir);
     // The link keeps the inode number, by which a copy is told from the original.
     let _ = fs::hard_link(dir.path().join(identity::FILE), folder.join(identity::FILE));
     let _ = fs::copy(dir.path().join(identity::SPARE), folder.join(identity::SPARE));
@@ -112,7 +113,7 @@ pub fn move_files(files: Files, from: &Path, to: &Path) -> io::Result<()> {
         if_there(meshrow_log::move_log(&from.join(LOG), &to.join(LOG)))?;
     }
     for name in DB_FILES.into_iter().filter(|_| files != Files::Log) {
-        if_there(fs::rename(from.join(name), to.join(name)))?;
+        if_there(meshrow_log::move_path(&from.join(name), &to.join(name)))?;
     }
     meshrow_log::sync_dir(to)?;
     meshrow_log::sync_dir(from)
@@ -157,7 +158,7 @@ pub fn replay(dir: &Directory, replica: &mut Replica) -> Result<Option<MemberId>
 fn restore_replies(folder: &Path, replica: &mut Replica) -> Result<(), Error> {
     let path = folder.join(DB);
     let is_sound = meshrow_store::repair(&path).is_ok();
-    let conn = meshrow_store::open_to_read(&path);
+    let conn = meshrow_store::open_to_salvage(&path);
     let old = conn.as_ref().map_or(Old::Gone, if is_sound { Old::Sound } else { Old::Damaged });
     replica.begin()?;
     spare::restore(&mut replica.db, replica.ledger.fleet(), old)?;
@@ -267,7 +268,7 @@ fn salvage_folder(dir: &Directory, folder: &Path, fleet: &Ledger) -> Result<bool
 
 /// Strands what can still be read of a damaged file.
 fn strand_unproven(dir: &Directory, path: &Path, live: Basis, fleet: &Ledger) -> Result<(), Error> {
-    let Ok(conn) = meshrow_store::open_to_read(path) else { return Ok(()) };
+    let Ok(conn) = meshrow_store::open_to_salvage(path) else { return Ok(()) };
     let Ok(catalog) = Catalog::load(&conn) else { return Ok(()) };
     let basis = Basis { catalog, decree: None, is_unproven: true, ..live };
     stranded::keep_from_file(dir, &conn, &basis, fleet)
@@ -301,7 +302,7 @@ pub fn keep_if_pruned_apart(
     meshrow_log::replace_file(&draft.path().join(REASON), reason.as_bytes())?;
     meshrow_log::replace_file(&draft.path().join(SALVAGED), &[])?;
     let folder = new_folder(dir)?;
-    fs::rename(draft.path(), &folder)?;
+    meshrow_log::move_path(draft.path(), &folder)?;
     meshrow_log::sync_dir(&dir.path().join(FOLDER))?;
     tracing::warn!("{reason}, so its tables are kept in {}", folder.display());
     meshrow_log::sync_dir(dir.path())?;

@@ -21,6 +21,30 @@ pub fn replace_file(path: &Path, contents: &[u8]) -> io::Result<()> {
     sync_dir(path.parent().unwrap_or(Path::new(".")))
 }
 
+/// Renames a file or a folder, or copies and removes it where the file system refuses that. It refuses
+/// between two mounts, and overlayfs does for a folder of a lower layer. A crash leaves each file whole
+/// in at least one of the two places.
+pub fn move_path(from: &Path, to: &Path) -> io::Result<()> {
+    match fs::rename(from, to) {
+        Err(error) if error.kind() == io::ErrorKind::CrossesDevices => {}
+        renamed => return renamed,
+    }
+    let parent = to.parent().unwrap_or(to);
+    if from.metadata()?.is_dir() {
+        fs::create_dir_all(to).and_then(|()| sync_dir(parent))?;
+        for entry in from.read_dir()? {
+            let name = entry?.file_name();
+            move_path(&from.join(&name), &to.join(&name))?;
+        }
+        return fs::remove_dir(from);
+    }
+    let draft = to.with_extension("tmp");
+    fs::copy(from, &draft)?;
+    File::open(&draft)?.sync_all()?;
+    fs::rename(&draft, to).and_then(|()| sync_dir(parent))?;
+    fs::remove_file(from)
+}
+
 /// Moves the log's files from the folder `from` to the folder `to`, which has no log. They are copied
 /// only if they cannot be renamed. A crash leaves each in at least one of the two, and the log's end in `from`
 /// unless `to` has all.

@@ -2,6 +2,7 @@
 
 mod cases;
 mod identity;
+mod mounts;
 mod random;
 mod rebuilds;
 mod removals;

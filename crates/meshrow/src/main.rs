@@ -22,7 +22,7 @@ mod watch;
 
 use std::process::ExitCode;
 
-use clap::{Parser, Subcommand};
+use clap::{ArgMatches, CommandFactory, FromArgMatches, Parser, Subcommand};
 use meshrow_node::StoppedLast;
 
 #[derive(Parser)]
@@ -95,6 +95,19 @@ fn run(command: Command) -> anyhow::Result<()> {
     }
 }
 
+/// Only a command's own `file` may be `-`. Any other path would be taken for a name.
+fn refuse_dashes(matches: &ArgMatches) -> anyhow::Result<()> {
+    for id in matches.ids().map(clap::Id::as_str).filter(|id| *id != "file") {
+        let path = matches.try_get_one::<std::path::PathBuf>(id).ok().flatten();
+        anyhow::ensure!(
+            !path.is_some_and(|path| target::is_standard_stream(path)),
+            "--{} needs a path, and cannot use a standard stream. For a path named -, write ./-",
+            id.replace('_', "-")
+        );
+    }
+    matches.subcommand().map_or(Ok(()), |(_, inner)| refuse_dashes(inner))
+}
+
 /// SQLite's `'localtime'` and `'utc'` follow the process's zone, and all nodes must give one answer.
 #[allow(unsafe_code)]
 fn keep_to_utc() {
@@ -105,7 +118,9 @@ fn keep_to_utc() {
 fn main() -> ExitCode {
     keep_to_utc();
     meshrow_store::configure();
-    let outcome = run(Cli::parse().command);
+    let matches = Cli::command().get_matches();
+    let cli = Cli::from_arg_matches(&matches).unwrap_or_else(|error| error.exit());
+    let outcome = refuse_dashes(&matches).and_then(|()| run(cli.command));
     let is_heard = meshrow_node::log_queue::flush();
     let (remark, status) = match outcome {
         Ok(()) => return ExitCode::SUCCESS,

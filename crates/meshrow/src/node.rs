@@ -9,6 +9,8 @@ use tracing_subscriber::filter::{LevelFilter, Targets};
 use tracing_subscriber::layer::SubscriberExt;
 use tracing_subscriber::util::SubscriberInitExt;
 
+use crate::target::InputFile;
+
 #[derive(clap::Args)]
 pub struct InitArgs {
     /// Keep the tables that the directory holds, such as a restored backup's. Nodes of their old
@@ -21,7 +23,7 @@ pub struct InitArgs {
 
 #[derive(clap::Args)]
 pub struct RestoreArgs {
-    /// A file that `meshrow backup` wrote
+    /// A file that `meshrow backup` wrote, or - for standard input
     file: PathBuf,
     /// Found a new fleet with its tables. Otherwise it is a head start for a node that will join
     /// the fleet that it came from
@@ -34,7 +36,7 @@ pub struct RestoreArgs {
 pub fn restore(args: RestoreArgs) -> anyhow::Result<()> {
     let config = args.node.resolve()?;
     start_logs(config.log_format)?;
-    meshrow_node::restore(&config, &args.file)?;
+    meshrow_node::restore(&config, &InputFile::named(&args.file)?.path)?;
     if args.new_fleet { meshrow_node::init_from_existing(&config) } else { Ok(()) }
 }
 

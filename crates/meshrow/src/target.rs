@@ -1,12 +1,15 @@
 //! What the subcommands that talk to a node share: finding it, and the flags of a statement.
 
-use std::io::Read;
-use std::path::Path;
+use std::fs::{File, Permissions};
+use std::io::{IsTerminal, Read};
+use std::os::unix::fs::{FileTypeExt, PermissionsExt};
+use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::Context;
 use meshrow_client::api::DEFAULT_URL;
 use meshrow_client::{Client, Params, Statement};
+use tempfile::TempDir;
 
 #[derive(clap::Args)]
 pub struct Target {
@@ -60,6 +63,43 @@ impl StatementFlags {
             params: self.params.clone().unwrap_or_else(texts),
         }
     }
+}
+
+/// A file to read. For `-` or a pipe it is a copy of what that gives, and goes when this is dropped.
+pub struct InputFile {
+    pub path: PathBuf,
+    _folder: Option<TempDir>,
+}
+
+impl InputFile {
+    pub fn named(name: &Path) -> anyhow::Result<Self> {
+        let mut input: Box<dyn Read> = if is_standard_stream(name) {
+            let input = std::io::stdin().lock();
+            anyhow::ensure!(!input.is_terminal(), "- means standard input, so pipe a file into it");
+            Box::new(input)
+        } else if name.metadata().is_ok_and(|it| it.file_type().is_fifo()) {
+            Box::new(File::open(name)?)
+        } else {
+            return Ok(Self { path: name.to_owned(), _folder: None });
+        };
+        let folder = private_folder()?;
+        let path = folder.path().join("input");
+        let copied = File::create(&path).and_then(|mut copy| std::io::copy(&mut input, &mut copy));
+        let bytes =
+            copied.with_context(|| format!("cannot copy the input to {}", path.display()))?;
+        anyhow::ensure!(bytes > 0, "the input is empty");
+        Ok(Self { path, _folder: Some(folder) })
+    }
+}
+
+/// A temporary folder that no other user can enter.
+pub fn private_folder() -> anyhow::Result<TempDir> {
+    let folder = tempfile::Builder::new().permissions(Permissions::from_mode(0o700)).tempdir();
+    folder.context("cannot make a temporary folder")
+}
+
+pub fn is_standard_stream(path: &Path) -> bool {
+    path.as_os_str() == "-"
 }
 
 /// The text of a file, or of standard input for `-`.

@@ -1,6 +1,7 @@
 //! `meshrow import`
 
 mod changes;
+mod integrity;
 mod source;
 
 use std::fs::File;
@@ -8,15 +9,16 @@ use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use anyhow::{Context, bail, ensure};
+use anyhow::{Context, anyhow, bail, ensure};
 use meshrow_client::api::words::count;
 use meshrow_client::{Client, Statement};
 use meshrow_schema::lexer::{calls, tokenize};
 use meshrow_schema::{Catalog, quote};
+use meshrow_store::Rescued;
 
 use self::source::{Batch, Source, Table};
 use crate::schema::live_schema;
-use crate::target::Target;
+use crate::target::{InputFile, Target, private_folder};
 use crate::terminal::{remark, say};
 
 const RETRY_PAUSE: Duration = Duration::from_millis(200);
@@ -27,7 +29,7 @@ const CHANGE_COUNT_AT: usize = 24;
 
 #[derive(clap::Args)]
 pub struct Args {
-    /// A SQLite file, such as a Corrosion node's. It is only read
+    /// A SQLite file, such as a Corrosion node's, or - for standard input. It is only read
     file: PathBuf,
     /// Import only these tables, with their indexes (repeatable)
     #[arg(long = "table", value_name = "NAME")]
@@ -38,7 +40,7 @@ pub struct Args {
     /// Store values as their columns' types say, even where that drops a zone or respells a UUID
     #[arg(long)]
     convert: bool,
-    /// Take a backup that does not match its checksum
+    /// Take a damaged file even though some of its values may be wrong
     #[arg(long)]
     ignore_checksum: bool,
     #[command(flatten)]
@@ -46,8 +48,8 @@ pub struct Args {
 }
 
 pub fn run(args: Args) -> anyhow::Result<()> {
-    let checked = if args.ignore_checksum { Ok(()) } else { check_backup(&args.file) };
-    let source = checked.and_then(|()| Source::open(&args.file, &args.tables));
+    let (input, scratch) = (InputFile::named(&args.file)?, private_folder()?);
+    let source = open(&args, &input.path, &scratch.path().join("rescued.db"));
     let mut source = source.with_context(|| format!("cannot read {}", args.file.display()))?;
     args.target.run(async |client| {
         let live = live_schema(&client).await?;
@@ -79,7 +81,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
                 let (name, done) = (&table.name, bar.position());
                 format!("stopped in {name} after {done} rows in all; mend the cause, and go on with --replace")
             })?;
-            let fault = damage.or_else(|| source.fault_in(table, copied - before));
+            let fault = damage.or_else(|| table.fault(copied - before));
             faults.extend(fault.map(|fault| format!("{}: {fault}", table.name)));
         }
         drop(bar);
@@ -100,6 +102,37 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     })
 }
 
+/// Opens a file whose values are right, as far as anything can show. A node's own file is read through
+/// a `copy`, which leaves out its damaged pages.
+fn open(args: &Args, path: &Path, copy: &Path) -> anyhow::Result<Source> {
+    let advice = "Pass --ignore-checksum to import what it holds all the same";
+    let rescued = meshrow_store::rescue(path, copy, args.ignore_checksum)?;
+    match rescued {
+        None if !args.ignore_checksum => {
+            check_backup(path).map_err(|error| anyhow!("{error}. {advice}"))?
+        }
+        Some(Rescued::Unproved) if !args.ignore_checksum => bail!(
+            "it does not match its checksum, and nothing beside it says which pages are wrong. Import \
+             it from the folder that has its data.db-* files. {advice}"
+        ),
+        Some(Rescued::Proved { skipped_pages: pages @ 1.. }) => {
+            remark(format!("Leaving out {}", count(pages as u64, "damaged page")));
+        }
+        _ => {}
+    }
+    let has_gaps = matches!(rescued, Some(Rescued::Proved { skipped_pages: 1.. }));
+    let source = Source::open(if rescued.is_some() { copy } else { path }, &args.tables, has_gaps)?;
+    for table in source.tables.iter().filter(|_| !args.ignore_checksum) {
+        if let Some(finding) = &table.findings.wrong_value {
+            bail!(
+                "it is damaged, so a value in {} is wrong ({finding}). {advice}, or leave the table out with --table",
+                table.name
+            );
+        }
+    }
+    Ok(source)
+}
+
 /// A backup ends in its checksum, where any other SQLite file is a whole number of pages. A write cuts
 /// that off. It then differs from a node's own file by its name or by having no WAL, and from a copy by
 /// `VACUUM INTO` in its count of changes.
@@ -108,10 +141,8 @@ fn check_backup(path: &Path) -> anyhow::Result<()> {
     let is_changed = file.read_exact_at(&mut header, 0).is_ok()
         && (header[JOURNAL_MODE_AT] == 1 || !path.ends_with("data.db"))
         && header[CHANGE_COUNT_AT..] != 1u32.to_be_bytes();
-    if (is_changed || file.metadata()?.len() % 512 != 0)
-        && let Err(error) = meshrow_node::check_backup(&file)
-    {
-        bail!("{error}. Pass --ignore-checksum to import what it holds all the same");
+    if is_changed || file.metadata()?.len() % 512 != 0 {
+        meshrow_node::check_backup(&file)?;
     }
     Ok(())
 }

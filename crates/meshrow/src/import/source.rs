@@ -2,11 +2,13 @@
 
 use std::path::Path;
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use meshrow_client::api::Value;
 use meshrow_schema::{Catalog, quote};
 use rusqlite::types::ValueRef;
 use rusqlite::{Connection, ErrorCode, OpenFlags};
+
+use super::integrity::Findings;
 
 const BATCH_BYTES: usize = 1 << 20;
 /// With SQLite's 2,000 columns in one more row, this stays under its limit on parameters.
@@ -51,6 +53,9 @@ pub struct Table {
     pub strict: bool,
     pub key: Vec<String>,
     pub rows: u64,
+    pub findings: Findings,
+    /// What follows `FROM` in a query of its rows, up to the end of a `WHERE` clause.
+    from: String,
 }
 
 /// Rows for one `INSERT`.
@@ -64,8 +69,9 @@ pub struct Batch {
 }
 
 impl Source {
-    /// With `only` empty it takes everything.
-    pub fn open(path: &Path, only: &[String]) -> Result<Self> {
+    /// With `only` empty it takes everything. If the file `has_gaps`, a row with a `NULL` key stands
+    /// wherever rows were lost.
+    pub fn open(path: &Path, only: &[String], has_gaps: bool) -> Result<Self> {
         let conn = Connection::open_with_flags(path, OpenFlags::SQLITE_OPEN_READ_ONLY)?;
         conn.execute_batch("BEGIN")?;
         let found: Vec<(String, String, String, bool)> = conn
@@ -82,7 +88,7 @@ impl Source {
                 continue;
             }
             if kind == "table" {
-                tables.push(Table::describe(&conn, &table)?);
+                tables.push(Table::describe(&conn, &table, has_gaps)?);
             }
             objects.push(Object { table, sql });
         }
@@ -108,7 +114,7 @@ impl Source {
     }
 
     pub fn has_null(&self, table: &Table, column: &str) -> Result<bool> {
-        let sql = format!("SELECT 1 FROM {} WHERE {} IS NULL", quote(&table.name), quote(column));
+        let sql = format!("SELECT 1 FROM {} AND {} IS NULL", table.from, quote(column));
         Ok(unless_damaged(self.conn.prepare(&sql)?.exists([]))?)
     }
 
@@ -117,29 +123,8 @@ impl Source {
         let list =
             |names: &[String]| names.iter().map(|it| quote(it)).collect::<Vec<_>>().join(", ");
         let order = if table.key.is_empty() { "NULL".into() } else { list(&table.key) };
-        let sql =
-            format!("SELECT {} FROM {} ORDER BY {order}", list(&table.columns), quote(&table.name));
+        let sql = format!("SELECT {} FROM {} ORDER BY {order}", list(&table.columns), table.from);
         Ok(self.conn.prepare(&sql)?)
-    }
-
-    /// Why the `read` rows may not be all of the table. SQLite steps over some damage in silence.
-    pub fn fault_in(&self, table: &Table, read: u64) -> Option<String> {
-        if read != table.rows {
-            return Some(format!("{read} rows could be read, of {} by its count", table.rows));
-        }
-        // Other findings are about values, and other errors about functions that only its program has.
-        let mut fault = None;
-        let checked = self.conn.pragma(None, "quick_check", &table.name, |row| {
-            let found: String = row.get(0)?;
-            let of_pages = found.strip_prefix("*** in database main ***\n");
-            // Rows are read through the key's index.
-            let of_index = found.starts_with("wrong # of entries").then_some(&*found);
-            fault = fault
-                .take()
-                .or(of_pages.or(of_index).and_then(|it| it.lines().next().map(Into::into)));
-            Ok(())
-        });
-        fault.or(checked.err().filter(is_damage).map(|error| error.to_string()))
     }
 
     /// Gives the damage at which the reading ended, if any.
@@ -169,7 +154,7 @@ impl Source {
     }
 }
 
-fn is_damage(error: &rusqlite::Error) -> bool {
+pub fn is_damage(error: &rusqlite::Error) -> bool {
     error.sqlite_error_code() == Some(ErrorCode::DatabaseCorrupt)
 }
 
@@ -195,13 +180,37 @@ impl Table {
         self.columns.iter().any(|it| it.eq_ignore_ascii_case(column))
     }
 
-    fn describe(conn: &Connection, name: &str) -> Result<Self> {
+    /// Why the `read` rows may not be all of it. SQLite steps over some damage in silence.
+    pub fn fault(&self, read: u64) -> Option<String> {
+        if read != self.rows {
+            return Some(format!("{read} rows could be read, of {} by its count", self.rows));
+        }
+        self.findings.lost_rows.clone()
+    }
+
+    /// Leaves out the rows that stand for lost ones, and counts the others.
+    fn skip_gaps(&mut self, conn: &Connection) -> Result<()> {
+        let key = self.key.first().with_context(|| format!("{} has no key", self.name))?;
+        let own_index = "SELECT name FROM pragma_index_list(?) WHERE origin = 'pk'";
+        let index: String = conn.query_row(own_index, [&self.name], |row| row.get(0))?;
+        let all = format!("{} INDEXED BY {}", quote(&self.name), quote(&index));
+        // SQLite would not even look whether a key IS NULL.
+        let is_real = format!("typeof({}) != 'null'", quote(key));
+        let counts = format!("SELECT count(*) FILTER (WHERE {is_real}), count(*) FROM {all}");
+        let (real, found): (i64, i64) = conn.query_row(&counts, [], |row| row.try_into())?;
+        (self.from, self.rows) = (format!("{all} WHERE {is_real}"), real.cast_unsigned());
+        self.findings.lost_rows =
+            (found > real).then(|| "some of its pages do not match their checksums".into());
+        Ok(())
+    }
+
+    fn describe(conn: &Connection, name: &str, has_gaps: bool) -> Result<Self> {
         let list = |what: &str, filter: &str| -> rusqlite::Result<Vec<String>> {
             let sql = format!("SELECT {what} FROM pragma_table_xinfo(?) WHERE {filter}");
             conn.prepare(&sql)?.query_map([name], |row| row.get(0))?.collect()
         };
         let generated = |what| list(what, "hidden > 1 ORDER BY cid");
-        Ok(Self {
+        let mut table = Self {
             generated: generated("name")?.into_iter().zip(generated("type")?).collect(),
             name: name.to_owned(),
             columns: list("name", "NOT hidden ORDER BY cid")?,
@@ -210,7 +219,14 @@ impl Table {
                 .query_row("SELECT strict FROM pragma_table_list(?)", [name], |row| row.get(0))?,
             key: list("name", "pk ORDER BY pk")?,
             rows: count_rows(conn, name)?,
-        })
+            findings: Findings::default(),
+            from: format!("{} WHERE 1", quote(name)),
+        };
+        match has_gaps {
+            true => table.skip_gaps(conn)?,
+            false => table.findings = Findings::of(conn, name),
+        }
+        Ok(table)
     }
 }
 

@@ -48,6 +48,7 @@ mod spread;
 mod stalls;
 mod stopping;
 mod stranded;
+mod streams;
 mod strict;
 mod threads;
 mod unit;

@@ -1,12 +1,9 @@
-//! Damage that a reader can meet before the node has found it, or that the node cannot place.
-
-use std::fs;
-use std::process::Command;
+//! Damage that a reader can meet before the node has found it.
 
 use serde_json::json;
 
 use super::{dir_of, flip_in, stock_read};
-use crate::harness::{BINARY, TestFleet};
+use crate::harness::TestFleet;
 
 const VALUE: &str = "SELECT value FROM items";
 
@@ -24,19 +21,6 @@ fn stopped_with_a_flipped_value() -> TestFleet {
 fn known_issue_that_another_program_reads_a_flipped_value_until_the_node_finds_it() {
     let read = stock_read(&stopped_with_a_flipped_value(), "n0", VALUE);
     assert!(read.is_none_or(|it| it == "a sound value"), "it read the flipped value");
-}
-
-#[test]
-#[should_panic = "it imported the flipped value"]
-fn known_issue_that_the_rescue_of_a_damaged_file_imports_a_flipped_value() {
-    let (old, new) = (stopped_with_a_flipped_value(), TestFleet::up(1, 1));
-    let rescue = tempfile::tempdir().unwrap();
-    let file = rescue.path().join("data.db");
-    fs::copy(dir_of(&old, "n0").join("data.db"), &file).unwrap();
-    let mut import = Command::new(BINARY);
-    import.args(["import", "--table", "items", "--url", &new.node("n0").unwrap().http]).arg(file);
-    import.output().unwrap();
-    assert_ne!(new.n(0).rows(VALUE), json!([["c sound value"]]), "it imported the flipped value");
 }
 
 /// With one peer, the audit has no majority to go by.

@@ -20,5 +20,11 @@ and under such a stream health fails for a moment, about once a second.
 
 **Tests.** `a_peers_small_change_to_many_pages_waits_for_room_while_other_writes_go_on` and `a_stream_of_large_transactions_waits_before_it_fills_the_disk`.
 
-**What is left.** The script that first showed this still fails now and then: in 2 of 4 runs on 50f4c39, and in 1 of 3 on dc4e804. The node takes all of its own writes, and its storage stays sound.
-But after 20 s it does not show another peer's row. We did not trace that, and no test shows it.
+**Another peer's small write sometimes waited too,** in 2 of 4 runs on 50f4c39 and in 1 of 5 later. The update's origin had published a seal just after it. The other peer's first write after pruning
+[depends on that seal](large_write_of_sealer_stalls_other_origins.md), which lay behind the update. A voter already left seals to the next while a neighbour lacked 2 MiB of its writes, but this update had only 1 MB.
+
+It now does so for any write of over 64 KiB that a neighbour lacks. In a stream of such writes only the first counts, or no voter would ever be free to seal.
+`a_write_that_a_node_has_no_room_for_holds_up_no_other_origin_through_a_seal` stages that in the simulator.
+
+**What is left,** by reading. The seal still lies behind the write if the node that is short of disk is no neighbour of the voter, or the write is shorter. So do that voter's other decrees. That node fails health
+meanwhile, and says why. To end this, a decree would have to travel outside its publisher's order.

@@ -22,6 +22,8 @@ pub struct Spreading {
     recent: VecDeque<(Micros, TxnId, usize)>,
     seal: Delay,
     report: Delay,
+    /// This node's latest long transaction at the time when neighbours began to lack any.
+    awaited: Option<TxnId>,
     /// The number of the latest seal that this node left to others to publish.
     left: u64,
 }
@@ -61,8 +63,17 @@ impl Engine {
 
     /// Whether to leave the next seal to another voter.
     pub(super) fn puts_off_seal(&mut self, now: Micros) -> bool {
-        let has_reason = self.unspread(now).contains(&self.origin);
-        self.spreading.seal.goes_on(now, has_reason)
+        let reasons = [self.unspread(now).contains(&self.origin), self.may_be_stuck(now)];
+        self.spreading.seal.goes_on(now, reasons.contains(&true))
+    }
+
+    /// Whether a neighbour may lack the disk for a write of this node's, which can change many pages with
+    /// few bytes. A stream of long writes that do arrive is a reason only at its start.
+    fn may_be_stuck(&mut self, now: Micros) -> bool {
+        let is_lacked = |id: &TxnId| id.origin == self.origin && self.repair.is_lacked(now, *id);
+        let latest = self.spreading.recent.iter().map(|it| it.1).rfind(is_lacked);
+        self.spreading.awaited = latest.map(|id| self.spreading.awaited.unwrap_or(id));
+        self.spreading.awaited.as_ref().is_some_and(is_lacked)
     }
 
     /// Whether another voter should publish an agreed seal, since a large write has committed here

@@ -153,6 +153,7 @@ impl Storage for Model<'_> {
     /// Many count as large, so that much passes them.
     fn is_large(&self, txn: &Txn) -> bool {
         txn.control().is_none()
+            && self.world.machines[self.host].unappliable != Some(txn.stamp())
             && (txn.encoded_len() > PIECE_BYTES || txn.id().version.is_multiple_of(16))
     }
 

@@ -252,6 +252,25 @@ fn a_large_write_during_its_nodes_vote_on_a_seal_holds_up_no_other_node() {
 }
 
 #[test]
+fn a_write_that_a_node_has_no_room_for_holds_up_no_other_origin_through_a_seal() {
+    play((6, 2), 100 * MB as u64, |world| {
+        let [sealer, light, short] = seal_beside_thin_links(world)?;
+        let cut = world.isolate(&[short]);
+        let wide = write(world, sealer, 1, MB / 10, MILLI)?;
+        world.machines[short].unappliable = Some(wide);
+        world.network.heal(cut);
+        for _ in 0..6 {
+            world.history.tokens.forget_issued();
+            let small = world.commit(light, Upsert(2, 1))?;
+            world.run(3 * SECOND)?;
+            assert!(world.disk(short).ledger.holds(small), "a small write waits");
+        }
+        assert!(!world.disk(short).ledger.holds(wide));
+        Ok(())
+    });
+}
+
+#[test]
 #[should_panic(expected = "µs, and")]
 fn known_issue_a_backlog_that_takes_a_link_twelve_seconds_reaches_many_regions_late() {
     play((30, 30), 250_000, |world| {

@@ -13,10 +13,8 @@ new name, and with the old or an unused one. If SQLite's two programs differ, th
 That fix left out `DROP COLUMN`, after which a subquery's name fell through to the outer table, as a second independent test found. The port now drops the column
 in its trial copy and makes the same comparison for adding it again.
 
-**Cost.** PostgreSQL accepts those new names. Here the view must be dropped first.
-
-**Open.** A change through HTTP or in SQLite's dialect is not checked, since a view there has SQLite's meaning and nothing says where a view was made. Nor does the check see a
-`NATURAL JOIN` that has one table on both sides. `known_issue_that_a_column_added_in_sqlites_dialect_can_change_a_views_rows` is expected to fail.
+That refused names which PostgreSQL accepts, left HTTP and SQLite's dialect unchecked, and did not see a `NATURAL JOIN` with one table on both sides.
+So views are now [bound](../views.md), and the check is part of planning, on every interface.
 
 **Tests.** `views::a_later_column_or_name_leaves_a_views_rows_as_they_are`, `views::a_name_that_would_change_a_views_rows_is_refused` and
-`views::a_column_that_a_view_reads_is_not_dropped_though_its_name_would_find_another`, in the PostgreSQL suite.
+`views::a_column_that_a_view_reads_is_not_dropped_though_its_name_would_find_another`, in the PostgreSQL suite, and those of `views` in the schema suite.

@@ -10,6 +10,7 @@
 
 **Cost.** A few defaults that were accepted need another spelling, such as `'1'` for `TEXT DEFAULT true`. A column with no type cannot be added with a default such as `1.0`.
 
-**Still open.** A column that an earlier release added keeps its default's text. `UPDATE t SET c = c` writes the value out on every node. The node does not do that by itself, since it would rewrite a whole table as it starts.
+**Columns of earlier releases.** Once the fleet writes format 4, each node spells such a default as a plain literal, and `schema apply` takes both spellings for the same. Nothing records whether a
+column was added, so this goes for all columns. Writing the values out instead would rewrite a whole table. Before that format the text stays, since old nodes would have another schema.
 
-**Tests.** `an_added_default_reads_the_same_in_the_oldest_sqlite`, in the schema suite. `known_issue_that_the_oldest_sqlite_misreads_a_default_that_an_earlier_release_added` is expected to fail.
+**Tests.** `an_added_default_reads_the_same_in_the_oldest_sqlite` and `the_oldest_sqlite_reads_a_default_of_an_earlier_release_once_the_schema_is_tidy`, in the schema suite.

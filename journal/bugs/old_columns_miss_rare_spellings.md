@@ -25,7 +25,8 @@ insert, would have been simpler, and hundreds of times slower.
 once had, such as `-00:44:30`. The first two now have ranges of their own, which about doubles their number for a whole second. A search for a boolean visits each
 distinct value. For a time before 2007, the offsets come from the list of zones.
 
-**Still open.** An insert does not recognize a stored key with an offset that no time zone had at that time, such as `+00:07`. There are 115,199 offsets, so only reading
-32 hours of rows for each insert would find them all. `known_issue_that_a_time_with_an_offset_of_no_zone_is_missed`, in the values crate, is expected to fail.
+**Offsets of no zone.** An insert still missed a key with an offset such as `+00:07`. There are 115,199 offsets, so it now also reads the keys of the five days around its time.
+That is only for a `TIMESTAMPTZ` key of 0.1.0. In a test build on a busy machine, an insert went from 1 ms to 2 ms with a key for each minute, and to 70 ms with 200,000 keys in those days.
+We tried a partial index of the keys that have an offset, and SQLite did not choose it. A copy of the table in a new one has no such cost.
 
 **Tests.** `typed::an_index_finds_every_spelling_…` in the PostgreSQL suite, `upgrade_typed`, and those of `spellings` in the values crate.

@@ -1,6 +1,6 @@
 # A sweep by `now()` deletes a row that is written later over HTTP
 
-**Found by** the model that fixed [the port's own defaults](default_timestamp_is_before_now.md), as what that fix left. It is open.
+**Found by** the model that fixed [the port's own defaults](default_timestamp_is_before_now.md), as what that fix left.
 
 **How it shows.** A transaction begins on the PostgreSQL port at 09:00:00.3. At 09:00:00.5 another client writes a row over HTTP, and its column takes
 `CURRENT_TIMESTAMP`. The transaction's `DELETE … WHERE seen < now()` deletes that row. It did so in 50 of 50 rounds. Any statement in SQLite's dialect stamps
@@ -8,7 +8,7 @@ in the same way, also on the PostgreSQL port.
 
 **Cause.** SQLite's clock has whole seconds, so the row says 09:00:00. `now()` has microseconds.
 
-**What we tried.** We replaced `CURRENT_TIMESTAMP` on the node's connections by one with microseconds, and ran 50 rounds of each case on one node.
+**What failed first.** We replaced `CURRENT_TIMESTAMP` on the node's connections by one with microseconds, and ran 50 rounds of each case on one node.
 
 | Wrong answers in 50 | Whole seconds | Microseconds |
 |---|---|---|
@@ -23,7 +23,11 @@ shown by any SQLite in that second, it must not be after 09:00:00. So the change
 **Rejected.** A `now()` in whole seconds differs from PostgreSQL's for every client of the port. Refusing a sweep that meets a stamp of its own second would
 never let one finish on a busy table, and misses a mark that is passed as a parameter.
 
-**The way around.** Sweep with `seen < date_trunc('second', now())`.
+**Fix.** We were wrong that nothing mends the last case: a view's text is ours to change. Each transaction now has one time, in microseconds, and the reader of statements
+puts it in place of SQLite's wherever that meets a timestamp column. A stored view asks for the last microsecond of the current millisecond, which any SQLite can say. In SQLite 3.40 such a
+view missed none of 2,000 fresh rows, where `CURRENT_TIMESTAMP` missed all. A later check of every interface found that `DEFAULT (datetime('now'))` still had whole seconds in PostgreSQL's dialect.
 
-**Tests.** `known_issues::known_issue_that_a_row_stamped_over_http_is_older_than_an_earlier_now` is expected to fail.
-`a_sweep_up_to_the_whole_second_spares_later_rows`, beside it, shows the way around.
+**Limits.** Other programs' own queries keep their coarse clock. So do old views in the file, until they are created again. Nodes do not rewrite those by themselves, since the new text
+depends on the tables' types at that moment, and nodes could differ. [The manual](../../docs/schema.md#the-current-time) lists the other places with whole seconds.
+
+**Tests.** Those of `clock`, in the schema and PostgreSQL suites.

@@ -16,6 +16,10 @@
 
 **Subscriptions.** Their threads had no such watch, and one ran on for over a minute after its client had gone. They now stop in the same way at their time limit, for a checkpoint, or when nobody waits for their first result. SQLite may give up the snapshot at a refused allocation, so a round that has lost its snapshot publishes nothing. `a_subscription_with_thousands_of_calls_stops_when_its_client_goes` shows it.
 
-**What remains.** `length` and `LIKE` allocate nothing, so thousands of those alone still run on. `known_issue_that_thousands_of_calls_that_allocate_nothing_outlast_the_time_limit` shows that, and is expected to fail. A limit on calls times length would refuse ordinary long statements and still allow minutes.
+**Calls that allocate nothing.** Thousands of `length` or `LIKE` calls still ran on. A thread now does the asking in place of the allocator, and also lowers the connection's limits on values and patterns.
+SQLite checks those at each read of a long column or parameter, and at each pattern. `thousands_of_calls_that_allocate_nothing_stop_at_the_time_limit` shows it.
+By our reading, a value that is only copied between registers meets no such check, but two attempts to stage that stopped on time.
+
+We did not replace `length`, which would then have to read a whole blob, nor patch SQLite. A limit on calls times length would refuse ordinary long statements and still allow minutes.
 
 **Test.** `a_call_that_could_take_hours_is_not_begun_and_long_values_still_meet_short_ones` in `crates/meshrow/tests/node/stalls.rs`.

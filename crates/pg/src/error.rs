@@ -46,6 +46,8 @@ const BY_WORDS: &[(&str, &str)] = &[
     ("CHECK constraint failed", "23514"),
     ("cannot store", state::TYPE_MISMATCH),
     ("datatype mismatch", state::TYPE_MISMATCH),
+    ("the column cannot be added", state::NOT_SUPPORTED),
+    ("after drop column", state::NOT_SUPPORTED),
     ("no such table", "42P01"),
     ("no such view", "42P01"),
     ("no such column", "42703"),
@@ -108,16 +110,6 @@ impl Error {
     pub fn naming_other_dialect(self) -> Self {
         let advice = "For SQLite's reading of this statement, first SET meshrow.dialect = sqlite";
         Self { message: format!("{}. {advice}", self.message), ..self }
-    }
-
-    /// What this catalog lacks may well be in PostgreSQL's.
-    pub fn of_catalog(self) -> Self {
-        if !self.is_mistake() {
-            return self;
-        }
-        let advice = "Only a part of that catalog is supported, which is too little for the \
-                      reflection of most ORMs: read information_schema.columns instead";
-        Self::new(state::NOT_SUPPORTED, format!("{}. {advice}", self.message))
     }
 
     /// Whether it blames the words of a statement.

@@ -27,6 +27,41 @@ pub(crate) fn is_reserved(name: &str) -> bool {
     WORDS.binary_search(&name).is_ok()
 }
 
+/// Further words that it puts in quotes when it prints a name.
+const KEYWORDS: &str = "between bigint bit boolean char character coalesce dec decimal exists extract \
+    float greatest grouping inout int integer interval least national nchar none normalize nullif \
+    numeric out overlay position precision real row setof smallint substring time timestamp treat trim \
+    values varchar xmlattributes xmlconcat xmlelement xmlexists xmlforest xmlnamespaces xmlparse xmlpi \
+    xmlroot xmlserialize xmltable";
+
+pub(crate) fn quote_if_needed(name: &str) -> String {
+    let is_plain =
+        name.bytes().all(|it| it.is_ascii_lowercase() || it.is_ascii_digit() || it == b'_')
+            && name.starts_with(|it: char| !it.is_ascii_digit());
+    match is_plain && !is_reserved(name) && !KEYWORDS.split(' ').any(|it| it == name) {
+        true => name.to_owned(),
+        false => quote(name),
+    }
+}
+
+/// The name of a table's primary key, and of its index.
+pub(crate) fn of_key(table: &Table) -> String {
+    match tokenize(&table.sql).windows(3).find(|it| it[0].is("CONSTRAINT") && it[2].is("PRIMARY")) {
+        Some(words) => of_token(&words[1]),
+        None => of_unnamed_key(&table.name),
+    }
+}
+
+pub(crate) fn of_unnamed_key(table: &str) -> String {
+    const SUFFIX: &str = "_pkey";
+    table[..table.floor_char_boundary(MAX_NAME_BYTES - SUFFIX.len())].to_owned() + SUFFIX
+}
+
+/// Whether every table has a column of this name in PostgreSQL.
+pub(crate) fn is_system_column(name: &str) -> bool {
+    ["cmax", "cmin", "ctid", "tableoid", "xmax", "xmin"].contains(&name)
+}
+
 fn cut(name: &str) -> &str {
     &name[..name.floor_char_boundary(MAX_NAME_BYTES)]
 }

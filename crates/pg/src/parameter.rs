@@ -2,14 +2,12 @@
 
 use meshrow_api::Value;
 use meshrow_values::{
-    Array, Interval, MAX_DIMENSIONS, Zone, numeric_from_binary, parse, time_from_binary,
+    Array, Interval, MAX_DIMENSIONS, Zone, numeric_from_binary, opaque_from_binary, parse,
+    time_from_binary,
 };
 
 use crate::error::{Error, Result, fail, state};
 use crate::types::{Type, UNKNOWN_OID};
-
-const TIME_OID: u32 = 1083;
-const OID_OID: u32 = 26;
 
 /// What is known of one parameter.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -29,8 +27,8 @@ impl Parameter {
     /// For the OID that a client gives, in a statement of PostgreSQL's dialect.
     pub fn in_postgres(oid: u32) -> Self {
         match (Type::of_oid(oid), Type::of_array_oid(oid)) {
-            (Some(kind), _) => Self::Exact(kind, oid),
             (_, Some(kind)) => Self::List(kind, oid),
+            (Some(kind), _) => Self::Exact(kind, oid),
             _ if oid == 0 || oid == UNKNOWN_OID => Self::Unknown,
             _ => Self::Declared(oid),
         }
@@ -47,8 +45,6 @@ impl Parameter {
     /// `announced` says that the client has been told [`oid`](Self::oid).
     pub fn decode(self, bytes: &[u8], binary: bool, announced: bool, zone: &Zone) -> Result<Value> {
         match (self, binary) {
-            // An OID is read as a `bigint`, but has four bytes and no sign.
-            (_, true) if self.oid() == OID_OID => Ok(u32::from_be_bytes(exactly(bytes)?).into()),
             (Self::Exact(kind, _), true) => from_binary(kind, bytes),
             (Self::Exact(kind, _), false) => Ok(parse(utf8(bytes)?, kind, zone)?),
             (Self::List(kind, _), true) => Ok(as_json(binary_list(bytes, kind)?.1)),
@@ -95,7 +91,7 @@ fn sqlite_from_text(oid: u32, text: &str, zone: &Zone) -> Result<Value> {
         Some(Type::Numeric) => number(text)?,
         Some(kind) if kind.is_integer() => parse(text, Type::Int8, zone)?,
         Some(kind) if kind.is_float() => parse(text, Type::Float8, zone)?,
-        Some(kind @ (Type::Bool | Type::Bytes)) => parse(text, kind, zone)?,
+        Some(kind @ (Type::Bool | Type::Bytes | Type::Oid)) => parse(text, kind, zone)?,
         Some(kind @ Type::Timestamptz) => parse(text, kind, zone).unwrap_or_else(|_| text.into()),
         _ => text.into(),
     })
@@ -106,10 +102,6 @@ fn sqlite_from_binary(oid: u32, bytes: &[u8]) -> Result<Value> {
         Some(Type::Numeric) => number(&from_binary(Type::Numeric, bytes)?.to_string()),
         Some(Type::Json | Type::Jsonb) => Ok(utf8(without_version(bytes))?.into()),
         Some(kind) => from_binary(kind, bytes),
-        None if oid == TIME_OID => {
-            let time = from_binary(Type::Timestamp, bytes)?.to_string();
-            Ok(time.split_once(' ').unwrap_or_default().1.into())
-        }
         None if let Some(kind) = Type::of_array_oid(oid) => array_text(bytes, kind),
         None => fail!(NOT_SUPPORTED, "SQLite has nothing like the type with OID {oid}: send text"),
     }
@@ -136,7 +128,19 @@ fn from_binary(kind: Type, bytes: &[u8]) -> Result<Value> {
         Type::Float8 => real(f64::from_be_bytes(exactly(bytes)?))?,
         Type::Numeric => numeric_from_binary(bytes)?,
         Type::Bytes => bytes.into(),
-        Type::Text | Type::Json => parse(utf8(bytes)?, kind, &zone)?,
+        Type::Oid | Type::RegClass | Type::RegType | Type::RegNamespace => {
+            u32::from_be_bytes(exactly(bytes)?).into()
+        }
+        Type::Char => parse(utf8(bytes)?.trim_end_matches('\0'), kind, &zone)?,
+        Type::Time | Type::Inet | Type::Cidr | Type::MacAddress => {
+            match opaque_from_binary(bytes, kind) {
+                Some(text) => parse(&text, kind, &zone)?,
+                None => fail!(BAD_BINARY, "a binary value is no {} that is supported", kind.name()),
+            }
+        }
+        Type::Array(&element) => array_text(bytes, element)?,
+        Type::Int2Vector | Type::OidVector => return Err(Error::unsupported("a binary vector")),
+        Type::Text | Type::Name | Type::Json => parse(utf8(bytes)?, kind, &zone)?,
         Type::Jsonb => parse(utf8(without_version(bytes))?, kind, &zone)?,
         Type::Uuid => meshrow_values::normalise(&exactly::<16>(bytes)?[..].into(), kind)?,
         Type::Date => time_from_binary(i32::from_be_bytes(exactly(bytes)?).into(), kind)?,
@@ -168,10 +172,7 @@ fn array_text(bytes: &[u8], kind: Type) -> Result<Value> {
     if count != Some(elements.len()) || lengths.len() > MAX_DIMENSIONS {
         fail!(BAD_BINARY, "a binary array is malformed");
     }
-    let is_printed_as_stored = kind.is_integer()
-        || [Type::Text, Type::Uuid, Type::Date, Type::Timestamp, Type::Numeric, Type::Bool]
-            .contains(&kind);
-    if !is_printed_as_stored || numbers.iter().skip(1).step_by(2).any(|&first| first != 1) {
+    if kind.array().is_none() || numbers.iter().skip(1).step_by(2).any(|&first| first != 1) {
         fail!(NOT_SUPPORTED, "this binary array of {} is not supported: send text", kind.name());
     }
     Ok(Array { lengths: lengths.collect(), elements }.print(kind)?.into())

@@ -6,7 +6,6 @@ use meshrow_api::Statement;
 use meshrow_schema::lexer::{Token, outermost, starts_with};
 use meshrow_store::Description;
 
-use crate::catalog::{self, array_types};
 use crate::error::{Error, Result, fail, state};
 use crate::parameter::Parameter;
 use crate::schema::Schema;
@@ -69,7 +68,7 @@ pub(crate) struct Request<'a> {
 impl Prepared {
     pub fn new(command: Command, request: Request) -> Result<Self> {
         let Request { source, tokens, declared, schema, reading } = request;
-        sql::check_size(&command, tokens)?;
+        sql::check_size(tokens)?;
         let mut prepared = Self {
             command,
             sql: String::new(),
@@ -105,30 +104,11 @@ impl Prepared {
                 prepared.locks_rows = rows_of_conditional_upsert(tokens).unwrap_or(0);
                 prepared.rolls_back = has(&["ROLLBACK"]);
             }
-            Command::Catalog if array_types::is_asked_by(tokens) => {
-                let (sql, fields) = array_types::query();
-                (prepared.sql, prepared.fields) = (sql, fields.into());
-                (prepared.parameters, prepared.bound) = (vec![array_types::PARAMETER], 1);
-            }
+            // Only PostgreSQL has this catalog, so the session's dialect does not count.
             Command::Catalog => {
-                catalog::check_format(tokens)?;
-                prepared.sql = catalog::translate(source, tokens);
-                let description = catalog::describe(&prepared.sql).map_err(|error| {
-                    let lacks = |name: &str| {
-                        let words = format!("no such table: {name} ").to_ascii_lowercase();
-                        error.to_string().to_ascii_lowercase().starts_with(&words)
-                    };
-                    let (tables, views) = schema.catalog.named_in(tokens);
-                    let mut names =
-                        tables.iter().map(|it| &it.name).chain(views.iter().map(|it| &it.name));
-                    match names.find(|name| lacks(name)) {
-                        Some(name) => Error::unsupported(format_args!(
-                            "reading {name} with the tables, functions or operators of pg_catalog"
-                        )),
-                        None => Error::from(error).of_catalog(),
-                    }
-                })?;
-                prepared.infer_types(&description, request);
+                let source = &source[tokens[0].offset..tokens[tokens.len() - 1].end()];
+                let tokens = &sql::tokenize(source, Dialect::Postgres);
+                prepared.translate(Request { source, tokens, ..request })?;
             }
             Command::Ddl(_) if !declared.is_empty() => {
                 fail!(NOT_SUPPORTED, "a schema change takes no parameters")
@@ -181,7 +161,8 @@ impl Prepared {
         let statement = if explains { &tokens[EXPLAIN.len()..] } else { tokens };
         sql::check_verb(&statement[0]).map_err(Stop::NotPostgres)?;
         sql::check_words(statement).map_err(Stop::NotPostgres)?;
-        let translation = translate(source, statement, declared, schema, reading)?;
+        let in_catalog = self.command == Command::Catalog;
+        let translation = translate(source, statement, declared, schema, reading, in_catalog)?;
         (self.is_translated, self.takes_time) = (true, translation.takes_time);
         self.bound = translation.parameters.len();
         self.parameters = translation.parameters;
@@ -201,7 +182,6 @@ impl Prepared {
     fn infer_types(&mut self, description: &Description, request: Request) {
         let Request { tokens, declared, schema, .. } = request;
         let mut typer = Typer::new(tokens, description, &schema.catalog, declared);
-        typer.reads_catalog = self.command == Command::Catalog;
         self.set_parameters(declared, typer.parameters());
         self.fields = typer.fields().into();
     }

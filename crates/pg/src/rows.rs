@@ -11,7 +11,10 @@ use std::sync::Arc;
 use bytes::Bytes;
 use meshrow_api::{ApiError, Code, Value, ValueRef};
 use meshrow_store::{Column, RowSink, Spool};
-use meshrow_values::{Interval, Zone, is_regular, numeric_to_binary, print_float, time_to_binary};
+use meshrow_values::{
+    Array, Interval, Zone, is_regular, numeric_to_binary, opaque_to_binary, print_float,
+    time_to_binary,
+};
 
 use crate::error::{Error, RESULT_CHANGED, Result, state};
 use crate::types::{Field, Type, by_affinity};
@@ -195,7 +198,12 @@ impl Slot {
             None => return Err(self.mismatch(kind, own)),
         };
         sized(out, 0, |out| match (value, self.binary) {
-            (ValueRef::Text(text), true) => out.extend(binary_text(text, kind).as_ref()),
+            // It comes as its OID and its name.
+            (ValueRef::Text(both), _) if kind.is_reference() => {
+                let (oid, name) = both.split_once(' ').unwrap_or_default();
+                let oid = oid.parse::<u32>().unwrap_or_default().to_be_bytes();
+                out.extend(if self.binary { &oid } else { name.as_bytes() });
+            }
             (ValueRef::Text(text), false) if kind == Type::Timestamptz => {
                 out.extend(layout.zone.print(text).as_deref().unwrap_or(text).as_bytes());
             }
@@ -221,7 +229,9 @@ impl Slot {
 fn fit(value: ValueRef, kind: Type) -> Option<ValueRef> {
     match (kind, value) {
         (Type::Bool, ValueRef::Integer(0 | 1))
-        | (Type::Int2 | Type::Int4 | Type::WideInt4 | Type::Int8, ValueRef::Integer(_))
+        | (Type::Int2, ValueRef::Integer(-0x8000..0x8000))
+        | (Type::Int4, ValueRef::Integer(-0x8000_0000..0x8000_0000))
+        | (Type::WideInt4 | Type::Int8 | Type::Oid, ValueRef::Integer(_))
         | (Type::Float4 | Type::Float8, ValueRef::Real(_))
         | (Type::Numeric | Type::Interval | Type::Jsonb, ValueRef::Text(_))
         | (Type::Bytes, ValueRef::Blob(_))
@@ -230,7 +240,10 @@ fn fit(value: ValueRef, kind: Type) -> Option<ValueRef> {
         (Type::Float8, ValueRef::Integer(it)) if it.unsigned_abs() <= EXACT_IN_REAL => {
             Some(ValueRef::Real(it as f64))
         }
-        (_, ValueRef::Text(text)) if kind != Type::Bool && kind.has_one_form() => {
+        (_, ValueRef::Text(_)) if kind.is_text() || kind.is_reference() => Some(value),
+        (_, ValueRef::Text(text))
+            if kind != Type::Bool && kind.has_one_form() || kind.is_opaque() =>
+        {
             is_regular(text, kind).then_some(value)
         }
         (Type::Bytes, ValueRef::Text(text)) => Some(ValueRef::Blob(text.as_bytes())),
@@ -242,25 +255,43 @@ fn fit(value: ValueRef, kind: Type) -> Option<ValueRef> {
 fn binary_text(text: &str, kind: Type) -> Cow<'_, [u8]> {
     let encoded = match kind {
         Type::Numeric => numeric_to_binary(text),
+        Type::Char if text.is_empty() => Some(vec![0]),
         Type::Jsonb => Some([&[1], text.as_bytes()].concat()),
         Type::Uuid => {
             u128::from_str_radix(&text.replace('-', ""), 16).ok().map(|it| it.to_be_bytes().into())
         }
         Type::Interval => text.parse().ok().map(Interval::to_bytes),
         _ if kind.is_time() => time_to_binary(text, kind),
+        _ if kind.element().is_some() => binary_array(text, kind),
+        _ if kind.is_opaque() => opaque_to_binary(text, kind),
         _ => None,
     };
     encoded.map_or(text.as_bytes().into(), Cow::Owned)
+}
+
+fn binary_array(text: &str, kind: Type) -> Option<Vec<u8>> {
+    let (Array { lengths, elements }, element) = (Array::of(text, kind).ok()?, kind.element()?);
+    let head = [lengths.len() as u32, elements.contains(&Value::Null).into(), element.oid()];
+    let bounds = lengths.iter().flat_map(|&it| [it as u32, matches!(kind, Type::Array(_)).into()]);
+    let mut out: Vec<_> = head.into_iter().chain(bounds).flat_map(u32::to_be_bytes).collect();
+    for value in &elements {
+        match value.as_ref() {
+            ValueRef::Null => out.extend((-1i32).to_be_bytes()),
+            value => sized(&mut out, 0, |out| encode(value, element, true, out)),
+        }
+    }
+    Some(out)
 }
 
 fn encode(value: ValueRef, kind: Type, binary: bool, out: &mut Vec<u8>) {
     const HEX: &[u8; 16] = b"0123456789abcdef";
     match (value, kind, binary) {
         (ValueRef::Null, ..) => {}
+        (ValueRef::Text(text), _, true) => out.extend(binary_text(text, kind).as_ref()),
         (ValueRef::Text(text), ..) => out.extend(text.as_bytes()),
         (ValueRef::Integer(it), Type::Bool, true) => out.push(it as u8),
         (ValueRef::Integer(it), Type::Bool, false) => out.push(if it == 0 { b'f' } else { b't' }),
-        (ValueRef::Integer(it), _, true) if kind.is_integer() => {
+        (ValueRef::Integer(it), _, true) if kind.is_integer() || kind == Type::Oid => {
             out.extend(&it.to_be_bytes()[8 - kind.size() as usize..]);
         }
         (ValueRef::Real(it), Type::Float4, true) => out.extend((it as f32).to_be_bytes()),

@@ -1,7 +1,7 @@
 //! One version of the schema, and the means to compile statements against it without running them.
 
-use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::{Arc, OnceLock};
 
 use meshrow_node::Node;
 use meshrow_node::block_in_place;
@@ -10,6 +10,7 @@ use meshrow_schema::{Catalog, quote};
 use meshrow_store::{Describer, Description, MEMBERS_TABLE};
 use parking_lot::Mutex;
 
+use crate::catalog::Objects;
 use crate::error::Result;
 use crate::sql::Typer;
 use crate::translate::query_of;
@@ -25,6 +26,7 @@ pub(crate) struct Schema {
     pub stored: Arc<meshrow_store::Schema>,
     pub catalog: Arc<Catalog>,
     idle: Mutex<Vec<Describer>>,
+    objects: OnceLock<Objects>,
 }
 
 /// A column of a view.
@@ -42,7 +44,12 @@ impl Schema {
     pub fn new(stored: Arc<meshrow_store::Schema>) -> Arc<Self> {
         static NEXT_ID: AtomicU64 = AtomicU64::new(0);
         let (id, catalog) = (NEXT_ID.fetch_add(1, Relaxed), stored.catalog().clone());
-        Arc::new(Self { id, stored, catalog, idle: Mutex::default() })
+        Arc::new(Self { id, stored, catalog, idle: Mutex::default(), objects: OnceLock::new() })
+    }
+
+    /// What PostgreSQL's catalog shows of it.
+    pub fn objects(&self) -> &Objects {
+        self.objects.get_or_init(|| Objects::of(self))
     }
 
     /// Nothing, if no view has this name. The members table counts as one.

@@ -31,6 +31,7 @@ const FIXED: &[(&str, &str)] = &[
     ("bytea_output", "hex"),
     ("in_hot_standby", "off"),
     ("is_superuser", "off"),
+    ("default_table_access_method", "heap"),
     ("max_identifier_length", "63"),
 ];
 

@@ -1,9 +1,23 @@
 //! The PostgreSQL types that stand for SQLite's.
 
+use meshrow_schema::TypeName;
 pub(crate) use meshrow_values::{Type, parse_bool};
 
 /// The OID that clients give for a parameter whose type they leave open, besides 0.
 pub(crate) const UNKNOWN_OID: u32 = 705;
+
+/// `character` and `character varying`, which are sent as `text`.
+pub(crate) const CHAR_OID: u32 = 1042;
+pub(crate) const VARCHAR_OID: u32 = 1043;
+pub(crate) const VARCHAR_ARRAY_OID: u32 = 1015;
+
+/// The type that is written so in PostgreSQL's dialect, and the numbers after its name.
+pub(crate) fn declared_as(written: &str) -> Option<(Type, Vec<i64>)> {
+    let TypeName { name, sizes } = TypeName::parse(written);
+    let name = name.strip_prefix("pg_catalog . ").unwrap_or(&name);
+    let name = if written.contains("\"char\"") { &name.replace("char", "\"char\"") } else { name };
+    Some((Type::called_on_port(name)?, sizes))
+}
 
 /// The type for a name as SQLite reads it. The order of the rules is SQLite's for affinity.
 pub(crate) fn by_affinity(name: &str) -> Option<Type> {
@@ -34,7 +48,7 @@ pub(crate) fn by_affinity(name: &str) -> Option<Type> {
 pub(crate) fn in_sqlite(oid: u32) -> Option<Type> {
     match Type::of_oid(oid) {
         _ if oid == 0 || oid == UNKNOWN_OID => None,
-        Some(kind) if kind.is_integer() => Some(Type::Int8),
+        Some(kind) if kind.is_integer() || kind == Type::Oid => Some(Type::Int8),
         Some(kind) if kind.is_number() => Some(Type::Float8),
         Some(kind) if kind.is_json() => Some(Type::Json),
         Some(kind @ (Type::Bool | Type::Bytes)) => Some(kind),

@@ -5,6 +5,8 @@ use meshrow_api::Value;
 use crate::{Error, Result, Type, Zone, cast, parse};
 
 pub const MAX_DIMENSIONS: usize = 6;
+/// A series is held whole.
+const MAX_SERIES: usize = 100_000;
 
 #[derive(Debug, Default)]
 pub struct Array {
@@ -21,7 +23,12 @@ impl Array {
         }
         let (mut rest, mut elements) = (text.trim_ascii(), Vec::new());
         let lengths = dimension(&mut rest, &mut elements, 1).filter(|_| rest.is_empty());
-        let lengths = lengths.ok_or_else(|| Error::invalid("array", text))?;
+        let lengths = lengths.ok_or_else(|| match text.contains('\\') {
+            true => {
+                Error::unsupported("an array that is malformed, or has a backslash outside quotes,")
+            }
+            false => Error::invalid("array", text),
+        })?;
         for element in &mut elements {
             if let Value::Text(text) = element {
                 *element = parse(text, kind, zone)?;
@@ -30,13 +37,23 @@ impl Array {
         Ok(Self { lengths, elements })
     }
 
+    /// Reads a value of `kind`, which is an array or a vector.
+    pub fn of(text: &str, kind: Type) -> Result<Self> {
+        let (element, zone) = (kind.element().unwrap_or(Type::Text), Zone::default());
+        if let Type::Array(_) = kind {
+            return Self::parse(text, element, &zone);
+        }
+        let elements = text.split_ascii_whitespace().map(|it| parse(it, element, &zone));
+        elements.collect::<Result<_>>().map(Self::flat)
+    }
+
+    fn flat(elements: Vec<Value>) -> Self {
+        Self { lengths: Vec::from_iter(Some(elements.len()).filter(|&it| it > 0)), elements }
+    }
+
     pub fn print(&self, kind: Type) -> Result<String> {
         let print = |element: &Value| {
-            let text = match cast(element, kind, Type::Text, &Zone::default())? {
-                Value::Text(text) if kind == Type::Bool => return Ok(text[..1].to_owned()),
-                Value::Text(text) => text,
-                _ => return Ok("NULL".to_owned()),
-            };
+            let Some(text) = text_of(element, kind)? else { return Ok("NULL".to_owned()) };
             let is_special = |it: char| "{},\"\\ \t\n\r\x0b\x0c".contains(it);
             let is_plain = !text.is_empty() && !text.eq_ignore_ascii_case("NULL");
             Ok(match is_plain && !text.contains(is_special) {
@@ -49,6 +66,56 @@ impl Array {
             items = items.chunks(length.max(1)).map(|it| format!("{{{}}}", it.join(","))).collect();
         }
         Ok(items.pop().unwrap_or_else(|| "{}".to_owned()))
+    }
+}
+
+fn text_of(element: &Value, kind: Type) -> Result<Option<String>> {
+    Ok(match cast(element, kind, Type::Text, &Zone::default())? {
+        Value::Text(text) if kind == Type::Bool => Some(text[..1].to_owned()),
+        Value::Text(text) => Some(text),
+        _ => None,
+    })
+}
+
+/// The text of each element. In JSON, this is the form in which SQLite takes an array apart.
+pub(crate) type List = Vec<Option<String>>;
+
+/// Nothing, for `null`.
+pub(crate) fn read_list(json: &str) -> Result<Option<List>> {
+    serde_json::from_str(json).map_err(|_| Error::invalid("array", json))
+}
+
+pub(crate) fn write_list(list: List) -> Value {
+    serde_json::Value::from(list).to_string().into()
+}
+
+pub(crate) fn to_list(text: &str, kind: Type, is_flattened: bool) -> Result<List> {
+    let (array, element) = (Array::of(text, kind)?, kind.element().unwrap_or(Type::Text));
+    if array.lengths.len() > 1 && !is_flattened {
+        return Err(Error::unsupported("this use of an array of several dimensions"));
+    }
+    array.elements.iter().map(|it| text_of(it, element)).collect()
+}
+
+pub(crate) fn from_list(list: List, element: Type) -> Result<Value> {
+    let value = |text: Option<String>| {
+        text.map_or(Ok(Value::Null), |it| parse(&it, element, &Zone::default()))
+    };
+    Array::flat(list.into_iter().map(value).collect::<Result<_>>()?).print(element).map(Value::Text)
+}
+
+/// What `generate_series` gives, in JSON.
+pub(crate) fn series(first: i64, last: i64, step: i64) -> Result<Value> {
+    if step == 0 {
+        return Err(Error::new(crate::error::BAD_ARGUMENT, "step size cannot equal zero"));
+    }
+    let all = std::iter::successors(Some(first), |it| it.checked_add(step));
+    let all = all.take_while(|&it| if step > 0 { it <= last } else { it >= last });
+    match Vec::from_iter(all.take(MAX_SERIES + 1)) {
+        numbers if numbers.len() <= MAX_SERIES => Ok(format!("{numbers:?}").into()),
+        _ => Err(Error::unsupported(format_args!(
+            "a series of more than {MAX_SERIES} numbers, except by WITH RECURSIVE,"
+        ))),
     }
 }
 

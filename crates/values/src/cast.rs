@@ -8,7 +8,7 @@ use meshrow_api::Value;
 
 use crate::error::{BAD_ARGUMENT, MISMATCH};
 use crate::json::{self, Jsonb};
-use crate::{Error, Interval, Result, Type, Zone, numeric, time};
+use crate::{Array, Error, Interval, Result, Type, Zone, numeric, opaque, time};
 
 /// A boolean in any of PostgreSQL's spellings.
 pub fn parse_bool(text: &str) -> Option<bool> {
@@ -51,6 +51,25 @@ pub fn parse(text: &str, kind: Type, zone: &Zone) -> Result<Value> {
             Ok(time::store(time::parse(text, kind, zone)?, kind))
         }
         Type::Interval => Ok(text.parse::<Interval>()?.to_string().into()),
+        Type::Oid => match parse(text, Type::Int8, zone).map_err(|_| invalid())?.as_i64() {
+            Some(number @ -0x8000_0000..=0xffff_ffff) => Ok((number as u32).into()),
+            _ => Err(Error::out_of_range("OID")),
+        },
+        // Only the catalog can look it up.
+        Type::RegClass | Type::RegType | Type::RegNamespace => Ok(text.into()),
+        Type::Char => text
+            .get(..text.len().min(1))
+            .map(Value::from)
+            .ok_or_else(|| Error::unsupported("a \"char\" outside ASCII")),
+        Type::Name => Ok(text[..text.floor_char_boundary(63)].into()),
+        Type::Time | Type::Inet | Type::Cidr | Type::MacAddress => {
+            opaque::parse_opaque(text, kind).map(Value::Text)
+        }
+        Type::Int2Vector | Type::OidVector => {
+            let numbers = Array::of(text, kind)?.elements;
+            Ok(Vec::from_iter(numbers.iter().map(Value::to_string)).join(" ").into())
+        }
+        Type::Array(&element) => Array::of(text, kind)?.print(element).map(Value::Text),
     }
 }
 
@@ -166,6 +185,9 @@ fn print<'a>(value: &'a Value, kind: Type, zone: &Zone) -> Result<Cow<'a, str>> 
     Ok(match (kind, value) {
         (Type::Bool, _) => if *value == Value::Integer(0) { "false" } else { "true" }.into(),
         (Type::Timestamptz, Value::Text(text)) => zone.print(text)?.into(),
+        (Type::Inet, Value::Text(text)) if !text.contains('/') => {
+            format!("{text}/{}", if text.contains(':') { 128 } else { 32 }).into()
+        }
         (Type::Bytes, Value::Text(text)) => format!("\\x{}", hexadecimal(text.as_bytes())).into(),
         (_, Value::Blob(bytes)) => format!("\\x{}", hexadecimal(bytes)).into(),
         (_, Value::Real(number)) => print_float(*number, kind).into(),
@@ -181,9 +203,11 @@ pub fn cast(value: &Value, from: Type, to: Type, zone: &Zone) -> Result<Value> {
         &Value::Integer(number) if from.is_integer() || from == Type::Bool => match to {
             Type::Bool => Ok((number != 0).into()),
             Type::Float8 => Ok((number as f64).into()),
+            Type::Oid if from == Type::Int8 && number < 0 => Err(Error::out_of_range("OID")),
             _ if to.is_integer() => numeric::integer(Some(number), to),
             _ => parse(&print(value, from, zone)?, to, zone),
         },
+        &Value::Integer(oid) if from == Type::Oid && to == Type::Int4 => Ok((oid as i32).into()),
         _ if from.is_integer() && to != Type::Text => Err(mismatch(value, from.name())),
         _ if from.is_float() && to.is_number() => from_float(real(value)?, from, to),
         Value::Text(text) if from == Type::Numeric && to.is_integer() => {

@@ -10,8 +10,8 @@ use rusqlite::types::{Value as SqlValue, ValueRef};
 use crate::cast::{mismatch, real};
 use crate::error::{BAD_ARGUMENT, MANY_ROWS, OUT_OF_RANGE, UNSUPPORTED};
 use crate::json::{self, Jsonb};
-use crate::{Error, Interval, Opaque, Result, Type, Zone, cast, normalise, numeric, parse};
-use crate::{once, spellings, text, time};
+use crate::{Error, Interval, Result, Type, Zone, cast, normalise, numeric, parse};
+use crate::{array, once, opaque, spellings, text, time};
 
 type Function = fn(&Arguments) -> Result<Value>;
 
@@ -147,11 +147,44 @@ const FUNCTIONS: &[(&str, i32, Function)] = &[
             false => Err(Error::unsupported("storing a numeric of over 15 digits")),
         }
     }),
-    ("pg_opaque", 3, |it| {
-        let kind = Opaque::called(it.text(1)?).ok_or_else(|| Error::unsupported("that type"))?;
-        Ok(kind
-            .stored(&it.0[0].to_string(), Some(it.integer(2)?).filter(|&size| size >= 0))?
-            .into())
+    ("pg_round_time_of_day", 2, |it| {
+        let rounded = opaque::time_of_day(it.text(0)?, it.integer(1)?);
+        rounded.map(Value::Text).ok_or_else(|| Error::unsupported("the time 24:00:00"))
+    }),
+    ("pg_numeric_fit", 3, |it| {
+        let (places, whole) = (it.integer(2)?, it.integer(1)? - it.integer(2)?);
+        match numeric::round(&it.exact(0)?, places) {
+            number if number.abs() < BigDecimal::new(1.into(), -whole) => numeric::print(&number),
+            _ => Err(Error::new(OUT_OF_RANGE, "numeric field overflow")),
+        }
+    }),
+    ("pg_series", 3, |it| array::series(it.integer(0)?, it.integer(1)?, it.integer(2)?)),
+    ("pg_json_of_array", 3, |it| {
+        array::to_list(it.text(0)?, it.kind(1)?, it.integer(2)? == 1).map(array::write_list)
+    }),
+    ("pg_json_to_array", 2, |it| {
+        array::from_list(it.list(0)?, it.kind(1)?.element().unwrap_or(Type::Text))
+    }),
+    ("pg_json_chain", 2, |it| {
+        match [array::read_list(it.text(0)?)?, array::read_list(it.text(1)?)?] {
+            [None, None] => Ok(Value::Null),
+            lists => Ok(array::write_list(lists.into_iter().flatten().flatten().collect())),
+        }
+    }),
+    ("pg_json_position", 2, |it| {
+        let wanted = it.list(1)?.pop().flatten();
+        Ok(it
+            .list(0)?
+            .iter()
+            .position(|it| *it == wanted)
+            .map_or(Value::Null, |at| (at as i64).into()))
+    }),
+    ("pg_json_join", 2, |it| match it.text(1)? {
+        // The result stays within the room that is kept for the call.
+        separator if separator.len() > 64 => {
+            Err(Error::unsupported("a separator of over 64 bytes"))
+        }
+        separator => Ok(Vec::from_iter(it.list(0)?.into_iter().flatten()).join(separator).into()),
     }),
     ("pg_text_storable", 1, |it| storable_text(&it.0[0])),
 ];
@@ -279,6 +312,10 @@ impl Arguments {
 
     fn interval(&self, at: usize) -> Result<Interval> {
         self.text(at)?.parse()
+    }
+
+    fn list(&self, at: usize) -> Result<array::List> {
+        array::read_list(self.text(at)?).map(Option::unwrap_or_default)
     }
 
     fn jsonb(&self, at: usize) -> Result<Jsonb<'_>> {

@@ -28,7 +28,7 @@ pub use functions::{
 };
 pub use interval::Interval;
 pub use numeric::{numeric_from_binary, numeric_to_binary};
-pub use opaque::Opaque;
+pub use opaque::{opaque_from_binary, opaque_to_binary};
 pub use text::{like_to_glob, without_padding};
 pub use time::{Zone, time_from_binary, time_to_binary, timestamp_of};
 pub use types::Type;

@@ -25,10 +25,20 @@ async fn a_query_of_the_catalog_gets_postgresqls_answer_or_a_refusal() {
                  (SELECT to_regclass('things')) AS own",
             "things|things|things",
         ),
+        ("SELECT (oid > 0)::text FROM pg_namespace WHERE nspname = 'public'", "true"),
+        ("SELECT pg_catalog.count(*) FROM accounts", "2"),
+        (
+            &format!("SELECT atttypid::regtype {columns} AND attname IN ('n', 'r')"),
+            "bigint,double precision",
+        ),
+        (
+            "SET meshrow.dialect = sqlite; SELECT viewname = ANY (ARRAY['total']) FROM pg_views; RESET ALL",
+            "t",
+        ),
         ("SELECT format('%s: 5%%', viewname) FROM pg_views", "total: 5%"),
     ] {
         assert_eq!(text(&client, sql).await, expected, "{sql}");
     }
-    let quoted = "SELECT format('DROP TABLE %I', tablename) FROM pg_tables";
-    assert_eq!(state(client.simple_query(quoted).await), "0A000");
+    let padded = "SELECT format('%9s', tablename) FROM pg_tables";
+    assert_eq!(state(client.simple_query(padded).await), "0A000");
 }

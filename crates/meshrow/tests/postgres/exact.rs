@@ -336,7 +336,7 @@ fn null_sorts_last_except_in_sqlites_dialect() {
     assert_eq!(answer(&mut client, "SELECT id FROM t ORDER BY word"), "2,1");
 }
 
-/// SQLAlchemy asks in the first way whether a table exists, and in the others for its columns.
+/// SQLAlchemy asks in this way whether a table exists.
 #[test]
 fn the_catalog_takes_an_array_and_refuses_what_it_lacks() {
     let (_cluster, mut client) = start();
@@ -344,7 +344,7 @@ fn the_catalog_takes_an_array_and_refuses_what_it_lacks() {
     for array in ["ARRAY['r', 'v']", "ARRAY['r'::VARCHAR, 'v'::VARCHAR]"] {
         assert_eq!(answer(&mut client, &format!("{tables} ({array}) AND relnatts > 0")), "t");
     }
-    for lacking in ["SELECT oid FROM pg_opclass", "SELECT unnest(indkey) FROM pg_index"] {
+    for lacking in ["SELECT oid FROM pg_operator", "SELECT relfilenode FROM pg_class"] {
         assert_eq!(answer(&mut client, lacking), "0A000");
     }
 }

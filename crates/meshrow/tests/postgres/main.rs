@@ -12,7 +12,6 @@ mod definitions;
 mod dialect;
 mod differential;
 mod exact;
-mod known_issues;
 mod meanings;
 mod migrations;
 mod options;

@@ -1,6 +1,8 @@
 //! Statements that once got another answer than PostgreSQL's. The ignored test checks the expected
 //! answers against a real server.
 
+use std::net::IpAddr;
+
 use tokio_postgres::types::Type;
 
 use crate::differential::wire::{Client, Postgres};
@@ -215,19 +217,16 @@ async fn an_array_parameter_is_stored_in_the_notation_of_postgresql() {
     assert_eq!(both.unwrap_err().state, "0A000");
 }
 
-/// The two questions of asyncpg before it sends an array. The second is cut down.
 #[tokio::test]
-async fn a_driver_can_ask_what_an_array_type_holds() {
+async fn addresses_and_arrays_are_sent_and_taken_in_their_binary_formats() {
     let (_cluster, client) = start().await;
-    let jit = |to| format!("SELECT current_setting('jit'), set_config('jit', '{to}', false)");
-    assert_eq!(text(&client, &jit("off")).await, "off|off");
-    client.batch_execute(&jit("on")).await.unwrap_err();
-    let ask = "WITH RECURSIVE typeinfo_tree AS (
-        SELECT * FROM pg_catalog.pg_type WHERE oid = any($1::oid[])) SELECT * FROM typeinfo_tree";
-    let rows = client.query(ask, &[&vec![Type::INT8_ARRAY.oid()]]).await.unwrap();
-    let found = |row: &tokio_postgres::Row| (row.get("oid"), row.get("name"), row.get("elemtype"));
-    let found: Vec<(i64, String, i64)> = rows.iter().map(found).collect();
-    assert_eq!(found, [(20, "int8".into(), 0), (1016, "_int8".into(), 20)]);
+    client.batch_execute("CREATE TABLE a (k int PRIMARY KEY, ip inet, tags text[])").await.unwrap();
+    for (key, ip) in (0..).zip(["10.0.0.1", "2001:db8::17:1:2"]) {
+        let (ip, tags): (IpAddr, _) = (ip.parse().unwrap(), vec![Some("a,b"), None]);
+        let insert = "INSERT INTO a VALUES ($1, $2, $3) RETURNING *";
+        let row = client.query_one(insert, &[&key, &ip, &tags]).await.unwrap();
+        assert_eq!((row.get::<_, i32>(0), row.get(1), row.get(2)), (key, ip, tags));
+    }
 }
 
 #[tokio::test]

@@ -30,6 +30,12 @@ async fn psql_runs_statements_and_describes_the_schema() {
     let url = cluster.url("n0");
     let psql = |command| succeed("psql", &[&url, "-XA", "-v", "ON_ERROR_STOP=1", "-c", command]);
     for (command, expected) in [
+        // As psql 18 asks.
+        (
+            "SELECT pg_catalog.pg_partition_ancestors('things') UNION ALL VALUES ('things'::regclass)",
+            "things\n(1 row)",
+        ),
+        ("SELECT pg_catalog.array_length(datacl, 1) = 0 FROM pg_database", "\n\n(1 row)"),
         ("INSERT INTO accounts VALUES (3, 1), (4, 1)", "INSERT 0 2\n"),
         ("SELECT * FROM total", "total\n202\n(1 row)\n"),
         (r"\copy (SELECT * FROM total) TO STDOUT CSV HEADER", "total\n202\n"),
@@ -53,6 +59,8 @@ async fn psql_runs_statements_and_describes_the_schema() {
         (r"\dn", "public|meshrow"),
         (r"\l", "meshrow|meshrow|UTF8"),
         (r"\df", "(0 rows)"),
+        (r"\du", "meshrow"),
+        (r"\dx", "(0 rows)"),
     ] {
         let output = psql(command);
         assert!(output.contains(expected), "{command}:\n{output}");
@@ -167,6 +175,13 @@ async fn pgbench_loses_no_update_in_any_query_mode() {
 async fn psycopg_works() {
     let (cluster, _client) = Cluster::start(3).await;
     succeed("python3", &["with_psycopg.py", &cluster.url("n0"), &cluster.url("n2")]);
+}
+
+#[test]
+#[ignore = "needs SQLAlchemy and asyncpg"]
+fn programs_that_read_the_catalog_find_what_is_there() {
+    let cluster = Cluster::empty(1, &[]);
+    succeed("python3", &["reflection.py", &cluster.url("n0")]);
 }
 
 #[tokio::test]

@@ -49,4 +49,4 @@ macro_rules! scripts {
     )*};
 }
 
-scripts!(columns, names, views);
+scripts!(columns, names, types, views);

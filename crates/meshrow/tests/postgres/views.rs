@@ -97,7 +97,7 @@ fn a_column_that_a_view_reads_is_not_dropped_though_its_name_would_find_another(
     let cluster = Cluster::empty(1, &[]);
     let mut client = cluster.raw("n0");
     for (query, state) in [
-        ("SELECT id FROM a WHERE EXISTS (SELECT 1 FROM b WHERE x = 2)", "42703"),
+        ("SELECT id FROM a WHERE EXISTS (SELECT 1 FROM b WHERE x = 2)", "0A000"),
         ("SELECT id FROM a t WHERE EXISTS (SELECT 1 FROM b t WHERE x = 2)", "0A000"),
         ("SELECT id, note FROM a NATURAL JOIN b", "0A000"),
     ] {

@@ -1,94 +1,108 @@
-//! Enough of `pg_catalog` and `information_schema` for tools to list tables and columns.
+//! The part of `pg_catalog` and `information_schema` that describes the users' tables.
 //!
-//! Each query gets a small SQLite database in memory, filled from the schema.
+//! A query of it is translated like any other. It then runs on a small SQLite database in memory,
+//! which has just the tables that it names.
 
-pub(crate) mod array_types;
-mod fill;
+mod definitions;
 mod functions;
-mod rewrite;
+mod objects;
+mod rows;
+mod text;
+mod types;
 
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::{Arc, OnceLock};
 use std::time::Instant;
 
 use meshrow_api::{ApiError, Code, Value, ValueRef};
+use meshrow_node::Role;
 use meshrow_schema::Catalog;
-use meshrow_schema::lexer::Token;
-use meshrow_store::{Column, Description, RowSink, budget};
-use rusqlite::hooks::{AuthAction, AuthContext, Authorization};
+use meshrow_schema::lexer::{Kind, Token};
+use meshrow_store::{Column, RowSink, budget};
+use rusqlite::functions::{Context as Call, FunctionFlags};
 use rusqlite::limits::Limit;
-use rusqlite::{Connection, types};
+use rusqlite::{Connection, types as sqlite};
 
-pub(crate) use self::functions::result_type;
-pub(crate) use self::rewrite::{check_format, translate};
+pub(crate) use self::definitions::{Definition, definition};
+pub(crate) use self::functions::functions_called;
+pub(crate) use self::objects::Objects;
+use crate::error::{Error, Result};
+use crate::schema::Schema;
 use crate::settings::Settings;
+use crate::types::Type;
 
-const TABLES: &str = include_str!("tables.sql");
+pub(crate) const SCHEMAS: [&str; 2] = ["pg_catalog", "information_schema"];
+const NAMESPACES: [(i64, &str); 3] = [(11, SCHEMAS[0]), (2200, "public"), (13_000, SCHEMAS[1])];
 /// The longest definition fits. The catalog's functions copy values outside SQLite, several times.
 const MAX_VALUE_BYTES: i32 = 4 << 20;
+/// Functions that PostgreSQL calls without parentheses.
+const NILADIC: &[&str] =
+    &["current_catalog", "current_role", "current_schema", "current_user", "session_user"];
 
-/// Who asks.
-#[derive(Default)]
+/// Who asks, and of which schema.
 pub(crate) struct Context {
+    pub schema: Arc<Schema>,
     pub settings: Settings,
+    pub role: Role,
     pub pid: i32,
     /// The settings whose values the session works out, by name.
     pub computed: Vec<(&'static str, String)>,
+    /// Why a function failed. SQLite keeps only the words.
+    pub failure: OnceLock<Error>,
 }
 
-/// Whether a query names something of PostgreSQL's, and not one of the user's own tables.
+/// Whether a query names something of the catalog's. If this is mistaken either way, the translator
+/// refuses the query.
 pub(crate) fn is_used_by(tokens: &[Token], schema: &Catalog) -> bool {
     let is_own = |name: &str| {
-        let is_view = schema.views.iter().any(|view| view.name.eq_ignore_ascii_case(name));
-        is_view
-            || schema
-                .tables
-                .iter()
-                .any(|table| table.name.eq_ignore_ascii_case(name) || table.column(name).is_some())
+        schema.has_name(name) || schema.tables.iter().any(|it| it.column(name).is_some())
     };
-    let is_postgres = |(at, token): (usize, &Token)| {
+    let is_catalogs = |(at, token): (usize, &Token)| {
         let next_is = |text| tokens.get(at + 1).is_some_and(|next| next.is(text));
-        let is_table = || tokens[..at].last().is_some_and(|it| it.is_any(&["FROM", "JOIN"]));
         let name = token.text.trim_matches('"');
+        let (before, is_qualified) = match &tokens[..at] {
+            [before @ .., schema, dot]
+                if dot.is(".") && schema.is_any(&["pg_catalog", "\"pg_catalog\""]) =>
+            {
+                (before, true)
+            }
+            before => (before, false),
+        };
+        let follows = |words: &[&str]| before.last().is_some_and(|it| it.is_any(words));
         match name.as_bytes() {
             _ if !token.is_name() => false,
             [b'p' | b'P', b'g' | b'G', b'_', ..] => {
-                (next_is(".") && name.eq_ignore_ascii_case("pg_catalog")
-                    || next_is("(")
-                    || is_table())
-                    && !is_own(name)
+                let is_table = || {
+                    follows(&["FROM", "JOIN", ",", "("])
+                        && definition(SCHEMAS[0], &name.to_ascii_lowercase()).is_some()
+                };
+                is_qualified || (next_is("(") || is_table()) && !is_own(name)
             }
-            _ if next_is("(") => token.is_any(functions::UNPREFIXED),
-            _ if next_is(".") => name.eq_ignore_ascii_case("information_schema"),
-            _ => token.is_any(rewrite::NILADIC) && !is_own(name),
+            _ if next_is("(") => functions_called(&name.to_ascii_lowercase()).next().is_some(),
+            _ if next_is(".") => name.eq_ignore_ascii_case(SCHEMAS[1]),
+            _ if token.is_any(&["regclass", "regnamespace", "regtype"]) => {
+                follows(&["::"])
+                    || follows(&["AS"]) && next_is(")")
+                    || tokens.get(at + 1).is_some_and(|it| it.kind == Kind::String)
+            }
+            _ => token.is_any(NILADIC) && !follows(&["AS", "."]) && !is_own(name),
         }
     };
-    tokens.iter().enumerate().any(is_postgres)
+    tokens.iter().enumerate().any(is_catalogs)
 }
 
-/// The columns and parameters of a query that [`translate`] gave.
-pub(crate) fn describe(sql: &str) -> Result<Description, ApiError> {
-    let describe = || {
-        let conn = open(&Catalog::default(), Context::default())?;
-        let statement = budget::compiling(sql.len(), || conn.prepare(sql))?;
-        let column = |it: rusqlite::Column| (it.name().into(), it.decl_type().map(Into::into));
-        let columns = statement.columns().map(column).collect();
-        Ok(Description { parameters: statement.parameter_count(), columns, ..Default::default() })
-    };
-    meshrow_node::block_in_place(|| budget::confine(describe))?.map_err(refusal)
-}
-
-/// Runs a query that [`translate`] gave.
+/// Runs a translated query.
 pub(crate) fn query(
-    schema: &Catalog,
-    context: Context,
+    context: &Arc<Context>,
     sql: &str,
     values: &[Value],
     deadline: Instant,
     cancel: Arc<AtomicBool>,
     sink: &mut dyn RowSink,
 ) -> Result<(), ApiError> {
-    let mut conn = open(schema, context).map_err(refusal)?;
+    // Reading the views takes SQLite, which is not for the middle of a statement.
+    context.schema.objects();
+    let mut conn = open(context, sql).map_err(refusal)?;
     let should_stop = move || cancel.load(Relaxed) || Instant::now() > deadline;
     conn.progress_handler(1000, Some(should_stop)).map_err(refusal)?;
     budget::confine(|| {
@@ -98,14 +112,8 @@ pub(crate) fn query(
 
 /// The value of a translated expression that names no column.
 pub(crate) fn value_of(sql: &str) -> Result<Value, ApiError> {
-    let value = || {
-        let mut conn = Connection::open_in_memory()?;
-        meshrow_values::install(&mut conn, budget::admit_call, budget::allowance)?;
-        budget::bound_functions(&mut conn)?;
-        conn.set_limit(Limit::SQLITE_LIMIT_LENGTH, MAX_VALUE_BYTES)?;
-        conn.query_row(&format!("SELECT {sql}"), [], |row| Ok(cell(row.get_ref(0)?).into()))
-    };
-    value().map_err(|error: rusqlite::Error| ApiError::new(Code::BadSql, error.to_string()))
+    let value = |row: &rusqlite::Row| Ok(cell(row.get_ref(0)?).into());
+    empty().and_then(|conn| conn.query_row(&format!("SELECT {sql}"), [], value)).map_err(refusal)
 }
 
 fn run(
@@ -117,13 +125,11 @@ fn run(
     let mut statement = budget::compiling(sql.len(), || conn.prepare(sql)).map_err(refusal)?;
     let columns: Vec<_> = statement.columns().collect();
     let width = columns.len();
-    let columns: Vec<_> = columns
-        .iter()
-        .map(|it| Column { name: it.name(), declared_type: it.decl_type() })
-        .collect();
+    let columns: Vec<_> =
+        columns.iter().map(|it| Column { name: it.name(), declared_type: None }).collect();
     sink.columns(&columns)?;
-    let mut rows =
-        statement.query(rusqlite::params_from_iter(values.iter().map(bound))).map_err(refusal)?;
+    let values = rusqlite::params_from_iter(values.iter().cloned().map(bound));
+    let mut rows = statement.query(values).map_err(refusal)?;
     while let Some(row) = rows.next().map_err(refusal)? {
         budget::unconfined(|| {
             let _room = budget::reserve_for_row(row, 1)?;
@@ -133,23 +139,86 @@ fn run(
     Ok(())
 }
 
-fn open(schema: &Catalog, context: Context) -> rusqlite::Result<Connection> {
+fn empty() -> rusqlite::Result<Connection> {
     let mut conn = Connection::open_in_memory()?;
     conn.set_db_config(rusqlite::config::DbConfig::SQLITE_DBCONFIG_DQS_DML, false)?;
-    let objects = Arc::new(fill::objects(schema));
-    functions::install(&mut conn, context, &objects)?;
+    meshrow_values::install(&mut conn, budget::admit_call, budget::allowance)?;
     budget::bound_functions(&mut conn)?;
-    conn.execute_batch(TABLES)?;
-    fill::fill(&conn, &objects)?;
     conn.set_limit(Limit::SQLITE_LIMIT_LENGTH, MAX_VALUE_BYTES)?;
-    conn.pragma_update(None, "query_only", true)?;
-    conn.authorizer(Some(|context: AuthContext<'_>| match context.action {
-        AuthAction::Function { function_name: "load_extension" | "fts3_tokenizer" }
-        | AuthAction::Pragma { .. }
-        | AuthAction::Attach { .. } => Authorization::Deny,
-        _ => Authorization::Allow,
-    }))?;
     Ok(conn)
+}
+
+fn open(context: &Arc<Context>, sql: &str) -> rusqlite::Result<Connection> {
+    let conn = empty()?;
+    for &(name, body) in CALLS {
+        let context = context.clone();
+        let flags = FunctionFlags::SQLITE_UTF8 | FunctionFlags::SQLITE_DETERMINISTIC;
+        conn.create_scalar_function(name, -1, flags, move |call| {
+            body(&context, call).map(bound).map_err(|error| {
+                let words = context.failure.get_or_init(|| error).message.clone();
+                rusqlite::Error::UserFunctionError(words.into())
+            })
+        })?;
+    }
+    conn.execute_batch("BEGIN")?;
+    for table in definitions::TABLES.iter().filter(|it| sql.contains(it.name)) {
+        conn.execute_batch(&table.create)?;
+        rows::fill(&conn, table.name, context)?;
+    }
+    conn.execute_batch("COMMIT").map(|()| conn)
+}
+
+type Body = fn(&Context, &Call) -> Result<Value>;
+
+/// What a translated query calls, besides the functions of [`meshrow_values`].
+const CALLS: &[(&str, Body)] = &[
+    ("pg_catalog_call", |context, call| {
+        let given: Vec<_> = (1..call.len()).map(|at| argument(call, at)).collect();
+        functions::call(context, argument(call, 0).as_i64().unwrap_or_default() as usize, &given)
+    }),
+    ("pg_oid_of", |context, call| match argument(call, 0) {
+        Value::Null => Ok(Value::Null),
+        name => context.oid_of(&name, reference(call)).map(Value::from),
+    }),
+    ("pg_name_of", |context, call| {
+        Ok(match argument(call, 0).as_i64() {
+            None => Value::Null,
+            Some(0) => "-".into(),
+            Some(oid) => {
+                context.name_of(oid, reference(call)).unwrap_or_else(|| oid.to_string()).into()
+            }
+        })
+    }),
+    ("pg_format", |_, call| {
+        let mut texts = (0..call.len()).map(|at| call.get_raw(at).as_str().ok());
+        texts
+            .next()
+            .flatten()
+            .map_or(Ok(Value::Null), |form| text::format(form, texts).map(Value::Text))
+    }),
+    ("pg_matches", |_, call| {
+        let (Ok(pattern), Ok(value)) = (call.get_raw(0).as_str(), call.get_raw(1).as_str()) else {
+            return Ok(Value::Null);
+        };
+        if let Ok(Some(known)) = call.get_aux::<regex_lite::Regex>(0) {
+            return Ok(known.is_match(value).into());
+        }
+        // Each is kept until the statement ends.
+        budget::check(0)?;
+        let pattern = text::pattern(pattern, argument(call, 2) == true.into())?;
+        let is_match = pattern.is_match(value);
+        call.set_aux(0, pattern).map_err(refusal)?;
+        Ok(is_match.into())
+    }),
+];
+
+fn argument(call: &Call, at: usize) -> Value {
+    cell(call.get_raw(at)).into()
+}
+
+/// The type whose OID is a call's second argument.
+fn reference(call: &Call) -> Type {
+    call.get(1).ok().and_then(Type::of_oid).unwrap_or(Type::RegClass)
 }
 
 fn refusal(error: rusqlite::Error) -> ApiError {
@@ -159,20 +228,16 @@ fn refusal(error: rusqlite::Error) -> ApiError {
         }
         _ if error.sqlite_error_code() == Some(rusqlite::ErrorCode::TooBig) => ApiError::new(
             Code::TooLarge,
-            "a value or pattern is too large for a query of PostgreSQL's catalog",
+            "a value is too large for a default, or for a query of the catalog",
         ),
-        rusqlite::Error::SqlInputError { msg, .. } => {
-            ApiError::new(Code::BadSql, format!("{msg} (in a query of PostgreSQL's catalog)"))
-        }
-        other => {
-            ApiError::new(Code::BadSql, format!("{other} (in a query of PostgreSQL's catalog)"))
-        }
+        rusqlite::Error::SqlInputError { msg, .. } => ApiError::new(Code::BadSql, msg),
+        other => ApiError::new(Code::BadSql, other.to_string()),
     }
 }
 
-fn bound(value: &Value) -> types::Value {
-    match value.clone() {
-        Value::Null => types::Value::Null,
+fn bound(value: Value) -> sqlite::Value {
+    match value {
+        Value::Null => sqlite::Value::Null,
         Value::Integer(number) => number.into(),
         Value::Real(number) => number.into(),
         Value::Text(text) => text.into(),
@@ -180,14 +245,14 @@ fn bound(value: &Value) -> types::Value {
     }
 }
 
-fn cell(value: types::ValueRef) -> ValueRef {
+fn cell(value: sqlite::ValueRef) -> ValueRef {
     match value {
-        types::ValueRef::Null => ValueRef::Null,
-        types::ValueRef::Integer(number) => ValueRef::Integer(number),
-        types::ValueRef::Real(number) => ValueRef::Real(number),
-        types::ValueRef::Text(bytes) => {
+        sqlite::ValueRef::Null => ValueRef::Null,
+        sqlite::ValueRef::Integer(number) => ValueRef::Integer(number),
+        sqlite::ValueRef::Real(number) => ValueRef::Real(number),
+        sqlite::ValueRef::Text(bytes) => {
             str::from_utf8(bytes).map_or(ValueRef::Blob(bytes), ValueRef::Text)
         }
-        types::ValueRef::Blob(bytes) => ValueRef::Blob(bytes),
+        sqlite::ValueRef::Blob(bytes) => ValueRef::Blob(bytes),
     }
 }

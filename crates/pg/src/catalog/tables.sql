@@ -1,138 +1,209 @@
--- PostgreSQL's catalog, with the columns that clients ask for. The defaults are what holds for
--- every Meshrow object.
-CREATE TABLE pg_namespace (oid INT, nspname TEXT, nspowner INT DEFAULT 10, nspacl TEXT);
-INSERT INTO pg_namespace (oid, nspname) VALUES (11, 'pg_catalog'), (2200, 'public');
+-- The part of PostgreSQL's catalog that is supported, in PostgreSQL's dialect. A default is what holds
+-- for every object here. Types that only the catalog has, such as aclitem, are given as text.
+CREATE TABLE pg_namespace (oid oid, nspname name, nspowner oid DEFAULT 10, nspacl text[]) WITH (oid = 2615);
 
-CREATE TABLE pg_am (oid INT, amname TEXT);
-INSERT INTO pg_am VALUES (403, 'btree');
+CREATE TABLE pg_am (oid oid, amname name, amhandler text, amtype "char") WITH (oid = 2601);
 
 CREATE TABLE pg_type (
-    oid INT, typname TEXT, typlen INT, typcategory TEXT, typnamespace INT DEFAULT 11,
-    typowner INT DEFAULT 10, typtype TEXT DEFAULT 'b', typdelim TEXT DEFAULT ',',
-    typrelid INT DEFAULT 0, typelem INT DEFAULT 0, typarray INT DEFAULT 0,
-    typnotnull BOOL DEFAULT 0, typbasetype INT DEFAULT 0, typtypmod INT DEFAULT -1,
-    typndims INT DEFAULT 0, typcollation INT DEFAULT 0, typdefault TEXT, typinput TEXT DEFAULT ''
-);
-INSERT INTO pg_type (oid, typname, typlen, typcategory) VALUES
-    (16, 'bool', 1, 'B'), (17, 'bytea', -1, 'U'), (20, 'int8', 8, 'N'), (21, 'int2', 2, 'N'),
-    (23, 'int4', 4, 'N'), (25, 'text', -1, 'S'), (114, 'json', -1, 'U'), (700, 'float4', 4, 'N'),
-    (701, 'float8', 8, 'N'), (1043, 'varchar', -1, 'S'), (1700, 'numeric', -1, 'N'),
-    (1082, 'date', 4, 'D'), (1114, 'timestamp', 8, 'D'), (1184, 'timestamptz', 8, 'D'),
-    (1186, 'interval', 16, 'T'), (2950, 'uuid', 16, 'U'), (3802, 'jsonb', -1, 'U');
+    oid oid, typname name, typnamespace oid DEFAULT 11, typowner oid DEFAULT 10, typlen int2,
+    typbyval bool, typtype "char" DEFAULT 'b', typcategory "char", typispreferred bool,
+    typisdefined bool DEFAULT true, typdelim "char" DEFAULT ',', typrelid oid DEFAULT 0, typelem oid,
+    typarray oid, typnotnull bool DEFAULT false, typbasetype oid DEFAULT 0, typtypmod int DEFAULT -1,
+    typndims int DEFAULT 0, typcollation oid, typdefault text, typacl text[]
+) WITH (oid = 1247);
 
 CREATE TABLE pg_class (
-    oid INTEGER PRIMARY KEY, relname TEXT, relkind TEXT, relnatts INT, relchecks INT,
-    relhasindex BOOL, relam INT, relnamespace INT DEFAULT 2200, relowner INT DEFAULT 10,
-    reltype INT DEFAULT 0, reloftype INT DEFAULT 0, reltablespace INT DEFAULT 0,
-    relpages INT DEFAULT 0, reltuples REAL DEFAULT -1, reltoastrelid INT DEFAULT 0,
-    relpersistence TEXT DEFAULT 'p', relreplident TEXT DEFAULT 'd', relisshared BOOL DEFAULT 0,
-    relhasrules BOOL DEFAULT 0, relhastriggers BOOL DEFAULT 0, relhassubclass BOOL DEFAULT 0,
-    relrowsecurity BOOL DEFAULT 0, relforcerowsecurity BOOL DEFAULT 0,
-    relispartition BOOL DEFAULT 0, relacl TEXT, reloptions TEXT, relpartbound TEXT
-);
+    oid oid, relname name, relnamespace oid DEFAULT 2200, reltype oid DEFAULT 0, reloftype oid DEFAULT 0,
+    relowner oid DEFAULT 10, relam oid, reltablespace oid DEFAULT 0, relpages int DEFAULT 0,
+    reltuples real DEFAULT -1.0, reltoastrelid oid DEFAULT 0, relhasindex bool,
+    relisshared bool DEFAULT false, relpersistence "char" DEFAULT 'p', relkind "char", relnatts int2,
+    relchecks int2, relhasrules bool, relhastriggers bool DEFAULT false,
+    relhassubclass bool DEFAULT false, relrowsecurity bool DEFAULT false,
+    relforcerowsecurity bool DEFAULT false, relispopulated bool DEFAULT true, relreplident "char",
+    relispartition bool DEFAULT false, relacl text[], reloptions text[], relpartbound text
+) WITH (oid = 1259);
 
 CREATE TABLE pg_attribute (
-    attrelid INT, attnum INT, attname TEXT, atttypid INT, attlen INT, attnotnull BOOL,
-    atthasdef BOOL, attgenerated TEXT, atttypmod INT DEFAULT -1, attndims INT DEFAULT 0,
-    attcollation INT DEFAULT 0, attidentity TEXT DEFAULT '', attisdropped BOOL DEFAULT 0,
-    attislocal BOOL DEFAULT 1, attinhcount INT DEFAULT 0, attstorage TEXT DEFAULT 'p',
-    attcompression TEXT DEFAULT '', attstattarget INT DEFAULT -1, attacl TEXT, attoptions TEXT,
-    attfdwoptions TEXT, PRIMARY KEY (attrelid, attnum)
-);
+    attrelid oid, attname name, atttypid oid, attstattarget int DEFAULT -1, attlen int2, attnum int2,
+    attndims int, atttypmod int, attstorage "char", attcompression "char" DEFAULT '', attnotnull bool,
+    atthasdef bool, attidentity "char" DEFAULT '', attgenerated "char", attisdropped bool DEFAULT false,
+    attislocal bool DEFAULT true, attinhcount int DEFAULT 0, attcollation oid, attacl text[],
+    attoptions text[], attfdwoptions text[]
+) WITH (oid = 1249);
 
-CREATE TABLE pg_attrdef (adrelid INT, adnum INT, adbin TEXT, PRIMARY KEY (adrelid, adnum));
+CREATE TABLE pg_attrdef (adrelid oid, adnum int2, adbin text) WITH (oid = 2604);
 
 CREATE TABLE pg_index (
-    indexrelid INT, indrelid INT, indnatts INT, indnkeyatts INT, indkey TEXT, indpred TEXT,
-    indisprimary BOOL, indisunique BOOL, indisvalid BOOL DEFAULT 1, indisready BOOL DEFAULT 1,
-    indimmediate BOOL DEFAULT 1, indisclustered BOOL DEFAULT 0, indisreplident BOOL DEFAULT 0,
-    indisexclusion BOOL DEFAULT 0, indexprs TEXT
-);
+    indexrelid oid, indrelid oid, indnatts int2, indnkeyatts int2, indisunique bool, indisprimary bool,
+    indisexclusion bool DEFAULT false, indimmediate bool DEFAULT true, indisclustered bool DEFAULT false,
+    indisvalid bool DEFAULT true, indcheckxmin bool DEFAULT false, indisready bool DEFAULT true,
+    indislive bool DEFAULT true, indisreplident bool DEFAULT false, indkey int2vector,
+    indcollation oidvector, indclass oidvector, indoption int2vector, indexprs text, indpred text
+) WITH (oid = 2610);
 
 CREATE TABLE pg_constraint (
-    oid INT, conname TEXT, contype TEXT, conrelid INT, conindid INT, conkey TEXT,
-    connamespace INT DEFAULT 2200, contypid INT DEFAULT 0, conparentid INT DEFAULT 0,
-    confrelid INT DEFAULT 0, condeferrable BOOL DEFAULT 0, condeferred BOOL DEFAULT 0,
-    convalidated BOOL DEFAULT 1, confkey TEXT, confupdtype TEXT, confdeltype TEXT
-);
-
-CREATE TABLE pg_collation (oid INT, collname TEXT, collnamespace INT);
-CREATE TABLE pg_description (objoid INT, classoid INT, objsubid INT, description TEXT);
-CREATE TABLE pg_tablespace (oid INT, spcname TEXT);
-CREATE TABLE pg_enum (oid INT, enumtypid INT, enumsortorder REAL, enumlabel TEXT);
-CREATE TABLE pg_range (rngtypid INT, rngsubtype INT);
+    oid oid, conname name, connamespace oid DEFAULT 2200, contype "char",
+    condeferrable bool DEFAULT false, condeferred bool DEFAULT false, convalidated bool DEFAULT true,
+    conrelid oid, contypid oid DEFAULT 0, conindid oid, conparentid oid DEFAULT 0,
+    confrelid oid DEFAULT 0, confupdtype "char" DEFAULT ' ', confdeltype "char" DEFAULT ' ',
+    confmatchtype "char" DEFAULT ' ', conislocal bool DEFAULT true, coninhcount int DEFAULT 0,
+    connoinherit bool, conkey int2[], confkey int2[]
+) WITH (oid = 2606);
 
 CREATE TABLE pg_database (
-    oid INT DEFAULT 1, datname TEXT, datdba INT DEFAULT 10, encoding INT DEFAULT 6,
-    datcollate TEXT DEFAULT 'C', datctype TEXT DEFAULT 'C', datistemplate BOOL DEFAULT 0,
-    datallowconn BOOL DEFAULT 1, datacl TEXT
-);
-INSERT INTO pg_database (datname) VALUES (current_database());
+    oid oid DEFAULT 1, datname name, datdba oid DEFAULT 10, encoding int DEFAULT 6,
+    datcollate text DEFAULT 'C.UTF-8', datctype text DEFAULT 'C.UTF-8', datistemplate bool DEFAULT false,
+    datallowconn bool DEFAULT true, datconnlimit int DEFAULT -1, dattablespace oid DEFAULT 1663,
+    datacl text[]
+) WITH (oid = 1262);
 
-CREATE VIEW pg_tables AS
-SELECT 'public' AS schemaname, relname AS tablename, pg_get_userbyid(10) AS tableowner,
-    NULL AS tablespace, relhasindex AS hasindexes
+CREATE TABLE pg_roles (
+    rolname name, rolsuper bool DEFAULT false, rolinherit bool DEFAULT true,
+    rolcreaterole bool DEFAULT false, rolcreatedb bool DEFAULT false, rolcanlogin bool DEFAULT true,
+    rolreplication bool DEFAULT false, rolconnlimit int DEFAULT -1, rolpassword text DEFAULT '********',
+    rolvaliduntil timestamptz, rolbypassrls bool DEFAULT false, rolconfig text[], oid oid DEFAULT 10
+) WITH (oid = 12000);
+
+CREATE TABLE pg_collation (oid oid, collname name, collnamespace oid DEFAULT 11) WITH (oid = 3456);
+CREATE TABLE pg_tablespace (oid oid, spcname name) WITH (oid = 1213);
+
+-- These have no rows.
+CREATE TABLE pg_auth_members (roleid oid, member oid, grantor oid, admin_option bool) WITH (oid = 1261);
+CREATE TABLE pg_available_extensions (name name, default_version text, comment text) WITH (oid = 12002);
+CREATE TABLE pg_description (objoid oid, classoid oid, objsubid int, description text) WITH (oid = 2609);
+CREATE TABLE pg_enum (oid oid, enumtypid oid, enumsortorder real, enumlabel name) WITH (oid = 3501);
+CREATE TABLE pg_extension (oid oid, extname name, extowner oid, extnamespace oid, extversion text) WITH (oid = 3079);
+CREATE TABLE pg_foreign_server (oid oid, srvname name) WITH (oid = 1417);
+CREATE TABLE pg_foreign_table (ftrelid oid, ftserver oid, ftoptions text[]) WITH (oid = 3118);
+CREATE TABLE pg_inherits (inhrelid oid, inhparent oid, inhseqno int, inhdetachpending bool) WITH (oid = 2611);
+CREATE TABLE pg_language (oid oid, lanname name) WITH (oid = 2612);
+CREATE TABLE pg_matviews (schemaname name, matviewname name, matviewowner name, definition text) WITH (oid = 12001);
+CREATE TABLE pg_opclass (oid oid, opcmethod oid, opcname name, opcdefault bool) WITH (oid = 2616);
+CREATE TABLE pg_policy (
+    oid oid, polname name, polrelid oid, polcmd "char", polpermissive bool, polroles oid[], polqual text,
+    polwithcheck text
+) WITH (oid = 3256);
+CREATE TABLE pg_proc (
+    oid oid, proname name, pronamespace oid, proowner oid, prokind "char", prorettype oid,
+    pronargs int2, proargtypes oidvector, prolang oid, provolatile "char", proparallel "char",
+    prosecdef bool, proleakproof bool, prosrc text, proacl text[]
+) WITH (oid = 1255);
+CREATE TABLE pg_publication (
+    oid oid, pubname name, pubowner oid, puballtables bool, pubinsert bool, pubupdate bool, pubdelete bool,
+    pubtruncate bool, pubviaroot bool
+) WITH (oid = 6104);
+CREATE TABLE pg_publication_rel (oid oid, prpubid oid, prrelid oid) WITH (oid = 6106);
+CREATE TABLE pg_range (rngtypid oid, rngsubtype oid, rngmultitypid oid) WITH (oid = 3541);
+CREATE TABLE pg_rewrite (oid oid, rulename name, ev_class oid, ev_enabled "char") WITH (oid = 2618);
+CREATE TABLE pg_sequence (
+    seqrelid oid, seqtypid oid, seqstart int8, seqincrement int8, seqmax int8, seqmin int8, seqcache int8,
+    seqcycle bool
+) WITH (oid = 2224);
+CREATE TABLE pg_statistic_ext (
+    oid oid, stxrelid oid, stxname name, stxnamespace oid, stxowner oid, stxstattarget int,
+    stxkeys int2vector, stxkind "char"[]
+) WITH (oid = 3381);
+CREATE TABLE pg_trigger (
+    oid oid, tgrelid oid, tgname name, tgfoid oid, tgenabled "char", tgisinternal bool
+) WITH (oid = 2620);
+
+CREATE VIEW pg_catalog.pg_tables AS
+SELECT 'public'::name AS schemaname, relname AS tablename, current_user AS tableowner,
+    NULL::name AS tablespace, relhasindex AS hasindexes, false AS hasrules, false AS hastriggers,
+    false AS rowsecurity
 FROM pg_class WHERE relkind = 'r';
 
-CREATE VIEW pg_views AS
-SELECT 'public' AS schemaname, relname AS viewname, pg_get_userbyid(10) AS viewowner,
+CREATE VIEW pg_catalog.pg_views AS
+SELECT 'public'::name AS schemaname, relname AS viewname, current_user AS viewowner,
     pg_get_viewdef(oid) AS definition
 FROM pg_class WHERE relkind = 'v';
 
-CREATE VIEW pg_indexes AS
-SELECT 'public' AS schemaname, t.relname AS tablename, i.relname AS indexname, NULL AS tablespace,
-    pg_get_indexdef(i.oid) AS indexdef
+CREATE VIEW pg_catalog.pg_indexes AS
+SELECT 'public'::name AS schemaname, t.relname AS tablename, i.relname AS indexname,
+    NULL::name AS tablespace, pg_get_indexdef(i.oid) AS indexdef
 FROM pg_index JOIN pg_class t ON t.oid = indrelid JOIN pg_class i ON i.oid = indexrelid;
 
--- A query's `information_schema.` is dropped, so these stand beside the rest.
-CREATE VIEW schemata AS
-SELECT current_database() AS catalog_name, nspname AS schema_name,
-    pg_get_userbyid(10) AS schema_owner
+CREATE VIEW information_schema.schemata AS
+SELECT current_database() AS catalog_name, nspname AS schema_name, current_user AS schema_owner,
+    NULL::name AS default_character_set_catalog, NULL::name AS default_character_set_schema,
+    NULL::name AS default_character_set_name, NULL AS sql_path
 FROM pg_namespace;
 
-CREATE VIEW tables AS
-SELECT current_database() AS table_catalog, 'public' AS table_schema, relname AS table_name,
-    iif(relkind = 'r', 'BASE TABLE', 'VIEW') AS table_type,
-    iif(relkind = 'r', 'YES', 'NO') AS is_insertable_into
+CREATE VIEW information_schema.tables AS
+SELECT current_database() AS table_catalog, 'public'::name AS table_schema, relname AS table_name,
+    CASE relkind WHEN 'r' THEN 'BASE TABLE' ELSE 'VIEW' END AS table_type,
+    NULL::name AS self_referencing_column_name, NULL AS reference_generation,
+    NULL::name AS user_defined_type_catalog, NULL::name AS user_defined_type_schema,
+    NULL::name AS user_defined_type_name,
+    CASE relkind WHEN 'r' THEN 'YES' ELSE 'NO' END AS is_insertable_into, 'NO' AS is_typed,
+    NULL AS commit_action
 FROM pg_class WHERE relkind IN ('r', 'v');
 
-CREATE VIEW views AS
-SELECT current_database() AS table_catalog, 'public' AS table_schema, viewname AS table_name,
-    definition AS view_definition
+CREATE VIEW information_schema.views AS
+SELECT current_database() AS table_catalog, schemaname AS table_schema, viewname AS table_name,
+    definition AS view_definition, 'NONE' AS check_option, 'NO' AS is_updatable,
+    'NO' AS is_insertable_into, 'NO' AS is_trigger_updatable, 'NO' AS is_trigger_deletable,
+    'NO' AS is_trigger_insertable_into
 FROM pg_views;
 
-CREATE VIEW columns AS
-SELECT current_database() AS table_catalog, 'public' AS table_schema, relname AS table_name,
-    attname AS column_name, attnum AS ordinal_position,
-    iif(attgenerated = '', adbin, NULL) AS column_default,
-    iif(attnotnull, 'NO', 'YES') AS is_nullable, format_type(atttypid, -1) AS data_type,
-    NULL AS character_maximum_length, NULL AS character_octet_length,
-    CASE typname WHEN 'int8' THEN 64 WHEN 'float8' THEN 53 END AS numeric_precision,
-    iif(typcategory = 'N', 2, NULL) AS numeric_precision_radix,
-    iif(typname = 'int8', 0, NULL) AS numeric_scale, NULL AS datetime_precision,
-    NULL AS collation_name, NULL AS domain_name, current_database() AS udt_catalog,
-    'pg_catalog' AS udt_schema, typname AS udt_name, 'NO' AS is_identity,
-    iif(attgenerated = '', 'NEVER', 'ALWAYS') AS is_generated,
-    iif(attgenerated = '', NULL, adbin) AS generation_expression,
-    iif(relkind = 'r' AND attgenerated = '', 'YES', 'NO') AS is_updatable
+CREATE VIEW information_schema.columns AS
+SELECT current_database() AS table_catalog, 'public'::name AS table_schema, relname AS table_name,
+    attname AS column_name, attnum::int AS ordinal_position,
+    CASE attgenerated WHEN '' THEN adbin END AS column_default,
+    CASE WHEN attnotnull THEN 'NO' ELSE 'YES' END AS is_nullable,
+    CASE typcategory WHEN 'A' THEN 'ARRAY' ELSE format_type(atttypid, NULL) END AS data_type,
+    CASE typcategory WHEN 'S' THEN nullif(atttypmod, -1) - 4 END AS character_maximum_length,
+    CASE typcategory WHEN 'S' THEN coalesce(4 * (nullif(atttypmod, -1) - 4), 1 << 30) END
+        AS character_octet_length,
+    CASE typname WHEN 'int2' THEN 16 WHEN 'int4' THEN 32 WHEN 'int8' THEN 64 WHEN 'float4' THEN 24
+        WHEN 'float8' THEN 53 WHEN 'numeric' THEN (nullif(atttypmod, -1) - 4) >> 16 END AS numeric_precision,
+    CASE WHEN typname = 'numeric' THEN 10 WHEN typcategory = 'N' THEN 2 END AS numeric_precision_radix,
+    CASE WHEN typname IN ('int2', 'int4', 'int8') THEN 0
+        WHEN typname = 'numeric' THEN (nullif(atttypmod, -1) - 4) & 65535 END AS numeric_scale,
+    CASE WHEN typname = 'date' THEN 0 WHEN typcategory = 'D' THEN coalesce(nullif(atttypmod, -1), 6) END
+        AS datetime_precision,
+    NULL AS interval_type, NULL::int AS interval_precision, NULL::name AS character_set_catalog,
+    NULL::name AS character_set_schema, NULL::name AS character_set_name, NULL::name AS collation_catalog,
+    NULL::name AS collation_schema, NULL::name AS collation_name, NULL::name AS domain_catalog,
+    NULL::name AS domain_schema, NULL::name AS domain_name, current_database() AS udt_catalog,
+    'pg_catalog'::name AS udt_schema, typname AS udt_name, NULL::name AS scope_catalog,
+    NULL::name AS scope_schema, NULL::name AS scope_name, NULL::int AS maximum_cardinality,
+    attnum::text::name AS dtd_identifier, 'NO' AS is_self_referencing, 'NO' AS is_identity,
+    NULL AS identity_generation, NULL AS identity_start, NULL AS identity_increment,
+    NULL AS identity_maximum, NULL AS identity_minimum, 'NO' AS identity_cycle,
+    CASE attgenerated WHEN '' THEN 'NEVER' ELSE 'ALWAYS' END AS is_generated,
+    CASE WHEN attgenerated <> '' THEN adbin END AS generation_expression,
+    CASE relkind WHEN 'r' THEN 'YES' ELSE 'NO' END AS is_updatable
 FROM pg_class c
 JOIN pg_attribute ON attrelid = c.oid
 JOIN pg_type t ON t.oid = atttypid
 LEFT JOIN pg_attrdef ON adrelid = attrelid AND adnum = attnum
 WHERE relkind IN ('r', 'v');
 
-CREATE VIEW table_constraints AS
-SELECT current_database() AS constraint_catalog, 'public' AS constraint_schema,
-    conname AS constraint_name, current_database() AS table_catalog, 'public' AS table_schema,
-    relname AS table_name, iif(contype = 'p', 'PRIMARY KEY', 'CHECK') AS constraint_type,
-    'NO' AS is_deferrable, 'NO' AS initially_deferred
-FROM pg_constraint JOIN pg_class c ON c.oid = conrelid;
+CREATE VIEW information_schema.table_constraints AS
+SELECT current_database() AS constraint_catalog, 'public'::name AS constraint_schema,
+    conname AS constraint_name, current_database() AS table_catalog, 'public'::name AS table_schema,
+    relname AS table_name, CASE contype WHEN 'p' THEN 'PRIMARY KEY' ELSE 'CHECK' END AS constraint_type,
+    'NO' AS is_deferrable, 'NO' AS initially_deferred, 'YES' AS enforced
+FROM (
+    SELECT conname, contype, conrelid FROM pg_constraint
+    UNION ALL
+    SELECT concat('2200_', attrelid, '_', attnum, '_not_null')::name, 'c', attrelid
+    FROM pg_attribute WHERE attnotnull
+) k JOIN pg_class c ON c.oid = conrelid;
 
-CREATE VIEW key_column_usage AS
-SELECT current_database() AS constraint_catalog, 'public' AS constraint_schema,
-    conname AS constraint_name, current_database() AS table_catalog, 'public' AS table_schema,
-    relname AS table_name, attname AS column_name, part.key + 1 AS ordinal_position,
-    NULL AS position_in_unique_constraint
-FROM pg_constraint JOIN pg_class c ON c.oid = conrelid, json_each(pg_elements(conkey)) part
-JOIN pg_attribute ON attrelid = conrelid AND attnum = part.value
+CREATE VIEW information_schema.key_column_usage AS
+SELECT current_database() AS constraint_catalog, 'public'::name AS constraint_schema,
+    conname AS constraint_name, current_database() AS table_catalog, 'public'::name AS table_schema,
+    relname AS table_name, attname AS column_name, array_position(conkey, attnum) AS ordinal_position,
+    NULL::int AS position_in_unique_constraint
+FROM pg_constraint JOIN pg_class c ON c.oid = conrelid
+JOIN pg_attribute ON attrelid = conrelid AND attnum = ANY (conkey)
 WHERE contype = 'p';
+
+CREATE VIEW information_schema.constraint_column_usage AS
+SELECT current_database() AS table_catalog, 'public'::name AS table_schema, relname AS table_name,
+    attname AS column_name, current_database() AS constraint_catalog,
+    'public'::name AS constraint_schema, conname AS constraint_name
+FROM pg_constraint JOIN pg_class c ON c.oid = conrelid
+JOIN pg_attribute ON attrelid = conrelid AND attnum = ANY (conkey);

@@ -1,5 +1,7 @@
 //! Carries out a statement of any kind, and those that concern only the session in full.
 
+use std::sync::Arc;
+
 use meshrow_api::Value;
 use meshrow_node::Role;
 
@@ -201,29 +203,35 @@ impl Session {
     async fn read_catalog(
         &mut self,
         prepared: &Prepared,
-        values: Vec<Value>,
+        mut values: Vec<Value>,
         layout: Layout,
     ) -> Result<Outcome> {
         let (schema, sql) = (self.schema().await?, prepared.sql.clone());
         let computed = [TOKEN, "transaction_isolation", "transaction_read_only"];
         let computed =
             computed.into_iter().map(|name| Ok((name, self.show(name)?))).collect::<Result<_>>()?;
-        let context =
-            Context { settings: self.settings.clone(), pid: self.link.seat.pid, computed };
+        let (settings, role, pid) = (self.settings.clone(), self.role, self.link.seat.pid);
+        let context = Arc::new(Context {
+            schema,
+            settings,
+            role,
+            pid,
+            computed,
+            failure: Default::default(),
+        });
+        values.extend(prepared.takes_time.then(|| meshrow_values::timestamp_of(self.time())));
+        let asked = context.clone();
         let read =
             self.server.node.read_aside(self.settings.timeout, move |readers, deadline, cancel| {
                 let mut writer = RowWriter::new(layout, readers.spool());
-                catalog::query(
-                    &schema.catalog,
-                    context,
-                    &sql,
-                    &values,
-                    deadline,
-                    cancel,
-                    &mut writer,
-                )?;
+                catalog::query(&asked, &sql, &values, deadline, cancel, &mut writer)?;
                 Ok(writer)
             });
-        Ok(Outcome { rows: self.link.attend(read).await?.finish()?, tag: Tag::Select })
+        let writer = self
+            .link
+            .attend(read)
+            .await
+            .map_err(|error| context.failure.get().cloned().unwrap_or(error))?;
+        Ok(Outcome { rows: writer.finish()?, tag: Tag::Select })
     }
 }

@@ -24,7 +24,7 @@ const SNAPSHOT_LIFE: Duration = Duration::from_secs(5);
 
 impl Session {
     /// The time that this session's statements take it to be.
-    fn time(&self) -> SystemTime {
+    pub(super) fn time(&self) -> SystemTime {
         self.transaction.as_deref().map_or_else(SystemTime::now, |it| it.time)
     }
 

@@ -180,7 +180,10 @@ fn setting_function(mut call: &[Token]) -> Option<Command> {
             let (name, value) = (argument(name)?, argument(value)?);
             Some(Command::SetConfig { name, value, local: local.is("true") })
         }
-        (false, [name, ..]) => Some(Command::Show { name: argument(name)?, column }),
+        (false, [name]) => Some(Command::Show { name: argument(name)?, column }),
+        (false, [name @ [text], _]) if text.is("'meshrow.read_token'") => {
+            Some(Command::Show { name: argument(name)?, column })
+        }
         _ => None,
     }
 }

@@ -17,7 +17,7 @@ use super::words::{check_words, starts_escaped};
 use crate::error::{Error, Result, state};
 use crate::names;
 use crate::prepared::Request;
-use crate::translate::{difference_in_query, needs_translation, query_of};
+use crate::translate::{check_syntax, difference_in_query, needs_translation, query_of};
 use crate::types::Type;
 
 /// Functions that both dialects have, and that differ in their answers.
@@ -49,10 +49,15 @@ pub(crate) fn checked_ddl(request: Request) -> Result<String> {
     });
     outcome.or_else(|error| match plain(source, tokens) {
         // What it names may be older than these rules.
-        sql if does_nothing(&sql, &schema.catalog) => Ok(sql),
+        sql if does_nothing(&sql, &schema.catalog) && !comes_first(&error, request) => Ok(sql),
         sql if syntax_error(&sql).is_none() => Err(error.naming_other_dialect()),
         _ => Err(error),
     })
+}
+
+/// Whether PostgreSQL finds this mistake before it heeds `IF NOT EXISTS`.
+fn comes_first(error: &Error, Request { source, tokens, .. }: Request) -> bool {
+    error.is_mistake() && (tokens[1].is("INDEX") || check_syntax(source, tokens).is_err())
 }
 
 fn does_nothing(sql: &str, catalog: &Catalog) -> bool {

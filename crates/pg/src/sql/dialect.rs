@@ -1,5 +1,4 @@
-//! The little PostgreSQL syntax that drivers add by themselves to statements in SQLite's dialect, to
-//! DDL and to catalog queries.
+//! The little PostgreSQL syntax that drivers add by themselves to statements in SQLite's dialect and to DDL.
 
 use std::collections::{BTreeMap, HashMap};
 use std::ops::Range;
@@ -71,7 +70,7 @@ pub(crate) fn type_name(tokens: &[Token]) -> Option<(String, usize)> {
 }
 
 /// Where the column, literal, call or group that ends at `end` starts.
-pub(crate) fn operand_start(tokens: &[Token], end: usize) -> usize {
+pub(super) fn operand_start(tokens: &[Token], end: usize) -> usize {
     let mut start = end;
     if tokens[end].is_any(&[")", "END"]) {
         let (open, close) = if tokens[end].is(")") { ("(", ")") } else { ("CASE", "END") };
@@ -123,7 +122,7 @@ impl<'t> Rewrite<'t> {
     /// With the edits of [`plain`].
     pub fn plain(source: &'t str, tokens: &'t [Token<'t>]) -> Self {
         let mut rewrite = Self::new(source, tokens);
-        rewrite.common(&mut sqlite_cast);
+        rewrite.common();
         rewrite
     }
 
@@ -146,19 +145,12 @@ impl<'t> Rewrite<'t> {
         *self.replaced.entry(at).or_insert_with(|| self.tokens[at].text.to_owned()) += text;
     }
 
-    /// Makes the tokens in `range` the argument of a call, inside any cast of theirs.
-    pub fn call(&mut self, function: &str, range: Range<usize>) {
-        self.openers.entry(range.start).or_default().insert(0, format!(" {function}("));
-        self.append(range.end - 1, ")");
-    }
-
     /// Locks are left out: the commit checks what a locking read saw.
     pub fn remove_locks(&mut self) {
         locking_clauses(self.tokens).for_each(|clause| self.replace(clause, " "));
     }
 
-    /// The edits that every statement gets. `cast` gives what surrounds an operand for a type.
-    pub fn common(&mut self, cast: &mut dyn FnMut(&str) -> (String, String)) {
+    fn common(&mut self) {
         let tokens = self.tokens;
         self.remove_locks();
         // For `x::a::b`: where the last cast ended, and where its operand started.
@@ -173,7 +165,7 @@ impl<'t> Rewrite<'t> {
                     Some((end, start)) if end == at => start,
                     _ => operand_start(tokens, at - 1),
                 };
-                let (before, after) = cast(&name);
+                let (before, after) = sqlite_cast(&name);
                 if let Some(literal) = typed_literal(&tokens[at - 1], &name) {
                     self.replace(at - 1..at, literal);
                 }

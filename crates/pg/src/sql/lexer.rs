@@ -63,13 +63,16 @@ fn first_postgres_token(
     before: &[Token],
 ) -> Option<(Option<Kind>, usize)> {
     let previous = before.last();
+    let takes_brackets = |it: &Token| {
+        it.is("ARRAY") || it.end() == offset && (it.is_name() || it.is_any(&[")", "]"]))
+    };
     match rest.as_bytes() {
         [b'-', b'-', ..] => Some((None, rest.find(['\n', '\r'])?)),
         [b'/', b'*', ..] => Some((None, nested_comment(rest.as_bytes()))),
         [b'\'', ..] if previous.is_some_and(|it| it.is("E") && it.end() == offset) => {
             Some((Some(Kind::String), escaped_string(rest.as_bytes())))
         }
-        [b'[', next, ..] if *next != b']' && previous.is_some_and(|it| it.is("ARRAY")) => {
+        [b'[', next, ..] if *next != b']' && previous.is_some_and(takes_brackets) => {
             Some((Some(Kind::Symbol), 1))
         }
         [b'$', next, ..] if !next.is_ascii_digit() => {

@@ -16,10 +16,8 @@ pub(crate) use command::{Argument, Command, Modes};
 pub(crate) use constants::{Lifted, lift_constants};
 pub(crate) use copy::{Copy, CopyKind};
 pub(crate) use ddl::checked_ddl;
-pub(crate) use dialect::{
-    Rewrite, locking_clauses, operand_start, parameter_number, plain, type_name,
-};
-pub(crate) use infer::{Typer, result_list, without_alias};
+pub(crate) use dialect::{Rewrite, locking_clauses, parameter_number, plain};
+pub(crate) use infer::Typer;
 pub(crate) use lexer::tokenize;
 pub(crate) use search_path::{check_qualified, has_public, not_on_path};
 pub(crate) use syntax::{check_ahead, check_size};

@@ -3,17 +3,19 @@
 //! Every name, type and clause is either known here or refused. What cannot replicate, such as
 //! `UNIQUE`, is left for the planner of schema changes, which says why.
 
+use std::collections::HashSet;
 use std::ops::Range;
 
-use meshrow_schema::lexer::{Kind, Token, closing, items, outermost, render, starts_with};
+use meshrow_schema::lexer::{
+    Kind, Token, closing, items, outermost, render, starts_with, tokenize,
+};
 use meshrow_schema::{Table, TypeName, postgres_mark, quote};
-use meshrow_values::Opaque;
 
 use super::dialect::Rewrite;
 use crate::error::{Error, Result, fail, state};
 use crate::names;
 use crate::prepared::Request;
-use crate::translate::{Definitions, NewDefault, is_opaque};
+use crate::translate::{Definitions, NewDefault, is_opaque, needs_mark, view_reading};
 use crate::types::Type;
 
 type Tokens<'t> = &'t [Token<'t>];
@@ -115,15 +117,16 @@ impl<'t> Reader<'t> {
             }
             self.definitions.table = self.new_relation(rest)?;
             match kind {
-                "TABLE" if !starts_with(rest, &["AS"]) => {
-                    self.define(&items(group(rest)?)).and_then(|()| end(rest))
-                }
+                "TABLE" if !starts_with(rest, &["AS"]) => self
+                    .define(&items(group(rest)?))
+                    .and_then(|()| end(rest))
+                    .and_then(|()| self.check_key_name()),
                 "INDEX" if eat(rest, &["ON"]) => self.index(rest),
                 _ => Ok(()),
             }
-        } else if starts("DROP").is_some() {
+        } else if let Some(kind) = starts("DROP") {
             eat(rest, &["IF", "EXISTS"]);
-            self.old_relation(rest).and_then(|()| end(rest))
+            self.old_relation(rest).and_then(|()| end(rest)).and_then(|()| self.check_dropped(kind))
         } else if eat(rest, &["ALTER", "TABLE"]) {
             if starts_with(rest, &["IF", "EXISTS"]) || starts_with(rest, &["ONLY"]) {
                 return Err(unexpected(rest));
@@ -132,6 +135,41 @@ impl<'t> Reader<'t> {
         } else {
             Ok(())
         }
+    }
+
+    /// The planner passes over a name of another `kind` after `IF EXISTS`, and lets a view outlast its table.
+    fn check_dropped(&self, kind: &str) -> Result<()> {
+        let (schema, name) = (self.request.schema, &self.definitions.table);
+        let Some(stored) = names::relation_called(&schema.catalog, name) else { return Ok(()) };
+        let own = match names::view_called(&schema.catalog, name) {
+            Some(_) => "VIEW",
+            None if self.stored.is_some() => "TABLE",
+            None => "INDEX",
+        };
+        if own != kind {
+            return Err(Error::new("42809", format!("{name} is not of that kind: use DROP {own}")));
+        }
+        view_reading(stored, schema).map_or(Ok(()), |view| {
+            Err(Error::new("2BP01", format!("cannot drop {name} while the view {view} reads it")))
+        })
+    }
+
+    /// To PostgreSQL a new table's key is an index, which needs a name of its own.
+    fn check_key_name(&self) -> Result<()> {
+        let (catalog, table) = (&self.request.schema.catalog, &self.definitions.table);
+        let given =
+            self.request.tokens.windows(3).find(|it| it[0].is("CONSTRAINT") && it[2].is("PRIMARY"));
+        let name = given.map_or_else(|| names::of_unnamed_key(table), |it| names::of_token(&it[1]));
+        match !catalog.has_name(table) && (catalog.has_name(&name) || self.is_key_name(&name)) {
+            true => Err(Error::unsupported(format_args!(
+                "a key named {name}, like another key or an index,"
+            ))),
+            false => Ok(()),
+        }
+    }
+
+    fn is_key_name(&self, name: &str) -> bool {
+        self.request.schema.catalog.tables.iter().any(|it| names::of_key(it) == name)
     }
 
     fn relation_name(&mut self, rest: &mut Tokens<'t>) -> Result<(String, Tokens<'t>)> {
@@ -151,6 +189,11 @@ impl<'t> Reader<'t> {
         let known = names::relation_called(catalog, &name);
         if known.is_none() && catalog.has_name(&name) {
             return Err(differs_in_case(&name));
+        }
+        if self.is_key_name(&name) {
+            return Err(Error::unsupported(format_args!(
+                "the name {name}, which a primary key has,"
+            )));
         }
         self.spell(token, known.unwrap_or(&name));
         Ok(name)
@@ -175,16 +218,21 @@ impl<'t> Reader<'t> {
         Ok(())
     }
 
-    fn old_column(&mut self, table: &Table, rest: &mut Tokens<'t>) -> Result<()> {
+    fn old_column(&mut self, table: &'t Table, rest: &mut Tokens<'t>) -> Result<&'t str> {
         let (name, token) = name(rest)?;
         let column =
             names::column_called(table, &name).ok_or_else(|| names::no_column(table, &name))?;
         self.spell(token, &column.name);
-        Ok(())
+        Ok(&column.name)
     }
 
     fn new_column(&mut self, rest: &mut Tokens<'t>) -> Result<String> {
         let (name, token) = name(rest)?;
+        if names::is_system_column(&name)
+            || self.stored.and_then(|it| names::column_called(it, &name)).is_some()
+        {
+            return Err(Error::new("42701", format!("there is already a column named {name}")));
+        }
         self.spell(token, &name);
         Ok(name)
     }
@@ -207,7 +255,12 @@ impl<'t> Reader<'t> {
         if verb == "ADD" {
             return self.define(&[rest]);
         }
-        self.old_column(table, rest)?;
+        let column = self.old_column(table, rest)?;
+        if verb == "DROP" && holds_check_on_others(table, column) {
+            return Err(Error::unsupported(
+                "dropping a column whose definition has a CHECK on other columns",
+            ));
+        }
         if verb == "RENAME" && eat(rest, &["TO"]) {
             self.new_column(rest)?;
         }
@@ -299,8 +352,15 @@ impl<'t> Reader<'t> {
                 match column {
                     Some(column) => self.definitions.check_key(column)?,
                     None => {
+                        let mut key = HashSet::new();
                         for mut part in items(group(rest)?) {
                             let column = self.new_column(&mut part)?;
+                            if !key.insert(column.clone()) {
+                                return Err(Error::new(
+                                    "42701",
+                                    format!("{column} appears twice in the key"),
+                                ));
+                            }
                             end(part).and_then(|()| self.definitions.check_key(&column))?;
                         }
                     }
@@ -345,6 +405,19 @@ impl<'t> Reader<'t> {
     }
 }
 
+/// SQLite drops a check with the definition that it stands in, and PostgreSQL with a column that it names.
+fn holds_check_on_others(table: &Table, column: &str) -> bool {
+    let is_own = |token: &Token| token.is_name() && token.unquoted().eq_ignore_ascii_case(column);
+    let tokens = tokenize(&table.sql);
+    let mut list = &tokens[tokens.iter().position(|it| it.is("(")).unwrap_or_default()..];
+    let definitions = items(group(&mut list).unwrap_or_default());
+    definitions.into_iter().filter(|it| it.first().is_some_and(is_own)).any(|definition| {
+        let mut checks = outermost(definition).filter(|(_, it)| it.is("CHECK"));
+        checks
+            .any(|(at, _)| group(&mut &definition[at + 1..]).is_ok_and(|it| !it.iter().any(is_own)))
+    })
+}
+
 fn differs_in_case(name: &str) -> Error {
     Error::unsupported(format_args!(
         "the name {}, which differs from another only in its case,",
@@ -362,9 +435,7 @@ fn numbers_rows(what: &str) -> Error {
 
 /// Whether a column that is declared so is another thing without its mark.
 fn differs_in_sqlite(declared: &str) -> bool {
-    let name = TypeName::parse(declared).name;
-    matches!(Type::called(&name), Some(Type::Int2 | Type::Int4 | Type::Float4))
-        || Opaque::called(&name).is_some()
+    Type::called_on_port(&TypeName::parse(declared).name).is_some_and(needs_mark)
 }
 
 /// The type as it is stored, if it does its job here.
@@ -380,7 +451,12 @@ fn checked_type(declared: &str) -> Result<String> {
     if matches!(kind, Some(Type::Numeric | Type::Interval)) || name == "money" {
         return Ok(declared.to_owned());
     }
-    let is_known = is_char || Type::called(&name).is_some() || Opaque::called(&name).is_some();
+    let is_known = match Type::called_on_port(&name) {
+        Some(Type::Time | Type::Inet | Type::Cidr | Type::MacAddress) => true,
+        Some(Type::Array(_)) => kind.is_some() && sizes.is_empty(),
+        Some(_) => kind.is_some(),
+        None => is_char,
+    };
     if !is_known || declared.contains('"') {
         let advice = if is_opaque(declared) { ": use TEXT" } else { "" };
         fail!(NOT_SUPPORTED, "the type {declared} is not supported{advice}");

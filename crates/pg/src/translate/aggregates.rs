@@ -5,7 +5,7 @@ use sqlparser::ast::{
     WindowFrameBound, WindowFrameUnits, WindowSpec, WindowType,
 };
 
-use super::comparisons::check_comparable;
+use super::comparisons::{check_comparable, check_sortable};
 use super::expressions::written_number;
 use super::functions::{no_function, signature};
 use super::term::{Kind, Term};
@@ -13,7 +13,7 @@ use super::{Result, Translator, unsupported};
 use crate::types::Type;
 
 pub(super) fn is_listed(name: &str) -> bool {
-    "count sum avg min max bool_and bool_or every string_agg row_number rank dense_rank lag lead \
+    "count sum avg min max bool_and bool_or every array_agg string_agg row_number rank dense_rank lag lead \
      first_value last_value"
         .split(' ')
         .any(|listed| listed == name)
@@ -62,12 +62,20 @@ impl Translator<'_> {
             ("row_number" | "rank" | "dense_rank", []) => Term::new(call(name, ""), Type::Int8),
             ("count", [value]) => Term::new(call(name, &value.collated()), Type::Int8),
             ("min" | "max", [value]) => {
-                let value = self.settle(value.clone())?;
-                check_comparable(&value)?;
-                if [Type::Bool, Type::Uuid, Type::Bytes].into_iter().any(|kind| value.is(kind)) {
+                let value = self.settle(value.clone())?.into_operand();
+                check_sortable(&value)?;
+                let is_oid = value.kind.known().is_some_and(Type::is_oid);
+                let value = if is_oid { self.coerce(value, Type::Oid)? } else { value };
+                if [Type::MacAddress, Type::Bool, Type::Uuid, Type::Bytes]
+                    .into_iter()
+                    .any(|kind| value.is(kind))
+                {
                     return no_function(name, &arguments);
                 }
                 value.chosen_by(call(name, &value.collated()))
+            }
+            ("array_agg", [value]) if !is_distinct && value.kind != Kind::Unknown => {
+                self.array_agg(value.clone(), call)?
             }
             ("bool_and" | "every" | "bool_or", [value]) => {
                 let value = self.coerce(value.clone(), Type::Bool)?;
@@ -94,7 +102,9 @@ impl Translator<'_> {
                         return Ok(Term::new(call("pg_real_sum", &value.sql), own));
                     }
                     Kind::Known(Type::Float4) if !is_window => Type::Float8,
-                    Kind::Known(own) if !own.is_number() && own != Type::Interval => {
+                    Kind::Known(own)
+                        if !own.is_number() && ![Type::Interval, Type::Time].contains(&own) =>
+                    {
                         return no_function(name, &arguments);
                     }
                     Kind::Any => return no_function(name, &arguments),

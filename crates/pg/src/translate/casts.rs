@@ -9,7 +9,7 @@ use super::term::{Kind, Origin, Term, string};
 use super::{Result, Translator, rejected, unsupported};
 use crate::error::state;
 use crate::parameter::Parameter;
-use crate::types::Type;
+use crate::types::{Type, declared_as};
 
 /// Each allows all the casts of the one before.
 #[derive(Clone, Copy, PartialEq, PartialOrd)]
@@ -20,14 +20,26 @@ pub(super) enum Context {
 }
 
 /// The least context in which PostgreSQL has this cast.
-fn context_of(from: Type, to: Type) -> Option<Context> {
+pub(super) fn context_of(from: Type, to: Type) -> Option<Context> {
     let same_family = from.is_number() && to.is_number() || from.is_time() && to.is_time();
     Some(match (from, to) {
         _ if from == to || from.is_integer() && to == Type::WideInt4 => Context::Operand,
         _ if same_family && from < to => Context::Operand,
         _ if same_family || from.is_json() && to.is_json() => Context::Assignment,
-        (_, Type::Text) => Context::Assignment,
-        (Type::Text, _) | (Type::Bool, Type::Int4) => Context::Explicit,
+        (Type::Char | Type::Name, Type::Text) | (Type::Text, Type::Name | Type::RegClass) => {
+            Context::Operand
+        }
+        _ if to.is_oid() && (from.is_integer() || from == Type::Oid) => Context::Operand,
+        (_, Type::Oid) if from.is_oid() => Context::Operand,
+        (_, Type::Int4 | Type::WideInt4 | Type::Int8) if from.is_oid() => Context::Assignment,
+        // Any other would not keep the text of each element.
+        (Type::Array(&from), Type::Array(&to))
+            if from.is_text() || from.is_integer() && to != Type::Bool =>
+        {
+            context_of(from, to)?
+        }
+        (_, Type::Text | Type::Name) | (Type::Text, Type::Char) => Context::Assignment,
+        (Type::Text | Type::Name, _) | (Type::Bool, Type::Int4) => Context::Explicit,
         (Type::Int4 | Type::WideInt4 | Type::Jsonb, Type::Bool) => Context::Explicit,
         (Type::Jsonb, _) if to.is_number() => Context::Explicit,
         _ => return None,
@@ -44,6 +56,7 @@ pub(super) fn common_kind(kinds: impl IntoIterator<Item = Kind>) -> Result<Kind>
         (Kind::Any, _) | (_, Kind::Any) => Ok(Kind::Any),
         (Kind::Known(one), Kind::Known(other)) => match (one.min(other), one.max(other)) {
             (low, high) if context_of(low, high) == Some(Context::Operand) => Ok(high.into()),
+            (_, high) if high.is_opaque() => opaque(),
             _ => {
                 let message =
                     format!("types {} and {} cannot be matched", one.name(), other.name());
@@ -58,7 +71,7 @@ pub(super) fn blob<T>() -> Result<T> {
 }
 
 pub(super) fn opaque<T>() -> Result<T> {
-    unsupported("computing with an array, a time of day, an interval column or a like type")
+    unsupported("this use of an array, a time of day, an address or a like type")
 }
 
 impl Translator<'_> {
@@ -122,14 +135,32 @@ impl Translator<'_> {
             (Kind::Any, _) => return rejected(state::TYPE_MISMATCH, "a column has no known type"),
         };
         if !context_of(from, to).is_some_and(|needed| needed <= context) {
+            let has = |test: fn(Type) -> bool| test(from) || test(to);
+            if has(Type::is_opaque) && !has(Type::is_text) || has(|it| it == Type::Char) {
+                return unsupported(format_args!(
+                    "using this {} as type {}",
+                    from.name(),
+                    to.name()
+                ));
+            }
             let state = if context == Context::Explicit { "42846" } else { state::TYPE_MISMATCH };
             return rejected(state, format!("cannot use type {} as {}", from.name(), to.name()));
         }
         self.audit_cast(&term, from, to, context);
+        if from.is_reference() && to.is_text() || from.is_text() && to.is_reference() {
+            return self.look_up(&term, from, to);
+        }
+        if from != to && (from.is_reference() || to.is_reference()) {
+            let plain = |kind: Type| if kind.is_oid() { Type::Oid } else { kind };
+            let term =
+                self.convert(Term { kind: plain(from).into(), ..term }, plain(to), context)?;
+            return Ok(Term { kind: to.into(), ..term });
+        }
         self.heeds_zone |= from != to && [from, to].contains(&Type::Timestamptz);
         let widens = from.is_integer() && (to == Type::WideInt4 || to.is_integer() && from < to);
         let is_same_text = matches!((from, to), (Type::Timestamp, Type::Timestamptz))
-            && self.session.zone_name == "UTC";
+            && self.session.zone_name == "UTC"
+            || from.is_text() && to == Type::Text;
         if from == to || widens || is_same_text || (from, to) == (Type::Float4, Type::Float8) {
             return Ok(Term { kind: to.into(), ..term });
         }
@@ -145,6 +176,9 @@ impl Translator<'_> {
 
     fn literal(&mut self, text: &str, kind: Type) -> Result<Term> {
         self.audit_literal(text, kind);
+        if kind.is_reference() {
+            return self.look_up(&Term::constant(text.into(), Type::Text), Type::Text, kind);
+        }
         if kind.is_time() && text.eq_ignore_ascii_case("now") {
             let now = self.now();
             return self.convert(now, kind, Context::Explicit);
@@ -170,23 +204,31 @@ impl Translator<'_> {
 
 /// The type that a cast names, and the numbers after its name.
 pub(super) fn cast_target(target: &DataType) -> Result<(Type, Vec<i64>)> {
-    let TypeName { name, sizes } = TypeName::parse(&target.to_string());
-    match (Type::called(name.strip_prefix("pg_catalog . ").unwrap_or(&name)), &sizes[..]) {
-        (Some(Type::Float8), [..=24]) => Ok((Type::Float4, Vec::new())),
-        (Some(Type::Interval), [_, ..]) => unsupported(format_args!("the type {target}")),
-        (Some(kind), _) => Ok((kind, sizes)),
+    let written = target.to_string();
+    let (name, (kind, sizes)) = (TypeName::parse(&written).name, declared_as(&written).unzip());
+    let sizes = sizes.unwrap_or_default();
+    match (kind, &sizes[..]) {
+        (Some(Type::Float8), [1..=24]) if name == "float" => Ok((Type::Float4, Vec::new())),
+        (Some(kind @ Type::Text), [(1..)]) if name.contains("char") => Ok((kind, sizes)),
+        (Some(kind @ Type::Float8), [25..=53])
+        | (Some(kind @ Type::Numeric), [1..=1000] | [1..=1000, -1000..=1000])
+        | (Some(kind @ (Type::Time | Type::Timestamp | Type::Timestamptz)), [(0..)])
+        | (Some(kind), []) => Ok((kind, sizes)),
         (None, _) if ["blob", "datetime", "string", "double", "clob"].contains(&&*name) => {
             rejected(state::UNDEFINED_OBJECT, format!("type \"{name}\" does not exist"))
         }
-        (None, _) => unsupported(format_args!("the type {target}")),
+        _ => unsupported(format_args!("the type {target}")),
     }
 }
 
-/// Keeps as many decimal places as a type such as `numeric(10, 2)` or `timestamp(3)` has.
+/// Fits a value to a type such as `numeric(10, 2)` or `timestamp(3)`.
 pub(super) fn rounded(term: Term, sizes: &[i64]) -> Term {
     let sql = match (term.kind.known(), sizes) {
-        (Some(Type::Numeric), [_]) => format!("pg_round({}, 0)", term.sql),
-        (Some(Type::Numeric), [_, places]) => format!("pg_round({}, {places})", term.sql),
+        (Some(Type::Numeric), [digits]) => format!("pg_numeric_fit({}, {digits}, 0)", term.sql),
+        (Some(Type::Numeric), [digits, places]) => {
+            format!("pg_numeric_fit({}, {digits}, {places})", term.sql)
+        }
+        (Some(Type::Time), [places]) => format!("pg_round_time_of_day({}, {places})", term.sql),
         (Some(Type::Timestamp | Type::Timestamptz), [places]) => {
             format!("pg_round_time({}, {places})", term.sql)
         }

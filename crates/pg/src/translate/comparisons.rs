@@ -22,20 +22,40 @@ fn check_width(one: usize, other: usize) -> Result<()> {
     if one == other { Ok(()) } else { unsupported("comparing rows of unequal widths") }
 }
 
-/// Refuses what PostgreSQL cannot sort or tell apart, and what SQLite would do otherwise.
+/// The same as [`check_comparable`], where the order counts too.
+pub(super) fn check_sortable(term: &Term) -> Result<()> {
+    match term.kind {
+        Kind::Known(Type::Time | Type::MacAddress) => Ok(()),
+        kind if kind.is_opaque() => super::casts::opaque(),
+        _ => check_comparable(term),
+    }
+}
+
+/// Refuses what PostgreSQL cannot tell apart, and what SQLite would tell apart otherwise.
 pub(super) fn check_comparable(term: &Term) -> Result<()> {
     match term.kind {
         Kind::Known(Type::Json) => rejected("42883", "there is no comparison for type json"),
         Kind::Known(Type::Jsonb) => unsupported("sorting, grouping or listing jsonb values"),
         Kind::Bits => unsupported("a bit string"),
-        Kind::Opaque => super::casts::opaque(),
+        Kind::Known(Type::Array(it))
+            if it.is_text()
+                || it.is_integer()
+                || [Type::Oid, Type::Bool, Type::Uuid].contains(it) =>
+        {
+            Ok(())
+        }
+        Kind::Opaque | Kind::Known(Type::Array(_)) => super::casts::opaque(),
         _ => Ok(()),
     }
 }
 
+fn check_for(sign: &str) -> fn(&Term) -> Result<()> {
+    if ["<", "<=", ">", ">="].contains(&sign) { check_sortable } else { check_comparable }
+}
+
 impl Translator<'_> {
     /// Brings two operands to the type in which they are compared.
-    fn pair(&mut self, left: Term, sign: &str, right: Term) -> Result<(Term, Term)> {
+    pub(super) fn pair(&mut self, left: Term, sign: &str, right: Term) -> Result<(Term, Term)> {
         let right = untyped::beside(&left, right);
         let left = untyped::beside(&right, left);
         let paddings = (left.padding, right.padding);
@@ -48,6 +68,7 @@ impl Translator<'_> {
             }
             (one, other) => match common_kind([one, other]) {
                 Err(super::Stop::NotPostgres(_)) => return no_operator(&left, sign, &right),
+                Ok(Kind::Known(kind)) if kind.is_oid() => Type::Oid.into(),
                 kind => kind?,
             },
         };
@@ -68,7 +89,7 @@ impl Translator<'_> {
                 Term::new(format!("pg_json_equal({}, {})", left.sql, right.sql), Type::Bool);
             return Ok(negate(equal, sign == "<>"));
         }
-        check_comparable(&left)?;
+        check_for(sign)(&left)?;
         let hints =
             [(&left, sign, &right), (&right, mirrored, &left)].map(|(column, sign, other)| {
                 index_hint(column, sign, std::slice::from_ref(other), self.is_filter)
@@ -98,7 +119,7 @@ impl Translator<'_> {
         }
         let pairs = left.into_iter().zip(right).map(|(left, right)| self.pair(left, sign, right));
         let (left, right): (Vec<_>, Vec<_>) = pairs.collect::<Result<_>>()?;
-        left.iter().try_for_each(check_comparable)?;
+        left.iter().try_for_each(check_for(sign))?;
         let (left, right) = (list(&left, Term::collated), list(&right, Term::collated));
         Ok(Term::new(format!("(({left}) {sign} ({right}))"), Type::Bool))
     }
@@ -203,9 +224,9 @@ impl Translator<'_> {
         Ok(Term::new(format!("(({subjects}) IN ({}))", select.render()), Type::Bool))
     }
 
-    /// `= ANY (…)` of a subquery, or of an array that is written out or is a parameter.
-    pub(super) fn is_any(&mut self, subject: &Expr, array: &Expr) -> Result<Term> {
-        let (array, element) = match bare(array) {
+    /// `= ANY (…)` of a subquery, or of an array.
+    pub(super) fn is_any(&mut self, subject: &Expr, whole: &Expr) -> Result<Term> {
+        let (array, element) = match bare(whole) {
             Expr::Subquery(query) => return self.is_in_query(subject, query),
             Expr::Cast {
                 expr,
@@ -215,6 +236,19 @@ impl Translator<'_> {
             other => (other, None),
         };
         let subject = self.term(subject)?;
+        let is_given = match array {
+            Expr::Value(value) if let ast::Value::Placeholder(name) = &value.value => {
+                !matches!(self.parameters[self.parameter_index(name)?], Parameter::Exact(..))
+            }
+            _ => matches!(array, Expr::Array(_) | Expr::Value(_)),
+        };
+        if !is_given {
+            let (aggregates, array) = (self.counts.aggregates, self.term(whole)?);
+            if aggregates != self.counts.aggregates || array.sql.contains(" OVER ") {
+                return unsupported("ANY of an aggregate");
+            }
+            return self.is_element(subject, &array);
+        }
         let element_kind = match element.map(cast_target).transpose()? {
             Some((kind, sizes)) if sizes.is_empty() => kind,
             Some(_) => return unsupported("an array of a type with a size"),
@@ -222,6 +256,12 @@ impl Translator<'_> {
         };
         let padding = element.map_or(Padding::Varying(None), |it| Padding::of(&it.to_string()));
         let items = match array {
+            Expr::Array(it) if it.elem.is_empty() && element.is_none() => {
+                return self.array(&[], None);
+            }
+            Expr::Value(_) if element_kind.is_reference() => {
+                return unsupported("an array of names as OIDs");
+            }
             Expr::Array(ast::Array { elem, named: true }) => self.terms(elem)?,
             Expr::Value(value) => match &value.value {
                 ast::Value::Placeholder(name) => {

@@ -6,8 +6,9 @@ use meshrow_schema::{RANDOM_UUID, Table, quote};
 use meshrow_store::budget;
 use sqlparser::ast::Expr;
 
+use super::comparisons::check_comparable;
 use super::expressions::bare;
-use super::sources::{Column, Scope, marked, marked_kind};
+use super::sources::{Column, Scope, marked, marked_kind, needs_mark, stored};
 use super::stored::Audit;
 use super::targets::Target;
 use super::term::{Kind, string};
@@ -43,8 +44,11 @@ impl<'a> Definitions<'a> {
     }
 
     pub fn add(&mut self, name: &str, declared: &str) {
-        self.columns
-            .push(Column::new(name.to_owned(), marked(quote("column"), declared, true, false)));
+        let term = match marked_kind(declared).0.known().filter(|&it| needs_mark(it)) {
+            Some(kind) => marked(quote("column"), kind, false),
+            None => stored(quote("column"), declared, true, false),
+        };
+        self.columns.push(Column::new(name.to_owned(), term));
     }
 
     fn translator(&self) -> Translator<'_> {
@@ -59,10 +63,15 @@ impl<'a> Definitions<'a> {
     pub fn check_key(&self, name: &str) -> Result<()> {
         match self.columns.iter().find(|it| it.is_called(name)).map(|it| it.term.kind) {
             None => Err(Error::new("42703", format!("no such column for the key: {name}"))),
-            Some(Kind::Opaque | Kind::Known(Type::Float4)) => fail!(
-                NOT_SUPPORTED,
-                "the type of {name} is not supported in a key: use TEXT or DOUBLE PRECISION"
-            ),
+            Some(kind)
+                if kind.is_opaque()
+                    || matches!(kind.known(), Some(Type::Float4 | Type::Json | Type::Jsonb)) =>
+            {
+                fail!(
+                    NOT_SUPPORTED,
+                    "the type of {name} is not supported in a key: use TEXT, or DOUBLE PRECISION for a REAL"
+                )
+            }
             Some(_) => Ok(()),
         }
     }
@@ -71,7 +80,9 @@ impl<'a> Definitions<'a> {
     pub fn check_indexed(&self, expression: &[Token]) -> Result<()> {
         let mut translator = self.translator();
         translator.scopes.push(self.scope());
-        match parser::with_expression(self.source, expression, |expr| translator.term(expr)) {
+        match parser::with_expression(self.source, expression, |expr| {
+            check_comparable(&translator.term(expr)?)
+        }) {
             Err(Stop::NotPostgres(error)) => Err(error),
             _ => Ok(()),
         }

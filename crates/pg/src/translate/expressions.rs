@@ -111,9 +111,17 @@ impl Translator<'_> {
             Expr::Cast {
                 kind: CastKind::Cast | CastKind::DoubleColon, expr, data_type, ..
             } => {
-                let term = self.term(expr)?;
+                let term = match (bare(expr), cast_target(data_type)) {
+                    (Expr::Array(it), Ok((kind @ Type::Array(_), _))) if it.named => {
+                        self.array(&it.elem, Some(kind))?
+                    }
+                    _ => self.term(expr)?,
+                };
                 self.cast(term, data_type)
             }
+            Expr::Array(ast::Array { elem, named: true }) => self.array(elem, None),
+            Expr::CompoundFieldAccess { root, access_chain } => self.subscript(root, access_chain),
+            Expr::Collate { expr, collation } => self.collate(expr, collation),
             Expr::Interval(interval) => self.interval(interval),
             Expr::IsNull(inner) => truth(format!("({} IS NULL)", self.null_tested(inner)?)),
             Expr::IsNotNull(inner) => truth(format!("({} IS NOT NULL)", self.null_tested(inner)?)),
@@ -220,6 +228,9 @@ impl Translator<'_> {
                 let kind = match self.parameters[at] {
                     Parameter::Exact(kind, _) => kind.into(),
                     Parameter::Unknown => Kind::Unknown,
+                    Parameter::List(element, _) => {
+                        element.array().map_or(Kind::Opaque, Kind::Known)
+                    }
                     _ => Kind::Opaque,
                 };
                 Ok(Term::parameter(at, kind).padded(Padding::of_parameter(self.parameters[at])))
@@ -287,12 +298,14 @@ impl Translator<'_> {
 
     /// The name that PostgreSQL gives to the column of an expression that has just been translated.
     pub(super) fn label(&self, expr: &Expr) -> String {
-        let weak = || match bare(expr) {
+        let whole =
+            if let Expr::CompoundFieldAccess { root, .. } = bare(expr) { root } else { expr };
+        let weak = || match bare(whole) {
             Expr::Cast { data_type, .. }
             | Expr::TypedString(ast::TypedString { data_type, .. }) => {
                 let is_varchar = data_type.to_string().to_ascii_lowercase().contains("char");
                 let name = cast_target(data_type).ok()?.0.short_name();
-                Some(if is_varchar { "varchar" } else { name })
+                Some(if is_varchar && name == "text" { "varchar" } else { name })
             }
             Expr::Interval(_) => Some("interval"),
             Expr::Case { .. } => Some("case"),
@@ -305,6 +318,7 @@ impl Translator<'_> {
     fn own_label(&self, mut expr: &Expr) -> Option<String> {
         while let Expr::Nested(inner)
         | Expr::Cast { expr: inner, .. }
+        | Expr::Collate { expr: inner, .. }
         | Expr::Case { else_result: Some(inner), .. } = expr
         {
             expr = inner;
@@ -313,6 +327,11 @@ impl Translator<'_> {
             Expr::Identifier(name) => folded(name).ok(),
             Expr::CompoundIdentifier(parts) => folded(parts.last()?).ok(),
             Expr::Function(function) => unqualified(&function.name, "pg_catalog").ok(),
+            Expr::Array(_) => Some("array".to_owned()),
+            Expr::CompoundFieldAccess { root, access_chain } => match &access_chain[..] {
+                [.., ast::AccessExpr::Dot(name), _] => self.own_label(name),
+                _ => self.own_label(root),
+            },
             Expr::Subquery(_) => Some(self.subquery_label.clone()),
             Expr::Exists { negated: false, .. } => Some("exists".to_owned()),
             Expr::Extract { .. } => Some("extract".to_owned()),

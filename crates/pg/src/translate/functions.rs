@@ -2,12 +2,14 @@
 
 use sqlparser::ast::{Expr, Function, FunctionArg, FunctionArgExpr, FunctionArguments};
 
-use super::casts::Context;
-use super::comparisons::check_comparable;
+use super::casts::{Context, context_of};
+use super::comparisons::check_sortable;
 use super::padding::Padding;
 use super::term::{Kind, Term, list, plain};
 use super::{Result, Translator, refuse_any, rejected, unqualified, unsupported};
-use crate::types::Type::{self, Bool, Float8, Int4, Int8, Json, Jsonb, Numeric, Text, Timestamptz};
+use crate::types::Type::{
+    self, Bool, Float8, Int4, Json, Jsonb, Numeric, Text, Timestamptz, WideInt4,
+};
 
 /// Names, the types of the arguments and of the result, and the SQL, with `#` for each argument.
 const FIXED: &[(&str, &[Type], Type, &str)] = &[
@@ -16,10 +18,10 @@ const FIXED: &[(&str, &[Type], Type, &str)] = &[
     ("length char_length character_length", &[Text], Int4, "length(#)"),
     ("octet_length", &[Text], Int4, "octet_length(#)"),
     ("length octet_length", &[Type::Bytes], Int4, "octet_length(#)"),
-    ("substr substring", &[Text, Int8], Text, "pg_substring(#, #, 4294967296)"),
-    ("substr substring", &[Text, Int8, Int8], Text, "pg_substring(#, #, #)"),
-    ("left", &[Text, Int8], Text, "pg_left(#, #)"),
-    ("right", &[Text, Int8], Text, "pg_right(#, #)"),
+    ("substr substring", &[Text, WideInt4], Text, "pg_substring(#, #, 4294967296)"),
+    ("substr substring", &[Text, WideInt4, WideInt4], Text, "pg_substring(#, #, #)"),
+    ("left", &[Text, WideInt4], Text, "pg_left(#, #)"),
+    ("right", &[Text, WideInt4], Text, "pg_right(#, #)"),
     ("btrim", &[Text], Text, "trim(#)"),
     ("btrim", &[Text, Text], Text, "trim(#, #)"),
     ("ltrim", &[Text], Text, "ltrim(#)"),
@@ -29,8 +31,8 @@ const FIXED: &[(&str, &[Type], Type, &str)] = &[
     ("replace", &[Text, Text, Text], Text, "replace(#, #, #)"),
     ("strpos position", &[Text, Text], Int4, "instr(#, #)"),
     ("starts_with", &[Text, Text], Bool, "pg_starts_with(#, #)"),
-    ("split_part", &[Text, Text, Int8], Text, "pg_split_part(#, #, #)"),
-    ("round", &[Numeric, Int8], Numeric, "pg_round(#, #)"),
+    ("split_part", &[Text, Text, WideInt4], Text, "pg_split_part(#, #, #)"),
+    ("round", &[Numeric, WideInt4], Numeric, "pg_round(#, #)"),
     ("to_timestamp", &[Float8], Timestamptz, "pg_to_timestamp(#)"),
     ("json_typeof", &[Json], Text, "pg_json_typeof(#)"),
     ("jsonb_typeof", &[Jsonb], Text, "pg_json_typeof(#)"),
@@ -45,15 +47,38 @@ pub(super) fn arguments_of(function: &Function) -> Result<Option<Vec<&Expr>>> {
     let arguments = match &function.args {
         FunctionArguments::None => return Ok(Some(Vec::new())),
         FunctionArguments::List(list) => &list.args,
-        FunctionArguments::Subquery(_) => return unsupported("ARRAY of a subquery"),
+        FunctionArguments::Subquery(_) => return unsupported("a query as an argument"),
     };
+    match &arguments[..] {
+        [FunctionArg::Unnamed(FunctionArgExpr::Wildcard)] => Ok(None),
+        _ => expressions_of(arguments).map(Some),
+    }
+}
+
+pub(super) fn expressions_of(arguments: &[FunctionArg]) -> Result<Vec<&Expr>> {
     let argument = |argument| match argument {
         &FunctionArg::Unnamed(FunctionArgExpr::Expr(ref expr)) => Ok(expr),
         other => unsupported(format_args!("the argument {other}")),
     };
-    match &arguments[..] {
-        [FunctionArg::Unnamed(FunctionArgExpr::Wildcard)] => Ok(None),
-        _ => arguments.iter().map(argument).collect::<Result<_>>().map(Some),
+    arguments.iter().map(argument).collect()
+}
+
+/// Whether it has a clause that only aggregates and window functions take.
+pub(super) fn has_clauses(function: &Function) -> bool {
+    function.over.is_some()
+        || function.filter.is_some()
+        || matches!(&function.args, FunctionArguments::List(list)
+            if list.duplicate_treatment.is_some() || !list.clauses.is_empty())
+}
+
+/// Whether PostgreSQL takes it for an argument of the `wanted` type.
+pub(super) fn fits(term: &Term, wanted: Type) -> bool {
+    match term.kind {
+        Kind::Known(own) if own.is_number() && wanted.is_number() => own <= wanted,
+        Kind::Known(own) => context_of(own, wanted) == Some(Context::Operand),
+        Kind::Unknown => true,
+        Kind::Any => wanted == Text,
+        Kind::Opaque | Kind::Bits => false,
     }
 }
 
@@ -75,7 +100,13 @@ impl Translator<'_> {
         ])?;
         let uses = |it: &Self| Vec::from_iter(it.scopes.iter().map(|scope| scope.uses.count()));
         let before = uses(self);
+        if let ("array", FunctionArguments::Subquery(query)) = (&*name, &function.args) {
+            return self.array_of_query(query);
+        }
         let arguments = arguments_of(function)?;
+        if let ("pg_size_pretty", Some([size])) = (&*name, arguments.as_deref()) {
+            return self.shown_size(size);
+        }
         let arguments = arguments.map(|arguments| self.terms(arguments)).transpose()?;
         if super::aggregates::is_listed(&name) || self.is_rarer_window(&name) {
             let term = self.aggregate(&name, function, arguments)?;
@@ -89,21 +120,17 @@ impl Translator<'_> {
             }
             return Ok(term);
         }
-        let has_clauses = matches!(&function.args, FunctionArguments::List(list)
-            if list.duplicate_treatment.is_some() || !list.clauses.is_empty());
         match arguments {
-            Some(arguments)
-                if !has_clauses && function.over.is_none() && function.filter.is_none() =>
-            {
-                self.call(&name, arguments)
-            }
+            Some(arguments) if !has_clauses(function) => self.call(&name, arguments),
             _ => unsupported(format_args!("the aggregate or window function {name}")),
         }
     }
 
     pub(super) fn call(&mut self, name: &str, mut arguments: Vec<Term>) -> Result<Term> {
-        if let Some(term) = self.rarer_call(name, &arguments)? {
-            return Ok(term);
+        for call in [Self::rarer_call, Self::array_call, Self::system_call] {
+            if let Some(term) = call(self, name, &arguments)? {
+                return Ok(term);
+            }
         }
         match (name, &arguments[..]) {
             ("coalesce" | "greatest" | "least", [_, ..]) => self.choice(name, arguments),
@@ -160,14 +187,10 @@ impl Translator<'_> {
     }
 
     fn fixed(&mut self, name: &str, arguments: Vec<Term>) -> Result<Term> {
-        let fits = |term: &Term, wanted: Type| match term.kind {
-            Kind::Known(own) => {
-                own == wanted || own.is_number() && wanted.is_number() && own < wanted
-            }
-            // After `substring`, a string is a regular expression.
-            Kind::Unknown => wanted == Text || name != "substring",
-            Kind::Any => wanted == Text,
-            Kind::Opaque | Kind::Bits => false,
+        // After `substring`, a string is a regular expression.
+        let fits = |term: &Term, wanted: Type| {
+            fits(term, wanted)
+                && (term.kind != Kind::Unknown || wanted == Text || name != "substring")
         };
         let mut named = FIXED.iter().filter(|it| it.0.split(' ').any(|known| known == name));
         let is_listed = named.clone().next().is_some();
@@ -183,16 +206,21 @@ impl Translator<'_> {
                 Kind::Known(own) => own != Text && own != Type::Bytes && name != "to_timestamp",
                 other => other == Kind::Any,
             };
-            return match is_listed && arguments.first().is_some_and(is_sqlites) {
+            let is_long = arguments.iter().skip(1).any(|it| it.is(Type::Int8));
+            return match is_listed && (is_long || arguments.first().is_some_and(is_sqlites)) {
                 true => no_function(name, &arguments),
                 false => unsupported(signature(name, &arguments)),
             };
         };
+        if name.starts_with("json") {
+            self.differs(|| name.to_owned());
+        }
         self.counts.random_values += usize::from(name.contains("random"));
         let mut pieces = template.split('#');
         let mut sql = pieces.next().unwrap_or_default().to_owned();
         for ((term, &wanted), piece) in arguments.into_iter().zip(wanted).zip(pieces) {
-            let wanted = if wanted == Int8 && term.kind == Kind::Unknown { Int4 } else { wanted };
+            let wanted =
+                if wanted == WideInt4 && term.kind == Kind::Unknown { Int4 } else { wanted };
             sql = sql + &self.coerce(term, wanted)?.sql + piece;
         }
         Ok(Term::new(sql, kind))
@@ -204,7 +232,7 @@ impl Translator<'_> {
         if name == "coalesce" {
             return Ok(terms[0].chosen_by(format!("coalesce({}, NULL)", list(&terms, plain))));
         }
-        check_comparable(&terms[0])?;
+        check_sortable(&terms[0])?;
         if terms.len() > 8 || terms.iter().any(|term| term.sql.contains("random")) {
             return unsupported(format_args!("{name} of random values, or of more than eight,"));
         }
@@ -226,9 +254,10 @@ impl Translator<'_> {
     }
 
     /// The values as a client would see them.
-    fn printed(&mut self, arguments: Vec<Term>) -> Result<String> {
+    pub(super) fn printed(&mut self, arguments: Vec<Term>) -> Result<String> {
         let print = |term: Term| match term.is(Bool) {
             true => Ok(Term::new(format!("substr('ft', {} + 1, 1)", term.sql), Text)),
+            false if term.is(Type::Inet) => Ok(term),
             false => self.convert(term.with_spaces(), Text, Context::Explicit),
         };
         Ok(list(&arguments.into_iter().map(print).collect::<Result<Vec<_>>>()?, plain))

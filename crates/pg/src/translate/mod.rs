@@ -8,6 +8,7 @@ mod arrays;
 mod casts;
 mod comparisons;
 mod definitions;
+mod described;
 mod expressions;
 mod functions;
 mod grouping;
@@ -16,9 +17,11 @@ mod padding;
 mod parser;
 mod queries;
 mod rarer;
+mod sets;
 mod sources;
 mod spellings;
 mod stored;
+mod system;
 mod targets;
 mod term;
 mod untyped;
@@ -32,14 +35,15 @@ use sqlparser::ast::{Ident, ObjectName, Statement};
 
 use self::arrays::ArrayUses;
 pub(crate) use self::definitions::{Definitions, NewDefault};
+pub(crate) use self::described::{Described, MODIFIER_OFFSET};
 use self::sources::{Scope, WithQuery};
-pub(crate) use self::stored::difference_in_query;
 use self::stored::{Audit, ViewKinds};
-use self::term::Kind;
+pub(crate) use self::stored::{difference_in_query, view_reading};
+use self::term::{Kind, Term};
 pub(crate) use self::views::{needs_translation, query_of};
 pub(crate) use self::{
     parser::{check_syntax, string_value},
-    sources::{column_type, is_opaque},
+    sources::{column_type, is_opaque, needs_mark},
 };
 use crate::error::{Error, state};
 use crate::names;
@@ -130,6 +134,8 @@ struct Translator<'a> {
     array_uses: ArrayUses,
     /// It is reading a condition that picks stored rows, which an index may serve.
     is_filter: bool,
+    /// The statement will run on the [catalog](crate::catalog), and not on the node's tables.
+    in_catalog: bool,
     /// It is reading SQL of the schema.
     is_stored: bool,
     /// Present if SQLite will run that as it is written.
@@ -157,10 +163,12 @@ pub(crate) fn translate(
     declared: &[u32],
     schema: &Schema,
     reading: &Reading,
+    in_catalog: bool,
 ) -> Result<Translation> {
     let count = tokens.iter().filter_map(parameter_number).max().unwrap_or(0);
     let parameter = |at| Parameter::in_postgres(declared.get(at).copied().unwrap_or(0));
     let mut translator = Translator::new(source, schema, reading);
+    translator.in_catalog = in_catalog;
     translator.parameters = (0..count).map(parameter).collect();
     let (sql, fields) = parser::with_statement(source, tokens, |statement, more_rows| {
         translator.more_rows = more_rows;
@@ -188,6 +196,7 @@ impl<'a> Translator<'a> {
             subquery_label: String::new(),
             array_uses: ArrayUses::default(),
             is_filter: false,
+            in_catalog: false,
             is_stored: false,
             audit: None,
             view_kinds: ViewKinds::default(),
@@ -243,6 +252,14 @@ impl<'a> Translator<'a> {
                 (kind == Some(Type::Interval) && !prints_intervals, "this IntervalStyle"),
                 (kind.is_some_and(Type::is_float) && !prints_floats, "extra_float_digits below 1"),
             ])?;
+            // Its binary format is its OID, and its text is its name. With the zeros, it sorts by its OID.
+            let term = match kind.filter(|it| it.is_reference()) {
+                Some(kind) => {
+                    let name = self.look_up(&term, kind, Type::Text)?.sql;
+                    Term::new(format!("(printf('%010d', {}) || ' ' || {name})", term.sql), kind)
+                }
+                None => term,
+            };
             list.push(format!("{} AS {}", term.collated(), meshrow_schema::quote(&name)));
             fields.push(Field { name, kind });
         }

@@ -2,6 +2,7 @@
 
 use sqlparser::ast::{BinaryOperator, CastKind, Expr, UnaryOperator};
 
+use super::arrays::is_array;
 use super::casts::{Context, opaque};
 use super::term::{Kind, Term};
 use super::{Result, Translator, rejected, unsupported};
@@ -50,6 +51,18 @@ fn listed(operator: &BinaryOperator) -> Option<(&'static str, Binding)> {
         BitwiseOr => ("|", Binding::Other),
         PGBitwiseShiftLeft => ("<<", Binding::Other),
         PGBitwiseShiftRight => (">>", Binding::Other),
+        PGRegexMatch => ("~", Binding::Other),
+        PGRegexIMatch => ("~*", Binding::Other),
+        PGRegexNotMatch => ("!~", Binding::Other),
+        PGRegexNotIMatch => ("!~*", Binding::Other),
+        PGCustomBinaryOperator(_) => {
+            let written = operator.to_string();
+            let signs = ["~", "~*", "!~", "!~*", "=", "<>"];
+            (
+                signs.into_iter().find(|it| written == format!("OPERATOR(pg_catalog.{it})"))?,
+                Binding::Other,
+            )
+        }
         Plus => ("+", Binding::Sum),
         Minus => ("-", Binding::Sum),
         Multiply => ("*", Binding::Product),
@@ -127,9 +140,18 @@ pub(super) fn wider(one: Type, other: Type) -> Type {
     }
 }
 
+/// Whether it is taken where PostgreSQL wants an `integer`.
+fn is_int(kind: Type) -> bool {
+    kind.is_integer() && kind != Type::Int8
+}
+
 impl Translator<'_> {
     pub(super) fn operator(&mut self, left: Term, sign: &str, right: Term) -> Result<Term> {
-        if left.kind == Kind::Opaque || right.kind == Kind::Opaque {
+        let (left, right) = (left.into_operand(), right.into_operand());
+        if sign == "||" && (is_array(&left) || is_array(&right)) {
+            return self.join_arrays(left, right);
+        }
+        if left.kind.is_opaque() || right.kind.is_opaque() {
             return opaque();
         }
         if left.kind == Kind::Bits || right.kind == Kind::Bits {
@@ -139,6 +161,7 @@ impl Translator<'_> {
         match sign {
             "||" => self.concatenate(left, right),
             "->" | "->>" => self.json_member(left, sign, right),
+            "~" | "~*" | "!~" | "!~*" => self.matches(left, sign, right),
             "<@" => self.operator(right, "@>", left),
             "@>" | "?" if left.is(Type::Jsonb) || sign == "@>" && right.is(Type::Jsonb) => {
                 let (function, kind) = match sign {
@@ -180,7 +203,7 @@ impl Translator<'_> {
             ))
         };
         let (sql, kind) = match (one, sign, other) {
-            (_, "<<" | ">>", _) if one.is_integer() && other.is_integer() => {
+            (_, "<<" | ">>", _) if one.is_integer() && is_int(other) => {
                 let (left, right) = (self.coerce(left, one)?.sql, self.coerce(right, other)?.sql);
                 (format!("pg_arithmetic({left}, '{sign}', {right}, {})", one.oid()), one)
             }
@@ -205,7 +228,7 @@ impl Translator<'_> {
                 let sql = format!("pg_arithmetic({left}, '{sign}', {right}, {})", kind.oid());
                 return Ok(Term::new(sql, kind).whole_if(is_whole));
             }
-            (Date, "+" | "-", _) if other.is_integer() => {
+            (Date, "+" | "-", _) if is_int(other) => {
                 (format!("pg_add_days({} * {times})", operands(Date, other)?), Date)
             }
             (Date, "-", Date) => {
@@ -227,7 +250,7 @@ impl Translator<'_> {
             (Interval, "*" | "/", _) if other.is_number() => {
                 (format!("pg_scale_interval('{sign}', {})", operands(Interval, Float8)?), Interval)
             }
-            (_, "+", Date) if one.is_integer() => return self.arithmetic(right, sign, left),
+            (_, "+", Date) if is_int(one) => return self.arithmetic(right, sign, left),
             (Interval, "+", _) if other.is_time() => return self.arithmetic(right, sign, left),
             (_, "*", Interval) if one.is_number() => return self.arithmetic(right, sign, left),
             (Date, "+", Date) | (Type::Text | Type::Jsonb, "-", _)
@@ -253,7 +276,9 @@ impl Translator<'_> {
             Kind::Known(Type::Interval) if negative => {
                 Ok(Term::new(format!("pg_add_to_interval('0', {}, -1)", term.sql), Type::Interval))
             }
-            Kind::Unknown | Kind::Opaque => unsupported("a sign before a value of this type"),
+            Kind::Unknown | Kind::Opaque | Kind::Known(Type::Time) => {
+                unsupported("a sign before a value of this type")
+            }
             _ => rejected("42883", format!("operator does not exist: - {}", term.kind.name())),
         }
     }
@@ -280,7 +305,7 @@ impl Translator<'_> {
 
     fn json_member(&mut self, document: Term, sign: &str, step: Term) -> Result<Term> {
         let step = self.settle(step)?;
-        let is_step = step.kind.known().is_some_and(|it| it.is_integer() || it == Type::Text);
+        let is_step = step.kind.known().is_some_and(|it| is_int(it) || it == Type::Text);
         let Some(kind) = document.kind.known().filter(|it| it.is_json() && is_step) else {
             return no_operator(&document, sign, &step);
         };

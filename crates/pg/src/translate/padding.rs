@@ -5,7 +5,7 @@ use meshrow_schema::TypeName;
 use super::term::{Kind, Origin, Term};
 use super::{Result, Translator};
 use crate::parameter::Parameter;
-use crate::types::Type;
+use crate::types::{CHAR_OID, Type};
 
 /// Which of PostgreSQL's types a text has.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -117,6 +117,3 @@ impl Translator<'_> {
         }
     }
 }
-
-/// That of `character`.
-const CHAR_OID: u32 = 1042;

@@ -1,6 +1,6 @@
 //! Calls the parser, within limits of memory and of stack.
 
-use meshrow_schema::lexer::{Kind, Token, closing, outermost};
+use meshrow_schema::lexer::{Kind, Token, closing, outermost, starts_with};
 use sqlparser::ast::{Expr, Statement};
 use sqlparser::dialect::PostgreSqlDialect;
 use sqlparser::parser::{Parser, ParserError};
@@ -89,6 +89,12 @@ fn text_of(source: &str, tokens: Tokens) -> Result<String> {
         if !tokens[at - 1].is_any(&["AS", "."]) {
             rewrite.replace(at..at + 1, "IS NULL");
         }
+    }
+    // SQLite has no query without results.
+    for at in (0..tokens.len())
+        .filter(|&at| starts_with(&tokens[at..], &["EXISTS", "(", "SELECT", "FROM"]))
+    {
+        rewrite.append(at + 2, " 1");
     }
     Ok(rewrite.render())
 }

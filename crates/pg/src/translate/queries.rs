@@ -6,10 +6,11 @@ use sqlparser::ast::{
 };
 
 use super::casts::{Context, common_kind};
-use super::comparisons::check_comparable;
+use super::comparisons::{check_comparable, check_sortable};
 use super::expressions::{bare, deeper, written_number};
 use super::grouping::{Uses, check_grouped};
 use super::padding::Padding;
+use super::sets::{Sets, set_call};
 use super::sources::{Column, Scope, WithQuery, columns_of, renamed};
 use super::term::{Kind, Origin, Term, list};
 use super::{Result, Translator, folded, refuse_any, rejected, unsupported};
@@ -267,7 +268,18 @@ impl Translator<'_> {
         let (from, scope) = self.from(&select.from)?;
         self.scopes.push(Scope { uses: Uses::new(!groups.is_empty()), ..scope });
         let aggregates = self.counts.aggregates;
-        let columns = self.select_list(&select.projection)?;
+        let is_set = |item: &&SelectItem| {
+            matches!(item, SelectItem::UnnamedExpr(expr) | SelectItem::ExprWithAlias { expr, .. }
+                if set_call(expr).is_some())
+        };
+        let count = select.projection.iter().filter(is_set).count();
+        let mut sets = (count > 0).then(|| Sets { alias: self.alias(), count, lists: Vec::new() });
+        let columns = self.select_list(&select.projection, sets.as_mut())?;
+        let from = match sets.as_ref().and_then(Sets::source) {
+            Some(set) if from.is_empty() => set,
+            Some(set) => format!("{from} CROSS JOIN {set}"),
+            None => from,
+        };
         let is_aggregate = aggregates != self.counts.aggregates;
         let mut tail = if from.is_empty() { from } else { format!(" FROM {from}") };
         let uses = self.own_uses().count();
@@ -298,6 +310,12 @@ impl Translator<'_> {
         }
         let scope = self.scopes.pop().unwrap_or_default();
         let is_whole = select.having.is_some() || aggregates != self.counts.aggregates;
+        // PostgreSQL makes the sets after the groups and the windows.
+        let has_window =
+            || columns.iter().map(|it| &it.term.sql).chain([&tail]).any(|it| it.contains(" OVER "));
+        if count > 0 && (is_whole || !groups.is_empty() || has_window()) {
+            return unsupported("a function that gives rows, beside groups or windows,");
+        }
         if is_whole || !groups.is_empty() {
             check_grouped(scope, &grouped)?;
         }
@@ -310,7 +328,7 @@ impl Translator<'_> {
         Ok(Select {
             head: if is_distinct { "SELECT DISTINCT" } else { "SELECT" }.to_owned(),
             is_open: !is_distinct && groups.is_empty(),
-            is_single: select.from.is_empty() || is_aggregate && groups.is_empty(),
+            is_single: select.from.is_empty() && count == 0 || is_aggregate && groups.is_empty(),
             ..Select::new(columns, tail)
         })
     }
@@ -361,7 +379,7 @@ impl Translator<'_> {
                 Some(at) => ((at + 1).to_string(), results[at].term.clone()),
                 None => self.term(&key.expr).map(|term| (as_key(&term), term))?,
             };
-            check_comparable(&term)?;
+            check_sortable(&term)?;
             let descends = match key.options.sort {
                 Some(OrderBySort::Using(_)) => return unsupported("ORDER BY … USING"),
                 ref sort => *sort == Some(OrderBySort::Desc),
@@ -469,7 +487,9 @@ impl Translator<'_> {
                 let (sql, columns) = self.combine(first, (op, set_quantifier), next)?;
                 let stays = |(column, kind): (&Column, &Kind)| {
                     let is_integer = |kind: Kind| kind.known().is_some_and(Type::is_integer);
-                    column.term.kind == *kind || is_integer(column.term.kind) && is_integer(*kind)
+                    let is_wide = [column.term.kind, *kind].contains(&Type::WideInt4.into());
+                    column.term.kind == *kind
+                        || is_wide && is_integer(column.term.kind) && is_integer(*kind)
                 };
                 match is_open && columns.iter().zip(&kinds).all(stays) {
                     true => Ok((sql, columns)),

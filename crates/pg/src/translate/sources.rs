@@ -4,13 +4,14 @@ use meshrow_schema::{Table, TypeName, quote};
 use meshrow_store::MEMBERS_TABLE;
 use sqlparser::ast::{
     Ident, Join, JoinConstraint, JoinOperator, ObjectName, SelectItem,
-    SelectItemQualifiedWildcardKind, TableAlias, TableFactor, TableWithJoins,
+    SelectItemQualifiedWildcardKind, TableAlias, TableFactor, TableFunctionArgs, TableWithJoins,
 };
 
-use super::casts::rounded;
 use super::expressions::deeper;
+use super::functions::expressions_of;
 use super::grouping::Uses;
 use super::padding::Padding;
+use super::sets::{Sets, set_call};
 use super::spellings::Index;
 use super::term::{Kind, Origin, Term};
 use super::{
@@ -23,8 +24,6 @@ use crate::types::{Type, by_affinity};
 const OPAQUE_TYPES: &str = "bit cidr citext daterange hstore inet int4range int8range interval ltree \
     macaddr macaddr8 money name numrange point time timetz tsquery tsrange tstzrange tsvector \
     varbit xml";
-/// Columns that every table has in PostgreSQL.
-const SYSTEM_NAMES: &str = "cmax cmin ctid tableoid xmax xmin";
 
 #[derive(Clone, Debug)]
 pub(super) struct Column {
@@ -45,12 +44,12 @@ impl Column {
 }
 
 /// An item of `FROM`.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub(super) struct Relation {
     pub name: String,
     pub columns: Vec<Column>,
-    /// It is a table or a view under its own name, so its schema may stand before that.
-    pub is_in_schema: bool,
+    /// That of a table or a view under its own name, before which it may stand.
+    pub schema: Option<&'static str>,
     /// The places of a table's key among the columns.
     pub key: Vec<usize>,
 }
@@ -105,7 +104,9 @@ impl Scope {
     /// The columns that a name can reach after these qualifiers, if they lead here.
     fn reached_by(&self, qualifiers: &[String]) -> Option<&[Column]> {
         let Some((table, schema)) = qualifiers.split_last() else { return Some(&self.columns) };
-        self.table(table).filter(|it| schema.is_empty() || it.is_in_schema).map(|it| &*it.columns)
+        self.table(table)
+            .filter(|it| schema.first().is_none_or(|schema| it.schema == Some(schema)))
+            .map(|it| &*it.columns)
     }
 
     fn allow_nulls(&mut self) {
@@ -158,22 +159,26 @@ pub(super) fn column_kind(declared: &str) -> (Kind, Vec<i64>) {
     (kind, sizes)
 }
 
-/// The same for a column that was made in this dialect, and so has PostgreSQL's narrow numbers.
+/// The same for a column that was made in this dialect, and so has just PostgreSQL's type.
 pub(super) fn marked_kind(declared: &str) -> (Kind, Vec<i64>) {
     let TypeName { name, sizes } = TypeName::parse(declared);
-    Type::called(&name).map_or_else(|| column_kind(declared), |kind| (kind.into(), sizes))
+    Type::called_on_port(&name).map_or_else(|| column_kind(declared), |kind| (kind.into(), sizes))
 }
 
-/// Reads such a column. Other interfaces do not round what they store in a `real`.
-pub(super) fn marked(sql: String, declared: &str, is_regular: bool, indexed: bool) -> Term {
-    match marked_kind(declared).0.known() {
-        Some(kind @ Type::Float4) => Term {
+/// Reads such a column. Other interfaces store a `real`, an address or an array as it is given.
+pub(super) fn marked(sql: String, kind: Type, indexed: bool) -> Term {
+    match kind.is_integer() {
+        true => Term { origin: Origin::Column, ..Term::new(sql, kind) },
+        false => Term {
             origin: Origin::Irregular { stored: sql.clone(), indexed, index: None },
             ..regular(&sql, kind)
         },
-        Some(kind) if kind.is_integer() => Term { origin: Origin::Column, ..Term::new(sql, kind) },
-        _ => stored(sql, declared, is_regular, indexed),
     }
+}
+
+/// Whether a column has this type only if it was made in this dialect.
+pub(crate) fn needs_mark(kind: Type) -> bool {
+    matches!(kind, Type::Int2 | Type::Int4 | Type::Float4) || kind.is_opaque()
 }
 
 fn regular(sql: &str, kind: Type) -> Term {
@@ -199,7 +204,11 @@ pub(super) fn stored(sql: String, declared: &str, is_regular: bool, indexed: boo
             let term = regular(&stored, kind);
             Term { origin: Origin::Irregular { stored, indexed: false, index: None }, ..term }
         }
-        Some(Type::Numeric) => rounded(regular(&sql, Type::Numeric), &sizes),
+        Some(kind @ Type::Numeric) if sizes.is_empty() => regular(&sql, kind),
+        Some(kind @ Type::Numeric) => Term::new(
+            format!("pg_round({}, {})", regular(&sql, kind).sql, sizes.get(1).unwrap_or(&0)),
+            kind,
+        ),
         Some(kind) if !is_regular && kind.has_one_form() => Term {
             origin: Origin::Irregular { stored: sql.clone(), indexed, index: None },
             ..regular(&sql, kind)
@@ -222,6 +231,11 @@ impl Translator<'_> {
     pub(super) fn column(&mut self, parts: &[Ident]) -> Result<Term> {
         let is_quoted = parts[0].quote_style.is_some();
         let parts = parts.iter().map(folded).collect::<Result<Vec<_>>>()?;
+        if !is_quoted
+            && matches!(&parts[..], [it] if it == "current_schema" || it == "current_role")
+        {
+            return self.call(&parts[0], Vec::new());
+        }
         if !is_quoted && names::is_reserved(&parts[0]) {
             return unsupported(format_args!("{} without quotes in this place", parts[0]));
         }
@@ -238,11 +252,18 @@ impl Translator<'_> {
                 _ => {}
             }
         }
-        if SYSTEM_NAMES.split(' ').any(|it| it == name) {
+        if names::is_system_column(name) {
             return unsupported(format_args!("the system column {name}"));
         }
         if qualifiers.is_empty() && self.scopes.iter().any(|scope| scope.table(name).is_some()) {
             return unsupported(format_args!("the whole row {name} as a value"));
+        }
+        let mut tables = self.scopes.iter().flat_map(|it| &it.tables);
+        if self.in_catalog && tables.next().is_some() {
+            return unsupported(format_args!(
+                "the column {}, if PostgreSQL's catalog has it,",
+                parts.join(".")
+            ));
         }
         let known = self.scopes.iter().flat_map(|it| &it.columns).map(|it| &it.name);
         let advice = names::advice(name, known);
@@ -267,16 +288,27 @@ impl Translator<'_> {
         rejected("42P01", format!("no such table: {}", qualifiers.join(".")))
     }
 
-    pub(super) fn select_list(&mut self, items: &[SelectItem]) -> Result<Vec<Column>> {
+    pub(super) fn select_list(
+        &mut self,
+        items: &[SelectItem],
+        mut sets: Option<&mut Sets>,
+    ) -> Result<Vec<Column>> {
         let mut columns = Vec::new();
+        let mut result = |own: &mut Self, expr| match sets
+            .as_mut()
+            .and_then(|sets| Some((set_call(expr)?, sets)))
+        {
+            Some((function, sets)) => own.set_result(function, sets),
+            None => own.term(expr),
+        };
         for item in items {
             match item {
                 SelectItem::UnnamedExpr(expr) => {
-                    let term = self.term(expr)?;
+                    let term = result(self, expr)?;
                     columns.push(Column::new(self.label(expr), term));
                 }
                 SelectItem::ExprWithAlias { expr, alias } => {
-                    columns.push(Column::new(folded(alias)?, self.term(expr)?));
+                    columns.push(Column::new(folded(alias)?, result(self, expr)?));
                 }
                 SelectItem::Wildcard(options) if options.to_string().is_empty() => {
                     if self.scopes.last().is_some_and(|scope| scope.is_reordered) {
@@ -302,7 +334,7 @@ impl Translator<'_> {
         self.charge_columns(&columns).map(|()| columns)
     }
 
-    fn charge_columns(&mut self, columns: &[Column]) -> Result<()> {
+    pub(super) fn charge_columns(&mut self, columns: &[Column]) -> Result<()> {
         let size =
             |column: &Column| size_of::<Column>() + column.name.len() + column.term.sql.len();
         self.charge(2 * columns.iter().map(size).sum::<usize>())
@@ -312,7 +344,7 @@ impl Translator<'_> {
     pub(super) fn from(&mut self, items: &[TableWithJoins]) -> Result<(String, Scope)> {
         let (mut list, mut all) = (Vec::new(), Scope::default());
         for item in items {
-            let (sql, scope) = self.joined(item)?;
+            let (sql, scope) = self.joined(item, &[&all])?;
             // To SQLite a comma binds as tightly as a JOIN.
             let is_apart = !list.is_empty() && item.joins.iter().any(|join| outer_sides(join).0);
             let has_using = |join: &Join| {
@@ -332,8 +364,8 @@ impl Translator<'_> {
         Ok((list.join(", "), all))
     }
 
-    fn joined(&mut self, item: &TableWithJoins) -> Result<(String, Scope)> {
-        let (mut sql, mut scope) = self.source(&item.relation)?;
+    fn joined(&mut self, item: &TableWithJoins, earlier: &[&Scope]) -> Result<(String, Scope)> {
+        let (mut sql, mut scope) = self.source(&item.relation, earlier)?;
         for join in &item.joins {
             use JoinOperator::*;
             let (word, constraint) = match &join.join_operator {
@@ -344,8 +376,9 @@ impl Translator<'_> {
                 FullOuter(on) => ("FULL JOIN", on),
                 _ => return unsupported("this kind of join"),
             };
-            let (source, mut right) = self.source(&join.relation)?;
             let (pads_left, pads_right) = outer_sides(join);
+            let seen = if pads_left { Vec::new() } else { [earlier, &[&scope]].concat() };
+            let (source, mut right) = self.source(&join.relation, &seen)?;
             if pads_left {
                 scope.allow_nulls();
             }
@@ -432,11 +465,12 @@ impl Translator<'_> {
         Ok(format!(" ON {}", if tests.is_empty() { "1".to_owned() } else { tests.join(" AND ") }))
     }
 
-    fn source(&mut self, source: &TableFactor) -> Result<(String, Scope)> {
+    /// Only a function sees the `earlier` items of its `FROM`.
+    fn source(&mut self, source: &TableFactor, earlier: &[&Scope]) -> Result<(String, Scope)> {
         let own = self.alias();
         let (sql, mut relation, alias) = match source {
             TableFactor::NestedJoin { table_with_joins, alias: None } => {
-                return deeper(|| self.joined(table_with_joins))
+                return deeper(|| self.joined(table_with_joins, earlier))
                     .map(|(sql, it)| (format!("({sql})"), it));
             }
             TableFactor::Derived { lateral: false, subquery, alias, sample: None } => {
@@ -445,29 +479,55 @@ impl Translator<'_> {
                 let relation = Relation { columns, ..Relation::default() };
                 (format!("({})", select.render()), relation, alias)
             }
-            TableFactor::Table { name, alias, args: None, sample: None, with_hints, .. }
-                if with_hints.is_empty() =>
+            TableFactor::Table { name, alias, args, sample: None, with_hints, .. }
+                if with_hints.is_empty() && (args.is_none() || is_table_too(name)) =>
             {
                 let (sql, relation) = self.relation(name, &own)?;
                 (sql, relation, alias)
             }
-            TableFactor::Table { name, args: Some(_), .. }
-                if unqualified(name, "pg_catalog")? == "json_each" =>
-            {
-                return rejected("0A000", "json_each is not supported");
+            TableFactor::Table {
+                name,
+                args: Some(TableFunctionArgs { args, .. }),
+                alias,
+                with_ordinality,
+                ..
+            }
+            | TableFactor::Function { name, args, alias, with_ordinality, .. } => {
+                return self.set_source(
+                    (name, expressions_of(args)?),
+                    *with_ordinality,
+                    alias.as_ref(),
+                    earlier,
+                );
+            }
+            TableFactor::UNNEST {
+                array_exprs, alias, with_ordinality, with_offset: false, ..
+            } => {
+                let call = (&vec![Ident::new("unnest")].into(), array_exprs.iter().collect());
+                return self.set_source(call, *with_ordinality, alias.as_ref(), earlier);
             }
             other => return unsupported(format_args!("reading from {:.80}", other.to_string())),
         };
         self.charge_columns(&relation.columns)?;
         if let Some(alias) = alias {
-            (relation.name, relation.is_in_schema) = (folded(&alias.name)?, false);
+            (relation.name, relation.schema) = (folded(&alias.name)?, None);
             relation.columns = renamed(relation.columns, alias)?;
         }
         Ok((format!("{sql} AS {own}"), Scope::of_relation(relation)))
     }
 
     /// A query of `WITH`, a table or a view.
-    fn relation(&mut self, full: &ObjectName, alias: &str) -> Result<(String, Relation)> {
+    pub(super) fn relation(
+        &mut self,
+        full: &ObjectName,
+        alias: &str,
+    ) -> Result<(String, Relation)> {
+        let is_query = |name: String| self.with_queries.iter().any(|it| it.name == name);
+        if !(full.0.len() == 1 && unqualified(full, "").is_ok_and(is_query))
+            && let Some(found) = self.system_relation(full, alias)?
+        {
+            return Ok(found);
+        }
         let (name, is_bare) = (unqualified(full, "public")?, full.0.len() == 1);
         if let Some(query) = self.with_queries.iter().rev().find(|it| is_bare && it.name == name) {
             let Some(columns) = query.columns.as_ref().map(|it| columns_of(alias, it)) else {
@@ -476,11 +536,20 @@ impl Translator<'_> {
             return Ok((query.alias.clone(), Relation { name, columns, ..Relation::default() }));
         }
         self.check_found(full)?;
+        self.note_read(&name);
         let catalog = &self.schema.catalog;
+        if self.in_catalog && (catalog.has_name(&name) || name == MEMBERS_TABLE) {
+            return unsupported(format_args!(
+                "reading {name} with the tables, functions or types of pg_catalog"
+            ));
+        }
         if let Some(table) = names::table_called(catalog, &name) {
             let columns = self.table_columns(table, alias);
             let key = (0..columns.len()).filter(|&at| table.is_key(table.columns[at].id)).collect();
-            return Ok((quote(&table.name), Relation { name, columns, is_in_schema: true, key }));
+            return Ok((
+                quote(&table.name),
+                Relation { name, columns, schema: Some("public"), key },
+            ));
         }
         let view = names::view_called(catalog, &name);
         let stored = view.map(|it| &*it.name).or((name == MEMBERS_TABLE).then_some(MEMBERS_TABLE));
@@ -495,7 +564,7 @@ impl Translator<'_> {
         for Column { name, is_bare, .. } in &mut columns {
             *is_bare = view.is_some_and(|view| names::is_bare_in_view(catalog, view, name));
         }
-        Ok((sql, Relation { name, columns, is_in_schema: true, key: Vec::new() }))
+        Ok((sql, Relation { name, columns, schema: Some("public"), key: Vec::new() }))
     }
 
     pub(super) fn table_columns(&self, table: &Table, alias: &str) -> Vec<Column> {
@@ -506,8 +575,14 @@ impl Translator<'_> {
             let indexed = is_key || indexes().any(|index| index.sql.contains(&column.name));
             let is_regular = regular.iter().any(|(it, _)| it.id == column.id);
             let sql = format!("{alias}.{}", quote(&column.name));
-            let read = if own.iter().any(|it| it.id == column.id) { marked } else { stored };
-            let mut term = read(sql, &column.declared_type, is_regular, indexed);
+            let kind = own
+                .iter()
+                .any(|it| it.id == column.id)
+                .then(|| marked_kind(&column.declared_type).0);
+            let mut term = match kind.and_then(Kind::known).filter(|&it| needs_mark(it)) {
+                Some(kind) => marked(sql, kind, indexed),
+                None => stored(sql, &column.declared_type, is_regular, indexed),
+            };
             if let Origin::Irregular { indexed: true, index, .. } = &mut term.origin {
                 *index = Index::starting_with(&self.schema.catalog, table, column);
             }
@@ -521,11 +596,16 @@ impl Translator<'_> {
     }
 }
 
-/// Before a column's name there may be its table's, and before that the one schema's.
+/// Whether a function gives the rows of the catalog's table of the same name.
+fn is_table_too(function: &ObjectName) -> bool {
+    unqualified(function, "pg_catalog").is_ok_and(|it| it == "pg_available_extensions")
+}
+
+/// Before a column's name there may be its table's, and before that its schema's.
 fn check_qualifiers(qualifiers: &[String]) -> Result<()> {
     match qualifiers {
         [] | [_] => Ok(()),
-        [schema, _] if schema == "public" => Ok(()),
+        [schema, _] if schema == "public" || crate::catalog::SCHEMAS.contains(&&**schema) => Ok(()),
         _ => unsupported(format_args!("the qualifier {}", qualifiers.join("."))),
     }
 }

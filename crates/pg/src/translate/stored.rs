@@ -6,6 +6,7 @@
 use std::collections::HashMap;
 use std::sync::Arc;
 
+use meshrow_api::Value;
 use meshrow_schema::lexer::{Token, tokenize};
 use sqlparser::ast::{Expr, FunctionArguments, Statement};
 
@@ -40,6 +41,24 @@ pub(super) struct Audit {
     has_untyped: bool,
     /// It is a table's expression, which unlike a view is never translated.
     is_tables: bool,
+    /// The tables and views that it names.
+    read: Vec<String>,
+}
+
+/// A view whose own query reads the table or view that is stored under this name.
+pub(crate) fn view_reading<'s>(name: &str, schema: &'s Schema) -> Option<&'s str> {
+    let reads = |view: &&meshrow_schema::View| {
+        let (source, reading) =
+            (with_same_types(&meshrow_schema::with_plain_clock(&view.sql)), Reading::default());
+        let mut translator = Translator::auditor(&source, schema, &reading);
+        // One that only SQLite can read may name it too, but PostgreSQL has no such view.
+        drop(translator.kinds_of(query_of(&tokenize(&source))));
+        translator.audit.is_some_and(|it| it.read.iter().any(|it| it.eq_ignore_ascii_case(name)))
+    };
+    let lower = name.to_ascii_lowercase().replace('"', "\"\"");
+    let mut views =
+        schema.catalog.views.iter().filter(|it| it.sql.to_ascii_lowercase().contains(&lower));
+    views.find(reads).map(|it| &*it.name)
 }
 
 /// What SQLite would read otherwise in a view's query.
@@ -138,6 +157,12 @@ impl<'a> Translator<'a> {
         Ok(Term::new("NULL".to_owned(), Kind::Any))
     }
 
+    pub(super) fn note_read(&mut self, relation: &str) {
+        if let Some(audit) = &mut self.audit {
+            audit.read.push(relation.to_owned());
+        }
+    }
+
     /// Notes something that SQLite would read otherwise, if this is an audit.
     pub(super) fn differs(&mut self, what: impl FnOnce() -> String) {
         if let Some(audit) = &mut self.audit {
@@ -182,10 +207,14 @@ impl<'a> Translator<'a> {
             return;
         }
         let differs = match to {
+            _ if from != to && (from.is_opaque() || to.is_opaque()) => true,
             Type::Text => {
                 from.is_float()
                     || from == Type::Numeric && !(is_sum(term) && term.sql.contains("sum"))
                     || [Type::Bool, Type::Timestamptz, Type::Bytes, Type::Jsonb].contains(&from)
+            }
+            Type::Float4 if from != to => {
+                !matches!(term.origin, Origin::Constant(Value::Integer(-9999..=9999)))
             }
             Type::Timestamptz if from == Type::Timestamp => self.reading.zone_name != "UTC",
             _ => from == Type::Date && to > from && context == Context::Operand,

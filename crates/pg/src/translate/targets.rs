@@ -4,7 +4,7 @@ use std::collections::HashSet;
 use std::mem::replace;
 
 use meshrow_schema::lexer::tokenize;
-use meshrow_schema::{Column, Generated, Table, TypeName, quote};
+use meshrow_schema::{Column, Generated, Table, quote};
 use sqlparser::ast::{Expr, ObjectName};
 
 use super::casts::{Context, as_sqlite_value, rounded};
@@ -21,7 +21,7 @@ use crate::types::Type;
 pub(super) struct Target<'t> {
     pub column: &'t Column,
     pub kind: Kind,
-    sizes: Vec<i64>,
+    pub sizes: Vec<i64>,
     /// It was made in this dialect.
     is_marked: bool,
     /// Its default by the transaction's time, if that reads SQLite's clock.
@@ -41,13 +41,14 @@ impl<'t> Target<'t> {
         Self { column, kind, sizes, is_marked, exact_default: None }
     }
 
+    /// It is stored as it was written, so that it matches a schema file.
+    fn has_rounded_default(&self) -> bool {
+        self.kind == Type::Float4.into() && self.column.default.is_some()
+    }
+
     /// Refuses text that the column would not keep, such as `00101` for a `BIT(5)`, or that is too long.
     fn as_text(&self, sql: String) -> String {
         match Padding::of(&self.column.declared_type) {
-            _ if self.is_marked && self.kind == Kind::Opaque => {
-                let name = string(&TypeName::parse(&self.column.declared_type).name);
-                format!("pg_opaque({sql}, {name}, {})", self.sizes.first().unwrap_or(&-1))
-            }
             _ if !keeps_text(&self.column.declared_type) => format!("pg_text_storable({sql})"),
             Padding::Fixed(length) => format!("pg_fit({sql}, {length}, 1)"),
             Padding::Varying(Some(length)) => format!("pg_fit({sql}, {length}, 0)"),
@@ -159,10 +160,13 @@ impl Translator<'_> {
         self.reading.zone_name != "UTC" && (target.is_marked || table.is_some_and(is_regular))
     }
 
-    /// Adds the columns that are left out, and that have such a default.
+    /// Adds the columns that are left out, and whose defaults SQLite would give otherwise.
     pub(super) fn add_local_defaults<'t>(&self, targets: &mut Vec<Target<'t>>, all: &Targets<'t>) {
-        let is_local =
-            |it: &&Target| self.local_default(it).is_some() || it.exact_default.is_some();
+        let is_local = |it: &&Target| {
+            self.local_default(it).is_some()
+                || it.exact_default.is_some()
+                || it.has_rounded_default()
+        };
         for absent in all.all.iter().filter(is_local) {
             if targets.iter().all(|target| target.column.id != absent.column.id) {
                 targets.push(absent.clone());
@@ -174,7 +178,11 @@ impl Translator<'_> {
         let Some(kind) = self.local_default(target) else {
             let default =
                 target.exact_default.or(target.column.default.as_deref()).unwrap_or("NULL");
-            return self.charge(default.len()).map(|()| format!("({default})"));
+            self.charge(default.len())?;
+            return Ok(match target.has_rounded_default() {
+                true => format!("pg_regular({default}, {})", Type::Float4.oid()),
+                false => format!("({default})"),
+            });
         };
         let now = self.now();
         let term = match self.is_in_zone(target) {
@@ -230,7 +238,9 @@ impl Translator<'_> {
                 "this row is not supported, since SQLite would give its generated column {name} \
                  another value than PostgreSQL"
             ));
-            checks.push(format!("iif({found} IS {wanted}, NULL, pg_refuse({refusal}))"));
+            checks.push(format!(
+                "iif({found} COLLATE BINARY IS {wanted}, NULL, pg_refuse({refusal}))"
+            ));
         }
         Ok(checks)
     }

@@ -13,7 +13,7 @@ pub(super) enum Kind {
     Unknown,
     /// It comes from a column with no type, or with one that only SQLite has.
     Any,
-    /// It has a type of PostgreSQL's that is not supported, so it can only be stored and shown.
+    /// It has a type of PostgreSQL's, but nothing has checked its values, so it can only be stored and shown.
     Opaque,
     /// `x'00'`, which is a blob to SQLite and a bit string to PostgreSQL.
     Bits,
@@ -57,6 +57,10 @@ pub(super) fn string(text: &str) -> String {
 impl Kind {
     pub fn known(self) -> Option<Type> {
         if let Self::Known(kind) = self { Some(kind) } else { None }
+    }
+
+    pub fn is_opaque(self) -> bool {
+        self == Self::Opaque || self.known().is_some_and(Type::is_opaque)
     }
 
     pub fn name(self) -> &'static str {
@@ -106,6 +110,9 @@ impl Term {
     pub fn parameter(at: usize, kind: Kind) -> Self {
         let sql = match kind {
             Kind::Known(Type::Bytes) => format!("CAST(?{} AS BLOB)", at + 1),
+            Kind::Known(kind) if kind.is_reference() => {
+                format!("pg_oid_of(?{}, {})", at + 1, kind.oid())
+            }
             _ => format!("?{}", at + 1),
         };
         Self { origin: Origin::Parameter(at), ..Self::new(sql, kind) }
@@ -122,6 +129,14 @@ impl Term {
     /// An expression that gives one of this term's values.
     pub fn chosen_by(&self, sql: String) -> Self {
         Self::new(sql, self.kind).padded(self.padding).whole_if(self.is_whole)
+    }
+
+    /// Operators and aggregates take a `name` or a `"char"` as text.
+    pub fn into_operand(self) -> Self {
+        match self.kind.known().is_some_and(Type::is_text) {
+            true => Self { kind: Type::Text.into(), ..self },
+            false => self,
+        }
     }
 
     pub fn is(&self, kind: Type) -> bool {

@@ -11,7 +11,7 @@ use sqlparser::ast::Statement;
 use super::casts::Context;
 use super::expressions::deeper;
 use super::queries::Select;
-use super::sources::{Column, column_type, columns_of, marked, stored};
+use super::sources::{Column, column_type, columns_of, marked, needs_mark, stored};
 use super::spellings::Index;
 use super::term::{Origin, Term};
 use super::{Result, Stop, Translator, parser, unsupported};
@@ -22,6 +22,9 @@ use crate::types::Type;
 
 /// A view's constants are stored in UTC, and its names do not depend on who reads it.
 static STORED: LazyLock<Reading> = LazyLock::new(Reading::default);
+
+/// How a translated call ends that rounds a stored value to a `real`.
+const READS_REAL: &str = ", 700)";
 
 /// The query in a `CREATE VIEW` statement.
 pub(crate) fn query_of<'t>(view: &'t [Token<'t>]) -> &'t [Token<'t>] {
@@ -43,9 +46,16 @@ pub(crate) fn needs_translation(
             Error::unsupported("so long an expression")
         }
         Ok(sql) => {
-            let differs = ["pg_only(", "pg_unpadded(", "pg_char", "pg_arithmetic(", "pg_real_sum("]
-                .iter()
-                .any(|it| sql.contains(it));
+            let differs = [
+                "pg_only(",
+                "pg_unpadded(",
+                "pg_char",
+                "pg_arithmetic(",
+                "pg_real_sum(",
+                READS_REAL,
+            ]
+            .iter()
+            .any(|it| sql.contains(it));
             return Ok(has_arithmetic || differs || translator.takes_time || translator.heeds_zone);
         }
         Err(Stop::Refused(error)) => error,
@@ -88,8 +98,8 @@ impl<'a> Translator<'a> {
                     && column_type(&it.declared_type) != Some(kind)
             });
             let mut term = match computed {
-                _ if let Some(kind @ (Type::Int2 | Type::Int4 | Type::Float4)) = translated => {
-                    marked(sql, kind.name(), false, true)
+                _ if let Some(kind) = translated.filter(|&it| needs_mark(it)) => {
+                    marked(sql, kind, true)
                 }
                 Some(kind) => stored(sql, kind.short_name(), false, false),
                 None => stored(sql, &it.declared_type, it.is_regular, true),

@@ -52,8 +52,8 @@ impl<'a> Translator<'a> {
         };
         self.writes = Some(table.name.clone());
         let columns = self.table_columns(table, &quote(&table.name));
-        let (is_in_schema, name) = (alias.is_none(), alias.unwrap_or(name));
-        Ok((table, Scope::of_relation(Relation { name, columns, is_in_schema, key: Vec::new() })))
+        let (schema, name) = (alias.is_none().then_some("public"), alias.unwrap_or(name));
+        Ok((table, Scope::of_relation(Relation { name, columns, schema, key: Vec::new() })))
     }
 
     fn written_source(&mut self, source: &TableWithJoins) -> Result<(&'a Table, Scope)> {
@@ -224,10 +224,11 @@ impl<'a> Translator<'a> {
                 format!("({})", columns.iter().map(column).collect::<Result<Vec<_>>>()?.join(", "))
             }
             Some(ConflictTarget::OnConstraint(name))
-                if unqualified(name, "")?.strip_suffix("_pkey").is_some_and(|name| {
-                    names::table_called(&self.schema.catalog, name)
-                        .is_some_and(|it| it.id == table.id)
-                }) =>
+                if unqualified(name, "")? == names::of_key(table)
+                    || unqualified(name, "")?.strip_suffix("_pkey").is_some_and(|name| {
+                        names::table_called(&self.schema.catalog, name)
+                            .is_some_and(|it| it.id == table.id)
+                    }) =>
             {
                 String::new()
             }
@@ -366,7 +367,7 @@ impl<'a> Translator<'a> {
             None => return Ok((format!("{sql} RETURNING {} AS c0", checked("NULL")), Vec::new())),
         };
         let queries = self.counts.queries;
-        let mut columns = self.select_list(items)?;
+        let mut columns = self.select_list(items, None)?;
         refuse_any(&[
             (queries != self.counts.queries, "a subquery in RETURNING"),
             (columns.iter().any(|it| it.term.sql.contains("\"#")), "RETURNING from another table"),

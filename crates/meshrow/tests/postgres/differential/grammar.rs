@@ -265,7 +265,7 @@ pub const OUTSIDE: &str = "<!> [+|-|*|/|%|^|&|<<|#|=|<|\u{1}\u{1}|->|->>|@>|?|~|
     [coalesce|nullif|greatest|least|round|trunc|substr|substring|left|power|mod|date_trunc|date_part|ltrim|strpos|concat_ws|age|format|timezone]([<!>|<?>], [<!>|<?>])
     CASE WHEN <b> THEN <!> ELSE [<!>|<?>] END
     [<!>|<?>] [IN|NOT IN] ([<!>|<?>], <!>)
-    (SELECT [sum|avg|min|max|count|bool_or|array_agg|stddev]([q.i|q.s|q.b|q.d|q.u|q.j|q.y|q.i::real|q.t - q.t]) FROM o q)
+    (SELECT [sum|avg|min|max|count|bool_or|bit_or|stddev]([q.i|q.s|q.b|q.d|q.u|q.j|q.y|q.i::real|q.t - q.t]) FROM o q)
     '[Jan 5 2027|infinity|epoch|20270105|2027-01-05 09:00 PST|01/05/2027|P1D|1-2|NaN|0x10|1e400| 12 |2027-01-05 BC|12027-01-05|1 day 2|2027-01-05 9|2027-01-05 10:30.5|.5|5.|+5|2027-01-05T10:00-3|1 decade|2027-01-05 10:00 pm|3 4:05:06]'::[date|timestamptz|interval|numeric|float8|int]
     [x'41'|B'101'|x'ff'::int|N'a'|U&'\\0041'|'a'\u{4}'b'|ROW(1, 2)|(1, 2)|ARRAY\u{2}1\u{3}|(ARRAY\u{2}1, 2\u{3})\u{2}1\u{3}|CURRENT_TIME IS NULL|-2 ^ 2|2 ^ -1|1 - -1|5 % -2|1<-1|- 2::text::int|1 ISNULL|1 NOTNULL|user IS NULL]
     <S> [SIMILAR TO 'a%'|~* 'A'|~~ 'a%'|COLLATE \"C\" < 'b'|^@ 'a'|LIKE ANY (ARRAY\u{2}'a%'\u{3})|LIKE <S>]
@@ -283,6 +283,9 @@ pub const OUTSIDE_READS: &str = "SELECT DISTINCT ON (b) b, id FROM a ORDER BY b,
     WITH total(x) AS (SELECT 1), hex(y) AS MATERIALIZED (SELECT 2) SELECT 5 / 2.0, x FROM total
     SELECT id FROM a ORDER BY b FETCH FIRST 1 ROW WITH TIES
     SELECT id, sum(i) OVER w FROM a WINDOW w AS (ORDER BY id)
+    SELECT [<!>, count(*)|count(sum(i))|rank()|DISTINCT k|ifnull(i, 0)|count(i, f)|nope.i] FROM #a [|GROUP BY b|ORDER BY 9]
+    SELECT id FROM #a WHERE [<!>|count(*) > 0|rank() OVER () = 1|i = (SELECT 1, 2)|i IN (SELECT 1, 2)|<?>]
+    SELECT [ARRAY\u{2}<=>, <=>\u{3}|array_agg(<=> ORDER BY id)|unnest(ARRAY\u{2}<*>, <*>\u{3})|(ARRAY\u{2}<*>, <*>\u{3})\u{2}<i>\u{3}|<N>::numeric(3, 1)] FROM #a
     SELECT <+> FROM #a WHERE id = 3
     SELECT <+> FROM #a
     SELECT <+> FROM #a

@@ -3,6 +3,7 @@
 //! `MESHROW_STATEMENTS` sets how many, and `TEST_SEEDS` which.
 
 mod grammar;
+mod schemas;
 mod statements;
 pub mod wire;
 
@@ -16,8 +17,9 @@ use self::wire::{Answer, Client, Outcome, Postgres};
 use crate::Cluster;
 
 const CONFLICT: &str = "40001";
-const TEXT: u32 = 25;
-const VARCHAR: u32 = 1043;
+/// The types `character` and `character varying` and their arrays, and what a node sends for each.
+const SENT_AS_TEXT: [(u32, u32); 4] = [(1042, 25), (1043, 25), (1014, 1009), (1015, 1009)];
+const BAD_VALUE: &str = "22";
 const UNSUPPORTED: &str = "0A000";
 
 /// One session on each server.
@@ -39,11 +41,19 @@ fn send(client: &mut Client, statement: &Statement, binary: bool) -> Outcome {
         None => client.simple(&statement.sql),
     };
     if let Ok(answer) = &mut outcome {
+        for (at, (_, oid)) in answer.columns.iter_mut().enumerate() {
+            let Some(&(own, sent)) = SENT_AS_TEXT.iter().find(|it| it.0 == *oid) else { continue };
+            *oid = sent;
+            // A binary array starts with the OID of its elements.
+            let shown = |oid: u32| oid.to_be_bytes().escape_ascii().to_string();
+            for cell in answer.rows.iter_mut().flat_map(|row| &mut row[at]).filter(|_| sent == 1009)
+            {
+                *cell = cell.replacen(&shown(if own == 1014 { 1042 } else { 1043 }), &shown(25), 1);
+            }
+        }
         if !statement.is_ordered {
             answer.rows.sort();
         }
-        // A node sends every character type as `text`.
-        answer.columns.iter_mut().filter(|it| it.1 == VARCHAR).for_each(|it| it.1 = TEXT);
     }
     outcome
 }
@@ -109,12 +119,9 @@ impl Tally {
             }
             (Ok(_), _) if has_state(&node, CONFLICT) => "a conflict with the other session",
             (Err(_), Err(_)) => "an error on both",
-            // These are read as SQLite's.
-            (Err(_), Ok(_)) if has_state(&real, "42") => "rejected by PostgreSQL",
-            // PostgreSQL also computes constants that no row needs.
-            (Err(_), Ok(_)) if !has_state(&real, "23") => {
-                println!("only PostgreSQL fails: {}: {real:?}", statement.sql);
-                "an error only on PostgreSQL"
+            // PostgreSQL computes some constants before it knows that no row needs them.
+            (Err(_), Ok(it)) if has_state(&real, BAD_VALUE) && it.tag.ends_with(" 0") => {
+                "a bad constant, and no row"
             }
             _ => {
                 let show = |outcome: &Outcome| match outcome {
@@ -218,8 +225,12 @@ fn a_view_gives_the_rows_of_postgresql_or_is_refused() {
                 rows.iter_mut().for_each(|rows| rows.sort());
                 rows
             };
-            if let (Ok(real), Ok(node)) = (rows(&mut pair.real), rows(&mut pair.node)) {
+            if let (real, Ok(node)) = (rows(&mut pair.real), rows(&mut pair.node)) {
                 accepted += 1;
+                let Ok(real) = real else {
+                    faults.push(format!("{}\n  only PostgreSQL fails: {real:?}", statement.sql));
+                    continue;
+                };
                 let pairs = real.iter().zip(&node).find(|(real, node)| real != node);
                 if real != node {
                     faults.push(format!("{}\n  {pairs:?}", statement.sql));

@@ -40,8 +40,6 @@ pub(crate) struct Typer<'t> {
     description: &'t Description,
     catalog: &'t Catalog,
     parameters: Vec<Option<Type>>,
-    /// It reads PostgreSQL's catalog, where a test gives a boolean.
-    pub reads_catalog: bool,
 }
 
 /// The expressions after `SELECT` or `RETURNING`, with their aliases.
@@ -61,7 +59,7 @@ impl<'t> Typer<'t> {
     ) -> Self {
         let given = |at| declared.get(at).copied().and_then(in_sqlite);
         let parameters = (0..description.parameters).map(given).collect();
-        Self { tokens, description, catalog, parameters, reads_catalog: false }
+        Self { tokens, description, catalog, parameters }
     }
 
     /// The expression of each result column, unless a `*` hides it.
@@ -123,16 +121,6 @@ impl<'t> Typer<'t> {
         }
         let find =
             |words: &[&str]| outermost(tokens).find(|(_, it)| it.is_any(words)).map(|it| it.0);
-        if self.reads_catalog {
-            let is_test = |words| find(words).is_some_and(|at| at > 0 || !first.is("~"));
-            if [COMPARISONS, TESTS, &["~", "ILIKE"]].into_iter().any(is_test) {
-                // The test may be that of a `CASE` within a larger value.
-                return find(&["CASE"]).is_none().then_some(Type::Bool);
-            }
-            if starts_with(tokens, &["pg_catalog", "."]) {
-                return self.of(&tokens[2..], depth);
-            }
-        }
         if [COMPARISONS, TESTS, ON_BITS].into_iter().any(|words| find(words).is_some()) {
             return Some(Type::Int8);
         }
@@ -189,8 +177,7 @@ impl<'t> Typer<'t> {
             let kind = self.common(items(arguments).into_iter(), depth)?;
             return Some(if name.is("sum") && kind == Type::Bool { Type::Int8 } else { kind });
         }
-        let own = FUNCTIONS.iter().find(|(_, names)| among(names)).map(|(kind, _)| *kind);
-        own.or_else(|| crate::catalog::result_type(name))
+        FUNCTIONS.iter().find(|(_, names)| among(names)).map(|(kind, _)| *kind)
     }
 
     /// The type that holds all of `expressions`. NULL and untyped parameters have no say.

@@ -1,0 +1,121 @@
+//! Functions that give rows, after `FROM` or as results. SQLite reads each as a [`List`].
+
+use sqlparser::ast::{Expr, Function, ObjectName, TableAlias};
+
+use super::arrays::List;
+use super::expressions::bare;
+use super::functions::{arguments_of, has_clauses, signature};
+use super::sources::{Column, Scope, renamed};
+use super::term::{Kind, Term};
+use super::{Result, Translator, folded, refuse_any, unqualified, unsupported};
+use crate::types::Type;
+
+const NAMES: [&str; 4] =
+    ["generate_series", "generate_subscripts", "pg_partition_ancestors", "unnest"];
+
+/// The call, if a result is just one of such a function.
+pub(super) fn set_call(result: &Expr) -> Option<&Function> {
+    let Expr::Function(function) = bare(result) else { return None };
+    let name = unqualified(&function.name, "pg_catalog").ok()?;
+    (NAMES.contains(&&*name) && !has_clauses(function)).then_some(function)
+}
+
+/// Those among a query's results. They advance together, until the longest ends.
+pub(super) struct Sets {
+    pub alias: String,
+    /// How many there will be.
+    pub count: usize,
+    pub lists: Vec<String>,
+}
+
+impl Sets {
+    /// What to add after `FROM`.
+    pub fn source(&self) -> Option<String> {
+        let length = |list: &String| format!("coalesce(json_array_length({list}), 0)");
+        let steps = match &self.lists[..] {
+            [] => return None,
+            [only] => only.clone(),
+            all => format!(
+                "pg_series(1, max({}), 1)",
+                Vec::from_iter(all.iter().map(length)).join(", ")
+            ),
+        };
+        Some(format!("json_each({steps}) AS {}", self.alias))
+    }
+}
+
+impl Translator<'_> {
+    fn set(&mut self, name: &str, arguments: Vec<&Expr>) -> Result<List> {
+        let arguments = self.terms(arguments)?;
+        let is_integer = |it: &Term| it.kind.known().is_some_and(Type::is_integer);
+        let (sql, element) = match (name, &arguments[..]) {
+            _ if self.is_stored => return unsupported(signature(name, &arguments)),
+            ("unnest", [array]) => return self.list_of(array, true),
+            ("generate_subscripts", [array, dimension]) => {
+                let (list, dimension) =
+                    (self.list_of(array, false)?, self.coerce(dimension.clone(), Type::Int4)?);
+                let last = format!("iif({} = 1, {}, NULL)", dimension.sql, list.last());
+                (format!("pg_series({}, {last}, 1)", list.first), Type::Int4)
+            }
+            ("generate_series", [_, _] | [_, _, _])
+                if arguments.iter().all(|it| is_integer(it) || it.kind == Kind::Unknown)
+                    && let Some(kind) = arguments.iter().filter_map(|it| it.kind.known()).max()
+                    && kind > Type::Int2 =>
+            {
+                let bounds = arguments.into_iter().chain([Term::constant(1.into(), kind)]).take(3);
+                let bounds =
+                    bounds.map(|it| Ok(self.coerce(it, kind)?.sql)).collect::<Result<Vec<_>>>()?;
+                (format!("pg_series({})", bounds.join(", ")), kind)
+            }
+            // No table is a partition.
+            ("pg_partition_ancestors", [table]) => self
+                .coerce(table.clone(), Type::RegClass)
+                .map(|_| ("'[]'".to_owned(), Type::RegClass))?,
+            _ => return unsupported(signature(name, &arguments)),
+        };
+        Ok(List { sql, element, first: 1 })
+    }
+
+    pub(super) fn set_result(&mut self, function: &Function, sets: &mut Sets) -> Result<Term> {
+        let (name, random_values) =
+            (unqualified(&function.name, "pg_catalog")?, self.counts.random_values);
+        let list = self.set(&name, arguments_of(function)?.unwrap_or_default())?;
+        refuse_any(&[(random_values != self.counts.random_values, "a set from random values")])?;
+        sets.lists.push(list.sql.clone());
+        Ok(list.read(&match sets.count {
+            1 => format!("{}.value", sets.alias),
+            _ => format!("{} ->> {}.key", list.sql, sets.alias),
+        }))
+    }
+
+    /// A call after `FROM`, which sees the `earlier` items there.
+    pub(super) fn set_source(
+        &mut self,
+        (name, arguments): (&ObjectName, Vec<&Expr>),
+        is_numbered: bool,
+        alias: Option<&TableAlias>,
+        earlier: &[&Scope],
+    ) -> Result<(String, Scope)> {
+        let (name, random_values) = (unqualified(name, "pg_catalog")?, self.counts.random_values);
+        let seen = Scope {
+            tables: earlier.iter().flat_map(|it| it.tables.clone()).collect(),
+            ..Scope::of(earlier.iter().flat_map(|it| it.columns.clone()).collect())
+        };
+        self.charge_columns(&seen.columns)?;
+        self.scopes.push(seen);
+        let list = self.set(&name, arguments)?;
+        self.scopes.pop();
+        // SQLite may call it again for each row of a join.
+        refuse_any(&[(random_values != self.counts.random_values, "a set from random values")])?;
+        let (own, name) = (self.alias(), alias.map_or(Ok(name), |it| folded(&it.name))?);
+        let mut columns = vec![Column::new(name.clone(), list.read(&format!("{own}.value")))];
+        if is_numbered {
+            let number = Term::new(format!("({own}.key + 1)"), Type::Int8);
+            columns.push(Column::new("ordinality".to_owned(), number));
+        }
+        if let Some(alias) = alias {
+            columns = renamed(columns, alias)?;
+        }
+        Ok((format!("json_each({}) AS {own}", list.sql), Scope::named(name, columns)))
+    }
+}

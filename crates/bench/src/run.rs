@@ -30,7 +30,7 @@ const MOST_THREADS: usize = 8;
 pub fn run(target: Target, options: &Options) -> Result<Report> {
     options.validate()?;
     // Where the limit cannot be raised, a large run fails later with "too many open files".
-    let _ = rlimit::increase_nofile_limit(u64::MAX);
+    grow_file_table(rlimit::increase_nofile_limit(u64::MAX).unwrap_or_default());
     let machine = Machine::share_with(&target.nodes)?;
     let threads = std::thread::available_parallelism()?.get().min(MOST_THREADS);
     let runtime =
@@ -42,6 +42,12 @@ pub fn run(target: Target, options: &Options) -> Result<Report> {
         let undone = if options.only_gap { Ok(()) } else { faults.undo().await };
         report.and_then(|report| undone.map(|()| report))
     })
+}
+
+/// Each time that Linux grows the table, every thread that opens a connection stands still.
+fn grow_file_table(limit: u64) {
+    let highest = limit.min(u16::MAX.into()).saturating_sub(1) as i32;
+    let _ = rustix::io::fcntl_dupfd_cloexec(std::io::stderr(), highest);
 }
 
 /// Gives the work up at Ctrl-C or SIGTERM.

@@ -18,6 +18,8 @@ const LATE_MS: f32 = 1.0;
 const LATE_SHARE: f32 = 0.25;
 /// Past this it has not offered the rate, however slow the nodes were too.
 const BEHIND_MS: f32 = 100.0;
+/// A single delay counts from this length on.
+const STALL_MS: f32 = 20.0;
 /// Something shared counts once it is this busy over as many readings, which are a second apart.
 const BUSY_SHARE: f64 = 0.9;
 const BUSY_READINGS: usize = 3;
@@ -53,7 +55,8 @@ impl Bottleneck {
     }
 
     pub fn in_reads(log: &Log, during: &Range<Duration>) -> Option<Self> {
-        late("reads", log.lateness_in(during), log.latency_in(during))
+        let (lateness, time) = (log.lateness_in(during), log.latency_in(during));
+        late("reads", lateness, time).or_else(|| stalled(lateness?.max, time?.max))
     }
 }
 
@@ -70,6 +73,16 @@ fn late(
     );
     (late > (time * LATE_SHARE).clamp(LATE_MS, BEHIND_MS))
         .then_some(Bottleneck { what: Part::Driver, detail })
+}
+
+/// The longest read has a target of its own.
+fn stalled(late: f32, longest: f32) -> Option<Bottleneck> {
+    let detail = format!(
+        "the driver sent one read {} ms late, and the longest took {} ms",
+        figure(late),
+        figure(longest)
+    );
+    (late > STALL_MS.max(longest / 2.0)).then_some(Bottleneck { what: Part::Driver, detail })
 }
 
 fn in_machine(readings: &[Reading], during: &Range<Duration>) -> impl Iterator<Item = Bottleneck> {
@@ -106,6 +119,9 @@ mod tests {
         };
         assert!(is_named(3.0, 5.0) && is_named(500.0, 9000.0));
         assert!(!is_named(0.5, 0.6) && !is_named(3.0, 50.0));
+        assert!(
+            stalled(60.0, 70.0).is_some() && stalled(60.0, 900.0).or(stalled(5.0, 6.0)).is_none()
+        );
     }
 
     #[test]

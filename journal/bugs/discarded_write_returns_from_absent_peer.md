@@ -7,13 +7,18 @@
 **Cause.** The fleet keeps whatever a remaining member holds of a retired member's writes, since it may be a strict write's last copy. A write is listed as stranded before a seal has shown that nobody holds it,
 and a discard touches only one node's list. The manual promised more.
 
-**Fix.** The write still arrives, by design. The reply to a discard now counts those whose origin no seal has closed, as `may_arrive`, and the command says so. With none, the discard is final.
-That is also the only time in which [a backup can bring one back](backup_revives_discarded_write.md).
+**Fix.** A discard is refused until a seal has left the write out, and names the members that the seal waits for. It is then a decree, so that no other node lists or replays the write.
 
-**Not chosen.** Refusing the discard until the seal would keep the write from nobody, and would leave the list standing for as long as any member is down.
-A decree that drops the write would take it from a member that has shown it to readers, and may have built on it.
+A run that the fleet never heard of is in no seal, and a wrong clock may have stamped it far ahead. It counts as left out once a seal has passed the start of the node that lists it.
+An idle fleet makes no seal, so the discard asks for one with `Reopen`. It does so only while none is awaited, since repeated requests would otherwise void the reports for ever.
 
-**Test.** `a_discard_says_whether_an_absent_member_may_still_bring_the_write` fails without the fix.
+| Tried | Why it lost |
+|---|---|
+| Discard at once, and count those that may still arrive. The third release did | A warning is no fix |
+| A decree that drops the write before the seal | It takes the write from a member that has shown it to readers, and may have built on it |
+| The refusal alone | A second retired disk lists the write again, and a replay there revives it |
 
-**Still open.** No fix keeps the other promises: the member that holds the write may have shown it, so to drop it there revives a row or strands that member's own writes.
-To keep the write out, retire that member before it returns. `known_issue_that_an_absent_member_brings_a_discarded_write` is expected to fail.
+**Cost.** The list stands for as long as any member is down. After damage, the node's own former member must be retired first.
+
+**Tests.** In `stranded`: `a_discard_is_refused_while_an_absent_member_may_bring_the_write`, `a_discard_also_holds_for_a_disk_that_returns_with_the_write_afterwards` and
+`an_idle_fleet_seals_for_the_discard_of_a_run_that_it_never_heard_of`. Each fails without its part.

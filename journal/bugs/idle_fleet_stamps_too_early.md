@@ -8,10 +8,13 @@ Found by a model's reading of the code, and then staged on three nodes by steppi
 
 **Fix.** A member reports once its newest stamp is an hour old. The first such report serves for all.
 
-**What remains.** A node that was switched off for over 48 hours, and starts cut off, has nothing by which to tell that from a wrong clock. It still counts on from its newest stamp, and warns.
-Its edits then lose to concurrent ones that were made earlier. Both histories leave the same disk and the same clock, so any rule is wrong for one. Trusting the clock would let one that is a year ahead
-[move every node's stamps](../clocks.md). `clocks::known_issue_a_right_clock_that_starts_cut_off_after_days_switched_off_stamps_too_early` is expected to fail.
+**A second fix.** A process that was down for over 48 hours did the same. Its mark now has the machine's uptime, which nobody can set, and a start adds the difference to its newest stamp.
+That also gives the right time under a wrong clock. The uptime follows the mark, under a checksum, so both releases read each other's marks.
+
+**A limit.** After a boot there is no uptime, and a node waits for peers, who bring the time. With `trust_disk` it does not wait. Days without power and a clock that is days ahead then leave the same disk and
+the same clock, so any rule is wrong for one. It counts on from its newest stamp, since a clock that is a year ahead would [move every node's stamps](../clocks.md).
 
 **Cost.** An idle fleet writes about one small transaction an hour.
 
 **Test.** `a_right_clock_that_reboots_cut_off_after_idle_days_keeps_edits_in_order` in the simulator's suite.
+`a_process_that_starts_cut_off_after_days_keeps_edits_in_order_whatever_its_clock_says` catches the planted bug `no-time-passes-while-down`.

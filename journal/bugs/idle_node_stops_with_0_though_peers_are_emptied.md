@@ -17,8 +17,11 @@ So when any directory that is no started member first speaks, every peer stops c
 
 A node whose storage had failed went by the seal too. It now counts no peer. That case could not be staged: each attempt exited with 1 already, for the failure itself.
 
-**Still open.** A node cannot see that a stopped peer's directory was deleted while nothing runs in its place. Counting only running peers would make the last node of every fleet exit with 1.
-`known_issue_that_the_last_node_counts_stopped_peers_whose_directories_were_deleted` is expected to fail.
+**The last fix.** A node cannot see that a stopped peer's directory was deleted. So status 0 now rests only on peers that answer a question of this very stop, and not on a summary that may have lain in a buffer.
+A node that has only the earlier evidence exits with 3, which the systemd unit accepts. Status 1 would have made every shutdown of a fleet look like a failure.
+
+We first let such a node leave as soon as no peer seemed to lack anything. On a loaded machine it then left before a running peer had confirmed, so it waits the usual 3 s.
 
 **Tests.** `stops::a_seal_is_no_proof_for_members_that_have_come_back_empty`, `stops::peers_that_have_come_back_empty_at_other_addresses_are_no_copies`
 and `stops::a_node_that_has_heard_no_peer_since_it_started_takes_no_seal_for_proof`, in the simulator's suite, each fail without their fix.
+`stops::peers_that_have_stopped_are_no_copies_since_their_directories_may_be_gone` catches the planted bug `stopped-peers-are-copies`.

@@ -6,6 +6,10 @@
 
 **Cause.** A [mark](known_rolled_back_disk.md) must outlive both its process and its directory, since it is what shows that a directory [came back old](old_directory_returns_and_answers_stale.md). Once a node is removed, nothing runs on its machine to delete it.
 
-**Not fixed.** Another node could delete marks by age, or those whose directories are gone. But an unmounted disk looks the same, and would lose its guard. A node that cannot write its mark only waits for peers at each start.
+**Fix.** A starting node deletes its user's marks that are unlocked and 30 days old, and the links that lead nowhere. Losing a mark has the effect of a boot, which is safe.
+Deleting those whose directories are gone would take its guard from an unmounted disk. A node that waits because of another member's mark keeps that one fresh, so that its own never outlives it.
 
-**Test.** `known_issue_that_the_mark_of_a_removed_node_stays_until_its_machine_boots` is expected to fail.
+**The opposite fault.** logind removes a user's files there at their last logout, and a running node went on writing to the nameless file. Its next restart then counted as a boot.
+It now looks twice a second and as it stops, and puts back the file and the links. Looking at each write would cost a system call a commit, and miss an idle node.
+
+**Tests.** In `marks`: `a_starting_node_removes_month_old_marks_unless_their_nodes_run` and `a_running_node_puts_back_a_mark_that_a_cleaner_has_removed`. Both fail without their fix.

@@ -4,11 +4,11 @@
 
 **How it showed.** A node with a `stranded.db`, even an empty one, was upgraded and went back to the second release. Once it was retired, it fetched a snapshot every second and never answered.
 
-**Cause.** This release adds a column to that file. The second release inserts five values with no names, and fails on six columns.
+**Cause.** The third release added a column to that file. The second release inserts five values with no names, and fails on six columns.
 
-**Fix.** The column is there only while the file has writes.
+**Fix.** The third release had the column only while the file had writes, which left the fault for a node that went back with some. Bases now have tables of their own, keyed by stamp and by checksum.
+Row ids would lose step when an earlier release deletes and adds rows. A second file would not commit together with the first.
 
-**Still open** for a node that goes back with stranded writes. Upgrading it again ends the wait. A table of its own for the column would lose step when the second release deletes and adds rows.
-`known_issue_a_node_that_goes_back_with_stranded_writes_cannot_join_anew` is expected to fail.
+**Cost.** A node that goes back to the third release finds no bases, and treats its stranded writes as the second release's.
 
-**Test.** `a_node_that_goes_back_with_no_stranded_write_left_can_join_anew` fails without the fix.
+**Tests.** `a_node_that_goes_back_with_stranded_writes_can_join_anew` and `stranded::writes_that_the_third_release_stranded_still_follow_renames`.

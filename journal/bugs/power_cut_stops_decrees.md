@@ -18,12 +18,13 @@ It still asks as many voters as before, so a fleet of three still waits. A mark 
 
 Assuming that at most two disks are rolled back would end the wait. But an operator who restores a fleet from snapshots rolls back all of them, and [two at once have forked one](../doubles.md#copies-of-two-voters).
 
-**A missing link does the same.** Voters ask each other directly. If two of three restart while they cannot reach each other, neither recovers, and no decree passes although both reach the third.
-After a boot their strict writes stay unconfirmed too. A later independent test, run by a model, staged that on real processes. No fix was tried: the third would have to carry their questions.
+**A missing link did the same.** If two of three voters restarted while they could not reach each other, neither recovered. A later independent test, run by a model, staged that on real processes.
+From format 4 on, a question that is unanswered for 0.7 s also goes through another voter, and its answer returns that way. Paxos already allows for repeated and reordered messages.
+The relay checks both addresses, so a clone gains nothing. Large offers are not relayed: they rely on the order of one lane to be sent only once.
 
 **Cost.** One write to shared memory for each saved vote, and one more save when a voter has recovered.
 
 **Tests.** In the simulator's `doubles::images`: `voters_whose_processes_all_restart_decide_without_one_that_stays_down`, and the second history as
 `six_voters_of_which_three_are_old_images_do_not_decide_against_the_seventh`, which forks if the mark's vote is not compared. On real processes,
-`voters_that_are_all_killed_decide_and_admit_without_one_that_stays_down`. `known_issue_a_fleet_that_returns_from_a_power_cut_without_one_voter_cannot_decide` and
-`known_issue_two_of_three_voters_that_restart_without_a_link_between_them_stop_decrees` are expected to fail.
+`voters_that_are_all_killed_decide_and_admit_without_one_that_stays_down`. `known_issue_a_fleet_that_returns_from_a_power_cut_without_one_voter_cannot_decide` is expected to fail.
+`voter_links::two_of_three_voters_that_restart_without_a_link_between_them_recover_through_the_third` catches the planted bug `relay-no-questions`.

@@ -1,6 +1,6 @@
 # A disk that was rolled back ran a keyed write again
 
-Found by a model's reading of the code, and then staged on three nodes. It is fixed but for one case.
+Found by a model's reading of the code, and then staged on three nodes.
 
 **How it showed.** A node confirmed a strict increment under an `Idempotency-Key`. Its disk went back to an earlier image. It stayed the member and fetched the write from its peers, and
 the retry then added one more.
@@ -13,14 +13,21 @@ the write was committed. The hash travels as a dependency on time zero, which ea
 **Snapshots.** One brings only its last 4 MiB of transactions, and so only their keys. A node took one whenever that was quicker, from about 16 MB. A disk that lacks transactions of its own
 member now replays its peers' logs for as long as those reach back, which is 64 MiB to 1 GiB. It may so start later.
 
-**What is open.** Beyond the logs, no disk has those keys. Every node would have to keep every other's latest 200,000, which is gigabytes in a large fleet and one more insert on each node for each keyed write.
-Refusing unknown keys instead would refuse all new ones too, for good.
+**Beyond the logs.** Every node now lists the hashes of the fleet's latest 1,000,000 keys, and every snapshot carries the list. A node adds its donor's list to its own, or it would pass on one with holes.
+
+| Option | Why it lost |
+|---|---|
+| Refuse unknown keys after such a snapshot | It refuses all new ones too. With a time limit, the wrong answer is back afterwards |
+| Keep each member's latest 200,000 | 2 GB at 900 nodes, and a page for each member in each commit. One list takes 12 MB, and one row a commit |
+| Collect the keys when the log is trimmed | Each snapshot would have to read up to 1 GiB of log for the rest |
+
+The list is a stated limit, as a node's own 200,000 are. If every one of 2,000 transactions a second has a key, it reaches back 8 minutes. Its cost in CPU has not been measured.
 
 **Clones.** A cloned directory answers with the keys that its original had used. That stays: it holds those writes, so running them again would be wrong, and a directory that has only moved cannot be told from it.
 
 **Cost.** About 18 bytes for each keyed write, to the whole fleet, and one more lookup for a new key.
 
 **Tests.** `a_disk_that_was_rolled_back_learns_its_keys_with_the_writes_that_it_had_lost` in the disk's suite, and `retries` in the node's, where
-`known_issue_that_a_snapshot_brings_a_disk_that_was_rolled_back_only_its_latest_keys` is expected to fail.
+`a_disk_that_was_rolled_back_beyond_the_logs_learns_all_its_keys_from_a_snapshot` fails without the list.
 With the replay taken out, `a_disk_that_was_rolled_back_learns_all_its_keys_though_a_snapshot_would_be_quicker` fails, because the node takes a snapshot.
-At first the expected failure passed in 5 of 40 runs on a busy machine: the disk came back before a peer had cut its log, and pulled the early key before it needed the snapshot. The tests now wait for both peers' cuts.
+At first the test of a snapshot passed unfixed in 5 of 40 runs on a busy machine: the disk came back before a peer had cut its log, and pulled the early key before it needed the snapshot. The tests now wait for both peers' cuts.

@@ -6,7 +6,7 @@
 
 **Cause.** A sole voter recovered its votes from any one other member, and that member was as old as the image.
 
-**Fix.** A disk that is behind [its mark](known_rolled_back_disk.md) waits for the decrees that it had. With no mark, a sole voter listens for 4 s for members that it does not know,
+**A first fix.** A disk that is behind [its mark](known_rolled_back_disk.md) waits for the decrees that it had. With no mark, a sole voter listens for 4 s for members that it does not know,
 and recovers its votes from every other member. That still forked the fleet after a real boot, so it now also looks for two signs that it ran on after its disk ends:
 
 - A peer holds transactions of its member that the disk lacks. A sole voter decides only in runs that its peer has heard from, so this catches every image of a stopped node.
@@ -14,7 +14,7 @@ and recovers its votes from every other member. That still forked the fleet afte
 
 After either it votes again only as one of several voters, or on an operator's word. The doubt is saved with the vote. Kept in memory, it would be gone after one restart, since the disk has by then caught up with its peer.
 
-**Still open** if there is no sign: the image is of a running voter, nothing that the voter wrote after it reached the peer, and the peer then lost power or was cut off. The two disks, their memories
+That left the fork if there was no sign: the image is of a running voter, nothing that the voter wrote after it reached the peer, and the peer then lost power or was cut off. The two disks, their memories
 and all that reaches them are then those of a pair after a power cut of both machines, or of the voter's. The image of a fleet of one has no peer to show anything. The fork is [reported and can be mended](fork_remedy_does_nothing.md).
 
 | Tried | Why it lost |
@@ -23,17 +23,23 @@ and all that reaches them are then those of a pair after a power cut of both mac
 | A sole voter admits nobody while its other member is down | It could then not retire that member either, so replacing the dead node of a pair would take force |
 | The pair writes a heartbeat, so that any image lacks something | It narrows the case to one beat, for writes on every idle pair, and does not close it |
 
-**Cost.** A pair needs `--trust-disk` once before it decides again, if its voter is restored from an image, or loses power while the other node is stopped or restarted. Rows are served meanwhile, and status says what to do.
-Each clean stop, each boot and the start after either write the `vote` file once.
+It also made a pair wait for `--trust-disk` if its voter lost power while the other node restarted.
 
-**Why that cost stays.** The voter and its peer cannot tell these two histories apart, and only the first is safe:
+**The fix.** From format 4 on, both nodes of a pair vote. Every decree is then on both disks, so the image of one learns from the other that the fleet went on.
+We had given a pair one voter because two survive no more losses than one. That overlooked what the second disk remembers.
 
-1. The voter loses power. The peer finds it silent, and is restarted. The voter boots.
-2. The voter is imaged and cut off. The peer finds it silent, and is restarted. The voter admits three members and changes the schema. Its image boots, out of their reach.
+Two plain voters would need force to remove either node. So the first may unseat the second alone, once an operator retires it or an empty directory answers in its place. Every quorum still includes the first.
 
-The peer could note that the voter fell silent first, and that would end the wait in both. Nothing else would do as proof: a machine without power and one that is cut off are equally silent.
+| Tried | Why it lost |
+|---|---|
+| Either may replace the other's empty directory alone. Our first draft did | The first retires the second and admits a third. Its disk is then replaced, and the second's returns. The second and the third each admit the newcomer |
+| Either may retire the other alone | Two retirements across a partition fork the fleet without force |
+| A node that stops hands its seat over | Not built. The other is then the only voter, and both faults are back |
+| Seat the second node as any other | The third then waited up to 0.5 s for its seat, and the simulator lost the founder's disk in that time. The first of two now hurries as a sole voter does |
 
-**Tests.** In the simulator, `doubles::images::a_rolled_back_sole_voter_that_is_cut_off_with_a_peer_as_old_decides_nothing` and `voters_that_were_shut_down_in_any_order_need_no_operator`.
-On real processes, `images::a_pair_decides_after_a_shutdown_or_a_power_cut_but_not_from_an_image_that_outlived_its_peer`.
-`known_issue_that_sole_voter_forks_the_fleet_if_both_look_as_after_a_power_cut` is expected to fail, and shows what is open.
-`known_issue_a_pair_stops_deciding_if_its_voter_loses_power_and_the_other_node_restarts` shows the cost, and the first test has the second history as `StoppedApart`.
+**Cost.** While either node is down, schema changes and joins wait, and the other counts as stale. Before, that held for only one of the two.
+
+**Limits.** A fleet of one has no second disk. Nor has a pair whose second was retired: if that disk returns beside an image of the first, cut off from the rest, they fork.
+So do a clone of the first and the second, if an operator retires the second on the cut-off original. In each, half of the voters or more are old or cloned.
+
+**Tests.** The simulator's `pairs`, which catch the planted bugs `one-voter-in-a-pair` and `either-of-a-pair-retires-alone`. On real processes, `images::a_pair_decides_after_any_shutdown_or_power_cut_and_only_with_both_nodes`.

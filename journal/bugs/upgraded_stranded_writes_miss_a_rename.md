@@ -11,8 +11,8 @@ skipped it, and did not say why. The old release would have replayed it.
 **Fix.** At its start, a node records its schema as the basis of each such change that still fits it. So they follow any rename from then on.
 They are still checked against today's constraints, since nothing says which they were written under.
 
-**Still open** for a rename that the node had applied before its upgrade. The file holds nothing that tells that from a fork. The fleet's ledger does not record force on the other side,
-and the rename may have come in a snapshot, which has no former names. The refusal loses nothing, and names the way out: undo the rename for the replay.
+**The operator names** a rename that the node had applied before its upgrade. The file holds nothing that tells that from a fork. The fleet's ledger does not record force on the other side,
+and the rename may have come in a snapshot, which has no former names. With `stranded replay --renamed`, the replay describes each change under the former names, and that must still match the SQL that was kept.
 
 **Tests.** `stranded::writes_that_an_earlier_release_stranded_follow_a_rename_after_the_upgrade` fails without the fix. `stranded::the_writes_of_a_fork_that_an_earlier_release_kept_are_judged_by_their_sql` shows why it must refuse.
-`stranded::known_issue_that_writes_which_an_earlier_release_stranded_follow_no_rename_before_the_upgrade` is expected to fail.
+`stranded::writes_that_an_earlier_release_stranded_follow_the_earlier_renames_that_the_operator_names` covers the flag.

@@ -26,6 +26,16 @@ pub struct Mutant<C> {
     /// The file's name, without `.toml`.
     #[serde(skip)]
     pub area: String,
+    #[serde(flatten)]
+    edit: Edit,
+    /// Further edits, such as those that take out a second guard.
+    #[serde(default)]
+    also: Vec<Edit>,
+    pub caught_by: C,
+}
+
+#[derive(Deserialize)]
+struct Edit {
     /// The default is `core`.
     #[serde(rename = "crate")]
     krate: Option<String>,
@@ -34,7 +44,6 @@ pub struct Mutant<C> {
     /// An expression. Its first occurrence in the file is replaced.
     replace: String,
     with: String,
-    pub caught_by: C,
 }
 
 impl<C> Mutant<C> {
@@ -73,7 +82,10 @@ pub fn planted<C>(mutants: &[Mutant<C>]) -> Result<BTreeMap<PathBuf, String>> {
     let read = |path: &PathBuf| fs::read_to_string(repository().join(path)).unwrap_or_default();
     let with_switch = |lib: &PathBuf| format!("#![allow(warnings)]\n{}{SWITCH}", read(lib));
     let (mut files, mut stale) = (BTreeMap::new(), Vec::new());
-    for Mutant { name, area, krate, file, replace, .. } in mutants {
+    let edits =
+        mutants.iter().flat_map(|it| it.also.iter().chain([&it.edit]).map(move |edit| (it, edit)));
+    let edits = edits.enumerate();
+    for (number, (Mutant { name, area, .. }, Edit { krate, file, replace, .. })) in edits.clone() {
         let src = PathBuf::from_iter(["crates", krate.as_deref().unwrap_or("core"), "src"]);
         files.entry(src.join("lib.rs")).or_insert_with_key(with_switch);
         let source = files.entry(src.join(file)).or_insert_with_key(read);
@@ -81,14 +93,14 @@ pub fn planted<C>(mutants: &[Mutant<C>]) -> Result<BTreeMap<PathBuf, String>> {
             stale.push(format!("{name} of {area}.toml: no `{replace}` in {}", file.display()));
         }
         let switched =
-            format!("(if crate::is_planted({name:?}) {{ «{name}» }} else {{ {replace} }})");
+            format!("(if crate::is_planted({name:?}) {{ «{number}» }} else {{ {replace} }})");
         *source = source.replacen(replace, &switched, 1);
     }
     ensure!(stale.is_empty(), "these bugs no longer apply:\n{}", stale.join("\n"));
     // Only now, so that no bug is planted inside another.
     for source in files.values_mut() {
-        for Mutant { name, with, .. } in mutants {
-            *source = source.replace(&format!("«{name}»"), with);
+        for (number, (_, Edit { with, .. })) in edits.clone() {
+            *source = source.replace(&format!("«{number}»"), with);
         }
     }
     Ok(files)

@@ -50,6 +50,9 @@ pub struct Load {
     /// The share of transactions that are strict
     #[arg(long, default_value_t = 0.1)]
     pub strict_share: f64,
+    /// How many times as often as usual a read or a write is made after a token
+    #[arg(long, default_value_t = 1)]
+    pub more_tokens: u8,
     /// Rows in a large transaction; 0 for none
     #[arg(long, default_value_t = 20_000)]
     pub large_rows: u32,
@@ -65,6 +68,7 @@ impl Default for Load {
             rate: 200.0,
             read_rate: 200.0,
             strict_share: 0.1,
+            more_tokens: 1,
             large_rows: 20_000,
             schema_rate: 0.5,
         }

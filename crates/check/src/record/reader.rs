@@ -39,7 +39,10 @@ pub async fn run(recorder: Arc<Recorder>, node: Arc<Node>) {
         };
         // One that times out keeps the reader from other reads, so they come in runs that end there.
         let again = got_token && tokens.u8(..5) > 0;
-        let after = match via == Via::Http && serving && (rng.u8(..20) == 0 || again) {
+        let after = match via == Via::Http
+            && serving
+            && (rng.u8(..20) < recorder.load.more_tokens || again)
+        {
             true => recorder.tokens.any(&mut tokens),
             false => None,
         };

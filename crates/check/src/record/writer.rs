@@ -87,7 +87,8 @@ pub async fn run(recorder: Arc<Recorder>, node: Arc<Node>, client: usize) {
         plan.slow = routes.f64() < SLOW_SHARE && plan.route != Route::Statement;
         let awaited = node.on_strict.lock().unwrap().clone();
         let strict = awaited.is_some() || rng.f64() < recorder.load.strict_share;
-        if tokens.f64() < AFTER_SHARE && awaited.is_none() && !plan.large && !plan.slow {
+        let after_share = AFTER_SHARE * f64::from(recorder.load.more_tokens);
+        if tokens.f64() < after_share && awaited.is_none() && !plan.large && !plan.slow {
             plan.after = recorder.tokens.latest(&mut tokens);
         }
         let mode = match strict {

@@ -17,7 +17,8 @@ one of those threads or was refused. Eight such runs sent every query of its tex
 The first two were reasoned about, and not built. Opening a connection no longer counts as the query's work, since slow queries hold all the idle ones just when it matters.
 
 Any measure can misjudge, for instance when an interrupt is charged to the thread. So a query that would have to wait for a thread or a checkpoint first gets
-one more try in place. That costs a truly slow query 1 ms, and also lets a quick query through whose text was demoted by other parameters.
+three tries in place. That costs a truly slow query 3 ms, and also lets a quick query through whose text was demoted by other parameters.
+At first a demoted query had one try, and the regression test below failed once at a load average over 100. We could not repeat that in 24 runs, so a spoilt try is only the likely cause.
 
 ## Result
 

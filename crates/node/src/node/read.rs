@@ -19,6 +19,9 @@ const OVERTIME: Duration = Duration::from_millis(50);
 const TOKEN_WAIT: Duration = Duration::from_secs(10);
 /// The work that a query may do on a thread that other clients need. Past it, the query starts over.
 const INLINE_WORK: Duration = Duration::from_millis(1);
+/// An interrupt, or a virtual machine's wait for its host, is charged to the thread as its own work.
+/// On a busy machine that spoils one try now and then, but hardly this many in a row.
+const TRIES_BEFORE_A_WAIT: u8 = 3;
 /// A longer statement takes too long just to parse.
 const INLINE_SQL_BYTES: usize = 8 << 10;
 /// Queries on threads of their own at one time.
@@ -58,10 +61,9 @@ impl Reads {
     /// Whether a query should run on the caller's thread, where it has given up `tries` times.
     fn runs_inline(&self, is_quick: bool, tries: u8, readers: &Readers) -> bool {
         // A query that was misjudged must not wait with the slow ones, for a thread or a checkpoint.
-        // So before any such wait it gets one more try.
+        // So before any such wait it gets more tries.
         let would_wait = || self.threads.available_permits() == 0 || readers.is_draining();
-        let earned = u8::from(is_quick);
-        tries < earned || tries == earned && would_wait()
+        tries < u8::from(is_quick) || tries < TRIES_BEFORE_A_WAIT && would_wait()
     }
 
     async fn thread(&self) -> Result<OwnedSemaphorePermit, ApiError> {

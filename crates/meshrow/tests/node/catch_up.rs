@@ -5,7 +5,7 @@ use std::process::Command;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
-use meshrow_fleet::{Cut, Verb};
+use meshrow_fleet::{Cut, LinkSettings, Verb};
 use rusqlite::{Connection, ErrorCode};
 use serde_json::json;
 
@@ -20,6 +20,17 @@ pub fn write_much(node: &Http, first: u64, parts: u64) {
     for first in (0..parts).map(|part| first + part * 100) {
         node.write(&format!("{insert} {first} + i, randomblob(11000) FROM n")).ok();
     }
+}
+
+/// Leaves n2, which has missed [`write_much`], no other way to catch up. A gap of few transactions is
+/// pulled while a snapshot travels, and may close first.
+pub fn leave_only_a_snapshot(fleet: &TestFleet) {
+    let write = |value| fleet.n(0).write(&format!("UPDATE items SET value = {value} WHERE id = 1"));
+    (0..100).for_each(|value| _ = write(value).ok());
+    converges("n1 has the last", || {
+        fleet.n(1).rows("SELECT value = 99 FROM items WHERE id = 1")[0][0] == 1
+    });
+    fleet.drop_pushes(&[0, 1]);
 }
 
 pub fn counter(node: &Http, name: &str) -> u64 {
@@ -63,11 +74,16 @@ fn an_empty_node_writes_a_snapshot_once_and_may_be_killed_at_any_point() {
 
     fleet.kill("n1").unwrap();
     std::fs::remove_dir_all(fleet.node("n1").unwrap().dir).unwrap();
-    for wait in (0..).map(|round| Duration::from_millis(round * round * 20)) {
+    // The first transfer would take 25 s, so that kill is sure to land in it.
+    let rounds = (0..).map(|round| (false, Duration::from_millis(round * round * 20)));
+    for (is_slow, wait) in [(true, Duration::ZERO)].into_iter().chain(rounds) {
+        let link_mbit = Some(if is_slow { 10.0 } else { meshrow_geo::LINK_MBIT });
+        fleet.set_links(LinkSettings { link_mbit, ..LinkSettings::default() }).unwrap();
         fleet.run(Verb::Start { names: "n1".into(), wait: Duration::ZERO }).unwrap();
         eventually("it fetches", || {
             let health = receiver.get("/v1/health");
-            health.status == 200 || health.body.contains("a snapshot")
+            let progress = if is_slow { " s left" } else { "a snapshot" };
+            health.status == 200 || health.body.contains(progress)
         });
         // Only a connection from before the kill can read after it.
         let outside = Connection::open(db_path(&fleet, "n1")).unwrap();
@@ -89,6 +105,7 @@ fn an_empty_node_writes_a_snapshot_once_and_may_be_killed_at_any_point() {
         let check = file.query_row("PRAGMA integrity_check", [], |row| row.get(0));
         assert_eq!(check, Ok("ok".to_owned()));
         if file.table_exists(None, "items").unwrap() {
+            assert!(!is_slow, "no kill landed during the transfer");
             assert_eq!(
                 file.query_row("SELECT count(*) FROM items", [], |row| row.get(0)),
                 Ok(2800)
@@ -219,6 +236,7 @@ fn a_transfer_outlives_its_donor_and_its_receiver_and_shows_its_progress() {
     fleet.kill("n2").unwrap();
     write_much(&fleet.n(0), 0, 28);
     converges("n1 has it all", || fleet.n(1).count() == 2800);
+    fleet.drop_pushes(&[0, 1]);
     let receiver = fleet.n(2);
     let start_and_await_chunks = || {
         fleet.run(Verb::Start { names: "n2".into(), wait: Duration::ZERO }).unwrap();
@@ -245,9 +263,7 @@ fn a_receiver_that_restarts_fetches_only_what_it_lacks_or_what_was_damaged() {
         let fleet = TestFleet::up_with(2, 1, &["--snapshot-mbit", "40"]);
         fleet.kill("n1").unwrap();
         write_much(&fleet.n(0), 0, 28);
-        // The donor forgets its queued pushes, which would leave too little to need a snapshot.
-        fleet.kill("n0").unwrap();
-        fleet.start("n0").unwrap();
+        fleet.drop_pushes(&[0]);
         let (donor, receiver) = (fleet.n(0), fleet.n(1));
         let (made, sent) =
             (counter(&donor, "snapshots_made"), counter(&donor, "snapshot_bytes_out"));
@@ -472,6 +488,7 @@ fn a_node_killed_while_it_installs_has_the_old_state_or_the_new() {
     let fleet = TestFleet::up(2, 1);
     fleet.kill("n1").unwrap();
     write_much(&fleet.n(0), 0, 28);
+    fleet.drop_pushes(&[0]);
     let receiver = fleet.n(1);
     for wait in (0..).map(|round| Duration::from_millis(round * round * 5)) {
         fleet.run(Verb::Start { names: "n1".into(), wait: Duration::ZERO }).unwrap();

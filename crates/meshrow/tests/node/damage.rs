@@ -8,6 +8,7 @@ use std::fs::{self, File};
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::process::Command;
+use std::sync::RwLock;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::thread;
 
@@ -479,6 +480,8 @@ fn a_file_that_shrinks_and_grows_again_under_reads_is_not_called_damaged() {
     http.migrate("CREATE TABLE old (id INTEGER PRIMARY KEY, value)").ok();
     let append = "INSERT INTO items SELECT coalesce(max(id), 0) + 1, randomblob(400) FROM items";
     let read = format!("{} SELECT count(*) FROM n, (SELECT max(id) FROM items)", numbers(300_000));
+    let reading = RwLock::new(());
+    let read = || drop((reading.read(), http.rows(&read)));
     let repeat = |work: &dyn Fn()| {
         while !stop.load(Relaxed) {
             work();
@@ -488,13 +491,18 @@ fn a_file_that_shrinks_and_grows_again_under_reads_is_not_called_damaged() {
         let _stopper = StopOnDrop(stop);
         scope
             .spawn(|| repeat(&|| drop(http.post("/v1/transactions", json!(vec![append; 8])).ok())));
-        (0..2).for_each(|_| drop(scope.spawn(|| repeat(&|| drop(http.rows(&read))))));
+        (0..2).for_each(|_| drop(scope.spawn(|| repeat(&read))));
         for _ in 0..8 {
             let fill =
                 format!("{} INSERT INTO old SELECT i, randomblob(300) FROM n", numbers(10_000));
             http.write(&fill).ok();
             http.post("/v1/transactions", json!(["DELETE FROM old", "DELETE FROM items"])).ok();
-            http.post("/v1/compact", "").ok();
+            let compact = scope.spawn(|| http.post("/v1/compact", "").ok());
+            // The reads keep the file from being cut, which `compact` would await for a minute.
+            let has_regrown = || http.count() > 15_000;
+            eventually("it has grown past the old end", || compact.is_finished() || has_regrown());
+            let _no_reads = reading.write();
+            compact.join().unwrap();
         }
     });
 }

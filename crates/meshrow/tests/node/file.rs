@@ -3,7 +3,7 @@
 use std::io::{BufRead, BufReader, Lines, Write};
 use std::process::{Child, ChildStdout, Command, Stdio};
 
-use crate::catch_up::write_much;
+use crate::catch_up::{leave_only_a_snapshot, write_much};
 use crate::harness::{TestFleet, converges, eventually};
 
 /// One read-only connection, which is never opened again.
@@ -42,21 +42,6 @@ impl Drop for Shell {
     fn drop(&mut self) {
         let _ = self.child.kill();
         let _ = self.child.wait();
-    }
-}
-
-/// A node pulls a gap of up to 64 transactions while its snapshot travels, and the pulls may win.
-/// So this lengthens the gap, and empties the queues of the cut links, which would shorten it.
-fn leave_only_a_snapshot(fleet: &TestFleet) {
-    let write = |value| fleet.n(0).write(&format!("UPDATE items SET value = {value} WHERE id = 1"));
-    (0..100).for_each(|value| _ = write(value).ok());
-    converges("n1 has the last", || {
-        fleet.n(1).rows("SELECT value = 99 FROM items WHERE id = 1")[0][0] == 1
-    });
-    for (index, name) in ["n0", "n1"].into_iter().enumerate() {
-        fleet.stop(name).unwrap();
-        fleet.start(name).unwrap();
-        fleet.n(index).await_health();
     }
 }
 

@@ -58,6 +58,16 @@ impl TestFleet {
         self
     }
 
+    /// Restarts these nodes, so that they forget the pushes that they have queued for an absent one.
+    /// On a fast machine those would leave it too little to need a snapshot.
+    pub fn drop_pushes(&self, indexes: &[usize]) {
+        for &index in indexes {
+            let name = format!("n{index}");
+            self.kill(&name).and_then(|_| self.start(&name)).unwrap();
+            self.n(index).await_health();
+        }
+    }
+
     pub fn n(&self, index: usize) -> Http {
         Http::new(&self.node(&format!("n{index}")).unwrap().http)
     }

@@ -10,7 +10,7 @@ use meshrow_client::api::ChangeKind;
 use meshrow_client::{Client, Subscription, Update};
 use serde_json::{Value, json};
 
-use crate::catch_up::write_much;
+use crate::catch_up::{leave_only_a_snapshot, write_much};
 use crate::harness::{BINARY, Http, StopOnDrop, TestFleet, eventually};
 
 /// A stream's id and its events.
@@ -163,6 +163,7 @@ fn a_subscription_goes_on_through_a_snapshot_install_without_starting_over() {
     fleet.partition("n2").unwrap();
     node.write("INSERT INTO items VALUES (-1, 0)").ok();
     write_much(&peer, 0, 75);
+    leave_only_a_snapshot(&fleet);
     fleet.heal().unwrap();
     while folded.rows.len() < 7501 {
         runtime.block_on(folded.step());

@@ -176,11 +176,10 @@ fn check_install(
 /// Later patches build on the snapshot's pages, so these must be on the disk or in a journal.
 fn check_later_cuts(node: &mut Node, mut disk: Disk, rng: &mut Rng) {
     let history = churn_through_a_checkpoint(node, rng, 1_000_000);
-    // A second journal means that another thread syncs the file, which this disk does not follow.
-    if journals(&disk.dir) == [1] {
-        disk.cut().iter().for_each(|cut| _ = reopen(cut.path(), rng, &history));
-        (1..=3).for_each(|frames| _ = reopen(disk.cut_to_old_frames(frames).path(), rng, &history));
-    }
+    // A second journal would mean that another thread syncs the file, which this disk does not follow.
+    assert_eq!(journals(&disk.dir), [1]);
+    disk.cut().iter().for_each(|cut| _ = reopen(cut.path(), rng, &history));
+    (1..=3).for_each(|frames| _ = reopen(disk.cut_to_old_frames(frames).path(), rng, &history));
 }
 
 fn pages(node: &mut Node) -> Vec<u8> {

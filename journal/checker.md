@@ -63,7 +63,7 @@ memory, so times are upper bounds and a kill is not a power cut.
 
 ### Planted bugs
 
-[The patch](../experiments/planted-bugs/README.md) has thirteen, each run on five real processes. Each was caught by its own check.
+A patch had thirteen, which are now [planted in CI](ci.md#the-checkers-planted-bugs), each run on five real processes. Each was caught by its own check.
 
 | Bug | Violations of its own check | Also caught by |
 |---|---|---|
@@ -209,7 +209,7 @@ The manual came to promise more, and a passing run said nothing of it.
 | A new member holds what a majority of the voters did; so does a node at the moment that `stale_seconds` names | The history has the number of voters and not their names. A transaction counts if too few nodes lacked it to make up a majority |
 | `wait` claims no more than is true | The next answer of each member that it did not list must hold the token |
 
-[Fourteen planted bugs](../experiments/planted-bugs/README.md) were each caught by their own check. One took four tries: a token that leaves out what a write of rows found
+Fourteen planted bugs were each caught by their own check. One took four tries: a token that leaves out what a write of rows found
 shows only if a peer gets that write before something that it does not depend on, and our transactions depend on nearly everything. Cuts did not bring that about; loss between
 seven regions did, 15 times. A fifteenth, which opened the gate early, was not caught, and we dropped it. We believe that the admission's own dependencies mask it.
 The bar for new members does catch release 0.1.0, which answers from a cut-off peer.

@@ -315,8 +315,11 @@ fn an_order_to_give_way_is_refused_until_the_fleet_is_upgraded() {
     fleet.heal().unwrap();
     upgrade("n0");
     upgrade("n2");
-    eventually("it knows of the fork", || ![404, 503].contains(&retire(&nodes[0], &loser).status));
-    retire(&nodes[0], &loser).refused(409, "conflict", "format 3");
+    eventually("it knows of the fork", || {
+        let reply = retire(&Http::new(&nodes[0].url), &loser);
+        let knows = ![404, 503].contains(&reply.status);
+        knows.then(|| reply.refused(409, "conflict", "format 3")).is_some()
+    });
     upgrade("n1");
     eventually("the other side has given way", || {
         retire(&nodes[0], &loser);

@@ -33,6 +33,10 @@ pub struct Churn {
     /// Judge only the SQLite file, for a run too short to fill the log
     #[arg(long)]
     pub without_log: bool,
+    /// In the last four tenths, hold writes back while there are more markers than ever before. For a
+    /// machine whose speed varies, since the markers vary with it
+    #[arg(long)]
+    pub even_markers: bool,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -67,8 +71,12 @@ impl Churn {
                     series(old, old + BATCH)
                 ));
             }
-            stage.write(node, &statements)?;
             let part = batch * PARTS / batches;
+            if self.even_markers && part >= 6 {
+                let most = peaks[..6].iter().map(|peak| peak.markers).max().unwrap_or(0);
+                stage.wait("markers are pruned", || Ok(stage.status(node, "/markers")? < most))?;
+            }
+            stage.write(node, &statements)?;
             let peak = &mut peaks[part as usize];
             peak.raise(&stage, node)?;
             if (batch + 1) * PARTS / batches > part {

@@ -67,6 +67,15 @@ mod tests {
     use crate::ids::{FleetId, OriginId};
 
     #[test]
+    fn the_donor_is_recalled_once_when_the_wait_ends() {
+        let (donor, ledger) = (Address::from(([127, 0, 0, 1], 1)), Ledger::default());
+        let (mut first, offer) = (None, Manifest::of_pages(7, ledger.clone(), 1, 1));
+        Accusation::is_upheld(&mut first, 0, donor, &offer, (&ledger, MemberId(9)));
+        let recall = |now| first.as_mut().unwrap().recall(now);
+        assert_eq!([PATIENCE - 1, PATIENCE, PATIENCE].map(recall), [None, Some(donor), None]);
+    }
+
+    #[test]
     fn it_takes_a_second_donor_with_an_image_of_its_own_or_a_long_wait_with_no_dissent() {
         let address = |port| Address::from(([127, 0, 0, 1], port));
         let card =

@@ -1,5 +1,6 @@
 //! The benchmark, on confined nodes of which one also gets every kind of greedy request.
 
+use std::io::{Read, Write};
 use std::process::{Command, Stdio};
 use std::thread;
 use std::time::{Duration, Instant};
@@ -18,10 +19,25 @@ fn size() -> [String; 3] {
     words.try_into().expect("MESHROW_BESIDE is `ROWS RATE SECONDS`")
 }
 
+/// A node reads a refused body for only a few seconds, which a busy machine may need to send it.
+fn status_while_sending(node: &Http, body: &str) -> u16 {
+    let (stream, mut line) = (socket(&node.url), [0; "HTTP/1.1 200".len()]);
+    let head = format!(
+        "POST /v1/transactions HTTP/1.1\r\nHost: localhost\r\nContent-Length: {}",
+        body.len()
+    );
+    (&stream).write_all(format!("{head}\r\n\r\n").as_bytes()).unwrap();
+    thread::scope(|scope| {
+        scope.spawn(|| (&stream).write_all(body.as_bytes()));
+        (&stream).read_exact(&mut line).unwrap();
+    });
+    str::from_utf8(&line[9..]).unwrap().parse().unwrap()
+}
+
 /// One of each, unless `until` comes first. Every reply must be an answer or a refusal.
 fn be_greedy(node: &Confined, kind: usize, round: usize, until: Instant) {
     let is_refused = |reply: crate::harness::Reply| {
-        assert!(matches!(reply.status, 400 | 413 | 429), "{} {}", reply.status, reply.body);
+        assert!(matches!(reply.status, 400 | 413 | 429), "kind {kind}: {reply:?}");
     };
     let endless = "WITH RECURSIVE n(x) AS (SELECT 1 UNION ALL SELECT x + 1 FROM n)";
     let in_time = |_: &usize| Instant::now() < until;
@@ -29,7 +45,7 @@ fn be_greedy(node: &Confined, kind: usize, round: usize, until: Instant) {
         0 => [deep(6), exponential()].iter().for_each(|sql| is_refused(node.query("", sql))),
         1 => {
             let array = format!(r#"[["SELECT ?", [{}1]]]"#, "1,".repeat(125_000_000));
-            is_refused(node.post("/v1/transactions", array));
+            assert!(matches!(status_while_sending(node, &array), 400 | 413 | 429));
         }
         2 => (0..3000).take_while(in_time).for_each(|number| {
             assert!(matches!(subscribe(node, 3000 * round + number).0, 200 | 429));
@@ -113,7 +129,8 @@ fn the_benchmark_passes_beside_every_kind_of_greedy_client() {
     let report: Value = serde_json::from_slice(&output.stdout).unwrap_or_default();
     assert!(output.status.success(), "{:#}", report["checks"]);
     eprintln!("{}", report["figures"]["writes"]);
-    let nodes: Vec<_> = others.into_iter().chain([first]).collect();
-    nodes.iter().for_each(Confined::assert_serves);
-    nodes.into_iter().for_each(Confined::assert_was_unharmed);
+    others.iter().chain([&first]).for_each(Confined::assert_serves);
+    others.into_iter().for_each(Confined::assert_was_unharmed);
+    // The last node of a fleet has no peer to hand over to.
+    first.assert_exits_unharmed(3);
 }

@@ -91,10 +91,15 @@ impl Confined {
 
     /// Stops the node, and checks its log and its memory.
     #[track_caller]
-    pub fn assert_was_unharmed(mut self) {
+    pub fn assert_was_unharmed(self) {
+        self.assert_exits_unharmed(0);
+    }
+
+    #[track_caller]
+    pub fn assert_exits_unharmed(mut self, code: i32) {
         let status = self.process.terminate();
         let log = self.process.log.take().unwrap().join().unwrap();
-        assert!(status.success(), "{status}: {log}");
+        assert_eq!(status.code(), Some(code), "{log}");
         assert!(!log.contains("storage") && !log.contains("panicked"), "{log}");
         let peak = self.peak.join().unwrap();
         eprintln!("the node took {peak} MiB");

@@ -110,11 +110,8 @@ fn images_that_boot_beside_one_member_break_no_promise() {
 
 #[test]
 fn moves_break_no_promise() {
-    let sweep = Sweep::run(scenario::MOVES_FROM..scenario::MOVES_FROM + 30, None, None);
-    assert!(sweep.failures.is_empty(), "{sweep}");
-    for path in ["fault: a node moves", "fault: a region moves", "decree: move"] {
-        assert!(sweep.counts.contains_key(path), "no seed reached {path:?}");
-    }
+    let paths = ["fault: a node moves", "fault: a region moves", "decree: move"];
+    assert_sound(scenario::MOVES_FROM, 30, &paths);
 }
 
 #[test]

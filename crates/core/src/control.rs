@@ -129,6 +129,8 @@ pub enum Decree {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Move {
     pub from: MemberId,
+    /// The latest start of `from` on that disk. A later one shows that the move is off.
+    pub after: Option<Stamp>,
     pub member: MemberId,
     pub card: Card,
 }

@@ -66,8 +66,8 @@ pub(super) struct Attempt {
     quorum: usize,
     /// The voters that our own value would seat, if it changes them.
     successors: BTreeSet<MemberId>,
-    /// The members that have answered for a voter whose disk has moved.
-    pub stand_ins: BTreeSet<MemberId>,
+    /// See [`Ledger::stand_ins`].
+    stand_ins: BTreeSet<MemberId>,
     forced: bool,
     /// Until then a forced attempt that is outbid bids again without another survey.
     rebid_until: Micros,
@@ -82,10 +82,11 @@ impl Attempt {
         above: Ballot,
         voters: BTreeSet<MemberId>,
         successors: BTreeSet<MemberId>,
+        stand_ins: BTreeSet<MemberId>,
         out: &mut Outbox,
     ) -> Self {
         let ballot = out.ballot_above(above);
-        let canvass = out.canvass(now, slot, ballot, None, &voters | &successors);
+        let canvass = out.canvass(now, slot, ballot, None, &(&voters | &successors) | &stand_ins);
         let quorum = majority(voters.len());
         Self {
             phase: Phase::Prepare,
@@ -93,7 +94,7 @@ impl Attempt {
             acceptors: voters,
             quorum,
             successors,
-            stand_ins: BTreeSet::new(),
+            stand_ins,
             forced: false,
             delay: 0,
             rebid_until: 0,

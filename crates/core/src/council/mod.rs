@@ -340,7 +340,7 @@ impl Council {
     pub fn on_message(&mut self, now: Micros, from: MemberId, message: Message, ledger: &Ledger) {
         if self.takes(&message, ledger) {
             if let Some(twin) = ledger.idle_twin(from) {
-                self.note_stand_in((from, twin), &message);
+                self.note_moved(twin, &message);
             }
             let is_question = message.nonce().is_some();
             self.receive(now, from, message);
@@ -595,7 +595,15 @@ impl Council {
                 Some(it) => BTreeSet::from_iter(ledger.deciders(self.out.me, &it.decree)),
                 None => voters.clone(),
             };
-            Attempt::new(now, self.slot, above, deciders, successors, &mut self.out)
+            Attempt::new(
+                now,
+                self.slot,
+                above,
+                deciders,
+                successors,
+                ledger.stand_ins(),
+                &mut self.out,
+            )
         });
     }
 

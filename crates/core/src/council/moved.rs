@@ -39,21 +39,16 @@ impl Council {
             && self.takes(&message, ledger)
         {
             self.out.freight.on_answer(voter, answer, &mut self.out.rng);
-            self.note_stand_in((voter, voter), &message);
+            self.note_moved(voter, &message);
         }
         self.tick(now, ledger);
     }
 
-    /// `sender` has the disk of `voter`. The two differ if the seat is with [`Ledger::idle_twin`].
-    pub(super) fn note_stand_in(
-        &mut self,
-        (sender, voter): (MemberId, MemberId),
-        message: &Message,
-    ) {
+    /// The voter's disk has answered from another address, or under another id.
+    pub(super) fn note_moved(&mut self, voter: MemberId, message: &Message) {
         if let Message::Tell(answer) = message
             && let Some(attempt) = self.attempt.as_mut().filter(|it| !it.is_forced())
         {
-            attempt.stand_ins.insert(sender);
             attempt.canvass.record_moved(voter, answer);
         }
     }

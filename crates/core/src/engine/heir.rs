@@ -15,8 +15,11 @@ const TIMEOUT: Micros = 5 * SECOND;
 const NOTICED: Micros = 15 * SECOND;
 
 impl Engine {
-    pub(super) fn awaits_seat(&self) -> bool {
+    /// Whether it is about to take over a seat, so that no other voter should stop yet.
+    pub fn awaits_seat(&self) -> bool {
         !self.durable.has_format_4()
+            && self.is_ready()
+            && self.timers.chores_at < self.timers.start_at + NOTICED
             && self.startup.former_member.is_some_and(|it| self.durable.voters().contains(&it))
     }
 

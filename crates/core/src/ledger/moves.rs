@@ -30,9 +30,28 @@ impl Ledger {
         self.has_started(member) || self.moved_from(member).is_some() && !self.is_retired(member)
     }
 
-    /// The successor that a member's disk must go on as, because it has yet to start.
+    /// A member's successor, while that has yet to start.
     pub fn pending_successor(&self, member: MemberId) -> Option<MemberId> {
         self.moved_to(member).filter(|id| self.member(*id).is_some_and(|it| it.started.is_none()))
+    }
+
+    /// The id that a starting disk of this member must take, because its place has passed to that. A
+    /// successor that has not started turns back if the member that it was has been admitted again.
+    pub fn next_id_of(&self, member: MemberId) -> Option<MemberId> {
+        let is_called_off = self.is_replaced(member) && !self.has_started(member);
+        let former = self.reseated_ancestor(member).filter(|_| is_called_off);
+        self.pending_successor(member).or(former)
+    }
+
+    /// The member that answers for a voter, which is its [`Self::idle_twin`].
+    pub fn stand_in_for(&self, voter: MemberId) -> Option<MemberId> {
+        let mut replaced =
+            self.replaced().map(|(id, _)| id).take_while(|_| self.voters().contains(&voter));
+        replaced.find(|id| self.idle_twin(*id) == Some(voter))
+    }
+
+    pub fn stand_ins(&self) -> BTreeSet<MemberId> {
+        self.voters().iter().filter_map(|id| self.stand_in_for(*id)).collect()
     }
 
     /// The successor that replaced a member, unless the member has come back since.
@@ -47,7 +66,13 @@ impl Ledger {
         let start = self.member(member).filter(|_| self.is_replaced(member))?.started?;
         let is_idle =
             |id: &MemberId| self.member(*id).is_some_and(|it| self.last_heard(it) < start.time);
-        self.pending_successor(member).or_else(|| self.moved_from(member).filter(is_idle))
+        self.pending_successor(member).or_else(|| self.reseated_ancestor(member).filter(is_idle))
+    }
+
+    /// A member that this one's disk has been before, and that has a place again.
+    fn reseated_ancestor(&self, member: MemberId) -> Option<MemberId> {
+        let earlier = std::iter::successors(self.moved_from(member), |it| self.moved_from(*it));
+        earlier.take(self.decreed.moves.len()).find(|id| !self.has_left(*id))
     }
 
     /// The members that this one's disk has been since, in order.
@@ -67,9 +92,11 @@ impl Ledger {
         !self.has_handed_over(member) && self.successors(member).any(|id| !self.has_left(id))
     }
 
-    pub fn allows_move(&self, Move { from, member, card }: &Move) -> bool {
+    pub fn allows_move(&self, Move { from, after, member, card }: &Move) -> bool {
         self.has_format_4()
-            && self.member(*from).is_some_and(|it| it.card.address != card.address)
+            && self
+                .member(*from)
+                .is_some_and(|it| it.card.address != card.address && it.started <= *after)
             && !self.is_replaced(*from)
             && !self.members.contains_key(member)
             && !self.is_retired(*member)
@@ -82,7 +109,7 @@ impl Ledger {
             && batch.iter().all(|it| self.allows_move(it))
     }
 
-    pub(super) fn enact_move(&mut self, Move { from, member, card }: &Move, stamp: Stamp) {
+    pub(super) fn enact_move(&mut self, Move { from, member, card, .. }: &Move, stamp: Stamp) {
         self.join(*member, card, stamp);
         let (number, decreed) = (self.decreed.number, &mut self.decreed);
         // Any run may be its first, so that a restart needs no second decree.

@@ -30,8 +30,12 @@ impl TestFleet {
     }
 
     pub fn up_with(nodes: usize, regions: usize, node_args: &[&str]) -> Self {
+        Self::of_program(BINARY, nodes, regions, node_args)
+    }
+
+    pub fn of_program(program: &str, nodes: usize, regions: usize, node_args: &[&str]) -> Self {
         let dir = tempfile::tempdir().unwrap();
-        let mut options = Options::new(BINARY, dir.path()).size(nodes, regions);
+        let mut options = Options::new(program, dir.path()).size(nodes, regions);
         options.node_args = node_args.iter().map(|&arg| arg.into()).collect();
         let this = Self { fleet: Fleet::up(options).unwrap(), _dir: dir };
         let token = this.n(0).migrate(ITEMS).token();

@@ -3,6 +3,7 @@
 use std::fs;
 use std::net::TcpListener;
 use std::process::Command;
+use std::time::Duration;
 
 use serde_json::{Value, json};
 
@@ -10,6 +11,7 @@ use crate::harness::{BINARY, Http, ITEMS, TestFleet, eventually};
 use crate::joining::{await_reason, await_warning, dir, launch, mark_of, secret};
 use crate::members::await_voters;
 use crate::process::{Process, meshrow};
+use crate::verdict::Hung;
 
 fn seated(size: usize, regions: usize) -> TestFleet {
     let fleet = TestFleet::up(size, regions);
@@ -176,4 +178,48 @@ fn a_fleet_that_goes_by_names_keeps_its_members_when_every_ip_address_changes() 
     assert_eq!(nodes.each_ref().map(|it| id_of(&it.http)), before.map(|it| it.0));
     nodes[1].http.write_with("strict=true&timeout=90", "INSERT INTO items VALUES (1, 0)").ok();
     await_decree(&nodes[2].http);
+}
+
+#[test]
+fn a_moved_disk_keeps_its_tables_while_a_peer_is_too_busy_to_take_its_writes() {
+    let fleet = seated(3, 1);
+    fleet.partition("n2").and_then(|_| fleet.kill("n2")).and_then(|_| fleet.start("n2")).unwrap();
+    let token = fleet.n(2).write("INSERT INTO items VALUES (1, 0)").token();
+    cut_power(&fleet, 2);
+    fleet.heal().unwrap();
+    let write = || drop(fleet.n(0).write("INSERT OR REPLACE INTO items VALUES (2, random())").ok());
+    let hung = Hung::writer(&fleet.n(1), write);
+    let moved = start_elsewhere(&fleet, 2, 0, &[]);
+    // The fault must outlast the time for which a refusal has to stand.
+    std::thread::sleep(Duration::from_secs(14));
+    drop(hung);
+    moved.http.await_health();
+    assert_eq!(moved.http.status()["counters"]["snapshots_installed"], 0);
+    assert_eq!(fleet.n(1).rows_after(&token, "SELECT min(id) FROM items"), json!([[1]]));
+}
+
+#[test]
+#[ignore = "needs the third release's program"]
+fn a_fleet_of_the_third_release_is_upgraded_by_moving_each_node_in_turn() {
+    let third = std::env::var("MESHROW_THIRD").expect("MESHROW_THIRD is not set");
+    let fleet = TestFleet::of_program(&third, 3, 3, &[]);
+    let former: Vec<_> = fleet.all().iter().map(id_of).collect();
+    let moved = [0, 1, 2].map(|index| {
+        fleet.n(index).write(&format!("INSERT INTO items VALUES ({index}, 0)")).ok();
+        cut_power(&fleet, index);
+        if index == 0 {
+            let name = format!("--advertise=localhost:{}", fleet.node("n0").unwrap().peer.port());
+            await_reason(&start_elsewhere(&fleet, 0, 1, &[&name]).http, "format 4");
+        }
+        let node = start_elsewhere(&fleet, index, index, &[]);
+        node.http.await_health();
+        assert!(!voters(&node.http).contains(&json!(former[index])));
+        node
+    });
+    let node = &moved[0].http;
+    for id in former {
+        let path = format!("/v1/members/{id}/retire?force=true");
+        eventually("it is retired", || node.post(&path, "").status == 200);
+    }
+    eventually("it has format 4", || node.status()["format"] == 4 && node.count() == 3);
 }

@@ -6,7 +6,7 @@ use crate::harness::{Http, TestFleet, eventually};
 use crate::monitoring::metric;
 
 /// One thread of a node, stopped as if in a system call that does not return.
-struct Hung(libc::pid_t);
+pub struct Hung(libc::pid_t);
 
 #[allow(unsafe_code)]
 impl Hung {
@@ -32,7 +32,7 @@ impl Hung {
     }
 
     /// Stops the writer as it syncs what `write` sends it.
-    fn writer(node: &Http, write: impl FnOnce()) -> Self {
+    pub fn writer(node: &Http, write: impl FnOnce()) -> Self {
         let threads = fs::read_dir(format!("/proc/{}/task", node.status()["pid"])).unwrap();
         let read = |thread: &fs::DirEntry, file| fs::read_to_string(thread.path().join(file));
         let is_writer = |thread: &_| read(thread, "comm").is_ok_and(|name| name == "writer\n");

@@ -91,6 +91,12 @@ impl Node {
     /// Gives a voter that has just started the time to recover its votes. An operator takes health to
     /// mean that the next may restart, and voters that have yet to recover cannot help each other.
     pub(super) async fn await_votes(&self) {
+        let awaits_seat = || self.0.engine.inspect(|running| running.engine.awaits_seat());
+        while !self.0.disk.with_ledger(Ledger::has_format_4)
+            && tokio::time::timeout(Duration::from_secs(1), awaits_seat()).await == Ok(Some(true))
+        {
+            tokio::time::sleep(Duration::from_millis(10)).await;
+        }
         let Some(patience) = self.0.gate.borrow().left_for_recovery() else { return };
         let is_recovering = |running: &Running| running.engine.is_recovering_votes();
         let recovered = async {

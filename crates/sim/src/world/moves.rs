@@ -1,11 +1,12 @@
 //! Disks that move to other addresses and leave no copy behind, and the checks on those.
 
 use meshrow_core::council::majority;
-use meshrow_core::engine::State;
+use meshrow_core::engine::{Event, State};
 use meshrow_core::ids::MemberId;
 use meshrow_core::ledger::Ledger;
 
-use super::{World, trace};
+use super::{World, address, trace};
+use crate::disk::Disk;
 use crate::network::Host;
 use crate::verdict::Check;
 
@@ -29,6 +30,15 @@ impl World {
         (to.is_trusted, from.is_trusted) = (false, false);
         for run in self.machines.iter_mut().filter_map(|machine| machine.run.as_mut()) {
             run.startup.undisturbed = false;
+        }
+    }
+
+    /// Gives newcomers the seeds' present addresses, as a DNS name would. Members must do without.
+    pub(super) fn renew_seeds(&mut self, host: Host) {
+        let is_new = |it: &Disk| !it.ledger.has_history(it.member);
+        if self.history.has_moves && self.machines[host].disk.as_ref().is_some_and(is_new) {
+            let seeds = self.living().into_iter().take(self.settings.seeds).map(address);
+            self.notify(host, Event::Seeds(seeds.collect()));
         }
     }
 
@@ -70,8 +80,11 @@ impl World {
     }
 
     fn moved_voters(&self, ledger: &Ledger) -> usize {
-        let holders = ledger.voters().iter().filter_map(|id| self.holder_of_seat(*id, ledger));
-        holders.filter(|host| self.is_misplaced(*host)).count()
+        let has_moved = |id: &&MemberId| {
+            let holder = self.holder_of_seat(**id, ledger);
+            holder.is_some_and(|it| self.is_misplaced(it) || self.disk(it).member != **id)
+        };
+        ledger.voters().iter().filter(has_moved).count()
     }
 
     /// Whether every voter's disk is there, and some have moved, but no majority.

@@ -210,3 +210,121 @@ fn a_trusted_disk_does_not_take_its_own_late_frames_for_a_running_original() {
         Ok(())
     });
 }
+
+/// Moves n2, and stops it when it has just taken its successor's id.
+fn stop_in_mid_move(world: &mut World) -> Outcome<Host> {
+    let moved = world.relocate(2);
+    boot_until_new_id(world, moved)?;
+    world.kill(moved);
+    Ok(moved)
+}
+
+#[test]
+fn two_copies_of_a_moved_disk_do_not_take_its_place_from_each_other_for_ever() {
+    for are_linked in [true, false] {
+        play(5, |world| {
+            let (moved, copy) = (stop_in_mid_move(world)?, world.add_host());
+            world.restore(copy, world.disk(moved).clone(), Restore::Undetected);
+            if !are_linked {
+                world.network.cut([moved].into(), [copy].into(), true);
+            }
+            world.boot(moved);
+            world.start(copy)?;
+            world.start(moved)?;
+            assert_eq!(world.counts["decree: move"], 1);
+            Ok(())
+        });
+    }
+}
+
+#[test]
+fn a_disk_in_mid_move_whose_peers_are_gone_starts_on_the_operators_word() {
+    play(3, |world| {
+        let moved = stop_in_mid_move(world)?;
+        (0..2).for_each(|host| drop(world.destroy(host)));
+        world.trust(moved);
+        world.start(moved)
+    });
+}
+
+/// n2's move passes only once it is back at its old address. It asks for its seat again, and is gone
+/// before it learns that it has it. The other voters cannot recover their votes without it.
+#[test]
+fn a_successor_turns_back_if_its_seat_has_gone_back_to_the_member_that_it_was() {
+    play(3, |world| {
+        let (member, moved) = (world.disk(2).member, world.relocate(2));
+        world.boot(moved);
+        world.run(SECOND / 2)?;
+        world.network.cut([0, 1].into(), [moved].into(), false);
+        world.until("moved", |world| world.disk(0).ledger.is_replaced(member))?;
+        world.relocate_to(moved, 2);
+        world.trust(2);
+        world.just_until(|world| (0..2).any(|it| !world.disk(it).ledger.is_replaced(member)))?;
+        let moved = world.relocate(2);
+        assert!(world.disk(moved).ledger.is_replaced(member));
+        (0..2).for_each(|host| world.crash(host));
+        start_all(world)?;
+        world.must_change_schema(moved)
+    });
+}
+
+#[test]
+fn a_member_that_is_back_votes_for_its_successors_seat_when_another_voter_moves() {
+    play(4, |world| {
+        let (member, moved) = (world.disk(2).member, world.relocate(2));
+        world.boot(moved);
+        world.run(SECOND / 2)?;
+        world.network.cut([0, 1, 3].into(), [moved].into(), false);
+        world.until("moved", |world| world.disk(0).ledger.is_replaced(member))?;
+        (0..2).for_each(|host| world.crash(host));
+        let other = world.relocate(3);
+        [0, 1, other].into_iter().for_each(|host| world.boot(host));
+        world.run(10 * SECOND)?;
+        world.relocate_to(moved, 2);
+        world.trust(2);
+        start_all(world)
+    });
+}
+
+#[test]
+fn a_move_is_off_once_its_disk_has_started_as_the_member() {
+    play(3, |world| {
+        let moved = [1, 2].map(|host| world.relocate(host));
+        world.heal();
+        world.run(5 * SECOND)?;
+        moved.into_iter().for_each(|host| world.trust(host));
+        world.run(15 * SECOND)?;
+        assert!(!world.counts.contains_key("decree: move"));
+        world.must_change_schema(0)
+    });
+}
+
+#[test]
+fn a_successor_goes_by_a_voters_disk_that_has_turned_back() {
+    play(4, |world| {
+        let (member, moved) = (world.disk(2).member, world.relocate(2));
+        world.boot(moved);
+        world.run(SECOND / 2)?;
+        world.network.cut([0, 1, 3].into(), [moved].into(), false);
+        world.until("moved", |world| world.disk(0).ledger.is_replaced(member))?;
+        let other = world.relocate(3);
+        world.boot(other);
+        world.run(3 * SECOND)?;
+        world.relocate_to(moved, 2);
+        world.trust(2);
+        start_all(world)
+    });
+}
+
+#[test]
+fn a_member_that_waits_for_the_voters_hears_those_that_are_moving() {
+    let settings = Settings { waits_for_voters: true, ..Settings::default() };
+    play_with(7, &settings, |world| {
+        world.run(14 * SECOND)?;
+        world.kill(0);
+        (4..7).for_each(|host| _ = world.relocate(host));
+        world.boot(0);
+        world.run(2 * SECOND)?;
+        start_all(world)
+    });
+}

@@ -43,7 +43,6 @@ impl Engine {
     /// Whether it is a voter whose votes do not count yet.
     pub fn is_recovering_votes(&self) -> bool {
         self.durable.voters().contains(&self.member) && !self.council.recovered()
-            || self.awaits_seat()
     }
 
     /// Whether it is a voter that will not vote until an operator vouches for its disk.
@@ -71,12 +70,18 @@ impl Engine {
 
     /// Passes on the question whether `member` still runs where the ledger says, and its answer.
     pub(in crate::engine) fn on_rival(&mut self, from: Address, rival: Rival) {
+        let is_about_to_start = self.startup.gate.is_some()
+            && !self.durable.has_started(self.member)
+            && !self.is_moving();
+        let is_at_home = self.has_voice() || is_about_to_start;
         match (rival.member == self.member, rival.is_running) {
             (false, true) => self.out.send(rival.address, Message::Rival(rival)),
-            (true, false) if self.has_voice() && rival.address != self.card.address => {
+            (true, false) if is_at_home && rival.address != self.card.address => {
                 self.out.send(from, Message::Rival(Rival { is_running: true, ..rival }));
             }
-            (true, true) if self.may_be_clone() && rival.tag.is_of(self.origin) => {
+            (true, true)
+                if (self.may_be_clone() || self.is_moving()) && rival.tag.is_of(self.origin) =>
+            {
                 self.on_original_running();
             }
             _ => {}

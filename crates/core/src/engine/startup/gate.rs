@@ -83,7 +83,13 @@ struct Target {
 }
 
 impl Gate {
-    pub fn new(now: Micros, me: Candidate, ledger: &Ledger, has_seeds: bool) -> Self {
+    pub fn new(
+        now: Micros,
+        me: Candidate,
+        ledger: &Ledger,
+        has_seeds: bool,
+        is_returning: bool,
+    ) -> Self {
         let others = ledger.members().filter(|(id, _)| *id != me.member).count();
         let patience = match (others, has_seeds) {
             (0, false) => 0,
@@ -91,7 +97,7 @@ impl Gate {
             _ => ALONE,
         };
         Self {
-            patience: ledger.has_started(me.member).then_some(patience),
+            patience: is_returning.then_some(patience),
             me,
             others,
             targets: BTreeMap::new(),
@@ -216,7 +222,7 @@ impl Gate {
             // The process was paused, so the silence was its own.
             (self.quiet_since, self.since, self.unshared) = (now, now, None);
         }
-        let is_new = !held.has_started(self.me.member);
+        let is_new = self.patience.is_none() && !held.has_started(self.me.member);
         self.targets.retain(|_, target| {
             // If this node took a rolled-back disk's start, the peer vouches for the other copy's
             // last writes only after this node has started and reported that.
@@ -312,7 +318,7 @@ mod tests {
     use crate::wire::Tag;
 
     fn gate_of(me: &Candidate) -> Gate {
-        Gate::new(0, me.clone(), &Ledger::default(), true)
+        Gate::new(0, me.clone(), &Ledger::default(), true, false)
     }
 
     #[test]

@@ -51,6 +51,7 @@ impl Startup {
         let came_with_data = !ledger.is_empty();
         let me = Candidate { member, card: card.clone(), origin, has_data: came_with_data };
         let has_seeds = boot.seeds.iter().any(|seed| *seed != card.address);
+        let moved = MovedDisk::new(boot);
         let is_member = ledger.has_started(member);
         let saved = boot.vote.as_ref().map(|vote| vote.trust).unwrap_or_default();
         let elsewhere = boot.shown_elsewhere.clone();
@@ -65,9 +66,9 @@ impl Startup {
             came_with_data,
             former_member: boot.former_member,
             alone: false,
-            gate: Some(Gate::new(now, me, ledger, has_seeds)),
+            gate: Some(Gate::new(now, me, ledger, has_seeds, is_member || moved.is_assured)),
             double: Double::new(member, origin, card.address, ledger),
-            moved: MovedDisk::new(boot),
+            moved,
             obstacle: None,
         }
     }

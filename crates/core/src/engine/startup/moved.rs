@@ -8,7 +8,8 @@
 use super::gate::Passage;
 use crate::control::{Move, digest};
 use crate::engine::{Action, Boot, Engine, Obstacle, State};
-use crate::ids::{MILLI, MemberId, Micros, SECOND};
+use crate::ids::{Address, MILLI, MemberId, Micros, SECOND};
+use crate::wire::Purpose;
 
 /// A running original, or a seed of another fleet, has this long to speak up. An original that is
 /// heard later is admitted again.
@@ -18,7 +19,7 @@ const REPEAT: Micros = 500 * MILLI;
 #[derive(Debug)]
 pub struct MovedDisk {
     /// Whether the disk was known to be its member's latest when the run began.
-    is_assured: bool,
+    pub is_assured: bool,
     /// Whether its member had never started by then.
     was_new: bool,
     /// Whether another copy of the disk is known to run as its member.
@@ -64,7 +65,7 @@ impl Engine {
         if moved.has_given_up_id || moved.is_clone || is_overtaken {
             return Some(self.give_up_id(Action::JoinAnew));
         }
-        let successor = held.pending_successor(self.member).filter(|_| !moved.is_assured);
+        let successor = held.next_id_of(self.member).filter(|_| !moved.is_assured);
         if successor.is_none() && !self.is_moving() {
             return None;
         }
@@ -75,7 +76,7 @@ impl Engine {
             _ if !held.has_history(self.member) => self.give_up_id(Action::JoinAnew),
             _ if !self.has_peer() => Obstacle::MayBeClone(home),
             _ if held.has_format_4() && !held.is_replaced(self.member) => {
-                self.ask_to_move(now);
+                self.ask_to_move(now, home);
                 Obstacle::MayBeClone(home)
             }
             _ if self.startup.gate.as_ref()?.could_be_admitted(held) => {
@@ -96,13 +97,17 @@ impl Engine {
         Obstacle::Unadmitted
     }
 
-    fn ask_to_move(&mut self, now: Micros) {
+    fn ask_to_move(&mut self, now: Micros, home: Address) {
+        if self.startup.moved.ask_at.is_none_or(|at| at <= now) {
+            self.send_summary(home, Some(Purpose::Exchange), None);
+        }
         let ask_at = self.startup.moved.ask_at.get_or_insert(now + LISTEN);
         if *ask_at <= now {
             *ask_at = now + REPEAT;
             let (from, card) = (self.member, self.card.clone());
             let member = MemberId(digest(&(from, self.origin)));
-            self.on_move(now, from, Move { from, member, card });
+            let after = self.durable.member(from).and_then(|it| it.started);
+            self.on_move(now, from, Move { from, after, member, card });
         }
     }
 }

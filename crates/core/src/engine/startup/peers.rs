@@ -32,10 +32,10 @@ impl Engine {
             let rival = Rival { member: sender, address: from, tag, is_running: false };
             self.out.send(home, Message::Rival(rival));
         }
-        // A newcomer asks a voter that has moved at its old address, and so in vain.
-        let is_witness = former_home.is_some()
-            && !self.durable.has_started(self.member)
-            && self.durable.admits_run(self.member, self.origin);
+        // A starting node asks a witness that has moved at its old address, and so in vain.
+        let is_witness = (former_home.is_some() || self.durable.idle_twin(sender).is_some())
+            && (self.durable.has_started(self.member)
+                || self.durable.admits_run(self.member, self.origin));
         let purpose = if is_witness { Purpose::Witness } else { Purpose::Exchange };
         let ask_back = (self.startup.gate.is_some() && !is_reply).then_some(purpose);
         if ask.is_some() || ask_back.is_some() {
@@ -67,7 +67,9 @@ impl Engine {
         reply: Option<Reply>,
     ) -> PeerVerdict {
         let is_original = summary.standing == Standing::Ready && self.startup.gate.is_some()
-            || self.startup.double.former_address() == Some(from);
+            || self.startup.double.former_address() == Some(from)
+            || self.is_moving()
+                && self.durable.member(sender).is_some_and(|it| it.card.address == from);
         if sender == self.member && reply.is_some() && is_original {
             self.on_original_running();
         }

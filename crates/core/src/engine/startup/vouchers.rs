@@ -91,6 +91,11 @@ impl Engine {
 
     /// Whether it has caught up with a member, which also holds this run's start if there is one.
     pub(super) fn has_heard(&self, id: MemberId) -> bool {
+        self.has_heard_as(id)
+            || self.durable.stand_in_for(id).is_some_and(|it| self.has_heard_as(it))
+    }
+
+    fn has_heard_as(&self, id: MemberId) -> bool {
         if let Some(gate) = &self.startup.gate {
             return gate.has_answered(id);
         }

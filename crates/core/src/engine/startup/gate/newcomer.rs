@@ -25,7 +25,7 @@ impl Gate {
             return Passage::Closed(silent);
         }
         let is_awaited = |member: &Member| !self.absent.contains(&member.card.address);
-        let mut unheard = self.neighbours(held).filter(|it| !self.has_testified(it));
+        let mut unheard = self.neighbours(held).filter(|it| !self.has_testified(it, held));
         if waited < NEIGHBOUR_PATIENCE && unheard.any(|(_, member)| is_awaited(member)) {
             return Passage::Closed(Obstacle::Neighbours);
         }
@@ -40,7 +40,7 @@ impl Gate {
     pub fn unheard_by_newcomer(&self, held: &Ledger) -> Vec<Address> {
         let asks = self.is_admitted(held);
         let all = self.voters(held).chain(self.neighbours(held));
-        let unheard = all.take_while(|_| asks).filter(|it| !self.has_testified(it));
+        let unheard = all.take_while(|_| asks).filter(|it| !self.has_testified(it, held));
         unheard.map(|(_, member)| member.card.address).collect()
     }
 
@@ -48,7 +48,7 @@ impl Gate {
     /// not count.
     fn short_of_voters(&self, held: &Ledger) -> Option<Obstacle> {
         let (heard, silent): (Vec<_>, Vec<_>) =
-            self.voters(held).partition(|it| self.has_testified(it));
+            self.voters(held).partition(|it| self.has_testified(it, held));
         let names = silent.into_iter().map(|(_, member)| member.card.name.clone());
         (heard.len() < self.voters_needed(held)).then(|| Obstacle::Voters(names.collect()))
     }
@@ -57,8 +57,14 @@ impl Gate {
         majority(held.voters().len()).min(self.voters(held).count())
     }
 
-    pub(super) fn has_testified(&self, (id, _): &(MemberId, &Member)) -> bool {
-        self.targets.values().any(|target| target.member == *id && target.is_witness)
+    fn has_testified(&self, (id, _): &(MemberId, &Member), held: &Ledger) -> bool {
+        self.witness_for(*id, held).is_some()
+    }
+
+    /// The id under which a member's disk has testified.
+    pub(super) fn witness_for(&self, id: MemberId, held: &Ledger) -> Option<MemberId> {
+        let has_spoken = |id: &_| self.targets.values().any(|it| it.member == *id && it.is_witness);
+        Some(id).filter(has_spoken).or_else(|| held.stand_in_for(id).filter(has_spoken))
     }
 
     /// The peers of its region that were admitted before it. One may be answering clients while its

@@ -50,8 +50,8 @@ impl Gate {
     fn lacked_by_voters(&self, lacks: &BTreeMap<MemberId, u64>, held: &Ledger) -> Option<u64> {
         let admitted =
             held.admitted(self.me.member).filter(|_| !held.has_started(self.me.member))?.number;
-        let heard = self.voters(held).filter(|it| self.has_testified(it));
-        let mut counts: Vec<_> = heard.map(|(id, _)| lacks[&id]).collect();
+        let heard = self.voters(held).filter_map(|(id, _)| self.witness_for(id, held));
+        let mut counts: Vec<_> = heard.map(|id| lacks[&id]).collect();
         counts.sort_unstable();
         let lacked = *counts.get(self.voters_needed(held).checked_sub(1)?)?;
         let is_refusing = |it: &Target| {

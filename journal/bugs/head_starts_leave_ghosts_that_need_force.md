@@ -7,6 +7,9 @@ The first ids never started, yet pruning waited for them, and retiring them took
 
 **Cause.** A node with data asks to join before it knows that its peers will take all its writes. A replaced member holds pruning back even if it never started, since its start may be on its way.
 
-**Not fixed.** No fix was tried: both rules guard strict writes, and this costs only pruning. Run the `member retire` command that status shows.
+Its verdict had changed in between. While two members had yet to report, the write could be a strict write's last copy, and was kept. A later report made it spare.
 
-**Test.** `known_issue_that_a_head_start_with_a_retired_members_unsent_write_leaves_a_member_behind` is expected to fail.
+**Fix.** A copy that has been admitted with such a write keeps it, and brings it to the fleet.
+
+**Tests.** `moves::a_copy_that_is_admitted_with_a_retired_members_write_leaves_no_member_behind` in the simulator, and
+`a_head_start_with_a_retired_members_unsent_write_leaves_no_member_behind` on real processes.

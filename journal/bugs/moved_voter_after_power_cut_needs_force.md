@@ -6,15 +6,9 @@
 
 **Cause.** A disk that has moved gave up its member id as soon as a majority of the voters was running. But those had all restarted, and [were waiting for that very member](power_cut_stops_decrees.md) before they would vote.
 
-**Fix.** A voter that has yet to recover its votes tells a moved disk that it is still starting. So the disk keeps its id, its health names `--trust-disk`, and one start with that flag brings the whole fleet back.
+**A first fix** kept the disk's id until the voters could admit it, so that `--trust-disk` helped. The operator still had to give that word.
 
-**What is left.** The operator must still give that word, where the previous release needed none. The nodes cannot tell these histories apart:
+**Fix.** The moved disk votes on its own move, in [a round that every voter joins](../moves.md). That can fork a fleet only if the disk is a clone and another voter is an image, which is beyond the fault model.
 
-1. A, B and C lose power, and C boots at a new address. Deciding is safe.
-2. A loses power. B and C agree on a decree, and C is then cut off. B boots from an earlier image, and an earlier clone of C boots at a new address. Deciding forks the fleet.
-
-The other voters could recover from the moved disk's answer if they saw no [sign of a rollback](rolled_back_sole_voter_forks.md). But that original would still be running with its decree, so a mistake would be a fork and not a lost change.
-The voters that stayed cannot decide without it for the same reason as after [any power cut with one voter missing](power_cut_stops_decrees.md).
-
-**Tests.** `doubles::images::a_voter_that_boots_at_a_new_address_after_a_power_cut_can_still_be_vouched_for`, in the simulator.
-`known_issue_a_voter_that_boots_at_a_new_address_after_a_power_cut_stops_decrees` is expected to fail.
+**Tests.** `moves::half_of_the_voters_may_return_from_a_power_cut_at_new_addresses` in the simulator, and
+`moves::a_voter_that_returns_from_a_power_cut_at_a_new_address_needs_no_operator` on real processes.

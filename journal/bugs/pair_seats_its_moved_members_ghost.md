@@ -8,10 +8,12 @@
 
 **Fix.** If only one other voter would be left, the new member hands both seats back, and the pair has the voter that it had before.
 
+From format 4 on, [the decree that admits the disk](../moves.md) replaces the former member, so it cannot be seated.
+
 **A second cause.** When two voters of five swapped addresses at a boot, both former members kept their seats. Each seemed to be up, since the other's disk answered at its address.
 A member now counts as down once another has started there.
 
-**By design,** the former member stays a member until it is retired, and holds pruning back. Its original may only be cut off, with writes that nobody else holds.
+**By design,** the former member holds pruning back until it is retired. Its original may only be cut off, with writes that nobody else holds.
 No node can retire it on proof: a moved disk and a clone have the same bytes and no mark, and a gone original is as silent as a stopped one. A probe of the old address shows only that nothing runs there now,
 and a timer strands the writes of an original that is down for longer. Only an operator knows, and says so with `--trust-disk` or `member retire`.
 

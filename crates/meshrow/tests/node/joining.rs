@@ -142,6 +142,10 @@ fn a_disk_that_is_rolled_back_unseen_and_boots_cut_off_waits_or_if_trusted_lists
         let (node, home, image) = (fleet.n(2), dir(&fleet, "n2"), fleet.dir().join("image"));
         take_image(&fleet, "n2", &image);
         node.write_with("strict=true&timeout=90", "INSERT INTO items VALUES (1, 'kept')").ok();
+        // Until it has pruned past the image, the fleet would take the image's writes.
+        node.write("INSERT INTO items VALUES (3, 'pruned')").ok();
+        node.write("DELETE FROM items WHERE id = 3").ok();
+        eventually("the marker goes", || node.status()["markers"] == 0);
         let mark = mark_of(&node);
         fleet.kill("n2").and_then(|_| fleet.partition("n2")).unwrap();
         fs::remove_dir_all(&home).and_then(|()| fs::rename(&image, &home)).unwrap();

@@ -366,3 +366,17 @@ fn a_trusted_disk_that_is_mounted_late_still_waits_for_what_its_node_showed_mean
         Ok(())
     });
 }
+
+#[test]
+fn unproven_voters_bound_nobodys_staleness() {
+    play(5, |world| {
+        cut_power(world);
+        start_all(world, &[0, 1, 2, 3])?;
+        world.run(10 * SECOND)?;
+        assert_eq!(world.staleness(0), None);
+        world.start(4)?;
+        world.run(10 * SECOND)?;
+        assert!(world.staleness(0).is_some());
+        Ok(())
+    });
+}

@@ -67,6 +67,16 @@ impl Ledger {
         })
     }
 
+    /// Whether this node holds rows of a branch that left its line before the donor's last seal.
+    pub fn holds_branch_sealed_off_by(&self, donor: &Self) -> bool {
+        self.origins.iter().any(|(&origin, run)| {
+            run.has_rows()
+                && donor.version(origin) == 0
+                && donor.member(run.member).is_some()
+                && run.outset.is_some_and(|it| it.follows < donor.prune_point())
+        })
+    }
+
     fn followed(&self, member: MemberId, start: &Txn) -> Option<Micros> {
         let is_own =
             |dep: &&Stamp| self.origins.get(&dep.origin).is_some_and(|it| it.member == member);

@@ -56,6 +56,10 @@ impl Manifest {
             {
                 Install::Replace
             }
+            Install::Merge(_) if held.holds_branch_sealed_off_by(&self.ledger) => match self.base {
+                None => Install::Replace,
+                Some(_) => Install::Refuse("this node's state can no longer be kept"),
+            },
             Install::Merge(_) if held.is_frozen_in(&self.ledger, self.owner) => {
                 Install::Refuse("the donor holds writes that a seal may leave out")
             }

@@ -98,7 +98,9 @@ impl World {
             let home = ledger.member(id).map(|it| it.card.address);
             !ledger.has_started(id)
                 || home == Some(address(host))
-                || home.is_some_and(|it| run.startup.outsiders.contains(&it))
+                || run.startup.senders.iter().any(|(at, sender)| {
+                    Some(*at) == home && sender.is_none_or(|it| ledger.has_left(it))
+                })
         };
         let voters = ledger.voters();
         if proven.is_empty()

@@ -81,10 +81,19 @@ fn departures_break_no_promise() {
 
 /// Many of these seeds roll back most of the voters, and no rule can make up for that.
 fn assert_sound_inside_the_model(from: u64, path: &str) {
-    let seeds = meshrow_seeds::range(0..40);
-    let sweep = Sweep::run(from + seeds.start..from + seeds.end, None, None);
-    assert!(sweep.failures_inside().next().is_none(), "{sweep}");
-    assert!(sweep.counts.contains_key(path), "no seed reached {path:?}");
+    let (mut seeds, mut inside, mut is_reached) = (meshrow_seeds::range(0..40), 0, false);
+    let end = seeds.end + 400;
+    while inside < 15 || !is_reached {
+        assert!(
+            seeds.start < end,
+            "too few seeds stayed inside the model, or none reached {path:?}"
+        );
+        let sweep = Sweep::run(from + seeds.start..from + seeds.end, None, None);
+        assert!(sweep.failures_inside().next().is_none(), "{sweep}");
+        inside += seeds.clone().count() - sweep.beyond_model.len();
+        is_reached |= sweep.counts.contains_key(path);
+        seeds = seeds.end..seeds.end + 20;
+    }
 }
 
 #[test]

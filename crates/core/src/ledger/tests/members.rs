@@ -71,6 +71,28 @@ fn a_branch_merges_its_members_line_only_from_a_donor_that_has_run_since_it_bega
 }
 
 #[test]
+fn a_disk_that_holds_rows_of_a_branch_merges_no_snapshot_that_is_sealed_past_it() {
+    let mut nodes = fleet::<3>();
+    let mut image = nodes[1].clone();
+    nodes[0].write(&[]);
+    report(&mut nodes, 6);
+    // Its stamps are too late for the seal to show that it is left out.
+    image.ledger.clock = 1000;
+    image.restart(201);
+    image.write(&[]);
+    let mut holder = nodes[2].clone();
+    holder.learn(&image.log);
+    let seal = nodes[0].ledger.next_seal().unwrap();
+    nodes[0].decree(Decree::Seal(seal));
+    let donor = &nodes[0];
+    let offer = Manifest { owner: donor.id, ..Manifest::of_pages(1, donor.ledger.clone(), 1, 1) };
+    let saved: Ledger =
+        postcard::from_bytes(&postcard::to_stdvec(&holder.ledger).unwrap()).unwrap();
+    assert!(matches!(saved.plan_install(&donor.ledger, holder.id, false), Install::Merge(_)));
+    assert_eq!(offer.plan(&saved, holder.id, false), Install::Replace);
+}
+
+#[test]
 fn a_seal_rests_on_no_report_from_before_a_members_latest_start() {
     let mut nodes = fleet::<2>();
     nodes[0].write(&[]);

@@ -325,6 +325,22 @@ fn the_fleet_takes_no_branch_that_has_missed_a_pruned_delete() {
     });
 }
 
+/// Three voters run, and the fourth is at an address that no ledger has.
+#[test]
+fn a_voter_that_has_moved_counts_towards_the_majority() {
+    play(9, |world| {
+        let votes = |host: &Host| world.disk(0).ledger.voters().contains(&world.disk(*host).member);
+        let (voters, others): (Vec<_>, Vec<_>) = world.hosts().partition(votes);
+        cut_power(world);
+        let (disk, moved) = (world.disk(voters[3]).clone(), world.add_host());
+        voters[3..].iter().for_each(|host| drop(world.destroy(*host)));
+        world.restore(moved, disk, Restore::Undetected);
+        world.boot(moved);
+        start_all(world, &voters[..3])?;
+        start_all(world, &others)
+    });
+}
+
 fn play_trusting(size: usize, history: impl Fn(&mut World) -> Outcome) {
     let settings = Settings { trusts_disks: true, ..settings() };
     play_with(size, &settings, |world| world.run(30 * SECOND).and_then(|()| history(world)));

@@ -60,6 +60,7 @@ const BY_WORDS: &[(&str, &str)] = &[
     ("duplicate column name", "42701"),
     ("already exists", "42P07"),
     ("misuse of aggregate", "42803"),
+    ("pattern too complex", state::TOO_LARGE),
     ("Recursion limit", "54001"),
     ("Expression tree is too large", "54001"),
     ("too many terms in compound", "54001"),

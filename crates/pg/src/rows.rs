@@ -189,7 +189,7 @@ impl Slot {
         self.large |= matches!(value, ValueRef::Integer(it) if it.unsigned_abs() > EXACT_IN_REAL);
         let value = match fit(value, kind) {
             Some(value) => value,
-            None if self.open => {
+            None if self.open && !matches!(kind, Type::Int2 | Type::Int4) => {
                 let reals = kind.is_integer() && own == Type::Float8 && !self.large;
                 kind = if reals { Type::Float8 } else { Type::Text };
                 self.field.kind = Some(kind);
@@ -228,6 +228,7 @@ impl Slot {
 /// `value` in the form that `kind` encodes, if nothing is lost that way.
 fn fit(value: ValueRef, kind: Type) -> Option<ValueRef> {
     match (kind, value) {
+        (Type::Float4, ValueRef::Real(it)) if it.is_finite() && (it as f32).is_infinite() => None,
         (Type::Bool, ValueRef::Integer(0 | 1))
         | (Type::Int2, ValueRef::Integer(-0x8000..0x8000))
         | (Type::Int4, ValueRef::Integer(-0x8000_0000..0x8000_0000))

@@ -77,7 +77,7 @@ pub use meshrow_values::clock;
 pub use pin::Pin;
 pub use range::{Bound, Ranges, hash_row};
 pub use readers::{Moment, Readers};
-pub use results::{Collected, Column, RowSink};
+pub use results::{CHECK_ONLY, Collected, Column, RowSink};
 pub use runner::Request;
 pub use sandbox::timed_out;
 pub use schema::{SCHEMA_CHANGED, Schema, Statements};

@@ -23,6 +23,9 @@ pub trait RowSink {
     fn row(&mut self, cells: &[ValueRef<'_>]) -> Result<(), ApiError>;
 }
 
+/// The name of a write's only result, if that is there just to check each row. Its rows are not kept.
+pub const CHECK_ONLY: &str = "_meshrow_checked";
+
 /// A sink that keeps the rows in memory, up to a limit.
 #[derive(Debug)]
 pub struct Collected {
@@ -45,6 +48,9 @@ impl RowSink for Collected {
     }
 
     fn row(&mut self, cells: &[ValueRef<'_>]) -> Result<(), ApiError> {
+        if self.columns == [CHECK_ONLY] {
+            return Ok(());
+        }
         let mut row = Vec::with_capacity(cells.len());
         self.used += size_of::<Vec<Value>>();
         for cell in cells {

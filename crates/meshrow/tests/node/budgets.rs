@@ -104,7 +104,8 @@ fn statements_at_sqlites_own_limits_still_run() {
 async fn the_postgresql_port_refuses_them_too() {
     let node = Confined::start();
     let client = node.connect().await.unwrap();
-    let on_catalog = |sql: String| sql.replace("id FROM items", "oid FROM pg_catalog.pg_class");
+    let on_catalog =
+        |sql: String| sql.replace("id FROM items", "relpages FROM pg_catalog.pg_class");
     for select in [deep(60), exponential(), on_catalog(deep(60)), on_catalog(exponential())] {
         let begun = format!("BEGIN; DELETE FROM items; {select}");
         for state in [

@@ -97,7 +97,13 @@ fn the_nodes_own_functions_are_refused_values_that_they_could_not_copy() {
 async fn catalog_queries_and_savepoints_keep_to_the_budget() {
     let node = Confined::start();
     let client = node.connect().await.unwrap();
-    let long = |count, letter| format!("printf('%.*c', {count}, '{letter}')");
+    let long = |count: usize, letter: char| {
+        format!(
+            "replace('{}', 'x', '{}')",
+            "x".repeat(count / 1000),
+            letter.to_string().repeat(1000)
+        )
+    };
     for sql in [
         format!("SELECT 1 FROM pg_class WHERE relname LIKE {}", long(4_000_000, '%')),
         format!("SELECT 1 FROM pg_class WHERE relname ~ {}", long(4_000_000, 'a')),

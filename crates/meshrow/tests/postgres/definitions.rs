@@ -161,6 +161,16 @@ async fn a_copy_beside_a_generated_column_is_read_as_in_postgresql() {
     assert_eq!(text(&client, "SELECT * FROM q").await, "1|2|2027-01-05 09:00:00+09");
 }
 
+#[test]
+fn the_checks_of_generated_values_do_not_count_as_returned_rows() {
+    let cluster = Cluster::empty(1, &[]);
+    let mut client = cluster.raw("n0");
+    let table = "CREATE TABLE q (k bigint PRIMARY KEY, n bigint GENERATED ALWAYS AS (k) STORED)";
+    client.simple(&format!("SET statement_timeout = '10min'; {table}")).unwrap();
+    let fill = "INSERT INTO q SELECT a * 1000 + b FROM generate_series(1, 1400) a, generate_series(1, 1000) b";
+    assert_eq!(client.simple(fill).unwrap().tag, "INSERT 0 1400000");
+}
+
 /// Columns whose `NOT NULL` follows what could be an operand.
 const REQUIRED: &[&str] = &[
     "r varchar(50) NOT NULL",

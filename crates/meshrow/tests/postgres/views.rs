@@ -155,6 +155,8 @@ async fn a_node_that_is_behind_makes_a_view_by_the_agreed_schema() {
             cluster.fleet.heal().unwrap();
         };
         tokio::join!(send(&behind, view), heal);
+        // The row is a later write than the schema change, and may still be on its way.
+        catch_up(&behind, &ahead).await;
         assert_eq!(text(&behind, read).await, expected, "{view}");
     }
 }

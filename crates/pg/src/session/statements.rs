@@ -258,7 +258,7 @@ impl Session {
         result: &StatementResult,
         layout: Layout,
     ) -> Result<Outcome> {
-        // A write that has no results may still return a NULL for each row that it checked.
+        // A write that has no results may still have a column that checks its rows.
         let rows = match result.rows.as_ref().filter(|_| !prepared.fields.is_empty()) {
             Some(rows) => {
                 RowWriter::new(layout, self.server.node.spool()).write_all(&result.columns, rows)?

@@ -325,7 +325,7 @@ impl<'t> Reader<'t> {
     }
 
     /// Reads what follows a column's type, or a table's constraint. Says whether the port has to
-    /// compute the column's value, where SQLite would give another.
+    /// compute the column's value or its check, where SQLite may give another answer.
     fn clauses(
         &mut self,
         mut rest: Tokens<'t>,
@@ -347,7 +347,9 @@ impl<'t> Reader<'t> {
             } else if eat(rest, &["CONSTRAINT"]) {
                 name(rest)?;
             } else if eat(rest, &["CHECK"]) {
-                self.expression(group(rest)?, None)?;
+                let check = group(rest)?;
+                self.expression(check, None)?;
+                is_computed |= check.iter().any(|it| it.is_any(&["+", "-", "*", "/", "%", "abs"]));
             } else if eat(rest, &["PRIMARY", "KEY"]) {
                 match column {
                     Some(column) => self.definitions.check_key(column)?,

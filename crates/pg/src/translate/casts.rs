@@ -38,6 +38,8 @@ pub(super) fn context_of(from: Type, to: Type) -> Option<Context> {
         {
             context_of(from, to)?
         }
+        // As names, these have another text.
+        (Type::Bool | Type::Inet, Type::Name) => return None,
         (_, Type::Text | Type::Name) | (Type::Text, Type::Char) => Context::Assignment,
         (Type::Text | Type::Name, _) | (Type::Bool, Type::Int4) => Context::Explicit,
         (Type::Int4 | Type::WideInt4 | Type::Jsonb, Type::Bool) => Context::Explicit,
@@ -136,7 +138,10 @@ impl Translator<'_> {
         };
         if !context_of(from, to).is_some_and(|needed| needed <= context) {
             let has = |test: fn(Type) -> bool| test(from) || test(to);
-            if has(Type::is_opaque) && !has(Type::is_text) || has(|it| it == Type::Char) {
+            if has(Type::is_opaque) && !has(Type::is_text)
+                || has(|it| it == Type::Char)
+                || to == Type::Name
+            {
                 return unsupported(format_args!(
                     "using this {} as type {}",
                     from.name(),

@@ -181,6 +181,10 @@ impl Translator<'_> {
         let mut rows = self.unified_rows(rows, true)?.into_iter();
         let subject = rows.next().unwrap_or_default();
         subject.iter().try_for_each(check_comparable)?;
+        // PostgreSQL would compare each row by itself, in double precision.
+        if subject.iter().any(|it| it.is(Type::Float4)) {
+            return unsupported("IN of rows that hold a real");
+        }
         let rows: Vec<_> = rows.map(|row| format!("({})", list(&row, Term::collated))).collect();
         let (subject, rows) = (list(&subject, Term::collated), rows.join(", "));
         Ok(Term::new(format!("(({subject}) IN (SELECT * FROM (VALUES {rows})))"), Type::Bool))

@@ -22,6 +22,8 @@ use crate::types::Type;
 pub(crate) struct Definitions<'a> {
     pub table: String,
     columns: Vec<Column>,
+    /// The table exists already.
+    has_rows: bool,
     source: &'a str,
     schema: &'a Schema,
     reading: Reading,
@@ -36,11 +38,19 @@ pub(crate) struct NewDefault {
 
 impl<'a> Definitions<'a> {
     pub fn new(source: &'a str, schema: &'a Schema, reading: &Reading) -> Self {
-        Self { table: String::new(), columns: Vec::new(), source, schema, reading: reading.clone() }
+        Self {
+            table: String::new(),
+            columns: Vec::new(),
+            has_rows: false,
+            source,
+            schema,
+            reading: reading.clone(),
+        }
     }
 
     pub fn add_stored(&mut self, table: &Table) {
         self.columns = self.translator().table_columns(table, "t");
+        self.has_rows = true;
     }
 
     pub fn add(&mut self, name: &str, declared: &str) {
@@ -105,6 +115,10 @@ impl<'a> Definitions<'a> {
             let stored = translator.store(term, &Target::new(&column_of(declared), true));
             translator.audit = audit;
             match stored? {
+                // No write will check the rows that are there.
+                sql if self.has_rows && sql.contains("pg_") => {
+                    unsupported("arithmetic or a conversion on the rows that a table already has")
+                }
                 _ if translator.heeds_zone => {
                     rejected("42P17", "a generated value cannot depend on the time zone")
                 }

@@ -5,6 +5,7 @@ use sqlparser::ast::Ident;
 
 use super::Translator;
 use super::padding::Padding;
+use super::sources::Column;
 use super::targets::Targets;
 use super::term::Kind;
 use crate::schema::Schema;
@@ -57,8 +58,12 @@ impl Described {
     /// Empty if the view cannot be read.
     pub fn of_view(view: &View, schema: &Schema) -> Vec<Self> {
         let (reading, name) = (Reading::default(), vec![Ident::with_quote('"', &view.name)].into());
-        let read = Translator::new("", schema, &reading).relation(&name, "v");
-        let columns = read.map(|(_, relation)| relation.columns).unwrap_or_default().into_iter();
-        columns.map(|it| Self::new(it.name, it.term.kind, it.term.padding, &[])).collect()
+        let mut translator = Translator::new("", schema, &reading);
+        let columns = translator.relation(&name, "v").map(|(_, it)| it.columns).unwrap_or_default();
+        let described = |it: Column| {
+            let term = translator.sent_from_view(it.term).ok()?;
+            Some(Self::new(it.name, term.kind, term.padding, &[]))
+        };
+        columns.into_iter().filter_map(described).collect()
     }
 }

@@ -105,6 +105,7 @@ impl Translator<'_> {
             Expr::CompoundIdentifier(parts) => self.column(parts),
             Expr::Value(value) => self.value(&value.value),
             Expr::TypedString(typed) => {
+                self.differs(|| "a type before a string".into());
                 let text = self.value(&typed.value.value)?;
                 self.cast(text, &typed.data_type)
             }

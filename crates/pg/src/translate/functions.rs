@@ -5,7 +5,7 @@ use sqlparser::ast::{Expr, Function, FunctionArg, FunctionArgExpr, FunctionArgum
 use super::casts::{Context, context_of};
 use super::comparisons::check_sortable;
 use super::padding::Padding;
-use super::term::{Kind, Term, list, plain};
+use super::term::{Kind, Origin, Term, list, plain};
 use super::{Result, Translator, refuse_any, rejected, unqualified, unsupported};
 use crate::types::Type::{
     self, Bool, Float8, Int4, Json, Jsonb, Numeric, Text, Timestamptz, WideInt4,
@@ -258,6 +258,9 @@ impl Translator<'_> {
         let print = |term: Term| match term.is(Bool) {
             true => Ok(Term::new(format!("substr('ft', {} + 1, 1)", term.sql), Text)),
             false if term.is(Type::Inet) => Ok(term),
+            false if let (Kind::Unknown, Origin::Parameter(at)) = (term.kind, &term.origin) => {
+                rejected("42P18", format!("could not determine data type of parameter ${}", at + 1))
+            }
             false => self.convert(term.with_spaces(), Text, Context::Explicit),
         };
         Ok(list(&arguments.into_iter().map(print).collect::<Result<Vec<_>>>()?, plain))

@@ -5,6 +5,7 @@
 
 mod aggregates;
 mod arrays;
+mod captures;
 mod casts;
 mod comparisons;
 mod definitions;
@@ -244,6 +245,7 @@ impl<'a> Translator<'a> {
         let (mut list, mut fields) = (Vec::new(), Vec::new());
         for sources::Column { name, term, .. } in columns {
             let term = self.settle(term)?.into_result();
+            let term = self.sent_from_view(term)?;
             let kind = if let Kind::Known(kind) = term.kind { Some(kind) } else { None };
             let Reading { prints_times, prints_intervals, prints_floats, .. } = *self.reading;
             refuse_any(&[

@@ -265,6 +265,14 @@ impl Translator<'_> {
             (select.prewhere.is_some() || !select.connect_by.is_empty(), "PREWHERE or CONNECT BY"),
             (!select.sort_by.is_empty() || !select.lateral_views.is_empty(), "SORT BY or VIEW"),
         ])?;
+        let (depth, aliases) =
+            (self.scopes.len(), self.audit.as_ref().map_or(0, |it| it.aliases.len()));
+        if let Some(audit) = &mut self.audit {
+            audit.aliases.extend(select.projection.iter().filter_map(|item| match item {
+                SelectItem::ExprWithAlias { alias, .. } => Some((depth, alias.value.clone())),
+                _ => None,
+            }));
+        }
         let (from, scope) = self.from(&select.from)?;
         self.scopes.push(Scope { uses: Uses::new(!groups.is_empty()), ..scope });
         let aggregates = self.counts.aggregates;
@@ -309,6 +317,9 @@ impl Translator<'_> {
             self.check_is_result(&key.expr, &select.projection, &columns)?;
         }
         let scope = self.scopes.pop().unwrap_or_default();
+        if let Some(audit) = &mut self.audit {
+            audit.aliases.truncate(aliases);
+        }
         let is_whole = select.having.is_some() || aggregates != self.counts.aggregates;
         // PostgreSQL makes the sets after the groups and the windows.
         let has_window =
@@ -368,6 +379,9 @@ impl Translator<'_> {
             Some(at) => ((at + 1).to_string(), results[at].term.clone()),
             None => self.term(key).map(|term| (as_key(&term), term))?,
         };
+        if let Expr::Identifier(name) = bare(key) {
+            self.audit_key(&folded(name)?, &term, results);
+        }
         check_comparable(&term).map(|()| (sql, term))
     }
 
@@ -380,6 +394,9 @@ impl Translator<'_> {
                 None => self.term(&key.expr).map(|term| (as_key(&term), term))?,
             };
             check_sortable(&term)?;
+            if let Expr::Identifier(name) = bare(&key.expr) {
+                self.audit_key(&folded(name)?, &term, results);
+            }
             let descends = match key.options.sort {
                 Some(OrderBySort::Using(_)) => return unsupported("ORDER BY … USING"),
                 ref sort => *sort == Some(OrderBySort::Desc),
@@ -421,7 +438,10 @@ impl Translator<'_> {
             match term.origin {
                 Origin::Constant(meshrow_api::Value::Integer(..0)) => rejected(state, message),
                 Origin::Constant(meshrow_api::Value::Integer(_)) => Ok(term.sql),
-                _ => Ok(format!("coalesce(pg_count({}), {if_null})", term.sql)),
+                _ => {
+                    self.differs(|| "a LIMIT or an OFFSET that is no plain number".into());
+                    Ok(format!("coalesce(pg_count({}), {if_null})", term.sql))
+                }
             }
         };
         if limit.is_some() || offset.is_some() {

@@ -241,11 +241,12 @@ impl Translator<'_> {
         }
         let (name, qualifiers) = parts.split_last().expect("a name has a part");
         check_qualifiers(qualifiers)?;
-        for scope in self.scopes.iter_mut().rev() {
+        for (depth, scope) in self.scopes.iter_mut().enumerate().rev() {
             match scope.reached_by(qualifiers).map(|it| find(it, name)).transpose()? {
                 Some(Some(column)) => {
                     let column = column.clone();
                     scope.uses.note_column(&column);
+                    self.audit_column(qualifiers.last(), name, depth);
                     return Ok(column.term);
                 }
                 Some(None) if !qualifiers.is_empty() => break,
@@ -426,6 +427,7 @@ impl Translator<'_> {
         left: &mut Scope,
         mut right: Scope,
     ) -> Result<String> {
+        self.audit_shared(left, &right);
         let (mut tests, mut merged) = (Vec::new(), Vec::new());
         for (at, name) in names.iter().enumerate() {
             if names[..at].contains(name) {

@@ -43,6 +43,8 @@ pub(super) struct Audit {
     is_tables: bool,
     /// The tables and views that it names.
     read: Vec<String>,
+    /// Those of the results of the queries that are being read, each after the depth of its scope.
+    pub aliases: Vec<(usize, String)>,
 }
 
 /// A view whose own query reads the table or view that is stored under this name.

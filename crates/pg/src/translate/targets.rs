@@ -214,14 +214,8 @@ impl Translator<'_> {
             if assigned.is_some() && !sources.any(|it| it.generated.is_some() || is_assigned(it)) {
                 continue;
             }
-            let columns = self.table_columns(table, &quote(&table.name));
-            let found = columns[at].term.sql.clone();
-            let scopes = replace(&mut self.scopes, vec![Scope::named(table.name.clone(), columns)]);
-            let was_stored = replace(&mut self.is_stored, true);
-            let translated = target
-                .is_marked
-                .then(|| parser::with_expression(&expression, &tokens, |it| self.term(it)));
-            (self.scopes, self.is_stored) = (scopes, was_stored);
+            let found = self.table_columns(table, &quote(&table.name)).swap_remove(at).term.sql;
+            let translated = target.is_marked.then(|| self.on_written_row(table, &expression));
             // An expression that is SQLite's own must still give a value of the column's type.
             let wanted = match translated {
                 Some(Ok(term)) => term,
@@ -242,6 +236,30 @@ impl Translator<'_> {
                 "iif({found} COLLATE BINARY IS {wanted}, NULL, pg_refuse({refusal}))"
             ));
         }
+        checks.extend(self.overflow_checks(targets, assigned.unwrap_or(&targets.all)));
         Ok(checks)
+    }
+
+    /// The same for the arithmetic of each `CHECK` on a `written` column that was made in this dialect.
+    fn overflow_checks(&mut self, targets: &Targets, written: &[Target]) -> Vec<String> {
+        let marked = || written.iter().filter(|it| it.is_marked);
+        let checks = marked().next().map(|_| targets.table.checks()).unwrap_or_default();
+        let check = |check: &String| {
+            let is_marked =
+                |name: String| marked().any(|it| it.column.name.eq_ignore_ascii_case(&name));
+            let is_met = tokenize(check).iter().any(|it| is_marked(it.unquoted()));
+            let sql = is_met.then(|| self.on_written_row(targets.table, check))?.ok()?.sql;
+            sql.contains("pg_arithmetic(").then(|| format!("iif({sql}, NULL, NULL)"))
+        };
+        checks.iter().filter_map(check).collect()
+    }
+
+    fn on_written_row(&mut self, table: &Table, expression: &str) -> Result<Term> {
+        let columns = self.table_columns(table, &quote(&table.name));
+        let scopes = replace(&mut self.scopes, vec![Scope::named(table.name.clone(), columns)]);
+        let was_stored = replace(&mut self.is_stored, true);
+        let term = parser::with_expression(expression, &tokenize(expression), |it| self.term(it));
+        (self.scopes, self.is_stored) = (scopes, was_stored);
+        term
     }
 }

@@ -52,6 +52,7 @@ pub(crate) fn needs_translation(
                 "pg_char",
                 "pg_arithmetic(",
                 "pg_real_sum(",
+                "pg_numeric",
                 READS_REAL,
             ]
             .iter()
@@ -137,12 +138,11 @@ impl<'a> Translator<'a> {
         if select.columns.len() != described.len() {
             return unsupported("this view");
         }
-        let is_outermost = !self.is_stored;
         let mut columns = columns_of(alias, &select.columns);
         for (outer, described) in columns.iter_mut().zip(described) {
             outer.name.clone_from(&described.name);
-            if is_outermost {
-                outer.term = self.as_in_any_view(outer.term.clone())?;
+            if outer.term.is(Type::Numeric) {
+                outer.term.origin = Origin::ViewNumber;
             }
         }
         // A statement is run again when a view that it names has changed, so this one stays named.
@@ -150,14 +150,14 @@ impl<'a> Translator<'a> {
         Ok((format!("({unused} SELECT * FROM ({}))", select.render()), columns))
     }
 
-    /// A view has `bigint` or `double precision` for `numeric`, whoever computes it.
-    fn as_in_any_view(&mut self, term: Term) -> Result<Term> {
-        let to = match term.kind.known() {
-            Some(Type::Numeric) if term.is_whole => Type::Int8,
-            Some(Type::Numeric) => Type::Float8,
-            _ => return Ok(term),
-        };
-        self.convert(term, to, Context::Assignment)
+    /// A view's `numeric` is sent as the `bigint` or `double precision` that other interfaces give.
+    pub(super) fn sent_from_view(&mut self, term: Term) -> Result<Term> {
+        let to = if term.is_whole { Type::Int8 } else { Type::Float8 };
+        if term.origin == Origin::ViewNumber {
+            self.convert(term, to, Context::Assignment)
+        } else {
+            Ok(term)
+        }
     }
 
     /// Translates a query of the schema, which sees no name of the statement around it.

@@ -1,6 +1,7 @@
 //! `INSERT`, `UPDATE` and `DELETE`.
 
 use meshrow_schema::{KeyPart, Table, quote};
+use meshrow_store::CHECK_ONLY;
 use sqlparser::ast::{
     Assignment, AssignmentTarget, ConflictTarget, Delete, Expr, FromTable, Ident, Insert,
     ObjectName, OnConflict, OnConflictAction, OnInsert, Query, SelectItem, SetExpr, Statement,
@@ -364,7 +365,12 @@ impl<'a> Translator<'a> {
         let items = match items {
             Some(items) => items,
             None if checks.is_empty() => return Ok((sql, Vec::new())),
-            None => return Ok((format!("{sql} RETURNING {} AS c0", checked("NULL")), Vec::new())),
+            None => {
+                return Ok((
+                    format!("{sql} RETURNING {} AS {CHECK_ONLY}", checked("NULL")),
+                    Vec::new(),
+                ));
+            }
         };
         let queries = self.counts.queries;
         let mut columns = self.select_list(items, None)?;

@@ -69,6 +69,11 @@ pub enum Message {
 }
 
 impl Message {
+    /// Asks nothing. Any node but the one that it is meant for answers with its name.
+    pub fn roll_call(nonce: u64) -> Self {
+        Self::Ask(Question { nonce, slot: 0, after: 0, ballot: Ballot::default(), value: None })
+    }
+
     /// What an answer must repeat, if this is a question.
     pub fn nonce(&self) -> Option<u64> {
         if let Self::Ask(question) = self { Some(question.nonce) } else { None }

@@ -107,6 +107,7 @@ impl Engine {
                 }
             }
             Message::Vacant { voter, name, nonce } => {
+                self.on_tenants_name((from, member), &name);
                 let card = self.durable.member(voter).map(|voter| &voter.card);
                 if self.has_voice() && card.is_some_and(|it| it.address == from && it.name == name)
                 {

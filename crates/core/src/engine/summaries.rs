@@ -85,7 +85,7 @@ impl Engine {
             // The snapshot's ledger will show that this node's state cannot be kept.
             return self.repair.demand_snapshot(now.steady, from);
         }
-        self.startup.shun(now.steady, from);
+        self.shun(now.steady, from);
         self.out.act(Action::Rejected { from, reason: FORKED });
     }
 

@@ -7,6 +7,7 @@ mod gate;
 mod moved;
 mod obstacle;
 mod peers;
+mod vacancies;
 mod vouchers;
 
 use self::double::Double;
@@ -15,10 +16,11 @@ pub use self::gate::MAX_NEIGHBOURS;
 use self::moved::MovedDisk;
 pub use self::obstacle::Obstacle;
 pub use self::peers::PeerVerdict;
+use self::vacancies::Tenants;
 use self::vouchers::Vouchers;
 use super::Boot;
 use crate::control::Candidate;
-use crate::ids::{Address, MemberId, Micros};
+use crate::ids::{MemberId, Micros};
 use crate::replica::mark::{Assurance, Mark};
 use crate::replica::trust::DiskTrust;
 
@@ -32,6 +34,7 @@ pub struct Startup {
     shown_elsewhere: Option<Mark>,
     waits_for_voters: bool,
     vouchers: Vouchers,
+    tenants: Tenants,
     /// Whether the directory held a fleet's data when this run began.
     pub came_with_data: bool,
     /// The member that this directory was, while that one may have a seat to give up.
@@ -63,6 +66,7 @@ impl Startup {
             shown_elsewhere: elsewhere.filter(|it| is_member && !it.is_reached_by(ledger)),
             waits_for_voters: boot.waits_for_voters && !matches!(assurance, Assurance::Operator(_)),
             vouchers: Vouchers::default(),
+            tenants: Tenants::new(),
             came_with_data,
             former_member: boot.former_member,
             alone: false,
@@ -76,11 +80,5 @@ impl Startup {
     /// Whether the disk may lack writes that it once acknowledged, and hold some that are late.
     pub fn is_rolled_back(&self) -> bool {
         self.came_as_image || self.trust == DiskTrust::Image || self.double.is_doubted()
-    }
-
-    /// The peer has passed other decrees than this node, so its holdings cannot be reached.
-    pub fn shun(&mut self, now: Micros, peer: Address) {
-        self.vouchers.on_stranger(peer);
-        self.gate.iter_mut().for_each(|gate| gate.shun(now, peer));
     }
 }

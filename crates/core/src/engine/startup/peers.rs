@@ -73,10 +73,13 @@ impl Engine {
         if sender == self.member && reply.is_some() && is_original {
             self.on_original_running();
         }
+        let seeks_vouchers = !self.is_ready() || !self.disk_trust().is_proven();
+        if let Some(reply) = reply.as_ref().filter(|_| seeks_vouchers) {
+            self.note_tenant((from, sender), summary, reply);
+        }
         let forked = self.is_forked_from((from, sender), summary);
         let is_ignored = (forked || sender == self.member) && self.state != State::Outcast;
         if self.durable.is_retired(sender) || is_ignored {
-            self.startup.vouchers.on_stranger(from);
             self.startup.gate.iter_mut().for_each(|gate| gate.forget(from));
             return PeerVerdict::Rejected;
         }
@@ -86,8 +89,8 @@ impl Engine {
         if reply.is_some() && summary.standing != Standing::Outsider {
             self.timers.on_members_answer(now);
         }
-        if !self.is_ready() || !self.disk_trust().is_proven() {
-            self.startup.vouchers.on_summary((from, sender), summary, reply.as_ref(), self.origin);
+        if seeks_vouchers {
+            self.startup.vouchers.on_summary(sender, summary, self.origin);
         }
         if self.is_sealed_off(summary, reply.as_ref()) {
             self.set_trust(DiskTrust::Image);

@@ -32,8 +32,6 @@ pub struct Vouchers {
     proven: BTreeSet<MemberId>,
     /// The members that hold the start, and what else each held when it first said so.
     takers: BTreeMap<MemberId, Summary>,
-    /// For each address at which no member speaks: its decrees, and what it holds of this member.
-    outsiders: BTreeMap<Address, (u64, Vec<(OriginId, u64)>)>,
     /// When it first and last asked.
     asked: Option<(Micros, Micros)>,
     turn: usize,
@@ -42,39 +40,12 @@ pub struct Vouchers {
 }
 
 impl Vouchers {
-    pub fn on_summary(
-        &mut self,
-        (from, peer): (Address, MemberId),
-        summary: &Summary,
-        reply: Option<&Reply>,
-        run: OriginId,
-    ) {
-        if summary.standing == Standing::Outsider {
-            self.takers.remove(&peer);
-            self.outsiders.extend(reply.map(|it| (from, (summary.decree, it.yours.clone()))));
-            return;
-        }
-        self.outsiders.remove(&from);
-        if summary.version(run) > 0 {
+    pub fn on_summary(&mut self, peer: MemberId, summary: &Summary, run: OriginId) {
+        if summary.standing != Standing::Outsider && summary.version(run) > 0 {
             self.takers.entry(peer).or_insert_with(|| summary.clone()).lower_to(summary);
         } else {
             self.takers.remove(&peer);
         }
-    }
-
-    /// What runs at this address is retired, or on the other side of a fork.
-    pub fn on_stranger(&mut self, from: Address) {
-        self.outsiders.insert(from, Default::default());
-    }
-
-    /// Whether no member runs at an address. An outsider that holds more decrees or more of this
-    /// node's writes shows that there is more to hear.
-    fn is_vacant(&self, address: Address, held: &Ledger) -> bool {
-        let is_held = |(origin, version): &(OriginId, u64)| {
-            held.version(*origin) >= *version || held.is_closed(*origin)
-        };
-        let outsider = self.outsiders.get(&address);
-        outsider.is_some_and(|it| it.0 <= held.decree_number() && it.1.iter().all(is_held))
     }
 }
 
@@ -104,19 +75,13 @@ impl Engine {
         goal.is_some_and(|it| it.is_reached_by(&self.durable, |run| self.inbox.is_ended(run)))
     }
 
-    /// The other members that `is_in` picks, less those at whose address something else runs.
+    /// The other members that `is_in` picks, less those whose place is vacant.
     pub(super) fn group(&self, is_in: impl Fn(MemberId, &Member) -> bool) -> Group<'_> {
-        let may_answer = |id, address| {
-            let mut replaced = self.durable.replaced().filter(|it| self.has_heard(it.0));
-            let is_there =
-                |id| self.durable.member(id).is_some_and(|it| it.card.address == address);
-            self.has_heard(id)
-                || address != self.card.address
-                    && !replaced.any(|it| is_there(it.0))
-                    && !self.startup.vouchers.is_vacant(address, &self.durable)
-        };
         let others = self.durable.members().filter(|(id, it)| *id != self.member && is_in(*id, it));
-        others.filter(|(id, it)| may_answer(*id, it.card.address)).take(MAX_NEIGHBOURS).collect()
+        others
+            .filter(|(id, it)| self.has_heard(*id) || !self.is_vacant(it))
+            .take(MAX_NEIGHBOURS)
+            .collect()
     }
 
     /// The other voters that may answer. If there is none, any member may know what they did.

@@ -341,6 +341,29 @@ fn a_voter_that_has_moved_counts_towards_the_majority() {
     });
 }
 
+/// n1 and n2 are down with sound disks, and new nodes of other names have their addresses.
+#[test]
+fn strangers_at_the_voters_addresses_do_not_vouch_for_an_image() {
+    play(3, |world| {
+        let image = world.disk(0).clone();
+        world.commit(0, Upsert(1, 7))?;
+        cut_power(world);
+        for host in [1, 2] {
+            world.unmount(host);
+            world.machines[host].name = host + 10;
+        }
+        world.restore(0, image, Restore::Undetected);
+        (0..3).for_each(|host| world.boot(host));
+        world.run(20 * SECOND)?;
+        assert!(!world.answers(0));
+        for host in [1, 2] {
+            world.remount(host);
+            world.machines[host].name = host;
+        }
+        Ok(())
+    });
+}
+
 fn play_trusting(size: usize, history: impl Fn(&mut World) -> Outcome) {
     let settings = Settings { trusts_disks: true, ..settings() };
     play_with(size, &settings, |world| world.run(30 * SECOND).and_then(|()| history(world)));

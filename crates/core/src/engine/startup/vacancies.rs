@@ -1,0 +1,71 @@
+//! Finds the members whose word will never come, since another directory runs in their place.
+//!
+//! A place is a name and an address. The address alone shows nothing: its member may have moved.
+
+use std::collections::BTreeMap;
+
+use crate::council;
+use crate::engine::Engine;
+use crate::ids::{Address, MemberId, Micros, OriginId};
+use crate::ledger::Member;
+use crate::wire::{Message, Reply, Standing, Summary};
+
+/// What last answered at each address, if that was not the member there.
+pub type Tenants = BTreeMap<Address, Tenant>;
+
+#[derive(Debug, Default)]
+pub struct Tenant {
+    id: MemberId,
+    name: Option<String>,
+    /// It holds more decrees than this node, or more of its writes, so there is more to hear.
+    is_ahead: bool,
+}
+
+impl Engine {
+    pub(super) fn note_tenant(
+        &mut self,
+        (from, id): (Address, MemberId),
+        summary: &Summary,
+        reply: &Reply,
+    ) {
+        let (held, tenants) = (&self.durable, &mut self.startup.tenants);
+        let name = tenants.remove(&from).filter(|it| it.id == id).and_then(|it| it.name);
+        let is_lacked = |(origin, version): &(OriginId, u64)| {
+            held.version(*origin) < *version && !held.is_closed(*origin)
+        };
+        let is_ahead = !held.is_retired(id)
+            && (summary.decree > held.decree_number() || reply.yours.iter().any(is_lacked));
+        let mut there = held.members().filter(|(_, it)| it.card.address == from);
+        if there.any(|(member, _)| member != id || summary.standing == Standing::Outsider) {
+            if name.is_none() {
+                let message = council::Message::roll_call(self.origin.0);
+                self.out.send(from, Message::Council { to: MemberId::default(), message });
+            }
+            tenants.insert(from, Tenant { id, name, is_ahead });
+        }
+    }
+
+    pub(in crate::engine) fn on_tenants_name(
+        &mut self,
+        (from, id): (Address, MemberId),
+        name: &str,
+    ) {
+        if let Some(tenant) = self.startup.tenants.get_mut(&from).filter(|it| it.id == id) {
+            tenant.name = Some(name.to_owned());
+        }
+    }
+
+    /// The peer has passed other decrees than this node, so its holdings cannot be reached.
+    pub(in crate::engine) fn shun(&mut self, now: Micros, peer: Address) {
+        let mut members = self.durable.members().map(|(_, it)| &it.card);
+        let name = members.find(|it| it.address == peer).map(|it| it.name.clone());
+        self.startup.tenants.insert(peer, Tenant { name, ..Tenant::default() });
+        self.startup.gate.iter_mut().for_each(|gate| gate.shun(now, peer));
+    }
+
+    pub(super) fn is_vacant(&self, Member { card, .. }: &Member) -> bool {
+        let tenant = self.startup.tenants.get(&card.address);
+        (card.address, &card.name) == (self.card.address, &self.card.name)
+            || tenant.is_some_and(|it| it.name.as_ref() == Some(&card.name) && !it.is_ahead)
+    }
+}

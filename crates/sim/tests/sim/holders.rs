@@ -229,7 +229,14 @@ fn restore_a_stranded_write(meanwhile: impl Fn(&mut World, Stamp) -> Outcome) {
 #[test]
 fn a_copy_of_a_retired_disk_strands_what_that_disk_has_stranded() {
     restore_a_stranded_write(|_, _| Ok(()));
-    restore_a_stranded_write(|world, _| reboot(world, 3));
+    restore_a_stranded_write(|world, _| {
+        reboot(world, 3)?;
+        // Until it reports, n3 could be a third holder, and the copy then brings the write.
+        let member = world.disk(3).member;
+        world.until("reported", |world| {
+            (0..4).all(|it| !world.disk(it).ledger.awaits_word_from(member))
+        })
+    });
 }
 
 #[test]

@@ -18,7 +18,9 @@ impl Engine {
         if is_behind && self.durable.has_started(self.member) {
             self.council.distrust_disk();
         }
-        self.council.save_trust(self.startup.trust);
+        if !self.startup.came_as_image {
+            self.council.save_trust(self.startup.trust);
+        }
         self.council.judge_disk(self.origin, assurance, &self.durable);
     }
 
@@ -179,6 +181,7 @@ impl Engine {
     /// The state of a run whose start is synced.
     fn await_vouchers(&mut self) -> State {
         if self.startup.gate.take().is_some() {
+            self.council.save_trust(self.startup.trust);
             self.announce_start();
         }
         self.review_trust();
@@ -208,6 +211,9 @@ impl Engine {
             self.council.on_rolled_back();
             if !self.disk_trust().is_vouched() {
                 self.set_trust(DiskTrust::Image);
+            } else if self.startup.mark.is_none() && !is_new {
+                // The operator was wrong. The next start must know that, though no peer will show it again.
+                self.council.save_trust(DiskTrust::Image);
             }
         }
         let is_rolled_back = self.startup.is_rolled_back();

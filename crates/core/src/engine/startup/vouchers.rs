@@ -13,7 +13,7 @@ use crate::control::Control;
 use crate::council::majority;
 use crate::engine::{Action, Engine};
 use crate::ids::{Address, MILLI, MemberId, Micros, OriginId, SECOND, TxnId};
-use crate::ledger::{Ledger, Member};
+use crate::ledger::Member;
 use crate::replica::trust::DiskTrust;
 use crate::wire::{Hold, Message, Purpose, Reply, Standing, Summary};
 

@@ -63,7 +63,9 @@ parser has room for about 830 of those.
 
 The ranges overlap, except for simple reads and writes. Those writes gain because each was compiled twice, and now none is.
 
-## Not closed
+## Not closed at the time
+
+[A later change](one-translator.md) removed the fallback to SQLite, and closed most of this.
 
 Views, checks and catalog queries keep SQLite's meaning. An index on an expression is not used by translated statements, since
 `lower` and `->>` give other values in the two dialects. PostgreSQL's errors for a `varchar(n)` that is too long, an `INTEGER` past 32 bits

@@ -11,6 +11,5 @@
 
 `catalog::a_query_of_the_catalog_gets_postgresqls_answer_or_a_refusal`, in the PostgreSQL suite, shows them.
 
-**Open.** These queries are not translated, so their values have no types. A comparison, or a boolean under an alias, gives `0` or `1` when it is cast to text, as does any boolean in `format`.
-`'t' = attnotnull` and `attnotnull IN ('t')` find no row. `character_maximum_length` is NULL, since
-every text column is described as `text`. `known_issues::known_issue_that_a_comparison_in_the_catalog_is_cast_to_a_digit` is expected to fail.
+Those fixes left the cause: these queries were not translated, so their values had no types. A comparison gave `0` or `1` as text, `'t' = attnotnull` found no row,
+and `character_maximum_length` was NULL. They are [now translated](../one-translator.md#the-catalog), which replaces every fix above. `differential/schemas.rs` compares them with a real server's.

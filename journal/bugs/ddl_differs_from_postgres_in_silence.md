@@ -14,7 +14,7 @@ All were on the PostgreSQL port. The fixes apply to new DDL in its own dialect, 
 | An upsert of `10.0.0.1/32` doubled the `INET` key `10.0.0.1` | Such a type is stored as text | A new key of a type that cannot be compared is refused. Rewriting the values would have doubled the keys that are stored in the long form |
 | `TEXT DEFAULT 1.10` gave `1.1`, and `BIT(3) DEFAULT '001'` gave `1` | SQLite makes a number of each | Refused |
 
-## Open
+## Older keys
 
-A table that is older, or was made in SQLite's dialect, can still have such a key, and two spellings of a value are two rows there.
-`known_issues::known_issue_that_an_inet_key_from_sqlites_dialect_is_compared_as_text` is expected to fail.
+A table that is older, or was made in SQLite's dialect, can still have such a key. A translated statement that would write that key is refused,
+as `scripts/columns.txt` in the PostgreSQL suite shows.

@@ -23,11 +23,8 @@ The tests are in `crates/meshrow/tests/postgres/exact.rs`. An ignored one checks
 | `greatest(c, 'abc ') \|\| '\|'` kept a space, as did `coalesce`, `CASE` and `UNION`. A parameter that was compared with a `CHAR` kept its spaces beside a `VARCHAR` | Every `char` was taken to have its column's length and no space at its end | Such a value is a `char` of no fixed length. It shows its spaces, and loses them when it is compared or becomes text. `CASE` takes its type from `ELSE` first. `v = $1` with a parameter of type `char` uses no index, as in PostgreSQL |
 | NULL sorted first because of an `ifnull` or a `flag = 1` elsewhere | One such word gives the whole statement SQLite's meaning | Each term of an `ORDER BY` gets `NULLS LAST` or `NULLS FIRST`, unless it is a column that holds no NULL. A refusal would have hit most sorted queries. Programs that meant SQLite's order must say so, and a later term that may be NULL is sorted without its index |
 
-## Open
+## Fixed by removing the fallback
 
-`known_issue_that_a_real_has_double_precision`, `known_issue_that_an_integer_holds_64_bits` and `known_issue_that_one_word_of_sqlites_makes_null_of_a_division_by_zero`, in the PostgreSQL suite, are expected to fail.
-
-| How it shows | Why it stays |
-|---|---|
-| `r = 0.1` matches a `REAL`, and an `INTEGER` takes 64 bits | The released manual gives these columns the types `double precision` and `bigint`, and the port sends them so. Narrowing them, even in new tables alone, would round values and refuse writes that are exact today, such as times in milliseconds. HTTP and earlier releases would go on storing the wide values |
-| Beside a word of SQLite's, operators and functions are SQLite's, so a division by zero gives NULL and `lower` changes only ASCII | PostgreSQL would reject the statement, and the released manual promises this reading. It is also the only way to use an index on an expression |
+Three more stayed open at first: `r = 0.1` matched a `REAL`, an `INTEGER` took 64 bits, and one word of SQLite's made NULL of a division by zero.
+[No statement is read as SQLite's any more](../one-translator.md) unless the session asks, which also replaces the fixes above for `LIKE`, `LIMIT -1` and the order of NULL.
+New columns have PostgreSQL's widths. `scripts/columns.txt`, in the PostgreSQL suite, shows all three.

@@ -24,6 +24,11 @@ node rebuilds from a peer, and its log now [keeps its unsent writes](damaged_fil
 pairs of runs on a loaded machine.
 
 We had thought that journalling would take a third sync, and leave a moment between the commit and that sync. It does neither, since it takes the place of SQLite's own sync of the WAL, which comes before the commit shows.
+In three alternating runs of a development build on an idle machine, one client's median one-row write took 999 to 1,017 µs with the WAL's sync, and 1,058 to 1,090 µs with the journal's. An update of 500 scattered rows took
+6.8 to 9.0 ms, and then 7.8 to 8.0 ms. The second figures include [the guard on second names](../second-names.md), which we did not time by itself.
+
+**A first version** took the journal's newest commit even after a mere kill. That commit may never have been shown, and if a reader had then truncated the WAL, recovery rewrote pages under open reads. One of 24 random seeds
+found it. While any program has the file open, recovery now keeps a whole file that is just that commit behind, and the log brings it back.
 
 **Tests.** `a_fleet_of_one_outlives_a_kill_an_unsynced_checkpoint_by_a_reader_and_a_power_cut`, `a_fleet_of_one_outlives_a_kill_a_reader_that_truncates_the_wal_with_no_sync_and_a_power_cut` and
 `journalled_commits_all_outlive_a_power_cut_that_takes_the_whole_wal`.

@@ -178,7 +178,8 @@ impl Fence {
         Ok(has_readers)
     }
 
-    fn has_readers(&self) -> io::Result<bool> {
+    /// Whether any connection has the log's index open.
+    pub fn has_readers(&self) -> io::Result<bool> {
         let Some(index) = &self.index else { return Ok(false) };
         let found = lock_call(index, libc::F_OFD_GETLK, libc::F_WRLCK, IN_USE)?;
         Ok(i32::from(found.l_type) != libc::F_UNLCK)

@@ -184,7 +184,15 @@ fn bring_back(
         }
         return bring_back(path, main, fence, size, purpose);
     }
-    let choice = choice.ok_or_else(broken)?;
+    let (mut choice, has_readers) = (choice.ok_or_else(broken)?, fence.has_readers()?);
+    let as_it_is = Choice { mended: false, with_wal: true };
+    if has_readers
+        && let Verdict::Whole(newest) = state(choice).verdict()
+        && state(as_it_is).verdict() == Verdict::Whole(newest.wrapping_sub(1))
+    {
+        // The crash came between a commit's record and its showing. Mending would tear open reads.
+        choice = as_it_is;
+    }
     let (latest, kept) = (state(choice), if choice.with_wal { frames.len() } else { 0 });
     let first = latest.first.as_deref().ok_or_else(broken)?;
     if fence.frames_shown() as usize > kept && seal::is_sealed(first) {
@@ -218,8 +226,8 @@ fn bring_back(
     }
     let len = u64::from(seal::pages(first)) * page_size as u64;
     if kept == 0 && main.file().metadata()?.len() < len {
-        // It is padded, and no log says how long.
-        second_names::set_needs_wal(main, true)?;
+        // It is padded, and no log says how long. Readers then take the first page from the file.
+        second_names::set_needs_wal(main, !has_readers)?;
         main.file().set_len(len)?;
     }
 

@@ -173,6 +173,24 @@ fn journalled_commits_all_outlive_a_power_cut_that_takes_the_whole_wal() {
     }
 }
 
+#[test]
+fn a_commit_that_was_journalled_and_never_shown_is_not_mended_in_under_an_open_read() {
+    let (rng, [mut node]) = (&mut Rng::with_seed(0), fleet(T));
+    let dir = &node.path().with_file_name("");
+    node.db.sync_commits(true).unwrap();
+    churn(&mut node, rng, 1);
+    let (shown, before) = (contents(node.db.connection()), image(dir));
+    node.write(2, &["UPDATE t SET a = 0"]);
+    let crash = after_cut(dir, &journals(dir), &before).unwrap();
+    // This stands for a connection from before the crash, which no fence stops.
+    fs::remove_dir(crash.path().join(FENCE)).unwrap();
+    let path = crash.path().join(UNSYNCED[0]);
+    let reader = Connection::open(&path).unwrap();
+    reader.execute_batch("PRAGMA wal_checkpoint(TRUNCATE); BEGIN; PRAGMA schema_version").unwrap();
+    let _db = Database::open(&path).unwrap();
+    assert_eq!(contents(&reader), shown);
+}
+
 /// A node's files as a crash of the process leaves them, well into a later pass through its log.
 pub fn crashed(rng: &mut Rng) -> (TempDir, String) {
     let [mut node] = fleet(T);

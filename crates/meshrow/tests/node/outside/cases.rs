@@ -352,7 +352,12 @@ fn outlives_a_failed_sync<T>(settle_cache: impl Fn(&fs::File) -> T) {
     let state = churn(&node);
     let grow = "INSERT INTO more SELECT i, randomblob(1000) FROM n";
     node.http.migrate("CREATE TABLE more (id INTEGER PRIMARY KEY, value)").ok();
+    // Reads keep the WAL from starting over, or the node would begin to sync the file before its stop.
+    let [mut early, mut late] = [(); 2].map(|()| Program::open(dir));
+    early.ask("BEGIN; SELECT count(*) FROM more");
     node.http.write(&format!("{} {grow}", numbers(20_000))).ok();
+    assert_eq!(late.ask("BEGIN; SELECT count(*) FROM more"), "20000");
+    drop(early);
     let file_len = || dir.join("data.db").metadata().unwrap().len();
     eventually("a checkpoint makes the file grow", || {
         churn_once_more(&node);
@@ -366,6 +371,7 @@ fn outlives_a_failed_sync<T>(settle_cache: impl Fn(&fs::File) -> T) {
     fs::write(&ballast, vec![1; room as usize - (2 << 20)]).unwrap();
     assert!(!node.terminate().success());
     assert!(node.log.take().unwrap().join().unwrap().contains("could not be synced"));
+    drop(late);
 
     fs::remove_file(ballast).unwrap();
     let cache = settle_cache(&fs::File::open(dir.join("data.db")).unwrap());

@@ -28,7 +28,7 @@ In three alternating runs of a development build on an idle machine, one client'
 6.8 to 9.0 ms, and then 7.8 to 8.0 ms. The second figures include [the guard on second names](../second-names.md), which we did not time by itself.
 
 **A first version** took the journal's newest commit even after a mere kill. That commit may never have been shown, and if a reader had then truncated the WAL, recovery rewrote pages under open reads. One of 24 random seeds
-found it. While any program has the file open, recovery now keeps a whole file that is just that commit behind, and the log brings it back.
+found it. While any program has the file open, recovery now keeps a whole file that is just that commit behind, and the log brings it back. Then 75 seeds with power cuts and 150 with kills passed.
 
 **Tests.** `a_fleet_of_one_outlives_a_kill_an_unsynced_checkpoint_by_a_reader_and_a_power_cut`, `a_fleet_of_one_outlives_a_kill_a_reader_that_truncates_the_wal_with_no_sync_and_a_power_cut` and
 `journalled_commits_all_outlive_a_power_cut_that_takes_the_whole_wal`.

@@ -247,16 +247,23 @@ fn a_disk_in_mid_move_whose_peers_are_gone_starts_on_the_operators_word() {
     });
 }
 
-/// n2's move passes only once it is back at its old address. It asks for its seat again, and is gone
+/// Moves n2, and stops it before it learns that its move has passed.
+fn move_unawares(world: &mut World) -> Outcome<Host> {
+    let (member, moved) = (world.disk(2).member, world.relocate(2));
+    world.boot(moved);
+    world.run(SECOND / 2)?;
+    world.network.cut((0..moved).collect(), [moved].into(), false);
+    world.until("moved", |world| world.disk(0).ledger.is_replaced(member))?;
+    world.kill(moved);
+    Ok(moved)
+}
+
+/// n2 is back at its old address. It asks for its seat again, and is gone
 /// before it learns that it has it. The other voters cannot recover their votes without it.
 #[test]
 fn a_successor_turns_back_if_its_seat_has_gone_back_to_the_member_that_it_was() {
     play(3, |world| {
-        let (member, moved) = (world.disk(2).member, world.relocate(2));
-        world.boot(moved);
-        world.run(SECOND / 2)?;
-        world.network.cut([0, 1].into(), [moved].into(), false);
-        world.until("moved", |world| world.disk(0).ledger.is_replaced(member))?;
+        let (member, moved) = (world.disk(2).member, move_unawares(world)?);
         world.relocate_to(moved, 2);
         world.trust(2);
         world.just_until(|world| (0..2).any(|it| !world.disk(it).ledger.is_replaced(member)))?;
@@ -271,11 +278,7 @@ fn a_successor_turns_back_if_its_seat_has_gone_back_to_the_member_that_it_was() 
 #[test]
 fn a_member_that_is_back_votes_for_its_successors_seat_when_another_voter_moves() {
     play(4, |world| {
-        let (member, moved) = (world.disk(2).member, world.relocate(2));
-        world.boot(moved);
-        world.run(SECOND / 2)?;
-        world.network.cut([0, 1, 3].into(), [moved].into(), false);
-        world.until("moved", |world| world.disk(0).ledger.is_replaced(member))?;
+        let moved = move_unawares(world)?;
         (0..2).for_each(|host| world.crash(host));
         let other = world.relocate(3);
         [0, 1, other].into_iter().for_each(|host| world.boot(host));
@@ -288,25 +291,23 @@ fn a_member_that_is_back_votes_for_its_successors_seat_when_another_voter_moves(
 
 #[test]
 fn a_move_is_off_once_its_disk_has_started_as_the_member() {
-    play(3, |world| {
-        let moved = [1, 2].map(|host| world.relocate(host));
-        world.heal();
-        world.run(5 * SECOND)?;
-        moved.into_iter().for_each(|host| world.trust(host));
-        world.run(15 * SECOND)?;
-        assert!(!world.counts.contains_key("decree: move"));
-        world.must_change_schema(0)
-    });
+    for pause in 2..8 {
+        play(3, |world| {
+            let moved = [1, 2].map(|host| world.relocate(host));
+            world.heal();
+            world.run(pause * SECOND)?;
+            moved.into_iter().for_each(|host| world.trust(host));
+            world.run(15 * SECOND)?;
+            assert!(!world.counts.contains_key("decree: move"));
+            world.must_change_schema(0)
+        });
+    }
 }
 
 #[test]
 fn a_successor_goes_by_a_voters_disk_that_has_turned_back() {
     play(4, |world| {
-        let (member, moved) = (world.disk(2).member, world.relocate(2));
-        world.boot(moved);
-        world.run(SECOND / 2)?;
-        world.network.cut([0, 1, 3].into(), [moved].into(), false);
-        world.until("moved", |world| world.disk(0).ledger.is_replaced(member))?;
+        let moved = move_unawares(world)?;
         let other = world.relocate(3);
         world.boot(other);
         world.run(3 * SECOND)?;

@@ -97,8 +97,6 @@ pub enum Message {
     Relayed(Relayed),
     /// Asks the voters to admit a disk that has moved. Any node passes it on. Since format 4.
     Move(Move),
-    /// The sender has this origin's start, and finds it out of line. Since format 4.
-    Refusing(OriginId),
 }
 
 /// A council's message on its way through a third member, with the addresses that its sender knows.

@@ -83,7 +83,6 @@ impl Engine {
             }
             Message::Offers(offers) => self.on_offers(steady, offers),
             Message::Join(candidate) => self.on_join(steady, member, candidate),
-            Message::Refusing(origin) => self.on_refusal(member, origin),
             Message::Move(wish) => self.on_move(steady, member, wish),
             Message::AskPosition(question) => {
                 if let Some(answer) = self.position_for(now, question) {

@@ -38,7 +38,7 @@ pub fn report_period(ledger: &Ledger) -> Micros {
 /// Whether a chore may still pass after the decrees that have come since it was proposed.
 pub fn is_still_due(ledger: &Ledger, decree: &Decree) -> bool {
     strands_none(ledger, decree)
-        && !matches!(decree, Decree::Retire { member, .. } if !ledger.is_replaced(*member))
+        && !matches!(decree, Decree::Retire { member, .. } if !ledger.is_replaced(*member) || !ledger.can_spare_unasked(*member))
 }
 
 /// All that chores change: the prune point, the voters, the format and how many members are left.
@@ -231,7 +231,8 @@ impl Upkeep {
             return None;
         }
         let mut overdue = self.graces(now).filter(|(_, left)| *left == 0).map(|(member, _)| member);
-        let is_safe = |it: &MemberId| ledger.is_outlived_by_all(*it) && ledger.can_spare(*it);
+        let is_safe =
+            |it: &MemberId| ledger.is_outlived_by_all(*it) && ledger.can_spare_unasked(*it);
         let member = overdue.find(is_safe)?;
         ledger.retirement(member, self.me)
     }

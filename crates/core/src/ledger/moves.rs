@@ -92,6 +92,12 @@ impl Ledger {
         !self.has_handed_over(member) && self.successors(member).any(|id| !self.has_left(id))
     }
 
+    /// Whether a replaced member's place has gone to another id of the same disk.
+    pub fn is_left_by_move(&self, member: MemberId) -> bool {
+        self.decreed.moves.values().any(|it| it.from == member)
+            || self.reseated_ancestor(member).is_some()
+    }
+
     pub fn allows_move(&self, Move { from, after, member, card }: &Move) -> bool {
         self.has_format_4()
             && self

@@ -21,16 +21,22 @@ pub const STRICT_COPIES: usize = 2;
 
 impl Ledger {
     /// Whether `member` can be retired, even if the disks of all who have left survive.
+    /// It takes the operator's word that disks which have moved left no copy.
     pub fn can_spare(&self, member: MemberId) -> bool {
+        self.has_handed_over(member)
+            || !self.is_in_transit(member)
+                && self.holds_no_last_copy(member, |it| self.has_handed_over(it))
+    }
+
+    /// The same without that word. A disk that has moved may be a clone, whose original is cut off.
+    pub fn can_spare_unasked(&self, member: MemberId) -> bool {
+        !self.is_left_by_move(member) && self.holds_no_last_copy(member, |_| false)
+    }
+
+    fn holds_no_last_copy(&self, member: MemberId, goes_on: impl Fn(MemberId) -> bool) -> bool {
         let Some((id, record)) = self.members.get_key_value(&member) else { return true };
-        if self.has_handed_over(member) {
-            return true;
-        }
-        if self.is_in_transit(member) {
-            return false;
-        }
         let is_gone = |(other, _): &(&MemberId, &Member)| {
-            *other == id || self.has_left(**other) && !self.has_handed_over(**other)
+            *other == id || self.has_left(**other) && !goes_on(**other)
         };
         let gone: Vec<_> = self.members.iter().filter(is_gone).collect();
         let may_be_author = |(author, its): (&MemberId, &Member)| {

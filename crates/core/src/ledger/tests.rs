@@ -2,6 +2,7 @@ mod bases;
 mod landmarks;
 mod members;
 mod migrations;
+mod moves;
 mod tokens;
 
 use bytes::Bytes;

@@ -208,11 +208,11 @@ fn member_warnings(ledger: &Ledger, status: &engine::Status, has_grace: bool) ->
         )
     });
     let replaced = replaced.iter().map(|(id, left)| {
-        let wait = match has_grace {
+        let wait = match has_grace && ledger.can_spare_unasked(*id) {
             true => format!("{} s more for its old one; after that, writes that only the old one holds are stranded", left / SECOND),
             false => "for its old one, which may hold writes that no other node does".into(),
         };
-        if ledger.moved_to(*id).is_some() {
+        if ledger.is_left_by_move(*id) {
             return format!(
                 "{} has moved to another address, and its disk could be a copy, so pruning waits {wait}; if no other copy is left, run `meshrow member retire {id}`",
                 name(id)

@@ -290,18 +290,23 @@ fn a_member_that_is_back_votes_for_its_successors_seat_when_another_voter_moves(
 }
 
 #[test]
-fn a_move_is_off_once_its_disk_has_started_as_the_member() {
-    for pause in 2..8 {
-        play(3, |world| {
-            let moved = [1, 2].map(|host| world.relocate(host));
-            world.heal();
-            world.run(pause * SECOND)?;
-            moved.into_iter().for_each(|host| world.trust(host));
-            world.run(15 * SECOND)?;
-            assert!(!world.counts.contains_key("decree: move"));
-            world.must_change_schema(0)
-        });
-    }
+fn no_grace_retires_the_originals_of_clones_that_pass_for_moves() {
+    let settings = Settings { trusts_images: false, replaced_grace: SECOND, ..Settings::default() };
+    play_with(7, &settings, |world| {
+        world.run(14 * SECOND)?;
+        world.isolate(&[4, 5, 6]);
+        for host in 4..7 {
+            let clone = world.add_host();
+            world.restore(clone, world.disk(host).clone(), Restore::Undetected);
+            world.boot(clone);
+        }
+        assert!(world.commit_strict(4, Upsert(1, 7))?);
+        world.run(40 * SECOND)?;
+        assert!(world.counts.contains_key("decree: move"));
+        start_all(world)?;
+        assert_eq!(world.holders(7).len(), 10);
+        Ok(())
+    });
 }
 
 #[test]

@@ -63,8 +63,6 @@ pub struct Gate {
     brought: Vec<(OriginId, u64)>,
     /// How much of this disk its peers lack, and since when that has not changed.
     unshared: Option<(u64, Micros)>,
-    /// The run that each peer last said that it refuses.
-    refused: BTreeMap<MemberId, OriginId>,
 }
 
 #[derive(Debug)]
@@ -109,7 +107,6 @@ impl Gate {
             admitted_at: None,
             brought: ledger.origins().iter().map(|(id, held)| (*id, held.version)).collect(),
             unshared: None,
-            refused: BTreeMap::new(),
         }
     }
 

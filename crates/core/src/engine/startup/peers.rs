@@ -44,7 +44,7 @@ impl Engine {
                 yours: self.durable.holdings_of(sender),
                 newest: self.durable.member(sender).and_then(|it| Some(it.started?.origin)),
                 lacks: (!summary.held.is_empty() && !self.startup.double.has_refusers())
-                    .then(|| self.judge_holdings((from, sender), summary))
+                    .then(|| self.judge_holdings(sender, summary))
                     .flatten(),
             });
             // Before format 4, a moved disk gives up its id once most voters are ready to admit another.

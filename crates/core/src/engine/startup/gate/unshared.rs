@@ -4,9 +4,9 @@ use std::collections::BTreeMap;
 
 use super::{Gate, Target};
 use crate::engine::Engine;
-use crate::ids::{Address, MemberId, Micros, OriginId};
+use crate::ids::{MemberId, Micros, OriginId};
 use crate::ledger::{Hindrance, Ledger, Origin};
-use crate::wire::{Message, Standing, Summary};
+use crate::wire::Summary;
 
 impl Gate {
     /// Whether a peer has yet to fetch something that the disk came with, and that it takes from anyone.
@@ -80,39 +80,15 @@ impl Target {
 
 impl Engine {
     /// How much this node lacks of what a starting peer could bring in late. It gives no count while
-    /// only its writer holds that up, and names a start that it refuses.
+    /// its writer holds that up.
     pub(in crate::engine::startup) fn judge_holdings(
-        &mut self,
-        (from, peer): (Address, MemberId),
+        &self,
+        peer: MemberId,
         summary: &Summary,
     ) -> Option<u64> {
-        let (lacks, taken) = (self.durable.lacks_late(peer, &summary.held), self.inbox.admitted());
-        if lacks == 0 {
-            return Some(0);
-        }
-        if summary.standing != Standing::Ready && self.durable.has_format_4() {
-            for (origin, _) in summary.held.iter().filter(|it| taken.version(it.0) == 0) {
-                if self.inbox.is_ended(*origin) {
-                    self.out.send(from, Message::Refusing(*origin));
-                }
-            }
-        }
-        let is_held_up =
-            self.inbox.is_writer_busy() || taken.lacks_late(peer, &summary.held) < lacks;
-        (!is_held_up).then_some(lacks)
-    }
-
-    /// A retired member's start only waits for this node's own.
-    pub(in crate::engine) fn on_refusal(&mut self, peer: MemberId, origin: OriginId) {
-        if let Some(gate) = &mut self.startup.gate
-            && self
-                .durable
-                .origins()
-                .get(&origin)
-                .is_some_and(|it| !self.durable.is_retired(it.member))
-        {
-            gate.refused.insert(peer, origin);
-        }
+        let lacks = self.durable.lacks_late(peer, &summary.held);
+        let untaken = || self.inbox.admitted().lacks_late(peer, &summary.held);
+        (lacks == 0 || untaken() >= lacks && !self.inbox.is_writer_busy()).then_some(lacks)
     }
 
     /// Makes a peer's count of what it lacks of a new member's directory into a count of what it may be
@@ -140,8 +116,6 @@ impl Engine {
             && !held.admits_run(self.member, self.origin);
         let may_be_discarded =
             is_anyones && !has_backlog && held.has_spare_of_retired(peer, |it| summary.version(it));
-        let refused = self.startup.gate.as_ref().and_then(|gate| gate.refused.get(&peer));
-        let is_refused = refused.is_some_and(|it| summary.version(*it) == 0);
         match held.hindrance(theirs) {
             _ if unknown().any(|(origin, _)| self.inbox.is_ended(*origin)) => lacks,
             Hindrance::Branch => lacks,
@@ -150,7 +124,6 @@ impl Engine {
             Hindrance::None => Some(0),
             // A snapshot would bring the peer the same starts, but it takes none before this one's.
             _ if needs_snapshot && held.has_more_of_retired(|it| summary.version(it)) => Some(0),
-            Hindrance::Backlog if is_refused && !has_backlog => lacks,
             Hindrance::Backlog => None,
         }
     }

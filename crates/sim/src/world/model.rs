@@ -26,11 +26,14 @@ impl World {
         let disks = || self.living().into_iter().map(|host| (host, self.disk(host)));
         let images = || disks().filter(|(_, disk)| disk.past.is_image);
         let is_unsound = |id: &&MemberId| {
-            let mut homes =
-                disks().filter_map(|(_, it)| Some(it.ledger.member(**id)?.card.address));
+            let mut homes = disks().filter_map(|(_, it)| Some(&it.ledger.member(**id)?.card));
             images().any(|(_, disk)| disk.member == **id)
                 || disks().all(|(_, disk)| disk.member != **id)
-                    && homes.any(|home| disks().any(|(host, _)| address(host) == home))
+                    && homes.any(|home| {
+                        disks().any(|(host, _)| {
+                            address(host) == home.address && self.card(host).name == home.name
+                        })
+                    })
         };
         // An image goes by the voters of its own time, and of any time that it catches up with.
         let oldest = images().map(|(_, disk)| disk.ledger.decree_number()).min();
@@ -93,16 +96,30 @@ impl World {
             return;
         };
         let Vouchers { takers, proven } = &run.startup.vouchers;
-        let holds = |id: &&MemberId| *id == me || takers.contains(id);
-        let is_vacant = |id: MemberId| {
-            let home = ledger.member(id).map(|it| it.card.address);
-            !ledger.has_started(id)
-                || home == Some(address(host))
-                || run.startup.senders.iter().any(|(at, sender)| {
-                    Some(*at) == home && sender.is_none_or(|it| ledger.has_left(it))
-                })
+        let holds = |id: &&MemberId| {
+            *id == me
+                || takers.contains(id)
+                || ledger.stand_in_for(**id).is_some_and(|it| it == *me || takers.contains(&it))
         };
-        let voters = ledger.voters();
+        let is_vacant = |id: MemberId| {
+            let has_its_place = |host: Host| {
+                let card = self.card(host);
+                ledger.member(id).is_some_and(|it| {
+                    (it.card.address, &it.card.name) == (card.address, &card.name)
+                })
+            };
+            let mut senders = run.startup.senders.iter();
+            !ledger.has_history(id)
+                || has_its_place(host)
+                || senders.any(|(at, sender)| *sender != Some(id) && has_its_place(*at))
+        };
+        // A sole voter goes by the other members.
+        let voters: Vec<_> = match ledger.voters() {
+            [sole] if sole == me => {
+                ledger.members().map(|it| it.0).filter(|id| holds(&id) || !is_vacant(*id)).collect()
+            }
+            voters => voters.to_vec(),
+        };
         if proven.is_empty()
             && voters.iter().filter(holds).count() < majority(voters.len())
             && !voters.iter().all(|id| holds(&id) || is_vacant(*id))

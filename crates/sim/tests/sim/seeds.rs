@@ -90,6 +90,15 @@ fn assert_sound_inside_the_model(from: u64, path: &str) {
         );
         let sweep = Sweep::run(from + seeds.start..from + seeds.end, None, None);
         assert!(sweep.failures_inside().next().is_none(), "{sweep}");
+        let always = [
+            Check::Saved,
+            Check::Whole,
+            Check::Forward,
+            Check::Ordered,
+            Check::Local,
+            Check::Health,
+        ];
+        assert!(!sweep.failures.values().any(|it| always.contains(&it.check)), "{sweep}");
         inside += seeds.clone().count() - sweep.beyond_model.len();
         is_reached |= sweep.counts.contains_key(path);
         seeds = seeds.end..seeds.end + 20;

@@ -227,7 +227,14 @@ impl Fleet {
 }
 
 impl Drop for Fleet {
+    /// A test that fails gets the nodes' logs in its output.
     fn drop(&mut self) {
+        if std::thread::panicking() {
+            for node in self.nodes().unwrap_or_default() {
+                let log = std::fs::read_to_string(&node.log).unwrap_or_default();
+                eprintln!("--- {}\n{log}", node.name);
+            }
+        }
         self.shut_down();
     }
 }

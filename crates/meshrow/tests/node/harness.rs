@@ -104,17 +104,6 @@ impl Deref for TestFleet {
     }
 }
 
-impl Drop for TestFleet {
-    fn drop(&mut self) {
-        if std::thread::panicking() {
-            for node in self.nodes().unwrap_or_default() {
-                let log = std::fs::read_to_string(&node.log).unwrap_or_default();
-                eprintln!("--- {}\n{log}", node.name);
-            }
-        }
-    }
-}
-
 #[track_caller]
 pub fn eventually(what: &str, mut holds: impl FnMut() -> bool) {
     let started = Instant::now();

@@ -558,7 +558,7 @@ meshrow bench --skip-load --duration 24 --warmup 1 --sample-every 5
 
 ## Simulator and fuzzers
 
-These figures are simulated. [Testing](../docs/testing.md) describes a run. The commands were `cargo run --release -p meshrow-sim -- --from N --seeds M`, on a shared 32-core machine, where one core runs about 11 seeds a second.
+These figures are simulated. [The manual](../docs/simulator.md) describes a run. The commands were `cargo run --release -p meshrow-sim -- --from N --seeds M`, on a shared 32-core machine, where one core runs about 11 seeds a second.
 
 | | From 2000000 | From 1002000000, with [late writes](../docs/architecture.md#late-writes) |
 |---|---|---|

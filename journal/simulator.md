@@ -73,3 +73,7 @@ After the [promises](sealing.md#late-writes) went in, 8,000 ordinary seeds passe
 `no-hidden-updates` went uncaught after an unrelated change to sealing moved what the first 200 seeds draw. The merge rule's own test used only effects of
 format 1, in which an insert's era is its stamp, and there the bug changes nothing. `any-region` and `no-schema-dependency` also hung on one seed each.
 Each now has a directed test. A planted bug that only random faults catch means that a directed test is missing.
+
+## The sweep at 50f4c39
+
+20,000 new seeds passed in a release build: 11,000 plain ones, and 3,000 of each of the first three staged kinds. Of 1,000 that roll several disks back together, 4 failed.

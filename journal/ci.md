@@ -1,0 +1,61 @@
+# CI in twelve minutes
+
+## The problem
+
+`.ci/run` took 37 minutes on 32 cores, and did everything in sequence. A review put about 13 of them on the planted bugs, each of which ran all 234 scripted histories,
+and 11 on 52 test programs that ran in turn. Tests that failed now and then had also cost hours.
+
+## What each change gained
+
+Other work shared the machine, so CPU-seconds say more than the clock.
+
+| Change | Before | After |
+|---|---|---|
+| Each planted bug names the test that catches it | About 19,000 CPU-s, by estimate | 20 CPU-s, and 350 to build |
+| One nextest run for all test programs | About 11 minutes | 342 s at a load average near 150, for 2,400 CPU-s |
+| Builds side by side, each in its own directory | In sequence | 555 s at that load, for 7,350 CPU-s |
+| Earlier releases are kept by commit | 4,200 CPU-s in every fresh clone | Once for each machine |
+
+| Set aside | Why |
+|---|---|
+| One target directory for the three releases | It would save about 1,800 CPU-s, by estimate, but they would build in turn and become the longest step |
+| Tests beside the compilers | Tests on real processes have deadlines |
+| `cargo test` as the README's command | CI could not afford to run that command itself |
+| Shorter timers under test | The test of a hung writer waits 60 s, since the node does. It starts first, so it costs one slot of 32 and no time |
+
+## Tests that needed luck
+
+We ran the suite at load averages of 80 to 190, and traced what failed.
+
+| Test | Cause | Change |
+|---|---|---|
+| Any that formed a fleet | The harness formed it up to four times, to spare one test a donor's old snapshot | That test drops the snapshot, and the retry is gone |
+| `a_transfer_outlives_its_donor…` | The machine was too *fast*: the node was back within a second, and became ready with no snapshot. Its peers still had pushes queued for it | The donors restart first. Two tests with the same staging got that too |
+| `the_file_levels_off…` | The driver stalled, and then caught up at twice its rate, which doubled the markers | Late writes wait while there are more markers than ever before. The limit is the same, but this small run no longer notices pruning that gets slower |
+| `…every_kind_of_greedy_client` | A connection was reset. Probably the client needed longer to send 250 MB than the 5 s for which a full node reads a refused body | It reads the reply while it sends |
+| `an_order_to_give_way…` | It waited for any outcome but two, and then asked again. Probably the first was no reply at all | It judges the first such outcome, on a new connection |
+| `a_quick_query_that_loses_its_core…` | [Probably the node](quick-reads.md) | The node tries three times |
+| `a_file_that_shrinks_and_grows…` | It was only slow: its readers kept each `compact` waiting | They pause once the file has grown again. It still fails without its fix |
+
+Two tests could pass without checking anything. One now narrows a link so that a kill must land in the transfer, and the other asserts the condition under which it used to skip its power cuts.
+
+## Pinned seeds
+
+A test that replays one seed checks another history after any change of timing. Seven planted bugs were caught only through such tests' names, by luck. We scripted each seed's history, and planted its
+fix's absence as a bug. One seed, of a clone among newcomers, already passed without its fix. So does its script, and so did every other test and 400 seeds: `lacks_members` may no longer be needed.
+
+A sweep that must reach rare paths now goes on until it has, for up to 1,000 more seeds. Before, a change of timing could leave one unreached.
+
+## The checker's planted bugs
+
+They were three patches against commits 414 to 840 back, which nothing ran.
+
+| Option | Verdict |
+|---|---|
+| Keep recorded histories, and judge them again | Exact, but it tests neither the clients nor the faults |
+| Build the three old commits | Three more builds, and today's checker would have to drive old nodes |
+| **Plant them in today's source, like the protocol's** | One more build, and about 700 CPU-s for 28 fleets |
+
+On the first run four were missed. The node had gained a second guard against two of them. The other two, and five that showed only once or twice, need rare moments.
+So a bug may now have further edits, which take out the guard or slow one node, and the clients can use tokens ten times as often. A seed fixes the faults and not the timing,
+so a miss goes on to four more seeds. That is a search for a history, and can never hide a fault of the node.

@@ -12,7 +12,7 @@ use anyhow::{Context, Result, anyhow};
 /// HTTP, peers and PostgreSQL.
 pub(crate) const PER_NODE: u16 = 3;
 /// Below the ports that the kernel gives to outgoing connections, which could take a stopped node's port.
-const FREE_RANGE: Range<u16> = 10_002..19_998;
+const FREE_RANGE: Range<u16> = 22_002..29_997;
 
 /// One node's ports. A UDP socket on the first marks them as taken, even while the node is stopped, so that
 /// fleets started side by side never pick the same ones.

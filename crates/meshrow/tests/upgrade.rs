@@ -310,6 +310,8 @@ fn an_order_to_give_way_is_refused_until_the_fleet_is_upgraded() {
     for (node, who) in [(2, "n0"), (2, "n1"), (0, "n2")] {
         retire(&nodes[node], who).ok();
     }
+    // A node that has yet to retire n2 would believe it, and go over to its side.
+    eventually("n1 has retired it too", || nodes[1].members().len() == 2);
     let upgrade = |names| fleet.stop(names).and_then(|_| fleet.start(names)).unwrap();
     point(&program, BINARY.as_ref());
     fleet.heal().unwrap();

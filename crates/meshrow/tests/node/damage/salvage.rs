@@ -147,6 +147,27 @@ fn strand(fleet: &TestFleet) {
     fleet.n(2).await_health();
 }
 
+/// Strands n2's one write while n4 is stopped.
+fn strand_without_a_seal(fleet: &TestFleet) {
+    let others = [0, 1, 3].map(|index| (fleet.n(index), format!("n{index}")));
+    eventually("n2 is retired", || fleet.n(0).post("/v1/members/n2/retire", "").status == 200);
+    eventually("all know that", || others.iter().all(|(node, _)| node.members().len() == 4));
+    // Until each has reported since, n2 may hold a strict write's last copy, and rejoins with it.
+    for (node, name) in &others {
+        let report_on = |node: &Http| {
+            let member = node.members().into_iter().find(|it| it["name"] == **name).unwrap();
+            member["last_report"].as_u64().unwrap()
+        };
+        let (before, writer) = (report_on(node), fleet.n(usize::from(name == "n0")));
+        writer.write("INSERT INTO items VALUES (-9, 0) ON CONFLICT DO NOTHING").ok();
+        writer.write("DELETE FROM items WHERE id = -9").ok();
+        eventually("it has reported", || others.iter().all(|(it, _)| report_on(it) > before));
+    }
+    fleet.heal().unwrap();
+    eventually("its write is stranded", || fleet.n(2).status()["stranded"] == 1);
+    fleet.n(2).await_health();
+}
+
 #[test]
 fn stranded_writes_that_were_discarded_do_not_return_with_a_rebuild() {
     let fleet = TestFleet::up(3, 1);
@@ -219,10 +240,7 @@ fn discarded_writes_stay_discarded_through_a_repair_before_any_seal() {
     back_up(&node, &backup);
     fleet.stop("n4").and_then(|_| fleet.partition("n2")).unwrap();
     node.write("DELETE FROM items").ok();
-    eventually("n2 is retired", || fleet.n(0).post("/v1/members/n2/retire", "").status == 200);
-    fleet.heal().unwrap();
-    eventually("its write is stranded", || node.status()["stranded"] == 1);
-    node.await_health();
+    strand_without_a_seal(&fleet);
     discard_as_earlier_releases_did(&fleet);
 
     // The log continues the backup, and reaches back to the fleet's founding too.
@@ -243,10 +261,7 @@ fn a_backup_that_holds_a_stranded_write_does_not_bring_it_back_before_any_seal()
     fleet.stop("n4").and_then(|_| fleet.partition("n2")).unwrap();
     node.write("DELETE FROM items").ok();
     back_up(&node, &backup);
-    eventually("n2 is retired", || fleet.n(0).post("/v1/members/n2/retire", "").status == 200);
-    fleet.heal().unwrap();
-    eventually("its write is stranded", || node.status()["stranded"] == 1);
-    node.await_health();
+    strand_without_a_seal(&fleet);
     node.post("/v1/stranded/discard", "").refused(409, "conflict", "start or retire n4");
     fleet.stop("n2").unwrap();
 
@@ -308,10 +323,7 @@ fn fleet_with_a_discard_of_an_earlier_release() -> TestFleet {
     back_up(&node, &fleet.dir().join("saved.db"));
     fleet.stop("n4").and_then(|_| fleet.partition("n2")).unwrap();
     node.write("DELETE FROM items").ok();
-    eventually("n2 is retired", || fleet.n(0).post("/v1/members/n2/retire", "").status == 200);
-    fleet.heal().unwrap();
-    eventually("its write is stranded", || node.status()["stranded"] == 1);
-    node.await_health();
+    strand_without_a_seal(&fleet);
     discard_as_earlier_releases_did(&fleet);
     let file = rusqlite::Connection::open(dir_of(&fleet, "n2").join("stranded.db")).unwrap();
     file.execute_batch("DROP TABLE settled").unwrap();

@@ -36,8 +36,16 @@ fn a_backup_poured_into_the_files_is_a_copy_even_where_files_have_no_birth_time(
     };
     let original = run_once(ITEMS);
     run(Command::new("cp").arg("-aT").args([&dir, &backup]));
-    let change = |n| format!("ALTER TABLE items ADD COLUMN c{n}");
-    assert!((0..30).any(|n| run_once(&change(n)) == original), "the inode was never used again");
+    // A later identity file gets the original's inode number, which no other file may take meanwhile.
+    let (identity, holder) = (dir.join("identity"), volume.path.join("holder"));
+    fs::hard_link(&identity, &holder).unwrap();
+    assert_eq!(run_once("ALTER TABLE items ADD COLUMN note").0, original.0);
+    fs::remove_file(holder).unwrap();
+    let copies = Vec::from_iter((0..100).map(|number| dir.join(format!("copy{number}"))));
+    copies.iter().for_each(|copy| _ = fs::copy(&identity, copy).unwrap());
+    let reused = copies.iter().find(|copy| copy.metadata().unwrap().ino() == original.1);
+    fs::rename(reused.expect("ext4 gives out the lowest free inodes"), identity).unwrap();
+    copies.iter().for_each(|copy| _ = fs::remove_file(copy));
 
     run(Command::new("cp").arg("-aT").args([&backup, &dir]));
     assert_ne!(member(&Process::start(&dir, &[])), original.0);

@@ -81,7 +81,7 @@ Open-loop deploys had a like problem. A client that remembers service ids must h
 it is acknowledged, and on hot keys that wait would be counted as our lag. So statements find the service through its route.
 It costs the origin one more lookup for each statement, and makes every write's row count and every read's size the same in
 any order, which is what the checks rest on. Mock fleets that lose, withhold and tear writes show that the checks fire
-(`crates/bench/tests/checks.rs`).
+(`testing/bench/tests/checks.rs`).
 
 ## Wrong guesses
 

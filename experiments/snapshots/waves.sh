@@ -42,7 +42,7 @@ wave() {
   sleep 2
 }
 sleep $((start + 6 - $(date +%s)))
-mapfile -t regions < <(tail -n +2 "$(dirname "$0")/../../crates/geo/regions.csv" | cut -d, -f1)
+mapfile -t regions < <(tail -n +2 "$(dirname "$0")/../../testing/geo/regions.csv" | cut -d, -f1)
 wave one 1 "${regions[0]}"
 wave region 6 "${regions[2]}"
 wave fifty "${EACH:-5}" "${regions[@]:0:10}"

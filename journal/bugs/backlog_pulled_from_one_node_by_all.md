@@ -9,4 +9,4 @@ busiest node sends 102 MB. That was a debug build on 32 cores, at a load average
 
 **Cost.** Small transactions are passed on only once they are committed, so nodes far down the tree take a backlog some seconds after the first.
 
-**Test.** `a_returning_regions_backlog_is_passed_on_by_those_who_have_pulled_it` in `crates/sim/tests/sim/relays.rs`.
+**Test.** `a_returning_regions_backlog_is_passed_on_by_those_who_have_pulled_it` in `testing/sim/tests/sim/relays.rs`.

@@ -10,4 +10,4 @@ failed run's descriptors were not listed.
 
 **Fix.** An attempt ends a quarter of a second after its request.
 
-**Test.** `an_attempt_ends_once_its_request_has_gone_over_another_connection` in `crates/bench/src/connect.rs`.
+**Test.** `an_attempt_ends_once_its_request_has_gone_over_another_connection` in `testing/bench/src/connect.rs`.

@@ -9,4 +9,4 @@ inbox, and the node pulled the start of that origin. It was then no longer empty
 
 **Fix.** An empty node pulls only what a summary shows.
 
-**Test.** `an_empty_node_that_needs_a_snapshot_pulls_nothing_for_the_pushes_that_reach_it` in `crates/sim/tests/sim/jams.rs`.
+**Test.** `an_empty_node_that_needs_a_snapshot_pulls_nothing_for_the_pushes_that_reach_it` in `testing/sim/tests/sim/jams.rs`.

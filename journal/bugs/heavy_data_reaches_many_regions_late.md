@@ -10,4 +10,4 @@
 trails the one above it by about one answer.
 
 **Open.** Turning peers out of their places less often changed little. A node would have to pull different parts from several peers at once, which has not been tried.
-`known_issue_a_backlog_that_takes_a_link_twelve_seconds_reaches_many_regions_late` in `crates/sim/tests/sim/relays.rs` shows it, and is expected to fail.
+`known_issue_a_backlog_that_takes_a_link_twelve_seconds_reaches_many_regions_late` in `testing/sim/tests/sim/relays.rs` shows it, and is expected to fail.

@@ -10,4 +10,4 @@
 
 **Cost.** A join waits up to 3 s for a neighbour that was admitted, never started and is silent, as it does for any other silent neighbour.
 
-**Test.** `a_newcomer_catches_up_with_a_neighbour_whose_start_has_yet_to_reach_the_voters`, in `crates/sim/tests/sim/latecomers.rs`.
+**Test.** `a_newcomer_catches_up_with_a_neighbour_whose_start_has_yet_to_reach_the_voters`, in `testing/sim/tests/sim/latecomers.rs`.

@@ -21,4 +21,4 @@ If the large write commits during the vote, the proposer does not publish the ag
 We tried to stage each in the simulator, the second with a retirement, and small writes stayed under 3 s.
 
 **Tests.** `a_large_write_holds_up_no_other_node_through_a_seal_or_a_restart` and `a_large_write_during_its_nodes_vote_on_a_seal_holds_up_no_other_node` in
-`crates/sim/tests/sim/relays.rs`. Before the second fix, a small write took 26 s in the latter.
+`testing/sim/tests/sim/relays.rs`. Before the second fix, a small write took 26 s in the latter.

@@ -23,5 +23,5 @@ and they say nothing of a partly staged transaction. Fixed places would let two 
 still serve everybody at once, and search more slowly when they are turned away.
 [Data that takes a link over about 6 s](heavy_data_reaches_many_regions_late.md) is still late.
 
-**Tests.** `a_transaction_too_large_to_push_is_passed_on_before_it_is_whole` in `crates/sim/tests/sim/relays.rs`, for which the simulator
+**Tests.** `a_transaction_too_large_to_push_is_passed_on_before_it_is_whole` in `testing/sim/tests/sim/relays.rs`, for which the simulator
 learned to limit uplinks, and `a_slow_peer_soon_gives_way_and_the_quickest_never_does` in `crates/core/src/engine/feeds.rs`.

@@ -20,4 +20,4 @@ The later runs were debug builds on 32 cores, at load averages of 40 to 88. With
 
 **Cost.** The pieces that an exit hands over cross between regions twice.
 
-**Test.** `a_burst_of_any_size_of_transaction_is_copied_by_many_nodes` in `crates/sim/tests/sim/relays.rs`.
+**Test.** `a_burst_of_any_size_of_transaction_is_copied_by_many_nodes` in `testing/sim/tests/sim/relays.rs`.

@@ -15,7 +15,7 @@ happened after 6 s, the link works one way, and gets what was kept and all that 
 
 **Cost.** Writes over 64 KiB can be 6 s late when such a fault begins. A peer that is paused for over 6 s looks the same, so it is pushed everything until its connection breaks.
 
-**Test.** `every_write_crosses_links_that_work_one_way` in `crates/sim/tests/sim/relays.rs`.
+**Test.** `every_write_crosses_links_that_work_one_way` in `testing/sim/tests/sim/relays.rs`.
 
 **A bug in the fix.** Another independent test, run by a model, wrote 3 MB in the first seconds of such a fault, and then a small row, which never arrived.
 All that was kept went at once, the peer's queue dropped some of it, and the gap stayed. Now it goes at 30 Mbit/s on each link, and more slowly if over eight links

@@ -10,4 +10,4 @@ which listens until that process starts its program.
 
 **Fix.** The check shuts its socket down, which ends every copy's listening.
 
-**Test.** `a_released_port_is_free_though_a_copy_of_its_socket_is_open` in `crates/fleet/src/ports.rs`.
+**Test.** `a_released_port_is_free_though_a_copy_of_its_socket_is_open` in `testing/fleet/src/ports.rs`.

@@ -20,4 +20,4 @@ asker wait 12 s for the next, so that patience now ends at 4 s.
 **Cost.** At first this [stopped writes on links that work one way](one_way_link_loses_pushes.md). A stall of a link under heavy load leaves more to repair.
 
 **Tests.** `little_is_pushed_towards_a_region_that_has_fallen_silent` and `a_pull_whose_answer_is_stuck_in_a_queue_is_not_repeated_in_full` in
-`crates/sim/tests/sim/relays.rs`, and `a_running_node_that_was_cut_off_gets_what_it_missed_by_one_way_only` in `crates/meshrow/tests/node/jams.rs`.
+`testing/sim/tests/sim/relays.rs`, and `a_running_node_that_was_cut_off_gets_what_it_missed_by_one_way_only` in `crates/meshrow/tests/node/jams.rs`.

@@ -9,4 +9,4 @@ members it was always the same, and might be behind the same cut. The other roun
 
 **Fix.** Each of the two ways counts its own turns, and detours go through the regions in turn.
 
-**Test.** `a_wait_reaches_a_region_that_only_a_third_can_reach` in `crates/sim/tests/sim/spread.rs`.
+**Test.** `a_wait_reaches_a_region_that_only_a_third_can_reach` in `testing/sim/tests/sim/spread.rs`.

@@ -4,9 +4,9 @@ use std::collections::BTreeMap;
 
 use bytes::Bytes;
 
-use crate::control::{Card, Control, Decree};
-use crate::ids::{FleetId, MemberId, Micros, OriginId, Stamp, TxnId};
-use crate::ledger::{FORMAT, Ledger, Verdict};
+use crate::control::{Control, Decree, MemberInfo};
+use crate::fleet_state::{FORMAT, FleetState, Verdict};
+use crate::ids::{FleetId, HlcTimestamp, MemberId, Micros, OriginId, TxnId};
 use crate::txn::Txn;
 
 /// The origin has not started, or has been ended by a retirement or by another copy of its disk.
@@ -16,7 +16,7 @@ pub struct NotWritable;
 
 /// The writer of one origin.
 ///
-/// Each transaction that it returns is ready in the ledger it was given. The caller applies it
+/// Each transaction that it returns is ready in the fleet state it was given. The caller applies it
 /// there, like a peer's, before asking for another.
 #[derive(Clone, Debug)]
 pub struct Author {
@@ -40,74 +40,100 @@ impl Author {
         Self { whole_run, ..self }
     }
 
-    /// The first transaction of a new fleet, for an empty ledger.
-    pub fn found(self, wall: Micros, fleet: FleetId, member: MemberId, card: Card) -> Txn {
+    /// The first transaction of a new fleet, for an empty fleet state.
+    pub fn found(
+        self,
+        wall: Micros,
+        fleet: FleetId,
+        member: MemberId,
+        member_info: MemberInfo,
+    ) -> Txn {
         let id = TxnId { origin: self.origin, version: 1 };
-        let found = Control::Found { fleet, member, card, format: FORMAT };
+        let found = Control::Found { fleet, member, member_info, format: FORMAT };
         Txn::of_control(id, wall.max(1), Vec::new(), found)
     }
 
     /// The stamp for the next transaction with rows. `wall` is the corrected wall clock.
-    pub fn next_stamp(&self, ledger: &Ledger, wall: Micros) -> Result<Stamp, NotWritable> {
-        let running = ledger.origins().contains_key(&self.origin)
-            && !ledger.is_ended(self.origin)
-            && !ledger.is_closed_out();
-        running.then(|| self.stamp_after(ledger, wall)).ok_or(NotWritable)
+    pub fn next_stamp(
+        &self,
+        fleet_state: &FleetState,
+        wall: Micros,
+    ) -> Result<HlcTimestamp, NotWritable> {
+        let running = fleet_state.origins().contains_key(&self.origin)
+            && !fleet_state.is_ended(self.origin)
+            && !fleet_state.is_closed_out();
+        running.then(|| self.stamp_after(fleet_state, wall)).ok_or(NotWritable)
     }
 
     /// The dependency to add to the next transaction with rows, if the tables have been pruned
     /// further since the last. Its inserts say nothing of deletes up to `pruned`, so a node that is
     /// replaying old history must have them all first. It has once it has applied their seal.
-    pub fn seal_for(&mut self, ledger: &Ledger, pruned: Micros) -> Option<Stamp> {
-        (std::mem::replace(&mut self.pruned, pruned) < pruned).then(|| ledger.decree_stamp())
+    pub fn seal_for(&mut self, fleet_state: &FleetState, pruned: Micros) -> Option<HlcTimestamp> {
+        (std::mem::replace(&mut self.pruned, pruned) < pruned).then(|| fleet_state.decree_stamp())
     }
 
     /// Whether an earlier transaction of this origin depends on this much, so that the next does too.
-    pub fn follows(&self, dep: Stamp) -> bool {
+    pub fn follows(&self, dep: HlcTimestamp) -> bool {
         self.declared.get(&dep.origin).is_some_and(|time| *time >= dep.time)
     }
 
     /// Wraps row effects that were made under `stamp`, the latest from [`Author::next_stamp`].
     /// `causes` are the writes that every node must apply first: the inserts of the rows that they
     /// update, and those that their client named.
-    pub fn rows(&mut self, ledger: &Ledger, stamp: Stamp, causes: &[Stamp], rows: Bytes) -> Txn {
+    pub fn rows(
+        &mut self,
+        fleet_state: &FleetState,
+        stamp: HlcTimestamp,
+        causes: &[HlcTimestamp],
+        rows: Bytes,
+    ) -> Txn {
         // Every member holds what is sealed.
-        let unsealed = causes.iter().copied().filter(|dep| dep.time > ledger.prune_point());
-        let deps = self.declare(ledger, unsealed.chain([ledger.schema_stamp()]));
-        Txn::of_rows(self.next_id(ledger), stamp.time, deps, rows)
+        let unsealed = causes.iter().copied().filter(|dep| dep.time > fleet_state.prune_point());
+        let deps = self.declare(fleet_state, unsealed.chain([fleet_state.schema_stamp()]));
+        Txn::of_rows(self.next_id(fleet_state), stamp.time, deps, rows)
     }
 
-    /// Completes a control transaction, or gives `None` if the ledger has overtaken it.
-    pub fn control(&mut self, ledger: &Ledger, wall: Micros, mut control: Control) -> Option<Txn> {
+    /// Completes a control transaction, or gives `None` if the fleet state has overtaken it.
+    pub fn control(
+        &mut self,
+        fleet_state: &FleetState,
+        wall: Micros,
+        mut control: Control,
+    ) -> Option<Txn> {
         let mut deps = Vec::new();
         match &mut control {
             Control::Start { member, .. } => {
-                let record = ledger.member(*member)?;
+                let record = fleet_state.member(*member)?;
                 let is_first = record.started.is_none();
-                let admitted = ledger.admitted(*member).filter(|_| is_first);
-                if admitted.is_some() && !ledger.admits_run(*member, self.origin) {
+                let admitted = fleet_state.admitted(*member).filter(|_| is_first);
+                if admitted.is_some() && !fleet_state.admits_run(*member, self.origin) {
                     return None;
                 }
                 // A copy may hold writes that it made under another id, which must come first.
                 let is_copy = admitted.is_some_and(|it| it.has_data);
                 let earlier =
-                    ledger.origins().iter().filter(|it| is_copy || it.1.member == *member);
-                deps.extend(earlier.map(|(&origin, held)| Stamp { time: held.time, origin }));
+                    fleet_state.origins().iter().filter(|it| is_copy || it.1.member == *member);
+                deps.extend(
+                    earlier.map(|(&origin, held)| HlcTimestamp { time: held.time, origin }),
+                );
                 deps.push(record.joined);
-                deps.extend(is_first.then(|| ledger.decree_stamp()));
+                deps.extend(is_first.then(|| fleet_state.decree_stamp()));
             }
             Control::Report(report) => {
-                *report = ledger.borne_out(ledger.origins().get(&self.origin)?.member, *report);
-                deps.extend(ledger.vouched());
+                *report =
+                    fleet_state.borne_out(fleet_state.origins().get(&self.origin)?.member, *report);
+                deps.extend(fleet_state.vouched());
             }
-            Control::Decree { number, .. } if *number <= ledger.decree_number() => return None,
-            Control::Decree { number, decree } if !ledger.can_publish(*number, decree) => {
+            Control::Decree { number, .. } if *number <= fleet_state.decree_number() => {
+                return None;
+            }
+            Control::Decree { number, decree } if !fleet_state.can_publish(*number, decree) => {
                 return None;
             }
             Control::Decree { decree, .. } => {
-                deps.push(ledger.decree_stamp());
+                deps.push(fleet_state.decree_stamp());
                 if let Some((_, Some(rows))) = decree.schema_change() {
-                    deps.extend(rows.deps.iter().filter(|dep| ledger.holds(**dep)));
+                    deps.extend(rows.deps.iter().filter(|dep| fleet_state.holds(**dep)));
                 }
                 if let Decree::Seal(seal) = decree {
                     deps.extend(seal.born.iter().chain(&seal.ends));
@@ -116,43 +142,54 @@ impl Author {
             _ => {}
         }
         let stamp = match control {
-            Control::Start { .. } => self.stamp_after(ledger, wall),
-            _ => self.next_stamp(ledger, wall).ok()?,
+            Control::Start { .. } => self.stamp_after(fleet_state, wall),
+            _ => self.next_stamp(fleet_state, wall).ok()?,
         };
         if !deps.iter().all(|dep| dep.time < stamp.time) {
             return None;
         }
         deps.retain(|dep| dep.time > 0);
         match (&control, self.whole_run) {
-            (Control::Report(_), _) => deps = self.undeclared(ledger, deps),
+            (Control::Report(_), _) => deps = self.undeclared(fleet_state, deps),
             // Every release takes a dependency on time zero as met. In last place it would be a tag.
-            (Control::Start { .. }, Some(origin)) => deps.insert(0, Stamp { time: 0, origin }),
+            (Control::Start { .. }, Some(origin)) => {
+                deps.insert(0, HlcTimestamp { time: 0, origin })
+            }
             _ => {}
         }
-        let txn = Txn::of_control(self.next_id(ledger), stamp.time, deps, control);
-        (ledger.check(&txn) == Verdict::Ready).then_some(txn)
+        let txn = Txn::of_control(self.next_id(fleet_state), stamp.time, deps, control);
+        (fleet_state.check(&txn) == Verdict::Ready).then_some(txn)
     }
 
     /// What a report must name: what this origin has not declared, and what nobody has claimed.
-    fn undeclared(&mut self, ledger: &Ledger, deps: Vec<Stamp>) -> Vec<Stamp> {
-        let mut named = self.declare(ledger, deps.iter().copied());
-        let unclaimed = |dep: &Stamp| ledger.is_unclaimed(dep.origin) && !named.contains(dep);
+    fn undeclared(
+        &mut self,
+        fleet_state: &FleetState,
+        deps: Vec<HlcTimestamp>,
+    ) -> Vec<HlcTimestamp> {
+        let mut named = self.declare(fleet_state, deps.iter().copied());
+        let unclaimed =
+            |dep: &HlcTimestamp| fleet_state.is_unclaimed(dep.origin) && !named.contains(dep);
         let again: Vec<_> = deps.into_iter().filter(unclaimed).collect();
         named.extend(again);
         named
     }
 
-    fn stamp_after(&self, ledger: &Ledger, wall: Micros) -> Stamp {
-        Stamp { time: wall.max(ledger.clock() + 1), origin: self.origin }
+    fn stamp_after(&self, fleet_state: &FleetState, wall: Micros) -> HlcTimestamp {
+        HlcTimestamp { time: wall.max(fleet_state.clock() + 1), origin: self.origin }
     }
 
-    fn next_id(&self, ledger: &Ledger) -> TxnId {
-        TxnId { origin: self.origin, version: ledger.version(self.origin) + 1 }
+    fn next_id(&self, fleet_state: &FleetState) -> TxnId {
+        TxnId { origin: self.origin, version: fleet_state.version(self.origin) + 1 }
     }
 
     /// Keeps the latest dependency on each other origin, unless it was declared before.
-    fn declare(&mut self, ledger: &Ledger, deps: impl Iterator<Item = Stamp>) -> Vec<Stamp> {
-        if self.declared.len() > 2 * ledger.origins().len() {
+    fn declare(
+        &mut self,
+        fleet_state: &FleetState,
+        deps: impl Iterator<Item = HlcTimestamp>,
+    ) -> Vec<HlcTimestamp> {
+        if self.declared.len() > 2 * fleet_state.origins().len() {
             self.declared.clear();
         }
         let mut fresh = BTreeMap::new();
@@ -163,6 +200,6 @@ impl Author {
                 fresh.insert(dep.origin, dep.time);
             }
         }
-        fresh.into_iter().map(|(origin, time)| Stamp { time, origin }).collect()
+        fresh.into_iter().map(|(origin, time)| HlcTimestamp { time, origin }).collect()
     }
 }

@@ -5,11 +5,11 @@ use std::collections::BTreeMap;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::ids::{Address, FleetId, MemberId, Micros, OriginId, Stamp};
+use crate::ids::{Address, FleetId, HlcTimestamp, MemberId, Micros, OriginId};
 
 /// What a member tells the fleet about itself.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Card {
+pub struct MemberInfo {
     pub name: String,
     /// Empty when the node has no region.
     pub region: String,
@@ -19,7 +19,7 @@ pub struct Card {
     pub http: String,
 }
 
-impl Card {
+impl MemberInfo {
     /// A node that has no region may be anywhere, so it is in another region than nobody.
     pub fn is_in_other_region(&self, other: &Self) -> bool {
         !self.region.is_empty() && !other.region.is_empty() && self.region != other.region
@@ -32,17 +32,17 @@ pub enum Control {
     FoundInFormat1 {
         fleet: FleetId,
         member: MemberId,
-        card: Card,
+        member_info: MemberInfo,
     },
     /// How version 0.1.0 recorded a new member. [`Decree::Admit`] does that now.
     Join {
         member: MemberId,
-        card: Card,
+        member_info: MemberInfo,
     },
     /// The first transaction of every other origin. It ends the member's earlier origins.
     Start {
         member: MemberId,
-        card: Card,
+        member_info: MemberInfo,
     },
     Report(Report),
     /// An agreed decree. Several nodes may publish the same one; the first to arrive counts.
@@ -54,7 +54,7 @@ pub enum Control {
     Found {
         fleet: FleetId,
         member: MemberId,
-        card: Card,
+        member_info: MemberInfo,
         format: u32,
     },
     /// The author's program understands every format up to this one.
@@ -67,8 +67,8 @@ impl Control {
     /// The same, in the variant that this version writes.
     pub(crate) fn upgraded(self) -> Self {
         match self {
-            Self::FoundInFormat1 { fleet, member, card } => {
-                Self::Found { fleet, member, card, format: 1 }
+            Self::FoundInFormat1 { fleet, member, member_info } => {
+                Self::Found { fleet, member, member_info, format: 1 }
             }
             current => current,
         }
@@ -130,9 +130,9 @@ pub enum Decree {
 pub struct Move {
     pub from: MemberId,
     /// The latest start of `from` on that disk. A later one shows that the move is off.
-    pub after: Option<Stamp>,
+    pub after: Option<HlcTimestamp>,
     pub member: MemberId,
-    pub card: Card,
+    pub member_info: MemberInfo,
 }
 
 /// The writes of one origin from one time to another, both included.
@@ -145,9 +145,9 @@ pub struct Span {
 
 impl Span {
     /// One for each origin of these writes.
-    pub fn around(writes: &[Stamp]) -> Vec<Self> {
+    pub fn around(writes: &[HlcTimestamp]) -> Vec<Self> {
         let mut spans = BTreeMap::new();
-        for &Stamp { time, origin } in writes {
+        for &HlcTimestamp { time, origin } in writes {
             let span = spans.entry(origin).or_insert(Self { origin, first: time, last: time });
             (span.first, span.last) = (span.first.min(time), span.last.max(time));
         }
@@ -159,7 +159,7 @@ impl Span {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Candidate {
     pub member: MemberId,
-    pub card: Card,
+    pub member_info: MemberInfo,
     /// The run that asks.
     pub origin: OriginId,
     /// Its directory is a copy, or has otherwise held data before this run.
@@ -198,11 +198,11 @@ pub struct MigrationKey {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct MigrationRows {
     /// Several nodes may publish one decree, so the rows have an origin that no other row has.
-    pub stamp: Stamp,
+    pub stamp: HlcTimestamp,
     /// Their author held all transactions up to this time. No seal may have passed it.
     pub settled: Micros,
     /// The writes that their author had applied.
-    pub deps: Vec<Stamp>,
+    pub deps: Vec<HlcTimestamp>,
     pub effects: Bytes,
 }
 
@@ -230,13 +230,13 @@ pub(crate) fn digest(value: &impl Serialize) -> u64 {
     })
 }
 
-/// Fixes the fleet's history up to a time, so that markers up to that time can go.
+/// Fixes the fleet's history up to a time, so that tombstones up to that time can go.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Seal {
     /// The new prune point.
     pub point: Micros,
     /// The first transaction of each origin that began between the last prune point and this one.
-    pub born: Vec<Stamp>,
+    pub born: Vec<HlcTimestamp>,
     /// The last transaction of each origin that this seal closes.
-    pub ends: Vec<Stamp>,
+    pub ends: Vec<HlcTimestamp>,
 }

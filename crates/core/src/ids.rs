@@ -67,7 +67,7 @@ random_id! {
 #[derive(
     Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
 )]
-pub struct Stamp {
+pub struct HlcTimestamp {
     /// A hybrid logical clock: later than all that the origin's node had applied.
     pub time: Micros,
     pub origin: OriginId,
@@ -81,13 +81,13 @@ pub struct TxnId {
 }
 
 /// A stamp prints as the first part of a write's token.
-impl fmt::Display for Stamp {
+impl fmt::Display for HlcTimestamp {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(f, "{}-{:x}", self.origin, self.time)
     }
 }
 
-impl FromStr for Stamp {
+impl FromStr for HlcTimestamp {
     type Err = BadToken;
 
     fn from_str(text: &str) -> Result<Self, BadToken> {

@@ -2,12 +2,12 @@
 //! disk, so the node and the simulator run the same code.
 
 pub mod author;
+pub mod consensus;
 pub mod control;
-pub mod council;
 pub mod engine;
+pub mod fleet_state;
 pub mod ids;
 pub mod lane;
-pub mod ledger;
 pub mod overlay;
 pub mod replica;
 pub mod rows;

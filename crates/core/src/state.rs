@@ -14,5 +14,5 @@ pub enum State {
     /// Answers reads and takes writes.
     Ready,
     /// Retired, closed out, or the losing copy of a disk. It needs a snapshot to start again as a new member.
-    Outcast,
+    Expelled,
 }

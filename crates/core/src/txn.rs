@@ -4,19 +4,19 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::control::Control;
-use crate::ids::{Micros, OriginId, Stamp, TxnId};
+use crate::ids::{HlcTimestamp, Micros, OriginId, TxnId};
 
 /// The most bytes of encoded row effects in one transaction.
 pub const MAX_ROWS_BYTES: usize = 320 << 20;
 /// The most bytes in one encoded transaction.
 pub const MAX_TXN_BYTES: usize = MAX_ROWS_BYTES + (4 << 20);
-/// A longer transaction crosses the wire in pieces of this size.
-pub const PIECE_BYTES: usize = 64 << 10;
-/// Up to this length, its pieces are instead short enough to go in datagrams.
+/// A longer transaction crosses the wire in fragments of this size.
+pub const FRAGMENT_BYTES: usize = 64 << 10;
+/// Up to this length, its fragments are instead short enough to go in datagrams.
 const MAX_FINELY_CUT_BYTES: usize = 256 << 10;
-const FINE_PIECE_BYTES: usize = 4700;
+const FINE_FRAGMENT_BYTES: usize = 4700;
 
-/// Bytes that are not a transaction or a piece of one.
+/// Bytes that are not a transaction or a fragment of one.
 #[derive(Debug, thiserror::Error)]
 pub enum DecodeError {
     #[error("malformed transaction: {0}")]
@@ -33,7 +33,7 @@ pub enum DecodeError {
 pub struct Txn {
     id: TxnId,
     time: Micros,
-    deps: Vec<Stamp>,
+    deps: Vec<HlcTimestamp>,
     control: Option<Box<Control>>,
     head: Bytes,
     rows: Bytes,
@@ -44,29 +44,29 @@ struct Head {
     id: TxnId,
     time: Micros,
     /// Each time is the distance back from `time`, which is shorter than the time itself.
-    deps: Vec<Stamp>,
+    deps: Vec<HlcTimestamp>,
     control: Option<Box<Control>>,
 }
 
 impl Txn {
     /// Builds a transaction of row effects. Every dependency must be older than `time`.
-    pub fn of_rows(id: TxnId, time: Micros, deps: Vec<Stamp>, rows: Bytes) -> Self {
+    pub fn of_rows(id: TxnId, time: Micros, deps: Vec<HlcTimestamp>, rows: Bytes) -> Self {
         Self::build(id, time, deps, None, rows)
     }
 
     /// Builds a bookkeeping transaction. Every dependency must be older than `time`.
-    pub fn of_control(id: TxnId, time: Micros, deps: Vec<Stamp>, control: Control) -> Self {
+    pub fn of_control(id: TxnId, time: Micros, deps: Vec<HlcTimestamp>, control: Control) -> Self {
         Self::build(id, time, deps, Some(Box::new(control)), Bytes::new())
     }
 
     fn build(
         id: TxnId,
         time: Micros,
-        deps: Vec<Stamp>,
+        deps: Vec<HlcTimestamp>,
         control: Option<Box<Control>>,
         rows: Bytes,
     ) -> Self {
-        let ages = deps.iter().map(|dep| Stamp { time: time - dep.time, ..*dep }).collect();
+        let ages = deps.iter().map(|dep| HlcTimestamp { time: time - dep.time, ..*dep }).collect();
         let head = Head { id, time, deps: ages, control };
         let encoded = postcard::to_stdvec(&head).expect("a head always encodes");
         Self { id, time, deps, control: head.control, head: encoded.into(), rows }
@@ -98,19 +98,19 @@ impl Txn {
         self.id
     }
 
-    pub fn stamp(&self) -> Stamp {
-        Stamp { time: self.time, origin: self.id.origin }
+    pub fn stamp(&self) -> HlcTimestamp {
+        HlcTimestamp { time: self.time, origin: self.id.origin }
     }
 
     /// What must be applied first, besides the origin's previous transaction.
-    pub fn deps(&self) -> &[Stamp] {
+    pub fn deps(&self) -> &[HlcTimestamp] {
         &self.deps
     }
 
     /// Adds a number that its author's node can know it by. This travels as a dependency on time
     /// zero, which every release takes as met.
     pub fn with_tag(mut self, tag: u64) -> Self {
-        self.deps.push(Stamp { time: 0, origin: OriginId(tag) });
+        self.deps.push(HlcTimestamp { time: 0, origin: OriginId(tag) });
         Self::build(self.id, self.time, self.deps, self.control, self.rows)
     }
 
@@ -136,12 +136,12 @@ impl Txn {
         self.head.len() + self.rows.len()
     }
 
-    /// The encoding cut for the wire, starting with piece number `first`.
-    pub fn pieces(&self, first: u32) -> impl Iterator<Item = Piece> + '_ {
+    /// The encoding cut for the wire, starting with fragment number `first`.
+    pub fn fragments(&self, first: u32) -> impl Iterator<Item = Fragment> + '_ {
         let total = self.encoded_len();
-        (first..piece_count(total)).map(move |index| {
-            let start = index as usize * piece_bytes(total);
-            let end = total.min(start + piece_bytes(total));
+        (first..fragment_count(total)).map(move |index| {
+            let start = index as usize * fragment_bytes(total);
+            let end = total.min(start + fragment_bytes(total));
             let head = self.head.len();
             let rows = start.saturating_sub(head)..end.saturating_sub(head);
             let data = if start >= head {
@@ -149,24 +149,24 @@ impl Txn {
             } else {
                 [&self.head[start..end.min(head)], &self.rows[rows]].concat().into()
             };
-            Piece { id: self.id, index, total: total as u32, data }
+            Fragment { id: self.id, index, total: total as u32, data }
         })
     }
 }
 
-fn piece_bytes(total: usize) -> usize {
-    let is_fine = (PIECE_BYTES + 1..=MAX_FINELY_CUT_BYTES).contains(&total);
-    if is_fine { FINE_PIECE_BYTES } else { PIECE_BYTES }
+fn fragment_bytes(total: usize) -> usize {
+    let is_fine = (FRAGMENT_BYTES + 1..=MAX_FINELY_CUT_BYTES).contains(&total);
+    if is_fine { FINE_FRAGMENT_BYTES } else { FRAGMENT_BYTES }
 }
 
-fn piece_count(total: usize) -> u32 {
-    total.div_ceil(piece_bytes(total)) as u32
+fn fragment_count(total: usize) -> u32 {
+    total.div_ceil(fragment_bytes(total)) as u32
 }
 
 /// A whole small transaction, or one part of a large one. It is the unit of broadcast.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(try_from = "WirePiece", into = "WirePiece")]
-pub struct Piece {
+#[serde(try_from = "WireFragment", into = "WireFragment")]
+pub struct Fragment {
     pub id: TxnId,
     pub index: u32,
     /// The length of the whole encoded transaction.
@@ -174,25 +174,25 @@ pub struct Piece {
     pub data: Bytes,
 }
 
-impl Piece {
-    /// How many pieces the transaction has.
+impl Fragment {
+    /// How many fragments the transaction has.
     pub fn count(&self) -> u32 {
-        piece_count(self.total as usize)
+        fragment_count(self.total as usize)
     }
 
     /// Where `data` starts in the encoded transaction.
     pub fn offset(&self) -> usize {
-        self.index as usize * piece_bytes(self.total as usize)
+        self.index as usize * fragment_bytes(self.total as usize)
     }
 
-    /// Whether it is one of many pieces that are short enough for datagrams.
+    /// Whether it is one of many fragments that are short enough for datagrams.
     pub fn is_fine(&self) -> bool {
-        piece_bytes(self.total as usize) == FINE_PIECE_BYTES
+        fragment_bytes(self.total as usize) == FINE_FRAGMENT_BYTES
     }
 }
 
 #[derive(Serialize, Deserialize)]
-enum WirePiece {
+enum WireFragment {
     /// The encoding begins with the id, so it is not repeated.
     Whole(Bytes),
     Part {
@@ -203,33 +203,33 @@ enum WirePiece {
     },
 }
 
-impl From<Piece> for WirePiece {
-    fn from(piece: Piece) -> Self {
-        if piece.count() == 1 {
-            return Self::Whole(piece.data);
+impl From<Fragment> for WireFragment {
+    fn from(fragment: Fragment) -> Self {
+        if fragment.count() == 1 {
+            return Self::Whole(fragment.data);
         }
-        let Piece { id, index, total, data } = piece;
+        let Fragment { id, index, total, data } = fragment;
         Self::Part { id, index, total, data }
     }
 }
 
-impl TryFrom<WirePiece> for Piece {
+impl TryFrom<WireFragment> for Fragment {
     type Error = DecodeError;
 
-    fn try_from(wire: WirePiece) -> Result<Self, DecodeError> {
-        let piece = match wire {
-            WirePiece::Whole(data) => {
+    fn try_from(wire: WireFragment) -> Result<Self, DecodeError> {
+        let fragment = match wire {
+            WireFragment::Whole(data) => {
                 let id = postcard::take_from_bytes(&data)?.0;
                 Self { id, index: 0, total: data.len() as u32, data }
             }
-            WirePiece::Part { id, index, total, data } => Self { id, index, total, data },
+            WireFragment::Part { id, index, total, data } => Self { id, index, total, data },
         };
-        let total = piece.total as usize;
+        let total = fragment.total as usize;
         let fits = total <= MAX_TXN_BYTES
-            && piece.id.version > 0
-            && piece.index < piece.count()
-            && piece.data.len() == piece_bytes(total).min(total - piece.offset());
-        fits.then_some(piece).ok_or(DecodeError::Invalid("a piece does not fit its transaction"))
+            && fragment.id.version > 0
+            && fragment.index < fragment.count()
+            && fragment.data.len() == fragment_bytes(total).min(total - fragment.offset());
+        fits.then_some(fragment).ok_or(DecodeError::Invalid("a piece does not fit its transaction"))
     }
 }
 
@@ -240,22 +240,27 @@ mod tests {
 
     fn txn_of(len: usize) -> Txn {
         let id = TxnId { origin: OriginId(7), version: 3 };
-        let deps = vec![Stamp { time: 40, origin: OriginId(8) }];
+        let deps = vec![HlcTimestamp { time: 40, origin: OriginId(8) }];
         Txn::of_rows(id, 100, deps, (0..len).map(|i| (i % 251) as u8).collect())
     }
 
     #[test]
-    fn pieces_of_any_length_join_into_the_same_transaction() {
+    fn fragments_of_any_length_join_into_the_same_transaction() {
         let head = txn_of(0).encoded_len();
-        for len in
-            [0, 1, PIECE_BYTES - head, PIECE_BYTES - head + 1, 3 * PIECE_BYTES, 5 * PIECE_BYTES]
-        {
+        for len in [
+            0,
+            1,
+            FRAGMENT_BYTES - head,
+            FRAGMENT_BYTES - head + 1,
+            3 * FRAGMENT_BYTES,
+            5 * FRAGMENT_BYTES,
+        ] {
             let txn = txn_of(len);
             let mut joined = Vec::new();
-            for piece in txn.pieces(0) {
-                let sent: Piece =
-                    postcard::from_bytes(&postcard::to_stdvec(&piece).unwrap()).unwrap();
-                assert_eq!(sent, piece);
+            for fragment in txn.fragments(0) {
+                let sent: Fragment =
+                    postcard::from_bytes(&postcard::to_stdvec(&fragment).unwrap()).unwrap();
+                assert_eq!(sent, fragment);
                 assert_eq!(sent.offset(), joined.len());
                 joined.extend_from_slice(&sent.data);
             }
@@ -264,9 +269,11 @@ mod tests {
     }
 
     #[test]
-    fn a_piece_of_the_wrong_length_is_refused() {
-        let mut piece = txn_of(3 * PIECE_BYTES).pieces(1).next().unwrap();
-        piece.data.truncate(10);
-        assert!(postcard::from_bytes::<Piece>(&postcard::to_stdvec(&piece).unwrap()).is_err());
+    fn a_fragment_of_the_wrong_length_is_refused() {
+        let mut fragment = txn_of(3 * FRAGMENT_BYTES).fragments(1).next().unwrap();
+        fragment.data.truncate(10);
+        assert!(
+            postcard::from_bytes::<Fragment>(&postcard::to_stdvec(&fragment).unwrap()).is_err()
+        );
     }
 }

@@ -1,5 +1,5 @@
 //! What peers say to each other. A later version may add messages, but sends them only once the
-//! fleet has decreed a [format](crate::ledger::FORMAT) that has them.
+//! fleet has decreed a [format](crate::fleet state::FORMAT) that has them.
 
 pub mod freshness;
 pub mod reach;
@@ -10,11 +10,11 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::control::{Candidate, Move};
+use crate::fleet_state::{FleetState, Line};
 use crate::ids::{Address, FleetId, MemberId, Micros, OriginId, TxnId};
-use crate::ledger::{Ledger, Line};
 use crate::token::Position;
-use crate::txn::Piece;
-use crate::{council, overlay};
+use crate::txn::Fragment;
+use crate::{consensus, overlay};
 
 /// One frame.
 #[derive(Debug, Serialize, Deserialize)]
@@ -44,8 +44,8 @@ impl Envelope {
 pub enum Message {
     Overlay(overlay::Message),
     /// With `ask`, the receiver sends its own back, with a `reply`.
-    Summary {
-        summary: Summary,
+    VersionVector {
+        summary: VersionVector,
         ask: Option<Tag>,
         reply: Option<Reply>,
     },
@@ -57,11 +57,12 @@ pub enum Message {
     Hold(Hold),
     /// The ticket of a `Hold`.
     Holding(u64),
-    Council {
+    Consensus {
         to: MemberId,
-        message: council::Message,
+        message: consensus::Message,
     },
-    /// Answers a council's question to `voter`: the directory at its address has none of its votes.
+    /// Answers a consensus's question to `voter`: the directory at its address has none of its
+    /// votes.
     Vacant {
         voter: MemberId,
         name: String,
@@ -99,12 +100,13 @@ pub enum Message {
     Move(Move),
 }
 
-/// A council's message on its way through a third member, with the addresses that its sender knows.
+/// A consensus's message on its way through a third member, with the addresses that its sender
+/// knows.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Relayed {
     pub from: (MemberId, Address),
     pub to: (MemberId, Address),
-    pub message: council::Message,
+    pub message: consensus::Message,
 }
 
 /// A conversation between hosts, which the engine carries without looking at it.
@@ -214,7 +216,7 @@ pub enum Standing {
 
 /// All that a node has synced.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Summary {
+pub struct VersionVector {
     /// The format that the sender's fleet writes.
     pub format: u32,
     pub standing: Standing,
@@ -227,15 +229,16 @@ pub struct Summary {
     pub held: Vec<(OriginId, u64)>,
 }
 
-impl Summary {
-    pub fn of(ledger: &Ledger, standing: Standing) -> Self {
-        let held = ledger.origins().iter().map(|(origin, held)| (*origin, held.version)).collect();
+impl VersionVector {
+    pub fn of(fleet_state: &FleetState, standing: Standing) -> Self {
+        let held =
+            fleet_state.origins().iter().map(|(origin, held)| (*origin, held.version)).collect();
         Self {
-            format: ledger.format(),
+            format: fleet_state.format(),
             standing,
-            decree: ledger.decree_number(),
-            decree_digest: ledger.latest_digest(),
-            prune_point: ledger.prune_point(),
+            decree: fleet_state.decree_number(),
+            decree_digest: fleet_state.latest_digest(),
+            prune_point: fleet_state.prune_point(),
             held,
         }
     }
@@ -245,9 +248,10 @@ impl Summary {
         found.map_or(0, |index| self.held[index].1)
     }
 
-    /// How many of the sender's transactions a ledger lacks.
-    pub fn lacked_by(&self, ledger: &Ledger) -> u64 {
-        let lacked = |(origin, version): &(_, u64)| version.saturating_sub(ledger.version(*origin));
+    /// How many of the sender's transactions a fleet state lacks.
+    pub fn lacked_by(&self, fleet_state: &FleetState) -> u64 {
+        let lacked =
+            |(origin, version): &(_, u64)| version.saturating_sub(fleet_state.version(*origin));
         self.held.iter().map(lacked).fold(0, u64::saturating_add)
     }
 }
@@ -256,7 +260,7 @@ impl Summary {
 pub struct Pull {
     pub request: u64,
     pub wants: Vec<Want>,
-    /// Large transactions that are partly here, each with the pieces that it lacks.
+    /// Large transactions that are partly here, each with the fragments that it lacks.
     pub resume: Vec<(TxnId, Vec<Range<u32>>)>,
     pub budget_bytes: u32,
 }
@@ -266,14 +270,14 @@ pub struct Pull {
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Pulled {
     pub request: u64,
-    pub pieces: Vec<Piece>,
+    pub fragments: Vec<Fragment>,
     /// The whole answer is more than the writer takes in one batch.
     pub is_long: bool,
     /// Present in the last part only.
     pub rest: Option<Rest>,
 }
 
-/// What follows the pieces that answer a pull.
+/// What follows the fragments that answer a pull.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Rest {
     /// The sender has nothing more of what was wanted.

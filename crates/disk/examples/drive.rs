@@ -22,7 +22,7 @@ use std::time::{Duration, Instant};
 use std::{fs, thread};
 
 use clap::Parser;
-use meshrow_core::control::{Card, Control};
+use meshrow_core::control::{Control, MemberInfo};
 use meshrow_core::engine::Event;
 use meshrow_core::ids::{MemberId, OriginId, TxnId};
 use meshrow_core::rows::{Effect, Op, Value, encode};
@@ -30,7 +30,7 @@ use meshrow_core::txn::Txn;
 use meshrow_disk::{Directory, Disk, Notice, Options};
 use meshrow_workload::Table;
 
-use crate::host::{Host, block_on, card};
+use crate::host::{Host, block_on, member_info};
 use crate::meter::{Meter, percentiles};
 
 #[derive(Parser)]
@@ -68,14 +68,14 @@ struct Args {
 fn main() {
     meshrow_store::configure();
     let args = Args::parse();
-    Directory::lock(&args.dir).unwrap().found(card("a"), 1).unwrap();
+    Directory::lock(&args.dir).unwrap().found(member_info("a"), 1).unwrap();
     // Origins of earlier runs stand in for peers.
     let peer = Host::start(&args.dir, Options::default()).opened.origin;
     let second = Host::start(&args.dir, Options::default()).opened.origin;
     let host = Host::start(&args.dir, Options::default());
     admit_another_member(&host);
     let bulk = bulk_update(&host, second, args.bulk, args.scattered);
-    let (first, clock) = host.disk.with_ledger(|it| (it.version(peer) + 1, it.clock()));
+    let (first, clock) = host.disk.with_fleet_state(|it| (it.version(peer) + 1, it.clock()));
     let data = traffic::dataset(args.rows);
     let writes = traffic::writes(&data, args.seed, args.rate);
     let tick_of = |due: Duration| {
@@ -141,9 +141,9 @@ fn main() {
 
 /// A fleet's only member syncs its tables at each commit as well as its log, which no other node does.
 fn admit_another_member(host: &Host) {
-    let card = Card { address: "127.0.0.1:2".parse().unwrap(), ..card("b") };
-    host.author(Control::Join { member: MemberId(2), card });
-    assert_eq!(host.disk.with_ledger(|ledger| ledger.members().count()), 2);
+    let member_info = MemberInfo { address: "127.0.0.1:2".parse().unwrap(), ..member_info("b") };
+    host.author(Control::Join { member: MemberId(2), member_info });
+    assert_eq!(host.disk.with_fleet_state(|fleet_state| fleet_state.members().count()), 2);
 }
 
 fn bulk_update(host: &Host, origin: OriginId, rows: u32, is_scattered: bool) -> Option<Txn> {
@@ -162,7 +162,7 @@ fn bulk_update(host: &Host, origin: OriginId, rows: u32, is_scattered: bool) -> 
         Ok(encode(conn.prepare(select)?.query_map([rows], effect)?.map(Result::unwrap)))
     };
     let effects = host.readers().with(read).unwrap();
-    let (held, clock) = host.disk.with_ledger(|it| (it.version(origin), it.clock()));
+    let (held, clock) = host.disk.with_fleet_state(|it| (it.version(origin), it.clock()));
     let id = TxnId { origin, version: held + 1 };
     (rows > 0).then(|| Txn::of_rows(id, clock + 1, Vec::new(), effects.into()))
 }

@@ -1,5 +1,5 @@
-//! A backup is the SQLite file as it was at one moment, with its ledger saved inside, and then a
-//! checksum. SQLite ignores what follows a file's last page.
+//! A backup is the SQLite file as it was at one moment, with its fleet state saved inside, and then
+//! a checksum. SQLite ignores what follows a file's last page.
 
 use std::fs::File;
 use std::io::{self, Read, Seek, Write};

@@ -8,8 +8,8 @@ use meshrow_api::{ApiError, Code};
 use meshrow_core::author::Author;
 use meshrow_core::control::Control;
 use meshrow_core::engine::Event;
-use meshrow_core::ids::{MemberId, OriginId, Stamp};
-use meshrow_core::ledger::Ledger;
+use meshrow_core::fleet_state::FleetState;
+use meshrow_core::ids::{HlcTimestamp, MemberId, OriginId};
 use meshrow_core::token::Position;
 use meshrow_core::txn::Txn;
 use meshrow_core::writer::{
@@ -70,8 +70,8 @@ impl Storage for Batch<'_> {
         with(&mut self.shared.queue.lock().schedule)
     }
 
-    fn ledger(&self) -> &Ledger {
-        &self.replica.ledger
+    fn fleet_state(&self) -> &FleetState {
+        &self.replica.fleet_state
     }
 
     fn begin(&mut self) -> Result<(), Error> {
@@ -119,13 +119,13 @@ impl Storage for Batch<'_> {
     }
 
     fn author(&mut self, mut draft: Control) -> Option<Txn> {
-        let Replica { db, ledger, .. } = &*self.replica;
+        let Replica { db, fleet_state, .. } = &*self.replica;
         if let Control::Report(report) = &mut draft {
             // Peers prune by this, on the word that no later write lacked anything as old.
-            let seen = db.views().map(|view| ledger.counts_as_settled(view.report()));
+            let seen = db.views().map(|view| fleet_state.counts_as_settled(view.report()));
             report.settled = seen.fold(report.settled, u64::min);
         }
-        self.author.control(ledger, self.shared.wall(), draft)
+        self.author.control(fleet_state, self.shared.wall(), draft)
     }
 
     fn write(
@@ -238,18 +238,18 @@ impl<'a> Batch<'a> {
     }
 
     fn note_of_regained(&self, txn: &Txn) -> Option<Vec<u8>> {
-        replies::note_of_regained(&self.replica.ledger, self.member, txn)
+        replies::note_of_regained(&self.replica.fleet_state, self.member, txn)
     }
 
     fn carry_out(&mut self, txn: &Txn) -> Result<u64, meshrow_store::Error> {
         if txn.id().origin == self.origin {
             return self.replica.carry_out(txn);
         }
-        let Replica { db, ledger, .. } = &mut *self.replica;
+        let Replica { db, fleet_state, .. } = &mut *self.replica;
         if !self.is_full && !self.room.postpones(txn.stamp()) {
             if let Some(rows) = self
                 .room
-                .fit_peers(db, std::slice::from_ref(txn), |db| carry_out(db, ledger, txn))?
+                .fit_peers(db, std::slice::from_ref(txn), |db| carry_out(db, fleet_state, txn))?
             {
                 return Ok(rows);
             }
@@ -264,33 +264,33 @@ impl<'a> Batch<'a> {
         if write.reply.is_closed() {
             return None;
         }
-        let write = fence::admit(self.shared, self.replica.ledger.schema_number(), write)?;
+        let write = fence::admit(self.shared, self.replica.fleet_state.schema_number(), write)?;
         write.work.is_taken().is_none_or(|it| !it.swap(true, SeqCst)).then_some(write)
     }
 
     fn run_write(&mut self, work: Work, terms: &Terms, is_trial: bool) -> Result<Done, Error> {
-        let Replica { db, ledger, .. } = &mut *self.replica;
+        let Replica { db, fleet_state, .. } = &mut *self.replica;
         let key = terms.key.as_ref();
-        let earlier = key.map(|key| key.earlier_reply(work.statements(), db, ledger));
+        let earlier = key.map(|key| key.earlier_reply(work.statements(), db, fleet_state));
         if let Some(earlier) = earlier.transpose()?.flatten() {
             return Ok(earlier.map_or_else(Done::Refused, |it| Done::Written(it, None)));
         }
         let causes: Option<Vec<_>> = terms
             .after
             .iter()
-            .map(|token| ledger.causes(token, |dep| self.author.follows(dep)))
+            .map(|token| fleet_state.causes(token, |dep| self.author.follows(dep)))
             .collect();
         let Some(causes) = causes else {
             let error =
                 "this node started again, and lacks what `after` names; nothing was written";
             return Ok(Done::Refused(ApiError::new(Code::NotReady, error)));
         };
-        let stamp = match self.author.next_stamp(ledger, self.shared.wall()) {
+        let stamp = match self.author.next_stamp(fleet_state, self.shared.wall()) {
             Ok(stamp) => stamp,
             Err(error) => return Ok(Done::Refused(ApiError::new(Code::NotReady, error))),
         };
         let limits = self.shared.options.limits;
-        db.set_causal_deletes(ledger.has_causal_deletes());
+        db.set_causal_deletes(fleet_state.has_causal_deletes());
         let local = match work {
             Work::Client(request, run_time) | Work::Heavy(request, run_time) => {
                 let (run_time, turn) = (limits.run_time.min(run_time), Some(aside::TURN));
@@ -333,22 +333,23 @@ impl<'a> Batch<'a> {
         let found = match changed {
             true if terms.is_blind => None,
             true => {
-                let found = self.found.get_or_insert_with(|| ledger.position_without(self.origin));
+                let found =
+                    self.found.get_or_insert_with(|| fleet_state.position_without(self.origin));
                 (!found.is_sealed()).then(|| found.clone())
             }
-            false => Some(ledger.position()),
+            false => Some(fleet_state.position()),
         };
         let results = local.results;
         let mut written =
             Written { results, txn: None, token: stamp, changed, bytes: 0, found, repeated: false };
         if !changed && key.is_none() {
-            let time = ledger.origins().get(&self.origin).map_or(0, |origin| origin.time);
-            let token = Stamp { time, origin: self.origin };
+            let time = fleet_state.origins().get(&self.origin).map_or(0, |origin| origin.time);
+            let token = HlcTimestamp { time, origin: self.origin };
             return Ok(Done::Written(Written { token, ..written }, None));
         }
-        local.deps.extend(self.author.seal_for(ledger, db.pruned()));
+        local.deps.extend(self.author.seal_for(fleet_state, db.pruned()));
         local.deps.extend(causes.into_iter().flatten());
-        let mut txn = self.author.rows(ledger, stamp, &local.deps, local.rows);
+        let mut txn = self.author.rows(fleet_state, stamp, &local.deps, local.rows);
         if let Some(key) = key {
             txn = txn.with_tag(key.tag());
         }
@@ -362,14 +363,15 @@ impl<'a> Batch<'a> {
 
     fn publish(&mut self, Committed { txns, replies, has_skipped }: Committed<Answer>) {
         self.shared.stats.lock().rows_applied += self.rows;
-        self.shared.count_markers(&mut self.replica.db);
+        self.shared.count_tombstones(&mut self.replica.db);
         if !txns.is_empty() {
-            self.shared.advance(|ledger| {
-                txns.iter().for_each(|txn| _ = ledger.apply(txn));
-                let mark = |ledger: &Ledger| (ledger.clock(), ledger.decree_number());
+            self.shared.advance(|fleet_state| {
+                txns.iter().for_each(|txn| _ = fleet_state.apply(txn));
+                let mark =
+                    |fleet_state: &FleetState| (fleet_state.clock(), fleet_state.decree_number());
                 assert_eq!(
-                    mark(ledger),
-                    mark(&self.replica.ledger),
+                    mark(fleet_state),
+                    mark(&self.replica.fleet_state),
                     "readers' ledger is the file's"
                 );
             });

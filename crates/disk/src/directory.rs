@@ -5,7 +5,7 @@ use std::io;
 use std::os::unix::fs::{DirBuilderExt, MetadataExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 
-use meshrow_core::control::Card;
+use meshrow_core::control::MemberInfo;
 use meshrow_store::StagedFile;
 use meshrow_store::budget::free_disk;
 use tempfile::TempDir;
@@ -30,7 +30,7 @@ pub struct Directory {
     path: PathBuf,
     lock: File,
     /// The node that runs on it now, which may not be the one that last did.
-    pub(crate) node: Option<Card>,
+    pub(crate) node: Option<MemberInfo>,
     /// The thread that last began to write the identity file anew.
     pub(crate) identity_refresh: parking_lot::Mutex<Option<std::thread::JoinHandle<()>>>,
 }
@@ -65,7 +65,7 @@ impl Directory {
     }
 
     /// Says which node is about to run on it, so that it is held to all that this node has shown.
-    pub fn assign_to(&mut self, node: Card) {
+    pub fn assign_to(&mut self, node: MemberInfo) {
         self.node = Some(node);
     }
 

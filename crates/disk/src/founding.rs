@@ -1,9 +1,9 @@
 //! The first member of a new fleet.
 
 use meshrow_core::author::Author;
-use meshrow_core::control::Card;
+use meshrow_core::control::MemberInfo;
+use meshrow_core::fleet_state::FleetState;
 use meshrow_core::ids::{FleetId, MemberId, Micros, OriginId};
-use meshrow_core::ledger::Ledger;
 use meshrow_core::txn::Txn;
 use meshrow_log::{Log, Options};
 use meshrow_store::Database;
@@ -17,14 +17,14 @@ use crate::{Directory, Error, random_id, rebuild, recovery, replies, set_aside, 
 
 impl Directory {
     /// Founds a new fleet, with this empty directory as its only member. `wall` is the time.
-    pub fn found(&self, card: Card, wall: Micros) -> Result<(), Error> {
+    pub fn found(&self, member_info: MemberInfo, wall: Micros) -> Result<(), Error> {
         if !self.is_empty()? {
             return Err(Error::NotEmpty(self.path().to_owned()));
         }
         let recovered = recovery::recover(self, &Options::default())?;
         let mut replica = recovered.replica;
         replica.begin()?;
-        replica.record(&first_txn(recovered.member, card, wall)?, &[])?;
+        replica.record(&first_txn(recovered.member, member_info, wall)?, &[])?;
         replica.sync()?;
         replica.commit()?;
         self.save_founder(recovered.member, &mut replica)
@@ -32,7 +32,7 @@ impl Directory {
 
     /// Founds a new fleet with the tables that this directory holds, for when no other member of
     /// its old fleet is left. Members of the old fleet cannot join the new one.
-    pub fn found_from_existing(&self, card: Card, wall: Micros) -> Result<(), Error> {
+    pub fn found_from_existing(&self, member_info: MemberInfo, wall: Micros) -> Result<(), Error> {
         if recovery::holds_nothing(self)? && !set_aside::take_back(self)? {
             return Err(Error::NoData(self.path().to_owned()));
         }
@@ -47,7 +47,7 @@ impl Directory {
         let mut db = match recovered {
             Ok(Recovered { mut replica, .. }) => {
                 set_aside::replay(self, &mut replica)?;
-                set_aside::salvage(self, &replica.ledger);
+                set_aside::salvage(self, &replica.fleet_state);
                 replica.db
             }
             Err(Error::Damaged(why)) => self.open_without_log(&why)?,
@@ -57,15 +57,15 @@ impl Directory {
         forget_history(&mut db)?;
         // The log begins after the first transaction, so that a joiner cannot take it for the
         // whole history, and asks for a snapshot.
-        let (member, mut ledger) = (MemberId(random_id()?), Ledger::default());
-        ledger.apply(&first_txn(member, card, wall)?);
+        let (member, mut fleet_state) = (MemberId(random_id()?), FleetState::default());
+        fleet_state.apply(&first_txn(member, member_info, wall)?);
         let log = Log::create(&self.log_path(), random_id()?, Options::default())?;
-        self.save_founder(member, &mut Replica::tie(db, log, ledger)?)
+        self.save_founder(member, &mut Replica::tie(db, log, fleet_state)?)
     }
 
     fn save_founder(&self, member: MemberId, replica: &mut Replica) -> Result<(), Error> {
         Identity::save(self, member, replica)?;
-        mark::note_founding(self, member, &replica.ledger);
+        mark::note_founding(self, member, &replica.fleet_state);
         Ok(())
     }
 
@@ -96,11 +96,11 @@ impl Directory {
     }
 }
 
-fn first_txn(member: MemberId, card: Card, wall: Micros) -> Result<Txn, Error> {
-    Ok(Author::new(OriginId(random_id()?)).found(wall, FleetId(random_id()?), member, card))
+fn first_txn(member: MemberId, member_info: MemberInfo, wall: Micros) -> Result<Txn, Error> {
+    Ok(Author::new(OriginId(random_id()?)).found(wall, FleetId(random_id()?), member, member_info))
 }
 
-/// Versions, markers and saved replies all name origins that the new fleet does not have.
+/// Versions, tombstones and saved replies all name origins that the new fleet does not have.
 fn forget_history(db: &mut Database) -> Result<(), Error> {
     replies::forget_all(db.connection())?;
     Ok(db.forget_versions()?)

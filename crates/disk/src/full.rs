@@ -122,19 +122,19 @@ fn as_found(dir: &Directory) -> Result<Readers, Error> {
     let readers = Readers::as_found(&dir.db_path())?;
     let bookmarks = readers.with(|conn| Ok(Bookmarks::from_meta(|key| read_meta(conn, key))))??;
     let Bookmarks { applied, saved } = bookmarks.ok_or_else(no_member)?;
-    saved.ledger.member(identity.member).and_then(|me| me.started).ok_or_else(no_member)?;
-    if let Some(why) = identity.mismatch(dir.path(), log_id, &saved.ledger)? {
+    saved.fleet_state.member(identity.member).and_then(|me| me.started).ok_or_else(no_member)?;
+    if let Some(why) = identity.mismatch(dir.path(), log_id, &saved.fleet_state)? {
         return Err(refuse(why));
     }
-    if saved.ledger.members().nth(1).is_some() {
+    if saved.fleet_state.members().nth(1).is_some() {
         return Err(refuse("this node must first catch up with its peers"));
     }
-    if matches!(mark::peek(dir, identity.member, &saved.ledger), Assurance::Mark(it) if !it.has_members_of(&saved.ledger))
+    if matches!(mark::peek(dir, identity.member, &saved.fleet_state), Assurance::Mark(it) if !it.has_members_of(&saved.fleet_state))
     {
         return Err(refuse("this disk is from before other members joined"));
     }
     // A node makes these at any time, so a kill may fall between one's record and its commit.
-    let is_upkeep = |(_, record): (_, Record)| {
+    let is_maintenance = |(_, record): (_, Record)| {
         Txn::decode(record.payload).is_ok_and(|txn| {
             matches!(
                 txn.control(),
@@ -146,7 +146,7 @@ fn as_found(dir: &Directory) -> Result<Readers, Error> {
             )
         })
     };
-    let has_all = |mut rest: Replay| rest.all(|record| record.is_ok_and(is_upkeep));
+    let has_all = |mut rest: Replay| rest.all(|record| record.is_ok_and(is_maintenance));
     if saved.log_id != log_id || !log.history(applied).is_ok_and(has_all) {
         return Err(refuse("the log has writes that data.db lacks"));
     }

@@ -7,9 +7,9 @@ use std::thread::{self, JoinHandle};
 use std::time::Duration;
 
 use meshrow_api::{ApiError, Code, Statement, StrandedOutcome, StrandedTransaction};
+use meshrow_core::fleet_state::{Awaited, FleetState};
+use meshrow_core::ids::HlcTimestamp;
 use meshrow_core::ids::OriginId;
-use meshrow_core::ids::Stamp;
-use meshrow_core::ledger::{Awaited, Ledger};
 use meshrow_core::token::Token;
 use meshrow_schema::Change;
 use meshrow_store::{Rehearsals, Request, Script, Statements};
@@ -140,7 +140,7 @@ impl Disk {
 
     /// For how long a fence has held writes for a vote that is not going well.
     pub fn fenced_for(&self) -> Duration {
-        let schema_number = self.with_ledger(Ledger::schema_number);
+        let schema_number = self.with_fleet_state(FleetState::schema_number);
         let since = self.shared.queue.lock().fences.stalled_since(schema_number);
         since.map_or(Duration::ZERO, |since| crate::queue::now().saturating_sub(since))
     }
@@ -164,8 +164,8 @@ impl Disk {
     }
 
     /// Whether a read that begins now sees the transaction with this stamp.
-    pub fn holds(&self, stamp: Stamp) -> bool {
-        self.with_ledger(|ledger| ledger.holds(stamp))
+    pub fn holds(&self, stamp: HlcTimestamp) -> bool {
+        self.with_fleet_state(|fleet_state| fleet_state.holds(stamp))
     }
 
     /// Resolves once a read that begins then sees all that the token covers.
@@ -187,9 +187,9 @@ impl Disk {
         self.shared.shown.token(since)
     }
 
-    /// Looks at the ledger of what is committed. The writer waits meanwhile, so be brief.
-    pub fn with_ledger<T>(&self, look: impl FnOnce(&Ledger) -> T) -> T {
-        look(&self.shared.committed.lock().ledger)
+    /// Looks at the fleet state of what is committed. The writer waits meanwhile, so be brief.
+    pub fn with_fleet_state<T>(&self, look: impl FnOnce(&FleetState) -> T) -> T {
+        look(&self.shared.committed.lock().fleet_state)
     }
 
     pub fn stats(&self) -> Stats {
@@ -232,12 +232,12 @@ impl Disk {
     }
 
     /// The stamps of all stranded transactions. This blocks.
-    pub fn stranded_stamps(&self) -> Result<Vec<Stamp>, ApiError> {
+    pub fn stranded_stamps(&self) -> Result<Vec<HlcTimestamp>, ApiError> {
         self.with_stranded(|stranded| Ok(stranded.stamps()?))
     }
 
     /// Forgets these stranded transactions. This blocks.
-    pub fn discard_stranded(&self, stamps: &[Stamp]) -> Result<(), ApiError> {
+    pub fn discard_stranded(&self, stamps: &[HlcTimestamp]) -> Result<(), ApiError> {
         self.with_stranded(|stranded| Ok(stranded.discard(stamps)?))
     }
 

@@ -14,8 +14,8 @@ use std::path::Path;
 use std::thread;
 use std::time::UNIX_EPOCH;
 
+use meshrow_core::fleet_state::{FORMAT, FleetState};
 use meshrow_core::ids::{FleetId, MemberId, OriginId, TxnId};
-use meshrow_core::ledger::{FORMAT, Ledger};
 use serde::{Deserialize, Serialize};
 
 use crate::directory::if_there;
@@ -39,7 +39,7 @@ pub struct Identity {
     /// Zero until the member has learned it.
     pub fleet: FleetId,
     log: u64,
-    /// See [`Ledger::extent`]. Format 1 does not have it.
+    /// See [`FleetState::extent`]. Format 1 does not have it.
     #[serde(default)]
     held: (u64, u64),
     /// The last transaction of each open origin. Format 1 does not have it.
@@ -128,7 +128,7 @@ impl Identity {
         replica.settle()?;
         let mut refresh = dir.identity_refresh.lock();
         refresh.take().map(thread::JoinHandle::join);
-        Ok(Self::of(member, replica.log.id(), &replica.ledger).write(dir.path())?)
+        Ok(Self::of(member, replica.log.id(), &replica.fleet_state).write(dir.path())?)
     }
 
     /// Writes the file anew on another thread, so that no write waits for its syncs. The log must
@@ -137,7 +137,7 @@ impl Identity {
         let mut refresh = dir.identity_refresh.lock();
         if refresh.as_ref().is_none_or(thread::JoinHandle::is_finished) {
             let (identity, path) =
-                (Self::of(member, replica.log.id(), &replica.ledger), dir.path().to_owned());
+                (Self::of(member, replica.log.id(), &replica.fleet_state), dir.path().to_owned());
             *refresh = Some(thread::Builder::new().name(FILE.into()).spawn(move || {
                 if let Err(error) = identity.write(&path) {
                     tracing::warn!(%error, "cannot rewrite the identity file");
@@ -158,10 +158,10 @@ impl Identity {
         }
     }
 
-    fn of(member: MemberId, log: u64, ledger: &Ledger) -> Self {
-        let (fleet, held) = (ledger.fleet(), ledger.extent());
-        let last = ledger.origins().iter().map(|(id, it)| (*id, it.version)).collect();
-        let format = ledger.format().max(LEAST_FORMAT);
+    fn of(member: MemberId, log: u64, fleet_state: &FleetState) -> Self {
+        let (fleet, held) = (fleet_state.fleet(), fleet_state.extent());
+        let last = fleet_state.origins().iter().map(|(id, it)| (*id, it.version)).collect();
+        let format = fleet_state.format().max(LEAST_FORMAT);
         Self { format, member, fleet, log, held, last, files: Files::default() }
     }
 
@@ -185,9 +185,10 @@ impl Identity {
         self.fleet != FleetId::default()
     }
 
-    /// Whether `ledger` has all that the member held. Its counts cannot tell, if it came from a peer.
-    pub fn is_covered_by(&self, ledger: &Ledger) -> bool {
-        self.last.iter().all(|&(origin, version)| ledger.contains(TxnId { origin, version }))
+    /// Whether `fleet_state` has all that the member held. Its counts cannot tell, if it came from
+    /// a peer.
+    pub fn is_covered_by(&self, fleet_state: &FleetState) -> bool {
+        self.last.iter().all(|&(origin, version)| fleet_state.contains(TxnId { origin, version }))
     }
 
     /// Whether the member is known to have held this transaction of an open origin.
@@ -213,17 +214,17 @@ impl Identity {
         Ok(FileId::of(&File::open(folder.join(FILE))?)?.is_same_as(&self.files.identity))
     }
 
-    /// Why the directory is not the one that this identity was written for, if it is not. `ledger`
-    /// is what it holds once the log has been replayed.
+    /// Why the directory is not the one that this identity was written for, if it is not.
+    /// `fleet_state` is what it holds once the log has been replayed.
     pub fn mismatch(
         &self,
         folder: &Path,
         log_id: u64,
-        ledger: &Ledger,
+        fleet_state: &FleetState,
     ) -> io::Result<Option<&'static str>> {
         Ok(if !self.is_original(folder)? || log_id != self.log {
             Some("the directory's files were copied, restored or replaced")
-        } else if ledger.extent() < self.held {
+        } else if fleet_state.extent() < self.held {
             Some("data.db and the log hold less than they did")
         } else {
             None
@@ -234,7 +235,7 @@ impl Identity {
 #[cfg(test)]
 mod tests {
     use meshrow_core::author::Author;
-    use meshrow_core::control::Card;
+    use meshrow_core::control::MemberInfo;
 
     use super::*;
 
@@ -254,13 +255,19 @@ mod tests {
     }
 
     #[test]
-    fn a_ledger_with_as_many_transactions_need_not_have_the_same_ones() {
+    fn a_fleet_state_with_as_many_transactions_need_not_have_the_same_ones() {
         let [ours, theirs] = [1, 2].map(|origin| {
             let address = ([127, 0, 0, 1], 1).into();
-            let card = Card { name: "a".into(), region: "".into(), address, http: "".into() };
-            let mut ledger = Ledger::default();
-            ledger.apply(&Author::new(OriginId(origin)).found(5, FleetId(1), MemberId(2), card));
-            ledger
+            let member_info =
+                MemberInfo { name: "a".into(), region: "".into(), address, http: "".into() };
+            let mut fleet_state = FleetState::default();
+            fleet_state.apply(&Author::new(OriginId(origin)).found(
+                5,
+                FleetId(1),
+                MemberId(2),
+                member_info,
+            ));
+            fleet_state
         });
         let identity = Identity::of(MemberId(2), 7, &ours);
         assert_eq!(ours.extent(), theirs.extent());

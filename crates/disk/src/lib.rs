@@ -14,11 +14,11 @@ mod blind;
 mod directory;
 mod error;
 mod fence;
+mod fleet_state_tail;
 mod founding;
 mod full;
 mod handle;
 mod identity;
-mod ledger_tail;
 mod migration;
 mod queue;
 mod rebuild;
@@ -27,7 +27,7 @@ mod replica;
 mod replies;
 mod room;
 mod run;
-mod saved_ledger;
+mod saved_fleet_state;
 mod scrub;
 mod server;
 mod set_aside;
@@ -46,10 +46,10 @@ use std::sync::Arc;
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use meshrow_api::StatementResult;
-use meshrow_core::council::Vote;
+use meshrow_core::consensus::Vote;
 use meshrow_core::engine::Event;
-use meshrow_core::ids::{FleetId, MemberId, Micros, OriginId, Stamp, TxnId};
-use meshrow_core::ledger::Ledger;
+use meshrow_core::fleet_state::FleetState;
+use meshrow_core::ids::{FleetId, HlcTimestamp, MemberId, Micros, OriginId, TxnId};
 use meshrow_core::token::{Position, Token};
 use meshrow_core::transfer::Budget;
 use meshrow_store::{Limits, Readers};
@@ -119,7 +119,7 @@ pub struct Opened {
     /// Whether `member` was drawn just now, and so has never voted.
     pub new_member: bool,
     pub origin: OriginId,
-    pub ledger: Ledger,
+    pub fleet_state: FleetState,
     pub vote: Option<Vote>,
     /// What was wrong with the directory, for the operator.
     pub warning: Option<String>,
@@ -142,7 +142,7 @@ pub struct Written {
     /// `None` if it changed nothing and had no idempotency key.
     pub txn: Option<TxnId>,
     /// Its stamp, or else that of this node's last transaction.
-    pub token: Stamp,
+    pub token: HlcTimestamp,
     /// Whether it changed any row.
     pub changed: bool,
     /// The size of the transaction that this run of it made.
@@ -162,7 +162,7 @@ impl Written {
 
 #[derive(Clone, Debug, Default)]
 pub struct Stats {
-    pub markers: u64,
+    pub tombstones: u64,
     pub lost_inserts: u64,
     /// Row changes since the process started, peers' and local.
     pub rows_applied: u64,
@@ -182,7 +182,7 @@ pub struct Stats {
     pub catch_up: Option<CatchUp>,
     /// Why the last snapshot could not be made or installed.
     pub snapshot_error: Option<String>,
-    /// Of transactions that came in several pieces, counted again each time that one is fetched.
+    /// Of transactions that came in several fragments, counted again each time that one is fetched.
     pub piece_bytes_in: u64,
     pub snapshots_made: u64,
     pub snapshots_installed: u64,

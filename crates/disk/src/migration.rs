@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use meshrow_api::{ApiError, Code, StatementResult};
 use meshrow_core::control::{MAX_MIGRATION_ROWS_BYTES, MigrationRows};
-use meshrow_core::ids::{OriginId, Stamp};
+use meshrow_core::ids::{HlcTimestamp, OriginId};
 use meshrow_schema::Change;
 use meshrow_store::Error::{Client, Unappliable};
 use meshrow_store::{Limits, Local, Request, View};
@@ -56,18 +56,18 @@ pub fn draft(
 
 /// Gives the effects a stamp, and says what they knew. The outer error is the disk's.
 fn stamp(writer: &mut Writer, local: Local) -> Result<Result<MigrationRows, ApiError>, Error> {
-    let (db, ledger) = (&mut writer.replica.db, &writer.replica.ledger);
-    let time = writer.shared.wall().max(ledger.clock() + 1);
-    let stamp = Stamp { time, origin: OriginId(random_id()?) };
-    db.set_causal_deletes(ledger.has_causal_deletes());
-    // The rows must meet every marker that their view lacked, so no seal may pass those first.
-    let seen = local.view.as_ref().map_or(ledger, View::ledger);
+    let (db, fleet_state) = (&mut writer.replica.db, &writer.replica.fleet_state);
+    let time = writer.shared.wall().max(fleet_state.clock() + 1);
+    let stamp = HlcTimestamp { time, origin: OriginId(random_id()?) };
+    db.set_causal_deletes(fleet_state.has_causal_deletes());
+    // The rows must meet every tombstone that their view lacked, so no seal may pass those first.
+    let seen = local.view.as_ref().map_or(fleet_state, View::fleet_state);
     let settled = seen.report().settled.max(seen.prune_point());
-    let effects = match db.name_markers(local, stamp) {
+    let effects = match db.name_tombstones(local, stamp) {
         Err(error @ (Unappliable(_) | Client(_))) => return Ok(Err(error.into())),
         named => named?,
     };
-    Ok(Ok(MigrationRows { stamp, settled, deps: ledger.frontier(), effects }))
+    Ok(Ok(MigrationRows { stamp, settled, deps: fleet_state.frontier(), effects }))
 }
 
 impl Shared {

@@ -1,12 +1,12 @@
 //! What a node does when its files are damaged: it keeps whichever of them is sound.
 
-use meshrow_core::ledger::{Ledger, Verdict};
+use meshrow_core::fleet_state::{FleetState, Verdict};
 use meshrow_core::txn::Txn;
 use meshrow_log::{Log, Options};
 use meshrow_store::Database;
 
+use crate::fleet_state_tail::FleetStateTail;
 use crate::identity::Identity;
-use crate::ledger_tail::LedgerTail;
 use crate::recovery::{IF_ALONE, Recovered, recover_in_place};
 use crate::replica::Bookmarks;
 use crate::set_aside::{self, Files};
@@ -25,7 +25,7 @@ pub fn recheck(dir: &Directory, options: &Options, reason: &str) -> Result<Recov
 
 /// Opens a directory that failed with [`Error::Damaged`].
 pub fn rebuild(dir: &Directory, options: &Options, reason: &str) -> Result<Recovered, Error> {
-    if holds(save_ledger_from_its_tail(dir, options))? {
+    if holds(save_fleet_state_from_its_tail(dir, options))? {
         match recover_in_place(dir, options) {
             Err(Error::Damaged(_)) => {}
             other => return other,
@@ -71,7 +71,7 @@ pub fn rebuild(dir: &Directory, options: &Options, reason: &str) -> Result<Recov
 
 /// Sets the log aside if the tables can do without it, and says whether it did.
 pub fn set_log_aside(dir: &Directory, options: &Options, reason: &str) -> Result<bool, Error> {
-    holds(save_ledger_from_its_tail(dir, options))?;
+    holds(save_fleet_state_from_its_tail(dir, options))?;
     let stands_alone = holds(tables_stand_alone(dir, options))?;
     if stands_alone {
         set_aside::put(dir, Files::Log, reason)?;
@@ -80,15 +80,15 @@ pub fn set_log_aside(dir: &Directory, options: &Options, reason: &str) -> Result
 }
 
 /// Makes the tables do without the log that they have applied. Says whether that changed anything.
-fn save_ledger_from_its_tail(dir: &Directory, options: &Options) -> Result<bool, Error> {
+fn save_fleet_state_from_its_tail(dir: &Directory, options: &Options) -> Result<bool, Error> {
     let Some((log, _)) = Log::open(&dir.log_path(), options.clone())? else { return Ok(false) };
     let mut db = Database::open(&dir.db_path())?;
     let is_behind = |it: &Bookmarks| it.saved.log_id == log.id() && it.saved.position < it.applied;
     let Some(bookmarks) = Bookmarks::read(&db)?.filter(is_behind) else { return Ok(false) };
     let applied = bookmarks.applied;
-    let Some(ledger) = LedgerTail::read(&db, bookmarks) else { return Ok(false) };
+    let Some(fleet_state) = FleetStateTail::read(&db, bookmarks) else { return Ok(false) };
     db.begin()?;
-    Bookmarks::write_at(&mut db, log.id(), applied, &ledger)?;
+    Bookmarks::write_at(&mut db, log.id(), applied, &fleet_state)?;
     db.commit()?;
     Ok(db.make_durable().map(|()| true)?)
 }
@@ -105,17 +105,18 @@ fn log_has_everything(dir: &Directory, options: &Options) -> Result<bool, Error>
     else {
         return Ok(false);
     };
-    let mut ledger = Ledger::default();
+    let mut fleet_state = FleetState::default();
     for record in log.reader().replay(0)? {
         match Txn::decode(record?.1.payload) {
-            Ok(txn) if ledger.check(&txn) == Verdict::Ready => _ = ledger.apply(&txn),
+            Ok(txn) if fleet_state.check(&txn) == Verdict::Ready => _ = fleet_state.apply(&txn),
             _ => return Ok(false),
         }
     }
-    Ok(!ledger.is_empty() && identity.mismatch(dir.path(), log.id(), &ledger)?.is_none())
+    Ok(!fleet_state.is_empty() && identity.mismatch(dir.path(), log.id(), &fleet_state)?.is_none())
 }
 
-/// Whether the tables are sound and this directory's, and the ledger in them says all that they hold.
+/// Whether the tables are sound and this directory's, and the fleet state in them says all that
+/// they hold.
 fn tables_stand_alone(dir: &Directory, options: &Options) -> Result<bool, Error> {
     let mut db = Database::open(&dir.db_path())?;
     let Some(Bookmarks { applied, saved }) = Bookmarks::read(&db)? else { return Ok(false) };
@@ -124,7 +125,7 @@ fn tables_stand_alone(dir: &Directory, options: &Options) -> Result<bool, Error>
         Err(meshrow_log::Error::Damaged(_)) => false,
         Err(error) => return Err(error.into()),
     };
-    if is_strange || applied != saved.position || saved.ledger.is_empty() {
+    if is_strange || applied != saved.position || saved.fleet_state.is_empty() {
         return Ok(false);
     }
     db.check_and_reindex()?;

@@ -2,8 +2,8 @@
 //! is still the same member. [`meshrow_core::replica::recovery`] says how the files fit together.
 
 use bytes::Bytes;
+use meshrow_core::fleet_state::FleetState;
 use meshrow_core::ids::MemberId;
-use meshrow_core::ledger::Ledger;
 use meshrow_core::replica::recovery::{self, Bookmark, Entry, LogExtent, Pairing, Replayed};
 use meshrow_core::txn::Txn;
 use meshrow_log::{Cut, Log, Options, Position};
@@ -44,7 +44,7 @@ pub fn holds_nothing(dir: &Directory) -> Result<bool, Error> {
         let bookmarks = Bookmarks::read(&Database::open(&dir.db_path())?)?.unwrap_or_default();
         let log = Log::open(&dir.log_path(), Options::default())?;
         let records = log.and_then(|(log, _)| log.reader().recent(u64::MAX).next());
-        Ok(bookmarks.saved.ledger.is_empty() && records.is_none())
+        Ok(bookmarks.saved.fleet_state.is_empty() && records.is_none())
     };
     match look() {
         Err(Error::Damaged(_)) => Ok(false),
@@ -64,19 +64,22 @@ pub fn recover_in_place(dir: &Directory, options: &Options) -> Result<Recovered,
     replay(dir, options, &mut replica, identity.as_ref().map(|it| it.member))?;
 
     let doubt = match &identity {
-        Some(identity) => identity.mismatch(dir.path(), replica.log.id(), &replica.ledger)?,
-        None => (!replica.ledger.is_empty()).then_some("the identity file is missing or damaged"),
+        Some(identity) => identity.mismatch(dir.path(), replica.log.id(), &replica.fleet_state)?,
+        None => {
+            (!replica.fleet_state.is_empty()).then_some("the identity file is missing or damaged")
+        }
     };
     let kept = identity.filter(|_| doubt.is_none()).map(|identity| identity.member);
     let member = kept.unwrap_or(MemberId(random_id()?));
-    let is_member = replica.ledger.member(member).is_some();
+    let is_member = replica.fleet_state.member(member).is_some();
     let rebuilding = set_aside.filter(|_| !is_member);
-    let is_latest = is_member && mark::peek(dir, member, &replica.ledger).covers(&replica.ledger);
+    let is_latest =
+        is_member && mark::peek(dir, member, &replica.fleet_state).covers(&replica.fleet_state);
     replica.db.set_hidden(!is_latest)?;
     replica.db.admit_readers()?;
     stranded::cuts::judge(dir, &mut replica, member, is_latest)?;
     Identity::save(dir, member, &mut replica)?;
-    stranded::given_up::by_ledger(dir, &replica.log, &replica.ledger)?;
+    stranded::given_up::by_fleet_state(dir, &replica.log, &replica.fleet_state)?;
 
     let doubt =
         doubt.map(|doubt| format!("{doubt}, so this node joins as a new member {IF_ALONE}"));
@@ -126,12 +129,12 @@ fn pair(dir: &Directory, options: &Options) -> Result<(Replica, Option<Position>
         return Ok((Replica::new(db, log, bookmarks), damage));
     }
     if pairing == Pairing::Unclaimed {
-        Bookmarks::claim(&mut db, &log, &bookmarks.saved.ledger)?;
+        Bookmarks::claim(&mut db, &log, &bookmarks.saved.fleet_state)?;
     }
-    Ok((Replica::tie(db, log, bookmarks.saved.ledger)?, None))
+    Ok((Replica::tie(db, log, bookmarks.saved.fleet_state)?, None))
 }
 
-/// Brings the ledger, and then the tables, up to the end of the log.
+/// Brings the fleet state, and then the tables, up to the end of the log.
 ///
 /// If that is a start of `member` without the report that was written with it, their sync never
 /// ended. The start is then dropped too, since alone it would void the member's earlier reports.
@@ -158,7 +161,9 @@ fn replay(
     replica.begin()?;
     recovery::replay(replica, Bookmark { log_id, saved, applied }, entries)?;
     match (start, member) {
-        (Some(start), Some(member)) if replica.ledger.comes_with_report(member, &start.txn) => {
+        (Some(start), Some(member))
+            if replica.fleet_state.comes_with_report(member, &start.txn) =>
+        {
             Cut::drop_from(&dir.log_path(), before)?;
             let reopened = Log::open(&dir.log_path(), options.clone())?;
             replica.log = reopened.ok_or_else(|| Replica::broken("it is missing"))?.0;
@@ -180,8 +185,8 @@ impl Replayed for Replica {
         Error::Damaged(format!("the log does not continue data.db: {why}"))
     }
 
-    fn ledger(&mut self) -> &mut Ledger {
-        &mut self.ledger
+    fn fleet_state(&mut self) -> &mut FleetState {
+        &mut self.fleet_state
     }
 
     fn apply(&mut self, txn: &Txn, note: &Bytes) -> Result<(), Error> {
@@ -189,18 +194,18 @@ impl Replayed for Replica {
             Err(meshrow_store::Error::Unappliable(why)) => return Err(Self::broken(&why)),
             other => other?,
         };
-        self.keys.note(&self.ledger, txn);
+        self.keys.note(&self.fleet_state, txn);
         replies::save(&mut self.db, note)
     }
 
     fn commit(&mut self, position: Position) -> Result<(), Error> {
-        // A file without a saved ledger would be taken for an empty one after a crash.
-        self.commit_with_ledger(position)?;
+        // A file without a saved fleet state would be taken for an empty one after a crash.
+        self.commit_with_fleet_state(position)?;
         self.begin()
     }
 
     fn settle(&mut self, position: Position) -> Result<(), Error> {
-        self.commit_with_ledger(position)?;
+        self.commit_with_fleet_state(position)?;
         Ok(self.db.make_durable()?)
     }
 }
@@ -208,12 +213,12 @@ impl Replayed for Replica {
 #[cfg(test)]
 mod tests {
     use meshrow_core::author::Author;
-    use meshrow_core::control::{Card, Control, Report};
+    use meshrow_core::control::{Control, MemberInfo, Report};
+    use meshrow_core::fleet_state::FleetState;
     use meshrow_core::ids::{FleetId, OriginId};
-    use meshrow_core::ledger::Ledger;
 
     use super::*;
-    use crate::ledger_tail::LedgerTail;
+    use crate::fleet_state_tail::FleetStateTail;
 
     #[test]
     fn the_file_says_all_that_it_holds_after_a_replay_of_several_commits() {
@@ -221,12 +226,13 @@ mod tests {
         let (dir, options) = (Directory::lock(&temp).unwrap(), Options::default());
         let (mut replica, _) = pair(&dir, &options).unwrap();
         let address = ([127, 0, 0, 1], 1).into();
-        let card = Card { name: "a".into(), region: "".into(), address, http: "".into() };
-        let (mut author, mut ledger) = (Author::new(OriginId(1)), Ledger::default());
-        let first = author.clone().found(5, FleetId(1), MemberId(2), card);
-        ledger.apply(&first);
-        let stamp = author.next_stamp(&ledger, 6).unwrap();
-        let second = author.rows(&ledger, stamp, &[], Default::default());
+        let member_info =
+            MemberInfo { name: "a".into(), region: "".into(), address, http: "".into() };
+        let (mut author, mut fleet_state) = (Author::new(OriginId(1)), FleetState::default());
+        let first = author.clone().found(5, FleetId(1), MemberId(2), member_info);
+        fleet_state.apply(&first);
+        let stamp = author.next_stamp(&fleet_state, 6).unwrap();
+        let second = author.rows(&fleet_state, stamp, &[], Default::default());
         // Replay commits after the second record, which is a repeat.
         let filler = vec![0; 8 << 20];
         for (txn, note) in [(&first, &[][..]), (&first, &filler), (&second, &[])] {
@@ -238,8 +244,8 @@ mod tests {
         let (mut replica, _) = pair(&dir, &options).unwrap();
         replay(&dir, &options, &mut replica, None).unwrap();
         let bookmarks = Bookmarks::read(&replica.db).unwrap().unwrap();
-        let saved = bookmarks.saved.ledger.clone();
-        let told = LedgerTail::read(&replica.db, bookmarks).unwrap_or(saved);
+        let saved = bookmarks.saved.fleet_state.clone();
+        let told = FleetStateTail::read(&replica.db, bookmarks).unwrap_or(saved);
         assert!(told.contains(second.id()));
     }
 
@@ -251,24 +257,26 @@ mod tests {
             let temp = tempfile::tempdir().unwrap();
             let (dir, options) = (Directory::lock(&temp).unwrap(), Options::default());
             let address = ([127, 0, 0, 1], 1).into();
-            let card = Card { name: "a".into(), region: "".into(), address, http: "".into() };
-            dir.found(card.clone(), 5).unwrap();
+            let member_info =
+                MemberInfo { name: "a".into(), region: "".into(), address, http: "".into() };
+            dir.found(member_info.clone(), 5).unwrap();
             let Recovered { mut replica, member, .. } = recover(&dir, &options).unwrap();
-            let mut earlier = Author::new(*replica.ledger.origins().keys().next().unwrap());
+            let mut earlier = Author::new(*replica.fleet_state.origins().keys().next().unwrap());
             let report = || Control::Report(Report::default());
             replica.begin().unwrap();
             if has_rows {
-                let stamp = earlier.next_stamp(&replica.ledger, 6).unwrap();
-                let rows = earlier.rows(&replica.ledger, stamp, &[], Bytes::from_static(b"rows"));
+                let stamp = earlier.next_stamp(&replica.fleet_state, 6).unwrap();
+                let rows =
+                    earlier.rows(&replica.fleet_state, stamp, &[], Bytes::from_static(b"rows"));
                 replica.record(&rows, &[]).unwrap();
             }
             replica.sync().and_then(|()| replica.commit()).unwrap();
 
             let mut author = Author::new(OriginId(1));
             let drafts =
-                [Control::Start { member, card }].into_iter().chain(has_report.then(report));
+                [Control::Start { member, member_info }].into_iter().chain(has_report.then(report));
             for draft in drafts {
-                let txn = author.control(&replica.ledger, 7, draft).unwrap();
+                let txn = author.control(&replica.fleet_state, 7, draft).unwrap();
                 replica.record(&txn, &[]).unwrap();
             }
             replica.log.sync().unwrap();
@@ -276,7 +284,7 @@ mod tests {
             for _ in 0..2 {
                 let again = recover_in_place(&dir, &options).unwrap();
                 assert_eq!((again.member, again.warning), (member, None));
-                assert_eq!(again.replica.ledger.version(OriginId(1)) > 0, is_kept);
+                assert_eq!(again.replica.fleet_state.version(OriginId(1)) > 0, is_kept);
                 assert_eq!(again.replica.log.reader().last_version(OriginId(1)).is_some(), is_kept);
             }
         }

@@ -1,31 +1,31 @@
-//! The SQLite file, the log and the ledger, kept in step.
+//! The SQLite file, the log and the fleet state, kept in step.
 //!
-//! Each SQLite commit records how far it has applied the log. The ledger is too large to save
+//! Each SQLite commit records how far it has applied the log. The fleet state is too large to save
 //! that often, so it is saved now and then with its own position, and the log supplies the rest.
 
 use meshrow_core::control::{Control, Decree};
-use meshrow_core::ledger::Ledger;
+use meshrow_core::fleet_state::FleetState;
 use meshrow_core::txn::Txn;
 use meshrow_log::{Log, Position};
-use meshrow_store::{Database, Graft, PreparedRows};
+use meshrow_store::{Database, DirectInstall, PreparedRows};
 use rusqlite::Connection;
 
-use crate::ledger_tail::LedgerTail;
+use crate::fleet_state_tail::FleetStateTail;
 use crate::replies::used::UsedKeys;
-use crate::saved_ledger::SavedLedger;
+use crate::saved_fleet_state::SavedFleetState;
 use crate::{Error, audit, replies};
 
 const APPLIED: &str = "applied";
-const LEDGER: &str = "ledger";
-/// A commit saves the ledger after this much log, since a full disk can give up only the log that
-/// comes before.
+const FLEET_STATE: &str = "ledger";
+/// A commit saves the fleet state after this much log, since a full disk can give up only the log
+/// that comes before.
 const SAVE_BYTES: u64 = 4 << 20;
 
 /// What a SQLite file says about its log.
 #[derive(Debug, Default)]
 pub struct Bookmarks {
     pub applied: Position,
-    pub saved: SavedLedger,
+    pub saved: SavedFleetState,
 }
 
 impl Bookmarks {
@@ -37,41 +37,41 @@ impl Bookmarks {
     pub fn from_meta(
         meta: impl Fn(&str) -> meshrow_store::Result<Option<Vec<u8>>>,
     ) -> Result<Option<Self>, Error> {
-        let (Some(applied), Some(saved)) = (meta(APPLIED)?, meta(LEDGER)?) else {
+        let (Some(applied), Some(saved)) = (meta(APPLIED)?, meta(FLEET_STATE)?) else {
             return Ok(None);
         };
-        let (applied, saved) = (postcard::from_bytes(&applied)?, SavedLedger::decode(&saved)?);
+        let (applied, saved) = (postcard::from_bytes(&applied)?, SavedFleetState::decode(&saved)?);
         Ok(Some(Self { applied, saved }))
     }
 
-    /// Says in the open transaction that `db` holds exactly `ledger`, and all of `log`.
-    pub fn write(db: &mut Database, log: &Log, ledger: &Ledger) -> Result<(), Error> {
-        Self::write_at(db, log.id(), log.end(), ledger)
+    /// Says in the open transaction that `db` holds exactly `fleet_state`, and all of `log`.
+    pub fn write(db: &mut Database, log: &Log, fleet_state: &FleetState) -> Result<(), Error> {
+        Self::write_at(db, log.id(), log.end(), fleet_state)
     }
 
     pub fn write_at(
         db: &mut Database,
         log_id: u64,
         position: Position,
-        ledger: &Ledger,
+        fleet_state: &FleetState,
     ) -> Result<(), Error> {
-        let saved = SavedLedger { log_id, position, ledger };
+        let saved = SavedFleetState { log_id, position, fleet_state };
         // Every decree and every snapshot ends here.
-        if ledger.has_format_4() {
+        if fleet_state.has_format_4() {
             db.tidy_schema()?;
         }
-        LedgerTail::clear(db)?;
-        db.put_meta(LEDGER, &saved.encode()?)?;
+        FleetStateTail::clear(db)?;
+        db.put_meta(FLEET_STATE, &saved.encode()?)?;
         Ok(db.put_meta(APPLIED, &postcard::to_stdvec(&position)?)?)
     }
 
-    /// Makes a donor's file, which holds exactly `ledger`, this node's own for good.
-    pub fn claim(db: &mut Database, log: &Log, ledger: &Ledger) -> Result<(), Error> {
+    /// Makes a donor's file, which holds exactly `fleet_state`, this node's own for good.
+    pub fn claim(db: &mut Database, log: &Log, fleet_state: &FleetState) -> Result<(), Error> {
         replies::create_table(db)?;
         db.begin()?;
         replies::forget_all(db.connection())?;
         audit::copy::mark(db)?;
-        Self::write(db, log, ledger)?;
+        Self::write(db, log, fleet_state)?;
         db.commit()?;
         Ok(db.make_durable()?)
     }
@@ -81,12 +81,12 @@ pub struct Replica {
     pub db: Database,
     pub log: Log,
     /// Includes the open batch.
-    pub ledger: Ledger,
+    pub fleet_state: FleetState,
     applied: Position,
     saved: Position,
-    /// Whether the next commit saves the ledger.
+    /// Whether the next commit saves the fleet state.
     save: bool,
-    tail: LedgerTail,
+    tail: FleetStateTail,
     /// Those of the open batch.
     pub keys: UsedKeys,
 }
@@ -95,12 +95,12 @@ impl Replica {
     /// `bookmarks` are the SQLite file's.
     pub fn new(db: Database, log: Log, bookmarks: Bookmarks) -> Self {
         let Bookmarks { applied, saved } = bookmarks;
-        // The tail starts anew, and so must start at a saved ledger.
-        let (save, tail) = (saved.position != log.end(), LedgerTail::default());
+        // The tail starts anew, and so must start at a saved fleet state.
+        let (save, tail) = (saved.position != log.end(), FleetStateTail::default());
         Self {
             db,
             log,
-            ledger: saved.ledger,
+            fleet_state: saved.fleet_state,
             applied,
             saved: saved.position,
             save,
@@ -109,12 +109,12 @@ impl Replica {
         }
     }
 
-    /// Joins a SQLite file that holds exactly `ledger` to a new log.
-    pub fn tie(mut db: Database, log: Log, ledger: Ledger) -> Result<Self, Error> {
+    /// Joins a SQLite file that holds exactly `fleet_state` to a new log.
+    pub fn tie(mut db: Database, log: Log, fleet_state: FleetState) -> Result<Self, Error> {
         db.begin()?;
-        Bookmarks::write(&mut db, &log, &ledger)?;
+        Bookmarks::write(&mut db, &log, &fleet_state)?;
         db.commit()?;
-        let saved = SavedLedger { log_id: log.id(), position: log.end(), ledger };
+        let saved = SavedFleetState { log_id: log.id(), position: log.end(), fleet_state };
         Ok(Self::new(db, log, Bookmarks { applied: saved.position, saved }))
     }
 
@@ -122,36 +122,40 @@ impl Replica {
         self.applied
     }
 
-    /// Where the log takes over from the saved ledger.
+    /// Where the log takes over from the saved fleet state.
     pub fn saved(&self) -> Position {
         self.saved
     }
 
     pub fn begin(&mut self) -> Result<(), Error> {
         // The only member has no peer to rebuild its file from.
-        let mut members = self.ledger.members();
+        let mut members = self.fleet_state.members();
         self.db.sync_commits(members.next().is_some() && members.next().is_none())?;
-        if self.ledger.has_format_4() {
+        if self.fleet_state.has_format_4() {
             self.db.guard_second_names()?;
         }
-        self.db.assume_pruned(self.ledger.prune_point())?;
+        self.db.assume_pruned(self.fleet_state.prune_point())?;
         Ok(self.db.begin()?)
     }
 
     /// Does to the tables what a ready transaction asks, and returns its count of row changes.
     pub fn carry_out(&mut self, txn: &Txn) -> Result<u64, meshrow_store::Error> {
-        carry_out(&mut self.db, &self.ledger, txn)
+        carry_out(&mut self.db, &self.fleet_state, txn)
     }
 
-    /// Adds a transaction that was carried out to the log's batch and to the ledger.
+    /// Adds a transaction that was carried out to the log's batch and to the fleet state.
     pub fn record(&mut self, txn: &Txn, note: &[u8]) -> Result<(), Error> {
         let id = txn.id();
-        assert_eq!(id.version - 1, self.ledger.version(id.origin), "an origin's order has no gaps");
+        assert_eq!(
+            id.version - 1,
+            self.fleet_state.version(id.origin),
+            "an origin's order has no gaps"
+        );
         self.log.append(id, &txn.encoded(), note)?;
         self.tail.add(txn);
-        self.keys.note(&self.ledger, txn);
-        // With this, the saved ledger always has the file's own schema and prune point.
-        self.save |= self.ledger.apply(txn).is_some();
+        self.keys.note(&self.fleet_state, txn);
+        // With this, the saved fleet state always has the file's own schema and prune point.
+        self.save |= self.fleet_state.apply(txn).is_some();
         Ok(())
     }
 
@@ -161,7 +165,7 @@ impl Replica {
         let (id, end) = (self.log.id(), self.log.end());
         self.save |= end - self.saved > SAVE_BYTES;
         if self.save {
-            Bookmarks::write_at(&mut self.db, id, end, &self.ledger)?;
+            Bookmarks::write_at(&mut self.db, id, end, &self.fleet_state)?;
         } else if end != self.applied {
             self.tail.write(&mut self.db, id, self.applied, end)?;
             self.db.put_meta(APPLIED, &postcard::to_stdvec(&end)?)?;
@@ -181,13 +185,14 @@ impl Replica {
         self.commit_at(position)
     }
 
-    /// Commits a batch that has applied the log up to `position`, and saves the ledger.
-    pub fn commit_with_ledger(&mut self, position: Position) -> Result<(), Error> {
-        Bookmarks::write_at(&mut self.db, self.log.id(), position, &self.ledger)?;
+    /// Commits a batch that has applied the log up to `position`, and saves the fleet state.
+    pub fn commit_with_fleet_state(&mut self, position: Position) -> Result<(), Error> {
+        Bookmarks::write_at(&mut self.db, self.log.id(), position, &self.fleet_state)?;
         self.keys.save(&mut self.db)?;
         self.save = true;
         self.commit_at(position)?;
-        // The tail is not told of what is replayed, so the commit of the rest must save the ledger too.
+        // The tail is not told of what is replayed, so the commit of the rest must save the fleet
+        // state too.
         self.save = position != self.log.end();
         Ok(())
     }
@@ -218,8 +223,8 @@ impl Replica {
         Ok(())
     }
 
-    /// Saves the ledger, between batches.
-    pub fn save_ledger(&mut self) -> Result<(), Error> {
+    /// Saves the fleet state, between batches.
+    pub fn save_fleet_state(&mut self) -> Result<(), Error> {
         if self.saved == self.log.end() {
             return Ok(());
         }
@@ -230,17 +235,17 @@ impl Replica {
 
     /// Opens a read that another thread can keep while the writer goes on.
     pub fn freeze(&mut self) -> Result<Connection, Error> {
-        self.save_ledger()?;
+        self.save_fleet_state()?;
         let conn = meshrow_store::open_to_read(self.db.path())?;
         conn.execute_batch("BEGIN")?;
         meshrow_store::read_meta(&conn, APPLIED)?;
         Ok(conn)
     }
 
-    /// Ties a staged file, which holds exactly `ledger`, to this log as it is now.
-    pub fn prepare(&self, staged: &mut Database, ledger: &Ledger) -> Result<(), Error> {
+    /// Ties a staged file, which holds exactly `fleet_state`, to this log as it is now.
+    pub fn prepare(&self, staged: &mut Database, fleet_state: &FleetState) -> Result<(), Error> {
         staged.begin()?;
-        Bookmarks::write(staged, &self.log, ledger)?;
+        Bookmarks::write(staged, &self.log, fleet_state)?;
         Ok(staged.commit()?)
     }
 
@@ -249,30 +254,36 @@ impl Replica {
     pub fn install(
         &mut self,
         staged: &Database,
-        ledger: Ledger,
+        fleet_state: FleetState,
         recent: &[Txn],
     ) -> Result<(), Error> {
         self.db.replace_with(staged)?;
-        self.carry_on(ledger, recent)
+        self.carry_on(fleet_state, recent)
     }
 
     /// Does the same for a node that has never held anything. Until its second commit the file
     /// names the donor's log, which recovery puts right.
-    pub fn adopt(&mut self, graft: Graft, ledger: Ledger, recent: &[Txn]) -> Result<(), Error> {
-        self.db.commit_graft(graft)?;
-        Bookmarks::claim(&mut self.db, &self.log, &ledger)?;
-        self.carry_on(ledger, recent)
+    pub fn adopt(
+        &mut self,
+        direct_install: DirectInstall,
+        fleet_state: FleetState,
+        recent: &[Txn],
+    ) -> Result<(), Error> {
+        self.db.commit_direct_install(direct_install)?;
+        Bookmarks::claim(&mut self.db, &self.log, &fleet_state)?;
+        self.carry_on(fleet_state, recent)
     }
 
-    fn carry_on(&mut self, ledger: Ledger, recent: &[Txn]) -> Result<(), Error> {
-        (self.ledger, self.applied, self.saved) = (ledger, self.log.end(), self.log.end());
-        for txn in recent.iter().filter(|txn| self.ledger.contains(txn.id())) {
+    fn carry_on(&mut self, fleet_state: FleetState, recent: &[Txn]) -> Result<(), Error> {
+        (self.fleet_state, self.applied, self.saved) =
+            (fleet_state, self.log.end(), self.log.end());
+        for txn in recent.iter().filter(|txn| self.fleet_state.contains(txn.id())) {
             if self.log.reader().last_version(txn.id().origin) < Some(txn.id().version) {
                 self.log.append(txn.id(), &txn.encoded(), &[])?;
             }
         }
         self.log.sync()?;
-        self.save_ledger()
+        self.save_fleet_state()
     }
 
     /// Removes the log's segments that end at or before `position`. Call it after `settle`.
@@ -283,7 +294,7 @@ impl Replica {
 
     /// Makes the SQLite file stand without any of the log so far, even after a power cut.
     pub fn settle(&mut self) -> Result<(), Error> {
-        self.save_ledger()?;
+        self.save_fleet_state()?;
         Ok(self.db.make_durable()?)
     }
 }
@@ -291,15 +302,15 @@ impl Replica {
 /// See [`Replica::carry_out`].
 pub fn carry_out(
     db: &mut Database,
-    ledger: &Ledger,
+    fleet_state: &FleetState,
     txn: &Txn,
 ) -> Result<u64, meshrow_store::Error> {
     match txn.control() {
         None => db.apply_rows(txn.stamp(), txn.rows()),
-        Some(Control::Decree { number, decree }) if *number > ledger.decree_number() => {
+        Some(Control::Decree { number, decree }) if *number > fleet_state.decree_number() => {
             if matches!(decree.schema_change(), Some((_, Some(rows))) if !rows.effects.is_empty()) {
                 // Their stamp is from before the vote, and their locks do not travel with them.
-                db.note_all_locked(txn.stamp().time.max(ledger.clock() + 1));
+                db.note_all_locked(txn.stamp().time.max(fleet_state.clock() + 1));
             }
             carry_out_decree(db, decree)
         }

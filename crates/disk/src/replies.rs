@@ -12,8 +12,8 @@ use std::io;
 
 use meshrow_api::{ApiError, Code};
 use meshrow_core::control::MigrationKey;
-use meshrow_core::ids::{MemberId, Micros, Stamp, TxnId};
-use meshrow_core::ledger::Ledger;
+use meshrow_core::fleet_state::FleetState;
+use meshrow_core::ids::{HlcTimestamp, MemberId, Micros, TxnId};
 use meshrow_core::rows::Value;
 use meshrow_core::token::Position;
 use meshrow_core::txn::Txn;
@@ -53,7 +53,7 @@ pub struct Key {
 struct Note<K> {
     key: K,
     txn: Option<TxnId>,
-    token: Stamp,
+    token: HlcTimestamp,
     /// As JSON, which is the only form that results have. Empty once they are no longer kept.
     results: String,
 }
@@ -91,14 +91,17 @@ impl Key {
     }
 
     /// The key under which a stranded transaction is written again.
-    pub fn of_replay(stranded: Stamp) -> Result<Self, ApiError> {
+    pub fn of_replay(stranded: HlcTimestamp) -> Result<Self, ApiError> {
         Self::new(format!("{REPLAY_PREFIX}{stranded}"), &Vec::new().into())
     }
 
     /// The key which says that every stranded write after the one time, and up to the other, has been
     /// written again. That includes those that were never listed, since later ones overwrote them.
     /// `first` tells this replay from any other.
-    pub fn of_replays(first: Stamp, (after, until): (Micros, Micros)) -> Result<Self, ApiError> {
+    pub fn of_replays(
+        first: HlcTimestamp,
+        (after, until): (Micros, Micros),
+    ) -> Result<Self, ApiError> {
         Self::new(format!("{REPLAYS_PREFIX}{until:016x}-{first}-{after:016x}"), &Vec::new().into())
     }
 
@@ -113,7 +116,7 @@ impl Key {
     }
 
     /// The keys under which this key's write, which had this stamp, may have been written again.
-    fn of_its_replay(&self, db: &Database, stamp: Stamp) -> Result<Vec<Self>, Error> {
+    fn of_its_replay(&self, db: &Database, stamp: HlcTimestamp) -> Result<Vec<Self>, Error> {
         let mut keys = Vec::from_iter(Self::of_replay(stamp));
         if !self.text.starts_with(REPLAY_PREFIX) {
             let sql = "SELECT key FROM _meshrow_replies
@@ -131,7 +134,7 @@ impl Key {
         &self,
         statements: Option<&Statements>,
         db: &Database,
-        ledger: &Ledger,
+        fleet_state: &FleetState,
     ) -> Result<Option<Result<Written, ApiError>>, Error> {
         let mut find =
             db.connection().prepare_cached("SELECT note FROM _meshrow_replies WHERE key = ?")?;
@@ -156,15 +159,15 @@ impl Key {
         let results = serde_json::from_str(if is_cut { "[]" } else { &results });
         let results = results.map_err(io::Error::from)?;
         let (is_kept, found) = match found {
-            Found::Nothing => (ledger.has_record_of(token), None),
-            Found::Cut => (ledger.has_record_of(token), Some(ledger.position())),
-            Found::Position(found) if changed => (ledger.has_record_of(token), Some(found)),
-            Found::Position(found) => (ledger.covers(&found.clone().into()), Some(found)),
+            Found::Nothing => (fleet_state.has_record_of(token), None),
+            Found::Cut => (fleet_state.has_record_of(token), Some(fleet_state.position())),
+            Found::Position(found) if changed => (fleet_state.has_record_of(token), Some(found)),
+            Found::Position(found) => (fleet_state.covers(&found.clone().into()), Some(found)),
         };
         let written = Written { results, txn, token, changed, bytes: 0, found, repeated: true };
         if !is_kept {
             for key in self.of_its_replay(db, token)? {
-                if let Some(Ok(replayed)) = key.earlier_reply(None, db, ledger)? {
+                if let Some(Ok(replayed)) = key.earlier_reply(None, db, fleet_state)? {
                     return Ok(Some(Ok(Written { results: written.results, ..replayed })));
                 }
             }
@@ -220,9 +223,9 @@ impl Key {
 }
 
 /// The note for a keyed write of `member` that its disk has lost, and now gets from a peer.
-pub fn note_of_regained(ledger: &Ledger, member: MemberId, txn: &Txn) -> Option<Vec<u8>> {
+pub fn note_of_regained(fleet_state: &FleetState, member: MemberId, txn: &Txn) -> Option<Vec<u8>> {
     let tag = txn.tag()?;
-    ledger.origins().get(&txn.id().origin).filter(|origin| origin.member == member)?;
+    fleet_state.origins().get(&txn.id().origin).filter(|origin| origin.member == member)?;
     postcard::to_stdvec(&Key::of_regained(tag)).ok()
 }
 
@@ -243,19 +246,19 @@ fn check_length(key: &str) -> Result<(), ApiError> {
 
 /// If a log record with this note is a stranded transaction that was written again: the stamp that
 /// it first had, or the default one if it stands for several.
-pub fn replayed_by(note: &[u8]) -> Option<Stamp> {
+pub fn replayed_by(note: &[u8]) -> Option<HlcTimestamp> {
     let (key, _) = postcard::take_from_bytes::<Key>(note).ok()?;
     Some(key.text.strip_prefix(REPLAY_PREFIX)?.parse().unwrap_or_default())
 }
 
-/// The stamps of the keyed writes that `ledger` lacks.
-pub fn lacked_by(ledger: &Ledger, db: &Database) -> Result<Vec<Stamp>, Error> {
+/// The stamps of the keyed writes that `fleet_state` lacks.
+pub fn lacked_by(fleet_state: &FleetState, db: &Database) -> Result<Vec<HlcTimestamp>, Error> {
     let mut select = db.connection().prepare("SELECT note FROM _meshrow_replies")?;
     let mut lacked = Vec::new();
     for note in select.query_map([], |row| row.get::<_, Vec<u8>>(0))? {
         // A key whose reply was lost has no stamp.
         let stamp = decode(&note?).ok().map(|(note, _)| note.token);
-        lacked.extend(stamp.filter(|it| !ledger.has_record_of(*it)));
+        lacked.extend(stamp.filter(|it| !fleet_state.has_record_of(*it)));
     }
     Ok(lacked)
 }

@@ -8,7 +8,7 @@ use std::collections::HashMap;
 use std::time::{Duration, Instant};
 
 use meshrow_api::{ApiError, Code};
-use meshrow_core::ids::Stamp;
+use meshrow_core::ids::HlcTimestamp;
 use meshrow_core::txn::Txn;
 use meshrow_store::Database;
 use meshrow_store::budget::free_disk;
@@ -28,8 +28,8 @@ const LEAST_SHARE: u64 = 2 << 20;
 const QUIET_WAIT: Duration = Duration::from_secs(2);
 /// A batch may always take this much. If it cannot, the disk is full for all work alike.
 const LEAST_BATCH: u64 = 8 << 20;
-/// What a batch leaves for the pieces of peers' next transactions.
-const FOR_PIECES: u64 = 16 << 20;
+/// What a batch leaves for the fragments of peers' next transactions.
+const FOR_FRAGMENTS: u64 = 16 << 20;
 /// A transaction that did not fit is tried again after this long, or once there is a quarter more room.
 const TRY_AGAIN: Duration = Duration::from_secs(30);
 
@@ -41,7 +41,7 @@ pub struct Room {
     /// The most that a batch may add to a log that has a disk of its own.
     for_log: u64,
     /// The lesser of the two rooms at the last try of each transaction that waits for more, and the time.
-    postponed: HashMap<Stamp, (u64, Instant)>,
+    postponed: HashMap<HlcTimestamp, (u64, Instant)>,
     /// The most that the log may keep.
     pub share: u64,
     next_look: Instant,
@@ -79,7 +79,8 @@ impl Room {
     }
 
     /// The same for peers' transactions. A very large one gives back the file that it was staged in
-    /// before its pages are journalled, which makes up for its record and for the next one's pieces.
+    /// before its pages are journalled, which makes up for its record and for the next one's
+    /// fragments.
     pub fn fit_peers<T>(
         &mut self,
         db: &mut Database,
@@ -87,13 +88,13 @@ impl Room {
         work: impl FnOnce(&mut Database) -> meshrow_store::Result<T>,
     ) -> meshrow_store::Result<Option<T>> {
         let bytes = txns.iter().map(Txn::encoded_len).sum();
-        if txns.len() > 1 || bytes as u64 <= FOR_PIECES {
+        if txns.len() > 1 || bytes as u64 <= FOR_FRAGMENTS {
             return self.fit(db, |_| bytes, work);
         }
         if !self.can_log(bytes) {
             return Ok(None);
         }
-        let room = self.for_batch.saturating_add(FOR_PIECES);
+        let room = self.for_batch.saturating_add(FOR_FRAGMENTS);
         let done = db.within_room(room, |_| self.charge(self.logged), work)?;
         self.logged += done.as_ref().map_or(0, |_| bytes as u64);
         Ok(done)
@@ -114,12 +115,12 @@ impl Room {
     }
 
     /// Whether the transaction is known not to fit.
-    pub fn postpones(&self, stamp: Stamp) -> bool {
+    pub fn postpones(&self, stamp: HlcTimestamp) -> bool {
         self.postponed.contains_key(&stamp)
     }
 
     /// The transaction did not fit into the batch, which is now as it was before.
-    pub fn postpone(&mut self, stamp: Stamp, db: &Database) {
+    pub fn postpone(&mut self, stamp: HlcTimestamp, db: &Database) {
         // Otherwise it may fit into the next.
         if db.batch_bytes() < self.for_batch / 4 {
             self.postponed.insert(stamp, (self.for_batch.min(self.for_log), Instant::now()));
@@ -156,8 +157,9 @@ impl Writer<'_> {
         self.room.share = left_for_log.map_or(share, |left| share_of(left, log_bytes));
         self.room.for_log =
             left_for_log.map_or(u64::MAX, |left| left.saturating_sub(LEAST_SHARE).max(LEAST_SHARE));
-        // What the WAL holds has yet to be journalled, and peers' pieces arrive while a batch runs.
-        let owed = 2 * usage.wal + FOR_PIECES;
+        // What the WAL holds has yet to be journalled, and peers' fragments arrive while a batch
+        // runs.
+        let owed = 2 * usage.wal + FOR_FRAGMENTS;
         let for_batch = left.saturating_add(usage.wal_file).saturating_sub(owed);
         (self.room.for_batch, self.room.logged) = (for_batch.max(LEAST_BATCH), 0);
         let least = for_batch.min(self.room.for_log);

@@ -61,7 +61,7 @@ impl Run {
             Action::Serve { request, wants, budget_bytes } => {
                 self.send(Errand::Serve { request, wants, budget_bytes });
             }
-            Action::Stage(piece) => self.send(Errand::Stage(piece)),
+            Action::Stage(fragment) => self.send(Errand::Stage(fragment)),
             Action::ServeStaged { request, id, indexes } => {
                 self.send(Errand::ServeStaged { request, id, indexes });
             }
@@ -74,8 +74,8 @@ impl Run {
             Action::GoOnAs(member) => self.enqueue(|queue| {
                 queue.tasks.push_back(Box::new(move |writer| go_on_as(writer, member)))
             }),
-            Action::Snapshot { donors, outcast, site } => {
-                self.tell_snapshots(snapshot::Input::Start { donors, outcast, site });
+            Action::Snapshot { donors, expelled, site } => {
+                self.tell_snapshots(snapshot::Input::Start { donors, expelled, site });
             }
             Action::Deliver { from, channel: Channel::Transfer, payload } => {
                 self.tell_snapshots(snapshot::Input::Frame(from, payload));

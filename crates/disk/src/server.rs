@@ -3,10 +3,10 @@
 use std::sync::mpsc::{Receiver, RecvTimeoutError};
 use std::time::{Duration, Instant};
 
-use meshrow_core::council::Vote;
+use meshrow_core::consensus::Vote;
 use meshrow_core::engine::{Event, Found, Want};
 use meshrow_core::ids::{MemberId, TxnId};
-use meshrow_core::txn::{Piece, Txn};
+use meshrow_core::txn::{Fragment, Txn};
 use meshrow_log::Reader;
 
 use crate::shared::Shared;
@@ -18,7 +18,7 @@ const LOOK_EVERY: Duration = Duration::from_millis(500);
 
 pub enum Errand {
     Serve { request: u64, wants: Vec<Want>, budget_bytes: usize },
-    Stage(Piece),
+    Stage(Fragment),
     ServeStaged { request: u64, id: TxnId, indexes: Vec<u32> },
     Assemble(TxnId),
     Discard(TxnId),
@@ -46,15 +46,15 @@ pub fn run(context: &Context, errands: Receiver<Errand>) {
                 let found = serve(shared, log, &wants, budget_bytes).unwrap_or(Found::Gone);
                 shared.emit(origin, Event::Served { request, found });
             }
-            Errand::Stage(piece) => {
-                shared.stats.lock().piece_bytes_in += piece.data.len() as u64;
-                staging.stage(&piece);
+            Errand::Stage(fragment) => {
+                shared.stats.lock().piece_bytes_in += fragment.data.len() as u64;
+                staging.stage(&fragment);
             }
             Errand::ServeStaged { request, id, indexes } => {
-                let pieces = indexes.into_iter().filter_map(|index| staging.piece(id, index));
+                let fragments = indexes.into_iter().filter_map(|index| staging.fragment(id, index));
                 shared.emit(
                     origin,
-                    Event::Served { request, found: Found::Pieces(pieces.collect()) },
+                    Event::Served { request, found: Found::Fragments(fragments.collect()) },
                 );
             }
             Errand::Assemble(id) if staging.too_large(id).is_some() => waiting.push(id),
@@ -74,12 +74,12 @@ pub fn run(context: &Context, errands: Receiver<Errand>) {
     }
 }
 
-/// The engine fetches a transaction again as soon as it hears that its pieces were lost. So for one
-/// that the disk had no room for, it hears that only once there is.
+/// The engine fetches a transaction again as soon as it hears that its fragments were lost. So for
+/// one that the disk had no room for, it hears that only once there is.
 fn look_for_room(context: &Context, staging: &mut Staging, waiting: &mut Vec<TxnId>) {
     let (shared, mut cause) = (&*context.run.shared, None);
     waiting.retain(|&id| {
-        let is_held = shared.committed.lock().ledger.contains(id);
+        let is_held = shared.committed.lock().fleet_state.contains(id);
         let Some(bytes) = staging.too_large(id).filter(|_| !is_held) else {
             shared.emit(context.run.origin, Event::Assembled { id, txn: staging.assemble(id) });
             return false;

@@ -8,8 +8,8 @@ use std::os::unix::fs::symlink;
 use std::path::{Path, PathBuf};
 use std::{fs, io};
 
+use meshrow_core::fleet_state::{FleetState, Verdict};
 use meshrow_core::ids::{MemberId, Micros};
-use meshrow_core::ledger::{Ledger, Verdict};
 use meshrow_core::txn::Txn;
 use meshrow_log::{Log, Options};
 use meshrow_schema::Catalog;
@@ -148,7 +148,7 @@ pub fn replay(dir: &Directory, replica: &mut Replica) -> Result<Option<MemberId>
             Err(error) => return Err(error.into()),
         };
         restore_replies(&folder, replica)?;
-        former = former.or(member_of(&folder, whole_log, &replica.ledger)?);
+        former = former.or(member_of(&folder, whole_log, &replica.fleet_state)?);
         replica.settle()?;
         meshrow_log::replace_file(&folder.join(REPLAYED), &[])?;
     }
@@ -161,26 +161,28 @@ fn restore_replies(folder: &Path, replica: &mut Replica) -> Result<(), Error> {
     let conn = meshrow_store::open_to_salvage(&path);
     let old = conn.as_ref().map_or(Old::Gone, if is_sound { Old::Sound } else { Old::Damaged });
     replica.begin()?;
-    spare::restore(&mut replica.db, replica.ledger.fleet(), old)?;
+    spare::restore(&mut replica.db, replica.fleet_state.fleet(), old)?;
     replica.commit()
 }
 
-/// The member whose files these were, if it is one still, and held no more than `ledger`. An indispensable
-/// voter stays even if it has lost something, since nobody else could admit it as a new member.
+/// The member whose files these were, if it is one still, and held no more than `fleet_state`. An
+/// indispensable voter stays even if it has lost something, since nobody else could admit it as a
+/// new member.
 fn member_of(
     folder: &Path,
     whole_log: Option<u64>,
-    ledger: &Ledger,
+    fleet_state: &FleetState,
 ) -> Result<Option<MemberId>, Error> {
     let Some(identity) = Identity::load_from(folder)? else { return Ok(None) };
     let is_same = match whole_log {
-        _ if ledger.is_indispensable(identity.member) => identity.is_original(folder)?,
+        _ if fleet_state.is_indispensable(identity.member) => identity.is_original(folder)?,
         Some(log_id) => {
-            identity.mismatch(folder, log_id, ledger)?.is_none() && identity.is_covered_by(ledger)
+            identity.mismatch(folder, log_id, fleet_state)?.is_none()
+                && identity.is_covered_by(fleet_state)
         }
         None => false,
     };
-    Ok(Some(identity.member).filter(|id| is_same && ledger.member(*id).is_some()))
+    Ok(Some(identity.member).filter(|id| is_same && fleet_state.member(*id).is_some()))
 }
 
 /// Says whether the replica then holds every record that was not given up.
@@ -191,10 +193,10 @@ fn replay_log(log: &Log, replica: &mut Replica) -> Result<bool, Error> {
         holds_all &= record.is_ok();
         let Ok(record) = record else { continue };
         bytes += record.note.len();
-        let is_wanted = !is_given_up && !replica.ledger.contains(record.id);
+        let is_wanted = !is_given_up && !replica.fleet_state.contains(record.id);
         let txn = Some(record.payload).filter(|_| is_wanted);
         let txn = txn.and_then(|payload| Txn::decode(payload).ok());
-        if let Some(txn) = txn.filter(|txn| replica.ledger.check(txn) == Verdict::Ready) {
+        if let Some(txn) = txn.filter(|txn| replica.fleet_state.check(txn) == Verdict::Ready) {
             match replica.carry_out(&txn) {
                 Err(meshrow_store::Error::Unappliable(_)) => {}
                 Err(error) => return Err(error.into()),
@@ -206,7 +208,7 @@ fn replay_log(log: &Log, replica: &mut Replica) -> Result<bool, Error> {
         }
         // The retry of one that will be stranded must not run either.
         replies::save(&mut replica.db, &record.note)?;
-        holds_all &= is_given_up || replica.ledger.contains(record.id);
+        holds_all &= is_given_up || replica.fleet_state.contains(record.id);
         if bytes > BATCH_BYTES {
             replica.sync().and_then(|()| replica.commit()).and_then(|()| replica.begin())?;
             bytes = 0;
@@ -218,7 +220,7 @@ fn replay_log(log: &Log, replica: &mut Replica) -> Result<bool, Error> {
 }
 
 /// Strands what the old files hold and `fleet` lacks, and removes those that surely hold no more.
-pub fn salvage(dir: &Directory, fleet: &Ledger) {
+pub fn salvage(dir: &Directory, fleet: &FleetState) {
     let folders = folders(dir).unwrap_or_default();
     for folder in folders.iter().filter(|folder| !folder.join(SALVAGED).exists()) {
         let tidied = match salvage_folder(dir, folder, fleet) {
@@ -240,7 +242,7 @@ pub fn salvage(dir: &Directory, fleet: &Ledger) {
 }
 
 /// Says whether all that the folder holds is then in the fleet, or stranded.
-fn salvage_folder(dir: &Directory, folder: &Path, fleet: &Ledger) -> Result<bool, Error> {
+fn salvage_folder(dir: &Directory, folder: &Path, fleet: &FleetState) -> Result<bool, Error> {
     let live = Catalog::load(&meshrow_store::open_to_read(&dir.db_path())?);
     let mut live = Basis::new(live.map_err(meshrow_store::Error::from)?, fleet);
     let identity = Identity::load_from(folder)?.filter(Identity::has_fleet);
@@ -267,7 +269,12 @@ fn salvage_folder(dir: &Directory, folder: &Path, fleet: &Ledger) -> Result<bool
 }
 
 /// Strands what can still be read of a damaged file.
-fn strand_unproven(dir: &Directory, path: &Path, live: Basis, fleet: &Ledger) -> Result<(), Error> {
+fn strand_unproven(
+    dir: &Directory,
+    path: &Path,
+    live: Basis,
+    fleet: &FleetState,
+) -> Result<(), Error> {
     let Ok(conn) = meshrow_store::open_to_salvage(path) else { return Ok(()) };
     let Ok(catalog) = Catalog::load(&conn) else { return Ok(()) };
     let basis = Basis { catalog, decree: None, is_unproven: true, ..live };
@@ -276,13 +283,13 @@ fn strand_unproven(dir: &Directory, path: &Path, live: Basis, fleet: &Ledger) ->
 
 /// Whether the rows whose versions a file has forgotten are surely in `fleet`.
 fn has_pruned_only_what_is_in(
-    fleet: &Ledger,
-    (file, own): (&Connection, &Ledger),
+    fleet: &FleetState,
+    (file, own): (&Connection, &FleetState),
 ) -> Result<bool, Error> {
     Ok(fleet.holds_writes_of(own, pruned_to((file, own))?))
 }
 
-fn pruned_to((file, own): (&Connection, &Ledger)) -> Result<Micros, Error> {
+fn pruned_to((file, own): (&Connection, &FleetState)) -> Result<Micros, Error> {
     Ok(own.prune_point().max(meshrow_store::pruned_in(file)?))
 }
 
@@ -290,8 +297,8 @@ fn pruned_to((file, own): (&Connection, &Ledger)) -> Result<Micros, Error> {
 /// and that cannot be stranded. Gives the time up to which they may.
 pub fn keep_if_pruned_apart(
     dir: &Directory,
-    (file, own): (&Connection, &Ledger),
-    fleet: &Ledger,
+    (file, own): (&Connection, &FleetState),
+    fleet: &FleetState,
 ) -> Result<Option<Micros>, Error> {
     if has_pruned_only_what_is_in(fleet, (file, own))? {
         return Ok(None);
@@ -313,7 +320,7 @@ pub fn keep_if_pruned_apart(
 struct OldTables {
     conn: Connection,
     basis: Basis,
-    ledger: Ledger,
+    fleet_state: FleetState,
 }
 
 impl OldTables {
@@ -330,16 +337,16 @@ impl OldTables {
         }
         let bookmarks = Bookmarks::from_meta(|key| meshrow_store::read_meta(&conn, key))?;
         let Bookmarks { applied, saved } = bookmarks.unwrap_or_default();
-        let mut basis = Basis::new(catalog, &saved.ledger);
-        // The tables may have applied decrees since the ledger was saved.
+        let mut basis = Basis::new(catalog, &saved.fleet_state);
+        // The tables may have applied decrees since the fleet state was saved.
         basis.decree.take_if(|_| applied != saved.position);
-        Ok(Some(Self { conn, basis, ledger: saved.ledger }))
+        Ok(Some(Self { conn, basis, fleet_state: saved.fleet_state }))
     }
 
     /// Says whether that was all.
-    fn strand(self, dir: &Directory, fleet: &Ledger) -> Result<bool, Error> {
+    fn strand(self, dir: &Directory, fleet: &FleetState) -> Result<bool, Error> {
         stranded::keep_from_file(dir, &self.conn, &self.basis, fleet)?;
-        stranded::note_origins(dir, &self.ledger, fleet)?;
-        has_pruned_only_what_is_in(fleet, (&self.conn, &self.ledger))
+        stranded::note_origins(dir, &self.fleet_state, fleet)?;
+        has_pruned_only_what_is_in(fleet, (&self.conn, &self.fleet_state))
     }
 }

@@ -6,8 +6,8 @@ use std::time::Instant;
 
 use meshrow_api::ApiError;
 use meshrow_core::engine::Event;
-use meshrow_core::ids::{Micros, OriginId, Stamp};
-use meshrow_core::ledger::{Awaited, Ledger};
+use meshrow_core::fleet_state::{Awaited, FleetState};
+use meshrow_core::ids::{HlcTimestamp, Micros, OriginId};
 use meshrow_core::timeline::Timeline;
 use parking_lot::{Condvar, Mutex, RwLock};
 use tokio::sync::oneshot;
@@ -55,10 +55,10 @@ struct Host {
 /// What readers of the SQLite file can see, and who waits to see more.
 #[derive(Default)]
 pub struct Committed {
-    pub ledger: Ledger,
+    pub fleet_state: FleetState,
     waiters: Vec<(Awaited, oneshot::Sender<()>)>,
     /// The last peer's transaction that could not be applied, and why.
-    unappliable: Option<(Stamp, String)>,
+    unappliable: Option<(HlcTimestamp, String)>,
 }
 
 impl Shared {
@@ -139,20 +139,21 @@ impl Shared {
         matches!(self.queue.lock().status, Status::Stopping)
     }
 
-    /// Changes the committed ledger, and wakes those who waited for what it now holds.
-    pub fn advance(&self, change: impl FnOnce(&mut Ledger)) {
-        let Committed { ledger, waiters, .. } = &mut *self.committed.lock();
-        change(ledger);
-        let done = waiters.extract_if(.., |(token, tx)| tx.is_closed() || token.is_held_by(ledger));
+    /// Changes the committed fleet state, and wakes those who waited for what it now holds.
+    pub fn advance(&self, change: impl FnOnce(&mut FleetState)) {
+        let Committed { fleet_state, waiters, .. } = &mut *self.committed.lock();
+        change(fleet_state);
+        let done =
+            waiters.extract_if(.., |(token, tx)| tx.is_closed() || token.is_held_by(fleet_state));
         for (_, waiter) in done {
             let _ = waiter.send(());
         }
     }
 
     /// Call it after a commit and before anyone is told of that, so that a client's next status has it.
-    pub fn count_markers(&self, db: &mut meshrow_store::Database) {
+    pub fn count_tombstones(&self, db: &mut meshrow_store::Database) {
         let mut stats = self.stats.lock();
-        stats.markers = db.markers();
+        stats.tombstones = db.tombstones();
         stats.lost_inserts += db.take_lost_inserts();
     }
 }
@@ -168,7 +169,7 @@ impl meshrow_store::Rivals for Shared {
 }
 
 impl Committed {
-    pub fn note_unappliable(&mut self, stamp: Stamp, why: &str) {
+    pub fn note_unappliable(&mut self, stamp: HlcTimestamp, why: &str) {
         let complaint = format!("transaction {stamp} cannot be applied: {why}");
         if self.unappliable.as_ref().is_none_or(|(earlier, _)| *earlier != stamp) {
             tracing::error!("{complaint}");
@@ -178,13 +179,14 @@ impl Committed {
 
     /// Names a transaction that could not be applied, for as long as it is still missing.
     pub fn unappliable(&self) -> Option<String> {
-        let missing = self.unappliable.as_ref().filter(|(stamp, _)| !self.ledger.holds(*stamp));
+        let missing =
+            self.unappliable.as_ref().filter(|(stamp, _)| !self.fleet_state.holds(*stamp));
         missing.map(|(_, complaint)| complaint.clone())
     }
 
     /// Gives a receiver that fires once the token is held, or `None` if it is held already.
     pub fn wait_for(&mut self, mut token: Awaited) -> Option<oneshot::Receiver<()>> {
-        if token.is_held_by(&self.ledger) {
+        if token.is_held_by(&self.fleet_state) {
             return None;
         }
         if self.waiters.len() == self.waiters.capacity() {

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 
 use meshrow_api::{ApiError, Code};
-use meshrow_core::ledger::Ledger;
+use meshrow_core::fleet_state::FleetState;
 use meshrow_core::token::Token;
 use meshrow_core::txn::Txn;
 use parking_lot::Mutex;
@@ -23,34 +23,36 @@ pub struct Shown {
     latest: Mutex<Latest>,
     /// The mark of the member that is running, or ran last.
     pub mark: Mutex<MarkFile>,
-    /// How often the ledger has given way to one that lacked some of it.
+    /// How often the fleet state has given way to one that lacked some of it.
     setbacks: AtomicU64,
 }
 
 #[derive(Default)]
 struct Latest {
-    ledger: Ledger,
-    /// Recovery may show readers more than the ledger has.
+    fleet_state: FleetState,
+    /// Recovery may show readers more than the fleet state has.
     is_recovering: bool,
-    /// The ledger's token, once someone has asked for that.
+    /// The fleet state's token, once someone has asked for that.
     token: Option<Arc<str>>,
 }
 
 impl Shown {
     pub fn add(&self, txns: &[Txn]) {
         let latest = &mut *self.latest.lock();
-        txns.iter().for_each(|txn| _ = latest.ledger.apply(txn));
+        txns.iter().for_each(|txn| _ = latest.fleet_state.apply(txn));
         latest.token = None;
-        self.mark.lock().advance(&latest.ledger);
+        self.mark.lock().advance(&latest.fleet_state);
     }
 
-    pub fn set(&self, ledger: &Ledger) {
+    pub fn set(&self, fleet_state: &FleetState) {
         let latest = &mut *self.latest.lock();
-        if !latest.ledger.is_empty() && !ledger.covers(&latest.ledger.position().into()) {
+        if !latest.fleet_state.is_empty()
+            && !fleet_state.covers(&latest.fleet_state.position().into())
+        {
             self.setbacks.fetch_add(1, SeqCst);
         }
-        *latest = Latest { ledger: ledger.clone(), ..Latest::default() };
-        self.mark.lock().advance(ledger);
+        *latest = Latest { fleet_state: fleet_state.clone(), ..Latest::default() };
+        self.mark.lock().advance(fleet_state);
     }
 
     /// There are no tokens until the next [`set`](Self::set).
@@ -63,13 +65,14 @@ impl Shown {
     }
 
     pub fn token(&self, since: Reading) -> Result<Option<Arc<str>>, ApiError> {
-        let Latest { ledger, is_recovering, token } = &mut *self.latest.lock();
+        let Latest { fleet_state, is_recovering, token } = &mut *self.latest.lock();
         if since.0 != self.setbacks.load(SeqCst) {
             let message = "this node has started again from a peer's copy, so no token covers \
                            what was read before that: read again";
             return Err(ApiError::new(Code::NotReady, message));
         }
-        let print = || Token::from(ledger.position()).to_string().into();
-        Ok((!*is_recovering && !ledger.is_empty()).then(|| token.get_or_insert_with(print).clone()))
+        let print = || Token::from(fleet_state.position()).to_string().into();
+        Ok((!*is_recovering && !fleet_state.is_empty())
+            .then(|| token.get_or_insert_with(print).clone()))
     }
 }

@@ -1,4 +1,4 @@
-//! Joins the pieces of large transactions, which come in any order.
+//! Joins the fragments of large transactions, which come in any order.
 
 use std::collections::HashMap;
 use std::fs::File;
@@ -8,7 +8,7 @@ use std::path::PathBuf;
 
 use bytes::Bytes;
 use meshrow_core::ids::TxnId;
-use meshrow_core::txn::{Piece, Txn};
+use meshrow_core::txn::{Fragment, Txn};
 use meshrow_store::budget::free_disk;
 
 /// A transaction is staged in memory if it is at most this long, and all such fit in the total.
@@ -27,7 +27,7 @@ struct Stage {
     /// `None` once anything has gone wrong.
     place: Option<Place>,
     total: u32,
-    /// The length and the checksum of each piece that has come.
+    /// The length and the checksum of each fragment that has come.
     present: Vec<Option<(usize, u32)>>,
 }
 
@@ -41,17 +41,17 @@ impl Staging {
         Self { dir, stages: HashMap::new() }
     }
 
-    pub fn stage(&mut self, piece: &Piece) {
-        let mut stage = self.stages.remove(&piece.id).unwrap_or_else(|| Stage {
-            place: self.place(piece.total as usize).ok(),
-            total: piece.total,
-            present: vec![None; piece.count() as usize],
+    pub fn stage(&mut self, fragment: &Fragment) {
+        let mut stage = self.stages.remove(&fragment.id).unwrap_or_else(|| Stage {
+            place: self.place(fragment.total as usize).ok(),
+            total: fragment.total,
+            present: vec![None; fragment.count() as usize],
         });
-        if let Err(error) = stage.put(piece) {
-            tracing::debug!("cannot stage a piece of {:?}: {error}", piece.id);
+        if let Err(error) = stage.put(fragment) {
+            tracing::debug!("cannot stage a piece of {:?}: {error}", fragment.id);
             stage.place = None;
         }
-        self.stages.insert(piece.id, stage);
+        self.stages.insert(fragment.id, stage);
     }
 
     fn place(&self, total: usize) -> io::Result<Place> {
@@ -73,26 +73,26 @@ impl Staging {
         free_disk(&self.dir) >= COPIES * total
     }
 
-    /// The size of a transaction whose pieces were not kept, if there is still no room for it.
+    /// The size of a transaction whose fragments were not kept, if there is still no room for it.
     pub fn too_large(&self, id: TxnId) -> Option<u64> {
         let lost = self.stages.get(&id).filter(|stage| stage.place.is_none())?;
         Some(lost.total.into()).filter(|total| !self.has_room_for(*total))
     }
 
-    /// Gives a piece back, if it was kept unharmed.
-    pub fn piece(&self, id: TxnId, index: u32) -> Option<Piece> {
+    /// Gives a fragment back, if it was kept unharmed.
+    pub fn fragment(&self, id: TxnId, index: u32) -> Option<Fragment> {
         let stage = self.stages.get(&id)?;
         let (len, crc) = (*stage.present.get(index as usize)?)?;
-        let piece = Piece { id, index, total: stage.total, data: Bytes::new() };
+        let fragment = Fragment { id, index, total: stage.total, data: Bytes::new() };
         let mut data = vec![0; len];
         match stage.place.as_ref()? {
-            Place::Memory(bytes) => data.copy_from_slice(&bytes[piece.offset()..][..len]),
-            Place::File(file) => file.read_exact_at(&mut data, piece.offset() as u64).ok()?,
+            Place::Memory(bytes) => data.copy_from_slice(&bytes[fragment.offset()..][..len]),
+            Place::File(file) => file.read_exact_at(&mut data, fragment.offset() as u64).ok()?,
         }
-        (crc32fast::hash(&data) == crc).then(|| Piece { data: data.into(), ..piece })
+        (crc32fast::hash(&data) == crc).then(|| Fragment { data: data.into(), ..fragment })
     }
 
-    /// Gives the whole transaction, if every piece was kept unharmed and they decode as `id`.
+    /// Gives the whole transaction, if every fragment was kept unharmed and they decode as `id`.
     pub fn assemble(&mut self, id: TxnId) -> Option<Txn> {
         let stage = self.stages.remove(&id)?;
         let bytes = match stage.place? {
@@ -100,8 +100,8 @@ impl Staging {
             Place::File(file) => meshrow_log::map(&file, 0, stage.total as usize).ok()?,
         };
         let mut rest = &bytes[..];
-        for piece in stage.present {
-            let (len, crc) = piece?;
+        for fragment in stage.present {
+            let (len, crc) = fragment?;
             if crc32fast::hash(rest.split_off(..len)?) != crc {
                 tracing::error!(
                     "a peer's transaction was damaged on this disk, and is fetched again"
@@ -118,16 +118,16 @@ impl Staging {
 }
 
 impl Stage {
-    fn put(&mut self, piece: &Piece) -> io::Result<()> {
-        let range = piece.offset()..piece.offset() + piece.data.len();
-        let fits = piece.total == self.total && range.end <= self.total as usize;
-        match (&mut self.place, self.present.get_mut(piece.index as usize).filter(|_| fits)) {
+    fn put(&mut self, fragment: &Fragment) -> io::Result<()> {
+        let range = fragment.offset()..fragment.offset() + fragment.data.len();
+        let fits = fragment.total == self.total && range.end <= self.total as usize;
+        match (&mut self.place, self.present.get_mut(fragment.index as usize).filter(|_| fits)) {
             (Some(place), Some(present)) => {
                 match place {
-                    Place::Memory(bytes) => bytes[range].copy_from_slice(&piece.data),
-                    Place::File(file) => file.write_all_at(&piece.data, range.start as u64)?,
+                    Place::Memory(bytes) => bytes[range].copy_from_slice(&fragment.data),
+                    Place::File(file) => file.write_all_at(&fragment.data, range.start as u64)?,
                 }
-                *present = Some((piece.data.len(), crc32fast::hash(&piece.data)));
+                *present = Some((fragment.data.len(), crc32fast::hash(&fragment.data)));
                 Ok(())
             }
             _ => Err(io::Error::other("it does not fit with those before it")),
@@ -141,22 +141,24 @@ mod tests {
 
     use super::*;
 
-    fn pieces_of(len: usize) -> (Txn, Vec<Piece>) {
+    fn fragments_of(len: usize) -> (Txn, Vec<Fragment>) {
         let id = TxnId { origin: OriginId(1), version: 2 };
         let txn = Txn::of_rows(id, 9, vec![], (0..len).map(|i| (i % 251) as u8).collect());
-        let mut pieces: Vec<_> = txn.pieces(0).collect();
-        fastrand::Rng::with_seed(1).shuffle(&mut pieces);
-        (txn, pieces)
+        let mut fragments: Vec<_> = txn.fragments(0).collect();
+        fastrand::Rng::with_seed(1).shuffle(&mut fragments);
+        (txn, fragments)
     }
 
     #[test]
-    fn pieces_in_any_order_and_twice_join_in_memory_or_in_a_file() {
+    fn fragments_in_any_order_and_twice_join_in_memory_or_in_a_file() {
         let dir = tempfile::tempdir().unwrap();
         let mut staging = Staging::new(dir.path().to_owned());
         for len in [200_000, 3 * IN_MEMORY] {
-            let (txn, pieces) = pieces_of(len);
-            pieces.iter().chain(&pieces[..2]).for_each(|piece| staging.stage(piece));
-            assert!(pieces.iter().all(|it| staging.piece(it.id, it.index).as_ref() == Some(it)));
+            let (txn, fragments) = fragments_of(len);
+            fragments.iter().chain(&fragments[..2]).for_each(|fragment| staging.stage(fragment));
+            assert!(
+                fragments.iter().all(|it| staging.fragment(it.id, it.index).as_ref() == Some(it))
+            );
             assert!(staging.assemble(txn.id()) == Some(txn));
         }
         assert!(staging.stages.is_empty());
@@ -164,31 +166,32 @@ mod tests {
 
     #[test]
     fn a_bit_that_flips_in_the_file_gives_no_transaction() {
-        let ((txn, pieces), dir) = (pieces_of(3 * IN_MEMORY), tempfile::tempdir().unwrap());
+        let ((txn, fragments), dir) = (fragments_of(3 * IN_MEMORY), tempfile::tempdir().unwrap());
         let mut staging = Staging::new(dir.path().to_owned());
-        pieces.iter().for_each(|piece| staging.stage(piece));
+        fragments.iter().for_each(|fragment| staging.stage(fragment));
         let Some(Place::File(file)) = &staging.stages[&txn.id()].place else { panic!() };
         // No byte of the transaction has this value.
         file.write_all_at(&[255], 2 * IN_MEMORY as u64).unwrap();
-        let sound = pieces.iter().filter_map(|piece| staging.piece(piece.id, piece.index));
-        assert_eq!(sound.count(), pieces.len() - 1);
+        let sound =
+            fragments.iter().filter_map(|fragment| staging.fragment(fragment.id, fragment.index));
+        assert_eq!(sound.count(), fragments.len() - 1);
         assert!(staging.assemble(txn.id()).is_none());
     }
 
     #[test]
-    fn a_missing_piece_a_foreign_piece_or_a_failed_write_gives_no_transaction() {
-        let (txn, pieces) = pieces_of(3 * IN_MEMORY);
+    fn a_missing_fragment_a_foreign_fragment_or_a_failed_write_gives_no_transaction() {
+        let (txn, fragments) = fragments_of(3 * IN_MEMORY);
         let dir = tempfile::tempdir().unwrap();
         let mut staging = Staging::new(dir.path().to_owned());
-        pieces[1..].iter().for_each(|piece| staging.stage(piece));
+        fragments[1..].iter().for_each(|fragment| staging.stage(fragment));
         assert!(staging.assemble(txn.id()).is_none());
 
-        pieces.iter().chain(&pieces_of(4 * IN_MEMORY).1[..1]).for_each(|p| staging.stage(p));
+        fragments.iter().chain(&fragments_of(4 * IN_MEMORY).1[..1]).for_each(|p| staging.stage(p));
         assert!(staging.assemble(txn.id()).is_none());
 
         // A file in the folder's place makes every write fail.
         std::fs::remove_dir(dir.path()).and_then(|()| std::fs::write(dir.path(), "")).unwrap();
-        pieces.iter().for_each(|piece| staging.stage(piece));
+        fragments.iter().for_each(|fragment| staging.stage(fragment));
         assert!(staging.assemble(txn.id()).is_none());
     }
 }

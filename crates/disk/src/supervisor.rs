@@ -110,7 +110,7 @@ fn serve(
     let Recovered { mut replica, member, new_member, warning, rebuilding } = recovered;
     replica.db.report_to(shared.feed.clone());
     let (origin, vote) = (OriginId(random_id()?), vote::load(dir, member)?);
-    let assurance = shared.shown.mark.lock().begin(dir, member, origin, &replica.ledger);
+    let assurance = shared.shown.mark.lock().begin(dir, member, origin, &replica.fleet_state);
     let ((errands, for_server), (snapshots, for_snapshots)) = (mpsc::channel(), mpsc::channel());
     let (audits, for_audit) = mpsc::sync_channel(audit::BACKLOG);
     let (is_over, direct) = Default::default();
@@ -125,7 +125,7 @@ fn serve(
         snapshots,
         audits,
     };
-    let (log, ledger) = (replica.log.reader().clone(), replica.ledger.clone());
+    let (log, fleet_state) = (replica.log.reader().clone(), replica.fleet_state.clone());
     let context = Context { dir, run: &run, log: &log };
     stranded::infer_basis(dir, &replica);
     let mut writer = Writer::new(dir, shared, member, origin, replica, &run.assurance);
@@ -151,7 +151,7 @@ fn serve(
                 member,
                 new_member,
                 origin,
-                ledger,
+                fleet_state,
                 vote,
                 warning,
                 rebuilding,

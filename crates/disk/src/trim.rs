@@ -61,17 +61,17 @@ impl Writer<'_> {
 
     /// Where the first segment begins that may have the only copy of a write.
     fn first_unshared(&self) -> Option<Position> {
-        let (ledger, on_peers) = (&self.replica.ledger, self.shared.on_peers.lock());
-        ledger.members().nth(1)?;
-        self.replica.log.reader().first_beyond(|origin| match ledger.origins().get(&origin) {
-            Some(held) if held.wrote.time > ledger.prune_point() => {
+        let (fleet_state, on_peers) = (&self.replica.fleet_state, self.shared.on_peers.lock());
+        fleet_state.members().nth(1)?;
+        self.replica.log.reader().first_beyond(|origin| match fleet_state.origins().get(&origin) {
+            Some(held) if held.wrote.time > fleet_state.prune_point() => {
                 on_peers.versions.get(&origin).copied().unwrap_or(0)
             }
             _ => u64::MAX,
         })
     }
 
-    /// Cuts without making any write wait. Call it just after saving the ledger.
+    /// Cuts without making any write wait. Call it just after saving the fleet state.
     pub(crate) fn trim_later(&mut self) -> Result<(), Error> {
         let is_busy = self.trim.0.as_ref().is_some_and(|thread| !thread.is_finished());
         let Some(position) = self.log_excess().filter(|_| !is_busy) else { return Ok(()) };
@@ -79,7 +79,7 @@ impl Writer<'_> {
         let (db, log) = (&self.replica.db, &self.replica.log);
         let (make_durable, trim) = (db.make_durable_later()?, log.trim_later(position));
         let (shared, origin, log) = (self.shared.clone(), self.origin, log.reader().clone());
-        let fleet = self.replica.ledger.fleet();
+        let fleet = self.replica.fleet_state.fleet();
         let work = move || {
             spare::refresh(&shared.db_path, fleet);
             let outcome = make_durable()
@@ -106,7 +106,7 @@ impl Writer<'_> {
         };
         let Some(position) = position else { return Ok(()) };
         Identity::save(self.dir, self.member, &mut self.replica)?;
-        spare::refresh(&self.shared.db_path, self.replica.ledger.fleet());
+        spare::refresh(&self.shared.db_path, self.replica.fleet_state.fleet());
         self.replica.trim(position)
     }
 }

@@ -11,9 +11,9 @@ pub fn open(shared: &Shared) -> Result<Workspace, ApiError> {
     loop {
         let mut workspace = Workspace::open(&shared.db_path)?;
         workspace.stand_by()?;
-        // Only between the writer's batches are the file and the ledger surely in step.
+        // Only between the writer's batches are the file and the fleet state surely in step.
         let shown = shared.on_writer(move |writer| {
-            let is_current = writer.replica.db.show(&mut workspace, &writer.replica.ledger);
+            let is_current = writer.replica.db.show(&mut workspace, &writer.replica.fleet_state);
             Ok(is_current.map(|is_current| is_current.then_some(workspace)))
         });
         if let Some(workspace) = shown?? {

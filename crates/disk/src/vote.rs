@@ -3,7 +3,7 @@
 use std::fs;
 use std::path::Path;
 
-use meshrow_core::council::{Doubt, Vote};
+use meshrow_core::consensus::{Doubt, Vote};
 use meshrow_core::ids::MemberId;
 use meshrow_core::replica::trust::DiskTrust;
 use serde::Serialize;

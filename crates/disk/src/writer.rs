@@ -16,7 +16,7 @@ use crate::shared::Shared;
 use crate::trim::Trim;
 use crate::{Directory, Error, aside};
 
-/// The ledger and the identity are saved, and the log is trimmed, this long after a change.
+/// The fleet state and the identity are saved, and the log is trimmed, this long after a change.
 const SAVE_AFTER: Duration = Duration::from_secs(2);
 /// A snapshot or a digest holds a read open for a few seconds, which is no news.
 const REPORT_HELD_READ: Duration = Duration::from_secs(10);
@@ -45,7 +45,7 @@ pub struct Writer<'a> {
     author: Author,
     save_at: Option<Instant>,
     held_read_look_at: Option<Instant>,
-    /// The furthest that the ledger has allowed pruning to go.
+    /// The furthest that the fleet state has allowed pruning to go.
     prunable: Micros,
     prune_at: Instant,
 }
@@ -60,7 +60,7 @@ impl<'a> Writer<'a> {
         assurance: &Assurance,
     ) -> Self {
         shared.stats.lock().stuck = None;
-        let author = Author::new(origin).after(assurance.whole_run(&replica.ledger));
+        let author = Author::new(origin).after(assurance.whole_run(&replica.fleet_state));
         Self {
             dir,
             shared,
@@ -90,9 +90,9 @@ impl<'a> Writer<'a> {
             *self.shared.busy_since.lock() = Some(Instant::now());
             if has_jobs {
                 let Self { shared, member, origin, replica, author, room, .. } = self;
-                let format = replica.ledger.format();
+                let format = replica.fleet_state.format();
                 Batch::new(shared, (*member, *origin), replica, author, room).run()?;
-                if replica.ledger.format() != format {
+                if replica.fleet_state.format() != format {
                     // An earlier release must refuse the directory now, or it would drop what it cannot read.
                     Identity::save(self.dir, *member, replica)?;
                 }
@@ -153,19 +153,19 @@ impl<'a> Writer<'a> {
         if self.replica.db.is_awaited() {
             self.replica.db.tend()?;
         }
-        let (now, ledger) = (Instant::now(), &self.replica.ledger);
-        if self.prunable < ledger.prune_point() && self.prunable < ledger.prunable() {
-            (self.prunable, self.prune_at) = (ledger.prunable(), now + PRUNE_AFTER);
+        let (now, fleet_state) = (Instant::now(), &self.replica.fleet_state);
+        if self.prunable < fleet_state.prune_point() && self.prunable < fleet_state.prunable() {
+            (self.prunable, self.prune_at) = (fleet_state.prunable(), now + PRUNE_AFTER);
         }
         if self.next_pruning().is_some_and(|due| due <= now) {
             self.replica.begin()?;
             self.replica.db.prune_step(self.prunable, PRUNE_STEP)?;
             self.replica.commit()?;
             self.prune_at = Instant::now() + now.elapsed() * PRUNE_REST;
-            self.shared.count_markers(&mut self.replica.db);
+            self.shared.count_tombstones(&mut self.replica.db);
         }
         if self.save_at.take_if(|due| *due <= now).is_some() {
-            self.replica.save_ledger()?;
+            self.replica.save_fleet_state()?;
             Identity::refresh(self.dir, self.member, &self.replica)?;
             self.trim_later()?;
             self.measure();
@@ -182,8 +182,8 @@ impl<'a> Writer<'a> {
 
     /// Shows other threads a state that did not come batch by batch.
     pub fn publish_state(&self) {
-        self.shared.shown.set(&self.replica.ledger);
-        self.shared.advance(|committed| committed.clone_from(&self.replica.ledger));
+        self.shared.shown.set(&self.replica.fleet_state);
+        self.shared.advance(|committed| committed.clone_from(&self.replica.fleet_state));
         self.measure();
     }
 
@@ -203,6 +203,6 @@ impl<'a> Writer<'a> {
                 held.as_secs()
             )
         });
-        stats.markers = self.replica.db.markers();
+        stats.tombstones = self.replica.db.tombstones();
     }
 }

@@ -13,7 +13,7 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use harness::{BINARY, CONVERGE_SECONDS, Http, ITEMS, StopOnDrop, converges, eventually};
-use meshrow_core::ledger::FORMAT;
+use meshrow_core::fleet_state::FORMAT;
 use meshrow_fleet::{Fleet, Options, Verb};
 use serde_json::json;
 

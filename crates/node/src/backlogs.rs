@@ -7,8 +7,8 @@
 use std::collections::BTreeMap;
 
 use meshrow_core::engine::report_period;
+use meshrow_core::fleet_state::FleetState;
 use meshrow_core::ids::{MemberId, Micros};
-use meshrow_core::ledger::Ledger;
 use meshrow_core::txn::Txn;
 
 #[derive(Default)]
@@ -34,11 +34,12 @@ impl Backlogs {
         self.committed += txns.iter().filter(|txn| txn.control().is_none()).count() as u64;
     }
 
-    pub fn review(&mut self, now: Micros, ledger: &Ledger) {
+    pub fn review(&mut self, now: Micros, fleet_state: &FleetState) {
         if now >= self.next_review {
-            let period = report_period(ledger);
+            let period = report_period(fleet_state);
             self.next_review = now + period / 3;
-            let heard = ledger.members().map(|(id, member)| (id, ledger.last_heard(member)));
+            let heard =
+                fleet_state.members().map(|(id, member)| (id, fleet_state.last_heard(member)));
             self.note(now, period, heard);
         }
     }

@@ -58,8 +58,9 @@ pub(crate) fn warnings(engine: &Engine, steady: Micros) -> Vec<String> {
             off(error)
         ),
         ClockWarning::Peer(address, error) => {
-            let member = engine.ledger().members().find(|(_, it)| it.card.address == address);
-            let name = member.map_or(address.to_string(), |(_, it)| it.card.name.clone());
+            let member =
+                engine.fleet_state().members().find(|(_, it)| it.member_info.address == address);
+            let name = member.map_or(address.to_string(), |(_, it)| it.member_info.name.clone());
             format!("the clock of {name} is {} this node's", off(error))
         }
         ClockWarning::StampsAhead(lead) => format!(

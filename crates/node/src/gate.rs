@@ -63,7 +63,7 @@ impl Gate {
         }
         match state {
             engine::State::Ready => (self.caught_up, self.failure) = (true, None),
-            engine::State::Outcast | engine::State::Joining => self.caught_up = false,
+            engine::State::Expelled | engine::State::Joining => self.caught_up = false,
             engine::State::Waiting | engine::State::CatchingUp | engine::State::Announcing => {}
         }
     }
@@ -107,7 +107,7 @@ impl Gate {
         self.engine.is_none() && self.failure.is_some()
     }
 
-    /// Whether files that were set aside may hold writes that the ledger does not show.
+    /// Whether files that were set aside may hold writes that the fleet state does not show.
     pub fn is_rebuilding(&self) -> bool {
         self.damage.is_some()
     }
@@ -121,7 +121,7 @@ impl Gate {
     }
 
     pub fn health(&self) -> Health {
-        use engine::State::{Announcing, CatchingUp, Joining, Outcast, Ready, Waiting};
+        use engine::State::{Announcing, CatchingUp, Expelled, Joining, Ready, Waiting};
         let obstacle = self.obstacle.as_ref().unwrap_or(&engine::Obstacle::NoPeer);
         let (state, reason) = match (self.engine, &self.failure) {
             _ if self.stopping => (State::Stopping, "it is shutting down".into()),
@@ -137,7 +137,7 @@ impl Gate {
             (None, None) => (State::Starting, "it is opening its data directory".into()),
             (Some(Waiting | Announcing), _) => (State::Starting, obstacle.to_string()),
             (Some(CatchingUp | Joining), _) => (State::CatchingUp, obstacle.to_string()),
-            (Some(Outcast), _) => {
+            (Some(Expelled), _) => {
                 let why =
                     "it was retired, rolled back or cloned, and is starting again from a snapshot";
                 (State::CatchingUp, why.into())
@@ -180,10 +180,10 @@ mod tests {
     }
 
     #[test]
-    fn an_outcast_answers_nothing_until_it_is_ready_again() {
+    fn an_expelled_node_answers_nothing_until_it_is_ready_again() {
         let mut gate = Gate::default();
         gate.moved(engine::State::Ready);
-        gate.moved(engine::State::Outcast);
+        gate.moved(engine::State::Expelled);
         gate.opened();
         assert_eq!(admits(&gate), (false, false));
     }

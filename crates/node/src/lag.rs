@@ -6,8 +6,8 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use meshrow_api::Lag;
+use meshrow_core::fleet_state::FleetState;
 use meshrow_core::ids::{MILLI, Micros, OriginId, SECOND};
-use meshrow_core::ledger::Ledger;
 use meshrow_core::timeline::Timeline;
 use meshrow_core::txn::Txn;
 
@@ -49,9 +49,9 @@ impl LagMeter {
         steady: Micros,
         txns: &[Txn],
         own: OriginId,
-        ledger: &Ledger,
+        fleet_state: &FleetState,
     ) {
-        self.roll(clock.time(steady), ledger);
+        self.roll(clock.time(steady), fleet_state);
         for txn in txns.iter().filter(|txn| txn.control().is_none() && txn.id().origin != own) {
             let Some(lag) = clock.age(txn.stamp().time, steady) else { continue };
             self.histogram.observe(lag as f64 / SECOND as f64);
@@ -63,7 +63,7 @@ impl LagMeter {
     }
 
     /// Closes the open window if its time is up.
-    pub fn roll(&mut self, wall: Micros, ledger: &Ledger) {
+    pub fn roll(&mut self, wall: Micros, fleet_state: &FleetState) {
         let began = wall - wall % WINDOW;
         if began == self.began {
             return;
@@ -79,9 +79,10 @@ impl LagMeter {
         }
         let mut regions = BTreeMap::<&str, (Micros, u64)>::new();
         for (origin, (sum, count)) in std::mem::take(&mut self.origins) {
-            let member = ledger.origins().get(&origin).and_then(|held| ledger.member(held.member));
+            let member =
+                fleet_state.origins().get(&origin).and_then(|held| fleet_state.member(held.member));
             if let Some(member) = member {
-                let total = regions.entry(&member.card.region).or_default();
+                let total = regions.entry(&member.member_info.region).or_default();
                 *total = (total.0.saturating_add(sum), total.1 + count);
             }
         }

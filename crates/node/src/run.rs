@@ -5,7 +5,7 @@ use std::path::Path;
 use std::sync::Arc;
 
 use anyhow::{Context, Result, bail, ensure};
-use meshrow_core::control::Card;
+use meshrow_core::control::MemberInfo;
 use meshrow_core::ids::Address;
 use meshrow_disk::{Directory, Disk};
 use meshrow_net::{Links, Transport};
@@ -29,15 +29,17 @@ pub fn init(config: &Config) -> Result<()> {
         "{} already belongs to a fleet: start it with `meshrow node`",
         config.dir.display()
     );
-    let card = card(config, config.advertise.unwrap_or(config.peer.into()), config.http);
-    found(config, &directory, card, &Clock::new(None))
+    let member_info =
+        member_info(config, config.advertise.unwrap_or(config.peer.into()), config.http);
+    found(config, &directory, member_info, &Clock::new(None))
 }
 
 /// Founds a new fleet with the tables that the directory holds.
 pub fn init_from_existing(config: &Config) -> Result<()> {
-    let card = card(config, config.advertise.unwrap_or(config.peer.into()), config.http);
+    let member_info =
+        member_info(config, config.advertise.unwrap_or(config.peer.into()), config.http);
     let directory = Directory::lock(&config.dir)?;
-    directory.found_from_existing(card, Clock::new(None).wall())?;
+    directory.found_from_existing(member_info, Clock::new(None).wall())?;
     secret::provide(config)?;
     tracing::info!(dir = %config.dir.display(), "founded a new fleet from the existing tables");
     Ok(())
@@ -102,15 +104,15 @@ async fn live<F: Future<Output = ()> + Send + 'static>(
             .with_context(|| format!("cannot listen for PostgreSQL clients on {address}"))
     });
     let pg_listener = pg_listener.transpose()?;
-    let card = card(&config, transport.advertised(), listener.local_addr()?);
-    directory.assign_to(card.clone());
+    let member_info = member_info(&config, transport.advertised(), listener.local_addr()?);
+    directory.assign_to(member_info.clone());
     if let Some(secret) = founding_secret {
         secret::keep(&config, &secret)?;
-        found(&config, &directory, card.clone(), &clock)?;
+        found(&config, &directory, member_info.clone(), &clock)?;
     }
     let pg =
         pg_listener.as_ref().map(TcpListener::local_addr).transpose()?.map(|it| it.to_string());
-    tracing::info!(name = card.name, http = card.http, pg, peer = %card.address, "listening");
+    tracing::info!(name = member_info.name, http = member_info.http, pg, peer = %member_info.address, "listening");
 
     let (link, inputs) = Link::channel();
     let disk = start_disk(&config, directory, clock.clone(), link.clone())?;
@@ -141,7 +143,7 @@ async fn live<F: Future<Output = ()> + Send + 'static>(
         }
     };
     let outcome = tokio::select! {
-        Err(error) = Host::new(node.clone(), transport, card, clock).run(frames, inputs) => Err(error).context("the engine has no timer"),
+        Err(error) = Host::new(node.clone(), transport, member_info, clock).run(frames, inputs) => Err(error).context("the engine has no timer"),
         outcome = shutdown => outcome,
     };
     disk.stop().context("the data directory could not be synced, and is left as by a crash")?;
@@ -149,16 +151,21 @@ async fn live<F: Future<Output = ()> + Send + 'static>(
     outcome
 }
 
-fn found(config: &Config, directory: &Directory, card: Card, clock: &Clock) -> Result<()> {
+fn found(
+    config: &Config,
+    directory: &Directory,
+    member_info: MemberInfo,
+    clock: &Clock,
+) -> Result<()> {
     secret::provide(config)?;
     secret::load(config)?;
-    directory.found(card, clock.wall())?;
+    directory.found(member_info, clock.wall())?;
     let secret_file = config.secret.is_none().then(|| secret::path(config).display().to_string());
     tracing::info!(dir = %config.dir.display(), secret_file, "founded a fleet");
     Ok(())
 }
 
-fn card(config: &Config, address: Address, http: SocketAddr) -> Card {
+fn member_info(config: &Config, address: Address, http: SocketAddr) -> MemberInfo {
     let http = match address {
         _ if !http.ip().is_unspecified() => Address::Ip(http),
         Address::Ip(peer) => (peer.ip(), http.port()).into(),
@@ -166,7 +173,7 @@ fn card(config: &Config, address: Address, http: SocketAddr) -> Card {
     };
     let (name, region) = (config.name.clone(), config.region.clone());
     let scheme = if config.access.tls().is_some() { "https" } else { "http" };
-    Card { name, region, address, http: format!("{scheme}://{http}") }
+    MemberInfo { name, region, address, http: format!("{scheme}://{http}") }
 }
 
 fn start_disk(config: &Config, directory: Directory, clock: Clock, link: Link) -> Result<Disk> {

@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
 use meshrow_api::Statement;
-use meshrow_core::ids::{OriginId, Stamp};
+use meshrow_core::ids::{HlcTimestamp, OriginId};
 use meshrow_store::{Database, Limits, digest};
 use rusqlite::Connection;
 
@@ -119,7 +119,7 @@ fn measure(shape: &Shape, parent: &Path) -> Result<()> {
     let (mut times, mut rows) = ([Duration::ZERO; 3], 0);
     for (sql, run) in [(&fill, -1)].into_iter().chain((0..shape.times).map(|run| (&shape.sql, run)))
     {
-        let stamp = Stamp { time: (run + 2) as u64, origin: OriginId(1) };
+        let stamp = HlcTimestamp { time: (run + 2) as u64, origin: OriginId(1) };
         let statements = [Statement::new(sql, [run.into()])];
         let write = |db: &mut Database| db.run_local(&statements, stamp, &Limits::default());
         let local = timed(&mut times[0], || batch(&mut origin, write))?;

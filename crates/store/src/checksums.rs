@@ -348,7 +348,7 @@ impl Checksums {
     }
 
     /// A page past the database's end has gone straight into the file.
-    pub fn on_graft(&self, page: u32, bytes: &[u8]) {
+    pub fn on_direct_install(&self, page: u32, bytes: &[u8]) {
         let checksum = checksum(bytes);
         self.outdated_in_file.set(page, 0);
         [&self.in_file, &self.latest].into_iter().for_each(|table| table.set(page, checksum));

@@ -1,11 +1,11 @@
 //! The writer's side of the file: batches of local and peers' transactions.
 
-mod markers;
 mod merge;
 mod pages;
 mod prepare;
 mod room;
 mod rows;
+mod tombstones;
 
 use std::collections::hash_map::Entry;
 use std::path::{Path, PathBuf};
@@ -14,8 +14,8 @@ use std::sync::{Arc, Weak};
 use bytes::Bytes;
 use foldhash::HashMap;
 use meshrow_api::{Code, Statement, StatementResult};
-use meshrow_core::ids::{Micros, Stamp};
-use meshrow_core::ledger::Ledger;
+use meshrow_core::fleet_state::FleetState;
+use meshrow_core::ids::{HlcTimestamp, Micros};
 use meshrow_core::rows::{RowVersions, TableId, Value};
 use meshrow_core::writer::SORTED_BYTES;
 use meshrow_schema::{Catalog, Change};
@@ -46,7 +46,7 @@ pub struct Local {
     pub rows: Bytes,
     pub row_count: u64,
     /// The inserts of the rows that it updated: of each origin's, only the last.
-    pub deps: Vec<Stamp>,
+    pub deps: Vec<HlcTimestamp>,
     /// What [`Script::alone_since`](crate::Script::alone_since) asks, if that is yet to be checked.
     pub alone_since: Option<Micros>,
     /// Its [`Script::locks`](crate::Script::locks), if those are yet to be noted.
@@ -62,7 +62,7 @@ pub struct Local {
 /// SQLite abandons the whole transaction when a write is interrupted or says `OR ROLLBACK`. One
 /// client must not cost the others their place in the batch, so these steps are then done again.
 enum Step {
-    Rows(Stamp, Bytes),
+    Rows(HlcTimestamp, Bytes),
     Schema(Change),
     Tidy,
     Sql(&'static str, Vec<Value>),
@@ -114,7 +114,7 @@ pub struct Database {
     feed: Feed,
     lost_inserts: u64,
     /// What each workspace holds whose rows are yet to be taken in.
-    views: Vec<Weak<Ledger>>,
+    views: Vec<Weak<FleetState>>,
 }
 
 impl Database {
@@ -298,7 +298,7 @@ impl Database {
     pub fn run_local(
         &mut self,
         statements: &[Statement],
-        stamp: Stamp,
+        stamp: HlcTimestamp,
         limits: &Limits,
     ) -> Result<Local> {
         self.run_client(stamp, limits, None, |runner| runner.statements(statements))
@@ -313,7 +313,7 @@ impl Database {
     pub fn run_request(
         &mut self,
         request: &Request,
-        stamp: Stamp,
+        stamp: HlcTimestamp,
         limits: &Limits,
     ) -> Result<Local> {
         self.run_client(stamp, limits, Some(request), |runner| runner.request(request))
@@ -321,7 +321,7 @@ impl Database {
 
     /// Takes in a transaction that ran in a [`Workspace`](crate::Workspace). Peers' changes since
     /// then merge with it as if it had run on another node. Peers must get the rows that this gives.
-    pub fn adopt_local(&mut self, mut local: Local, stamp: Stamp) -> Result<Local> {
+    pub fn adopt_local(&mut self, mut local: Local, stamp: HlcTimestamp) -> Result<Local> {
         self.replica.check_alone(&local.rows, local.alone_since)?;
         self.check_view(&local)?;
         let (rows, mut view) = (&local.rows, local.view.take());
@@ -343,7 +343,7 @@ impl Database {
         self.replica.locked = self.catalog().tables.iter().map(|table| (table.id, time)).collect();
     }
 
-    fn note_locks(&mut self, names: &[String], stamp: Stamp) {
+    fn note_locks(&mut self, names: &[String], stamp: HlcTimestamp) {
         for name in names {
             let id = self.catalog().table(name).map(|table| table.id);
             self.replica.locked.extend(id.map(|id| (id, stamp.time)));
@@ -352,7 +352,7 @@ impl Database {
 
     fn run_client(
         &mut self,
-        stamp: Stamp,
+        stamp: HlcTimestamp,
         limits: &Limits,
         request: Option<&Request>,
         run: impl FnOnce(&mut Runner) -> Result<Vec<StatementResult>>,

@@ -2,7 +2,7 @@
 //!
 //! One thread owns the [`Database`]. It runs clients' SQL in a sandbox and captures the row
 //! effects, merges peers' effects by the rule in [`meshrow_core::rows`], and keeps the versions and
-//! delete markers that the rule needs. Any thread may query through [`Readers`].
+//! tombstones that the rule needs. Any thread may query through [`Readers`].
 //!
 //! Never open and close the file with `std::fs` in the same process: closing any descriptor drops
 //! all of SQLite's locks on it.
@@ -63,8 +63,8 @@ pub use describe::{Describer, Description};
 pub use digest::digest;
 pub use drain::{Lease, ReadKind};
 pub use durable::{
-    Blanked, Companions, Exposure, Graft, Rescued, Still, Usage, consolidate, disconnect_orphans,
-    disconnect_readers, has_lost_name, repair, rescue, unseal,
+    Blanked, Companions, DirectInstall, Exposure, PageSnapshot, Rescued, Usage, consolidate,
+    disconnect_orphans, disconnect_readers, has_lost_name, repair, rescue, unseal,
 };
 pub use error::{Error, Result};
 pub use feed::{Commit, Feed, Follower};

@@ -7,7 +7,7 @@ use std::hash::BuildHasher;
 use std::sync::Arc;
 
 use foldhash::{HashMap, HashSet};
-use meshrow_core::ids::{Micros, Stamp};
+use meshrow_core::ids::{HlcTimestamp, Micros};
 use meshrow_core::rows::{Effect, EffectReader, Op, RowVersions, TableId, Value, Write};
 use rusqlite::Connection;
 
@@ -52,7 +52,7 @@ impl Replica {
     }
 
     /// Merges a peer's transaction, and gives the number of its effects.
-    pub fn apply(&mut self, conn: &Connection, stamp: Stamp, rows: &[u8]) -> Result<u64> {
+    pub fn apply(&mut self, conn: &Connection, stamp: HlcTimestamp, rows: &[u8]) -> Result<u64> {
         let (mut effects, mut count) = (EffectReader::new(rows), 0);
         while let Some(effect) = effects.read()? {
             self.merge(conn, stamp, effect)?;
@@ -61,12 +61,17 @@ impl Replica {
         Ok(count)
     }
 
-    pub fn merge(&mut self, conn: &Connection, stamp: Stamp, effect: &Effect) -> Result<()> {
+    pub fn merge(&mut self, conn: &Connection, stamp: HlcTimestamp, effect: &Effect) -> Result<()> {
         if self.encode_key(effect)? { self.merge_encoded(conn, stamp, effect) } else { Ok(()) }
     }
 
     /// Merges the effect whose key was just encoded.
-    fn merge_encoded(&mut self, conn: &Connection, stamp: Stamp, effect: &Effect) -> Result<()> {
+    fn merge_encoded(
+        &mut self,
+        conn: &Connection,
+        stamp: HlcTimestamp,
+        effect: &Effect,
+    ) -> Result<()> {
         let known = self.versions.get(&self.key, stamp, effect.op)?;
         // Only an update cares whether a forgotten key has a row, and it finds out by running.
         self.merge_into(conn, stamp, effect, known.unwrap_or_else(|| RowVersions::forgotten(true)))
@@ -87,7 +92,7 @@ impl Replica {
     fn merge_into(
         &mut self,
         conn: &Connection,
-        stamp: Stamp,
+        stamp: HlcTimestamp,
         effect: &Effect,
         mut versions: RowVersions,
     ) -> Result<()> {
@@ -131,7 +136,10 @@ impl Replica {
         let (table, mut encoded) = (self.table_for(id, key)?, Vec::new());
         table.layout.encode_key(key, &mut encoded);
         let row = table.read(conn, key)?;
-        Ok((row, self.versions.get(&encoded, Stamp::default(), Op::Insert)?.unwrap_or_default()))
+        Ok((
+            row,
+            self.versions.get(&encoded, HlcTimestamp::default(), Op::Insert)?.unwrap_or_default(),
+        ))
     }
 
     pub fn mend(
@@ -147,7 +155,7 @@ impl Replica {
         let old: Vec<_> = table.layout.columns.iter().map(|column| column.id).zip(old).collect();
         table.set(conn, key, row)?;
         // An update that found no row, or found one that should not be there, noted that.
-        let known = self.versions.get(&encoded, Stamp::default(), Op::Update)?;
+        let known = self.versions.get(&encoded, HlcTimestamp::default(), Op::Update)?;
         let Some(mut versions) = known.filter(|it| it.life.live != live) else { return Ok(()) };
         versions.set_live(live, &old);
         self.versions.put(&encoded, versions)

@@ -1,7 +1,7 @@
 //! Tells the writer which time to stamp by.
 
-use super::{Action, Engine, Now};
 use crate::control::Control;
+use crate::engine::{Action, Engine, Now};
 use crate::ids::Micros;
 use crate::overlay::Clocks;
 use crate::timeline::AGREEMENT;
@@ -16,7 +16,7 @@ impl Engine {
         self.set_clock(now.steady);
     }
 
-    /// Keeps the ledger's level the fleet's, for nodes that restart with no peer to ask.
+    /// Keeps the fleet state's level the fleet's, for nodes that restart with no peer to ask.
     pub(super) fn record_level(&mut self, now: Micros) {
         let Some(level_at) = self.clocks().confirmed_level(now) else { return };
         let time = self.clocks().wall(now);
@@ -29,9 +29,9 @@ impl Engine {
 
     /// The writer goes by the steady clock, so no jump of the wall clock reaches a stamp unjudged.
     pub(super) fn set_clock(&mut self, now: Micros) {
-        let (clocks, ledger) = (self.overlay.clocks_mut(), &self.durable);
-        let has_peers = ledger.members().any(|it| it.0 != self.member);
-        clocks.follow(now, (ledger.clock(), ledger.level_at()), has_peers);
+        let (clocks, fleet_state) = (self.overlay.clocks_mut(), &self.durable);
+        let has_peers = fleet_state.members().any(|it| it.0 != self.member);
+        clocks.follow(now, (fleet_state.clock(), fleet_state.level_at()), has_peers);
         if clocks.timeline() != self.timeline {
             self.timeline = clocks.timeline();
             self.out.act(Action::SetClock(self.timeline));

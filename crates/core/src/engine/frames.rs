@@ -1,14 +1,14 @@
 //! What the engine does with each message from a peer.
 
-use super::inbox::Way;
-use super::{Action, Engine, Now, State, surroundings};
+use crate::engine::delivery::inbox::Way;
+use crate::engine::{Action, Engine, Now, State, surroundings};
+use crate::fleet_state::{FORMAT, FleetState};
 use crate::ids::{Address, FleetId, MemberId, Micros};
-use crate::ledger::{FORMAT, Ledger};
 use crate::overlay;
-use crate::txn::Piece;
-use crate::wire::{Envelope, Message, Purpose, Reply, Standing, Summary};
+use crate::txn::Fragment;
+use crate::wire::{Envelope, Message, Purpose, Reply, Standing, VersionVector};
 
-/// How many council messages of unknown members are kept. Their senders repeat the others.
+/// How many consensus messages of unknown members are kept. Their senders repeat the others.
 const MAX_EARLY: usize = 16;
 
 /// Why a peer on the other side of a fork is ignored.
@@ -32,22 +32,22 @@ impl Engine {
         if !self.is_for_this_fleet(now, (from, fleet), &message) {
             return;
         }
-        if from == self.card.address {
+        if from == self.member_info.address {
             return;
         }
         let steady = now.steady;
         if member == self.member {
-            self.startup.double.on_own_frame(steady, from);
+            self.startup.clone_detector.on_own_frame(steady, from);
         }
         self.overlay.heard(steady, from);
         match message {
             // Gossip would bring the name to nodes that cannot read it.
             Message::Overlay(_) if !self.durable.is_empty() && !self.durable.can_record(from) => {}
             Message::Overlay(message) => self.overlay.on_message(steady, now.wall, from, message),
-            Message::Summary { summary, .. } if summary.format > FORMAT => {
+            Message::VersionVector { summary, .. } if summary.format > FORMAT => {
                 self.out.act(Action::Rejected { from, reason: TOO_NEW });
             }
-            Message::Summary { summary, ask, reply } => {
+            Message::VersionVector { summary, ask, reply } => {
                 self.handover.on_reply(member, reply.as_ref(), self.origin);
                 self.note_side(steady, (from, member), &summary);
                 self.on_summary(now, (from, member), summary, ask, reply);
@@ -65,19 +65,20 @@ impl Engine {
             Message::Line(line) => self.on_line(now, (from, member), line),
             Message::Rival(rival) => self.on_rival(from, rival),
             // A disk that must join anew has written nothing here, and may hold unsent writes.
-            Message::Pull(_) if self.startup.double.withholds_writes() && !self.is_moving() => {}
+            Message::Pull(_)
+                if self.startup.clone_detector.withholds_writes() && !self.is_moving() => {}
             Message::Pull(pull) => {
                 self.server.on_pull(steady, from, pull, (&self.durable, &self.inbox), &mut self.out)
             }
             Message::Pulled(part) => {
                 let way = if part.is_long && self.is_ready() { Way::Arrears } else { Way::Pulled };
-                for piece in &part.pieces {
-                    if self.takes(piece) {
-                        self.inbox.offer(steady, from, piece, way, &mut self.out);
+                for fragment in &part.fragments {
+                    if self.takes(fragment) {
+                        self.inbox.offer(steady, from, fragment, way, &mut self.out);
                     }
                 }
                 let around = surroundings(&self.inbox, &self.nearest, self.state, &self.startup);
-                if self.repair.on_pulled(steady, from, &part, &around) {
+                if self.anti_entropy.on_pulled(steady, from, &part, &around) {
                     self.look_for_donors(steady, from);
                 }
             }
@@ -96,30 +97,33 @@ impl Engine {
             Message::Hold(hold) => self.on_hold(steady, from, member, hold),
             Message::Holding(ticket) => self.on_holding(from, member, ticket),
             // A member that has never started has cast no vote.
-            Message::Council { to: voter, message }
+            Message::Consensus { to: voter, message }
                 if voter != self.member
                     || !self.durable.has_started(voter) && !self.is_moving() =>
             {
                 if let Some(nonce) = message.nonce() {
-                    self.out
-                        .send(from, Message::Vacant { voter, name: self.card.name.clone(), nonce });
+                    self.out.send(
+                        from,
+                        Message::Vacant { voter, name: self.member_info.name.clone(), nonce },
+                    );
                 }
             }
             Message::Vacant { voter, name, nonce } => {
                 self.on_tenants_name((from, member), &name);
-                let card = self.durable.member(voter).map(|voter| &voter.card);
-                if self.has_voice() && card.is_some_and(|it| it.address == from && it.name == name)
+                let member_info = self.durable.member(voter).map(|voter| &voter.member_info);
+                if self.has_voice()
+                    && member_info.is_some_and(|it| it.address == from && it.name == name)
                 {
-                    self.council.on_vacant(steady, voter, nonce, &self.durable);
+                    self.consensus.on_vacant(steady, voter, nonce, &self.durable);
                 }
             }
-            Message::Council { message, .. } if self.is_stranger(member) => {
+            Message::Consensus { message, .. } if self.is_stranger(member) => {
                 self.early.truncate(MAX_EARLY - 1);
                 self.early.push_front((member, message));
             }
             Message::Relayed(relayed) => self.on_relayed(steady, from, relayed),
-            Message::Council { message, .. } => {
-                self.on_council_message(steady, (from, member), message)
+            Message::Consensus { message, .. } => {
+                self.on_consensus_message(steady, (from, member), message)
             }
             Message::Host(channel, payload) => {
                 self.out.act(Action::Deliver { from, channel, payload })
@@ -135,7 +139,7 @@ impl Engine {
         message: &Message,
     ) -> bool {
         let (own, none) = (self.out.fleet, FleetId::default());
-        if let Message::Summary { reply: Some(Reply { tag, .. }), .. } = message
+        if let Message::VersionVector { reply: Some(Reply { tag, .. }), .. } = message
             && let Purpose::Seed(seed) = tag.purpose
         {
             if tag.is_of(self.origin) {
@@ -151,10 +155,10 @@ impl Engine {
         match message {
             _ if fleet == own && own != none => true,
             // A bare summary tells the sender which fleet this is, and asks for no answer.
-            Message::Summary { ask: Some(tag), .. } => {
-                let summary = Summary::of(&Ledger::default(), Standing::Outsider);
+            Message::VersionVector { ask: Some(tag), .. } => {
+                let summary = VersionVector::of(&FleetState::default(), Standing::Outsider);
                 let reply = Some(Reply::bare(*tag));
-                self.out.send(from, Message::Summary { summary, ask: None, reply });
+                self.out.send(from, Message::VersionVector { summary, ask: None, reply });
                 false
             }
             Message::Overlay(overlay::Message::Pong(_)) => !is_foreign,
@@ -167,24 +171,24 @@ impl Engine {
         }
     }
 
-    /// Whether a piece may go to the inbox.
-    pub(super) fn takes(&self, piece: &Piece) -> bool {
-        self.state != State::Outcast
+    /// Whether a fragment may go to the inbox.
+    pub(super) fn takes(&self, fragment: &Fragment) -> bool {
+        self.state != State::Expelled
             && self.out.fleet != FleetId::default()
-            && !self.startup.double.bars(piece, self.inbox.admitted())
+            && !self.startup.clone_detector.bars(fragment, self.inbox.admitted())
     }
 
     fn is_stranger(&self, member: MemberId) -> bool {
         self.durable.member(member).is_none() && !self.durable.is_retired(member)
     }
 
-    /// Gives the council what members sent before this node knew where to answer them.
+    /// Gives consensus what members sent before this node knew where to answer them.
     pub(super) fn hear_newcomers(&mut self, now: Micros) {
         for (member, message) in std::mem::take(&mut self.early).into_iter().rev() {
             if self.is_stranger(member) {
                 self.early.push_front((member, message));
             } else if member != self.member {
-                self.council.on_message(now, member, message, &self.durable);
+                self.consensus.on_message(now, member, message, &self.durable);
             }
         }
     }

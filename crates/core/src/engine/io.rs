@@ -1,21 +1,21 @@
-//! What passes between an [`Engine`](super::Engine) and its host.
+//! What passes between an [`Engine`](crate::engine::Engine) and its host.
 
 use bytes::Bytes;
 
-use super::Obstacle;
-use super::{Goal, Reached};
-use crate::control::{Card, Control, Decree};
-use crate::council::{Refusal, Vote};
+use crate::consensus::{Refusal, Vote};
+use crate::control::{Control, Decree, MemberInfo};
+use crate::engine::Obstacle;
+use crate::engine::{Goal, Reached};
+use crate::fleet_state::FleetState;
 use crate::ids::{Address, MemberId, Micros, OriginId, TxnId};
 use crate::lane::Lane;
-use crate::ledger::Ledger;
 use crate::overlay::{Peer, Relay};
 use crate::replica::mark::{Assurance, Mark};
 use crate::state::State;
 use crate::timeline::Timeline;
 use crate::token::Position;
 use crate::transfer::Site;
-use crate::txn::{Piece, Txn};
+use crate::txn::{Fragment, Txn};
 use crate::wire::{Channel, Want};
 
 /// What an engine starts from.
@@ -25,9 +25,9 @@ pub struct Boot {
     pub member: MemberId,
     /// A fresh random id, shared with the writer's `Author`.
     pub origin: OriginId,
-    pub card: Card,
-    /// The writer's ledger after recovery.
-    pub ledger: Ledger,
+    pub member_info: MemberInfo,
+    /// The writer's fleet state after recovery.
+    pub fleet_state: FleetState,
     pub vote: Option<Vote>,
     pub seeds: Vec<Address>,
     /// How long pruning waits for a member whose place another has taken.
@@ -65,8 +65,8 @@ pub enum Found {
     },
     /// The log no longer has, or never had, the first wanted version of some origin.
     Gone,
-    /// The staged pieces that were asked for, without any that are lost or damaged.
-    Pieces(Vec<Piece>),
+    /// The staged fragments that were asked for, without any that are lost or damaged.
+    Fragments(Vec<Fragment>),
 }
 
 /// What the host tells the engine.
@@ -81,16 +81,16 @@ pub enum Event {
     /// The seed addresses resolved differently.
     Seeds(Vec<Address>),
     /// The writer synced and committed these, its own included, in this order. It must report
-    /// every transaction that it applies to its ledger.
+    /// every transaction that it applies to its fleet state.
     Committed(Vec<Txn>),
-    /// A snapshot was merged, and this is the writer's ledger now. It must keep its place among
-    /// the `Committed` events. After `Install::Replace` the host starts a new engine instead.
-    Installed(Box<Ledger>),
+    /// A snapshot was merged, and this is the writer's fleet state now. It must keep its place
+    /// among the `Committed` events. After `Install::Replace` the host starts a new engine instead.
+    Installed(Box<FleetState>),
     /// The writer could not apply a transaction that was ready, and so skips those that need it.
     Skipped,
     /// The host gave up on an [`Action::Snapshot`]. The engine asks again if it still needs one.
     SnapshotFailed,
-    /// A donor's ledger shows that the fleet has left this node's state out of its history.
+    /// A donor's fleet state shows that the fleet has left this node's state out of its history.
     LeftOut,
     /// The answer to an [`Action::Serve`] or an [`Action::ServeStaged`].
     Served {
@@ -135,7 +135,7 @@ pub enum Event {
         timeout: Micros,
     },
     /// The node is stopping cleanly. The host says so several times a second, until
-    /// [`Engine::handed_over`](super::Engine::handed_over) is over.
+    /// [`Engine::handed_over`](crate::engine::Engine::handed_over) is over.
     Stopping {
         /// False once every client's write has been refused, or reported as committed.
         takes_writes: bool,
@@ -145,7 +145,7 @@ pub enum Event {
         request: u64,
         timeout: Micros,
     },
-    /// Like `Propose`, but without a majority: see `Council::force`.
+    /// Like `Propose`, but without a majority: see `Consensus::force`.
     Force {
         request: u64,
         decree: Decree,
@@ -171,7 +171,7 @@ pub enum Action {
     },
     /// Keep sessions with these peers ready, in place of the last such list. It costs no frames.
     KeepOpen(Vec<Address>),
-    /// Log and apply a peer's transaction, if the writer's ledger finds it ready. The engine
+    /// Log and apply a peer's transaction, if the writer's fleet state finds it ready. The engine
     /// bounds the bytes that it has asked for and not yet seen committed.
     Apply(Txn),
     /// Write a control transaction, if `Author::control` gives one.
@@ -183,24 +183,24 @@ pub enum Action {
         budget_bytes: usize,
     },
     /// Keep one piece of a large transaction. It need not be synced.
-    Stage(Piece),
-    /// Read these staged pieces, for a peer.
+    Stage(Fragment),
+    /// Read these staged fragments, for a peer.
     ServeStaged {
         request: u64,
         id: TxnId,
         indexes: Vec<u32>,
     },
-    /// Every piece is staged: hand back the whole, and forget it.
+    /// Every fragment is staged: hand back the whole, and forget it.
     Assemble(TxnId),
-    /// Forget the staged pieces.
+    /// Forget the staged fragments.
     Discard(TxnId),
     /// Sync the vote, then send [`Event::VoteSaved`].
     SaveVote(Vote),
-    /// Fetch and install a snapshot from one of the donors, nearest first. Pass `outcast` to
-    /// `Ledger::plan_install`. One is outstanding at a time.
+    /// Fetch and install a snapshot from one of the donors, nearest first. Pass `expelled` to
+    /// `FleetState::plan_install`. One is outstanding at a time.
     Snapshot {
         donors: Vec<Address>,
-        outcast: bool,
+        expelled: bool,
         site: Site,
     },
     /// Give the directory a new member id, keep its data, and start another engine from it.
@@ -242,7 +242,7 @@ pub enum Action {
     },
 }
 
-/// How a node is doing, beyond what its ledger says.
+/// How a node is doing, beyond what its fleet state says.
 #[derive(Clone, Debug)]
 pub struct Status {
     pub state: State,
@@ -253,7 +253,8 @@ pub struct Status {
     /// Bytes of peers' transactions that are here and not yet committed.
     pub backlog_bytes: usize,
     pub snapshot_running: bool,
-    /// Pieces that were pushed to this node, and how many of them it had already or had no room for.
+    /// Fragments that were pushed to this node, and how many of them it had already or had no room
+    /// for.
     pub pushes: u64,
     pub duplicate_pushes: u64,
     /// Members that pruning waits for, with the time of each one's newest transaction.

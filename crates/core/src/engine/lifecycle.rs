@@ -2,11 +2,11 @@
 
 use std::collections::BTreeSet;
 
-use super::{Action, CHORE, Engine, Now, PROBE};
+use crate::consensus::{Refusal, majority};
 use crate::control::{Control, Decree};
-use crate::council::{Refusal, majority};
+use crate::engine::{Action, CHORE, Engine, Now, PROBE};
+use crate::fleet_state::FORMAT;
 use crate::ids::{Address, FleetId, MILLI, MemberId, Micros, SECOND};
-use crate::ledger::FORMAT;
 use crate::wire::Purpose;
 
 /// How often a running node swaps summaries with one neighbour.
@@ -70,19 +70,19 @@ impl Timers {
 impl Engine {
     /// Gives up on a proposal at `deadline`, unless the voters may already have accepted it.
     pub fn offer_by(&mut self, request: u64, deadline: Micros) {
-        self.council.offer_by(request, deadline);
+        self.consensus.offer_by(request, deadline);
     }
 
     /// How long ago the voters had last all answered this node's questions about decrees.
     pub fn voters_heard_ago(&self, now: Micros) -> Option<Micros> {
-        self.council.all_heard_at(&self.durable).map(|at| now.saturating_sub(at))
+        self.consensus.all_heard_at(&self.durable).map(|at| now.saturating_sub(at))
     }
 
     pub(super) fn tick_lifecycle(&mut self, now: Now) {
         let steady = now.steady;
         if self.timers.chores_at <= steady {
             self.read_clock(now);
-            self.inbox.expire(steady, self.repair.is_gaining(steady), &mut self.out);
+            self.inbox.expire(steady, self.anti_entropy.is_gaining(steady), &mut self.out);
             self.review_state(now);
             if self.is_ready() {
                 self.do_chores(steady);
@@ -126,19 +126,22 @@ impl Engine {
         let mut partners = BTreeSet::from_iter(self.rng.choice(self.overlay.neighbours()));
         if self.is_in_doubt(now) {
             partners.extend(
-                self.overlay.neighbours().into_iter().chain(self.startup.double.former_address()),
+                self.overlay
+                    .neighbours()
+                    .into_iter()
+                    .chain(self.startup.clone_detector.former_address()),
             );
         } else if self.is_ready() && !partners.is_empty() && !self.lacks_members(now) {
             return partners;
         }
         // Liveness is not known yet, so try a little of everything.
         self.refresh_nearest(now);
-        let members: Vec<_> = self.durable.members().map(|(_, m)| m.card.address).collect();
+        let members: Vec<_> = self.durable.members().map(|(_, m)| m.member_info.address).collect();
         partners.extend(self.rng.choice(members));
         partners.extend(self.rng.choice(&self.seeds.addresses));
         partners.extend(self.nearest.iter().take(2));
         partners.extend(self.startup.gate.iter().flat_map(|gate| gate.peers(&self.inbox)));
-        partners.remove(&self.card.address);
+        partners.remove(&self.member_info.address);
         partners
     }
 
@@ -148,9 +151,10 @@ impl Engine {
         }
         let time = self.clocks().confirmed_level(now).map(|_| self.clocks().wall(now));
         let (puts_off_report, puts_off_seal) = (self.puts_off_report(now), self.puts_off_seal(now));
-        let behind = || self.repair.behind(&self.inbox);
+        let behind = || self.anti_entropy.behind(&self.inbox);
         if !puts_off_report
-            && let Some(report) = self.upkeep.report((now, time), self.inbox.admitted(), behind)
+            && let Some(report) =
+                self.maintenance.report((now, time), self.inbox.admitted(), behind)
         {
             self.out.act(Action::Author(Control::Report(report)));
         }
@@ -160,9 +164,9 @@ impl Engine {
         self.timers.short_since = is_short.then(|| self.timers.short_since.unwrap_or(now));
         if is_short {
             // It is more likely to be cut off itself than to have outlived the others.
-            self.upkeep.forget_silence(|_| true);
+            self.maintenance.forget_silence(|_| true);
         }
-        self.upkeep.note_replaced(now, &self.durable);
+        self.maintenance.note_replaced(now, &self.durable);
         self.probe_voters(now);
         self.record_level(now);
         if now >= self.timers.busy_until && now < self.timers.reviewed_at + IDLE_REVIEW {
@@ -175,18 +179,19 @@ impl Engine {
         let (is_urgent, time) =
             (self.durable.is_indispensable(self.member), self.clocks().timeline().stamp_time(now));
         let is_fresh = |peer| {
-            let mut there = self.durable.members().filter(|it| it.1.card.address == peer);
+            let mut there = self.durable.members().filter(|it| it.1.member_info.address == peer);
             there.any(|(_, it)| it.started.is_some_and(|start| time < start.time + SECOND))
         };
         let is_alive = |peer| self.overlay.is_alive(peer) || is_urgent && is_fresh(peer);
-        if self.council.is_idle()
+        if self.consensus.is_idle()
             && !self.is_calling_roll()
             && self.has_voice()
-            && let Some(decree) = self.upkeep.decree(now, &self.card, &self.durable, is_alive)
-            && !((self.repair.is_snapshot_running() || puts_off_seal)
+            && let Some(decree) =
+                self.maintenance.decree(now, &self.member_info, &self.durable, is_alive)
+            && !((self.anti_entropy.is_snapshot_running() || puts_off_seal)
                 && matches!(decree, Decree::Seal(_)))
         {
-            let called = self.upkeep.taken_for_gone(now, &decree, &self.durable);
+            let called = self.maintenance.taken_for_gone(now, &decree, &self.durable);
             self.propose_if_silent(now, CHORE, (decree, called), CHORE_TIMEOUT);
         }
     }
@@ -200,14 +205,14 @@ impl Engine {
             && !self.absent_voters().is_empty()
         {
             self.timers.probe_at = now + NO_MAJORITY;
-            self.council.catch_up(now, PROBE, NO_MAJORITY);
+            self.consensus.catch_up(now, PROBE, NO_MAJORITY);
         }
     }
 
     /// The voters that are down. A sole voter recovers its votes from the other members instead.
     fn absent_voters(&self) -> Vec<MemberId> {
         let mut needed = self.durable.voters().to_vec();
-        if needed == [self.member] && !self.council.recovered() {
+        if needed == [self.member] && !self.consensus.recovered() {
             needed.extend(self.durable.members().map(|(id, _)| id));
         }
         needed.retain(|id| !self.is_up(*id));

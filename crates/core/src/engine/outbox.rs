@@ -2,7 +2,7 @@
 
 use std::collections::VecDeque;
 
-use super::{Action, Lane};
+use crate::engine::{Action, Lane};
 use crate::ids::{Address, FleetId, MemberId};
 use crate::wire::{Envelope, Message};
 

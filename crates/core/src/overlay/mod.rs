@@ -4,7 +4,7 @@
 //! the overlay's own messages, calls [`Overlay::tick`] once [`Overlay::deadline`] has come, and
 //! after any call sends what [`Overlay::take_outgoing`] returns and keeps what
 //! [`Overlay::take_arrivals`] does. Push is best effort: it may
-//! lose, repeat and reorder pieces, and the engine's repair makes up for that.
+//! lose, repeat and reorder fragments, and the engine's repair makes up for that.
 
 mod clocks;
 mod directory;
@@ -20,7 +20,7 @@ use self::members::Members;
 use self::push::Push;
 use crate::ids::{Address, Micros};
 use crate::lane::Lane;
-use crate::txn::Piece;
+use crate::txn::Fragment;
 
 type Outbox = Vec<(Address, Message)>;
 
@@ -45,8 +45,8 @@ pub enum Message {
 
 impl Message {
     /// The transactions that it carries.
-    pub fn pieces(&self) -> &[Piece] {
-        if let Self::Push(message) = self { message.pieces() } else { &[] }
+    pub fn fragments(&self) -> &[Fragment] {
+        if let Self::Push(message) = self { message.fragments() } else { &[] }
     }
 
     pub fn lane(&self) -> Lane {
@@ -170,9 +170,9 @@ impl Overlay {
         }
     }
 
-    /// Spreads a piece of one of this node's own transactions.
-    pub fn broadcast(&mut self, now: Micros, piece: Piece) {
-        self.push.broadcast(now, piece);
+    /// Spreads a fragment of one of this node's own transactions.
+    pub fn broadcast(&mut self, now: Micros, fragment: Fragment) {
+        self.push.broadcast(now, fragment);
     }
 
     pub fn tick(&mut self, now: Micros, wall: Micros) {
@@ -202,8 +202,8 @@ impl Overlay {
         self.push.take_open()
     }
 
-    /// The pieces for this node itself, each with the peer that brought it.
-    pub fn take_arrivals(&mut self) -> impl Iterator<Item = (Address, Piece)> {
+    /// The fragments for this node itself, each with the peer that brought it.
+    pub fn take_arrivals(&mut self) -> impl Iterator<Item = (Address, Fragment)> {
         self.push.take_arrivals()
     }
 

@@ -7,11 +7,11 @@
 //! 2. It lets the draft [`follow`] what the node has logged since that moment.
 //! 3. Between two of the writer's batches, it calls [`finish_merge`].
 //!
-//! An outcast keeps nothing, so its draft is the image as it came, and it calls [`replace`].
+//! An expelled node keeps nothing, so its draft is the image as it came, and it calls [`replace`].
 
 use crate::control::{Control, Decree};
+use crate::fleet_state::{FleetState, Install};
 use crate::ids::MemberId;
-use crate::ledger::{Install, Ledger};
 use crate::transfer::Manifest;
 use crate::txn::Txn;
 
@@ -27,13 +27,13 @@ pub enum Direction {
 /// A merge starts from the file with the newer schema, or else from the one that leaves less to
 /// merge. The other must not have pruned anything that it alone holds.
 pub fn direction(
-    local: &Ledger,
+    local: &FleetState,
     image: &Manifest,
     me: MemberId,
 ) -> Result<Direction, &'static str> {
-    merged_ledger(local, image, me)?;
-    let donor = &image.ledger;
-    let lead = |a: &Ledger, b: &Ledger| (a.schema_number(), a.lead_over(b));
+    merged_fleet_state(local, image, me)?;
+    let donor = &image.fleet_state;
+    let lead = |a: &FleetState, b: &FleetState| (a.schema_number(), a.lead_over(b));
     let is_ahead = !local.is_empty()
         && local.prune_point() == donor.prune_point()
         && lead(local, donor) > lead(donor, local);
@@ -43,14 +43,14 @@ pub fn direction(
     Ok(Direction::IntoImage { has_own: local.is_ahead_anywhere(donor) })
 }
 
-/// The ledger of a node that holds `local`, once it has merged the image.
-pub fn merged_ledger(
-    local: &Ledger,
+/// The fleet state of a node that holds `local`, once it has merged the image.
+pub fn merged_fleet_state(
+    local: &FleetState,
     image: &Manifest,
     me: MemberId,
-) -> Result<Ledger, &'static str> {
+) -> Result<FleetState, &'static str> {
     match image.plan(local, me, false) {
-        Install::Merge(ledger) => Ok(*ledger),
+        Install::Merge(fleet_state) => Ok(*fleet_state),
         Install::Replace => Err("this node's state can no longer be kept"),
         Install::Refuse(why) => Err(why),
     }
@@ -64,9 +64,9 @@ pub trait Draft {
     fn apply_decree(&mut self, number: u64, decree: &Decree) -> Result<(), Self::Error>;
 }
 
-/// Gives the draft one transaction of the node's log. It may have pruned the markers that hid the
-/// rows of one that `donor` holds, so those are not applied again.
-pub fn follow<D: Draft>(draft: &mut D, donor: &Ledger, txn: &Txn) -> Result<(), D::Error> {
+/// Gives the draft one transaction of the node's log. It may have pruned the tombstones that hid
+/// the rows of one that `donor` holds, so those are not applied again.
+pub fn follow<D: Draft>(draft: &mut D, donor: &FleetState, txn: &Txn) -> Result<(), D::Error> {
     match txn.control() {
         None if !donor.contains(txn.id()) => draft.apply_rows(txn),
         Some(Control::Decree { number, decree }) => draft.apply_decree(*number, decree),
@@ -79,17 +79,18 @@ pub trait Handover {
     type Error;
 
     fn member(&self) -> MemberId;
-    fn ledger(&self) -> &Ledger;
+    fn fleet_state(&self) -> &FleetState;
     /// Lets the draft [`follow`] the log to its end.
     fn follow_log(&mut self) -> Result<(), Self::Error>;
     /// Saves the transactions that the node holds and `donor` lacks, for the operator.
-    fn keep_stranded(&mut self, donor: &Ledger) -> Result<(), Self::Error>;
-    /// Writes in the draft that it holds exactly `ledger`, and that this node's log continues it.
-    fn label(&mut self, ledger: &Ledger) -> Result<(), Self::Error>;
+    fn keep_stranded(&mut self, donor: &FleetState) -> Result<(), Self::Error>;
+    /// Writes in the draft that it holds exactly `fleet_state`, and that this node's log continues
+    /// it.
+    fn label(&mut self, fleet_state: &FleetState) -> Result<(), Self::Error>;
     /// Makes the directory a new member for good, and hides its file from other programs.
     fn become_new_member(&mut self) -> Result<(), Self::Error>;
     /// Puts the draft in place of the live file, in one step that a crash cannot divide.
-    fn swap(&mut self, ledger: Ledger) -> Result<(), Self::Error>;
+    fn swap(&mut self, fleet_state: FleetState) -> Result<(), Self::Error>;
 }
 
 #[derive(Debug)]
@@ -103,14 +104,15 @@ pub enum Failure<E> {
 
 /// The node has gone on since the merge began, so the image is judged again.
 pub fn finish_merge<H: Handover>(node: &mut H, image: &Manifest) -> Result<(), Failure<H::Error>> {
-    let ledger = merged_ledger(node.ledger(), image, node.member()).map_err(Failure::Refused)?;
-    node.follow_log().and_then(|()| node.label(&ledger)).map_err(Failure::Draft)?;
-    node.swap(ledger).map_err(Failure::Live)
+    let fleet_state =
+        merged_fleet_state(node.fleet_state(), image, node.member()).map_err(Failure::Refused)?;
+    node.follow_log().and_then(|()| node.label(&fleet_state)).map_err(Failure::Draft)?;
+    node.swap(fleet_state).map_err(Failure::Live)
 }
 
 /// Takes the donor's state as it is. The node must have stopped answering, and must start again.
-pub fn replace<H: Handover>(node: &mut H, donor: &Ledger) -> Result<(), Failure<H::Error>> {
-    if let Install::Refuse(why) = node.ledger().plan_install(donor, node.member(), true) {
+pub fn replace<H: Handover>(node: &mut H, donor: &FleetState) -> Result<(), Failure<H::Error>> {
+    if let Install::Refuse(why) = node.fleet_state().plan_install(donor, node.member(), true) {
         return Err(Failure::Refused(why));
     }
     node.keep_stranded(donor).and_then(|()| node.label(donor)).map_err(Failure::Draft)?;

@@ -5,21 +5,21 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::council::Vote;
-use crate::ids::{Micros, OriginId, Stamp, TxnId};
-use crate::ledger::Ledger;
+use crate::consensus::Vote;
+use crate::fleet_state::FleetState;
+use crate::ids::{HlcTimestamp, Micros, OriginId, TxnId};
 
 /// How far a member had got. It is moved after each sync, before anyone is shown or told anything.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Mark {
     /// The last transaction of its run.
     last: TxnId,
-    /// See [`Ledger::extent`].
+    /// See [`FleetState::extent`].
     extent: (u64, u64),
     /// Names the fleet's members.
     members: u64,
     /// Each open origin's last write that is not sealed. Others' can make up the extent.
-    writes: Vec<Stamp>,
+    writes: Vec<HlcTimestamp>,
     /// Names the last saved vote, if that includes all that the member ever said as a voter.
     vote: Option<u64>,
     /// What it was before those of the node's other directories were added.
@@ -33,14 +33,16 @@ pub struct Mark {
 impl Mark {
     /// The mark of the run `origin`, given the one `before`. A run that has not started has none,
     /// since its disk may still be in doubt.
-    pub fn of(ledger: &Ledger, origin: OriginId, before: Option<&Self>) -> Option<Self> {
-        let last = TxnId { origin, version: ledger.origins().get(&origin)?.version };
-        let extent = ledger.extent();
+    pub fn of(fleet_state: &FleetState, origin: OriginId, before: Option<&Self>) -> Option<Self> {
+        let last = TxnId { origin, version: fleet_state.origins().get(&origin)?.version };
+        let extent = fleet_state.extent();
         let same = before.filter(|it| it.last.origin == origin && it.decree() == extent.0);
-        let members = same.map_or_else(|| members(ledger), |it| it.members);
-        let writes =
-            ledger.origins().iter().map(|(&origin, it)| Stamp { time: it.wrote.time, origin });
-        let writes = writes.filter(|write| write.time > ledger.prune_point()).collect();
+        let members = same.map_or_else(|| members(fleet_state), |it| it.members);
+        let writes = fleet_state
+            .origins()
+            .iter()
+            .map(|(&origin, it)| HlcTimestamp { time: it.wrote.time, origin });
+        let writes = writes.filter(|write| write.time > fleet_state.prune_point()).collect();
         Some(Self {
             last,
             extent,
@@ -73,10 +75,10 @@ impl Mark {
         self
     }
 
-    pub fn is_reached_by(&self, ledger: &Ledger) -> bool {
-        ledger.contains(self.last)
-            && ledger.extent() >= self.extent
-            && self.writes.iter().all(|write| ledger.satisfies(*write))
+    pub fn is_reached_by(&self, fleet_state: &FleetState) -> bool {
+        fleet_state.contains(self.last)
+            && fleet_state.extent() >= self.extent
+            && self.writes.iter().all(|write| fleet_state.satisfies(*write))
     }
 
     /// The number of the latest decree that the member knew.
@@ -84,14 +86,14 @@ impl Mark {
         self.extent.0
     }
 
-    /// Whether the fleet had just the members that the ledger names.
-    pub fn has_members_of(&self, ledger: &Ledger) -> bool {
-        self.members == members(ledger)
+    /// Whether the fleet had just the members that the fleet state names.
+    pub fn has_members_of(&self, fleet_state: &FleetState) -> bool {
+        self.members == members(fleet_state)
     }
 }
 
-fn members(ledger: &Ledger) -> u64 {
-    ledger.members().fold(0, |all, (id, _)| all ^ id.0)
+fn members(fleet_state: &FleetState) -> u64 {
+    fleet_state.members().fold(0, |all, (id, _)| all ^ id.0)
 }
 
 /// What is known of a disk, apart from what it says of itself.
@@ -118,23 +120,23 @@ impl Assurance {
         }
     }
 
-    /// Whether a disk with this ledger holds all that its node ever showed.
-    pub fn covers(&self, ledger: &Ledger) -> bool {
+    /// Whether a disk with this fleet state holds all that its node ever showed.
+    pub fn covers(&self, fleet_state: &FleetState) -> bool {
         match self {
             Self::None => false,
-            Self::Mark(mark) => mark.is_reached_by(ledger),
+            Self::Mark(mark) => mark.is_reached_by(fleet_state),
             Self::Operator(_) => true,
         }
     }
 
-    /// The member's last run, if a disk with this ledger is known to hold all that it did.
-    pub fn whole_run(&self, ledger: &Ledger) -> Option<OriginId> {
+    /// The member's last run, if a disk with this fleet state is known to hold all that it did.
+    pub fn whole_run(&self, fleet_state: &FleetState) -> Option<OriginId> {
         let mark = self.mark()?;
-        mark.own.as_deref().unwrap_or(mark).is_reached_by(ledger).then_some(mark.last.origin)
+        mark.own.as_deref().unwrap_or(mark).is_reached_by(fleet_state).then_some(mark.last.origin)
     }
 }
 
-impl Ledger {
+impl FleetState {
     /// The number of decrees, and of the open origins' transactions. Only a decree closes origins, so
     /// the pair rises with every transaction.
     pub fn extent(&self) -> (u64, u64) {

@@ -1,5 +1,5 @@
-//! How a node's tables, log and ledger are brought back into step, and how a snapshot takes their
-//! place. The data directory and the simulator each supply the storage.
+//! How a node's tables, log and fleet state are brought back into step, and how a snapshot takes
+//! their place. The data directory and the simulator each supply the storage.
 
 pub mod install;
 pub mod mark;

@@ -1,11 +1,12 @@
 //! What a node does with the files that a stop, a crash or a power cut left.
 //!
 //! Only the log is synced with each batch. The tables say how far they have applied it, and hold a
-//! ledger that was saved at or before that place. Recovery checks that the two [`pair`], and then
-//! [`replay`]s the log: into the ledger from the one place, and into the tables from the other.
+//! fleet state that was saved at or before that place. Recovery checks that the two [`pair`], and
+//! then [`replay`]s the log: into the fleet state from the one place, and into the tables from the
+//! other.
 
 use super::Position;
-use crate::ledger::{Ledger, Verdict};
+use crate::fleet_state::{FleetState, Verdict};
 use crate::txn::Txn;
 
 /// A replay commits after this much log, to bound the open transaction.
@@ -15,7 +16,7 @@ const REPLAY_BATCH: u64 = 4 << 20;
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Bookmark {
     pub log_id: u64,
-    /// Where the log takes over from the saved ledger, and from the tables.
+    /// Where the log takes over from the saved fleet state, and from the tables.
     pub saved: Position,
     pub applied: Position,
 }
@@ -42,7 +43,7 @@ pub enum Pairing {
 /// Says why the files cannot be believed, if so. Tables that were never tied to a log have no bookmark.
 pub fn pair(tables: Option<Bookmark>, log: Option<LogExtent>) -> Result<Pairing, &'static str> {
     let Bookmark { saved, applied, .. } = tables.unwrap_or_default();
-    // Then the saved ledger describes all that the tables hold.
+    // Then the saved fleet state describes all that the tables hold.
     let stands_alone = applied == saved;
     match log {
         None if stands_alone => Ok(Pairing::NewLog),
@@ -66,23 +67,23 @@ pub struct Entry<N> {
     pub note: N,
 }
 
-/// Tables with a transaction open, and the ledger that was saved in them.
+/// Tables with a transaction open, and the fleet state that was saved in them.
 pub trait Replayed {
     type Note;
     type Error;
 
     /// The error for a log that does not continue the tables.
     fn broken(why: &str) -> Self::Error;
-    fn ledger(&mut self) -> &mut Ledger;
+    fn fleet_state(&mut self) -> &mut FleetState;
     /// Does to the tables what a ready transaction asks.
     fn apply(&mut self, txn: &Txn, note: &Self::Note) -> Result<(), Self::Error>;
-    /// Commits the tables and the ledger as of this place, and opens another transaction.
+    /// Commits the tables and the fleet state as of this place, and opens another transaction.
     fn commit(&mut self, position: Position) -> Result<(), Self::Error>;
     /// Commits them for the last time, so that they survive a power cut without the log.
     fn settle(&mut self, position: Position) -> Result<(), Self::Error>;
 }
 
-/// `log` begins where the ledger was saved. The caller commits what is left.
+/// `log` begins where the fleet state was saved. The caller commits what is left.
 pub fn replay<R: Replayed>(
     replica: &mut R,
     Bookmark { saved: mut reached, mut applied, .. }: Bookmark,
@@ -95,7 +96,7 @@ pub fn replay<R: Replayed>(
         }
         let Entry { end, txn, note } = entry?;
         reached = end;
-        match replica.ledger().check(&txn) {
+        match replica.fleet_state().check(&txn) {
             // It came with a snapshot, and was logged only to be served.
             Verdict::Held => {}
             Verdict::Early | Verdict::Refused => return Err(R::broken("transactions are missing")),
@@ -103,7 +104,7 @@ pub fn replay<R: Replayed>(
                 if end > applied {
                     replica.apply(&txn, &note)?;
                 }
-                replica.ledger().apply(&txn);
+                replica.fleet_state().apply(&txn);
             }
         }
         if end > applied + REPLAY_BATCH {

@@ -1,7 +1,7 @@
 //! How far the fleet has vouched for a disk.
 
 use super::mark::Assurance;
-use crate::ledger::Ledger;
+use crate::fleet_state::FleetState;
 
 /// What a member may do, given that its disk could be an old image. It is saved, so a process whose
 /// mark covers its disk carries on as it was.
@@ -27,11 +27,11 @@ impl DiskTrust {
         self >= Self::Vouched
     }
 
-    /// What is left of it when a member that has run before starts on a disk with this ledger.
-    pub(crate) fn after_start(self, assurance: &Assurance, ledger: &Ledger) -> Self {
+    /// What is left of it when a member that has run before starts on a disk with this fleet state.
+    pub(crate) fn after_start(self, assurance: &Assurance, fleet_state: &FleetState) -> Self {
         match assurance {
             Assurance::Operator(_) => Self::Proven,
-            _ if assurance.covers(ledger) => self,
+            _ if assurance.covers(fleet_state) => self,
             _ => self.min(Self::Unvouched),
         }
     }

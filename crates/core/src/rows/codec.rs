@@ -356,7 +356,7 @@ pub(super) fn take_value(input: &mut &[u8], value: &mut Value) -> Option<()> {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::ids::{OriginId, Stamp};
+    use crate::ids::{HlcTimestamp, OriginId};
 
     fn random_value(rng: &mut fastrand::Rng) -> Value {
         let len = [0, 3, 9, 127, 128, 300][rng.usize(..6)];
@@ -375,9 +375,12 @@ mod tests {
     fn random_effects(rng: &mut fastrand::Rng) -> Vec<Effect> {
         let effect = |_| {
             let op = [Op::Insert, Op::Update, Op::Delete][rng.usize(..3)];
-            let marker = Stamp { time: rng.u64(..2), origin: OriginId(u64::MAX) };
-            let knew =
-                [Knew::Own, Knew::Delete(marker), Knew::Nothing { pruned: marker.time << 50 }];
+            let tombstone = HlcTimestamp { time: rng.u64(..2), origin: OriginId(u64::MAX) };
+            let knew = [
+                Knew::Own,
+                Knew::Delete(tombstone),
+                Knew::Nothing { pruned: tombstone.time << 50 },
+            ];
             Effect {
                 table: [0, u32::MAX][rng.usize(..2)],
                 op,

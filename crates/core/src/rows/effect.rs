@@ -1,7 +1,7 @@
 //! What one statement did to one row.
 
 use super::Value;
-use crate::ids::{Micros, Stamp};
+use crate::ids::{HlcTimestamp, Micros};
 
 /// A table's permanent id, which outlives renames and is never reused.
 pub type TableId = u32;
@@ -28,7 +28,7 @@ pub enum Knew {
     /// leaves them in stamp order. So does a captured effect, until the store has looked it up.
     #[default]
     Own,
-    Delete(Stamp),
+    Delete(HlcTimestamp),
     /// None after `pruned`, up to which that node may have forgotten deletes.
     Nothing {
         pruned: Micros,

@@ -13,23 +13,23 @@
 //!
 //! 1. Whoever merges a write holds everything up to its author's `pruned`. [`Author`] sees to it.
 //! 2. A node holds every write whose author lacked something up to the node's `pruned`. See
-//!    [`Ledger::prunable`].
+//!    [`FleetState::prunable`].
 //!
 //! [`Author`]: crate::author::Author
-//! [`Ledger::prunable`]: crate::ledger::Ledger::prunable
+//! [`FleetState::prunable`]: crate::fleet state::Fleet state::prunable
 
 use super::{Cell, ColumnId, Effect, Knew, Op, TableId, Value};
-use crate::ids::{Micros, OriginId, Stamp};
+use crate::ids::{HlcTimestamp, Micros, OriginId};
 
 /// What a key's inserts and deletes have come to. A default stamp means none, or a forgotten one.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Life {
     /// The insert or delete with the greatest era, and of those the latest.
-    pub since: Stamp,
+    pub since: HlcTimestamp,
     /// The era of `since`, which is never later than it.
-    pub era: Stamp,
+    pub era: HlcTimestamp,
     /// The newest delete that was merged, or that an insert named.
-    pub deleted: Stamp,
+    pub deleted: HlcTimestamp,
     /// The latest time of an insert or delete that lost to an earlier stamp. These versions outlast
     /// it, or an older copy of them in storage would show again, and a repeat of it would win.
     pub displaced: Micros,
@@ -38,14 +38,14 @@ pub struct Life {
 }
 
 /// What a node remembers of one key in order to settle conflicts. For a dead row this is the
-/// delete marker.
+/// tombstone.
 ///
 /// It can be forgotten, but only whole, once the node may prune to [`newest`](Self::newest).
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct RowVersions {
     pub life: Life,
     /// Columns that were updated after `life.deleted`, in order of id.
-    pub assigned: Vec<(ColumnId, Stamp)>,
+    pub assigned: Vec<(ColumnId, HlcTimestamp)>,
     /// The values of `assigned` that the table does not show, because the row is dead or a later
     /// insert overwrote them. An insert that is older than them may yet arrive and win.
     pub hidden: Vec<Cell>,
@@ -69,7 +69,7 @@ pub enum Write {
 impl Life {
     /// What an insert or delete of this key says, if a node that has pruned to `pruned` makes it
     /// in the transaction at `stamp`.
-    pub fn knew(&self, stamp: Stamp, pruned: Micros) -> Knew {
+    pub fn knew(&self, stamp: HlcTimestamp, pruned: Micros) -> Knew {
         match self.deleted {
             deleted if deleted == stamp => Knew::Own,
             deleted if deleted.time > pruned => Knew::Delete(deleted),
@@ -79,23 +79,27 @@ impl Life {
 
     /// Whether merging an effect, which led here from `before`, discarded an insert that stamp
     /// order alone would have kept.
-    pub fn lost_an_insert(&self, before: &Self, stamp: Stamp, op: Op) -> bool {
+    pub fn lost_an_insert(&self, before: &Self, stamp: HlcTimestamp, op: Op) -> bool {
         match self.since == stamp {
             true => before.live && before.since > stamp,
             false => op == Op::Insert && stamp > before.since.max(before.deleted),
         }
     }
 
-    fn era_of(&self, stamp: Stamp, effect: &Effect, own_pruned: Micros) -> Stamp {
-        let none = Stamp::default();
+    fn era_of(&self, stamp: HlcTimestamp, effect: &Effect, own_pruned: Micros) -> HlcTimestamp {
+        let none = HlcTimestamp::default();
         let era = match (effect.op, effect.knew) {
             (_, Knew::Own) => stamp,
-            (Op::Delete, Knew::Delete(marker)) => just_after(marker),
+            (Op::Delete, Knew::Delete(tombstone)) => just_after(tombstone),
             (Op::Delete, Knew::Nothing { pruned }) => just_after(last_at(pruned)),
-            // This node has pruned the marker that the author still had.
-            (_, Knew::Delete(marker)) if self.deleted == none && marker.time <= own_pruned => none,
-            (_, Knew::Delete(marker)) => marker,
-            // The author has pruned the marker that this node still has.
+            // This node has pruned the tombstone that the author still had.
+            (_, Knew::Delete(tombstone))
+                if self.deleted == none && tombstone.time <= own_pruned =>
+            {
+                none
+            }
+            (_, Knew::Delete(tombstone)) => tombstone,
+            // The author has pruned the tombstone that this node still has.
             (_, Knew::Nothing { pruned }) if self.deleted.time <= pruned => self.deleted,
             (_, Knew::Nothing { .. }) => none,
         };
@@ -104,18 +108,18 @@ impl Life {
 
     /// What gives `since` its era again on another node.
     fn knew_at_since(&self, pruned: Micros) -> Knew {
-        let Stamp { time, origin } = self.era;
+        let HlcTimestamp { time, origin } = self.era;
         match (self.live, origin.0.checked_sub(1)) {
             _ if self.era == self.since => Knew::Own,
             (true, _) if time == 0 => Knew::Nothing { pruned },
             (true, _) => Knew::Delete(self.era),
-            (false, Some(before)) => Knew::Delete(Stamp { time, origin: OriginId(before) }),
+            (false, Some(before)) => Knew::Delete(HlcTimestamp { time, origin: OriginId(before) }),
             (false, None) => Knew::Nothing { pruned: time.saturating_sub(1) },
         }
     }
 
     /// Whether the table shows an update of this age.
-    fn shows(&self, update: Stamp) -> bool {
+    fn shows(&self, update: HlcTimestamp) -> bool {
         self.live && update >= self.since
     }
 
@@ -124,13 +128,13 @@ impl Life {
     }
 }
 
-fn last_at(time: Micros) -> Stamp {
-    Stamp { time, origin: OriginId(u64::MAX) }
+fn last_at(time: Micros) -> HlcTimestamp {
+    HlcTimestamp { time, origin: OriginId(u64::MAX) }
 }
 
-fn just_after(Stamp { time, origin }: Stamp) -> Stamp {
+fn just_after(HlcTimestamp { time, origin }: HlcTimestamp) -> HlcTimestamp {
     let (origin, carry) = origin.0.overflowing_add(1);
-    Stamp { time: time.saturating_add(carry.into()), origin: OriginId(origin) }
+    HlcTimestamp { time: time.saturating_add(carry.into()), origin: OriginId(origin) }
 }
 
 impl RowVersions {
@@ -147,12 +151,12 @@ impl RowVersions {
             && self.hidden.iter().all(|cell| find(&self.assigned, cell.0).is_some())
     }
 
-    pub fn is_marker(&self) -> bool {
+    pub fn is_tombstone(&self) -> bool {
         !self.life.live
     }
 
     /// The stamps of the transactions that these versions stand for.
-    pub fn stamps(&self) -> impl Iterator<Item = Stamp> {
+    pub fn stamps(&self) -> impl Iterator<Item = HlcTimestamp> {
         let life = [self.life.since, self.life.deleted].into_iter().filter(|at| at.time > 0);
         life.chain(self.assigned.iter().map(|(_, stamp)| *stamp))
     }
@@ -167,7 +171,7 @@ impl RowVersions {
     /// an insert or delete replaces a row whose updates may still count.
     pub fn merge<E>(
         &mut self,
-        stamp: Stamp,
+        stamp: HlcTimestamp,
         effect: &Effect,
         pruned: Micros,
         mut read: impl FnMut(ColumnId) -> Result<Option<Value>, E>,
@@ -206,7 +210,7 @@ impl RowVersions {
         Ok(if newer.is_empty() { Write::Whole } else { Write::Under(newer) })
     }
 
-    fn update(&mut self, stamp: Stamp, cells: &[Cell]) -> Write {
+    fn update(&mut self, stamp: HlcTimestamp, cells: &[Cell]) -> Write {
         let lost: Vec<ColumnId> =
             self.assigned.iter().filter(|(_, at)| *at > stamp).map(|(column, _)| *column).collect();
         let won = || cells.iter().filter(|(column, _)| !lost.contains(column));
@@ -245,7 +249,7 @@ impl RowVersions {
     /// do without that look, and only if they are newer than all of it: an update, and anything
     /// that lies over [a bare insert](Self::encodes_bare_insert).
     pub fn over(mut self, older: Self) -> Self {
-        if self.life.since == Stamp::default() {
+        if self.life.since == HlcTimestamp::default() {
             self.life = Life { live: self.life.live, ..older.life };
         }
         for (column, stamp) in older.assigned {
@@ -268,10 +272,10 @@ impl RowVersions {
         key: &[Value],
         row: Vec<Cell>,
         pruned: Micros,
-    ) -> Vec<(Stamp, Effect)> {
+    ) -> Vec<(HlcTimestamp, Effect)> {
         let effect = |op, cells, knew| Effect { table, op, key: key.to_vec(), cells, knew };
         let Life { since, era, deleted, live, .. } = self.life;
-        let mut effects: Vec<(Stamp, Effect)> = Vec::new();
+        let mut effects: Vec<(HlcTimestamp, Effect)> = Vec::new();
         for (column, stamp) in &self.assigned {
             let values = if self.life.shows(*stamp) { &row } else { &self.hidden };
             let Some(cell) = values.iter().find(|cell| cell.0 == *column).cloned() else {
@@ -282,7 +286,7 @@ impl RowVersions {
                 None => effects.push((*stamp, effect(Op::Update, vec![cell], Knew::Own))),
             }
         }
-        if since != Stamp::default() {
+        if since != HlcTimestamp::default() {
             let op = if live { Op::Insert } else { Op::Delete };
             effects.insert(0, (since, effect(op, row, self.life.knew_at_since(pruned))));
         }

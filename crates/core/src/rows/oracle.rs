@@ -7,12 +7,15 @@
 use std::collections::BTreeMap;
 
 use super::{ColumnId, Effect, Knew, Op, Row, RowKey};
-use crate::ids::Stamp;
+use crate::ids::HlcTimestamp;
 
 /// The newest delete that a node knows of, given all that it holds of one key. It knows of a
 /// delete if it holds it, or an insert that was made knowing it. `stamp` is that of the
 /// transaction which it is writing, whose effects so far are among those `held`.
-pub fn knew<'a>(stamp: Stamp, held: impl Iterator<Item = (Stamp, &'a Effect)>) -> Knew {
+pub fn knew<'a>(
+    stamp: HlcTimestamp,
+    held: impl Iterator<Item = (HlcTimestamp, &'a Effect)>,
+) -> Knew {
     let deletes = held.filter_map(|(at, effect)| match (effect.op, effect.knew) {
         (Op::Delete, _) | (Op::Insert, Knew::Own) => Some(at),
         (Op::Insert, Knew::Delete(named)) => Some(named),
@@ -28,13 +31,13 @@ pub fn knew<'a>(stamp: Stamp, held: impl Iterator<Item = (Stamp, &'a Effect)>) -
 /// The effects that one database runs, of a history in stamp order. It skips an insert if another
 /// insert of that key knew of a newer delete, or a delete knew of one as new.
 pub fn to_run<'a, K: Ord>(
-    history: impl Iterator<Item = (Stamp, &'a Effect)> + Clone,
+    history: impl Iterator<Item = (HlcTimestamp, &'a Effect)> + Clone,
     key: impl Fn(&Effect) -> K,
 ) -> impl Iterator<Item = &'a Effect> {
     let rank = |stamp, effect: &Effect| match effect.knew {
         Knew::Own => (stamp, false),
         Knew::Delete(named) => (named, effect.op == Op::Delete),
-        Knew::Nothing { .. } => (Stamp::default(), effect.op == Op::Delete),
+        Knew::Nothing { .. } => (HlcTimestamp::default(), effect.op == Op::Delete),
     };
     let mut best = BTreeMap::new();
     for (stamp, effect) in history.clone().filter(|(_, effect)| effect.op != Op::Update) {
@@ -48,7 +51,7 @@ pub fn to_run<'a, K: Ord>(
 
 /// The rows that a history in stamp order leaves. Keys are equal only when identical.
 pub fn rows<'a>(
-    history: impl Iterator<Item = (Stamp, &'a Effect)> + Clone,
+    history: impl Iterator<Item = (HlcTimestamp, &'a Effect)> + Clone,
 ) -> BTreeMap<RowKey, Row> {
     let key = |effect: &Effect| (effect.table, effect.key.clone());
     let mut rows = BTreeMap::<_, BTreeMap<ColumnId, _>>::new();

@@ -2,7 +2,7 @@
 
 use super::codec::{put_value, take_value};
 use super::{ColumnId, Life, RowVersions, Value, put_varint, take_varint};
-use crate::ids::{Micros, OriginId, Stamp};
+use crate::ids::{HlcTimestamp, Micros, OriginId};
 
 // These flags say how to read the rest of a life. With none of them, its era and its newest delete
 // are both its own stamp, which is what versions of file format 3 mean.
@@ -17,7 +17,7 @@ const DISPLACED_FOLLOWS: u32 = 16;
 
 impl RowVersions {
     pub fn encode(&self, out: &mut Vec<u8>) {
-        let mut previous = Stamp::default();
+        let mut previous = HlcTimestamp::default();
         put_varint(out, (self.assigned.len() as u64) << 1 | u64::from(self.life.live));
         put_life(out, &self.life, &mut previous);
         for (column, stamp) in &self.assigned {
@@ -30,7 +30,7 @@ impl RowVersions {
     }
 
     /// Whether `encode` wrote these bytes for a dead row.
-    pub fn encodes_marker(bytes: &[u8]) -> bool {
+    pub fn encodes_tombstone(bytes: &[u8]) -> bool {
         bytes.first().is_some_and(|head| head & 1 == 0)
     }
 
@@ -42,7 +42,7 @@ impl RowVersions {
 
     /// [`newest`](Self::newest), from what `encode` wrote.
     pub fn newest_encoded(mut input: &[u8]) -> Option<Micros> {
-        let (input, mut previous) = (&mut input, Stamp::default());
+        let (input, mut previous) = (&mut input, HlcTimestamp::default());
         let assigned = take_varint(input)? >> 1;
         (0..assigned).try_fold(take_life(input, &mut previous)?.newest(), |newest, _| {
             Some(take_stamped(input, &mut previous)?.1.time.max(newest))
@@ -51,7 +51,7 @@ impl RowVersions {
 
     /// Reads all of `input`, or gives `None` if `encode` did not write it.
     pub fn decode(mut input: &[u8]) -> Option<Self> {
-        let (input, mut previous) = (&mut input, Stamp::default());
+        let (input, mut previous) = (&mut input, HlcTimestamp::default());
         let head = take_varint(input)?;
         let life = Life { live: head & 1 == 1, ..take_life(input, &mut previous)? };
         let assigned =
@@ -66,14 +66,14 @@ impl RowVersions {
     }
 }
 
-fn put_life(out: &mut Vec<u8>, life: &Life, previous: &mut Stamp) {
+fn put_life(out: &mut Vec<u8>, life: &Life, previous: &mut HlcTimestamp) {
     let Life { since, era, deleted, displaced, .. } = *life;
     if (era, deleted, displaced) == (since, since, 0) {
         return put_stamped(out, 0, since, previous);
     }
     let flag = |flag, is_set: bool| if is_set { flag } else { 0 };
     let flags = APART
-        | flag(ERA_FOLLOWS, era != Stamp::default())
+        | flag(ERA_FOLLOWS, era != HlcTimestamp::default())
         | flag(DELETED_IS_SINCE, deleted == since)
         | flag(DELETED_FOLLOWS, deleted != since && deleted != era)
         | flag(DISPLACED_FOLLOWS, displaced != 0);
@@ -93,7 +93,7 @@ fn put_life(out: &mut Vec<u8>, life: &Life, previous: &mut Stamp) {
     }
 }
 
-fn take_life(input: &mut &[u8], previous: &mut Stamp) -> Option<Life> {
+fn take_life(input: &mut &[u8], previous: &mut HlcTimestamp) -> Option<Life> {
     let (flags, since) = take_stamped(input, previous)?;
     let mut life = Life { since, ..Life::default() };
     if flags == 0 {
@@ -102,7 +102,7 @@ fn take_life(input: &mut &[u8], previous: &mut Stamp) -> Option<Life> {
     if flags & ERA_FOLLOWS != 0 {
         let head = take_varint(input)?;
         let origin = OriginId(if head & 1 == 1 { take_word(input)? } else { 0 });
-        life.era = Stamp { time: since.time.checked_sub(head >> 1)?, origin };
+        life.era = HlcTimestamp { time: since.time.checked_sub(head >> 1)?, origin };
     }
     life.deleted = match flags & (DELETED_IS_SINCE | DELETED_FOLLOWS) {
         0 => life.era,
@@ -116,7 +116,12 @@ fn take_life(input: &mut &[u8], previous: &mut Stamp) -> Option<Life> {
 }
 
 /// Columns are mostly assigned together, so a stamp is written only when it differs from the last.
-fn put_stamped(out: &mut Vec<u8>, column: ColumnId, stamp: Stamp, previous: &mut Stamp) {
+fn put_stamped(
+    out: &mut Vec<u8>,
+    column: ColumnId,
+    stamp: HlcTimestamp,
+    previous: &mut HlcTimestamp,
+) {
     let differs = stamp != *previous;
     put_varint(out, u64::from(column) << 1 | u64::from(differs));
     if differs {
@@ -125,7 +130,10 @@ fn put_stamped(out: &mut Vec<u8>, column: ColumnId, stamp: Stamp, previous: &mut
     *previous = stamp;
 }
 
-fn take_stamped(input: &mut &[u8], previous: &mut Stamp) -> Option<(ColumnId, Stamp)> {
+fn take_stamped(
+    input: &mut &[u8],
+    previous: &mut HlcTimestamp,
+) -> Option<(ColumnId, HlcTimestamp)> {
     let head = take_varint(input)?;
     if head & 1 == 1 {
         *previous = take_stamp(input)?;
@@ -133,13 +141,13 @@ fn take_stamped(input: &mut &[u8], previous: &mut Stamp) -> Option<(ColumnId, St
     Some(((head >> 1).try_into().ok()?, *previous))
 }
 
-pub(super) fn put_stamp(out: &mut Vec<u8>, stamp: Stamp) {
+pub(super) fn put_stamp(out: &mut Vec<u8>, stamp: HlcTimestamp) {
     put_word(out, stamp.time);
     put_word(out, stamp.origin.0);
 }
 
-pub(super) fn take_stamp(input: &mut &[u8]) -> Option<Stamp> {
-    Some(Stamp { time: take_word(input)?, origin: OriginId(take_word(input)?) })
+pub(super) fn take_stamp(input: &mut &[u8]) -> Option<HlcTimestamp> {
+    Some(HlcTimestamp { time: take_word(input)?, origin: OriginId(take_word(input)?) })
 }
 
 fn put_word(out: &mut Vec<u8>, word: u64) {
@@ -159,9 +167,9 @@ mod tests {
         let words = |time: u64, origin: u64| [time.to_le_bytes(), origin.to_le_bytes()].concat();
         // A row that was inserted at 5, and whose column 2 was assigned at 9.
         let bytes = [&[3, 1][..], &words(5, 7), &[5], &words(9, 8)].concat();
-        let since = Stamp { time: 5, origin: OriginId(7) };
+        let since = HlcTimestamp { time: 5, origin: OriginId(7) };
         let life = Life { since, era: since, deleted: since, displaced: 0, live: true };
-        let assigned = vec![(2, Stamp { time: 9, origin: OriginId(8) })];
+        let assigned = vec![(2, HlcTimestamp { time: 9, origin: OriginId(8) })];
         let versions = RowVersions { life, assigned, hidden: Vec::new() };
         assert_eq!(RowVersions::decode(&bytes), Some(versions));
         assert_eq!(RowVersions::newest_encoded(&bytes), Some(9));

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::convert::Infallible;
 
 use super::{ColumnId, DecodeError, Effect, Knew, Op, RowVersions, TableId, Value, Write, decode};
-use crate::ids::{Micros, Stamp};
+use crate::ids::{HlcTimestamp, Micros};
 
 pub type RowKey = (TableId, Vec<Value>);
 pub type Row = BTreeMap<ColumnId, Value>;
@@ -20,12 +20,12 @@ pub struct Tables {
 
 impl Tables {
     /// Merges a whole encoded transaction, or nothing of it.
-    pub fn apply(&mut self, stamp: Stamp, rows: &[u8]) -> Result<(), DecodeError> {
+    pub fn apply(&mut self, stamp: HlcTimestamp, rows: &[u8]) -> Result<(), DecodeError> {
         decode(rows)?.iter().for_each(|effect| self.merge(stamp, effect));
         Ok(())
     }
 
-    pub fn merge(&mut self, stamp: Stamp, effect: &Effect) {
+    pub fn merge(&mut self, stamp: HlcTimestamp, effect: &Effect) {
         let key = (effect.table, effect.key.clone());
         let row = self.rows.get(&key);
         let versions = self.versions.entry(key.clone());
@@ -44,32 +44,32 @@ impl Tables {
     }
 
     /// What an insert or delete of this key says in a transaction at `stamp`.
-    pub fn knew(&self, key: &RowKey, stamp: Stamp) -> Knew {
+    pub fn knew(&self, key: &RowKey, stamp: HlcTimestamp) -> Knew {
         self.versions.get(key).map(|it| it.life).unwrap_or_default().knew(stamp, self.pruned)
     }
 
     /// The insert that an update of this key must wait for, if it is still remembered.
-    pub fn inserted_at(&self, key: &RowKey) -> Option<Stamp> {
+    pub fn inserted_at(&self, key: &RowKey) -> Option<HlcTimestamp> {
         let life = self.versions.get(key)?.life;
-        (life.live && life.since != Stamp::default()).then_some(life.since)
+        (life.live && life.since != HlcTimestamp::default()).then_some(life.since)
     }
 
     /// Forgets every key's versions whose newest time is at or below `point`, and gives the number
-    /// of markers that went.
+    /// of tombstones that went.
     pub fn prune(&mut self, point: Micros) -> usize {
-        let before = self.markers();
+        let before = self.tombstones();
         self.pruned = self.pruned.max(point);
         self.versions.retain(|_, versions| versions.newest() > point);
-        before - self.markers()
+        before - self.tombstones()
     }
 
-    pub fn markers(&self) -> usize {
-        self.versions.values().filter(|versions| versions.is_marker()).count()
+    pub fn tombstones(&self) -> usize {
+        self.versions.values().filter(|versions| versions.is_tombstone()).count()
     }
 
     /// Merges in what another replica remembers and this one does not hold, as a node does with
     /// its own changes when it takes a snapshot.
-    pub fn absorb(&mut self, other: &Self, mut held: impl FnMut(Stamp) -> bool) {
+    pub fn absorb(&mut self, other: &Self, mut held: impl FnMut(HlcTimestamp) -> bool) {
         for (key, versions) in &other.versions {
             let row = || other.rows.get(key).cloned().unwrap_or_default().into_iter().collect();
             for (stamp, effect) in versions.effects(key.0, &key.1, row(), other.pruned) {
@@ -101,7 +101,7 @@ mod tests {
         (0..3).map(effect).collect()
     }
 
-    fn merged<'a>(txns: impl IntoIterator<Item = &'a (Stamp, Vec<Effect>)>) -> Tables {
+    fn merged<'a>(txns: impl IntoIterator<Item = &'a (HlcTimestamp, Vec<Effect>)>) -> Tables {
         let mut tables = Tables::default();
         for (stamp, effects) in txns {
             effects.iter().for_each(|effect| tables.merge(*stamp, effect));
@@ -113,7 +113,7 @@ mod tests {
     fn effects_of_format_1_in_any_order_or_from_two_replicas_equal_stamp_order() {
         for seed in 0..20_000 {
             let rng = &mut fastrand::Rng::with_seed(seed);
-            let stamp = |time| Stamp { time, origin: OriginId(7) };
+            let stamp = |time| HlcTimestamp { time, origin: OriginId(7) };
             let mut txns: Vec<_> = (1..7).map(|time| (stamp(time), random_txn(rng))).collect();
             let history = txns.iter().flat_map(|(at, effects)| effects.iter().map(|it| (*at, it)));
             let expected = oracle::rows(history);
@@ -139,18 +139,18 @@ mod tests {
     #[derive(Clone, Default)]
     struct Replica {
         tables: Tables,
-        held: BTreeMap<Stamp, (Effect, Effect)>,
+        held: BTreeMap<HlcTimestamp, (Effect, Effect)>,
     }
 
     impl Replica {
-        fn history(&self) -> impl Iterator<Item = (Stamp, &Effect)> + Clone {
+        fn history(&self) -> impl Iterator<Item = (HlcTimestamp, &Effect)> + Clone {
             self.held.iter().map(|(at, (_, told))| (*at, told))
         }
 
         /// Changes the one row, with a clock that is ahead by a random amount.
         fn write(&mut self, origin: OriginId, rng: &mut fastrand::Rng) {
             let latest = self.held.last_key_value().map_or(0, |(at, _)| at.time);
-            let stamp = Stamp { time: latest + rng.u64(1..9), origin };
+            let stamp = HlcTimestamp { time: latest + rng.u64(1..9), origin };
             let key = (1, vec![Value::Integer(0)]);
             let (op, columns) = match (self.tables.rows.contains_key(&key), rng.u32(..3)) {
                 (false, _) => (Op::Insert, 0..2),
@@ -167,7 +167,7 @@ mod tests {
             self.take(stamp, &(sent, told));
         }
 
-        fn take(&mut self, stamp: Stamp, effect: &(Effect, Effect)) {
+        fn take(&mut self, stamp: HlcTimestamp, effect: &(Effect, Effect)) {
             if self.held.insert(stamp, effect.clone()).is_none() {
                 self.tables.merge(stamp, &effect.0);
             }

@@ -14,7 +14,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use self::bits::{BitReader, BitWriter};
-use crate::ids::{Micros, Stamp};
+use crate::ids::{HlcTimestamp, Micros};
 
 /// Stands for the stamp in a token that names no write.
 const NO_WRITE: &str = "at";
@@ -27,12 +27,13 @@ const TIME_BITS: u32 = 51;
 /// What a statement changed, and what it may have found.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Token {
-    pub write: Option<Stamp>,
+    pub write: Option<HlcTimestamp>,
     pub found: Option<Position>,
 }
 
 /// A compressed version vector: all the row changes and the schema that a node had applied at one
-/// moment. A [`Ledger`](crate::ledger::Ledger) makes one, and tells whether it has reached one.
+/// moment. A [`FleetState`](crate::fleet state::Fleet state) makes one, and tells whether it has
+/// reached one.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(try_from = "Bytes", into = "Bytes")]
 pub struct Position {
@@ -163,8 +164,8 @@ impl Token {
     }
 }
 
-impl From<Stamp> for Token {
-    fn from(write: Stamp) -> Self {
+impl From<HlcTimestamp> for Token {
+    fn from(write: HlcTimestamp) -> Self {
         Self { write: Some(write), found: None }
     }
 }
@@ -193,7 +194,7 @@ impl FromStr for Token {
 
     fn from_str(text: &str) -> Result<Self, BadToken> {
         let Some((write, found)) = text.split_once('.') else {
-            return text.parse::<Stamp>().map(Self::from);
+            return text.parse::<HlcTimestamp>().map(Self::from);
         };
         let write = (write != NO_WRITE).then(|| write.parse()).transpose()?;
         let found = BASE64_URL_SAFE_NO_PAD.decode(found).ok().and_then(|it| Position::decode(&it));

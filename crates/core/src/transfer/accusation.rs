@@ -1,11 +1,11 @@
 //! Keeps one donor's offer from costing a sound node its state.
 
 use super::{ImageId, Manifest};
+use crate::fleet_state::FleetState;
 use crate::ids::{Address, MemberId, Micros, SECOND};
-use crate::ledger::Ledger;
 
 /// A donor may be the only member left, so its word counts once no other has answered for this long.
-/// That is never so against a node that the donor's own ledger shows to be a sound member.
+/// That is never so against a node that the donor's own fleet state shows to be a sound member.
 const PATIENCE: Micros = 10 * SECOND;
 
 /// A donor's offer has said that decrees which this node lacks retire it, or leave out something
@@ -31,18 +31,19 @@ impl Accusation {
         now: Micros,
         by: Address,
         offer: &Manifest,
-        (held, me): (&Ledger, MemberId),
+        (held, me): (&FleetState, MemberId),
     ) -> bool {
         let (prune_point, image) = (held.prune_point(), offer.id);
         first.take_if(|first| first.prune_point != prune_point);
         let witnesses = Vec::new();
         let fresh = Self { by, image, witnesses, at: now, prune_point, is_recalled: false };
         let first = first.get_or_insert(fresh);
-        let members = offer.ledger.members().filter(|it| it.1.started.is_some()).map(|(id, _)| id);
+        let members =
+            offer.fleet_state.members().filter(|it| it.1.started.is_some()).map(|(id, _)| id);
         first.witnesses = members.filter(|id| *id != offer.owner).collect();
         // One image may come through several relays.
         first.by != by && first.image != image
-            || now >= first.at + PATIENCE && !held.is_member_for(&offer.ledger, me)
+            || now >= first.at + PATIENCE && !held.is_member_for(&offer.fleet_state, me)
     }
 
     /// `member` has offered an image by which this node keeps its state.
@@ -63,14 +64,14 @@ impl Accusation {
 mod tests {
     use super::*;
     use crate::author::Author;
-    use crate::control::{Card, Control};
+    use crate::control::{Control, MemberInfo};
     use crate::ids::{FleetId, OriginId};
 
     #[test]
     fn the_donor_is_recalled_once_when_the_wait_ends() {
-        let (donor, ledger) = (Address::from(([127, 0, 0, 1], 1)), Ledger::default());
-        let (mut first, offer) = (None, Manifest::of_pages(7, ledger.clone(), 1, 1));
-        Accusation::is_upheld(&mut first, 0, donor, &offer, (&ledger, MemberId(9)));
+        let (donor, fleet_state) = (Address::from(([127, 0, 0, 1], 1)), FleetState::default());
+        let (mut first, offer) = (None, Manifest::of_pages(7, fleet_state.clone(), 1, 1));
+        Accusation::is_upheld(&mut first, 0, donor, &offer, (&fleet_state, MemberId(9)));
         let recall = |now| first.as_mut().unwrap().recall(now);
         assert_eq!([PATIENCE - 1, PATIENCE, PATIENCE].map(recall), [None, Some(donor), None]);
     }
@@ -78,20 +79,29 @@ mod tests {
     #[test]
     fn it_takes_a_second_donor_with_an_image_of_its_own_or_a_long_wait_with_no_dissent() {
         let address = |port| Address::from(([127, 0, 0, 1], port));
-        let card =
-            Card { name: "a".into(), region: "".into(), address: address(1), http: "".into() };
-        let (witness, mut ledger) = (MemberId(1), Ledger::default());
+        let member_info = MemberInfo {
+            name: "a".into(),
+            region: "".into(),
+            address: address(1),
+            http: "".into(),
+        };
+        let (witness, mut fleet_state) = (MemberId(1), FleetState::default());
         let mut author = Author::new(OriginId(1));
-        ledger.apply(&author.clone().found(1, FleetId(1), witness, card.clone()));
+        fleet_state.apply(&author.clone().found(1, FleetId(1), witness, member_info.clone()));
         let newcomer = MemberId(2);
-        let join = author.control(&ledger, 2, Control::Join { member: newcomer, card });
-        ledger.apply(&join.unwrap());
+        let join = author.control(&fleet_state, 2, Control::Join { member: newcomer, member_info });
+        fleet_state.apply(&join.unwrap());
         let upheld = |(me, dissenter), offers: &[(Micros, u16, ImageId)]| {
             let mut first = None;
             let offer = |&(now, port, image)| {
-                let offer = Manifest::of_pages(image, ledger.clone(), 1, 1);
-                let upheld =
-                    Accusation::is_upheld(&mut first, now, address(port), &offer, (&ledger, me));
+                let offer = Manifest::of_pages(image, fleet_state.clone(), 1, 1);
+                let upheld = Accusation::is_upheld(
+                    &mut first,
+                    now,
+                    address(port),
+                    &offer,
+                    (&fleet_state, me),
+                );
                 first.iter_mut().for_each(|it| it.on_dissent(now, dissenter));
                 upheld
             };

@@ -8,11 +8,11 @@ use super::download::Download;
 use super::{
     Ask, CHUNK_BYTES, ImageId, MAX_DETOURS, Manifest, Message, Output, Outputs, Presence, Site,
 };
+use crate::fleet_state::Base;
 use crate::ids::{Address, MILLI, Micros, SECOND};
-use crate::ledger::Base;
 
 /// How long the region's nodes have to say what they could give, and how many are asked.
-const CANVASS: Micros = 200 * MILLI;
+const QUORUM_ROUND: Micros = 200 * MILLI;
 const CANVASSED: usize = 32;
 const REPEAT_ASK: Micros = 300 * MILLI;
 /// A candidate is given up after this long without a word. A new connection takes two round trips.
@@ -89,7 +89,7 @@ enum Stage {
 }
 
 pub struct Fetch {
-    pub outcast: bool,
+    pub expelled: bool,
     /// What this node holds, while it would take an image of changes.
     pub held: Option<Base>,
     pub partial: Option<Partial>,
@@ -117,17 +117,17 @@ impl Fetch {
         now: Micros,
         donors: Vec<Address>,
         site: Site,
-        outcast: bool,
+        expelled: bool,
         takes_any: bool,
         out: &mut Outputs,
     ) -> Self {
         let has_near_donor = donors.iter().any(|donor| site.neighbours.contains(donor));
         // An empty node can take any neighbour's image, so it looks for the least busy.
-        let is_settled = has_near_donor && (outcast || !takes_any);
+        let is_settled = has_near_donor && (expelled || !takes_any);
         let asked = if is_settled { 0 } else { site.neighbours.len().min(CANVASSED) };
         out.extend(site.neighbours[..asked].iter().map(|peer| Output::Send(*peer, Message::Who)));
         Self {
-            outcast,
+            expelled,
             held: None,
             partial: None,
             stuck: None,
@@ -140,7 +140,7 @@ impl Fetch {
             referrers: Vec::new(),
             has_left_slow: false,
             stall: SOURCE_STALL,
-            stage: Stage::Canvassing { until: now + CANVASS, answers: BTreeMap::new(), asked },
+            stage: Stage::Canvassing { until: now + QUORUM_ROUND, answers: BTreeMap::new(), asked },
             download: None,
         }
     }

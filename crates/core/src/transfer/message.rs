@@ -3,9 +3,9 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::ids::{Address, MemberId, Stamp, TxnId};
+use crate::fleet_state::{Base, FleetState, Install};
+use crate::ids::{Address, HlcTimestamp, MemberId, TxnId};
 use crate::lane::Lane;
-use crate::ledger::{Base, Install, Ledger};
 
 /// An image is cut into chunks of this many bytes, each compressed alone.
 pub const CHUNK_BYTES: usize = 256 << 10;
@@ -21,7 +21,7 @@ pub struct Manifest {
     /// The member that made it.
     pub owner: MemberId,
     /// What the file holds.
-    pub ledger: Ledger,
+    pub fleet_state: FleetState,
     pub db_bytes: u64,
     pub total_bytes: u64,
     /// What an image of changes leaves out. Such an image is sent while it is made, so its sizes
@@ -31,20 +31,20 @@ pub struct Manifest {
 
 impl Manifest {
     /// [`Transfer::on_made`](super::Transfer::on_made) fills in the owner.
-    pub fn of_pages(id: ImageId, ledger: Ledger, db_bytes: u64, total_bytes: u64) -> Self {
-        Self { id, owner: MemberId::default(), ledger, db_bytes, total_bytes, base: None }
+    pub fn of_pages(id: ImageId, fleet_state: FleetState, db_bytes: u64, total_bytes: u64) -> Self {
+        Self { id, owner: MemberId::default(), fleet_state, db_bytes, total_bytes, base: None }
     }
 
-    pub fn of_changes(id: ImageId, ledger: Ledger, base: Base) -> Self {
-        Self { base: Some(base), ..Self::of_pages(id, ledger, u64::MAX, u64::MAX) }
+    pub fn of_changes(id: ImageId, fleet_state: FleetState, base: Base) -> Self {
+        Self { base: Some(base), ..Self::of_pages(id, fleet_state, u64::MAX, u64::MAX) }
     }
 
     /// How member `me`, which holds `held`, would install it.
-    pub fn plan(&self, held: &Ledger, me: MemberId, outcast: bool) -> Install {
+    pub fn plan(&self, held: &FleetState, me: MemberId, expelled: bool) -> Install {
         let plan = match &self.base {
-            None => held.plan_install(&self.ledger, me, outcast),
-            Some(base) => match held.plan_changes(&self.ledger, base, me) {
-                merge @ Install::Merge(_) if !outcast => merge,
+            None => held.plan_install(&self.fleet_state, me, expelled),
+            Some(base) => match held.plan_changes(&self.fleet_state, base, me) {
+                merge @ Install::Merge(_) if !expelled => merge,
                 refusal @ Install::Refuse(_) => refusal,
                 _ => Install::Refuse("this node's state can no longer be kept"),
             },
@@ -52,21 +52,23 @@ impl Manifest {
         match plan {
             // A member's reports would bring the branch to the donor before it pruned.
             Install::Merge(_)
-                if !held.has_started(me) && held.holds_branch_unknown_to(&self.ledger) =>
+                if !held.has_started(me) && held.holds_branch_unknown_to(&self.fleet_state) =>
             {
                 Install::Replace
             }
-            Install::Merge(_) if held.holds_branch_sealed_off_by(&self.ledger) => match self.base {
-                None => Install::Replace,
-                Some(_) => Install::Refuse("this node's state can no longer be kept"),
-            },
-            Install::Merge(_) if held.is_frozen_in(&self.ledger, self.owner) => {
+            Install::Merge(_) if held.holds_branch_sealed_off_by(&self.fleet_state) => {
+                match self.base {
+                    None => Install::Replace,
+                    Some(_) => Install::Refuse("this node's state can no longer be kept"),
+                }
+            }
+            Install::Merge(_) if held.is_frozen_in(&self.fleet_state, self.owner) => {
                 Install::Refuse("the donor holds writes that a seal may leave out")
             }
-            Install::Merge(_) if held.would_mask_late(&self.ledger, me) => Install::Refuse(
+            Install::Merge(_) if held.would_mask_late(&self.fleet_state, me) => Install::Refuse(
                 "another copy of this disk has run, and this one holds writes that the donor lacks",
             ),
-            Install::Merge(_) if held.would_mask_branch(&self.ledger, me, self.owner) => {
+            Install::Merge(_) if held.would_mask_branch(&self.fleet_state, me, self.owner) => {
                 Install::Refuse("another copy of this disk has run, and the donor may be an image")
             }
             plan => plan,
@@ -75,8 +77,8 @@ impl Manifest {
 
     /// Whether the retired member `me` should keep its state and join as a new member, as a copy would.
     /// It may have the last copy of a strict write, which no seal has left out yet.
-    pub fn lets_rejoin(&self, held: &Ledger, me: MemberId) -> bool {
-        let donor = &self.ledger;
+    pub fn lets_rejoin(&self, held: &FleetState, me: MemberId) -> bool {
+        let donor = &self.fleet_state;
         donor.may_hold_last_copy(me, self.owner)
             && !held.frontier().into_iter().all(|write| donor.holds(write))
             && self.would_take_back(held, me)
@@ -84,21 +86,25 @@ impl Manifest {
 
     /// The same, once it has waited in vain for the donors to get what it holds of the remaining
     /// members' rows. Its readers have seen those, and a copy can hand them over by a snapshot.
-    pub fn lets_rejoin_at_last(&self, held: &Ledger, me: MemberId) -> bool {
+    pub fn lets_rejoin_at_last(&self, held: &FleetState, me: MemberId) -> bool {
         let lacks_rows = |(id, _): &(TxnId, _)| {
             held.origins().get(&id.origin).is_some_and(|it| {
                 it.wrote.time > 0
-                    && !self.ledger.holds(Stamp { time: it.wrote.time, origin: id.origin })
+                    && !self
+                        .fleet_state
+                        .holds(HlcTimestamp { time: it.wrote.time, origin: id.origin })
             })
         };
-        held.awaited_by(&self.ledger, me).iter().any(lacks_rows) && self.would_take_back(held, me)
+        held.awaited_by(&self.fleet_state, me).iter().any(lacks_rows)
+            && self.would_take_back(held, me)
     }
 
     /// Whether `me` is retired, and the donor could take all that it holds from a new member.
-    fn would_take_back(&self, held: &Ledger, me: MemberId) -> bool {
-        let donor = &self.ledger;
-        let shares_decrees =
-            |a: &Ledger, b: &Ledger| a.decree_digest(b.decree_number()) == Some(b.latest_digest());
+    fn would_take_back(&self, held: &FleetState, me: MemberId) -> bool {
+        let donor = &self.fleet_state;
+        let shares_decrees = |a: &FleetState, b: &FleetState| {
+            a.decree_digest(b.decree_number()) == Some(b.latest_digest())
+        };
         donor.is_retired(me)
             && shares_decrees(donor, held)
             && matches!(self.plan(held, MemberId::default(), false), Install::Merge(_))
@@ -193,9 +199,9 @@ pub enum Message {
     Helpers(ImageId, Vec<Address>),
     /// The sender wants no more of the image.
     Leave(ImageId),
-    /// To its author, from an outcast that waits for this transaction to reach a donor.
+    /// To its author, from an expelled node that waits for this transaction to reach a donor.
     WillYouSend(TxnId),
-    /// No, if the author lacks it or is an outcast itself.
+    /// No, if the author lacks it or is an expelled node itself.
     WillSend(TxnId, bool),
 }
 

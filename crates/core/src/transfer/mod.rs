@@ -29,12 +29,12 @@ pub use self::fetch::{Partial, Progress};
 pub use self::message::{Ask, CHUNK_BYTES, ImageId, Manifest, Message, Presence, Route};
 use self::pacer::Pacer;
 use self::source::Source;
+use crate::fleet_state::{Base, FleetState, Install};
 use crate::ids::{Address, MemberId, Micros, SECOND, TxnId};
-use crate::ledger::{Base, Install, Ledger};
 use crate::state::State;
 
-/// An outcast stops waiting for a write that no donor has once its author has been silent, and the
-/// donors have got no nearer to it, for this long.
+/// An expelled node stops waiting for a write that no donor has once its author has been silent,
+/// and the donors have got no nearer to it, for this long.
 const AUTHOR_SILENCE: Micros = 10 * SECOND;
 
 /// With the direct path, three fill a source's link. The others stand in for those that fail.
@@ -120,8 +120,8 @@ pub struct Transfer {
     partial: Option<Partial>,
     /// The last image that was installed or found useless.
     avoid: Option<ImageId>,
-    /// Until when an outcast waits for each transaction that an offer lacked, and the most that an
-    /// offer has had of its origin.
+    /// Until when an expelled node waits for each transaction that an offer lacked, and the most
+    /// that an offer has had of its origin.
     awaited: BTreeMap<TxnId, (Micros, u64)>,
     /// An image of changes was begun and never finished, so the next search is for pages.
     changes_failed: bool,
@@ -164,7 +164,7 @@ impl Transfer {
 
     /// What a replaced node has shown may vanish, so it must have stopped answering first.
     fn offer_install(&mut self) {
-        let may_begin = |fetch: &&mut Fetch| !fetch.outcast || self.state == State::Outcast;
+        let may_begin = |fetch: &&mut Fetch| !fetch.expelled || self.state == State::Expelled;
         let whole = self.fetch.as_mut().filter(may_begin).and_then(Fetch::begin_install);
         self.out.extend(whole.map(Output::Install));
     }
@@ -191,12 +191,12 @@ impl Transfer {
         now: Micros,
         donors: Vec<Address>,
         site: Site,
-        outcast: bool,
-        held: &Ledger,
+        expelled: bool,
+        held: &FleetState,
     ) {
         self.neighbours.clone_from(&site.neighbours);
-        let takes_any = outcast || held.is_empty();
-        let mut fetch = Fetch::new(now, donors, site, outcast, takes_any, &mut self.out);
+        let takes_any = expelled || held.is_empty();
+        let mut fetch = Fetch::new(now, donors, site, expelled, takes_any, &mut self.out);
         // A running node was cut off, and may have much of its own to keep.
         let takes_changes = !std::mem::take(&mut self.changes_failed) && !takes_any;
         fetch.held = (self.state == State::Ready && takes_changes).then(|| held.base());
@@ -205,7 +205,13 @@ impl Transfer {
         self.tick(now);
     }
 
-    pub fn on_message(&mut self, now: Micros, from: Address, mut message: Message, held: &Ledger) {
+    pub fn on_message(
+        &mut self,
+        now: Micros,
+        from: Address,
+        mut message: Message,
+        held: &FleetState,
+    ) {
         let is_for_another = message.route_mut().is_some_and(|route| !route.ahead.is_empty());
         match message {
             // A donor needs its link for its own image, so it lets no new detour open.
@@ -237,7 +243,7 @@ impl Transfer {
             }
             Message::Leave(image) => self.source(image).into_iter().for_each(|s| s.leave(from)),
             Message::WillYouSend(id) => {
-                let will = self.state != State::Outcast && held.contains(id);
+                let will = self.state != State::Expelled && held.contains(id);
                 self.out.push_back(Output::Send(from, Message::WillSend(id, will)));
             }
             // Its silence counts from the next question, however long the next offer takes.
@@ -269,11 +275,15 @@ impl Transfer {
     }
 
     /// Nodes of this one's region, in random order. A probe shows which of them are there.
-    fn helpers(&mut self, held: &Ledger) -> Vec<Address> {
+    fn helpers(&mut self, held: &FleetState) -> Vec<Address> {
         let mut helpers = match held.members().find(|(id, _)| *id == self.me) {
             Some((_, mine)) => {
-                let near = held.members().filter(|(_, it)| it.card.region == mine.card.region);
-                near.map(|(_, it)| it.card.address).filter(|it| *it != mine.card.address).collect()
+                let near = held
+                    .members()
+                    .filter(|(_, it)| it.member_info.region == mine.member_info.region);
+                near.map(|(_, it)| it.member_info.address)
+                    .filter(|it| *it != mine.member_info.address)
+                    .collect()
             }
             None => self.neighbours.clone(),
         };
@@ -281,7 +291,7 @@ impl Transfer {
         helpers
     }
 
-    fn on_ask(&mut self, now: Micros, from: Address, ask: Ask, held: &Ledger) -> Message {
+    fn on_ask(&mut self, now: Micros, from: Address, ask: Ask, held: &FleetState) -> Message {
         let helpers = if ask.far { self.helpers(held) } else { Vec::new() };
         if let Some((image, have)) = ask.resume {
             let is_own = self.own.as_ref().is_some_and(|own| own.id == image);
@@ -306,8 +316,8 @@ impl Transfer {
         }
         // Whoever offers transactions in its summaries gives an image too, or peers could need what
         // its log has lost: a starting member, a copied disk, or a node that retired itself.
-        let outcast = self.state == State::Outcast && !held.is_retired(self.me);
-        if outcast || held.is_empty() || held.is_closed_out() {
+        let expelled = self.state == State::Expelled && !held.is_retired(self.me);
+        if expelled || held.is_empty() || held.is_closed_out() {
             return Message::No;
         }
         let unfit = |own: &mut Source| !own.suits(now, &ask) && own.feeds_none_but(from);
@@ -326,23 +336,23 @@ impl Transfer {
         }
     }
 
-    fn on_offer(&mut self, now: Micros, from: Address, offer: Box<Manifest>, held: &Ledger) {
+    fn on_offer(&mut self, now: Micros, from: Address, offer: Box<Manifest>, held: &FleetState) {
         let Some(fetch) = self.fetch.as_mut().filter(|fetch| fetch.is_asking(from)) else { return };
         // The node may have stepped down since the fetch began.
-        let outcast = fetch.outcast || self.state == State::Outcast;
-        let plan = offer.plan(held, self.me, outcast);
+        let expelled = fetch.expelled || self.state == State::Expelled;
+        let plan = offer.plan(held, self.me, expelled);
         if plan != Install::Replace {
             self.accusation.iter_mut().for_each(|it| it.on_dissent(now, offer.owner));
         }
         let useful = match plan {
             _ if offer.db_bytes == 0 || offer.db_bytes > offer.total_bytes => false,
-            // A relay may offer an outcast the image that it made itself.
+            // A relay may offer an expelled node the image that it made itself.
             _ if self.own.as_ref().is_some_and(|own| own.id == offer.id) => false,
             Install::Refuse(_) => false,
-            Install::Merge(_) => offer.ledger.is_ahead_anywhere(held),
+            Install::Merge(_) => offer.fleet_state.is_ahead_anywhere(held),
             Install::Replace
-                if !outcast
-                    && held.needs_second_opinion(&offer.ledger, self.me)
+                if !expelled
+                    && held.needs_second_opinion(&offer.fleet_state, self.me)
                     && !Accusation::is_upheld(
                         &mut self.accusation,
                         now,
@@ -351,8 +361,8 @@ impl Transfer {
                         (held, self.me),
                     ) =>
             {
-                let others = offer.ledger.members().filter(|(id, _)| *id != self.me);
-                fetch.ask_also(from, others.map(|(_, it)| it.card.address), &mut self.rng);
+                let others = offer.fleet_state.members().filter(|(id, _)| *id != self.me);
+                fetch.ask_also(from, others.map(|(_, it)| it.member_info.address), &mut self.rng);
                 false
             }
             Install::Replace if offer.lets_rejoin(held, self.me) => {
@@ -360,13 +370,13 @@ impl Transfer {
                 false
             }
             Install::Replace => {
-                self.out.extend((!fetch.outcast).then_some(Output::LeftOut));
-                (fetch.outcast, fetch.held) = (true, None);
+                self.out.extend((!fetch.expelled).then_some(Output::LeftOut));
+                (fetch.expelled, fetch.held) = (true, None);
                 // The image may be old, or its donor behind. Taking it would send reads backwards.
-                let mut awaited = held.awaited_by(&offer.ledger, self.me);
+                let mut awaited = held.awaited_by(&offer.fleet_state, self.me);
                 awaited.retain(|(_, author)| *author != fetch.site.address);
                 awaited.retain(|(id, _)| {
-                    let offered = (now + AUTHOR_SILENCE, offer.ledger.version(id.origin));
+                    let offered = (now + AUTHOR_SILENCE, offer.fleet_state.version(id.origin));
                     let wait = self.awaited.entry(*id).or_insert(offered);
                     if offered.1 > wait.1 {
                         *wait = offered;
@@ -383,11 +393,13 @@ impl Transfer {
         if !useful {
             self.avoid = Some(offer.id);
             // Only a whole image shows a node that it is left out.
-            fetch.held.take_if(|_| offer.base.is_some() && offer.ledger.is_ahead_anywhere(held));
+            fetch
+                .held
+                .take_if(|_| offer.base.is_some() && offer.fleet_state.is_ahead_anywhere(held));
             // A donor that has missed a seal can give only its changes. It will not ask a starting
             // node for that seal, so the two would wait for each other.
-            let missed_a_seal = offer.ledger.prune_point() < held.prune_point();
-            if missed_a_seal && offer.base.is_none() && !outcast && held.has_started(self.me) {
+            let missed_a_seal = offer.fleet_state.prune_point() < held.prune_point();
+            if missed_a_seal && offer.base.is_none() && !expelled && held.has_started(self.me) {
                 fetch.held.get_or_insert_with(|| held.base());
             }
             return fetch.decline(now, offer.id, &mut self.out);
@@ -397,7 +409,7 @@ impl Transfer {
             let mut source = Source::new(now, offer.id, offer.base.clone());
             source.describe(now, *offer.clone(), &mut self.out);
             self.fetched.replace(source).into_iter().for_each(|old| old.give_up(&mut self.out));
-            self.out.push_back(Output::Receive { manifest: offer, replaces: fetch.outcast });
+            self.out.push_back(Output::Receive { manifest: offer, replaces: fetch.expelled });
         }
     }
 

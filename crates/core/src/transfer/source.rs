@@ -3,8 +3,8 @@
 use super::pacer::Pacer;
 use super::stream::{Detour, Stream};
 use super::{Ask, CHUNK_BYTES, ImageId, MAX_DETOURS, Manifest, Message, Output, Outputs};
+use crate::fleet_state::Base;
 use crate::ids::{Address, MILLI, Micros, SECOND};
-use crate::ledger::Base;
 
 /// Even those who insist are turned away past this many.
 const MAX_CLIENTS: usize = 4;
@@ -19,8 +19,8 @@ const AWAIT_RESTART: Micros = 45 * SECOND;
 /// An older image takes no new clients, since the logs may not reach back to it for long.
 const FRESH: Micros = 60 * SECOND;
 const CHECK: Micros = SECOND;
-/// An offer has a whole ledger, which a thin link needs seconds for. So it is repeated only after
-/// this long, doubled each time.
+/// An offer has a whole fleet state, which a thin link needs seconds for. So it is repeated only
+/// after this long, doubled each time.
 const REPEAT_OFFER: Micros = SECOND;
 /// A donor judges its packing after this long. It is slow if a chunk takes it four times as long as
 /// is usual, and the rest would take longer than all of a sound donor's 4M rows.

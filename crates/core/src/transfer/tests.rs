@@ -6,7 +6,7 @@ mod links;
 
 use super::*;
 use crate::author::Author;
-use crate::control::Card;
+use crate::control::MemberInfo;
 use crate::ids::{FleetId, MILLI, OriginId, SECOND};
 
 const CHUNKS: u64 = 3400;
@@ -37,7 +37,7 @@ enum Happening {
 struct Node {
     transfer: Transfer,
     region: usize,
-    held: Ledger,
+    held: FleetState,
     dead: bool,
     tick_at: Option<Micros>,
     stored: u64,
@@ -71,16 +71,20 @@ struct Net {
 impl Net {
     /// The nodes after the donors are empty, and each asks for a snapshot within `spread`.
     fn new(regions: &[usize], donors: usize, spread: Micros, seed: u64) -> Self {
-        let card =
-            Card { name: "a".into(), region: "".into(), address: address(0), http: "".into() };
-        let mut fleet = Ledger::default();
-        fleet.apply(&Author::new(OriginId(1)).found(1, FleetId(1), DONOR, card));
+        let member_info = MemberInfo {
+            name: "a".into(),
+            region: "".into(),
+            address: address(0),
+            http: "".into(),
+        };
+        let mut fleet = FleetState::default();
+        fleet.apply(&Author::new(OriginId(1)).found(1, FleetId(1), DONOR, member_info));
         let node = |(index, &region): (usize, &usize)| {
             let is_donor = index < donors;
             let me = if is_donor { DONOR } else { MemberId(index as u64 + 2) };
             let mut transfer = Transfer::new(me, Budget::default(), seed << 16 | index as u64);
             transfer.set_state(if is_donor { State::Ready } else { State::CatchingUp });
-            let held = if is_donor { fleet.clone() } else { Ledger::default() };
+            let held = if is_donor { fleet.clone() } else { FleetState::default() };
             Node {
                 transfer,
                 region,
@@ -180,13 +184,13 @@ impl Net {
             }
             Happening::Made(id) => {
                 let bytes = CHUNKS * CHUNK_BYTES as u64;
-                let ledger = held.clone();
+                let fleet_state = held.clone();
                 transfer.on_made(
                     now,
                     Manifest {
                         owner: MemberId::default(),
                         id,
-                        ledger,
+                        fleet_state,
                         db_bytes: bytes,
                         total_bytes: bytes,
                         base: None,
@@ -409,7 +413,7 @@ fn stray_messages_from_a_confused_peer_spoil_no_transfer() {
 }
 
 #[test]
-fn an_outcast_takes_no_image_that_lacks_writes_which_their_author_may_yet_send() {
+fn an_expelled_node_takes_no_image_that_lacks_writes_which_their_author_may_yet_send() {
     for end in ["the donor has them", "the author is an outcast", "the author is silent"] {
         let mut net = Net::new(&[0, 0], 1, 0, 0);
         let (old, (donors, site)) = (net.nodes[0].held.clone(), net.surroundings(1));
@@ -417,11 +421,12 @@ fn an_outcast_takes_no_image_that_lacks_writes_which_their_author_may_yet_send()
         held.clone_from(&old);
         let next = crate::ids::TxnId { origin: OriginId(1), version: 2 };
         held.apply(&crate::txn::Txn::of_rows(next, 9, vec![], vec![1].into()));
-        let mut takes = |id: u64, ledger: &Ledger, author: Option<&mut Transfer>| {
-            let (now, ledger, owner) = (id * 3 * SECOND, ledger.clone(), DONOR);
+        let mut takes = |id: u64, fleet_state: &FleetState, author: Option<&mut Transfer>| {
+            let (now, fleet_state, owner) = (id * 3 * SECOND, fleet_state.clone(), DONOR);
             transfer.start(now, donors.clone(), site.clone(), true, held);
             transfer.tick(now);
-            let offer = Manifest { id, owner, ledger, db_bytes: 1, total_bytes: 1, base: None };
+            let offer =
+                Manifest { id, owner, fleet_state, db_bytes: 1, total_bytes: 1, base: None };
             transfer.on_message(now, address(0), Message::Offer(Box::new(offer)), held);
             let outputs: Vec<_> = std::iter::from_fn(|| transfer.poll()).collect();
             let is_taken = outputs.iter().any(|output| matches!(output, Output::Receive { .. }));
@@ -445,7 +450,7 @@ fn an_outcast_takes_no_image_that_lacks_writes_which_their_author_may_yet_send()
                 (24, &old)
             }
             _ => {
-                author.transfer.set_state(State::Outcast);
+                author.transfer.set_state(State::Expelled);
                 assert!(!takes(20, &old, Some(&mut author.transfer)));
                 (21, &old)
             }
@@ -455,7 +460,7 @@ fn an_outcast_takes_no_image_that_lacks_writes_which_their_author_may_yet_send()
 }
 
 #[test]
-fn an_outcast_does_not_take_its_own_image_back_from_a_relay() {
+fn an_expelled_node_does_not_take_its_own_image_back_from_a_relay() {
     let mut net = Net::new(&[0, 0], 1, 0, 0);
     let (_, site) = net.surroundings(0);
     let Node { transfer, held, .. } = &mut net.nodes[0];
@@ -464,7 +469,7 @@ fn an_outcast_does_not_take_its_own_image_back_from_a_relay() {
         Ask { region, far: false, relay: false, insist: false, avoid, resume, held: None, helpers };
     transfer.on_message(0, address(1), Message::Ask(ask), held);
     let Some(Output::Make(own)) = transfer.poll() else { panic!("it made no image") };
-    transfer.set_state(State::Outcast);
+    transfer.set_state(State::Expelled);
     for (now, id) in [(0, own), (SECOND, !own)] {
         transfer.start(now, vec![address(1)], site.clone(), true, held);
         transfer.tick(now + SECOND);

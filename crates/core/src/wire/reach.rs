@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::ids::{MemberId, Stamp};
+use crate::ids::{HlcTimestamp, MemberId};
 use crate::token::{Position, Token};
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -33,7 +33,7 @@ pub enum Duty {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Subject {
     pub ticket: u64,
-    write: Option<Stamp>,
+    write: Option<HlcTimestamp>,
     found: Option<Bytes>,
 }
 

@@ -5,10 +5,11 @@ use std::time::Duration;
 use super::schedule::patience;
 use super::{Job, Replication, Schedule, Write, large};
 use crate::control::Control;
-use crate::ledger::{Ledger, Verdict};
+use crate::fleet_state::{FleetState, Verdict};
 use crate::txn::Txn;
 
-/// The tables, the log and the ledger that a batch changes. After any error they must be recovered.
+/// The tables, the log and the fleet state that a batch changes. After any error they must be
+/// recovered.
 pub trait Storage {
     type Write: Write;
     /// What a client is to be told.
@@ -19,7 +20,7 @@ pub trait Storage {
     /// Other threads may add jobs between these calls.
     fn schedule<T>(&mut self, with: impl FnOnce(&mut Schedule<Self::Write>) -> T) -> T;
     /// It includes all that has been recorded.
-    fn ledger(&self) -> &Ledger;
+    fn fleet_state(&self) -> &FleetState;
 
     fn begin(&mut self) -> Result<(), Self::Error>;
     /// Does to the tables what a ready transaction asks. Says `false`, having done nothing, if
@@ -29,9 +30,9 @@ pub trait Storage {
     fn apply_together(&mut self, txns: &[Txn]) -> Result<bool, Self::Error>;
     /// Takes back the last `count` of those.
     fn retract(&mut self, count: usize) -> Result<(), Self::Error>;
-    /// Adds a transaction that was applied to the log and to the ledger.
+    /// Adds a transaction that was applied to the log and to the fleet state.
     fn record(&mut self, txn: &Txn) -> Result<(), Self::Error>;
-    /// Completes one of this node's control transactions, unless the ledger has overtaken it.
+    /// Completes one of this node's control transactions, unless the fleet state has overtaken it.
     fn author(&mut self, draft: Control) -> Option<Txn>;
     /// Runs a client's write, and records and gives the transaction that it makes, if any. It
     /// adds a reply, even if it fails, or else returns the write to the schedule.
@@ -107,7 +108,7 @@ fn finish_large<S: Storage>(
     batch: &mut Committed<S::Reply>,
     txn: Txn,
 ) -> Result<(), S::Error> {
-    let verdict = storage.ledger().check(&txn);
+    let verdict = storage.fleet_state().check(&txn);
     batch.has_skipped = !matches!(verdict, Verdict::Ready | Verdict::Held);
     if !storage.begin_prepared(verdict == Verdict::Ready) {
         storage.begin()?;
@@ -144,7 +145,7 @@ fn fill<S: Storage>(storage: &mut S, batch: &mut Committed<S::Reply>) -> Result<
                 });
                 txn.map_or(Ok(()), |txn| apply(storage, batch, txn))?;
                 if is_start && batch.txns.len() > before {
-                    let report = storage.ledger().report_with_start().map(Control::Report);
+                    let report = storage.fleet_state().report_with_start().map(Control::Report);
                     let txn = report.and_then(|draft| storage.author(draft));
                     txn.map_or(Ok(()), |txn| apply(storage, batch, txn))?;
                 }
@@ -175,7 +176,7 @@ fn apply<S: Storage>(
     batch: &mut Committed<S::Reply>,
     txn: Txn,
 ) -> Result<(), S::Error> {
-    if storage.ledger().check(&txn) != Verdict::Ready {
+    if storage.fleet_state().check(&txn) != Verdict::Ready {
         return Ok(());
     }
     if storage.apply(&txn)? {
@@ -194,11 +195,12 @@ fn apply_together<S: Storage>(
     batch: &mut Committed<S::Reply>,
     mut txns: Vec<Txn>,
 ) -> Result<(), S::Error> {
-    txns.retain(|txn| !storage.ledger().contains(txn.id()));
+    txns.retain(|txn| !storage.fleet_state().contains(txn.id()));
     let merged = if storage.apply_together(&txns)? { txns.len() } else { 0 };
     let mut txns = txns.into_iter().peekable();
     for done in 0..merged {
-        let Some(txn) = txns.next_if(|txn| storage.ledger().check(txn) == Verdict::Ready) else {
+        let Some(txn) = txns.next_if(|txn| storage.fleet_state().check(txn) == Verdict::Ready)
+        else {
             storage.retract(merged - done)?;
             break;
         };

@@ -7,8 +7,8 @@ use std::time::Duration;
 
 use super::{Replication, Schedule, Storage};
 use crate::control::{Control, Decree, Seal};
+use crate::fleet_state::Verdict;
 use crate::ids::OriginId;
-use crate::ledger::Verdict;
 use crate::txn::Txn;
 
 /// A copy costs more in all. It is worth that only if another origin has written this lately.
@@ -111,7 +111,7 @@ fn is_worth_a_copy<S: Storage>(storage: &mut S, txn: &Txn) -> bool {
     let (origin, now) = (txn.id().origin, storage.now());
     txn.control().is_none()
         && storage.is_large(txn)
-        && storage.ledger().check(txn) == Verdict::Ready
+        && storage.fleet_state().check(txn) == Verdict::Ready
         && storage.schedule(|schedule| schedule.large.would_hold_up_others(origin, now))
 }
 
@@ -124,7 +124,7 @@ fn may_pass<S: Storage>(storage: &mut S, txn: &Txn) -> bool {
         Some(Control::Decree { decree: Decree::Seal(seal), .. }) => spares_all(storage, seal),
         _ => commutes(txn) && !storage.is_large(txn),
     };
-    is_harmless && storage.ledger().check(txn) == Verdict::Ready
+    is_harmless && storage.fleet_state().check(txn) == Verdict::Ready
 }
 
 /// Whether the seal leaves open the origin of each transaction that it would pass. Seals are
@@ -132,7 +132,7 @@ fn may_pass<S: Storage>(storage: &mut S, txn: &Txn) -> bool {
 fn spares_all<S: Storage>(storage: &mut S, seal: &Seal) -> bool {
     let origins = storage.schedule(|schedule| schedule.large.origins());
     let is_spared = |origin: OriginId| {
-        !storage.ledger().is_ended(origin) && seal.ends.iter().all(|end| end.origin != origin)
+        !storage.fleet_state().is_ended(origin) && seal.ends.iter().all(|end| end.origin != origin)
     };
     origins.is_some_and(|origins| origins.into_iter().all(is_spared))
 }

@@ -74,7 +74,7 @@ impl<W: Write> Schedule<W> {
         self.writes.len() + self.replication.len() + self.large.jobs()
     }
 
-    /// Whether a job waits that anyone would miss. Reports and seals only let markers go sooner.
+    /// Whether a job waits that anyone would miss. Reports and seals only let tombstones go sooner.
     pub fn has_pressing_job(&self) -> bool {
         let is_pressing = |job: &Replication| {
             let control = match job {

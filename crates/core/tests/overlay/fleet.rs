@@ -105,8 +105,8 @@ impl Fleet {
         self.writes.push(self.now);
         self.nodes[node].got.insert(version, self.now);
         let id = TxnId { origin: OriginId(node as u64), version };
-        for piece in Txn::of_rows(id, 1, Vec::new(), vec![7; bytes].into()).pieces(0) {
-            self.nodes[node].overlay.broadcast(self.now, piece);
+        for fragment in Txn::of_rows(id, 1, Vec::new(), vec![7; bytes].into()).fragments(0) {
+            self.nodes[node].overlay.broadcast(self.now, fragment);
         }
         self.flush(node);
     }
@@ -147,7 +147,7 @@ impl Fleet {
             return;
         }
         node.frames_in += 1;
-        node.copies += message.pieces().len();
+        node.copies += message.fragments().len();
         node.overlay.on_message(now, node.wall_at_zero + now, addr(from), message);
         self.flush(to);
     }
@@ -161,7 +161,7 @@ impl Fleet {
                     + self.nodes[from].queue
                     + if local { self.local_delay } else { WAN_DELAY };
                 self.sent += 1;
-                self.nodes[from].copies_sent += message.pieces().len();
+                self.nodes[from].copies_sent += message.fragments().len();
                 self.flying.insert((due, self.sent), (from, to, message));
             }
         }
@@ -169,8 +169,8 @@ impl Fleet {
         if let Some(open) = node.overlay.take_open() {
             node.open = open.into_iter().map(index).collect();
         }
-        for (_, piece) in node.overlay.take_arrivals() {
-            node.got.entry(piece.id.version).or_insert(self.now);
+        for (_, fragment) in node.overlay.take_arrivals() {
+            node.got.entry(fragment.id.version).or_insert(self.now);
         }
     }
 }

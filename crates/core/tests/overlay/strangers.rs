@@ -1,9 +1,9 @@
 //! Peers that are outside an engine's fleet, or on another side of it.
 
-use meshrow_core::control::{Card, Control};
+use meshrow_core::control::{Control, MemberInfo};
 use meshrow_core::engine::{Action, Boot, Engine, Event, Now, REPLACED_GRACE};
+use meshrow_core::fleet_state::{FORMAT, FleetState};
 use meshrow_core::ids::{FleetId, MemberId, OriginId, SECOND, TxnId};
-use meshrow_core::ledger::{FORMAT, Ledger};
 use meshrow_core::overlay::Overlay;
 use meshrow_core::replica::mark::Assurance;
 use meshrow_core::txn::Txn;
@@ -15,16 +15,18 @@ const NOW: Now = Now { steady: SECOND, wall: SECOND };
 
 /// The founder of fleet 1.
 fn founder(format: u32) -> Engine {
-    let card = Card { name: "a".into(), region: "r".into(), address: addr(0), http: String::new() };
-    let (member, mut ledger) = (MemberId(1), Ledger::default());
-    let found = Control::Found { fleet: FleetId(1), member, card: card.clone(), format };
+    let member_info =
+        MemberInfo { name: "a".into(), region: "r".into(), address: addr(0), http: String::new() };
+    let (member, mut fleet_state) = (MemberId(1), FleetState::default());
+    let found =
+        Control::Found { fleet: FleetId(1), member, member_info: member_info.clone(), format };
     let id = TxnId { origin: OriginId(1), version: 1 };
-    ledger.apply(&Txn::of_control(id, NOW.wall, Vec::new(), found));
+    fleet_state.apply(&Txn::of_control(id, NOW.wall, Vec::new(), found));
     let boot = Boot {
         member,
         origin: OriginId(2),
-        card,
-        ledger,
+        member_info,
+        fleet_state,
         vote: None,
         seeds: Vec::new(),
         replaced_grace: REPLACED_GRACE,
@@ -43,7 +45,7 @@ fn pushes_taken(fleet: FleetId) -> u64 {
     let mut sender = Overlay::new(addr(1), "r", 1, NOW.steady);
     sender.set_roster([0, 1].map(|node| (addr(node), "r".into())).into());
     let txn = Txn::of_rows(TxnId { origin: OriginId(3), version: 2 }, 1, Vec::new(), "x".into());
-    txn.pieces(0).for_each(|piece| sender.broadcast(NOW.steady, piece));
+    txn.fragments(0).for_each(|fragment| sender.broadcast(NOW.steady, fragment));
     sender.tick(NOW.steady, NOW.wall);
     for (_, message) in sender.take_outgoing() {
         let envelope = Envelope { fleet, member: MemberId(2), message: Message::Overlay(message) };

@@ -97,7 +97,7 @@ fn a_frozen_exit_on_the_only_plane_with_a_live_entry_is_replaced_over_open_links
 }
 
 #[test]
-fn an_exit_spaces_the_pieces_of_a_bulk_edit() {
+fn an_exit_spaces_the_fragments_of_a_bulk_edit() {
     let mut fleet = Fleet::with_regions([0; 3].into_iter().chain(1..60));
     fleet.write_bytes(0, 100_000);
     let (mut sent, mut most) = (0, 0);

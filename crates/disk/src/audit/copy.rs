@@ -6,8 +6,8 @@
 
 use std::collections::HashSet;
 
+use meshrow_core::fleet_state::FleetState;
 use meshrow_core::ids::{Address, MemberId};
-use meshrow_core::ledger::Ledger;
 use meshrow_store::Database;
 
 use super::panel::SEATS;
@@ -32,10 +32,11 @@ pub fn unchecked(db: &Database) -> Result<Option<Vec<u8>>, Error> {
 
 /// The two other members that joined first. Copies of a wrong row joined after those who have it
 /// right, so only one of these is the donor, and the other is no such copy.
-pub fn elders(ledger: &Ledger, me: MemberId) -> Vec<Address> {
-    let mut others = Vec::from_iter(ledger.members().map(|(_, it)| (it.joined, it.card.address)));
+pub fn elders(fleet_state: &FleetState, me: MemberId) -> Vec<Address> {
+    let mut others =
+        Vec::from_iter(fleet_state.members().map(|(_, it)| (it.joined, it.member_info.address)));
     others.sort_unstable();
-    let home = ledger.member(me).map(|it| it.card.address);
+    let home = fleet_state.member(me).map(|it| it.member_info.address);
     others.into_iter().map(|it| it.1).filter(|it| Some(*it) != home).take(2).collect()
 }
 

@@ -1,6 +1,6 @@
 //! The questions by which nodes compare their rows, and how a node answers them.
 
-use meshrow_core::ids::{Micros, Stamp};
+use meshrow_core::ids::{HlcTimestamp, Micros};
 use meshrow_core::rows::{ColumnId, TableId, Value};
 use meshrow_schema::Catalog;
 use meshrow_store::{Bound, Ranges, Readers, hash_row};
@@ -89,9 +89,9 @@ impl Shown {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct History {
     prune_point: Micros,
-    life: Option<Stamp>,
-    deleted: Option<Stamp>,
-    assigned: Vec<(ColumnId, Stamp)>,
+    life: Option<HlcTimestamp>,
+    deleted: Option<HlcTimestamp>,
+    assigned: Vec<(ColumnId, HlcTimestamp)>,
 }
 
 /// Reads a table, unless the schema is no longer the subject's.
@@ -159,8 +159,8 @@ pub fn show(
     keys: &[Key],
     with_rows: bool,
 ) -> Option<Vec<Shown>> {
-    let prune_point = replica.ledger.prune_point();
-    if replica.db.catalog().version != subject.schema || replica.ledger.is_closed_out() {
+    let prune_point = replica.fleet_state.prune_point();
+    if replica.db.catalog().version != subject.schema || replica.fleet_state.is_closed_out() {
         return None;
     }
     let (mut room, mut buffer) = (MAX_BYTES, Vec::new());

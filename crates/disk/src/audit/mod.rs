@@ -165,20 +165,23 @@ impl Audit<'_> {
     }
 
     fn choose_peers(&mut self) {
-        let ledger = &self.run.shared.committed.lock().ledger;
-        self.elders = copy::elders(ledger, self.run.member);
-        let me = ledger.member(self.run.member).map(|me| &me.card);
-        let cards = ledger.members().map(|(_, member)| &member.card);
-        let mut cards: Vec<_> =
-            cards.filter(|c| me.is_some_and(|me| me.address != c.address)).collect();
-        fastrand::shuffle(&mut cards);
+        let fleet_state = &self.run.shared.committed.lock().fleet_state;
+        self.elders = copy::elders(fleet_state, self.run.member);
+        let me = fleet_state.member(self.run.member).map(|me| &me.member_info);
+        let member_infos = fleet_state.members().map(|(_, member)| &member.member_info);
+        let mut member_infos: Vec<_> =
+            member_infos.filter(|c| me.is_some_and(|me| me.address != c.address)).collect();
+        fastrand::shuffle(&mut member_infos);
         let kept = self.peers.first().map(|(peer, _)| peer);
-        cards.sort_by_key(|c| {
+        member_infos.sort_by_key(|c| {
             (me.is_some_and(|me| me.region != c.region), Some(&c.address) != kept)
         });
         let mut seen = HashSet::new();
-        cards.retain(|card| seen.insert(card.address));
-        self.peers = cards.iter().map(|card| (card.address, card.region.clone())).collect();
+        member_infos.retain(|member_info| seen.insert(member_info.address));
+        self.peers = member_infos
+            .iter()
+            .map(|member_info| (member_info.address, member_info.region.clone()))
+            .collect();
     }
 
     /// Gives `None` if the peer did not answer or has another schema, or if this node is behind.

@@ -6,8 +6,8 @@
 use std::collections::HashSet;
 use std::io::{self, Read, Write};
 
+use meshrow_core::fleet_state::FleetState;
 use meshrow_core::ids::MemberId;
-use meshrow_core::ledger::Ledger;
 use meshrow_core::rows::Value;
 use meshrow_core::txn::Txn;
 use meshrow_store::Database;
@@ -35,10 +35,10 @@ fn prefix(member: MemberId) -> [u8; 4] {
 }
 
 impl UsedKeys {
-    /// Adds the key of a transaction that `ledger` is about to apply, if it has one.
-    pub fn note(&mut self, ledger: &Ledger, txn: &Txn) {
+    /// Adds the key of a transaction that `fleet_state` is about to apply, if it has one.
+    pub fn note(&mut self, fleet_state: &FleetState, txn: &Txn) {
         if let Some(tag) = txn.tag()
-            && let Some(origin) = ledger.origins().get(&txn.id().origin)
+            && let Some(origin) = fleet_state.origins().get(&txn.id().origin)
         {
             let mut entry = Entry::default();
             entry[..4].copy_from_slice(&prefix(origin.member));

@@ -49,7 +49,7 @@ pub fn run(run: &Run) {
             let rest = pass.rest_per_gib.mul_f64(gib).max(pass.least_rest).mul_f64(*share);
             // An empty node's file must not be touched while a snapshot is written into it.
             if (is_alarmed || since.elapsed() >= rest) && run.shared.is_ready.load(Relaxed)
-                || is_alarmed && !run.shared.committed.lock().ledger.is_empty()
+                || is_alarmed && !run.shared.committed.lock().fleet_state.is_empty()
             {
                 if let Err(error) = (pass.check)(run) {
                     tracing::debug!("the scrub stopped: {error}");

@@ -15,10 +15,10 @@ use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt, symlink};
 use std::path::{Path, PathBuf};
 use std::time::{Duration, SystemTime};
 
-use meshrow_core::control::Card;
-use meshrow_core::council::Vote;
+use meshrow_core::consensus::Vote;
+use meshrow_core::control::MemberInfo;
+use meshrow_core::fleet_state::FleetState;
 use meshrow_core::ids::{MemberId, Micros, OriginId};
-use meshrow_core::ledger::Ledger;
 use meshrow_core::replica::mark::{Assurance, Mark};
 use rustix::process::geteuid;
 use rustix::time::{ClockId, clock_gettime};
@@ -40,13 +40,13 @@ fn mark_path(member: MemberId) -> PathBuf {
 }
 
 /// A node is known by its fleet and name, with either its peer address or its directory's path.
-fn node_paths(dir: &Path, card: &Card, ledger: &Ledger) -> [PathBuf; 2] {
-    let (prefix, fleet) = (prefix(), ledger.fleet());
+fn node_paths(dir: &Path, member_info: &MemberInfo, fleet_state: &FleetState) -> [PathBuf; 2] {
+    let (prefix, fleet) = (prefix(), fleet_state.fleet());
     let path = |place: &str| {
-        let node = xxh3_64(format!("{}\0{place}", card.name).as_bytes());
+        let node = xxh3_64(format!("{}\0{place}", member_info.name).as_bytes());
         format!("{SHARED_MEMORY}/{prefix}{fleet}-{node:016x}").into()
     };
-    [path(&card.address.to_string()), path(&dir.to_string_lossy())]
+    [path(&member_info.address.to_string()), path(&dir.to_string_lossy())]
 }
 
 #[derive(Default)]
@@ -74,7 +74,7 @@ impl MarkFile {
         dir: &Directory,
         member: MemberId,
         origin: OriginId,
-        ledger: &Ledger,
+        fleet_state: &FleetState,
     ) -> Assurance {
         if self.member != member {
             remove_unused();
@@ -90,20 +90,21 @@ impl MarkFile {
             *self = Self { dir, member, file, is_locked, mark, moved_at, ..Self::default() };
         }
         (self.origin, self.names) = (origin, None);
-        self.others = others(dir, member, ledger);
+        self.others = others(dir, member, fleet_state);
         self.elsewhere = read_all(&self.others);
         self.tend();
         self.mark.clone().map_or(Assurance::None, Assurance::Mark)
     }
 
-    /// The disk has synced all of `ledger`.
-    pub fn advance(&mut self, ledger: &Ledger) {
-        let Some(mark) = Mark::of(ledger, self.origin, self.mark.as_ref()) else { return };
+    /// The disk has synced all of `fleet_state`.
+    pub fn advance(&mut self, fleet_state: &FleetState) {
+        let Some(mark) = Mark::of(fleet_state, self.origin, self.mark.as_ref()) else { return };
         (self.mark, self.moved_at) = (Some(mark), uptime());
         self.write();
         if self.names.is_none() {
-            self.names =
-                ledger.member(self.member).map(|me| node_paths(&self.dir, &me.card, ledger));
+            self.names = fleet_state
+                .member(self.member)
+                .map(|me| node_paths(&self.dir, &me.member_info, fleet_state));
             self.others.clear();
             if self.file.is_some() {
                 self.names.iter().flatten().for_each(|name| _ = fs::remove_file(name));
@@ -150,14 +151,15 @@ impl MarkFile {
 }
 
 /// What the member's mark says, whoever holds it, together with [`MarkFile::elsewhere`].
-pub fn peek(dir: &Directory, member: MemberId, ledger: &Ledger) -> Assurance {
+pub fn peek(dir: &Directory, member: MemberId, fleet_state: &FleetState) -> Assurance {
     let Some(own) = read_path(&mark_path(member)) else { return Assurance::None };
-    Assurance::Mark(read_all(&others(dir, member, ledger)).iter().fold(own, Mark::and))
+    Assurance::Mark(read_all(&others(dir, member, fleet_state)).iter().fold(own, Mark::and))
 }
 
 /// The marks of the other members that last ran as the directory's node.
-fn others(dir: &Directory, member: MemberId, ledger: &Ledger) -> Vec<PathBuf> {
-    let links = dir.node.iter().flat_map(|card| node_paths(dir.path(), card, ledger));
+fn others(dir: &Directory, member: MemberId, fleet_state: &FleetState) -> Vec<PathBuf> {
+    let links =
+        dir.node.iter().flat_map(|member_info| node_paths(dir.path(), member_info, fleet_state));
     links.filter_map(|link| follow(&link)).filter(|it| *it != mark_path(member)).collect()
 }
 
@@ -191,11 +193,11 @@ fn uptime() -> Micros {
 }
 
 /// Marks the disk of a fleet's founder, so that its first start need not listen for other members.
-pub fn note_founding(dir: &Directory, member: MemberId, ledger: &Ledger) {
-    for origin in ledger.origins().keys() {
+pub fn note_founding(dir: &Directory, member: MemberId, fleet_state: &FleetState) {
+    for origin in fleet_state.origins().keys() {
         let mut file = MarkFile::default();
-        file.begin(dir, member, *origin, ledger);
-        file.advance(ledger);
+        file.begin(dir, member, *origin, fleet_state);
+        file.advance(fleet_state);
     }
 }
 
@@ -246,16 +248,22 @@ mod tests {
         let (dir, member) =
             (Directory::lock(&temp).unwrap(), MemberId(crate::random_id().unwrap()));
         let address = "127.0.0.1:1".parse().unwrap();
-        let card = Card { name: "a".into(), region: "".into(), address, http: "".into() };
-        let mut ledger = Ledger::default();
-        ledger.apply(&Author::new(OriginId(1)).found(5, FleetId(member.0), member, card));
+        let member_info =
+            MemberInfo { name: "a".into(), region: "".into(), address, http: "".into() };
+        let mut fleet_state = FleetState::default();
+        fleet_state.apply(&Author::new(OriginId(1)).found(
+            5,
+            FleetId(member.0),
+            member,
+            member_info,
+        ));
         let begin = |origin| {
             let mut file = MarkFile::default();
-            file.begin(&dir, member, OriginId(origin), &ledger);
+            file.begin(&dir, member, OriginId(origin), &fleet_state);
             file
         };
         let (mut first, age) = (begin(1), uptime() / 2);
-        first.advance(&ledger);
+        first.advance(&fleet_state);
         first.moved_at -= age;
         first.write();
         drop(first);

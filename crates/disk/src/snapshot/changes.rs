@@ -1,4 +1,5 @@
-//! Images of changes: the rows, versions and markers that a peer lacks, in place of a whole file.
+//! Images of changes: the rows, versions and tombstones that a peer lacks, in place of a whole
+//! file.
 //!
 //! The donor reads, the link carries and the receiver merges all at the same time.
 
@@ -8,32 +9,33 @@ use std::sync::mpsc::{self, Receiver, Sender};
 use std::time::Instant;
 
 use bytes::{Buf, Bytes};
-use meshrow_core::ledger::Base;
+use meshrow_core::fleet_state::Base;
 use meshrow_core::transfer::{CHUNK_BYTES, ImageId, Manifest};
 use meshrow_core::txn::Txn;
 
+use super::chunk_spool::{ChunkSpool, Packer, Unpacker};
 use super::moment::{self, Moment};
-use super::shelf::{Packer, Shelf, Unpacker};
 use super::{Context, Input, make, receive};
 use crate::Error;
 use crate::replies::used::UsedKeys;
 
-/// Makes an image of this node's changes, less `base`, and puts its chunks on the shelf.
+/// Makes an image of this node's changes, less `base`, and puts its chunks on the chunk spool.
 pub fn make(
     context: &Context,
     id: ImageId,
     base: Base,
-    shelf: &Shelf,
+    chunk_spool: &ChunkSpool,
     cancel: &AtomicBool,
 ) -> Result<(), Error> {
     let (run, began) = (context.run, Instant::now());
-    let Moment { pages, ledger, .. } = Moment::take(context.run)?;
-    let (file, tail) = (moment::read(pages, context.dir)?, make::recent_log(context.log, &ledger));
-    let keys = ledger.has_format_4().then(|| UsedKeys::of(&file)).transpose()?;
-    let manifest = Manifest::of_changes(id, ledger, base.clone());
+    let Moment { pages, fleet_state, .. } = Moment::take(context.run)?;
+    let (file, tail) =
+        (moment::read(pages, context.dir)?, make::recent_log(context.log, &fleet_state));
+    let keys = fleet_state.has_format_4().then(|| UsedKeys::of(&file)).transpose()?;
+    let manifest = Manifest::of_changes(id, fleet_state, base.clone());
     run.tell_snapshots(Input::Made(Box::new(manifest)));
 
-    let mut out = ChunkWriter::new(id, shelf, cancel, |bytes, is_last| {
+    let mut out = ChunkWriter::new(id, chunk_spool, cancel, |bytes, is_last| {
         run.tell_snapshots(if is_last {
             Input::Ended(id, bytes)
         } else {
@@ -68,10 +70,15 @@ impl Incoming {
     }
 
     /// Shelves the next chunk, and says whether it is the last. Gives `None` if it fails its check.
-    pub fn take(&mut self, index: u64, chunk: &[u8], shelf: &Shelf) -> io::Result<Option<bool>> {
+    pub fn take(
+        &mut self,
+        index: u64,
+        chunk: &[u8],
+        chunk_spool: &ChunkSpool,
+    ) -> io::Result<Option<bool>> {
         let Some(plain) = self.unpacker.unpack(self.id, index, chunk) else { return Ok(None) };
-        shelf.check_growth()?;
-        shelf.push(chunk)?;
+        chunk_spool.check_growth()?;
+        chunk_spool.push(chunk)?;
         // A merge that has failed says so itself.
         let _ = self.arrived.send(());
         Ok(Some(plain.len() < CHUNK_BYTES))
@@ -89,7 +96,7 @@ pub fn read_recent(image: &mut impl Read) -> io::Result<Vec<Txn>> {
 /// Cuts a stream into chunks, of which only the last is short.
 pub struct ChunkWriter<'a, F> {
     id: ImageId,
-    shelf: &'a Shelf,
+    chunk_spool: &'a ChunkSpool,
     cancel: &'a AtomicBool,
     /// Is told each chunk's compressed size, and whether it is the last.
     on_chunk: F,
@@ -101,12 +108,12 @@ pub struct ChunkWriter<'a, F> {
 impl<'a, F: FnMut(usize, bool)> ChunkWriter<'a, F> {
     pub fn new(
         id: ImageId,
-        shelf: &'a Shelf,
+        chunk_spool: &'a ChunkSpool,
         cancel: &'a AtomicBool,
         on_chunk: F,
     ) -> io::Result<Self> {
         let (packer, plain) = (Packer::new()?, Vec::with_capacity(CHUNK_BYTES));
-        Ok(Self { id, shelf, cancel, on_chunk, packer, plain, index: 0 })
+        Ok(Self { id, chunk_spool, cancel, on_chunk, packer, plain, index: 0 })
     }
 
     fn shelve(&mut self) -> io::Result<()> {
@@ -114,8 +121,8 @@ impl<'a, F: FnMut(usize, bool)> ChunkWriter<'a, F> {
             return Err(given_up());
         }
         let chunk = self.packer.pack(self.id, self.index, &self.plain)?;
-        self.shelf.check_growth()?;
-        self.shelf.push(&chunk)?;
+        self.chunk_spool.check_growth()?;
+        self.chunk_spool.push(&chunk)?;
         (self.on_chunk)(chunk.len(), self.plain.len() < CHUNK_BYTES);
         self.plain.clear();
         self.index += 1;
@@ -144,12 +151,12 @@ impl<F: FnMut(usize, bool)> Write for ChunkWriter<'_, F> {
     }
 }
 
-/// Reads such a stream from a shelf that is still being filled.
+/// Reads such a stream from a chunk spool that is still being filled.
 pub struct ChunkReader<'a> {
     id: ImageId,
-    shelf: &'a Shelf,
+    chunk_spool: &'a ChunkSpool,
     cancel: &'a AtomicBool,
-    /// Gets a message for each chunk on the shelf.
+    /// Gets a message for each chunk on the chunk spool.
     arrivals: Receiver<()>,
     unpacker: Unpacker,
     plain: Bytes,
@@ -160,12 +167,12 @@ pub struct ChunkReader<'a> {
 impl<'a> ChunkReader<'a> {
     pub fn new(
         id: ImageId,
-        shelf: &'a Shelf,
+        chunk_spool: &'a ChunkSpool,
         cancel: &'a AtomicBool,
         arrivals: Receiver<()>,
     ) -> io::Result<Self> {
         let (unpacker, plain) = (Unpacker::new()?, Bytes::new());
-        Ok(Self { id, shelf, cancel, arrivals, unpacker, plain, index: Some(0) })
+        Ok(Self { id, chunk_spool, cancel, arrivals, unpacker, plain, index: Some(0) })
     }
 }
 
@@ -175,7 +182,7 @@ impl Read for ChunkReader<'_> {
             if self.arrivals.recv().is_err() || self.cancel.load(Relaxed) {
                 return Err(given_up());
             }
-            let chunk = self.shelf.get(index as usize)?;
+            let chunk = self.chunk_spool.get(index as usize)?;
             let plain = self.unpacker.unpack(self.id, index, &chunk);
             let plain = plain.ok_or_else(|| io::Error::other("a chunk read back wrongly"))?;
             self.index = (plain.len() == CHUNK_BYTES).then_some(index + 1);

@@ -33,7 +33,7 @@ impl Run {
         let no_trimming = self.shared.trimming.read();
         let (log, changes) =
             self.on_writer(|it| Ok((it.replica.log.reader().clone(), unlogged(it))))?;
-        let Moment { pages, ledger, position } = Moment::take(self)?;
+        let Moment { pages, fleet_state, position } = Moment::take(self)?;
         let file = StagedFile::create(&scratch)?;
         file.expect_pages_of(pages.page_bytes() as usize);
         let mut original = meshrow_store::fork(pages, &scratch)?;
@@ -42,8 +42,13 @@ impl Run {
         check_room(&self.shared.db_path, 2 * file.path().metadata()?.len())?;
         let mut db = Database::open_scratch(file.path())?;
         db.order_schema_like(&{ original })?;
-        let mut staged =
-            Staged { db, _file: Some(file), donor: ledger, position, keys: Default::default() };
+        let mut staged = Staged {
+            db,
+            _file: Some(file),
+            donor: fleet_state,
+            position,
+            keys: Default::default(),
+        };
         staged.draw_level(&log)?;
         self.on_writer(move |writer| take_over(writer, staged, changes))??;
         drop(no_trimming);
@@ -88,11 +93,11 @@ fn take_over(
         return Ok(Err(Error::Storage("the node took rows from a peer's file meanwhile".into())));
     }
     let (replica, began) = (&mut writer.replica, Instant::now());
-    let ledger = replica.ledger.clone();
+    let fleet_state = replica.fleet_state.clone();
     let prepared =
-        staged.follow_to_end(replica).and_then(|()| replica.prepare(&mut staged.db, &ledger));
+        staged.follow_to_end(replica).and_then(|()| replica.prepare(&mut staged.db, &fleet_state));
     if prepared.is_ok() {
-        replica.install(&staged.db, ledger, &[])?;
+        replica.install(&staged.db, fleet_state, &[])?;
         writer.publish_state();
         tracing::info!("compacted data.db; writes waited {:.1?}", began.elapsed());
         std::thread::spawn(move || drop(staged));

@@ -5,12 +5,12 @@ use std::sync::atomic::AtomicBool;
 use std::sync::mpsc;
 use std::thread::{self, Scope, ScopedJoinHandle};
 
-use meshrow_core::ledger::Ledger;
+use meshrow_core::fleet_state::FleetState;
 use meshrow_store::{Database, Judge, Merge};
 use rusqlite::Connection;
 
 use super::changes::{ChunkReader, ChunkWriter};
-use super::shelf::Shelf;
+use super::chunk_spool::ChunkSpool;
 use crate::{Directory, Error};
 
 /// How many parts' verdicts may wait to be written. Each has about 200 KB.
@@ -21,7 +21,7 @@ const VERDICTS_AHEAD: usize = 32;
 pub fn merge(
     mut changes: impl Read + Send,
     db: &mut Database,
-    held: &Ledger,
+    held: &FleetState,
     original: Option<Connection>,
 ) -> Result<(), Error> {
     let (lacks, mut merge) = (|stamp| !held.holds(stamp), Merge::begin(db)?);
@@ -54,20 +54,20 @@ pub fn merge(
 pub fn with_changes_of<T>(
     dir: &Directory,
     file: Connection,
-    other: &Ledger,
+    other: &FleetState,
     cancel: &AtomicBool,
     take: impl FnOnce(ChunkReader) -> Result<T, Error>,
 ) -> Result<T, Error> {
-    let shelf = &Shelf::new(&dir.scratch())?;
+    let chunk_spool = &ChunkSpool::new(&dir.scratch())?;
     thread::scope(|scope| {
         let (shelved, arrivals) = mpsc::channel();
         let reading = spawn(scope, "snapshot-read", move || {
-            let mut out = ChunkWriter::new(0, shelf, cancel, |_, _| _ = shelved.send(()))?;
+            let mut out = ChunkWriter::new(0, chunk_spool, cancel, |_, _| _ = shelved.send(()))?;
             meshrow_store::write_changes(&file, |stamp| !other.holds(stamp), &mut out)?;
             super::memory::give_back();
             Ok(out.finish().map(drop)?)
         })?;
-        let taken = take(ChunkReader::new(0, shelf, cancel, arrivals)?);
+        let taken = take(ChunkReader::new(0, chunk_spool, cancel, arrivals)?);
         join(reading).and(taken)
     })
 }

@@ -7,9 +7,9 @@ use meshrow_core::engine::{Event, State};
 use meshrow_core::transfer::{ImageId, Manifest, Output, Progress};
 
 use super::changes::{ChunkReader, Incoming};
+use super::chunk_spool::ChunkSpool;
 use super::install::{self, Awaited};
 use super::receive::{Pages, Received, Receiving};
-use super::shelf::Shelf;
 use super::{Image, Input, Snapshots, adopt, leftover, memory};
 use crate::Error;
 
@@ -17,19 +17,19 @@ impl Snapshots<'_, '_> {
     pub(super) fn receive(&mut self, manifest: Manifest) -> Result<(), Error> {
         self.stop_receiving();
         let (context, id) = (self.context, manifest.id);
-        (self.phases.offered, self.offered) = (Instant::now(), manifest.ledger.clone());
+        (self.phases.offered, self.offered) = (Instant::now(), manifest.fleet_state.clone());
         if manifest.base.is_some() {
-            let image = self.add_image(id, Shelf::new(&context.dir.scratch())?);
+            let image = self.add_image(id, ChunkSpool::new(&context.dir.scratch())?);
             return self.receive_changes(manifest, image);
         }
-        let graft = if self.replaces { None } else { adopt::begin(context)? };
-        let merges = !self.replaces && graft.is_none();
+        let direct_install = if self.replaces { None } else { adopt::begin(context)? };
+        let merges = !self.replaces && direct_install.is_none();
         memory::give_back();
-        self.receiving = Some(Receiving::new(context.dir, manifest.clone(), graft)?);
+        self.receiving = Some(Receiving::new(context.dir, manifest.clone(), direct_install)?);
         let Some(Progress::Fetching { from, .. }) = self.transfer.progress(self.now()) else {
             return Ok(());
         };
-        let image = self.add_image(id, leftover::shelf(context.dir, id, from)?);
+        let image = self.add_image(id, leftover::chunk_spool(context.dir, id, from)?);
         if self.transfer.next_kept(id).is_some() {
             tracing::info!("resuming the snapshot that was on its way when this node stopped");
         }
@@ -50,7 +50,7 @@ impl Snapshots<'_, '_> {
         let (incoming, arrivals) = Incoming::new(id)?;
         self.incoming = Some(incoming);
         self.spawn("snapshot-merge", move || {
-            let reader = ChunkReader::new(id, &image.shelf, &image.cancel, arrivals);
+            let reader = ChunkReader::new(id, &image.chunk_spool, &image.cancel, arrivals);
             let merge = |reader| install::merge_changes(context, manifest, reader);
             let outcome = reader.map_err(Error::from).and_then(merge);
             context.run.tell_snapshots(Input::Merged(id, outcome));
@@ -72,10 +72,10 @@ impl Snapshots<'_, '_> {
         let is_last = match (&mut self.receiving, &mut self.incoming) {
             (Some(pages), _) => pages
                 .take(index, chunk)?
-                .then(|| kept.shelf.push(chunk))
+                .then(|| kept.chunk_spool.push(chunk))
                 .transpose()?
                 .map(|()| false),
-            (_, Some(changes)) => changes.take(index, chunk, &kept.shelf)?,
+            (_, Some(changes)) => changes.take(index, chunk, &kept.chunk_spool)?,
             (None, None) => return Ok(()),
         };
         if let Some(is_last) = is_last {
@@ -102,9 +102,9 @@ impl Snapshots<'_, '_> {
         self.phases.whole = Instant::now();
         let image = match receiving.finish() {
             (Pages::Staged(staged), recent) => Received { staged, recent },
-            (Pages::Grafted(graft), recent) => {
+            (Pages::Grafted(direct_install), recent) => {
                 return self.spawn("snapshot-merge", move || {
-                    let outcome = adopt::finish(context, donor, *graft, recent);
+                    let outcome = adopt::finish(context, donor, *direct_install, recent);
                     context.run.tell_snapshots(Input::Merged(id, outcome));
                 });
             }
@@ -138,7 +138,8 @@ impl Snapshots<'_, '_> {
             }
             Err(error) => {
                 let shared = &self.context.run.shared;
-                if self.replaces || self.offered.is_ahead_anywhere(&shared.committed.lock().ledger)
+                if self.replaces
+                    || self.offered.is_ahead_anywhere(&shared.committed.lock().fleet_state)
                 {
                     self.complain("install", &error);
                 } else {

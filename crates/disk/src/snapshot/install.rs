@@ -10,8 +10,8 @@ use std::time::Instant;
 
 use meshrow_core::control::Decree;
 use meshrow_core::engine::Event;
+use meshrow_core::fleet_state::FleetState;
 use meshrow_core::ids::MemberId;
-use meshrow_core::ledger::Ledger;
 use meshrow_core::replica::install::{self, Direction, Draft, Failure, Handover};
 use meshrow_core::transfer::Manifest;
 use meshrow_core::txn::Txn;
@@ -23,7 +23,7 @@ use super::changes::{self, ChunkReader};
 use super::difference::{self, with_changes_of};
 use super::moment::{self, Moment};
 use super::receive::Received;
-use super::{Context, memory, shelf};
+use super::{Context, chunk_spool, memory};
 use crate::identity::Identity;
 use crate::replica::{Replica, carry_out_decree};
 use crate::replies::used::UsedKeys;
@@ -39,7 +39,7 @@ pub(super) struct Staged {
     pub db: Database,
     /// A fork of the live file has none.
     pub _file: Option<StagedFile>,
-    pub donor: Ledger,
+    pub donor: FleetState,
     /// It holds the donor's transactions and this node's log up to here.
     pub position: Position,
     /// The keys in the donor's list that the live file's lacked.
@@ -59,8 +59,8 @@ impl Awaited<'_> {
     }
 }
 
-/// Installs an image in place of an outcast's state.
-pub fn replace_with(context: &Context, donor: Ledger, image: Received) -> Result<(), Error> {
+/// Installs an image in place of an expelled node's state.
+pub fn replace_with(context: &Context, donor: FleetState, image: Received) -> Result<(), Error> {
     let mut db = Database::open_scratch(image.staged.path())?;
     // This node's own state is about to go, and it answers nobody meanwhile.
     meshrow_store::check_structure(db.connection())?;
@@ -76,18 +76,18 @@ pub fn merge_with(context: &Context, image: Awaited) -> Result<(), Error> {
     // The log must keep what the node takes from here on.
     let _no_trimming = context.run.shared.trimming.read();
     let local = Moment::take(context.run)?;
-    let direction = install::direction(&local.ledger, &image.manifest, context.run.member);
+    let direction = install::direction(&local.fleet_state, &image.manifest, context.run.member);
     let (staged, recent) = if let Direction::IntoImage { has_own } = direction.map_err(refused)? {
         merge_into_image(context, local, &image, has_own)?
     } else {
-        let Moment { pages, ledger, .. } = local;
+        let Moment { pages, fleet_state, .. } = local;
         drop(pages);
         let Received { staged, recent } = image.wait()?;
         let file = staged.connect()?;
         file.execute_batch("BEGIN")?;
         let keys = UsedKeys::of(&file)?;
         let merge = |theirs: ChunkReader| merge_into_local(context, &image.manifest, keys, theirs);
-        (with_changes_of(context.dir, file, &ledger, image.cancel, merge)?, recent)
+        (with_changes_of(context.dir, file, &fleet_state, image.cancel, merge)?, recent)
     };
     staged.finish(context, image.manifest, recent)
 }
@@ -100,7 +100,7 @@ pub fn merge_changes(
 ) -> Result<(), Error> {
     let _no_trimming = context.run.shared.trimming.read();
     let recent = changes::read_recent(&mut image)?;
-    let keys = manifest.ledger.has_format_4().then(|| UsedKeys::read_from(&mut image));
+    let keys = manifest.fleet_state.has_format_4().then(|| UsedKeys::read_from(&mut image));
     let keys = keys.transpose()?.unwrap_or_default();
     let staged = merge_into_local(context, &manifest, keys, &mut image)?;
     // The transfer must end before the install does.
@@ -118,7 +118,7 @@ fn merge_into_image(
     image: &Awaited,
     has_own: bool,
 ) -> Result<(Staged, Vec<Txn>), Error> {
-    let (Moment { pages, position, .. }, donor) = (local, &image.manifest.ledger);
+    let (Moment { pages, position, .. }, donor) = (local, &image.manifest.fleet_state);
     let open = |ours: Option<ChunkReader>| {
         let Received { staged, recent } = image.wait()?;
         let mut db = Database::open_scratch(staged.path())?;
@@ -146,20 +146,20 @@ fn merge_into_local(
 ) -> Result<Staged, Error> {
     let (scratch, began) = (context.dir.scratch(), Instant::now());
     // The pages that change, all of them again in the WAL, and the growth of the live file.
-    shelf::check_room(&scratch, context.run.shared.stats.lock().db_bytes * 5 / 2)?;
+    chunk_spool::check_room(&scratch, context.run.shared.stats.lock().db_bytes * 5 / 2)?;
     context.run.on_writer(|writer| {
         writer.replica.db.make_room_to_merge()?;
         memory::give_back();
         Ok(())
     })?;
-    let Moment { pages, ledger, position } = Moment::take(context.run)?;
-    install::merged_ledger(&ledger, image, context.run.member).map_err(refused)?;
+    let Moment { pages, fleet_state, position } = Moment::take(context.run)?;
+    install::merged_fleet_state(&fleet_state, image, context.run.member).map_err(refused)?;
     let original = moment::read(pages.clone(), context.dir)?;
     let mut db = Database::fork(pages, &scratch)?;
-    difference::merge(changes, &mut db, &ledger, Some(original))?;
+    difference::merge(changes, &mut db, &fleet_state, Some(original))?;
     tracing::info!("merged a snapshot into this node's rows in {:.1?}", began.elapsed());
     let keys = keys.without(&UsedKeys::of(db.connection())?);
-    Ok(Staged { db, _file: None, donor: image.ledger.clone(), position, keys })
+    Ok(Staged { db, _file: None, donor: image.fleet_state.clone(), position, keys })
 }
 
 impl Staged {
@@ -242,41 +242,45 @@ impl Handover for Files<'_, '_> {
         self.writer.member
     }
 
-    fn ledger(&self) -> &Ledger {
-        &self.writer.replica.ledger
+    fn fleet_state(&self) -> &FleetState {
+        &self.writer.replica.fleet_state
     }
 
     fn follow_log(&mut self) -> Result<(), Error> {
         self.staged.follow_to_end(&self.writer.replica)
     }
 
-    fn keep_stranded(&mut self, donor: &Ledger) -> Result<(), Error> {
+    fn keep_stranded(&mut self, donor: &FleetState) -> Result<(), Error> {
         let (dir, replica) = (self.writer.dir, &mut self.writer.replica);
         let local = replica.freeze()?;
-        stranded::keep_from_replica(dir, (&local, replica.log.reader(), &replica.ledger), donor)?;
+        stranded::keep_from_replica(
+            dir,
+            (&local, replica.log.reader(), &replica.fleet_state),
+            donor,
+        )?;
         replies::copy(&local, &mut self.staged.db)
     }
 
-    fn label(&mut self, ledger: &Ledger) -> Result<(), Error> {
+    fn label(&mut self, fleet_state: &FleetState) -> Result<(), Error> {
         let replica = &self.writer.replica;
-        let lacked = self.recent.iter().filter(|txn| !replica.ledger.contains(txn.id()));
+        let lacked = self.recent.iter().filter(|txn| !replica.fleet_state.contains(txn.id()));
         self.staged.db.begin()?;
         self.staged.keys.regain(self.writer.member, &mut self.staged.db)?;
         // A donor of an earlier release has only these.
         for note in
-            lacked.filter_map(|txn| replies::note_of_regained(ledger, self.writer.member, txn))
+            lacked.filter_map(|txn| replies::note_of_regained(fleet_state, self.writer.member, txn))
         {
             replies::save(&mut self.staged.db, &note)?;
         }
         crate::audit::copy::mark(&mut self.staged.db)?;
         self.staged.db.commit()?;
-        replica.prepare(&mut self.staged.db, ledger)?;
+        replica.prepare(&mut self.staged.db, fleet_state)?;
         // This is the last step whose failure costs only the snapshot. The page journal will get the
         // draft's room.
         let file = &self.writer.shared.db_path;
-        let enough = free_disk(file).saturating_sub(shelf::RESERVE);
+        let enough = free_disk(file).saturating_sub(chunk_spool::RESERVE);
         let needed = replica.db.room_to_replace_with(&self.staged.db, enough)?;
-        Ok(shelf::check_room(file, needed)?)
+        Ok(chunk_spool::check_room(file, needed)?)
     }
 
     fn become_new_member(&mut self) -> Result<(), Error> {
@@ -289,11 +293,11 @@ impl Handover for Files<'_, '_> {
         Ok(writer.replica.db.set_hidden(true)?)
     }
 
-    fn swap(&mut self, ledger: Ledger) -> Result<(), Error> {
+    fn swap(&mut self, fleet_state: FleetState) -> Result<(), Error> {
         if !self.writer.restart {
-            self.writer.shared.shown.set(&ledger);
+            self.writer.shared.shown.set(&fleet_state);
         }
-        self.writer.replica.install(&self.staged.db, ledger, self.recent)
+        self.writer.replica.install(&self.staged.db, fleet_state, self.recent)
     }
 }
 
@@ -327,7 +331,9 @@ pub(super) fn announce(writer: &mut Writer) -> Result<(), Error> {
     Identity::save(writer.dir, writer.member, &mut writer.replica)?;
     writer.shared.stats.lock().snapshots_installed += 1;
     writer.publish_state();
-    writer.shared.emit(writer.origin, Event::Installed(Box::new(writer.replica.ledger.clone())));
+    writer
+        .shared
+        .emit(writer.origin, Event::Installed(Box::new(writer.replica.fleet_state.clone())));
     Ok(())
 }
 

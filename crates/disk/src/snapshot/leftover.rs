@@ -9,14 +9,14 @@ use std::path::{Path, PathBuf};
 use meshrow_core::ids::Address;
 use meshrow_core::transfer::{CHUNK_BYTES, ImageId, Partial};
 
-use super::shelf::{Shelf, framed};
+use super::chunk_spool::{ChunkSpool, framed};
 use crate::Directory;
 use crate::directory::if_there;
 
 /// The start of a file of this format. Any other file is ignored.
 const FORMAT: u8 = 1;
 
-pub struct Leftover {
+pub struct PartialDownload {
     pub partial: Partial,
     file: BufReader<File>,
 }
@@ -25,13 +25,13 @@ fn path(dir: &Directory) -> PathBuf {
     dir.path().join("incoming")
 }
 
-/// A shelf that outlasts the process, in place of any earlier one.
-pub fn shelf(dir: &Directory, image: ImageId, source: Address) -> io::Result<Shelf> {
+/// A chunk spool that outlasts the process, in place of any earlier one.
+pub fn chunk_spool(dir: &Directory, image: ImageId, source: Address) -> io::Result<ChunkSpool> {
     if_there(fs::remove_file(path(dir)))?;
     let mut file = File::options().read(true).write(true).create_new(true).open(path(dir))?;
     let header = postcard::to_stdvec(&(FORMAT, image, source)).map_err(io::Error::other)?;
     file.write_all(&framed(&header))?;
-    Shelf::after(file)
+    ChunkSpool::after(file)
 }
 
 /// Those who have it open can go on reading.
@@ -39,7 +39,7 @@ pub fn forget(dir: &Directory) {
     let _ = fs::remove_file(path(dir));
 }
 
-impl Leftover {
+impl PartialDownload {
     pub fn find(dir: &Directory) -> Option<Self> {
         let (mut partial, mut file) = open(&path(dir))?;
         let len = file.get_ref().metadata().ok()?.len();

@@ -9,13 +9,13 @@ use std::sync::mpsc::{Receiver, TryRecvError};
 use std::time::Instant;
 
 use bytes::Bytes;
+use meshrow_core::fleet_state::FleetState;
 use meshrow_core::ids::Address;
-use meshrow_core::ledger::Ledger;
 use meshrow_core::transfer::{CHUNK_BYTES, ImageId, Manifest, Message, Route};
-use meshrow_store::{Blanked, Still};
+use meshrow_store::{Blanked, PageSnapshot};
 
+use super::chunk_spool::Packer;
 use super::moment::Moment;
-use super::shelf::Packer;
 use super::spare::Spare;
 use super::{Context, Input};
 use crate::Error;
@@ -33,7 +33,7 @@ pub type Order = (Address, Option<u64>, Route);
 /// An image before compression.
 struct Plain {
     id: ImageId,
-    pages: Arc<Still>,
+    pages: Arc<PageSnapshot>,
     blanked: Blanked,
     tail: Vec<u8>,
 }
@@ -101,18 +101,21 @@ pub fn serve(context: &Context, id: ImageId, orders: &Receiver<Order>) -> Result
 }
 
 fn begin(context: &Context, id: ImageId) -> Result<(Plain, Manifest), Error> {
-    let Moment { pages, ledger, .. } = Moment::take(context.run)?;
-    let tail = recent_log(context.log, &ledger);
+    let Moment { pages, fleet_state, .. } = Moment::take(context.run)?;
+    let tail = recent_log(context.log, &fleet_state);
     let (db_bytes, total_bytes) = (pages.bytes(), pages.bytes() + tail.len() as u64);
     let blanked = Blanked::new(pages.clone())?;
-    Ok((Plain { id, pages, blanked, tail }, Manifest::of_pages(id, ledger, db_bytes, total_bytes)))
+    Ok((
+        Plain { id, pages, blanked, tail },
+        Manifest::of_pages(id, fleet_state, db_bytes, total_bytes),
+    ))
 }
 
-/// The newest encoded transactions that `ledger` holds, in log order, each after its length.
-pub fn recent_log(log: &meshrow_log::Reader, ledger: &Ledger) -> Vec<u8> {
+/// The newest encoded transactions that `fleet_state` holds, in log order, each after its length.
+pub fn recent_log(log: &meshrow_log::Reader, fleet_state: &FleetState) -> Vec<u8> {
     let (mut txns, mut bytes) = (VecDeque::<Bytes>::new(), 0);
     let records = log.recent(RECENT_LOG as u64).map_while(Result::ok).map(|(_, record)| record);
-    for record in records.filter(|record| ledger.contains(record.id)) {
+    for record in records.filter(|record| fleet_state.contains(record.id)) {
         bytes += record.payload.len();
         txns.push_back(record.payload);
         while bytes > RECENT_LOG {

@@ -2,6 +2,7 @@
 
 mod adopt;
 mod changes;
+mod chunk_spool;
 mod compact;
 mod difference;
 mod inbound;
@@ -13,7 +14,6 @@ mod memory;
 mod moment;
 mod progress;
 mod receive;
-mod shelf;
 mod spare;
 
 use std::collections::HashMap;
@@ -25,19 +25,19 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use meshrow_core::engine::{Action, Channel, Event, Site, State};
+use meshrow_core::fleet_state::{Base, FleetState};
 use meshrow_core::ids::{Address, Micros};
-use meshrow_core::ledger::{Base, Ledger};
 use meshrow_core::transfer::{ImageId, Manifest, Message, Output, Transfer};
 
 use self::changes::Incoming;
-use self::leftover::Leftover;
+use self::chunk_spool::ChunkSpool;
+pub(crate) use self::chunk_spool::check_room;
+use self::leftover::PartialDownload;
 use self::load::{Load, SAMPLE_EVERY};
 pub(crate) use self::moment::Moment;
 pub use self::progress::CatchUp;
 use self::progress::Phases;
 use self::receive::{Received, Receiving};
-use self::shelf::Shelf;
-pub(crate) use self::shelf::check_room;
 use crate::{Directory, Error, Run, stranded};
 
 /// How often progress is logged.
@@ -46,7 +46,7 @@ const REPORT_EVERY: Duration = Duration::from_secs(5);
 pub enum Input {
     Start {
         donors: Vec<Address>,
-        outcast: bool,
+        expelled: bool,
         site: Site,
     },
     Frame(Address, Bytes),
@@ -82,7 +82,7 @@ impl Context<'_> {
 
 /// Another node's image, or one of this node's changes.
 struct Image {
-    shelf: Shelf,
+    chunk_spool: ChunkSpool,
     /// Stops the work of making or installing it.
     cancel: AtomicBool,
 }
@@ -98,7 +98,7 @@ struct Snapshots<'scope, 'env> {
     /// In its place, for an image of changes.
     incoming: Option<Incoming>,
     /// What an earlier run had fetched.
-    leftover: Option<Leftover>,
+    leftover: Option<PartialDownload>,
     /// The merge that waits for the image being received.
     merge: Option<Sender<Received>>,
     state: State,
@@ -106,7 +106,7 @@ struct Snapshots<'scope, 'env> {
     replaces: bool,
     installing: Option<ImageId>,
     /// What the last image that was accepted holds.
-    offered: Ledger,
+    offered: FleetState,
     load: Load,
     epoch: Instant,
     phases: Phases,
@@ -123,13 +123,13 @@ pub fn run(context: &Context, inputs: Receiver<Input>) {
             own: HashMap::new(),
             images: HashMap::new(),
             receiving: None,
-            leftover: Leftover::find(context.dir),
+            leftover: PartialDownload::find(context.dir),
             incoming: None,
             merge: None,
             state: State::Waiting,
             replaces: false,
             installing: None,
-            offered: Ledger::default(),
+            offered: FleetState::default(),
             load: Load::new(),
             epoch,
             phases: Phases::new(),
@@ -169,14 +169,25 @@ impl<'scope, 'env> Snapshots<'scope, 'env> {
     fn on_input(&mut self, input: Input) {
         let (now, shared) = (self.now(), &self.context.run.shared);
         match input {
-            Input::Start { donors, outcast, site } => {
+            Input::Start { donors, expelled, site } => {
                 self.phases = Phases::new();
                 self.leftover.iter().for_each(|leftover| self.transfer.resume(leftover.partial));
-                self.transfer.start(now, donors, site, outcast, &shared.committed.lock().ledger);
+                self.transfer.start(
+                    now,
+                    donors,
+                    site,
+                    expelled,
+                    &shared.committed.lock().fleet_state,
+                );
             }
             Input::Frame(from, frame) => match postcard::from_bytes(&frame) {
                 Ok(message) => {
-                    self.transfer.on_message(now, from, message, &shared.committed.lock().ledger);
+                    self.transfer.on_message(
+                        now,
+                        from,
+                        message,
+                        &shared.committed.lock().fleet_state,
+                    );
                 }
                 Err(error) => tracing::debug!("{from} sent a malformed snapshot frame: {error}"),
             },
@@ -221,7 +232,7 @@ impl<'scope, 'env> Snapshots<'scope, 'env> {
             Output::SendChunk { to, image, index, route } => {
                 // A maker that has failed says so itself.
                 self.own.get(&image).map(|orders| orders.send((to, Some(index), route.clone())));
-                match self.images.get(&image).map(|kept| kept.shelf.get(index as usize)) {
+                match self.images.get(&image).map(|kept| kept.chunk_spool.get(index as usize)) {
                     Some(Ok(data)) => {
                         self.context.send(to, &Message::Chunk { image, index, data, route })
                     }
@@ -260,8 +271,8 @@ impl<'scope, 'env> Snapshots<'scope, 'env> {
         }
     }
 
-    fn add_image(&mut self, id: ImageId, shelf: Shelf) -> Arc<Image> {
-        let image = Arc::new(Image { shelf, cancel: AtomicBool::new(false) });
+    fn add_image(&mut self, id: ImageId, chunk_spool: ChunkSpool) -> Arc<Image> {
+        let image = Arc::new(Image { chunk_spool, cancel: AtomicBool::new(false) });
         self.images.insert(id, image.clone());
         image
     }
@@ -279,10 +290,10 @@ impl<'scope, 'env> Snapshots<'scope, 'env> {
 
     fn make_changes(&mut self, id: ImageId, base: Base) -> Result<(), Error> {
         let (context, image) =
-            (self.context, self.add_image(id, Shelf::new(&self.context.dir.scratch())?));
+            (self.context, self.add_image(id, ChunkSpool::new(&self.context.dir.scratch())?));
         context.run.shared.stats.lock().snapshots_made += 1;
         self.spawn("snapshot-make", move || {
-            if let Err(error) = changes::make(context, id, base, &image.shelf, &image.cancel)
+            if let Err(error) = changes::make(context, id, base, &image.chunk_spool, &image.cancel)
                 && !image.cancel.load(Relaxed)
             {
                 context.run.tell_snapshots(Input::MakeFailed(id, error));

@@ -2,40 +2,40 @@
 
 use std::sync::Arc;
 
-use meshrow_core::ledger::Ledger;
+use meshrow_core::fleet_state::FleetState;
 use meshrow_log::Position;
-use meshrow_store::Still;
+use meshrow_store::PageSnapshot;
 use rusqlite::Connection;
 
 use crate::{Directory, Error, Run};
 
 /// It holds no read open, which would make the WAL grow and slow every lookup.
 pub struct Moment {
-    /// They hold exactly `ledger`, and the log up to `position`.
-    pub pages: Arc<Still>,
-    pub ledger: Ledger,
+    /// They hold exactly `fleet_state`, and the log up to `position`.
+    pub pages: Arc<PageSnapshot>,
+    pub fleet_state: FleetState,
     pub position: Position,
 }
 
 impl Moment {
     pub fn take(run: &Run) -> Result<Self, Error> {
         let scratch = run.shared.scratch();
-        let (pages, ledger, position) = run.on_writer(move |writer| {
+        let (pages, fleet_state, position) = run.on_writer(move |writer| {
             let replica = &mut writer.replica;
-            replica.save_ledger()?;
+            replica.save_fleet_state()?;
             let pages = replica.db.still(&scratch);
             if pages.is_err() {
                 // If it was the file that failed, the writer must stop too.
                 replica.db.tend()?;
             }
-            Ok((pages, replica.ledger.clone(), replica.applied()))
+            Ok((pages, replica.fleet_state.clone(), replica.applied()))
         })?;
-        Ok(Self { pages: pages?.finish()?, ledger, position })
+        Ok(Self { pages: pages?.finish()?, fleet_state, position })
     }
 }
 
 /// Opens a read of a moment's pages.
-pub fn read(pages: Arc<Still>, dir: &Directory) -> Result<Connection, Error> {
+pub fn read(pages: Arc<PageSnapshot>, dir: &Directory) -> Result<Connection, Error> {
     let conn = meshrow_store::fork(pages, &dir.scratch())?;
     conn.execute_batch("BEGIN")?;
     Ok(conn)

@@ -3,12 +3,12 @@
 use std::io;
 
 use bytes::{Buf, Bytes};
-use meshrow_core::ledger::Ledger;
+use meshrow_core::fleet_state::FleetState;
 use meshrow_core::transfer::{CHUNK_BYTES, Manifest};
 use meshrow_core::txn::Txn;
-use meshrow_store::{Graft, StagedFile};
+use meshrow_store::{DirectInstall, StagedFile};
 
-use super::shelf::{self, Unpacker};
+use super::chunk_spool::{self, Unpacker};
 use crate::Directory;
 
 /// No donor sends this much log.
@@ -24,7 +24,7 @@ pub struct Receiving {
 /// Where the SQLite file's pages go.
 pub enum Pages {
     Staged(StagedFile),
-    Grafted(Box<Graft>),
+    Grafted(Box<DirectInstall>),
 }
 
 /// A whole image.
@@ -34,19 +34,23 @@ pub struct Received {
 }
 
 impl Receiving {
-    pub fn new(dir: &Directory, manifest: Manifest, graft: Option<Graft>) -> io::Result<Self> {
+    pub fn new(
+        dir: &Directory,
+        manifest: Manifest,
+        direct_install: Option<DirectInstall>,
+    ) -> io::Result<Self> {
         if manifest.total_bytes - manifest.db_bytes > MAX_TAIL {
             return Err(io::Error::other("the donor described its image wrongly"));
         }
         // The chunks and the growth of the live file, and else a staged file and its pages in the WAL.
-        let (size, halves) = (manifest.db_bytes, if graft.is_some() { 1 } else { 5 });
+        let (size, halves) = (manifest.db_bytes, if direct_install.is_some() { 1 } else { 5 });
         let growth = size.saturating_sub(dir.db_path().metadata()?.len());
-        shelf::check_room(
+        chunk_spool::check_room(
             &dir.scratch(),
             (size / 2).saturating_mul(halves).saturating_add(growth),
         )?;
-        let pages = match graft {
-            Some(graft) => Pages::Grafted(Box::new(graft)),
+        let pages = match direct_install {
+            Some(direct_install) => Pages::Grafted(Box::new(direct_install)),
             None => Pages::Staged(StagedFile::create(&dir.scratch())?),
         };
         Ok(Self { manifest, pages, tail: Vec::new(), unpacker: Unpacker::new()? })
@@ -64,14 +68,14 @@ impl Receiving {
         let (pages, tail) = plain.split_at(db_bytes.saturating_sub(start).min(len) as usize);
         match &mut self.pages {
             Pages::Staged(file) => file.push(pages)?,
-            Pages::Grafted(graft) => graft.push(pages)?,
+            Pages::Grafted(direct_install) => direct_install.push(pages)?,
         }
         self.tail.extend_from_slice(tail);
         Ok(true)
     }
 
-    pub fn donor(&self) -> &Ledger {
-        &self.manifest.ledger
+    pub fn donor(&self) -> &FleetState {
+        &self.manifest.fleet_state
     }
 
     /// Also gives the donor's latest transactions.

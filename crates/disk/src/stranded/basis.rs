@@ -3,8 +3,8 @@
 //! An id keeps its meaning only along one sequence of decrees. The two sides of a fork give the same
 //! ids to different things, and so do a fleet and its restored backup.
 
+use meshrow_core::fleet_state::FleetState;
 use meshrow_core::ids::FleetId;
-use meshrow_core::ledger::Ledger;
 use meshrow_core::rows::{Effect, Op};
 use meshrow_schema::{Catalog, Column, Table};
 use meshrow_store::key_bytes_under;
@@ -28,7 +28,7 @@ pub struct Basis {
     pub fleet: FleetId,
     /// The number and digest of a decree that left this schema, if one is known.
     pub decree: Option<(u64, u64)>,
-    /// See [`Ledger::lineage`].
+    /// See [`FleetState::lineage`].
     pub lineage: Option<(u64, u32)>,
     pub catalog: Catalog,
     /// The effects were read from a damaged file, so any value may be wrong.
@@ -40,10 +40,10 @@ pub struct Basis {
 }
 
 impl Basis {
-    /// For a `catalog` that the decrees of `ledger` have made.
-    pub fn new(catalog: Catalog, ledger: &Ledger) -> Self {
-        let decree = Some((ledger.decree_number(), ledger.latest_digest()));
-        let (fleet, lineage) = (ledger.fleet(), Some(ledger.lineage()));
+    /// For a `catalog` that the decrees of `fleet_state` have made.
+    pub fn new(catalog: Catalog, fleet_state: &FleetState) -> Self {
+        let decree = Some((fleet_state.decree_number(), fleet_state.latest_digest()));
+        let (fleet, lineage) = (fleet_state.fleet(), Some(fleet_state.lineage()));
         Self { fleet, decree, lineage, catalog, is_unproven: false, is_inferred: false }
     }
 }
@@ -66,16 +66,16 @@ pub struct Fitter<'a> {
     pub catalog: &'a Catalog,
     /// The same, under the names that an earlier release's descriptions use.
     pub as_described: &'a Catalog,
-    pub ledger: &'a Ledger,
+    pub fleet_state: &'a FleetState,
     pub force: bool,
 }
 
 impl Fitter<'_> {
     /// Whether today's schema is known to follow from the one that its effects were written under.
     fn follows(&self, source: &Source) -> bool {
-        let is_agreed = |(number, digest)| self.ledger.decree_digest(number) == Some(digest);
+        let is_agreed = |(number, digest)| self.fleet_state.decree_digest(number) == Some(digest);
         matches!(source, Source::Known(basis)
-            if basis.fleet == self.ledger.fleet() && basis.decree.is_some_and(is_agreed))
+            if basis.fleet == self.fleet_state.fleet() && basis.decree.is_some_and(is_agreed))
     }
 
     /// Whether its effects are known to have met the constraints that today's schema follows from.
@@ -93,7 +93,7 @@ impl Fitter<'_> {
 
     pub fn fit(&self, source: &Source, effect: &Effect) -> Fit {
         let is_of_this_fleet = match source {
-            Source::Known(basis) => basis.fleet == self.ledger.fleet(),
+            Source::Known(basis) => basis.fleet == self.fleet_state.fleet(),
             Source::Described { is_of_this_fleet, .. } => *is_of_this_fleet,
         };
         if !is_of_this_fleet && !self.force {
@@ -103,7 +103,8 @@ impl Fitter<'_> {
             Source::Known(basis) if basis.is_unproven && !self.force => Err(UNPROVEN.into()),
             Source::Known(_) if self.follows(source) => Ok(Some(effect.clone())),
             Source::Known(basis) => {
-                let is_unforked = is_of_this_fleet && basis.lineage == Some(self.ledger.lineage());
+                let is_unforked =
+                    is_of_this_fleet && basis.lineage == Some(self.fleet_state.lineage());
                 self.by_name(&basis.catalog, effect, is_unforked)
             }
             Source::Described { sql, .. } => self.by_description(sql, effect),

@@ -24,11 +24,12 @@ pub fn judge(
             continue;
         }
         tracing::warn!("{}", describe(&cut));
-        let (ledger, mut records) = (&replica.ledger, cut.records()?);
-        let is_own =
-            |it: &Record| ledger.origins().get(&it.id.origin).is_some_and(|it| it.member == member);
-        records.retain(|record| is_own(record) && !ledger.contains(record.id));
-        let basis = Basis::new((**replica.db.catalog()).clone(), ledger);
+        let (fleet_state, mut records) = (&replica.fleet_state, cut.records()?);
+        let is_own = |it: &Record| {
+            fleet_state.origins().get(&it.id.origin).is_some_and(|it| it.member == member)
+        };
+        records.retain(|record| is_own(record) && !fleet_state.contains(record.id));
+        let basis = Basis::new((**replica.db.catalog()).clone(), fleet_state);
         keep_logged(dir, &basis, records.iter().cloned().map(Ok), |_| true)?;
         replica.begin()?;
         records.iter().try_for_each(|record| replies::save(&mut replica.db, &record.note))?;
@@ -56,9 +57,9 @@ mod tests {
     use std::os::unix::fs::FileExt;
 
     use meshrow_core::author::Author;
-    use meshrow_core::control::Card;
+    use meshrow_core::control::MemberInfo;
+    use meshrow_core::fleet_state::FleetState;
     use meshrow_core::ids::{FleetId, OriginId};
-    use meshrow_core::ledger::Ledger;
     use meshrow_core::rows::{self, Effect, Op};
     use meshrow_log::{Log, Options};
     use meshrow_store::Database;
@@ -72,11 +73,12 @@ mod tests {
             let temp = tempfile::tempdir().unwrap();
             let (dir, member) = (Directory::lock(&temp).unwrap(), MemberId(2));
             let address = ([127, 0, 0, 1], 1).into();
-            let card = Card { name: "a".into(), region: "".into(), address, http: "".into() };
-            let (mut author, mut ledger) = (Author::new(OriginId(1)), Ledger::default());
-            ledger.apply(&author.clone().found(5, FleetId(1), member, card));
+            let member_info =
+                MemberInfo { name: "a".into(), region: "".into(), address, http: "".into() };
+            let (mut author, mut fleet_state) = (Author::new(OriginId(1)), FleetState::default());
+            fleet_state.apply(&author.clone().found(5, FleetId(1), member, member_info));
             let mut log = Log::create(&dir.log_path(), 1, Options::default()).unwrap();
-            let mut written = ledger.clone();
+            let mut written = fleet_state.clone();
             for time in [6, 7] {
                 let effect =
                     Effect::new(1, Op::Delete, vec!["x".repeat(20_000).into()], Vec::new());
@@ -93,7 +95,7 @@ mod tests {
 
             let (log, _) = Log::open(&dir.log_path(), Options::default()).unwrap().unwrap();
             let mut replica =
-                Replica::tie(Database::open(&dir.db_path()).unwrap(), log, ledger).unwrap();
+                Replica::tie(Database::open(&dir.db_path()).unwrap(), log, fleet_state).unwrap();
             judge(&dir, &mut replica, member, is_latest).unwrap();
             let stranded = open(&dir.path().join(FILE)).unwrap();
             let times: Vec<_> = stamps(&stranded, -1).unwrap().iter().map(|it| it.time).collect();

@@ -1,24 +1,24 @@
 //! Dropping stranded transactions, on an operator's word here or on another node.
 
-use meshrow_core::ids::Stamp;
-use meshrow_core::ledger::Ledger;
+use meshrow_core::fleet_state::FleetState;
+use meshrow_core::ids::HlcTimestamp;
 
 use super::{Fate, Stranded, plain, stamp_of, stamps};
 use crate::Error;
 
 impl Stranded<'_> {
     /// Oldest first.
-    pub fn stamps(&self) -> Result<Vec<Stamp>, Error> {
+    pub fn stamps(&self) -> Result<Vec<HlcTimestamp>, Error> {
         stamps(&self.conn, -1).map_err(plain)
     }
 
-    pub fn discard(&self, stamps: &[Stamp]) -> Result<(), Error> {
+    pub fn discard(&self, stamps: &[HlcTimestamp]) -> Result<(), Error> {
         self.forget(stamps, Fate::Discarded).map_err(plain)
     }
 
     /// Drops what the fleet has discarded. What is left of a transaction that the log had lost is whole
     /// only with the later ones, so those stay for as long as it does.
-    pub(super) fn follow_discards(&self, fleet: &Ledger) -> rusqlite::Result<()> {
+    pub(super) fn follow_discards(&self, fleet: &FleetState) -> rusqlite::Result<()> {
         let mut discarded = stamps(&self.conn, -1)?;
         discarded.retain(|stamp| fleet.is_discarded(*stamp));
         if discarded.is_empty() {

@@ -34,8 +34,9 @@ fn try_to_infer_basis(dir: &Directory, replica: &Replica) -> Result<(), Error> {
     if !path.exists() || !is_sound(&path)? {
         return Ok(());
     }
-    let (mut conn, catalog, ledger) = (open(&path)?, replica.db.catalog(), &replica.ledger);
-    let fitter = Fitter { catalog, as_described: catalog, ledger, force: false };
+    let (mut conn, catalog, fleet_state) =
+        (open(&path)?, replica.db.catalog(), &replica.fleet_state);
+    let fitter = Fitter { catalog, as_described: catalog, fleet_state, force: false };
     let txn = conn.transaction().map_err(plain)?;
     let sql = "SELECT time, origin, sql, effect
                FROM effects LEFT JOIN basis_of USING (time, origin) WHERE basis IS NULL";
@@ -52,7 +53,7 @@ fn try_to_infer_basis(dir: &Directory, replica: &Replica) -> Result<(), Error> {
     if fitting.is_empty() {
         return Ok(());
     }
-    let basis = Basis { is_inferred: true, ..Basis::new((**catalog).clone(), ledger) };
+    let basis = Basis { is_inferred: true, ..Basis::new((**catalog).clone(), fleet_state) };
     let checksum = bases::add(&txn, &basis)?;
     for (time, origin) in fitting.into_keys() {
         let assign = txn.prepare_cached(bases::ASSIGN);

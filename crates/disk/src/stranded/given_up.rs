@@ -4,8 +4,8 @@
 use std::collections::{HashMap, HashSet};
 
 use meshrow_core::control::{Control, Decree};
-use meshrow_core::ids::Stamp;
-use meshrow_core::ledger::Ledger;
+use meshrow_core::fleet_state::FleetState;
+use meshrow_core::ids::HlcTimestamp;
 use meshrow_core::txn::Txn;
 use meshrow_log::{Log, Options, Position};
 
@@ -20,9 +20,9 @@ fn logged(log: &Log) -> impl Iterator<Item = (Position, Txn)> {
 }
 
 /// A record that a settled replica lacks is of a state that the node gave up.
-pub fn by_ledger(dir: &Directory, log: &Log, ledger: &Ledger) -> Result<(), Error> {
-    let is_lacked = |txn: &Txn| !ledger.holds(txn.stamp());
-    let beyond = log.reader().last_beyond(|origin| ledger.version(origin));
+pub fn by_fleet_state(dir: &Directory, log: &Log, fleet_state: &FleetState) -> Result<(), Error> {
+    let is_lacked = |txn: &Txn| !fleet_state.holds(txn.stamp());
+    let beyond = log.reader().last_beyond(|origin| fleet_state.version(origin));
     let ends = beyond.filter(|it| Txn::decode(it.1.payload.clone()).is_ok_and(|it| is_lacked(&it)));
     let floor = ends.map(|it| it.0).max().unwrap_or(0);
     if floor <= log.reader().floor() {
@@ -85,7 +85,7 @@ fn note(
     dir: &Directory,
     log: &Log,
     floor: Position,
-    stranded: impl Iterator<Item = Stamp>,
+    stranded: impl Iterator<Item = HlcTimestamp>,
 ) -> Result<(), Error> {
     if floor <= log.reader().floor() {
         return Ok(());
@@ -100,7 +100,7 @@ fn note(
 /// While others of its origin are listed, one that is not may only have been overwritten by them.
 fn settle(
     conn: &mut rusqlite::Connection,
-    stamps: impl Iterator<Item = Stamp>,
+    stamps: impl Iterator<Item = HlcTimestamp>,
 ) -> rusqlite::Result<()> {
     conn.execute_batch("PRAGMA synchronous = EXTRA")?;
     let txn = conn.transaction()?;

@@ -22,8 +22,8 @@ use std::sync::atomic::Ordering::SeqCst;
 use std::time::SystemTime;
 
 use meshrow_api::StrandedTransaction;
-use meshrow_core::ids::{Micros, OriginId, Stamp};
-use meshrow_core::ledger::Ledger;
+use meshrow_core::fleet_state::FleetState;
+use meshrow_core::ids::{HlcTimestamp, Micros, OriginId};
 use meshrow_core::rows::{self, Effect, EffectReader};
 use meshrow_core::txn::Txn;
 use meshrow_log::{Cut, Log, Reader, Record};
@@ -130,22 +130,22 @@ fn plain(error: rusqlite::Error) -> Error {
     Error::Storage(format!("{FILE}: {error}"))
 }
 
-fn columns(stamp: Stamp) -> (i64, i64) {
+fn columns(stamp: HlcTimestamp) -> (i64, i64) {
     (stamp.time.cast_signed(), stamp.origin.0.cast_signed())
 }
 
-fn stamp_of(row: &Row) -> rusqlite::Result<Stamp> {
+fn stamp_of(row: &Row) -> rusqlite::Result<HlcTimestamp> {
     let word = |at| row.get(at).map(i64::cast_unsigned);
-    Ok(Stamp { time: word(0)?, origin: OriginId(word(1)?) })
+    Ok(HlcTimestamp { time: word(0)?, origin: OriginId(word(1)?) })
 }
 
 /// The oldest transactions, or all of them for a `limit` of -1.
-fn stamps(conn: &Connection, limit: i64) -> rusqlite::Result<Vec<Stamp>> {
+fn stamps(conn: &Connection, limit: i64) -> rusqlite::Result<Vec<HlcTimestamp>> {
     let sql = "SELECT DISTINCT time, origin FROM effects ORDER BY 1, 2 LIMIT ?";
     conn.prepare_cached(sql)?.query_map([limit], stamp_of)?.collect()
 }
 
-type Add<'a> = &'a mut dyn FnMut(Stamp, &Effect) -> Result<(), Error>;
+type Add<'a> = &'a mut dyn FnMut(HlcTimestamp, &Effect) -> Result<(), Error>;
 
 /// Durably keeps the effects that `find` adds, except those of transactions that are kept already, or
 /// that an operator has settled. `are_whole` says that it adds all the effects of each.
@@ -201,8 +201,8 @@ fn keep(
 /// Keeps what a node holds and `fleet` does not, before its state is replaced.
 pub fn keep_from_replica(
     dir: &Directory,
-    (file, log, own): (&Connection, &Reader, &Ledger),
-    fleet: &Ledger,
+    (file, log, own): (&Connection, &Reader, &FleetState),
+    fleet: &FleetState,
 ) -> Result<(), Error> {
     let basis = Basis::new(Catalog::load(file).map_err(meshrow_store::Error::from)?, own);
     // The log may still have transactions that were stranded, and dealt with, the time before.
@@ -220,11 +220,11 @@ pub fn keep_from_replica(
 }
 
 /// Notes whose writes have been kept, since later ones may have overwritten all of an origin's.
-pub fn note_origins(dir: &Directory, own: &Ledger, fleet: &Ledger) -> Result<(), Error> {
+pub fn note_origins(dir: &Directory, own: &FleetState, fleet: &FleetState) -> Result<(), Error> {
     let mut conn = open(&dir.path().join(FILE))?;
     let txn = conn.transaction().map_err(plain)?;
     for (&origin, held) in own.origins() {
-        if !fleet.has_record_of(Stamp { time: held.time, origin }) {
+        if !fleet.has_record_of(HlcTimestamp { time: held.time, origin }) {
             let sql = "REPLACE INTO settled VALUES (0, ?, false)";
             txn.execute(sql, [origin.0.cast_signed()]).map_err(plain)?;
         }
@@ -245,7 +245,7 @@ fn give_up(conn: &Connection, time: Micros) -> Result<(), Error> {
 }
 
 /// Notes that files which were set aside may have had writes that could not be listed.
-pub fn give_up_unlisted(dir: &Directory, fleet: &Ledger) -> Result<(), Error> {
+pub fn give_up_unlisted(dir: &Directory, fleet: &FleetState) -> Result<(), Error> {
     let latest = "SELECT coalesce(max(time), 0) FROM effects";
     let listed = open(&dir.path().join(FILE))?.query_row(latest, [], |row| row.get(0));
     let times = fleet.origins().values().map(|it| it.time);
@@ -256,7 +256,7 @@ pub fn keep_from_file(
     dir: &Directory,
     file: &Connection,
     basis: &Basis,
-    fleet: &Ledger,
+    fleet: &FleetState,
 ) -> Result<(), Error> {
     keep(dir, basis, false, |add| {
         let add = |stamp, effect: &Effect| {
@@ -275,7 +275,7 @@ pub fn keep_from_log(
     dir: &Directory,
     path: &Path,
     basis: &Basis,
-    fleet: &Ledger,
+    fleet: &FleetState,
 ) -> Result<bool, Error> {
     let Some((log, findings)) = Log::open(path, meshrow_log::Options::default())? else {
         return Ok(true);
@@ -319,7 +319,7 @@ pub fn awaits_salvage(dir: &Directory) -> bool {
 /// Once the node has caught up, takes what the fleet lacks from files that were set aside.
 pub fn salvage(context: &Context) {
     let (dir, shared) = (context.dir, &context.run.shared);
-    let fleet = shared.committed.lock().ledger.clone();
+    let fleet = shared.committed.lock().fleet_state.clone();
     // No replay may take a part of the list for all of it.
     let turn = shared.stranded.lock();
     set_aside::salvage(dir, &fleet);
@@ -370,7 +370,7 @@ pub struct Stranded<'a> {
 impl<'a> Stranded<'a> {
     /// Opens the file, if there is one, and refuses it if it is damaged. A node that answers clients
     /// also forgets what has reached the fleet by another way, or was discarded. Any other may be about to give up the
-    /// state that its ledger is of.
+    /// state that its fleet state is of.
     pub fn open(shared: &'a Shared) -> Result<Option<Self>, Error> {
         let turn = shared.stranded.lock();
         if !path(shared).exists() {
@@ -380,10 +380,11 @@ impl<'a> Stranded<'a> {
             return Err(damaged());
         }
         let stranded = Self { shared, conn: open(&path(shared))?, _turn: turn };
-        // In this order, a transaction that has just been kept never meets the ledger that it left.
+        // In this order, a transaction that has just been kept never meets the fleet state that it
+        // left.
         let mut arrived = stamps(&stranded.conn, -1).map_err(plain)?;
         let is_ready = shared.is_ready.load(SeqCst);
-        let fleet = shared.committed.lock().ledger.clone();
+        let fleet = shared.committed.lock().fleet_state.clone();
         arrived.retain(|stamp| is_ready && fleet.has_record_of(*stamp));
         stranded.forget(&arrived, Fate::Arrived).map_err(plain)?;
         if is_ready {
@@ -392,7 +393,7 @@ impl<'a> Stranded<'a> {
         Ok(Some(stranded))
     }
 
-    fn forget(&self, stamps: &[Stamp], fate: Fate) -> rusqlite::Result<()> {
+    fn forget(&self, stamps: &[HlcTimestamp], fate: Fate) -> rusqlite::Result<()> {
         let txn = self.conn.unchecked_transaction()?;
         for stamp in stamps {
             // The log may have it for a long time yet, and a salvage would find it there.

@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use meshrow_api::{ApiError, Code, SkippedTransaction, StrandedOutcome};
-use meshrow_core::ids::{Micros, Stamp};
+use meshrow_core::ids::{HlcTimestamp, Micros};
 use meshrow_core::rows::{self, EffectWriter};
 use meshrow_core::txn::MAX_ROWS_BYTES;
 use meshrow_schema::Catalog;
@@ -31,7 +31,7 @@ const FOLLOWS: &str = "it changes a row of an earlier transaction that was skipp
 /// A stranded transaction on its way to the writer.
 #[derive(Default)]
 pub struct Replay {
-    written: Stamp,
+    written: HlcTimestamp,
     rows: Bytes,
     /// Why it does not fit today's schema, if so.
     misfit: Option<String>,
@@ -52,7 +52,7 @@ impl Replay {
     pub fn run(
         self,
         db: &mut Database,
-        stamp: Stamp,
+        stamp: HlcTimestamp,
     ) -> Result<meshrow_store::Result<Local>, Error> {
         let why = match self.objection(db)? {
             Some(why) => why,
@@ -101,22 +101,26 @@ impl Stranded<'_> {
         let mut units = all.chunks(if are_joined { all.len() } else { 1 }).peekable();
         self.give_up_foreign()?;
         let span = self.span().map_err(plain)?;
-        let (catalog, ledger) = self.shared.on_writer(|writer| {
-            Ok((writer.replica.db.catalog().clone(), writer.replica.ledger.clone()))
+        let (catalog, fleet_state) = self.shared.on_writer(|writer| {
+            Ok((writer.replica.db.catalog().clone(), writer.replica.fleet_state.clone()))
         })?;
         let as_described = &before_renames(&catalog, renames)?;
-        let fitter = Fitter { catalog: &catalog, as_described, ledger: &ledger, force };
+        let fitter = Fitter { catalog: &catalog, as_described, fleet_state: &fleet_state, force };
         let bases = bases::load(&self.conn).map_err(plain)?;
         let rivals = (!force).then(|| self.rivals(catalog.clone())).transpose()?;
         let rivals = rivals.map(|it| Arc::new(Mutex::new(it)));
         let (mut outcome, skipped) = (StrandedOutcome::default(), Arc::default());
         while units.peek().is_some() {
             if let Some(rivals) = &rivals {
-                let (log, end, ledger) = self.shared.on_writer(|writer| {
+                let (log, end, fleet_state) = self.shared.on_writer(|writer| {
                     let replica = &writer.replica;
-                    Ok((replica.log.reader().clone(), replica.log.end(), replica.ledger.clone()))
+                    Ok((
+                        replica.log.reader().clone(),
+                        replica.log.end(),
+                        replica.fleet_state.clone(),
+                    ))
                 })?;
-                rivals.lock().read(&log, end, &ledger)?;
+                rivals.lock().read(&log, end, &fleet_state)?;
             }
             let (mut answers, mut bytes) = (Vec::new(), 0);
             while let Some(unit) = units.next_if(|_| answers.len() < GROUP.0 && bytes < GROUP.1) {
@@ -160,9 +164,9 @@ impl Stranded<'_> {
         let mut select = self.conn.prepare(sql).map_err(plain)?;
         let known = select.query_map([], |row| row.get(0)).and_then(Iterator::collect);
         let known: HashSet<i64> = known.map_err(plain)?;
-        let lacked = self
-            .shared
-            .on_writer(|writer| replies::lacked_by(&writer.replica.ledger, &writer.replica.db))?;
+        let lacked = self.shared.on_writer(|writer| {
+            replies::lacked_by(&writer.replica.fleet_state, &writer.replica.db)
+        })?;
         let foreign = lacked.into_iter().filter(|it| !known.contains(&columns(*it).1));
         Ok(foreign.map(|it| it.time).max().map_or(Ok(()), |time| give_up(&self.conn, time))?)
     }
@@ -224,7 +228,12 @@ impl Stranded<'_> {
     }
 
     /// The unit's effects for today's schema, and the first reason why one does not fit it.
-    fn rows(&self, unit: &[Stamp], fitter: &Fitter, bases: &Bases) -> Result<Replay, ApiError> {
+    fn rows(
+        &self,
+        unit: &[HlcTimestamp],
+        fitter: &Fitter,
+        bases: &Bases,
+    ) -> Result<Replay, ApiError> {
         let replay = self.spool(unit, fitter, bases)?;
         if replay.rows.len() > MAX_ROWS_BYTES {
             let error = "the stranded transactions are whole only together, and are too large for \
@@ -234,7 +243,12 @@ impl Stranded<'_> {
         Ok(replay)
     }
 
-    fn spool(&self, unit: &[Stamp], fitter: &Fitter, bases: &Bases) -> Result<Replay, Error> {
+    fn spool(
+        &self,
+        unit: &[HlcTimestamp],
+        fitter: &Fitter,
+        bases: &Bases,
+    ) -> Result<Replay, Error> {
         let sql = "SELECT effect, sql, basis FROM effects LEFT JOIN basis_of USING (time, origin)
                    WHERE time = ? AND origin = ? ORDER BY rowid";
         let mut select = self.conn.prepare_cached(sql).map_err(plain)?;
@@ -242,7 +256,7 @@ impl Stranded<'_> {
         let (mut writer, mut buffer) = (EffectWriter::default(), Vec::new());
         let mut replay = Replay { written: unit[0], ..Replay::default() };
         for &stamp in unit {
-            if fitter.ledger.is_discarded(stamp) && !fitter.force {
+            if fitter.fleet_state.is_discarded(stamp) && !fitter.force {
                 replay.misfit.get_or_insert(DISCARDED.into());
             }
             for row in select.query_map(columns(stamp), |row| row.try_into()).map_err(plain)? {
@@ -266,10 +280,12 @@ impl Stranded<'_> {
     }
 }
 
-fn note_skipped(outcome: &mut StrandedOutcome, unit: &[Stamp], why: &ApiError) {
+fn note_skipped(outcome: &mut StrandedOutcome, unit: &[HlcTimestamp], why: &ApiError) {
     outcome.skipped += unit.len() as u64;
     let room = LISTED as usize - outcome.reasons.len();
-    let skipped =
-        |stamp: &Stamp| SkippedTransaction { token: stamp.to_string(), reason: why.error.clone() };
+    let skipped = |stamp: &HlcTimestamp| SkippedTransaction {
+        token: stamp.to_string(),
+        reason: why.error.clone(),
+    };
     outcome.reasons.extend(unit.iter().take(room).map(skipped));
 }

@@ -9,8 +9,8 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use meshrow_core::control::Control;
-use meshrow_core::ids::{Micros, OriginId, Stamp, TxnId};
-use meshrow_core::ledger::Ledger;
+use meshrow_core::fleet_state::FleetState;
+use meshrow_core::ids::{HlcTimestamp, Micros, OriginId, TxnId};
 use meshrow_core::rows::{Effect, EffectReader, Knew, Op};
 use meshrow_core::txn::Txn;
 use meshrow_log::{Position, Reader};
@@ -39,15 +39,15 @@ pub struct Rivals {
     /// The node then held every change up to this time.
     settled: Micros,
     /// Replays, which are not the fleet's changes, each with the stamp that it first had.
-    replays: HashMap<Stamp, Stamp>,
+    replays: HashMap<HlcTimestamp, HlcTimestamp>,
 }
 
 #[derive(Clone, Copy, Default)]
 struct Changes {
-    changed: Stamp,
-    deleted: Stamp,
+    changed: HlcTimestamp,
+    deleted: HlcTimestamp,
     /// The latest stamp that a replay of it first had.
-    replayed: Stamp,
+    replayed: HlcTimestamp,
 }
 
 #[derive(Clone, Copy)]
@@ -70,12 +70,18 @@ impl Rivals {
         })
     }
 
-    /// Reads on, through all that `ledger` holds. The log ended at `end` with that ledger.
-    pub fn read(&mut self, log: &Reader, end: Position, ledger: &Ledger) -> Result<(), Error> {
+    /// Reads on, through all that `fleet_state` holds. The log ended at `end` with that fleet
+    /// state.
+    pub fn read(
+        &mut self,
+        log: &Reader,
+        end: Position,
+        fleet_state: &FleetState,
+    ) -> Result<(), Error> {
         // A part that cannot be read is a gap like any other.
         let records = log.history(self.read_to.max(log.start())).into_iter().flatten();
         for (_, record) in records.map_while(Result::ok).take_while(|(at, _)| *at <= end) {
-            let txn = Txn::decode(record.payload).ok().filter(|txn| ledger.contains(txn.id()));
+            let txn = Txn::decode(record.payload).ok().filter(|txn| fleet_state.contains(txn.id()));
             let Some(txn) = txn else { continue };
             if let Some(written) = replies::replayed_by(&record.note) {
                 self.note_replay(txn.stamp(), written);
@@ -92,15 +98,16 @@ impl Rivals {
             }
         }
         let missing_until = |(origin, wrote): (OriginId, Micros)| {
-            let run = self.runs.get(&origin).filter(|run| run.last == ledger.version(origin));
+            let run = self.runs.get(&origin).filter(|run| run.last == fleet_state.version(origin));
             run.map_or(wrote, |run| run.after.min(wrote))
         };
-        self.complete_after = ledger.write_times().map(missing_until).max().unwrap_or(0);
-        (self.read_to, self.settled) = (end, ledger.report().settled.max(ledger.prune_point()));
+        self.complete_after = fleet_state.write_times().map(missing_until).max().unwrap_or(0);
+        (self.read_to, self.settled) =
+            (end, fleet_state.report().settled.max(fleet_state.prune_point()));
         Ok(())
     }
 
-    fn note(&mut self, id: TxnId, stamp: Stamp, effects: &Bytes) -> Result<(), Error> {
+    fn note(&mut self, id: TxnId, stamp: HlcTimestamp, effects: &Bytes) -> Result<(), Error> {
         let fresh = Run { after: if id.version == 1 { 0 } else { stamp.time }, last: id.version };
         let run = self.runs.entry(id.origin).or_insert(fresh);
         if id.version > run.last {
@@ -127,7 +134,7 @@ impl Rivals {
     pub fn objection(
         &self,
         db: &mut Database,
-        (written, effects): (Stamp, &[u8]),
+        (written, effects): (HlcTimestamp, &[u8]),
     ) -> Result<Option<&'static str>, Error> {
         let pruned = db.pruned();
         // What came after the log was read may have been pruned already.
@@ -140,13 +147,14 @@ impl Rivals {
             }
             let logged = self.rows.get(&row).copied().unwrap_or_default();
             let versions = db.inspect(effect.table, &effect.key)?.1;
-            let is_rival = |stamp: &Stamp| !self.replays.contains_key(stamp);
-            let changed = versions.stamps().filter(is_rival).fold(logged.changed, Stamp::max);
+            let is_rival = |stamp: &HlcTimestamp| !self.replays.contains_key(stamp);
+            let changed =
+                versions.stamps().filter(is_rival).fold(logged.changed, HlcTimestamp::max);
             let deleted = Some(versions.life.deleted).filter(is_rival).unwrap_or_default();
             let deleted = deleted.max(logged.deleted);
             // The time up to which its author knew of this key's deletes.
             let knew = match effect.knew {
-                Knew::Delete(marker) if effect.op == Op::Insert => marker.time,
+                Knew::Delete(tombstone) if effect.op == Op::Insert => tombstone.time,
                 Knew::Nothing { pruned } if effect.op == Op::Insert => pruned,
                 // A fleet of format 1 says this of every insert.
                 Knew::Own if effect.op == Op::Insert && !own_deletes.contains(&row) => 0,
@@ -165,7 +173,7 @@ impl Rivals {
     }
 
     /// Notes that the transaction at `stamp` is the one from `written` again.
-    pub fn note_replay(&mut self, stamp: Stamp, written: Stamp) {
+    pub fn note_replay(&mut self, stamp: HlcTimestamp, written: HlcTimestamp) {
         self.replays.insert(stamp, written);
     }
 }

@@ -39,7 +39,7 @@ fn a_full_disk_refuses_writes_keeps_reads_and_recovers_by_itself() {
     options.log.faults.fill_disk(false);
     host.resume();
     assert!(host.opened.member == member && host.opened.origin != old_origin);
-    let version = host.opened.ledger.version(old_origin) + 1;
+    let version = host.opened.fleet_state.version(old_origin) + 1;
     let late = Txn::of_rows(TxnId { origin: old_origin, version }, 1 << 60, vec![], "".into());
     old_run.perform(Action::Apply(late.clone()));
     host.write("INSERT INTO t VALUES (4, 4)").unwrap();

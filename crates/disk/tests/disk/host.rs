@@ -6,7 +6,7 @@ use std::sync::mpsc::{self, Receiver};
 use std::time::{Duration, Instant};
 
 use meshrow_api::ApiError;
-use meshrow_core::control::{Card, Control, Decree};
+use meshrow_core::control::{Control, Decree, MemberInfo};
 use meshrow_core::engine::{Action, Event};
 use meshrow_core::txn::Txn;
 use meshrow_disk::{Directory, Disk, Notice, Opened, Options, Written};
@@ -15,9 +15,9 @@ use meshrow_store::Readers;
 
 pub const PATIENCE: Duration = Duration::from_secs(60);
 
-pub fn card(name: &str) -> Card {
+pub fn member_info(name: &str) -> MemberInfo {
     let address = "127.0.0.1:1".parse().unwrap();
-    Card { name: name.into(), region: String::new(), address, http: String::new() }
+    MemberInfo { name: name.into(), region: String::new(), address, http: String::new() }
 }
 
 pub fn block_on<T>(future: impl Future<Output = T>) -> T {
@@ -62,7 +62,7 @@ pub struct Host {
 impl Host {
     /// Founds a fleet with the table `t (k, v)`.
     pub fn found(dir: &Path, options: Options) -> Self {
-        Directory::lock(dir).unwrap().found(card("a"), 1).unwrap();
+        Directory::lock(dir).unwrap().found(member_info("a"), 1).unwrap();
         let host = Self::start(dir, options);
         host.change_schema("CREATE TABLE t (k INTEGER PRIMARY KEY, v)");
         host
@@ -83,7 +83,7 @@ impl Host {
     }
 
     pub fn start_origin(&self) {
-        self.author(Control::Start { member: self.opened.member, card: card("a") });
+        self.author(Control::Start { member: self.opened.member, member_info: member_info("a") });
     }
 
     /// Waits for the disk to open again after a failure, and starts its new origin.
@@ -107,7 +107,8 @@ impl Host {
     pub fn change_schema(&self, ddl: &str) {
         let catalog = self.readers().with(|conn| Ok(Catalog::load(conn).unwrap())).unwrap();
         let change = meshrow_schema::plan(&catalog, &[ddl]).unwrap().encode().into();
-        let (number, base) = self.disk.with_ledger(|l| (l.decree_number() + 1, l.schema_number()));
+        let (number, base) =
+            self.disk.with_fleet_state(|l| (l.decree_number() + 1, l.schema_number()));
         self.author(Control::Decree { number, decree: Decree::Schema { base, change } });
     }
 

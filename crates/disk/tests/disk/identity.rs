@@ -2,12 +2,12 @@ use std::fs;
 use std::path::Path;
 
 use meshrow_core::control::{Control, Decree};
+use meshrow_core::fleet_state::FORMAT;
 use meshrow_core::ids::MemberId;
-use meshrow_core::ledger::FORMAT;
 use meshrow_disk::{Directory, Disk, Error, Options};
 use tempfile::{TempDir, tempdir};
 
-use crate::host::{Host, card, copy, wait_until};
+use crate::host::{Host, copy, member_info, wait_until};
 
 /// A stopped directory with two rows, a backup of it with one, and its member.
 fn directory_and_backup() -> (TempDir, TempDir, MemberId) {
@@ -24,7 +24,7 @@ fn rows_as_new_member(dir: &Path, old: MemberId) -> Option<i64> {
     let host = Host::open(dir, Options::default());
     assert!(host.opened.member != old && host.opened.new_member && host.opened.warning.is_some());
     assert!(host.write("DELETE FROM t").is_err());
-    let rows = (!host.opened.ledger.is_empty()).then(|| host.rows());
+    let rows = (!host.opened.fleet_state.is_empty()).then(|| host.rows());
     assert_eq!(rows.is_none(), dir.join("set-aside/0001/data.db").exists());
     let member = host.opened.member;
     drop(host);
@@ -92,8 +92,8 @@ fn a_sqlite_file_that_the_log_rebuilds_leaves_the_member_as_it_is() {
 fn older_tables_with_their_older_log_are_caught() {
     let (dir, backup, member) = directory_and_backup();
     fs::remove_dir_all(dir.path().join("log")).unwrap();
-    for piece in ["data.db", "log"] {
-        copy(&backup.path().join(piece), &dir.path().join(piece));
+    for fragment in ["data.db", "log"] {
+        copy(&backup.path().join(fragment), &dir.path().join(fragment));
     }
     assert_eq!(rows_as_new_member(dir.path(), member), Some(1));
 }
@@ -121,19 +121,19 @@ fn no_flipped_bit_in_the_identity_file_gives_another_members_id_or_stops_the_nod
 
 #[test]
 fn a_log_or_identity_that_is_old_or_missing_is_caught() {
-    for (piece, old, rows) in [
+    for (fragment, old, rows) in [
         ("log", true, Some(2)),
         ("log", false, Some(2)),
         ("identity", true, Some(2)),
         ("identity", false, Some(2)),
     ] {
         let (dir, backup, member) = directory_and_backup();
-        let path = dir.path().join(piece);
+        let path = dir.path().join(fragment);
         match old {
-            true => copy(&backup.path().join(piece), &path),
+            true => copy(&backup.path().join(fragment), &path),
             false => fs::remove_file(&path).or_else(|_| fs::remove_dir_all(&path)).unwrap(),
         }
-        assert_eq!(rows_as_new_member(dir.path(), member), rows, "{piece}, old: {old}");
+        assert_eq!(rows_as_new_member(dir.path(), member), rows, "{fragment}, old: {old}");
     }
 }
 
@@ -174,8 +174,8 @@ fn a_directory_is_founded_once_and_used_by_one_process() {
     drop(Host::open(dir.path(), Options::default()));
     let locked = Directory::lock(dir.path()).unwrap();
     assert!(matches!(Directory::lock(dir.path()), Err(Error::Locked(_))));
-    locked.found(card("a"), 1).unwrap();
-    assert!(matches!(locked.found(card("a"), 1), Err(Error::NotEmpty(_))));
+    locked.found(member_info("a"), 1).unwrap();
+    assert!(matches!(locked.found(member_info("a"), 1), Err(Error::NotEmpty(_))));
 }
 
 #[test]
@@ -197,7 +197,7 @@ fn a_newer_directory_or_someone_elses_database_is_refused_untouched() {
 fn a_directory_takes_its_fleets_new_format_before_the_next_write() {
     let dir = tempdir().unwrap();
     let host = Host::found(dir.path(), Options::default());
-    let number = host.disk.with_ledger(|it| it.decree_number() + 1);
+    let number = host.disk.with_fleet_state(|it| it.decree_number() + 1);
     host.author(Control::Decree { number, decree: Decree::Format(FORMAT + 1) });
     host.write("INSERT INTO t VALUES (1, 1)").unwrap();
     let identity = fs::read_to_string(dir.path().join("identity")).unwrap();
@@ -216,15 +216,15 @@ fn a_new_fleet_can_be_founded_from_a_copy_or_from_a_running_nodes_sqlite_file() 
     drop(Host::open(lone.path(), Options::default()));
 
     for (dir, key) in [(copied, 1), (lone, 2)] {
-        Directory::lock(dir.path()).unwrap().found_from_existing(card("b"), 1).unwrap();
+        Directory::lock(dir.path()).unwrap().found_from_existing(member_info("b"), 1).unwrap();
         let founder = Host::start(dir.path(), Options::default());
-        assert_ne!(founder.opened.ledger.fleet(), host.opened.ledger.fleet());
+        assert_ne!(founder.opened.fleet_state.fleet(), host.opened.fleet_state.fleet());
         founder.write("UPDATE t SET v = 9").unwrap();
         founder.change_schema("ALTER TABLE t ADD COLUMN w");
         assert_eq!(founder.number("SELECT sum(k * v) FROM t WHERE w IS NULL"), 9 * key);
-        assert_eq!((founder.disk.stats().markers, &founder.opened.warning), (0, &None));
+        assert_eq!((founder.disk.stats().tombstones, &founder.opened.warning), (0, &None));
     }
-    let refusal = Directory::lock(empty.path()).unwrap().found_from_existing(card("b"), 1);
+    let refusal = Directory::lock(empty.path()).unwrap().found_from_existing(member_info("b"), 1);
     assert!(matches!(refusal, Err(Error::NoData(_))));
 }
 

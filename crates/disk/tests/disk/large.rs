@@ -13,7 +13,7 @@ const ROWS: i64 = 100_000;
 
 /// The next transaction of an origin, which sets `v` in these rows.
 pub fn next(host: &Host, (origin, skip): (OriginId, u64), op: Op, keys: &[i64], v: &str) -> Txn {
-    let (held, clock) = host.disk.with_ledger(|it| (it.version(origin), it.clock()));
+    let (held, clock) = host.disk.with_fleet_state(|it| (it.version(origin), it.clock()));
     let effect = |key: &i64| Effect {
         knew: Knew::Nothing { pruned: 0 },
         ..Effect::new(1, op, vec![Value::Integer(*key)], vec![(1, format!("{v}{key}").into())])

@@ -23,7 +23,9 @@ fn own_writes_and_their_replies_outlast_a_large_transaction_that_they_passed() {
     host.opened.run.apply([large.clone()]);
     let update = |round| format!("UPDATE t SET v = 'own' WHERE k = {}", 3 * round);
     let mut rounds = 0;
-    while !host.disk.with_ledger(|ledger| ledger.contains(large.id())) && 3 * rounds < ROWS - 3 {
+    while !host.disk.with_fleet_state(|fleet_state| fleet_state.contains(large.id()))
+        && 3 * rounds < ROWS - 3
+    {
         let (deleted, again) = (3 * rounds + 1, 3 * rounds + 2);
         host.write_keyed(&rounds.to_string(), &update(rounds)).unwrap();
         host.write(&format!("DELETE FROM t WHERE k IN ({deleted}, {again})")).unwrap();

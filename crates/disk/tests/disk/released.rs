@@ -5,7 +5,7 @@ use std::path::Path;
 use meshrow_disk::{Directory, Options};
 use tempfile::TempDir;
 
-use crate::host::{Host, card};
+use crate::host::{Host, member_info};
 use crate::writes::everything;
 
 const RELEASES: [&[u8]; 3] = [
@@ -15,7 +15,7 @@ const RELEASES: [&[u8]; 3] = [
 ];
 const ENDS: [&str; 3] = ["stopped", "killed", "cut"];
 const UNSENT: usize = 2500;
-const MARKERS: u64 = 30;
+const TOMBSTONES: u64 = 30;
 
 fn unpacked() -> impl Iterator<Item = TempDir> {
     RELEASES.into_iter().map(|packed| {
@@ -36,16 +36,16 @@ fn check_rows(host: &Host, fixtures: &Path) {
 }
 
 #[test]
-fn a_released_directory_opens_with_its_rows_markers_replies_and_unsent_writes() {
+fn a_released_directory_opens_with_its_rows_tombstones_replies_and_unsent_writes() {
     for (fixtures, end) in ENDS.into_iter().flat_map(|end| unpacked().map(move |it| (it, end))) {
         let dir = fixtures.path().join(end);
         // The second time it is in today's format.
         for _ in 0..2 {
             let host = Host::open(&dir, Options::default());
             check_rows(&host, fixtures.path());
-            assert_eq!(host.disk.stats().markers, MARKERS, "{end}");
+            assert_eq!(host.disk.stats().tombstones, TOMBSTONES, "{end}");
             assert_eq!(host.number("SELECT count(*) FROM _meshrow_replies"), 2, "{end}");
-            assert_eq!(host.opened.ledger.members().count(), 2, "{end}");
+            assert_eq!(host.opened.fleet_state.members().count(), 2, "{end}");
             let with_rows = everything(&host).into_iter().filter(|txn| txn.control().is_none());
             assert_eq!(with_rows.count(), 1 + UNSENT, "{end}");
             assert!(!dir.join("set-aside").exists(), "{end}");
@@ -63,7 +63,7 @@ fn a_released_directory_or_backup_founds_a_fleet_that_takes_writes() {
         if end == "backup" {
             dir.restore(&fixtures.path().join("backup.db")).unwrap();
         }
-        dir.found_from_existing(card("a"), 1).unwrap();
+        dir.found_from_existing(member_info("a"), 1).unwrap();
         drop(dir);
         let host = Host::start(&path, Options::default());
         check_rows(&host, fixtures.path());

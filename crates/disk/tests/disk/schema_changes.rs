@@ -76,7 +76,12 @@ fn an_offered_migration_fences_writes_across_restarts_until_it_is_settled() {
     let line = Line { statement: raise.into(), made_for: None, pin, input: None, copies: false };
     let script = Script { new: vec![Arc::new(line)], ..Script::default() };
     let draft = host.disk.draft(&change, script, Duration::MAX).unwrap();
-    drop(draft.fence.offer(host.disk.with_ledger(|ledger| ledger.schema_number())).unwrap());
+    drop(
+        draft
+            .fence
+            .offer(host.disk.with_fleet_state(|fleet_state| fleet_state.schema_number()))
+            .unwrap(),
+    );
     let restart = |host| {
         drop(host);
         Host::start(dir.path(), Options::default())

@@ -7,14 +7,14 @@ use std::time::{Duration, SystemTime};
 use meshrow_api::ApiError;
 use meshrow_core::control::{Control, Decree, Migration};
 use meshrow_core::engine::{Action, Event};
-use meshrow_core::ledger::Ledger;
+use meshrow_core::fleet_state::FleetState;
 use meshrow_disk::{Disk, Options};
 use meshrow_schema::Catalog;
 use meshrow_store::{Input, Line, Pin, Record, Script};
 use parking_lot::Mutex;
 use tempfile::{TempDir, tempdir};
 
-use crate::host::{Host, PATIENCE, block_on, card, wait_until};
+use crate::host::{Host, PATIENCE, block_on, member_info, wait_until};
 use crate::writes::everything;
 
 /// A value this large sends a write to a private view at once.
@@ -67,7 +67,7 @@ impl Pair {
         let _dirs = [tempdir().unwrap(), tempdir().unwrap()];
         let here = Host::found(_dirs[0].path(), Options::default());
         let peer = Host::open(_dirs[1].path(), Options::default());
-        here.author(Control::Join { member: peer.opened.member, card: card("b") });
+        here.author(Control::Join { member: peer.opened.member, member_info: member_info("b") });
         peer.opened.run.apply(everything(&here));
         peer.start_origin();
         Self { here, peer, _dirs }
@@ -91,7 +91,8 @@ impl Pair {
         let change = meshrow_schema::plan(&catalog, &ddl).unwrap();
         let run = |disk: &Disk, script| disk.draft(&change, script, Duration::MAX);
         let draft = racing(&self.here.disk, sql, run, meanwhile).unwrap();
-        let (number, base) = disk.with_ledger(|it| (it.decree_number() + 1, it.schema_number()));
+        let (number, base) =
+            disk.with_fleet_state(|it| (it.decree_number() + 1, it.schema_number()));
         let (change, rows) = (change.encode().into(), draft.rows.clone());
         let decree = Decree::Migration(Box::new(Migration { base, change, key: None, rows }));
         self.here.author(Control::Decree { number, decree });
@@ -99,10 +100,10 @@ impl Pair {
 
     /// The rows that both hold once they have all of each other's writes.
     fn rows(&self) -> String {
-        let position = self.here.disk.with_ledger(|ledger| ledger.position());
+        let position = self.here.disk.with_fleet_state(|fleet_state| fleet_state.position());
         self.peer.opened.run.apply(everything(&self.here));
         block_on(self.peer.disk.wait_for(position));
-        let clock = |host: &Host| host.disk.with_ledger(|ledger| ledger.clock());
+        let clock = |host: &Host| host.disk.with_fleet_state(|fleet_state| fleet_state.clock());
         wait_until("the peer has caught up", || clock(&self.peer) == clock(&self.here));
         let [here, peer] = [&self.here, &self.peer].map(|host| {
             let sql = "SELECT coalesce(group_concat(k || v, ' '), '') FROM t NOT INDEXED";
@@ -166,14 +167,16 @@ fn a_slow_delete_loses_to_an_insert_that_knew_more() {
     }
 }
 
-/// Otherwise peers could prune a marker before the write that must meet it.
+/// Otherwise peers could prune a tombstone before the write that must meet it.
 #[test]
 fn a_node_reports_no_more_as_settled_than_its_slow_write_has_seen() {
     let dir = tempdir().unwrap();
     let host = Host::found(dir.path(), Options::default());
     let settle = || {
         let report = || {
-            host.act(Action::Author(Control::Report(host.disk.with_ledger(Ledger::report))));
+            host.act(Action::Author(Control::Report(
+                host.disk.with_fleet_state(FleetState::report),
+            )));
             host.expect(|event| match event {
                 Event::Committed(txns) => txns.iter().find_map(|txn| match txn.control() {
                     Some(Control::Report(report)) => Some(report.settled),
@@ -185,7 +188,7 @@ fn a_node_reports_no_more_as_settled_than_its_slow_write_has_seen() {
         (0..3).map(|_| report()).max().unwrap()
     };
     let before = settle();
-    let seen = host.disk.with_ledger(Ledger::clock);
+    let seen = host.disk.with_fleet_state(FleetState::clock);
     let run = |disk: &Disk, script| block_on(disk.run_script(script, Duration::MAX, Vec::new()));
     let meanwhile = || assert!((before..=seen).contains(&settle()));
     let written = racing(&host.disk, &["INSERT INTO t VALUES (1, 1)"], run, meanwhile).unwrap();
@@ -198,7 +201,8 @@ fn a_fence_holds_no_write_once_its_migration_is_applied() {
     let Pair { here, peer: _peer, _dirs } = Pair::new();
     let ddl = ["CREATE INDEX by_v ON t (v)"];
     let change = meshrow_schema::plan(here.readers().schema().unwrap().catalog(), &ddl).unwrap();
-    let (number, base) = here.disk.with_ledger(|it| (it.decree_number() + 1, it.schema_number()));
+    let (number, base) =
+        here.disk.with_fleet_state(|it| (it.decree_number() + 1, it.schema_number()));
     let _fence = here.disk.fence().unwrap().offer(base).unwrap();
     let write = || here.write("INSERT INTO t VALUES (1, 1)");
     assert_eq!(write().unwrap_err().code, meshrow_api::Code::NoMajority);

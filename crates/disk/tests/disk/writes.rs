@@ -1,17 +1,17 @@
 use meshrow_api::Code;
 use meshrow_core::control::Control;
 use meshrow_core::engine::{Action, Event, Found, Want};
-use meshrow_core::ids::{Stamp, TxnId};
+use meshrow_core::ids::{HlcTimestamp, TxnId};
 use meshrow_core::txn::Txn;
 use meshrow_disk::Options;
 use tempfile::tempdir;
 
-use crate::host::{Host, block_on, card, copy, wait_until};
+use crate::host::{Host, block_on, copy, member_info, wait_until};
 
 /// What the host's log serves of all its origins, past the first `after` versions of each.
 fn serve(host: &Host, after: u64) -> Found {
-    let wants = host.disk.with_ledger(|ledger| {
-        let origins = ledger.origins().iter();
+    let wants = host.disk.with_fleet_state(|fleet_state| {
+        let origins = fleet_state.origins().iter();
         origins.map(|(&origin, held)| Want { origin, after, until: held.version }).collect()
     });
     host.act(Action::Serve { request: 1, wants, budget_bytes: 1 << 30 });
@@ -55,7 +55,7 @@ fn a_peer_gets_the_same_tables_from_the_log_and_wakes_those_who_wait_for_a_token
     let a = Host::found(a_dir.path(), Options::default());
     let b = Host::open(b_dir.path(), Options::default());
     assert_eq!(b.write("SELECT 1").unwrap_err().code, Code::NotReady);
-    a.author(Control::Join { member: b.opened.member, card: card("b") });
+    a.author(Control::Join { member: b.opened.member, member_info: member_info("b") });
     a.write("INSERT INTO t VALUES (1, randomblob(3000000)), (2, 2)").unwrap();
     let token = a.write("UPDATE t SET v = 'two' WHERE k = 2").unwrap().token;
 
@@ -81,7 +81,7 @@ fn a_transaction_that_cannot_be_applied_is_named_and_holds_up_no_other_origin() 
     wait_until("it is named", || host.disk.stats().stuck.is_some());
     host.write("INSERT INTO t VALUES (1, 1)").unwrap();
     assert!(host.disk.stats().stuck.unwrap().contains(&bad.stamp().to_string()));
-    assert!(!host.disk.holds(Stamp { time: 5, origin: founder }));
+    assert!(!host.disk.holds(HlcTimestamp { time: 5, origin: founder }));
     assert!(!everything(&host).contains(&bad));
 }
 
@@ -134,7 +134,7 @@ fn a_write_that_has_run_is_acknowledged_without_waiting_for_a_peer_s_long_transa
     let (a_dir, b_dir) = (tempdir().unwrap(), tempdir().unwrap());
     let a = Host::found(a_dir.path(), Options::default());
     let b = Host::open(b_dir.path(), Options::default());
-    a.author(Control::Join { member: b.opened.member, card: card("b") });
+    a.author(Control::Join { member: b.opened.member, member_info: member_info("b") });
     b.opened.run.apply(everything(&a));
     b.start_origin();
     let long = "WITH RECURSIVE n (k) AS (SELECT 1 UNION ALL SELECT k + 1 FROM n WHERE k < 20000) \

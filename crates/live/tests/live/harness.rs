@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use meshrow_api::{ApiError, ChangeKind, QueryEvent, Statement, Value};
-use meshrow_core::ids::{OriginId, Stamp};
+use meshrow_core::ids::{HlcTimestamp, OriginId};
 use meshrow_live::{Checked, Listener, Live, Start};
 use meshrow_store::{Collected, Database, Feed, Limits, Readers};
 
@@ -45,9 +45,9 @@ impl Node {
     }
 
     /// Runs a transaction in the open batch, and gives its effects unless it was refused.
-    pub fn run(&mut self, statements: &[Statement]) -> Option<(Stamp, Bytes)> {
+    pub fn run(&mut self, statements: &[Statement]) -> Option<(HlcTimestamp, Bytes)> {
         self.clock += 1;
-        let stamp = Stamp { time: self.clock, origin: self.origin };
+        let stamp = HlcTimestamp { time: self.clock, origin: self.origin };
         Some((stamp, self.db.run_local(statements, stamp, &Limits::default()).ok()?.rows))
     }
 

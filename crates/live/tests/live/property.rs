@@ -5,7 +5,7 @@ use std::collections::VecDeque;
 
 use bytes::Bytes;
 use meshrow_api::Statement;
-use meshrow_core::ids::Stamp;
+use meshrow_core::ids::HlcTimestamp;
 
 use crate::harness::{Client, Node, Rows};
 use crate::nested::{self, Nested};
@@ -44,7 +44,7 @@ impl Watched {
 }
 
 /// Commits a few transactions on one node, its own and others' in any order.
-fn commit(random: &mut Random, node: &mut Node, sent: &mut Vec<(Stamp, Bytes)>) {
+fn commit(random: &mut Random, node: &mut Node, sent: &mut Vec<(HlcTimestamp, Bytes)>) {
     node.db.begin().unwrap();
     for _ in 0..random.0.usize(1..=2) {
         if sent.is_empty() || random.0.bool() {

@@ -38,7 +38,8 @@ fn after_a_boot_ahead(ahead_ms: i64, while_wrong: impl FnOnce(&Http)) -> TestFle
     fleet
 }
 
-/// Checks that the later of two concurrent edits wins, that lag is measured, and that markers go.
+/// Checks that the later of two concurrent edits wins, that lag is measured, and that tombstones
+/// go.
 fn assert_time_is_kept(fleet: &TestFleet) {
     let seconds_of_lag = || {
         let metrics = fleet.n(0).get("/metrics").body;

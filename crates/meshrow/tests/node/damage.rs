@@ -36,7 +36,7 @@ fn last_segment(dir: &Path) -> PathBuf {
 }
 
 /// Removes what would make up for the end of the log, and what an earlier release's file lacks.
-pub fn lose_ledger_tail(dir: &Path) {
+pub fn lose_fleet_state_tail(dir: &Path) {
     let mut db = meshrow_store::Database::open(&dir.join("data.db")).unwrap();
     db.begin().unwrap();
     db.execute("DELETE FROM _meshrow_meta WHERE key GLOB 'tail/*'", Vec::new()).unwrap();
@@ -126,7 +126,7 @@ fn the_first_voter_of_a_pair_needs_no_operator_when_the_end_of_its_log_is_damage
     fleet.n(1).rows_after(&token, "SELECT 1");
     fleet.kill("n0").unwrap();
     flip_in(&last_segment(&dir_of(&fleet, "n0")), b"the last record", 3, 1);
-    lose_ledger_tail(&dir_of(&fleet, "n0"));
+    lose_fleet_state_tail(&dir_of(&fleet, "n0"));
     fleet.start("n0").unwrap();
     node.await_health();
     assert_eq!(node.rows("SELECT value FROM items"), json!([["the last record"]]));
@@ -205,11 +205,11 @@ fn an_unsent_write_whose_log_record_is_damaged_is_stranded_and_can_be_discarded(
     let retirement = format!("/v1/members/{}/retire", member(&fleet.n(2)).as_str().unwrap());
     let (node, dir) = (fleet.n(2), dir_of(&fleet, "n2"));
     fleet.partition("n2").unwrap();
-    // The ledger is saved 2 s after a write, and the log is needed only until then.
+    // The fleet state is saved 2 s after a write, and the log is needed only until then.
     let token = node.write("INSERT INTO items VALUES (1, 'the last record')").token();
     fleet.kill("n2").unwrap();
     flip_in(&last_segment(&dir), b"the last record", 3, 1);
-    lose_ledger_tail(&dir);
+    lose_fleet_state_tail(&dir);
     fleet.heal().unwrap();
     fleet.start("n2").unwrap();
     node.await_health();
@@ -246,7 +246,7 @@ fn standings(nodes: &[Http]) -> Vec<(Value, Value)> {
 }
 
 #[test]
-fn a_flipped_origin_id_in_a_stopped_nodes_ledger_evicts_nobody() {
+fn a_flipped_origin_id_in_a_stopped_nodes_fleet_state_evicts_nobody() {
     let fleet = fleet_with_rows();
     let (before, origin) = (standings(&fleet.all()), fleet.n(0).status()["origin"].clone());
     let origin = u64::from_str_radix(origin.as_str().unwrap(), 16).unwrap();

@@ -83,7 +83,7 @@ fn a_fast_clock_does_not_let_an_insert_undo_a_delete() {
 }
 
 #[test]
-fn the_status_after_a_deletes_reply_counts_its_marker() {
+fn the_status_after_a_deletes_reply_counts_its_tombstone() {
     let fleet = TestFleet::up(2, 1);
     // With a member away, nothing is pruned.
     fleet.kill("n1").unwrap();

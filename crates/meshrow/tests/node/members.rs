@@ -66,7 +66,7 @@ fn verify_names_a_node_that_differs_and_one_that_is_silent() {
 }
 
 #[test]
-fn markers_wait_for_an_absent_member_until_it_is_retired() {
+fn tombstones_wait_for_an_absent_member_until_it_is_retired() {
     let fleet = TestFleet::up(3, 1);
     await_voters(&fleet, 3);
     let node = fleet.n(0);

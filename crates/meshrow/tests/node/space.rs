@@ -224,7 +224,8 @@ fn a_disk_that_is_full_of_the_nodes_wal_and_log_recovers_by_itself() {
     }
 }
 
-/// The log is small, or its ledger is not saved yet, so cutting it gives the file no room to grow.
+/// The log is small, or its fleet state is not saved yet, so cutting it gives the file no room to
+/// grow.
 #[test]
 #[ignore = "mounts a small disk"]
 fn a_disk_that_fills_just_after_the_file_has_grown_recovers_by_itself() {

@@ -18,7 +18,7 @@ fn with_n2_cut_off() -> TestFleet {
     fleet
 }
 
-/// Retires n2, and lets it return once the fleet has pruned its versions and markers.
+/// Retires n2, and lets it return once the fleet has pruned its versions and tombstones.
 fn strand(fleet: &TestFleet, transactions: u64) {
     let (peer, node) = (fleet.n(0), fleet.n(2));
     let before = peer.status()["prune_point"].clone();

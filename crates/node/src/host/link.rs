@@ -3,8 +3,8 @@
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
+use meshrow_core::consensus::Refusal;
 use meshrow_core::control::Decree;
-use meshrow_core::council::Refusal;
 use meshrow_core::engine::{Channel, Event, Goal, HandedOver, Lane, Reached};
 use meshrow_core::ids::{Address, MemberId, Micros, TxnId};
 use meshrow_core::token::{Position, Token};

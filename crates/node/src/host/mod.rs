@@ -8,8 +8,8 @@ use std::convert::Infallible;
 use std::io;
 use std::time::Duration;
 
-use meshrow_core::control::Card;
-use meshrow_core::council::Refusal;
+use meshrow_core::consensus::Refusal;
+use meshrow_core::control::MemberInfo;
 use meshrow_core::engine::{
     Action, Boot, Channel, Engine, Event, FOREIGN, FORKED, Lane, REPLACED_GRACE, Reached, State,
 };
@@ -43,7 +43,7 @@ const CLOCK_WARNING_GAP: Micros = 60 * SECOND;
 pub(crate) struct Host {
     node: Node,
     transport: Transport,
-    card: Card,
+    member_info: MemberInfo,
     clock: Clock,
     seeds: Vec<Address>,
     /// `None` while the directory is not open.
@@ -118,7 +118,7 @@ impl Running {
             let at = now.steady.saturating_sub(age);
             self.engine.time_commit(at, txns);
             let timeline = self.engine.clocks().timeline();
-            self.lag.record(timeline, at, txns, self.origin, self.engine.ledger());
+            self.lag.record(timeline, at, txns, self.origin, self.engine.fleet_state());
             self.backlogs.count(txns);
         }
         self.engine.handle(now, event);
@@ -155,12 +155,12 @@ impl<T> Waiting<T> {
 }
 
 impl Host {
-    pub fn new(node: Node, transport: Transport, card: Card, clock: Clock) -> Self {
+    pub fn new(node: Node, transport: Transport, member_info: MemberInfo, clock: Clock) -> Self {
         let seeds = node.config().seeds.iter().filter_map(Seed::address).collect();
         Self {
             node,
             transport,
-            card,
+            member_info,
             clock,
             seeds,
             running: None,
@@ -233,8 +233,10 @@ impl Host {
         running.forget_gone_callers(now.steady);
         if running.engine.deadline() <= now.steady {
             running.engine.tick(now);
-            running.lag.roll(running.engine.clocks().wall(now.steady), running.engine.ledger());
-            running.backlogs.review(now.steady, running.engine.ledger());
+            running
+                .lag
+                .roll(running.engine.clocks().wall(now.steady), running.engine.fleet_state());
+            running.backlogs.review(now.steady, running.engine.fleet_state());
             running.log_clock_warnings(now.steady);
             self.perform_all();
         }
@@ -296,8 +298,17 @@ impl Host {
     }
 
     fn on_opened(&mut self, opened: Opened) {
-        let Opened { run, readers, member, origin, ledger, vote, warning, new_member, rebuilding } =
-            opened;
+        let Opened {
+            run,
+            readers,
+            member,
+            origin,
+            fleet_state,
+            vote,
+            warning,
+            new_member,
+            rebuilding,
+        } = opened;
         if new_member {
             self.node.change_gate(Gate::start_over);
         }
@@ -308,14 +319,14 @@ impl Host {
         self.node.use_readers(readers);
         self.node.change_gate(|gate| {
             gate.opened();
-            gate.set_joining(!ledger.has_started(member));
+            gate.set_joining(!fleet_state.has_started(member));
             gate.set_damage(rebuilding.as_ref().map(|it| it.reason.clone()));
         });
         let boot = Boot {
             member,
             origin,
-            card: self.card.clone(),
-            ledger,
+            member_info: self.member_info.clone(),
+            fleet_state,
             vote,
             seeds: self.seeds.clone(),
             replaced_grace: (self.node.config().replaced_grace)

@@ -4,10 +4,10 @@ use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
 use meshrow_api::{ApiError, Code, Retired};
+use meshrow_core::consensus::{FORCE_TIMEOUT, Refusal};
 use meshrow_core::control::Decree;
-use meshrow_core::council::{FORCE_TIMEOUT, Refusal};
+use meshrow_core::fleet_state::{FleetState, Member};
 use meshrow_core::ids::{Address, MemberId};
-use meshrow_core::ledger::{Ledger, Member};
 
 use super::Node;
 use crate::gate::Gate;
@@ -26,7 +26,8 @@ impl Node {
         let me = self.0.engine.inspect(|running| running.member).await;
         let me = me.ok_or_else(|| self.not_ready())?;
         for other in gone {
-            match self.0.disk.with_ledger(|ledger| find_member(ledger, other, force)) {
+            match self.0.disk.with_fleet_state(|fleet_state| find_member(fleet_state, other, force))
+            {
                 Err(ambiguous) if ambiguous.code == Code::Conflict => return Err(ambiguous),
                 _ => {}
             }
@@ -34,13 +35,15 @@ impl Node {
         if force && let Some(retired) = self.overrule_again(who).await? {
             return Ok(retired);
         }
-        let (id, name) = self.0.disk.with_ledger(|ledger| find_member(ledger, who, force))?;
+        let (id, name) =
+            self.0.disk.with_fleet_state(|fleet_state| find_member(fleet_state, who, force))?;
         if id == me {
             let message = "a node cannot retire itself: stop it, and ask another node";
             return Err(ApiError::new(Code::Conflict, message));
         }
         if force {
-            let home = self.0.disk.with_ledger(|it| it.member(id).map(|it| it.card.address));
+            let home =
+                self.0.disk.with_fleet_state(|it| it.member(id).map(|it| it.member_info.address));
             self.retire_by_force(id, me, gone).await?;
             let address = self.other_side().await.get(&id).copied().or(home);
             address.into_iter().for_each(|address| self.0.engine.overrule(id, address));
@@ -49,7 +52,7 @@ impl Node {
             self.retire_with_care(id, &name).await?;
         }
         tracing::info!(member = %id, name, force, "retired a member");
-        let token = self.0.disk.with_ledger(Ledger::decree_stamp).to_string();
+        let token = self.0.disk.with_fleet_state(FleetState::decree_stamp).to_string();
         Ok(Retired { id: id.to_string(), name, token })
     }
 
@@ -65,7 +68,7 @@ impl Node {
         let named = self.other_side().await.into_iter().find(|(id, _)| id.to_string() == who);
         let Some((id, address)) = named else { return Ok(None) };
         let (is_member, is_retired, stamp) = (self.0.disk)
-            .with_ledger(|it| (it.member(id).is_some(), it.is_retired(id), it.decree_stamp()));
+            .with_fleet_state(|it| (it.member(id).is_some(), it.is_retired(id), it.decree_stamp()));
         if is_member {
             return Ok(None);
         }
@@ -76,7 +79,7 @@ impl Node {
             );
             return Err(ApiError::new(Code::Conflict, message));
         }
-        if !self.0.disk.with_ledger(Ledger::has_landmarks) {
+        if !self.0.disk.with_fleet_state(FleetState::has_landmarks) {
             let message = format!(
                 "nothing changed: {id} is retired here, and cannot be told to give way before the \
                  fleet has switched to format 3. Upgrade every node and try again, or \
@@ -92,7 +95,7 @@ impl Node {
     /// mean that the next may restart, and voters that have yet to recover cannot help each other.
     pub(super) async fn await_votes(&self) {
         let awaits_seat = || self.0.engine.inspect(|running| running.engine.awaits_seat());
-        while !self.0.disk.with_ledger(Ledger::has_format_4)
+        while !self.0.disk.with_fleet_state(FleetState::has_format_4)
             && tokio::time::timeout(Duration::from_secs(1), awaits_seat()).await == Ok(Some(true))
         {
             tokio::time::sleep(Duration::from_millis(10)).await;
@@ -132,14 +135,21 @@ impl Node {
         let _turn = self.turn_to_propose(Instant::now() + DECREE_TIME).await?;
         let timeout = DECREE_TIME + Duration::from_micros(FORCE_TIMEOUT);
         let is_gone = |(id, it): &(MemberId, &Member)| {
-            *id == member || gone.contains(&&*it.card.name) || gone.contains(&&*id.to_string())
+            *id == member
+                || gone.contains(&&*it.member_info.name)
+                || gone.contains(&&*id.to_string())
         };
-        let gone: Vec<_> =
-            self.0.disk.with_ledger(|it| it.members().filter(is_gone).map(|it| it.0).collect());
+        let gone: Vec<_> = self
+            .0
+            .disk
+            .with_fleet_state(|it| it.members().filter(is_gone).map(|it| it.0).collect());
         match self.0.engine.force(Decree::Voters(vec![me]), gone.clone(), timeout).await {
             Err(Refusal::MajorityAnswers) => {}
             Err(Refusal::Unheard(silent)) => {
-                return Err(self.0.disk.with_ledger(|ledger| unheard(ledger, &gone, &silent)));
+                return Err(self
+                    .0
+                    .disk
+                    .with_fleet_state(|fleet_state| unheard(fleet_state, &gone, &silent)));
             }
             outcome => _ = self.decided(outcome)?,
         }
@@ -155,7 +165,7 @@ impl Node {
         }
         // It is also stale if another decree has retired that member, or this one.
         let is_risky =
-            self.0.disk.with_ledger(|it| !it.is_retired(member) && !it.can_spare(member));
+            self.0.disk.with_fleet_state(|it| !it.is_retired(member) && !it.can_spare(member));
         if outcome != Err(Refusal::Stale) || !is_risky {
             return self.decided(outcome).map(drop);
         }
@@ -187,12 +197,12 @@ impl Node {
         })
     }
 
-    /// Looks at the engine's ledger, which has only what readers can already see.
-    pub(super) async fn with_ledger<T: Send + 'static>(
+    /// Looks at the engine's fleet state, which has only what readers can already see.
+    pub(super) async fn with_fleet_state<T: Send + 'static>(
         &self,
-        look: impl FnOnce(&Ledger) -> T + Send + 'static,
+        look: impl FnOnce(&FleetState) -> T + Send + 'static,
     ) -> Result<T, ApiError> {
-        let seen = self.0.engine.inspect(move |running| look(running.engine.ledger())).await;
+        let seen = self.0.engine.inspect(move |running| look(running.engine.fleet_state())).await;
         seen.ok_or_else(|| self.not_ready())
     }
 
@@ -204,8 +214,10 @@ impl Node {
         };
         let code = match &refusal {
             Refusal::NoMajority { silent, recovering } => {
-                let error =
-                    self.0.disk.with_ledger(|ledger| no_majority(ledger, silent, recovering));
+                let error = self
+                    .0
+                    .disk
+                    .with_fleet_state(|fleet_state| no_majority(fleet_state, silent, recovering));
                 *self.0.no_majority.lock() = Some((error.clone(), Instant::now()));
                 return Err(error);
             }
@@ -233,9 +245,9 @@ fn still_running(name: &str) -> ApiError {
 }
 
 /// A member that is only down may hold decrees that the lost voters passed, and writes that follow them.
-fn unheard(ledger: &Ledger, gone: &[MemberId], silent: &[MemberId]) -> ApiError {
+fn unheard(fleet_state: &FleetState, gone: &[MemberId], silent: &[MemberId]) -> ApiError {
     let names: Vec<_> =
-        silent.iter().filter_map(|id| Some(&*ledger.member(*id)?.card.name)).collect();
+        silent.iter().filter_map(|id| Some(&*fleet_state.member(*id)?.member_info.name)).collect();
     let ids: Vec<_> = gone.iter().chain(silent).map(MemberId::to_string).collect();
     let message = format!(
         "nothing changed: these members were not named, and are silent: {}. They may hold the only copies of \
@@ -249,18 +261,23 @@ fn unheard(ledger: &Ledger, gone: &[MemberId], silent: &[MemberId]) -> ApiError 
 
 /// A name usually means the member that has it now. But it may have passed to a replacement since the
 /// operator looked, and force would retire that one while it runs.
-fn find_member(ledger: &Ledger, who: &str, force: bool) -> Result<(MemberId, String), ApiError> {
-    let matching: Vec<_> = ledger
+fn find_member(
+    fleet_state: &FleetState,
+    who: &str,
+    force: bool,
+) -> Result<(MemberId, String), ApiError> {
+    let matching: Vec<_> = fleet_state
         .unretired()
         .filter(|(id, member)| {
-            member.card.name == who && (force || !ledger.is_replaced(*id)) || id.to_string() == who
+            member.member_info.name == who && (force || !fleet_state.is_replaced(*id))
+                || id.to_string() == who
         })
         .collect();
     match matching[..] {
-        [(id, member)] => Ok((id, member.card.name.clone())),
+        [(id, member)] => Ok((id, member.member_info.name.clone())),
         [] => Err(ApiError::new(Code::NotFound, format!("no member has the name or id {who:?}"))),
         _ => {
-            let describe = |id: MemberId| match ledger.is_replaced(id) {
+            let describe = |id: MemberId| match fleet_state.is_replaced(id) {
                 true => format!("{id} (an old directory, which was replaced)"),
                 false => id.to_string(),
             };
@@ -272,13 +289,16 @@ fn find_member(ledger: &Ledger, who: &str, force: bool) -> Result<(MemberId, Str
     }
 }
 
-fn no_majority(ledger: &Ledger, silent: &[MemberId], recovering: &[MemberId]) -> ApiError {
-    let mut message =
-        format!("nothing changed: no majority of the {} voters answered", ledger.voters().len());
+fn no_majority(fleet_state: &FleetState, silent: &[MemberId], recovering: &[MemberId]) -> ApiError {
+    let mut message = format!(
+        "nothing changed: no majority of the {} voters answered",
+        fleet_state.voters().len()
+    );
     for (what, ids) in [("silent", silent), ("restarted and waiting for other voters", recovering)]
     {
-        let name =
-            |id: &MemberId| ledger.member(*id).map_or(id.to_string(), |m| m.card.name.clone());
+        let name = |id: &MemberId| {
+            fleet_state.member(*id).map_or(id.to_string(), |m| m.member_info.name.clone())
+        };
         if !ids.is_empty() {
             message +=
                 &format!("; {what}: {}", ids.iter().map(name).collect::<Vec<_>>().join(", "));

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use meshrow_api::words::count;
 use meshrow_core::engine::HandedOver;
-use meshrow_core::ledger::Ledger;
+use meshrow_core::fleet_state::FleetState;
 use tokio::time::timeout;
 
 use super::Node;
@@ -97,9 +97,10 @@ impl Node {
             Some(progress) => progress,
             None if gate.has_failed() => {
                 // With its storage down, the node hears no peer, and cannot tell what any still holds.
-                let needs_no_peer =
-                    |ledger: &Ledger| !ledger.is_empty() && ledger.members().nth(1).is_none();
-                HandedOver { is_safe: self.0.disk.with_ledger(needs_no_peer), ..OVER }
+                let needs_no_peer = |fleet_state: &FleetState| {
+                    !fleet_state.is_empty() && fleet_state.members().nth(1).is_none()
+                };
+                HandedOver { is_safe: self.0.disk.with_fleet_state(needs_no_peer), ..OVER }
             }
             None => HandedOver::default(),
         }

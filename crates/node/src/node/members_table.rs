@@ -18,19 +18,21 @@ pub(crate) struct Sighting(Vec<MemberRow>);
 impl Sighting {
     pub fn of(running: &Running) -> Self {
         let staleness = running.staleness().map(|it| it.as_micros() as u64);
-        let (ledger, liveness) = (running.engine.ledger(), running.engine.liveness(staleness));
+        let (fleet_state, liveness) =
+            (running.engine.fleet_state(), running.engine.liveness(staleness));
         // A join by name must find one row. So a member that is alive hides one that may not be, and
         // otherwise the last to start hides the others.
-        let mut members: Vec<_> = ledger.members().collect();
+        let mut members: Vec<_> = fleet_state.members().collect();
         let rank = |id| liveness.get(&id).map_or(1, |is_alive| 2 * u8::from(*is_alive));
         members.sort_by_key(|(id, member)| (rank(*id), member.started));
-        let by_name: BTreeMap<_, _> = members.into_iter().map(|it| (&it.1.card.name, it)).collect();
+        let by_name: BTreeMap<_, _> =
+            members.into_iter().map(|it| (&it.1.member_info.name, it)).collect();
         let rows = by_name.into_values().map(|(id, member)| MemberRow {
-            name: member.card.name.clone(),
-            region: member.card.region.clone(),
-            address: member.card.address.to_string(),
+            name: member.member_info.name.clone(),
+            region: member.member_info.region.clone(),
+            address: member.member_info.address.to_string(),
             id: id.to_string(),
-            voter: ledger.voters().contains(&id),
+            voter: fleet_state.voters().contains(&id),
             alive: liveness.get(&id).copied(),
         });
         Self(rows.collect())

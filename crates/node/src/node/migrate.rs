@@ -5,10 +5,10 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use meshrow_api::{ApiError, Code, MigrationReply, StatementResult, WriteReply};
+use meshrow_core::consensus::Refusal;
 use meshrow_core::control::{Decree, Migration, MigrationKey, MigrationRows};
-use meshrow_core::council::Refusal;
-use meshrow_core::ids::{OriginId, Stamp};
-use meshrow_core::ledger::Ledger;
+use meshrow_core::fleet_state::FleetState;
+use meshrow_core::ids::{HlcTimestamp, OriginId};
 use meshrow_core::token::Token;
 use meshrow_disk::{Draft, migration_key};
 use meshrow_schema::{Catalog, Change};
@@ -75,7 +75,7 @@ impl Node {
 
     /// A number that changes whenever the schema has.
     pub fn schema_number(&self) -> u64 {
-        self.0.disk.with_ledger(Ledger::schema_number)
+        self.0.disk.with_fleet_state(FleetState::schema_number)
     }
 
     /// Applies DDL statements as one change, on this node before it returns. With `if_version` it
@@ -124,7 +124,7 @@ impl Node {
         // A fleet whose nodes are strict by default must be able to get its schema before its third member.
         let is_waived = self.0.config.strict
             && (options.strict, options.other_region) == (None, false)
-            && self.0.disk.with_ledger(is_too_small_for_strict);
+            && self.0.disk.with_fleet_state(is_too_small_for_strict);
         let options = &WriteOptions {
             strict: if is_waived { Some(false) } else { options.strict },
             ..options.clone()
@@ -253,20 +253,21 @@ impl Node {
     async fn causes(&self, change: &Change, follows_all: bool) -> Result<Causes, ApiError> {
         let member = self.0.engine.inspect(|running| running.member).await;
         let member = member.ok_or_else(|| self.not_ready())?;
-        Ok(self.0.disk.with_ledger(|ledger| {
-            let deps = if follows_all { ledger.frontier() } else { ledger.frontier_of(member) };
+        Ok(self.0.disk.with_fleet_state(|fleet_state| {
+            let deps =
+                if follows_all { fleet_state.frontier() } else { fleet_state.frontier_of(member) };
             if deps.is_empty() || change.is_empty() {
                 return Causes::default();
             }
             // A run follows its member's earlier ones.
             let last = Token { write: deps.iter().max().copied(), found: None };
             let rows = MigrationRows {
-                stamp: Stamp { time: ledger.clock() + 1, origin: OF_NO_ROWS },
-                settled: ledger.report().settled.max(ledger.prune_point()),
+                stamp: HlcTimestamp { time: fleet_state.clock() + 1, origin: OF_NO_ROWS },
+                settled: fleet_state.report().settled.max(fleet_state.prune_point()),
                 deps,
                 effects: Default::default(),
             };
-            let token = if follows_all { ledger.position().into() } else { last };
+            let token = if follows_all { fleet_state.position().into() } else { last };
             Causes { token: Some(token), rows: Some(rows) }
         }))
     }
@@ -306,11 +307,14 @@ impl Node {
 
     async fn plan_here(&self, order: &Order) -> Result<Plan, ApiError> {
         let key = order.key;
-        let look = move |ledger: &Ledger| {
-            (ledger.schema_number(), key.and_then(|key| ledger.migration_by_key(key.name)))
+        let look = move |fleet_state: &FleetState| {
+            (
+                fleet_state.schema_number(),
+                key.and_then(|key| fleet_state.migration_by_key(key.name)),
+            )
         };
         // Read in this order, a base can only be older than the catalog, which voters refuse.
-        let (base, earlier) = self.with_ledger(look).await?;
+        let (base, earlier) = self.with_fleet_state(look).await?;
         if let Some((used, schema_number)) = earlier {
             let error = "this Idempotency-Key was already used for different statements; \
                          use a new key for each migration";
@@ -349,7 +353,10 @@ impl Node {
 
     /// It names the decree, and not the transaction in which this node published it.
     fn schema_token(&self, schema_number: u64) -> Token {
-        self.0.disk.with_ledger(|ledger| ledger.position_of_schema(schema_number)).into()
+        self.0
+            .disk
+            .with_fleet_state(|fleet_state| fleet_state.position_of_schema(schema_number))
+            .into()
     }
 }
 

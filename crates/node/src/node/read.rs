@@ -190,7 +190,9 @@ impl Node {
     ) -> Result<(), ApiError> {
         let (disk, wait) = (&self.0.disk, allowed(wait, TOKEN_WAIT));
         let mut deadline = None;
-        for token in tokens.iter().filter(|token| !disk.with_ledger(|ledger| ledger.covers(token)))
+        for token in tokens
+            .iter()
+            .filter(|token| !disk.with_fleet_state(|fleet_state| fleet_state.covers(token)))
         {
             self.readers()?;
             self.check_age(token)?;

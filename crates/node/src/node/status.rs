@@ -5,8 +5,8 @@ use std::hash::{DefaultHasher, Hash, Hasher};
 use std::time::{Duration, Instant};
 
 use meshrow_api::{ApiError, Counters, Member, Members, Peer, Region, Relay, Status};
+use meshrow_core::fleet_state::FleetState;
 use meshrow_core::ids::{MemberId, SECOND};
-use meshrow_core::ledger::Ledger;
 use meshrow_core::{engine, overlay};
 
 use super::Node;
@@ -36,7 +36,7 @@ impl Node {
             db_path: self.0.disk.db_path().display().to_string(),
             pid: std::process::id(),
             uptime_seconds: self.0.started.elapsed().as_secs_f64(),
-            markers: disk.markers,
+            markers: disk.tombstones,
             lost_inserts: disk.lost_inserts,
             stranded: disk.stranded,
             subscriptions: self.0.live.count() as u64,
@@ -125,24 +125,25 @@ pub(super) fn by_name(name: &str) -> (&str, usize, &str) {
 }
 
 fn fleet_status(running: &Running, region: String, has_grace: bool) -> Status {
-    let (ledger, status) = (running.engine.ledger(), running.engine.status());
+    let (fleet_state, status) = (running.engine.fleet_state(), running.engine.status());
     let warnings = [
         running.clock_warnings(),
-        member_warnings(ledger, &status, has_grace),
+        member_warnings(fleet_state, &status, has_grace),
         fork_warning(running),
         Vec::from_iter(running.engine.needs_operator().then(|| OLD_VOTES.to_owned())),
         Vec::from_iter(running.engine.awaits_proof().then(|| UNPROVEN.to_owned())),
     ]
     .concat();
-    let members: HashMap<_, _> = ledger.members().map(|it| (it.1.card.address, it)).collect();
+    let members: HashMap<_, _> =
+        fleet_state.members().map(|it| (it.1.member_info.address, it)).collect();
     // A node that is behind itself may only have yet to apply a peer's reports.
     let is_current = status.behind <= Peer::BEHIND;
     let unreported = |id| if is_current { running.backlogs.unreported(id) } else { 0 };
     let peers = status.peers.into_iter().map(|peer| {
         let member = members.get(&peer.addr);
         Peer {
-            name: member.map(|(_, it)| it.card.name.clone()).unwrap_or_default(),
-            http: member.map(|(_, it)| it.card.http.clone()).unwrap_or_default(),
+            name: member.map(|(_, it)| it.member_info.name.clone()).unwrap_or_default(),
+            http: member.map(|(_, it)| it.member_info.http.clone()).unwrap_or_default(),
             region: peer.region,
             address: peer.addr.to_string(),
             alive: peer.alive,
@@ -151,22 +152,22 @@ fn fleet_status(running: &Running, region: String, has_grace: bool) -> Status {
     });
     let mut peers: Vec<_> = peers.collect();
     peers.sort_by(|a, b| by_name(&a.name).cmp(&by_name(&b.name)));
-    let holders = status.holding_back.iter().filter_map(|(id, _)| ledger.member(*id));
+    let holders = status.holding_back.iter().filter_map(|(id, _)| fleet_state.member(*id));
     Status {
         warnings,
-        fleet: ledger.fleet().to_string(),
+        fleet: fleet_state.fleet().to_string(),
         member: running.member.to_string(),
         origin: running.origin.to_string(),
         relay: status.relay.map(|relay| match relay {
             overlay::Relay::Main => Relay::Main,
             overlay::Relay::Spare => Relay::Spare,
         }),
-        holdings: holdings(ledger),
-        decree: ledger.decree_number(),
-        format: ledger.format(),
+        holdings: holdings(fleet_state),
+        decree: fleet_state.decree_number(),
+        format: fleet_state.format(),
         stale_seconds: running.staleness().map(|stale| stale.as_secs_f64()),
-        prune_point: ledger.prune_point(),
-        pruning_held_by: holders.map(|member| member.card.name.clone()).collect(),
+        prune_point: fleet_state.prune_point(),
+        pruning_held_by: holders.map(|member| member.member_info.name.clone()).collect(),
         backlog: status.behind,
         regions: regions(region, &peers, &running.lag),
         peers,
@@ -194,10 +195,17 @@ fn fork_warning(running: &Running) -> Vec<String> {
     Vec::from_iter((!ids.is_empty()).then_some(warning))
 }
 
-fn member_warnings(ledger: &Ledger, status: &engine::Status, has_grace: bool) -> Vec<String> {
-    let name = |id: &MemberId| ledger.member(*id).map_or("a member", |it| it.card.name.as_str());
-    let settled = status.replaced.iter().filter(|(id, _)| !ledger.is_in_transit(*id));
-    let (kept, replaced): (Vec<_>, Vec<_>) = settled.partition(|(id, _)| !ledger.can_spare(*id));
+fn member_warnings(
+    fleet_state: &FleetState,
+    status: &engine::Status,
+    has_grace: bool,
+) -> Vec<String> {
+    let name = |id: &MemberId| {
+        fleet_state.member(*id).map_or("a member", |it| it.member_info.name.as_str())
+    };
+    let settled = status.replaced.iter().filter(|(id, _)| !fleet_state.is_in_transit(*id));
+    let (kept, replaced): (Vec<_>, Vec<_>) =
+        settled.partition(|(id, _)| !fleet_state.can_spare(*id));
     let kept = (!kept.is_empty()).then(|| {
         let names: Vec<_> = kept.iter().map(|(id, _)| name(id)).collect();
         let ids: Vec<_> = kept.iter().map(|(id, _)| id.to_string()).collect();
@@ -208,11 +216,11 @@ fn member_warnings(ledger: &Ledger, status: &engine::Status, has_grace: bool) ->
         )
     });
     let replaced = replaced.iter().map(|(id, left)| {
-        let wait = match has_grace && ledger.can_spare_unasked(*id) {
+        let wait = match has_grace && fleet_state.can_spare_unasked(*id) {
             true => format!("{} s more for its old one; after that, writes that only the old one holds are stranded", left / SECOND),
             false => "for its old one, which may hold writes that no other node does".into(),
         };
-        if ledger.is_left_by_move(*id) {
+        if fleet_state.is_left_by_move(*id) {
             return format!(
                 "{} has moved to another address, and its disk could be a copy, so pruning waits {wait}; if no other copy is left, run `meshrow member retire {id}`",
                 name(id)
@@ -257,25 +265,28 @@ fn regions(own: String, peers: &[Peer], lag: &LagMeter) -> Vec<Region> {
     regions.into_iter().map(region).collect()
 }
 
-fn holdings(ledger: &Ledger) -> String {
+fn holdings(fleet_state: &FleetState) -> String {
     let mut hasher = DefaultHasher::new();
-    ledger.decree_number().hash(&mut hasher);
-    ledger.origins().iter().for_each(|(origin, held)| (origin, held.version).hash(&mut hasher));
+    fleet_state.decree_number().hash(&mut hasher);
+    fleet_state
+        .origins()
+        .iter()
+        .for_each(|(origin, held)| (origin, held.version).hash(&mut hasher));
     format!("{:016x}", hasher.finish())
 }
 
 fn members(running: &Running) -> Vec<Member> {
-    let (ledger, status) = (running.engine.ledger(), running.engine.status());
+    let (fleet_state, status) = (running.engine.fleet_state(), running.engine.status());
     let alive = running.engine.running_members();
     let holding: HashSet<_> = status.holding_back.iter().map(|(id, _)| *id).collect();
-    let members = ledger.members().map(|(id, member)| Member {
+    let members = fleet_state.members().map(|(id, member)| Member {
         id: id.to_string(),
-        name: member.card.name.clone(),
-        region: member.card.region.clone(),
-        address: member.card.address.to_string(),
-        voter: ledger.voters().contains(&id),
+        name: member.member_info.name.clone(),
+        region: member.member_info.region.clone(),
+        address: member.member_info.address.to_string(),
+        voter: fleet_state.voters().contains(&id),
         alive: alive.contains(&id),
-        last_report: ledger.last_heard(member),
+        last_report: fleet_state.last_heard(member),
         holds_pruning: holding.contains(&id),
     });
     members.collect()

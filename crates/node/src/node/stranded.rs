@@ -5,8 +5,8 @@ use std::time::{Duration, Instant};
 use meshrow_api::words::count;
 use meshrow_api::{ApiError, Code, Stranded, StrandedOutcome};
 use meshrow_core::control::{Decree, Span};
-use meshrow_core::ids::Stamp;
-use meshrow_core::ledger::Ledger;
+use meshrow_core::fleet_state::FleetState;
+use meshrow_core::ids::HlcTimestamp;
 
 use super::decree::DECREE_TIME;
 use super::{Node, unblock};
@@ -61,7 +61,7 @@ impl Node {
         self.admit(Gate::admits_writes)?;
         let stamps = self.await_left_out().await?;
         let transactions = stamps.len() as u64;
-        if transactions > 0 && self.0.disk.with_ledger(Ledger::has_format_4) {
+        if transactions > 0 && self.0.disk.with_fleet_state(FleetState::has_format_4) {
             let decree = Decree::Discard(Span::around(&stamps));
             self.decided(self.0.engine.propose(decree, DECREE_TIME).await)?;
         }
@@ -71,19 +71,19 @@ impl Node {
     }
 
     /// Gives the stranded transactions, once a seal has shown that none of them can still arrive.
-    async fn await_left_out(&self) -> Result<Vec<Stamp>, ApiError> {
+    async fn await_left_out(&self) -> Result<Vec<HlcTimestamp>, ApiError> {
         let (began, disk) = (Instant::now(), self.0.disk.clone());
         let stamps = unblock(move || disk.stranded_stamps()).await?;
         let mut open = stamps.clone();
         loop {
             let seen = self.0.engine.inspect(|running| (running.member, absent_members(running)));
             let (me, absent) = seen.await.ok_or_else(|| self.not_ready())?;
-            let ledger = self.0.disk.with_ledger(Ledger::clone);
-            open.retain(|write| !ledger.has_left_out(*write, me));
+            let fleet_state = self.0.disk.with_fleet_state(FleetState::clone);
+            open.retain(|write| !fleet_state.has_left_out(*write, me));
             if open.is_empty() {
                 return Ok(stamps);
             }
-            if open.iter().any(|write| ledger.has_record_of(*write)) {
+            if open.iter().any(|write| fleet_state.has_record_of(*write)) {
                 let error = "nothing was discarded: a member has just brought some of these writes, and \
                              they have taken effect. See `meshrow stranded list` for what is left";
                 return Err(ApiError::new(Code::Conflict, error));
@@ -91,8 +91,8 @@ impl Node {
             if began.elapsed() >= if absent.is_empty() { SEAL_TIME } else { ABSENCE_TIME } {
                 return Err(may_arrive(open.len(), &absent));
             }
-            let reopen = Decree::Reopen { after: ledger.decree_number() };
-            if absent.is_empty() && ledger.allows(&reopen) {
+            let reopen = Decree::Reopen { after: fleet_state.decree_number() };
+            if absent.is_empty() && fleet_state.allows(&reopen) {
                 // If it fails, the next round asks again.
                 let _ = self.0.engine.propose(reopen, DECREE_TIME).await;
             }
@@ -104,8 +104,8 @@ impl Node {
 /// The names and ids of the members that a seal waits for, and that do not seem to run.
 fn absent_members(running: &Running) -> Vec<String> {
     let up = running.engine.running_members();
-    let absent = running.engine.ledger().unretired().filter(|(id, _)| !up.contains(id));
-    absent.map(|(id, member)| format!("{} ({id})", member.card.name)).collect()
+    let absent = running.engine.fleet_state().unretired().filter(|(id, _)| !up.contains(id));
+    absent.map(|(id, member)| format!("{} ({id})", member.member_info.name)).collect()
 }
 
 fn may_arrive(transactions: usize, absent: &[String]) -> ApiError {

@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use meshrow_api::ApiError;
+use meshrow_core::consensus::Refusal;
 use meshrow_core::control::{Decree, Migration};
-use meshrow_core::council::Refusal;
 use meshrow_disk::Fence;
 
 use super::decree::DECREE_TIME;

@@ -54,7 +54,9 @@ impl Node {
     fn hindrance(&self) -> Option<(State, String)> {
         // An operator takes health to mean that the fleet can now spare another node.
         let has_just_joined = self.0.gate.borrow().has_just_joined();
-        if has_just_joined && self.0.disk.with_ledger(|ledger| ledger.has_empty_seats()) {
+        if has_just_joined
+            && self.0.disk.with_fleet_state(|fleet_state| fleet_state.has_empty_seats())
+        {
             let reason = "it has joined, and the fleet is seating its voters";
             return Some((State::Starting, reason.into()));
         }

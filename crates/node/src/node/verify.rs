@@ -73,24 +73,33 @@ impl Node {
     pub async fn verify(&self, timeout: Option<Duration>) -> Result<Verify, ApiError> {
         self.readers()?;
         let deadline = Instant::now() + allowed(timeout, VERIFY_TIME);
-        let members: Vec<_> = self.0.disk.with_ledger(|ledger| {
-            ledger.members().map(|(id, member)| (id, member.card.clone())).collect()
+        let members: Vec<_> = self.0.disk.with_fleet_state(|fleet_state| {
+            fleet_state.members().map(|(id, member)| (id, member.member_info.clone())).collect()
         });
         let other_side = self.other_side().await;
         let mut answers = JoinSet::new();
-        for (id, card) in members.iter().filter(|(id, _)| !other_side.contains_key(id)).cloned() {
+        for (id, member_info) in
+            members.iter().filter(|(id, _)| !other_side.contains_key(id)).cloned()
+        {
             let node = self.clone();
             answers.spawn(async move {
-                let digest = timeout_at(deadline, node.digest_of(id, card.address)).await;
+                let digest = timeout_at(deadline, node.digest_of(id, member_info.address)).await;
                 let digest = digest.unwrap_or_else(|_| Err("its scan took too long".into()));
                 let error = digest.as_ref().err().cloned();
-                VerifiedNode { name: card.name, digest: digest.ok(), error, differs: Vec::new() }
+                VerifiedNode {
+                    name: member_info.name,
+                    digest: digest.ok(),
+                    error,
+                    differs: Vec::new(),
+                }
             });
         }
         let forked = other_side.iter().map(|(id, address)| {
-            let card = members.iter().find(|(member, _)| member == id).map(|(_, card)| card);
+            let member_info =
+                members.iter().find(|(member, _)| member == id).map(|(_, member_info)| member_info);
             VerifiedNode {
-                name: card.map_or_else(|| id.to_string(), |card| card.name.clone()),
+                name: member_info
+                    .map_or_else(|| id.to_string(), |member_info| member_info.name.clone()),
                 error: Some(format!("it is on the other side of a fork, at {address}")),
                 ..VerifiedNode::default()
             }

@@ -49,8 +49,10 @@ impl Node {
         })?;
         let timeout = allowed(timeout, WAIT_TIME);
         let reached = self.0.engine.reach(goal, timeout).await.ok_or_else(|| self.not_ready())?;
-        let mut missing: Vec<_> = self.0.disk.with_ledger(|ledger| {
-            let name = |id| ledger.member(id).map_or(id.to_string(), |it| it.card.name.clone());
+        let mut missing: Vec<_> = self.0.disk.with_fleet_state(|fleet_state| {
+            let name = |id| {
+                fleet_state.member(id).map_or(id.to_string(), |it| it.member_info.name.clone())
+            };
             reached.missing.into_iter().map(name).collect()
         });
         missing.sort_by(|a, b| by_name(a).cmp(&by_name(b)));
@@ -74,7 +76,7 @@ impl Node {
     }
 
     pub(super) fn check_age(&self, token: &Token) -> Result<(), ApiError> {
-        if !self.0.disk.with_ledger(|ledger| ledger.has_forgotten(token)) {
+        if !self.0.disk.with_fleet_state(|fleet_state| fleet_state.has_forgotten(token)) {
             return Ok(());
         }
         let message = "the token is too old: nodes have restarted so often since that the fleet \
@@ -84,13 +86,18 @@ impl Node {
 
     /// A misspelt name must not pass for a member that was left out.
     fn check_except(&self, goal: &Goal) -> Result<(), ApiError> {
-        let mistake = self.0.disk.with_ledger(|ledger| {
+        let mistake = self.0.disk.with_fleet_state(|fleet_state| {
             let is_known = |who: &String| {
-                ledger.unretired().any(|(id, it)| it.card.name == *who || id.to_string() == *who)
+                fleet_state
+                    .unretired()
+                    .any(|(id, it)| it.member_info.name == *who || id.to_string() == *who)
             };
             match goal.except.iter().find(|who| !is_known(who)) {
                 Some(name) => Some(format!("`except` names {name:?}, which is not a member")),
-                None if ledger.members().all(|(id, it)| goal.leaves_out(id, &it.card.name)) => {
+                None if fleet_state
+                    .members()
+                    .all(|(id, it)| goal.leaves_out(id, &it.member_info.name)) =>
+                {
                     Some("`except` leaves out every member".into())
                 }
                 None => None,

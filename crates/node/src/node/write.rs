@@ -4,8 +4,8 @@ use std::time::{Duration, Instant};
 
 use meshrow_api::{ApiError, Code, Statement, WriteReply};
 use meshrow_core::engine::STRICT_COPIES;
+use meshrow_core::fleet_state::FleetState;
 use meshrow_core::ids::{Micros, TxnId};
-use meshrow_core::ledger::Ledger;
 use meshrow_core::token::Token;
 use meshrow_disk::Written;
 use meshrow_store::{Rehearsals, Script};
@@ -111,12 +111,12 @@ impl Node {
 
     /// A token that covers every row change that this node has applied, and its schema.
     pub fn position(&self) -> Token {
-        self.0.disk.with_ledger(Ledger::position).into()
+        self.0.disk.with_fleet_state(FleetState::position).into()
     }
 
     /// Every write that a read which begins now does not see will be stamped later than this.
     pub fn committed_time(&self) -> Micros {
-        self.0.disk.with_ledger(|ledger| ledger.clock())
+        self.0.disk.with_fleet_state(|fleet_state| fleet_state.clock())
     }
 
     /// Where an open transaction's statements run before its commit. They write nothing there.
@@ -169,9 +169,9 @@ impl Node {
         if !other_region && !options.strict.unwrap_or(self.0.config.strict) {
             return Ok(None);
         }
-        let lacking = self.0.disk.with_ledger(|ledger| {
-            let mut regions = ledger.members().map(|(_, member)| &member.card.region);
-            if is_too_small_for_strict(ledger) {
+        let lacking = self.0.disk.with_fleet_state(|fleet_state| {
+            let mut regions = fleet_state.members().map(|(_, member)| &member.member_info.region);
+            if is_too_small_for_strict(fleet_state) {
                 Some("a strict write needs a fleet of at least 3 members")
             } else if other_region && own.is_empty() {
                 Some("`other_region` needs this node to have a `--region`")
@@ -223,6 +223,6 @@ impl Node {
     }
 }
 
-pub(super) fn is_too_small_for_strict(ledger: &Ledger) -> bool {
-    ledger.members().nth(STRICT_COPIES).is_none()
+pub(super) fn is_too_small_for_strict(fleet_state: &FleetState) -> bool {
+    fleet_state.members().nth(STRICT_COPIES).is_none()
 }

@@ -12,7 +12,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use clap::Parser;
-use meshrow_core::ids::{OriginId, SECOND, Stamp};
+use meshrow_core::ids::{HlcTimestamp, OriginId, SECOND};
 use meshrow_core::writer::SORTED_BYTES;
 use meshrow_store::Database;
 use meshrow_workload::Dataset;
@@ -51,9 +51,9 @@ struct Args {
     /// Apply a batch's transactions in turn, however large it is.
     #[arg(long)]
     one_by_one: bool,
-    /// First make this many markers, and never prune.
+    /// First make this many tombstones, and never prune.
     #[arg(long, default_value_t = 0)]
-    markers: u64,
+    tombstones: u64,
     /// Time this schema change afterwards.
     #[arg(long)]
     ddl: Vec<String>,
@@ -79,7 +79,7 @@ fn main() -> Result<()> {
     let size = "SELECT page_count * page_size / 1e6, freelist_count * page_size / 1e6 \
                 FROM pragma_page_count, pragma_page_size, pragma_freelist_count";
     let (file, free): (f64, f64) = db.connection().query_row(size, [], |row| row.try_into())?;
-    println!("file {file:.0} MB ({free:.0} free), {} markers", db.markers());
+    println!("file {file:.0} MB ({free:.0} free), {} markers", db.tombstones());
     if args.crash {
         std::process::exit(0);
     }
@@ -95,7 +95,7 @@ fn load(db: &mut Database, data: &Dataset) -> Result<()> {
     std::thread::scope(|scope| {
         scope.spawn(move || traffic::load(data).try_for_each(|rows| made.send(rows)));
         txns.into_iter().zip(1..).try_for_each(|(rows, time)| {
-            db.apply_rows(Stamp { time, origin: OriginId(0) }, &rows)?;
+            db.apply_rows(HlcTimestamp { time, origin: OriginId(0) }, &rows)?;
             db.prune_step(time, usize::MAX).map(drop)
         })
     })?;
@@ -106,9 +106,9 @@ fn load(db: &mut Database, data: &Dataset) -> Result<()> {
 }
 
 fn run(db: &mut Database, data: &Dataset, args: &Args) -> Result<()> {
-    for (rows, time) in traffic::deletes(args.markers).zip(2 * SECOND..) {
+    for (rows, time) in traffic::deletes(args.tombstones).zip(2 * SECOND..) {
         db.begin()?;
-        db.apply_rows(Stamp { time, origin: OriginId(0) }, &rows)?;
+        db.apply_rows(HlcTimestamp { time, origin: OriginId(0) }, &rows)?;
         db.commit()?;
     }
     let writes = traffic::writes(data, args.seed, args.rate);
@@ -149,7 +149,7 @@ fn apply(
             let txns: Vec<_> = batch.iter().map(|txn| (txn.stamp, &txn.rows)).collect();
             rows += db.apply_together(&txns)?.iter().sum::<u64>();
         }
-        if args.markers == 0 {
+        if args.tombstones == 0 {
             // The point moves every ten seconds, as seals do.
             db.prune_step(
                 START + batch[0].due.as_secs() / 10 * 10 * SECOND - args.prune_lag * SECOND,

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use meshrow_core::ids::{OriginId, Stamp};
+use meshrow_core::ids::{HlcTimestamp, OriginId};
 use meshrow_core::rows::{Effect, Knew, Op, Value, encode};
 use meshrow_workload::{self as workload, ChangeKind, Dataset, Host, Table, WriteConfig, Writes};
 
@@ -12,7 +12,7 @@ pub const START: u64 = 1_800_000_000_000_000;
 
 pub struct Txn {
     pub due: Duration,
-    pub stamp: Stamp,
+    pub stamp: HlcTimestamp,
     pub rows: Bytes,
 }
 
@@ -50,7 +50,7 @@ pub fn writes(data: &Dataset, seed: u64, rate: f64) -> impl Iterator<Item = Txn>
         let time = START + write.due.as_micros() as u64;
         Txn {
             due: write.due,
-            stamp: Stamp { time, origin: OriginId(number) },
+            stamp: HlcTimestamp { time, origin: OriginId(number) },
             rows: encode(effects).into(),
         }
     })

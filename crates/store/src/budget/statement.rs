@@ -78,8 +78,8 @@ impl Drop for Floor {
 
 #[inline(always)]
 fn stack_address() -> usize {
-    let marker = 0_u8;
-    std::ptr::from_ref(std::hint::black_box(&marker)).addr()
+    let tombstone = 0_u8;
+    std::ptr::from_ref(std::hint::black_box(&tombstone)).addr()
 }
 
 /// Runs a client's SQL, on a thread with [`STACK_BYTES`]. If it was denied anything, this fails

@@ -2,7 +2,7 @@
 
 use std::io::Read;
 
-use meshrow_core::ids::{Micros, Stamp};
+use meshrow_core::ids::{HlcTimestamp, Micros};
 use meshrow_core::rows::{
     Cell, Effect, EffectReader, EffectWriter, Op, RowVersions, Value, Write, put_varint,
     take_varint,
@@ -67,7 +67,7 @@ impl Judge {
         &mut self,
         conn: &Connection,
         stream: &mut impl Read,
-        lacks: impl Fn(Stamp) -> bool,
+        lacks: impl Fn(HlcTimestamp) -> bool,
     ) -> Result<Option<Verdicts>> {
         let Some(part) = Part::read(stream)? else { return Ok(None) };
         let (mut reader, mut verdicts) = (part.reader(), Verdicts::default());
@@ -92,7 +92,7 @@ impl Judge {
         conn: &Connection,
         encoded: &[u8],
         reader: &mut PartReader,
-        lacks: impl Fn(Stamp) -> bool,
+        lacks: impl Fn(HlcTimestamp) -> bool,
         lost_inserts: &mut u64,
     ) -> Result<Option<(RowVersions, Option<Effect>)>> {
         let (id, key) = key::decode(encoded).ok_or_else(malformed)?;

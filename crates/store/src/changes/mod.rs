@@ -15,7 +15,7 @@ mod stream;
 use std::io::Write;
 
 use foldhash::HashMap;
-use meshrow_core::ids::{Micros, Stamp};
+use meshrow_core::ids::{HlcTimestamp, Micros};
 use meshrow_core::rows::{Effect, Op, RowVersions, TableId};
 use meshrow_schema::Catalog;
 use rusqlite::Connection;
@@ -37,14 +37,14 @@ type Tables = HashMap<TableId, Table>;
 /// had merged it. An update with no cells gives that time.
 pub fn write_changes(
     conn: &Connection,
-    wanted: impl FnMut(Stamp) -> bool,
+    wanted: impl FnMut(HlcTimestamp) -> bool,
     out: &mut impl Write,
 ) -> Result<()> {
     let mut part = PartWriter::default();
     for_each_changed(conn, wanted, Err, |key, mut effects, displaced| {
         if displaced > 0 {
             let mark = Effect::new(0, Op::Update, Vec::new(), Vec::new());
-            effects.push((Stamp { time: displaced, ..Stamp::default() }, mark));
+            effects.push((HlcTimestamp { time: displaced, ..HlcTimestamp::default() }, mark));
         }
         part.add(key, effects);
         if part.is_full() { part.send(out) } else { Ok(()) }
@@ -55,8 +55,8 @@ pub fn write_changes(
 /// Gives the same as effects, one at a time.
 pub fn for_each_remembered(
     conn: &Connection,
-    wanted: impl FnMut(Stamp) -> bool,
-    mut visit: impl FnMut(Stamp, &Effect) -> Result<()>,
+    wanted: impl FnMut(HlcTimestamp) -> bool,
+    mut visit: impl FnMut(HlcTimestamp, &Effect) -> Result<()>,
 ) -> Result<()> {
     for_each_changed(conn, wanted, Err, |_, effects, _| {
         effects.iter().try_for_each(|(stamp, effect)| visit(*stamp, effect))
@@ -66,8 +66,8 @@ pub fn for_each_remembered(
 /// The same for a damaged file. It passes over what cannot be read, and fails only if `visit` does.
 pub fn for_each_readable(
     conn: &Connection,
-    wanted: impl FnMut(Stamp) -> bool,
-    mut visit: impl FnMut(Stamp, &Effect) -> Result<()>,
+    wanted: impl FnMut(HlcTimestamp) -> bool,
+    mut visit: impl FnMut(HlcTimestamp, &Effect) -> Result<()>,
 ) -> Result<()> {
     let mut visited = Ok(());
     let _ = for_each_changed(
@@ -86,9 +86,9 @@ pub fn for_each_readable(
 /// the time of an insert or delete that lost to them.
 fn for_each_changed(
     conn: &Connection,
-    mut wanted: impl FnMut(Stamp) -> bool,
+    mut wanted: impl FnMut(HlcTimestamp) -> bool,
     on_bad_key: fn(Error) -> Result<()>,
-    mut visit: impl FnMut(&[u8], Vec<(Stamp, Effect)>, Micros) -> Result<()>,
+    mut visit: impl FnMut(&[u8], Vec<(HlcTimestamp, Effect)>, Micros) -> Result<()>,
 ) -> Result<()> {
     let (mut tables, mut scan) = (open_tables(conn)?, Scan::open(conn)?);
     let pruned = versions::read_pruned(conn)?.unwrap_or(0);
@@ -117,11 +117,11 @@ fn effects(
     key: &[u8],
     versions: &RowVersions,
     pruned: Micros,
-) -> Result<Vec<(Stamp, Effect)>> {
+) -> Result<Vec<(HlcTimestamp, Effect)>> {
     let damaged = || Error::Damaged("a row does not match its versions".into());
     let (id, key) = key::decode(key).ok_or_else(damaged)?;
     let Some(table) = tables.get_mut(&id) else { return Ok(Vec::new()) };
-    if versions.is_marker() {
+    if versions.is_tombstone() {
         return Ok(versions.effects(id, &key, Vec::new(), pruned));
     }
     let row = table.read(conn, &key)?.ok_or_else(damaged)?;

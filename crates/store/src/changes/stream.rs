@@ -2,7 +2,7 @@
 
 use std::io::{Read, Write};
 
-use meshrow_core::ids::{OriginId, Stamp};
+use meshrow_core::ids::{HlcTimestamp, OriginId};
 use meshrow_core::rows::{Effect, EffectReader, EffectWriter, put_varint, take_varint};
 
 use crate::{Error, Result};
@@ -33,7 +33,7 @@ pub(super) struct PartWriter {
 }
 
 impl PartWriter {
-    pub fn add(&mut self, key: &[u8], effects: Vec<(Stamp, Effect)>) {
+    pub fn add(&mut self, key: &[u8], effects: Vec<(HlcTimestamp, Effect)>) {
         let shared = key.iter().zip(&self.context.key).take_while(|(a, b)| a == b).count();
         for count in [shared, key.len() - shared, effects.len()] {
             put_varint(&mut self.heads, count as u64);
@@ -47,7 +47,7 @@ impl PartWriter {
         }
     }
 
-    fn put_stamp(&mut self, stamp: Stamp) {
+    fn put_stamp(&mut self, stamp: HlcTimestamp) {
         let known = self.origins.len();
         let place = *self.origins.entry(stamp.origin).or_insert(known);
         let earlier = stamp.time < self.context.time;
@@ -131,7 +131,7 @@ impl PartReader<'_> {
     }
 
     /// The key's next effect, which itself has no key. Inserts and deletes come first.
-    pub fn next_effect(&mut self) -> Result<Option<(Stamp, &Effect)>> {
+    pub fn next_effect(&mut self) -> Result<Option<(HlcTimestamp, &Effect)>> {
         let Some(left) = self.left.checked_sub(1) else { return Ok(None) };
         self.left = left;
         let stamp = self.take_stamp().ok_or_else(malformed)?;
@@ -139,7 +139,7 @@ impl PartReader<'_> {
         Ok(Some((stamp, effect)))
     }
 
-    fn take_stamp(&mut self) -> Option<Stamp> {
+    fn take_stamp(&mut self) -> Option<HlcTimestamp> {
         let (heads, Context { origins, time, .. }) = (&mut self.heads, &mut self.context);
         let head = take_varint(heads)?;
         let place = usize::try_from(head >> 1).ok()?;
@@ -148,6 +148,6 @@ impl PartReader<'_> {
         }
         let step = take_varint(heads)?;
         *time = if head & 1 == 1 { time.checked_sub(step) } else { time.checked_add(step) }?;
-        Some(Stamp { time: *time, origin: *origins.get(place)? })
+        Some(HlcTimestamp { time: *time, origin: *origins.get(place)? })
     }
 }

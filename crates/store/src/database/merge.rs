@@ -15,7 +15,7 @@ use rusqlite::types::Value;
 use super::{Database, Step};
 use crate::changes::Verdict;
 use crate::layout::Layout;
-use crate::{Error, Result, Still, Verdicts, copy, workspace};
+use crate::{Error, PageSnapshot, Result, Verdicts, copy, workspace};
 
 /// An index is kept up until its table has taken a row for every this many pages of the file.
 const PAGES_PER_ROW: u64 = 6;
@@ -99,7 +99,7 @@ impl Merge {
 
 impl Database {
     /// A scratch database that begins as a still of another, with no copy made.
-    pub fn fork(still: Arc<Still>, scratch: &Path) -> Result<Self> {
+    pub fn fork(still: Arc<PageSnapshot>, scratch: &Path) -> Result<Self> {
         let (conn, pages) = workspace::fork_with_pages(still, scratch)?;
         conn.execute_batch(copy::UNSAFE_AND_FAST)?;
         let mut db = Self::on(conn, None, &scratch.join("fork"))?;

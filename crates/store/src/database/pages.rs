@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use super::{Database, Step};
 use crate::durable::{self, Checkpointer, Pages};
-use crate::{Commit, Companions, Error, Exposure, Graft, Result, Still};
+use crate::{Commit, Companions, DirectInstall, Error, Exposure, PageSnapshot, Result};
 
 impl Database {
     /// The pages as they are now, between batches. Those that change are kept in `scratch`.
@@ -36,18 +36,18 @@ impl Database {
 
     /// Begins to take another file's pages. This one must never have been larger than it is, and
     /// must not be written to meanwhile.
-    pub fn begin_graft(&mut self) -> Result<Graft> {
-        Graft::begin(&self.conn, &self.path)
+    pub fn begin_direct_install(&mut self) -> Result<DirectInstall> {
+        DirectInstall::begin(&self.conn, &self.path)
     }
 
-    /// Says why [`commit_graft`](Self::commit_graft) must not be called, if so.
-    pub fn check_graft(&self, graft: &Graft) -> Result<()> {
-        graft.check(&self.conn)
+    /// Says why [`commit_direct_install`](Self::commit_graft) must not be called, if so.
+    pub fn check_direct_install(&self, direct_install: &DirectInstall) -> Result<()> {
+        direct_install.check(&self.conn)
     }
 
     /// Like [`replace_with`](Self::replace_with), but it takes no longer for a larger file.
-    pub fn commit_graft(&mut self, graft: Graft) -> Result<()> {
-        self.change_pages(|db| graft.commit(&db.path))
+    pub fn commit_direct_install(&mut self, direct_install: DirectInstall) -> Result<()> {
+        self.change_pages(|db| direct_install.commit(&db.path))
     }
 
     /// Takes over all of `other`'s pages, between batches. Readers see the old state or the new,
@@ -72,7 +72,7 @@ impl Database {
         Ok(match (&self.fork, &self.checkpointer) {
             (Some(fork), _) => fork.clone(),
             (_, Some(live)) => live.stills.take(&self.conn, &self.path, &self.dir)?.finish()?,
-            _ => Still::of_scratch(&self.conn, &self.path, &self.dir)?,
+            _ => PageSnapshot::of_scratch(&self.conn, &self.path, &self.dir)?,
         })
     }
 

@@ -9,12 +9,12 @@ use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use meshrow_core::ids::Stamp;
+use meshrow_core::ids::HlcTimestamp;
 use parking_lot::Mutex;
 
 use super::{Database, Step};
 use crate::budget::STACK_BYTES;
-use crate::{Commit, Error, Result, Still, durable};
+use crate::{Commit, Error, PageSnapshot, Result, durable};
 
 /// The thread follows the file until one round takes less than this, or for this many rounds.
 const CAUGHT_UP: Duration = Duration::from_millis(5);
@@ -25,7 +25,7 @@ type Missed = Arc<Mutex<Vec<Step>>>;
 
 pub(super) struct Preparation {
     missed: Missed,
-    still: Arc<Still>,
+    still: Arc<PageSnapshot>,
     /// The number of the commit that the fork began at.
     began: u32,
     schema: u32,
@@ -70,7 +70,7 @@ impl Database {
     /// however that goes. Until then nothing should be pruned, which would waste the work.
     pub fn prepare_rows(
         &mut self,
-        (stamp, rows): (Stamp, Bytes),
+        (stamp, rows): (HlcTimestamp, Bytes),
         scratch: &Path,
         when_over: impl FnOnce() + Send + 'static,
     ) -> Result<()> {

@@ -1,7 +1,7 @@
 //! Peers' transactions.
 
 use bytes::Bytes;
-use meshrow_core::ids::Stamp;
+use meshrow_core::ids::HlcTimestamp;
 use meshrow_core::writer::SORTED_BYTES;
 
 use super::{Database, Step};
@@ -17,7 +17,7 @@ impl Database {
     ///
     /// Transactions may come in any order. One may come again, unless it is at or below a point
     /// that has been pruned, or first came in a merge of changes, which leaves out inserts that lost.
-    pub fn apply_rows(&mut self, stamp: Stamp, rows: &Bytes) -> Result<u64> {
+    pub fn apply_rows(&mut self, stamp: HlcTimestamp, rows: &Bytes) -> Result<u64> {
         self.assert_in_batch();
         if rows.len() >= SORTED_BYTES {
             return Ok(self.apply_together(&[(stamp, rows)])?.iter().sum());
@@ -29,7 +29,7 @@ impl Database {
     }
 
     /// Like [`apply_rows`](Self::apply_rows) for each, and quicker. If one fails, none is applied.
-    pub fn apply_together(&mut self, txns: &[(Stamp, &Bytes)]) -> Result<Vec<u64>> {
+    pub fn apply_together(&mut self, txns: &[(HlcTimestamp, &Bytes)]) -> Result<Vec<u64>> {
         self.assert_in_batch();
         self.widen_cache(txns.iter().map(|(_, rows)| rows.len()).sum())?;
         let each = txns.iter().map(|(stamp, rows)| (*stamp, &rows[..]));

@@ -13,7 +13,7 @@ use rusqlite::{Connection, Transaction, TransactionBehavior};
 
 use super::hold::{Hold, wal_changed};
 use super::index::Index;
-use super::still::Still;
+use super::still::PageSnapshot;
 use super::wal::Wal;
 use crate::copy::WriteBehind;
 use crate::mapped::Mapped;
@@ -152,7 +152,7 @@ pub(crate) trait Pages {
     }
 }
 
-impl Pages for Still {
+impl Pages for PageSnapshot {
     fn bytes(&self) -> u64 {
         self.bytes()
     }

@@ -4,7 +4,7 @@ use std::path::Path;
 
 use rusqlite::Connection;
 
-use super::keeper::{committed_frames, pin};
+use super::journal_writer::{committed_frames, pin};
 use super::wal::{Frame, Wal, beside};
 use crate::mapped::Mapped;
 use crate::{Error, Result, file};

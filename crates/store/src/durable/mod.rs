@@ -13,15 +13,15 @@
 
 mod commit;
 mod companions;
+mod direct_install;
 mod fence;
 mod flush;
 mod gaps;
-mod graft;
 mod growth;
 mod hold;
 mod index;
 mod journal;
-mod keeper;
+mod journal_writer;
 mod orphans;
 mod patch;
 mod places;
@@ -47,14 +47,14 @@ use rusqlite::Connection;
 
 pub(crate) use self::commit::{Pages, patch, replace, room_to_replace};
 pub use self::companions::Companions;
+pub use self::direct_install::DirectInstall;
 pub(crate) use self::fence::Fence;
 pub use self::fence::{disconnect_readers, has_lost_name};
 use self::gaps::Gaps;
-pub use self::graft::Graft;
 use self::growth::Growth;
 pub(crate) use self::hold::commit_nothing;
 pub(crate) use self::journal::if_there;
-use self::keeper::{Keeper, Outcome};
+use self::journal_writer::{JournalWriter, Outcome};
 pub use self::orphans::disconnect_orphans;
 pub(crate) use self::recorder::Recorder;
 pub use self::remnants::Blanked;
@@ -63,7 +63,7 @@ pub use self::repair::{consolidate, repair, unseal};
 pub use self::rescue::{Rescued, rescue};
 use self::second_names::Padding;
 pub(crate) use self::still::Stills;
-pub use self::still::{Exposure, Still};
+pub use self::still::{Exposure, PageSnapshot};
 pub(crate) use self::wal::{FRAME_HEADER, WAL_HEADER, beside, checksum as wal_checksum};
 use crate::checksums::Checksums;
 use crate::drain::Drain;
@@ -98,7 +98,7 @@ pub(crate) struct Checkpointer {
     pub stills: Stills,
     pub fence: Fence,
     main: Mapped,
-    keeper: Arc<Mutex<Keeper>>,
+    journal_writer: Arc<Mutex<JournalWriter>>,
     recorder: Arc<Mutex<Recorder>>,
     wal: Mapped,
     /// Frames in the log after the last commit.
@@ -140,10 +140,11 @@ impl Checkpointer {
         }))?;
         let page_size: u32 = writer.pragma_query_value(None, "page_size", |row| row.get(0))?;
         let stills = Stills::default();
-        let keeper = Arc::new(Mutex::new(Keeper::start(path, stills.clone(), unsynced)?));
-        let recorder = keeper.lock().recorder.clone();
+        let journal_writer =
+            Arc::new(Mutex::new(JournalWriter::start(path, stills.clone(), unsynced)?));
+        let recorder = journal_writer.lock().recorder.clone();
         let ((requests, asked), (answers, copied)) = (mpsc::channel(), mpsc::channel());
-        let shared = keeper.clone();
+        let shared = journal_writer.clone();
         let thread = std::thread::Builder::new().name("checkpoint".into()).spawn(move || {
             while asked.recv().is_ok() && answers.send(shared.lock().pass()).is_ok() {}
         })?;
@@ -151,7 +152,7 @@ impl Checkpointer {
             stills,
             fence,
             main: Mapped::open(path)?,
-            keeper,
+            journal_writer,
             recorder,
             wal: Mapped::open(&beside(path, "-wal"))?,
             frames,
@@ -267,7 +268,7 @@ impl Checkpointer {
     /// Called by the writer between transactions.
     pub fn tend(&mut self, writer: &Connection) -> Result<()> {
         if self.main.checksums().met_damage() {
-            return Err(keeper::damaged());
+            return Err(journal_writer::damaged());
         }
         if self.main.checksums().is_in_doubt() {
             return Err(Error::Storage("a commit to data.db-wal could not be written".into()));
@@ -301,7 +302,7 @@ impl Checkpointer {
             }
             return Ok(());
         }
-        self.keeper.lock().plan_pass()?;
+        self.journal_writer.lock().plan_pass()?;
         if self.padding.is_some() {
             // The pass then cannot reach the log's end.
             commit_nothing(writer)?;
@@ -314,12 +315,12 @@ impl Checkpointer {
     /// Says whether the log will start over.
     fn finish(&mut self, writer: &Connection, frames: u32) -> Result<bool> {
         (self.passes, self.least_passes, self.last_copied) = (0, 0, None);
-        let (mut keeper, patience) = (self.keeper.lock(), self.gaps.patience());
+        let (mut journal_writer, patience) = (self.journal_writer.lock(), self.gaps.patience());
         let Outcome { held, copied, .. } = match &mut self.padding {
-            Some(padding) => padding.around(writer, || keeper.finish(patience))?,
-            None => keeper.finish(patience)?,
+            Some(padding) => padding.around(writer, || journal_writer.finish(patience))?,
+            None => journal_writer.finish(patience)?,
         };
-        drop(keeper);
+        drop(journal_writer);
         if !held {
             self.frames.store(0, Ordering::Relaxed);
             self.started_over();
@@ -369,7 +370,7 @@ impl Checkpointer {
         commit_nothing(writer)?;
         writer.pragma_update(None, "journal_size_limit", usual)?;
         // Journals that are over their limit go after the first record of a new log.
-        self.keeper.lock().record().map(|()| true)
+        self.journal_writer.lock().record().map(|()| true)
     }
 
     /// Finds out whether the read that held the log has ended, though little has been written since.
@@ -402,7 +403,7 @@ impl Checkpointer {
         self.main.record_commits_with(None);
         self.recorder.lock().close()?;
         // Its reads would be in the way.
-        drop(self.keeper);
+        drop(self.journal_writer);
         self.padding.take().map_or(Ok(()), |mut it| it.remove(writer))?;
         self.fence.lower()?;
         crate::file::empty_wal(writer)?;

@@ -15,7 +15,7 @@ use rusqlite::Connection;
 
 use super::flush::{self, Flush};
 use super::journal::{Folder, Journal, Mark};
-use super::keeper::{committed_frames, damaged};
+use super::journal_writer::{committed_frames, damaged};
 use super::repair::{settle, write_again};
 use super::still::Stills;
 use super::wal::{Wal, beside};

@@ -10,7 +10,7 @@ use std::sync::Arc;
 
 use foldhash::HashMap;
 
-use super::Still;
+use super::PageSnapshot;
 
 const INDEX_INTERIOR: u8 = 2;
 const TABLE_INTERIOR: u8 = 5;
@@ -28,7 +28,7 @@ const LOT_BYTES: usize = 256 << 10;
 
 /// A still's pages, with nothing in them but what is in use.
 pub struct Blanked {
-    still: Arc<Still>,
+    still: Arc<PageSnapshot>,
     /// `None` for a file whose pages cannot be told apart.
     layout: Option<Layout>,
 }
@@ -111,7 +111,7 @@ impl Node {
 
 impl Blanked {
     /// Reads all of the pages once, since only a long value's owner says where it ends.
-    pub fn new(still: Arc<Still>) -> io::Result<Self> {
+    pub fn new(still: Arc<PageSnapshot>) -> io::Result<Self> {
         let (first, size) = (still.page(1)?, still.page_bytes() as usize);
         let pages = still.bytes() / still.page_bytes();
         if pages >= MAX_PAGES || number::<4>(&first, AUTO_VACUUM_AT) != Some(0) {
@@ -145,7 +145,7 @@ impl Blanked {
         Ok(Self { still, layout: Some(Layout { usable, used }) })
     }
 
-    /// Like [`Still::read`].
+    /// Like [`PageSnapshot::read`].
     pub fn read(&self, offset: u64, out: &mut [u8]) -> io::Result<()> {
         self.still.read(offset, out)?;
         let Some(Layout { usable, used }) = &self.layout else { return Ok(()) };

@@ -26,7 +26,7 @@ const FREE: u32 = u32::MAX;
 const FIRST_TRUNK: usize = 8;
 
 /// Reading takes no lock, so a thread of the lowest priority cannot hold up a checkpoint.
-pub struct Still {
+pub struct PageSnapshot {
     main: Mapped,
     page_size: usize,
     /// For each page, its place in `aside` from 1, or 0 while the file itself has it.
@@ -39,7 +39,7 @@ pub struct Still {
     spoiled: OnceLock<String>,
 }
 
-impl Still {
+impl PageSnapshot {
     fn new(conn: &Connection, path: &Path, scratch: &Path) -> Result<Self> {
         let number = |pragma| conn.pragma_query_value(None, pragma, |row| row.get::<_, u32>(0));
         let main = Mapped::open(path)?;
@@ -178,14 +178,14 @@ struct Lot {
 }
 
 impl Lot {
-    fn add(&mut self, still: &Still, page: u32, bytes: &[u8]) -> io::Result<()> {
+    fn add(&mut self, still: &PageSnapshot, page: u32, bytes: &[u8]) -> io::Result<()> {
         self.pages.push(page);
         self.bytes.extend_from_slice(bytes);
         self.bytes.resize(self.pages.len() * still.page_size, 0);
         if self.bytes.len() >= WRITE_BYTES { self.write(still) } else { Ok(()) }
     }
 
-    fn write(&mut self, still: &Still) -> io::Result<()> {
+    fn write(&mut self, still: &PageSnapshot) -> io::Result<()> {
         crate::budget::check_growth(&still.aside)?;
         let first = still.count.fetch_add(self.pages.len() as u32, SeqCst);
         still.aside.write_all_at(&self.bytes, u64::from(first) * still.page_size as u64)?;
@@ -200,18 +200,18 @@ impl Lot {
 
 /// A still that lacks the pages that were in the write-ahead log. It holds a read open.
 pub struct Exposure {
-    still: Arc<Still>,
+    still: Arc<PageSnapshot>,
     hold: Hold,
 }
 
 impl Exposure {
     /// It must not be read yet.
-    pub(crate) fn still(&self) -> &Arc<Still> {
+    pub(crate) fn still(&self) -> &Arc<PageSnapshot> {
         &self.still
     }
 
     /// Copies those pages, which is better done off the writer's thread.
-    pub fn finish(self) -> Result<Arc<Still>> {
+    pub fn finish(self) -> Result<Arc<PageSnapshot>> {
         let mut lot = Lot { overrides: true, ..Lot::default() };
         let (mut seen, mut frames) = (foldhash::HashSet::default(), Vec::new());
         for frame in self.hold.latest()? {
@@ -250,13 +250,13 @@ fn read_or_zero(file: &File, mut offset: u64, mut out: &mut [u8]) -> io::Result<
 
 /// The stills of one file.
 #[derive(Clone, Default)]
-pub(crate) struct Stills(Arc<Mutex<Vec<Weak<Still>>>>);
+pub(crate) struct Stills(Arc<Mutex<Vec<Weak<PageSnapshot>>>>);
 
 impl Stills {
     /// Call it on the writer's thread, between transactions.
     pub fn take(&self, writer: &Connection, path: &Path, scratch: &Path) -> Result<Exposure> {
         let hold = Hold::begin(writer, path)?;
-        let still = Arc::new(Still::new(writer, path, scratch)?);
+        let still = Arc::new(PageSnapshot::new(writer, path, scratch)?);
         self.0.lock().push(Arc::downgrade(&still));
         Ok(Exposure { still, hold })
     }
@@ -277,7 +277,7 @@ impl Stills {
         self.living().iter().for_each(|still| still.spoil());
     }
 
-    fn living(&self) -> Vec<Arc<Still>> {
+    fn living(&self) -> Vec<Arc<PageSnapshot>> {
         let mut stills = self.0.lock();
         stills.retain(|still| still.upgrade().is_some_and(|it| it.spoiled.get().is_none()));
         stills.iter().filter_map(Weak::upgrade).collect()

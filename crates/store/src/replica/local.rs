@@ -6,7 +6,7 @@ use std::path::Path;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use meshrow_core::ids::{Micros, Stamp};
+use meshrow_core::ids::{HlcTimestamp, Micros};
 use meshrow_core::rows::{EffectReader, Knew, Op, RowVersions, put_knew};
 use rusqlite::Connection;
 
@@ -22,7 +22,7 @@ pub(crate) struct Recorded {
     pub rows: Bytes,
     pub row_count: u64,
     /// The inserts of the rows that it updates: of each origin's, only the last.
-    pub deps: Vec<Stamp>,
+    pub deps: Vec<HlcTimestamp>,
 }
 
 impl Replica {
@@ -35,7 +35,7 @@ impl Replica {
         while is_alone && let Some(effect) = effects.read()? {
             // An insert may be an upsert whose row has been deleted since it was first tried.
             if self.encode_key(effect)? {
-                let known = self.versions.get(&self.key, Stamp::default(), Op::Update)?;
+                let known = self.versions.get(&self.key, HlcTimestamp::default(), Op::Update)?;
                 let is_locked = self.locked.get(&effect.table).is_some_and(|time| *time > since);
                 is_alone = known.is_none_or(|versions| versions.newest() <= since)
                     && (effect.op == Op::Insert || !is_locked);
@@ -51,7 +51,7 @@ impl Replica {
         &mut self,
         unchanged: Option<&Connection>,
         mut view: Option<&mut View>,
-        stamp: Stamp,
+        stamp: HlcTimestamp,
         rows: &Bytes,
         dir: &Arc<Path>,
     ) -> Result<Recorded> {
@@ -64,7 +64,7 @@ impl Replica {
             let captured = effect.knew;
             if self.encode_key(effect)? {
                 // An update needs the row's insert, however old.
-                let back_to = if effect.op == Op::Update { Stamp::default() } else { stamp };
+                let back_to = if effect.op == Op::Update { HlcTimestamp::default() } else { stamp };
                 let known = self.versions.get(&self.key, back_to, effect.op)?;
                 let mut versions = known.unwrap_or_else(|| RowVersions::forgotten(true));
                 if versions.stamps().any(|other| other > stamp) {
@@ -72,13 +72,13 @@ impl Replica {
                     return Err(Error::Unappliable("its stamp is older than a row's".into()));
                 }
                 let since = versions.life.since;
-                if effect.op == Op::Update && since != stamp && since != Stamp::default() {
+                if effect.op == Op::Update && since != stamp && since != HlcTimestamp::default() {
                     let last = deps.entry(since.origin).or_insert(since);
                     *last = since.max(*last);
                 }
                 effect.knew = match (versions.life.knew(stamp, pruned), &mut view) {
                     _ if effect.op == Op::Update || !self.has_causal_deletes => Knew::Own,
-                    (Knew::Delete(newest), Some(view)) if !view.ledger().holds(newest) => {
+                    (Knew::Delete(newest), Some(view)) if !view.fleet_state().holds(newest) => {
                         view.knew(&self.key, stamp)?
                     }
                     (knew, _) => knew,

@@ -3,7 +3,7 @@
 //! Transactions commute, so any order gives the same tables. In this one, neighbours share their
 //! way down the tree, and an update that the next one overwrites need not be run at all.
 
-use meshrow_core::ids::Stamp;
+use meshrow_core::ids::HlcTimestamp;
 use meshrow_core::rows::{Effect, EffectReader, Op, Value, put_alone};
 use rusqlite::Connection;
 
@@ -23,7 +23,7 @@ const CHANGE_BYTES: usize = 64 << 10;
 struct Change {
     /// The key's first bytes, which settle most comparisons.
     prefix: u128,
-    stamp: Stamp,
+    stamp: HlcTimestamp,
     /// Where its key, its encoded effect and that one's values begin in the window, and where they end.
     marks: [u32; 4],
     is_update: bool,
@@ -37,7 +37,7 @@ struct Window {
 }
 
 impl Window {
-    fn push(&mut self, key: &[u8], stamp: Stamp, effect: &Effect) {
+    fn push(&mut self, key: &[u8], stamp: HlcTimestamp, effect: &Effect) {
         let (start, mut prefix) = (self.bytes.len(), [0; size_of::<u128>()]);
         prefix.iter_mut().zip(key).for_each(|(to, byte)| *to = *byte);
         self.bytes.extend_from_slice(key);
@@ -79,7 +79,7 @@ impl Replica {
     pub fn apply_in_key_order<'a>(
         &mut self,
         conn: &Connection,
-        txns: impl Iterator<Item = (Stamp, &'a [u8])>,
+        txns: impl Iterator<Item = (HlcTimestamp, &'a [u8])>,
     ) -> Result<Vec<u64>> {
         let (mut window, mut counts) = (Window::default(), Vec::new());
         for (stamp, rows) in txns {
@@ -98,7 +98,7 @@ impl Replica {
         &mut self,
         conn: &Connection,
         window: &mut Window,
-        stamp: Stamp,
+        stamp: HlcTimestamp,
         effect: &Effect,
     ) -> Result<()> {
         if size(effect) > CHANGE_BYTES {

@@ -1,4 +1,4 @@
-//! Where versions and delete markers are kept, under the keys of [`crate::key`].
+//! Where versions and tombstones are kept, under the keys of [`crate::key`].
 //!
 //! Most are pruned within minutes of being written, so filing each in a B-tree would be wasted
 //! work. They are appended to a [`recent`] queue, which is indexed in memory. Only when pruning is
@@ -17,7 +17,7 @@ mod scan;
 mod spilled;
 mod upgrade;
 
-use meshrow_core::ids::{Micros, Stamp};
+use meshrow_core::ids::{HlcTimestamp, Micros};
 use meshrow_core::rows::{Op, RowVersions, ValueRef};
 use rusqlite::Connection;
 
@@ -83,7 +83,7 @@ impl Versions {
     }
 
     /// Enough of a key's versions to merge an `op` at `stamp`. The default stamp gives them all.
-    pub fn get(&mut self, key: &[u8], stamp: Stamp, op: Op) -> Result<Option<RowVersions>> {
+    pub fn get(&mut self, key: &[u8], stamp: HlcTimestamp, op: Op) -> Result<Option<RowVersions>> {
         let recent = self.open.get(key).or_else(|| self.recent.get(key)).map(decode).transpose()?;
         Ok(join(recent, self.spilled.get(key, stamp.time, op)?))
     }
@@ -148,8 +148,8 @@ impl Versions {
     }
 
     /// As of the last flush. One that a recent entry has replaced counts until their runs are joined.
-    pub fn markers(&self) -> u64 {
-        self.recent.markers() + self.spilled.markers()
+    pub fn tombstones(&self) -> u64 {
+        self.recent.tombstones() + self.spilled.tombstones()
     }
 
     /// Versions up to this time may have been forgotten. It is kept in the file, so that it stays
@@ -188,7 +188,7 @@ impl Versions {
 }
 
 /// How far a file's versions may have been forgotten, if it says so.
-/// The time up to which a file says that it may have forgotten versions and markers.
+/// The time up to which a file says that it may have forgotten versions and tombstones.
 pub fn pruned_in(conn: &Connection) -> Result<Micros> {
     Ok(read_pruned(conn)?.unwrap_or(0))
 }

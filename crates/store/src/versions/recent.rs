@@ -51,7 +51,7 @@ pub(super) struct Recent {
     chunks: Chunks,
     shards: [HashTable<Slot>; SHARDS],
     hasher: RandomState,
-    markers: u64,
+    tombstones: u64,
     insert: Prepared,
     delete: Prepared,
 }
@@ -111,7 +111,7 @@ impl Recent {
             chunks: Chunks::default(),
             shards: std::array::from_fn(|_| HashTable::new()),
             hasher: RandomState::default(),
-            markers: 0,
+            tombstones: 0,
             insert: Prepared::new(conn, "INSERT INTO _meshrow_recent VALUES (?, ?, ?)")?,
             delete: Prepared::new(conn, "DELETE FROM _meshrow_recent WHERE id = ?")?,
         };
@@ -123,7 +123,7 @@ impl Recent {
 
     /// Frees the memory, and leaves the file alone.
     pub fn clear(&mut self) {
-        (self.chunks, self.markers) = Default::default();
+        (self.chunks, self.tombstones) = Default::default();
         self.shards.fill_with(HashTable::new);
     }
 
@@ -167,11 +167,11 @@ impl Recent {
                 Entry::Vacant(entry) => _ = entry.insert(slot),
                 Entry::Occupied(mut entry) => {
                     let old = std::mem::replace(entry.get_mut(), slot);
-                    self.markers -=
-                        u64::from(RowVersions::encodes_marker(self.chunks.entry(&old).1));
+                    self.tombstones -=
+                        u64::from(RowVersions::encodes_tombstone(self.chunks.entry(&old).1));
                 }
             }
-            self.markers += u64::from(RowVersions::encodes_marker(versions));
+            self.tombstones += u64::from(RowVersions::encodes_tombstone(versions));
             offset = next;
         }
         Ok(())
@@ -207,7 +207,8 @@ impl Recent {
             let (shard, hash) = self.locate(key);
             let is_it = |slot: &Slot| (slot.chunk, slot.offset) == (id as u32, offset);
             let latest = self.shards[shard].find_entry(widen(hash), is_it).map(|it| it.remove());
-            self.markers -= u64::from(latest.is_ok() && RowVersions::encodes_marker(versions));
+            self.tombstones -=
+                u64::from(latest.is_ok() && RowVersions::encodes_tombstone(versions));
             visit(offset, latest.is_ok());
             offset = next;
         }
@@ -224,8 +225,8 @@ impl Recent {
         self.chunks.bytes
     }
 
-    pub fn markers(&self) -> u64 {
-        self.markers
+    pub fn tombstones(&self) -> u64 {
+        self.tombstones
     }
 }
 

@@ -26,7 +26,7 @@ const BLOCK_EFFORT: usize = 8;
 pub(super) struct Run {
     id: RunId,
     entries: u64,
-    markers: u64,
+    tombstones: u64,
     bytes: u64,
     /// No entry has a later time.
     newest: Micros,
@@ -64,7 +64,7 @@ impl Run {
         self.bytes += builder.add(blocks, self.id, key, versions)? as u64;
         self.entries += 1;
         self.is_bare &= RowVersions::encodes_bare_insert(versions);
-        self.markers += u64::from(RowVersions::encodes_marker(versions));
+        self.tombstones += u64::from(RowVersions::encodes_tombstone(versions));
         Ok(())
     }
 
@@ -127,9 +127,9 @@ impl Spilled {
         Run { id: last.map_or(1, |id| id + 1), is_bare: true, ..Run::default() }
     }
 
-    /// A marker counts in each run that has it, until they are joined or gone.
-    pub fn markers(&self) -> u64 {
-        self.runs.iter().filter(|run| run.joining.is_none()).map(|run| run.markers).sum()
+    /// A tombstone counts in each run that has it, until they are joined or gone.
+    pub fn tombstones(&self) -> u64 {
+        self.runs.iter().filter(|run| run.joining.is_none()).map(|run| run.tombstones).sum()
     }
 
     /// Enough of a key's versions to merge an `op` at `time`.

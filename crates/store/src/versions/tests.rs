@@ -34,7 +34,13 @@ fn since(point: Micros, versions: Option<RowVersions>) -> Option<RowVersions> {
     Some(versions)
 }
 
-fn change(rng: &mut Rng, stamp: Stamp, key: &[u8], versions: &mut Versions, model: &mut Model) {
+fn change(
+    rng: &mut Rng,
+    stamp: HlcTimestamp,
+    key: &[u8],
+    versions: &mut Versions,
+    model: &mut Model,
+) {
     let op = [Op::Insert, Op::Update, Op::Update, Op::Delete][rng.usize(..4)];
     let effect = Effect { op, cells: vec![(rng.u32(..3), Value::Null)], ..Effect::default() };
     let whole = model.entry(key.to_vec()).or_insert(RowVersions::forgotten(true));
@@ -59,7 +65,7 @@ fn runs_give_what_a_map_would_through_joins_pruning_and_restarts() {
             for origin in (0..rng.u64(..40)).map(|number| OriginId(now * 100 + number)) {
                 let time = if rng.u8(..5) == 0 { rng.u64(point + 1..=now) } else { now };
                 let key = random_key(rng);
-                change(rng, Stamp { time, origin }, &key, &mut versions, &mut model);
+                change(rng, HlcTimestamp { time, origin }, &key, &mut versions, &mut model);
             }
             versions.flush().unwrap();
             match rng.u16(..300) {
@@ -69,7 +75,7 @@ fn runs_give_what_a_map_would_through_joins_pruning_and_restarts() {
                 _ => {}
             }
             let key = random_key(rng);
-            let found = versions.get(&key, Stamp::default(), Op::Update).unwrap();
+            let found = versions.get(&key, HlcTimestamp::default(), Op::Update).unwrap();
             assert_eq!(since(point, found), since(point, model.get(&key).cloned()), "seed {seed}");
             joined |= spilled::read_runs(&conn).unwrap().len() > 8;
             assert!(spilled::read_runs(&conn).unwrap().len() < 40);
@@ -83,12 +89,12 @@ fn runs_give_what_a_map_would_through_joins_pruning_and_restarts() {
             versions.prune(Micros::MAX, 100).unwrap();
         }
         let blocks = conn.query_row("SELECT count(*) FROM _meshrow_runs", [], |row| row.get(0));
-        assert_eq!((blocks, versions.markers()), (Ok(0), 0));
+        assert_eq!((blocks, versions.tombstones()), (Ok(0), 0));
     }
 }
 
-fn marker(time: Micros) -> RowVersions {
-    let since = Stamp { time, origin: OriginId(1) };
+fn tombstone(time: Micros) -> RowVersions {
+    let since = HlcTimestamp { time, origin: OriginId(1) };
     let life = Life { since, era: since, deleted: since, ..Life::default() };
     RowVersions { life, ..RowVersions::default() }
 }
@@ -98,15 +104,15 @@ fn appended_versions_lie_over_recent_ones_and_outlast_an_earlier_pruning_of_ever
     let dir = tempfile::tempdir().unwrap();
     let conn = file::open(&dir.path().join("data.db")).unwrap().unwrap();
     let mut versions = Versions::open(&conn).unwrap();
-    versions.append(b"a", &encoded(&marker(1))).unwrap();
+    versions.append(b"a", &encoded(&tombstone(1))).unwrap();
     versions.flush().unwrap();
     versions.prune(Micros::MAX, 1000).unwrap();
 
-    [b"b", b"c"].iter().for_each(|key| versions.put(*key, marker(2)).unwrap());
-    versions.append(b"c", &encoded(&marker(3))).unwrap();
-    assert!(versions.append(b"b", &encoded(&marker(3))).is_err());
+    [b"b", b"c"].iter().for_each(|key| versions.put(*key, tombstone(2)).unwrap());
+    versions.append(b"c", &encoded(&tombstone(3))).unwrap();
+    assert!(versions.append(b"b", &encoded(&tombstone(3))).is_err());
     versions.flush().unwrap();
-    assert_eq!(scanned(&conn), [(b"b".into(), marker(2)), (b"c".into(), marker(3))]);
+    assert_eq!(scanned(&conn), [(b"b".into(), tombstone(2)), (b"c".into(), tombstone(3))]);
 }
 
 #[test]
@@ -123,7 +129,8 @@ fn a_file_of_format_2_keeps_the_spilled_versions_that_had_not_expired() {
          BEGIN",
     )
     .unwrap();
-    let entries: Vec<_> = (1..=1000_u64).map(|at| (at.to_be_bytes().into(), marker(at))).collect();
+    let entries: Vec<_> =
+        (1..=1000_u64).map(|at| (at.to_be_bytes().into(), tombstone(at))).collect();
     for (key, versions) in &entries {
         let row: (&Vec<u8>, _) = (key, encoded(versions));
         conn.execute("INSERT INTO _meshrow_spilled VALUES (?, ?)", row).unwrap();
@@ -132,6 +139,6 @@ fn a_file_of_format_2_keeps_the_spilled_versions_that_had_not_expired() {
     drop(conn);
     for _ in 0..2 {
         let db = crate::Database::open(&dir.path().join("data.db")).unwrap();
-        assert_eq!((db.markers(), &scanned(db.connection())[..]), (900, &entries[100..]));
+        assert_eq!((db.tombstones(), &scanned(db.connection())[..]), (900, &entries[100..]));
     }
 }

@@ -13,7 +13,7 @@ use crate::{Result, file};
 pub(crate) fn from_format_2(conn: &Connection) -> Result<()> {
     conn.execute_batch(blocks::SCHEMA)?;
     let summary = file::read_meta(conn, "spilled")?.map(|bytes| postcard::from_bytes(&bytes));
-    let [_entries, _markers, _newest, expired, _swept]: [Micros; 5] =
+    let [_entries, _tombstones, _newest, expired, _swept]: [Micros; 5] =
         summary.transpose().map_err(|_| damaged())?.unwrap_or_default();
     let mut spilled = Spilled::open(conn)?;
     let mut select = Prepared::new(conn, "SELECT * FROM _meshrow_spilled ORDER BY key")?;

@@ -8,16 +8,16 @@ use rusqlite::Connection;
 
 use super::layer;
 use crate::durable::Pages;
-use crate::{Result, Still};
+use crate::{PageSnapshot, Result};
 
 /// A connection to the still's pages. It copies nothing and holds no read open on the file. What it
 /// writes is its own, and is kept in a nameless file in `dir`.
-pub fn fork(still: Arc<Still>, dir: &Path) -> Result<Connection> {
+pub fn fork(still: Arc<PageSnapshot>, dir: &Path) -> Result<Connection> {
     Ok(fork_with_pages(still, dir)?.0)
 }
 
 pub(crate) fn fork_with_pages(
-    still: Arc<Still>,
+    still: Arc<PageSnapshot>,
     dir: &Path,
 ) -> Result<(Connection, Arc<dyn Pages + Send + Sync>)> {
     let (conn, overlay) = layer::connect(dir)?;
@@ -28,7 +28,7 @@ pub(crate) fn fork_with_pages(
 }
 
 struct Fork {
-    still: Arc<Still>,
+    still: Arc<PageSnapshot>,
     overlay: layer::Shared,
 }
 

@@ -15,7 +15,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64};
 
 use meshrow_api::StatementResult;
-use meshrow_core::ledger::Ledger;
+use meshrow_core::fleet_state::FleetState;
 use meshrow_schema::{Catalog, Change};
 use rusqlite::Connection;
 
@@ -44,7 +44,7 @@ pub struct Workspace {
     /// SQLite's number for the file's schema, unless this has changed its own.
     schema: Option<u32>,
     /// The transactions that it holds, once the writer has said so.
-    seen: Option<Arc<Ledger>>,
+    seen: Option<Arc<FleetState>>,
     /// Counts the work of the next attempt.
     progress: Option<Arc<AtomicU64>>,
 }
@@ -86,7 +86,7 @@ impl Workspace {
 
     /// Moves to the latest commit, which holds exactly `seen`. Says `false` if the schema is no
     /// longer the same.
-    pub(crate) fn move_to(&mut self, seen: Arc<Ledger>) -> Result<bool> {
+    pub(crate) fn move_to(&mut self, seen: Arc<FleetState>) -> Result<bool> {
         self.seen = Some(seen);
         self.renew()
     }

@@ -9,7 +9,7 @@ use foldhash::HashMap;
 
 use super::snapshot::Snapshot;
 use crate::budget::ScratchFile;
-use crate::{Result, Still};
+use crate::{PageSnapshot, Result};
 
 /// Written blocks past this much go to a nameless file.
 const MEMORY_BYTES: usize = 1 << 20;
@@ -25,7 +25,7 @@ pub(super) struct Overlay {
     dir: PathBuf,
     pub base: Option<Snapshot>,
     /// In place of `base`.
-    still: Option<Arc<Still>>,
+    still: Option<Arc<PageSnapshot>>,
     pub len: u64,
     /// For each block that has been written, where it is kept: in `memory`, or past it in `spill`.
     places: HashMap<u64, u64>,
@@ -67,7 +67,7 @@ impl Overlay {
     }
 
     /// Becomes a copy of a still for good.
-    pub fn lay_over(&mut self, still: Arc<Still>) -> Result<()> {
+    pub fn lay_over(&mut self, still: Arc<PageSnapshot>) -> Result<()> {
         let pages = (still.bytes() / still.page_bytes()) as u32;
         self.still = Some(still);
         self.start(pages)
@@ -92,7 +92,7 @@ impl Overlay {
 
     /// Gives zeros where there is nothing.
     pub fn read(&self, at: u64, out: &mut [u8]) -> io::Result<()> {
-        for (block, offset, part) in pieces(at, out.len(), self.block_bytes()) {
+        for (block, offset, part) in fragments(at, out.len(), self.block_bytes()) {
             let out = &mut out[part];
             match (self.places.get(&block).map(|place| place + offset), &self.spill, &self.base) {
                 (Some(at), ..) if at < MEMORY_BYTES as u64 => {
@@ -124,7 +124,7 @@ impl Overlay {
 
     pub fn write(&mut self, at: u64, bytes: &[u8]) -> io::Result<()> {
         let size = self.block_bytes();
-        for (block, offset, part) in pieces(at, bytes.len(), size) {
+        for (block, offset, part) in fragments(at, bytes.len(), size) {
             if let Some(place) = self.places.get(&block) {
                 self.store(place + offset, &bytes[part])?;
                 continue;
@@ -171,7 +171,7 @@ impl Overlay {
 
 /// Cuts `len` bytes from `at` where blocks end. Gives each piece's block, its offset there, and
 /// its range in the bytes.
-fn pieces(at: u64, len: usize, size: u64) -> impl Iterator<Item = (u64, u64, Range<usize>)> {
+fn fragments(at: u64, len: usize, size: u64) -> impl Iterator<Item = (u64, u64, Range<usize>)> {
     let end = at + len as u64;
     (at / size..end.div_ceil(size)).map(move |block| {
         let (from, to) = (at.max(block * size), end.min((block + 1) * size));

@@ -4,8 +4,8 @@ use std::fmt;
 use std::path::Path;
 use std::sync::Arc;
 
-use meshrow_core::ids::Stamp;
-use meshrow_core::ledger::Ledger;
+use meshrow_core::fleet_state::FleetState;
+use meshrow_core::ids::HlcTimestamp;
 use meshrow_core::rows::{Knew, Op};
 use rusqlite::Connection;
 
@@ -15,7 +15,7 @@ use crate::Result;
 use crate::versions::Versions;
 
 pub struct View {
-    ledger: Arc<Ledger>,
+    fleet_state: Arc<FleetState>,
     dir: Arc<Path>,
     /// Until `versions` takes them.
     pages: Option<Snapshot>,
@@ -24,17 +24,21 @@ pub struct View {
 }
 
 impl View {
-    pub(super) fn new(ledger: Arc<Ledger>, dir: Arc<Path>, pages: Option<Snapshot>) -> Self {
-        Self { ledger, dir, pages, versions: None }
+    pub(super) fn new(
+        fleet_state: Arc<FleetState>,
+        dir: Arc<Path>,
+        pages: Option<Snapshot>,
+    ) -> Self {
+        Self { fleet_state, dir, pages, versions: None }
     }
 
     /// The transactions that it holds.
-    pub fn ledger(&self) -> &Ledger {
-        &self.ledger
+    pub fn fleet_state(&self) -> &FleetState {
+        &self.fleet_state
     }
 
     /// What an insert or delete of this key knew, if it was made here.
-    pub(crate) fn knew(&mut self, key: &[u8], stamp: Stamp) -> Result<Knew> {
+    pub(crate) fn knew(&mut self, key: &[u8], stamp: HlcTimestamp) -> Result<Knew> {
         let (versions, _) = match &mut self.versions {
             Some(opened) => opened,
             None => {
@@ -43,13 +47,13 @@ impl View {
                 self.versions.insert((Versions::open(&conn)?, conn))
             }
         };
-        let life = versions.get(key, Stamp::default(), Op::Insert)?.unwrap_or_default().life;
+        let life = versions.get(key, HlcTimestamp::default(), Op::Insert)?.unwrap_or_default().life;
         Ok(life.knew(stamp, versions.pruned()))
     }
 }
 
 impl fmt::Debug for View {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(f, "View({})", self.ledger.clock())
+        write!(f, "View({})", self.fleet_state.clock())
     }
 }

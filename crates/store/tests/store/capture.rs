@@ -166,7 +166,7 @@ fn a_failed_transaction_leaves_no_trace_and_spares_the_rest_of_its_batch() {
         assert_eq!(last.row_count, 1, "{sql}");
         a.reopen();
         assert_eq!(a.rows("t"), ["'peer' NULL 7 5"], "{sql}");
-        assert_eq!((a.db.markers(), a.db.meta("kept").unwrap()), (1, Some(b"yes".into())));
+        assert_eq!((a.db.tombstones(), a.db.meta("kept").unwrap()), (1, Some(b"yes".into())));
     }
 }
 
@@ -180,7 +180,7 @@ fn a_malformed_transaction_is_refused_whole_and_spares_its_batch() {
         let cut = db.apply_rows(bad.stamp, &bad.rows.slice(..bad.rows.len() - 4));
         assert!(matches!(cut, Err(Error::Unappliable(_))), "{cut:?}");
     });
-    assert_eq!((b.rows("t"), b.db.markers()), (vec!["'x' NULL 7".into()], 0));
+    assert_eq!((b.rows("t"), b.db.tombstones()), (vec!["'x' NULL 7".into()], 0));
     b.apply(&[&bad]);
     assert_eq!(a.rows("t"), b.rows("t"));
 }

@@ -2,7 +2,7 @@
 
 use std::os::unix::fs::FileExt;
 
-use meshrow_core::ids::{OriginId, Stamp};
+use meshrow_core::ids::{HlcTimestamp, OriginId};
 use meshrow_core::rows::Value;
 use meshrow_store::{Database, Error, StagedFile, check_structure, check_trees};
 
@@ -94,7 +94,7 @@ fn a_row_that_was_restored_while_updates_came_takes_later_changes() {
         node.batch(|db| db.mend(table, &key, row.clone())).unwrap();
         assert_eq!(node.db.inspect(table, &key).unwrap(), (row, versions));
     }
-    assert_eq!(node.db.markers(), 0);
+    assert_eq!(node.db.tombstones(), 0);
     node.apply(&[&origin.write(3, &["UPDATE t SET a = 2", "DELETE FROM t WHERE k = 2"])]);
     assert_eq!(node.rows("t"), origin.rows("t"));
 }
@@ -159,7 +159,7 @@ fn no_mangled_transaction_of_a_peer_trips_an_assertion_or_passes_for_damage() {
                 let at = rng.usize(..rows.len());
                 rows[at] = if rng.bool() { rng.u8(..) } else { rows[at] ^ 1 << rng.u8(..8) };
             }
-            let stamp = Stamp { time: rng.u64(1..500), origin: OriginId(rng.u64(..3)) };
+            let stamp = HlcTimestamp { time: rng.u64(1..500), origin: OriginId(rng.u64(..3)) };
             let applied = node.batch(|db| db.apply_rows(stamp, &rows.into()));
             assert!(matches!(applied, Ok(_) | Err(Error::Unappliable(_))), "{applied:?}");
         }

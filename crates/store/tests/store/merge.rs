@@ -76,7 +76,7 @@ fn a_spilled_insert_that_lost_does_not_show_again_when_the_delete_is_pruned() {
     b.apply(&[&delete]);
     b.prune(3);
     meshrow_store::write_changes(b.db.connection(), |_| true, &mut Vec::new()).unwrap();
-    assert!(b.db.inspect(delete.effects()[0].table, &[1.into()]).unwrap().1.is_marker());
+    assert!(b.db.inspect(delete.effects()[0].table, &[1.into()]).unwrap().1.is_tombstone());
 }
 
 #[test]
@@ -105,7 +105,7 @@ fn an_insert_that_lost_before_a_merge_of_files_loses_again_if_it_is_repeated() {
         c.apply(&[&unaware]);
         assert_eq!(c.rows("t"), [""; 0]);
         c.prune(5);
-        assert_eq!(c.db.markers(), 0);
+        assert_eq!(c.db.tombstones(), 0);
     }
 }
 
@@ -127,20 +127,20 @@ fn a_column_assigned_its_old_value_still_wins() {
 }
 
 #[test]
-fn an_update_hidden_in_a_marker_shows_when_an_insert_falls_between() {
+fn an_update_hidden_in_a_tombstone_shows_when_an_insert_falls_between() {
     let ([mut a, mut b], first) = starting_from(T, "INSERT INTO t VALUES (1, 0, 0)");
     let delete = a.write(2, &["DELETE FROM t"]);
     let insert = a.write(3, &["INSERT INTO t VALUES (1, 'new', 'new')"]);
     let update = b.write(4, &["UPDATE t SET a = 'late'"]);
     assert_every_order_gives(T, &[&first, &delete, &insert, &update], &["1 'late' 'new'"]);
 
-    // The marker is as old as the update inside it, not as the delete.
+    // The tombstone is as old as the update inside it, not as the delete.
     b.apply(&[&delete]);
     b.prune(2);
     b.reopen();
-    assert_eq!(b.db.markers(), 1);
+    assert_eq!(b.db.tombstones(), 1);
     b.apply(&[&insert]);
-    assert_eq!((b.rows("t"), b.db.markers()), (vec!["1 'late' 'new'".into()], 0));
+    assert_eq!((b.rows("t"), b.db.tombstones()), (vec!["1 'late' 'new'".into()], 0));
 }
 
 #[test]
@@ -208,15 +208,15 @@ fn a_write_from_before_a_schema_change_lands_as_if_it_had_come_first() {
 }
 
 #[test]
-fn markers_are_counted_across_restarts_and_go_only_at_the_prune_point() {
+fn tombstones_are_counted_across_restarts_and_go_only_at_the_prune_point() {
     let ([mut a], _) =
         starting_from(T, "INSERT INTO t (k) SELECT value FROM json_each('[1,2,3,4,5,6,7,8]')");
     a.write(2, &["DELETE FROM t WHERE k <= 5"]);
     a.write(3, &["DELETE FROM t WHERE k = 6", "INSERT INTO t (k) VALUES (1)"]);
     a.reopen();
-    for (point, markers) in [(0, 5), (1, 5), (2, 1), (3, 0)] {
+    for (point, tombstones) in [(0, 5), (1, 5), (2, 1), (3, 0)] {
         a.prune(point);
-        assert_eq!(a.db.markers(), markers, "at {point}");
+        assert_eq!(a.db.tombstones(), tombstones, "at {point}");
         assert!(!a.db.needs_pruning(point));
     }
     meshrow_store::for_each_remembered(

@@ -4,7 +4,7 @@ use std::path::PathBuf;
 
 use bytes::Bytes;
 use meshrow_api::{ApiError, Statement};
-use meshrow_core::ids::{OriginId, Stamp};
+use meshrow_core::ids::{HlcTimestamp, OriginId};
 use meshrow_core::rows::{Effect, decode};
 pub use meshrow_seeds::seeds;
 use meshrow_store::{Database, Error, Judge, Limits, Local, Merge};
@@ -20,9 +20,9 @@ pub struct Node {
 
 #[derive(Clone, Debug)]
 pub struct Txn {
-    pub stamp: Stamp,
+    pub stamp: HlcTimestamp,
     pub rows: Bytes,
-    pub deps: Vec<Stamp>,
+    pub deps: Vec<HlcTimestamp>,
 }
 
 impl Txn {
@@ -69,8 +69,8 @@ impl Node {
         self.db = Database::open(&self.path()).unwrap();
     }
 
-    pub fn stamp(&self, time: u64) -> Stamp {
-        Stamp { time, origin: self.origin }
+    pub fn stamp(&self, time: u64) -> HlcTimestamp {
+        HlcTimestamp { time, origin: self.origin }
     }
 
     pub fn batch<T>(&mut self, work: impl FnOnce(&mut Database) -> T) -> T {
@@ -108,7 +108,7 @@ impl Node {
     }
 
     /// Merges another node's file into this one's, as catching up from a snapshot does.
-    pub fn absorb(&mut self, other: &Self, lacks: impl Fn(Stamp) -> bool + Copy) {
+    pub fn absorb(&mut self, other: &Self, lacks: impl Fn(HlcTimestamp) -> bool + Copy) {
         let mut stream = Vec::new();
         meshrow_store::write_changes(other.db.connection(), lacks, &mut stream).unwrap();
         let (mut merge, mut stream) = (Merge::begin(&mut self.db).unwrap(), &stream[..]);

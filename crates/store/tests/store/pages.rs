@@ -3,7 +3,7 @@
 use std::fs;
 
 use fastrand::Rng;
-use meshrow_store::{Database, Exposure, Still};
+use meshrow_store::{Database, Exposure, PageSnapshot};
 use rusqlite::Connection;
 
 use crate::node::{Node, fleet, rows, seeds};
@@ -20,7 +20,7 @@ fn churn(node: &mut Node, rng: &mut Rng, time: u64) {
     );
 }
 
-fn pages(still: &Still) -> Vec<u8> {
+fn pages(still: &PageSnapshot) -> Vec<u8> {
     let mut pages = vec![1; still.bytes() as usize];
     for (index, part) in pages.chunks_mut(1 << 16).enumerate() {
         still.read((index as u64) << 16, part).unwrap();
@@ -39,7 +39,7 @@ fn rows_in(pages: &[u8]) -> Vec<String> {
     checked_rows(&Connection::open(dir.path().join("copy.db")).unwrap())
 }
 
-fn still_of(node: &mut Node) -> std::sync::Arc<Still> {
+fn still_of(node: &mut Node) -> std::sync::Arc<PageSnapshot> {
     node.still().and_then(Exposure::finish).unwrap()
 }
 
@@ -101,7 +101,7 @@ fn a_still_outlasts_a_snapshot_that_shrinks_the_file_but_not_its_closing() {
 }
 
 /// An empty store, a program that has its file open, and the pages of a full one.
-fn before_graft(rng: &mut Rng) -> (Node, Connection, Node, Vec<u8>) {
+fn before_direct_install(rng: &mut Rng) -> (Node, Connection, Node, Vec<u8>) {
     let ([empty], [mut donor]) = (fleet("CREATE TABLE t (other PRIMARY KEY)"), fleet(T));
     (1..30).for_each(|time| churn(&mut donor, rng, time));
     let (program, image) = (Connection::open(empty.path()).unwrap(), pages(&still_of(&mut donor)));
@@ -119,12 +119,12 @@ fn rows_after_crash(node: &Node) -> Vec<String> {
 }
 
 #[test]
-fn a_graft_shows_to_readers_and_after_a_crash_only_once_it_is_committed() {
+fn a_direct_install_shows_to_readers_and_after_a_crash_only_once_it_is_committed() {
     let rng = &mut Rng::with_seed(1);
-    let (mut node, program, donor, image) = before_graft(rng);
-    let mut graft = node.db.begin_graft().unwrap();
+    let (mut node, program, donor, image) = before_direct_install(rng);
+    let mut direct_install = node.db.begin_direct_install().unwrap();
     for part in image.chunks(1_000_001) {
-        graft.push(part).unwrap();
+        direct_install.push(part).unwrap();
         program.execute_batch("PRAGMA wal_checkpoint(PASSIVE)").unwrap();
         assert!(checked_rows(&program).is_empty());
     }
@@ -132,8 +132,8 @@ fn a_graft_shows_to_readers_and_after_a_crash_only_once_it_is_committed() {
 
     let earlier = Connection::open(node.path()).unwrap();
     earlier.execute_batch("BEGIN; SELECT * FROM t").unwrap();
-    node.db.check_graft(&graft).unwrap();
-    node.db.commit_graft(graft).unwrap();
+    node.db.check_direct_install(&direct_install).unwrap();
+    node.db.commit_direct_install(direct_install).unwrap();
     assert!(checked_rows(&earlier).is_empty());
     drop(earlier);
     let expected = donor.rows("t");
@@ -146,13 +146,13 @@ fn a_graft_shows_to_readers_and_after_a_crash_only_once_it_is_committed() {
 }
 
 #[test]
-fn a_graft_is_refused_after_a_write_or_for_another_format_and_gives_its_room_back() {
-    let (mut node, program, _donor, mut image) = before_graft(&mut Rng::with_seed(2));
+fn a_direct_install_is_refused_after_a_write_or_for_another_format_and_gives_its_room_back() {
+    let (mut node, program, _donor, mut image) = before_direct_install(&mut Rng::with_seed(2));
     let mut refusal = |image: &[u8], write: &[&str]| {
-        let mut graft = node.db.begin_graft().unwrap();
-        graft.push(image).unwrap();
+        let mut direct_install = node.db.begin_direct_install().unwrap();
+        direct_install.push(image).unwrap();
         write.iter().for_each(|sql| drop(node.write(1, &[sql])));
-        node.db.check_graft(&graft).unwrap_err().to_string()
+        node.db.check_direct_install(&direct_install).unwrap_err().to_string()
     };
     assert!(refusal(&image, &["INSERT INTO t VALUES (1)"]).contains("was written to"));
     image[63] += 1;

@@ -200,7 +200,7 @@ fn the_sync_that_goes_a_part_at_a_time_saves_every_commit() {
 }
 
 #[test]
-fn a_power_cut_during_a_graft_leaves_the_file_empty_or_whole() {
+fn a_power_cut_during_a_direct_install_leaves_the_file_empty_or_whole() {
     for seed in seeds(0..2) {
         let rng = &mut Rng::with_seed(seed);
         let ([mut node], [mut donor]) = (fleet("CREATE TABLE other (k PRIMARY KEY)"), fleet(T));
@@ -208,9 +208,11 @@ fn a_power_cut_during_a_graft_leaves_the_file_empty_or_whole() {
         let (disk, new) = (Disk::under(&mut node, rng), contents(donor.db.connection()));
         let (empty, pages) = (vec![contents(node.db.connection())], pages(&mut donor));
         let disk = check_install((&mut node, disk), rng, empty, new, |db| {
-            let mut graft = db.begin_graft().unwrap();
-            pages.chunks(100_001).for_each(|part| graft.push(part).unwrap());
-            db.check_graft(&graft).and_then(|()| db.commit_graft(graft)).unwrap();
+            let mut direct_install = db.begin_direct_install().unwrap();
+            pages.chunks(100_001).for_each(|part| direct_install.push(part).unwrap());
+            db.check_direct_install(&direct_install)
+                .and_then(|()| db.commit_direct_install(direct_install))
+                .unwrap();
         });
         check_later_cuts(&mut node, disk, rng);
     }

@@ -3,7 +3,7 @@
 use std::sync::mpsc;
 
 use fastrand::Rng;
-use meshrow_core::ids::{OriginId, Stamp};
+use meshrow_core::ids::{HlcTimestamp, OriginId};
 use meshrow_core::rows::{Effect, Knew, Op, Value, encode};
 use meshrow_store::Readers;
 
@@ -14,7 +14,7 @@ const KEYS: i64 = 3000;
 
 /// Inserts, updates and deletes of `count` rows, with values that free and take whole pages.
 fn random(rng: &mut Rng, time: u64, count: usize) -> Txn {
-    let stamp = Stamp { time, origin: OriginId(rng.u64(100..)) };
+    let stamp = HlcTimestamp { time, origin: OriginId(rng.u64(100..)) };
     let mut keys: Vec<_> = (0..count).map(|_| rng.i64(0..KEYS)).collect();
     keys.sort_unstable();
     keys.dedup();

@@ -7,7 +7,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use fastrand::Rng;
-use meshrow_core::ids::Stamp;
+use meshrow_core::ids::HlcTimestamp;
 use meshrow_core::rows::{Effect, Op, Value, oracle};
 use meshrow_schema::{Catalog, Table};
 use meshrow_store::{Judge, Limits, Merge, bound};
@@ -101,7 +101,7 @@ impl Plain {
         Self { conn, catalog }
     }
 
-    fn replay<'a>(&self, history: impl Iterator<Item = (Stamp, &'a Effect)> + Clone) {
+    fn replay<'a>(&self, history: impl Iterator<Item = (HlcTimestamp, &'a Effect)> + Clone) {
         for (table, ..) in TABLES {
             self.conn.execute(&format!("DELETE FROM {table}"), []).unwrap();
         }
@@ -184,15 +184,15 @@ struct World {
     plains: Vec<Plain>,
     /// How many migrations each node has taken, and had when each transaction was written.
     schemas: [usize; NODES],
-    written_under: BTreeMap<Stamp, usize>,
-    txns: BTreeMap<Stamp, Txn>,
+    written_under: BTreeMap<HlcTimestamp, usize>,
+    txns: BTreeMap<HlcTimestamp, Txn>,
     /// Each one's effects, saying what their node knew by the oracle.
-    truth: BTreeMap<Stamp, Vec<Effect>>,
+    truth: BTreeMap<HlcTimestamp, Vec<Effect>>,
     /// What each one's node held.
-    pasts: BTreeMap<Stamp, BTreeSet<Stamp>>,
+    pasts: BTreeMap<HlcTimestamp, BTreeSet<HlcTimestamp>>,
     /// Until there are this many, transactions are of format 1.
     upgrade_at: usize,
-    held: [BTreeSet<Stamp>; NODES],
+    held: [BTreeSet<HlcTimestamp>; NODES],
     clocks: [u64; NODES],
     pruned: [u64; NODES],
     /// Whether deliveries wait as the protocol makes them. The rule itself needs no order.
@@ -234,7 +234,7 @@ impl World {
         "migrated"
     }
 
-    fn history(&self, at: usize) -> impl Iterator<Item = (Stamp, &Effect)> + Clone {
+    fn history(&self, at: usize) -> impl Iterator<Item = (HlcTimestamp, &Effect)> + Clone {
         self.held[at].iter().flat_map(|stamp| self.truth[stamp].iter().map(|it| (*stamp, it)))
     }
 
@@ -255,7 +255,7 @@ impl World {
         self.plain(at).replay(self.history(at));
     }
 
-    fn hold(&mut self, at: usize, stamp: Stamp) {
+    fn hold(&mut self, at: usize, stamp: HlcTimestamp) {
         self.held[at].insert(stamp);
         self.clocks[at] = self.clocks[at].max(stamp.time);
     }
@@ -323,10 +323,10 @@ impl World {
         let unseen = lacked.filter_map(|(_, past)| self.txns.keys().find(|it| !past.contains(it)));
         let point = unseen.map(|stamp| stamp.time - 1).chain(point).min();
         let (point, budget) = (point.unwrap(), self.rng.usize(1..30));
-        let before = self.nodes[at].db.markers();
+        let before = self.nodes[at].db.tombstones();
         self.nodes[at].batch(|db| db.prune_step(point, budget)).unwrap();
         self.pruned[at] = point.max(self.pruned[at]);
-        if self.nodes[at].db.markers() < before { "pruned markers" } else { "pruned" }
+        if self.nodes[at].db.tombstones() < before { "pruned markers" } else { "pruned" }
     }
 
     /// Merges another node's file into this one's, as catching up from a snapshot does.
@@ -426,7 +426,7 @@ fn check_histories(step: fn(&mut World, usize) -> &'static str, paths: &[&str]) 
             node.apply(&missing.collect::<Vec<_>>());
             node.prune(u64::MAX);
             plain.assert_equals(node, "the end");
-            assert_eq!(node.db.markers(), 0);
+            assert_eq!(node.db.tombstones(), 0);
         }
     }
     println!("{reached:?}");

@@ -5,7 +5,7 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::{Duration, Instant, SystemTime};
 
 use meshrow_api::{Code, Value};
-use meshrow_core::ledger::Ledger;
+use meshrow_core::fleet_state::FleetState;
 use meshrow_store::{Error, Feed, Limits, Line, Local, Pin, Rehearsal, Rehearsals};
 use meshrow_store::{Request, Workspace};
 
@@ -112,12 +112,12 @@ fn work_from_a_workspace_merges_with_what_peers_did_meanwhile_alike_everywhere()
 }
 
 #[test]
-fn a_marker_that_a_workspace_has_not_seen_outlasts_pruning_or_else_its_inserts_are_refused() {
+fn a_tombstone_that_a_workspace_has_not_seen_outlasts_pruning_or_else_its_inserts_are_refused() {
     for is_replaced in [false, true] {
         let [mut a, mut b] = fleet(DDL);
         let mut workspace = Workspace::open(&a.path()).unwrap();
         workspace.stand_by().unwrap();
-        assert!(a.db.show(&mut workspace, &Ledger::default()).unwrap());
+        assert!(a.db.show(&mut workspace, &FleetState::default()).unwrap());
         let sql = statements(&["INSERT INTO t VALUES (1, 1, 1), (2, 2, 2)"]);
         let request = Request::Statements(sql.into());
         let local = workspace.run_once(&request, &Limits::default(), &Arc::default()).unwrap();
@@ -137,7 +137,7 @@ fn a_marker_that_a_workspace_has_not_seen_outlasts_pruning_or_else_its_inserts_a
         } else {
             assert_eq!((a.rows("t"), a.db.take_lost_inserts()), (vec!["2 2 2".to_owned()], 1));
             a.prune(3);
-            assert_eq!(a.db.markers(), 0);
+            assert_eq!(a.db.tombstones(), 0);
         }
     }
 }

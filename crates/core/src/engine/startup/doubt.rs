@@ -6,7 +6,7 @@
 use super::Obstacle;
 use super::gate::ALONE;
 use super::vouchers::Group;
-use crate::council::majority;
+use crate::consensus::majority;
 use crate::engine::Engine;
 use crate::ids::{Address, Micros, SECOND};
 use crate::replica::mark::Mark;
@@ -62,13 +62,13 @@ impl Engine {
             |id| self.is_moving() && self.durable.voters().contains(&id) && !gate.is_running(id);
         let asked = self.region().into_iter().chain(self.other_voters());
         let unheard = asked.filter(|(id, _)| !self.has_heard(*id) || awaits_start(*id));
-        let mut addresses: Vec<_> = unheard.map(|(_, member)| member.card.address).collect();
+        let mut addresses: Vec<_> = unheard.map(|(_, member)| member.member_info.address).collect();
         addresses.sort_unstable();
         addresses.dedup();
         addresses
     }
 
     fn region(&self) -> Group<'_> {
-        self.group(|_, it| it.started.is_some() && it.card.region == self.card.region)
+        self.group(|_, it| it.started.is_some() && it.member_info.region == self.member_info.region)
     }
 }

@@ -12,16 +12,16 @@ use crate::wire::{Message, Purpose, Rival};
 const RETRY: Micros = SECOND;
 
 impl Engine {
-    /// Tells the council what it must know of the disk, before any event.
+    /// Tells consensus what it must know of the disk, before any event.
     pub(in crate::engine) fn judge_disk(&mut self, assurance: &Assurance) {
         let is_behind = !assurance.covers(&self.durable) || self.startup.shown_elsewhere.is_some();
         if is_behind && self.durable.has_started(self.member) {
-            self.council.distrust_disk();
+            self.consensus.distrust_disk();
         }
         if !self.startup.came_as_image {
-            self.council.save_trust(self.startup.trust);
+            self.consensus.save_trust(self.startup.trust);
         }
-        self.council.judge_disk(self.origin, assurance, &self.durable);
+        self.consensus.judge_disk(self.origin, assurance, &self.durable);
     }
 
     /// Whether it speaks for its member, in decrees and in waits.
@@ -31,7 +31,8 @@ impl Engine {
 
     /// Whether it has written its start, and nothing shows that the fleet may refuse that.
     pub(in crate::engine) fn runs_as_member(&self) -> bool {
-        let is_refused = !self.disk_trust().is_proven() && self.startup.double.has_refusers();
+        let is_refused =
+            !self.disk_trust().is_proven() && self.startup.clone_detector.has_refusers();
         matches!(self.state, State::Announcing | State::Ready)
             && !self.may_be_clone()
             && !is_refused
@@ -39,38 +40,44 @@ impl Engine {
 
     /// Whether its member may still be running at another address.
     pub(in crate::engine) fn may_be_clone(&self) -> bool {
-        self.startup.double.former_address().is_some()
+        self.startup.clone_detector.former_address().is_some()
     }
 
     /// Whether it is a voter whose votes do not count yet.
     pub fn is_recovering_votes(&self) -> bool {
-        self.durable.voters().contains(&self.member) && !self.council.recovered()
+        self.durable.voters().contains(&self.member) && !self.consensus.recovered()
     }
 
     /// Whether it is a voter that will not vote until an operator vouches for its disk.
     pub fn needs_operator(&self) -> bool {
-        self.council.needs_operator()
+        self.consensus.needs_operator()
     }
 
     /// Whether it must soon find out if another copy of its disk is the member.
     pub(in crate::engine) fn is_in_doubt(&self, now: Micros) -> bool {
-        self.may_be_clone() || self.startup.double.is_refused(now)
+        self.may_be_clone() || self.startup.clone_detector.is_refused(now)
     }
 
     pub(in crate::engine) fn candidate(&self) -> Candidate {
-        let (member, card) = (self.member, self.card.clone());
-        Candidate { member, card, origin: self.origin, has_data: self.startup.came_with_data }
+        let (member, member_info) = (self.member, self.member_info.clone());
+        Candidate {
+            member,
+            member_info,
+            origin: self.origin,
+            has_data: self.startup.came_with_data,
+        }
     }
 
     /// Nothing listens at a peer's address.
     pub(in crate::engine) fn on_absent(&mut self, now: Now, peer: Address) {
-        self.startup.double.on_unreachable(now.steady, peer);
+        self.startup.clone_detector.on_unreachable(now.steady, peer);
         if self.startup.gate.is_some() {
             self.seeds.on_answer(now.steady, peer, FleetId::default());
         }
     }
 
-    /// Passes on the question whether `member` still runs where the ledger says, and its answer.
+    /// Passes on the question whether `member` still runs where the fleet state says, and its
+    /// answer.
     pub(in crate::engine) fn on_rival(&mut self, from: Address, rival: Rival) {
         let is_about_to_start = self.startup.gate.is_some()
             && !self.durable.has_started(self.member)
@@ -78,7 +85,7 @@ impl Engine {
         let is_at_home = self.has_voice() || is_about_to_start;
         match (rival.member == self.member, rival.is_running) {
             (false, true) => self.out.send(rival.address, Message::Rival(rival)),
-            (true, false) if is_at_home && rival.address != self.card.address => {
+            (true, false) if is_at_home && rival.address != self.member_info.address => {
                 self.out.send(from, Message::Rival(Rival { is_running: true, ..rival }));
             }
             (true, true)
@@ -104,32 +111,34 @@ impl Engine {
 
     /// Works out whether the node may answer, and takes the next step towards it.
     pub(in crate::engine) fn review_state(&mut self, now: Now) {
-        let ledger = &self.durable;
-        if self.may_be_clone() && ledger.members().all(|(id, _)| id == self.member) {
-            self.startup.double.on_contact(now.steady);
+        let fleet_state = &self.durable;
+        if self.may_be_clone() && fleet_state.members().all(|(id, _)| id == self.member) {
+            self.startup.clone_detector.on_contact(now.steady);
         }
         if !self.is_moving() {
-            self.startup.double.tick(now.steady);
+            self.startup.clone_detector.tick(now.steady);
         }
-        if !self.disk_trust().is_vouched() && self.startup.double.has_other_copy(ledger) {
+        if !self.disk_trust().is_vouched()
+            && self.startup.clone_detector.has_other_copy(fleet_state)
+        {
             // Its next start would pass for that copy's.
             self.set_trust(DiskTrust::Image);
         }
-        let ledger = &self.durable;
-        let outcast = self.state == State::Outcast
-            || ledger.is_closed_out()
-            || ledger.is_retired(self.member)
-            || ledger.is_ended(self.origin)
-            || ledger.is_closed(self.origin);
-        let state = if outcast {
-            State::Outcast
-        } else if ledger.origins().contains_key(&self.origin) {
+        let fleet_state = &self.durable;
+        let expelled = self.state == State::Expelled
+            || fleet_state.is_closed_out()
+            || fleet_state.is_retired(self.member)
+            || fleet_state.is_ended(self.origin)
+            || fleet_state.is_closed(self.origin);
+        let state = if expelled {
+            State::Expelled
+        } else if fleet_state.origins().contains_key(&self.origin) {
             self.await_vouchers()
         } else {
             self.approach(now.steady)
         };
         self.move_to(state);
-        if state != State::Outcast {
+        if state != State::Expelled {
             self.seek_vouchers(now.steady);
         }
         self.take_over_seat(now.steady);
@@ -141,7 +150,7 @@ impl Engine {
             return;
         }
         assert!(
-            self.state != State::Outcast && (!self.is_ready() || state == State::Outcast),
+            self.state != State::Expelled && (!self.is_ready() || state == State::Expelled),
             "{:?} cannot lead to {state:?}",
             self.state
         );
@@ -151,13 +160,13 @@ impl Engine {
         );
         self.state = state;
         self.out.act(Action::State(state));
-        if matches!(state, State::Announcing | State::Ready | State::Outcast) {
+        if matches!(state, State::Announcing | State::Ready | State::Expelled) {
             self.startup.gate = None;
             self.timers.exchange_now();
             self.timers.chores_at = 0;
         }
-        if state == State::Outcast {
-            self.startup.double.on_stepping_down();
+        if state == State::Expelled {
+            self.startup.clone_detector.on_stepping_down();
         }
     }
 
@@ -181,7 +190,7 @@ impl Engine {
     /// The state of a run whose start is synced.
     fn await_vouchers(&mut self) -> State {
         if self.startup.gate.take().is_some() {
-            self.council.save_trust(self.startup.trust);
+            self.consensus.save_trust(self.startup.trust);
             self.announce_start();
         }
         self.review_trust();
@@ -190,7 +199,7 @@ impl Engine {
         }
         match self.lack_of_vouchers() {
             // Otherwise a restart would not carry on as it was.
-            None if self.council.is_saved() => return State::Ready,
+            None if self.consensus.is_saved() => return State::Ready,
             None => {}
             Some(obstacle) => self.note_obstacle(obstacle),
         }
@@ -202,18 +211,18 @@ impl Engine {
         let is_new = !self.durable.has_started(self.member);
         let fleet = if is_new || self.is_moving() { self.find_fleet(now) } else { Ok(()) };
         // An empty directory whose id another copy has used has nothing to keep.
-        if self.startup.double.is_left_behind(self.card.address, &self.durable)
+        if self.startup.clone_detector.is_left_behind(self.member_info.address, &self.durable)
             || !is_new && !self.startup.came_with_data
         {
-            return State::Outcast;
+            return State::Expelled;
         }
-        if self.startup.double.is_doubted() {
-            self.council.on_rolled_back();
+        if self.startup.clone_detector.is_doubted() {
+            self.consensus.on_rolled_back();
             if !self.disk_trust().is_vouched() {
                 self.set_trust(DiskTrust::Image);
             } else if self.startup.mark.is_none() && !is_new {
                 // The operator was wrong. The next start must know that, though no peer will show it again.
-                self.council.save_trust(DiskTrust::Image);
+                self.consensus.save_trust(DiskTrust::Image);
             }
         }
         let is_rolled_back = self.startup.is_rolled_back();
@@ -228,7 +237,7 @@ impl Engine {
             self.ask_to_join(now, &sponsors);
         }
         let passage = match passage {
-            Passage::Open { alone: true } if self.startup.double.is_doubted() => {
+            Passage::Open { alone: true } if self.startup.clone_detector.is_doubted() => {
                 Passage::Closed(Obstacle::NoPeer)
             }
             Passage::Open { .. } if !is_new => {
@@ -236,12 +245,13 @@ impl Engine {
             }
             _ => passage,
         };
-        let is_too_early = !self.durable.is_empty() && !self.durable.can_record(self.card.address);
+        let is_too_early =
+            !self.durable.is_empty() && !self.durable.can_record(self.member_info.address);
         let may_start = fleet
             .and(if is_too_early { Err(Obstacle::NameTooEarly) } else { Ok(()) })
             .and_then(|()| self.advance_move(now, &passage).map_or(Ok(()), Err));
-        let obstacle = match (passage, may_start, self.startup.double.former_address()) {
-            (Passage::Outcast, ..) => return State::Outcast,
+        let obstacle = match (passage, may_start, self.startup.clone_detector.former_address()) {
+            (Passage::Expelled, ..) => return State::Expelled,
             (_, Err(obstacle), _) | (Passage::Closed(obstacle), ..) => obstacle,
             (Passage::Open { alone: false }, _, Some(former)) => Obstacle::Moved(former),
             (Passage::Open { alone }, ..) => {
@@ -299,20 +309,20 @@ impl Engine {
 
     fn start_origin(&mut self, now: Micros, alone: bool) {
         // The start brings a mark, which must not cover a disk whose doubt is not yet saved.
-        if now < self.timers.start_at || !self.council.is_saved() {
+        if now < self.timers.start_at || !self.consensus.is_saved() {
             return;
         }
         self.timers.start_at = now + RETRY;
         self.startup.alone = alone && self.durable.members().nth(1).is_some();
-        self.upkeep.on_started();
+        self.maintenance.on_started();
         let is_first = !self.durable.has_started(self.member);
         if is_first && self.durable.admitted(self.member).is_some_and(|it| !it.again) {
             // No other run of this member has been admitted, so none can have voted.
-            self.council.mark_new_member();
+            self.consensus.mark_new_member();
         }
-        self.startup.double.on_starting(self.inbox.admitted(), self.startup.trust);
+        self.startup.clone_detector.on_starting(self.inbox.admitted(), self.startup.trust);
         self.set_clock(now);
-        let start = Control::Start { member: self.member, card: self.card.clone() };
+        let start = Control::Start { member: self.member, member_info: self.member_info.clone() };
         self.out.act(Action::Author(start));
     }
 }

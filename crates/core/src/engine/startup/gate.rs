@@ -10,12 +10,12 @@ mod unshared;
 use std::collections::{BTreeMap, BTreeSet};
 
 use super::Obstacle;
+use crate::consensus::majority;
 use crate::control::Candidate;
-use crate::council::majority;
-use crate::engine::inbox::Inbox;
+use crate::engine::delivery::inbox::Inbox;
+use crate::fleet_state::{FleetState, Member};
 use crate::ids::{Address, MILLI, MemberId, Micros, OriginId, SECOND};
-use crate::ledger::{Ledger, Member};
-use crate::wire::{Purpose, Reply, Standing, Summary};
+use crate::wire::{Purpose, Reply, Standing, VersionVector};
 
 /// An intact member serves alone after this long without word from a running peer.
 pub const ALONE: Micros = 4 * SECOND;
@@ -38,7 +38,7 @@ pub enum Passage {
         alone: bool,
     },
     /// The disk holds transactions that the fleet no longer takes.
-    Outcast,
+    Expelled,
 }
 
 #[derive(Debug)]
@@ -69,8 +69,8 @@ pub struct Gate {
 struct Target {
     member: MemberId,
     /// The peer's first summary, less anything that it has since ceased to hold.
-    goal: Summary,
-    latest: Summary,
+    goal: VersionVector,
+    latest: VersionVector,
     is_witness: bool,
     /// See [`Reply::lacks`].
     lacks: Option<u64>,
@@ -84,11 +84,11 @@ impl Gate {
     pub fn new(
         now: Micros,
         me: Candidate,
-        ledger: &Ledger,
+        fleet_state: &FleetState,
         has_seeds: bool,
         is_returning: bool,
     ) -> Self {
-        let others = ledger.members().filter(|(id, _)| *id != me.member).count();
+        let others = fleet_state.members().filter(|(id, _)| *id != me.member).count();
         let patience = match (others, has_seeds) {
             (0, false) => 0,
             (0, true) => ONLY_SEEDS,
@@ -105,7 +105,7 @@ impl Gate {
             looked_at: now,
             since: now,
             admitted_at: None,
-            brought: ledger.origins().iter().map(|(id, held)| (*id, held.version)).collect(),
+            brought: fleet_state.origins().iter().map(|(id, held)| (*id, held.version)).collect(),
             unshared: None,
         }
     }
@@ -145,7 +145,7 @@ impl Gate {
         &mut self,
         now: Micros,
         (from, member): (Address, MemberId),
-        summary: &Summary,
+        summary: &VersionVector,
         reply: &Reply,
     ) {
         let shunned = self.shunned.get(&from).is_some_and(|until| now < *until);
@@ -202,7 +202,7 @@ impl Gate {
     }
 
     /// Whether enough voters are running to admit this disk as a new member.
-    pub fn could_be_admitted(&self, held: &Ledger) -> bool {
+    pub fn could_be_admitted(&self, held: &FleetState) -> bool {
         let running = self.voters(held).filter(|(id, _)| self.is_running(*id));
         running.count() >= majority(held.voters().len())
     }
@@ -211,7 +211,7 @@ impl Gate {
     pub fn passage(
         &mut self,
         now: Micros,
-        held: &Ledger,
+        held: &FleetState,
         inbox: &Inbox,
         is_rolled_back: bool,
     ) -> Passage {
@@ -236,7 +236,7 @@ impl Gate {
         let takers = if is_rolled_back { usize::MAX } else { 2 * usize::from(may_be_late) };
         self.review_unshared(now, takers, held);
         if self.unshared.is_some_and(|(_, since)| since + HANDOVER <= now) {
-            return Passage::Outcast;
+            return Passage::Expelled;
         }
         if !self.targets.values().all(|target| target.is_reached(held, inbox)) {
             return Passage::Closed(Obstacle::Behind);
@@ -275,7 +275,7 @@ impl Gate {
     }
 
     /// The other voters that have started, or whose disks have.
-    fn voters<'a>(&self, held: &'a Ledger) -> impl Iterator<Item = (MemberId, &'a Member)> {
+    fn voters<'a>(&self, held: &'a FleetState) -> impl Iterator<Item = (MemberId, &'a Member)> {
         let others = held.voters().iter().filter(|id| **id != self.me.member);
         let voters = others.filter_map(|id| Some((*id, held.member(*id)?)));
         voters.filter(|(id, _)| held.has_history(*id))
@@ -283,7 +283,7 @@ impl Gate {
 }
 
 impl Target {
-    fn is_reached(&self, held: &Ledger, inbox: &Inbox) -> bool {
+    fn is_reached(&self, held: &FleetState, inbox: &Inbox) -> bool {
         // The rest of an ended origin comes when a report vouches for it. A running peer soon
         // writes one, but a starting peer may be waiting for this node.
         self.goal.is_reached_by(held, |origin| self.skips_frozen && inbox.is_ended(origin))
@@ -291,7 +291,7 @@ impl Target {
 }
 
 /// A peer's summary as a goal for catching up.
-impl Summary {
+impl VersionVector {
     /// Leaves out whatever the peer has since ceased to hold.
     pub(super) fn lower_to(&mut self, later: &Self) {
         self.decree = self.decree.min(later.decree);
@@ -300,7 +300,11 @@ impl Summary {
         }
     }
 
-    pub(super) fn is_reached_by(&self, held: &Ledger, skips: impl Fn(OriginId) -> bool) -> bool {
+    pub(super) fn is_reached_by(
+        &self,
+        held: &FleetState,
+        skips: impl Fn(OriginId) -> bool,
+    ) -> bool {
         let reached = |(origin, version): &(OriginId, u64)| {
             held.version(*origin) >= *version || held.is_closed(*origin) || skips(*origin)
         };
@@ -311,41 +315,49 @@ impl Summary {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::control::Card;
+    use crate::control::MemberInfo;
     use crate::wire::Tag;
 
     fn gate_of(me: &Candidate) -> Gate {
-        Gate::new(0, me.clone(), &Ledger::default(), true, false)
+        Gate::new(0, me.clone(), &FleetState::default(), true, false)
     }
 
     #[test]
     fn two_copies_of_one_disk_do_not_show_that_the_fleet_takes_what_a_newcomer_holds() {
         let address = |port| Address::from(([127, 0, 0, 1], port));
-        let card =
-            Card { name: "a".into(), region: "".into(), address: address(9), http: "".into() };
-        let me = Candidate { member: MemberId(1), card, origin: OriginId(1), has_data: true };
-        let ledger = Ledger::default();
+        let member_info = MemberInfo {
+            name: "a".into(),
+            region: "".into(),
+            address: address(9),
+            http: "".into(),
+        };
+        let me =
+            Candidate { member: MemberId(1), member_info, origin: OriginId(1), has_data: true };
+        let fleet_state = FleetState::default();
         let mut gate = gate_of(&me);
         for (port, member, lacks) in [(1, 2, 0), (2, 2, 0), (3, 3, 5)] {
             let tag = Tag::new(me.origin, Purpose::Exchange);
             let reply = Reply { lacks: Some(lacks), ..Reply::bare(tag) };
-            let summary = Summary::of(&ledger, Standing::Ready);
+            let summary = VersionVector::of(&fleet_state, Standing::Ready);
             gate.on_reply(0, (address(port), MemberId(member)), &summary, &reply);
         }
-        let passage = gate.passage(0, &ledger, &Inbox::new(ledger.clone()), false);
+        let passage = gate.passage(0, &fleet_state, &Inbox::new(fleet_state.clone()), false);
         assert_eq!(passage, Passage::Closed(Obstacle::Unshared));
     }
 
     #[test]
     fn a_reply_from_before_the_admission_does_not_lower_what_a_witness_said_after_it() {
-        let (peer, ledger) = (Address::from(([127, 0, 0, 1], 1)), Ledger::default());
-        let card = Card { name: "a".into(), region: "".into(), address: peer, http: "".into() };
-        let me = Candidate { member: MemberId(1), card, origin: OriginId(1), has_data: false };
+        let (peer, fleet_state) = (Address::from(([127, 0, 0, 1], 1)), FleetState::default());
+        let member_info =
+            MemberInfo { name: "a".into(), region: "".into(), address: peer, http: "".into() };
+        let me =
+            Candidate { member: MemberId(1), member_info, origin: OriginId(1), has_data: false };
         for standing in [Standing::Ready, Standing::Starting] {
             let mut gate = gate_of(&me);
             let mut hear = |purpose, standing, decree, version| {
                 let held = vec![(OriginId(2), version)];
-                let summary = Summary { decree, held, ..Summary::of(&ledger, standing) };
+                let summary =
+                    VersionVector { decree, held, ..VersionVector::of(&fleet_state, standing) };
                 let reply = Reply::bare(Tag::new(me.origin, purpose));
                 gate.on_reply(0, (peer, MemberId(2)), &summary, &reply);
             };

@@ -1,16 +1,18 @@
 //! Decides when a starting node may serve, and how far its disk is trusted.
 
-mod double;
+mod clone_detector;
 mod doubt;
 mod entry;
 mod gate;
+pub(super) mod heir;
 mod moved;
 mod obstacle;
 mod peers;
+pub(super) mod seeds;
 mod vacancies;
 mod vouchers;
 
-use self::double::Double;
+use self::clone_detector::CloneDetector;
 use self::gate::Gate;
 pub use self::gate::MAX_NEIGHBOURS;
 use self::moved::MovedDisk;
@@ -18,8 +20,8 @@ pub use self::obstacle::Obstacle;
 pub use self::peers::PeerVerdict;
 use self::vacancies::Tenants;
 use self::vouchers::Vouchers;
-use super::Boot;
 use crate::control::Candidate;
+use crate::engine::Boot;
 use crate::ids::{MemberId, Micros};
 use crate::replica::mark::{Assurance, Mark};
 use crate::replica::trust::DiskTrust;
@@ -43,35 +45,44 @@ pub struct Startup {
     pub alone: bool,
     /// Present until the run has written its start.
     pub gate: Option<Gate>,
-    pub double: Double,
+    pub clone_detector: CloneDetector,
     moved: MovedDisk,
     obstacle: Option<Obstacle>,
 }
 
 impl Startup {
     pub fn new(boot: &Boot, now: Micros) -> Self {
-        let Boot { member, origin, ref card, ref ledger, ref assurance, .. } = *boot;
-        let came_with_data = !ledger.is_empty();
-        let me = Candidate { member, card: card.clone(), origin, has_data: came_with_data };
-        let has_seeds = boot.seeds.iter().any(|seed| *seed != card.address);
+        let Boot { member, origin, ref member_info, ref fleet_state, ref assurance, .. } = *boot;
+        let came_with_data = !fleet_state.is_empty();
+        let me = Candidate {
+            member,
+            member_info: member_info.clone(),
+            origin,
+            has_data: came_with_data,
+        };
+        let has_seeds = boot.seeds.iter().any(|seed| *seed != member_info.address);
         let moved = MovedDisk::new(boot);
-        let is_member = ledger.has_started(member);
+        let is_member = fleet_state.has_started(member);
         let saved = boot.vote.as_ref().map(|vote| vote.trust).unwrap_or_default();
         let elsewhere = boot.shown_elsewhere.clone();
         Self {
             // A newcomer's admission proves it, since no seal passes without it from then on.
-            trust: if is_member { saved.after_start(assurance, ledger) } else { DiskTrust::Proven },
+            trust: if is_member {
+                saved.after_start(assurance, fleet_state)
+            } else {
+                DiskTrust::Proven
+            },
             came_as_image: saved == DiskTrust::Image,
             mark: if let Assurance::Mark(mark) = assurance { Some(mark.clone()) } else { None },
-            shown_elsewhere: elsewhere.filter(|it| is_member && !it.is_reached_by(ledger)),
+            shown_elsewhere: elsewhere.filter(|it| is_member && !it.is_reached_by(fleet_state)),
             waits_for_voters: boot.waits_for_voters && !matches!(assurance, Assurance::Operator(_)),
             vouchers: Vouchers::default(),
             tenants: Tenants::new(),
             came_with_data,
             former_member: boot.former_member,
             alone: false,
-            gate: Some(Gate::new(now, me, ledger, has_seeds, is_member || moved.is_assured)),
-            double: Double::new(member, origin, card.address, ledger),
+            gate: Some(Gate::new(now, me, fleet_state, has_seeds, is_member || moved.is_assured)),
+            clone_detector: CloneDetector::new(member, origin, member_info.address, fleet_state),
             moved,
             obstacle: None,
         }
@@ -79,6 +90,6 @@ impl Startup {
 
     /// Whether the disk may lack writes that it once acknowledged, and hold some that are late.
     pub fn is_rolled_back(&self) -> bool {
-        self.came_as_image || self.trust == DiskTrust::Image || self.double.is_doubted()
+        self.came_as_image || self.trust == DiskTrust::Image || self.clone_detector.is_doubted()
     }
 }

@@ -2,8 +2,8 @@
 //!
 //! It must not start as that member, which would end the run of an original that is only cut off.
 //! It catches up under the member's id, asks for a [`Decree::Move`](crate::control::Decree::Move),
-//! and changes its id only once its own ledger names its successor. So it keeps no other record of
-//! the move, and a restart or a second move goes on from whatever the ledger says.
+//! and changes its id only once its own fleet state names its successor. So it keeps no other
+//! record of the move, and a restart or a second move goes on from whatever the fleet state says.
 
 use super::gate::Passage;
 use crate::control::{Move, digest};
@@ -29,9 +29,9 @@ pub struct MovedDisk {
 }
 
 impl MovedDisk {
-    pub fn new(Boot { member, ledger, assurance, .. }: &Boot) -> Self {
-        let was_new = !ledger.has_started(*member);
-        let is_assured = ledger.has_history(*member) && assurance.covers(ledger);
+    pub fn new(Boot { member, fleet_state, assurance, .. }: &Boot) -> Self {
+        let was_new = !fleet_state.has_started(*member);
+        let is_assured = fleet_state.has_history(*member) && assurance.covers(fleet_state);
         Self { is_assured, was_new, is_clone: false, ask_at: None, has_given_up_id: false }
     }
 }
@@ -43,7 +43,9 @@ impl Engine {
         let held = &self.durable;
         self.startup.gate.is_some()
             && !self.startup.moved.is_assured
-            && held.member(self.member).is_some_and(|me| me.card.address != self.card.address)
+            && held
+                .member(self.member)
+                .is_some_and(|me| me.member_info.address != self.member_info.address)
             && held.members().any(|(id, _)| id != self.member)
     }
 
@@ -52,15 +54,17 @@ impl Engine {
         if self.is_moving() || self.startup.moved.was_new && self.startup.gate.is_some() {
             self.startup.moved.is_clone = true;
         } else {
-            self.move_to(State::Outcast);
+            self.move_to(State::Expelled);
         }
     }
 
     /// Takes the next step of a move, and says what the node waits for. Gives `None` if the node
     /// may start under the id that it has.
     pub(super) fn advance_move(&mut self, now: Micros, passage: &Passage) -> Option<Obstacle> {
-        let (held, moved, double) = (&self.durable, &self.startup.moved, &self.startup.double);
-        let has_other_copy = double.is_doubted() || moved.was_new && held.has_started(self.member);
+        let (held, moved, clone_detector) =
+            (&self.durable, &self.startup.moved, &self.startup.clone_detector);
+        let has_other_copy =
+            clone_detector.is_doubted() || moved.was_new && held.has_started(self.member);
         let is_overtaken = has_other_copy && (moved.was_new || self.is_moving());
         if moved.has_given_up_id || moved.is_clone || is_overtaken {
             return Some(self.give_up_id(Action::JoinAnew));
@@ -69,7 +73,7 @@ impl Engine {
         if successor.is_none() && !self.is_moving() {
             return None;
         }
-        let home = held.member(self.member)?.card.address;
+        let home = held.member(self.member)?.member_info.address;
         Some(match (passage, successor) {
             (_, Some(successor)) => self.give_up_id(Action::GoOnAs(successor)),
             (Passage::Closed(Obstacle::Behind), _) => Obstacle::Behind,
@@ -104,10 +108,10 @@ impl Engine {
         let ask_at = self.startup.moved.ask_at.get_or_insert(now + LISTEN);
         if *ask_at <= now {
             *ask_at = now + REPEAT;
-            let (from, card) = (self.member, self.card.clone());
+            let (from, member_info) = (self.member, self.member_info.clone());
             let member = MemberId(digest(&(from, self.origin)));
             let after = self.durable.member(from).and_then(|it| it.started);
-            self.on_move(now, from, Move { from, after, member, card });
+            self.on_move(now, from, Move { from, after, member, member_info });
         }
     }
 }

@@ -3,7 +3,7 @@
 use crate::engine::{Engine, State};
 use crate::ids::{Address, MemberId, Micros};
 use crate::replica::trust::DiskTrust;
-use crate::wire::{Message, Purpose, Reply, Rival, Standing, Summary, Tag};
+use crate::wire::{Message, Purpose, Reply, Rival, Standing, Tag, VersionVector};
 
 /// What catch-up may do with a peer's summary.
 pub enum PeerVerdict {
@@ -20,11 +20,11 @@ impl Engine {
     pub(in crate::engine) fn answer_summary(
         &mut self,
         (from, sender): (Address, MemberId),
-        summary: &Summary,
+        summary: &VersionVector,
         ask: Option<Tag>,
         is_reply: bool,
     ) {
-        let home = self.durable.member(sender).map(|it| it.card.address);
+        let home = self.durable.member(sender).map(|it| it.member_info.address);
         let is_starting = sender != self.member && summary.standing == Standing::Starting;
         let former_home = home.filter(|home| *home != from && is_starting);
         if let Some((home, tag)) = former_home.zip(ask) {
@@ -43,7 +43,7 @@ impl Engine {
                 tag,
                 yours: self.durable.holdings_of(sender),
                 newest: self.durable.member(sender).and_then(|it| Some(it.started?.origin)),
-                lacks: (!summary.held.is_empty() && !self.startup.double.has_refusers())
+                lacks: (!summary.held.is_empty() && !self.startup.clone_detector.has_refusers())
                     .then(|| self.judge_holdings(sender, summary))
                     .flatten(),
             });
@@ -52,7 +52,7 @@ impl Engine {
             let is_voter = self.durable.voters().contains(&self.member);
             let is_unable = former_home.is_some()
                 && is_voter
-                && !self.council.recovered()
+                && !self.consensus.recovered()
                 && !self.durable.has_format_4();
             self.send_summary_as(self.runs_as_member() && !is_unable, from, ask_back, reply);
         }
@@ -63,13 +63,13 @@ impl Engine {
         &mut self,
         now: Micros,
         (from, sender): (Address, MemberId),
-        summary: &Summary,
+        summary: &VersionVector,
         reply: Option<Reply>,
     ) -> PeerVerdict {
         let is_original = summary.standing == Standing::Ready && self.startup.gate.is_some()
-            || self.startup.double.former_address() == Some(from)
+            || self.startup.clone_detector.former_address() == Some(from)
             || self.is_moving()
-                && self.durable.member(sender).is_some_and(|it| it.card.address == from);
+                && self.durable.member(sender).is_some_and(|it| it.member_info.address == from);
         if sender == self.member && reply.is_some() && is_original {
             self.on_original_running();
         }
@@ -78,7 +78,7 @@ impl Engine {
             self.note_tenant((from, sender), summary, reply);
         }
         let forked = self.is_forked_from((from, sender), summary);
-        let is_ignored = (forked || sender == self.member) && self.state != State::Outcast;
+        let is_ignored = (forked || sender == self.member) && self.state != State::Expelled;
         if self.durable.is_retired(sender) || is_ignored {
             self.startup.gate.iter_mut().for_each(|gate| gate.forget(from));
             return PeerVerdict::Rejected;
@@ -94,20 +94,23 @@ impl Engine {
         }
         if self.is_sealed_off(summary, reply.as_ref()) {
             self.set_trust(DiskTrust::Image);
-            self.move_to(State::Outcast);
+            self.move_to(State::Expelled);
         }
         let own = (&self.durable, self.disk_trust());
-        if self.startup.double.on_summary(now, (sender, summary), reply.as_ref(), own)
+        if self.startup.clone_detector.on_summary(now, (sender, summary), reply.as_ref(), own)
             && !self.is_moving()
         {
-            self.move_to(State::Outcast);
+            self.move_to(State::Expelled);
         }
         let reply =
             reply.map(|it| Reply { lacks: self.refused_by(sender, summary, it.lacks), ..it });
         // A voter that has moved is not where this node asks for it.
         if self.startup.gate.is_some()
             && !self.disk_trust().is_vouched()
-            && self.other_voters().iter().any(|it| it.0 == sender && it.1.card.address != from)
+            && self
+                .other_voters()
+                .iter()
+                .any(|it| it.0 == sender && it.1.member_info.address != from)
             && !self.has_heard(sender)
             && reply.as_ref().is_some_and(|it| it.tag.purpose != Purpose::Witness)
         {

@@ -4,11 +4,11 @@
 
 use std::collections::BTreeMap;
 
-use crate::council;
+use crate::consensus;
 use crate::engine::Engine;
+use crate::fleet_state::Member;
 use crate::ids::{Address, MemberId, Micros, OriginId};
-use crate::ledger::Member;
-use crate::wire::{Message, Reply, Standing, Summary};
+use crate::wire::{Message, Reply, Standing, VersionVector};
 
 /// What last answered at each address, if that was not the member there.
 pub type Tenants = BTreeMap<Address, Tenant>;
@@ -25,7 +25,7 @@ impl Engine {
     pub(super) fn note_tenant(
         &mut self,
         (from, id): (Address, MemberId),
-        summary: &Summary,
+        summary: &VersionVector,
         reply: &Reply,
     ) {
         let (held, tenants) = (&self.durable, &mut self.startup.tenants);
@@ -35,11 +35,11 @@ impl Engine {
         };
         let is_ahead = !held.is_retired(id)
             && (summary.decree > held.decree_number() || reply.yours.iter().any(is_lacked));
-        let mut there = held.members().filter(|(_, it)| it.card.address == from);
+        let mut there = held.members().filter(|(_, it)| it.member_info.address == from);
         if there.any(|(member, _)| member != id || summary.standing == Standing::Outsider) {
             if name.is_none() {
-                let message = council::Message::roll_call(self.origin.0);
-                self.out.send(from, Message::Council { to: MemberId::default(), message });
+                let message = consensus::Message::roll_call(self.origin.0);
+                self.out.send(from, Message::Consensus { to: MemberId::default(), message });
             }
             tenants.insert(from, Tenant { id, name, is_ahead });
         }
@@ -57,15 +57,16 @@ impl Engine {
 
     /// The peer has passed other decrees than this node, so its holdings cannot be reached.
     pub(in crate::engine) fn shun(&mut self, now: Micros, peer: Address) {
-        let mut members = self.durable.members().map(|(_, it)| &it.card);
+        let mut members = self.durable.members().map(|(_, it)| &it.member_info);
         let name = members.find(|it| it.address == peer).map(|it| it.name.clone());
         self.startup.tenants.insert(peer, Tenant { name, ..Tenant::default() });
         self.startup.gate.iter_mut().for_each(|gate| gate.shun(now, peer));
     }
 
-    pub(super) fn is_vacant(&self, Member { card, .. }: &Member) -> bool {
-        let tenant = self.startup.tenants.get(&card.address);
-        (card.address, &card.name) == (self.card.address, &self.card.name)
-            || tenant.is_some_and(|it| it.name.as_ref() == Some(&card.name) && !it.is_ahead)
+    pub(super) fn is_vacant(&self, Member { member_info, .. }: &Member) -> bool {
+        let tenant = self.startup.tenants.get(&member_info.address);
+        (member_info.address, &member_info.name)
+            == (self.member_info.address, &self.member_info.name)
+            || tenant.is_some_and(|it| it.name.as_ref() == Some(&member_info.name) && !it.is_ahead)
     }
 }

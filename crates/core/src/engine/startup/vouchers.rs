@@ -9,13 +9,13 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use super::{MAX_NEIGHBOURS, Obstacle};
+use crate::consensus::majority;
 use crate::control::Control;
-use crate::council::majority;
 use crate::engine::{Action, Engine};
+use crate::fleet_state::Member;
 use crate::ids::{Address, MILLI, MemberId, Micros, OriginId, SECOND, TxnId};
-use crate::ledger::Member;
 use crate::replica::trust::DiskTrust;
-use crate::wire::{Hold, Message, Purpose, Reply, Standing, Summary};
+use crate::wire::{Hold, Message, Purpose, Reply, Standing, VersionVector};
 
 const ASK: Micros = 300 * MILLI;
 const NEAREST_ASKED: usize = 3;
@@ -31,7 +31,7 @@ pub struct Vouchers {
     /// The proven members that hold this run's start, or that run while it has none.
     proven: BTreeSet<MemberId>,
     /// The members that hold the start, and what else each held when it first said so.
-    takers: BTreeMap<MemberId, Summary>,
+    takers: BTreeMap<MemberId, VersionVector>,
     /// When it first and last asked.
     asked: Option<(Micros, Micros)>,
     turn: usize,
@@ -40,7 +40,7 @@ pub struct Vouchers {
 }
 
 impl Vouchers {
-    pub fn on_summary(&mut self, peer: MemberId, summary: &Summary, run: OriginId) {
+    pub fn on_summary(&mut self, peer: MemberId, summary: &VersionVector, run: OriginId) {
         if summary.standing != Standing::Outsider && summary.version(run) > 0 {
             self.takers.entry(peer).or_insert_with(|| summary.clone()).lower_to(summary);
         } else {
@@ -94,7 +94,7 @@ impl Engine {
 
     pub(super) fn silent(&self, group: Group) -> Vec<String> {
         let silent: BTreeMap<_, _> = group.into_iter().filter(|it| !self.has_heard(it.0)).collect();
-        silent.into_values().map(|member| member.card.name.clone()).collect()
+        silent.into_values().map(|member| member.member_info.name.clone()).collect()
     }
 
     /// What the word of the members that it has heard is worth.
@@ -130,7 +130,7 @@ impl Engine {
     pub(super) fn announce_start(&mut self) {
         let proven = std::mem::take(&mut self.startup.vouchers.proven);
         let proven = self.group(|id, _| proven.contains(&id));
-        self.ask_if_proven(proven.iter().map(|it| it.1.card.address).collect());
+        self.ask_if_proven(proven.iter().map(|it| it.1.member_info.address).collect());
     }
 
     pub(super) fn review_trust(&mut self) {
@@ -148,9 +148,9 @@ impl Engine {
             return;
         }
         // A sole voter has recovered once it has heard from every member, or by force.
-        let decides_alone = self.durable.voters() == [self.member] && self.council.recovered();
+        let decides_alone = self.durable.voters() == [self.member] && self.consensus.recovered();
         let earned = if decides_alone { DiskTrust::Proven } else { self.earned_trust() };
-        if earned.is_vouched() && !self.startup.double.has_refusers() {
+        if earned.is_vouched() && !self.startup.clone_detector.has_refusers() {
             if !self.disk_trust().is_vouched() {
                 // With this, others can take the run even while its vouchers are down.
                 self.out.act(Action::Author(Control::Report(self.durable.report())));
@@ -161,7 +161,7 @@ impl Engine {
 
     /// Whether a peer has a seal that rests on reports which this disk has lost. Its vouchers were then
     /// retired or unsound, and its rows may undo pruned deletes. With that peer's history they would pass.
-    pub(super) fn is_sealed_off(&self, summary: &Summary, reply: Option<&Reply>) -> bool {
+    pub(super) fn is_sealed_off(&self, summary: &VersionVector, reply: Option<&Reply>) -> bool {
         let is_shared = |(origin, _): &(OriginId, u64)| summary.version(*origin) > 0;
         !self.disk_trust().is_proven()
             && self.startup.vouchers.sealable.is_some_and(|it| it < summary.prune_point)
@@ -172,7 +172,7 @@ impl Engine {
 
     pub(super) fn set_trust(&mut self, trust: DiskTrust) {
         if std::mem::replace(&mut self.startup.trust, trust) != trust {
-            self.council.save_trust(trust);
+            self.consensus.save_trust(trust);
             self.answer_holds(self.timers.chores_at);
         }
     }
@@ -188,7 +188,7 @@ impl Engine {
         let more = if trust.is_vouched() || now < since + SECOND { 1 } else { ASKED_IN_TURN };
         self.startup.vouchers.turn += more;
         self.refresh_nearest(now);
-        let all: Vec<_> = self.durable.members().map(|(_, it)| it.card.address).collect();
+        let all: Vec<_> = self.durable.members().map(|(_, it)| it.member_info.address).collect();
         let turn = self.startup.vouchers.turn.wrapping_add(self.origin.0 as usize);
         let in_turn = all.iter().cycle().skip(turn % all.len().max(1)).take(more).copied();
         let near = self.circle.iter().take(NEAREST_ASKED).map(|peer| peer.0);
@@ -196,7 +196,7 @@ impl Engine {
         self.ask_if_proven(in_turn.chain(near).chain(running).collect());
         if self.startup.gate.is_none() {
             let unheard = self.other_voters().into_iter().filter(|it| !self.has_heard(it.0));
-            for voter in unheard.map(|it| it.1.card.address).collect::<Vec<_>>() {
+            for voter in unheard.map(|it| it.1.member_info.address).collect::<Vec<_>>() {
                 self.send_summary(voter, Some(Purpose::Exchange), None);
             }
         }
@@ -207,7 +207,7 @@ impl Engine {
         let start = TxnId { origin: self.origin, version: 1 };
         let txn = self.startup.gate.is_none().then_some(start);
         let hold = Hold { ticket: self.voucher_ticket(), txn, found: None };
-        peers.remove(&self.card.address);
+        peers.remove(&self.member_info.address);
         peers.into_iter().for_each(|peer| self.out.send(peer, Message::Hold(hold.clone())));
     }
 

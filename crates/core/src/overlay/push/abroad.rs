@@ -10,13 +10,13 @@ use super::routes::{Route, Way};
 use super::{Errand, Goal};
 use crate::ids::{Address, MILLI, Micros};
 use crate::overlay::directory::Directory;
-use crate::txn::Piece;
+use crate::txn::Fragment;
 
 /// The speed that a node's uplink is assumed to have, in bytes a microsecond: 240 Mbit/s.
 pub const UPLINK: u64 = 30;
 /// Sharing work costs a further crossing, so it must gain at least this.
 const WORTH_SHARING: Micros = 20 * MILLI;
-/// A helper may have to dial first, which takes longer than one transaction of fine pieces does
+/// A helper may have to dial first, which takes longer than one transaction of fine fragments does
 /// here. So those are shared only with this much queued.
 const WORTH_SHARING_FINE: Micros = 300 * MILLI;
 /// With this much queued, spare copies would come too late to help, and only delay the rest.
@@ -149,7 +149,7 @@ impl Abroad {
         links: &Links<Errand>,
     ) -> Option<Address> {
         let start = self.busy_until.max(now);
-        let is_fine = batch.first().is_some_and(Piece::is_fine);
+        let is_fine = batch.first().is_some_and(Fragment::is_fine);
         if start < now + if is_fine { WORTH_SHARING_FINE } else { WORTH_SHARING } {
             return None;
         }

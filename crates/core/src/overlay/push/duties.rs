@@ -8,7 +8,7 @@ use super::timing::{READINESS, WORTH_RESENDING};
 use super::{Errand, Goal, Push, local};
 use crate::ids::{Address, Micros, SECOND};
 use crate::overlay::directory::Directory;
-use crate::txn::Piece;
+use crate::txn::Fragment;
 
 /// About what a packet's headers add to a batch.
 const PACKET_BYTES: usize = 60;
@@ -23,7 +23,7 @@ impl Push {
         let planes = planes_of(&batch);
         let errand = |plane, goal| Errand { goal, plane, batch: batch.clone(), since: now };
         if self.home(directory).0.is_small() {
-            batch.iter().for_each(|piece| self.serve(now, Plane::Third, me, piece));
+            batch.iter().for_each(|fragment| self.serve(now, Plane::Third, me, fragment));
         } else {
             planes.iter().for_each(|plane| self.run(now, errand(*plane, Goal::Home), directory));
         }
@@ -86,7 +86,7 @@ impl Push {
                 if std::mem::replace(until, now + READINESS) <= now {
                     self.review_at = now;
                 }
-                if batch.first().is_some_and(Piece::is_fine) {
+                if batch.first().is_some_and(Fragment::is_fine) {
                     return self.pacer.push(now, plane, batch);
                 }
                 batch.iter().for_each(|it| self.to_abroad[plane as usize].push(now, it.clone()));
@@ -111,8 +111,8 @@ impl Push {
                     return;
                 }
                 self.spares.iter_mut().for_each(|spares| spares.on_beat(now, beat));
-                batch.iter().for_each(|piece| _ = self.served.insert(now, piece));
-                self.arrivals.extend(batch.iter().map(|piece| (from, piece.clone())));
+                batch.iter().for_each(|fragment| _ = self.served.insert(now, fragment));
+                self.arrivals.extend(batch.iter().map(|fragment| (from, fragment.clone())));
                 rest.retain(|addr| *addr != directory.me());
                 self.send_down(now, (beat, &rest), &errand(Plane::First), directory);
             }
@@ -120,13 +120,13 @@ impl Push {
         }
     }
 
-    fn enter(&mut self, now: Micros, plane: Plane, from: Address, batch: &[Piece]) {
+    fn enter(&mut self, now: Micros, plane: Plane, from: Address, batch: &[Fragment]) {
         self.entered_at[plane as usize] = Some(now);
-        for piece in batch {
-            if plane == Plane::First || piece.count() > 1 {
-                self.serve(now, plane, from, piece);
-            } else if !self.served.contains(piece) {
-                self.spares[plane as usize].keep(now, (from, piece.clone()));
+        for fragment in batch {
+            if plane == Plane::First || fragment.count() > 1 {
+                self.serve(now, plane, from, fragment);
+            } else if !self.served.contains(fragment) {
+                self.spares[plane as usize].keep(now, (from, fragment.clone()));
             }
         }
     }
@@ -136,12 +136,12 @@ impl Push {
         self.entered_at[plane as usize].is_some_and(|at| now < at + SECOND)
     }
 
-    /// Queues a piece for this region, unless the region has had it.
-    pub(super) fn serve(&mut self, now: Micros, plane: Plane, from: Address, piece: &Piece) {
-        if self.served.insert(now, piece) {
+    /// Queues a fragment for this region, unless the region has had it.
+    pub(super) fn serve(&mut self, now: Micros, plane: Plane, from: Address, fragment: &Fragment) {
+        if self.served.insert(now, fragment) {
             self.serving = if self.with_home.is_empty() { plane } else { self.serving.min(plane) };
-            self.to_home.push(now, piece.clone());
-            self.with_home.push((from, piece.clone()));
+            self.to_home.push(now, fragment.clone());
+            self.with_home.push((from, fragment.clone()));
         }
     }
 

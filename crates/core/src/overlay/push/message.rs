@@ -7,10 +7,10 @@ use serde::{Deserialize, Serialize};
 
 use crate::ids::{Address, MILLI, Micros};
 use crate::lane::{Lane, MAX_DATAGRAM_FRAME};
-use crate::txn::Piece;
+use crate::txn::Fragment;
 
 /// Small transactions, or one piece of a large one.
-pub type Batch = Arc<[Piece]>;
+pub type Batch = Arc<[Fragment]>;
 
 /// The largest [`size`] of a batch that goes in datagrams, beside the envelope and the duty.
 pub const DATAGRAM_BATCH_BYTES: usize = MAX_DATAGRAM_FRAME - 48;
@@ -18,17 +18,17 @@ pub const DATAGRAM_BATCH_BYTES: usize = MAX_DATAGRAM_FRAME - 48;
 /// would cost a shorter one more time than it takes from those behind it.
 const MAX_LIVE_TXN_BYTES: u32 = 512 << 10;
 
-pub fn is_large(batch: &[Piece]) -> bool {
-    batch.first().is_some_and(|piece| piece.count() > 1)
+pub fn is_large(batch: &[Fragment]) -> bool {
+    batch.first().is_some_and(|fragment| fragment.count() > 1)
 }
 
-pub fn is_bulk(batch: &[Piece]) -> bool {
-    batch.first().is_some_and(|piece| piece.total > MAX_LIVE_TXN_BYTES)
+pub fn is_bulk(batch: &[Fragment]) -> bool {
+    batch.first().is_some_and(|fragment| fragment.total > MAX_LIVE_TXN_BYTES)
 }
 
-/// About how many bytes the pieces take on the wire.
-pub fn size(batch: &[Piece]) -> usize {
-    batch.iter().map(|piece| piece.data.len() + 3).sum()
+/// About how many bytes the fragments take on the wire.
+pub fn size(batch: &[Fragment]) -> usize {
+    batch.iter().map(|fragment| fragment.data.len() + 3).sum()
 }
 
 /// One of three paths between each pair of regions, through different nodes at both ends. An entry
@@ -42,18 +42,20 @@ pub enum Plane {
 
 pub const PLANES: [Plane; 3] = [Plane::First, Plane::Second, Plane::Third];
 
-/// The planes that a batch takes. The pieces of a large transaction take one each, in turn, so the
-/// exits share the copying.
-pub fn planes_of(batch: &[Piece]) -> &'static [Plane] {
+/// The planes that a batch takes. The fragments of a large transaction take one each, in turn, so
+/// the exits share the copying.
+pub fn planes_of(batch: &[Fragment]) -> &'static [Plane] {
     match batch {
-        [piece] if piece.count() > 1 => &PLANES[piece.index as usize % PLANES.len()..][..1],
+        [fragment] if fragment.count() > 1 => {
+            &PLANES[fragment.index as usize % PLANES.len()..][..1]
+        }
         _ => &PLANES,
     }
 }
 
-/// Whether a batch fits datagrams, which may be lost. Fine pieces take them between regions, where
-/// TCP would first have to widen its window.
-pub fn fits_datagrams(duty: &Duty, batch: &[Piece]) -> bool {
+/// Whether a batch fits datagrams, which may be lost. Fine fragments take them between regions,
+/// where TCP would first have to widen its window.
+pub fn fits_datagrams(duty: &Duty, batch: &[Fragment]) -> bool {
     size(batch) <= DATAGRAM_BATCH_BYTES
         && (!is_large(batch) || batch[0].is_fine() && matches!(duty, Duty::Enter(_)))
 }
@@ -83,7 +85,7 @@ pub struct Beat {
 
 impl Duty {
     /// Whether the first plane brings the same batch to the same regions.
-    pub fn is_spare(&self, batch: &[Piece]) -> bool {
+    pub fn is_spare(&self, batch: &[Fragment]) -> bool {
         matches!(self, Self::Enter(plane) | Self::Detour(plane, _) if *plane != Plane::First)
             && !is_large(batch)
     }
@@ -136,7 +138,7 @@ pub enum Message {
 }
 
 impl Message {
-    pub fn pieces(&self) -> &[Piece] {
+    pub fn fragments(&self) -> &[Fragment] {
         if let Self::Work { batch, .. } = self { batch } else { &[] }
     }
 

@@ -35,7 +35,7 @@ use super::directory::Directory;
 use super::members::Members;
 use super::{Health, Relay};
 use crate::ids::{Address, MILLI, Micros};
-use crate::txn::Piece;
+use crate::txn::Fragment;
 
 /// Up to this size, every node of a region keeps a link to every other.
 const CLOSE_KNIT: usize = 40;
@@ -182,9 +182,9 @@ impl Push {
         self.links.tick_millis = (tick_for(time) / MILLI) as u8;
     }
 
-    /// Queues a piece of this node's own until the next tick.
-    pub fn broadcast(&mut self, now: Micros, piece: Piece) {
-        self.own.push(now, piece);
+    /// Queues a fragment of this node's own until the next tick.
+    pub fn broadcast(&mut self, now: Micros, fragment: Fragment) {
+        self.own.push(now, fragment);
     }
 
     pub fn on_unreachable(&mut self, now: Micros, addr: Address, members: &Members) {
@@ -275,10 +275,10 @@ impl Push {
 
     fn release_spares(&mut self, now: Micros) {
         for plane in PLANES {
-            while let Some((from, piece)) =
+            while let Some((from, fragment)) =
                 self.spares[plane as usize].next_overdue(now, &self.served)
             {
-                self.serve(now, plane, from, &piece);
+                self.serve(now, plane, from, &fragment);
             }
         }
     }

@@ -1,4 +1,4 @@
-//! Where pieces wait: to fill a batch, and to see whether a spare copy is needed.
+//! Where fragments wait: to fill a batch, and to see whether a spare copy is needed.
 
 use std::collections::{HashSet, VecDeque};
 
@@ -7,15 +7,15 @@ use super::message::{Batch, Beat, DATAGRAM_BATCH_BYTES, PLANES, Plane, size};
 use super::timing::{LONGEST_PACING, SPARE_MARGIN, TICK};
 use crate::ids::{Address, MILLI, Micros, SECOND};
 use crate::overlay::directory::mix;
-use crate::txn::{PIECE_BYTES, Piece};
+use crate::txn::{FRAGMENT_BYTES, Fragment};
 
-/// A piece, and the peer that brought it.
-pub type Arrival = (Address, Piece);
+/// A fragment, and the peer that brought it.
+pub type Arrival = (Address, Fragment);
 
 /// More than this at once is cheaper to send as a stream than in datagrams.
 const STREAM_BYTES: usize = 24 << 10;
 
-/// Gathers pieces into batches, one in each `gap` on average. After a lull they go at once.
+/// Gathers fragments into batches, one in each `gap` on average. After a lull they go at once.
 #[derive(Default)]
 pub struct Batcher {
     pub gap: Micros,
@@ -23,7 +23,7 @@ pub struct Batcher {
     credit: Micros,
     next: Micros,
     first_came: Micros,
-    pieces: Vec<Piece>,
+    fragments: Vec<Fragment>,
 }
 
 impl Batcher {
@@ -31,15 +31,15 @@ impl Batcher {
         Self { gap, credit, ..Self::default() }
     }
 
-    pub fn push(&mut self, now: Micros, piece: Piece) {
-        if self.pieces.is_empty() {
+    pub fn push(&mut self, now: Micros, fragment: Fragment) {
+        if self.fragments.is_empty() {
             self.first_came = now;
         }
-        self.pieces.push(piece);
+        self.fragments.push(fragment);
     }
 
     pub fn deadline(&self) -> Option<Micros> {
-        (!self.pieces.is_empty()).then(|| self.next.max(self.first_came))
+        (!self.fragments.is_empty()).then(|| self.next.max(self.first_came))
     }
 
     /// The earliest that another batch could go.
@@ -53,15 +53,15 @@ impl Batcher {
             return Vec::new();
         }
         self.next = self.next.max(now.saturating_sub(self.credit)) + self.gap;
-        let room = match size(&self.pieces) {
+        let room = match size(&self.fragments) {
             ..STREAM_BYTES => DATAGRAM_BATCH_BYTES,
-            _ => PIECE_BYTES,
+            _ => FRAGMENT_BYTES,
         };
         let (mut batches, mut open, mut bytes) = (Vec::new(), Vec::new(), 0);
-        for piece in self.pieces.drain(..) {
-            let length = size(std::slice::from_ref(&piece));
-            if piece.count() > 1 || length > room {
-                batches.push([piece].into());
+        for fragment in self.fragments.drain(..) {
+            let length = size(std::slice::from_ref(&fragment));
+            if fragment.count() > 1 || length > room {
+                batches.push([fragment].into());
                 continue;
             }
             if bytes + length > room {
@@ -69,15 +69,16 @@ impl Batcher {
                 bytes = 0;
             }
             bytes += length;
-            open.push(piece);
+            open.push(fragment);
         }
         batches.extend((!open.is_empty()).then(|| open.into()));
         batches
     }
 }
 
-/// Spaces an exit's fine pieces by the time that its uplink needs for their copies. Sent at once,
-/// their datagrams would overflow the uplink's queue, and small batches would wait behind them.
+/// Spaces an exit's fine fragments by the time that its uplink needs for their copies. Sent at
+/// once, their datagrams would overflow the uplink's queue, and small batches would wait behind
+/// them.
 #[derive(Default)]
 pub struct Pacer {
     /// Each with when it came.
@@ -114,24 +115,24 @@ pub struct Served {
 /// As long as a batch may be sent again.
 const GENERATION: Micros = 3 * SECOND;
 
-fn key(piece: &Piece) -> u64 {
-    mix(mix(piece.id.origin.0 ^ mix(piece.id.version)) ^ u64::from(piece.index))
+fn key(fragment: &Fragment) -> u64 {
+    mix(mix(fragment.id.origin.0 ^ mix(fragment.id.version)) ^ u64::from(fragment.index))
 }
 
 impl Served {
-    /// Records a piece, and returns whether it is the first time.
-    pub fn insert(&mut self, now: Micros, piece: &Piece) -> bool {
+    /// Records a fragment, and returns whether it is the first time.
+    pub fn insert(&mut self, now: Micros, fragment: &Fragment) -> bool {
         if now >= self.turn_at {
             self.turn_at = now + GENERATION;
             self.keys.swap(0, 1);
             self.keys[0] = HashSet::with_capacity(self.keys[1].len());
         }
-        let key = key(piece);
+        let key = key(fragment);
         !self.keys[1].contains(&key) && self.keys[0].insert(key)
     }
 
-    pub fn contains(&self, piece: &Piece) -> bool {
-        self.keys.iter().any(|keys| keys.contains(&key(piece)))
+    pub fn contains(&self, fragment: &Fragment) -> bool {
+        self.keys.iter().any(|keys| keys.contains(&key(fragment)))
     }
 }
 
@@ -182,7 +183,7 @@ impl Spares {
 
     /// Drops the copies that are not needed, and returns one that has waited long enough.
     pub fn next_overdue(&mut self, now: Micros, served: &Served) -> Option<Arrival> {
-        while self.kept.pop_front_if(|(_, (_, piece))| served.contains(piece)).is_some() {}
+        while self.kept.pop_front_if(|(_, (_, fragment))| served.contains(fragment)).is_some() {}
         self.deadline().filter(|due| *due <= now)?;
         let (came, arrival) = self.kept.pop_front()?;
         self.leads |= self.ahead.0 < came;

@@ -12,7 +12,7 @@ const PROMPT_COMMIT: Micros = 1500;
 /// The least time between an exit's batches, on each plane. Spare copies are seldom needed, so a
 /// busy exit gathers them.
 pub const EXIT_GAPS: [Micros; 3] = [0, 4 * MILLI, 12 * MILLI];
-/// An exit holds a piece back for its uplink's sake no longer than this.
+/// An exit holds a fragment back for its uplink's sake no longer than this.
 pub const LONGEST_PACING: Micros = 200 * MILLI;
 /// How much longer than a tick and a half a spare entry waits for the one ahead of it.
 pub const SPARE_MARGIN: Micros = 2 * MILLI;

@@ -14,9 +14,9 @@ impl Fetch {
         self.helpers = answers.keys().chain(&self.helpers).copied().take(MAX_DETOURS).collect();
         let mut near: Vec<_> = answers.iter().map(|(peer, presence)| (*presence, *peer)).collect();
         near.retain(|(presence, peer)| match presence {
-            // Its neighbours may hold the very branch for which it was cast out, and would pass
+            // Its neighbours may hold the very branch for which it was expelled, and would pass
             // that round for ever. The donors that it was given are in step with the fleet.
-            _ if self.outcast => false,
+            _ if self.expelled => false,
             Presence::Fetching | Presence::Asking => true,
             Presence::Ready(_) => self.takes_any,
             Presence::Looking => *peer < self.site.address,

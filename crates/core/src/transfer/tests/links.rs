@@ -7,8 +7,8 @@ const SECONDS_ON_ONE_LINK: u64 = CHUNKS * CHUNK as u64 / 30_000_000;
 /// Six running nodes in one region, of which only the first gives images, and six empty ones in another.
 fn two_regions(seed: u64) -> Net {
     let mut net = Net::new(&[0, 0, 0, 0, 0, 0, 1, 1, 1, 1, 1, 1], 6, 0, seed);
-    net.nodes[1..6].iter_mut().for_each(|node| node.held = Ledger::default());
-    // The fleet's ledger names no other member, so the donor takes its neighbours from here.
+    net.nodes[1..6].iter_mut().for_each(|node| node.held = FleetState::default());
+    // The fleet's fleet state names no other member, so the donor takes its neighbours from here.
     net.nodes[0].transfer.me = MemberId(99);
     net.nodes[0].transfer.neighbours = (1..6).map(address).collect();
     net

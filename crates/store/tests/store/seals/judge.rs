@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use meshrow_core::ids::Stamp;
+use meshrow_core::ids::HlcTimestamp;
 use meshrow_core::rows::{self, Effect, Op, Value, oracle};
 
 #[derive(Clone, Copy, Debug)]
@@ -44,7 +44,7 @@ impl Edit {
 
 /// A transaction on one key.
 pub struct Write {
-    stamp: Stamp,
+    stamp: HlcTimestamp,
     key: i64,
     /// What it writes in any cell. No other transaction writes it.
     value: i64,
@@ -52,20 +52,20 @@ pub struct Write {
     effects: Vec<Effect>,
     /// Itself, the writes of its key that its node held, and all that the inserts and deletes
     /// among those had seen.
-    seen: BTreeSet<Stamp>,
+    seen: BTreeSet<HlcTimestamp>,
 }
 
-type Writes = BTreeMap<Stamp, Write>;
+type Writes = BTreeMap<HlcTimestamp, Write>;
 
-fn of_key<'a>(all: &'a Writes, stamps: &BTreeSet<Stamp>, key: i64) -> Vec<&'a Write> {
+fn of_key<'a>(all: &'a Writes, stamps: &BTreeSet<HlcTimestamp>, key: i64) -> Vec<&'a Write> {
     stamps.iter().map(|stamp| &all[stamp]).filter(|write| write.key == key).collect()
 }
 
-fn history<'a>(writes: &'a [&Write]) -> impl Iterator<Item = (Stamp, &'a Effect)> + Clone {
+fn history<'a>(writes: &'a [&Write]) -> impl Iterator<Item = (HlcTimestamp, &'a Effect)> + Clone {
     writes.iter().flat_map(|write| write.effects.iter().map(|effect| (write.stamp, effect)))
 }
 
-fn known_through(writes: &[&Write]) -> BTreeSet<Stamp> {
+fn known_through(writes: &[&Write]) -> BTreeSet<HlcTimestamp> {
     let telling = writes.iter().filter(|write| write.deletes() || write.creates());
     telling.flat_map(|write| write.seen.clone()).chain(writes.iter().map(|it| it.stamp)).collect()
 }
@@ -73,8 +73,8 @@ fn known_through(writes: &[&Write]) -> BTreeSet<Stamp> {
 impl Write {
     pub fn new(
         all: &Writes,
-        held: &BTreeSet<Stamp>,
-        stamp: Stamp,
+        held: &BTreeSet<HlcTimestamp>,
+        stamp: HlcTimestamp,
         key: i64,
         value: i64,
         encoded: &[u8],
@@ -104,7 +104,9 @@ impl Write {
     }
 }
 
-fn replay<'a>(history: impl Iterator<Item = (Stamp, &'a Effect)> + Clone) -> Option<[i64; 2]> {
+fn replay<'a>(
+    history: impl Iterator<Item = (HlcTimestamp, &'a Effect)> + Clone,
+) -> Option<[i64; 2]> {
     let row = oracle::rows(history).pop_first()?.1;
     let mut numbers = row.values().map(|value| match value {
         Value::Integer(number) => *number,
@@ -116,7 +118,7 @@ fn replay<'a>(history: impl Iterator<Item = (Stamp, &'a Effect)> + Clone) -> Opt
 /// What is wrong with showing `row` for `key` on a node that holds `held`, if anything.
 pub fn fault(
     all: &Writes,
-    held: &BTreeSet<Stamp>,
+    held: &BTreeSet<HlcTimestamp>,
     key: i64,
     row: Option<[i64; 2]>,
 ) -> Option<&'static str> {

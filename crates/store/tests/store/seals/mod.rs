@@ -33,7 +33,7 @@ fn seal_everything(fleet: &mut Fleet) {
 }
 
 #[test]
-fn a_marker_waits_for_an_insert_that_was_made_before_a_retired_members_delete_arrived() {
+fn a_tombstone_waits_for_an_insert_that_was_made_before_a_retired_members_delete_arrived() {
     let mut fleet = Fleet::new(4);
     let delete = fleet.write(3, 0, Edit::UpsertAndDelete, 0).unwrap();
     [0, 2].into_iter().for_each(|at| fleet.deliver(at, delete));
@@ -54,7 +54,7 @@ fn a_marker_waits_for_an_insert_that_was_made_before_a_retired_members_delete_ar
     fleet.deliver_all(0, |_| true);
     assert!(fleet.seal());
     fleet.deliver_all(2, |index| index != unaware);
-    assert!(fleet.peers[2].ledger.prune_point() >= fleet.txns[delete].stamp().time);
+    assert!(fleet.peers[2].fleet_state.prune_point() >= fleet.txns[delete].stamp().time);
     fleet.prune(2, usize::MAX);
     fleet.share();
     assert_eq!([0, 1, 2].map(|at| fleet.row(at, 0)), [None; 3]);
@@ -115,9 +115,9 @@ fn step(fleet: &mut Fleet, rng: &mut Rng, at: usize) -> Option<&'static str> {
             (fleet.seal(), "sealed")
         }
         82..92 => {
-            let before = fleet.peers[at].node.db.markers();
+            let before = fleet.peers[at].node.db.tombstones();
             fleet.prune(at, rng.usize(1..20));
-            (fleet.peers[at].node.db.markers() < before, "pruned markers")
+            (fleet.peers[at].node.db.tombstones() < before, "pruned markers")
         }
         92..96 => (fleet.absorb(at, rng.choice(&living).copied()?), "merged a snapshot"),
         96 => (fleet.change_schema(), "changed the schema"),
@@ -153,7 +153,7 @@ fn random_histories_keep_the_rule_through_seals_joins_retirements_and_schema_cha
         for at in fleet.living() {
             (0..100).for_each(|_| fleet.prune(at, usize::MAX));
             assert_right(&fleet, at, "ended");
-            assert_eq!((fleet.held(at), fleet.peers[at].node.db.markers()), (fleet.held(0), 0));
+            assert_eq!((fleet.held(at), fleet.peers[at].node.db.tombstones()), (fleet.held(0), 0));
         }
     }
     println!("{reached:?}");

@@ -4,16 +4,16 @@
 //! *witnesses*: a majority of the voters, and the peers of its region.
 
 use super::{Gate, MAX_NEIGHBOURS, Obstacle, Passage};
-use crate::council::majority;
+use crate::consensus::majority;
+use crate::fleet_state::{FleetState, Member};
 use crate::ids::{Address, MemberId, Micros, SECOND};
-use crate::ledger::{Ledger, Member};
 
 /// How long after its admission a newcomer waits for a silent peer of its region. One that seems
 /// to be down may only be paused, so it gets as long as any other.
 const NEIGHBOUR_PATIENCE: Micros = 3 * SECOND;
 
 impl Gate {
-    pub(super) fn as_newcomer(&mut self, now: Micros, held: &Ledger) -> Passage {
+    pub(super) fn as_newcomer(&mut self, now: Micros, held: &FleetState) -> Passage {
         if !self.is_admitted(held) {
             return Passage::Closed(Obstacle::Unadmitted);
         }
@@ -24,7 +24,7 @@ impl Gate {
         if let Some(silent) = self.short_of_voters(held) {
             return Passage::Closed(silent);
         }
-        let is_awaited = |member: &Member| !self.absent.contains(&member.card.address);
+        let is_awaited = |member: &Member| !self.absent.contains(&member.member_info.address);
         let mut unheard = self.neighbours(held).filter(|it| !self.has_testified(it, held));
         if waited < NEIGHBOUR_PATIENCE && unheard.any(|(_, member)| is_awaited(member)) {
             return Passage::Closed(Obstacle::Neighbours);
@@ -32,47 +32,48 @@ impl Gate {
         Passage::Open { alone: false }
     }
 
-    pub fn is_admitted(&self, held: &Ledger) -> bool {
+    pub fn is_admitted(&self, held: &FleetState) -> bool {
         held.admits_run(self.me.member, self.me.origin)
     }
 
     /// The witnesses that have yet to answer.
-    pub fn unheard_by_newcomer(&self, held: &Ledger) -> Vec<Address> {
+    pub fn unheard_by_newcomer(&self, held: &FleetState) -> Vec<Address> {
         let asks = self.is_admitted(held);
         let all = self.voters(held).chain(self.neighbours(held));
         let unheard = all.take_while(|_| asks).filter(|it| !self.has_testified(it, held));
-        unheard.map(|(_, member)| member.card.address).collect()
+        unheard.map(|(_, member)| member.member_info.address).collect()
     }
 
     /// Names the silent voters, unless a majority has answered. A seat that it has inherited does
     /// not count.
-    fn short_of_voters(&self, held: &Ledger) -> Option<Obstacle> {
+    fn short_of_voters(&self, held: &FleetState) -> Option<Obstacle> {
         let (heard, silent): (Vec<_>, Vec<_>) =
             self.voters(held).partition(|it| self.has_testified(it, held));
-        let names = silent.into_iter().map(|(_, member)| member.card.name.clone());
+        let names = silent.into_iter().map(|(_, member)| member.member_info.name.clone());
         (heard.len() < self.voters_needed(held)).then(|| Obstacle::Voters(names.collect()))
     }
 
-    pub(super) fn voters_needed(&self, held: &Ledger) -> usize {
+    pub(super) fn voters_needed(&self, held: &FleetState) -> usize {
         majority(held.voters().len()).min(self.voters(held).count())
     }
 
-    fn has_testified(&self, (id, _): &(MemberId, &Member), held: &Ledger) -> bool {
+    fn has_testified(&self, (id, _): &(MemberId, &Member), held: &FleetState) -> bool {
         self.witness_for(*id, held).is_some()
     }
 
     /// The id under which a member's disk has testified.
-    pub(super) fn witness_for(&self, id: MemberId, held: &Ledger) -> Option<MemberId> {
+    pub(super) fn witness_for(&self, id: MemberId, held: &FleetState) -> Option<MemberId> {
         let has_spoken = |id: &_| self.targets.values().any(|it| it.member == *id && it.is_witness);
         Some(id).filter(has_spoken).or_else(|| held.stand_in_for(id).filter(has_spoken))
     }
 
     /// The peers of its region that were admitted before it. One may be answering clients while its
     /// start has yet to spread, so only its own word shows that it holds nothing.
-    fn neighbours<'a>(&self, held: &'a Ledger) -> impl Iterator<Item = (MemberId, &'a Member)> {
+    fn neighbours<'a>(&self, held: &'a FleetState) -> impl Iterator<Item = (MemberId, &'a Member)> {
         let number = move |id| held.admitted(id).map_or(0, |it| it.number);
-        let (own, region) = (number(self.me.member), &self.me.card.region);
-        let near = held.answerable().filter(move |(_, member)| member.card.region == *region);
+        let (own, region) = (number(self.me.member), &self.me.member_info.region);
+        let near =
+            held.answerable().filter(move |(_, member)| member.member_info.region == *region);
         near.filter(move |(id, _)| number(*id) < own).take(MAX_NEIGHBOURS)
     }
 }

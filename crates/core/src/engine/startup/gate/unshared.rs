@@ -4,13 +4,13 @@ use std::collections::BTreeMap;
 
 use super::{Gate, Target};
 use crate::engine::Engine;
+use crate::fleet_state::{FleetState, Hindrance, Origin};
 use crate::ids::{MemberId, Micros, OriginId};
-use crate::ledger::{Hindrance, Ledger, Origin};
-use crate::wire::Summary;
+use crate::wire::VersionVector;
 
 impl Gate {
     /// Whether a peer has yet to fetch something that the disk came with, and that it takes from anyone.
-    pub fn has_backlog_for(&self, peer: &Summary, held: &Ledger) -> bool {
+    pub fn has_backlog_for(&self, peer: &VersionVector, held: &FleetState) -> bool {
         let is_open =
             |origin| held.origins().get(origin).is_some_and(|it| !held.is_retired(it.member));
         let mut brought = self.brought.iter();
@@ -20,7 +20,7 @@ impl Gate {
     }
 
     /// Notes how much is lacked by the last of the `takers` peers that lack the least.
-    pub(super) fn review_unshared(&mut self, now: Micros, takers: usize, held: &Ledger) {
+    pub(super) fn review_unshared(&mut self, now: Micros, takers: usize, held: &FleetState) {
         let asks_all = takers == usize::MAX;
         // Copies of one disk count as one.
         let (mut by_member, mut awaits_count) = (BTreeMap::new(), false);
@@ -47,7 +47,7 @@ impl Gate {
     /// How much is lacked by the last of the majority of the voters that lack the least, once so many
     /// have testified. A newcomer's reports would bring that to everyone. If the majority lacks nothing
     /// and another voter that keeps up refuses something, it is too early to say.
-    fn lacked_by_voters(&self, lacks: &BTreeMap<MemberId, u64>, held: &Ledger) -> Option<u64> {
+    fn lacked_by_voters(&self, lacks: &BTreeMap<MemberId, u64>, held: &FleetState) -> Option<u64> {
         let admitted =
             held.admitted(self.me.member).filter(|_| !held.has_started(self.me.member))?.number;
         let heard = self.voters(held).filter_map(|(id, _)| self.witness_for(id, held));
@@ -67,7 +67,7 @@ impl Target {
     /// Whether this node holds a member's restart that the peer lacked when it last answered. That may
     /// be a branch, and have come since the summary that the peer judged. One that lacks some of a
     /// retired member's line may take nothing until this node has started.
-    fn misses_a_restart(&self, held: &Ledger) -> bool {
+    fn misses_a_restart(&self, held: &FleetState) -> bool {
         let is_missed = |(origin, run): (&OriginId, &Origin)| {
             self.latest.version(*origin) == 0
                 && run.started > self.latest.prune_point
@@ -84,7 +84,7 @@ impl Engine {
     pub(in crate::engine::startup) fn judge_holdings(
         &self,
         peer: MemberId,
-        summary: &Summary,
+        summary: &VersionVector,
     ) -> Option<u64> {
         let lacks = self.durable.lacks_late(peer, &summary.held);
         let untaken = || self.inbox.admitted().lacks_late(peer, &summary.held);
@@ -96,7 +96,7 @@ impl Engine {
     pub(in crate::engine::startup) fn refused_by(
         &self,
         peer: MemberId,
-        summary: &Summary,
+        summary: &VersionVector,
         lacks: Option<u64>,
     ) -> Option<u64> {
         let held = &self.durable;

@@ -1,0 +1,696 @@
+//! Agreement on decrees: single-decree Paxos for the fleet state's next decree number (the slot),
+//! among the voters that the earlier decrees name. Any member may propose.
+//!
+//! The host feeds [`Consensus`] events, calls [`Consensus::tick`] at [`Consensus::deadline`] and
+//! whenever the fleet state's decree number moves, and drains [`Consensus::poll`] after every call.
+//!
+//! Two things differ from the textbook, because a disk can be rolled back unseen. A voter that
+//! starts counts towards no majority until it has recovered its votes from other voters. And a
+//! proposer has its promises confirmed before it relies on them. A disk can also be cloned, so
+//! answers count together only if their authors know each voter at the same address.
+
+mod attempt;
+mod barrier;
+mod choose;
+mod doubt;
+mod large_proposal;
+mod message;
+mod moved;
+mod outbox;
+mod quorum_round;
+mod refusal;
+#[cfg(test)]
+mod tests;
+mod voter;
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+
+pub use choose::{Candidate, MAX_VOTERS, Presence, desired_voters};
+pub use doubt::Doubt;
+pub use message::{Message, Vote};
+pub use refusal::Refusal;
+
+use crate::control::Decree;
+use crate::fleet_state::FleetState;
+use crate::ids::{Address, MILLI, MemberId, Micros, OriginId, SECOND};
+use crate::lane::Lane;
+use crate::replica::mark::Assurance;
+use crate::replica::trust::DiskTrust;
+use attempt::{Attempt, Progress, seated_by};
+use barrier::Barrier;
+use doubt::Run;
+use message::{Answer, Ballot};
+use outbox::Outbox;
+use voter::Voter;
+
+/// Requests that may wait their turn on one node.
+const MAX_REQUESTS: usize = 256;
+/// A voter finishes a value that it accepted once its proposer has been quiet for this long,
+/// and for up to as long again.
+const ORPHAN: Micros = 2 * SECOND;
+/// A voter counts as answering for this long after its last answer.
+const RECENT: Micros = 4 * SECOND;
+/// The shortest timeout with which [`Consensus::force`] has room to finish another's value first.
+pub const FORCE_TIMEOUT: Micros = 5 * attempt::SURVEY;
+
+/// What the host must do.
+#[derive(Debug)]
+pub enum Output {
+    Send(MemberId, Lane, Message),
+    /// Replace the saved vote, sync, then call [`Consensus::on_vote_saved`]: once for each, in
+    /// order.
+    SaveVote(Vote),
+    /// Author this decree as a transaction. Several nodes may publish the same one.
+    Publish {
+        number: u64,
+        decree: Decree,
+    },
+    /// The end of a request. On success the fleet state has applied the decree of that number.
+    Done {
+        request: u64,
+        result: Result<u64, Refusal>,
+    },
+}
+
+#[derive(Debug)]
+struct Request {
+    id: u64,
+    decree: Decree,
+    began: Micros,
+    expires: Micros,
+    /// When it expires, unless it has been offered.
+    offer_by: Micros,
+    forced: bool,
+    /// The members that a forced request takes to be gone, besides the voters that are silent.
+    gone: Vec<MemberId>,
+    /// It is stale in any slot before which this is false of the fleet state.
+    condition: fn(&FleetState, &Decree) -> bool,
+    /// The decree went out for acceptance in the current slot.
+    offered: bool,
+    /// A forced request has seen that there is no majority. If one comes back, it uses that.
+    justified: bool,
+}
+
+impl Request {
+    fn expiry(&self) -> Micros {
+        if self.offered { self.expires } else { self.expires.min(self.offer_by) }
+    }
+}
+
+impl Request {
+    /// The members that must answer before force goes ahead. Once it has, there is no way back.
+    fn awaited(&self, fleet_state: &FleetState) -> BTreeSet<MemberId> {
+        let is_excused = |id: &MemberId| self.justified || self.gone.contains(id);
+        fleet_state.members().map(|(id, _)| id).filter(|id| !is_excused(id)).collect()
+    }
+}
+
+/// One node's part in agreeing on decrees.
+#[derive(Debug)]
+pub struct Consensus {
+    out: Outbox,
+    slot: u64,
+    voter: Voter,
+    requests: VecDeque<Request>,
+    barriers: Vec<Barrier>,
+    attempt: Option<Attempt>,
+    /// The highest ballot that we know of in this slot.
+    highest: Ballot,
+    failures: u32,
+    /// The slot is decided, and this node cannot publish the decree.
+    blocked: bool,
+    /// No attempt starts before this.
+    rest_until: Micros,
+    /// When to finish the value that our voter accepted.
+    finish_at: Option<Micros>,
+    /// When each voter last answered, and whether it had recovered.
+    heard: BTreeMap<MemberId, (Micros, bool)>,
+    tick_now: bool,
+}
+
+impl Consensus {
+    /// `saved` is the last [`Output::SaveVote`]. `seed` must differ in each run.
+    pub fn new(me: MemberId, saved: Option<Vote>, seed: u64, fleet_state: &FleetState) -> Self {
+        let mut rng = fastrand::Rng::with_seed(seed);
+        let (large_proposal, outputs, to_self) = Default::default();
+        Self {
+            out: Outbox {
+                me,
+                run: Run::new(OriginId(rng.u64(..)), false),
+                after: 0,
+                addresses: 0,
+                rng,
+                large_proposal,
+                outputs,
+                to_self,
+            },
+            slot: fleet_state.decree_number() + 1,
+            voter: Voter::new(saved),
+            requests: VecDeque::new(),
+            barriers: Vec::new(),
+            attempt: None,
+            highest: Ballot::default(),
+            failures: 0,
+            blocked: false,
+            rest_until: 0,
+            finish_at: None,
+            heard: BTreeMap::new(),
+            tick_now: true,
+        }
+    }
+
+    /// Says that this member's id was drawn in this run, so it has no votes to recover.
+    ///
+    /// Becoming a voter during the run is not enough: a disk that was rolled back sees the
+    /// decree that seated it for a second time.
+    pub fn mark_new_member(&mut self) {
+        self.voter.trust_all();
+    }
+
+    /// Says what is known of the disk from which the run `origin` begins, and which holds
+    /// `fleet_state`.
+    pub fn judge_disk(
+        &mut self,
+        origin: OriginId,
+        assurance: &Assurance,
+        fleet_state: &FleetState,
+    ) {
+        let is_member = fleet_state.has_started(self.out.me);
+        self.out.run = Run::new(origin, is_member && self.voter.vote.doubt.was_stopped(assurance));
+        if is_member {
+            self.voter.judge_disk(assurance, fleet_state, &mut self.out);
+        }
+    }
+
+    /// Says that this node's disk may be an old image.
+    pub fn distrust_disk(&mut self) {
+        self.voter.may_be_old = true;
+    }
+
+    /// Keeps start-up's verdict in the vote's file, for the next start.
+    pub fn save_trust(&mut self, trust: DiskTrust) {
+        self.voter.save_trust(trust, &mut self.out);
+    }
+
+    /// Whether the host has synced every [`Output::SaveVote`].
+    pub fn is_saved(&self) -> bool {
+        self.voter.is_saved()
+    }
+
+    /// A peer holds transactions of this member that the disk lacks.
+    pub fn on_rolled_back(&mut self) {
+        self.voter.change_doubt(Doubt::after_rollback, &mut self.out);
+    }
+
+    /// The node is stopping cleanly.
+    pub fn on_stopping(&mut self) {
+        self.voter.change_doubt(Doubt::after_stop, &mut self.out);
+    }
+
+    /// Whether this voter has heard all that it can, and may still have lost votes.
+    pub fn needs_operator(&self) -> bool {
+        self.voter.needs_operator()
+    }
+
+    /// Whether this node's vote would count.
+    pub fn recovered(&self) -> bool {
+        self.voter.recovered()
+    }
+
+    /// Whether this node has accepted a decree that can change the voters, and has yet to apply it.
+    pub fn may_change_voters(&self, fleet_state: &FleetState) -> bool {
+        let vote = &self.voter.vote;
+        vote.slot > fleet_state.decree_number()
+            && match vote.accepted() {
+                Some(Decree::Voters(_) | Decree::Retire { .. } | Decree::Move(_)) => true,
+                Some(Decree::Admit(batch)) => batch.iter().any(|it| !it.replaces.is_empty()),
+                _ => false,
+            }
+    }
+
+    /// The latest time since which every voter has answered, and was able to vote. `None` if that is long ago.
+    pub fn all_heard_at(&self, fleet_state: &FleetState) -> Option<Micros> {
+        let heard_at = |id| self.heard.get(id).filter(|it| it.1).map(|it| it.0);
+        fleet_state.voters().iter().map(heard_at).min().flatten()
+    }
+
+    /// Whether no request is waiting.
+    pub fn is_idle(&self) -> bool {
+        self.requests.is_empty()
+    }
+
+    /// Whether some request still awaits its [`Output::Done`].
+    pub fn owes_answers(&self) -> bool {
+        !self.is_idle() || !self.barriers.is_empty()
+    }
+
+    /// Asks for a decree. Exactly one [`Output::Done`] follows, within `timeout`.
+    pub fn propose(&mut self, now: Micros, request: u64, decree: Decree, timeout: Micros) {
+        self.enqueue(request, decree, now, timeout, false);
+    }
+
+    /// Like [`propose`](Self::propose), but refused as stale unless the decrees before it leave
+    /// `condition` true.
+    pub fn propose_if(
+        &mut self,
+        now: Micros,
+        request: u64,
+        decree: Decree,
+        timeout: Micros,
+        condition: fn(&FleetState, &Decree) -> bool,
+    ) {
+        self.propose(now, request, decree, timeout);
+        self.requests
+            .iter_mut()
+            .filter(|it| it.id == request)
+            .for_each(|it| it.condition = condition);
+    }
+
+    /// From `deadline` on, a request is refused whenever it is not out for acceptance.
+    pub fn offer_by(&mut self, request: u64, deadline: Micros) {
+        self.requests
+            .iter_mut()
+            .filter(|it| it.id == request)
+            .for_each(|it| it.offer_by = deadline);
+    }
+
+    /// Waits until this node holds every decree that has been agreed by now. Exactly one
+    /// [`Output::Done`] follows within `timeout`, with the number of the latest.
+    pub fn catch_up(&mut self, now: Micros, request: u64, timeout: Micros) {
+        if self.barriers.len() >= MAX_REQUESTS {
+            return self.out.push(Output::Done { request, result: Err(Refusal::Busy) });
+        }
+        self.barriers.push(Barrier::new(request, now.saturating_add(timeout)));
+    }
+
+    /// Passes a decree with the voters that are left, when most are gone for good. The decree
+    /// should unseat those. It is refused while a majority answers, and it first waits for any
+    /// newer decree that a member holds and finishes any value that a survivor accepted.
+    /// So it is also refused while any member is silent that is neither a voter nor among the `gone`.
+    ///
+    /// If the missing voters are only cut off, they can decide the same number differently. The
+    /// two sides then ignore each other until one retires the other's members.
+    pub fn force(
+        &mut self,
+        now: Micros,
+        request: u64,
+        decree: Decree,
+        gone: Vec<MemberId>,
+        timeout: Micros,
+    ) {
+        self.enqueue(request, decree, now, timeout, true);
+        if let Some(queued) = self.requests.front_mut().filter(|it| it.id == request) {
+            queued.gone = gone;
+        }
+    }
+
+    /// A peer's summary shows a later decree. Force would give that number to another, so it is
+    /// refused, unless it was told that this member is gone.
+    pub fn on_peer_ahead(&mut self, member: MemberId, address: Address) {
+        if self.requests.front().is_some_and(|it| !it.gone.contains(&member))
+            && let Some(survey) = self.attempt.as_mut().and_then(Attempt::as_survey)
+        {
+            survey.ahead = Some(address);
+            survey.awaited.remove(&member);
+        }
+    }
+
+    /// A member's summary shows no later decree, which is all that force asks of one that is no voter.
+    pub fn on_peer_level(&mut self, member: MemberId) {
+        if let Some(survey) = self.attempt.as_mut().and_then(Attempt::as_survey) {
+            survey.awaited.remove(&member);
+        }
+    }
+
+    /// A voter's summary shows it running, and in this slot. It may have accepted a decree that has
+    /// passed, so force needs its answer, unless it was told that this member is gone.
+    pub fn on_voter_running(&mut self, member: MemberId, address: Address) {
+        if self.requests.front().is_some_and(|it| !it.justified && !it.gone.contains(&member))
+            && let Some(survey) = self.attempt.as_mut().and_then(Attempt::as_survey)
+        {
+            survey.running.insert(member, address);
+        }
+    }
+
+    /// If a survey has run long enough for answers to come, the members that have given none.
+    pub fn unsurveyed(&mut self, now: Micros) -> Option<Vec<MemberId>> {
+        let attempt = self.attempt.as_mut()?;
+        attempt.as_survey()?;
+        let quorum_round = &attempt.quorum_round;
+        let is_silent = |id: &MemberId| {
+            !quorum_round.answers.contains_key(id) && !quorum_round.elsewhere.contains_key(id)
+        };
+        (now >= quorum_round.started + attempt::SURVEY / 6)
+            .then(|| quorum_round.asked.iter().copied().filter(is_silent).collect())
+    }
+
+    pub fn on_message(
+        &mut self,
+        now: Micros,
+        from: MemberId,
+        message: Message,
+        fleet_state: &FleetState,
+    ) {
+        if self.takes(&message, fleet_state) {
+            if let Some(twin) = fleet_state.idle_twin(from) {
+                self.note_moved(twin, &message);
+            }
+            let is_question = message.nonce().is_some();
+            self.receive(now, from, message);
+            if is_question && self.voter.is_saving() && fleet_state.has_format_4() {
+                self.out.send(from, Message::Saving);
+            }
+        }
+        self.tick(now, fleet_state);
+    }
+
+    /// A message that is not taken counts as lost, and is repeated. So whoever has accepted a migration
+    /// holds the writes that its rows follow, and those last as long as the votes do.
+    fn takes(&mut self, message: &Message, fleet_state: &FleetState) -> bool {
+        self.follow(fleet_state);
+        self.out.large_proposal.note(message.value_for(self.slot));
+        message.value_for(self.slot).is_none_or(|value| fleet_state.has_causes_of(value))
+    }
+
+    /// Another directory answered a question under this voter's name and address.
+    pub fn on_vacant(
+        &mut self,
+        now: Micros,
+        voter: MemberId,
+        nonce: u64,
+        fleet_state: &FleetState,
+    ) {
+        self.voter.on_vacant(voter, nonce);
+        self.out.large_proposal.on_vacant(voter);
+        if let Some(attempt) = &mut self.attempt
+            && fleet_state.second_to(self.out.me) == Some(voter)
+        {
+            attempt.on_second_vacant(self.out.me, nonce);
+        }
+        self.tick(now, fleet_state);
+    }
+
+    /// Gives other voters the time to finish and publish the decree that this node was to publish.
+    pub fn stand_back(&mut self, now: Micros) {
+        self.rest_until = now + 3 * ORPHAN;
+    }
+
+    pub fn on_vote_saved(&mut self) {
+        self.voter.on_saved(&mut self.out);
+    }
+
+    pub fn tick(&mut self, now: Micros, fleet_state: &FleetState) {
+        self.tick_now = false;
+        self.follow(fleet_state);
+        let voters: BTreeSet<_> = fleet_state.voters().iter().copied().collect();
+        self.expire(now, &voters, fleet_state);
+        loop {
+            self.voter.recover(now, fleet_state, &mut self.out);
+            self.begin(now, &voters, fleet_state);
+            self.advance(now, fleet_state);
+            self.barriers.retain_mut(|it| it.step(now, self.slot, &voters, &mut self.out));
+            let Some(message) = self.out.to_self.pop_front() else { break };
+            self.receive(now, self.out.me, message);
+        }
+    }
+
+    /// When to call [`Consensus::tick`] next. It may be in the past.
+    pub fn deadline(&self) -> Option<Micros> {
+        if self.tick_now || !self.out.to_self.is_empty() {
+            return Some(0);
+        }
+        let work = match &self.attempt {
+            Some(attempt) => Some(attempt.quorum_round.resend_at),
+            None => self.next_attempt(),
+        };
+        let expiries = self.requests.iter().map(Request::expiry);
+        let barriers = self.barriers.iter().map(Barrier::deadline);
+        expiries.chain(barriers).chain(work).chain(self.voter.deadline()).min()
+    }
+
+    pub fn poll(&mut self) -> Option<Output> {
+        self.out.outputs.pop_front()
+    }
+
+    fn enqueue(&mut self, id: u64, decree: Decree, began: Micros, timeout: Micros, forced: bool) {
+        if self.requests.len() >= MAX_REQUESTS {
+            return self.out.push(Output::Done { request: id, result: Err(Refusal::Busy) });
+        }
+        let expires = began.saturating_add(timeout);
+        let request = Request {
+            id,
+            decree,
+            began,
+            expires,
+            offer_by: Micros::MAX,
+            forced,
+            gone: Vec::new(),
+            condition: |_, _| true,
+            offered: false,
+            justified: false,
+        };
+        if forced {
+            // The requests before it are waiting for the majority that it is to restore.
+            self.requests.push_front(request);
+            self.attempt.take_if(|attempt| !attempt.is_forced());
+        } else {
+            // A change of voters may be waiting for newcomers that are down, and need not go first.
+            let can_wait =
+                |r: &Request| matches!(r.decree, Decree::Voters(_)) && !r.offered && !r.forced;
+            let place = self.requests.iter().rposition(|r| !can_wait(r)).map_or(0, |last| last + 1);
+            self.requests.insert(place, request);
+        }
+        self.tick_now = true;
+    }
+
+    /// Moves to the fleet state's next slot, and ends the requests that the last one settled.
+    fn follow(&mut self, fleet_state: &FleetState) {
+        let (decided, slot) = (self.slot, fleet_state.decree_number() + 1);
+        self.voter.enter(slot);
+        (self.out.after, self.out.addresses) =
+            (fleet_state.latest_digest(), fleet_state.voters_digest());
+        self.attempt.take_if(|attempt| self.out.has_outgrown(&attempt.quorum_round));
+        if slot == decided {
+            return self.out.large_proposal.note(self.voter.vote.accepted());
+        }
+        self.out.large_proposal.enter_slot(|id| fleet_state.voters().contains(&id));
+        (self.slot, self.finish_at, self.blocked) = (slot, None, false);
+        (self.highest, self.failures, self.rest_until) = (Ballot::default(), 0, 0);
+        self.end_requests(|request| match fleet_state.was_decreed(decided, &request.decree) {
+            _ if !std::mem::take(&mut request.offered) => None,
+            Some(won) => won.then_some(Ok(decided)),
+            None => Some(Err(Refusal::Undecided)),
+        });
+    }
+
+    fn expire(&mut self, now: Micros, voters: &BTreeSet<MemberId>, fleet_state: &FleetState) {
+        self.heard.retain(|id, (at, _)| voters.contains(id) && now < *at + RECENT);
+        if self.requests.is_empty() {
+            return;
+        }
+        let (heard, blocked) = (self.heard.clone(), self.blocked);
+        let lacks_successors = self.attempt.as_ref().is_some_and(Attempt::awaits_successors);
+        // An answer from before the request says nothing of why it failed.
+        let timed_out = |Request { began: since, decree, .. }: &Request| {
+            let which = |state| -> Vec<_> {
+                let said = |id: &MemberId| heard.get(id).filter(|it| it.0 >= *since).map(|it| it.1);
+                voters.iter().copied().filter(|id| said(id) == state).collect()
+            };
+            if which(Some(true)).len() < majority(voters.len()) {
+                Refusal::NoMajority { silent: which(None), recovering: which(Some(false)) }
+            } else if blocked {
+                Refusal::Blocked
+            } else if lacks_successors && matches!(decree, Decree::Retire { .. }) {
+                Refusal::TooFewLeft
+            } else {
+                Refusal::Busy
+            }
+        };
+        self.end_requests(|request| {
+            let expired = now >= request.expiry();
+            if request.offered {
+                expired.then_some(Err(Refusal::Undecided))
+            } else if !fleet_state.allows(&request.decree)
+                || !(request.condition)(fleet_state, &request.decree)
+            {
+                Some(Err(Refusal::Stale))
+            } else {
+                expired.then(|| Err(timed_out(request)))
+            }
+        });
+    }
+
+    fn end_requests(
+        &mut self,
+        mut outcome: impl FnMut(&mut Request) -> Option<Result<u64, Refusal>>,
+    ) {
+        self.requests.retain_mut(|request| {
+            let Some(result) = outcome(request) else { return true };
+            self.out.push(Output::Done { request: request.id, result });
+            false
+        });
+    }
+
+    fn receive(&mut self, now: Micros, from: MemberId, message: Message) {
+        match message {
+            // It comes from the other side of a fork.
+            Message::Ask(question)
+                if question.slot == self.slot && question.after != self.out.after => {}
+            Message::Ask(question)
+                if from != self.out.me
+                    && self.out.large_proposal.is_repeat(
+                        now,
+                        from,
+                        &question,
+                        &self.voter.vote,
+                    ) => {}
+            Message::Ask(question) => {
+                if question.slot == self.slot {
+                    self.out.large_proposal.on_question(now, &question);
+                }
+                // The long wait for a large decree is for others' attempts.
+                let gives_way = from != self.out.me || self.out.large_proposal.delay() == 0;
+                if gives_way
+                    && question.slot == self.slot
+                    && question.ballot > self.voter.vote.promised
+                {
+                    self.finish_at = None;
+                    if self.voter.vote.accepted.is_some() {
+                        self.out.large_proposal.on_contest(now);
+                    }
+                }
+                self.voter.on_question(from, question, &mut self.out);
+            }
+            Message::Tell(answer) => self.on_answer(now, from, &answer),
+            Message::Saving => {}
+        }
+    }
+
+    fn on_answer(&mut self, now: Micros, from: MemberId, answer: &Answer) {
+        self.heard.insert(from, (now, answer.recovered));
+        self.out.large_proposal.on_answer(from, answer, &mut self.out.rng);
+        self.voter.on_answer(from, answer);
+        self.barriers.iter_mut().for_each(|barrier| barrier.on_answer(from, answer));
+        if let Some(attempt) = &mut self.attempt {
+            attempt.quorum_round.record(from, answer);
+        }
+    }
+
+    fn next_attempt(&self) -> Option<Micros> {
+        // A large value must pass first anyway, and another ballot would void its proposer's copies.
+        let holds_large = self.voter.vote.accepted().is_some_and(large_proposal::is_large);
+        let wanted = match self.requests.front() {
+            None => self.finish_at?,
+            Some(request) if holds_large && !request.forced => self.finish_at.unwrap_or(0),
+            Some(Request { decree: Decree::Seal(_), .. }) => self.out.large_proposal.expected_until,
+            Some(_) => 0,
+        };
+        Some(wanted.max(self.rest_until))
+    }
+
+    /// Drops an attempt that nobody wants any more, and starts one that is due.
+    fn begin(&mut self, now: Micros, voters: &BTreeSet<MemberId>, fleet_state: &FleetState) {
+        let vote = &self.voter.vote;
+        let holds_value = vote.slot == self.slot && vote.accepted.is_some();
+        if holds_value && self.finish_at.is_none() {
+            let quiet = ORPHAN + self.out.large_proposal.delay();
+            self.finish_at = Some(now + quiet + self.out.rng.u64(..quiet));
+        }
+        let forcing = self.requests.front().is_some_and(|request| request.forced);
+        // Fetching a large value can outlast a request, and the next would have to begin again.
+        let wanted =
+            holds_value || !self.requests.is_empty() || self.out.large_proposal.delay() > 0;
+        let own = self.requests.front();
+        let successors = own.map(|it| seated_by(&it.decree, fleet_state)).unwrap_or_default();
+        self.attempt.take_if(|attempt| {
+            !wanted || (attempt.is_forced() && !forcing) || attempt.is_outdated(&successors)
+        });
+        if self.attempt.is_some() || self.next_attempt().is_none_or(|at| now < at) {
+            return;
+        }
+        let restored =
+            self.heard.values().filter(|heard| heard.1).count() >= majority(voters.len());
+        let justified = self.requests.front().is_some_and(|request| request.justified);
+        self.attempt = Some(if forcing && (self.blocked || !(justified && restored)) {
+            let members = fleet_state.unretired().map(|(id, _)| id).collect();
+            let awaited = own.map(|it| it.awaited(fleet_state)).unwrap_or_default();
+            Attempt::forced(now, self.slot, voters.clone(), members, awaited, &mut self.out)
+        } else {
+            let above = self.highest.max(vote.promised);
+            let deciders = match own {
+                Some(it) => BTreeSet::from_iter(fleet_state.deciders(self.out.me, &it.decree)),
+                None => voters.clone(),
+            };
+            Attempt::new(
+                now,
+                self.slot,
+                above,
+                deciders,
+                successors,
+                fleet_state.stand_ins(),
+                &mut self.out,
+            )
+        });
+    }
+
+    fn advance(&mut self, now: Micros, fleet_state: &FleetState) {
+        let Some(attempt) = &mut self.attempt else { return };
+        let own = self.requests.front().map(|request| &request.decree);
+        // A phase may have to wait for the copies of the one before.
+        attempt.delay = 3 * self.out.large_proposal.delay();
+        match attempt.step(now, own, fleet_state, &mut self.out) {
+            Progress::Waiting => return,
+            Progress::Offered(value) => {
+                // One request at a time, or two equal ones would both claim the same decree.
+                if let Some(request) = self.requests.front_mut() {
+                    request.offered |= request.decree == value;
+                    request.justified |= attempt.is_forced();
+                }
+                return;
+            }
+            Progress::Chosen(decree) => {
+                if attempt.is_forced() && decree == Decree::Voters(vec![self.out.me]) {
+                    // Force has given up on whatever only the missing members know.
+                    self.voter.trust_all();
+                }
+                self.blocked = !fleet_state.can_publish(self.slot, &decree);
+                self.out.push(Output::Publish { number: self.slot, decree });
+                self.rest_until = now + ORPHAN;
+            }
+            Progress::Failed(highest) => {
+                self.highest = self.highest.max(highest);
+                self.out.large_proposal.on_contest(now);
+                // The first failure usually just tells us where the ballots stand.
+                // Whoever outbid an offer of a large decree needs time to finish.
+                let is_first = self.failures == 0
+                    && !attempt
+                        .quorum_round
+                        .question
+                        .value
+                        .as_ref()
+                        .is_some_and(large_proposal::is_large);
+                let window = ((100 * MILLI) << self.failures.min(4))
+                    + 2 * self.out.large_proposal.copy_time();
+                self.rest_until =
+                    now + if is_first { 0 } else { self.out.rng.u64(window / 4..window) };
+                self.failures += 1;
+            }
+            Progress::NothingToDo => self.rest_until = now + ORPHAN,
+            Progress::MajorityAnswers => self.refuse_force(Refusal::MajorityAnswers),
+            Progress::Unheard(members) => self.refuse_force(Refusal::Unheard(members)),
+            Progress::Behind(peer) => self.refuse_force(Refusal::Behind(peer)),
+            Progress::Voiceless(voter) => self.refuse_force(Refusal::Voiceless(voter)),
+        }
+        self.attempt = None;
+    }
+
+    fn refuse_force(&mut self, refusal: Refusal) {
+        if let Some(request) = self.requests.pop_front_if(|request| !request.justified) {
+            self.out.push(Output::Done { request: request.id, result: Err(refusal) });
+        }
+    }
+}
+
+pub fn majority(voters: usize) -> usize {
+    voters / 2 + 1
+}

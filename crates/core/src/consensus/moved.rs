@@ -1,0 +1,70 @@
+//! The votes of disks that have moved.
+//!
+//! Such a disk may be a clone, whose original goes on voting. So its vote counts only in a round that
+//! every voter joins, and in which at least half have not moved. Any majority then shares one of
+//! those with the round. Nobody needs to have recovered its votes for it, since every voter's record
+//! is in it.
+
+use std::collections::BTreeSet;
+
+use super::message::Answer;
+use super::quorum_round::QuorumRound;
+use super::{Consensus, Message, majority};
+use crate::fleet_state::FleetState;
+use crate::ids::{MemberId, Micros};
+
+impl Consensus {
+    /// A disk that has moved answers questions, and asks none.
+    pub fn answer_as_moved(
+        &mut self,
+        now: Micros,
+        from: MemberId,
+        message: Message,
+        fleet_state: &FleetState,
+    ) {
+        if matches!(message, Message::Ask(_)) && self.takes(&message, fleet_state) {
+            self.receive(now, from, message);
+        }
+    }
+
+    /// Takes what a voter's moved disk says. No other voter recovers its votes from that.
+    pub fn on_message_of_moved(
+        &mut self,
+        now: Micros,
+        voter: MemberId,
+        message: Message,
+        fleet_state: &FleetState,
+    ) {
+        if let Message::Tell(answer) = &message
+            && self.takes(&message, fleet_state)
+        {
+            self.out.large_proposal.on_answer(voter, answer, &mut self.out.rng);
+            self.note_moved(voter, &message);
+        }
+        self.tick(now, fleet_state);
+    }
+
+    /// The voter's disk has answered from another address, or under another id.
+    pub(super) fn note_moved(&mut self, voter: MemberId, message: &Message) {
+        if let Message::Tell(answer) = message
+            && let Some(attempt) = self.attempt.as_mut().filter(|it| !it.is_forced())
+        {
+            attempt.quorum_round.record_moved(voter, answer);
+        }
+    }
+}
+
+impl QuorumRound {
+    fn record_moved(&mut self, voter: MemberId, answer: &Answer) {
+        if !self.answers.contains_key(&voter) || self.moved.contains(&voter) {
+            self.record(voter, &Answer { recovered: false, ..answer.clone() });
+            self.moved.insert(voter);
+        }
+    }
+
+    /// Whether every voter has answered, and some have moved, but too few to decide by themselves.
+    pub fn is_full_house(&self, voters: &BTreeSet<MemberId>) -> bool {
+        (1..majority(voters.len())).contains(&self.moved.intersection(voters).count())
+            && voters.iter().all(|id| self.answers.contains_key(id))
+    }
+}

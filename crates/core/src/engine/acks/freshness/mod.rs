@@ -1,0 +1,205 @@
+//! How stale a node is: the latest moment for which it holds all that a majority of the voters then held.
+//!
+//! A node asks a peer for its position. Once it has reached that position, it holds all that the
+//! peer held when the question was sent. No two clocks need to agree on the time of day.
+//!
+//! So that the voters need not answer every node, one node of each group asks them, and the others
+//! ask that one, which says how stale it is itself. A node that is not kept fresh in that way asks
+//! the voters too.
+
+mod elapsed;
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+
+use self::elapsed::Elapsed;
+use crate::engine::{Engine, Now};
+use crate::fleet_state::{Awaited, FleetState};
+use crate::ids::{MILLI, MemberId, Micros, SECOND};
+use crate::wire::Message;
+use crate::wire::freshness::{Answer, PeerTime, Question};
+
+const PERIOD: Micros = SECOND;
+/// How often positions that have not been reached are looked at again.
+const LOOK: Micros = 100 * MILLI;
+/// A node that is staler than this no longer relies on its group alone.
+const RELIES_WITHIN: Micros = 2500 * MILLI;
+/// A region with more members has several groups.
+const GROUP: usize = 32;
+/// The most positions of one peer that are kept until they are reached.
+const MAX_AHEAD: usize = 16;
+
+/// Its deadlines are on the steady clock, and all its other times on `clock`.
+#[derive(Debug, Default)]
+pub struct Freshness {
+    clock: Elapsed,
+    fresh_at: Option<Micros>,
+    /// For each peer that was asked, the latest answer whose position this node has reached.
+    reached: BTreeMap<MemberId, Said>,
+    /// Answers whose positions have not been reached, oldest first.
+    ahead: BTreeMap<MemberId, VecDeque<(Said, Awaited)>>,
+    ask_at: Micros,
+    look_at: Option<Micros>,
+}
+
+#[derive(Clone, Copy, Debug)]
+struct Said {
+    asked_at: Micros,
+    decree: (u64, u64),
+    stale: Option<Micros>,
+}
+
+impl Freshness {
+    pub fn deadline(&self) -> Micros {
+        self.look_at.map_or(self.ask_at, |at| at.min(self.ask_at))
+    }
+
+    fn look(&mut self, now: Now, me: Me, fleet_state: &FleetState) {
+        self.ahead.retain(|peer, answers| {
+            let is_reached = |(said, position): &mut (Said, Awaited)| {
+                let (number, digest) = said.decree;
+                number <= fleet_state.decree_number()
+                    && !fleet_state.has_forked_from(number, digest)
+                    && position.is_held_by(fleet_state)
+            };
+            // A peer's disk may have been replaced, and an early position so never be reached.
+            if let Some(last) = answers.iter_mut().rposition(is_reached) {
+                let said = answers[last].0;
+                answers.drain(..=last);
+                let latest = self.reached.entry(*peer).or_insert(said);
+                *latest = std::cmp::max_by_key(*latest, said, |it| it.asked_at);
+                let fresh_at = said.stale.and_then(|stale| said.asked_at.checked_sub(stale));
+                self.fresh_at = self.fresh_at.max(fresh_at);
+            }
+            !answers.is_empty() && fleet_state.member(*peer).is_some()
+        });
+        self.reached.retain(|peer, _| fleet_state.member(*peer).is_some());
+        self.clock.keep_only(|peer| fleet_state.member(peer).is_some());
+        let time = self.clock.read(now);
+        self.fresh_at = self.fresh_at.max(self.by_voters(time, me, fleet_state));
+        self.look_at = (!self.ahead.is_empty()).then_some(now.steady + LOOK);
+    }
+
+    fn by_voters(&self, time: Micros, me: Me, fleet_state: &FleetState) -> Option<Micros> {
+        if self.doubted(me.id, fleet_state).next().is_some() {
+            return None;
+        }
+        let held_at = |id: &MemberId| match *id == me.id {
+            true => me.is_witness.then_some(time),
+            false => self.reached.get(id).map(|said| said.asked_at),
+        };
+        let mut times: Vec<_> = fleet_state.voters().iter().filter_map(held_at).collect();
+        times.sort_unstable();
+        times.into_iter().rev().nth(fleet_state.voters().len() / 2)
+    }
+
+    /// The voters that force unseated, and that have not shown that they know it. They may only be
+    /// cut off, and go on as the majority.
+    fn doubted(&self, me: MemberId, fleet_state: &FleetState) -> impl Iterator<Item = MemberId> {
+        let knows = |id, number| self.reached.get(&id).is_some_and(|it| it.decree.0 >= number);
+        fleet_state
+            .unseated()
+            .filter(move |&(id, number)| id != me && !knows(id, number))
+            .map(|it| it.0)
+    }
+}
+
+#[derive(Clone, Copy)]
+struct Me {
+    id: MemberId,
+    /// False while the voters may have changed without its knowing. Every majority of the old
+    /// voters includes one that accepted the change, so none can vouch for a later moment.
+    /// Also false while it may be a clone, whose original holds more, or an image, which may have
+    /// forgotten such a change.
+    is_witness: bool,
+}
+
+impl Engine {
+    /// How long ago it last held all that a majority of the voters did. `None` if it has not since
+    /// it started.
+    pub fn staleness(&self, now: Now) -> Option<Micros> {
+        let time = self.freshness.clock.at(now);
+        let by_voters = self.freshness.by_voters(time, self.me(), &self.durable);
+        let fresh_at = self.freshness.fresh_at.max(by_voters).filter(|_| self.is_ready())?;
+        Some(time.saturating_sub(fresh_at))
+    }
+
+    pub(in crate::engine) fn doubted_voters(&self) -> Vec<MemberId> {
+        self.freshness.doubted(self.member, &self.durable).collect()
+    }
+
+    fn me(&self) -> Me {
+        let is_witness = !self.consensus.may_change_voters(&self.durable)
+            && !self.may_be_clone()
+            && self.disk_trust().is_proven();
+        Me { id: self.member, is_witness }
+    }
+
+    pub(in crate::engine) fn tick_freshness(&mut self, now: Now) {
+        self.freshness.look(now, self.me(), &self.durable);
+        if now.steady < self.freshness.ask_at {
+            return;
+        }
+        self.freshness.ask_at = now.steady + if self.is_ready() { PERIOD } else { LOOK };
+        if !self.is_ready() {
+            return;
+        }
+        let head = self.head_of_group().filter(|head| *head != self.member);
+        let relies = head.is_some() && self.staleness(now).is_some_and(|it| it < RELIES_WITHIN);
+        let mut asked = BTreeSet::from_iter(head.into_iter().chain(self.doubted_voters()));
+        asked.extend(self.durable.voters().iter().filter(|it| !relies && **it != self.member));
+        let asked_at = self.freshness.clock.at(now);
+        let question = Question { run: self.origin.0 as u32, asked_at };
+        for member in asked.into_iter().filter_map(|id| self.durable.member(id)) {
+            self.out.send(member.member_info.address, Message::AskPosition(question));
+        }
+    }
+
+    /// The first live member of this node's group.
+    pub(in crate::engine) fn head_of_group(&self) -> Option<MemberId> {
+        let region = self
+            .durable
+            .members()
+            .filter(|(_, it)| it.member_info.region == self.member_info.region);
+        let region: Vec<_> = region.map(|(id, member)| (id, member.member_info.address)).collect();
+        let group = region.chunks(GROUP).find(|it| it.iter().any(|it| it.0 == self.member))?;
+        let head = group.iter().find(|(id, at)| *id == self.member || self.overlay.is_alive(*at));
+        head.map(|(id, _)| *id)
+    }
+
+    pub(in crate::engine) fn position_for(&self, now: Now, question: Question) -> Option<Message> {
+        (self.is_ready() && self.me().is_witness).then(|| {
+            Message::Position(Answer {
+                question,
+                position: self.durable.position(),
+                decree: (self.durable.decree_number(), self.durable.latest_digest()),
+                stale: self.staleness(now),
+                time: PeerTime { run: self.origin.0 as u32, steady: now.steady },
+            })
+        })
+    }
+
+    pub(in crate::engine) fn on_position(&mut self, now: Now, peer: MemberId, answer: Answer) {
+        let Answer { question: Question { run, asked_at }, position, decree, stale, time } = answer;
+        let (me, freshness) = (self.me(), &mut self.freshness);
+        let heard_at = freshness.clock.read(now);
+        if run != self.origin.0 as u32 || asked_at > heard_at || self.durable.member(peer).is_none()
+        {
+            return;
+        }
+        let in_step = freshness.clock.compare(peer, time, asked_at, heard_at);
+        if freshness.clock.at(now) > heard_at {
+            // This machine stood still, so every answer so far has aged.
+            freshness.ask_at = now.steady;
+        }
+        // A peer that stood still may not know that yet.
+        let stale = stale.filter(|stale| *stale <= in_step);
+        let answers = freshness.ahead.entry(peer).or_default();
+        if answers.len() == MAX_AHEAD {
+            // Those that are left stay spread over all the time for which the node is behind.
+            let gap = |at: &usize| answers[at + 1].0.asked_at.abs_diff(answers[at - 1].0.asked_at);
+            (1..MAX_AHEAD - 1).min_by_key(gap).and_then(|at| answers.remove(at));
+        }
+        answers.push_back((Said { asked_at, decree, stale }, Awaited::new(position.into())));
+        freshness.look(now, me, &self.durable);
+    }
+}

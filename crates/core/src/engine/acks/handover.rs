@@ -1,0 +1,446 @@
+//! Whether a node that is stopping can be spared: whether peers have shown that they hold all it does.
+//!
+//! One running peer's word is enough, since that peer must prove the same when it stops. A peer that
+//! is stopping too may be relying on this node, so it answers with its summary instead. Such copies
+//! count only if most members have one, so that a few who are cut off cannot vouch for each other.
+//! A large fleet has no time to hear from so many, and there six will do: for rows that most
+//! voters hold, or that came while they were in reach and stayed so.
+//!
+//! Only a peer that answers during the stop counts. The directory of any other may have been deleted.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+
+use crate::consensus::majority;
+use crate::engine::{Engine, STRICT_COPIES};
+use crate::fleet_state::FleetState;
+use crate::ids::{Address, MILLI, MemberId, Micros, OriginId, SECOND, TxnId};
+use crate::token::Position;
+use crate::txn::Txn;
+use crate::wire::{Hold, Message, Purpose, Reply, Standing, Tag, VersionVector};
+
+/// How many peers a stopping node tells what it holds, nearest first.
+const TOLD: usize = 32;
+/// How many peers it asks in each round: the nearest, and others at random.
+const ASKED: (usize, usize) = (6, 2);
+/// How many stopping peers' copies are enough in any fleet. Those that it keeps asking wait for it.
+const MANY_COPIES: usize = ASKED.0;
+const ROUND: Micros = 200 * MILLI;
+/// It stays for this long, and for twice as long after another stopping node has asked it. So the
+/// nodes of a fleet that is stopped at once all get each other's last writes.
+const LINGER: Micros = 250 * MILLI;
+/// How long it waits for a second copy once it can be spared.
+const SPARE_COPY: Micros = 2 * SECOND;
+/// How long it waits for proof while no peer in reach has anything left to take.
+const HOPE: Micros = 3 * SECOND;
+/// How long voters that are cut off may still seem to be in reach.
+const UNNOTICED: Micros = 10 * SECOND;
+/// How many peers' latest summaries are kept, besides the voters'.
+const REMEMBERED: usize = 16;
+/// How many outsiders are told apart. One that is forgotten only seems to be new again.
+const OUTSIDERS: usize = 1024;
+
+/// How far a node has got with giving its peers what it holds.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct HandedOver {
+    /// Nothing would be lost with its directory.
+    pub is_safe: bool,
+    /// The same would hold if peers that have stopped still had their directories.
+    pub was_shared: bool,
+    /// There is nothing more to wait for.
+    pub is_over: bool,
+}
+
+#[derive(Debug, Default)]
+pub struct Handover {
+    /// For origins that have written only bookkeeping since: their last write's time and version.
+    last_writes: BTreeMap<OriginId, (Micros, u64)>,
+    /// The schema's number, and the version of this run after which its writes depend on that.
+    schema: (u64, u64),
+    /// What members are known to hold, the latest to say so first.
+    seen: VecDeque<(MemberId, VersionVector)>,
+    /// The members that have spoken in this run, and since another directory or an older image
+    /// could have taken their place.
+    intact: BTreeSet<MemberId>,
+    /// The directories that have spoken, and not as members that have started.
+    outsiders: BTreeSet<(Address, MemberId)>,
+    /// The time of the newest rows that it held while most voters were in reach.
+    in_touch_until: Micros,
+    /// What that becomes if they stay in reach, and when.
+    nearly_in_touch: Option<(Micros, Micros)>,
+    stop: Option<Stop>,
+}
+
+#[derive(Debug, Default)]
+struct Stop {
+    /// Fixed once the node takes no more writes. What comes later rests on others' copies.
+    owed: Option<Owed>,
+    ticket: u64,
+    /// The running members that have said that they hold what is owed.
+    takers: BTreeSet<MemberId>,
+    /// The members that have answered a request for a summary which this stop made.
+    present: BTreeSet<MemberId>,
+    ask_at: Micros,
+    /// What it held when it last told its peers, and when it may tell them again.
+    told: (Option<Position>, Micros),
+    stay_until: Micros,
+    hope_until: Micros,
+    safe_since: Option<Micros>,
+    progress: HandedOver,
+}
+
+/// All that is not sealed.
+#[derive(Debug)]
+struct Owed {
+    versions: Vec<(OriginId, u64)>,
+    schema_number: u64,
+    position: Position,
+    /// Whether it has rows that may have come after a cut.
+    may_be_apart: bool,
+}
+
+/// Whether a seal shows that enough members hold all the rows and the schema that a fleet state
+/// does. It speaks only for those whose directories are known to be `intact`.
+fn owes_nothing(fleet_state: &FleetState, intact: impl Fn(MemberId) -> bool) -> bool {
+    // One that has yet to start came after the seal, and may still be fetching.
+    let started = fleet_state.members().filter(|it| it.1.started.is_some() && intact(it.0)).count();
+    let has_reported_schema =
+        fleet_state.members().all(|it| it.1.report().decree >= fleet_state.schema_number());
+    fleet_state.position().is_sealed()
+        && started >= fleet_state.members().count().min(STRICT_COPIES + 1)
+        && (has_reported_schema || fleet_state.schema_stamp().time <= fleet_state.prune_point())
+}
+
+/// Whether a member may run on an image from before the rows that a seal says it holds. Any other
+/// that is behind the seal lacks only the decree.
+fn may_lack_sealed(member: MemberId, summary: &VersionVector, fleet_state: &FleetState) -> bool {
+    let is_lacked = |&(origin, version): &_| summary.version(origin) < version;
+    summary.prune_point < fleet_state.prune_point()
+        && (summary.standing == Standing::Starting
+            || fleet_state.holdings_of(member).iter().any(is_lacked))
+}
+
+fn newest_rows(fleet_state: &FleetState) -> Micros {
+    fleet_state.origins().values().map(|it| it.wrote.time).max().unwrap_or(0)
+}
+
+/// Marks a stopping run's requests for summaries. Any other summary may have lain long in a buffer.
+fn stop_tag(run: OriginId) -> Tag {
+    Tag::new(OriginId(!run.0), Purpose::Exchange)
+}
+
+impl Hold {
+    /// No transaction has version zero, so a `Hold` that names it says that its sender is stopping.
+    pub(in crate::engine) fn is_handover(&self) -> bool {
+        self.txn.is_some_and(|id| id.version == 0)
+    }
+}
+
+impl Handover {
+    /// `fleet_state` has just applied a transaction of bookkeeping, which a peer may lack at no
+    /// cost.
+    pub fn on_control(&mut self, txn: &Txn, fleet_state: &FleetState, own: OriginId) {
+        let TxnId { origin, version } = txn.id();
+        if let Some(held) = fleet_state.origins().get(&origin) {
+            let noted = self.last_writes.entry(origin).or_default();
+            if noted.0 != held.wrote.time {
+                *noted = (held.wrote.time, version - 1);
+            }
+        }
+        if self.last_writes.len() > 2 * fleet_state.origins().len() {
+            self.last_writes.retain(|origin, _| fleet_state.origins().contains_key(origin));
+        }
+        if self.schema.0 != fleet_state.schema_number() {
+            self.schema = (fleet_state.schema_number(), fleet_state.version(own));
+        }
+    }
+
+    /// Forgets the members that ran where another directory may run now. Theirs may have been emptied.
+    fn forget(&mut self, address: Address, fleet_state: &FleetState) {
+        self.seen.retain(|(id, _)| {
+            fleet_state.member(*id).is_none_or(|it| it.member_info.address != address)
+        });
+        for (id, _) in fleet_state.members().filter(|it| it.1.member_info.address == address) {
+            self.intact.remove(&id);
+        }
+    }
+
+    /// A directory that is no started member has spoken. It may be any peer's node, emptied and at
+    /// another address, so only a peer that speaks after its first word is still a copy.
+    pub fn on_outsider(&mut self, sender: (Address, MemberId), fleet_state: &FleetState) {
+        if self.outsiders.insert(sender) {
+            self.intact.clear();
+        }
+        if self.outsiders.len() > OUTSIDERS {
+            self.outsiders.clear();
+        }
+        self.forget(sender.0, fleet_state);
+    }
+
+    pub fn on_summary(
+        &mut self,
+        (from, member): (Address, MemberId),
+        summary: &VersionVector,
+        fleet_state: &FleetState,
+    ) {
+        self.seen.retain(|(other, _)| *other != member);
+        if summary.standing == Standing::Outsider {
+            self.on_outsider((from, member), fleet_state);
+        } else {
+            self.forget(from, fleet_state);
+            self.outsiders.remove(&(from, member));
+            if may_lack_sealed(member, summary, fleet_state) {
+                self.intact.remove(&member);
+            } else {
+                self.intact.insert(member);
+            }
+            self.seen.push_front((member, summary.clone()));
+            let mut rank = 0;
+            self.seen.retain(|(id, _)| {
+                rank += 1;
+                rank <= REMEMBERED || fleet_state.voters().contains(id)
+            });
+        }
+    }
+
+    /// A summary of a member has come, perhaps as a reply to the run `own`.
+    pub fn on_reply(&mut self, member: MemberId, reply: Option<&Reply>, own: OriginId) {
+        if let Some(stop) = &mut self.stop
+            && reply.is_some_and(|it| it.tag == stop_tag(own))
+        {
+            stop.present.insert(member);
+        }
+    }
+
+    /// A member has confirmed a strict write of the run `own`.
+    pub fn on_held(&mut self, member: MemberId, id: TxnId, own: OriginId) {
+        let Some((_, known)) = self.seen.iter_mut().find(|it| it.0 == member) else { return };
+        match known.held.binary_search_by_key(&id.origin, |(origin, _)| *origin) {
+            Ok(at) => known.held[at].1 = known.held[at].1.max(id.version),
+            Err(at) => known.held.insert(at, (id.origin, id.version)),
+        }
+        if id.origin == own && id.version > self.schema.1 {
+            known.decree = known.decree.max(self.schema.0);
+        }
+    }
+
+    pub fn on_holding(&mut self, member: MemberId, ticket: u64) {
+        if let Some(stop) = self.stop.as_mut().filter(|it| it.owed.is_some() && it.ticket == ticket)
+        {
+            stop.takers.insert(member);
+        }
+    }
+
+    fn owed(&self, fleet_state: &FleetState) -> Owed {
+        let unsealed =
+            fleet_state.origins().iter().filter(|it| it.1.wrote.time > fleet_state.prune_point());
+        let versions = unsealed.map(|(origin, held)| {
+            let noted = self.last_writes.get(origin).filter(|it| it.0 == held.wrote.time);
+            (*origin, noted.map_or(held.version, |it| it.1))
+        });
+        let (schema_number, position) = (fleet_state.schema_number(), fleet_state.position());
+        let may_be_apart = newest_rows(fleet_state) > self.in_touch_until;
+        Owed { versions: versions.collect(), schema_number, position, may_be_apart }
+    }
+
+    /// For the schema and for each origin, the members whose summaries show what is owed of it.
+    fn holders<'a>(
+        &'a self,
+        owed: &'a Owed,
+        fleet_state: &'a FleetState,
+    ) -> impl Iterator<Item = Vec<MemberId>> {
+        let those = |holds: &dyn Fn(&VersionVector) -> bool| {
+            let copies = self.seen.iter().filter(|it| self.intact.contains(&it.0));
+            copies.filter(|it| holds(&it.1)).map(|it| it.0).collect()
+        };
+        let schema = those(&|known| known.decree >= owed.schema_number);
+        // A summary leaves out the origins that a seal has closed, and its author holds them whole.
+        let is_closed = |known: &VersionVector, origin| {
+            fleet_state.is_closed(origin) && known.prune_point >= fleet_state.prune_point()
+        };
+        let writes = move |&(origin, version)| {
+            those(&|known| known.version(origin) >= version || is_closed(known, origin))
+        };
+        owed.versions.iter().map(writes).chain([schema])
+    }
+}
+
+impl Engine {
+    /// As of the latest [`Event::Stopping`](crate::engine::Event::Stopping).
+    pub fn handed_over(&self) -> HandedOver {
+        self.handover.stop.as_ref().map(|stop| stop.progress).unwrap_or_default()
+    }
+
+    /// For each origin, the latest version that a peer has lately said that it holds.
+    pub fn held_by_peers(&self) -> BTreeMap<OriginId, u64> {
+        let seen = &self.handover.seen;
+        let latest = |origin| seen.iter().map(|(_, known)| known.version(origin)).max();
+        self.durable.origins().keys().filter_map(|it| Some((*it, latest(*it)?))).collect()
+    }
+
+    /// Notes whether most voters are in reach. Once it stops, they may be stopping with it.
+    pub(in crate::engine) fn note_reach_of_writes(&mut self, now: Micros) {
+        if self.handover.stop.is_some() {
+            return;
+        }
+        let voters = self.durable.voters();
+        let in_reach =
+            voters.iter().filter(|id| self.is_up(**id)).count() >= majority(voters.len());
+        let Handover { in_touch_until, nearly_in_touch, .. } = &mut self.handover;
+        if in_reach {
+            if let Some((time, _)) = nearly_in_touch.take_if(|(_, due)| *due <= now) {
+                *in_touch_until = time;
+            }
+            nearly_in_touch.get_or_insert((newest_rows(&self.durable), now + UNNOTICED));
+        } else {
+            *nearly_in_touch = None;
+        }
+    }
+
+    pub(in crate::engine) fn on_stopping(&mut self, now: Micros, takes_writes: bool) {
+        self.consensus.on_stopping();
+        self.refresh_nearest(now);
+        let mut stop = self.handover.stop.take().unwrap_or_else(|| {
+            self.strict.forget_handovers();
+            Stop { stay_until: now + LINGER, ticket: self.rng.u64(..), ..Stop::default() }
+        });
+        if !takes_writes && stop.owed.is_none() {
+            stop.owed = Some(self.handover.owed(&self.durable));
+            (stop.ticket, stop.ask_at, stop.hope_until) = (self.rng.u64(..), now, now + HOPE);
+            // An empty directory answers too, if one has taken the place of a copy.
+            let copies = self.handover.seen.iter().filter_map(|it| self.durable.member(it.0));
+            for peer in Vec::from_iter(copies.map(|it| it.member_info.address)) {
+                stop.stay_until = stop.stay_until.max(now + LINGER);
+                self.call_on(peer);
+            }
+        }
+        if stop.owed.is_some() {
+            self.tell_holdings(now, &mut stop);
+        }
+        let is_done = self.review_handover(now, &mut stop);
+        let is_alone = self.circle.is_empty() && self.handover.seen.is_empty();
+        stop.progress.is_over = is_done && (is_alone || now >= stop.stay_until);
+        if !is_done && now >= stop.ask_at {
+            stop.ask_at = now + ROUND;
+            let found = stop.owed.as_ref().map(|owed| owed.position.clone());
+            let txn = Some(TxnId { origin: self.origin, version: 0 });
+            let (near, far) = self.circle.split_at(ASKED.0.min(self.circle.len()));
+            let mut asked = self.voters_to_ask(&stop);
+            asked.extend(near.iter().chain(self.rng.choose_multiple(far, ASKED.1)).map(|it| it.0));
+            for peer in asked {
+                let hold = Hold { ticket: stop.ticket, txn, found: found.clone() };
+                self.out.send(peer, Message::Hold(hold));
+                self.call_on(peer);
+            }
+        }
+        self.handover.stop = Some(stop);
+    }
+
+    /// Tells a peer what this node holds, and asks it to show that it is still there.
+    fn call_on(&mut self, peer: Address) {
+        let (summary, ask) = (self.summary(self.has_voice()), Some(stop_tag(self.origin)));
+        self.out.send(peer, Message::VersionVector { summary, ask, reply: None });
+    }
+
+    /// The voters whose copies it may need, and has yet to see. They stay for as long as it asks.
+    fn voters_to_ask(&self, stop: &Stop) -> BTreeSet<Address> {
+        let fleet_state = &self.durable;
+        let mut voters = fleet_state.voters().to_vec();
+        let is_large = fleet_state.members().count() / 2 > MANY_COPIES;
+        voters.retain(|id| is_large && *id != self.member && stop.takers.is_empty());
+        if let Some(owed) = &stop.owed {
+            let holders = Vec::from_iter(self.handover.holders(owed, fleet_state));
+            voters.retain(|id| owed.may_be_apart && !holders.iter().all(|it| it.contains(id)));
+        }
+        voters
+            .into_iter()
+            .filter_map(|id| Some(fleet_state.member(id)?.member_info.address))
+            .collect()
+    }
+
+    /// Peers that stop later cannot ask this node what it holds, so it says so now, and again as
+    /// their last writes come in.
+    fn tell_holdings(&mut self, now: Micros, stop: &mut Stop) {
+        let position = Some(self.durable.position());
+        if now >= stop.told.1 && position != stop.told.0 {
+            stop.told = (position, now + ROUND);
+            for (peer, _) in self.circle.iter().take(TOLD).copied().collect::<Vec<_>>() {
+                self.call_on(peer);
+            }
+        }
+    }
+
+    /// Says whether the node has got all that it can from its peers.
+    fn review_handover(&self, now: Micros, stop: &mut Stop) -> bool {
+        let Some(owed) = &stop.owed else { return false };
+        let (places, is_spread) = self.copies(stop, owed, |id| stop.present.contains(&id));
+        let (_, was_shared) = self.copies(stop, owed, |_| true);
+        stop.progress.is_safe = is_spread || self.has_taker(stop);
+        stop.progress.was_shared = was_shared;
+        let has_prospects = self.circle.iter().any(|(peer, _)| !places.contains(peer));
+        if has_prospects {
+            stop.hope_until = now + HOPE;
+        }
+        if stop.progress.is_safe {
+            was_shared || !has_prospects || now >= *stop.safe_since.get_or_insert(now) + SPARE_COPY
+        } else {
+            now >= stop.hope_until
+        }
+    }
+
+    fn has_taker(&self, stop: &Stop) -> bool {
+        self.durable.members().any(|(id, _)| id != self.member && stop.takers.contains(&id))
+    }
+
+    /// Where the rarest part of what is owed has copies, and whether those are enough without a taker.
+    /// A summary is believed only if its member `counts`.
+    fn copies(
+        &self,
+        stop: &Stop,
+        owed: &Owed,
+        counts: impl Fn(MemberId) -> bool,
+    ) -> (BTreeSet<Address>, bool) {
+        let fleet_state = &self.durable;
+        let others: BTreeMap<_, _> =
+            fleet_state.members().filter(|it| it.0 != self.member).collect();
+        let mut holders = Vec::from_iter(self.handover.holders(owed, fleet_state));
+        holders.iter_mut().for_each(|it| it.retain(|id| counts(*id)));
+        // Two members at one address are two directories of one node.
+        let places_of = |holders: &Vec<MemberId>| -> BTreeSet<_> {
+            let all = holders.iter().chain(&stop.takers);
+            all.filter_map(|id| Some(others.get(id)?.member_info.address)).collect()
+        };
+        let places = holders.iter().map(places_of).min_by_key(BTreeSet::len).unwrap_or_default();
+        let voters = fleet_state.voters();
+        let has_most_voters = |holders: &Vec<MemberId>| {
+            let holding = voters.iter().filter(|id| **id == self.member || holders.contains(id));
+            holding.count() >= majority(voters.len())
+        };
+        let most_needed = match () {
+            () if self.has_taker(stop) => 0,
+            () if !owed.may_be_apart || holders.iter().all(has_most_voters) => MANY_COPIES,
+            () => usize::MAX,
+        };
+        let needed = others.len().div_ceil(2).min(most_needed).max(STRICT_COPIES.min(others.len()));
+        let is_intact = |id| id == self.member || self.handover.intact.contains(&id) && counts(id);
+        let is_spread = places.len() >= needed || owes_nothing(fleet_state, is_intact);
+        (places, is_spread)
+    }
+
+    /// Takes a stopping peer's question, if this node is stopping too.
+    pub(in crate::engine) fn answers_as_stopping(&mut self, now: Micros, peer: Address) -> bool {
+        let Some(stop) = &mut self.handover.stop else { return false };
+        stop.stay_until = now + 2 * LINGER;
+        self.call_on(peer);
+        true
+    }
+
+    /// Whether a member seems to be running. Of those at one address, only the last to start can be.
+    pub fn is_running(&self, id: MemberId) -> bool {
+        self.durable.member(id).is_some_and(|member| {
+            let address = member.member_info.address;
+            let mut sharing =
+                self.durable.members().filter(|(_, it)| it.member_info.address == address);
+            self.overlay.is_alive(address) && sharing.all(|(_, it)| it.started <= member.started)
+        })
+    }
+}

@@ -1,0 +1,248 @@
+//! Strict writes: finding two other members that have synced a transaction, and being one.
+//!
+//! A member applies a transaction only after all that it depends on, so holding it is enough for
+//! that. What its statements found comes beside it, as a position.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use crate::control::Decree;
+use crate::engine::outbox::Outbox;
+use crate::engine::{Action, Engine};
+use crate::fleet_state::{Awaited, FleetState, STRICT_COPIES};
+use crate::ids::{Address, MILLI, MemberId, Micros, SECOND, TxnId};
+use crate::replica::trust::DiskTrust;
+use crate::token::Token;
+use crate::wire::{Hold, Message, Purpose};
+
+/// One more is asked at first, so that one slow peer costs nothing.
+const FIRST_ASKED: usize = STRICT_COPIES + 1;
+const MAX_ASKED: usize = 24;
+/// The circle doubles after this long, then after twice as long, up to a second.
+const FIRST_RETRY: Micros = 100 * MILLI;
+const MAX_WATCHED: usize = 4096;
+/// An asker that still cares has asked again by then.
+const WATCH_LIFE: Micros = 5 * SECOND;
+
+/// Whether a decree is sure to strand no strict write.
+pub fn strands_none(fleet_state: &FleetState, decree: &Decree) -> bool {
+    !matches!(decree, Decree::Retire { member, .. } if !fleet_state.can_spare(*member))
+}
+
+/// Live members, nearest first, and whether each is in another region.
+pub type Circle<'a> = &'a [(Address, bool)];
+
+#[derive(Debug, Default)]
+pub struct Strict {
+    /// By ticket.
+    confirming: BTreeMap<u64, Confirmation>,
+    watched: BTreeMap<(u64, Address), Watch>,
+    /// When an asker may next be asked for its summary.
+    summary_at: Micros,
+}
+
+#[derive(Debug)]
+struct Confirmation {
+    request: u64,
+    hold: Hold,
+    /// The latest decree when this ticket was first sent.
+    decree: u64,
+    holders: Vec<Holder>,
+    needs_other_region: bool,
+    rounds: u32,
+    ask_at: Micros,
+    expires: Micros,
+}
+
+#[derive(Clone, Copy, Debug)]
+struct Holder {
+    member: MemberId,
+    address: Address,
+    elsewhere: bool,
+}
+
+/// A peer's question that this node cannot answer yet.
+#[derive(Debug)]
+struct Watch {
+    txn: Option<TxnId>,
+    found: Awaited,
+    is_handover: bool,
+    expires: Micros,
+}
+
+impl Watch {
+    /// A node that is stopping has nobody better to leave its writes with than an unproven one.
+    fn is_held_by(&mut self, durable: &FleetState, trust: DiskTrust) -> bool {
+        (trust.is_proven() || self.is_handover)
+            && self.txn.is_none_or(|id| durable.contains(id))
+            && self.found.is_held_by(durable)
+    }
+}
+
+impl Engine {
+    pub(in crate::engine) fn confirm(
+        &mut self,
+        request: u64,
+        hold: Hold,
+        other_region: bool,
+        expires: Micros,
+    ) {
+        let confirmation = Confirmation {
+            request,
+            hold,
+            decree: self.durable.decree_number(),
+            holders: Vec::new(),
+            needs_other_region: other_region,
+            rounds: 0,
+            ask_at: 0,
+            expires,
+        };
+        self.strict.confirming.insert(confirmation.hold.ticket, confirmation);
+    }
+
+    /// Stops asking peers about the strict writes whose requests nobody waits for any more.
+    pub fn stop_confirming(&mut self, is_abandoned: impl Fn(u64) -> bool) {
+        self.strict.confirming.retain(|_, waiting| !is_abandoned(waiting.request));
+    }
+
+    pub(in crate::engine) fn on_hold(
+        &mut self,
+        now: Micros,
+        from: Address,
+        asker: MemberId,
+        hold: Hold,
+    ) {
+        let is_handover = hold.is_handover();
+        if is_handover && self.answers_as_stopping(now, from) {
+            return;
+        }
+        // A replaced disk must be vouched for before it can ask for its place.
+        let seeks_voucher = hold.txn.is_none_or(|id| id.version == 1) && hold.found.is_none();
+        let is_out =
+            self.durable.has_left(asker) && (!seeks_voucher || self.durable.is_retired(asker));
+        if !self.is_ready() || is_out {
+            return;
+        }
+        let Hold { ticket, txn, found } = hold;
+        let has_position = found.is_some();
+        let found = Awaited::new(Token { write: None, found });
+        let mut watch = Watch { txn, found, is_handover, expires: now + WATCH_LIFE };
+        if watch.is_held_by(&self.durable, self.disk_trust()) {
+            return self.out.send(from, Message::Holding(ticket));
+        }
+        if let Some(id) = txn.filter(|id| !self.durable.contains(*id)) {
+            self.anti_entropy.hurry(now, id, from);
+        }
+        let is_repeated = self.strict.watched.contains_key(&(ticket, from));
+        if is_repeated && has_position && self.strict.may_ask_for_summary(now) {
+            // Pushes have not brought the rest. The asker's summary says what to pull from it.
+            self.send_summary(from, Some(Purpose::Exchange), None);
+        }
+        if is_repeated || self.strict.watched.len() < MAX_WATCHED {
+            self.strict.watched.insert((ticket, from), watch);
+        }
+    }
+
+    /// Tells the askers whose transactions are now synced.
+    pub(in crate::engine) fn answer_holds(&mut self, now: Micros) {
+        let trust = self.disk_trust();
+        self.strict.watched.retain(|&(ticket, asker), watch| {
+            let held = watch.is_held_by(&self.durable, trust);
+            if held {
+                self.out.send(asker, Message::Holding(ticket));
+            }
+            !held && now < watch.expires
+        });
+    }
+
+    pub(in crate::engine) fn on_holding(&mut self, from: Address, member: MemberId, ticket: u64) {
+        let counts = member != self.member && !self.durable.has_left(member);
+        let Some(record) = self.durable.member(member).filter(|_| counts) else {
+            return;
+        };
+        self.handover.on_holding(member, ticket);
+        if ticket == self.voucher_ticket() {
+            return self.on_proven_peer(from, member);
+        }
+        let Some(waiting) = self.strict.confirming.get_mut(&ticket) else { return };
+        waiting.hold.txn.into_iter().for_each(|id| self.handover.on_held(member, id, self.origin));
+        if self.durable.is_admitted_after(member, waiting.decree) {
+            // Its disk may also have answered as the member that it was. So all are asked again,
+            // under a ticket that no answer from before its admission can have.
+            let mut waiting = self.strict.confirming.remove(&ticket).expect("it was just found");
+            (waiting.hold.ticket, waiting.decree) =
+                (self.rng.u64(..), self.durable.decree_number());
+            (waiting.holders, waiting.ask_at) = (Vec::new(), 0);
+            self.strict.confirming.insert(waiting.hold.ticket, waiting);
+            return;
+        }
+        // A member that has moved, or a machine that has come back as a new member, is one copy.
+        // A member that has been retired or replaced since it answered is none.
+        waiting.holders.retain(|earlier| {
+            earlier.member != member
+                && earlier.address != from
+                && !self.durable.has_left(earlier.member)
+        });
+        let elsewhere = self.member_info.is_in_other_region(&record.member_info);
+        waiting.holders.push(Holder { member, address: from, elsewhere });
+        let (request, holders) = (waiting.request, waiting.holders.len());
+        let is_spread =
+            !waiting.needs_other_region || waiting.holders.iter().any(|it| it.elsewhere);
+        if holders >= STRICT_COPIES && is_spread {
+            self.strict.confirming.remove(&ticket);
+            self.out.act(Action::Confirmed { request, confirmed: true, holders });
+        }
+    }
+}
+
+impl Strict {
+    pub fn deadline(&self) -> Option<Micros> {
+        self.confirming.values().map(|waiting| waiting.ask_at.min(waiting.expires)).min()
+    }
+
+    pub fn tick(&mut self, now: Micros, circle: Circle, out: &mut Outbox) {
+        self.confirming.retain(|_, waiting| {
+            if waiting.expires <= now {
+                let (request, holders) = (waiting.request, waiting.holders.len());
+                out.act(Action::Confirmed { request, confirmed: false, holders });
+                return false;
+            }
+            if waiting.ask_at <= now {
+                waiting.ask(now, circle, out);
+            }
+            true
+        });
+    }
+
+    /// This node is stopping, so it must not tell another that it will keep that one's writes.
+    pub fn forget_handovers(&mut self) {
+        self.watched.retain(|_, watch| !watch.is_handover);
+    }
+
+    pub fn is_watching(&self) -> bool {
+        !self.watched.is_empty()
+    }
+
+    /// Many strict writes may wait at once, and one summary serves them all.
+    fn may_ask_for_summary(&mut self, now: Micros) -> bool {
+        let may = self.summary_at <= now;
+        if may {
+            self.summary_at = now + FIRST_RETRY;
+        }
+        may
+    }
+}
+
+impl Confirmation {
+    fn ask(&mut self, now: Micros, circle: Circle, out: &mut Outbox) {
+        let width = MAX_ASKED.min(FIRST_ASKED << self.rounds.min(4));
+        // Later rounds also try other regions, in case this one is failing as a whole.
+        let far = if self.needs_other_region || self.rounds > 1 { width - 1 } else { 0 };
+        let far = circle.iter().filter(|peer| peer.1).take(far);
+        let asked: BTreeSet<_> = circle.iter().take(width).chain(far).map(|peer| peer.0).collect();
+        for peer in asked {
+            out.send(peer, Message::Hold(self.hold.clone()));
+        }
+        self.ask_at = now + SECOND.min(FIRST_RETRY << self.rounds.min(4));
+        self.rounds += 1;
+    }
+}

@@ -1,0 +1,8 @@
+//! Joins, moves, forks and periodic maintenance.
+
+pub(super) mod admissions;
+pub(super) mod force;
+pub(super) mod fork;
+pub(super) mod maintenance;
+pub(super) mod move_requests;
+pub(super) mod voter_links;

@@ -1,0 +1,145 @@
+//! How fast a node takes a backlog: the old transactions of nodes that were cut off.
+//!
+//! A live update waits for the insert of its row, and its origin's later writes wait behind it. So
+//! if one node runs ahead through a backlog and builds on it, its writes stall on all the others.
+//! Every node therefore takes a backlog in stamp order and at one pace, which is less than most could
+//! do: see `offers`. One that is behind all the same learns so from the first update that waits, runs until it
+//! has what that needs, and keeps the pace from there.
+
+use super::Inbox;
+use crate::fleet_state::FleetState;
+use crate::ids::{HlcTimestamp, MILLI, Micros, OriginId, SECOND};
+use crate::rows::EffectReader;
+use crate::txn::Txn;
+
+/// Arrears this much older than the newest transaction are backlog.
+const OLD: Micros = 5 * SECOND;
+/// The pace until nodes have offered others. Three hours of one region in sixty take 22 s at it.
+pub(super) const ROWS_PER_SECOND: u64 = 50_000;
+/// Nodes hear of a backlog up to a second apart, so the pace starts here and grows by two for
+/// each row taken. It is full after 1.6 s.
+const FIRST_ROWS_PER_SECOND: u64 = 2_000;
+/// How much lost time a node makes up.
+const CREDIT: Micros = SECOND;
+/// After this long without backlog the pace starts afresh, and without live writes none is kept.
+pub(super) const QUIET: Micros = 2 * SECOND;
+/// A node is behind while the next transaction is this much overdue.
+const OVERDUE: Micros = 10 * MILLI;
+/// It changes its offer this often. It lowers it if it was behind for over the first of these
+/// hundredths of the time, and raises it if for under the second.
+const REVIEW: Micros = SECOND;
+const BEHIND_PERCENT: (u64, u64) = (30, 15);
+/// Counting stops here, so that it never takes long.
+const MOST_COUNTED: u64 = 20_000;
+
+#[derive(Debug, Default)]
+pub struct Pace {
+    next_at: Micros,
+    taken_at: Micros,
+    rows: u64,
+    /// Until when there is a live stream to spare.
+    live_until: Micros,
+    /// The fleet's pace, and what this node would have it be.
+    agreed: Option<u64>,
+    offer: Option<u64>,
+    review: Review,
+}
+
+/// How this node has kept the pace lately.
+#[derive(Debug, Default)]
+struct Review {
+    since: Micros,
+    rows: u64,
+    behind: Micros,
+}
+
+impl Pace {
+    pub fn on_live(&mut self, now: Micros) {
+        self.live_until = now + QUIET;
+    }
+
+    pub fn is_due(&self, now: Micros) -> bool {
+        now >= self.next_at || now >= self.live_until
+    }
+
+    /// Counts a transaction of the backlog, whether or not it was due.
+    pub fn on_taken(&mut self, now: Micros, txn: &Txn) {
+        if self.rows == 0 || now > self.taken_at + QUIET {
+            (self.next_at, self.rows, self.offer) = (now, 0, None);
+            self.review = Review { since: now, ..Review::default() };
+        }
+        self.review.behind += now.saturating_sub(self.taken_at.max(self.next_at + OVERDUE));
+        let (mut effects, mut rows) = (EffectReader::new(txn.rows()), 0);
+        while rows < MOST_COUNTED && matches!(effects.read(), Ok(Some(_))) {
+            rows += 1;
+        }
+        (self.rows, self.taken_at) = (self.rows + rows, now);
+        let rate = self.rate().min(FIRST_ROWS_PER_SECOND + 2 * self.rows);
+        self.next_at = self.next_at.clamp(now.saturating_sub(CREDIT), now) + rows * SECOND / rate;
+        self.review.rows += rows;
+        if now >= self.review.since + REVIEW {
+            self.review_offer(now, rate);
+        }
+    }
+
+    fn rate(&self) -> u64 {
+        self.agreed.unwrap_or(ROWS_PER_SECOND)
+    }
+
+    fn review_offer(&mut self, now: Micros, rate: u64) {
+        let fresh = Review { since: now, ..Review::default() };
+        let Review { since, rows, behind } = std::mem::replace(&mut self.review, fresh);
+        let (percent, achieved) = (100 * behind / (now - since), rows * SECOND / (now - since));
+        self.offer = Some(match percent {
+            _ if percent > BEHIND_PERCENT.0 => rate.min(achieved) * 9 / 10,
+            _ if rate < self.rate() => self.rate(),
+            _ if percent < BEHIND_PERCENT.1 => rate * 11 / 10,
+            _ => rate,
+        });
+    }
+}
+
+impl Inbox {
+    pub fn is_backlog(&self, origin: OriginId) -> bool {
+        self.queues.get(&origin).is_some_and(|queue| queue.is_backlog)
+    }
+
+    /// The pace that this node offers, while it takes a backlog beside live writes.
+    pub fn offer_pace(&self, now: Micros) -> Option<u32> {
+        let is_paced = now < self.pace.live_until && now < self.pace.taken_at + QUIET;
+        self.pace.offer.filter(|_| is_paced).map(|rate| rate as u32)
+    }
+
+    pub fn set_pace(&mut self, rows_per_second: Option<u32>) {
+        self.pace.agreed = rows_per_second.map(u64::from);
+    }
+
+    /// When the writer was last given a live transaction.
+    pub fn live_at(&self) -> Micros {
+        self.pace.live_until.saturating_sub(QUIET)
+    }
+
+    /// Whether the backlog's oldest transaction is due, or a live one waits for it.
+    pub(super) fn may_take_backlog(&self, now: Micros, oldest: HlcTimestamp) -> bool {
+        !self.is_in_arrears() && (self.pace.is_due(now) || self.is_awaited(oldest))
+    }
+
+    /// Whether a live transaction builds on the backlog as far as this stamp.
+    fn is_awaited(&self, stamp: HlcTimestamp) -> bool {
+        let is_live = |waiter| {
+            let head = self.queues.get(&waiter).filter(|queue| !queue.is_backlog);
+            head.and_then(|queue| queue.head()).is_some_and(|head| !is_old(head, &self.admitted))
+        };
+        let mut later = self.waits.live_deps().take_while(|(dep, _)| *dep >= stamp);
+        later.any(|(dep, waiter)| self.is_backlog(dep.origin) && is_live(waiter))
+    }
+}
+
+pub(super) fn is_old(txn: &Txn, fleet_state: &FleetState) -> bool {
+    txn.stamp().time.saturating_add(OLD) < fleet_state.clock()
+}
+
+/// One of an ended origin goes when it is needed, and not before.
+pub(super) fn is_paced(txn: &Txn, fleet_state: &FleetState) -> bool {
+    txn.control().is_none() && is_old(txn, fleet_state) && !fleet_state.is_frozen(txn)
+}

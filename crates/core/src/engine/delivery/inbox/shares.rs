@@ -1,0 +1,97 @@
+//! How the writer is shared among origins.
+//!
+//! The writer takes transactions in the order in which it is given them, so whatever it has been
+//! given stands before the next small one. Origins that send much therefore get only a short queue
+//! there, and the rest of what they send waits in the inbox, where others pass it.
+
+use std::collections::BTreeMap;
+
+use super::waits::Class;
+use super::{Inbox, MAX_WRITER_BYTES};
+use crate::ids::{HlcTimestamp, Micros, OriginId, SECOND};
+use crate::txn::Txn;
+
+/// An origin is heavy while the writer has this much of its transactions.
+pub(super) const SHARE_BYTES: usize = 16 << 10;
+/// A heavy origin's pushes wait while the writer has this much in all: 25 to 40 ms of work.
+pub(super) const HEAVY_BYTES: usize = 128 << 10;
+/// The same while another origin is writing a little, and would wait behind all of it.
+pub(super) const HEAVY_BYTES_BESIDE_LIGHT: usize = 20 << 10;
+/// How long after its last transaction that origin counts as writing.
+pub(super) const LIGHT_LIFE: Micros = SECOND;
+
+/// What the writer has been given and has not committed.
+#[derive(Debug, Default)]
+pub struct Shares {
+    by_origin: BTreeMap<OriginId, usize>,
+    total: usize,
+    /// The last origin to have nothing waiting behind a small transaction, and until when it counts.
+    light: Option<(OriginId, Micros)>,
+}
+
+impl Shares {
+    pub fn add(&mut self, txn: &Txn) {
+        *self.by_origin.entry(txn.id().origin).or_default() += txn.encoded_len();
+        self.total += txn.encoded_len();
+        self.light = self.light.filter(|(origin, _)| !self.is_heavy(*origin));
+    }
+
+    /// Says whether its origin was heavy.
+    fn remove(&mut self, txn: &Txn) -> bool {
+        let Some(share) = self.by_origin.get_mut(&txn.id().origin) else { return false };
+        let (had, bytes) = (*share, txn.encoded_len().min(*share));
+        *share -= bytes;
+        self.total -= bytes;
+        if had == bytes {
+            self.by_origin.remove(&txn.id().origin);
+        }
+        had >= SHARE_BYTES
+    }
+
+    pub fn is_heavy(&self, origin: OriginId) -> bool {
+        self.by_origin.get(&origin).is_some_and(|share| *share >= SHARE_BYTES)
+    }
+
+    /// Heavy origins take turns in this order: the one that has least with the writer goes first.
+    pub fn rank(&self, origin: OriginId) -> HlcTimestamp {
+        HlcTimestamp { time: self.by_origin.get(&origin).map_or(0, |share| *share as u64), origin }
+    }
+
+    pub fn total(&self) -> usize {
+        self.total
+    }
+
+    /// The writer has been given all that `origin` has sent.
+    pub fn on_drained(&mut self, now: Micros, origin: OriginId) {
+        if !self.is_heavy(origin) {
+            self.light = Some((origin, now + LIGHT_LIFE));
+        }
+    }
+
+    pub fn has_room(&self, now: Micros, heavy: OriginId) -> bool {
+        let is_beside_light = self.light.is_some_and(|(it, until)| it != heavy && now < until);
+        self.total < if is_beside_light { HEAVY_BYTES_BESIDE_LIGHT } else { HEAVY_BYTES }
+    }
+}
+
+impl Inbox {
+    pub(super) fn free_shares(&mut self, committed: &[Txn]) {
+        for txn in committed {
+            if self.shares.remove(txn) {
+                self.waits.wake(txn.id().origin);
+            }
+        }
+        // The writer drops a closed origin's transactions without a commit.
+        if self.with_writer.is_empty() {
+            self.shares = Shares { light: self.shares.light, ..Shares::default() };
+        }
+    }
+
+    /// Whether more than the writer may be given is ready for it, or is being dropped.
+    pub fn is_overloaded(&self) -> bool {
+        self.is_writer_busy() && !self.is_empty()
+            || self.waits.count_ready(Class::Heavy) > 0
+                && self.backlog_bytes() >= 2 * MAX_WRITER_BYTES
+            || self.is_in_arrears() && self.is_full()
+    }
+}

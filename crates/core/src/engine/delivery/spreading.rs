@@ -1,0 +1,105 @@
+//! Keeps a node's chores from making other writes wait for large ones that are still on their way.
+//!
+//! Writes come to depend on a seal, which lies behind all that its publisher wrote before. And a
+//! report depends on the end of each ended origin, with the reporter's own writes behind it.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use crate::control::Decree;
+use crate::engine::Engine;
+use crate::ids::{Micros, OriginId, SECOND, TxnId};
+use crate::txn::{FRAGMENT_BYTES, Txn};
+
+/// A chore waits while a neighbour lacks this much of an origin's long transactions.
+const MUCH_BYTES: usize = 2 << 20;
+/// Any write should have spread in this time, so no chore waits for longer.
+const LONGEST: Micros = 30 * SECOND;
+const REMEMBERED: usize = 1024;
+
+#[derive(Debug, Default)]
+pub struct Spreading {
+    /// The long transactions that were lately committed here, oldest first, each with when.
+    recent: VecDeque<(Micros, TxnId, usize)>,
+    seal: Delay,
+    report: Delay,
+    /// This node's latest long transaction at the time when neighbours began to lack any.
+    awaited: Option<TxnId>,
+    /// The number of the latest seal that this node left to others to publish.
+    left: u64,
+}
+
+/// Since when a chore has had a reason to wait.
+#[derive(Debug, Default)]
+struct Delay(Option<Micros>);
+
+impl Delay {
+    /// If large writes never end, the chore gets one turn in every few.
+    fn goes_on(&mut self, now: Micros, has_reason: bool) -> bool {
+        self.0 = has_reason.then(|| self.0.unwrap_or(now));
+        self.0.is_some_and(|since| (now - since) % (LONGEST + LONGEST / 4) < LONGEST)
+    }
+}
+
+impl Spreading {
+    pub fn on_committed(&mut self, now: Micros, txn: &Txn) {
+        if txn.encoded_len() > FRAGMENT_BYTES {
+            self.recent.drain(..usize::from(self.recent.len() == REMEMBERED));
+            self.recent.push_back((now, txn.id(), txn.encoded_len()));
+        }
+    }
+}
+
+impl Engine {
+    /// The origins of which some neighbour lacks much.
+    fn unspread(&mut self, now: Micros) -> Vec<OriginId> {
+        let recent = &mut self.spreading.recent;
+        while recent.pop_front_if(|(at, ..)| *at + LONGEST < now).is_some() {}
+        let mut lacked = BTreeMap::<_, usize>::new();
+        for (_, id, bytes) in recent.iter().filter(|it| self.anti_entropy.is_lacked(now, it.1)) {
+            *lacked.entry(id.origin).or_default() += bytes;
+        }
+        lacked.into_iter().filter(|(_, bytes)| *bytes >= MUCH_BYTES).map(|it| it.0).collect()
+    }
+
+    /// Whether to leave the next seal to another voter.
+    pub(in crate::engine) fn puts_off_seal(&mut self, now: Micros) -> bool {
+        let reasons = [self.unspread(now).contains(&self.origin), self.may_be_stuck(now)];
+        self.spreading.seal.goes_on(now, reasons.contains(&true))
+    }
+
+    /// Whether a neighbour may lack the disk for a write of this node's, which can change many pages with
+    /// few bytes. A stream of long writes that do arrive is a reason only at its start.
+    fn may_be_stuck(&mut self, now: Micros) -> bool {
+        let is_lacked =
+            |id: &TxnId| id.origin == self.origin && self.anti_entropy.is_lacked(now, *id);
+        let latest = self.spreading.recent.iter().map(|it| it.1).rfind(is_lacked);
+        self.spreading.awaited = latest.map(|id| self.spreading.awaited.unwrap_or(id));
+        self.spreading.awaited.as_ref().is_some_and(is_lacked)
+    }
+
+    /// Whether another voter should publish an agreed seal, since a large write has committed here
+    /// during the vote. If none does, this node does so the next time.
+    pub(in crate::engine) fn leaves_to_others(
+        &mut self,
+        now: Micros,
+        number: u64,
+        decree: &Decree,
+    ) -> bool {
+        matches!(decree, Decree::Seal(_))
+            && self.durable.voters().len() > 1
+            && self.puts_off_seal(now)
+            && std::mem::replace(&mut self.spreading.left, number) != number
+    }
+
+    /// An unclaimed origin spreads only through a report, so that one does not wait. Nor does it if
+    /// the claim may be among later transactions that are unclaimed themselves.
+    pub(in crate::engine) fn puts_off_report(&mut self, now: Micros) -> bool {
+        let (unspread, held) = (self.unspread(now), self.inbox.admitted());
+        let is_named = |origin: &OriginId| {
+            let end = held.origins().get(origin).map_or(0, |it| it.time);
+            let mut from_there_on = held.origins().iter().filter(|(_, it)| it.time >= end);
+            held.is_ended(*origin) && !from_there_on.any(|(id, _)| held.is_unclaimed(*id))
+        };
+        self.spreading.report.goes_on(now, unspread.iter().any(is_named))
+    }
+}

@@ -1,0 +1,118 @@
+//! What a node must already hold in order to catch up from a peer's changes, and not its whole file.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+
+use super::FleetState;
+use crate::ids::{HlcTimestamp, Micros, OriginId, SECOND};
+
+/// Changes reach back this much further than their asker needs, so that they also serve its
+/// neighbours. Of an origin whose writes it has all of, they bring only what is this new.
+const SLACK: Micros = 3 * SECOND;
+/// Pages go to a peer that lacks this many times as many transactions as it alone holds.
+const LOPSIDED: u64 = 4;
+
+/// A set of transactions: each origin's up to some time.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Base {
+    schema_number: u64,
+    /// All up to this time are in it.
+    floor: Micros,
+    times: BTreeMap<OriginId, Micros>,
+    /// In a node's own, how many transactions that is of each open origin.
+    versions: BTreeMap<OriginId, u64>,
+}
+
+impl Base {
+    pub fn holds(&self, stamp: HlcTimestamp) -> bool {
+        stamp.time <= self.time(stamp.origin)
+    }
+
+    fn time(&self, origin: OriginId) -> Micros {
+        self.times.get(&origin).map_or(self.floor, |time| self.floor.max(*time))
+    }
+
+    /// Whether changes that leave out `other` would serve a node that holds this.
+    pub fn covers(&self, other: &Self) -> bool {
+        self.schema_number >= other.schema_number
+            && self.floor >= other.floor
+            && other.times.iter().all(|(origin, time)| self.time(*origin) >= *time)
+    }
+}
+
+impl FleetState {
+    /// Whether this holds every row change of `other` up to `point`. If `other` has pruned that far
+    /// and this does not, as across a fork or a restore, nothing says which rows those changed.
+    pub fn holds_writes_of(&self, other: &Self, point: Micros) -> bool {
+        let is_later = |origin| other.origins.get(&origin).is_some_and(|it| it.started > point);
+        // A run that is forgotten was sealed, but only in the line of decrees that forgot it.
+        let is_one_line = self.continues(other) || other.continues(self);
+        let is_held = |it: HlcTimestamp| {
+            it.time == 0 || self.has_record_of(it) || is_one_line && self.holds(it)
+        };
+        let mut writes = other.write_times().filter(|(origin, _)| !is_later(*origin));
+        writes.all(|(origin, time)| is_held(HlcTimestamp { time: time.min(point), origin }))
+    }
+
+    /// The time of the last transaction held of each origin, open or closed.
+    fn ends(&self) -> impl Iterator<Item = (OriginId, Micros)> {
+        let closed = self.decreed.closed.iter().map(|(origin, end)| (*origin, end.time));
+        self.origins.iter().map(|(origin, held)| (*origin, held.time)).chain(closed)
+    }
+
+    /// All that this node holds.
+    pub fn base(&self) -> Base {
+        let floor = self.prune_point();
+        let times = self.ends().filter(|(_, time)| *time > floor).collect();
+        let versions = self.origins.iter().map(|(origin, held)| (*origin, held.version)).collect();
+        Base { schema_number: self.schema_number(), floor, times, versions }
+    }
+
+    /// What this node's changes should leave out for a peer that holds `peer`. Gives `None` if
+    /// changes cannot serve it, or would be slower than pages.
+    pub fn base_for(&self, peer: &Base) -> Option<Base> {
+        // Pulls that began before the ask have taken each of the peer's neighbours a different way
+        // into what they all lack, so that is sent from where the earliest origin stops.
+        let lacks = |(origin, wrote): &(_, Micros)| peer.time(*origin) < *wrote;
+        let lacked: BTreeMap<_, _> = self.write_times().filter(lacks).collect();
+        let known = lacked.keys().filter(|origin| peer.times.contains_key(origin));
+        let cut = known.map(|origin| peer.time(*origin)).min().unwrap_or(0);
+        let newest = self.ends().map(|(_, time)| time).max().unwrap_or(0);
+        let leave_out = |(origin, time): (_, Micros)| {
+            let held = peer.time(origin);
+            let shared = if lacked.contains_key(&origin) { cut.min(held) } else { newest };
+            let until = time.min(held).min(shared.saturating_sub(SLACK));
+            (until > peer.floor).then_some((origin, until))
+        };
+        let floor = peer.floor.min(self.prune_point());
+        let times = self.ends().filter_map(leave_out).collect();
+        let (schema_number, versions) = (self.schema_number(), BTreeMap::new());
+        let base = Base { schema_number, floor, times, versions };
+        (self.has_changes_for(peer, &base) && !self.is_far_ahead_of(peer)).then_some(base)
+    }
+
+    /// Whether the peer does better to take the whole file and merge its own changes into that.
+    fn is_far_ahead_of(&self, peer: &Base) -> bool {
+        let theirs = |origin| peer.versions.get(origin).copied().unwrap_or(0);
+        let ours = self.origins.iter().map(|(id, held)| held.version.saturating_sub(theirs(id)));
+        let lacked = peer.versions.iter().map(|(id, held)| held.saturating_sub(self.version(*id)));
+        let [ours, lacked] =
+            [ours.fold(0, u64::saturating_add), lacked.fold(0, u64::saturating_add)];
+        self.prune_point() >= peer.floor && ours / LOPSIDED > lacked
+    }
+
+    /// Whether this node's changes, less `base`, bring a peer that holds `peer` all that it lacks.
+    /// They carry no schema, and nothing that has been pruned.
+    pub fn has_changes_for(&self, peer: &Base, base: &Base) -> bool {
+        let point = self.prune_point();
+        let began_later = |origin| self.origins.get(&origin).is_some_and(|it| it.started > point);
+        let has_pruned = |(origin, time): (_, Micros)| {
+            began_later(origin) || peer.time(origin) >= time.min(point)
+        };
+        peer.covers(base)
+            && peer.schema_number >= self.schema_number()
+            && self.decreed.forgotten <= peer.floor
+            && self.ends().all(has_pruned)
+    }
+}

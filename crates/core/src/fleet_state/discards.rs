@@ -1,0 +1,36 @@
+//! When a stranded write can be given up for good, and which ones an operator has given up.
+//!
+//! The fleet keeps whatever a remaining member holds, since that may be a strict write's last copy,
+//! and readers may have seen it. So no decree can keep a write out. Only a seal shows that it is out.
+
+use super::FleetState;
+use crate::control::Span;
+use crate::ids::{HlcTimestamp, MemberId};
+
+/// How many discarded spans are remembered.
+const REMEMBERED: usize = 1024;
+
+impl FleetState {
+    /// Whether a write that `finder` has found stranded can never become part of the fleet's history.
+    pub fn has_left_out(&self, write: HlcTimestamp, finder: MemberId) -> bool {
+        // A wrong clock may have stamped it far ahead. But every member has reported since the finder
+        // started, and would have brought its origin.
+        let start = self.member(finder).and_then(|it| it.started);
+        let is_unheard_of = !self.origins.contains_key(&write.origin)
+            && start.is_some_and(|start| start.time <= self.prune_point());
+        !self.has_record_of(write)
+            && (self.is_closed(write.origin) || write.time <= self.prune_point() || is_unheard_of)
+    }
+
+    pub fn is_discarded(&self, write: HlcTimestamp) -> bool {
+        let covers =
+            |it: &Span| it.origin == write.origin && (it.first..=it.last).contains(&write.time);
+        self.decreed.discarded.iter().any(covers)
+    }
+
+    pub(super) fn discard(&mut self, spans: &[Span]) {
+        let discarded = &mut self.decreed.discarded;
+        discarded.extend(spans);
+        discarded.drain(..discarded.len().saturating_sub(REMEMBERED));
+    }
+}

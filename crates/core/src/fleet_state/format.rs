@@ -1,0 +1,116 @@
+//! Which format the fleet writes. A fleet moves to a newer one by decree, once every member has
+//! said that it understands it, so old and new programs can run side by side until then.
+
+use std::fmt;
+
+use serde::de::{self, SeqAccess, Visitor};
+use serde::ser::SerializeTuple;
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
+
+use super::{FleetState, Member};
+use crate::ids::OriginId;
+
+/// The newest format of transactions and messages that this program understands.
+/// Format 1 is that of version 0.1.0.
+pub const FORMAT: u32 = 4;
+
+impl FleetState {
+    /// The newest format that members may write; zero in an empty fleet state.
+    pub fn format(&self) -> u32 {
+        self.decreed.format
+    }
+
+    /// Whether fleet states keep landmarks, and members send the messages that report and mend
+    /// forks.
+    pub fn has_landmarks(&self) -> bool {
+        self.format() >= 3
+    }
+
+    /// Whether members may use the messages, decrees and rules that format 4 added.
+    pub fn has_format_4(&self) -> bool {
+        self.format() >= 4
+    }
+
+    /// Whether this program, running as `origin`, has yet to say that it understands a newer format.
+    pub fn awaits_formats_of(&self, origin: OriginId) -> bool {
+        self.format() < FORMAT
+            && self.origins.get(&origin).is_some_and(|held| held.understands < FORMAT)
+    }
+
+    /// The newest format that every member understands, if the fleet does not write it yet.
+    /// A replaced disk is most likely gone. If it returns with an older program, it must be upgraded.
+    pub fn next_format(&self) -> Option<u32> {
+        let understood = |member: &Member| {
+            let latest = member.started.and_then(|start| self.origins.get(&start.origin));
+            latest.map_or(0, |origin| origin.understands)
+        };
+        let common = self.answerable().map(|(_, member)| understood(member)).min()?;
+        (common > self.format()).then_some(common)
+    }
+}
+
+/// The fields that a fleet state has in every format.
+struct Common<L>(L);
+
+impl Serialize for Common<&FleetState> {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        FleetState::serialize(self.0, serializer)
+    }
+}
+
+impl<'de> Deserialize<'de> for Common<FleetState> {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        FleetState::deserialize(deserializer).map(Self)
+    }
+}
+
+/// A fleet state is encoded in its fleet's format, so every member can read it.
+impl Serialize for FleetState {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        let mut parts = serializer.serialize_tuple(
+            1 + usize::from(self.has_landmarks()) + 2 * usize::from(self.has_format_4()),
+        )?;
+        parts.serialize_element(&Common(self))?;
+        if self.has_landmarks() {
+            parts.serialize_element(&self.decreed.landmarks)?;
+        }
+        if self.has_format_4() {
+            parts.serialize_element(&(&self.decreed.discarded, &self.decreed.moves))?;
+            parts.serialize_element(&self.outsets())?;
+        }
+        parts.end()
+    }
+}
+
+impl<'de> Deserialize<'de> for FleetState {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        deserializer.deserialize_tuple(4, Parts)
+    }
+}
+
+struct Parts;
+
+impl<'de> Visitor<'de> for Parts {
+    type Value = FleetState;
+
+    fn expecting(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str("a ledger")
+    }
+
+    fn visit_seq<A: SeqAccess<'de>>(self, mut parts: A) -> Result<FleetState, A::Error> {
+        let Common::<FleetState>(mut fleet_state) =
+            parts.next_element()?.ok_or_else(|| de::Error::invalid_length(0, &self))?;
+        if fleet_state.has_landmarks() {
+            // A node that went back to an earlier release as the format changed saved none.
+            let saved = parts.next_element().ok().flatten();
+            fleet_state.decreed.landmarks =
+                saved.unwrap_or_else(|| fleet_state.possible_landmarks());
+        }
+        if fleet_state.has_format_4() {
+            (fleet_state.decreed.discarded, fleet_state.decreed.moves) =
+                parts.next_element()?.unwrap_or_default();
+            fleet_state.set_outsets(parts.next_element()?.unwrap_or_default());
+        }
+        Ok(fleet_state)
+    }
+}

@@ -1,0 +1,132 @@
+//! A long memory of the decrees other than seals, from format 3 on.
+//!
+//! Seals soon push a decree out of the latest digests. But two lines of decrees part at a change of
+//! voters, members or schema, and tokens name schemas, so those are remembered for far longer.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+
+use super::FleetState;
+use crate::control::Decree;
+
+pub(super) const LANDMARKS: usize = 16_384;
+
+/// The latest ones by their numbers, with none left out between.
+pub(super) type Landmarks = BTreeMap<u64, Landmark>;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct Landmark {
+    /// A short digest of the decrees up to this one.
+    line: u32,
+    /// The same of this one alone.
+    own: u32,
+}
+
+/// In place of a decree's own digest, if only its line is known. It may have been a seal.
+const UNKNOWN: u32 = 0;
+
+/// What a fleet state remembers of the decrees up to some number. Each part is a number and a short
+/// digest.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Line {
+    number: u64,
+    /// The last of them that is no seal.
+    landmark: Option<(u64, u32)>,
+    /// The last of them that was forced, unless a later one was too.
+    forced: Option<(u64, u32)>,
+}
+
+fn own_digest(decree: &Decree) -> Option<u32> {
+    (!matches!(decree, Decree::Seal(_))).then(|| decree.digest_after(0) as u32)
+}
+
+impl FleetState {
+    /// `decree` has just become the latest.
+    pub(super) fn note_landmark(&mut self, decree: &Decree) {
+        let Some(own) = own_digest(decree).filter(|_| self.has_landmarks()) else { return };
+        let landmark = Landmark { line: self.latest_digest() as u32, own };
+        let landmarks = &mut self.decreed.landmarks;
+        landmarks.insert(self.decreed.number, landmark);
+        if landmarks.len() > LANDMARKS {
+            landmarks.pop_first();
+        }
+    }
+
+    /// For a fleet state whose decrees an earlier release applied, which saves no landmarks. Any
+    /// since the format's may be one on other nodes, and their tokens then name it.
+    pub(super) fn possible_landmarks(&self) -> Landmarks {
+        let format = Decree::Format(self.format());
+        let latest = (1..=self.decree_number()).rev().zip(self.decreed.digests.iter().rev());
+        let since =
+            latest.take_while(|(number, _)| self.was_decreed(*number, &format) != Some(true));
+        since
+            .map(|(number, line)| (number, Landmark { line: *line as u32, own: UNKNOWN }))
+            .collect()
+    }
+
+    /// A short digest of the decrees up to this one, if it is a landmark.
+    pub(super) fn landmark(&self, number: u64) -> Option<u32> {
+        self.decreed.landmarks.get(&number).map(|it| it.line)
+    }
+
+    /// The last landmark up to that number, if this node is certain which that is.
+    fn last_landmark(&self, number: u64) -> Option<(&u64, &Landmark)> {
+        self.decreed.landmarks.range(..=number).next_back().filter(|(_, it)| it.own != UNKNOWN)
+    }
+
+    /// Whether a decree of this number may have been a landmark that has since made room for others.
+    pub(super) fn has_forgotten_landmark(&self, number: u64) -> bool {
+        let landmarks = &self.decreed.landmarks;
+        landmarks.len() == LANDMARKS && landmarks.range(..=number).next().is_none()
+    }
+
+    /// Whether this node is known to have passed another decree under that number.
+    pub(super) fn has_other_decree(&self, number: u64, decree: &Decree) -> bool {
+        if let Some(is_same) = self.was_decreed(number, decree) {
+            return !is_same;
+        }
+        let landmarks = &self.decreed.landmarks;
+        number <= self.decree_number()
+            && self.last_landmark(number).is_some()
+            && landmarks.get(&number).map(|it| it.own) != own_digest(decree)
+    }
+
+    /// `None` unless this node has that many decrees.
+    pub fn line_at(&self, number: u64) -> Option<Line> {
+        let last = self.last_landmark(number);
+        (number <= self.decree_number()).then(|| Line {
+            number,
+            landmark: last.map(|(number, it)| (*number, it.line)),
+            forced: Some(self.decreed.forced).filter(|(forced, _)| *forced <= number),
+        })
+    }
+
+    /// Whether a node that remembers `theirs` is known to have passed other decrees than this one.
+    pub fn has_left_line(&self, theirs: Line) -> bool {
+        let differ = |a: Option<_>, b| a.zip(b).is_some_and(|(a, b)| a != b);
+        self.line_at(theirs.number).is_some_and(|ours| {
+            differ(ours.landmark, theirs.landmark) || differ(ours.forced, theirs.forced)
+        })
+    }
+
+    /// Whether the decrees of `behind` are known to be this fleet state's first ones.
+    pub(super) fn continues(&self, behind: &Self) -> bool {
+        let number = behind.decree_number();
+        match (self.decree_digest(number), self.line_at(number)) {
+            (Some(digest), _) => digest == behind.latest_digest(),
+            (None, line) => line.is_some_and(|it| {
+                it.landmark.is_some()
+                    && behind.line_at(number).is_some_and(|own| own.landmark == it.landmark)
+            }),
+        }
+    }
+
+    /// Whether `behind` has no more decrees than this fleet state, and is known to have passed
+    /// others.
+    pub(super) fn has_forked_beyond(&self, behind: &Self) -> bool {
+        let number = behind.decree_number();
+        self.has_forked_from(number, behind.latest_digest())
+            || self.line_at(number).is_some_and(|line| behind.has_left_line(line))
+    }
+}

@@ -1,0 +1,126 @@
+//! Two lines of decrees, long after they parted.
+
+use super::*;
+use crate::fleet_state::landmarks::LANDMARKS;
+use crate::token::Token;
+
+fn change_schema(node: &mut Node, change: &'static str) {
+    node.decree(Decree::Schema { base: node.fleet_state.schema_number(), change: change.into() });
+}
+
+fn pass_decrees(node: &mut Node, count: usize) {
+    (0..count).for_each(|_| node.decree(Decree::Voters(node.fleet_state.voters().to_vec())));
+}
+
+fn encoded(fleet_state: &FleetState) -> Vec<u8> {
+    postcard::to_stdvec(fleet_state).unwrap()
+}
+
+#[test]
+fn the_token_of_a_forgotten_schema_change_never_passes_for_another_of_its_number() {
+    let [mut image] = fleet();
+    image.write(&[]);
+    let [forgotten, mut kept] = ["a", "b"].map(|change| {
+        let mut node = image.clone();
+        change_schema(&mut node, change);
+        node
+    });
+    let [lost, good] = [&forgotten.fleet_state, &kept.fleet_state].map(|it| {
+        let positions = [it.position(), it.position_of_schema(it.schema_number())];
+        positions.map(|position| Token::from(position).to_string().parse::<Token>().unwrap())
+    });
+    for more in [0, DIGESTS + 1] {
+        pass_decrees(&mut kept, more);
+        let fleet_state: FleetState = postcard::from_bytes(&encoded(&kept.fleet_state)).unwrap();
+        assert!(good.iter().all(|it| fleet_state.covers(it) && !fleet_state.has_forgotten(it)));
+        assert!(!lost.iter().any(|it| fleet_state.covers(it)));
+    }
+    pass_decrees(&mut kept, LANDMARKS);
+    let fleet_state = &kept.fleet_state;
+    assert!(!lost.iter().any(|it| fleet_state.covers(it)) && fleet_state.has_forgotten(&lost[1]));
+    assert!(fleet_state.covers(&fleet_state.position().into()));
+}
+
+#[test]
+fn neither_side_of_a_fork_takes_the_others_decrees_or_snapshot_however_far_ahead_one_is() {
+    for is_forced in [false, true] {
+        let mut nodes = fleet::<3>();
+        let ids = nodes.each_ref().map(|node| node.id);
+        nodes[0].decree(Decree::Voters(ids.into()));
+        share(&mut nodes);
+        let [mut ahead, lagging, mut behind] = nodes;
+        match is_forced {
+            true => behind.decree(Decree::Voters(vec![behind.id])),
+            false => change_schema(&mut behind, "a"),
+        }
+        change_schema(&mut ahead, "b");
+        pass_decrees(&mut ahead, DIGESTS + 1);
+        assert_eq!(ahead.fleet_state.check(behind.log.last().unwrap()), Verdict::Refused);
+        pass_decrees(&mut ahead, if is_forced { LANDMARKS } else { 0 });
+
+        let plan =
+            |to: &Node, from: &Node| to.fleet_state.plan_install(&from.fleet_state, to.id, false);
+        let refusal = Install::Refuse("the donor passed other decrees than this node");
+        assert!(plan(&behind, &ahead) == refusal && plan(&ahead, &behind) == refusal);
+        assert!(matches!(plan(&lagging, &ahead), Install::Merge(_)));
+    }
+}
+
+#[test]
+fn a_fleet_state_of_format_2_has_no_landmarks_in_its_bytes_or_its_tokens() {
+    let [mut node] = fleet();
+    node.fleet_state.decreed.format = 2;
+    change_schema(&mut node, "a");
+    assert_eq!(node.fleet_state.position().check, node.fleet_state.fleet.0);
+    let mut upgraded = node.fleet_state.clone();
+    upgraded.decreed.format = 3;
+    // The one byte is their count.
+    assert_eq!(encoded(&node.fleet_state).len() + 1, encoded(&upgraded).len());
+}
+
+#[test]
+fn a_node_whose_landmarks_an_earlier_release_left_out_shares_tokens_and_sees_no_fork() {
+    for changes_schema_again in [false, true] {
+        let mut nodes = fleet::<2>();
+        nodes.iter_mut().for_each(|node| node.fleet_state.decreed.format = 2);
+        change_schema(&mut nodes[0], "a");
+        nodes.iter_mut().for_each(|node| _ = node.control(Control::Understands(3)));
+        share(&mut nodes);
+        nodes[0].decree(Decree::Format(3));
+        let mut stranger = nodes[0].clone();
+        change_schema(&mut stranger, "other");
+        if changes_schema_again {
+            change_schema(&mut nodes[0], "b");
+        }
+        nodes[0].write(&[]);
+        share(&mut nodes);
+        seal(&mut nodes);
+        let [peer, node] = &mut nodes;
+        let landmarks = postcard::to_stdvec(&node.fleet_state.decreed.landmarks).unwrap();
+        let saved = encoded(&node.fleet_state);
+        node.fleet_state =
+            postcard::from_bytes(saved.strip_suffix(&landmarks[..]).unwrap()).unwrap();
+
+        for more in [0, DIGESTS + 1] {
+            pass_decrees(peer, more);
+            node.learn(&peer.log);
+            let fleet_state: FleetState =
+                postcard::from_bytes(&encoded(&node.fleet_state)).unwrap();
+            for (one, other) in
+                [(&fleet_state, &peer.fleet_state), (&peer.fleet_state, &fleet_state)]
+            {
+                assert!(one.covers(&other.position().into()));
+                let mut lines = (0..=other.decree_number()).filter_map(|it| other.line_at(it));
+                assert!(!lines.any(|line| one.has_left_line(line)));
+            }
+            let is_refused = |txn: &Txn| match txn.control() {
+                Some(Control::Decree { number, decree }) => {
+                    fleet_state.has_other_decree(*number, decree)
+                }
+                _ => false,
+            };
+            assert!(!peer.log.iter().any(is_refused));
+            assert!(!fleet_state.covers(&stranger.fleet_state.position().into()));
+        }
+    }
+}

@@ -1,0 +1,92 @@
+//! Tokens that outlive the fleet state's memory of their origins.
+
+use super::*;
+use crate::token::Token;
+
+#[test]
+fn the_token_of_a_lost_write_never_passes_however_many_origins_close_after_it() {
+    let [mut a, mut gone] = fleet();
+    let kept = a.write(&[]).stamp();
+    a.restart(1000);
+    let lost = gone.write(&[]).stamp();
+    let lost = [Token::from(lost), gone.fleet_state.position().into()];
+    let mut nodes = [a];
+    retire(&mut nodes, gone.id);
+    seal(&mut nodes);
+    assert!(
+        nodes[0].fleet_state.covers(&kept.into())
+            && !nodes[0].fleet_state.has_forgotten(&kept.into())
+    );
+
+    let mut origins = 1001..;
+    while nodes[0].fleet_state.decreed.forgotten < gone.fleet_state.clock() {
+        origins.by_ref().take(32).for_each(|origin| nodes[0].restart(origin));
+        nodes[0].log.clear();
+        seal(&mut nodes);
+    }
+    let recent = Token::from(nodes[0].write(&[]).stamp());
+    let fleet_state = &nodes[0].fleet_state;
+    for token in lost {
+        assert!(
+            !fleet_state.covers(&token) && !Awaited::new(token.clone()).is_held_by(fleet_state)
+        );
+        assert_eq!(fleet_state.causes(&token, |_| false), None);
+        assert!(fleet_state.has_forgotten(&token));
+    }
+    for token in [recent, fleet_state.position().into()] {
+        assert!(fleet_state.covers(&token) && !fleet_state.has_forgotten(&token));
+    }
+}
+
+#[test]
+fn a_token_does_not_pass_on_the_other_side_of_a_fork_once_its_write_is_sealed() {
+    let mut nodes = fleet::<3>();
+    let ids = nodes.each_ref().map(|node| node.id);
+    nodes[0].decree(Decree::Voters(ids.into()));
+    nodes[0].write(&[]);
+    share(&mut nodes);
+    seal(&mut nodes);
+    let earlier = Token::from(nodes[0].fleet_state.position());
+
+    let (majority, forced) = nodes.split_at_mut(2);
+    forced[0].decree(Decree::Voters(vec![ids[2]]));
+    ids[..2].iter().for_each(|id| retire(forced, *id));
+    retire(majority, ids[2]);
+    let mut sides = [majority, forced];
+    let tokens = sides.each_mut().map(|side| {
+        side[0].write(&[]);
+        share(side);
+        seal(side);
+        Token::from(side[0].fleet_state.position()).to_string().parse::<Token>().unwrap()
+    });
+    for (own, side) in sides.into_iter().enumerate() {
+        (0..5).for_each(|_| _ = seal(side));
+        let fleet_state = &side[0].fleet_state;
+        assert!(fleet_state.covers(&earlier) && fleet_state.covers(&tokens[own]));
+        assert!(!fleet_state.covers(&tokens[1 - own]));
+    }
+}
+
+#[test]
+fn a_fleet_that_has_forgotten_its_old_runs_does_not_take_a_forks_pruned_writes_for_those() {
+    let mut nodes = fleet::<3>();
+    nodes[1].write(&[]);
+    nodes[1].restart(201);
+    share(&mut nodes);
+    seal(&mut nodes);
+    let [a, lagging, mut forked] = nodes;
+    forked.decree(Decree::Voters(vec![forked.id]));
+    forked.write(&[]);
+    let mut nodes = [a];
+    [lagging.id, forked.id].into_iter().for_each(|id| retire(&mut nodes, id));
+
+    let mut origins = 1001..;
+    while nodes[0].fleet_state.decreed.forgotten < forked.fleet_state.clock() {
+        origins.by_ref().take(32).for_each(|origin| nodes[0].restart(origin));
+        nodes[0].log.clear();
+        seal(&mut nodes);
+    }
+    let holds =
+        |it: &Node| nodes[0].fleet_state.holds_writes_of(&it.fleet_state, it.fleet_state.clock());
+    assert!(holds(&lagging) && !holds(&forked));
+}

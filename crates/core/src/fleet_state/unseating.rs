@@ -1,0 +1,31 @@
+//! What force leaves behind: voters that may still run, and perhaps another line of decrees.
+
+use super::{Decreed, FleetState};
+use crate::consensus::majority;
+use crate::ids::MemberId;
+
+impl Decreed {
+    /// Force always seats a single voter. The others are then noted, if they are enough to go on
+    /// without it. So is the other voter of a pair, which may have been forced too.
+    pub(super) fn note_unseated(&mut self, voters: &[MemberId]) {
+        let others: Vec<_> = self.voters.iter().filter(|id| !voters.contains(id)).collect();
+        let is_pair = self.voters.len() == 2 && self.format >= 4;
+        if voters.len() == 1 && (is_pair || others.len() >= majority(self.voters.len())) {
+            self.unseated.extend(others.into_iter().map(|id| (*id, self.number)));
+            self.forced = (self.number, self.digests.back().map_or(0, |digest| *digest as u32));
+        }
+    }
+}
+
+impl FleetState {
+    /// Names the latest use of force. The two sides of a fork never have the same.
+    pub fn lineage(&self) -> (u64, u32) {
+        self.decreed.forced
+    }
+
+    /// The members that force may have unseated since the seal before last, with those decrees' numbers.
+    pub fn unseated(&self) -> impl Iterator<Item = (MemberId, u64)> {
+        let unseated = self.decreed.unseated.iter().map(|(id, number)| (*id, *number));
+        unseated.filter(|(id, _)| !self.has_left(*id))
+    }
+}

@@ -1,0 +1,128 @@
+//! Journals the write-ahead log's frames, and only then lets SQLite copy them into the file.
+
+use std::path::Path;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use parking_lot::Mutex;
+use rusqlite::Connection;
+
+use super::recorder::Recorder;
+use super::still::Stills;
+use crate::{Error, Result, file};
+
+const PAUSE: Duration = Duration::from_micros(50);
+
+pub(super) struct JournalWriter {
+    /// The first holds a read open at a point that is journalled. No checkpoint can pass an open
+    /// read.
+    pins: [Connection; 2],
+    /// Runs checkpoints, which a connection cannot do while it reads.
+    conn: Connection,
+    pub recorder: Arc<Mutex<Recorder>>,
+    /// After a failure no read may be open to stop a checkpoint, so nothing more is tried.
+    failure: Option<Error>,
+}
+
+impl JournalWriter {
+    pub fn start(path: &Path, stills: Stills, unsynced: Vec<u32>) -> Result<Self> {
+        let pins = [file::connect_unsynced(path)?, file::connect_unsynced(path)?];
+        pin(&pins[0])?;
+        let conn = file::connect_unsynced(path)?;
+        let recorder = Arc::new(Mutex::new(Recorder::start(&conn, path, stills, unsynced)?));
+        Ok(Self { pins, conn, recorder, failure: None })
+    }
+
+    /// Makes the next [`pass`](Self::pass) stop at the commit that is now the last.
+    pub fn plan_pass(&mut self) -> Result<()> {
+        self.guarded(|journal_writer| {
+            unpin(&journal_writer.pins[1]).and_then(|()| pin(&journal_writer.pins[1]))
+        })
+    }
+
+    /// Copies what it can beside a running writer, and says how many frames are now in the file.
+    pub fn pass(&mut self) -> Result<u32> {
+        self.guarded(|journal_writer| {
+            // Otherwise `finish` has overtaken the plan.
+            if !journal_writer.pins[1].is_autocommit() {
+                journal_writer.record()?;
+                journal_writer.pins.swap(0, 1);
+                unpin(&journal_writer.pins[1])?;
+            }
+            Ok(checkpoint(&journal_writer.conn, "PASSIVE")?.copied)
+        })
+    }
+
+    /// Copies the rest while the writer waits. The log will now start over, unless a reader was in
+    /// the way.
+    pub fn finish(&mut self, patience: Option<Duration>) -> Result<Outcome> {
+        self.guarded(|journal_writer| {
+            journal_writer.record()?;
+            journal_writer.pins.iter().try_for_each(unpin)?;
+            match patience {
+                Some(time) => journal_writer.conn.busy_timeout(time)?,
+                None => journal_writer.conn.busy_handler(Some(wait_for_readers))?,
+            }
+            let outcome = checkpoint(&journal_writer.conn, "RESTART");
+            journal_writer.conn.busy_timeout(file::BUSY_WAIT)?;
+            // With all of the log copied, this read does not use it, so it can start over.
+            pin(&journal_writer.pins[0])?;
+            outcome
+        })
+    }
+
+    /// Journals all that has been committed.
+    pub fn record(&self) -> Result<()> {
+        let mut recorder = self.recorder.lock();
+        recorder.record(committed_frames(&self.conn)?)
+    }
+
+    fn guarded<T>(&mut self, work: impl FnOnce(&mut Self) -> Result<T>) -> Result<T> {
+        self.failure.clone().map_or(Ok(()), Err)?;
+        work(self).inspect_err(|error| self.failure = Some(error.clone()))
+    }
+}
+
+pub(super) fn damaged() -> Error {
+    Error::Damaged("a page does not match its checksum".into())
+}
+
+pub(super) fn pin(conn: &Connection) -> Result<()> {
+    Ok(conn.execute_batch("BEGIN; PRAGMA schema_version")?)
+}
+
+fn unpin(conn: &Connection) -> Result<()> {
+    if conn.is_autocommit() { Ok(()) } else { Ok(conn.execute_batch("COMMIT")?) }
+}
+
+/// Gives queries that still read from the log about 2 ms to end.
+fn wait_for_readers(tries: i32) -> bool {
+    std::thread::sleep(PAUSE);
+    tries < 20
+}
+
+pub(super) struct Outcome {
+    /// A reader was in the way.
+    pub held: bool,
+    /// Unknown if the log's index was busy.
+    frames: Option<u32>,
+    pub copied: u32,
+}
+
+fn checkpoint(conn: &Connection, mode: &str) -> Result<Outcome> {
+    let mut pragma = conn.prepare_cached(&format!("PRAGMA main.wal_checkpoint({mode})"))?;
+    let (held, frames, copied): (bool, i64, i64) = pragma.query_row([], |row| row.try_into())?;
+    Ok(Outcome { held, frames: frames.try_into().ok(), copied: copied.max(0) as u32 })
+}
+
+/// SQLite does not try again when it catches the writer halfway through updating the log's index.
+pub(super) fn committed_frames(conn: &Connection) -> Result<u32> {
+    let started = Instant::now();
+    loop {
+        match checkpoint(conn, "NOOP")?.frames {
+            Some(frames) => return Ok(frames),
+            None if started.elapsed() < file::BUSY_WAIT => std::thread::sleep(PAUSE),
+            None => return Err(Error::Storage("the write-ahead log's index is locked".into())),
+        }
+    }
+}

@@ -1,0 +1,201 @@
+//! The node's own install, on a model of its storage.
+
+use std::collections::BTreeSet;
+use std::convert::Infallible;
+
+use meshrow_core::control::Decree;
+use meshrow_core::engine::Event;
+use meshrow_core::fleet_state::FleetState;
+use meshrow_core::ids::{HlcTimestamp, MemberId};
+use meshrow_core::replica::install::{self, Direction, Draft, Handover};
+use meshrow_core::transfer::Manifest;
+use meshrow_core::txn::Txn;
+
+use super::{Step, World, trace};
+use crate::disk::Disk;
+use crate::history::{End, holdings};
+use crate::network::Host;
+
+/// An image that is on its way to becoming a host's state.
+pub struct Inbound {
+    pub offer: Box<Manifest>,
+    /// It is `None` for an expelled node.
+    direction: Option<Direction>,
+    /// Only its tables and schema count, and the decrees that its fleet state says they have had.
+    draft: Disk,
+    /// What the host has logged since the draft was begun.
+    pub logged: Vec<Txn>,
+}
+
+struct Following<'a> {
+    draft: &'a mut Disk,
+    /// The latest decree that it has taken from the log, where each publisher's copy stands.
+    decree: u64,
+}
+
+impl Draft for Following<'_> {
+    type Error = Infallible;
+
+    fn apply_rows(&mut self, txn: &Txn) -> Result<(), Infallible> {
+        self.draft.merge_rows(txn.stamp(), txn.rows());
+        Ok(())
+    }
+
+    fn apply_decree(&mut self, number: u64, decree: &Decree) -> Result<(), Infallible> {
+        if number > self.decree {
+            self.decree = number;
+            self.draft.carry_out_decree(number, decree);
+        }
+        Ok(())
+    }
+}
+
+struct Model<'a> {
+    world: &'a mut World,
+    host: Host,
+    inbound: Inbound,
+    stranded: BTreeSet<HlcTimestamp>,
+    /// The disk as it was, once it belongs to a new member.
+    former: Option<Disk>,
+}
+
+impl Handover for Model<'_> {
+    type Error = Infallible;
+
+    fn member(&self) -> MemberId {
+        self.world.disk(self.host).member
+    }
+
+    fn fleet_state(&self) -> &FleetState {
+        &self.world.disk(self.host).fleet_state
+    }
+
+    fn follow_log(&mut self) -> Result<(), Infallible> {
+        let Inbound { offer, draft, logged, .. } = &mut self.inbound;
+        if !logged.is_empty() {
+            self.world.count("snapshot: followed the log");
+        }
+        let mut draft = Following { draft, decree: 0 };
+        logged.iter().try_for_each(|txn| install::follow(&mut draft, &offer.fleet_state, txn))
+    }
+
+    fn keep_stranded(&mut self, donor: &FleetState) -> Result<(), Infallible> {
+        let writes = self.world.history.writes.values();
+        let left_out =
+            writes.filter(|it| self.fleet_state().contains(it.id) && !donor.contains(it.id));
+        self.stranded = left_out.map(|write| write.stamp).collect();
+        Ok(())
+    }
+
+    fn label(&mut self, fleet_state: &FleetState) -> Result<(), Infallible> {
+        self.inbound.draft.fleet_state = fleet_state.clone();
+        Ok(())
+    }
+
+    fn become_new_member(&mut self) -> Result<(), Infallible> {
+        let fresh = self.world.empty_disk();
+        self.former = Some(std::mem::replace(self.world.disk_mut(self.host), fresh));
+        Ok(())
+    }
+
+    fn swap(&mut self, _: FleetState) -> Result<(), Infallible> {
+        let Disk { fleet_state, tables, schema, .. } = std::mem::take(&mut self.inbound.draft);
+        let disk = self.world.disk_mut(self.host);
+        (disk.fleet_state, disk.tables, disk.schema) = (fleet_state, tables, schema);
+        disk.settle();
+        Ok(())
+    }
+}
+
+impl World {
+    /// Makes the draft at once, so that it has all of the transfer's time to follow.
+    pub(super) fn begin_draft(
+        &mut self,
+        host: Host,
+        offer: Box<Manifest>,
+        replaces: bool,
+    ) -> Result<Inbound, &'static str> {
+        let (local, image) = (self.disk(host), self.images.get(&offer.id).ok_or("no such image")?);
+        let direction =
+            (!replaces).then(|| install::direction(&local.fleet_state, &offer, local.member));
+        let direction = direction.transpose()?;
+        let (from, other) = match direction {
+            Some(Direction::IntoLocal) => (local, Some(&**image)),
+            Some(Direction::IntoImage { has_own }) => (&**image, has_own.then_some(local)),
+            None => (&**image, None),
+        };
+        let Disk { fleet_state, tables, schema, .. } = from;
+        let (fleet_state, tables, schema) = (fleet_state.clone(), tables.clone(), schema.clone());
+        let mut draft = Disk { fleet_state, tables, schema, ..Disk::default() };
+        if let Some(other) = other {
+            let is_left_out = |stamp| offer.base.as_ref().is_some_and(|base| base.holds(stamp));
+            draft.tables.absorb(&other.tables, |it| is_left_out(it) || from.fleet_state.holds(it));
+            draft.schema.trim(&mut draft.tables);
+        }
+        Ok(Inbound { offer, direction, draft, logged: Vec::new() })
+    }
+
+    /// Says whether the snapshot was taken.
+    pub(super) fn install(&mut self, host: Host, inbound: Inbound) -> bool {
+        let (offer, direction) = (inbound.offer.clone(), inbound.direction);
+        let (image, disk) = (self.images[&offer.id].clone(), self.disk(host));
+        let before = holdings(&disk.tables, End::First);
+        let missed_a_seal = image.fleet_state.prune_point() < disk.fleet_state.prune_point();
+        let has_own = disk.fleet_state.is_ahead_anywhere(&image.fleet_state);
+        let mut model = Model { world: self, host, inbound, stranded: [].into(), former: None };
+        let outcome = match direction {
+            Some(_) => install::finish_merge(&mut model, &offer),
+            None => install::replace(&mut model, &offer.fleet_state),
+        };
+        let Model { stranded, former, .. } = model;
+        trace!(self, 1, host, "installs {}'s snapshot, {direction:?}: {outcome:?}", image.member);
+        if outcome.is_err() {
+            return false;
+        }
+        if direction.is_none() {
+            self.note_replaced(host, former, &stranded);
+        } else {
+            self.count(match offer.base {
+                Some(_) if missed_a_seal => "snapshot: changes of a donor that missed a seal",
+                Some(_) => "snapshot: changes",
+                None if has_own => "snapshot: merged with own changes",
+                None => "snapshot: taken whole",
+            });
+            self.notify(host, Event::Installed(self.disk(host).fleet_state.clone().into()));
+            self.later(host, 0, Step::Prune);
+        }
+        self.note_copies(host, &before);
+        if self.settings.log_travels_with_snapshot {
+            let limit = self.settings.log_limit;
+            let disk = self.disk_mut(host);
+            let logged: BTreeSet<_> = disk.log.iter().map(|txn| txn.id()).collect();
+            disk.append(image.log.iter().filter(|txn| !logged.contains(&txn.id())).cloned(), limit);
+        }
+        self.check_contents(host);
+        self.boot(host);
+        true
+    }
+
+    fn note_replaced(
+        &mut self,
+        host: Host,
+        former: Option<Disk>,
+        stranded: &BTreeSet<HlcTimestamp>,
+    ) {
+        self.count("snapshot: replaced an outcast");
+        self.machines[host].run = None;
+        *self.counts.entry("writes stranded").or_default() += stranded.len() as u64;
+        if let Some(former) = former {
+            self.history.lost.insert(former.past.lineage);
+            if self.must_strand_nothing() {
+                self.history.cast_out_unasked.insert(former.past.lineage);
+            }
+            let is_given_up = self.history.retired.contains(&former.member)
+                || !former.past.served
+                || self.settings.trusts_images;
+            self.history.refused_disks.extend((!is_given_up).then_some(former.past.lineage));
+            self.disk_mut(host).stranded = &former.stranded | stranded;
+            self.check_stranded(host, &former);
+        }
+    }
+}

@@ -1,0 +1,243 @@
+//! Force, used while the majority is only cut off.
+
+use meshrow_core::consensus::Refusal;
+use meshrow_core::ids::SECOND;
+use meshrow_sim::network::Host;
+use meshrow_sim::world::Statement::Upsert;
+use meshrow_sim::world::{Settings, World, address};
+
+use crate::stage::{Outcome, Stage, play, play_with};
+
+const MAJORITY: [Host; 3] = [0, 1, 2];
+const FORCED: [Host; 2] = [3, 4];
+
+/// Both sides change their schemas apart, and the partition heals.
+fn fork(world: &mut World) -> Outcome {
+    world.isolate(&FORCED);
+    let request = world.force(3);
+    assert!(matches!(world.reply_to(request)?, Some(Ok(_))));
+    for host in [0, 3, 0, 3] {
+        let request = world.change_schema(host);
+        assert!(matches!(world.reply_to(request)?, Some(Ok(_))));
+    }
+    let sides = |world: &World| [0, 3].map(|host| world.disk(host).schema.clone());
+    let before = sides(world);
+    world.heal();
+    world.run(20 * SECOND)?;
+    assert_eq!(sides(world), before);
+    assert!(world.counts.contains_key("fork: peer ignored"));
+    Ok(())
+}
+
+#[test]
+fn the_sides_of_a_fork_stay_apart_until_either_retires_the_other() {
+    for (kept, dropped) in [(&MAJORITY[..], &FORCED[..]), (&FORCED, &MAJORITY)] {
+        play(5, |world| {
+            fork(world)?;
+            let write = world.commit(dropped[0], Upsert(1, 7))?;
+            let schema = world.disk(kept[0]).schema.clone();
+            for member in dropped.iter().map(|host| world.disk(*host).member).collect::<Vec<_>>() {
+                world.must_retire(kept[0], member)?;
+            }
+            world.converge()?;
+            assert_eq!(world.disk(dropped[0]).schema, schema);
+            assert!(world.disk(dropped[0]).stranded.contains(&write));
+            Ok(())
+        });
+    }
+}
+
+#[test]
+fn force_that_the_majority_did_not_contradict_forks_nothing() {
+    play(5, |world| {
+        // A seal that is still due would be the majority's contradiction.
+        world.until("idle", |world| {
+            world.hosts().all(|it| !world.disk(it).fleet_state.awaits_seal())
+        })?;
+        world.isolate(&FORCED);
+        let request = world.force(3);
+        assert!(matches!(world.reply_to(request)?, Some(Ok(_))));
+        world.converge()?;
+        assert!(!world.counts.contains_key("node: cast out"));
+        assert!(world.history.forks.is_empty());
+        Ok(())
+    });
+}
+
+#[test]
+fn force_is_refused_in_a_healthy_fleet() {
+    play(3, |world| {
+        let request = world.force(1);
+        assert_eq!(world.reply_to(request)?, Some(Err(Refusal::MajorityAnswers)));
+        Ok(())
+    });
+}
+
+#[test]
+fn both_sides_report_a_fork_and_stay_apart_though_one_is_over_256_decrees_ahead() {
+    for (ahead, behind) in [(0, 3), (3, 0)] {
+        play(5, |world| {
+            world.isolate(&FORCED);
+            let request = world.force(3);
+            assert!(matches!(world.reply_to(request)?, Some(Ok(_))));
+            [behind]
+                .into_iter()
+                .chain([ahead; 270])
+                .try_for_each(|it| world.must_change_schema(it))?;
+            let write = world.commit(behind, Upsert(1, 7))?;
+            world.heal();
+            world.run(20 * SECOND)?;
+            assert!(world.hosts().all(|host| world.knows_of_a_fork(host)), "it went unnoticed");
+            assert!(!world.disk(ahead).fleet_state.holds(write));
+            let forced = FORCED.map(|host| world.disk(host).member);
+            forced.into_iter().try_for_each(|member| world.must_retire(0, member))
+        });
+    }
+}
+
+#[test]
+fn force_waits_for_a_member_that_is_no_voter_and_may_hold_the_lost_voters_last_decree() {
+    play(9, |world| {
+        world.until("seated", |world| world.disk(0).fleet_state.voters().len() == 7)?;
+        world.run(10 * SECOND)?;
+        let votes =
+            |host: &Host| world.disk(0).fleet_state.voters().contains(&world.disk(*host).member);
+        let (voters, others): (Vec<_>, Vec<_>) = world.hosts().partition(votes);
+        let (lost, asked) = (&voters[..4], voters[6]);
+        let holder = world.disk(others[0]).member;
+        let gone = Vec::from_iter(lost.iter().chain(&others[1..]).map(|it| world.disk(*it).member));
+        let cut = world.isolate(&[lost, &others].concat());
+        world.must_change_schema(lost[0])?;
+        let write = world.commit(lost[0], Upsert(1, 7))?;
+        world.until("held", |world| world.disk(others[0]).fleet_state.holds(write))?;
+        lost.iter().chain(&others[1..]).for_each(|host| drop(world.destroy(*host)));
+        world.kill(others[0]);
+        world.run(SECOND)?;
+        world.network.heal(cut);
+
+        let request = world.force_without(asked, gone.clone());
+        assert_eq!(world.reply_to(request)?, Some(Err(Refusal::Unheard(vec![holder]))));
+        world.start(others[0])?;
+        let request = world.force_without(asked, gone);
+        assert!(matches!(world.reply_to(request)?, Some(Ok(_))));
+        world.until("everywhere", |world| world.holders(7) == world.living())
+    });
+}
+
+/// The majority changes the schema, and writes more than its logs keep.
+fn leave_behind(world: &mut World, holder: Host) -> Outcome {
+    for key in 100..160 {
+        world.commit(0, Upsert(1, key))?;
+    }
+    world.must_change_schema(0)?;
+    let write = world.commit(0, Upsert(1, 7))?;
+    world.until("held", |world| world.disk(holder).fleet_state.holds(write))
+}
+
+/// Otherwise the one running member that is left would vouch for it.
+fn boot_waiting(world: &mut World, host: Host) {
+    world.settings.waits_for_voters = true;
+    world.boot(host);
+    world.settings.waits_for_voters = false;
+}
+
+#[test]
+fn force_is_refused_while_a_voter_that_waits_at_its_start_has_later_decrees() {
+    play_with(5, &Settings { log_limit: 16, ..Settings::default() }, |world| {
+        world.until("seated", |world| world.disk(4).fleet_state.voters().len() == 5)?;
+        let lost = MAJORITY.map(|host| world.disk(host).member).to_vec();
+        let cut = world.isolate(&[4]);
+        leave_behind(world, 3)?;
+        MAJORITY.into_iter().for_each(|host| drop(world.destroy(host)));
+        world.reboot(3);
+        world.run(SECOND)?;
+        world.network.heal(cut);
+        boot_waiting(world, 3);
+        world.run(15 * SECOND)?;
+
+        let request = world.force_without(4, lost.clone());
+        assert_eq!(world.reply_to(request)?, Some(Err(Refusal::Behind(address(3)))));
+        world.trust(3);
+        world.until("everywhere", |world| world.holders(7) == world.living())?;
+        let request = world.force_without(4, lost);
+        assert!(matches!(world.reply_to(request)?, Some(Ok(_))));
+        Ok(())
+    });
+}
+
+#[test]
+fn force_is_refused_while_a_member_that_joined_unseen_has_later_decrees() {
+    let settings = Settings { log_limit: 16, transfer: 20 * SECOND, ..Settings::default() };
+    play_with(3, &settings, |world| {
+        world.until("seated", |world| world.disk(2).fleet_state.voters().len() == 3)?;
+        let lost = [0, 1].map(|host| world.disk(host).member).to_vec();
+        let newcomer = world.add_host();
+        let cut = world.network.cut([2].into(), [0, 1, newcomer].into(), true);
+        world.start(newcomer)?;
+        leave_behind(world, newcomer)?;
+        [0, 1].into_iter().for_each(|host| drop(world.destroy(host)));
+        world.run(SECOND)?;
+        world.network.heal(cut);
+        world.run(2 * SECOND)?;
+
+        // It passes only if the snapshot comes in time.
+        let request = world.force_without(2, lost);
+        world.reply_to(request)?;
+        world.until("everywhere", |world| world.holders(7) == world.living())
+    });
+}
+
+#[test]
+fn force_goes_on_with_a_member_that_waits_at_its_start_and_has_no_later_decree() {
+    play(9, |world| {
+        world.until("seated", |world| world.disk(0).fleet_state.voters().len() == 7)?;
+        world.run(10 * SECOND)?;
+        let votes =
+            |host: &Host| world.disk(0).fleet_state.voters().contains(&world.disk(*host).member);
+        let (voters, others): (Vec<_>, Vec<_>) = world.hosts().partition(votes);
+        let lost = voters[..5].iter().map(|host| world.disk(*host).member).collect();
+        voters[..5].iter().for_each(|host| drop(world.destroy(*host)));
+        world.reboot(others[0]);
+        boot_waiting(world, others[0]);
+        world.run(10 * SECOND)?;
+        assert!(!world.answers(others[0]));
+        let request = world.force_without(voters[6], lost);
+        assert!(matches!(world.reply_to(request)?, Some(Ok(_))));
+        Ok(())
+    });
+}
+
+#[test]
+fn force_keeps_a_decree_that_only_a_voter_that_waits_at_its_start_has_accepted() {
+    play(5, |world| {
+        world.until("seated", |world| world.disk(4).fleet_state.voters().len() == 5)?;
+        world.run(10 * SECOND)?;
+        let lost = MAJORITY.map(|host| world.disk(host).member).to_vec();
+        world.isolate(&[4]);
+        world.isolate(&[2]);
+        let accepted = |world: &World| world.disk(3).vote.as_ref()?.accepted().cloned();
+        let (before, request) = (accepted(world), world.change_schema_at_length(0, 0));
+        world.just_until(|world| {
+            accepted(world).is_some_and(|it| it.schema_change().is_some() && Some(it) != before)
+        })?;
+        world.network.cut([0, 1].into(), [3].into(), false);
+        assert!(matches!(world.reply_to(request)?, Some(Ok(_))));
+        let confirmed = world.disk(0).fleet_state.schema_number();
+        assert!(world.disk(3).fleet_state.schema_number() < confirmed, "it has learnt the outcome");
+        MAJORITY.into_iter().for_each(|host| drop(world.destroy(host)));
+        world.reboot(3);
+        world.run(SECOND)?;
+        world.network.heal_all();
+        boot_waiting(world, 3);
+        world.run(15 * SECOND)?;
+
+        let request = world.force_without(4, lost.clone());
+        assert_eq!(world.reply_to(request)?, Some(Err(Refusal::Voiceless(address(3)))));
+        world.trust(3);
+        world.until("started", |world| world.answers(3))?;
+        let request = world.force_without(4, lost);
+        assert!(matches!(world.reply_to(request)?, Some(Ok(_))));
+        assert_eq!(world.disk(4).fleet_state.schema_number(), confirmed);
+        Ok(())
+    });
+}

@@ -1,0 +1,182 @@
+//! A node that is behind gains at the speed of its link, whatever the sizes of the transactions.
+
+use meshrow_core::ids::{HlcTimestamp, MILLI, SECOND};
+use meshrow_core::wire::{Envelope, Message};
+use meshrow_sim::world::Statement::{Delete, Pad, Upsert};
+use meshrow_sim::world::{Mode, Settings, World};
+
+use crate::stage::{Outcome, Stage, play, play_with};
+
+const MISSED_BYTES: usize = 3_000_000;
+
+fn staging_failures(world: &World) -> usize {
+    world.counts.get("pieces: staging failed").map_or(0, |count| *count as usize)
+}
+
+#[test]
+fn a_node_that_returns_on_a_thin_link_uses_all_of_it_and_pulls_nothing_twice() {
+    let mixes: [&[usize]; 4] = [&[10_000], &[70_000, 0], &[0, 500, 1_200_000], &[66_000]];
+    for (sizes, bytes_per_second) in mixes.into_iter().zip([250_000, 60_000, 125_000, 12_500_000]) {
+        play(3, |world| {
+            let cut = world.isolate(&[2]);
+            let largest = sizes.iter().max().unwrap();
+            let (mut sizes, mut missed) = (sizes.iter().cycle(), 0);
+            while missed < MISSED_BYTES {
+                let pad = *sizes.next().unwrap();
+                world.write(0, vec![Upsert(1, 0), Pad(pad)], Mode::Local);
+                world.run(MILLI)?;
+                missed += pad;
+            }
+            world.run(SECOND)?;
+            let last = world.commit(0, Upsert(1, 1))?;
+            world.run(5 * SECOND)?;
+
+            world.network.narrow(2, bytes_per_second);
+            world.network.heal(cut);
+            world.tap = Some(Vec::new());
+            let (healed, failed_before) = (world.now(), staging_failures(world));
+            world.until("caught up", |world| world.disk(2).fleet_state.holds(last))?;
+
+            // Now and then the simulated disk loses a transaction's staged fragments.
+            missed += (staging_failures(world) - failed_before) * largest;
+            let (took, limit) = (world.now() - healed, missed as u64 * SECOND / bytes_per_second);
+            assert!(took < limit + limit / 10 + 3 * SECOND, "{took} µs, for a limit of {limit}");
+            let is_pulled = |frame: &[u8]| {
+                matches!(Envelope::decode(frame).unwrap().message, Message::Pulled(_))
+            };
+            let frames = world.tap.take().unwrap().into_iter().map(|(_, frame)| frame);
+            let pulled: usize = frames.filter(|frame| is_pulled(frame)).map(|it| it.len()).sum();
+            assert!(pulled < missed + missed / 20, "{pulled} bytes were pulled, for {missed}");
+            Ok(())
+        });
+    }
+}
+
+/// Cuts the fleet in two, and has each side write `bytes`, which is too little to call for a
+/// snapshot by its size. Gives each side's last write, once the cut has healed.
+fn write_apart(world: &mut World, bytes: usize, each: usize) -> Outcome<[HlcTimestamp; 2]> {
+    let cut = world.isolate(&[0, 1]);
+    for _ in 0..bytes / each {
+        for host in [0, 2] {
+            world.write(host, vec![Upsert(1, 0), Pad(each)], Mode::Local);
+        }
+        world.run(10 * MILLI)?;
+    }
+    let last = [world.commit(0, Upsert(1, 1))?, world.commit(2, Upsert(1, 2))?];
+    world.run(6 * SECOND)?;
+    world.network.heal(cut);
+    Ok(last)
+}
+
+fn holds_all(world: &World, writes: [HlcTimestamp; 2]) -> bool {
+    world.hosts().all(|host| writes.iter().all(|write| world.disk(host).fleet_state.holds(*write)))
+}
+
+fn snapshots(world: &World) -> u64 {
+    let installs = ["changes", "merged with own changes", "taken whole"];
+    installs.iter().filter_map(|it| world.counts.get(format!("snapshot: {it}").as_str())).sum()
+}
+
+#[test]
+fn nodes_that_replay_slowly_converge_in_time_and_quick_ones_take_no_snapshot() {
+    for (speed, each) in [(250_000, 20_000), (250_000, 600_000), (2_000_000, 20_000)] {
+        play(4, |world| {
+            let (last, before) = (write_apart(world, 12_000_000, each)?, snapshots(world));
+            world.machines.iter_mut().for_each(|machine| machine.writer_speed = Some(speed));
+            let healed = world.now();
+            world.until("caught up", |world| holds_all(world, last))?;
+            assert!(world.now() - healed < 30 * SECOND, "it took {} µs", world.now() - healed);
+            assert_eq!(snapshots(world) > before, speed < 1_000_000);
+            Ok(())
+        });
+    }
+}
+
+#[test]
+fn a_replay_that_is_still_late_asks_for_a_snapshot_again() {
+    let failures = |world: &World| world.counts.get("snapshot: failed").copied();
+    play(3, |world| {
+        let (last, before) = (write_apart(world, 12_000_000, 20_000)?, failures(world));
+        world.machines[2].writer_speed = Some(100_000);
+        world.network.loses_snapshots = true;
+        world.until("refused", |world| failures(world) > before)?;
+        world.network.loses_snapshots = false;
+        world.run(15 * SECOND)?;
+        assert!(holds_all(world, last));
+        Ok(())
+    });
+}
+
+/// The running nodes have missed a seal, and no log reaches back to where the other side is.
+#[test]
+fn a_starting_node_and_a_running_one_do_not_wait_for_each_others_snapshot() {
+    play_with(3, &Settings { log_limit: 5, ..Settings::default() }, |world| {
+        world.run(10 * SECOND)?;
+        world.commit(0, Upsert(1, 0))?;
+        let delete = world.commit(0, Delete(1, 0))?;
+        // The seal waits for the report of the last node to settle.
+        let has_settled = |world: &World, host| {
+            let disk = world.disk(host);
+            disk.fleet_state.member(disk.member).unwrap().report().settled >= delete.time
+        };
+        let unsettled =
+            |world: &World| Vec::from_iter((0..3).filter(|it| !has_settled(world, *it)));
+        world.just_until(|world| unsettled(world).len() == 1)?;
+        let apart = unsettled(world)[0];
+        let sealed = [1, 2].map(|step| (apart + step) % 3);
+        world.just_until(|world| has_settled(world, apart))?;
+        let deaf = world.network.cut(sealed.into(), [apart].into(), false);
+        world.until("sealed", |world| {
+            world.disk(sealed[0]).fleet_state.prune_point() >= delete.time
+        })?;
+        assert!(world.disk(apart).fleet_state.prune_point() < delete.time);
+        let cut = world.isolate(&[apart]);
+        let mut writes = Vec::new();
+        for key in 1..20 {
+            writes.extend([
+                world.commit(apart, Upsert(1, key))?,
+                world.commit(sealed[0], Upsert(1, -key))?,
+            ]);
+        }
+        sealed.into_iter().for_each(|host| world.crash(host));
+        [deaf, cut].into_iter().for_each(|it| world.network.heal(it));
+        world.boot(sealed[0]);
+        world.until("merged", |world| {
+            let has_all = |host| writes.iter().all(|it| world.disk(host).fleet_state.holds(*it));
+            has_all(apart) && has_all(sealed[0]) && world.answers(sealed[0])
+        })
+    });
+}
+
+#[test]
+fn a_thin_link_carries_a_small_snapshot_in_place_of_a_long_log() {
+    play(4, |world| {
+        let last = write_apart(world, 12_000_000, 20_000)?;
+        world.hosts().for_each(|host| world.network.narrow(host, 300_000));
+        let healed = world.now();
+        world.until("caught up", |world| holds_all(world, last))?;
+        assert!(world.now() - healed < 30 * SECOND, "it took {} µs", world.now() - healed);
+        Ok(())
+    });
+}
+
+#[test]
+fn an_empty_node_that_needs_a_snapshot_pulls_nothing_for_the_pushes_that_reach_it() {
+    play(2, |world| {
+        world.commit(0, Upsert(1, 1))?;
+        world.prune(0)?;
+        world.wipe(1);
+        world.network.weather.loss = 0.3;
+        world.tap = Some(Vec::new());
+        world.boot(1);
+        while world.disk(1).fleet_state.is_empty() {
+            world.commit(0, Upsert(1, 1))?;
+            let mut sent = world.tap.replace(Vec::new()).unwrap().into_iter();
+            let is_pull =
+                |frame: &[u8]| matches!(Envelope::decode(frame).unwrap().message, Message::Pull(_));
+            let has_pulled = sent.any(|(from, frame)| from == 1 && is_pull(&frame));
+            assert!(!has_pulled || !world.disk(1).fleet_state.is_empty() && snapshots(world) > 0);
+        }
+        Ok(())
+    });
+}

@@ -1,0 +1,291 @@
+//! No node serves the whole fleet, whatever the sizes of the transactions.
+
+use meshrow_core::engine::Lane;
+use meshrow_core::ids::{HlcTimestamp, MILLI, Micros, SECOND};
+use meshrow_core::wire::{Envelope, Message};
+use meshrow_sim::world::Statement::{Pad, Upsert};
+use meshrow_sim::world::{Mode, Settings, World};
+
+use crate::stage::{Outcome, Stage};
+
+const ORIGIN: usize = 5;
+const MB: usize = 1_000_000;
+
+/// Plays a history on a fleet whose uplinks carry this many bytes a second.
+fn play((nodes, regions): (usize, usize), uplink: u64, history: impl Fn(&mut World) -> Outcome) {
+    for seed in 0..2 {
+        let places = meshrow_geo::regions()[..regions].iter().cycle().take(nodes);
+        let mut world = World::new(seed, Settings { seeds: 3, ..Settings::default() }, places);
+        let mut all = || {
+            world.until("answering", |world| world.hosts().all(|host| world.answers(host)))?;
+            world.run(10 * SECOND)?;
+            world.hosts().for_each(|host| world.network.narrow_uplink(host, uplink));
+            history(&mut world)
+        };
+        all().unwrap_or_else(|violation| panic!("seed {seed}: {violation}"));
+    }
+}
+
+/// Writes `count` transactions of `bytes` each, `gap` apart, and gives the last.
+fn write(
+    world: &mut World,
+    host: usize,
+    count: usize,
+    bytes: usize,
+    gap: Micros,
+) -> Outcome<HlcTimestamp> {
+    let before = world.history.writes.len();
+    for _ in 0..count {
+        world.write(host, vec![Upsert(1, 0), Pad(bytes)], Mode::Local);
+        world.run(gap)?;
+    }
+    world.until("written", |world| world.history.writes.len() == before + count)?;
+    Ok(*world.history.writes.keys().next_back().unwrap())
+}
+
+/// Checks how soon every node has the write, and that no node sent more than `most` bytes abroad.
+fn spreads(world: &mut World, last: HlcTimestamp, seconds: Micros, most: usize) -> Outcome {
+    let began = world.now();
+    world.until("spread", |world| {
+        world.hosts().all(|host| world.disk(host).fleet_state.holds(last))
+    })?;
+    let (took, busiest) = (world.now() - began, *world.network.carried.values().max().unwrap());
+    assert!(took < seconds * SECOND && busiest < most, "{took} µs, and {busiest} bytes");
+    Ok(())
+}
+
+#[test]
+fn a_transaction_too_large_to_push_is_passed_on_before_it_is_whole() {
+    play((24, 24), 5 * MB as u64, |world| {
+        let last = write(world, ORIGIN, 1, 16 * MB, MILLI)?;
+        spreads(world, last, 25, 100 * MB)
+    });
+}
+
+#[test]
+fn a_returning_regions_backlog_is_passed_on_by_those_who_have_pulled_it() {
+    for shape in [(30, 30), (40, 8)] {
+        play(shape, MB as u64, |world| {
+            let region: Vec<_> = world.hosts().skip(ORIGIN).step_by(shape.1).collect();
+            let cut = world.isolate(&region);
+            let last = write(world, ORIGIN, 60, 50_000, 30 * MILLI)?;
+            world.run(6 * SECOND)?;
+            world.network.heal(cut);
+            spreads(world, last, 25, 25 * MB)
+        });
+    }
+}
+
+#[test]
+fn a_burst_of_any_size_of_transaction_is_copied_by_many_nodes() {
+    for (count, bytes, uplink) in
+        [(60, 200_000, 30 * MB), (100, 100_000, 4 * MB), (300, 20_000, 2 * MB)]
+    {
+        play((30, 30), uplink as u64, |world| {
+            let last = write(world, ORIGIN, count, bytes, bytes as Micros / 5)?;
+            spreads(world, last, 25, 120 * MB)
+        });
+    }
+}
+
+#[test]
+fn little_is_pushed_towards_a_region_that_has_fallen_silent() {
+    play((2, 2), 30 * MB as u64, |world| {
+        world.commit(0, Upsert(1, 0))?;
+        world.run(SECOND)?;
+        world.isolate(&[1]);
+        world.tap = Some(Vec::new());
+        for _ in 0..750 {
+            world.write(0, vec![Upsert(1, 0), Pad(4000)], Mode::Local);
+            world.run(4 * MILLI)?;
+        }
+        let sent: usize = world.tap.take().unwrap().iter().map(|(_, frame)| frame.len()).sum();
+        assert!(sent < 2 * MB, "{sent} bytes would wait in a queue, for 3 MB of writes");
+        Ok(())
+    });
+}
+
+#[test]
+fn every_write_crosses_links_that_work_one_way() {
+    // The writer cannot hear, or one reader cannot send.
+    for (silent, deaf) in [(&[1, 2][..], &[0][..]), (&[2], &[0, 1])] {
+        for (lead, count, bytes) in [(1, 1, 300_000), (8, 1, 2 * MB), (0, 300, 4000)] {
+            play((3, 3), 30 * MB as u64, |world| {
+                // A node that cannot send could never ask again for fragments that its disk has
+                // lost.
+                world.settings.staging_failures = Some(0);
+                world.commit(0, Upsert(1, 0))?;
+                world.run(SECOND)?;
+                let [from, to] = [silent, deaf].map(|hosts| hosts.iter().copied().collect());
+                world.network.cut(from, to, false);
+                write(world, 0, 1, 10, lead * SECOND)?;
+                write(world, 0, count, bytes, 10 * MILLI)?;
+                let last = write(world, 0, 1, 10, MILLI)?;
+                spreads(world, last, 10, usize::MAX)
+            });
+        }
+    }
+}
+
+#[test]
+fn what_was_withheld_from_a_one_way_link_does_not_go_in_one_burst() {
+    play((3, 3), 30 * MB as u64, |world| {
+        world.commit(0, Upsert(1, 0))?;
+        world.run(SECOND)?;
+        world.network.cut([1, 2].into(), [0].into(), false);
+        write(world, 0, 2, 10, 700 * MILLI)?;
+        write(world, 0, 12, 500_000, 20 * MILLI)?;
+        let last = write(world, 0, 1, 10, MILLI)?;
+        for _ in 0..100 {
+            world.tap = Some(Vec::new());
+            world.run(100 * MILLI)?;
+            let sent: usize = world.tap.take().unwrap().iter().map(|(_, frame)| frame.len()).sum();
+            assert!(sent < 2 * MB, "{sent} bytes at once could overflow a peer's queue");
+        }
+        spreads(world, last, 1, usize::MAX)
+    });
+}
+
+#[test]
+fn a_pull_whose_answer_is_stuck_in_a_queue_is_not_repeated_in_full() {
+    play((2, 2), 30 * MB as u64, |world| {
+        let cut = world.isolate(&[1]);
+        for _ in 0..200 {
+            world.write(0, vec![Upsert(1, 0), Pad(4000)], Mode::Local);
+            world.run(MILLI)?;
+        }
+        world.run(5 * SECOND)?;
+        let last = world.commit(0, Upsert(1, 1))?;
+        world.run(5 * SECOND)?;
+        world.network.heal(cut);
+        world.tap = Some(Vec::new());
+        world.write(0, vec![Upsert(1, 2)], Mode::Local);
+        let message = |frame: &[u8]| Envelope::decode(frame).unwrap().message;
+        let has_asked = |world: &World| {
+            world
+                .tap
+                .iter()
+                .flatten()
+                .any(|it| it.0 == 1 && matches!(message(&it.1), Message::Pull(_)))
+        };
+        world.just_until(has_asked)?;
+        // Six seconds of other traffic get ahead of the answer.
+        world.network.narrow(1, 250_000);
+        world.network.queue(1, Lane::Live, 1_500_000, world.now());
+        world.until("caught up", |world| world.disk(1).fleet_state.holds(last))?;
+        let frames = world.tap.take().unwrap().into_iter().map(|(_, frame)| frame);
+        let pulled = frames.filter(|frame| matches!(message(frame), Message::Pulled(_)));
+        let pulled: usize = pulled.map(|frame| frame.len()).sum();
+        assert!(pulled < 1_400_000, "{pulled} bytes were pulled, for 0.8 MB");
+        Ok(())
+    });
+}
+
+/// The longest that a small write of `light` takes to reach `far`, until that has `large`.
+fn worst_lag(
+    world: &mut World,
+    (light, far): (usize, usize),
+    large: HlcTimestamp,
+) -> Outcome<Micros> {
+    let (mut unseen, mut worst) = (Vec::new(), 0);
+    let limit = world.now() + 300 * SECOND;
+    while !world.disk(far).fleet_state.holds(large) {
+        assert!(world.now() < limit, "the large write never came");
+        // Otherwise some of them would be made after the large write's token.
+        world.history.tokens.forget_issued();
+        unseen.push((world.now(), world.commit(light, Upsert(1, 1))?));
+        world.run(200 * MILLI)?;
+        unseen.retain(|(_, write)| !world.disk(far).fleet_state.holds(*write));
+        worst = worst.max(unseen.first().map_or(0, |(at, _)| world.now() - at));
+    }
+    Ok(worst)
+}
+
+/// Gives the voter that seals, a light writer in its region, and a node behind a thin link.
+fn seal_beside_thin_links(world: &mut World) -> Outcome<[usize; 3]> {
+    let first = world.disk(0).fleet_state.voters()[0];
+    let sealer = world.hosts().find(|host| world.disk(*host).member == first).unwrap();
+    let (light, far) = ((sealer + 2) % 6, (sealer + 1) % 6);
+    for _ in 0..3 {
+        let (point, limit) =
+            (world.disk(light).fleet_state.prune_point(), world.now() + 120 * SECOND);
+        while world.disk(light).fleet_state.prune_point() == point {
+            assert!(world.now() < limit, "no seal passed");
+            world.commit(light, Upsert(1, 1))?;
+            world.run(200 * MILLI)?;
+        }
+    }
+    world.hosts().for_each(|host| world.network.narrow(host, MB as u64));
+    (0..3).for_each(|at| world.network.widen((sealer + 2 * at) % 6));
+    Ok([sealer, light, far])
+}
+
+#[test]
+fn a_large_write_holds_up_no_other_node_through_a_seal_or_a_restart() {
+    for restarts in [false, true] {
+        play((6, 2), MB as u64, |world| {
+            let [sealer, light, far] = seal_beside_thin_links(world)?;
+            let large = write(world, sealer, 1, 16 * MB, MILLI)?;
+            if restarts {
+                world.until("nearby", |world| world.disk(light).fleet_state.holds(large))?;
+                world.crash(sealer);
+                world.boot(sealer);
+            }
+            let worst = worst_lag(world, (light, far), large)?;
+            assert!(worst < 3 * SECOND, "a small write took {worst} µs");
+            Ok(())
+        });
+    }
+}
+
+#[test]
+fn a_large_write_during_its_nodes_vote_on_a_seal_holds_up_no_other_node() {
+    play((6, 2), MB as u64, |world| {
+        let [sealer, light, far] = seal_beside_thin_links(world)?;
+        world.commit(light, Upsert(1, 1))?;
+        world.run(SECOND)?;
+        world.tap = Some(Vec::new());
+        let is_vote = |frame: &[u8]| {
+            matches!(Envelope::decode(frame).unwrap().message, Message::Consensus { .. })
+        };
+        world.just_until(|world| {
+            world.tap.iter().flatten().any(|it| it.0 == sealer && is_vote(&it.1))
+        })?;
+        world.tap = None;
+        let large = write(world, sealer, 1, 16 * MB, MILLI)?;
+        let worst = worst_lag(world, (light, far), large)?;
+        assert!(worst < 3 * SECOND, "a small write took {worst} µs");
+        Ok(())
+    });
+}
+
+#[test]
+fn a_write_that_a_node_has_no_room_for_holds_up_no_other_origin_through_a_seal() {
+    play((6, 2), 100 * MB as u64, |world| {
+        let [sealer, light, short] = seal_beside_thin_links(world)?;
+        let cut = world.isolate(&[short]);
+        let wide = write(world, sealer, 1, MB / 10, MILLI)?;
+        world.machines[short].unappliable = Some(wide);
+        world.network.heal(cut);
+        for _ in 0..6 {
+            world.history.tokens.forget_issued();
+            let small = world.commit(light, Upsert(2, 1))?;
+            world.run(3 * SECOND)?;
+            assert!(world.disk(short).fleet_state.holds(small), "a small write waits");
+        }
+        assert!(!world.disk(short).fleet_state.holds(wide));
+        Ok(())
+    });
+}
+
+#[test]
+#[should_panic(expected = "µs, and")]
+fn known_issue_a_backlog_that_takes_a_link_twelve_seconds_reaches_many_regions_late() {
+    play((30, 30), 250_000, |world| {
+        let cut = world.isolate(&[ORIGIN]);
+        let last = write(world, ORIGIN, 60, 50_000, 30 * MILLI)?;
+        world.run(6 * SECOND)?;
+        world.network.heal(cut);
+        spreads(world, last, 30, usize::MAX)
+    });
+}

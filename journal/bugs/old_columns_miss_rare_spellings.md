@@ -25,8 +25,9 @@ insert, would have been simpler, and hundreds of times slower.
 once had, such as `-00:44:30`. The first two now have ranges of their own, which about doubles their number for a whole second. A search for a boolean visits each
 distinct value. For a time before 2007, the offsets come from the list of zones.
 
-**Offsets of no zone.** An insert still missed a key with an offset such as `+00:07`. There are 115,199 offsets, so it now also reads the keys of the five days around its time.
+**Offsets of no zone.** An insert still missed a key with an offset such as `+00:07`. There are 115,199 offsets, so at first it also read the keys of the five days around its time.
 That is only for a `TIMESTAMPTZ` key of 0.1.0. In a test build on a busy machine, an insert went from 1 ms to 2 ms with a key for each minute, and to 70 ms with 200,000 keys in those days.
-We tried a partial index of the keys that have an offset, and SQLite did not choose it. A copy of the table in a new one has no such cost.
+It now reads only the 32 hours around its time, and parses no key whose offset is a whole hour under ten, since the narrow ranges find those. With a key for every two seconds, each ending in `+00:00`,
+that took an insert from about 500 ms to 32. We tried a partial index of the keys that have an offset, and SQLite did not choose it. A copy of the table in a new one has no such cost.
 
 **Tests.** `typed::an_index_finds_every_spelling_…` in the PostgreSQL suite, `upgrade_typed`, and those of `spellings` in the values crate.

@@ -49,6 +49,22 @@ async fn an_old_key_in_another_spelling_is_the_same_key_and_an_old_numeric_loses
          VALUES ('2027-01-05 09:07+00:07'), ('2027-01-05T09:59:53-00:00:07'), ('2027-01-06 02:00+15')",
     )
     .ok();
+    // Each of these is at the edge of the hours that a search reads, or sorts outside them.
+    let edges = [
+        "2027-01-06 9:07+15:07",
+        "2027-01-06 1:07:01+15:07",
+        "2027-01-06 0:07:02+15:37",
+        "2027-01-06T03:07+15:59:59",
+        "2027-1-6 00:01:04+15:59",
+        "2027-01-04  23:00:05-15:59",
+        "2027-01-04 24:00-15:59:59",
+        "2027-01-04 21:59:60.9999999-15:59:59",
+        "2027-01-04 9:00:06-15:07",
+        "2027-01-05 09:00:07 GMT+00:07",
+    ];
+    for edge in edges {
+        http.write(&format!("INSERT INTO offsets VALUES ('{edge}')")).ok();
+    }
     std::fs::remove_file(&program).unwrap();
     std::os::unix::fs::symlink(BINARY, &program).unwrap();
     fleet.stop("n0").unwrap();
@@ -64,7 +80,8 @@ async fn an_old_key_in_another_spelling_is_the_same_key_and_an_old_numeric_loses
     }
     assert_eq!(client.execute("INSERT INTO rare0 VALUES (false)", &[]).await.unwrap(), 1);
     let hours = ["09", "10", "11"].map(|hour| format!("('2027-01-05 {hour}:00Z')"));
-    for rows in hours.iter().chain([&hours.join(", ")]) {
+    let edges = edges.map(|edge| format!("('{edge}')"));
+    for rows in hours.iter().chain([&hours.join(", ")]).chain(&edges) {
         let insert = format!("INSERT INTO offsets VALUES {rows} ON CONFLICT DO NOTHING");
         assert_eq!(client.execute(&insert, &[]).await.unwrap(), 0, "{rows}");
     }

@@ -18,6 +18,8 @@ const LAST: char = '\x7f';
 /// The offsets from UTC that are not whole hours, in minutes.
 const ODD_OFFSETS: [i64; 15] =
     [-570, -270, -210, -150, 210, 270, 330, 345, 390, 510, 525, 570, 630, 765, 825];
+/// No time is written further from UTC than this many seconds.
+const FARTHEST: i64 = 16 * 3600 + 2;
 /// Before this year, zones had others too.
 const LISTED_SINCE: i16 = 2007;
 
@@ -129,7 +131,10 @@ impl Ranges {
         }
         let offsets = if kind == Type::Timestamptz { offsets_at(time) } else { [0].into() };
         let shifted = |time: DateTime, by| time.checked_add(SignedDuration::from_secs(by)).ok();
-        for local in offsets.into_iter().filter_map(|offset| shifted(time, offset)) {
+        // The caller's search of the hours around a time takes only the usual spelling of their days.
+        let farthest = [-FARTHEST, FARTHEST].into_iter().filter(|_| kind == Type::Timestamptz);
+        for local in offsets.into_iter().chain(farthest).filter_map(|offset| shifted(time, offset))
+        {
             // A long fraction rounds up to the next second.
             let earlier = shifted(local, -1).filter(|_| time.subsec_nanosecond() == 0);
             for (at, fraction) in [(local, "")].into_iter().chain(earlier.zip(Some(".999999"))) {

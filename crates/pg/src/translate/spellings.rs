@@ -65,14 +65,24 @@ impl Index {
     }
 
     /// More of that query, for a time whose stored offset may be no zone's. No range of the index is
-    /// narrow for those, so this reads the days around the time.
+    /// narrow for those, so this reads the hours around the time. An offset is under 16 hours.
     fn with_any_offset(&self, value: &str, earlier: &str) -> String {
         let (stored, oid) = (format!("\"#k\".{}", self.column), Type::Timestamptz.oid());
+        // A leap second, with a fraction that rounds up, is written two seconds early.
+        let first = format!("strftime('%F %H', {value}, '-16:00:02')");
+        let last =
+            |form: &str| format!("strftime({form}, min({value}, '9999-12-31 07:59'), '+16:00')");
+        // On the last day, an hour of one digit or after a `T` may sort after later hours.
+        let ranges = "(NULL, '%F %H~'), ('%F 0:', '%F 0;'), ('%F 1:', '%F 1;'), ('%F 24', '%F~')";
         format!(
-            " UNION ALL SELECT {stored} FROM {} AS \"#k\" WHERE {earlier}\
-             {stored} GLOB '*-*-*[+-]*' AND {}pg_regular_if_valid({stored}, {oid}) = {value}",
+            " UNION ALL SELECT {stored} FROM (VALUES {ranges}) AS \"#rows\" CROSS JOIN {} AS \"#k\" \
+             WHERE {earlier}{stored} >= coalesce({}, {first}) AND {stored} < {} \
+             AND ({stored} GLOB '*+*' OR {stored} GLOB '???????????*-*') \
+             AND substr({stored}, -6) NOT GLOB '[+-]0[0-9]:00' \
+             AND pg_regular_if_valid({stored}, {oid}) = {value}",
             self.relation,
-            days_around(&stored, value, true, true)
+            last("\"#rows\".column1"),
+            last("\"#rows\".column2"),
         )
     }
 }

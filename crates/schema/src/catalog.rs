@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::lexer::{Kind, Token, outermost, render, tokenize};
 use crate::syntax::{TableSyntax, clauses};
-use crate::{Error, plan, syntax};
+use crate::{Error, guards, plan, syntax};
 
 const FORMAT: u32 = 1;
 
@@ -122,7 +122,7 @@ pub struct View {
     pub sql: String,
 }
 
-/// The one comment that a stored statement keeps. It stands before a view's `AS`.
+/// A comment that a stored statement keeps. It stands before a view's `AS`.
 const MARK: &str = "/* postgres */";
 
 impl View {
@@ -140,9 +140,13 @@ impl View {
         format!("{} {MARK} {}", sql[..word.offset].trim_end(), &sql[word.offset..])
     }
 
-    /// The `CREATE VIEW` statement of `source` that has these tokens, on one line and with its mark.
+    /// The `CREATE VIEW` statement of `source` that has these tokens, on one line and with its marks.
     pub(crate) fn rendered(source: &str, tokens: &[Token]) -> String {
-        if Self::has_mark(source, tokens) { Self::marked(&render(tokens)) } else { render(tokens) }
+        let mut sql = render(tokens);
+        if guards::query_start(tokens).is_some_and(|it| guards::is_marked(source, it)) {
+            sql = guards::marked(&sql, guards::query_start(&tokenize(&sql)));
+        }
+        if Self::has_mark(source, tokens) { Self::marked(&sql) } else { sql }
     }
 
     fn has_mark(source: &str, tokens: &[Token]) -> bool {

@@ -3,7 +3,7 @@
 use rusqlite::Connection;
 use serde::{Deserialize, Serialize};
 
-use crate::{Catalog, Error, computed, inspect};
+use crate::{Catalog, Error, computed, guards, inspect};
 
 const FORMAT: u8 = 1;
 
@@ -67,7 +67,8 @@ impl Change {
 
 /// Runs `change` inside the caller's transaction, and stores and returns the new catalog.
 ///
-/// It succeeds whatever rows the tables hold: see [`computed`].
+/// It succeeds whatever rows the tables hold: see [`computed`]. It takes the guards for older
+/// readers out of the file, and [`tidy`](crate::tidy) puts them back.
 ///
 /// The connection must have no authorizer in force, and no triggers on users' tables, since
 /// SQLite refuses to drop a column that a trigger names. After [`Error::Stale`] nothing has
@@ -80,6 +81,7 @@ pub fn apply(conn: &Connection, change: &Change) -> Result<Catalog, Error> {
     if change.is_empty() {
         return Ok(catalog);
     }
+    guards::lower(conn, &catalog)?;
     for step in &change.steps {
         computed::run_step(conn, step)?;
         inspect::follow_step(conn, &mut catalog, step)?;

@@ -79,7 +79,7 @@ pub(crate) fn resumed(index: &str) -> Option<String> {
     Some(format!("{head}{}", condition.strip_suffix(" END")?))
 }
 
-fn stored_sql(conn: &Connection, name: &str) -> rusqlite::Result<String> {
+pub(crate) fn stored_sql(conn: &Connection, name: &str) -> rusqlite::Result<String> {
     let select = "SELECT sql FROM main.sqlite_schema WHERE name = ?1 COLLATE NOCASE";
     conn.query_row(select, [name], |row| row.get(0))
 }
@@ -87,10 +87,15 @@ fn stored_sql(conn: &Connection, name: &str) -> rusqlite::Result<String> {
 /// Changes an object's statement in place. Creating an index again would change its order in the
 /// schema, by which the planner breaks ties.
 pub(crate) fn set_stored_sql(conn: &Connection, name: &str, sql: &str) -> Result<(), Error> {
+    set_stored_sql_of(conn, &[(name, sql)])
+}
+
+/// The same for several names, each with its statement.
+pub(crate) fn set_stored_sql_of(conn: &Connection, texts: &[(&str, &str)]) -> Result<(), Error> {
     let version: i32 = conn.pragma_query_value(None, "schema_version", |row| row.get(0))?;
     edit_schema(conn, || {
         let update = "UPDATE main.sqlite_schema SET sql = ?2 WHERE name = ?1 COLLATE NOCASE";
-        conn.execute(update, [name, sql])?;
+        texts.iter().try_for_each(|&pair| conn.execute(update, pair).map(drop))?;
         conn.execute_batch("PRAGMA writable_schema = RESET")?;
         conn.pragma_update(None, "schema_version", version.wrapping_add(1))
     })
@@ -158,9 +163,10 @@ pub fn without_columns<T>(
     if columns.is_empty() {
         return Ok(write());
     }
+    let whole = stored_sql(conn, &table.name)?;
     set_stored_sql(conn, &table.name, &table.sql_without(columns)?)?;
     let written = write();
-    set_stored_sql(conn, &table.name, &table.sql).map(|()| written)
+    set_stored_sql(conn, &table.name, &whole).map(|()| written)
 }
 
 impl Table {

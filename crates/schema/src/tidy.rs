@@ -1,4 +1,4 @@
-//! Mends what earlier releases left in a file's `sqlite_schema`.
+//! Mends what earlier releases left in a file's `sqlite_schema`, and [guards](crate::guards) what is new there.
 //!
 //! Nodes do this at different points of their histories, and must end with the same schema. So it gives
 //! the same result before and after any schema change, and doing it twice changes nothing. What it
@@ -11,7 +11,7 @@ use rusqlite::Connection;
 use crate::computed::{edit_schema, set_stored_sql};
 use crate::lexer::{closing, outermost, tokenize};
 use crate::syntax::{TableSyntax, Tokens};
-use crate::{Catalog, Error, defaults, inspect};
+use crate::{Catalog, Error, defaults, guards, inspect};
 
 /// Whether a fleet has switched this on is for the caller to know. Gives the new catalog, if that changed.
 pub fn tidy(conn: &Connection, catalog: &Catalog) -> Result<Option<Catalog>, Error> {
@@ -41,6 +41,7 @@ pub fn tidy(conn: &Connection, catalog: &Catalog) -> Result<Option<Catalog>, Err
         new.tables[at] = inspect::read_table(conn, &table.name, table.id, Some(table))?;
     }
     tidied.iter().try_for_each(|it| it.store(conn))?;
+    guards::raise(conn, tidied.as_ref().unwrap_or(catalog))?;
     Ok(tidied)
 }
 

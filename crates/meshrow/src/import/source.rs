@@ -90,7 +90,7 @@ impl Source {
             if kind == "table" {
                 tables.push(Table::describe(&conn, &table, has_gaps)?);
             }
-            objects.push(Object { table, sql });
+            objects.push(Object { table, sql: meshrow_schema::without_guards(&sql) });
         }
         for name in only {
             let found = tables.iter().any(|table| table.name.eq_ignore_ascii_case(name));

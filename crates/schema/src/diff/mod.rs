@@ -103,7 +103,7 @@ pub fn is_blank(file: &str) -> bool {
 /// `sqlite3 .dump` puts around DDL, no-break spaces pasted from a page, and lone carriage returns.
 fn tidy(file: &str) -> String {
     let file = if file.contains('\n') { file.to_owned() } else { file.replace('\r', "\n") };
-    let file = lexer::with_line_feeds(&file);
+    let file = crate::without_guards(&lexer::with_line_feeds(&file));
     let mut text = file.clone();
     for statement in lexer::statements(&tokenize(&file)) {
         let wraps = statement[0].is_any(&["BEGIN", "COMMIT", "END"]) && statement.len() <= 3

@@ -10,6 +10,7 @@ pub(crate) mod ddl;
 mod defaults;
 mod expressions;
 mod flow;
+pub(crate) mod hazards;
 pub(crate) mod portable;
 mod queries;
 mod reader;

@@ -22,22 +22,23 @@ const PASSES: &str = "coalesce collate first_value ifnull iif lag last_value lea
     max min nth_value nullif unlikely";
 /// What gives an integer, whatever its operands.
 const COUNTS: &str = "and count dense_rank isnull not notnull ntile null or random rank row_number";
-const COMPARISONS: &str = "!= < <= <> = == > >= between case in is";
-const ARITHMETIC: &str = "% & * + - / << >> abs cume_dist percent_rank sign | ~";
+pub(super) const COMPARISONS: &str = "!= < <= <> = == > >= between case in is";
+pub(super) const ARITHMETIC: &str = "% & * + - / << >> abs cume_dist percent_rank sign | ~";
 /// What reads its operands as text, and gives text.
-const EDITS: &str = "char group_concat hex lower ltrim replace rtrim trim upper ||";
+pub(super) const EDITS: &str = "char group_concat hex lower ltrim replace rtrim trim upper ||";
 /// What reads its operands as text, and gives an integer.
-const MEASURES: &str = "glob instr length like unicode";
-const CLOCKS: &str = "date datetime strftime time unixepoch";
+pub(super) const MEASURES: &str = "glob instr length like unicode";
+pub(super) const CLOCKS: &str = "date datetime strftime time unixepoch";
 /// Older versions read a decimal with two roundings, which agree with one up to this many places.
 const EXACT_PLACES: usize = 4;
 
 const PRINTS: &str = "a fraction's digits";
+const UNREAD: &str = "so involved an expression";
 const READS: &str = "the number in a text";
 
 /// What a value may be, besides NULL.
 #[derive(Clone, Copy, Default, PartialEq)]
-struct Class {
+pub(super) struct Class {
     text: bool,
     fraction: bool,
 }
@@ -45,11 +46,11 @@ struct Class {
 impl Class {
     const INTEGER: Self = Self { text: false, fraction: false };
     const NUMBER: Self = Self { text: false, fraction: true };
-    const TEXT: Self = Self { text: true, fraction: false };
+    pub(super) const TEXT: Self = Self { text: true, fraction: false };
     const ANY: Self = Self { text: true, fraction: true };
 
     /// What versions may do otherwise as they give such a value this affinity.
-    fn converted(self, to: Affinity) -> Option<String> {
+    pub(super) fn converted(self, to: Affinity) -> Option<String> {
         match to {
             Affinity::Text => self.fraction.then(|| PRINTS.into()),
             Affinity::Numeric | Affinity::Real => self.text.then(|| READS.into()),
@@ -60,43 +61,46 @@ impl Class {
 
 /// The first such thing in a `CREATE VIEW` statement.
 pub(crate) fn doubt_in_view(catalog: &Catalog, view: &str) -> Option<String> {
-    let tokens = tokenize(view);
-    let relations = Relations::behind(catalog, &tokens);
-    let table_at = |at: Option<usize>| catalog.table(&tokens[at?].unquoted());
-    survey(Reader::new(&relations, &tokens), &table_at, |it| it.view().ok().map(|_| None))
+    survey_of_view(catalog, view, |it| it.first_doubt()).unwrap_or_else(|| Some(UNREAD.into()))
 }
 
 /// The same for an expression over a table's columns, whose result gets this affinity.
 pub(crate) fn doubt_in(table: &Table, expression: Tokens, affinity: Affinity) -> Option<String> {
+    survey_of(table, expression, affinity, |it| it.first_doubt())
+        .unwrap_or_else(|| Some(UNREAD.into()))
+}
+
+/// Nothing if the view cannot be read.
+pub(super) fn survey_of_view<T>(
+    catalog: &Catalog,
+    view: &str,
+    look: impl FnOnce(&Survey) -> T,
+) -> Option<T> {
+    let tokens = tokenize(view);
+    let relations = Relations::behind(catalog, &tokens);
+    let table_at = |at: Option<usize>| catalog.table(&tokens[at?].unquoted());
+    Survey::new(Reader::new(&relations, &tokens), &table_at, |it| it.view().ok().map(|_| None))
+        .map(|it| look(&it))
+}
+
+pub(super) fn survey_of<T>(
+    table: &Table,
+    expression: Tokens,
+    affinity: Affinity,
+    look: impl FnOnce(&Survey) -> T,
+) -> Option<T> {
     let relations = Relations::new([table], []);
     let columns = relations.find(&table.name.to_ascii_lowercase())?;
-    survey(Reader::new(&relations, expression), &|_| Some(table), |it| {
+    let read = |it: &mut Reader| {
         it.of_table(&table.name, columns, 0).ok().map(|result| Some((result, affinity)))
-    })
+    };
+    Survey::new(Reader::new(&relations, expression), &|_| Some(table), read).map(|it| look(&it))
 }
 
 /// The table whose name is at a place.
 type Tables<'s> = &'s dyn Fn(Option<usize>) -> Option<&'s Table>;
 
-/// `read` gives nothing if it fails, and otherwise perhaps a result that gets an affinity.
-fn survey<'s>(
-    mut reader: Reader<'s>,
-    tables: Tables<'s>,
-    read: impl FnOnce(&mut Reader) -> Option<Option<(Id, Affinity)>>,
-) -> Option<String> {
-    reader.trace = Some(Box::default());
-    let Some(result) = read(&mut reader) else { return Some("so involved an expression".into()) };
-    let trace = reader.trace.take()?;
-    let mut survey = Survey { reader, tables, classes: Vec::new() };
-    survey.classify(&trace);
-    let long_number = survey.reader.tokens.iter().find(|it| is_long_decimal(it));
-    (trace.operations.iter())
-        .find_map(|(&at, operation)| survey.doubt(at, operation))
-        .or_else(|| long_number.map(|it| format!("the number {}", it.text)))
-        .or_else(|| result.and_then(|(id, affinity)| survey.classes[id].converted(affinity)))
-}
-
-fn is_long_decimal(token: &Token) -> bool {
+pub(super) fn is_long_decimal(token: &Token) -> bool {
     let is_hex = token.text.contains(['x', 'X']);
     let is_fraction = token.kind == Kind::Number && !is_hex && token.text.parse::<i64>().is_err();
     let places = token.text.split_once('.').map_or(0, |(_, places)| places.len());
@@ -104,12 +108,12 @@ fn is_long_decimal(token: &Token) -> bool {
         && (places > EXACT_PLACES || token.text.len() > 15 || token.text.contains(['e', 'E']))
 }
 
-fn is_among(word: &str, list: &str) -> bool {
+pub(super) fn is_among(word: &str, list: &str) -> bool {
     list.split(' ').any(|it| it == word)
 }
 
 /// Whether this argument of a function for times is a constant that every version reads alike.
-fn is_old_time(argument: Tokens) -> bool {
+pub(super) fn is_old_time(argument: Tokens) -> bool {
     let [only @ Token { kind: Kind::String, .. }] = argument else { return false };
     let text = only.unquoted();
     let is_shift = |(count, unit): (&str, &str)| {
@@ -123,20 +127,44 @@ fn is_old_time(argument: Tokens) -> bool {
         || text.contains('%') && text.split('%').skip(1).all(is_old_field)
 }
 
-struct Survey<'s> {
-    reader: Reader<'s>,
+pub(super) struct Survey<'s> {
+    pub reader: Reader<'s>,
+    pub trace: Box<Trace>,
+    /// The value that gets a column's affinity, if any.
+    pub result: Option<(Id, Affinity)>,
     tables: Tables<'s>,
     /// That of each value.
-    classes: Vec<Class>,
+    pub classes: Vec<Class>,
 }
 
-impl Survey<'_> {
-    fn text_of(&self, id: Id) -> Tokens<'_> {
+impl<'s> Survey<'s> {
+    /// `read` gives nothing if it fails, and otherwise the result.
+    fn new(
+        mut reader: Reader<'s>,
+        tables: Tables<'s>,
+        read: impl FnOnce(&mut Reader) -> Option<Option<(Id, Affinity)>>,
+    ) -> Option<Self> {
+        reader.trace = Some(Box::default());
+        let (result, trace) = (read(&mut reader)?, reader.trace.take()?);
+        let mut survey = Self { reader, trace, result, tables, classes: Vec::new() };
+        survey.classify();
+        Some(survey)
+    }
+
+    fn first_doubt(&self) -> Option<String> {
+        let long_number = self.reader.tokens.iter().find(|it| is_long_decimal(it));
+        (self.trace.operations.iter())
+            .find_map(|(&at, operation)| self.doubt(at, operation))
+            .or_else(|| long_number.map(|it| format!("the number {}", it.text)))
+            .or_else(|| self.result.and_then(|(id, affinity)| self.classes[id].converted(affinity)))
+    }
+
+    pub(super) fn text_of(&self, id: Id) -> Tokens<'_> {
         let site = &self.reader.flow.values[id].site;
         &self.reader.tokens[site.start as usize..site.end as usize]
     }
 
-    fn word(&self, at: usize) -> String {
+    pub(super) fn word(&self, at: usize) -> String {
         self.reader.tokens[at].unquoted().to_ascii_lowercase()
     }
 
@@ -148,8 +176,9 @@ impl Survey<'_> {
     }
 
     /// A value comes after its parts.
-    fn classify(&mut self, trace: &Trace) {
-        let operations = trace.operations.iter().filter(|(at, _)| self.word(**at) != "collate");
+    fn classify(&mut self) {
+        let operations =
+            self.trace.operations.iter().filter(|(at, _)| self.word(**at) != "collate");
         let makers: HashMap<_, _> = operations.map(|(&at, it)| (it.result, at)).collect();
         for (id, value) in self.reader.flow.values.iter().enumerate() {
             let either = |all: Class, part: Id| Class {
@@ -158,7 +187,11 @@ impl Survey<'_> {
             };
             let class = match (makers.get(&id), self.text_of(id)) {
                 _ if value.has_parts() => self.reader.flow.parts(id).fold(Class::INTEGER, either),
-                _ if value.role == Role::Name => self.of_column(id, trace).unwrap_or(Class::ANY),
+                _ if value.role == Role::Name => {
+                    let is_number = [Nature::NUMBER, Nature::Stored { is_numeric: true }]
+                        .contains(&value.nature);
+                    self.of_column(id).unwrap_or(if is_number { Class::NUMBER } else { Class::ANY })
+                }
                 (Some(&at), _) => self.of_operation(&self.word(at), id),
                 (_, [only]) if only.kind == Kind::Number && only.text.parse::<i64>().is_err() => {
                     Class::NUMBER
@@ -170,13 +203,13 @@ impl Survey<'_> {
         }
     }
 
-    fn of_column(&self, id: Id, trace: &Trace) -> Option<Class> {
+    pub(super) fn of_column(&self, id: Id) -> Option<Class> {
         let value = &self.reader.flow.values[id];
         if let Nature::Typed(kind) = value.nature {
             return Some(if kind == Type::Bool { Class::NUMBER } else { Class::TEXT });
         }
         let at = (value.site.end as usize).checked_sub(1)?;
-        let Mention::Column { relation, .. } = trace.mentions.get(&at)? else { return None };
+        let Mention::Column { relation, .. } = self.trace.mentions.get(&at)? else { return None };
         let table = (self.tables)(*relation)?;
         let column = table.column(&self.word(at))?;
         let is_integer = column.declared_type.to_ascii_uppercase().contains("INT");
@@ -205,7 +238,11 @@ impl Survey<'_> {
         }
     }
 
-    fn doubt(&self, at: usize, Operation { operands, result }: &Operation) -> Option<String> {
+    pub(super) fn doubt(
+        &self,
+        at: usize,
+        Operation { operands, result }: &Operation,
+    ) -> Option<String> {
         let word = &*self.word(at);
         let all_as =
             |affinity| operands.iter().find_map(|&id| self.classes[id].converted(affinity));
@@ -220,7 +257,18 @@ impl Survey<'_> {
                 Some("replace()".into())
             }
             _ if is_among(word, EDITS) || is_among(word, MEASURES) => all_as(Affinity::Text),
-            _ if is_among(word, COMPARISONS) => self.doubt_in_comparison(operands),
+            // Older versions round a query's long integers before they look for a real among them.
+            "in" if let [left, query] = operands[..]
+                && self.text_of(query).is_empty()
+                && self.classes[left] == Class::NUMBER
+                && self.reader.flow.nature(left) == (Nature::Stored { is_numeric: false }) =>
+            {
+                Some("a real beside a long integer".into())
+            }
+            _ if is_among(word, COMPARISONS) => {
+                let (to, values) = self.converted_in_comparison(operands);
+                values.into_iter().find_map(|id| self.classes[id].converted(to))
+            }
             _ if is_among(word, CLOCKS)
                 && operands.iter().all(|&id| is_old_time(self.text_of(id))) =>
             {
@@ -232,7 +280,7 @@ impl Survey<'_> {
     }
 
     /// A column or a cast gives its affinity to what it is compared with.
-    fn doubt_in_comparison(&self, operands: &[Id]) -> Option<String> {
+    pub(super) fn converted_in_comparison(&self, operands: &[Id]) -> (Affinity, Vec<Id>) {
         let has = |class: fn(Class) -> bool| {
             operands.iter().any(|&id| {
                 let is_cast = self.text_of(id).first().is_some_and(|it| it.is_any(&["CAST", "("]));
@@ -252,6 +300,6 @@ impl Survey<'_> {
                 !matches!(self.reader.flow.nature(**id), Nature::Shaped(kind) | Nature::Typed(kind) if kind.is_time())
             }
         };
-        operands.iter().filter(may_convert).find_map(|&id| self.classes[id].converted(affinity))
+        (affinity, operands.iter().filter(may_convert).copied().collect())
     }
 }

@@ -99,7 +99,7 @@ pub struct Draft {
     /// The views that this change creates under the rules, each with its
     /// [typed constants](ddl::typed_constants) at that time.
     new_views: BTreeMap<String, ddl::TypedConstants>,
-    /// Whether views are [bound](crate::views).
+    /// Whether views are [bound](crate::views), and what is new is [guarded](crate::guards).
     binds: bool,
 }
 
@@ -235,6 +235,7 @@ impl Draft {
         })?;
         let sql = self.rewritten(tokens, &name, &rewrites) + suffix;
         let sql = self.with_doubtful_columns_stored(sql, &name)?;
+        let sql = self.with_columns_marked(sql, None);
         // SQLite looks for the functions in a key's default only when it compiles an insert that uses it.
         let insert = format!("INSERT INTO {} DEFAULT VALUES", quote(&name));
         self.run_judged(sql, None, Some(name))?;
@@ -356,6 +357,7 @@ impl Draft {
             Ok(rewrites)
         })?;
         let sql = self.rewritten(tokens, &name, &rewrites);
+        let sql = self.with_columns_marked(sql, Some(start));
         self.run_judged(sql, Some(name.clone()), Some(name))
     }
 
@@ -429,7 +431,7 @@ impl Draft {
 
     fn finish(mut self) -> Result<(Change, Catalog), Error> {
         self.finish_views()?;
-        self.note_doubts();
+        self.note_doubts()?;
         let mut seen = BTreeSet::new();
         self.change.notes.retain(|note| seen.insert(note.clone()));
         Ok((self.change, self.catalog))

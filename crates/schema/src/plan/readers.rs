@@ -1,11 +1,12 @@
-//! Sees to it that a program which reads the file computes what the node does, or is told otherwise.
+//! Sees to it that a program which reads the file computes what the node does, or gets an error.
 
 use super::Draft;
+use crate::error::refuse;
 use crate::lexer::{render_with, tokenize};
 use crate::normalise::portable::{doubt_in, doubt_in_view};
 use crate::rules::Rewrites;
 use crate::syntax::{IndexSyntax, TableSyntax, clauses, has_words};
-use crate::{Affinity, Column, Error, Generated, Table};
+use crate::{Affinity, Column, Error, Generated, Table, guards};
 
 /// What in a generated column another version of SQLite may compute otherwise.
 pub(crate) fn doubt_in_column(table: &Table, column: &Column) -> Option<String> {
@@ -46,8 +47,28 @@ impl Draft {
         Ok(render_with(&tokens, |token| stored.get(&token.offset).cloned()))
     }
 
+    /// A `CREATE TABLE` statement in which each virtual column is to be [guarded](guards), or a statement
+    /// that adds the column whose definition has this `start`.
+    pub(super) fn with_columns_marked(&self, sql: String, start: Option<usize>) -> String {
+        let tokens = tokenize(&sql);
+        let columns = match start {
+            Some(start) => vec![&tokens[start..]],
+            None => TableSyntax::parse(&tokens).map(|it| it.columns).unwrap_or_default(),
+        };
+        let open = columns
+            .into_iter()
+            .filter(|it| self.binds && (start.is_some() || has_words(it, &["VIRTUAL"])));
+        guards::marked(&sql, open.filter_map(guards::expression_start))
+    }
+
+    pub(super) fn with_view_marked(&self, sql: String) -> String {
+        let is_doubtful = self.binds && doubt_in_view(&self.catalog, &sql).is_some();
+        guards::marked(&sql, guards::query_start(&tokenize(&sql)).filter(|_| is_doubtful))
+    }
+
     /// Adds a note on each new expression that readers must still compute.
-    pub(super) fn note_doubts(&mut self) {
+    pub(super) fn note_doubts(&mut self) -> Result<(), Error> {
+        const SOME: &str = "An older one gets an error for a value that it could compute otherwise";
         let (old, new, mut doubts) = (&self.old, &self.catalog, Vec::new());
         for table in &new.tables {
             let first_new = old.table_by_id(table.id).map_or(0, |it| it.next_column_id);
@@ -55,7 +76,7 @@ impl Draft {
                 |it: &&Column| it.id >= first_new && it.generated == Some(Generated::Virtual);
             for column in table.columns.iter().filter(is_new) {
                 let subject = format!("the column {}.{}", table.name, column.name);
-                doubts.push((subject, doubt_in_column(table, column)));
+                doubts.push((subject, doubt_in_column(table, column), SOME));
             }
         }
         for index in new.indexes.iter().filter(|it| !old.indexes.contains(it)) {
@@ -67,18 +88,35 @@ impl Draft {
             let mut all =
                 syntax.terms.into_iter().chain([syntax.condition]).filter(|it| it.len() > 1);
             let doubt = all.find_map(|it| doubt_in(table, it, Affinity::None));
-            doubts.push((format!("the index {}", index.name), doubt));
+            doubts.push((
+                format!("the index {}", index.name),
+                doubt,
+                "The index holds the node's values",
+            ));
         }
         for view in new.views.iter().filter(|it| self.new_views.contains_key(&it.name)) {
-            doubts.push((format!("the view {}", view.name), doubt_in_view(new, &view.sql)));
+            let Some(doubt) = doubt_in_view(new, &view.sql).filter(|_| self.binds) else {
+                continue;
+            };
+            let outcome = match guards::guarded_view(&self.conn, new, &view.sql)? {
+                Some(guarded) if guarded.is_closed => "An older one cannot read that view",
+                Some(_) => SOME,
+                None => refuse!(
+                    "view {}: versions of SQLite differ in {doubt}, and such deep nesting leaves no \
+                     room to guard older ones. Move that part into a view of its own",
+                    view.name
+                ),
+            };
+            doubts.push((format!("the view {}", view.name), Some(doubt), outcome));
         }
         let (version, _) = rusqlite::version().rsplit_once('.').unwrap_or_default();
-        self.change.notes.extend(doubts.into_iter().filter_map(|(subject, doubt)| {
+        self.change.notes.extend(doubts.into_iter().filter_map(|(subject, doubt, outcome)| {
             Some(format!(
                 "a program that reads data.db needs SQLite {version} to compute {subject} just as the \
-                 node does, since versions differ in {}",
+                 node does, since versions differ in {}. {outcome}",
                 doubt?
             ))
         }));
+        Ok(())
     }
 }

@@ -39,7 +39,7 @@ impl Draft {
             Err(_) => (sql, BTreeSet::new()),
         };
         self.new_views.insert(name, typed);
-        self.run_judged(sql, None, None)
+        self.run_judged(self.with_view_marked(sql), None, None)
     }
 
     /// Views are judged last, so that a change may create them before their tables.
@@ -83,10 +83,13 @@ impl Draft {
                  it again at the end of the same change"
             );
         }
-        if fits(&self.catalog, view) {
+        let mut converted = ddl::view(&self.catalog, &view.sql)?;
+        if self.new_views.contains_key(&view.name) {
+            converted = self.with_view_marked(converted);
+        }
+        if converted == view.sql {
             return Ok(());
         }
-        let converted = ddl::view(&self.catalog, &view.sql)?;
         self.run(format!("DROP VIEW {}", quote(&view.name)), None, None)?;
         self.run_judged(converted, None, None)
     }

@@ -4,6 +4,7 @@ mod changes;
 mod clock;
 mod converted;
 mod files;
+mod guards;
 mod oldest;
 mod poison;
 mod readers;

@@ -1,4 +1,4 @@
-//! A program with the oldest SQLite reads the values that the node shows, or the change's notes say so.
+//! A program with the oldest SQLite reads the values that the node shows, or gets an error.
 
 use std::path::PathBuf;
 use std::process::Command;
@@ -9,19 +9,19 @@ use tempfile::TempDir;
 
 use crate::Node;
 
-const COLUMNS: &str = "k INT PRIMARY KEY, t TEXT, i INT, r REAL, u";
-const VALUES: &str = r#"(NULL), (0), (-7), (9223372036854775807), (1.0 / 3), (0.1 + 0.2), (1e15), (2.675),
+pub const COLUMNS: &str = "k INT PRIMARY KEY, t TEXT, i INT, r REAL, u";
+pub const VALUES: &str = r#"(NULL), (0), (-7), (9223372036854775807), (1.0 / 3), (0.1 + 0.2), (1e15), (2.675),
     (-1.7e-300), (''), ('0.3'), ('0.333333333333333'), ('1.2345678901234567e-200'), (' é%_A '), (x'41'),
     ('{"r\u00e9":1.10}')"#;
 
-struct File {
-    node: Node,
+pub struct File {
+    pub node: Node,
     path: PathBuf,
     _dir: TempDir,
 }
 
 impl File {
-    fn new() -> Self {
+    pub fn new() -> Self {
         let dir = tempfile::tempdir().unwrap();
         let path = dir.path().join("data.db");
         let node = Node { conn: rusqlite::Connection::open(&path).unwrap() };
@@ -29,18 +29,44 @@ impl File {
         Self { node, path, _dir: dir }
     }
 
-    /// The program compares the values itself, since it would also print them in its own way.
-    fn program_agrees_on(&self, column: &str, source: &str) -> bool {
+    /// Makes a change as a node does from format 4 on, and gives its notes.
+    pub fn migrate(&self, ddl: &str) -> String {
+        let notes = self.node.migrate(ddl).unwrap_or_else(|it| panic!("{ddl}: {it}")).notes;
+        self.tidy();
+        notes.join(". ")
+    }
+
+    pub fn tidy(&self) {
+        tidy(&self.node.conn, &self.node.catalog()).unwrap();
+    }
+
+    pub fn program_agrees_on(&self, column: &str, source: &str) -> bool {
+        self.differences(column, source, &["1".into()]) == "0\n"
+    }
+
+    /// A line for each condition under which the program gets no error, with the number of values that
+    /// differ. It compares them itself, since it would also print them in its own way.
+    pub fn differences(&self, column: &str, source: &str, conditions: &[String]) -> String {
         // SQLite makes -2^63 now an integer and now a real, also within one version.
         let kind = format!("typeof(nullif({column}, {}))", i64::MIN);
         let values = format!("SELECT k, {kind}, +{column} FROM {source}");
         self.node.run(&format!("DROP TABLE IF EXISTS shown; CREATE TABLE shown AS {values}"));
-        let count = format!("SELECT count(*) FROM ({values} EXCEPT SELECT * FROM shown)");
-        Command::new("sqlite3").arg(&self.path).arg(count).output().unwrap().stdout == b"0\n"
+        let count = |it| {
+            format!(
+                "SELECT count(*) FROM ({values} WHERE {it} EXCEPT SELECT * FROM shown WHERE {it});\n"
+            )
+        };
+        let script = self.path.with_extension("sql");
+        std::fs::write(&script, conditions.iter().map(count).collect::<String>()).unwrap();
+        let script = std::fs::File::open(script).unwrap();
+        let output = Command::new("sqlite3").arg(&self.path).stdin(script).output().unwrap();
+        let errors = String::from_utf8_lossy(&output.stderr);
+        assert!(!errors.contains("malformed database"), "{errors:.300}");
+        String::from_utf8(output.stdout).unwrap()
     }
 }
 
-fn expression(depth: u32, rng: &mut Rng) -> String {
+pub fn expression(depth: u32, rng: &mut Rng) -> String {
     const LEAVES: &str = "t;t;t;i;r;u;1;0.5;'é';'0.3';0.30000000000000004";
     const FORMS: &str = "(# || #);(# + #);(# * #);(# / #);(# % #);(- #);(# >> #);(# = #);(# < #);(# IN (#, #));\
         (NOT #);(# LIKE '%3');CAST(# AS TEXT);CAST(# AS INT);CAST(# AS REAL);CAST(# AS NUMERIC);CAST(# AS BLOB);\

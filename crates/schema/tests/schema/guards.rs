@@ -1,0 +1,183 @@
+//! Where a program with an older SQLite must compute a value itself, it gets the node's or an error.
+
+use fastrand::Rng;
+use meshrow_schema::{apply, diff, plan_unjudged, without_guards};
+
+use crate::readers::{COLUMNS, File, VALUES, expression};
+
+const MORE_VALUES: &str = r#"(19.99), (1.005), (1.125), (37.774929), (0.00000123), (123456789.125), (1800000000), (x''),
+    (4294967297), ('2027-02-31'), ('2027-01-31 23:59:59.9997'), ('2027-01-05T09:00:00.25+09:00'), ('2027-01-05 24:00'),
+    ('-3 days'), ('floor'), ('{"\u0061":1}'), ('{"a":"x\u0000y"}'), ('{"a":1.2345678901234567e-200}'), ('{a:1}'),
+    ('{"a":[0.5,"\u003c"]}'), ('[1,2]')"#;
+/// Each `#` stands for an expression.
+const CALLS: &str = "#;#;#;#;#;json_valid(t ->> 'ré');julianday(CAST(# AS BLOB));r IN (SELECT 1 * #);\
+    date(#);datetime(#, '+1 month');datetime(#, 'unixepoch');strftime('%s %f', #);\
+    julianday(#);datetime('2027-01-31', #);json_valid(#);# ->> 'a';# -> '1';json_type(#, '$.a');json(#);\
+    json_array(#);round(#, 2);round(#);printf('%s %d', #, #);printf('%.20f', #);quote(#);# * 1.2345678901234567e-200;\
+    (SELECT sum(x) FROM (SELECT # AS x UNION ALL SELECT 1 UNION ALL SELECT -1));\
+    (SELECT avg(x) FROM (SELECT # AS x UNION ALL SELECT 700 UNION ALL SELECT 700));r IN (SELECT #)";
+
+#[test]
+#[ignore = "needs the sqlite3 program, in the oldest version that the manual names"]
+fn the_oldest_sqlite_gets_the_nodes_value_or_an_error_in_every_row() {
+    let (mut rng, mut answers) = (Rng::with_seed(meshrow_seeds::seed(1)), 0);
+    let rows: Vec<_> = (1..=74).map(|k| format!("k = {k}")).collect();
+    for (round, call) in CALLS.split(';').cycle().take(300).enumerate() {
+        let mut operand = || {
+            if round < CALLS.split(';').count() {
+                "u".into()
+            } else {
+                expression(rng.u32(..3), &mut rng)
+            }
+        };
+        let value = call.split('#').map(str::to_owned).reduce(|all, it| all + &operand() + &it);
+        let (file, value) = (File::new(), value.unwrap());
+        file.migrate(&format!("CREATE TABLE a ({COLUMNS})"));
+        file.node.run(&format!(
+            "WITH v (x) AS (VALUES {VALUES}, {MORE_VALUES}), w AS (SELECT x, x AS y FROM v UNION ALL SELECT x, lag(x) OVER () FROM v)
+             INSERT INTO a SELECT row_number() OVER (), x, y, y, y FROM w"
+        ));
+        let kind = ["", "TEXT", "REAL"][round % 3];
+        let is_added =
+            file.node.migrate(&format!("ALTER TABLE a ADD g {kind} AS ({value})")).is_ok();
+        file.node.migrate(&format!("CREATE VIEW v AS SELECT k, {value} AS g FROM a")).unwrap();
+        for row in &rows {
+            if file.node.conn.execute_batch(&format!("SELECT count(g) FROM v WHERE {row}")).is_err()
+            {
+                file.node.run(&format!("DELETE FROM a WHERE {row}"));
+            }
+        }
+        let sources = &["v", "a"][..1 + usize::from(is_added)];
+        let shown = |it| file.node.rows(&format!("SELECT typeof(g), hex(g) FROM {it}"));
+        let unguarded: Vec<_> = sources.iter().map(shown).collect();
+        file.tidy();
+        assert_eq!(sources.iter().map(shown).collect::<Vec<_>>(), unguarded, "{value}");
+        for source in sources {
+            let counts = file.differences("g", source, &rows);
+            assert!(counts.lines().all(|it| it == "0"), "{kind} {value}, in {source}");
+            answers += counts.lines().count();
+        }
+    }
+    assert!(answers > 15_000, "only {answers} values were read without an error");
+}
+
+const SERVICES: &str = "CREATE TABLE s (k INT PRIMARY KEY, host TEXT, port INT, weight REAL, meta TEXT, seen TIMESTAMP)";
+const ROWS: &str = r#"INSERT INTO s VALUES (1, 'a', 80, 0.5, '{"zone":"\u003cé\"","load":0.37}', '2027-01-31 23:59:59.999731'),
+    (2, 'b', 443, 1.25, '{}', '2027-01-05 09:00:00'), (3, NULL, NULL, NULL, NULL, NULL)"#;
+
+fn services() -> File {
+    let file = File::new();
+    file.migrate(SERVICES);
+    file.node.run(ROWS);
+    file
+}
+
+#[test]
+#[ignore = "needs the sqlite3 program, in the oldest version that the manual names"]
+fn the_oldest_sqlite_still_reads_ordinary_views_of_ordinary_rows() {
+    for value in [
+        "host || ':' || port || ' w=' || weight",
+        "meta ->> 'zone'",
+        "json_extract(meta, '$.load') * 1e6",
+        "json_valid(meta)",
+        "json_object('host', host, 'meta', json(meta))",
+        "sum(port) OVER () + sum(weight) OVER ()",
+        "round(avg(port) OVER () / 7, 2)",
+        "substr(host, 1, 3)",
+        "printf('%s:%05d', host, port)",
+        "date(seen, '+' || port || ' seconds')",
+        "strftime('%s', seen)",
+        "datetime(port, 'unixepoch')",
+        "port = '80' OR weight > 0.00001",
+        "port IN (SELECT x FROM (SELECT max(port) AS x FROM s))",
+        "CAST(port AS TEXT) = 80",
+    ] {
+        let file = services();
+        file.migrate(&format!("CREATE VIEW v AS SELECT k, {value} AS g FROM s"));
+        assert!(file.program_agrees_on("g", "v"), "{value}");
+    }
+}
+
+#[test]
+#[ignore = "needs the sqlite3 program, in the oldest version that the manual names"]
+fn guards_outlast_changes_and_stay_out_of_the_catalog() {
+    let file = services();
+    file.node.run("UPDATE s SET weight = 1.0 / 3 WHERE k = 2");
+    let rows = ["k = 1".into(), "k = 2".into()];
+    for ddl in [
+        "CREATE VIEW v AS SELECT k, 'w' || weight AS g, round(port, 1) FROM s; ALTER TABLE s ADD g AS ('w' || weight)",
+        "ALTER TABLE s RENAME weight TO share",
+        "ALTER TABLE s DROP meta",
+        "ALTER TABLE s RENAME port TO door; CREATE INDEX by_g ON s (host)",
+    ] {
+        file.migrate(ddl);
+        assert_eq!(["v", "s"].map(|it| file.differences("g", it, &rows)), ["0\n"; 2], "{ddl}");
+        let stored = file.node.rows("SELECT sql FROM sqlite_schema WHERE tbl_name IN ('s', 'v')");
+        let catalog = file.node.catalog();
+        assert!(stored.iter().map(|it| without_guards(it)).eq(catalog.statements()), "{stored:?}");
+        assert_eq!(diff(&catalog, &stored.join(";\n")).unwrap().ddl(), [""; 0]);
+    }
+    assert_eq!(
+        file.node.rows("SELECT name FROM pragma_table_info('v')"),
+        ["k", "g", "round(door, 1)"]
+    );
+}
+
+#[test]
+#[ignore = "needs the sqlite3 program, in the oldest version that the manual names"]
+fn a_view_is_closed_to_older_programs_where_a_guard_would_cost_the_node_an_index_or_a_collation() {
+    let file = services();
+    file.migrate("CREATE INDEX by_label ON s (weight || 'w'); ALTER TABLE s ADD u COLLATE NOCASE DEFAULT 'A'");
+    for (name, value) in [("v", "weight || 'w'"), ("w", "CAST(u AS TEXT) = 'a'")] {
+        let notes = file.migrate(&format!("CREATE VIEW {name} AS SELECT k, {value} AS g FROM s"));
+        assert!(notes.ends_with("cannot read that view"), "{notes}");
+        assert_eq!(file.differences("g", name, &["1".into()]), "");
+    }
+    assert!(
+        file.node.rows("EXPLAIN QUERY PLAN SELECT k FROM v WHERE g = 'a'")[0]
+            .contains("by_label (<expr>=?)")
+    );
+    assert_eq!(file.node.rows("SELECT DISTINCT g FROM w"), ["1"]);
+}
+
+#[test]
+#[ignore = "needs the sqlite3 program, in the oldest version that the manual names"]
+fn no_guard_nests_too_deeply_for_the_oldest_sqlite() {
+    for (open, close) in
+        [("(", ")"), ("lower(", ")"), ("CASE WHEN 1 THEN ", " END"), ("(SELECT ", ")")]
+    {
+        let heads = ["ALTER TABLE s ADD g AS", "CREATE VIEW v AS SELECT k FROM s WHERE"];
+        for head in &heads[usize::from(open.contains("SELECT"))..] {
+            let file = services();
+            let ddl = |depth| {
+                format!("{head} ({}weight || ''{})", open.repeat(depth), close.repeat(depth))
+            };
+            (0..90).rev().find(|&depth| file.node.migrate(&ddl(depth)).is_ok()).unwrap();
+            file.tidy();
+            assert!(file.program_agrees_on("host", "s"), "{head} {open}");
+        }
+    }
+}
+
+#[test]
+#[ignore = "needs the sqlite3 program, in the oldest version that the manual names"]
+fn an_index_on_an_expression_gives_the_oldest_sqlite_the_nodes_rows() {
+    let file = services();
+    file.node.run("UPDATE s SET weight = 0.1 + 0.2 WHERE k = 2");
+    file.migrate("CREATE INDEX by_label ON s (weight || '')");
+    for label in ["0.3", "0.30000000000000004"] {
+        let found = format!("(SELECT 1 AS k, count(*) AS n FROM s WHERE weight || '' = '{label}')");
+        assert!(file.program_agrees_on("n", &found), "{label}");
+    }
+}
+
+#[test]
+#[ignore = "needs the sqlite3 program, in the oldest version that the manual names"]
+fn a_view_of_an_earlier_release_is_guarded_only_once_it_is_created_again() {
+    let (file, view) = (services(), "CREATE VIEW v AS SELECT k, (weight / 3) || '' AS g FROM s");
+    apply(&file.node.conn, &plan_unjudged(&file.node.catalog(), &[view]).unwrap()).unwrap();
+    file.migrate("ALTER TABLE s ADD note");
+    assert_eq!(file.differences("g", "v", &["k = 1".into()]), "1\n");
+    file.migrate(&format!("DROP VIEW v; {view}"));
+    assert_eq!(file.differences("g", "v", &["k = 1".into()]), "");
+}

@@ -1,6 +1,6 @@
 # A newcomer brought the fleet a restored node's write, and a deleted key came back on some nodes
 
-**Found by** an independent check of recorded histories, run by a model. That history is fixed, and so are most of its kind. **One way is open.**
+**Found by** an independent check of recorded histories, run by a model. Most of the rules below have since given way to [one rule for starting](../starting.md), which also closed the last way.
 
 **How it showed.** A cut-off region was rebuilt: two nodes from images, and one empty. A restored node inserted a key that the fleet had deleted and pruned. The empty node got its link
 back first, and joined with that write. The row then existed on six nodes of nine, for good.
@@ -40,10 +40,10 @@ One used a decree's number twice (4020000671), one gave a stale answer (40200002
 We also made a known image wait for a majority of the voters. That left 2 of 9 deleted rows, since most voters may be images too, and it held up images that a running peer could vouch for.
 The rule on snapshots first left newcomers waiting for ever, for peers to take a snapshot that they now refused. A newcomer now judges its own ledger by the same rule, and starts again.
 
-**Still open.** Two images both run, and get the fleet's history through a newcomer. Each takes the rest of the other's line, and its reports follow that. A ledger does not record what a start
+**The last way.** Two images both run, and get the fleet's history through a newcomer. Each takes the rest of the other's line, and its reports follow that. A ledger does not record what a start
 itself followed, so both branches then look like restarts. A second newcomer takes their snapshot without the log, and a member takes that newcomer's. In seed 4077000400 a member took the snapshot of a copied image, which held one branch. Both have been seen only in the simulator.
 
-An exact fix records that point in the ledger, which needs a new format. We weighed two narrower rules, and built neither. If an unproven node took nothing more of an ended run, one rollback and a power cut with a voter missing
+An exact fix records that point in the ledger, which format 4 does. We weighed two narrower rules, and built neither. If an unproven node took nothing more of an ended run, one rollback and a power cut with a voter missing
 could keep copies apart. If an empty newcomer gave no snapshot, it could wait for ever with the only copy of a restarted member's writes.
 
 **Cost.** A newcomer that holds a restarted member's runs waits for most voters to hold them, where two peers did. A known image waits while it reaches no proven member and some voter is silent: in a cut-off
@@ -52,4 +52,4 @@ region whose machines have all booted, or after a power cut from which a voter d
 
 **Tests.** In the simulator's `doubles::branches`, `a_newcomer_does_not_bring_the_fleet_a_write_that_only_restored_nodes_take` and those that call `catch_up_beside_a_branch`. Among the ledger's, those whose names start with `a_branch_`.
 We staged the first of the table's histories on real processes, and no row came back even without the rules: the image stepped down first.
-No test fails without the second rule alone, since the fourth covers its histories. `known_issue_two_images_that_vouch_for_each_other_pass_in_a_newcomers_snapshot` is expected to fail.
+No test fails without the second rule alone, since the fourth covers its histories.

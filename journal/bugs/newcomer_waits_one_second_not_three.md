@@ -11,9 +11,8 @@ A first fix covered only a neighbour whose start had yet to spread, and the find
 We guessed that a seal had passed meanwhile. A later test saw the script fail in 4 of 15 runs, and traced one: the neighbour was also a seed, and the newcomer's handshake with it timed out.
 That ends the wait, 5 s after the first call to that neighbour, even if the admission came less than 3 s ago.
 
-**Still open.** A neighbour that seems to be down, and has not joined since the last seal, gets 1 s. If it was only paused, the newcomer can answer without a write that this neighbour alone holds.
-Giving every silent neighbour 3 s would slow each join beside a dead node. No test shows this, since on real processes it depends on timing.
+**The final fix.** Every neighbour gets 3 s from the admission, since one that seems to be down may only be paused.
 
-**Cost.** A join takes 2 s longer beside a neighbour that has joined since the last seal and is silent.
+**Cost.** A join takes 2 s longer beside a dead neighbour.
 
 **Test** of the fix: `a_newcomer_gives_a_neighbour_that_has_just_joined_as_long_as_one_that_seems_to_be_up`, in the simulator's `latecomers`.

@@ -11,6 +11,6 @@ An outcast no longer waits for donors to get a run that has no rows and that the
 
 **Cost.** The outcasts of one region may each fetch an image from abroad.
 
-**Still slow.** A region of nine has taken just over 30 s to answer again in the simulator, since each node gives the fleet 16 s to take its run. The test below allows 60 s, and no test is expected to fail for this.
+**Afterwards.** A region of nine still took just over 30 s to answer again, since each node gave the fleet 16 s to take its run. Under [the rule for starting](../starting.md), such a region starts no run while it is cut off.
 
 **Test.** `a_large_region_that_is_cast_out_takes_its_snapshots_from_the_fleet` in the simulator.

@@ -69,9 +69,9 @@ impl Scenario {
         let is_unsound = |id: &&MemberId| {
             images().any(|it| it.member == **id) || disks().all(|it| it.member != **id)
         };
-        let mut consensuss =
+        let mut voter_sets =
             images().chain([self.world.disk(self.anchor)]).map(|it| it.fleet_state.voters());
-        consensuss.all(|voters| 2 * voters.iter().filter(is_unsound).count() < voters.len())
+        voter_sets.all(|voters| 2 * voters.iter().filter(is_unsound).count() < voters.len())
     }
 
     /// As many images as the fault model allows boot beside some sound nodes, which may have missed

@@ -41,17 +41,17 @@ impl World {
         let oldest = images().map(|(_, disk)| disk.fleet_state.decree_number()).min();
         let later =
             self.history.decrees.values().filter(|it| oldest.is_some_and(|n| it.number > n));
-        let mut consensuss = images()
+        let mut voter_sets = images()
             .map(|(_, disk)| disk.fleet_state.voters())
             .chain(later.map(|it| &it.voters[..]));
-        let why = if consensuss.any(|it| 2 * it.iter().filter(is_unsound).count() >= it.len()) {
+        let why = if voter_sets.any(|it| 2 * it.iter().filter(is_unsound).count() >= it.len()) {
             "beyond the model: half the voters unsound"
         } else if images().any(|(host, _)| self.machines[host].is_trusted) {
             "beyond the model: an image is trusted"
         } else {
             return;
         };
-        drop(consensuss);
+        drop(voter_sets);
         if !std::mem::replace(&mut self.history.is_beyond_model, true) {
             trace!(self, 1, 0, "and the rest are {why}");
             self.count(why);

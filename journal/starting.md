@@ -1,0 +1,57 @@
+# One rule for starting
+
+## The problem
+
+A disk that was rolled back or cloned looks intact. About a dozen rules guessed which disks were old,
+and each had been added for one history. They began to cause losses of their own. Two old images
+could serve together in a cut-off region and confirm a strict write, which the fleet later refused.
+A node that changed its address could strand confirmed writes with no disk lost. About 1 in 170
+simulated histories with several images ended in a fork, a wrong row or a node that never answered.
+
+## Options
+
+A prototype had a switch for each part of a rule. These are its sweeps of histories in which several
+disks boot from images. Two thirds of those roll back at least half of the voters.
+
+| Rule | Seeds | Failures | Stranded writes | Cost |
+|---|---|---|---|---|
+| The old rules | 1,500 | 8 | 25,819 | |
+| No writes before two proven members or every voter hold the start | 3,000 | 4 | 855 | After a power cut with one voter lost, the fleet is read-only until an operator acts |
+| A majority of the voters proves a node | 200 | 5 | 1,698 | Deleted rows came back |
+| **One proven member or a majority lets it serve. A proof takes two, or every voter** | 1,500 | 7 | 20,446 | A region that loses power while cut off waits for its link |
+
+The chosen rule is little better than the old ones when most voters are images. But it is exact under
+a fault model that the manual can state, and it needs no operator after an ordinary power cut.
+`--wait-for-voters` chooses the second row.
+
+Two designs tried to keep a refused run's writes, and both lost:
+
+- **Adopting late writes by decree,** from an archive of pruned versions. It stranded nothing in 400,000
+  modelled histories. But a deleted row came back in 0.3 to 8% of them, and the archive takes about
+  1 GB a day on each node.
+- **Replaying stranded writes by itself,** under new stamps. That gave a wrong result in 24 of 20,000.
+
+## What the sweeps added
+
+- A vouched run was given up if its one voucher then stayed away. The node now writes a report as soon
+  as it is vouched for, so any member can take the run.
+- In a snapshot, reports could make a branch look like a restart. Format 4 records what each run knew
+  when it began, which tells them apart exactly. Peers no longer name the starts that they refuse.
+- New nodes that had the addresses of stopped voters made an image believe that it had heard from every
+  voter left. A place is now vacant only if the name is there too.
+
+## Moves
+
+A moved disk used to give up its id, join as a stranger, and ask for its seat later. A restart or a
+second move in between lost the link, and a busy peer passed for one that refused its writes. One
+decree now admits the disk and passes the seat.
+
+Our first version let `--replaced-grace-seconds` retire the old member once its successor had started.
+An independent test, run by a model, cloned a cut-off region: the clones passed for moves, and the
+grace stranded a confirmed strict write. Only an operator now retires a member that has moved.
+
+## A miss
+
+We meant to end with less code. The engine's files for starting had 1,517 lines, and have 2,039. The
+rule itself shrank from about 400 lines to 365. The rest is moves, and the judging of peers, which
+used to be part of anti-entropy.

@@ -37,7 +37,7 @@ use std::time::{Duration, Instant};
 
 use meshrow_api::{ApiError, Code, Statement, ValueRef};
 use meshrow_schema::lexer;
-use meshrow_store::{Column, Feed, Readers, RowSink, budget};
+use meshrow_store::{Caller, Column, Feed, Readers, RowSink, budget};
 use parking_lot::Mutex;
 use xxhash_rust::xxh3::xxh3_128;
 
@@ -54,9 +54,9 @@ const MAX_QUERIES: usize = 64;
 /// A subscription's statements and parameters, which stay in memory with it.
 const MAX_STATEMENT_BYTES: usize = 256 << 10;
 
-/// A node's subscriptions. Clones share them.
+/// A node's subscriptions, as one caller may use them. Clones share them.
 #[derive(Clone)]
-pub struct Live(Arc<Shared>);
+pub struct Live(Arc<Shared>, Caller);
 
 struct Shared {
     readers: Mutex<Readers>,
@@ -68,8 +68,8 @@ struct Shared {
 #[derive(Default)]
 struct Streams {
     by_id: HashMap<Id, Arc<Stream>>,
-    /// Clients that ask for the same thing share one subscription.
-    by_topic: HashMap<u128, Arc<Stream>>,
+    /// Clients of one [audience](Caller::audience) that ask for the same thing share one subscription.
+    by_topic: HashMap<(u64, u128), Arc<Stream>>,
     room: Arc<Room>,
 }
 
@@ -77,7 +77,13 @@ impl Live {
     /// Follows the database that `readers` read. Its writer must report every commit to `feed`.
     pub fn new(readers: Readers, feed: Feed) -> Self {
         let readers = Mutex::new(readers);
-        Self(Arc::new(Shared { readers, feed, lanes: Lanes::default(), streams: Mutex::default() }))
+        let shared = Shared { readers, feed, lanes: Lanes::default(), streams: Mutex::default() };
+        Self(Arc::new(shared), Caller::default())
+    }
+
+    /// The same subscriptions, within this caller's grants.
+    pub fn for_caller(&self, caller: &Caller) -> Self {
+        Self(self.0.clone(), caller.clone())
     }
 
     /// Goes on with other readers. Subscriptions end if the ones that they follow are withdrawn.
@@ -97,6 +103,7 @@ impl Live {
 
     /// Listens to the keys of a table's changed rows, from now on.
     pub async fn updates(&self, table: &str, boundaries: bool) -> Result<Listener, ApiError> {
+        self.1.check_read(table)?;
         let start = Start { boundaries, skip_rows: true, ..Start::default() };
         let hash = !xxh3_128(table.to_ascii_lowercase().as_bytes());
         self.listen(hash, Topic::Updates(table.to_owned()), start).await
@@ -107,6 +114,8 @@ impl Live {
         let listener = {
             let streams = self.0.streams.lock();
             let stream = id.parse().ok().and_then(|id| streams.by_id.get(&id));
+            let stream =
+                stream.filter(|it| self.1.reads_all() || it.caller.audience() == self.1.audience());
             let unknown = format!("start over: this node has no subscription {id:?}");
             Listener::new(stream.ok_or_else(|| ApiError::new(Code::NotFound, unknown))?, start)
         };
@@ -138,10 +147,10 @@ impl Live {
     async fn listen(&self, hash: u128, topic: Topic, start: Start) -> Result<Listener, ApiError> {
         let (listener, fresh) = {
             let mut streams = self.0.streams.lock();
-            match streams.by_topic.get(&hash) {
+            match streams.by_topic.get(&(self.1.audience(), hash)) {
                 Some(stream) => (Listener::new(stream, start), None),
                 None => {
-                    let stream = streams.add(hash, start)?;
+                    let stream = streams.add(&self.1, hash, start)?;
                     (Listener::new(&stream, start), Some(Subscription::new(stream, topic)))
                 }
             }
@@ -220,7 +229,7 @@ impl RowSink for Discarded {
 }
 
 impl Streams {
-    fn add(&mut self, hash: u128, start: Start) -> Result<Arc<Stream>, ApiError> {
+    fn add(&mut self, caller: &Caller, hash: u128, start: Start) -> Result<Arc<Stream>, ApiError> {
         if start.from.is_some() {
             return Err(error::start_over("this node is not following that query"));
         }
@@ -229,16 +238,16 @@ impl Streams {
             return Err(ApiError::new(Code::Overloaded, message));
         }
         budget::check_to_keep()?;
-        let stream = Arc::new(Stream::new(hash, Share::of(self.room.clone())));
+        let stream = Arc::new(Stream::new(caller.clone(), hash, Share::of(self.room.clone())));
         self.by_id.insert(stream.id, stream.clone());
-        self.by_topic.insert(hash, stream.clone());
+        self.by_topic.insert((caller.audience(), hash), stream.clone());
         Ok(stream)
     }
 
     /// Forgets a stream, so that the next client to ask for its topic starts a new one.
     fn end(&mut self, stream: &Stream, error: ApiError) {
         if self.by_id.remove(&stream.id).is_some() {
-            self.by_topic.remove(&stream.hash);
+            self.by_topic.remove(&(stream.caller.audience(), stream.hash));
         }
         stream.end(error);
     }

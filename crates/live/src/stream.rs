@@ -7,6 +7,7 @@ use std::time::Instant;
 
 use bytes::Bytes;
 use meshrow_api::ApiError;
+use meshrow_store::Caller;
 use parking_lot::Mutex;
 use tokio::sync::{oneshot, watch};
 
@@ -40,6 +41,8 @@ impl FromStr for Id {
 
 pub(crate) struct Stream {
     pub id: Id,
+    /// Its first client. Its queries stay within that one's grants, through schema changes too.
+    pub caller: Caller,
     pub hash: u128,
     pub log: watch::Sender<Log>,
     pub joining: Mutex<Vec<Joiner>>,
@@ -82,7 +85,7 @@ struct Chunk {
 }
 
 impl Stream {
-    pub fn new(hash: u128, share: Share) -> Self {
+    pub fn new(caller: Caller, hash: u128, share: Share) -> Self {
         // Ids start at a random number, so that an id from another life of the same query, or from
         // another node, is never taken for one of these. They stay exact as JavaScript's numbers.
         let last = fastrand::u64(1 << 32..1 << 52);
@@ -95,7 +98,7 @@ impl Stream {
             ended: None,
         };
         let (log, joining) = (watch::Sender::new(log), Mutex::default());
-        Self { id: Id(fastrand::u128(..)), hash, log, joining }
+        Self { id: Id(fastrand::u128(..)), caller, hash, log, joining }
     }
 
     pub fn has_listeners(&self) -> bool {

@@ -221,7 +221,9 @@ impl Subscription {
             self.table = found;
         }
         for at in self.outdated(&view.catalog) {
-            let plan = Plan::new(&*view.schema.convert(&self.statements()[at])?, view)?;
+            let statement = view.schema.convert(&self.statements()[at])?;
+            self.stream.caller.check_statement(&view.schema, &statement.sql)?;
+            let plan = Plan::new(&statement, view)?;
             match self.queries.get_mut(at) {
                 Some(query) if query.plan.columns == plan.columns => query.replan(plan),
                 Some(_) if self.started => {

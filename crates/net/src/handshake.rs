@@ -10,7 +10,7 @@ use tokio::{
     net::TcpStream,
 };
 
-use crate::{Address, Key, Lane, PublicKey, Secret, Shared, counters::Tally, datagram::Offer};
+use crate::{Address, Key, Lane, PublicKey, Secret, Shared, counters::Tally, datagram::Offer, trust::Proof};
 
 /// The version of the handshake, the records and the frames of format 2. Nodes that differ in it
 /// cannot talk, so later changes come as new formats, which a fleet switches on by decree.
@@ -93,7 +93,7 @@ pub(crate) async fn initiate(
     shared: &Shared,
     secret: &Secret,
     hello: &Hello,
-) -> Result<(TransportState, Identity, PublicKey), HandshakeError> {
+) -> Result<(TransportState, Identity, Proof), HandshakeError> {
     let mut wire = Wire { stream, tally: &shared.tally };
     let mut noise = builder(secret, &shared.key)?.build_initiator()?;
     wire.write_opening(&noise_message(&mut noise, &[])?).await?;
@@ -106,18 +106,18 @@ pub(crate) async fn initiate(
     let length = noise.read_message(&answer, &mut payload)?;
     let peer = postcard::from_bytes(&payload[..length])?;
     wire.write(&with_length(&noise_message(&mut noise, &postcard::to_stdvec(hello)?)?)).await?;
-    let key = proved_key(&noise)?;
-    Ok((noise.into_transport_mode()?, peer, key))
+    let proof = Proof { secret: secret.clone(), key: proved_key(&noise)? };
+    Ok((noise.into_transport_mode()?, peer, proof))
 }
 
 /// The listener's side. A refused dialler gets the preamble and an empty message, and nothing else.
 pub(crate) async fn respond(
     stream: &mut TcpStream,
     shared: &Shared,
-) -> Result<(TransportState, Hello, PublicKey), HandshakeError> {
+) -> Result<(TransportState, Hello, Proof), HandshakeError> {
     let mut wire = Wire { stream, tally: &shared.tally };
-    let mut noise = match wire.read_opening(shared).await {
-        Ok(noise) => noise,
+    let (mut noise, secret) = match wire.read_opening(shared).await {
+        Ok(opened) => opened,
         Err(error @ HandshakeError::Io(_)) => return Err(error),
         Err(refusal) => {
             wire.refuse().await;
@@ -129,8 +129,8 @@ pub(crate) async fn respond(
     let last = wire.read_message().await?;
     let mut payload = vec![0; MAX_MESSAGE];
     let length = noise.read_message(&last, &mut payload)?;
-    let key = proved_key(&noise)?;
-    Ok((noise.into_transport_mode()?, postcard::from_bytes(&payload[..length])?, key))
+    let proof = Proof { secret, key: proved_key(&noise)? };
+    Ok((noise.into_transport_mode()?, postcard::from_bytes(&payload[..length])?, proof))
 }
 
 fn proved_key(noise: &HandshakeState) -> Result<PublicKey, HandshakeError> {
@@ -161,13 +161,13 @@ struct Wire<'a> {
 
 impl Wire<'_> {
     /// Reads the dialler's first message and finds the secret it was made with.
-    async fn read_opening(&mut self, shared: &Shared) -> Result<HandshakeState, HandshakeError> {
+    async fn read_opening(&mut self, shared: &Shared) -> Result<(HandshakeState, Secret), HandshakeError> {
         self.read_preamble().await?;
         let message = self.read_message().await?;
-        for secret in &shared.secrets {
+        for secret in shared.secrets().iter() {
             let mut noise = builder(secret, &shared.key)?.build_responder()?;
             if noise.read_message(&message, &mut []).is_ok() {
-                return Ok(noise);
+                return Ok((noise, secret.clone()));
             }
         }
         Err(HandshakeError::WrongSecret)

@@ -21,10 +21,11 @@ use tokio::{
 };
 
 use crate::{
-    Address, PublicKey, Shared,
+    Address, Shared,
     handshake::{self, Hello},
     lock,
     record::Decoder,
+    trust::Proof,
 };
 
 /// Handshakes in progress. Past this the oldest is dropped, so that silent sockets cannot lock peers out.
@@ -79,17 +80,18 @@ async fn serve(
     evicted: oneshot::Receiver<()>,
 ) {
     // Boxed, so that the handshake's state is freed and does not stay part of the task.
-    let Some((decoder, hello, key)) = Box::pin(admit(&shared, &mut stream, remote, evicted)).await
+    let Some((decoder, hello, proof)) = Box::pin(admit(&shared, &mut stream, remote, evicted)).await
     else {
         return shared.tally.refused.add(1);
     };
     let _open = shared.tally.connections.hold();
     let (lease, replaced) = oneshot::channel();
     lock(&streams).insert(hello.stream, lease);
-    lock(&shared.peer_keys).insert(hello.stream, (hello.advertised, key));
+    lock(&shared.peer_keys).insert(hello.stream, (hello.advertised, proof.key));
     tokio::select! {
         biased;
         _ = replaced => return,
+        () = shared.distrusts(&proof) => {}
         result = read_frames(&shared, stream, decoder, &hello) => match result {
             Err(error) if error.kind() == io::ErrorKind::InvalidData => {
                 shared.log_limit.warn("closed a peer's connection", remote, &error);
@@ -109,20 +111,20 @@ async fn admit(
     stream: &mut TcpStream,
     remote: SocketAddr,
     evicted: oneshot::Receiver<()>,
-) -> Option<(Decoder, Hello, PublicKey)> {
+) -> Option<(Decoder, Hello, Proof)> {
     let result = tokio::select! {
         result = timeout(shared.timeouts.handshake, handshake::respond(stream, shared)) => result.ok()?,
         _ = evicted => return None,
     };
     match result {
-        Ok((cipher, mut hello, key)) => {
+        Ok((cipher, mut hello, proof)) => {
             hello.lane = hello.lane.connection();
             if let Address::Ip(socket) = &mut hello.advertised
                 && socket.ip().is_unspecified()
             {
                 socket.set_ip(remote.ip().to_canonical());
             }
-            Some((Decoder::new(cipher), hello, key))
+            Some((Decoder::new(cipher), hello, proof))
         }
         Err(error) => {
             if let Some(heading) = error.heading() {

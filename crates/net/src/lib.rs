@@ -19,6 +19,7 @@ mod outbox;
 mod record;
 mod secret;
 pub mod shaping;
+mod trust;
 
 use std::{
     collections::HashMap,
@@ -35,7 +36,7 @@ use std::{
 use bytes::Bytes;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use serde::{Deserialize, Serialize};
-use tokio::{net::TcpSocket, runtime::Handle, sync::Semaphore, task::JoinSet};
+use tokio::{net::TcpSocket, runtime::Handle, sync::{Semaphore, watch}, task::JoinSet};
 
 pub use counters::Counters;
 pub use datagram::MAX_DATAGRAM_FRAME;
@@ -48,7 +49,7 @@ pub use shaping::Links;
 
 use crate::{
     counters::Tally, datagram::Datagrams, handshake::Identity, inbox::Inbox, log_limit::LogLimit,
-    outbox::Outbox,
+    outbox::Outbox, trust::Trust,
 };
 
 /// The largest frame, in bytes.
@@ -127,7 +128,7 @@ struct Shared {
     identity: Identity,
     bound: SocketAddr,
     advertised: Address,
-    secrets: Vec<Secret>,
+    trust: watch::Sender<Trust>,
     key: Key,
     /// Who dialled each stream that is open: its advertised address, and the key that it proved.
     peer_keys: Mutex<HashMap<u64, (Address, PublicKey)>>,
@@ -209,7 +210,7 @@ impl Transport {
             identity: Identity { name, region },
             bound,
             advertised: advertise.unwrap_or(bound.into()),
-            secrets,
+            trust: watch::Sender::new(Trust { secrets: secrets.into() }),
             key,
             peer_keys: Mutex::default(),
             links,
@@ -278,6 +279,11 @@ impl Transport {
             .keep(peers)
             .into_iter()
             .for_each(|(route, wake)| self.serve(route, wake));
+    }
+
+    /// Replaces [`Config::secrets`], and closes the connections that were made with any other.
+    pub fn set_secrets(&self, secrets: Vec<Secret>) {
+        self.shared.trust.send_modify(|trust| trust.secrets = secrets.into());
     }
 
     /// Names the bytes that this node's frames start with. Later sessions send them only once.

@@ -20,6 +20,7 @@ use crate::{
     record,
     shaping::{DelayLine, Path},
     socket_for,
+    trust::Proof,
 };
 
 const FIRST_BACKOFF: Duration = Duration::from_millis(20);
@@ -80,13 +81,13 @@ impl Sender<'_> {
         true
     }
 
-    /// Returns `Ok` once the connection has been idle for long enough to close, its key is worn out, or
-    /// its address has turned out to be an alias.
+    /// Returns `Ok` once the connection has been idle for long enough to close, its key is worn out, its
+    /// secret is withdrawn, or its address has turned out to be an alias.
     async fn connect_and_send(&mut self) -> Result<(), HandshakeError> {
         let offer = (self.route.lane == Lane::Live).then(|| self.shared.datagrams.offer());
         let offer = offer.transpose()?;
         // Boxed, so that the handshake's state is freed and does not stay part of the task.
-        let (mut stream, cipher, peer) = Box::pin(self.open(offer.clone())).await?;
+        let (mut stream, cipher, peer, proof) = Box::pin(self.open(offer.clone())).await?;
         let _open = self.shared.tally.connections.hold();
         let to = (self.route.to, stream.peer_addr()?);
         let (mut reader, writer) = stream.split();
@@ -108,6 +109,7 @@ impl Sender<'_> {
         };
         tokio::select! {
             biased;
+            () = self.shared.distrusts(&proof) => Ok(()),
             error = closed => Err(error.into()),
             result = self.send(writer, cipher) => Ok(result?),
         }
@@ -116,26 +118,26 @@ impl Sender<'_> {
     async fn open(
         &mut self,
         offer: Option<Offer>,
-    ) -> Result<(TcpStream, TransportState, Identity), HandshakeError> {
+    ) -> Result<(TcpStream, TransportState, Identity, Proof), HandshakeError> {
         let (started, patience) = (Instant::now(), self.shared.timeouts.connect);
         if let Some(path) = &self.path {
             path.carry_connect(patience).await?;
         }
-        let (stream, (cipher, peer, key)) = self.dial(offer).await?;
-        self.unconfirmed = Some((key, Instant::now() + ALIAS_LIFE));
+        let (stream, (cipher, peer, proof)) = self.dial(offer).await?;
+        self.unconfirmed = Some((proof.key, Instant::now() + ALIAS_LIFE));
         if let Some(path) = self.shared.path_to(&peer) {
             self.path.insert(path).carry_handshake(started, patience).await?;
         }
         self.shared.tally.dials.add(1);
         lock(&self.shared.refusal).take_if(|(peer, _)| *peer == self.route.to);
-        Ok((stream, cipher, peer))
+        Ok((stream, cipher, peer, proof))
     }
 
     async fn dial(
         &self,
         datagrams: Option<Offer>,
-    ) -> Result<(TcpStream, (TransportState, Identity, PublicKey)), HandshakeError> {
-        let Shared { timeouts, secrets, .. } = self.shared;
+    ) -> Result<(TcpStream, (TransportState, Identity, Proof)), HandshakeError> {
+        let (timeouts, secrets) = (self.shared.timeouts, self.shared.secrets());
         let hello = Hello {
             advertised: self.shared.advertised,
             lane: self.route.lane,
@@ -143,7 +145,7 @@ impl Sender<'_> {
             identity: self.shared.identity.clone(),
             datagrams,
         };
-        for secret in secrets {
+        for secret in secrets.iter() {
             let mut stream = self.connect().await?;
             let handshake = timeout(
                 timeouts.handshake,

@@ -156,7 +156,10 @@ pub struct Config {
     /// The memory budget, in bytes.
     pub memory: usize,
     pub log_format: LogFormat,
-    pub access: Access,
+    /// As at the start. [`Node::access`](crate::Node::access) follows reloads.
+    pub(crate) access: Access,
+    /// The flags and the environment, from which a reload begins again.
+    pub(crate) given: Options,
     pub links: Option<PathBuf>,
 }
 
@@ -171,6 +174,7 @@ impl Options {
         let cores = std::thread::available_parallelism().map_or(1, NonZeroUsize::get);
         let (budget, bytes) = (Budget::default(), |mbit| u64::from(mbit) * 125_000);
         let config = Config {
+            given: self.clone(),
             dir: std::path::absolute(self.dir.or(file.dir).unwrap_or_else(|| DEFAULT_DIR.into()))
                 .context("`dir` is not a usable path")?,
             name: self.name.or(file.name).unwrap_or_else(host_name),

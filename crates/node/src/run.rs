@@ -77,6 +77,7 @@ async fn live<F: Future<Output = ()> + Send + 'static>(
     postgres: fn(Node, TcpListener) -> Result<F>,
 ) -> Result<()> {
     let interrupted = interruption()?;
+    let hang_ups = signal(SignalKind::hangup())?;
     let mut directory = Directory::lock(&config.dir)?;
     meshrow_store::keep_temporary_files_in(&directory.scratch())?;
     // Only a node that knows nothing of any fleet founds one.
@@ -122,6 +123,7 @@ async fn live<F: Future<Output = ()> + Send + 'static>(
     tokio::spawn(seeds::follow(config.seeds, move |seeds| link.send(Input::Seeds(seeds))));
     tokio::spawn(node.clone().follow_members());
     tokio::spawn(node.clone().settle_votes());
+    tokio::spawn(node.clone().reload_at_each(hang_ups));
     let serving = clients.first.spawn(http::serve(listener, node.clone()));
     let pg = pg_listener.map(|listener| postgres(node.clone(), listener)).transpose();
     let pg = pg.inspect_err(|_| drop(disk.stop()))?.map(|task| clients.first.spawn(task));
@@ -188,8 +190,8 @@ fn start_disk(config: &Config, directory: Directory, clock: Clock, link: Link) -
 /// Catches SIGTERM and SIGINT from now on, and resolves at the first.
 fn interruption() -> Result<impl Future<Output = ()>> {
     // Once they are caught, these kill nothing. A limit on file size then fails a write as a full disk
-    // does. The others come from a closed terminal, or ask for a reload, which a node does not do.
-    for ignored in [Signal::XFSZ, Signal::HUP, Signal::USR1, Signal::USR2] {
+    // does.
+    for ignored in [Signal::XFSZ, Signal::USR1, Signal::USR2] {
         drop(signal(SignalKind::from_raw(ignored.as_raw()))?);
     }
     let mut terminate = signal(SignalKind::terminate())?;

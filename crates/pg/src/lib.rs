@@ -44,7 +44,8 @@ struct Server {
 
 /// Gives the task that serves PostgreSQL clients until the node stops.
 pub fn serve(node: Node, listener: TcpListener) -> anyhow::Result<impl Future<Output = ()>> {
-    let door = Door::new(&node.config().access)?;
+    let mut reloads = node.reloads();
+    let door = Door::new(node.access())?;
     let server = Arc::new(Server { node, door, schemas: Schemas::default() });
     Ok(async move {
         let _vital = Vital("the PostgreSQL listener");
@@ -52,6 +53,7 @@ pub fn serve(node: Node, listener: TcpListener) -> anyhow::Result<impl Future<Ou
         loop {
             tokio::select! {
                 () = server.node.stopping() => break,
+                Ok(()) = reloads.changed() => server.door.close_removed(),
                 Some(_) = sessions.join_next() => {}
                 arrival = server.node.accept(&listener) => {
                     let own = server.clone();

@@ -191,7 +191,7 @@ impl Settings {
         let after = self.unfollowed.iter().flat_map(|it| it.iter()).chain(&self.after);
         let Self { strict, other_region, timeout, .. } = *self;
         let after = after.cloned().collect();
-        WriteOptions { strict, other_region, after, timeout, idempotency_key: None }
+        WriteOptions { strict, other_region, after, timeout, ..WriteOptions::default() }
     }
 
     /// Tokens add up until a write has followed them. Setting none drops them all.

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use futures_util::{SinkExt, StreamExt};
 use meshrow_api::ApiError;
-use meshrow_node::{Access, Node, Role};
+use meshrow_node::{Access, Caller, Node, Role, User, record};
 use meshrow_store::budget;
 use parking_lot::Mutex;
 use pgwire::api::auth::sasl::SASLAuthStartupHandler;
@@ -41,16 +41,32 @@ type Sessions = Arc<Mutex<HashMap<i32, (SecretKey, Arc<Signals>)>>>;
 pub(crate) struct Signals {
     /// Wakes a statement that is waiting. A request that finds none is lost, as in PostgreSQL.
     pub cancel: Notify,
-    /// The node is stopping.
+    /// The node is stopping, or the user has been removed.
     pub close: Notify,
     pub closing: AtomicBool,
+    user: Option<Arc<User>>,
+}
+
+impl Signals {
+    /// Fails once a reload has removed or changed the session's token.
+    pub fn check_user(&self) -> Result<(), Error> {
+        match self.user.as_ref().is_some_and(|user| user.is_removed()) {
+            true => Err(Error::fatal(state::SHUTDOWN, "this token has been removed or changed")),
+            false => Ok(()),
+        }
+    }
+
+    fn close(&self) {
+        self.closing.store(true, SeqCst);
+        self.close.notify_one();
+    }
 }
 
 /// A client that may send statements.
 pub(crate) struct Admitted {
     pub wire: Wire,
     pub settings: Settings,
-    pub role: Role,
+    pub caller: Caller,
     pub seat: Seat,
 }
 
@@ -68,28 +84,54 @@ impl Drop for Seat {
 }
 
 pub(crate) struct Door {
-    tls: Option<TlsAcceptor>,
-    scram: Option<ScramAuth>,
+    /// Those that the last client met.
+    terms: Mutex<Arc<Terms>>,
+    salt: [u8; 16],
     keys: Arc<RandomPidSecretKeyGenerator>,
     sessions: Sessions,
     closed: AtomicBool,
 }
 
+/// The certificate and the passwords of one reading of the settings.
+struct Terms {
+    access: Arc<Access>,
+    tls: Option<TlsAcceptor>,
+    scram: Option<ScramAuth>,
+}
+
+impl Terms {
+    fn new(access: Arc<Access>, salt: [u8; 16]) -> Arc<Self> {
+        let scram = (!access.is_open()).then(|| scram(&access, salt));
+        Arc::new(Self { tls: access.tls().map(acceptor), scram, access })
+    }
+}
+
 impl Door {
-    pub fn new(access: &Access) -> anyhow::Result<Self> {
-        let tls = access.tls().map(acceptor);
-        let scram = (!access.is_open()).then(|| scram(access)).transpose()?;
-        let (keys, sessions, closed) = Default::default();
-        Ok(Self { tls, scram, keys, sessions, closed })
+    pub fn new(access: Arc<Access>) -> anyhow::Result<Self> {
+        let (salt, (keys, sessions, closed)) = (random()?, Default::default());
+        Ok(Self { terms: Terms::new(access, salt).into(), salt, keys, sessions, closed })
+    }
+
+    fn terms(&self, node: &Node) -> Arc<Terms> {
+        let (mut terms, access) = (self.terms.lock(), node.access());
+        if !Arc::ptr_eq(&terms.access, &access) {
+            *terms = Terms::new(access, self.salt);
+        }
+        terms.clone()
+    }
+
+    /// Ends the sessions whose tokens a reload has removed or changed.
+    pub fn close_removed(&self) {
+        for (_, signals) in self.sessions.lock().values().filter(|it| it.1.check_user().is_err()) {
+            signals.close();
+            signals.cancel.notify_waiters();
+        }
     }
 
     /// Tells every session to end once its statement has.
     pub fn close(&self) {
         self.closed.store(true, SeqCst);
-        for (_, signals) in self.sessions.lock().values() {
-            signals.closing.store(true, SeqCst);
-            signals.close.notify_one();
-        }
+        self.sessions.lock().values().for_each(|(_, signals)| signals.close());
     }
 
     /// Gives nothing if the client was refused, went away, or only came to cancel a statement.
@@ -108,7 +150,8 @@ impl Door {
         socket: TcpStream,
         refusal: Option<ApiError>,
     ) -> Option<Admitted> {
-        let mut client = negotiate_tls::<()>(socket, self.tls.clone()).await.ok()??;
+        let (terms, from) = (self.terms(node), socket.peer_addr().ok());
+        let mut client = negotiate_tls::<()>(socket, terms.tls.clone()).await.ok()??;
         let mut startup = match client.next().await?.ok()? {
             Request::Startup(startup) => startup,
             Request::CancelRequest(request) => {
@@ -125,14 +168,15 @@ impl Door {
             if let Err(full) = refusal.map_or_else(budget::check_to_keep, Err) {
                 return Err(Error::fatal(state::TOO_MANY_CONNECTIONS, full).into());
             }
-            self.check_room(node, client.is_secure())?;
+            self.check_room(node, terms.tls.is_some() && !client.is_secure())?;
             if let Some(answer) = step_down(&mut startup) {
                 client.send(PgWireBackendMessage::NegotiateProtocolVersion(answer)).await?;
             }
             let settings = Settings::at_startup(node.config(), &startup.parameters)?;
             node.wait_for(&settings.after, settings.timeout).await.map_err(Error::from)?;
             let reported = Arc::new(Reported(settings.reported()));
-            if let Some(scram) = &self.scram {
+            let user = terms.access.user(&settings.user);
+            if let Some(scram) = &terms.scram {
                 let handler = SASLAuthStartupHandler::new(reported)
                     .with_scram(scram.clone())
                     .with_pid_secret_key_generator(self.keys.clone());
@@ -140,7 +184,9 @@ impl Door {
                 while !matches!(client.state(), PgWireConnectionState::ReadyForQuery) {
                     let gone = || Error::fatal(state::CONNECTION_FAILURE, "no password was sent");
                     let request = client.next().await.ok_or_else(gone)??;
-                    handler.on_startup(&mut client, request).await?;
+                    handler.on_startup(&mut client, request).await.inspect_err(|_| {
+                        record::failed_login("postgres", from, user.map(|it| it.caller.name()));
+                    })?;
                 }
             } else {
                 auth::protocol_negotiation(&mut client, &startup).await?;
@@ -148,21 +194,20 @@ impl Door {
                 client.set_pid_and_secret_key(pid, secret);
                 auth::finish_authentication(&mut client, &reported).await?;
             }
-            Ok::<_, PgWireError>(settings)
+            Ok::<_, PgWireError>((settings, user))
         };
         match login.await {
-            Ok(settings) => {
+            Ok((settings, user)) => {
+                let user = if terms.access.is_open() { None } else { Some(user?.clone()) };
+                let caller = user.as_ref().map(|it| it.caller.clone()).unwrap_or_default();
                 let (pid, secret) = client.pid_and_secret_key();
-                let signals = Arc::new(Signals::default());
+                let signals = Arc::new(Signals { user, ..Signals::default() });
                 self.sessions.lock().insert(pid, (secret, signals.clone()));
                 // The client has been told that it is in, and `close` may have just missed it.
-                signals.closing.fetch_or(self.closed.load(SeqCst), SeqCst);
+                signals.closing.fetch_or(self.closed.load(SeqCst) || signals.check_user().is_err(), SeqCst);
                 let seat = Seat { pid, signals, sessions: self.sessions.clone() };
-                let access = &node.config().access;
-                let role =
-                    if access.is_open() { Role::Admin } else { access.user(&settings.user)?.role };
                 let parts = client.into_parts();
-                Some(Admitted { wire: Wire::new(parts.io, parts.read_buf), settings, role, seat })
+                Some(Admitted { wire: Wire::new(parts.io, parts.read_buf), settings, caller, seat })
             }
             Err(error) => {
                 let mut refusal = ErrorInfo::from(error);
@@ -173,8 +218,8 @@ impl Door {
         }
     }
 
-    fn check_room(&self, node: &Node, secure: bool) -> Result<(), Error> {
-        if self.tls.is_some() && !secure {
+    fn check_room(&self, node: &Node, lacks_tls: bool) -> Result<(), Error> {
+        if lacks_tls {
             let message = "this node takes only TLS connections: use sslmode=require or stricter";
             return Err(Error::fatal(state::NOT_AUTHORIZED, message));
         }
@@ -214,7 +259,7 @@ impl auth::ServerParameterProvider for Reported {
 
 /// The tokens file: a user's password is the token beside that name.
 struct Passwords {
-    access: Access,
+    access: Arc<Access>,
     salt: [u8; 16],
 }
 
@@ -227,8 +272,9 @@ impl std::fmt::Debug for Passwords {
 #[async_trait::async_trait]
 impl AuthSource for Passwords {
     async fn get_password(&self, login: &LoginInfo) -> PgWireResult<Password> {
-        // An unknown name fails just as a wrong password does.
-        let token = match self.access.user(login.user().unwrap_or_default()) {
+        // An unknown name fails just as a wrong password does, and so does one that may run no SQL.
+        let user = self.access.user(login.user().unwrap_or_default());
+        let token = match user.filter(|it| it.caller.role() >= Role::Read) {
             Some(user) => user.token.clone(),
             None => format!("{:?}", random()?),
         };
@@ -243,14 +289,14 @@ fn random() -> std::io::Result<[u8; 16]> {
     Ok(bytes)
 }
 
-fn scram(access: &Access) -> anyhow::Result<ScramAuth> {
-    let mut scram = ScramAuth::new(Arc::new(Passwords { access: access.clone(), salt: random()? }));
+fn scram(access: &Arc<Access>, salt: [u8; 16]) -> ScramAuth {
+    let mut scram = ScramAuth::new(Arc::new(Passwords { access: access.clone(), salt }));
     if access.tls().is_some()
         && let Err(error) = bind_to(access.chain().as_bytes(), &mut scram)
     {
         tracing::info!(%error, "PostgreSQL clients cannot use channel binding");
     }
-    Ok(scram)
+    scram
 }
 
 /// libpq takes channel binding whenever it is offered, and hashes the certificate as its signature

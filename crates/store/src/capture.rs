@@ -21,7 +21,7 @@ use crate::cache::{Cache, IS_WIDE};
 use crate::layout::Layout;
 use crate::sandbox::Facts;
 use crate::script::Touched;
-use crate::{Error, Limits, Line, Result, Spool, owned};
+use crate::{Caller, Error, Limits, Line, Result, Spool, owned};
 
 const FUNCTION: &str = "_meshrow_capture";
 /// From here on, neighbouring integers are one real.
@@ -44,6 +44,7 @@ pub(crate) struct Capture(Arc<Mutex<State>>);
 /// The effects of the transaction that is running.
 struct Recorder {
     limits: Limits,
+    caller: Caller,
     out: Spool,
     appetite: Appetite,
     writer: EffectWriter,
@@ -139,6 +140,7 @@ impl Capture {
     pub fn start(&self, limits: Limits, spool_dir: Arc<Path>, rows_to_widen: Option<u64>) {
         self.0.lock().recorder = Some(Recorder {
             limits,
+            caller: Caller::default(),
             appetite: Appetite::new(spool_dir.clone()),
             out: Spool::new(spool_dir),
             writer: EffectWriter::default(),
@@ -152,6 +154,13 @@ impl Capture {
             failure: None,
             touched: None,
         });
+    }
+
+    /// Stops the transaction as soon as it has changed more rows than this caller may.
+    pub fn hold_to(&self, caller: &Caller) {
+        if let Some(recorder) = &mut self.0.lock().recorder {
+            recorder.caller = caller.clone();
+        }
     }
 
     pub fn start_statement(&self, facts: &Facts) {
@@ -343,6 +352,7 @@ impl Recorder {
         let effect = Effect::new(layout.id, op, key, cells);
         self.out.add_effect(&mut self.writer, effect)?;
         self.rows += 1;
+        self.caller.check_size(self.rows).map_err(Error::Client)?;
         self.appetite.check(self.rows, self.out.len()).map_err(Error::Client)?;
         let limit = if self.rows > self.limits.rows {
             format!("{} rows", self.limits.rows)

@@ -22,11 +22,13 @@ pub struct Description {
     pub columns_used: Vec<(String, String)>,
     /// The table that it changes.
     pub written: Option<String>,
+    pub is_pragma: bool,
 }
 
 impl Description {
     pub(crate) fn note(&mut self, action: AuthAction) {
-        use AuthAction::{Delete, Insert, Read, Update};
+        use AuthAction::{Delete, Insert, Pragma, Read, Update};
+        self.is_pragma |= matches!(action, Pragma { .. });
         if let Read { table_name, column_name } | Update { table_name, column_name } = action {
             self.columns_used.push((table_name.into(), column_name.into()));
         }

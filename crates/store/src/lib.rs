@@ -10,6 +10,7 @@
 mod alarm;
 pub mod budget;
 mod cache;
+mod caller;
 mod capture;
 mod cells;
 mod changes;
@@ -55,6 +56,7 @@ mod vfs;
 mod workspace;
 
 pub use alarm::Alarm;
+pub use caller::{Caller, Grants, Role, Tables};
 pub use cells::{bound, owned};
 pub use changes::{Judge, Verdicts, for_each_readable, for_each_remembered, write_changes};
 pub use copy::WriteBehind;

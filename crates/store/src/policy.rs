@@ -29,7 +29,7 @@ pub(crate) const OWN_FUNCTIONS: [(&str, &str); 2] =
     [("last_insert_rowid", ROW_NUMBERS), ("total_changes", ALL_CHANGES)];
 
 /// Pragmas that only describe the schema or the SQL dialect.
-const PRAGMAS: &[&str] = &[
+pub(crate) const PRAGMAS: &[&str] = &[
     "collation_list",
     "foreign_key_list",
     "function_list",

@@ -18,7 +18,7 @@ use crate::prepared::Prepared;
 use crate::sandbox::{Interrupt, Sandbox, Visit};
 use crate::script::{Witness, conflict};
 use crate::turn::Turn;
-use crate::{Error, Line, Result, RowSink, Schema, Seen, Spool, Step, budget, digest, policy, vfs};
+use crate::{Caller, Error, Line, Result, RowSink, Schema, Seen, Spool, Step, budget, digest, policy, vfs};
 
 /// Connections kept open between queries. Each has 2 MB of page cache.
 const IDLE_READERS: usize = 32;
@@ -71,15 +71,16 @@ impl Reader {
     }
 }
 
-/// Runs a client's statement, which may have been translated for some schema.
+/// A client's statement, the schema that it was translated for if any, and who sent it.
+pub type Query<'a> = (&'a Statement, Option<&'a Schema>, &'a Caller);
+
 fn run(
     visit: &mut Visit,
     schema: &Schema,
-    statement: &Statement,
-    made_for: Option<&Schema>,
+    (statement, made_for, caller): Query,
     sink: &mut dyn RowSink,
 ) -> Result<()> {
-    let statement = schema.fit(statement, made_for).map_err(Error::Client)?;
+    let statement = schema.fit(statement, made_for, caller).map_err(Error::Client)?;
     visit.run(&statement, |_| {}, sink).map(drop)
 }
 
@@ -170,15 +171,14 @@ impl Readers {
         cancel: Option<Arc<AtomicBool>>,
         sink: &mut dyn RowSink,
     ) -> Result<(), ApiError> {
-        self.query_again(0, (statement, None), deadline, cancel, sink)
+        self.query_again(0, (statement, None, Caller::unlimited()), deadline, cancel, sink)
     }
 
-    /// Like [`query`](Self::query), for a statement that has given way `stops` times. If it
-    /// comes with a schema, it is a translation for that one.
+    /// Like [`query`](Self::query), for a statement that has given way `stops` times.
     pub fn query_again(
         &self,
         stops: u32,
-        (statement, made_for): (&Statement, Option<&Schema>),
+        query: Query,
         deadline: Instant,
         cancel: Option<Arc<AtomicBool>>,
         sink: &mut dyn RowSink,
@@ -189,8 +189,7 @@ impl Readers {
             run(
                 &mut sandbox.enter(conn, deadline, Some(interrupt))?,
                 schema,
-                statement,
-                made_for,
+                query,
                 sink,
             )
         })
@@ -217,7 +216,7 @@ impl Readers {
     /// hold the thread. If it finishes, it says whether it kept within that work.
     pub fn query_briefly(
         &self,
-        (statement, made_for): (&Statement, Option<&Schema>),
+        query: Query,
         work: Duration,
         sink: &mut dyn RowSink,
     ) -> Result<bool, ApiError> {
@@ -227,7 +226,7 @@ impl Readers {
             let mut visit = sandbox.enter(conn, Instant::now() + AMPLE, None)?;
             visit.take_turn(Turn::new(AMPLE, Box::new(|| 0)));
             visit.limit_work(work);
-            run(&mut visit, schema, statement, made_for, sink)?;
+            run(&mut visit, schema, query, sink)?;
             Ok(!visit.has_passed_work_limit())
         })
         .map_err(ApiError::from)
@@ -348,7 +347,7 @@ impl Moment {
         self.readers.vouch(reader.read(&self.readers.0, |sandbox, conn, schema| {
             let (mut visit, made_for) =
                 (sandbox.enter(conn, deadline, Some(interrupt))?, line.made_for.as_deref());
-            line.pin.during(|| run(&mut visit, schema, &line.statement, made_for, &mut witness))
+            line.pin.during(|| run(&mut visit, schema, (&line.statement, made_for, &line.caller), &mut witness))
         }))?;
         Ok(witness.finish(0))
     }

@@ -13,7 +13,7 @@ use crate::sandbox::{Interrupt, Sandbox, Visit};
 use crate::script::{Witness, conflict};
 use crate::turn::{Rivals, Turn};
 use crate::{
-    Collected, Error, Limits, Line, Result, RowSink, Schema, Script, Seen, Statements, Step,
+    Caller, Collected, Error, Limits, Line, Result, RowSink, Schema, Script, Seen, Statements, Step,
     pitfalls,
 };
 
@@ -40,6 +40,22 @@ impl Request {
                 Box::new(statements.given().iter().map(|it| it.sql.as_str()))
             }
             Self::Script(script) => Box::new(script.lines().map(|it| it.statement.sql.as_str())),
+        }
+    }
+
+    /// Who sent it.
+    pub fn caller(&self) -> &Caller {
+        match self {
+            Self::Statements(statements) => &statements.caller,
+            Self::Script(script) => script.lines().next().map_or(Caller::unlimited(), |it| &it.caller),
+        }
+    }
+
+    /// See [`Script::paid`].
+    fn paid(&self) -> &AtomicU64 {
+        match self {
+            Self::Statements(statements) => &statements.paid,
+            Self::Script(script) => &script.paid,
         }
     }
 
@@ -104,7 +120,8 @@ impl<'a> Runner<'a> {
     }
 
     pub fn request(&mut self, request: &Request) -> Result<Vec<StatementResult>> {
-        match request {
+        self.capture.hold_to(request.caller());
+        let results = match request {
             Request::Statements(statements) => {
                 self.each(0..statements.given().len(), |runner, at, sink| {
                     let statement = statements.fit(at, runner.schema);
@@ -115,7 +132,9 @@ impl<'a> Runner<'a> {
                 self.repeat(&script.steps)?;
                 self.each(&script.new, |runner, line, sink| runner.run_line(line, sink))
             }
-        }
+        }?;
+        request.caller().charge(self.capture.rows(), request.paid()).map_err(Error::Client)?;
+        Ok(results)
     }
 
     /// Runs them as they are, with no values converted.
@@ -124,6 +143,7 @@ impl<'a> Runner<'a> {
     }
 
     pub fn line(&mut self, line: &Line) -> Result<(StatementResult, Seen)> {
+        self.capture.hold_to(&line.caller);
         let (results, touched) = (self.capture)
             .watching(line, || self.each([line], |runner, line, sink| runner.run_line(line, sink)));
         let result = results?.pop().unwrap_or_default();
@@ -189,7 +209,7 @@ impl<'a> Runner<'a> {
     }
 
     fn run_line(&mut self, line: &Line, sink: &mut dyn RowSink) -> Result<u64> {
-        let statement = self.schema.fit(&line.statement, line.made_for.as_deref());
+        let statement = self.schema.fit(&line.statement, line.made_for.as_deref(), &line.caller);
         let statement = statement.map_err(Error::Client)?;
         line.pin.during(|| {
             let Some(input) = &line.input else { return self.run(&statement, sink) };

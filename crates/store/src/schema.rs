@@ -2,10 +2,12 @@
 //!
 //! A statement is rewritten before it runs, and the schema may change in between. So whichever
 //! connection runs it has the last word, by the schema that it sees then. A client's own text is
-//! converted again. A translation runs only if all that it names still means the same.
+//! converted again. A translation runs only if all that it names still means the same. Both must
+//! stay within their caller's grants.
 
 use std::borrow::Cow;
 use std::collections::HashSet;
+use std::sync::atomic::AtomicU64;
 use std::sync::{Arc, OnceLock};
 
 use meshrow_api::{ApiError, Code, Statement};
@@ -13,7 +15,7 @@ use meshrow_schema::lexer::{self, Kind, Token};
 use meshrow_schema::{Catalog, Column, Normaliser, ReleasedSpelling, Table, View};
 use xxhash_rust::xxh3::xxh3_128;
 
-use crate::budget;
+use crate::{Caller, budget};
 
 /// The memory for reading one byte of a statement, at worst.
 const MEMORY_FOR_BYTE: usize = 40;
@@ -63,7 +65,7 @@ impl Schema {
         self.normaliser.get_or_init(|| Normaliser::new(&self.catalog))
     }
 
-    fn hash(&self) -> u128 {
+    pub(crate) fn hash(&self) -> u128 {
         let bytes = || postcard::to_stdvec(&*self.catalog).expect("a catalog is plain data");
         *self.hash.get_or_init(|| xxh3_128(&bytes()))
     }
@@ -86,14 +88,16 @@ impl Schema {
         &self,
         statement: &'a Statement,
         made_for: Option<&Self>,
+        caller: &Caller,
     ) -> Result<Cow<'a, Statement>, ApiError> {
-        match made_for {
-            None => self.convert(statement),
+        let fitted = match made_for {
+            None => self.convert(statement)?,
             Some(old) if old == self || old.agrees_with(&self.catalog, &statement.sql) => {
-                Ok(Cow::Borrowed(statement))
+                Cow::Borrowed(statement)
             }
-            Some(_) => Err(changed()),
-        }
+            Some(_) => return Err(changed()),
+        };
+        caller.check_statement(self, &fitted.sql).map(|()| fitted)
     }
 
     /// Refuses DDL that a transaction ran on this schema, if on `new` it would reach something else.
@@ -197,30 +201,35 @@ impl<'a> Words<'a> {
     }
 }
 
-/// A transaction's statements as its client sent them, converted ahead to spare the writer that work.
+/// A transaction's statements as its client sent them, converted and checked ahead to spare the writer
+/// that work.
 #[derive(Debug)]
 pub struct Statements {
     given: Vec<Statement>,
     /// The schema that they were converted for, and each one that this changed.
     converted: Option<(Arc<Schema>, Vec<Option<Statement>>)>,
+    pub(crate) caller: Caller,
+    /// See [`Script::paid`](crate::Script::paid).
+    pub(crate) paid: AtomicU64,
 }
 
 /// They are converted as they run.
 impl From<Vec<Statement>> for Statements {
     fn from(given: Vec<Statement>) -> Self {
-        Self { given, converted: None }
+        Self { given, converted: None, caller: Caller::default(), paid: 0.into() }
     }
 }
 
 impl Statements {
     /// `schema` is the one that they are likely to run on.
-    pub fn new(given: Vec<Statement>, schema: Arc<Schema>) -> Result<Self, ApiError> {
-        let changed = |statement| match schema.convert(statement)? {
-            Cow::Borrowed(_) => Ok(None),
-            Cow::Owned(converted) => Ok(Some(converted)),
+    pub fn new(given: Vec<Statement>, schema: Arc<Schema>, caller: Caller) -> Result<Self, ApiError> {
+        let changed = |(at, statement)| match schema.fit(statement, None, &caller) {
+            Ok(Cow::Borrowed(_)) => Ok(None),
+            Ok(Cow::Owned(converted)) => Ok(Some(converted)),
+            Err(error) => Err(ApiError { statement: Some(at), ..error }),
         };
-        let changed = given.iter().map(changed).collect::<Result<_, ApiError>>()?;
-        Ok(Self { given, converted: Some((schema, changed)) })
+        let changed = given.iter().enumerate().map(changed).collect::<Result<_, _>>()?;
+        Ok(Self { converted: Some((schema, changed)), caller, ..given.into() })
     }
 
     pub fn given(&self) -> &[Statement] {
@@ -247,7 +256,7 @@ impl Statements {
             Some((made_for, changed)) if **made_for == *schema => {
                 Ok(Cow::Borrowed(changed[at].as_ref().unwrap_or(&self.given[at])))
             }
-            _ => schema.convert(&self.given[at]),
+            _ => schema.fit(&self.given[at], None, &self.caller),
         }
     }
 }
@@ -300,7 +309,7 @@ mod tests {
             ("DELETE FROM t", "DROP TABLE t; CREATE TABLE t (k INT PRIMARY KEY, a, b)", false),
         ] {
             let (old, new) = (Schema::new(after(&[])), Schema::new(after(&[change])));
-            assert_eq!(new.fit(&sql.into(), Some(&old)).is_ok(), fits, "{sql}, after {change}");
+            assert_eq!(new.fit(&sql.into(), Some(&old), Caller::unlimited()).is_ok(), fits, "{sql}, after {change}");
         }
     }
 
@@ -310,7 +319,7 @@ mod tests {
         let draft = Schema::new(after(&[])).drafted(after(&[own]));
         let other = "CREATE TABLE x (k INT PRIMARY KEY); ALTER TABLE t ADD z";
         let committed = Schema::new(after(&[other, own]));
-        let fits = |sql: &str| committed.fit(&sql.into(), Some(&draft)).is_ok();
+        let fits = |sql: &str| committed.fit(&sql.into(), Some(&draft), Caller::unlimited()).is_ok();
         assert!(fits("INSERT INTO w VALUES (1, 2)") && fits("UPDATE t SET e = 1"));
         assert!(!fits("INSERT INTO t VALUES (1, 2, 3, 4)"));
     }

@@ -4,7 +4,7 @@
 //! the end the writer runs them all for good, provided that they still give what the client saw.
 
 use std::sync::Arc;
-use std::sync::atomic::AtomicBool;
+use std::sync::atomic::{AtomicBool, AtomicU64};
 
 use meshrow_api::{ApiError, Code, Statement, StatementResult, Value, ValueRef};
 use meshrow_core::ids::Micros;
@@ -13,7 +13,7 @@ use meshrow_schema::Change;
 use xxhash_rust::xxh3::{Xxh3Default, xxh3_128};
 
 use crate::layout::Layout;
-use crate::{Column, Pin, RowSink, Schema};
+use crate::{Caller, Column, Pin, RowSink, Schema};
 
 /// A statement that gives the same result whenever it meets the same rows.
 #[derive(Debug)]
@@ -21,6 +21,7 @@ pub struct Line {
     pub statement: Statement,
     /// The schema that it was translated for. Without one it is as its client wrote it.
     pub made_for: Option<Arc<Schema>>,
+    pub caller: Caller,
     pub pin: Pin,
     /// With this, the statement runs once for each record. Its own parameters follow the record's.
     pub input: Option<Box<dyn Input>>,
@@ -108,6 +109,8 @@ pub struct Script {
     pub locks: Vec<String>,
     /// Its client has seen results besides those of the steps, which its token must cover too.
     pub has_looked: bool,
+    /// The rows that its runs so far have counted against its caller's rate.
+    pub paid: Arc<AtomicU64>,
 }
 
 impl Script {

@@ -115,6 +115,7 @@ impl Running {
     fn handle_late(&mut self, event: Event, age: Micros) {
         let now = self.clock.now();
         if let Event::Committed(txns) = &event {
+            crate::record::decreed(self.engine.fleet_state(), txns);
             let at = now.steady.saturating_sub(age);
             self.engine.time_commit(at, txns);
             let timeline = self.engine.clocks().timeline();

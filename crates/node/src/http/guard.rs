@@ -1,8 +1,9 @@
 //! Decides whether a request may reach its route.
 
-use std::net::IpAddr;
+use std::net::{IpAddr, SocketAddr};
+use std::sync::Arc;
 
-use axum::http::header::{HOST, ORIGIN, REFERER, WWW_AUTHENTICATE};
+use axum::http::header::{AUTHORIZATION, HOST, ORIGIN, REFERER, WWW_AUTHENTICATE};
 use axum::http::uri::Authority;
 use axum::http::{HeaderMap, HeaderValue, Method, Request, StatusCode, Uri};
 use axum::response::{IntoResponse, Response};
@@ -12,13 +13,14 @@ use meshrow_api::{ApiError, Code};
 use meshrow_store::budget;
 
 use super::reply::{self, Failure};
-use crate::access::{Access, Role};
+use crate::{Access, Role, User, record};
 
 /// The role that a request needs; `None` if anyone may make it.
 fn required_role(method: &Method, path: &str) -> Option<Role> {
     let reads = ["/v1/queries", "/v1/subscriptions", "/v1/updates/"];
     match path {
         "/v1/health" => None,
+        "/" | "/metrics" | "/v1/status" | "/v1/members" => Some(Role::Metrics),
         "/v1/transactions" => Some(Role::Write),
         "/v1/verify" => Some(Role::Admin),
         _ if path.starts_with("/v1/stranded") || path.starts_with("/v1/backup") => {
@@ -36,17 +38,26 @@ pub(super) fn is_public<B>(request: &Request<B>) -> bool {
     required_role(request.method(), request.uri().path()).is_none()
 }
 
-/// The reply to a request that must not go on.
-pub(super) fn refusal<B>(access: &Access, request: &Request<B>) -> Option<Response> {
-    let needed = required_role(request.method(), request.uri().path())?;
+/// The user whose token a request needs, if any, or else the reply to one that must not go on.
+pub(super) fn admit<B>(
+    access: &Access,
+    request: &Request<B>,
+    from: Option<SocketAddr>,
+) -> Result<Option<Arc<User>>, Box<Response>> {
+    let Some(needed) = required_role(request.method(), request.uri().path()) else {
+        return Ok(None);
+    };
     if let Some(reason) = foreign_site(access, request) {
-        return Some(forbidden(reason));
+        return Err(forbidden(reason));
     }
     if access.is_open() {
-        return None;
+        return Ok(None);
     }
     let Some(user) = token(request.headers()).and_then(|token| access.user_with_token(&token))
     else {
+        if request.headers().contains_key(AUTHORIZATION) {
+            record::failed_login("http", from, None);
+        }
         let reason = "this node needs a valid token: send `Authorization: Bearer TOKEN`";
         let mut response = Failure(ApiError::new(Code::Unauthorized, reason)).into_response();
         // A browser then asks for the token as a password, which opens the status page.
@@ -54,11 +65,10 @@ pub(super) fn refusal<B>(access: &Access, request: &Request<B>) -> Option<Respon
         for challenge in ["Basic realm=\"meshrow\"", "Bearer"] {
             response.headers_mut().append(WWW_AUTHENTICATE, HeaderValue::from_static(challenge));
         }
-        return Some(response);
+        return Err(response.into());
     };
-    let (name, has, needs) = (&user.name, user.role.name(), needed.name());
-    (user.role < needed)
-        .then(|| forbidden(format!("this needs the role `{needs}`, and {name} has `{has}`")))
+    user.caller.check_role(needed).map_err(|refusal| forbidden(refusal.error))?;
+    Ok(Some(user.clone()))
 }
 
 fn token(headers: &HeaderMap) -> Option<String> {
@@ -109,6 +119,6 @@ fn foreign_site<B>(access: &Access, request: &Request<B>) -> Option<String> {
     })
 }
 
-fn forbidden(reason: String) -> Response {
-    (StatusCode::FORBIDDEN, Failure(ApiError::new(Code::Forbidden, reason))).into_response()
+fn forbidden(reason: String) -> Box<Response> {
+    (StatusCode::FORBIDDEN, Failure(ApiError::new(Code::Forbidden, reason))).into_response().into()
 }

@@ -7,10 +7,13 @@ mod metrics;
 mod ndjson;
 mod page;
 mod params;
+mod removal;
 mod reply;
 mod routes;
 mod unheeded;
 
+use std::net::SocketAddr;
+use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
@@ -22,17 +25,17 @@ use hyper::body::Incoming;
 use hyper::service::{Service, service_fn};
 use hyper_util::rt::{TokioExecutor, TokioIo, TokioTimer};
 use hyper_util::server::conn::auto::Builder;
-use hyper_util::server::graceful::{GracefulShutdown, Watcher};
 use hyper_util::service::TowerToHyperService;
 use meshrow_api::ApiError;
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::TcpListener;
+use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 use tokio_rustls::TlsAcceptor;
 
 use self::unheeded::Unheeded;
 use crate::threads::Socket;
-use crate::{Node, Vital, keep_place};
+use crate::{Access, Node, Vital, keep_place};
 
 /// How long requests in progress get to finish at shutdown.
 const DRAIN_TIME: Duration = Duration::from_secs(5);
@@ -48,43 +51,71 @@ const MAX_STREAMS: u32 = 16_384;
 pub(crate) async fn serve(listener: TcpListener, node: Node) {
     let _vital = Vital("the HTTP listener");
     let router = routes::router(node.clone());
-    let tls = node.config().access.tls().map(|mut config| {
-        Arc::make_mut(&mut config).alpn_protocols = vec![b"h2".into(), b"http/1.1".into()];
-        TlsAcceptor::from(config)
-    });
-    let connections = GracefulShutdown::new();
+    let mut reloads = node.reloads();
+    let mut tls = acceptor(&node.access());
+    // Each connection holds a receiver. It is woken by a reload too.
+    let is_stopping = watch::Sender::new(false);
     loop {
         let arrival = tokio::select! {
-            arrival = node.accept(&listener) => arrival,
+            biased;
             () = node.stopping() => break,
+            Ok(()) = reloads.changed() => {
+                tls = acceptor(&node.access());
+                is_stopping.send_replace(false);
+                continue;
+            }
+            arrival = node.accept(&listener) => arrival,
         };
         let (own, router, tls) = (node.clone(), router.clone(), tls.clone());
-        let watcher = connections.watcher();
-        node.attend(arrival, move |stream, refusal| async move {
+        let is_stopping = is_stopping.subscribe();
+        node.attend(arrival, move |stream, full| async move {
+            let connection = Connection { from: stream.peer_addr().ok(), full, is_stopping };
             let stream = Socket::new(stream);
-            let Some(tls) = tls else { return attend(stream, own, router, watcher, refusal).await };
+            let Some(tls) = tls else { return attend(stream, own, router, connection).await };
             if let Ok(Ok(stream)) = timeout(HANDSHAKE_TIME, tls.accept(stream)).await {
-                attend(stream, own, router, watcher, refusal).await;
+                attend(stream, own, router, connection).await;
             }
         });
     }
     drop(listener);
-    if timeout(DRAIN_TIME, connections.shutdown()).await.is_err() {
+    is_stopping.send_replace(true);
+    if timeout(DRAIN_TIME, is_stopping.closed()).await.is_err() {
         tracing::warn!("closing client connections that are still busy");
     }
 }
 
-async fn attend<S>(stream: S, node: Node, router: Router, watcher: Watcher, full: Option<ApiError>)
+fn acceptor(access: &Access) -> Option<TlsAcceptor> {
+    access.tls().map(|mut config| {
+        Arc::make_mut(&mut config).alpn_protocols = vec![b"h2".into(), b"http/1.1".into()];
+        TlsAcceptor::from(config)
+    })
+}
+
+struct Connection {
+    from: Option<SocketAddr>,
+    /// Why the node has no room for it, if so.
+    full: Option<ApiError>,
+    is_stopping: watch::Receiver<bool>,
+}
+
+async fn attend<S>(stream: S, node: Node, router: Router, connection: Connection)
 where
     S: AsyncRead + AsyncWrite + Send + Unpin + 'static,
 {
-    let routes = TowerToHyperService::new(router);
+    let Connection { from, full, mut is_stopping } = connection;
+    let (routes, users) = (TowerToHyperService::new(router), removal::Users::default());
     let keep_alive = full.is_none();
     let (unheeded, has_asked) = (Arc::<Unheeded>::default(), AtomicBool::new(false));
-    let service = service_fn(|request: Request<Incoming>| {
+    let service = service_fn(|mut request: Request<Incoming>| {
         has_asked.store(true, Relaxed);
-        let (access, is_public) = (&node.config().access, guard::is_public(&request));
-        let refusal = guard::refusal(access, &request);
+        let (access, is_public) = (node.access(), guard::is_public(&request));
+        let (user, refusal) = match guard::admit(&access, &request, from) {
+            Ok(user) => (user.inspect(|user| users.add(user)), None),
+            Err(refusal) => (None, Some(*refusal)),
+        };
+        if !is_public {
+            request.extensions_mut().insert(user.as_ref().map(|it| it.caller.clone()).unwrap_or_default());
+        }
         if access.is_open() || refusal.is_none() && !is_public {
             keep_place();
         }
@@ -99,7 +130,7 @@ where
         };
         async {
             let reply = match routed {
-                Ok(reply) => reply.await?,
+                Ok(reply) => removal::bound(reply.await?, &node, user),
                 Err(refusal) => refusal,
             };
             Ok::<_, std::convert::Infallible>(match tally {
@@ -119,10 +150,14 @@ where
             std::future::pending().await
         }
     };
+    let mut serving = pin!(builder.serve_connection(TokioIo::new(stream), service));
     tokio::select! {
         biased;
         // A client that hangs up is no fault of the node's.
-        _ = watcher.watch(builder.serve_connection(TokioIo::new(stream), service)) => {}
-        () = never_asks => {}
+        _ = serving.as_mut() => return,
+        () = never_asks => return,
+        _ = is_stopping.wait_for(|is_stopping| *is_stopping || users.are_removed()) => {}
     }
+    serving.as_mut().graceful_shutdown();
+    let _ = timeout(if users.are_removed() { DRAIN_TIME } else { Duration::MAX }, serving).await;
 }

@@ -7,6 +7,7 @@ use axum::response::{IntoResponse, Response};
 use meshrow_api::{ApiError, Value, WriteReply};
 use serde::Serialize;
 
+use crate::Caller;
 use crate::node::{aside_if, is_large};
 
 pub(super) const NDJSON: &str = "application/x-ndjson";
@@ -46,6 +47,9 @@ pub(super) fn failure(error: &ApiError, body: &impl Serialize) -> Response {
     let mut response = json(body);
     *response.status_mut() =
         StatusCode::from_u16(error.code.status()).unwrap_or(StatusCode::INTERNAL_SERVER_ERROR);
+    if Caller::is_refusal(error) {
+        *response.status_mut() = StatusCode::FORBIDDEN;
+    }
     if error.code.is_retryable() {
         response.headers_mut().insert(RETRY_AFTER, HeaderValue::from_static("1"));
     }

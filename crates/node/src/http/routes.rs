@@ -1,6 +1,6 @@
 //! The routes, each a thin layer over [`Node`].
 
-use axum::Router;
+use axum::{Extension, Router};
 use axum::body::Body;
 use axum::extract::{Path, Request, State};
 use axum::http::header::{CONTENT_LENGTH, CONTENT_SECURITY_POLICY};
@@ -17,7 +17,10 @@ use super::ndjson::Lines;
 use super::params::Params;
 use super::reply::{self, Failure, Reply, json};
 use super::{metrics, page};
-use crate::{Node, ReadOptions, WaitOptions, WriteOptions};
+use crate::{Caller, Node, ReadOptions, WaitOptions, WriteOptions, record};
+
+/// Every request has one, but for those that anyone may make.
+pub(super) type Who = Extension<Caller>;
 
 #[derive(Clone)]
 pub(super) struct App {
@@ -28,8 +31,8 @@ pub(super) fn router(node: Node) -> Router {
     Router::new()
         .route("/", get(status_page))
         .route("/metrics", get(metrics))
-        .route("/v1/transactions", post(async |State(app), r| reply::of_write(write(app, r).await)))
-        .route("/v1/migrations", post(async |State(app), r| reply::of_write(migrate(app, r).await)))
+        .route("/v1/transactions", post(async |app, who, r| reply::of_write(write(app, who, r).await)))
+        .route("/v1/migrations", post(async |app, who, r| reply::of_write(migrate(app, who, r).await)))
         .route("/v1/queries", post(query))
         .route("/v1/subscriptions", post(live::subscribe))
         .route("/v1/subscriptions/several", post(live::subscribe_all))
@@ -54,16 +57,17 @@ pub(super) fn router(node: Node) -> Router {
         .with_state(App { node })
 }
 
-async fn write(app: App, request: Request) -> Result<WriteReply, ApiError> {
+async fn write(State(app): State<App>, Extension(caller): Who, request: Request) -> Result<WriteReply, ApiError> {
     let (head, body) = request.into_parts();
     let (statements, _room) = body::statements(body, MAX_TRANSACTION_BYTES).await?;
     let params = Params::of(&head.uri, &["strict", "other_region", "after", "timeout"])?;
-    let options = write_options(&params, &head.headers)?;
+    let options = write_options(caller, &params, &head.headers)?;
     app.node.write(statements, options).await
 }
 
-fn write_options(params: &Params, headers: &HeaderMap) -> Result<WriteOptions, ApiError> {
+fn write_options(caller: Caller, params: &Params, headers: &HeaderMap) -> Result<WriteOptions, ApiError> {
     Ok(WriteOptions {
+        caller,
         strict: params.flag("strict")?,
         other_region: params.flag("other_region")?.unwrap_or(false),
         after: params.after()?,
@@ -79,12 +83,12 @@ fn idempotency_key(headers: &HeaderMap) -> Result<Option<String>, ApiError> {
     Ok(key.map(str::to_owned))
 }
 
-async fn migrate(app: App, request: Request) -> Result<WriteReply, ApiError> {
+async fn migrate(State(app): State<App>, Extension(caller): Who, request: Request) -> Result<WriteReply, ApiError> {
     let (head, body) = request.into_parts();
     let (statements, _room) = body::statements(body, MAX_OTHER_BYTES).await?;
     let known = ["strict", "other_region", "after", "timeout", "if_version"];
     let params = Params::of(&head.uri, &known)?;
-    let options = write_options(&params, &head.headers)?;
+    let options = write_options(caller, &params, &head.headers)?;
     if let Some(index) = statements.iter().position(|statement| !statement.params.is_empty()) {
         let error = ApiError::new(Code::BadRequest, "DDL cannot have parameters");
         return Err(ApiError { statement: Some(index), ..error });
@@ -93,12 +97,12 @@ async fn migrate(app: App, request: Request) -> Result<WriteReply, ApiError> {
     app.node.migrate(ddl, params.number("if_version")?, &options).await
 }
 
-async fn query(State(app): State<App>, request: Request) -> Reply {
+async fn query(State(app): State<App>, Extension(caller): Who, request: Request) -> Reply {
     let (head, body) = request.into_parts();
     let (statement, _room) = body::statement(body).await?;
     let params = Params::of(&head.uri, &["after", "timeout", "token"])?;
     let wants_token = params.flag("token")?.unwrap_or(true);
-    let options = ReadOptions { after: params.after()?, timeout: params.timeout()?, time: None };
+    let options = ReadOptions { caller, after: params.after()?, timeout: params.timeout()?, time: None };
     app.node.wait_for(&options.after, options.timeout).await?;
     let reading = app.node.begin_reading();
     let lines = app.node.query(statement, None, &options, Lines::new).await?;
@@ -106,12 +110,12 @@ async fn query(State(app): State<App>, request: Request) -> Reply {
     Ok(reply::with_type(reply::NDJSON, lines.finish(token.as_deref())?))
 }
 
-async fn schema(State(app): State<App>, uri: Uri) -> Reply {
+async fn schema(State(app): State<App>, Extension(caller): Who, uri: Uri) -> Reply {
     let params = Params::of(&uri, &["agreed", "timeout"])?;
-    let catalog = match params.flag("agreed")? {
-        Some(true) => app.node.agreed_catalog(params.timeout()?).await?,
-        _ => app.node.catalog().await?,
-    };
+    if params.flag("agreed")? == Some(true) {
+        app.node.agreed_catalog(params.timeout()?).await?;
+    }
+    let catalog = app.node.schema_for(caller).await?.catalog().clone();
     let statements = catalog.statements().map(str::to_owned).collect();
     Ok(json(&SchemaReply { statements, version: catalog.version }))
 }
@@ -132,26 +136,27 @@ async fn wait(State(app): State<App>, uri: Uri) -> Reply {
     Ok((status, json(&waited)).into_response())
 }
 
-async fn status(State(app): State<App>, uri: Uri) -> Result<Response, Failure> {
+async fn status(State(app): State<App>, Extension(caller): Who, uri: Uri) -> Result<Response, Failure> {
     let brief = Params::of(&uri, &["brief"])?.flag("brief")?.unwrap_or(false);
-    let mut status = app.node.status().await;
+    let mut status = app.node.status(&caller).await;
     if brief {
         (status.peers, status.regions, status.lag) = Default::default();
     }
     Ok(json(&status))
 }
 
-async fn status_page(State(app): State<App>) -> impl IntoResponse {
-    ([(CONTENT_SECURITY_POLICY, page::POLICY)], Html(page::render(&app.node.status().await)))
+async fn status_page(State(app): State<App>, Extension(caller): Who) -> impl IntoResponse {
+    ([(CONTENT_SECURITY_POLICY, page::POLICY)], Html(page::render(&app.node.status(&caller).await)))
 }
 
-async fn metrics(State(app): State<App>) -> Reply {
-    let text = metrics::render(&app.node.status().await, app.node.lag_histogram());
+async fn metrics(State(app): State<App>, Extension(caller): Who) -> Reply {
+    let text = metrics::render(&app.node.status(&caller).await, app.node.lag_histogram());
     let text = text.map_err(|error| ApiError::new(Code::Internal, error))?;
     Ok(reply::with_type(prometheus::TEXT_FORMAT, text))
 }
 
-async fn backup(State(app): State<App>) -> Reply {
+async fn backup(State(app): State<App>, Extension(caller): Who) -> Reply {
+    record::asked(&caller, "backup", None);
     let (file, turn) = app.node.backup().await?;
     let file = tokio::fs::File::from_std(file);
     let bytes = file.metadata().await.map_err(|error| ApiError::new(Code::Internal, error))?.len();
@@ -167,7 +172,8 @@ async fn compact(State(app): State<App>) -> Reply {
     Ok(json(&app.node.compact().await?))
 }
 
-async fn digest(State(app): State<App>) -> Reply {
+async fn digest(State(app): State<App>, Extension(caller): Who) -> Reply {
+    caller.check_reads_all("the digest")?;
     Ok(json(&app.node.digest().await?))
 }
 
@@ -179,10 +185,11 @@ async fn members(State(app): State<App>) -> Reply {
     Ok(json(&app.node.members().await?))
 }
 
-async fn retire(State(app): State<App>, Path(who): Path<String>, uri: Uri) -> Reply {
+async fn retire(State(app): State<App>, Extension(caller): Who, Path(who): Path<String>, uri: Uri) -> Reply {
     let params = Params::of(&uri, &["force", "gone"])?;
     let (force, gone) =
         (params.flag("force")?.unwrap_or(false), Vec::from_iter(params.list("gone")));
+    record::asked(&caller, if force { "retirement by force" } else { "retirement" }, Some(&who));
     Ok(json(&app.node.retire(&who, force, &gone).await?))
 }
 

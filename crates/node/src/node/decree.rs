@@ -51,7 +51,6 @@ impl Node {
             self.await_silence(id, &name).await?;
             self.retire_with_care(id, &name).await?;
         }
-        tracing::info!(member = %id, name, force, "retired a member");
         let token = self.0.disk.with_fleet_state(FleetState::decree_stamp).to_string();
         Ok(Retired { id: id.to_string(), name, token })
     }

@@ -4,6 +4,7 @@ use meshrow_api::{ApiError, Statement};
 use meshrow_live::{Checked, Listener, Start};
 
 use super::{Node, ReadOptions};
+use crate::Caller;
 
 impl Node {
     /// Listens to a query's result and its changes.
@@ -16,7 +17,7 @@ impl Node {
         self.wait_for(&options.after, options.timeout).await?;
         let checked =
             self.read_aside(None, |readers, _, _| Checked::new(statement, readers)).await?;
-        self.gated(self.0.live.subscribe(checked, start)).await
+        self.gated(self.0.live.for_caller(&options.caller).subscribe(checked, start)).await
     }
 
     /// Listens to several queries in one stream, with boundaries in common.
@@ -29,23 +30,23 @@ impl Node {
         self.wait_for(&options.after, options.timeout).await?;
         let checked =
             self.read_aside(None, |readers, _, _| Checked::several(statements, readers)).await?;
-        self.gated(self.0.live.subscribe(checked, start)).await
+        self.gated(self.0.live.for_caller(&options.caller).subscribe(checked, start)).await
     }
 
     /// A change from which a subscription's stream includes the writes in `options.after`.
     pub async fn stream_position(&self, id: &str, options: &ReadOptions) -> Result<u64, ApiError> {
         self.wait_for(&options.after, options.timeout).await?;
-        self.gated(self.0.live.position(id)).await
+        self.gated(self.0.live.for_caller(&options.caller).position(id)).await
     }
 
     /// Listens to a subscription by its id.
-    pub async fn resume(&self, id: &str, start: Start) -> Result<Listener, ApiError> {
-        self.gated(self.0.live.resume(id, start)).await
+    pub async fn resume(&self, caller: &Caller, id: &str, start: Start) -> Result<Listener, ApiError> {
+        self.gated(self.0.live.for_caller(caller).resume(id, start)).await
     }
 
     /// Listens to the keys of a table's changed rows.
-    pub async fn updates(&self, table: &str, boundaries: bool) -> Result<Listener, ApiError> {
-        self.gated(self.0.live.updates(table, boundaries)).await
+    pub async fn updates(&self, caller: &Caller, table: &str, boundaries: bool) -> Result<Listener, ApiError> {
+        self.gated(self.0.live.for_caller(caller).updates(table, boundaries)).await
     }
 
     /// Closing the gate ends every subscription, but not one that began just after.

@@ -119,6 +119,7 @@ impl Node {
         cancel: &mut Cancel<'_>,
     ) -> Result<WriteReply, ApiError> {
         let started = Instant::now();
+        crate::record::asked_for_schema_change(&options.caller, &order.ddl);
         cancel.unless(self.wait_for(&options.after, options.timeout)).await??;
         order.deadline = Instant::now() + allowed(options.timeout, DECREE_TIME);
         // A fleet whose nodes are strict by default must be able to get its schema before its third member.

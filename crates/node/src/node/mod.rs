@@ -10,6 +10,7 @@ mod migrate;
 mod normalise;
 mod pace;
 mod read;
+mod reload;
 mod status;
 mod stranded;
 mod throttle;
@@ -44,7 +45,7 @@ use crate::config::Config;
 use crate::gate::Gate;
 use crate::host::Link;
 use crate::listen::{Arrival, Lobby};
-use crate::prompt;
+use crate::{Access, prompt};
 use crate::threads::ClientThreads;
 
 /// The longest that any request may ask to run or wait.
@@ -60,6 +61,8 @@ pub struct Node(Arc<Shared>);
 
 struct Shared {
     config: Config,
+    access: watch::Sender<Arc<Access>>,
+    reload_warning: parking_lot::Mutex<Option<String>>,
     started: Instant,
     gate: watch::Sender<Gate>,
     disk: Disk,
@@ -94,6 +97,8 @@ impl Node {
         threads: Arc<ClientThreads>,
     ) -> Self {
         Self(Arc::new(Shared {
+            access: watch::Sender::new(Arc::new(config.access.clone())),
+            reload_warning: Default::default(),
             config,
             started: Instant::now(),
             gate: watch::Sender::default(),

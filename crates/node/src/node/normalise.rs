@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use meshrow_api::{ApiError, Statement};
-use meshrow_store::{Schema, Statements};
+use meshrow_store::{Caller, Schema, Statements};
 use parking_lot::RwLock;
 
 use super::{Node, aside_if, is_large, unblock};
@@ -22,7 +22,13 @@ impl Node {
         unblock(move || Ok(readers.schema()?)).await
     }
 
-    pub(super) async fn normalise(&self, given: Vec<Statement>) -> Result<Statements, ApiError> {
+    /// The part of that which a caller may see.
+    pub async fn schema_for(&self, caller: Caller) -> Result<Arc<Schema>, ApiError> {
+        let readers = self.readers()?;
+        unblock(move || caller.visible(&readers.schema()?)).await
+    }
+
+    pub(super) async fn normalise(&self, given: Vec<Statement>, caller: &Caller) -> Result<Statements, ApiError> {
         let number = self.schema_number();
         let known = self.0.normaliser.0.read().clone().filter(|(loaded, _)| *loaded == number);
         let schema = match known {
@@ -35,6 +41,6 @@ impl Node {
         };
         let bytes: usize = given.iter().map(|statement| statement.sql.len()).sum();
         let is_slow = bytes > INLINE_SQL_BYTES || is_large(given.iter().map(Statement::size));
-        aside_if(is_slow, || Statements::new(given, schema))
+        aside_if(is_slow, || Statements::new(given, schema, caller.clone()))
     }
 }

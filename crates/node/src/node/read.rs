@@ -6,7 +6,7 @@ use std::time::{Duration, Instant, SystemTime};
 
 use meshrow_api::{ApiError, Code, Statement};
 use meshrow_core::token::Token;
-use meshrow_store::{Readers, RowSink, Schema, Spool, budget, clock, timed_out};
+use meshrow_store::{Caller, Readers, RowSink, Schema, Spool, budget, clock, timed_out};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::timeout;
 
@@ -34,6 +34,7 @@ const QUEUE_TIME: Duration = Duration::from_secs(5);
 /// How one query is to run.
 #[derive(Clone, Debug, Default)]
 pub struct ReadOptions {
+    pub caller: Caller,
     /// Writes that the answer must include.
     pub after: Vec<Token>,
     /// Limits the wait for those writes, and then the run.
@@ -108,7 +109,7 @@ impl Node {
         let (is_quick, mut tries) = (reads.pace.is_quick(shape), 0);
         while is_small && reads.runs_inline(is_quick, tries, &readers) {
             let (mut sink, query) =
-                (new_sink(readers.spool()), (&statement, made_for.map(Arc::as_ref)));
+                (new_sink(readers.spool()), (&statement, made_for.map(Arc::as_ref), &options.caller));
             let _clock = clock::stop(options.time);
             let outcome = readers.query_briefly(query, INLINE_WORK, &mut sink);
             let gave_up = outcome.as_ref().is_err_and(|error| error.code == Code::Timeout);
@@ -133,10 +134,10 @@ impl Node {
         let (mut time, mut stops) = (allowed(options.timeout, RUN_TIME), 0);
         loop {
             let (node, query, began) = (self.clone(), query.clone(), Instant::now());
-            let (mut sink, now) = (new_sink(), options.time);
+            let (mut sink, now, caller) = (new_sink(), options.time, options.caller.clone());
             let read = self.read_aside(Some(time), move |readers, deadline, cancel| {
                 let (mut quota, query) =
-                    (budget::Quota::begin(INLINE_WORK / 2), (&query.0, query.1.as_deref()));
+                    (budget::Quota::begin(INLINE_WORK / 2), (&query.0, query.1.as_deref(), &caller));
                 let _clock = clock::stop(now);
                 let outcome = readers.query_again(stops, query, deadline, Some(cancel), &mut sink);
                 node.0.reads.pace.record(shape, !quota.is_spent(Duration::ZERO));

@@ -10,6 +10,7 @@ use meshrow_core::ids::{MemberId, SECOND};
 use meshrow_core::{engine, overlay};
 
 use super::Node;
+use crate::Caller;
 use crate::host::Running;
 use crate::lag::LagMeter;
 use crate::usage::process_counters;
@@ -17,16 +18,20 @@ use crate::usage::process_counters;
 /// How long status waits for the engine, before it makes do with what that last said.
 const ENGINE_PATIENCE: Duration = Duration::from_secs(3);
 
+const WITHHELD: &str = "there is a warning about rows, which only a token that reads every table can see";
+
 /// What the engine last told status, and when.
 #[derive(Default)]
 pub(super) struct LastView(parking_lot::Mutex<Option<(Status, prometheus::Histogram, Instant)>>);
 
 impl Node {
     /// Works in every state. What only the engine knows is empty while there is none.
-    pub async fn status(&self) -> Status {
+    pub async fn status(&self, caller: &Caller) -> Status {
         let fleet = self.engine_view().await;
         let (config, health, disk) = (&self.0.config, self.verdict().await, self.0.disk.stats());
         let links = self.0.transport.counters();
+        // These warnings may name tables and keys.
+        let of_rows = |warning| if caller.reads_all() { warning } else { WITHHELD.to_owned() };
         Status {
             name: config.name.clone(),
             region: config.region.clone(),
@@ -44,13 +49,14 @@ impl Node {
             diverged: disk.divergence.is_some() || disk.mended.is_some(),
             warnings: (self.estranged_warning().into_iter())
                 .chain(self.stalled_vote())
-                .chain(disk.divergence)
-                .chain(disk.mended)
+                .chain(self.0.reload_warning.lock().clone())
+.chain(disk.divergence.map(of_rows))
+                .chain(disk.mended.map(of_rows))
                 .chain(disk.snapshot_error)
                 .chain(stranded_warning(disk.stranded))
                 .chain(disk.unsalvaged)
                 .chain(disk.held_read)
-                .chain(disk.uncomputable)
+                .chain(disk.uncomputable.into_iter().map(of_rows))
                 .chain(fleet.warnings)
                 .collect(),
             backlog: fleet.backlog.max(disk.queued),

@@ -8,7 +8,7 @@ use meshrow_core::fleet_state::FleetState;
 use meshrow_core::ids::{Micros, TxnId};
 use meshrow_core::token::Token;
 use meshrow_disk::Written;
-use meshrow_store::{Rehearsals, Script};
+use meshrow_store::{Caller, Rehearsals, Script};
 use tokio::sync::{Notify, Semaphore, SemaphorePermit};
 
 use super::cancel::Cancel;
@@ -23,6 +23,7 @@ const MAX_UNCONFIRMED: usize = 10_000;
 /// How one transaction is to run.
 #[derive(Clone, Debug, Default)]
 pub struct WriteOptions {
+    pub caller: Caller,
     /// Whether two other nodes must have the write first. `None` takes the node's setting.
     pub strict: Option<bool>,
     /// One of the two must be in another region. This implies `strict`.
@@ -67,12 +68,13 @@ impl Node {
             return Err(ApiError::new(Code::BadRequest, mistake));
         }
         options.check()?;
+        options.caller.check_rate()?;
         let key = options.idempotency_key.clone();
         let bytes = statements.iter().map(Statement::size).sum();
         // A key's fingerprint covers every byte of the statements.
         let slow = key.is_some() && is_large([bytes].into_iter());
         let turn = self.0.writes.throttle.admit(&statements[0].sql, bytes, options.timeout).await?;
-        let statements = self.normalise(statements).await?;
+        let statements = self.normalise(statements, &options.caller).await?;
         let submit = |run_time| {
             aside_if(slow, || {
                 self.0.disk.write_within(statements, key, run_time, options.after.clone())
@@ -99,6 +101,7 @@ impl Node {
         options: &WriteOptions,
         cancel: &mut Cancel<'_>,
     ) -> Result<WriteReply, ApiError> {
+        options.caller.check_rate()?;
         let bytes = script.lines().map(|line| line.statement.size()).sum();
         let first = script.lines().next().map_or("", |line| &line.statement.sql);
         let turn = self.0.writes.throttle.admit(first, bytes, options.timeout);

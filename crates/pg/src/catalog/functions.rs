@@ -272,8 +272,11 @@ impl Context {
                 (Some(RegClass), "select") | (Some(RegNamespace), "usage") | (None, "connect") => {
                     true
                 }
-                (Some(RegClass), "insert" | "update" | "delete") => self.role >= Role::Write,
-                (Some(RegNamespace), "create") => self.role >= Role::Admin,
+                (Some(RegClass), "insert" | "update" | "delete") => {
+                    let (oid, all) = (self.oid_of(object, RegClass)?, &self.schema.objects().relations);
+                    all.iter().any(|it| it.oid == oid && self.caller.may_write(&it.name))
+                }
+                (Some(RegNamespace), "create") => self.caller.role() >= Role::Admin,
                 (Some(RegClass), "truncate" | "references" | "trigger")
                 | (None, "create" | "temp" | "temporary") => false,
                 (_, other) if other.ends_with(" with grant option") => false,

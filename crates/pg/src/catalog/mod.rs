@@ -15,7 +15,7 @@ use std::sync::{Arc, OnceLock};
 use std::time::Instant;
 
 use meshrow_api::{ApiError, Code, Value, ValueRef};
-use meshrow_node::Role;
+use meshrow_node::Caller;
 use meshrow_schema::Catalog;
 use meshrow_schema::lexer::{Kind, Token};
 use meshrow_store::{Column, RowSink, budget};
@@ -43,7 +43,7 @@ const NILADIC: &[&str] =
 pub(crate) struct Context {
     pub schema: Arc<Schema>,
     pub settings: Settings,
-    pub role: Role,
+    pub caller: Caller,
     pub pid: i32,
     /// The settings whose values the session works out, by name.
     pub computed: Vec<(&'static str, String)>,

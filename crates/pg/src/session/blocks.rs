@@ -19,6 +19,7 @@ impl Session {
     /// waits, and is the first too, and changes no table, does without a transaction.
     pub(super) fn enter(&mut self, statement: &Prepared, last: bool) -> Result<()> {
         use Command::{Catalog, Copy, Ddl, Read, Write};
+        self.link.seat.signals.check_user()?;
         let changes = matches!(statement.command, Write(_) | Ddl(_) | Copy(_));
         if statement.locking && self.is_read_only() {
             fail!(READ_ONLY, "cannot lock or write rows in a read-only transaction");
@@ -100,13 +101,7 @@ impl Session {
 
     /// Refuses a change that takes this role, if the user lacks it or the transaction is read-only.
     pub(super) fn check_may(&self, needed: Role) -> Result<()> {
-        if self.role < needed {
-            let (needed, role) = (needed.name(), self.role.name());
-            fail!(
-                NOT_ALLOWED,
-                "permission denied: this takes the role {needed}, and yours is {role}"
-            );
-        }
+        self.caller.check_role(needed)?;
         if self.is_read_only() {
             fail!(READ_ONLY, "cannot write in a read-only transaction");
         }

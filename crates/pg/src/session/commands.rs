@@ -206,15 +206,15 @@ impl Session {
         mut values: Vec<Value>,
         layout: Layout,
     ) -> Result<Outcome> {
-        let (schema, sql) = (self.schema().await?, prepared.sql.clone());
+        let (schema, sql) = (self.visible_schema().await?, prepared.sql.clone());
         let computed = [TOKEN, "transaction_isolation", "transaction_read_only"];
         let computed =
             computed.into_iter().map(|name| Ok((name, self.show(name)?))).collect::<Result<_>>()?;
-        let (settings, role, pid) = (self.settings.clone(), self.role, self.link.seat.pid);
+        let (settings, caller, pid) = (self.settings.clone(), self.caller.clone(), self.link.seat.pid);
         let context = Arc::new(Context {
             schema,
             settings,
-            role,
+            caller,
             pid,
             computed,
             failure: Default::default(),

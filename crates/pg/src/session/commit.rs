@@ -73,6 +73,7 @@ impl Session {
     ) -> Result<WriteReply> {
         let (node, cancel) = (&self.server.node, &self.link.seat.signals.cancel);
         let mut options = transaction.options(&self.settings);
+        options.caller = self.caller.clone();
         let writes = !last.is_empty() || transaction.has_writes();
         if writes {
             options.strict.get_or_insert(node.config().strict);

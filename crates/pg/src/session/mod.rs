@@ -22,7 +22,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
 
 use meshrow_node::block_in_place;
-use meshrow_node::{Reading, Role};
+use meshrow_node::{Caller, Reading};
 use meshrow_schema::lexer::Token;
 use pgwire::messages::PgWireFrontendMessage as Request;
 use pgwire::messages::response::{
@@ -48,7 +48,7 @@ const MAX_TEXT_BYTES: usize = 16 << 20;
 pub(crate) struct Session {
     server: Arc<Server>,
     link: Link,
-    role: Role,
+    caller: Caller,
     settings: Settings,
     /// What `RESET` goes back to.
     initial: Settings,
@@ -66,6 +66,8 @@ pub(crate) struct Session {
     transaction: Option<Box<Transaction>>,
     /// The live schema when last looked at, with its decree's number.
     live: Option<(u64, Arc<Schema>)>,
+    /// The part of it that the caller last saw in the catalog, if that was not all.
+    visible: Option<Arc<Schema>>,
     extended: Extended,
     recent: prepare::Recent,
 }
@@ -148,12 +150,12 @@ impl Link {
 
 impl Session {
     pub fn new(server: Arc<Server>, client: Admitted) -> Self {
-        let Admitted { wire, settings, role, seat } = client;
+        let Admitted { wire, settings, caller, seat } = client;
         Self {
             reading: server.node.begin_reading(),
             server,
             link: Link { wire, seat },
-            role,
+            caller,
             initial: settings.clone(),
             told: settings.clone(),
             settings,
@@ -163,6 +165,7 @@ impl Session {
             commit_follows: false,
             transaction: None,
             live: None,
+            visible: None,
             extended: Extended::default(),
             recent: Default::default(),
         }
@@ -225,7 +228,10 @@ impl Session {
         if self.has_committed != Committed::Nothing {
             return wire.receive().await;
         }
-        let stopping = || Error::fatal(state::SHUTDOWN, "this node is shutting down");
+        let stopping = || {
+            let removal = seat.signals.check_user().err();
+            removal.unwrap_or_else(|| Error::fatal(state::SHUTDOWN, "this node is shutting down"))
+        };
         if seat.signals.closing.load(SeqCst) {
             return Err(stopping());
         }
@@ -269,6 +275,17 @@ impl Session {
             Some(own) => Ok(own.clone()),
             None => self.live_schema().await.cloned(),
         }
+    }
+
+    /// The same, without what the caller may not read.
+    async fn visible_schema(&mut self) -> Result<Arc<Schema>> {
+        let whole = self.schema().await?;
+        if self.caller.reads_all() {
+            return Ok(whole);
+        }
+        let part = block_in_place(|| self.caller.visible(&whole.stored))?;
+        self.visible.take_if(|known| !Arc::ptr_eq(&known.stored, &part));
+        Ok(self.visible.get_or_insert_with(|| Schema::new(part)).clone())
     }
 
     async fn live_schema(&mut self) -> Result<&Arc<Schema>> {

@@ -53,7 +53,7 @@ impl Session {
             }
             let command = Command::parse(tokens, &schema.catalog)?;
             self.check_not_failed(&command)?;
-            Prepared::new(
+            self.prepare_anew(
                 command,
                 Request { source: text, tokens, declared: types, schema, reading },
             )
@@ -85,7 +85,17 @@ impl Session {
         }
         let request =
             Request { source, tokens, declared: &[], schema, reading: &self.settings.reading };
-        Ok((Arc::new(unhurried(source, || Prepared::new(command, request))?), Vec::new()))
+        Ok((Arc::new(unhurried(source, || self.prepare_anew(command, request))?), Vec::new()))
+    }
+
+    /// The connection that runs a statement enforces the grants. But a client may also just ask for
+    /// its columns.
+    fn prepare_anew(&self, command: Command, request: Request) -> Result<Prepared> {
+        let prepared = Prepared::new(command, request)?;
+        if matches!(prepared.command, Command::Read { .. } | Command::Write(_)) {
+            self.caller.check_statement(&prepared.made_for, &prepared.sql)?;
+        }
+        Ok(prepared)
     }
 
     fn prepare_lifted(

@@ -50,7 +50,7 @@ impl Session {
             }
         }
         let (time, timeout) = (self.time(), self.settings.timeout);
-        let options = ReadOptions { after: Vec::new(), timeout, time: Some(time) };
+        let options = ReadOptions { caller: self.caller.clone(), after: Vec::new(), timeout, time: Some(time) };
         let writer = |spool| RowWriter::new(layout.clone(), spool);
         let query = self.server.node.query(
             Self::statement(prepared, values, time),
@@ -246,6 +246,7 @@ impl Session {
         Line {
             statement: Self::statement(prepared, values, time),
             made_for: Some(prepared.made_for.clone()),
+            caller: self.caller.clone(),
             pin: Pin::at(time),
             input: None,
             copies: prepared.copies && !self.commit_follows,

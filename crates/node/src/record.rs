@@ -1,0 +1,89 @@
+//! The record: log lines that say who changed the fleet, and who failed to get in.
+//!
+//! Whatever came from outside goes in a field as a string, which the log escapes, and never in the message.
+
+use std::net::SocketAddr;
+use std::time::{Duration, Instant};
+
+use meshrow_core::control::{Control, Decree};
+use meshrow_core::fleet_state::FleetState;
+use meshrow_core::txn::Txn;
+use meshrow_schema::lexer::{self, Kind, Token};
+use meshrow_store::Caller;
+use parking_lot::Mutex;
+
+pub(crate) const TARGET: &str = "meshrow_record";
+
+/// A flood of these must not push the other lines out of the log's queue.
+const FAILED_LOGINS_PER_SECOND: u64 = 10;
+const STATEMENT_WORDS: usize = 200;
+const CHANGE_CHARACTERS: usize = 4096;
+
+/// `name` is left out unless it is a token's, since people type passwords there.
+pub fn failed_login(interface: &str, from: Option<SocketAddr>, name: Option<&str>) {
+    static SECOND: Mutex<Option<(Instant, u64)>> = Mutex::new(None);
+    let mut second = SECOND.lock();
+    let past = second.take_if(|(began, _)| began.elapsed() >= Duration::from_secs(1));
+    let left_out = past.map(|(_, count)| count.saturating_sub(FAILED_LOGINS_PER_SECOND));
+    let (_, count) = second.get_or_insert_with(|| (Instant::now(), 0));
+    *count += 1;
+    if *count <= FAILED_LOGINS_PER_SECOND {
+        let (from, left_out) = (from.map(|it| it.to_string()), left_out.filter(|it| *it > 0));
+        tracing::warn!(target: TARGET, interface, from, name, left_out, "failed login");
+    }
+}
+
+/// Call it before the work begins, since that may outlive its client.
+pub(crate) fn asked(caller: &Caller, request: &str, subject: Option<&str>) {
+    tracing::info!(target: TARGET, by = caller.name(), request, subject, "asked");
+}
+
+pub(crate) fn asked_for_schema_change(caller: &Caller, ddl: &[String]) {
+    let texts = ddl.iter().map(|sql| without_constants(sql) + "; ");
+    let text: String =
+        texts.flat_map(|it| Vec::from_iter(it.chars())).take(CHANGE_CHARACTERS).collect();
+    asked(caller, "schema change", Some(text.trim_end()));
+}
+
+/// A default or a check may hold a secret.
+fn without_constants(sql: &str) -> String {
+    let mask = |token| match token {
+        Token { kind: Kind::String | Kind::Blob | Kind::Number, .. } => "?",
+        Token { text, .. } => text,
+    };
+    Vec::from_iter(lexer::tokens(sql).take(STATEMENT_WORDS).map(mask)).join(" ")
+}
+
+/// Notes the decrees that these transactions bring to a node that held `before`.
+pub(crate) fn decreed(before: &FleetState, txns: &[Txn]) {
+    let mut latest = before.decree_number();
+    for txn in txns {
+        if let Some(Control::Decree { number, decree }) = txn.control()
+            && *number > latest
+        {
+            latest = *number;
+            note(before, latest, decree);
+        }
+    }
+}
+
+fn note(before: &FleetState, decree: u64, what: &Decree) {
+    let admitted = |member, info: &meshrow_core::control::MemberInfo| {
+        let (name, address) = (&info.name, info.address.to_string());
+        tracing::info!(target: TARGET, decree, %member, name, address, "admitted a member");
+    };
+    match what {
+        Decree::Admit(batch) => {
+            batch.iter().for_each(|it| admitted(it.candidate.member, &it.candidate.member_info));
+        }
+        Decree::Move(batch) => batch.iter().for_each(|it| admitted(it.member, &it.member_info)),
+        Decree::Retire { member, .. } => {
+            let name = before.member(*member).map(|it| &it.member_info.name);
+            tracing::info!(target: TARGET, decree, %member, name, "retired a member");
+        }
+        _ if what.schema_change().is_some() => {
+            tracing::info!(target: TARGET, decree, "changed the schema");
+        }
+        _ => {}
+    }
+}

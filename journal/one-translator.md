@@ -64,3 +64,14 @@ while it plans. Which ones depends on each function's volatility and on dead bra
 A second model then found more by hand, mostly in views, which SQLite still reads. We had guessed that resolving names in the translator covered them. It did not:
 a view's stored text was resolved again by SQLite's rules, so such a view is now refused. A view's `numeric` became a float before the statement computed with it, and now
 only when it is sent.
+
+A third model then compared 370 statements, aimed at the code's assumptions, with PostgreSQL 15. It found no path around the translator and no second clock, and these wrong answers:
+
+| Found | Fix |
+|---|---|
+| `sum(n) / 2` over a view's `count(*)` was cut to an integer | The column is a `bigint`, whose sum is a `numeric` |
+| In a view, a subquery's `count(*)` lost the name `count` to an outer column, also after `ORDER BY` | Refused |
+| In a view, `ORDER BY +2` sorted by the second result | Refused |
+| A function after `RIGHT JOIN` took an outer query's column for one of an earlier table | Refused |
+| A table named `pg_class` hid the catalog's | Refused |
+| `DEFAULT -0.0` returned `-0` | It is 0 |

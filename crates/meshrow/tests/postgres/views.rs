@@ -177,3 +177,29 @@ async fn a_file_with_the_same_wildcard_keeps_a_view_and_its_meaning() {
     let wider = steps(&file.replace("at date", "at date, z int"));
     assert!(wider.iter().any(|sql| sql.starts_with("CREATE VIEW v /* postgres */")), "{wider:?}");
 }
+
+#[tokio::test]
+async fn names_and_types_that_sqlite_would_take_otherwise_are_right_or_refused() {
+    let cluster = Cluster::empty(1, &[]);
+    let client = cluster.connect("n0").await;
+    send(&client, TABLES).await;
+    let others = "CREATE TABLE c (id int PRIMARY KEY, count int, max int, zero float8 DEFAULT -0.0);
+        INSERT INTO c VALUES (1, 9, 9); CREATE VIEW sizes AS SELECT count(*) AS n FROM b";
+    send(&client, others).await;
+    assert_eq!(text(&client, "SELECT sum(n) / 2 = 0.5 FROM sizes").await, "t");
+    assert_eq!(text(&client, "INSERT INTO c VALUES (2) RETURNING zero").await, "0");
+    let views = [
+        "SELECT id FROM c WHERE EXISTS (SELECT 1 FROM (SELECT count(*) FROM a) z WHERE count = 9)",
+        "SELECT id FROM c WHERE EXISTS (WITH z AS (SELECT max(x) FROM a) SELECT 1 FROM z WHERE max = 9)",
+        "SELECT (SELECT max(x) FROM a GROUP BY id ORDER BY max DESC NULLS LAST LIMIT 1) AS m FROM c",
+        "SELECT id, note FROM a ORDER BY +2 NULLS LAST, 1 NULLS LAST LIMIT 1",
+    ];
+    let views = views.map(|query| format!("CREATE VIEW v AS {query}"));
+    for sql in views.iter().map(String::as_str).chain([
+        "SELECT (SELECT count(*) FROM a, (SELECT 1) o RIGHT JOIN generate_series(1, id) g ON true) FROM c",
+        "CREATE TABLE pg_class (id int PRIMARY KEY)",
+    ]) {
+        let error = client.batch_execute(sql).await.expect_err(sql);
+        assert_eq!(error.code().unwrap().code(), "0A000", "{sql}");
+    }
+}

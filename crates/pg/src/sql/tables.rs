@@ -190,6 +190,10 @@ impl<'t> Reader<'t> {
         if known.is_none() && catalog.has_name(&name) {
             return Err(differs_in_case(&name));
         }
+        // PostgreSQL looks in its catalog first, so the bare name would not mean this one.
+        if crate::catalog::definition("pg_catalog", &name).is_some() {
+            return Err(Error::unsupported(format_args!("the name {name}, which the catalog has,")));
+        }
         if self.is_key_name(&name) {
             return Err(Error::unsupported(format_args!(
                 "the name {name}, which a primary key has,"

@@ -1,14 +1,17 @@
-//! Notes where SQLite would take a name in a new view for something else. It ignores case, and lets
-//! conditions see the aliases of results.
+//! Notes where SQLite would take a name in a new view for something else. It ignores case, lets
+//! conditions see the aliases of results, and does not call `count(*)` by the name `count`.
 
-use super::Translator;
+use sqlparser::ast::{Expr, UnaryOperator};
+
+use super::expressions::{bare, written_number};
+use super::{Result, Translator, folded};
 use super::sources::{Column, Scope};
 use super::term::Term;
 
 impl Translator<'_> {
     fn captured(&mut self, name: &str) {
         self.differs(|| {
-            format!("the name {name}, beside an alias like it or one with other capitals,")
+            format!("the name {name}, beside a result of that name or one with other capitals,")
         });
     }
 
@@ -27,17 +30,38 @@ impl Translator<'_> {
         };
         let is_alias =
             |(own, alias): &(usize, String)| *own > depth && alias.eq_ignore_ascii_case(name);
-        if self.scopes[depth..].iter().map(alike).sum::<usize>() > 1
+        let is_unnamed = |it: &Column| it.is_unnamed && it.is_called(name);
+        let outermost = if self.scopes[depth].columns.iter().any(is_unnamed) { 0 } else { depth };
+        if self.scopes[outermost..].iter().map(alike).sum::<usize>() > 1
             || table.is_none() && audit.aliases.iter().any(is_alias)
         {
             self.captured(name);
         }
     }
 
-    /// A bare name after `ORDER BY` or `GROUP BY` stands for `term`.
-    pub(super) fn audit_key(&mut self, name: &str, term: &Term, results: &[Column]) {
+    /// An item of `ORDER BY` or `GROUP BY` stands for `term`.
+    pub(super) fn audit_key(&mut self, key: &Expr, term: &Term, results: &[Column]) -> Result<()> {
+        let mut unsigned = bare(key);
+        while let Expr::UnaryOp { op: UnaryOperator::Plus | UnaryOperator::Minus, expr } = unsigned {
+            unsigned = bare(expr);
+        }
+        if let Expr::Identifier(name) = bare(key) {
+            self.audit_named_key(&folded(name)?, term, results);
+        } else if written_number(key).is_none() && written_number(unsigned).is_some() {
+            // To SQLite it is still the place of a result.
+            self.differs(|| format!("sorting or grouping by {key}"));
+        }
+        Ok(())
+    }
+
+    fn audit_named_key(&mut self, name: &str, term: &Term, results: &[Column]) {
         let first = results.iter().find(|it| it.name.eq_ignore_ascii_case(name));
-        if first.is_some_and(|it| it.name != name && it.term.sql != term.sql) {
+        let is_rival = |it: &Column| it.name.eq_ignore_ascii_case(name) && it.term.sql != term.sql;
+        let mut others = self.scopes.iter().flat_map(|it| &it.columns).chain(results);
+        if first.is_some_and(|it| match it.term.sql == term.sql {
+            true => it.is_unnamed && others.any(is_rival),
+            false => it.name != name,
+        }) {
             self.captured(name);
         }
     }

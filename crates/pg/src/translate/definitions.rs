@@ -195,7 +195,7 @@ fn constant(written: &[Token], value: &str, kind: Kind) -> Result<String> {
             let digits = render(written).replace('\'', "");
             let is_literal = last.kind == Lexeme::Number || written.len() == 1;
             is_literal
-                && digits.parse().is_ok_and(f64::is_finite)
+                && digits.parse().is_ok_and(|it: f64| it.is_finite() && it.total_cmp(&-0.0).is_ne())
                 && meshrow_values::parse(&digits, kind, &Default::default()).as_ref() == Ok(&value)
         }
         ([text], Some(Type::Jsonb)) => text.text.starts_with("'{") || text.text.starts_with("'["),

@@ -379,9 +379,7 @@ impl Translator<'_> {
             Some(at) => ((at + 1).to_string(), results[at].term.clone()),
             None => self.term(key).map(|term| (as_key(&term), term))?,
         };
-        if let Expr::Identifier(name) = bare(key) {
-            self.audit_key(&folded(name)?, &term, results);
-        }
+        self.audit_key(key, &term, results)?;
         check_comparable(&term).map(|()| (sql, term))
     }
 
@@ -394,9 +392,7 @@ impl Translator<'_> {
                 None => self.term(&key.expr).map(|term| (as_key(&term), term))?,
             };
             check_sortable(&term)?;
-            if let Expr::Identifier(name) = bare(&key.expr) {
-                self.audit_key(&folded(name)?, &term, results);
-            }
+            self.audit_key(&key.expr, &term, results)?;
             let descends = match key.options.sort {
                 Some(OrderBySort::Using(_)) => return unsupported("ORDER BY … USING"),
                 ref sort => *sort == Some(OrderBySort::Desc),

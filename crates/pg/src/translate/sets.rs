@@ -104,7 +104,7 @@ impl Translator<'_> {
         self.charge_columns(&seen.columns)?;
         self.scopes.push(seen);
         let list = self.set(&name, arguments)?;
-        self.scopes.pop();
+        let is_lateral = self.scopes.pop().is_some_and(|seen| seen.uses.count() > 0);
         // SQLite may call it again for each row of a join.
         refuse_any(&[(random_values != self.counts.random_values, "a set from random values")])?;
         let (own, name) = (self.alias(), alias.map_or(Ok(name), |it| folded(&it.name))?);
@@ -116,6 +116,6 @@ impl Translator<'_> {
         if let Some(alias) = alias {
             columns = renamed(columns, alias)?;
         }
-        Ok((format!("json_each({}) AS {own}", list.sql), Scope::named(name, columns)))
+        Ok((format!("json_each({}) AS {own}", list.sql), Scope { is_lateral, ..Scope::named(name, columns) }))
     }
 }

@@ -3,11 +3,11 @@
 use meshrow_schema::{Table, TypeName, quote};
 use meshrow_store::MEMBERS_TABLE;
 use sqlparser::ast::{
-    Ident, Join, JoinConstraint, JoinOperator, ObjectName, SelectItem,
+    Expr, Ident, Join, JoinConstraint, JoinOperator, ObjectName, SelectItem,
     SelectItemQualifiedWildcardKind, TableAlias, TableFactor, TableFunctionArgs, TableWithJoins,
 };
 
-use super::expressions::deeper;
+use super::expressions::{bare, deeper};
 use super::functions::expressions_of;
 use super::grouping::Uses;
 use super::padding::Padding;
@@ -31,11 +31,13 @@ pub(super) struct Column {
     pub term: Term,
     /// It also answers to its name in lower case, as [`names`] explains.
     pub is_bare: bool,
+    /// PostgreSQL took its name from an expression, so in a view SQLite may know it by another.
+    pub is_unnamed: bool,
 }
 
 impl Column {
     pub fn new(name: String, term: Term) -> Self {
-        Self { name, term, is_bare: false }
+        Self { name, term, is_bare: false, is_unnamed: false }
     }
 
     pub fn is_called(&self, name: &str) -> bool {
@@ -62,6 +64,8 @@ pub(super) struct Scope {
     pub columns: Vec<Column>,
     /// In an audit they are in SQLite's order, and PostgreSQL has another.
     pub is_reordered: bool,
+    /// It has a function that reads an earlier item of its `FROM`.
+    pub is_lateral: bool,
     pub uses: Uses,
 }
 
@@ -94,6 +98,7 @@ impl Scope {
         self.tables.extend(other.tables);
         self.columns.extend(other.columns);
         self.is_reordered |= other.is_reordered;
+        self.is_lateral |= other.is_lateral;
         Ok(())
     }
 
@@ -125,10 +130,10 @@ fn find<'c>(columns: &'c [Column], name: &str) -> Result<Option<&'c Column>> {
 
 /// The columns of a rendered query, as seen from outside it.
 pub(super) fn columns_of(alias: &str, inner: &[Column]) -> Vec<Column> {
-    let outer = |(at, Column { name, term, is_bare }): (usize, &Column)| {
+    let outer = |(at, column @ Column { name, term, .. }): (usize, &Column)| {
         let sql = format!("{alias}.c{at}");
         let term = Term { sql, origin: Origin::Column, ..*term };
-        Column { name: name.clone(), term, is_bare: *is_bare }
+        Column { name: name.clone(), term, ..*column }
     };
     inner.iter().enumerate().map(outer).collect()
 }
@@ -138,7 +143,7 @@ pub(super) fn renamed(mut columns: Vec<Column>, alias: &TableAlias) -> Result<Ve
         return rejected("42P10", format!("{} has only {} columns", alias.name, columns.len()));
     }
     for (column, new) in columns.iter_mut().zip(&alias.columns) {
-        (column.name, column.is_bare) = (folded(&new.name)?, false);
+        (column.name, column.is_bare, column.is_unnamed) = (folded(&new.name)?, false, false);
     }
     Ok(columns)
 }
@@ -306,7 +311,8 @@ impl Translator<'_> {
             match item {
                 SelectItem::UnnamedExpr(expr) => {
                     let term = result(self, expr)?;
-                    columns.push(Column::new(self.label(expr), term));
+                    let is_unnamed = !matches!(bare(expr), Expr::Identifier(_) | Expr::CompoundIdentifier(_));
+columns.push(Column { is_unnamed, ..Column::new(self.label(expr), term) });
                 }
                 SelectItem::ExprWithAlias { expr, alias } => {
                     columns.push(Column::new(folded(alias)?, result(self, expr)?));
@@ -378,8 +384,11 @@ impl Translator<'_> {
                 _ => return unsupported("this kind of join"),
             };
             let (pads_left, pads_right) = outer_sides(join);
-            let seen = if pads_left { Vec::new() } else { [earlier, &[&scope]].concat() };
+            let seen = [earlier, &[&scope]].concat();
             let (source, mut right) = self.source(&join.relation, &seen)?;
+            if pads_left && right.is_lateral {
+                return unsupported("a function that reads an earlier table, after a RIGHT or FULL JOIN,");
+            }
             if pads_left {
                 scope.allow_nulls();
             }
@@ -592,6 +601,7 @@ impl Translator<'_> {
                 name: column.name.clone(),
                 term: Term { not_null: is_key || column.not_null, ..term },
                 is_bare: names::has_bare_column(table, &column.name),
+                is_unnamed: false,
             }
         };
         table.columns.iter().map(column).collect()

@@ -103,6 +103,8 @@ impl<'a> Translator<'a> {
                     marked(sql, kind, true)
                 }
                 Some(kind) => stored(sql, kind.short_name(), false, false),
+                // Unlike that of an `integer`, its sum is a `numeric`.
+                None if translated == Some(Type::Int8) => stored(sql, "bigint", false, true),
                 None => stored(sql, &it.declared_type, it.is_regular, true),
             };
             if let Origin::Irregular { indexed: true, index, .. } = &mut term.origin {

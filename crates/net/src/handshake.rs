@@ -10,7 +10,9 @@ use tokio::{
     net::TcpStream,
 };
 
-use crate::{Address, Key, Lane, PublicKey, Secret, Shared, counters::Tally, datagram::Offer, trust::Proof};
+use crate::{
+    Address, Key, Lane, PublicKey, Secret, Shared, counters::Tally, datagram::Offer, trust::Proof,
+};
 
 /// The version of the handshake, the records and the frames of format 2. Nodes that differ in it
 /// cannot talk, so later changes come as new formats, which a fleet switches on by decree.
@@ -161,7 +163,10 @@ struct Wire<'a> {
 
 impl Wire<'_> {
     /// Reads the dialler's first message and finds the secret it was made with.
-    async fn read_opening(&mut self, shared: &Shared) -> Result<(HandshakeState, Secret), HandshakeError> {
+    async fn read_opening(
+        &mut self,
+        shared: &Shared,
+    ) -> Result<(HandshakeState, Secret), HandshakeError> {
         self.read_preamble().await?;
         let message = self.read_message().await?;
         for secret in shared.secrets().iter() {

@@ -80,7 +80,8 @@ async fn serve(
     evicted: oneshot::Receiver<()>,
 ) {
     // Boxed, so that the handshake's state is freed and does not stay part of the task.
-    let Some((decoder, hello, proof)) = Box::pin(admit(&shared, &mut stream, remote, evicted)).await
+    let Some((decoder, hello, proof)) =
+        Box::pin(admit(&shared, &mut stream, remote, evicted)).await
     else {
         return shared.tally.refused.add(1);
     };

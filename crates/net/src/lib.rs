@@ -36,7 +36,12 @@ use std::{
 use bytes::Bytes;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use serde::{Deserialize, Serialize};
-use tokio::{net::TcpSocket, runtime::Handle, sync::{Semaphore, watch}, task::JoinSet};
+use tokio::{
+    net::TcpSocket,
+    runtime::Handle,
+    sync::{Semaphore, watch},
+    task::JoinSet,
+};
 
 pub use counters::Counters;
 pub use datagram::MAX_DATAGRAM_FRAME;

@@ -79,12 +79,15 @@ fn grants(role: Role, words: &[&str]) -> Result<Grants> {
     for word in words {
         let (key, value) = word.split_once('=').unwrap_or_default();
         let key = key.to_ascii_lowercase();
-        let count = || value.parse().ok().with_context(|| format!("`{key}` needs a number from 1 up"));
+        let count =
+            || value.parse().ok().with_context(|| format!("`{key}` needs a number from 1 up"));
         let (is_repeated, roles): (_, &[_]) = match &*key {
             "read" => (read.replace(tables(value)?).is_some(), &[Role::Read, Role::Write]),
             "write" => (write.replace(tables(value)?).is_some(), &[Role::Write]),
             "max_rows" => (grants.max_rows.replace(count()?).is_some(), &[Role::Write]),
-            "rows_per_second" => (grants.rows_per_second.replace(count()?).is_some(), &[Role::Write]),
+            "rows_per_second" => {
+                (grants.rows_per_second.replace(count()?).is_some(), &[Role::Write])
+            }
             _ => bail!(
                 "only read=TABLES, write=TABLES, max_rows=N and rows_per_second=N may follow the \
                  token, each without spaces"
@@ -145,9 +148,15 @@ mod tests {
         ] {
             let users = parse(&format!("it {role} 0123456789abcdef {grants}")).unwrap();
             let those = |may: fn(&Caller, &str) -> bool| {
-                String::from_iter(["a", "b", "c"].into_iter().filter(|it| may(&users[0].caller, it)))
+                String::from_iter(
+                    ["a", "b", "c"].into_iter().filter(|it| may(&users[0].caller, it)),
+                )
             };
-            assert_eq!([those(Caller::may_read), those(Caller::may_write)], [reads, writes], "{grants}");
+            assert_eq!(
+                [those(Caller::may_read), those(Caller::may_write)],
+                [reads, writes],
+                "{grants}"
+            );
         }
     }
 

@@ -204,7 +204,9 @@ impl Door {
                 let signals = Arc::new(Signals { user, ..Signals::default() });
                 self.sessions.lock().insert(pid, (secret, signals.clone()));
                 // The client has been told that it is in, and `close` may have just missed it.
-                signals.closing.fetch_or(self.closed.load(SeqCst) || signals.check_user().is_err(), SeqCst);
+                signals
+                    .closing
+                    .fetch_or(self.closed.load(SeqCst) || signals.check_user().is_err(), SeqCst);
                 let seat = Seat { pid, signals, sessions: self.sessions.clone() };
                 let parts = client.into_parts();
                 Some(Admitted { wire: Wire::new(parts.io, parts.read_buf), settings, caller, seat })

@@ -18,7 +18,9 @@ use crate::prepared::Prepared;
 use crate::sandbox::{Interrupt, Sandbox, Visit};
 use crate::script::{Witness, conflict};
 use crate::turn::Turn;
-use crate::{Caller, Error, Line, Result, RowSink, Schema, Seen, Spool, Step, budget, digest, policy, vfs};
+use crate::{
+    Caller, Error, Line, Result, RowSink, Schema, Seen, Spool, Step, budget, digest, policy, vfs,
+};
 
 /// Connections kept open between queries. Each has 2 MB of page cache.
 const IDLE_READERS: usize = 32;
@@ -186,12 +188,7 @@ impl Readers {
         let lease = self.lease(ReadKind::Repeatable);
         let interrupt = interrupt(cancel, move || lease.must_stop(stops));
         self.borrow(|sandbox, conn, schema| {
-            run(
-                &mut sandbox.enter(conn, deadline, Some(interrupt))?,
-                schema,
-                query,
-                sink,
-            )
+            run(&mut sandbox.enter(conn, deadline, Some(interrupt))?, schema, query, sink)
         })
         .map_err(ApiError::from)
     }
@@ -347,7 +344,9 @@ impl Moment {
         self.readers.vouch(reader.read(&self.readers.0, |sandbox, conn, schema| {
             let (mut visit, made_for) =
                 (sandbox.enter(conn, deadline, Some(interrupt))?, line.made_for.as_deref());
-            line.pin.during(|| run(&mut visit, schema, (&line.statement, made_for, &line.caller), &mut witness))
+            line.pin.during(|| {
+                run(&mut visit, schema, (&line.statement, made_for, &line.caller), &mut witness)
+            })
         }))?;
         Ok(witness.finish(0))
     }

@@ -13,8 +13,8 @@ use crate::sandbox::{Interrupt, Sandbox, Visit};
 use crate::script::{Witness, conflict};
 use crate::turn::{Rivals, Turn};
 use crate::{
-    Caller, Collected, Error, Limits, Line, Result, RowSink, Schema, Script, Seen, Statements, Step,
-    pitfalls,
+    Caller, Collected, Error, Limits, Line, Result, RowSink, Schema, Script, Seen, Statements,
+    Step, pitfalls,
 };
 
 /// A client's transaction.
@@ -47,7 +47,9 @@ impl Request {
     pub fn caller(&self) -> &Caller {
         match self {
             Self::Statements(statements) => &statements.caller,
-            Self::Script(script) => script.lines().next().map_or(Caller::unlimited(), |it| &it.caller),
+            Self::Script(script) => {
+                script.lines().next().map_or(Caller::unlimited(), |it| &it.caller)
+            }
         }
     }
 

@@ -222,7 +222,11 @@ impl From<Vec<Statement>> for Statements {
 
 impl Statements {
     /// `schema` is the one that they are likely to run on.
-    pub fn new(given: Vec<Statement>, schema: Arc<Schema>, caller: Caller) -> Result<Self, ApiError> {
+    pub fn new(
+        given: Vec<Statement>,
+        schema: Arc<Schema>,
+        caller: Caller,
+    ) -> Result<Self, ApiError> {
         let changed = |(at, statement)| match schema.fit(statement, None, &caller) {
             Ok(Cow::Borrowed(_)) => Ok(None),
             Ok(Cow::Owned(converted)) => Ok(Some(converted)),
@@ -309,7 +313,11 @@ mod tests {
             ("DELETE FROM t", "DROP TABLE t; CREATE TABLE t (k INT PRIMARY KEY, a, b)", false),
         ] {
             let (old, new) = (Schema::new(after(&[])), Schema::new(after(&[change])));
-            assert_eq!(new.fit(&sql.into(), Some(&old), Caller::unlimited()).is_ok(), fits, "{sql}, after {change}");
+            assert_eq!(
+                new.fit(&sql.into(), Some(&old), Caller::unlimited()).is_ok(),
+                fits,
+                "{sql}, after {change}"
+            );
         }
     }
 
@@ -319,7 +327,8 @@ mod tests {
         let draft = Schema::new(after(&[])).drafted(after(&[own]));
         let other = "CREATE TABLE x (k INT PRIMARY KEY); ALTER TABLE t ADD z";
         let committed = Schema::new(after(&[other, own]));
-        let fits = |sql: &str| committed.fit(&sql.into(), Some(&draft), Caller::unlimited()).is_ok();
+        let fits =
+            |sql: &str| committed.fit(&sql.into(), Some(&draft), Caller::unlimited()).is_ok();
         assert!(fits("INSERT INTO w VALUES (1, 2)") && fits("UPDATE t SET e = 1"));
         assert!(!fits("INSERT INTO t VALUES (1, 2, 3, 4)"));
     }

@@ -73,7 +73,14 @@ fn an_offered_migration_fences_writes_across_restarts_until_it_is_settled() {
     let (ddl, raise) = (["CREATE INDEX by_v ON t (v)".to_owned()], "UPDATE t SET v = v + 1");
     let change = meshrow_schema::plan(host.readers().schema().unwrap().catalog(), &ddl).unwrap();
     let pin = Pin::at(SystemTime::now());
-    let line = Line { statement: raise.into(), made_for: None, caller: Default::default(), pin, input: None, copies: false };
+    let line = Line {
+        statement: raise.into(),
+        made_for: None,
+        caller: Default::default(),
+        pin,
+        input: None,
+        copies: false,
+    };
     let script = Script { new: vec![Arc::new(line)], ..Script::default() };
     let draft = host.disk.draft(&change, script, Duration::MAX).unwrap();
     drop(

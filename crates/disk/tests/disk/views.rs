@@ -34,7 +34,14 @@ impl Input for Pause {
 
 fn line(sql: &str, input: Option<Box<dyn Input>>) -> Arc<Line> {
     let pin = Pin::at(SystemTime::now());
-    Arc::new(Line { statement: sql.into(), made_for: None, caller: Default::default(), pin, input, copies: false })
+    Arc::new(Line {
+        statement: sql.into(),
+        made_for: None,
+        caller: Default::default(),
+        pin,
+        input,
+        copies: false,
+    })
 }
 
 /// Gives `run` a script of `sql`, and calls `meanwhile` once that has run on its view.

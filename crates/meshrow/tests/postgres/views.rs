@@ -183,7 +183,8 @@ async fn names_and_types_that_sqlite_would_take_otherwise_are_right_or_refused()
     let cluster = Cluster::empty(1, &[]);
     let client = cluster.connect("n0").await;
     send(&client, TABLES).await;
-    let others = "CREATE TABLE c (id int PRIMARY KEY, count int, max int, zero float8 DEFAULT -0.0);
+    let others =
+        "CREATE TABLE c (id int PRIMARY KEY, count int, max int, zero float8 DEFAULT -0.0);
         INSERT INTO c VALUES (1, 9, 9); CREATE VIEW sizes AS SELECT count(*) AS n FROM b";
     send(&client, others).await;
     assert_eq!(text(&client, "SELECT sum(n) / 2 = 0.5 FROM sizes").await, "t");

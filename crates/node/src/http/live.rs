@@ -15,13 +15,17 @@ use super::body;
 use super::params::Params;
 use super::reply::{self, Reply};
 use super::routes::{App, Who};
-use crate::ReadOptions;
+use crate::{Caller, ReadOptions};
 
 /// The last two apply only to a request that has statements.
 const SETTINGS: [&str; 7] =
     ["from", "skip_rows", "boundaries", "incremental", "token", "after", "timeout"];
 
-pub(super) async fn subscribe(State(app): State<App>, Extension(caller): Who, request: Request) -> Reply {
+pub(super) async fn subscribe(
+    State(app): State<App>,
+    Extension(caller): Who,
+    request: Request,
+) -> Reply {
     let (head, body) = request.into_parts();
     let (statement, _room) = body::statement(body).await?;
     let params = Params::of(&head.uri, &SETTINGS)?;
@@ -29,7 +33,11 @@ pub(super) async fn subscribe(State(app): State<App>, Extension(caller): Who, re
     stream(&app, &params, app.node.subscribe(statement, start(&params)?, &options)).await
 }
 
-pub(super) async fn subscribe_all(State(app): State<App>, Extension(caller): Who, request: Request) -> Reply {
+pub(super) async fn subscribe_all(
+    State(app): State<App>,
+    Extension(caller): Who,
+    request: Request,
+) -> Reply {
     let (head, body) = request.into_parts();
     let (statements, _room) = body::statements(body, body::MAX_OTHER_BYTES).await?;
     let params = Params::of(&head.uri, &SETTINGS)?;
@@ -37,17 +45,32 @@ pub(super) async fn subscribe_all(State(app): State<App>, Extension(caller): Who
     stream(&app, &params, app.node.subscribe_all(statements, start(&params)?, &options)).await
 }
 
-pub(super) async fn resume(State(app): State<App>, Extension(caller): Who, Path(id): Path<String>, uri: Uri) -> Reply {
+pub(super) async fn resume(
+    State(app): State<App>,
+    Extension(caller): Who,
+    Path(id): Path<String>,
+    uri: Uri,
+) -> Reply {
     let params = Params::of(&uri, &SETTINGS[..5])?;
     stream(&app, &params, app.node.resume(&caller, &id, start(&params)?)).await
 }
 
-pub(super) async fn position(State(app): State<App>, Extension(caller): Who, Path(id): Path<String>, uri: Uri) -> Reply {
+pub(super) async fn position(
+    State(app): State<App>,
+    Extension(caller): Who,
+    Path(id): Path<String>,
+    uri: Uri,
+) -> Reply {
     let options = options(caller, &Params::of(&uri, &SETTINGS[5..])?)?;
     Ok(reply::json(&StreamPosition { change_id: app.node.stream_position(&id, &options).await? }))
 }
 
-pub(super) async fn updates(State(app): State<App>, Extension(caller): Who, Path(table): Path<String>, uri: Uri) -> Reply {
+pub(super) async fn updates(
+    State(app): State<App>,
+    Extension(caller): Who,
+    Path(table): Path<String>,
+    uri: Uri,
+) -> Reply {
     let params = Params::of(&uri, &["boundaries", "token"])?;
     stream(&app, &params, app.node.updates(&caller, &table, start(&params)?.boundaries)).await
 }

@@ -114,7 +114,9 @@ where
             Err(refusal) => (None, Some(*refusal)),
         };
         if !is_public {
-            request.extensions_mut().insert(user.as_ref().map(|it| it.caller.clone()).unwrap_or_default());
+            request
+                .extensions_mut()
+                .insert(user.as_ref().map(|it| it.caller.clone()).unwrap_or_default());
         }
         if access.is_open() || refusal.is_none() && !is_public {
             keep_place();
@@ -128,9 +130,10 @@ where
                 Err(refusal)
             }
         };
+        let user = user.map(|user| (node.clone(), user));
         async {
             let reply = match routed {
-                Ok(reply) => removal::bound(reply.await?, &node, user),
+                Ok(reply) => removal::bound(reply.await?, user),
                 Err(refusal) => refusal,
             };
             Ok::<_, std::convert::Infallible>(match tally {

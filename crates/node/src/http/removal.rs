@@ -33,8 +33,8 @@ impl Users {
 }
 
 /// If the reply is a stream, has it end with its user.
-pub(super) fn bound(reply: Response, node: &Node, user: Option<Arc<User>>) -> Response {
-    let Some(user) = user.filter(|_| reply.body().size_hint().exact().is_none()) else {
+pub(super) fn bound(reply: Response, user: Option<(Node, Arc<User>)>) -> Response {
+    let Some((node, user)) = user.filter(|_| reply.body().size_hint().exact().is_none()) else {
         return reply;
     };
     let has_lines = reply.headers().get(CONTENT_TYPE).is_some_and(|it| it == NDJSON);

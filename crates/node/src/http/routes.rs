@@ -1,12 +1,12 @@
 //! The routes, each a thin layer over [`Node`].
 
-use axum::{Extension, Router};
 use axum::body::Body;
 use axum::extract::{Path, Request, State};
 use axum::http::header::{CONTENT_LENGTH, CONTENT_SECURITY_POLICY};
 use axum::http::{HeaderMap, Method, StatusCode, Uri};
 use axum::response::{Html, IntoResponse, Response};
 use axum::routing::{get, post};
+use axum::{Extension, Router};
 use futures_util::StreamExt;
 use meshrow_api::{ApiError, Code, IDEMPOTENCY_KEY_HEADER, SchemaReply, WriteReply};
 use tokio_util::io::ReaderStream;
@@ -31,8 +31,14 @@ pub(super) fn router(node: Node) -> Router {
     Router::new()
         .route("/", get(status_page))
         .route("/metrics", get(metrics))
-        .route("/v1/transactions", post(async |app, who, r| reply::of_write(write(app, who, r).await)))
-        .route("/v1/migrations", post(async |app, who, r| reply::of_write(migrate(app, who, r).await)))
+        .route(
+            "/v1/transactions",
+            post(async |app, who, r| reply::of_write(write(app, who, r).await)),
+        )
+        .route(
+            "/v1/migrations",
+            post(async |app, who, r| reply::of_write(migrate(app, who, r).await)),
+        )
         .route("/v1/queries", post(query))
         .route("/v1/subscriptions", post(live::subscribe))
         .route("/v1/subscriptions/several", post(live::subscribe_all))
@@ -57,7 +63,11 @@ pub(super) fn router(node: Node) -> Router {
         .with_state(App { node })
 }
 
-async fn write(State(app): State<App>, Extension(caller): Who, request: Request) -> Result<WriteReply, ApiError> {
+async fn write(
+    State(app): State<App>,
+    Extension(caller): Who,
+    request: Request,
+) -> Result<WriteReply, ApiError> {
     let (head, body) = request.into_parts();
     let (statements, _room) = body::statements(body, MAX_TRANSACTION_BYTES).await?;
     let params = Params::of(&head.uri, &["strict", "other_region", "after", "timeout"])?;
@@ -65,7 +75,11 @@ async fn write(State(app): State<App>, Extension(caller): Who, request: Request)
     app.node.write(statements, options).await
 }
 
-fn write_options(caller: Caller, params: &Params, headers: &HeaderMap) -> Result<WriteOptions, ApiError> {
+fn write_options(
+    caller: Caller,
+    params: &Params,
+    headers: &HeaderMap,
+) -> Result<WriteOptions, ApiError> {
     Ok(WriteOptions {
         caller,
         strict: params.flag("strict")?,
@@ -83,7 +97,11 @@ fn idempotency_key(headers: &HeaderMap) -> Result<Option<String>, ApiError> {
     Ok(key.map(str::to_owned))
 }
 
-async fn migrate(State(app): State<App>, Extension(caller): Who, request: Request) -> Result<WriteReply, ApiError> {
+async fn migrate(
+    State(app): State<App>,
+    Extension(caller): Who,
+    request: Request,
+) -> Result<WriteReply, ApiError> {
     let (head, body) = request.into_parts();
     let (statements, _room) = body::statements(body, MAX_OTHER_BYTES).await?;
     let known = ["strict", "other_region", "after", "timeout", "if_version"];
@@ -102,7 +120,8 @@ async fn query(State(app): State<App>, Extension(caller): Who, request: Request)
     let (statement, _room) = body::statement(body).await?;
     let params = Params::of(&head.uri, &["after", "timeout", "token"])?;
     let wants_token = params.flag("token")?.unwrap_or(true);
-    let options = ReadOptions { caller, after: params.after()?, timeout: params.timeout()?, time: None };
+    let options =
+        ReadOptions { caller, after: params.after()?, timeout: params.timeout()?, time: None };
     app.node.wait_for(&options.after, options.timeout).await?;
     let reading = app.node.begin_reading();
     let lines = app.node.query(statement, None, &options, Lines::new).await?;
@@ -136,7 +155,11 @@ async fn wait(State(app): State<App>, uri: Uri) -> Reply {
     Ok((status, json(&waited)).into_response())
 }
 
-async fn status(State(app): State<App>, Extension(caller): Who, uri: Uri) -> Result<Response, Failure> {
+async fn status(
+    State(app): State<App>,
+    Extension(caller): Who,
+    uri: Uri,
+) -> Result<Response, Failure> {
     let brief = Params::of(&uri, &["brief"])?.flag("brief")?.unwrap_or(false);
     let mut status = app.node.status(&caller).await;
     if brief {
@@ -185,7 +208,12 @@ async fn members(State(app): State<App>) -> Reply {
     Ok(json(&app.node.members().await?))
 }
 
-async fn retire(State(app): State<App>, Extension(caller): Who, Path(who): Path<String>, uri: Uri) -> Reply {
+async fn retire(
+    State(app): State<App>,
+    Extension(caller): Who,
+    Path(who): Path<String>,
+    uri: Uri,
+) -> Reply {
     let params = Params::of(&uri, &["force", "gone"])?;
     let (force, gone) =
         (params.flag("force")?.unwrap_or(false), Vec::from_iter(params.list("gone")));

@@ -40,12 +40,22 @@ impl Node {
     }
 
     /// Listens to a subscription by its id.
-    pub async fn resume(&self, caller: &Caller, id: &str, start: Start) -> Result<Listener, ApiError> {
+    pub async fn resume(
+        &self,
+        caller: &Caller,
+        id: &str,
+        start: Start,
+    ) -> Result<Listener, ApiError> {
         self.gated(self.0.live.for_caller(caller).resume(id, start)).await
     }
 
     /// Listens to the keys of a table's changed rows.
-    pub async fn updates(&self, caller: &Caller, table: &str, boundaries: bool) -> Result<Listener, ApiError> {
+    pub async fn updates(
+        &self,
+        caller: &Caller,
+        table: &str,
+        boundaries: bool,
+    ) -> Result<Listener, ApiError> {
         self.gated(self.0.live.for_caller(caller).updates(table, boundaries)).await
     }
 

@@ -45,8 +45,8 @@ use crate::config::Config;
 use crate::gate::Gate;
 use crate::host::Link;
 use crate::listen::{Arrival, Lobby};
-use crate::{Access, prompt};
 use crate::threads::ClientThreads;
+use crate::{Access, prompt};
 
 /// The longest that any request may ask to run or wait.
 const MAX_TIMEOUT: Duration = Duration::from_secs(3600);

@@ -28,7 +28,11 @@ impl Node {
         unblock(move || caller.visible(&readers.schema()?)).await
     }
 
-    pub(super) async fn normalise(&self, given: Vec<Statement>, caller: &Caller) -> Result<Statements, ApiError> {
+    pub(super) async fn normalise(
+        &self,
+        given: Vec<Statement>,
+        caller: &Caller,
+    ) -> Result<Statements, ApiError> {
         let number = self.schema_number();
         let known = self.0.normaliser.0.read().clone().filter(|(loaded, _)| *loaded == number);
         let schema = match known {

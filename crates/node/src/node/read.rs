@@ -108,8 +108,10 @@ impl Node {
             statement.sql.len() <= INLINE_SQL_BYTES && !is_large([statement.size()].into_iter());
         let (is_quick, mut tries) = (reads.pace.is_quick(shape), 0);
         while is_small && reads.runs_inline(is_quick, tries, &readers) {
-            let (mut sink, query) =
-                (new_sink(readers.spool()), (&statement, made_for.map(Arc::as_ref), &options.caller));
+            let (mut sink, query) = (
+                new_sink(readers.spool()),
+                (&statement, made_for.map(Arc::as_ref), &options.caller),
+            );
             let _clock = clock::stop(options.time);
             let outcome = readers.query_briefly(query, INLINE_WORK, &mut sink);
             let gave_up = outcome.as_ref().is_err_and(|error| error.code == Code::Timeout);
@@ -136,8 +138,10 @@ impl Node {
             let (node, query, began) = (self.clone(), query.clone(), Instant::now());
             let (mut sink, now, caller) = (new_sink(), options.time, options.caller.clone());
             let read = self.read_aside(Some(time), move |readers, deadline, cancel| {
-                let (mut quota, query) =
-                    (budget::Quota::begin(INLINE_WORK / 2), (&query.0, query.1.as_deref(), &caller));
+                let (mut quota, query) = (
+                    budget::Quota::begin(INLINE_WORK / 2),
+                    (&query.0, query.1.as_deref(), &caller),
+                );
                 let _clock = clock::stop(now);
                 let outcome = readers.query_again(stops, query, deadline, Some(cancel), &mut sink);
                 node.0.reads.pace.record(shape, !quota.is_spent(Duration::ZERO));

@@ -18,7 +18,8 @@ use crate::usage::process_counters;
 /// How long status waits for the engine, before it makes do with what that last said.
 const ENGINE_PATIENCE: Duration = Duration::from_secs(3);
 
-const WITHHELD: &str = "there is a warning about rows, which only a token that reads every table can see";
+const WITHHELD: &str =
+    "there is a warning about rows, which only a token that reads every table can see";
 
 /// What the engine last told status, and when.
 #[derive(Default)]
@@ -50,7 +51,7 @@ impl Node {
             warnings: (self.estranged_warning().into_iter())
                 .chain(self.stalled_vote())
                 .chain(self.0.reload_warning.lock().clone())
-.chain(disk.divergence.map(of_rows))
+                .chain(disk.divergence.map(of_rows))
                 .chain(disk.mended.map(of_rows))
                 .chain(disk.snapshot_error)
                 .chain(stranded_warning(disk.stranded))

@@ -273,7 +273,8 @@ impl Context {
                     true
                 }
                 (Some(RegClass), "insert" | "update" | "delete") => {
-                    let (oid, all) = (self.oid_of(object, RegClass)?, &self.schema.objects().relations);
+                    let (oid, all) =
+                        (self.oid_of(object, RegClass)?, &self.schema.objects().relations);
                     all.iter().any(|it| it.oid == oid && self.caller.may_write(&it.name))
                 }
                 (Some(RegNamespace), "create") => self.caller.role() >= Role::Admin,

@@ -210,7 +210,8 @@ impl Session {
         let computed = [TOKEN, "transaction_isolation", "transaction_read_only"];
         let computed =
             computed.into_iter().map(|name| Ok((name, self.show(name)?))).collect::<Result<_>>()?;
-        let (settings, caller, pid) = (self.settings.clone(), self.caller.clone(), self.link.seat.pid);
+        let (settings, caller, pid) =
+            (self.settings.clone(), self.caller.clone(), self.link.seat.pid);
         let context = Arc::new(Context {
             schema,
             settings,

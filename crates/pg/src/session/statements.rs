@@ -50,7 +50,12 @@ impl Session {
             }
         }
         let (time, timeout) = (self.time(), self.settings.timeout);
-        let options = ReadOptions { caller: self.caller.clone(), after: Vec::new(), timeout, time: Some(time) };
+        let options = ReadOptions {
+            caller: self.caller.clone(),
+            after: Vec::new(),
+            timeout,
+            time: Some(time),
+        };
         let writer = |spool| RowWriter::new(layout.clone(), spool);
         let query = self.server.node.query(
             Self::statement(prepared, values, time),

@@ -192,7 +192,9 @@ impl<'t> Reader<'t> {
         }
         // PostgreSQL looks in its catalog first, so the bare name would not mean this one.
         if crate::catalog::definition("pg_catalog", &name).is_some() {
-            return Err(Error::unsupported(format_args!("the name {name}, which the catalog has,")));
+            return Err(Error::unsupported(format_args!(
+                "the name {name}, which the catalog has,"
+            )));
         }
         if self.is_key_name(&name) {
             return Err(Error::unsupported(format_args!(

@@ -4,9 +4,9 @@
 use sqlparser::ast::{Expr, UnaryOperator};
 
 use super::expressions::{bare, written_number};
-use super::{Result, Translator, folded};
 use super::sources::{Column, Scope};
 use super::term::Term;
+use super::{Result, Translator, folded};
 
 impl Translator<'_> {
     fn captured(&mut self, name: &str) {
@@ -42,7 +42,8 @@ impl Translator<'_> {
     /// An item of `ORDER BY` or `GROUP BY` stands for `term`.
     pub(super) fn audit_key(&mut self, key: &Expr, term: &Term, results: &[Column]) -> Result<()> {
         let mut unsigned = bare(key);
-        while let Expr::UnaryOp { op: UnaryOperator::Plus | UnaryOperator::Minus, expr } = unsigned {
+        while let Expr::UnaryOp { op: UnaryOperator::Plus | UnaryOperator::Minus, expr } = unsigned
+        {
             unsigned = bare(expr);
         }
         if let Expr::Identifier(name) = bare(key) {

@@ -116,6 +116,9 @@ impl Translator<'_> {
         if let Some(alias) = alias {
             columns = renamed(columns, alias)?;
         }
-        Ok((format!("json_each({}) AS {own}", list.sql), Scope { is_lateral, ..Scope::named(name, columns) }))
+        Ok((
+            format!("json_each({}) AS {own}", list.sql),
+            Scope { is_lateral, ..Scope::named(name, columns) },
+        ))
     }
 }

@@ -311,8 +311,9 @@ impl Translator<'_> {
             match item {
                 SelectItem::UnnamedExpr(expr) => {
                     let term = result(self, expr)?;
-                    let is_unnamed = !matches!(bare(expr), Expr::Identifier(_) | Expr::CompoundIdentifier(_));
-columns.push(Column { is_unnamed, ..Column::new(self.label(expr), term) });
+                    let is_unnamed =
+                        !matches!(bare(expr), Expr::Identifier(_) | Expr::CompoundIdentifier(_));
+                    columns.push(Column { is_unnamed, ..Column::new(self.label(expr), term) });
                 }
                 SelectItem::ExprWithAlias { expr, alias } => {
                     columns.push(Column::new(folded(alias)?, result(self, expr)?));
@@ -387,7 +388,11 @@ columns.push(Column { is_unnamed, ..Column::new(self.label(expr), term) });
             let seen = [earlier, &[&scope]].concat();
             let (source, mut right) = self.source(&join.relation, &seen)?;
             if pads_left && right.is_lateral {
-                return unsupported("a function that reads an earlier table, after a RIGHT or FULL JOIN,");
+                let what = "a function after a RIGHT or FULL JOIN";
+                return match earlier.iter().all(|it| it.columns.is_empty()) {
+                    true => rejected("42703", format!("{what} cannot read the other side")),
+                    false => unsupported(format_args!("{what} that reads an earlier table")),
+                };
             }
             if pads_left {
                 scope.allow_nulls();

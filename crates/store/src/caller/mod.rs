@@ -150,8 +150,7 @@ impl Caller {
             return Ok(());
         }
         let (name, has, needs) = (self.name(), self.role().name(), needed.name());
-        let message =
-            format!("{DENIED}this needs the role `{needs}`, and {name} has `{has}`");
+        let message = format!("{DENIED}this needs the role `{needs}`, and {name} has `{has}`");
         Err(ApiError::new(Code::Forbidden, message))
     }
 

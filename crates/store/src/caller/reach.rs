@@ -56,7 +56,11 @@ impl Reach {
         let views = catalog.views.iter().map(|it| it.name.as_str()).filter(|_| !caller.reads_all());
         Self {
             schema: schema.hash(),
-            hidden: tables().filter(|it| !caller.may_read(it)).chain(views).map(first_word).collect(),
+            hidden: tables()
+                .filter(|it| !caller.may_read(it))
+                .chain(views)
+                .map(first_word)
+                .collect(),
             read_only: tables().filter(|it| !caller.may_write(it)).map(first_word).collect(),
             catalog: catalog.clone(),
             describer: Mutex::default(),
@@ -73,7 +77,8 @@ impl Reach {
         let (mut is_doubtful, mut may_write, mut names_read_only) = (false, false, false);
         for word in words(&sql.to_ascii_lowercase()).chain([""]) {
             let pragma = word.strip_prefix("pragma_");
-            if INSPECTORS.contains(&word) || pragma.is_some_and(|it| policy::PRAGMAS.contains(&it)) {
+            if INSPECTORS.contains(&word) || pragma.is_some_and(|it| policy::PRAGMAS.contains(&it))
+            {
                 caller.check_reads_all(word)?;
             }
             is_doubtful |= word == "pragma" || self.hidden.contains(word);

@@ -18,7 +18,8 @@ fn refusal(node: &mut Node, sql: &[&str]) -> ApiError {
 
 pub fn line(sql: &str) -> Arc<Line> {
     Arc::new(Line {
-        made_for: None, caller: Default::default(),
+        made_for: None,
+        caller: Default::default(),
         statement: sql.into(),
         pin: Pin::at(SystemTime::now()),
         input: None,

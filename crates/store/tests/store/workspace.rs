@@ -33,7 +33,8 @@ fn far() -> Instant {
 fn rehearse(rehearsal: &mut Rehearsal, sql: &str) -> Result<String, Error> {
     let line = Line {
         statement: sql.into(),
-        made_for: None, caller: Default::default(),
+        made_for: None,
+        caller: Default::default(),
         pin: Pin::at(SystemTime::now()),
         input: None,
         copies: false,

@@ -1,4 +1,4 @@
-//! Fetches what push did not bring: by pulling from peers' logs, or by asking for a snapshot.
+//! Fetches what push did not bring: by pulling from peers' logs, unless the [`Planner`] prefers a snapshot.
 //!
 //! Two things start a pull. A peer's summary shows transactions that still have not arrived a
 //! moment later, or a transaction in the inbox keeps waiting for another. Each origin is in at
@@ -10,9 +10,9 @@ use crate::engine::Want;
 use crate::engine::acks::strict::Circle;
 use crate::engine::delivery::inbox::{Inbox, Needs};
 use crate::engine::outbox::Outbox;
-use crate::engine::sync::forecast::{self, Forecast};
+use crate::engine::sync::planner::{Answer, Planner};
 use crate::engine::sync::pulls::Pulls;
-use crate::fleet_state::FleetState;
+use crate::engine::sync::views::{MAX_VIEWS, VIEW_LIFE, View, Views, by_distance};
 use crate::ids::{Address, MILLI, Micros, OriginId, SECOND, TxnId};
 use crate::wire::{Message, Pull, Pulled, Rest, Standing, VersionVector};
 
@@ -26,23 +26,12 @@ const GAP_AGE_PER_BACKOFF: Micros = 32;
 const MAX_GAP_BACKOFF: Micros = 2 * SECOND;
 /// How often the inbox is looked at while something waits there.
 const SCAN: Micros = 25 * MILLI;
-const MAX_VIEWS: usize = 16;
-const VIEW_LIFE: Micros = 5 * SECOND;
-/// When one log lacks something, other peers have this long to supply it before a snapshot.
-const GONE_GRACE: Micros = SECOND;
-/// When a snapshot is plainly needed, nearer peers have this long to offer themselves.
-const DONOR_GRACE: Micros = 50 * MILLI;
-/// How long pulls may bring a node no nearer to the fleet's prune point.
-const TRAILING_PATIENCE: Micros = 3 * SECOND;
-const SNAPSHOT_RETRY: Micros = SECOND;
-/// For this long, the time that a snapshot took counts against taking another.
-const SNAPSHOT_MEMORY: Micros = 60 * SECOND;
 /// While a snapshot is on its way, only gaps this short are pulled, to keep live changes flowing.
-const SHORT_GAP: u64 = 64;
+pub(super) const SHORT_GAP: u64 = 64;
 /// The most ranges that one pull asks for, besides the first of each origin.
 const MAX_LATER_WANTS: usize = 2048;
 
-/// What repair must know of the rest of the engine.
+/// What anti-entropy must know of the rest of the engine. It is lent for one call, and never kept.
 pub struct Surroundings<'a> {
     pub inbox: &'a Inbox,
     /// Live peers, nearest first.
@@ -56,33 +45,14 @@ pub struct Surroundings<'a> {
 
 #[derive(Debug)]
 pub struct AntiEntropy {
-    views: BTreeMap<Address, View>,
+    views: Views,
     gaps: BTreeMap<OriginId, Gap>,
     /// Transactions that a strict write waits on, each with its origin's node.
     urgent: Vec<(TxnId, Address)>,
     pulls: Pulls,
-    forecast: Option<Forecast>,
-    /// When the last snapshot began and ended.
-    last_snapshot: (Micros, Micros),
-    /// Until then, what a peer's log lacks is taken for another side of the partition just merged.
-    merging_until: Micros,
-    snapshot: Snapshot,
-    /// For a snapshot that the host is yet to be asked for.
-    donors: Option<Vec<Address>>,
-    /// While behind the fleet's seals or decrees: how far it has got, and since when.
-    trailing: Option<(Micros, Micros)>,
+    planner: Planner,
     scan_at: Option<Micros>,
     rng: fastrand::Rng,
-}
-
-/// A peer's recent summary.
-#[derive(Debug)]
-struct View {
-    summary: VersionVector,
-    seen_at: Micros,
-    pull_at: Option<Micros>,
-    /// Its last answer left more to pull.
-    feeding: bool,
 }
 
 #[derive(Debug)]
@@ -96,16 +66,6 @@ struct Gap {
     feeder: Option<Address>,
 }
 
-#[derive(Debug)]
-enum Snapshot {
-    /// None is asked for before this time.
-    Unneeded(Micros),
-    /// Unless all of `unless` make progress first.
-    Due { at: Micros, ahead: Address, unless: Vec<Want> },
-    /// Since this time.
-    Running(Micros),
-}
-
 impl AntiEntropy {
     pub fn new(rng: fastrand::Rng) -> Self {
         Self {
@@ -113,12 +73,7 @@ impl AntiEntropy {
             gaps: BTreeMap::new(),
             urgent: Vec::new(),
             pulls: Pulls::default(),
-            forecast: None,
-            last_snapshot: (0, 0),
-            merging_until: 0,
-            snapshot: Snapshot::Unneeded(0),
-            donors: None,
-            trailing: None,
+            planner: Planner::default(),
             scan_at: None,
             rng,
         }
@@ -128,13 +83,8 @@ impl AntiEntropy {
         self.scan_at
     }
 
-    /// The donors of a snapshot that `tick` has decided on, nearest first.
-    pub fn take_donors(&mut self) -> Option<Vec<Address>> {
-        self.donors.take()
-    }
-
     pub fn is_snapshot_running(&self) -> bool {
-        matches!(self.snapshot, Snapshot::Running(_))
+        self.planner.is_snapshot_running()
     }
 
     /// The most transactions that any peer lately showed and this node has yet to commit.
@@ -169,6 +119,16 @@ impl AntiEntropy {
         self.scan_at = Some(self.scan_at.map_or(at, |planned| planned.min(at)));
     }
 
+    /// Makes a call to the planner, and keeps the time of any snapshot that it plans.
+    fn plan<T>(&mut self, call: impl FnOnce(&mut Planner, &Views) -> T) -> T {
+        let before = self.planner.deadline();
+        let outcome = call(&mut self.planner, &self.views);
+        if let Some(at) = self.planner.deadline().filter(|at| before != Some(*at)) {
+            self.scan_by(at);
+        }
+        outcome
+    }
+
     /// Something waits in the inbox.
     pub fn watch(&mut self, now: Micros) {
         self.scan_by(now + SCAN);
@@ -188,13 +148,8 @@ impl AntiEntropy {
         summary: VersionVector,
         around: &Surroundings,
     ) -> bool {
-        let sealed_off = self.is_sealed_off(now, &summary, around.inbox.admitted());
-        let needs_snapshot = match summary.standing {
-            Standing::Ready => around.expelled || sealed_off,
-            // It may be waiting for this node's transactions, when a whole fleet starts.
-            Standing::Starting => sealed_off && !around.expelled,
-            Standing::Outsider => false,
-        };
+        let sealed_off = self.planner.is_sealed_off(now, &summary, around.inbox.admitted());
+        let peer = (from, summary.standing);
         let grace = if around.ready { SUMMARY_GRACE } else { 0 };
         // A steady flow of summaries must not put off the pull for ever.
         let planned = self.views.get(&from).and_then(|view| view.pull_at);
@@ -208,29 +163,7 @@ impl AntiEntropy {
             }
         }
         self.scan_by(now + grace);
-        needs_snapshot && self.plan_snapshot(now, DONOR_GRACE, from, Vec::new())
-    }
-
-    /// Whether the peer has sealed history that pulls do not bring. Origins that it has closed are
-    /// not in its summary. Pulls get a chance all the same, since the fleet goes on sealing while a
-    /// snapshot travels, and the next would arrive just as late.
-    fn is_sealed_off(&mut self, now: Micros, summary: &VersionVector, held: &FleetState) -> bool {
-        let heard = held.heard();
-        // A decree may lie in an origin that only this node knows to be over, so nobody vouches for it.
-        let frozen = |(origin, version): &(_, u64)| {
-            held.is_ended(*origin) && held.version(*origin) < *version
-        };
-        let progress = if summary.prune_point > heard {
-            heard
-        } else if summary.decree > held.decree_number() && summary.held.iter().any(frozen) {
-            held.decree_number()
-        } else {
-            return false;
-        };
-        let since =
-            self.trailing.filter(|(then, _)| *then == progress).map_or(now, |(_, since)| since);
-        self.trailing = Some((progress, since));
-        held.is_empty() || now >= since + TRAILING_PATIENCE
+        self.plan(|planner, _| planner.on_summary(now, peer, sealed_off, around))
     }
 
     /// Returns true if this starts the search for a snapshot's donor.
@@ -244,72 +177,30 @@ impl AntiEntropy {
         let Some((wants, rest, link)) = self.pulls.on_part(now, from, part) else { return false };
         self.scan_by(now);
         self.views.entry(from).and_modify(|view| view.feeding = matches!(rest, Rest::More(_)));
-        self.forecast.take_if(|forecast| forecast.is_over(now));
-        if part.is_long {
-            let here = around.inbox.unapplied_bytes();
-            self.forecast
-                .get_or_insert(Forecast::new(now, from))
-                .on_answer(now, from, link, rest, here);
-        }
         let leaves_more = matches!(rest, Rest::More(_));
         for want in wants.iter().filter(|_| link.bytes > 0 && (leaves_more || part.is_long)) {
             let pull_at = if leaves_more { now } else { now + GAP_GRACE };
             let fed = Gap { next: None, since: now, pull_at, tries: 0, feeder: Some(from) };
             self.gaps.entry(want.origin).and_modify(|gap| *gap = fed);
         }
-        match rest {
-            Rest::Nothing => false,
-            // Its snapshot would pass for its member's word, and it may yet prove to hold a branch.
-            // But it may be waiting for this node to take a whole run, and its fleet state shows if
-            // that is safe.
-            Rest::Gone
-                if around.ready
-                    && self.is_starting(from)
-                    && wants.iter().all(|it| it.after > 0) =>
-            {
-                false
-            }
-            Rest::Gone => {
-                let is_long = wants.iter().any(|want| want.until - want.after > SHORT_GAP);
-                let goes_on = around.ready && is_long && now < self.merging_until;
-                let grace = if goes_on { DONOR_GRACE } else { GONE_GRACE };
-                self.plan_snapshot(now, grace, from, wants)
-            }
-            Rest::More(left) => {
-                if let Some(view) = self.views.get_mut(&from) {
-                    (view.seen_at, view.pull_at) = (now, Some(now));
-                }
-                forecast::is_too_much(left, around.ready)
-                    && around.may_save_time
-                    && self.plan_snapshot(now, DONOR_GRACE, from, Vec::new())
-            }
-        }
+        let answer = Answer { from, wants, rest, link, is_long: part.is_long };
+        self.plan(|planner, views| planner.on_answer(now, answer, views, around))
     }
 
-    /// The writer has committed `bytes`: see [`Forecast::on_committed`].
+    /// The writer has committed `bytes`. `has_oldest` says that the oldest transaction that it was
+    /// given is among them.
     pub fn on_committed(&mut self, now: Micros, bytes: u64, has_oldest: bool) {
-        self.forecast.iter_mut().for_each(|it| it.on_committed(now, bytes, has_oldest));
+        self.planner.on_committed(now, bytes, has_oldest);
     }
 
     /// Gives a peer that is ahead, if a slow replay starts the search for a snapshot's donor.
     pub fn review_replay(&mut self, now: Micros, around: &Surroundings) -> Option<Address> {
-        let Surroundings { inbox, ready, may_save_time, .. } = *around;
-        self.forecast.take_if(|forecast| forecast.is_over(now));
-        let forecast = self.forecast.as_mut()?;
-        forecast.set_loaded(now, inbox.is_writer_loaded());
-        let (began, ended) = self.last_snapshot;
-        let last_took = if now < ended + SNAPSHOT_MEMORY { ended - began } else { 0 };
-        let donor = forecast.donor(now, if ready { inbox.live_at() } else { 0 }, last_took)?;
-        (may_save_time && self.plan_snapshot(now, DONOR_GRACE, donor, Vec::new())).then_some(donor)
-    }
-
-    fn is_starting(&self, peer: Address) -> bool {
-        self.views.get(&peer).is_some_and(|view| view.summary.standing == Standing::Starting)
+        self.plan(|planner, _| planner.review_replay(now, around))
     }
 
     /// Asks for this peer's snapshot, unless another is on its way.
     pub fn demand_snapshot(&mut self, now: Micros, donor: Address) {
-        self.plan_snapshot(now, 0, donor, Vec::new());
+        self.plan(|planner, _| planner.demand(now, donor));
     }
 
     pub fn on_unreachable(&mut self, peer: Address) {
@@ -317,52 +208,36 @@ impl AntiEntropy {
         self.pulls.on_unreachable(peer);
     }
 
-    /// After a partition of many sides one snapshot is not enough, so the next need not wait.
     pub fn on_installed(&mut self, now: Micros) {
-        self.forecast = None;
-        self.on_snapshot_ended(now);
-        (self.snapshot, self.merging_until) = (Snapshot::Unneeded(now), now + VIEW_LIFE);
+        self.planner.on_installed(now);
+        self.start_afresh(now);
     }
 
-    pub fn on_snapshot_ended(&mut self, now: Micros) {
-        if let Snapshot::Running(began) = self.snapshot {
-            self.last_snapshot = (began, now);
-        }
-        self.snapshot = Snapshot::Unneeded(now + SNAPSHOT_RETRY);
+    pub fn on_snapshot_failed(&mut self, now: Micros) {
+        self.planner.on_failed(now);
+        self.start_afresh(now);
+    }
+
+    fn start_afresh(&mut self, now: Micros) {
         self.pulls = Pulls::default();
-        self.forecast.iter_mut().for_each(|it| it.postpone(now));
         self.gaps.clear();
-        self.trailing = None;
         self.scan_by(now);
     }
 
-    fn plan_snapshot(
+    /// Gives the donors of a snapshot that is to start now, the best first.
+    pub fn tick(
         &mut self,
         now: Micros,
-        grace: Micros,
-        ahead: Address,
-        unless: Vec<Want>,
-    ) -> bool {
-        let at = now + grace;
-        let sooner = match self.snapshot {
-            Snapshot::Unneeded(until) => until <= now,
-            Snapshot::Due { at: planned, .. } => at < planned,
-            Snapshot::Running(_) => false,
-        };
-        if sooner {
-            self.snapshot = Snapshot::Due { at, ahead, unless };
-            self.scan_by(at);
-        }
-        sooner
-    }
-
-    pub fn tick(&mut self, now: Micros, around: &Surroundings, circle: Circle, out: &mut Outbox) {
+        around: &Surroundings,
+        circle: Circle,
+        out: &mut Outbox,
+    ) -> Option<Vec<Address>> {
         self.scan_at = None;
         self.views.retain(|_, view| now < view.seen_at + VIEW_LIFE);
         for silent in self.pulls.expire(now) {
             self.views.entry(silent).and_modify(|view| view.feeding = false);
         }
-        self.start_snapshot(now, around);
+        let donors = self.planner.start(now, &self.views, around);
 
         let paused = around.expelled || (self.is_snapshot_running() && !around.ready);
         if paused {
@@ -378,10 +253,10 @@ impl AntiEntropy {
         }
         self.urgent.clear();
 
-        let snapshot = if let Snapshot::Due { at, .. } = self.snapshot { Some(at) } else { None };
         let views = self.views.values().filter_map(|view| view.pull_at);
-        let next = views.chain(self.pulls.deadline()).chain(snapshot).min();
+        let next = views.chain(self.pulls.deadline()).chain(self.planner.deadline()).min();
         self.scan_at = next.map(|at| if at <= now { now + SCAN } else { at });
+        donors
     }
 
     fn pull_from_views(
@@ -504,45 +379,4 @@ impl AntiEntropy {
         let pull = Pull { request, wants, resume, budget_bytes };
         out.send(peer, Message::Pull(pull));
     }
-
-    fn start_snapshot(&mut self, now: Micros, around: &Surroundings) {
-        let Snapshot::Due { at, ahead, unless } = &self.snapshot else { return };
-        if now < *at {
-            return;
-        }
-        let fleet_state = around.inbox.admitted();
-        let stuck: Vec<_> =
-            unless.iter().filter(|w| fleet_state.version(w.origin) == w.after).collect();
-        if !unless.is_empty() && stuck.is_empty() {
-            self.snapshot = Snapshot::Unneeded(now);
-            return;
-        }
-        // A donor is as far ahead as the peer that showed the need, give or take live changes.
-        let model = self.views.get(ahead).map(|view| &view.summary);
-        let enough = model.map_or(u64::MAX, |summary| summary.lacked_by(fleet_state) / 10 * 9);
-        let sealed = model.is_some_and(|summary| summary.prune_point > fleet_state.heard());
-        let suits = |summary: &VersionVector| {
-            summary.standing == Standing::Ready
-                && summary.prune_point >= fleet_state.prune_point()
-                && (!sealed || summary.prune_point > fleet_state.heard())
-                && summary.lacked_by(fleet_state) >= enough
-                && stuck.iter().all(|want| summary.version(want.origin) > want.after)
-        };
-        let others =
-            self.views.iter().filter(|(peer, view)| *peer != ahead && suits(&view.summary));
-        let donors = others.map(|(peer, _)| *peer).chain([*ahead]).collect();
-        let mut donors = by_distance(donors, around.nearest);
-        let gain =
-            |peer: &_| self.views.get(peer).map_or(0, |it| it.summary.lacked_by(fleet_state));
-        let most = donors.iter().map(gain).max().unwrap_or(0) / 10 * 9;
-        donors.sort_by_cached_key(|peer| std::cmp::Reverse(gain(peer).min(most)));
-        self.donors = Some(donors);
-        self.snapshot = Snapshot::Running(now);
-    }
-}
-
-fn by_distance(mut peers: Vec<Address>, nearest: &[Address]) -> Vec<Address> {
-    let rank = |peer: &Address| nearest.iter().position(|near| near == peer);
-    peers.sort_by_cached_key(|peer| rank(peer).unwrap_or(usize::MAX));
-    peers
 }

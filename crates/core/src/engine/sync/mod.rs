@@ -1,9 +1,12 @@
 //! Anti-entropy: finding and pulling what a node lacks.
+//!
+//! Start-up has judged each peer by then, so of a peer this knows only its version vector.
 
 pub(super) mod anti_entropy;
-pub(super) mod feeds;
-pub(super) mod forecast;
+mod feeds;
+mod forecast;
 pub(super) mod offers;
-pub(super) mod pulls;
+mod planner;
+mod pulls;
 pub(super) mod serve;
-pub(super) mod summaries;
+mod views;

@@ -9,7 +9,7 @@ use crate::wire::{Message, Purpose, Reply, Standing, Tag, VersionVector};
 const DONORS_ASKED: usize = 6;
 
 impl Engine {
-    pub(in crate::engine) fn on_summary(
+    pub(super) fn on_summary(
         &mut self,
         now: Now,
         (from, sender): (Address, MemberId),
@@ -80,7 +80,7 @@ impl Engine {
             || summary.standing == Standing::Outsider
     }
 
-    pub(in crate::engine) fn on_disowned(&mut self, now: Now, from: Address, retired: bool) {
+    pub(super) fn on_disowned(&mut self, now: Now, from: Address, retired: bool) {
         // A copied disk is on no side. If nobody shares its decrees, it goes with those who answer.
         let adrift = !self.durable.has_started(self.member)
             && self.startup.gate.as_ref().is_some_and(|gate| gate.is_friendless(now.steady));
@@ -92,7 +92,7 @@ impl Engine {
         self.out.act(Action::Rejected { from, reason: FORKED });
     }
 
-    pub(in crate::engine) fn look_for_donors(&mut self, now: Micros, ahead: Address) {
+    pub(super) fn look_for_donors(&mut self, now: Micros, ahead: Address) {
         self.refresh_nearest(now);
         let near = self.nearest.iter().copied().filter(|peer| *peer != ahead).take(DONORS_ASKED);
         for peer in near.chain([ahead]).collect::<Vec<_>>() {
@@ -101,23 +101,18 @@ impl Engine {
     }
 
     /// Near peers have mostly merged with the same sides as this node, so it asks any.
-    pub(in crate::engine) fn look_for_other_sides(&mut self, now: Micros) {
+    pub(super) fn look_for_other_sides(&mut self, now: Micros) {
         self.refresh_nearest(now);
         for peer in self.rng.choose_multiple(self.nearest.iter().copied(), DONORS_ASKED) {
             self.send_summary(peer, Some(Purpose::Exchange), None);
         }
     }
 
-    pub(in crate::engine) fn send_summary(
-        &mut self,
-        to: Address,
-        ask: Option<Purpose>,
-        reply: Option<Reply>,
-    ) {
+    pub(super) fn send_summary(&mut self, to: Address, ask: Option<Purpose>, reply: Option<Reply>) {
         self.send_summary_as(self.runs_as_member(), to, ask, reply);
     }
 
-    pub(in crate::engine) fn send_summary_as(
+    pub(super) fn send_summary_as(
         &mut self,
         is_ready: bool,
         to: Address,
@@ -128,7 +123,7 @@ impl Engine {
         self.out.send(to, Message::VersionVector { summary: self.summary(is_ready), ask, reply });
     }
 
-    pub(in crate::engine) fn summary(&self, is_ready: bool) -> VersionVector {
+    pub(super) fn summary(&self, is_ready: bool) -> VersionVector {
         let standing = match self.state {
             State::Expelled => Standing::Outsider,
             _ if !self.durable.has_history(self.member) => Standing::Outsider,

@@ -1,21 +1,24 @@
 //! Every transaction that was made, kept once. It stands in for all the nodes' logs.
 
+use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::{RwLock, RwLockReadGuard};
 
 use meshrow_core::author::Author;
 use meshrow_core::control::{Control, MemberInfo};
 use meshrow_core::engine::{Found, Want};
-use meshrow_core::fleet_state::FleetState;
+use meshrow_core::fleet_state::{Base, FleetState};
 use meshrow_core::ids::{Address, FleetId, MemberId, Micros, OriginId, SECOND, TxnId};
+use meshrow_core::transfer::ImageId;
 use meshrow_core::txn::Txn;
 
+use super::node::Node;
 use super::scenario::Script;
+use super::snapshots::{self, Size};
+use super::{World, gap};
 
 /// The wall clock when a run begins, so that stamps are as long as real ones.
 pub const EPOCH: Micros = 1_800_000_000 * SECOND;
-/// About what a node of 4M rows holds.
-const SNAPSHOT_BYTES: u64 = 900 << 20;
 
 /// Origins' numbers times this are their ids, which shorten in tokens as random ones do.
 const SCATTER: u64 = 0x9e37_79b9_7f4a_7c15;
@@ -52,19 +55,27 @@ pub fn member_info(script: &Script, node: usize) -> MemberInfo {
 type Entry = (Txn, Option<usize>);
 
 pub struct History {
-    /// What every node holds at the start.
-    pub founded: FleetState,
+    /// What each side holds at the start.
+    pub apart: Vec<FleetState>,
+    /// Each origin's last transaction of the gap.
+    gap_ends: Vec<TxnId>,
+    /// Whether each side's logs reach back to the gap's start.
+    is_logged: Vec<bool>,
+    founded: FleetState,
     origins: Vec<RwLock<Vec<Entry>>>,
+    images: RwLock<BTreeMap<ImageId, Size>>,
 }
 
 impl History {
     pub fn new(script: &Script) -> Self {
         let nodes = script.place_of.len();
         let origins = (0..2 * nodes).map(|_| RwLock::default()).collect();
-        let mut history = Self { founded: FleetState::default(), origins };
+        let (apart, gap_ends, is_logged, founded, images) = Default::default();
+        let mut history = Self { apart, gap_ends, is_logged, founded, origins, images };
         let author = |node| Author::new(origin(node, false));
+        let age = if script.gap.txns.is_empty() { 0 } else { gap::SPAN };
         history.found(author(0).found(
-            EPOCH - SECOND,
+            EPOCH - SECOND - age,
             FleetId(1),
             member(0),
             member_info(script, 0),
@@ -77,7 +88,63 @@ impl History {
                 history.found(txn.expect("a new member can join and start"));
             }
         }
+        (0..script.sides()).for_each(|side| history.write_gap(side, script));
         history
+    }
+
+    fn write_gap(&mut self, side: usize, script: &Script) {
+        let (mut held, mut txns) = (self.founded.clone(), 0);
+        let counts = script.gap.txns.iter().copied().enumerate();
+        for (node, count) in counts.filter(|it| script.side_of(it.0) == side && it.1 > 0) {
+            let origin = origin(node, false);
+            for step in 0..count {
+                let time = EPOCH - gap::SPAN + gap::SPAN * step / count + node as Micros;
+                let id = TxnId { origin, version: held.version(origin) + 1 };
+                let txn = Txn::of_rows(id, time, Vec::new(), script.gap.effects.clone());
+                held.apply(&txn);
+                self.record(txn, None);
+            }
+            self.gap_ends.push(TxnId { origin, version: held.version(origin) });
+            txns += count;
+        }
+        let file_bytes = gap::file_bytes(script.setup.rows, txns * gap::ROWS_PER_TXN);
+        self.is_logged.push(txns * script.gap.effects.len() as u64 <= gap::log_bytes(file_bytes));
+        self.apart.push(held);
+    }
+
+    pub fn is_gap_in(&self, held: &FleetState) -> bool {
+        self.gap_ends.iter().all(|end| held.contains(*end))
+    }
+
+    /// How many of the gap's row changes a node holds.
+    pub fn gap_rows_in(&self, held: &FleetState) -> u64 {
+        let txns = |end: &TxnId| {
+            held.version(end.origin).min(end.version) - self.founded.version(end.origin)
+        };
+        self.gap_ends.iter().map(txns).sum::<u64>() * gap::ROWS_PER_TXN
+    }
+
+    /// The row changes that `held` has beyond `base`.
+    pub fn rows_beyond(&self, held: &FleetState, base: &Base, script: &Script) -> u64 {
+        let of = |origin: &OriginId| -> u64 {
+            let log = self.log(*origin);
+            let newest_first = log[..held.version(*origin) as usize].iter().rev();
+            let beyond = newest_first.take_while(|entry| !base.holds(entry.0.stamp()));
+            beyond.map(|entry| rows_of(entry, script)).sum()
+        };
+        held.origins().keys().map(of).sum()
+    }
+
+    pub fn rows(&self, id: TxnId, script: &Script) -> u64 {
+        rows_of(&self.log(id.origin)[id.version as usize - 1], script)
+    }
+
+    pub fn add_image(&self, image: ImageId, size: Size) {
+        self.images.write().expect("no thread has panicked").insert(image, size);
+    }
+
+    pub fn image(&self, image: ImageId) -> Size {
+        self.images.read().expect("no thread has panicked")[&image]
     }
 
     fn found(&mut self, txn: Txn) {
@@ -123,7 +190,18 @@ impl History {
         (0..self.origins.len() as u64).map(of).sum()
     }
 
-    pub fn serve(&self, wants: &[Want], budget: usize) -> Found {
+    pub fn serve(&self, node: &Node, wants: &[Want], budget: usize, world: &World) -> Found {
+        // What a snapshot brought is in no log.
+        let is_gone = |want: &Want| {
+            let side = world.script.side_of(want.origin.0.wrapping_mul(GATHER) as usize / 2);
+            let is_merged =
+                node.tally.images_installed > 0 && side != world.script.side_of(node.id);
+            self.log(want.origin)[want.after as usize].0.stamp().time < EPOCH
+                && (is_merged || !self.is_logged[side])
+        };
+        if wants.iter().any(is_gone) {
+            return Found::Gone;
+        }
         let mut txns = Vec::new();
         for want in wants {
             let log = self.log(want.origin);
@@ -138,10 +216,16 @@ impl History {
         };
         let rest = txns.split_off(txns.iter().take_while(fits).count());
         let remaining_bytes = rest.iter().map(|txn| txn.encoded_len() as u64).sum();
-        Found::Txns { txns, remaining_bytes, snapshot_bytes: SNAPSHOT_BYTES }
+        let snapshot_bytes = snapshots::file_bytes(node.engine.fleet_state(), world);
+        Found::Txns { txns, remaining_bytes, snapshot_bytes }
     }
 
     fn log(&self, origin: OriginId) -> RwLockReadGuard<'_, Vec<Entry>> {
         self.origins[origin.0.wrapping_mul(GATHER) as usize].read().expect("no thread has panicked")
     }
+}
+
+fn rows_of((txn, write): &Entry, script: &Script) -> u64 {
+    let of_gap = if txn.control().is_none() { gap::ROWS_PER_TXN } else { 0 };
+    write.map_or(of_gap, |write| script.writes[write].rows)
 }

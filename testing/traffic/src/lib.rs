@@ -1,9 +1,11 @@
 //! A large fleet under Larkspan's traffic, for lag and bytes.
 //!
-//! Real engines exchange real frames over links with delays, caps and dialling times. Tables are
-//! left out: a writer only takes time. Nothing crosses between two places in less than their
-//! delay, so places run in parallel for that long at a time, and a seed still decides everything.
+//! Real engines, schedules and transfers work over links with delays, caps and dialling times.
+//! Tables are left out: a row only takes time, and a snapshot has only a size. Nothing crosses
+//! between two places in less than their delay, so places run in parallel for that long at a time,
+//! and a seed still decides everything.
 
+mod gap;
 mod history;
 mod links;
 mod node;
@@ -11,10 +13,13 @@ mod place;
 pub mod plot;
 mod report;
 mod scenario;
+mod snapshots;
+mod writer;
 
 use meshrow_core::ids::Micros;
 use rayon::prelude::*;
 
+pub use self::gap::CatchUp;
 use self::history::History;
 use self::place::Place;
 pub use self::report::Report;

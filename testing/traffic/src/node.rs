@@ -1,32 +1,23 @@
-//! One node: a real engine, and a writer that only takes time.
+//! One node: its engine, its writer and its snapshot thread.
 
-use meshrow_core::author::Author;
-use meshrow_core::control::Control;
-use meshrow_core::engine::{Boot, Engine, Event, Goal, Now, REPLACED_GRACE};
+use meshrow_core::engine::{Boot, Engine, Event, Goal, Now, REPLACED_GRACE, State};
 use meshrow_core::fleet_state::FleetState;
-use meshrow_core::ids::{HlcTimestamp, Micros, SECOND};
+use meshrow_core::ids::{Micros, SECOND};
 use meshrow_core::replica::mark::Assurance;
 use meshrow_core::token::Token;
 use meshrow_core::txn::Txn;
+use meshrow_core::writer::Committed;
 
 use super::World;
 use super::history::{self, EPOCH};
 use super::links::Links;
 use super::report::Tally;
-use super::scenario::{Ailment, Script};
-
-/// The most rows that a writer takes into one commit, unless one transaction has more.
-const BATCH_ROWS: u64 = 5000;
+use super::scenario::Script;
+use super::snapshots::Snapshots;
+use super::writer::Writer;
 
 pub fn clocks(now: Micros) -> Now {
     Now { steady: now, wall: EPOCH + now }
-}
-
-pub enum Job {
-    /// A peer's transaction, and which of the script's writes it is.
-    Apply(Txn, Option<usize>),
-    Author(Control),
-    Write(usize),
 }
 
 pub struct Node {
@@ -41,12 +32,9 @@ pub struct Node {
     pub is_called: bool,
     /// Until then the engine's thread works on what it has read and sent.
     pub busy_until: Micros,
-    pub jobs: Vec<Job>,
-    /// What the writer is committing.
-    pub batch: Vec<Job>,
+    pub writer: Writer,
+    pub snapshots: Snapshots,
     pub tally: Tally,
-    author: Author,
-    rng: fastrand::Rng,
 }
 
 impl Node {
@@ -57,7 +45,7 @@ impl Node {
             member: history::member(id),
             origin,
             member_info: history::member_info(script, id),
-            fleet_state,
+            fleet_state: fleet_state.clone(),
             vote: None,
             seeds: vec![history::address(0)],
             replaced_grace: REPLACED_GRACE,
@@ -75,11 +63,9 @@ impl Node {
             unread: Default::default(),
             is_called: false,
             busy_until: 0,
-            jobs: Vec::new(),
-            batch: Vec::new(),
+            snapshots: Snapshots::new(id, rng.u64(..)),
+            writer: Writer::new(id, origin, fleet_state, rng),
             tally: Tally::default(),
-            author: Author::new(origin),
-            rng,
         }
     }
 
@@ -94,6 +80,12 @@ impl Node {
         }
     }
 
+    /// Queues an event for the engine's thread, and wakes it.
+    pub fn tell(&mut self, event: Event) {
+        self.unread.0.push(event);
+        self.is_called = true;
+    }
+
     /// Spends CPU on the engine's thread, and returns when that is done.
     pub fn work(&mut self, now: Micros, cpu: Micros, script: &Script) -> Micros {
         self.tally.engine_micros += if script.measured().contains(&now) { cpu } else { 0 };
@@ -101,83 +93,45 @@ impl Node {
         self.busy_until
     }
 
-    /// Starts a commit if there is work and none is running, and returns how long it takes.
-    pub fn begin(&mut self, now: Micros, script: &Script) -> Option<Micros> {
-        if self.jobs.is_empty() || !self.batch.is_empty() {
-            return None;
-        }
-        let mut rows = 0;
-        let fits = |job: &&Job| {
-            let room = rows < BATCH_ROWS;
-            if let (true, Job::Apply(_, Some(write)) | Job::Write(write)) = (room, job) {
-                rows += script.writes[*write].rows;
-            }
-            room
-        };
-        let count = self.jobs.iter().take_while(fits).count();
-        self.batch.extend(self.jobs.drain(..count));
-        let slowdown = if script.ails(self.id, now) == Some(Ailment::Slow) { 10 } else { 1 };
-        Some(script.setup.commit_micros + rows * script.setup.row_micros * slowdown)
-    }
-
-    /// Ends the running commit, and returns the script's writes that it made visible.
+    /// Ends the running batch, and returns the script's writes that it made visible.
     pub fn commit(&mut self, now: Micros, world: &World) -> Vec<usize> {
-        let (mut applied, mut visible, mut own) = (Vec::new(), Vec::new(), Vec::new());
-        for job in self.batch.drain(..) {
-            match job {
-                Job::Apply(txn, write) => {
-                    applied.push(txn);
-                    visible.extend(write);
-                }
-                _ => own.push(job),
-            }
+        let Some(Committed { txns, replies, .. }) = self.writer.batch.take() else {
+            return Vec::new();
+        };
+        let visible = txns.iter().filter_map(|txn| world.history.write(txn.id())).collect();
+        if !txns.is_empty() {
+            self.engine.time_commit(now, &txns);
+            self.engine.handle(clocks(now), Event::Committed(txns));
         }
-        if !applied.is_empty() {
-            self.engine.time_commit(now, &applied);
-            self.engine.handle(clocks(now), Event::Committed(applied));
-        }
-        for job in own {
-            self.author(now, job, world);
-        }
+        replies.iter().for_each(|(index, txn)| self.answer(now, *index, txn, &world.script));
         visible
     }
 
-    /// Makes a transaction of this node's own. The engine's fleet state serves as the writer's.
-    fn author(&mut self, now: Micros, job: Job, world: &World) -> Option<()> {
-        let (fleet_state, wall) = (self.engine.fleet_state(), EPOCH + now);
-        let (txn, index) = match job {
-            Job::Author(draft) => (self.author.control(fleet_state, wall, draft)?, None),
-            Job::Write(index) => {
-                let write = &world.script.writes[index];
-                let other = history::origin(self.rng.usize(..world.script.place_of.len()), false);
-                let insert = fleet_state.origins().get(&other).filter(|_| write.dependent);
-                let inserts = insert.map(|held| HlcTimestamp { time: held.time, origin: other });
-                let stamp = self.author.next_stamp(fleet_state, wall).ok()?;
-                let effects = write.effects.clone();
-                (self.author.rows(fleet_state, stamp, inserts.as_slice(), effects), Some(index))
-            }
-            Job::Apply(..) => return None,
-        };
-        let (id, stamp) = (txn.id(), txn.stamp());
-        world.history.record(txn.clone(), index);
-        self.engine.handle(clocks(now), Event::Committed(vec![txn]));
-        if let Some(index) = index.filter(|index| world.script.writes[*index].awaited) {
-            let found = || self.engine.fleet_state().position_without(id.origin);
-            let found = (!world.script.setup.short_tokens).then(found);
-            let token = Token { write: Some(stamp), found };
+    /// Starts the waits that a write's client has asked for.
+    fn answer(&mut self, now: Micros, index: usize, txn: &Txn, script: &Script) {
+        let (write, request, timeout) = (&script.writes[index], index as u64, 5 * SECOND);
+        if write.awaited {
+            let found = || self.engine.fleet_state().position_without(txn.id().origin);
+            let found = (!script.setup.short_tokens).then(found);
+            let token = Token { write: Some(txn.stamp()), found };
             let goal = Goal { token, millionths: 1_000_000, except: Default::default() };
-            let wait = Event::Await { request: index as u64, goal, timeout: 5 * SECOND };
-            self.engine.handle(clocks(now), wait);
+            self.engine.handle(clocks(now), Event::Await { request, goal, timeout });
         }
-        let request = index.filter(|index| world.script.writes[*index].strict)? as u64;
-        let confirm = Event::Confirm {
-            request,
-            txn: Some(id),
-            found: None,
-            other_region: false,
-            timeout: 5 * SECOND,
-        };
-        self.engine.handle(clocks(now), confirm);
-        Some(())
+        if write.strict {
+            let txn = Some(txn.id());
+            let confirm =
+                Event::Confirm { request, txn, found: None, other_region: false, timeout };
+            self.engine.handle(clocks(now), confirm);
+        }
+    }
+
+    /// Notes when the node first answers with all that any side wrote in the gap.
+    pub fn note_progress(&mut self, now: Micros, world: &World) {
+        if self.tally.caught_up_at.is_none()
+            && self.engine.state() == State::Ready
+            && world.history.is_gap_in(self.engine.fleet_state())
+        {
+            self.tally.caught_up_at = Some(now);
+        }
     }
 }

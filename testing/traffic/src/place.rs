@@ -4,15 +4,19 @@ use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use meshrow_core::engine::{Action, Event, Lane};
-use meshrow_core::ids::{MILLI, Micros, SECOND};
+use meshrow_core::ids::{Address, MILLI, Micros, SECOND};
+use meshrow_core::transfer;
 use meshrow_core::wire::{Envelope, Message};
+use meshrow_core::writer::Replication;
 
 use super::World;
 use super::history::{address, node_at};
 use super::links::{Fate, Wire};
-use super::node::{Job, Node};
+use super::node::{Node, clocks};
 use super::report::Histogram;
 use super::scenario::Ailment;
+use super::snapshots::Chore;
+use super::writer::Write;
 use meshrow_sim::queue::Queue;
 
 /// What reading the log, or a staged transaction, takes.
@@ -21,11 +25,23 @@ const DISK_READ: Micros = 200;
 const WAKING: Micros = 50;
 
 pub enum Happening {
-    Frame { from: usize, wire: Wire, frame: Bytes },
+    Frame {
+        from: usize,
+        wire: Wire,
+        frame: Bytes,
+    },
+    /// A message of the transfer, which is never encoded.
+    Transfer {
+        from: usize,
+        wire: Wire,
+        message: Box<transfer::Message>,
+    },
     Engine(Event),
+    Snapshots(Box<Chore>),
     Tick,
     Write(usize),
     Committed,
+    Prepared,
     Restart,
 }
 
@@ -49,8 +65,9 @@ impl Place {
     pub fn new(place: usize, world: &World) -> Self {
         let World { script, history } = world;
         let here = (0..script.place_of.len()).filter(|node| script.place_of[*node] == place);
-        let nodes: BTreeMap<_, _> =
-            here.map(|id| (id, Node::new(id, history.founded.clone(), 0, script))).collect();
+        let nodes: BTreeMap<_, _> = here
+            .map(|id| (id, Node::new(id, history.apart[script.side_of(id)].clone(), 0, script)))
+            .collect();
         let mut queue = Queue::default();
         for &node in nodes.keys() {
             queue.at(node as Micros * 7919 % (500 * MILLI), (node, Happening::Tick));
@@ -111,21 +128,31 @@ impl Place {
                 node.unread.0.push(event);
                 node.is_called |= script.label(from) == script.label(node.id);
             }
-            Happening::Engine(event) => {
-                node.unread.0.push(event);
-                node.is_called = true;
+            Happening::Transfer { from, wire, message } => {
+                let abroad = script.place_of[from] != script.place_of[node.id];
+                let through = node.links.receiving.book(now, wire.lane, wire.bytes, abroad);
+                node.work(now, wire.cost(script), script);
+                let chore = Chore::Message(address(from), *message);
+                self.queue.at(through, (node.id, Happening::Snapshots(chore.into())));
             }
+            Happening::Engine(event) => node.tell(event),
+            Happening::Snapshots(chore) => self.on_chore(node, *chore, world),
             Happening::Tick if is_tick => {
                 node.tick_at = Micros::MAX;
                 node.wake(now, script);
             }
             Happening::Tick => {}
-            Happening::Write(index) => node.jobs.push(Job::Write(index)),
+            Happening::Write(index) => {
+                // A write that is refused is never made, and so is owed to nobody.
+                let _ = node.writer.schedule.push_write(Write { index, due: now });
+            }
+            Happening::Prepared => node.writer.schedule.on_prepared(),
             Happening::Committed => {
                 node.tally.commits += u64::from(script.measured().contains(&now));
                 for index in node.commit(now, world) {
                     self.observe(node, index, world);
                 }
+                node.note_progress(now, world);
                 node.is_called = true;
             }
             Happening::Restart => {
@@ -153,26 +180,31 @@ impl Place {
     /// Carries out what the engine asks for, and queues its next tick and its writer's next commit.
     fn follow_up(&mut self, node: &mut Node, world: &World) {
         let (now, id) = (self.queue.now(), node.id);
+        if let Some(event) = node.install() {
+            node.engine.handle(clocks(now), event);
+            node.note_progress(now, world);
+        }
         while let Some(action) = node.engine.poll() {
             let answer = match action {
                 Action::Send { to, lane, frame } => {
-                    self.send(node, node_at(to), lane, frame, world)
+                    let sent = (node_at(to), lane, frame.len());
+                    self.send(node, sent, world, |wire| Happening::Frame { from: id, wire, frame });
+                    None
                 }
                 Action::KeepOpen(peers) => {
                     node.links.keep_open(now, peers.into_iter().map(node_at), &world.script);
                     None
                 }
                 Action::Apply(txn) => {
-                    let write = world.history.write(txn.id());
-                    node.jobs.push(Job::Apply(txn, write));
+                    node.writer.schedule.push_replication(Replication::Apply(txn));
                     None
                 }
                 Action::Author(draft) => {
-                    node.jobs.push(Job::Author(draft));
+                    node.writer.schedule.push_replication(Replication::Author(draft));
                     None
                 }
                 Action::Serve { request, wants, budget_bytes } => {
-                    let found = world.history.serve(&wants, budget_bytes);
+                    let found = world.history.serve(node, &wants, budget_bytes, world);
                     node.tally.pulls_served += u64::from(world.script.measured().contains(&now));
                     Some((now + DISK_READ, Event::Served { request, found }))
                 }
@@ -192,12 +224,19 @@ impl Place {
                     None
                 }
                 Action::SaveVote(_) => Some((now + MILLI, Event::VoteSaved)),
-                Action::Snapshot { .. } => Some((now + MILLI, Event::SnapshotFailed)),
+                Action::Snapshot { donors, expelled, site } => {
+                    let held = node.engine.fleet_state();
+                    node.snapshots.transfer.start(now, donors, site, expelled, held);
+                    None
+                }
+                Action::State(state) => {
+                    node.snapshots.transfer.set_state(state);
+                    None
+                }
                 Action::Stage(_)
                 | Action::Discard(_)
                 | Action::JoinAnew
                 | Action::GoOnAs(_)
-                | Action::State(_)
                 | Action::CatchingUp(_)
                 | Action::Hindered(_)
                 | Action::SetClock(_)
@@ -210,8 +249,12 @@ impl Place {
                 self.queue.at(at, (id, Happening::Engine(event)));
             }
         }
-        if let Some(takes) = node.begin(now, &world.script) {
-            self.queue.at(node.busy_until.max(now) + WAKING + takes, (id, Happening::Committed));
+        self.follow_up_transfer(node, world);
+        if let Some(end) = node.writer.begin(node.busy_until.max(now) + WAKING, world) {
+            self.queue.at(end, (id, Happening::Committed));
+        }
+        if let Some(at) = node.writer.prepared_at.take() {
+            self.queue.at(at, (id, Happening::Prepared));
         }
         let read_at = match node.is_called {
             true => now,
@@ -226,33 +269,50 @@ impl Place {
         }
     }
 
-    /// Returns the news of a failure, and when the sender gets it.
+    pub fn carry(
+        &mut self,
+        node: &mut Node,
+        to: Address,
+        message: transfer::Message,
+        bytes: usize,
+        world: &World,
+    ) {
+        let (from, sent) = (node.id, (node_at(to), message.lane(), bytes));
+        self.send(node, sent, world, |wire| Happening::Transfer {
+            from,
+            wire,
+            message: message.into(),
+        });
+    }
+
+    /// Sends so many bytes, and queues their `arrival` or the news of their failure.
     fn send(
         &mut self,
         node: &mut Node,
-        to: usize,
-        lane: Lane,
-        frame: Bytes,
+        (to, lane, bytes): (usize, Lane, usize),
         world: &World,
-    ) -> Option<(Micros, Event)> {
+        arrival: impl FnOnce(Wire) -> Happening,
+    ) {
         let (now, script) = (self.queue.now(), &world.script);
-        let (at, wire) =
-            match node.links.send(node.busy_until.max(now), to, lane, frame.len(), script) {
-                Fate::Arrives(at, wire) => (Some(at), wire),
-                Fate::Lost(wire) => (None, wire),
-                Fate::Fails(news) => return Some((news?, Event::Unreachable(address(to)))),
-            };
+        let (at, wire) = match node.links.send(node.busy_until.max(now), to, lane, bytes, script) {
+            Fate::Arrives(at, wire) => (Some(at), wire),
+            Fate::Lost(wire) => (None, wire),
+            Fate::Fails(None) => return,
+            Fate::Fails(Some(at)) => {
+                let news = Happening::Engine(Event::Unreachable(address(to)));
+                return self.queue.at(at, (node.id, news));
+            }
+        };
         node.work(now, wire.cost(script), script);
         if script.measured().contains(&now) {
             node.tally.bytes_out += (wire.bytes + wire.headers()) as u64;
         }
-        let (at, happening) = (at?, Happening::Frame { from: node.id, wire, frame });
+        let Some(at) = at else { return };
         if script.place_of[to] == script.place_of[node.id] {
-            self.queue.at(at, (to, happening));
+            self.queue.at(at, (to, arrival(wire)));
         } else {
-            self.leaving.push((at, to, happening));
+            self.leaving.push((at, to, arrival(wire)));
         }
-        None
     }
 }
 

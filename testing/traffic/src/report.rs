@@ -5,6 +5,7 @@ use meshrow_geo::DISTANCES;
 use serde::{Deserialize, Serialize};
 
 use super::World;
+use super::node::Node;
 use super::place::{Place, TIMELINE_STEP};
 use super::scenario::{CALM, Script, Setup, Write};
 
@@ -74,6 +75,10 @@ pub struct Tally {
     pub pulls_served: u64,
     pub wait_frames: u64,
     pub wait_bytes: u64,
+    pub images_made: u64,
+    pub images_installed: u64,
+    /// When it first answered with all of the gap.
+    pub caught_up_at: Option<Micros>,
     /// The time of its waits, less the round trip to the farthest node.
     waits: Histogram,
 }
@@ -117,6 +122,33 @@ impl Waits {
     }
 }
 
+/// How sides that were apart came together.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Reunion {
+    /// For each side, the seconds until its median node and its last held all of the gap. `None` is never.
+    pub seconds: Vec<[Option<f64>; 2]>,
+    pub images_made: u64,
+    pub images_installed: u64,
+}
+
+impl Reunion {
+    fn of(nodes: &[&Node], script: &Script) -> Option<Self> {
+        let seconds = |side| {
+            let here = nodes.iter().filter(|node| script.side_of(node.id) == side);
+            let mut times: Vec<_> = here.map(|node| node.tally.caught_up_at).collect();
+            times.sort_by_key(|at| at.unwrap_or(Micros::MAX));
+            let since =
+                |at: Micros| (at.saturating_sub(script.turn()) / (10 * MILLI)) as f64 / 100.0;
+            Some([times.get(times.len() / 2)?, times.last()?].map(|at| at.map(since)))
+        };
+        (script.sides() > 1).then(|| Self {
+            seconds: (0..script.sides()).filter_map(seconds).collect(),
+            images_made: nodes.iter().map(|node| node.tally.images_made).sum(),
+            images_installed: nodes.iter().map(|node| node.tally.images_installed).sum(),
+        })
+    }
+}
+
 /// Lags are in milliseconds, over pairs of a transaction and another node. `None` is infinite.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Report {
@@ -156,6 +188,8 @@ pub struct Report {
     pub node_commits_per_second: f64,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub waited: Option<Waits>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub reunion: Option<Reunion>,
     /// Seconds since the fault, and the p99 lag of the writes due then that arrived.
     pub timeline: Vec<(f64, Option<usize>)>,
 }
@@ -224,6 +258,7 @@ impl Report {
             fleet_pulls_per_second: (sum(|t| t.pulls_served) / seconds).round(),
             node_commits_per_second: round(sum(|t| t.commits) / count / seconds),
             waited: Waits::of(nodes.iter().map(|node| &node.tally)),
+            reunion: Reunion::of(&nodes, script),
             timeline: timeline(places),
         }
     }

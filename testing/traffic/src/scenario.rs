@@ -10,6 +10,8 @@ use meshrow_workload as workload;
 use serde::{Deserialize, Serialize};
 use workload::{Burst, ChangeKind, Dataset, Host, RowChange, WriteConfig, WriteKind, Writes};
 
+use super::gap::{CatchUp, Gap, ROWS_PER_TXN};
+
 /// Writes begin here, once nodes have met.
 const FIRST_WRITE: Micros = SECOND;
 /// Figures count writes from here on, when connections are open.
@@ -17,6 +19,8 @@ const WARM: Micros = 5 * SECOND;
 /// Whatever goes wrong does so this long into the measurement.
 pub const CALM: Micros = 2 * SECOND;
 const DRAIN: Micros = 6 * SECOND;
+/// Of Larkspan's 900 nodes, fifty are one in this many.
+const RETURNING: usize = 18;
 const NEVER: Range<Micros> = Micros::MAX..Micros::MAX;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum, Serialize, Deserialize)]
@@ -26,7 +30,7 @@ pub enum Scenario {
     Steady,
     /// A bulk edit of 5,000 rows
     Bulk,
-    /// A transaction of 10 MB
+    /// A transaction of --large-mb
     Large,
     /// Ten times the rate for 10 s
     Burst,
@@ -56,6 +60,12 @@ pub enum Scenario {
     Uneven,
     /// No node has a region
     Unlabelled,
+    /// One node in eighteen starts again after missing --gap row changes
+    Behind,
+    /// The last region comes back after making its share of --gap cut off
+    Region,
+    /// The fleet's --sides meet after each making its share of --gap
+    Split,
 }
 
 #[derive(Clone, Debug, clap::Args, Serialize, Deserialize)]
@@ -111,6 +121,9 @@ pub struct Setup {
     #[arg(long, default_value_t = 25)]
     #[serde(default)]
     pub wake_micros: Micros,
+    #[command(flatten)]
+    #[serde(flatten)]
+    pub catch_up: CatchUp,
 }
 
 /// A client's transaction.
@@ -142,6 +155,7 @@ pub struct Script {
     pub place_of: Vec<usize>,
     pub writes: Vec<Write>,
     pub ailments: Vec<(Ailment, Range<Micros>)>,
+    pub gap: Gap,
     delays: Vec<Vec<Micros>>,
 }
 
@@ -158,14 +172,38 @@ impl Script {
             _ => node % places,
         };
         let (place_of, writes, ailments) = ((0..nodes).map(place).collect(), vec![], vec![]);
-        let mut script = Self { setup: setup.clone(), place_of, writes, ailments, delays };
+        let mut script =
+            Self { setup: setup.clone(), place_of, writes, ailments, gap: Gap::default(), delays };
         script.writes = script.draw_writes();
         script.ailments = script.draw_ailments();
+        script.gap = script.draw_gap();
         script
     }
 
     pub fn places(&self) -> usize {
         self.delays.len()
+    }
+
+    /// How many sides are apart when the run begins.
+    pub fn sides(&self) -> usize {
+        match self.setup.scenario {
+            Scenario::Behind | Scenario::Region => 2,
+            Scenario::Split => self.setup.catch_up.sides.into(),
+            _ => 1,
+        }
+    }
+
+    pub fn side_of(&self, node: usize) -> usize {
+        match self.setup.scenario {
+            Scenario::Behind => usize::from(self.ailments[node].1 != NEVER),
+            Scenario::Region => usize::from(self.place_of[node] + 1 == self.places()),
+            _ => self.place_of[node] * self.sides() / self.places(),
+        }
+    }
+
+    /// When the trouble begins, or the sides meet.
+    pub fn turn(&self) -> Micros {
+        WARM + CALM
     }
 
     /// The span whose traffic is counted.
@@ -205,10 +243,12 @@ impl Script {
     }
 
     /// Whether a write's lag at a node counts: the node is well when it is made, and a while after,
-    /// and the write was not lost with its region.
+    /// and the write was not lost with its region. Nor does it count between sides that were apart.
     pub fn counts_at(&self, node: usize, write: &Write) -> bool {
         let ill = &self.ailments[node].1;
         node != write.node
+            && self.side_of(node) == self.side_of(write.node)
+            && (self.setup.scenario != Scenario::Behind || self.side_of(node) == 0)
             && self.ails(write.node, write.due + 100 * MILLI) != Some(Ailment::Gone)
             && !(ill.start.saturating_sub(2 * SECOND)..ill.end.saturating_add(2 * SECOND))
                 .contains(&write.due)
@@ -221,6 +261,9 @@ impl Script {
             || match self.setup.scenario {
                 Scenario::Triangle => now >= since && a + b == 1,
                 Scenario::Partition => (since..since + 5 * SECOND).contains(&now) && a % 2 != b % 2,
+                Scenario::Region | Scenario::Split => {
+                    now < since && self.side_of(from) != self.side_of(to)
+                }
                 _ => false,
             }
     }
@@ -248,19 +291,42 @@ impl Script {
                 Scenario::Rolling if restart < self.measured().end => {
                     (Ailment::Killed, restart..restart + SECOND)
                 }
+                Scenario::Behind if turn * RETURNING < nodes && node > 0 => {
+                    (Ailment::Killed, 0..since)
+                }
                 _ => (Ailment::Killed, NEVER),
             }
         };
         order.into_iter().enumerate().map(ailment).collect()
     }
 
-    fn draw_writes(&self) -> Vec<Write> {
-        let Setup { scenario, rate, rows, seed, .. } = self.setup;
+    /// Every node that ran made an equal share of the gap.
+    fn draw_gap(&self) -> Gap {
+        if self.sides() == 1 {
+            return Gap::default();
+        }
+        let (data, config) = (self.dataset(), WriteConfig::new(self.setup.seed, 6000.0));
+        let changes = Writes::new(&data, config).flat_map(|write| write.changes(&data));
+        let effects = rows::encode(changes.take(ROWS_PER_TXN as usize).map(effect)).into();
+        let ran = || (0..self.place_of.len()).map(|node| u64::from(self.ails(node, 0).is_none()));
+        let each = self.setup.catch_up.gap / ROWS_PER_TXN / ran().sum::<u64>();
+        Gap { effects, txns: ran().map(|ran| ran * each).collect() }
+    }
+
+    fn dataset(&self) -> Dataset {
         let host = |(node, place): (usize, &usize)| Host {
             name: format!("n{node}"),
             region: meshrow_geo::regions()[*place].name.into(),
         };
-        let data = Dataset::new(seed, rows, self.place_of.iter().enumerate().map(host).collect());
+        Dataset::new(
+            self.setup.seed,
+            self.setup.rows,
+            self.place_of.iter().enumerate().map(host).collect(),
+        )
+    }
+
+    fn draw_writes(&self) -> Vec<Write> {
+        let (Setup { scenario, rate, seed, .. }, data) = (self.setup.clone(), self.dataset());
         let mut config = WriteConfig::new(seed, rate.into());
         let trouble = Duration::from_micros(WARM + CALM - FIRST_WRITE);
         if scenario == Scenario::Burst {
@@ -287,8 +353,10 @@ impl Script {
         if scenario == Scenario::Large
             && let Some(write) = writes.iter_mut().find(|write| write.due >= WARM + CALM)
         {
-            // As many certificates as make 10 MB.
-            (write.rows, write.effects) = (6500, vec![0; 10_000_000].into());
+            // As many certificates as make that size.
+            let megabytes = self.setup.catch_up.large_mb;
+            write.rows = 650 * u64::from(megabytes);
+            write.effects = vec![0; megabytes as usize * 1_000_000].into();
         }
         writes
     }

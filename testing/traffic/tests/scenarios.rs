@@ -1,7 +1,7 @@
 //! Small runs of every scenario. Time is simulated, so the bounds hold on any machine.
 
 use clap::ValueEnum;
-use meshrow_traffic::{Report, Scenario, Setup, run};
+use meshrow_traffic::{CatchUp, Report, Scenario, Setup, run};
 
 fn setup(scenario: Scenario) -> Setup {
     Setup {
@@ -21,6 +21,7 @@ fn setup(scenario: Scenario) -> Setup {
         row_micros: 15,
         packet_micros: 5,
         wake_micros: 25,
+        catch_up: CatchUp { gap: 400_000, ..CatchUp::default() },
     }
 }
 
@@ -77,4 +78,18 @@ fn a_wait_takes_about_one_round_trip_and_two_messages_for_each_member() {
     let waited = report.waited.as_ref().unwrap();
     assert!(waited.excess[1].is_some_and(|p99| p99 <= 50.0), "{report:?}");
     assert!(waited.count > 200 && waited.messages <= 2 * 40 + 10, "{report:?}");
+}
+
+#[test]
+fn after_a_gap_that_has_left_the_logs_one_image_serves_many_nodes() {
+    for scenario in [Scenario::Region, Scenario::Split] {
+        let catch_up = CatchUp { gap: 8_000_000, ..CatchUp::default() };
+        let report = run(&Setup { catch_up, ..setup(scenario) });
+        let reunion = report.reunion.as_ref().unwrap();
+        assert!(
+            reunion.seconds.iter().all(|[_, last]| last.is_some_and(|it| it < 10.0)),
+            "{report:?}"
+        );
+        assert!(reunion.images_installed == 40 && reunion.images_made <= 8, "{report:?}");
+    }
 }

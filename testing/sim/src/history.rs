@@ -211,6 +211,18 @@ impl History {
         })
     }
 
+    /// Whether the last of the decrees up to `digest` that admitted or replaced a member was its move.
+    pub fn has_left_by_move(&self, member: MemberId, digest: u64) -> bool {
+        let is_named =
+            |it: &Admission| it.candidate.member == member || it.replaces.contains(&member);
+        let last = self.decrees_to(digest).find_map(|passed| match &passed.decree {
+            Decree::Move(batch) if batch.iter().any(|it| it.from == member) => Some(true),
+            Decree::Admit(batch) if batch.iter().any(is_named) => Some(false),
+            _ => None,
+        });
+        last == Some(true)
+    }
+
     /// The decrees up to `digest`, newest first.
     pub fn decrees_to(&self, digest: u64) -> impl Iterator<Item = &Passed> {
         successors(self.decrees.get(&digest), |next| self.decrees.get(&next.after))

@@ -128,5 +128,7 @@ impl FleetState {
         decreed.admitted.insert(*member, admitted);
         decreed.replaced.insert(*from, number);
         decreed.moves.insert(*member, Moved { from: *from, number });
+        // A seal forgets the move, so none may pass on what the member reported before it.
+        decreed.epoch = number;
     }
 }

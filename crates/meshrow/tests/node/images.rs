@@ -360,9 +360,13 @@ fn nodes_that_boot_from_images_together_do_not_vouch_for_each_other() {
         fs::rename(image, home).unwrap();
     }
     let node = fleet.n(2);
-    launch(&fleet, "n2,n5,n8");
-    await_reason(&node, "to vouch for it");
-    node.write("INSERT INTO items VALUES (10, 'apart')").refused(503, "not_ready", "");
+    // The second start is a mere restart, which must not count as proof.
+    for _ in 0..2 {
+        fleet.kill("n2,n5,n8").unwrap();
+        launch(&fleet, "n2,n5,n8");
+        await_reason(&node, "to vouch for it");
+        node.write("INSERT INTO items VALUES (10, 'apart')").refused(503, "not_ready", "");
+    }
     fleet.heal().unwrap();
     eventually("it has the fleet's history", || {
         node.query("", "SELECT value FROM items WHERE id = 2").body.contains("later")

@@ -54,13 +54,16 @@ impl Churn {
         let live = self.live.next_multiple_of(turn);
         let (batches, began) = (self.keys / BATCH, Instant::now());
         let mut peaks = vec![Peak::default(); PARTS as usize];
+        // Writes are held back only for a fleet that has shown that it prunes while they go on.
+        let (mut counts, mut prunes_under_load) = (vec![0; stage.nodes.len()], false);
         for batch in 0..batches {
             let first = batch * BATCH;
             sleep(
                 Duration::from_secs_f64(first as f64 / self.rate as f64)
                     .saturating_sub(began.elapsed()),
             );
-            let node = &stage.nodes[batch as usize % stage.nodes.len()];
+            let turn = batch as usize % stage.nodes.len();
+            let node = &stage.nodes[turn];
             let mut statements = vec![format!(
                 "{} INSERT INTO t SELECT {KEY}, randomblob(32) FROM s",
                 series(first, first + BATCH)
@@ -72,7 +75,9 @@ impl Churn {
                 ));
             }
             let part = batch * PARTS / batches;
-            if self.even_tombstones && part >= 6 {
+            let count = stage.status(node, "/markers")?;
+            prunes_under_load |= count < std::mem::replace(&mut counts[turn], count);
+            if self.even_tombstones && prunes_under_load && part >= 6 {
                 let most = peaks[..6].iter().map(|peak| peak.markers).max().unwrap_or(0);
                 stage.wait("markers are pruned", || Ok(stage.status(node, "/markers")? < most))?;
             }

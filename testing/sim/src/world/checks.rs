@@ -110,8 +110,10 @@ impl World {
         let startup = &self.run_mut(host).startup;
         let stale = match &startup.floor {
             // A disk that looks intact may serve without its peers when it cannot reach them.
-            _ if (startup.returning || has_moved) && !startup.undisturbed => None,
+            _ if startup.returning && !startup.undisturbed => None,
             Some(floor) => lacking(&held, floor),
+            // Voters that are all starting can pass a move.
+            None if has_moved => None,
             None => Some("no peer has been running".to_owned()),
         };
         if let Some(detail) = stale {
@@ -313,8 +315,7 @@ impl World {
             self.history.retired.insert(*member);
             if !self.history.dismissed.contains(member) {
                 self.count("decree: retirement after the grace period");
-                let is_sealed = |it: &Passed| matches!(it.decree, Decree::Seal(_));
-                let has_moved = self.history.decrees_to(digest).take_while(|it| !is_sealed(it)).any(|it| matches!(&it.decree, Decree::Move(batch) if batch.iter().any(|it| it.from == *member)));
+                let has_moved = self.history.has_left_by_move(*member, digest);
                 if self.settings.replaced_grace == Micros::MAX || has_moved {
                     self.violate(Check::Decrees, format!("{member} is retired, and nobody asked"));
                 }

@@ -107,6 +107,6 @@ impl World {
             && self.state(host) != Some(State::Expelled)
             && disk.fleet_state.has_history(disk.member)
             && (is_most && fleet_state.voters().contains(&disk.member)
-                || !self.hosts().any(|it| self.answers(it)))
+                || !self.hosts().any(|it| self.answers(it)) && !self.is_full_house(fleet_state))
     }
 }

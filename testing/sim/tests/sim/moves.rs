@@ -310,6 +310,47 @@ fn no_grace_retires_the_originals_of_clones_that_pass_for_moves() {
     });
 }
 
+/// The member that returns has yet to report what the original did before it was cut off.
+#[test]
+fn no_seal_on_an_originals_earlier_reports_forgets_that_it_may_be_running() {
+    let settings = Settings { trusts_images: false, replaced_grace: SECOND, ..Settings::default() };
+    play_with(5, &settings, |world| {
+        for second in 0..30 {
+            if second == 15 {
+                world.kill(1);
+            }
+            world.commit(0, Upsert(1, 1))?;
+            world.run(SECOND)?;
+        }
+        world.isolate(&[4]);
+        let (member, clone) = (world.disk(4).member, world.add_host());
+        world.restore(clone, world.disk(4).clone(), Restore::Undetected);
+        world.commit(4, Upsert(1, 7))?;
+        world.start(clone)?;
+        world.start(1)?;
+        world.run(30 * SECOND)?;
+        assert!(world.disk(0).fleet_state.answerable().any(|(id, _)| id == member));
+        start_all(world)?;
+        assert_eq!(world.holders(7).len(), 6);
+        Ok(())
+    });
+}
+
+#[test]
+fn a_move_is_off_once_its_disk_has_started_as_the_member() {
+    for pause in 2..8 {
+        play(3, |world| {
+            let moved = [1, 2].map(|host| world.relocate(host));
+            world.heal();
+            world.run(pause * SECOND)?;
+            moved.into_iter().for_each(|host| world.trust(host));
+            world.run(15 * SECOND)?;
+            assert!(!world.counts.contains_key("decree: move"));
+            world.must_change_schema(0)
+        });
+    }
+}
+
 #[test]
 fn a_successor_goes_by_a_voters_disk_that_has_turned_back() {
     play(4, |world| {

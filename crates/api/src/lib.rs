@@ -4,6 +4,7 @@
 
 mod admin;
 mod error;
+mod history;
 mod query;
 mod statement;
 mod value;
@@ -12,6 +13,7 @@ mod write;
 
 pub use admin::*;
 pub use error::{ApiError, Code};
+pub use history::*;
 pub use query::{ChangeKind, QueryEvent, StreamPosition};
 pub use statement::{Params, Statement};
 pub use value::{Value, ValueRef};

@@ -14,15 +14,16 @@ use crate::{Backup, Error, Rows, Subscription, tls};
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(10);
 /// How long to wait for what a node answers from memory, and beyond the node's own time limit.
-const PROMPT: Duration = Duration::from_secs(15);
+pub(crate) const PROMPT: Duration = Duration::from_secs(15);
 /// How long to wait for work whose time limit the node chooses.
-const SLOW: Duration = Duration::from_secs(15 * 60);
+pub(crate) const SLOW: Duration = Duration::from_secs(15 * 60);
 
-/// A handle on one node. Clones share its connections. Only a subscription retries by itself.
+/// A handle on one node. Clones share its connections. Only a subscription and the change
+/// feed retry by themselves.
 #[derive(Clone, Debug)]
 pub struct Client {
-    http: reqwest::Client,
-    base: Url,
+    pub(crate) http: reqwest::Client,
+    pub(crate) base: Url,
     token: Option<HeaderValue>,
 }
 
@@ -364,7 +365,7 @@ impl Client {
         self.call(self.http.post(self.url(&["stranded", "discard"], &[])), SLOW).await
     }
 
-    fn url(&self, path: &[&str], settings: &[(&str, Option<String>)]) -> Url {
+    pub(crate) fn url(&self, path: &[&str], settings: &[(&str, Option<String>)]) -> Url {
         let mut url = self.base.clone();
         if let Ok(mut segments) = url.path_segments_mut() {
             segments.pop_if_empty().push("v1").extend(path);
@@ -381,7 +382,7 @@ impl Client {
         self.call(self.http.get(self.url(&[path], &[])), patience).await
     }
 
-    async fn call<T: DeserializeOwned>(
+    pub(crate) async fn call<T: DeserializeOwned>(
         &self,
         request: RequestBuilder,
         patience: Duration,
@@ -395,7 +396,11 @@ impl Client {
     }
 
     /// Gives the response if its status is a success.
-    async fn send(&self, request: RequestBuilder, patience: Duration) -> Result<Response, Error> {
+    pub(crate) async fn send(
+        &self,
+        request: RequestBuilder,
+        patience: Duration,
+    ) -> Result<Response, Error> {
         self.send_for(|status| status.is_success(), request, patience).await
     }
 
@@ -436,7 +441,7 @@ fn keyed(request: RequestBuilder, key: Option<&str>) -> RequestBuilder {
     key.into_iter().fold(request, |request, key| request.header(IDEMPOTENCY_KEY_HEADER, key))
 }
 
-fn flag(name: &str, set: bool) -> (&str, Option<String>) {
+pub(crate) fn flag(name: &str, set: bool) -> (&str, Option<String>) {
     (name, set.then(|| "true".to_owned()))
 }
 

@@ -19,8 +19,10 @@
 //! ```
 
 mod backup;
+mod changes;
 mod client;
 mod error;
+mod history;
 mod lines;
 mod progress;
 mod rows;
@@ -28,8 +30,10 @@ mod subscription;
 mod tls;
 
 pub use backup::Backup;
+pub use changes::{Changes, FeedEvent, Transaction};
 pub use client::{Client, MigrationOptions, QueryOptions, WaitOptions, WriteOptions};
 pub use error::Error;
+pub use history::{HistoryFilter, UndoOptions};
 pub use meshrow_api as api;
 pub use meshrow_api::{ApiError, Code, Params, Statement, Value, WriteReply};
 pub use progress::Progress;

@@ -15,6 +15,7 @@ use meshrow_core::txn::Txn;
 use meshrow_core::writer::{
     Committed, Failed, LARGE_BYTES, Schedule, Storage, TRIAL_ROWS, run_batch,
 };
+use meshrow_history::Entry;
 use meshrow_store::budget::free_disk;
 use meshrow_store::{Database, Limits, Local, PreparedRows};
 
@@ -55,6 +56,8 @@ pub struct Batch<'a> {
     prepared: Option<PreparedRows>,
     /// Whether it has a transaction that no client of this node made.
     has_recorded: bool,
+    /// For the history of its clients' writes.
+    entries: Vec<Entry>,
 }
 
 impl Storage for Batch<'_> {
@@ -229,6 +232,7 @@ impl<'a> Batch<'a> {
             found: None,
             prepared: None,
             has_recorded: false,
+            entries: Vec::new(),
         }
     }
 
@@ -347,6 +351,11 @@ impl<'a> Batch<'a> {
             let token = HlcTimestamp { time, origin: self.origin };
             return Ok(Done::Written(Written { token, ..written }, None));
         }
+        if changed {
+            let previous = fleet_state.origins().get(&self.origin).map_or(0, |it| it.wrote.time);
+            let (source, rows, before) = (terms.source.clone(), local.rows.clone(), local.before);
+            self.entries.push(Entry { stamp, previous, source, rows, before });
+        }
         local.deps.extend(self.author.seal_for(fleet_state, db.pruned()));
         local.deps.extend(causes.into_iter().flatten());
         let mut txn = self.author.rows(fleet_state, stamp, &local.deps, local.rows);
@@ -365,6 +374,7 @@ impl<'a> Batch<'a> {
         self.shared.stats.lock().rows_applied += self.rows;
         self.shared.count_tombstones(&mut self.replica.db);
         if !txns.is_empty() {
+            self.shared.history.add(std::mem::take(&mut self.entries), &txns, self.origin);
             self.shared.advance(|fleet_state| {
                 txns.iter().for_each(|txn| _ = fleet_state.apply(txn));
                 let mark =

@@ -37,6 +37,8 @@ pub fn reclaim(dir: &Directory, shared: &Shared) {
     if !is_log_short && free_disk(dir.path()) >= LEAST_FREE + 2 * wal_bytes(dir) {
         return;
     }
+    // Whatever it cannot remove only leaves less room.
+    let _ = shared.history.tend();
     let work = || {
         let is_empty = consolidate(&dir.db_path())?;
         let is_short = !is_empty || free_disk(&dir.log_path()) < LEAST_FREE;

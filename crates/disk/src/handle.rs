@@ -8,8 +8,7 @@ use std::time::Duration;
 
 use meshrow_api::{ApiError, Code, Statement, StrandedOutcome, StrandedTransaction};
 use meshrow_core::fleet_state::{Awaited, FleetState};
-use meshrow_core::ids::HlcTimestamp;
-use meshrow_core::ids::OriginId;
+use meshrow_core::ids::{HlcTimestamp, Micros, OriginId};
 use meshrow_core::token::Token;
 use meshrow_schema::Change;
 use meshrow_store::{Rehearsals, Request, Script, Statements};
@@ -64,6 +63,26 @@ impl Disk {
     /// News of every change to the SQLite file, through every reopening.
     pub fn feed(&self) -> &meshrow_store::Feed {
         &self.shared.feed
+    }
+
+    /// This node's own transactions.
+    pub fn history(&self) -> &meshrow_history::History {
+        &self.shared.history
+    }
+
+    /// The log, unless the directory is being opened. It may be ahead of what is committed.
+    pub fn log(&self) -> Option<meshrow_log::Reader> {
+        self.shared.log.lock().clone()
+    }
+
+    /// The time for a new stamp.
+    pub fn now(&self) -> Micros {
+        self.shared.wall()
+    }
+
+    /// Resolves once the committed fleet state has changed after this call.
+    pub fn next_commit(&self) -> impl Future<Output = ()> {
+        self.shared.advanced.notified()
     }
 
     /// Fresh connections for open transactions. Ask again whenever the directory has been opened.
@@ -154,8 +173,9 @@ impl Disk {
     ) -> impl Future<Output = Result<Written, ApiError>> + Send + use<> {
         let request = Arc::new(request);
         let work = Work::Client(request.clone(), run_time);
-        let is_blind = blind::is_blind(&request);
-        let queued = key.and_then(|key| self.shared.submit(work, Terms { key, after, is_blind }));
+        let (is_blind, source) = (blind::is_blind(&request), self.shared.source_of(&request));
+        let queued =
+            key.and_then(|key| self.shared.submit(work, Terms { key, after, is_blind, source }));
         async move {
             let (answer, _request) = (queued?, request);
             let lost = "the writer failed during this write, which may or may not take effect";
@@ -262,6 +282,8 @@ impl Disk {
         self.shared.queue.lock().close(Status::Stopping);
         self.shared.wake.notify_one();
         let Some(writer) = self.writer.lock().take() else { return Ok(()) };
-        writer.join().unwrap_or_else(|_| Err(Error::Storage("the writer met a bug".into())))
+        let outcome = writer.join();
+        self.shared.history.stop();
+        outcome.unwrap_or_else(|_| Err(Error::Storage("the writer met a bug".into())))
     }
 }

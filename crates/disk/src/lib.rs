@@ -75,6 +75,7 @@ pub struct Options {
     /// 64 MiB and 1 GiB: replaying more than that is slower than a snapshot.
     pub log_bytes: Option<u64>,
     pub log: meshrow_log::Options,
+    pub history: meshrow_history::Bounds,
     /// How fast snapshots are sent to peers.
     pub transfer: Budget,
     /// The writer counts as stuck once one piece of its work has taken this long.
@@ -89,6 +90,7 @@ impl Default for Options {
             clock: Arc::new(move || since_epoch().as_micros() as Micros),
             log_bytes: None,
             log: meshrow_log::Options::default(),
+            history: meshrow_history::Bounds::default(),
             transfer: Budget::default(),
             stuck_after: Duration::from_secs(60),
         }

@@ -6,6 +6,7 @@ use std::time::Duration;
 use meshrow_api::{ApiError, Code, StatementResult};
 use meshrow_core::control::{MAX_MIGRATION_ROWS_BYTES, MigrationRows};
 use meshrow_core::ids::{HlcTimestamp, OriginId};
+use meshrow_history::Entry;
 use meshrow_schema::Change;
 use meshrow_store::Error::{Client, Unappliable};
 use meshrow_store::{Limits, Local, Request, View};
@@ -34,7 +35,7 @@ pub fn draft(
 ) -> Result<Draft, ApiError> {
     let limits = shared.options.limits;
     let limits = Limits { run_time: limits.run_time.min(run_time), ..limits };
-    let fence = Fence::raise(shared)?;
+    let (fence, source) = (Fence::raise(shared)?, shared.source_of(request));
     let mut local = view::open(shared)?.run_after(change, request, &limits)?;
     if local.rows.len() > MAX_MIGRATION_ROWS_BYTES {
         let error = format!(
@@ -50,7 +51,11 @@ pub fn draft(
     if local.rows.is_empty() {
         return Ok(Draft { results, rows: None, fence });
     }
+    let before = local.before.take();
     let rows = shared.on_writer(move |writer| stamp(writer, local))??;
+    let entry =
+        Entry { stamp: rows.stamp, previous: 0, source, rows: rows.effects.clone(), before };
+    shared.history.note_drafted(entry);
     Ok(Draft { results, rows: Some(rows).filter(|rows| !rows.effects.is_empty()), fence })
 }
 

@@ -79,6 +79,7 @@ pub struct Terms {
     pub after: Vec<Token>,
     /// Its outcome says nothing about other writes.
     pub is_blind: bool,
+    pub source: meshrow_history::Source,
 }
 
 /// A client's transaction.

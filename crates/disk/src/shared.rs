@@ -1,6 +1,7 @@
 //! What the writer shares with other threads.
 
 use std::path::PathBuf;
+use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Instant;
 
@@ -9,8 +10,10 @@ use meshrow_core::engine::Event;
 use meshrow_core::fleet_state::{Awaited, FleetState};
 use meshrow_core::ids::{HlcTimestamp, Micros, OriginId};
 use meshrow_core::timeline::Timeline;
+use meshrow_history::{Held, History, Source};
+use meshrow_store::Request;
 use parking_lot::{Condvar, Mutex, RwLock};
-use tokio::sync::oneshot;
+use tokio::sync::{Notify, oneshot};
 
 use crate::directory::scratch_in;
 use crate::fence::Undecided;
@@ -23,11 +26,16 @@ pub struct Shared {
     pub db_path: PathBuf,
     pub options: Options,
     pub feed: meshrow_store::Feed,
+    pub history: Arc<History>,
+    /// Present while the directory is open.
+    pub log: Mutex<Option<meshrow_log::Reader>>,
     pub queue: Mutex<Queue>,
     /// Signalled when the queue changes.
     pub wake: Condvar,
     pub undecided: Undecided,
     pub committed: Mutex<Committed>,
+    /// Signalled when that changes.
+    pub advanced: Notify,
     /// It is ahead of `committed` during a commit.
     pub shown: Shown,
     pub stats: Mutex<Stats>,
@@ -62,8 +70,12 @@ pub struct Committed {
 }
 
 impl Shared {
-    pub fn new(db_path: PathBuf, options: Options, notify: Box<dyn Fn(Notice) + Send>) -> Self {
+    pub fn new(db_path: PathBuf, mut options: Options, notify: Box<dyn Fn(Notice) + Send>) -> Self {
+        options.limits.before_bytes = options.history.before_bytes();
         Self {
+            history: History::open(db_path.with_file_name("history"), options.history),
+            log: Mutex::default(),
+            advanced: Notify::new(),
             db_path,
             options,
             feed: Default::default(),
@@ -94,6 +106,13 @@ impl Shared {
         self.queue.lock().push_write(Write { work, terms, reply, since: queue::now() })?;
         self.wake.notify_one();
         Ok(answer)
+    }
+
+    /// What history keeps of a request. Call it before the request runs.
+    pub fn source_of(&self, request: &Request) -> Source {
+        let held = self.history.held(|| Held::of(&self.committed.lock().fleet_state));
+        let undoes = if let Request::Script(script) = request { script.undoes } else { None };
+        Source { client: request.caller().name().into(), held, undoes }
     }
 
     /// As [`Directory::scratch`](crate::Directory::scratch).
@@ -143,6 +162,7 @@ impl Shared {
     pub fn advance(&self, change: impl FnOnce(&mut FleetState)) {
         let Committed { fleet_state, waiters, .. } = &mut *self.committed.lock();
         change(fleet_state);
+        self.advanced.notify_waiters();
         let done =
             waiters.extract_if(.., |(token, tx)| tx.is_closed() || token.is_held_by(fleet_state));
         for (_, waiter) in done {

@@ -127,6 +127,8 @@ fn serve(
     };
     let (log, fleet_state) = (replica.log.reader().clone(), replica.fleet_state.clone());
     let context = Context { dir, run: &run, log: &log };
+    shared.history.begin_run(member, origin, &fleet_state);
+    *shared.log.lock() = Some(log.clone());
     stranded::infer_basis(dir, &replica);
     let mut writer = Writer::new(dir, shared, member, origin, replica, &run.assurance);
     writer.publish_state();
@@ -165,6 +167,7 @@ fn serve(
         let failed = outcome.as_ref().err().map(|error| Status::Failed(error.to_string()));
         shared.queue.lock().close(failed.unwrap_or(Status::Opening));
         run.stop();
+        *shared.log.lock() = None;
         outcome
     })?;
     Ok(writer.replica.db.close()?)

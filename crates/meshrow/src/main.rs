@@ -2,10 +2,12 @@
 
 mod backup;
 mod bench;
+mod changes;
 mod compact;
 mod completions;
 mod exec;
 mod fleet;
+mod history;
 mod import;
 mod member;
 mod node;
@@ -16,6 +18,7 @@ mod status;
 mod stranded;
 mod target;
 mod terminal;
+mod undo;
 mod verify;
 mod wait;
 mod watch;
@@ -48,6 +51,12 @@ enum Command {
     Exec(exec::Args),
     /// Wait until the fleet's members can read a write
     Wait(wait::Args),
+    /// List recent transactions: who changed what, and when
+    History(history::Args),
+    /// Write the inverse of a transaction, but for what has been written since
+    Undo(undo::Args),
+    /// Print every transaction as a node applies it
+    Changes(changes::Args),
     /// Show the schema, or make it match a file
     Schema(schema::Args),
     /// Show a node's state
@@ -80,6 +89,9 @@ fn run(command: Command) -> anyhow::Result<()> {
         Command::Watch(args) => terminal::while_read(watch::run(args)),
         Command::Exec(args) => exec::run(args),
         Command::Wait(args) => wait::run(args),
+        Command::History(args) => history::run(args),
+        Command::Undo(args) => undo::run(args),
+        Command::Changes(args) => terminal::while_read(changes::run(args)),
         Command::Schema(args) => schema::run(args),
         Command::Status(args) => status::run(args),
         Command::Verify(args) => verify::run(args),

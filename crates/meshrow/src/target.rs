@@ -117,6 +117,6 @@ fn parse_params(json: &str) -> Result<Params, serde_json::Error> {
     serde_json::from_str(json)
 }
 
-fn parse_seconds(text: &str) -> anyhow::Result<Duration> {
+pub fn parse_seconds(text: &str) -> anyhow::Result<Duration> {
     Ok(Duration::try_from_secs_f64(text.parse()?)?)
 }

@@ -9,6 +9,7 @@ use anyhow::{Context, Result, bail, ensure};
 use clap::builder::BoolishValueParser;
 use meshrow_core::ids::Address;
 use meshrow_core::transfer::Budget;
+use meshrow_history::Bounds;
 use serde::Deserialize;
 
 use crate::access::{Access, AccessOptions};
@@ -108,6 +109,14 @@ pub struct Options {
     #[arg(long, env = "MESHROW_MEMORY_MB", value_name = "MIB")]
     pub memory_mb: Option<usize>,
 
+    /// How long to keep this node's own transactions, with the values that they replaced [default: 86400]
+    #[arg(long, env = "MESHROW_HISTORY_SECONDS", value_name = "SECONDS")]
+    pub history_seconds: Option<u32>,
+
+    /// The most disk that they may take, in MiB, or 0 to keep no history [default: 1024]
+    #[arg(long, env = "MESHROW_HISTORY_MB", value_name = "MIB")]
+    pub history_mb: Option<u32>,
+
     /// How to print logs [default: text]
     #[arg(long, env = "MESHROW_LOG_FORMAT", value_name = "FORMAT")]
     pub log_format: Option<LogFormat>,
@@ -155,6 +164,7 @@ pub struct Config {
     pub client_threads: usize,
     /// The memory budget, in bytes.
     pub memory: usize,
+    pub history: Bounds,
     pub log_format: LogFormat,
     /// As at the start. [`Node::access`](crate::Node::access) follows reloads.
     pub(crate) access: Access,
@@ -197,6 +207,12 @@ impl Options {
             client_threads: (self.client_threads.or(file.client_threads))
                 .map_or(default_threads(cores), NonZeroUsize::get),
             memory: crate::budget::memory(self.memory_mb.or(file.memory_mb))?,
+            history: Bounds {
+                age: (self.history_seconds.or(file.history_seconds))
+                    .map_or(Bounds::default().age, |it| Duration::from_secs(it.into())),
+                bytes: (self.history_mb.or(file.history_mb))
+                    .map_or(Bounds::default().bytes, |it| u64::from(it) << 20),
+            },
             log_format: self.log_format.or(file.log_format).unwrap_or_default(),
             access: self.clients.resolve(file.clients)?,
             links: self.links,

@@ -31,7 +31,7 @@ pub use config::{Config, LogFormat, Options};
 pub use listen::{Arrival, keep_place};
 pub use meshrow_disk::{Reading, check_backup};
 pub use meshrow_store::{Caller, Role};
-pub use node::{Node, ReadOptions, StoppedLast, WaitOptions, WriteOptions};
+pub use node::{Node, ReadOptions, StoppedLast, UndoOptions, WaitOptions, WriteOptions};
 pub use run::{init, init_from_existing, restore, run};
 pub use seeds::Seed;
 pub use threads::{block_in_place, bring_along};

@@ -181,6 +181,7 @@ fn member_info(config: &Config, address: Address, http: SocketAddr) -> MemberInf
 fn start_disk(config: &Config, directory: Directory, clock: Clock, link: Link) -> Result<Disk> {
     let options = meshrow_disk::Options {
         clock: Arc::new(move || clock.steady()),
+        history: config.history,
         transfer: config.snapshot_budget,
         ..Default::default()
     };

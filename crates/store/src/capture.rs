@@ -6,7 +6,6 @@
 use std::path::Path;
 use std::sync::Arc;
 
-use bytes::Bytes;
 use foldhash::{HashMap, HashSet};
 use meshrow_api::Code;
 use meshrow_core::rows::{Cell, Effect, EffectWriter, Op, TableId, Value};
@@ -16,12 +15,13 @@ use rusqlite::Connection;
 use rusqlite::functions::{Context, FunctionFlags};
 use rusqlite::types::{Null, ValueRef};
 
+use crate::before::Before;
 use crate::budget::Appetite;
 use crate::cache::{Cache, IS_WIDE};
 use crate::layout::Layout;
 use crate::sandbox::Facts;
 use crate::script::Touched;
-use crate::{Caller, Error, Limits, Line, Result, Spool, owned};
+use crate::{Caller, Error, Limits, Line, Local, Result, Spool, owned};
 
 const FUNCTION: &str = "_meshrow_capture";
 /// From here on, neighbouring integers are one real.
@@ -46,6 +46,7 @@ struct Recorder {
     limits: Limits,
     caller: Caller,
     out: Spool,
+    before: Before,
     appetite: Appetite,
     writer: EffectWriter,
     rows: u64,
@@ -142,6 +143,7 @@ impl Capture {
             limits,
             caller: Caller::default(),
             appetite: Appetite::new(spool_dir.clone()),
+            before: Before::new(spool_dir.clone(), limits.before_bytes),
             out: Spool::new(spool_dir),
             writer: EffectWriter::default(),
             rows: 0,
@@ -202,10 +204,11 @@ impl Capture {
         self.0.lock().recorder.as_mut()?.failure.take()
     }
 
-    /// The encoded effects, and how many they are.
-    pub fn finish(&self) -> Result<(Bytes, u64)> {
+    /// The encoded effects, how many they are, and what they replaced.
+    pub fn finish(&self) -> Result<Local> {
         let Some(recorder) = self.0.lock().recorder.take() else { return Ok(Default::default()) };
-        Ok((recorder.out.finish()?, recorder.rows))
+        let (rows, before) = (recorder.out.finish()?, recorder.before.finish());
+        Ok(Local { rows, row_count: recorder.rows, before, ..Local::default() })
     }
 }
 
@@ -223,11 +226,11 @@ fn drop_triggers(conn: &Connection, is_wanted: impl Fn(&str) -> bool) -> Result<
     Ok(())
 }
 
-/// Passes the new row's columns, if there is one, and then the old row's key, if there is one.
+/// Passes the new row's columns, if there is one, and then the old row's, if there is one.
 fn trigger(layout: &Layout, event: usize, prefix: &str) -> String {
     let ((op, verb), id) = (EVENTS[event], layout.id);
     let new = layout.columns.iter().filter(|_| op != Op::Delete);
-    let old = layout.key_columns().filter(|_| op != Op::Insert);
+    let old = layout.columns.iter().filter(|_| op != Op::Insert);
     let values: Vec<_> = (new.map(|column| format!("NEW.{}", quote(&column.name))))
         .chain(old.map(|column| format!("OLD.{}", quote(&column.name))))
         .collect();
@@ -282,18 +285,27 @@ impl Recorder {
         }
         // An update that may change the key may need the whole row. Others skip what they left.
         let whole = op != Op::Update || layout.key.iter().any(|part| self.assigned[part.position]);
+        let new = if op == Op::Delete { 0 } else { layout.columns.len() };
+        let old = if op == Op::Insert { 0 } else { layout.columns.len() };
+        self.values.reserve(new + old - self.values.len());
         for value in values {
-            let at = self.values.len();
-            let needed =
-                whole || layout.columns.get(at).is_none_or(|c| c.in_key || self.assigned[at]);
+            let needed = match self.values.len() {
+                at if at < new => whole || layout.columns[at].in_key || self.assigned[at],
+                at => {
+                    self.keep_old(layout, at - new, whole, value);
+                    layout.columns[at - new].in_key
+                }
+            };
             self.values.push(if needed { owned(value) } else { Value::Null });
         }
-        let new = if op == Op::Delete { 0 } else { layout.columns.len() };
-        let old = if op == Op::Insert { 0 } else { layout.key.len() };
         if self.values.len() < new + old {
             return Ok(());
         }
-        let old_key = self.values.split_off(new);
+        let old_key = layout.key.iter().filter(|_| old > 0);
+        let old_key = Vec::from_iter(
+            old_key.map(|part| std::mem::take(&mut self.values[new + part.position])),
+        );
+        self.values.truncate(new);
         let row = std::mem::take(&mut self.values);
         check_stable(layout, &row)?;
         if op == Op::Insert || op == Op::Update && whole && layout.key_of(&row) != old_key {
@@ -310,6 +322,23 @@ impl Recorder {
                 Ok(())
             }
             Op::Delete => self.emit(layout, Op::Delete, old_key, Vec::new()),
+        }
+    }
+
+    /// Keeps the old row's value at this position, if the change may replace it.
+    fn keep_old(&mut self, layout: &Layout, at: usize, whole: bool, value: ValueRef<'_>) {
+        if self.paused {
+            return;
+        }
+        if at == 0 {
+            self.before.begin_row(layout.id);
+        }
+        let column = &layout.columns[at];
+        if whole || column.in_key || self.assigned[at] {
+            self.before.add_cell(column.id, value);
+        }
+        if at + 1 == layout.columns.len() {
+            self.before.end_row();
         }
     }
 
@@ -353,7 +382,11 @@ impl Recorder {
         self.out.add_effect(&mut self.writer, effect)?;
         self.rows += 1;
         self.caller.check_size(self.rows).map_err(Error::Client)?;
-        self.appetite.check(self.rows, self.out.len()).map_err(Error::Client)?;
+        if let Err(error) = self.appetite.check(self.rows, self.out.len())
+            && !self.before.give_way()
+        {
+            return Err(Error::Client(error));
+        }
         let limit = if self.rows > self.limits.rows {
             format!("{} rows", self.limits.rows)
         } else if self.out.len() > self.limits.bytes {

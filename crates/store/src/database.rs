@@ -45,6 +45,8 @@ pub struct Local {
     /// Its encoded effects. Empty if it changed nothing.
     pub rows: Bytes,
     pub row_count: u64,
+    /// The values that it replaced, for [`OldRows`](crate::OldRows), unless they could not be kept.
+    pub before: Option<Bytes>,
     /// The inserts of the rows that it updated: of each origin's, only the last.
     pub deps: Vec<HlcTimestamp>,
     /// What [`Script::alone_since`](crate::Script::alone_since) asks, if that is yet to be checked.
@@ -368,14 +370,14 @@ impl Database {
         self.count_own_rows(self.capture.rows());
         let captured = self.capture.finish();
         let results = results.and_then(|results| match &captured {
-            Ok((rows, _)) => self
+            Ok(Local { rows, .. }) => self
                 .replica
                 .check_alone(rows, request.and_then(Request::alone_since))
                 .map(|()| results),
             Err(_) => Ok(results),
         });
         // After a rollback to the savepoint, the batch's commit still writes the pages that changed.
-        let is_small = captured.as_ref().is_ok_and(|(rows, _)| rows.len() < 1 << 20);
+        let is_small = captured.as_ref().is_ok_and(|local| local.rows.len() < 1 << 20);
         let results = match results {
             Err(error @ (Error::Client(_) | Error::Slow))
                 if is_small && !self.conn.is_autocommit() =>
@@ -387,15 +389,15 @@ impl Database {
             Ok(results) => results,
         };
         self.own("RELEASE client", &[])?;
-        let (rows, row_count) = captured?;
-        let recorded = self.replica.record(None, None, stamp, &rows, &self.dir);
+        let local = captured?;
+        let recorded = self.replica.record(None, None, stamp, &local.rows, &self.dir);
         let Recorded { rows, deps, .. } = recorded.map_err(|error| match error {
             Error::Unappliable(reason) => self.undo(Error::client(Code::Internal, reason)),
             error => self.undo(error),
         })?;
         self.batch.push(Step::Rows(stamp, rows.clone()));
         self.note_locks(request.map_or(&[], Request::locks), stamp);
-        Ok(Local { results, rows, row_count, deps, ..Local::default() })
+        Ok(Local { results, rows, deps, ..local })
     }
 
     fn take_back(&mut self) -> Result<()> {

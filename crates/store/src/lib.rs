@@ -8,6 +8,7 @@
 //! all of SQLite's locks on it.
 
 mod alarm;
+mod before;
 pub mod budget;
 mod cache;
 mod caller;
@@ -56,6 +57,7 @@ mod vfs;
 mod workspace;
 
 pub use alarm::Alarm;
+pub use before::{OldRow, OldRows};
 pub use caller::{Caller, Grants, Role, Tables};
 pub use cells::{bound, owned};
 pub use changes::{Judge, Verdicts, for_each_readable, for_each_remembered, write_changes};

@@ -22,6 +22,8 @@ pub struct Limits {
     pub rows: u64,
     /// Its encoded effects.
     pub bytes: usize,
+    /// The [values that it replaces](crate::Local::before). Past this it goes on, and keeps none.
+    pub before_bytes: usize,
     /// The memory that its `RETURNING` and `SELECT` rows take.
     pub result_bytes: usize,
 }
@@ -33,6 +35,7 @@ impl Default for Limits {
             turn: None,
             rows: 2_000_000,
             bytes: 256 << 20,
+            before_bytes: 512 << 20,
             result_bytes: 64 << 20,
         }
     }

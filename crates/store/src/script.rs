@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64};
 
 use meshrow_api::{ApiError, Code, Statement, StatementResult, Value, ValueRef};
-use meshrow_core::ids::Micros;
+use meshrow_core::ids::{HlcTimestamp, Micros};
 use meshrow_core::rows::{self, Op};
 use meshrow_schema::Change;
 use xxhash_rust::xxh3::{Xxh3Default, xxh3_128};
@@ -109,6 +109,8 @@ pub struct Script {
     pub locks: Vec<String>,
     /// Its client has seen results besides those of the steps, which its token must cover too.
     pub has_looked: bool,
+    /// The transaction whose inverse it is.
+    pub undoes: Option<HlcTimestamp>,
     /// The rows that its runs so far have counted against its caller's rate.
     pub paid: Arc<AtomicU64>,
 }

@@ -198,7 +198,7 @@ impl Stranded<'_> {
         replay: Replay,
         key: Key,
     ) -> Result<impl FnOnce() -> Result<Written, ApiError> + use<>, ApiError> {
-        let terms = Terms { key: Some(key), is_blind: true, after: Vec::new() };
+        let terms = Terms { key: Some(key), is_blind: true, ..Terms::default() };
         let answer = self.shared.submit(Work::Replay(replay), terms)?;
         let unknown = |_| ApiError::new(Code::UnknownOutcome, "the writer failed; replay again");
         Ok(move || answer.blocking_recv().map_err(unknown)?)

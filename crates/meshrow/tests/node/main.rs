@@ -20,6 +20,7 @@ mod forked_replays;
 mod grants;
 mod haproxy;
 mod harness;
+mod history;
 mod images;
 mod jams;
 mod joining;

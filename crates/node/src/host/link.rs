@@ -170,7 +170,9 @@ impl Link {
 
     /// Sends a message to a peer on the operator's channel, best effort.
     pub fn carry(&self, to: Address, payload: Bytes) {
-        let event = Event::Carry { to, lane: Lane::Live, channel: Channel::Operator, payload };
+        // A long one would hold up pushes.
+        let lane = if payload.len() > 64 << 10 { Lane::Bulk } else { Lane::Live };
+        let event = Event::Carry { to, lane, channel: Channel::Operator, payload };
         self.send(Input::Call(Box::new(|running| running.handle(event))));
     }
 }

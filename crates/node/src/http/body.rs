@@ -52,6 +52,11 @@ pub(super) async fn statements(
     .await
 }
 
+/// A short body that is not JSON.
+pub(super) async fn text(body: Body) -> Result<String, ApiError> {
+    read_with(body, 1 << 20, |text| Ok(String::from_utf8_lossy(text).into())).await
+}
+
 /// Statements are looked at one by one, and their results are kept together.
 fn room_for(statements: &[Statement]) -> Result<Reservation, ApiError> {
     let tokens = statements.iter().map(|it| budget::token_bytes(&it.sql)).max();

@@ -17,13 +17,13 @@ use crate::{Access, Role, User, record};
 
 /// The role that a request needs; `None` if anyone may make it.
 fn required_role(method: &Method, path: &str) -> Option<Role> {
-    let reads = ["/v1/queries", "/v1/subscriptions", "/v1/updates/"];
+    let reads = ["/v1/queries", "/v1/subscriptions", "/v1/updates/", "/v1/changes"];
     match path {
         "/v1/health" => None,
         "/" | "/metrics" | "/v1/status" | "/v1/members" => Some(Role::Metrics),
         "/v1/transactions" => Some(Role::Write),
         "/v1/verify" => Some(Role::Admin),
-        _ if path.starts_with("/v1/stranded") || path.starts_with("/v1/backup") => {
+        _ if ["/v1/stranded", "/v1/backup", "/v1/undo"].iter().any(|it| path.starts_with(it)) => {
             Some(Role::Admin)
         }
         _ if method.is_safe() || reads.iter().any(|read| path.starts_with(read)) => {

@@ -2,6 +2,7 @@
 
 mod body;
 mod guard;
+mod history;
 mod live;
 mod metrics;
 mod ndjson;

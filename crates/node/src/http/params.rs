@@ -34,11 +34,11 @@ impl<'a> Params<'a> {
         self.all(name).flat_map(|values| values.split(','))
     }
 
-    fn all(&self, name: &str) -> impl Iterator<Item = &str> {
+    pub fn all(&self, name: &str) -> impl Iterator<Item = &str> {
         self.0.iter().filter(move |pair| pair.0 == name).map(|pair| pair.1.as_ref())
     }
 
-    fn get<T>(
+    pub fn get<T>(
         &self,
         name: &str,
         expected: &str,
@@ -90,7 +90,7 @@ impl<'a> Params<'a> {
     }
 }
 
-fn parse_token(text: &str) -> Result<Token, ApiError> {
+pub fn parse_token(text: &str) -> Result<Token, ApiError> {
     Token::from_str(text).map_err(|error| bad(error.to_string()))
 }
 

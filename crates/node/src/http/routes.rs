@@ -12,10 +12,10 @@ use meshrow_api::{ApiError, Code, IDEMPOTENCY_KEY_HEADER, SchemaReply, WriteRepl
 use tokio_util::io::ReaderStream;
 
 use super::body::{self, MAX_OTHER_BYTES, MAX_TRANSACTION_BYTES};
-use super::live;
 use super::ndjson::Lines;
 use super::params::Params;
 use super::reply::{self, Failure, Reply, json};
+use super::{history, live};
 use super::{metrics, page};
 use crate::{Caller, Node, ReadOptions, WaitOptions, WriteOptions, record};
 
@@ -45,6 +45,10 @@ pub(super) fn router(node: Node) -> Router {
         .route("/v1/subscriptions/{id}", get(live::resume))
         .route("/v1/subscriptions/{id}/position", get(live::position))
         .route("/v1/updates/{table}", post(live::updates))
+        .route("/v1/changes", get(history::changes).post(history::changes))
+        .route("/v1/history", get(history::list))
+        .route("/v1/history/purge", post(history::purge))
+        .route("/v1/undo/{token}", get(history::undo).post(history::undo))
         .route("/v1/schema", get(schema))
         .route("/v1/wait", get(wait))
         .route("/v1/health", get(health))

@@ -1,9 +1,12 @@
 //! The handle through which every client interface uses a node.
 
+mod ask;
 mod backup;
 mod cancel;
+mod changes;
 mod decree;
 mod handover;
+mod history;
 mod live;
 mod members_table;
 mod migrate;
@@ -37,6 +40,7 @@ use tokio::task::JoinHandle;
 
 pub(crate) use self::handover::NOT_HANDED_OVER;
 pub use self::handover::StoppedLast;
+pub use self::history::UndoOptions;
 pub(crate) use self::members_table::Sighting;
 pub use self::read::ReadOptions;
 pub use self::wait::WaitOptions;
@@ -82,7 +86,10 @@ struct Shared {
     /// The latest proposal's refusal, if it found no majority.
     no_majority: parking_lot::Mutex<Option<(ApiError, Instant)>>,
     backing_up: Arc<tokio::sync::Mutex<()>>,
-    audits: verify::Audits,
+    questions: ask::Questions,
+    /// Scans read the whole file, so they take turns.
+    scanning: Arc<tokio::sync::Mutex<()>>,
+    history: history::Turns,
     last_view: status::LastView,
     /// The warning about the last peer heard from another fleet or fork, and its time.
     estranged: parking_lot::Mutex<Option<(String, Instant)>>,
@@ -117,7 +124,9 @@ impl Node {
             proposing: tokio::sync::Mutex::default(),
             no_majority: parking_lot::Mutex::default(),
             backing_up: Arc::default(),
-            audits: verify::Audits::default(),
+            questions: ask::Questions::default(),
+            scanning: Arc::default(),
+            history: history::Turns::default(),
             last_view: status::LastView::default(),
             estranged: Default::default(),
         }))

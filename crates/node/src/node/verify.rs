@@ -1,14 +1,9 @@
 //! Compares every member's contents, by asking each for its digest over the peer links.
 
-use std::collections::{BTreeSet, HashMap, HashSet};
-use std::sync::Arc;
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use meshrow_api::{ApiError, Digest, VerifiedNode, Verify};
-use meshrow_core::ids::{Address, MemberId};
-use parking_lot::Mutex;
-use serde::{Deserialize, Serialize};
-use tokio::sync::mpsc;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, timeout_at};
 
@@ -16,38 +11,6 @@ use super::status::by_name;
 use super::{Node, allowed, unblock};
 
 const VERIFY_TIME: Duration = Duration::from_secs(600);
-/// Frames can be lost, so a question is repeated until it is answered.
-const REPEAT_TIME: Duration = Duration::from_secs(1);
-/// A member that lets this many questions in a row pass counts as unreachable.
-const MAX_SILENT_REPEATS: u32 = 5;
-/// Scans that peers may have waiting on one node.
-const MAX_SCANS: usize = 64;
-
-#[derive(Serialize, Deserialize)]
-enum Message {
-    Ask { id: u64, member: MemberId },
-    Scanning { id: u64 },
-    Answer { id: u64, digest: Result<Digest, String> },
-}
-
-#[derive(Default)]
-pub(super) struct Audits {
-    /// This node's open questions.
-    asked: Mutex<HashMap<u64, mpsc::Sender<Message>>>,
-    /// Peers' questions that are being answered.
-    answering: Mutex<HashSet<u64>>,
-    /// Scans read the whole file, so they take turns.
-    scanning: Arc<tokio::sync::Mutex<()>>,
-}
-
-/// Forgets a question when its asker goes away.
-struct Question<'a>(&'a Audits, u64);
-
-impl Drop for Question<'_> {
-    fn drop(&mut self) {
-        self.0.asked.lock().remove(&self.1);
-    }
-}
 
 impl Node {
     /// Scans this node's contents.
@@ -61,7 +24,7 @@ impl Node {
         &self,
         scan: impl FnOnce() -> Result<T, ApiError> + Send + 'static,
     ) -> Result<T, ApiError> {
-        let turn = self.0.audits.scanning.clone().lock_owned().await;
+        let turn = self.0.scanning.clone().lock_owned().await;
         unblock(move || {
             let _turn = turn;
             scan()
@@ -107,36 +70,9 @@ impl Node {
         Ok(compare(answers.join_all().await.into_iter().chain(forked).collect()))
     }
 
-    async fn digest_of(&self, member: MemberId, address: Address) -> Result<Digest, String> {
-        if address == self.0.transport.advertised() {
-            return self.own_digest(member).await;
-        }
-        let (id, (sender, mut replies)) = (fastrand::u64(..), mpsc::channel(4));
-        self.0.audits.asked.lock().insert(id, sender);
-        let _question = Question(&self.0.audits, id);
-        let mut silent = 0;
-        while silent < MAX_SILENT_REPEATS {
-            self.tell(address, &Message::Ask { id, member });
-            silent += 1;
-            let repeat = Instant::now() + REPEAT_TIME;
-            while let Ok(Some(reply)) = timeout_at(repeat, replies.recv()).await {
-                silent = 0;
-                if let Message::Answer { digest, .. } = reply {
-                    return digest;
-                }
-            }
-        }
-        Err(format!("it does not answer at {address}"))
-    }
-
-    async fn own_digest(&self, member: MemberId) -> Result<Digest, String> {
-        match self.0.engine.inspect(|running| running.member).await {
-            Some(me) if me != member => Err("another member has taken its address".into()),
-            _ => {
-                self.check_structure().await?;
-                self.digest().await.map_err(|error| error.error)
-            }
-        }
+    pub(super) async fn own_digest(&self) -> Result<Digest, String> {
+        self.check_structure().await?;
+        self.digest().await.map_err(|error| error.error)
     }
 
     /// A wrong index or a misordered tree leaves the digest as it is.
@@ -150,40 +86,6 @@ impl Node {
             Err(error) => Err(format!("its indexes could not be checked: {error}")),
             Ok(()) => Ok(()),
         }
-    }
-
-    /// Handles a peer's message on the operator's channel.
-    pub(crate) fn on_operator_message(&self, from: Address, payload: &[u8]) {
-        let audits = &self.0.audits;
-        match postcard::from_bytes(payload) {
-            Ok(Message::Ask { id, member }) => {
-                self.tell(from, &Message::Scanning { id });
-                let mut answering = audits.answering.lock();
-                if answering.len() < MAX_SCANS && answering.insert(id) {
-                    tokio::spawn(self.clone().answer(from, id, member));
-                }
-            }
-            Ok(reply @ (Message::Scanning { id } | Message::Answer { id, .. })) => {
-                if let Some(asker) = audits.asked.lock().get(&id) {
-                    // A reply that does not fit is asked for again.
-                    let _ = asker.try_send(reply);
-                }
-            }
-            Err(error) => tracing::debug!(peer = %from, %error, "dropped an operator's message"),
-        }
-    }
-
-    async fn answer(self, to: Address, id: u64, member: MemberId) {
-        let digest = self.own_digest(member).await;
-        self.tell(to, &Message::Answer { id, digest });
-        // A repeat of the question may be on its way, and must not start another scan.
-        tokio::time::sleep(REPEAT_TIME).await;
-        self.0.audits.answering.lock().remove(&id);
-    }
-
-    fn tell(&self, to: Address, message: &Message) {
-        let payload = postcard::to_stdvec(message).expect("a message always encodes");
-        self.0.engine.carry(to, payload.into());
     }
 }
 

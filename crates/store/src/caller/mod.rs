@@ -11,6 +11,7 @@ use std::time::Instant;
 
 use meshrow_api::{ApiError, Code};
 use parking_lot::RwLock;
+use serde::{Deserialize, Serialize};
 
 use self::rate::Rate;
 use self::reach::Reach;
@@ -19,7 +20,7 @@ use crate::Schema;
 const DENIED: &str = "permission denied: ";
 
 /// What a client may do. Each role includes those before it.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Role {
     /// See the node's state, but no rows and no schema.
     Metrics,
@@ -45,7 +46,7 @@ impl Role {
 }
 
 /// The tables that a grant covers.
-#[derive(Clone, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Tables {
     #[default]
     All,
@@ -63,7 +64,7 @@ impl Tables {
 }
 
 /// What narrows a role. The default narrows nothing.
-#[derive(Clone, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Grants {
     pub read: Tables,
     /// A table must be in `read` too, since a write's errors and counts tell of its rows.

@@ -150,8 +150,7 @@ impl Workspace {
         if !self.conn.is_autocommit() {
             self.own(if results.is_ok() { "COMMIT" } else { "ROLLBACK" })?;
         }
-        let (results, (rows, row_count)) = (results?, captured?);
-        Ok(Local { results, rows, row_count, ..Local::default() })
+        Ok(Local { results: results?, ..captured? })
     }
 
     /// Starts again from the latest commit. Says `false` if the schema is no longer the same.

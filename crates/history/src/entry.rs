@@ -1,0 +1,149 @@
+//! One transaction in a node's history, and its bytes, which `docs/formats.md` lays out.
+
+use std::collections::BTreeMap;
+use std::io::{self, Write};
+use std::sync::Arc;
+
+use bytes::Bytes;
+use meshrow_core::fleet_state::FleetState;
+use meshrow_core::ids::{HlcTimestamp, Micros, OriginId};
+use serde::{Deserialize, Serialize};
+
+use crate::{Span, Spans};
+
+/// A record's length and checksum.
+const FRAME_BYTES: usize = 8;
+
+/// A transaction that changed rows.
+#[derive(Clone, Debug, Default, PartialEq)]
+pub struct Entry {
+    pub stamp: HlcTimestamp,
+    /// The time of its origin's last write before it, or zero.
+    pub previous: Micros,
+    pub source: Source,
+    /// Its encoded effects.
+    pub rows: Bytes,
+    /// The values that it replaced, as [`meshrow_store::OldRows`] reads them, if they were kept.
+    pub before: Option<Bytes>,
+}
+
+/// Where a transaction came from.
+#[derive(Clone, Debug, Default, PartialEq)]
+pub struct Source {
+    /// The name of its client's access token.
+    pub client: String,
+    /// Its statements saw at least this much.
+    pub held: Arc<Held>,
+    pub undoes: Option<HlcTimestamp>,
+}
+
+/// The transactions that a node held at one moment.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Held {
+    /// It held all up to this time.
+    floor: Micros,
+    later: BTreeMap<OriginId, Micros>,
+}
+
+impl Held {
+    pub fn of(fleet_state: &FleetState) -> Self {
+        let floor = fleet_state.prune_point();
+        let open = fleet_state.origins().iter().map(|(id, origin)| (*id, origin.time));
+        let later = fleet_state.write_times().chain(open).filter(|it| it.1 > floor).collect();
+        Self { floor, later }
+    }
+
+    pub(crate) fn origins(&self) -> usize {
+        self.later.len()
+    }
+
+    fn until(&self, origin: OriginId) -> Micros {
+        self.later.get(&origin).copied().unwrap_or(self.floor)
+    }
+
+    pub(crate) fn covers(&self, stamp: HlcTimestamp) -> bool {
+        stamp.time <= self.until(stamp.origin)
+    }
+
+    /// Those of `writes` that it lacked.
+    pub(crate) fn lacked_of(&self, writes: &Spans) -> Spans {
+        writes.iter().map(|it| Span { after: it.after.max(self.until(it.origin)), ..it }).collect()
+    }
+}
+
+#[derive(Serialize, Deserialize)]
+struct Head<'a, H> {
+    stamp: HlcTimestamp,
+    since_previous: Micros,
+    client: &'a str,
+    /// Absent if it is that of the record before.
+    held: Option<H>,
+    undoes: Option<HlcTimestamp>,
+    before_bytes: Option<usize>,
+}
+
+impl Entry {
+    /// The times in which it is its origin's only write.
+    pub fn span(&self) -> Span {
+        Span { origin: self.stamp.origin, after: self.previous, until: self.stamp.time }
+    }
+
+    /// About how many bytes it takes.
+    pub(crate) fn size(&self) -> usize {
+        size_of::<Self>() + self.rows.len() + self.before.as_ref().map_or(0, Bytes::len)
+    }
+}
+
+/// Writes the records of one file.
+#[derive(Default)]
+pub(crate) struct Encoder {
+    held: Option<Arc<Held>>,
+    head: Vec<u8>,
+}
+
+impl Encoder {
+    /// Gives the number of bytes written.
+    pub fn write(&mut self, entry: &Entry, out: &mut impl Write) -> io::Result<usize> {
+        let Source { client, held, undoes } = &entry.source;
+        let is_same = self.held.replace(held.clone()).is_some_and(|last| Arc::ptr_eq(&last, held));
+        let head = Head {
+            stamp: entry.stamp,
+            since_previous: entry.stamp.time - entry.previous,
+            client,
+            held: (!is_same).then_some(&**held),
+            undoes: *undoes,
+            before_bytes: entry.before.as_ref().map(Bytes::len),
+        };
+        self.head.clear();
+        postcard::to_io(&head, &mut self.head).map_err(io::Error::other)?;
+        let parts = [&self.head[..], &entry.rows, entry.before.as_deref().unwrap_or_default()];
+        let (len, mut sum) = (parts.iter().map(|it| it.len()).sum(), crc32fast::Hasher::new());
+        parts.iter().for_each(|part| sum.update(part));
+        out.write_all(&u32::try_from(len).map_err(io::Error::other)?.to_le_bytes())?;
+        out.write_all(&sum.finalize().to_le_bytes())?;
+        parts.iter().try_for_each(|part| out.write_all(part))?;
+        Ok(FRAME_BYTES.saturating_add(len))
+    }
+}
+
+/// A file's entries, up to the first that is cut short or damaged.
+pub(crate) fn decode(mut file: Bytes) -> impl Iterator<Item = Entry> {
+    let mut held = Arc::default();
+    std::iter::from_fn(move || {
+        let word = |at: usize| Some(u32::from_le_bytes(*file.get(at..)?.first_chunk()?));
+        let (end, sum) = (FRAME_BYTES + word(0)? as usize, word(4)?);
+        let body = file.get(FRAME_BYTES..end).filter(|body| crc32fast::hash(body) == sum)?;
+        let (head, rest) = postcard::take_from_bytes::<Head<Held>>(body).ok()?;
+        let (rows, before) = rest.split_at(rest.len().checked_sub(head.before_bytes.unwrap_or(0))?);
+        head.held.into_iter().for_each(|new| held = Arc::new(new));
+        let entry = Entry {
+            stamp: head.stamp,
+            previous: head.stamp.time.checked_sub(head.since_previous)?,
+            source: Source { client: head.client.into(), held: held.clone(), undoes: head.undoes },
+            rows: file.slice_ref(rows),
+            before: head.before_bytes.map(|_| file.slice_ref(before)),
+        };
+        file = file.slice(end..);
+        Some(entry)
+    })
+}

@@ -1,0 +1,163 @@
+//! A consumer's place in the feed. It names transactions, so it means the same on every node.
+
+use std::collections::BTreeMap;
+use std::fmt;
+use std::str::FromStr;
+
+use base64::Engine as _;
+use base64::prelude::BASE64_URL_SAFE_NO_PAD;
+use bytes::Bytes;
+use meshrow_api::{ApiError, Code};
+use meshrow_core::control::Control;
+use meshrow_core::engine::Want;
+use meshrow_core::fleet_state::FleetState;
+use meshrow_core::ids::{FleetId, HlcTimestamp, Micros, OriginId};
+use meshrow_core::txn::Txn;
+use meshrow_schema::Change;
+use serde::{Deserialize, Serialize};
+
+const PREFIX: &str = "feed.";
+
+/// The transactions that a consumer has been sent.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Cursor {
+    fleet: FleetId,
+    /// It has all of each origin that is not in `versions` and ended by this time.
+    floor: Micros,
+    /// Several nodes may publish one decree, and only the first counts.
+    schema_number: u64,
+    versions: BTreeMap<OriginId, u64>,
+}
+
+/// Why a node cannot go on from a cursor.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Gap {
+    NotLogged,
+    OtherFleet,
+    Stranded,
+}
+
+impl Gap {
+    pub fn reason(self) -> &'static str {
+        match self {
+            Self::NotLogged => {
+                "this node's log lacks some transactions that followed: they are too old, or it got \
+                 them in a snapshot"
+            }
+            Self::OtherFleet => "the cursor is from another fleet, or from before a restore",
+            Self::Stranded => "the cursor covers transactions that the fleet has since left out",
+        }
+    }
+}
+
+/// What a node held beyond a cursor, at one moment.
+pub struct Goal {
+    pub wants: Vec<Want>,
+    floor: Micros,
+    /// The origins that had ended by then.
+    ended: Vec<OriginId>,
+}
+
+/// What one transaction of the log means to a consumer.
+pub struct Step {
+    /// The version of the schema that it makes.
+    pub schema: Option<u64>,
+    pub stamp: HlcTimestamp,
+    pub version: u64,
+    pub rows: Bytes,
+}
+
+impl Cursor {
+    /// Covers all that a node holds.
+    pub fn at(fleet_state: &FleetState) -> Self {
+        let (fleet, floor) = (fleet_state.fleet(), fleet_state.prune_point());
+        let named =
+            fleet_state.write_times().filter(|it| it.1 > floor || !fleet_state.is_closed(it.0));
+        let versions = named.map(|(origin, _)| (origin, fleet_state.version(origin))).collect();
+        Self { fleet, floor, schema_number: fleet_state.schema_number(), versions }
+    }
+
+    /// What to read from the log in order to reach `fleet_state`.
+    pub fn goal(&self, fleet_state: &FleetState) -> Result<Goal, Gap> {
+        if fleet_state.fleet() != self.fleet {
+            return Err(Gap::OtherFleet);
+        }
+        // This asks about the origins that the fleet no longer remembers.
+        if fleet_state
+            .holds(HlcTimestamp { time: self.floor.saturating_add(1), origin: OriginId(0) })
+        {
+            return Err(Gap::NotLogged);
+        }
+        let mut goal =
+            Goal { wants: Vec::new(), floor: fleet_state.prune_point(), ended: Vec::new() };
+        let open = fleet_state.origins().iter().map(|(id, it)| (*id, it.version, it.time, false));
+        let closed = fleet_state
+            .write_times()
+            .filter(|it| it.1 > self.floor || self.versions.contains_key(&it.0));
+        let closed = closed.filter(|it| fleet_state.is_closed(it.0));
+        let closed = closed.map(|(id, time)| (id, fleet_state.version(id), time, true));
+        for (origin, until, time, is_closed) in open.chain(closed) {
+            // An origin's first transaction has no rows, and a migration's rows come with its decree.
+            let unnamed = if time <= self.floor { until } else { 1 };
+            let after = self.versions.get(&origin).copied().unwrap_or(unnamed);
+            if is_closed && after > until {
+                return Err(Gap::Stranded);
+            }
+            goal.wants.extend((after < until).then_some(Want { origin, after, until }));
+            goal.ended.extend((is_closed && time <= goal.floor).then_some(origin));
+        }
+        Ok(goal)
+    }
+
+    /// Moves past the next transaction of its origin.
+    pub fn pass(&mut self, txn: &Txn) -> Step {
+        let id = txn.id();
+        self.versions.insert(id.origin, id.version);
+        let mut step = Step {
+            schema: None,
+            stamp: txn.stamp(),
+            version: id.version,
+            rows: txn.rows().clone(),
+        };
+        if let Some(Control::Decree { number, decree }) = txn.control()
+            && let Some((change, rows)) = decree.schema_change()
+            && *number > self.schema_number
+        {
+            self.schema_number = *number;
+            step.schema = Change::decode(change).ok().map(|it| it.base + 1);
+            if let Some(rows) = rows {
+                (step.stamp, step.version, step.rows) = (rows.stamp, 1, rows.effects.clone());
+            }
+        }
+        step
+    }
+
+    /// Call it once all that the goal wants has been passed. This keeps the cursor short.
+    pub fn reach(&mut self, goal: &Goal) {
+        self.floor = self.floor.max(goal.floor);
+        goal.ended.iter().for_each(|origin| _ = self.versions.remove(origin));
+    }
+}
+
+impl fmt::Display for Cursor {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let mut bytes = postcard::to_stdvec(self).expect("a cursor always encodes");
+        bytes.extend(crc32fast::hash(&bytes).to_le_bytes());
+        write!(f, "{PREFIX}{}", BASE64_URL_SAFE_NO_PAD.encode(bytes))
+    }
+}
+
+impl FromStr for Cursor {
+    type Err = ApiError;
+
+    fn from_str(text: &str) -> Result<Self, ApiError> {
+        let read = || {
+            let bytes = BASE64_URL_SAFE_NO_PAD.decode(text.trim().strip_prefix(PREFIX)?).ok()?;
+            let (body, sum) = bytes.split_last_chunk()?;
+            postcard::from_bytes(body).ok().filter(|_| crc32fast::hash(body).to_le_bytes() == *sum)
+        };
+        let error = "`from` is not a cursor of the change feed: pass the `from` of a `resume` or `gap` \
+                     line as it is, and not a transaction's token";
+        read().ok_or_else(|| ApiError::new(Code::BadRequest, error))
+    }
+}

@@ -1,0 +1,37 @@
+//! Who changed what, how to undo it, and the feed of changes. `journal/history.md` gives the reasons.
+//!
+//! Each node keeps a [`History`] of its own transactions only, with the values that they replaced.
+//! Whoever needs the fleet's asks every member, and compares the [`Spans`] that their answers cover
+//! with what each origin is known to have written. So a loss shows as a gap, whatever caused it.
+
+mod entry;
+pub mod feed;
+mod files;
+mod keeper;
+mod list;
+mod runs;
+mod spans;
+pub mod undo;
+
+use meshrow_api::{ApiError, Code};
+
+pub use entry::{Entry, Held, Source};
+pub use keeper::{Bounds, History};
+pub use list::{Filter, Listed};
+pub use spans::{Span, Spans};
+
+fn unreadable(error: impl std::fmt::Display) -> ApiError {
+    ApiError::new(Code::Internal, format!("the history cannot be read: {error}"))
+}
+
+/// A stored value as a reply has it.
+fn shown(value: &meshrow_core::rows::Value) -> meshrow_api::Value {
+    use meshrow_core::rows::Value;
+    match value {
+        Value::Null => meshrow_api::Value::Null,
+        Value::Integer(number) => meshrow_api::Value::Integer(*number),
+        Value::Real(number) => meshrow_api::Value::Real(*number),
+        Value::Text(text) => meshrow_api::Value::Text(String::from_utf8_lossy(text).into()),
+        Value::Blob(bytes) => meshrow_api::Value::Blob(bytes.clone()),
+    }
+}

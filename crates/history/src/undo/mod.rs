@@ -1,0 +1,212 @@
+//! Works out the inverse of a transaction, on the node that made it.
+//!
+//! An [`Undoing`] is first shown the transaction's *rivals*: the writes to its rows that its statements
+//! did not see. They come from this node's log, and beyond that from the members' histories. It then
+//! makes a [`Plan`], whose statements change a row only if it still has the values that were judged.
+
+mod judge;
+mod plan;
+mod rivals;
+mod search;
+
+use std::collections::hash_map::Entry::{Occupied, Vacant};
+use std::sync::Arc;
+
+use bytes::Bytes;
+use foldhash::{HashMap, HashSet};
+use meshrow_api::{ApiError, Code};
+use meshrow_core::ids::{HlcTimestamp, Micros};
+use meshrow_core::rows::{Effect, EffectReader, Value};
+use meshrow_schema::{Catalog, Table};
+use meshrow_store::{Caller, OldRows, Readers, Schema, key_bytes};
+
+use self::judge::Change;
+pub use self::plan::Plan;
+use self::rivals::Rivals;
+pub use self::search::{Found, Search, Sieve};
+use crate::{Entry, Spans, unreadable};
+
+/// Rows are compared with the tables this many at a time, so that no read stays open for long.
+const ROWS_PER_READ: usize = 2000;
+
+/// A hash of a table's id and a key.
+type RowId = [u64; 2];
+
+fn row_id(table: &Table, key: &[Value]) -> RowId {
+    let hash = xxhash_rust::xxh3::xxh3_128(&key_bytes(table, key));
+    [hash as u64, (hash >> 64) as u64]
+}
+
+/// Visits each effect on a table that exists.
+fn for_each_row<'c>(
+    catalog: &'c Catalog,
+    effects: &[u8],
+    mut visit: impl FnMut(RowId, &'c Table, &Effect) -> Result<(), ApiError>,
+) -> Result<(), ApiError> {
+    let mut effects = EffectReader::new(effects);
+    while let Some(effect) = effects.read().map_err(unreadable)? {
+        if let Some(table) = catalog.table_by_id(effect.table) {
+            visit(row_id(table, &effect.key), table, effect)?;
+        }
+    }
+    Ok(())
+}
+
+/// Of these undos, each with what it undid, those that have not been undone themselves.
+pub fn standing(mut undos: Vec<(HlcTimestamp, HlcTimestamp)>) -> Vec<(HlcTimestamp, HlcTimestamp)> {
+    undos.sort_by(|a, b| b.cmp(a));
+    let mut undone = HashSet::default();
+    undos.retain(|(undo, target)| !undone.contains(undo) && undone.insert(*target));
+    undos
+}
+
+/// One row of the transaction.
+#[derive(Clone, Copy, Default)]
+struct Slot {
+    effects: u32,
+    /// Where its first old values are.
+    before: Option<u32>,
+}
+
+/// A transaction that is about to be undone.
+pub struct Undoing {
+    entry: Entry,
+    before: Bytes,
+    schema: Arc<Schema>,
+    rows: HashMap<RowId, Slot>,
+    /// Where the further old values are of each row that it changed more than once.
+    repeats: HashMap<RowId, Vec<u32>>,
+    /// It, and the later transactions that cancel out.
+    ignored: HashSet<HlcTimestamp>,
+    rivals: HashMap<RowId, Rivals>,
+    earliest_rival: Micros,
+    /// What it changed that the schema no longer has.
+    pub misfit: Option<String>,
+}
+
+impl Undoing {
+    /// `undos` are the [`standing`] ones since the transaction.
+    pub fn new(
+        entry: Entry,
+        schema: Arc<Schema>,
+        caller: &Caller,
+        undos: &[(HlcTimestamp, HlcTimestamp)],
+    ) -> Result<Self, ApiError> {
+        let Some(before) = entry.before.clone() else {
+            let error = format!(
+                "the old values of {} were not kept: they were too large for its node's history, or \
+                 it is a replay of a stranded write",
+                entry.stamp
+            );
+            return Err(ApiError::new(Code::TokenExpired, error));
+        };
+        let (catalog, mut misfit) = (schema.catalog(), None);
+        for changes in entry.describe(catalog, Caller::unlimited(), |_| {})?.tables {
+            match changes.table {
+                Some(name) => caller.check_write(&name)?,
+                None => misfit = Some("a table that it changed has been dropped".to_owned()),
+            }
+        }
+        let (mut rows, mut repeats) = <(HashMap<_, Slot>, HashMap<_, Vec<_>>)>::default();
+        for_each_row(catalog, &entry.rows, |row, _, _| {
+            rows.entry(row).or_default().effects += 1;
+            Ok(())
+        })?;
+        for old in OldRows::new(&before) {
+            let old = old.map_err(unreadable)?;
+            let Some(table) = catalog.table_by_id(old.table) else { continue };
+            if old.cells.iter().any(|(id, _)| table.column_by_id(*id).is_none()) {
+                misfit.get_or_insert_with(|| {
+                    format!("a column of {} that it changed has been dropped", table.name)
+                });
+            }
+            let cell =
+                |id| old.cells.iter().find(|cell| cell.0 == id).map(|cell| cell.1.to_value());
+            let key = Vec::from_iter(table.key.iter().filter_map(|part| cell(part.column)));
+            let (row, at) = (row_id(table, &key), old.offset as u32);
+            match rows.get_mut(&row) {
+                Some(slot @ Slot { before: None, .. }) => slot.before = Some(at),
+                Some(_) => repeats.entry(row).or_default().push(at),
+                None => {}
+            }
+        }
+        let pairs = undos.iter().filter(|(_, target)| *target > entry.stamp);
+        let ignored = pairs.flat_map(|&pair| <[_; 2]>::from(pair)).chain([entry.stamp]).collect();
+        let (rivals, earliest_rival) = (HashMap::default(), entry.stamp.time);
+        Ok(Self { entry, before, schema, rows, repeats, ignored, rivals, earliest_rival, misfit })
+    }
+
+    /// Those of `writes` that it must be shown. This grows once, if it is shown a rival that is
+    /// older than the transaction: that rival may have lost to a write which the transaction did see.
+    pub fn needs(&self, writes: &Spans) -> Spans {
+        let mut needed = self.entry.source.held.lacked_of(writes);
+        needed.extend(writes.between(self.earliest_rival - 1, Micros::MAX).iter());
+        needed
+    }
+
+    /// Shows it some effects of a transaction. Showing them twice does no harm.
+    pub fn show(&mut self, stamp: HlcTimestamp, effects: &[u8]) -> Result<(), ApiError> {
+        if self.ignored.contains(&stamp) {
+            return Ok(());
+        }
+        for_each_row(self.schema.catalog(), effects, |row, _, effect| {
+            if self.rows.contains_key(&row) {
+                meshrow_store::budget::check(0)?;
+                self.rivals.entry(row).or_default().add(stamp, effect, self.entry.stamp);
+                if !self.entry.source.held.covers(stamp) {
+                    self.earliest_rival = self.earliest_rival.min(stamp.time);
+                }
+            }
+            Ok(())
+        })
+    }
+
+    /// Judges every row. The first `skip` that are left alone are only counted. This blocks.
+    pub fn plan(mut self, readers: &Readers, skip: u64) -> Result<Plan, ApiError> {
+        let mut plan = Plan::new(self.schema.clone(), readers.dir().into(), skip);
+        let (mut open, mut whole) = (HashMap::<_, Change>::default(), Vec::new());
+        let mut judge = |changes: &mut Vec<(RowId, Change)>| {
+            readers.with(|conn| {
+                let mut tables = judge::Tables::new(conn);
+                for (row, change) in changes.drain(..) {
+                    let (rivals, now) = (self.rivals.remove(&row), tables.read(&change)?);
+                    let verdict =
+                        change.judge(self.entry.stamp, &rivals.unwrap_or_default(), now.as_ref());
+                    plan.add(&change, verdict)?;
+                }
+                Ok(())
+            })
+        };
+        let mut bytes = 0;
+        for_each_row(self.schema.catalog(), &self.entry.rows, |row, table, effect| {
+            let slot = self.rows.get_mut(&row).expect("every row has been counted");
+            let mut change = match open.entry(row) {
+                Occupied(change) => change.remove(),
+                Vacant(_) => {
+                    let places =
+                        slot.before.iter().chain(self.repeats.get(&row).into_iter().flatten());
+                    let old = places
+                        .filter_map(|&at| OldRows::new(&self.before[at as usize..]).next()?.ok());
+                    Change::new(table, effect, old)
+                        .ok_or_else(|| unreadable("a row's old values are missing"))?
+                }
+            };
+            change.follow(effect);
+            slot.effects -= 1;
+            if slot.effects > 0 {
+                meshrow_store::budget::check(0)?;
+                open.insert(row, change);
+                return Ok(());
+            }
+            bytes += change.size();
+            whole.push((row, change));
+            if whole.len() == ROWS_PER_READ || bytes > 4 << 20 {
+                judge(&mut whole)?;
+                bytes = 0;
+            }
+            Ok(())
+        })?;
+        judge(&mut whole)?;
+        Ok(plan)
+    }
+}

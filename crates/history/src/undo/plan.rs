@@ -1,0 +1,176 @@
+//! The statements of an undo, and the list of what it leaves alone.
+
+use std::collections::BTreeMap;
+use std::io;
+use std::path::Path;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use meshrow_api::{self as api, ApiError, LeftAlone, Statement, StatementResult, TableChanges};
+use meshrow_core::rows::{ColumnId, Op, TableId, Value};
+use meshrow_schema::{Table, all_of, quote};
+use meshrow_store::{Caller, Input, Line, Pin, Record, Schema, Spool};
+
+use super::judge::{Change, Verdict, by_key};
+use crate::list::Tally;
+use crate::{shown, unreadable};
+
+/// The most rows, and about the most bytes, that a reply lists as left alone.
+const LISTED: (usize, usize) = (10_000, 1 << 20);
+
+/// Rows that one statement changes. Its parameters are the values to store, the key, and then the
+/// values that the row must still have.
+#[derive(PartialEq, Eq, PartialOrd, Ord)]
+struct Shape {
+    table: TableId,
+    stored: Vec<ColumnId>,
+    expected: Vec<ColumnId>,
+    /// The parameters that are text but not UTF-8, and so are passed as blobs.
+    raw: Vec<usize>,
+}
+
+struct Rows {
+    op: Op,
+    count: u64,
+    /// The parameters of each.
+    spool: Spool,
+}
+
+/// What an undo would do.
+pub struct Plan {
+    schema: Arc<Schema>,
+    dir: Arc<Path>,
+    shapes: BTreeMap<Shape, Rows>,
+    skip: u64,
+    listed_bytes: usize,
+    /// How many rows it leaves alone, in whole or in part.
+    pub left_rows: u64,
+    pub left: Vec<LeftAlone>,
+}
+
+impl Plan {
+    pub(super) fn new(schema: Arc<Schema>, dir: Arc<Path>, skip: u64) -> Self {
+        let (shapes, left) = Default::default();
+        Self { schema, dir, shapes, skip, listed_bytes: 0, left_rows: 0, left }
+    }
+
+    pub(super) fn add(&mut self, change: &Change, verdict: Verdict) -> io::Result<()> {
+        let Change { table, key, after, .. } = change;
+        self.left_rows += u64::from(verdict.left.is_some());
+        let has_room = self.left.len() < LISTED.0 && self.listed_bytes < LISTED.1;
+        if let Some(left) = verdict.left.filter(|_| has_room && self.left_rows > self.skip) {
+            let columns = left.columns.iter().filter_map(|id| table.column_by_id(*id));
+            let left = LeftAlone {
+                table: table.name.clone(),
+                key: key.iter().map(shown).collect(),
+                columns: columns.map(|it| it.name.clone()).collect(),
+                written_by: left.by.map(|stamp| stamp.to_string()),
+            };
+            let sizes =
+                left.key.iter().map(api::Value::size).chain(left.columns.iter().map(String::len));
+            self.listed_bytes += sizes.sum::<usize>();
+            self.left.push(left);
+        }
+        let Some((op, mut stored)) = verdict.write else { return Ok(()) };
+        stored.retain(|id, _| table.column_by_id(*id).is_some());
+        let expected =
+            after.iter().flatten().filter(|it| op == Op::Delete || stored.contains_key(it.0));
+        let (expected, now): (Vec<ColumnId>, Vec<_>) =
+            expected.map(|(id, it)| (*id, it.clone())).unzip();
+        let (stored, values): (Vec<_>, Vec<_>) = stored.into_iter().unzip();
+        let parts = [values, if op == Op::Insert { Vec::new() } else { key.clone() }, now];
+        let is_raw = |it: &Value| matches!(it, Value::Text(text) if str::from_utf8(text).is_err());
+        let raw =
+            parts.iter().flatten().enumerate().filter(|it| is_raw(it.1)).map(|it| it.0).collect();
+        let rows = self
+            .shapes
+            .entry(Shape { table: table.id, stored, expected, raw })
+            .or_insert_with(|| Rows { op, count: 0, spool: Spool::new(self.dir.clone()) });
+        rows.count += 1;
+        rows.spool.append(|out| _ = postcard::to_io(&parts, out).expect("values always encode"))
+    }
+
+    /// Its statements, each of which runs once for each of its rows. Call it once.
+    pub fn take_lines(&mut self, caller: &Caller) -> Result<Vec<Arc<Line>>, ApiError> {
+        let line = |(shape, rows): (&Shape, &mut Rows)| {
+            let table = self.schema.catalog().table_by_id(shape.table).expect("its rows were read");
+            let spool = std::mem::replace(&mut rows.spool, Spool::new(self.dir.clone()));
+            Ok(Arc::new(Line {
+                statement: Statement::new(shape.sql(table, rows.op), []),
+                made_for: Some(self.schema.clone()),
+                pin: Pin::at(std::time::SystemTime::now()),
+                input: Some(Box::new(Parameters(spool.finish().map_err(unreadable)?))),
+                copies: false,
+                caller: caller.clone(),
+            }))
+        };
+        self.shapes.iter_mut().map(line).collect()
+    }
+
+    /// The rows that it would change, or those that its statements did change, if these are their `results`.
+    pub fn changes(&self, results: Option<&[StatementResult]>) -> Vec<TableChanges> {
+        let mut tally = Tally::default();
+        for (at, (shape, rows)) in self.shapes.iter().enumerate() {
+            tally.add(
+                shape.table,
+                rows.op,
+                results.map_or(rows.count, |all| all[at].rows_affected),
+            );
+        }
+        tally.named(self.schema.catalog(), Caller::unlimited())
+    }
+}
+
+impl Shape {
+    fn sql(&self, table: &Table, op: Op) -> String {
+        let mut places = 0..;
+        let mut parameter = || match places.next().is_some_and(|at| self.raw.contains(&at)) {
+            true => "CAST(? AS TEXT)",
+            false => "?",
+        };
+        let column = |id: &ColumnId| quote(&table.column_by_id(*id).expect("it was judged").name);
+        let (columns, values): (Vec<_>, Vec<_>) =
+            self.stored.iter().map(|id| (column(id), parameter())).unzip();
+        let (name, columns, values) = (quote(&table.name), columns.join(", "), values.join(", "));
+        let mut conditions = by_key(table, &mut parameter);
+        conditions.extend(
+            self.expected
+                .iter()
+                .map(|id| format!("+{} IS {} COLLATE BINARY", column(id), parameter())),
+        );
+        let found = all_of(&conditions);
+        match op {
+            Op::Insert => {
+                format!("INSERT INTO {name} ({columns}) VALUES ({values}) ON CONFLICT DO NOTHING")
+            }
+            Op::Update => format!("UPDATE {name} SET ({columns}) = ({values}) WHERE {found}"),
+            Op::Delete => format!("DELETE FROM {name} WHERE {found}"),
+        }
+    }
+}
+
+#[derive(Debug)]
+struct Parameters(Bytes);
+
+impl Input for Parameters {
+    fn records(&self) -> Box<dyn Iterator<Item = Result<Record, ApiError>> + '_> {
+        let (mut rest, mut number) = (&self.0[..], 0);
+        Box::new(std::iter::from_fn(move || {
+            rest.first()?;
+            let read = postcard::take_from_bytes::<[Vec<Value>; 3]>(std::mem::take(&mut rest));
+            Some(read.map_err(unreadable).map(|(parts, after)| {
+                (rest, number) = (after, number + 1);
+                (number, parts.into_iter().flatten().map(parameter).collect())
+            }))
+        }))
+    }
+}
+
+fn parameter(value: Value) -> api::Value {
+    match value {
+        Value::Text(text) => String::from_utf8(text)
+            .map_or_else(|raw| api::Value::Blob(raw.into_bytes()), api::Value::Text),
+        Value::Blob(bytes) => api::Value::Blob(bytes),
+        other => shown(&other),
+    }
+}

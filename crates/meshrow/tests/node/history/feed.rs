@@ -1,0 +1,180 @@
+//! Following every transaction.
+
+use std::collections::{BTreeSet, HashMap};
+use std::io::{BufRead, BufReader};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
+use std::time::Duration;
+
+use meshrow_client::{Changes, Client, FeedEvent, Transaction};
+use serde_json::{Value, json};
+
+use super::{assert_prints, command, stamp};
+use crate::catch_up::await_seal;
+use crate::harness::{Http, StopOnDrop, TestFleet, eventually, numbers};
+
+fn lines(node: &Http, params: &str) -> impl Iterator<Item = Value> + use<> {
+    let reply = node.agent.get(format!("{}/v1/changes?{params}", node.url)).call().unwrap();
+    assert_eq!(reply.status(), 200);
+    BufReader::new(reply.into_body().into_reader())
+        .lines()
+        .map(|line| line.unwrap().parse().unwrap())
+}
+
+pub fn cursor_of(node: &Http) -> String {
+    lines(node, "").next().unwrap()["resume"]["from"].as_str().unwrap().into()
+}
+
+fn following<'a>(nodes: impl IntoIterator<Item = &'a Http>, cursor: &str) -> Changes {
+    let mut clients = nodes.into_iter().map(|node| Client::new(&node.url).unwrap());
+    let first = clients.next().unwrap().changes().from(cursor);
+    clients.fold(first, Changes::or_on)
+}
+
+pub async fn next_transaction(changes: &mut Changes) -> Transaction {
+    let next = async {
+        loop {
+            match changes.next().await.unwrap() {
+                FeedEvent::Transaction(transaction) => return transaction,
+                FeedEvent::Gap(gap) => panic!("{gap:?}"),
+                _ => {}
+            }
+        }
+    };
+    tokio::time::timeout(Duration::from_secs(180), next).await.unwrap()
+}
+
+/// The transaction with the token `missed` must be in that gap, and change the table `t`.
+pub fn assert_only_the_first_has_a_gap(nodes: [&Http; 2], cursor: &str, missed: &str) {
+    let sent = lines(nodes[0], &format!("table=t&from={cursor}"));
+    let last = sent.inspect(|line| assert_ne!(line["begin"]["token"], missed)).last().unwrap();
+    assert!(last["gap"]["reason"].as_str().unwrap().contains("snapshot"), "{last}");
+    assert_prints(
+        nodes[0],
+        &format!("changes --table t --from {cursor}"),
+        1,
+        &["the feed has a gap", "--from feed."],
+    );
+    tokio::runtime::Runtime::new().unwrap().block_on(async {
+        let mut both = following(nodes, cursor).table("t");
+        while next_transaction(&mut both).await.head.token != missed {}
+        let mut alone = following([nodes[0]], cursor).table("t");
+        let gap = loop {
+            if let FeedEvent::Gap(gap) = alone.next().await.unwrap() {
+                break gap;
+            }
+        };
+        nodes[1].rows_after(&gap.after, "SELECT 1");
+        let token = stamp(nodes[1].write("INSERT INTO t VALUES (0, 'past the gap')"));
+        assert_eq!(next_transaction(&mut alone).await.head.token, token);
+    });
+}
+
+#[test]
+fn the_feed_gives_whole_transactions_and_schema_changes_and_resumes_on_any_node() {
+    let fleet = TestFleet::up(3, 1);
+    let (node, cursor) = (fleet.n(0), cursor_of(&fleet.n(1)));
+    let news =
+        |node: &Http, params: &str| lines(node, params).filter(|line| line.get("resume").is_none());
+    let live = news(&fleet.n(1), "");
+    let statements = [
+        "INSERT INTO items VALUES (1, x'ff'), (2, 'a\nb')",
+        "UPDATE items SET value = 0.5 WHERE id = 1",
+        "DELETE FROM items WHERE id = 2",
+    ];
+    let reply = node.post("/v1/transactions", json!(statements));
+    let (written, token) = (reply.ok(), stamp(reply));
+    node.migrate("CREATE TABLE others (id INT PRIMARY KEY)").ok();
+    let time = u64::from_str_radix(&token[17..], 16).unwrap();
+    let row = |op, id, values| json!({"row": {"table": "items", "op": op, "key": {"id": id}, "values": values}});
+    let expected = [
+        json!({"begin": {"token": token, "origin": written["actor_id"], "version": written["version"], "time": time}}),
+        row("insert", 1, json!({"value": [255]})),
+        row("insert", 2, json!({"value": "a\nb"})),
+        row("update", 1, json!({"value": 0.5})),
+        row("delete", 2, json!({})),
+        json!({"commit": {"rows": 4, "dropped": 0}}),
+        json!({"schema": {"version": 2}}),
+    ];
+    assert_eq!(Vec::from_iter(live.take(7)), expected);
+
+    // The cursor outlives the runs that it names, and the seal that closes them.
+    node.write(&format!("{} INSERT INTO others SELECT i FROM n", numbers(20_000))).ok();
+    fleet.converge();
+    fleet.drop_pushes(&[0, 1]);
+    node.write("DELETE FROM items").ok();
+    fleet.converge();
+    await_seal(&fleet.n(2));
+    assert_eq!(Vec::from_iter(news(&fleet.n(2), &format!("from={cursor}")).take(7)), expected);
+    let mut others = news(&fleet.n(2), &format!("from={cursor}&table=others"));
+    assert_eq!(others.nth(20_002), Some(json!({"commit": {"rows": 20_000, "dropped": 0}})));
+
+    node.migrate("DROP TABLE others").ok();
+    let dropped = json!({"commit": {"rows": 0, "dropped": 20_000}});
+    assert_eq!(news(&node, &format!("from={cursor}")).nth(8), Some(dropped));
+    eventually("the command has printed it in its time", || {
+        let (_, text) =
+            command(&node, &format!("changes --from {cursor} --table items --timeout 1"));
+        text.contains(&format!(
+            "{token}\n+ items  id=1  value=x'ff'\n+ items  id=2  value=a\\nb\n~ items"
+        )) && text.contains("to go on from here: --from feed.")
+    });
+    node.get(&format!("/v1/changes?from={token}")).refused(400, "bad_request", "not a cursor");
+    node.post("/v1/changes", &cursor[..cursor.len() - 4]).refused(
+        400,
+        "bad_request",
+        "not a cursor",
+    );
+    node.get("/v1/changes?table=others").refused(404, "not_found", "no table others");
+    let foreign =
+        news(&node, &format!("from={}", cursor_of(&TestFleet::up(1, 1).n(0)))).next().unwrap();
+    assert!(foreign["gap"]["reason"].as_str().unwrap().contains("another fleet"));
+}
+
+#[test]
+fn a_consumer_that_moves_among_nodes_as_they_are_killed_gets_each_transaction_once() {
+    let (fleet, stop, received) =
+        (TestFleet::up(3, 1), AtomicBool::new(false), AtomicUsize::new(0));
+    let (nodes, stop) = (fleet.all(), &stop);
+    let cursor = cursor_of(&nodes[0]);
+    let consume = || {
+        let (mut changes, mut ids, mut versions) =
+            (following(&nodes, &cursor), BTreeSet::new(), HashMap::new());
+        tokio::runtime::Runtime::new().unwrap().block_on(async {
+            loop {
+                let Transaction { head, rows, .. } = next_transaction(&mut changes).await;
+                assert!(versions.insert(head.origin, head.version) < Some(head.version));
+                if rows.len() == 1 {
+                    return ids;
+                }
+                assert_eq!(rows.len(), 10);
+                assert!(rows.iter().all(|row| ids.insert([row.key["id"].as_i64().unwrap()])));
+                received.fetch_add(10, Relaxed);
+            }
+        })
+    };
+    let ids = std::thread::scope(|scope| {
+        let (stopper, consumer) = (StopOnDrop(stop), scope.spawn(consume));
+        let writers = Vec::from_iter(nodes.iter().enumerate().map(|(at, node)| {
+            scope.spawn(move || {
+                for first in (10 * at..).step_by(30).take_while(|_| !stop.load(Relaxed)) {
+                    node.write(&format!(
+                        "{} INSERT INTO items SELECT {first} + i, 0 FROM n",
+                        numbers(10)
+                    ));
+                    std::thread::sleep(Duration::from_millis(2));
+                }
+            })
+        }));
+        for at in [0, 1, 2, 0, 1, 2] {
+            let goal = received.load(Relaxed) + 1000;
+            eventually("the consumer goes on", || received.load(Relaxed) > goal);
+            fleet.drop_pushes(&[at]);
+        }
+        drop(stopper);
+        writers.into_iter().for_each(|writer| writer.join().unwrap());
+        fleet.converge();
+        nodes[0].write("INSERT INTO items VALUES (0, 'the end')").ok();
+        consumer.join().unwrap()
+    });
+    assert_eq!(json!(ids), nodes[1].rows("SELECT id FROM items WHERE id > 0"));
+}

@@ -1,0 +1,48 @@
+//! History, undo and the change feed.
+
+mod faults;
+mod feed;
+mod listing;
+mod undo;
+
+use std::process::Command;
+
+use serde_json::Value;
+
+use crate::harness::{BINARY, Http, Reply};
+
+/// A reply's token as history prints it.
+#[track_caller]
+fn stamp(reply: Reply) -> String {
+    reply.token().split('.').next().unwrap().to_owned()
+}
+
+/// One field of each of these objects.
+fn each(objects: &Value, field: &str) -> Value {
+    objects.as_array().unwrap().iter().map(|it| it[field].clone()).collect()
+}
+
+#[track_caller]
+fn history(node: &Http, params: &str) -> Value {
+    node.get(&format!("/v1/history?{params}")).ok()
+}
+
+fn undo(node: &Http, token_and_params: &str) -> Reply {
+    node.post(&format!("/v1/undo/{token_and_params}"), "")
+}
+
+/// A command's exit status, and all that it prints.
+fn command(node: &Http, line: &str) -> (i32, String) {
+    let output =
+        Command::new(BINARY).args(line.split(' ')).env("MESHROW_URL", &node.url).output().unwrap();
+    (
+        output.status.code().unwrap(),
+        String::from_utf8([output.stdout, output.stderr].concat()).unwrap(),
+    )
+}
+
+#[track_caller]
+fn assert_prints(node: &Http, line: &str, status: i32, words: &[&str]) {
+    let (code, text) = command(node, line);
+    assert!(code == status && words.iter().all(|it| text.contains(it)), "{code}: {text}");
+}

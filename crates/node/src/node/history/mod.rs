@@ -1,0 +1,168 @@
+//! The fleet's history, put together from what each member keeps of its own transactions.
+
+mod questions;
+mod undo;
+
+use std::cmp::Reverse;
+use std::collections::HashMap;
+use std::sync::Arc;
+
+use futures_util::StreamExt;
+use meshrow_api::{ApiError, Code, History, HistoryEntry, HistoryGap, Purged};
+use meshrow_core::ids::{HlcTimestamp, Micros, OriginId};
+use meshrow_history::{Filter, Listed, Span, Spans};
+use meshrow_store::{Caller, Schema};
+use tokio::sync::{Mutex, Semaphore};
+
+use self::questions::{Holder, Question};
+pub use self::undo::UndoOptions;
+use super::status::by_name;
+use super::{Node, unblock};
+
+/// A search may read all of this node's history, so only this many run at once.
+const MAX_SEARCHES: usize = 2;
+
+pub(super) struct Turns {
+    searching: Arc<Semaphore>,
+    undoing: Mutex<()>,
+}
+
+impl Default for Turns {
+    fn default() -> Self {
+        Self { searching: Arc::new(Semaphore::new(MAX_SEARCHES)), undoing: Mutex::default() }
+    }
+}
+
+/// The members' answers to one filter.
+#[derive(Default)]
+struct Survey {
+    /// It has no gaps yet.
+    history: History,
+    covered: Spans,
+    /// Each member that has answered, with the origins that have run on it.
+    answered: Vec<(Holder, Vec<OriginId>)>,
+    last_writes: Vec<HlcTimestamp>,
+}
+
+impl Node {
+    /// The time by which transactions are stamped, in microseconds since the Unix epoch.
+    pub fn now(&self) -> Micros {
+        self.0.disk.now()
+    }
+
+    /// How far back history goes, by this node's setting.
+    pub fn history_begins(&self) -> Micros {
+        self.0.disk.history().expired_until(self.now())
+    }
+
+    /// Lists the transactions that pass the filter: every member's, or those of one `node`.
+    pub async fn history(
+        &self,
+        filter: Filter,
+        node: Option<&str>,
+        caller: &Caller,
+    ) -> Result<History, ApiError> {
+        let (readers, checked, asker) = (self.readers()?, filter.clone(), caller.clone());
+        unblock(move || checked.check(&*readers.schema()?, &asker)).await?;
+        let mut holders = self.holders();
+        holders.retain(|it| node.is_none_or(|name| name == it.name));
+        if holders.is_empty() {
+            return Err(ApiError::new(
+                Code::NotFound,
+                format!("no member is named {}", node.unwrap_or_default()),
+            ));
+        }
+        // Each of these writes was in its node's history before it came here.
+        let (writes, members) = self.0.disk.with_fleet_state(|it| {
+            (
+                Spans::of_writes(it),
+                HashMap::<_, _>::from_iter(it.origins().iter().map(|(id, run)| (*id, run.member))),
+            )
+        });
+        let Survey { mut history, covered, answered, .. } =
+            self.survey(&holders, &filter, caller).await;
+        let after =
+            history.transactions.last().filter(|_| history.more).map_or(filter.after, |it| it.time);
+        for Span { origin, after, until } in
+            writes.between(after, filter.until).without(&covered).iter()
+        {
+            let member = members.get(&origin);
+            let holder =
+                answered.iter().find(|it| it.1.contains(&origin) || Some(&it.0.id) == member);
+            // Any other member is among the unasked, or was not wanted.
+            if holder.is_some() || !self.holders().iter().any(|it| Some(&it.id) == member) {
+                history.gaps.push(HistoryGap {
+                    node: holder.map(|it| it.0.name.clone()),
+                    after,
+                    until,
+                });
+            }
+        }
+        history.gaps.sort_by(|a, b| (&a.node, a.after).cmp(&(&b.node, b.after)));
+        history.gaps.dedup_by(|next, gap| {
+            let overlaps = next.node == gap.node && next.after <= gap.until;
+            gap.until = gap.until.max(if overlaps { next.until } else { 0 });
+            overlaps
+        });
+        Ok(history)
+    }
+
+    /// Has every member remove its history.
+    pub async fn purge_history(&self) -> Result<Purged, ApiError> {
+        self.readers()?;
+        let (holders, mut purged) = (self.holders(), Purged::default());
+        let mut answers = self.ask_holders::<u64>(&holders, &Question::Purge);
+        while let Some((holder, answer)) = answers.next().await {
+            match answer {
+                Ok(bytes) => {
+                    (purged.nodes, purged.bytes) = (purged.nodes + 1, purged.bytes + bytes)
+                }
+                Err(failure) => purged.unasked.push(holder.unasked(failure)),
+            }
+        }
+        Ok(purged)
+    }
+
+    async fn survey(&self, holders: &[Holder], filter: &Filter, caller: &Caller) -> Survey {
+        let (question, mut survey) =
+            (Question::List(filter.clone(), caller.into()), Survey::default());
+        let History { transactions, more, unasked, .. } = &mut survey.history;
+        let mut answers = self.ask_holders::<Listed>(holders, &question);
+        while let Some((holder, answer)) = answers.next().await {
+            let Ok(listed) = answer.map_err(|failure| unasked.push(holder.unasked(failure))) else {
+                continue;
+            };
+            let named = |entry| HistoryEntry { node: holder.name.clone(), ..entry };
+            transactions.extend(listed.transactions.into_iter().map(named));
+            // Each node that has published a migration has an entry for it.
+            transactions.sort_by(|a, b| {
+                (Reverse(a.time), &a.token, !a.undoable).cmp(&(
+                    Reverse(b.time),
+                    &b.token,
+                    !b.undoable,
+                ))
+            });
+            transactions.dedup_by(|a, b| a.token == b.token);
+            *more |= transactions.len() > filter.limit;
+            transactions.truncate(filter.limit);
+            survey.covered.extend(listed.covered.iter());
+            survey.last_writes.extend(listed.last_writes);
+            survey.answered.push((holder.clone(), listed.origins));
+        }
+        unasked.sort_by(|a, b| by_name(&a.node).cmp(&by_name(&b.node)));
+        survey
+    }
+
+    async fn search_history<T: Send + 'static>(
+        &self,
+        search: impl FnOnce(&Arc<Schema>) -> Result<T, ApiError> + Send + 'static,
+    ) -> Result<T, ApiError> {
+        let turn = self.0.history.searching.clone().acquire_owned().await;
+        let readers = self.readers()?;
+        unblock(move || {
+            let _turn = turn;
+            search(&readers.schema()?)
+        })
+        .await
+    }
+}

@@ -1,0 +1,149 @@
+//! What members ask each other about their histories, and how each answers.
+
+use std::pin::Pin;
+
+use bytes::Bytes;
+use futures_util::stream::{FuturesUnordered, Stream};
+use meshrow_api::{ApiError, Code, Unasked};
+use meshrow_core::ids::{Address, HlcTimestamp, MemberId};
+use meshrow_history::Filter;
+use meshrow_history::undo::Search;
+use meshrow_store::{Caller, Grants, Role};
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+
+use super::UndoOptions;
+use crate::Node;
+use crate::node::{internal, unblock};
+
+#[derive(Serialize, Deserialize)]
+pub(super) enum Question {
+    /// The answer is a [`meshrow_history::Listed`].
+    List(Filter, Permit),
+    /// The answer is a [`meshrow_history::undo::Found`].
+    Search(Search),
+    /// The answer is the JSON of a [`meshrow_api::Undo`].
+    Undo(HlcTimestamp, UndoOptions, Permit),
+    /// The answer is a number of bytes.
+    Purge,
+}
+
+/// A caller as the asking node knows it. Each node has its own tokens file.
+#[derive(Serialize, Deserialize)]
+pub(super) struct Permit(String, Role, Grants);
+
+impl From<&Caller> for Permit {
+    fn from(caller: &Caller) -> Self {
+        Self(caller.name().into(), caller.role(), caller.grants().clone())
+    }
+}
+
+impl From<Permit> for Caller {
+    fn from(Permit(name, role, grants): Permit) -> Self {
+        Self::new(&name, role, grants)
+    }
+}
+
+/// A member that may hold history.
+#[derive(Clone)]
+pub(super) struct Holder {
+    pub id: MemberId,
+    pub name: String,
+    address: Address,
+    is_replaced: bool,
+}
+
+/// Why a holder gave no answer.
+pub(super) enum Failure {
+    Unheard(String),
+    Refused(ApiError),
+}
+
+impl Holder {
+    pub fn unasked(&self, failure: Failure) -> Unasked {
+        let (Failure::Unheard(reason) | Failure::Refused(ApiError { error: reason, .. })) = failure;
+        let reason = if self.is_replaced { format!("its earlier disk: {reason}") } else { reason };
+        Unasked { node: self.name.clone(), reason }
+    }
+}
+
+fn encode<T: Serialize>(answer: Result<T, ApiError>) -> Result<Bytes, String> {
+    let bytes = postcard::to_stdvec(&answer.map_err(|it| (it.code, it.error)))
+        .expect("an answer always encodes");
+    let fits = bytes.len() < meshrow_net::MAX_FRAME - 1024;
+    fits.then(|| bytes.into()).ok_or_else(|| "its answer is too long to send".into())
+}
+
+impl Node {
+    pub(super) fn holders(&self) -> Vec<Holder> {
+        self.0.disk.with_fleet_state(|fleet_state| {
+            let holders = fleet_state.unretired().map(|(id, member)| {
+                let (name, address) = (member.member_info.name.clone(), member.member_info.address);
+                Holder { id, name, address, is_replaced: fleet_state.is_replaced(id) }
+            });
+            holders.collect()
+        })
+    }
+
+    pub(super) async fn ask_holder<T: DeserializeOwned>(
+        &self,
+        holder: &Holder,
+        question: &Question,
+    ) -> Result<T, Failure> {
+        let question = postcard::to_stdvec(question).expect("a question always encodes");
+        let answer = self.history_of(holder.id, holder.address, question.into()).await;
+        let answer =
+            postcard::from_bytes::<Result<T, (Code, String)>>(&answer.map_err(Failure::Unheard)?);
+        let answer = answer.map_err(|_| Failure::Unheard("its answer cannot be read".into()))?;
+        answer.map_err(|(code, error)| Failure::Refused(ApiError::new(code, error)))
+    }
+
+    /// The answers, as they come.
+    pub(super) fn ask_holders<'a, T: DeserializeOwned + 'a>(
+        &'a self,
+        holders: &'a [Holder],
+        question: &'a Question,
+    ) -> impl Stream<Item = (&'a Holder, Result<T, Failure>)> + Unpin {
+        FuturesUnordered::from_iter(
+            holders.iter().map(move |it| async move { (it, self.ask_holder(it, question).await) }),
+        )
+    }
+
+    /// It is boxed, since answering one question may take asking others.
+    pub(in crate::node) fn answer_on_history(
+        self,
+        question: Bytes,
+    ) -> Pin<Box<dyn Future<Output = Result<Bytes, String>> + Send>> {
+        Box::pin(async move {
+            let disk = self.0.disk.clone();
+            match postcard::from_bytes(&question)
+                .map_err(|_| "it does not understand the question")?
+            {
+                Question::List(filter, permit) => {
+                    let list = self.search_history(move |schema| {
+                        let fleet_state = disk.with_fleet_state(Clone::clone);
+                        disk.history().list(
+                            (&filter, &permit.into()),
+                            (&fleet_state, schema),
+                            disk.now(),
+                        )
+                    });
+                    encode(list.await)
+                }
+                Question::Search(search) => {
+                    let found = self.search_history(move |schema| {
+                        disk.history().search(&search, schema.catalog(), disk.now())
+                    });
+                    encode(found.await)
+                }
+                Question::Undo(stamp, options, permit) => {
+                    let undo = self.undo_own(stamp, options, permit.into()).await;
+                    encode(undo.and_then(|it| serde_json::to_string(&it).map_err(internal)))
+                }
+                Question::Purge => {
+                    encode(unblock(move || disk.history().purge().map_err(internal)).await)
+                }
+            }
+        })
+    }
+}

@@ -1,0 +1,47 @@
+# History, undo and the change feed
+
+## The problem
+
+In a trial, `DELETE FROM routes` removed 500,000 rows from every node, and nothing said who had run it. Importing a backup lost 1,500 later changes, and brought back 200 routes that had been deleted on purpose.
+A remedy has to be on before the incident. So it may cost nothing on a node that only applies, and under a tenth on an origin.
+
+## Where the old values go
+
+| Option | Why not |
+|---|---|
+| In the transaction | Every node would receive and log about twice the bytes |
+| A table in `data.db` | More B-tree work on the writer, and snapshots and backups would carry deleted values |
+| The note of the log's record | It would be as durable as the write. But the writer would sum and sync those bytes, the log would hold less for peers, and a full disk would fail the write |
+| **Files of their own, on the origin** | Chosen. A kill can lose the last moments, and only the origin can undo |
+
+Capture copies each old value straight from SQLite into a buffer. The effects' codec would be more compact, but takes owned values, and so an allocation for each text. The writer then adds the batch's entries to a queue.
+A thread writes them, and rests 10 ms, so a busy writer never wakes it. Nothing is indexed or counted on the way in. A search reads the files, which is rare and bounded by their size.
+
+## Gaps are computed, and not recorded
+
+A record that says "something was lost here" is lost in just the cases that matter. Instead each entry names the time of its origin's previous write, and so covers a span.
+The asking node knows from its fleet state when each origin last wrote. Whatever the members' spans leave uncovered is a gap, be it from a full queue, a kill, damage, `rm`, a purge, an upgrade or a retired member.
+
+The fleet remembers only the end of a closed origin, and not its last write. Each node therefore keeps that for its own runs. For a retired member nobody does, so it shows as a gap even if it never wrote.
+
+## What "written since" means
+
+- **Versions** say who last wrote a cell, but are pruned within seconds in a small fleet. Holding them for a day would cost every node.
+- **Values** alone miss a cell that was given the same value. Worse, they bring back a key that was inserted again and then deleted on purpose. They are the last guard, and all that `--force` has where history is missing.
+- **The writes themselves** were chosen. The holder's log has the recent ones. For older ones, it sends a Bloom filter of the rows to the members that wrote them, which search their own histories. Spans again say whether anything is missing.
+
+The first idea was that "since" means a later stamp. But a large `DELETE` runs for seconds on a private view, and is stamped at its end. Peers' updates in that time have earlier stamps, were visible everywhere, and are not in its old values.
+A delete on a cut-off node is the same. So each entry has what its node held before it ran, sampled seldom enough to take about 300 bytes a second. Everything beyond that is a rival, and the undo aims at the row as it would be without the transaction.
+
+A rival with an earlier stamp may itself have lost to a write that the transaction saw. So the search goes back once more, to the earliest rival's stamp. Where inserts and deletes disagree with what the transaction found, the row is left alone and listed.
+
+## The undo is ordinary SQL
+
+It is a script of guarded statements, each run once for each row, as `COPY` is. Handing the writer ready effects would be quicker. But it would be one more path for large writes, and would go round constraints, grants and capture. As it is, an undo can be undone.
+
+## The feed reads the log
+
+It asks the log for the versions between its cursor and the committed fleet state, as a peer's pull does. A missing version is a gap by construction, so new ways to catch up need not tell it anything.
+
+A client's token could not serve as the cursor. Its times are rounded and it may cover more than was seen, which is safe for waiting and would skip transactions here. The cursor has exact versions, at about 15 bytes for each origin.
+That is 13 KB at 900 nodes, so it comes after each burst and at most at 100 KB/s, and not with each transaction.

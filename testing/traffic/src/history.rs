@@ -135,6 +135,15 @@ impl History {
         held.origins().keys().map(of).sum()
     }
 
+    /// The script's writes that `new` holds and `old` does not.
+    pub fn writes_between(&self, old: &FleetState, new: &FleetState) -> Vec<usize> {
+        let of = |origin: &OriginId| -> Vec<_> {
+            let versions = old.version(*origin) as usize..new.version(*origin) as usize;
+            self.log(*origin)[versions].iter().filter_map(|entry| entry.1).collect()
+        };
+        new.origins().keys().flat_map(of).collect()
+    }
+
     pub fn rows(&self, id: TxnId, script: &Script) -> u64 {
         rows_of(&self.log(id.origin)[id.version as usize - 1], script)
     }

@@ -162,7 +162,7 @@ impl Place {
         }
     }
 
-    fn observe(&mut self, node: &mut Node, index: usize, world: &World) {
+    pub fn observe(&mut self, node: &mut Node, index: usize, world: &World) {
         let (script, write) = (&world.script, &world.script.writes[index]);
         if script.measured().contains(&write.due) && script.counts_at(node.id, write) {
             let lag = self.queue.now() - write.due;
@@ -180,7 +180,7 @@ impl Place {
     /// Carries out what the engine asks for, and queues its next tick and its writer's next commit.
     fn follow_up(&mut self, node: &mut Node, world: &World) {
         let (now, id) = (self.queue.now(), node.id);
-        if let Some(event) = node.install() {
+        if let Some(event) = self.install(node, world) {
             node.engine.handle(clocks(now), event);
             node.note_progress(now, world);
         }

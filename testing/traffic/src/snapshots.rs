@@ -177,17 +177,20 @@ pub fn file_bytes(held: &FleetState, world: &World) -> u64 {
     gap::file_bytes(world.script.setup.rows, world.history.gap_rows_in(held))
 }
 
-impl Node {
+impl Place {
     /// Makes a merged image the node's state, unless the writer is in the middle of a batch.
-    pub fn install(&mut self) -> Option<Event> {
-        let image = self.snapshots.ready.take_if(|_| self.writer.batch.is_none())?;
-        self.snapshots.transfer.on_finished(image);
-        let (manifest, me) = (self.snapshots.inbound.take()?, history::member(self.id));
-        let Ok(merged) = merged_fleet_state(&self.writer.fleet_state, &manifest, me) else {
+    pub fn install(&mut self, node: &mut Node, world: &World) -> Option<Event> {
+        let image = node.snapshots.ready.take_if(|_| node.writer.batch.is_none())?;
+        node.snapshots.transfer.on_finished(image);
+        let (manifest, me) = (node.snapshots.inbound.take()?, history::member(node.id));
+        let Ok(merged) = merged_fleet_state(&node.writer.fleet_state, &manifest, me) else {
             return Some(Event::SnapshotFailed);
         };
-        self.tally.images_installed += 1;
-        self.writer.fleet_state = merged.clone();
+        for write in world.history.writes_between(&node.writer.fleet_state, &merged) {
+            self.observe(node, write, world);
+        }
+        node.tally.images_installed += 1;
+        node.writer.fleet_state = merged.clone();
         Some(Event::Installed(merged.into()))
     }
 }

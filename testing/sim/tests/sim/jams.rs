@@ -107,6 +107,48 @@ fn a_replay_that_is_still_late_asks_for_a_snapshot_again() {
     });
 }
 
+#[test]
+fn one_summary_is_enough_for_a_whole_run_of_pulls() {
+    play(2, |world| {
+        world.crash(1);
+        for _ in 0..400 {
+            world.write(0, vec![Upsert(1, 0), Pad(10_000)], Mode::Local);
+            world.run(MILLI)?;
+        }
+        world.run(5 * SECOND)?;
+        world.tap = Some(Vec::new());
+        world.boot(1);
+        world.run(100 * MILLI)?;
+        let sent: usize = world.tap.take().unwrap().iter().map(|(_, frame)| frame.len()).sum();
+        assert!(sent > 4_000_000, "only {sent} bytes had come");
+        Ok(())
+    });
+}
+
+/// Its peers last heard from it while it was starting, and take no snapshot of such a node.
+#[test]
+fn a_gap_that_only_a_restarted_node_holds_and_no_log_has_is_soon_filled() {
+    play_with(3, &Settings { log_limit: 5, ..Settings::default() }, |world| {
+        let cut = world.isolate(&[0]);
+        for key in 0..10 {
+            world.commit(0, Upsert(1, key))?;
+        }
+        world.crash(0);
+        world.run(2 * SECOND)?;
+        world.network.heal(cut);
+        world.start(0)?;
+        world.tap = Some(Vec::new());
+        world.run(900 * MILLI)?;
+        let sent = world.tap.take().unwrap();
+        let is_transfer =
+            |frame| matches!(Envelope::decode(frame).unwrap().message, Message::Host(..));
+        assert!(
+            [1, 2].iter().all(|peer| sent.iter().any(|it| it.0 == *peer && is_transfer(&it.1)))
+        );
+        Ok(())
+    });
+}
+
 /// The running nodes have missed a seal, and no log reaches back to where the other side is.
 #[test]
 fn a_starting_node_and_a_running_one_do_not_wait_for_each_others_snapshot() {

@@ -140,9 +140,9 @@ impl Inbox {
         self.waiting_bytes + self.writer_bytes
     }
 
-    /// The same by their encoded length.
-    pub fn unapplied_bytes(&self) -> u64 {
-        (self.waiting_len + self.shares.total()) as u64
+    /// The encoded length of the transactions that the writer has yet to be given.
+    pub fn waiting_len(&self) -> u64 {
+        self.waiting_len as u64
     }
 
     /// Whether the writer has so much to do that its own speed is what counts.

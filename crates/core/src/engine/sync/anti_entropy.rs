@@ -41,6 +41,8 @@ pub struct Surroundings<'a> {
     pub expelled: bool,
     /// Whether a snapshot may take the place of a log that is only slower.
     pub may_save_time: bool,
+    /// Whether a snapshot could be of a donor's changes alone.
+    pub takes_changes: bool,
 }
 
 #[derive(Debug)]
@@ -176,8 +178,14 @@ impl AntiEntropy {
     ) -> bool {
         let Some((wants, rest, link)) = self.pulls.on_part(now, from, part) else { return false };
         self.scan_by(now);
-        self.views.entry(from).and_modify(|view| view.feeding = matches!(rest, Rest::More(_)));
-        let leaves_more = matches!(rest, Rest::More(_));
+        // A peer that has no place for this node says what it has left, and sends none of it.
+        let leaves_more = matches!(rest, Rest::More(_)) && link.bytes > 0;
+        if let Some(view) = self.views.get_mut(&from) {
+            view.feeding = leaves_more;
+            if leaves_more {
+                (view.seen_at, view.pull_at) = (now, Some(now));
+            }
+        }
         for want in wants.iter().filter(|_| link.bytes > 0 && (leaves_more || part.is_long)) {
             let pull_at = if leaves_more { now } else { now + GAP_GRACE };
             let fed = Gap { next: None, since: now, pull_at, tries: 0, feeder: Some(from) };
@@ -190,7 +198,11 @@ impl AntiEntropy {
     /// The writer has committed `bytes`. `has_oldest` says that the oldest transaction that it was
     /// given is among them.
     pub fn on_committed(&mut self, now: Micros, bytes: u64, has_oldest: bool) {
-        self.planner.on_committed(now, bytes, has_oldest);
+        self.planner.meter().on_committed(now, bytes, has_oldest);
+    }
+
+    pub fn on_pushed(&mut self, now: Micros, bytes: usize) {
+        self.planner.meter().on_pushed(now, bytes as u64);
     }
 
     /// Gives a peer that is ahead, if a slow replay starts the search for a snapshot's donor.

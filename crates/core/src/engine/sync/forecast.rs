@@ -1,38 +1,36 @@
-//! Whether a node that is far behind should go on pulling, or take a snapshot.
+//! How long a node that is far behind would take by pulling on, and how long by a snapshot.
 //!
-//! At first only sizes are known. But the time that a byte of log takes differs a hundredfold with
-//! the rows, their indexes, the machine and the link. So the node also times its own replay, and
-//! turns to a snapshot when that would end too late and a snapshot would end sooner.
+//! The time that a byte of log takes differs a hundredfold with the rows, their indexes, the machine
+//! and the link. So the node times its own writer and its link. A snapshot's work is counted in the
+//! bytes of log that would take as long, so a shortage of CPU makes neither way look better.
 
-use crate::ids::{Address, Micros, SECOND};
-use crate::wire::{Left, Rest};
+use std::collections::BTreeMap;
 
-/// How much dearer a byte of log usually is than a byte of snapshot.
-const REPLAY_SLOWDOWN: u64 = 20;
-/// A node that serves clients would rather replay than hold up its writes. At 4M rows this allows
-/// 85 MB, and three hours of one region in sixty are about 65.
-const SERVING_SLOWDOWN: u64 = 12;
-/// What a node usually replays in the time that it takes to arrange any snapshot.
-const SNAPSHOT_OVERHEAD_BYTES: u64 = 16 << 20;
-/// A replay may end this long after the last live write. Copies must match after 30 s.
-const PATIENCE: Micros = 20 * SECOND;
-/// Until writes have paused for the first of these, it may take the second. A snapshot would hold up
-/// this node's writes, and then put it so far ahead of its peers that they must hold up its next.
-const PAUSE: Micros = 2 * SECOND;
-const LIVE_PATIENCE: Micros = 120 * SECOND;
-/// A speed counts once it has been measured for this long, and forgets what is much older.
-const SAMPLE: Micros = 2 * SECOND;
-/// A writer is slow at first, while it reads in what old changes must be compared with, and after
-/// an install. So no replay is judged before it has run for this long.
-const TRIAL: Micros = 5 * SECOND;
+use crate::ids::{Address, MILLI, Micros, OriginId, SECOND};
+use crate::wire::{Left, Rest, Want};
+
+/// A replay that ends within this time of its start is left alone, since it asks less of other nodes.
+/// The second is for a node that answers nobody meanwhile.
+const PATIENCE: [Micros; 2] = [7 * SECOND, 3 * SECOND];
+/// The writer's speed counts once it has been timed for this long, and the link's for longer, since
+/// a connection starts slowly. Both forget what is much older.
+const WRITER_SAMPLE: Micros = 500 * MILLI;
+const LINK_SAMPLE: Micros = 2 * SECOND;
+/// Until then the writer is taken to be a quick one, which favours the replay.
+const QUICK_WRITER: Speed = Speed { bytes: 8_000_000, time: SECOND };
+/// After a search that brought no snapshot, the replay has this long before the next.
+const TURN: Micros = 5 * SECOND;
 /// A replay is over once it has neither had an answer nor kept the writer busy for this long.
 const LAPSE: Micros = 12 * SECOND;
-/// A snapshot takes this long, plus the time for its file at [`INSTALL`] and for its transfer.
+/// What finding a donor takes.
 const SNAPSHOT_OVERHEAD: Micros = SECOND;
-const INSTALL: Speed = Speed { bytes: 200_000_000, time: SECOND };
-/// It compresses to half, brings this much log along, and goes no faster than a donor's budget.
+/// A snapshot brings this much log along, so it never pays for less.
 const SNAPSHOT_LOG_BYTES: u64 = 4 << 20;
-const BUDGET: Speed = Speed { bytes: 100_000_000, time: SECOND };
+/// In the time for one byte of log, a node merges the changes of so many, or installs so many of pages.
+const MERGED_PER_BYTE: u64 = 4;
+const INSTALLED_PER_BYTE: u64 = 50;
+/// A byte of log changes about this many bytes of pages, until changes begin to share pages.
+const PAGES_PER_BYTE: u64 = 60;
 
 /// So many bytes took so long.
 #[derive(Clone, Copy, Debug, Default)]
@@ -42,82 +40,43 @@ pub struct Speed {
 }
 
 impl Speed {
-    fn add(&mut self, more: Self) {
-        if self.time > 2 * SAMPLE {
-            (self.bytes, self.time) = (self.bytes / 2, self.time / 2);
+    fn add(&mut self, more: Self, sample: Micros) {
+        if self.time > 2 * sample {
+            (self.bytes, self.time) = (scale(self.bytes, sample, self.time), sample);
         }
         (self.bytes, self.time) = (self.bytes + more.bytes, self.time + more.time);
     }
 
     fn time_for(self, bytes: u64) -> Micros {
-        bytes.saturating_mul(self.time).checked_div(self.bytes).unwrap_or(0)
+        scale(bytes, self.time, self.bytes)
     }
 
-    fn if_known(self) -> Self {
-        if self.time >= SAMPLE { self } else { Self::default() }
+    fn or(self, sample: Micros, otherwise: Self) -> Self {
+        if self.time >= sample { self } else { otherwise }
     }
 }
 
-/// Whether the sizes alone call for a snapshot.
-pub fn is_too_much(left: Left, is_serving: bool) -> bool {
-    let slowdown = if is_serving { SERVING_SLOWDOWN } else { REPLAY_SLOWDOWN };
-    left.log_bytes > SNAPSHOT_OVERHEAD_BYTES + left.file_bytes / slowdown
+/// `value` times a fraction, or zero if that has no denominator. Peers name some of the sizes.
+fn scale(value: u64, numerator: u64, denominator: u64) -> u64 {
+    let scaled = (u128::from(value) * u128::from(numerator)).checked_div(denominator.into());
+    scaled.unwrap_or(0).min(1 << 56) as u64
 }
 
-/// A run of long pulls, until what they brought is applied.
-#[derive(Debug)]
-pub struct Forecast {
-    /// The peer that answered last, and what it had left.
-    peer: Address,
-    left: Left,
-    /// The bytes that are still to be applied, whether they are here or there.
-    owed: u64,
-    began: Micros,
-    trial_ends: Micros,
-    moved_at: Micros,
-    link: Speed,
+/// How fast this node's writer is, and how much of its time live transactions take.
+#[derive(Debug, Default)]
+pub struct Meter {
     /// Counts only the time for which the writer had plenty to do.
     writer: Speed,
     loaded_since: Option<Micros>,
+    loaded_at: Micros,
     /// What it has done since it last finished its oldest transaction. It may be far into a large
     /// one, so this is not yet its speed.
     unsettled: Speed,
+    pushes: Speed,
+    pushed_at: Micros,
 }
 
-impl Forecast {
-    pub fn new(now: Micros, peer: Address) -> Self {
-        Self {
-            peer,
-            left: Left::default(),
-            owed: 0,
-            began: now,
-            trial_ends: now + TRIAL,
-            moved_at: now,
-            link: Speed::default(),
-            writer: Speed::default(),
-            loaded_since: None,
-            unsettled: Speed::default(),
-        }
-    }
-
-    pub fn is_over(&self, now: Micros) -> bool {
-        self.owed == 0 || self.loaded_since.is_none() && now > self.moved_at + LAPSE
-    }
-
-    /// A long answer has ended, and `here` bytes wait in the inbox.
-    pub fn on_answer(&mut self, now: Micros, peer: Address, link: Speed, rest: Rest, here: u64) {
-        let left =
-            if let Rest::More(left) = rest { left } else { Left { log_bytes: 0, ..self.left } };
-        (self.peer, self.left, self.moved_at) = (peer, left, now);
-        self.owed = left.log_bytes.saturating_add(here);
-        self.link.add(link);
-    }
-
-    /// No snapshot came. The replay is as late as it was, but has its turn before the next search.
-    pub fn postpone(&mut self, now: Micros) {
-        self.trial_ends = now + TRIAL;
-    }
-
+impl Meter {
     pub fn set_loaded(&mut self, now: Micros, is_loaded: bool) {
         self.loaded_since = is_loaded.then(|| self.loaded_since.unwrap_or(now));
     }
@@ -127,88 +86,213 @@ impl Forecast {
         if let Some(since) = self.loaded_since.take() {
             self.unsettled.bytes += bytes;
             self.unsettled.time += now - since;
-            self.moved_at = now;
+            self.loaded_at = now;
         }
         if has_oldest {
-            let done = std::mem::take(&mut self.unsettled);
-            self.owed = self.owed.saturating_sub(done.bytes.max(bytes));
-            self.writer.add(done);
+            self.writer.add(std::mem::take(&mut self.unsettled), WRITER_SAMPLE);
         }
     }
 
-    /// Gives a donor if the replay would end too late, and later than a snapshot. `live_at` is
-    /// when the last live write came, and `last_took` how long a snapshot lately took this node.
-    pub fn donor(&self, now: Micros, live_at: Micros, last_took: Micros) -> Option<Address> {
-        // A replay of one answer has not shown how large a snapshot is.
-        let Left { log_bytes, file_bytes } = self.left;
-        let file_bytes = (file_bytes > 0).then_some(file_bytes)?;
-        let replay = Micros::max(
-            self.writer.if_known().time_for(self.owed),
-            self.link.if_known().time_for(log_bytes),
-        );
-        let image = file_bytes / 2 + SNAPSHOT_LOG_BYTES;
-        let transfer = self.link.time_for(image).max(BUDGET.time_for(image));
-        let snapshot = transfer.saturating_add(SNAPSHOT_OVERHEAD + INSTALL.time_for(file_bytes));
-        let patience = if now < live_at + PAUSE { LIVE_PATIENCE } else { PATIENCE };
-        let allowed = (self.began.max(live_at) + patience).saturating_sub(now);
+    pub fn on_pushed(&mut self, now: Micros, bytes: u64) {
+        let time = (now - std::mem::replace(&mut self.pushed_at, now)).min(SECOND);
+        self.pushes.add(Speed { bytes, time }, SECOND);
+    }
+
+    fn time_for(&self, bytes: u64) -> Micros {
+        self.writer.or(WRITER_SAMPLE, QUICK_WRITER).time_for(bytes)
+    }
+
+    /// The time for so many bytes of log, on a draft. That and the live file must both take live
+    /// transactions, so it cannot help a node that those keep busy.
+    fn time_on_draft(&self, now: Micros, bytes: u64) -> Micros {
+        let span = (self.pushes.time + now - self.pushed_at).max(SECOND);
+        let spare = span.saturating_sub(2 * self.time_for(self.pushes.bytes));
+        if spare == 0 { Micros::MAX } else { scale(self.time_for(bytes), span, spare) }
+    }
+}
+
+/// What a node has to know of itself to weigh the two ways.
+#[derive(Clone, Copy)]
+pub struct Standpoint {
+    /// The bytes that are here and wait for their turn with the writer.
+    pub waiting: u64,
+    /// The pace that the fleet keeps through the backlog, if it keeps one.
+    pub pace: Speed,
+    pub is_serving: bool,
+    /// Whether it could merge a donor's changes, and would not need all of its pages.
+    pub takes_changes: bool,
+    /// How long a snapshot lately took it.
+    pub last_took: Micros,
+}
+
+/// A run of long pulls, until what they brought is applied.
+#[derive(Debug)]
+pub struct Forecast {
+    /// What peers have left of each origin, and the last one that said so.
+    left: BTreeMap<OriginId, (u64, Address)>,
+    /// Zero until an answer has left more.
+    file_bytes: u64,
+    began: Micros,
+    turn_ends: Micros,
+    answered_at: Micros,
+    link: Speed,
+}
+
+impl Forecast {
+    pub fn new(began: Micros) -> Self {
+        let (left, link) = Default::default();
+        Self { left, file_bytes: 0, began, turn_ends: 0, answered_at: began, link }
+    }
+
+    pub fn began(&self) -> Micros {
+        self.began
+    }
+
+    fn left_bytes(&self) -> u64 {
+        self.left.values().map(|(bytes, _)| *bytes).fold(0, u64::saturating_add).min(1 << 48)
+    }
+
+    /// `is_digested` says that little of what has come is still to be applied.
+    pub fn is_over(&self, now: Micros, meter: &Meter, is_digested: bool) -> bool {
+        let moved_at = self.answered_at.max(meter.loaded_at);
+        is_digested && (self.left_bytes() == 0 || now > self.answered_at + LAPSE)
+            || meter.loaded_since.is_none() && now > moved_at + LAPSE
+    }
+
+    /// An answer has ended. Several peers may each have a part of what is lacked, as after a split of
+    /// many sides, so what it leaves is shared out among the origins that were asked for.
+    pub fn on_answer(&mut self, now: Micros, peer: Address, wants: &[Want], rest: Rest) {
+        let Left { log_bytes, file_bytes } =
+            if let Rest::More(left) = rest { left } else { Left::default() };
+        let count = |want: &Want| (want.until - want.after).min(1 << 32);
+        let all = wants.iter().map(count).sum();
+        for ranges in wants.chunk_by(|a, b| a.origin == b.origin) {
+            let share = scale(log_bytes, ranges.iter().map(count).sum(), all);
+            self.left.insert(ranges[0].origin, (share, peer));
+        }
+        if file_bytes > 0 {
+            (self.file_bytes, self.answered_at) = (file_bytes.min(1 << 48), now);
+        }
+    }
+
+    pub fn time_link(&mut self, now: Micros, link: Speed) {
+        self.link.add(link, LINK_SAMPLE);
+        self.answered_at = now;
+    }
+
+    /// No snapshot came. The replay is as late as it was, but has its turn before the next search.
+    pub fn postpone(&mut self, now: Micros) {
+        self.turn_ends = now + TURN;
+    }
+
+    /// The time that the replay still needs, and the time for a snapshot.
+    fn times(&self, now: Micros, meter: &Meter, node: Standpoint) -> [Micros; 2] {
+        let (left, file) = (self.left_bytes(), self.file_bytes);
+        let (owed, link) = (left + node.waiting, self.link.or(LINK_SAMPLE, Speed::default()));
+        let replay = meter.time_for(owed).max(node.pace.time_for(owed));
+        // However often rows have changed, no more can differ than the file has.
+        let (differing, touched) = (owed.min(file / 2), owed * PAGES_PER_BYTE);
+        let (image, merged, installed) = match node.takes_changes {
+            true => (differing / 3, differing, scale(file, touched, file + touched)),
+            false => (file / 2, 0, 3 * file),
+        };
+        let work = merged / MERGED_PER_BYTE + installed / INSTALLED_PER_BYTE;
+        let snapshot =
+            meter.time_on_draft(now, work).max(link.time_for(image + SNAPSHOT_LOG_BYTES));
+        [replay.max(link.time_for(left)), snapshot.saturating_add(SNAPSHOT_OVERHEAD)]
+    }
+
+    /// Gives a donor if the replay would end too late, and later than a snapshot.
+    pub fn donor(&self, now: Micros, meter: &Meter, node: Standpoint) -> Option<Address> {
+        let is_much = self.file_bytes > 0 && self.left_bytes() + node.waiting > SNAPSHOT_LOG_BYTES;
+        let [replay, snapshot] =
+            (is_much && now >= self.turn_ends).then(|| self.times(now, meter, node))?;
+        let allowed = (self.began + PATIENCE[usize::from(!node.is_serving)]).saturating_sub(now);
         // Speeds may mislead, and one snapshot must not lead to the next for ever.
-        let is_late = replay > allowed.max(snapshot).max(2 * last_took);
-        (is_late && now >= self.trial_ends).then_some(self.peer)
+        let is_late = replay > allowed.max(snapshot).max(node.last_took * 3 / 2);
+        self.left.values().max().filter(|_| is_late).map(|(_, peer)| *peer)
     }
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::ids::MILLI;
 
     const MB: u64 = 1_000_000;
+    const UNPACED: Speed = Speed { bytes: 0, time: 0 };
+    const NODE: Standpoint = Standpoint {
+        waiting: 0,
+        pace: UNPACED,
+        is_serving: true,
+        takes_changes: true,
+        last_took: 0,
+    };
 
-    fn forecast(link_rate: u64, log_bytes: u64, file_bytes: u64) -> Forecast {
-        let peer = ([127, 0, 0, 1], 1).into();
-        let mut forecast = Forecast::new(0, peer);
-        let link = Speed { bytes: 2 * link_rate, time: 2 * SECOND };
-        forecast.on_answer(0, peer, link, Rest::More(Left { log_bytes, file_bytes }), 0);
+    /// Each of the peers has so much left of an origin of its own.
+    fn forecast(link_rate: u64, left: &[u64], file_bytes: u64) -> Forecast {
+        let mut forecast = Forecast::new(0);
+        forecast.time_link(0, Speed { bytes: 2 * link_rate, time: 2 * SECOND });
+        for (peer, &log_bytes) in (1..).zip(left) {
+            let want = Want { origin: OriginId(peer.into()), after: 0, until: 9 };
+            let rest = Rest::More(Left { log_bytes, file_bytes });
+            forecast.on_answer(0, ([127, 0, 0, 1], peer).into(), &[want], rest);
+        }
         forecast
     }
 
-    /// The second in which it turns to a snapshot, while live writes go on until `live_until`.
-    fn turns_at(mut it: Forecast, live_until: u64, rate: impl Fn(u64) -> u64) -> Option<u64> {
-        (1..).find_map(|second| {
-            it.set_loaded((second - 1) * SECOND, true);
-            it.on_committed(second * SECOND, rate(second), true);
-            let turns = it.donor(second * SECOND, live_until.min(second) * SECOND, 0).is_some();
-            (turns || it.is_over(second * SECOND)).then_some(turns.then_some(second))
-        })?
+    /// Whether it turns to a snapshot after a second in which it applied and was pushed so much.
+    fn turns(forecast: &Forecast, [applied, pushed]: [u64; 2], node: Standpoint) -> bool {
+        let mut meter = Meter::default();
+        meter.set_loaded(0, true);
+        meter.on_committed(SECOND, applied, true);
+        meter.on_pushed(SECOND, pushed);
+        forecast.donor(SECOND, &meter, node).is_some()
     }
 
     #[test]
     fn a_replay_gives_way_when_it_would_end_late_and_a_snapshot_sooner() {
-        let fast = || forecast(100 * MB, 60 * MB, 850 * MB);
-        assert_eq!(turns_at(fast(), 0, |_| 4 * MB), None);
-        assert_eq!(turns_at(fast(), 0, |_| MB), Some(5));
-        assert_eq!(turns_at(fast(), 0, |second| if second < 6 { 4 * MB } else { MB }), Some(7));
-        assert_eq!(turns_at(fast(), 10, |_| MB), Some(12));
-        assert_eq!(turns_at(fast(), 99, |_| MB / 4), Some(5));
-        // It takes 21.4 s, which is late only if writes stop at once.
-        assert_eq!(turns_at(fast(), 0, |_| 2_800_000), Some(5));
-        assert_eq!(turns_at(fast(), 2, |_| 2_800_000), None);
-        // On a thin link the smaller of the two wins.
-        assert_eq!(turns_at(forecast(MB, 60 * MB, 850 * MB), 0, |_| MB), None);
-        let thin = forecast(MB / 4, 15 * MB, MB);
-        assert!(thin.donor(TRIAL, 0, 0).is_some() && thin.donor(TRIAL, 0, 31 * SECOND).is_none());
+        let region = forecast(100 * MB, &[50 * MB], 1400 * MB);
+        assert!(!turns(&region, [10 * MB, 0], NODE));
+        assert!(turns(&region, [4 * MB, 0], NODE));
+        let pace = Speed { bytes: 2 * MB, time: SECOND };
+        assert!(turns(&region, [10 * MB, 0], Standpoint { pace, ..NODE }));
+        assert!(!turns(&region, [4 * MB, 0], Standpoint { takes_changes: false, ..NODE }));
+        assert!(!turns(&region, [4 * MB, 0], Standpoint { last_took: 9 * SECOND, ..NODE }));
     }
 
     #[test]
-    fn neither_a_pace_nor_small_transactions_that_pass_a_large_one_count_as_slowness() {
-        let mut paced = forecast(100 * MB, 60 * MB, 850 * MB);
-        let mut passed = forecast(100 * MB, 60 * MB, 850 * MB);
+    fn what_several_sides_have_left_adds_up() {
+        assert!(!turns(&forecast(100 * MB, &[20 * MB], 180 * MB), [4 * MB, 0], NODE));
+        assert!(turns(&forecast(100 * MB, &[20 * MB; 2], 180 * MB), [4 * MB, 0], NODE));
+    }
+
+    #[test]
+    fn on_a_thin_link_the_fewer_bytes_win() {
+        let whole = Standpoint { takes_changes: false, ..NODE };
+        assert!(!turns(&forecast(MB, &[60 * MB], 850 * MB), [99 * MB, 0], whole));
+        assert!(turns(&forecast(MB / 4, &[15 * MB], MB), [99 * MB, 0], whole));
+    }
+
+    #[test]
+    fn a_shortage_of_cpu_is_no_reason_for_a_snapshot() {
+        for rate in [8 * MB, MB, MB / 100] {
+            assert!(!turns(&forecast(100 * MB, &[5 * MB], 8000 * MB), [rate, 0], NODE));
+            assert!(!turns(&forecast(100 * MB, &[3 * MB], MB), [rate, 0], NODE));
+            for pushed in [rate / 2, 2 * rate] {
+                assert!(!turns(&forecast(100 * MB, &[60 * MB], 180 * MB), [rate, pushed], NODE));
+            }
+        }
+    }
+
+    #[test]
+    fn neither_idle_time_nor_small_transactions_that_pass_a_large_one_count_as_slowness() {
+        let (mut paced, mut passed) = (Meter::default(), Meter::default());
         for now in (1..=100).map(|tenth| tenth * 100 * MILLI) {
-            paced.set_loaded(now - 25 * MILLI, true);
+            paced.set_loaded(now - 10 * MILLI, true);
             paced.on_committed(now, MB / 10, true);
             passed.set_loaded(now - 100 * MILLI, true);
             passed.on_committed(now, 1000, false);
-            assert_eq!((paced.donor(now, now, 0), passed.donor(now, now, 0)), (None, None));
+            assert!(paced.time_for(8 * MB) <= SECOND && passed.time_for(8 * MB) <= SECOND);
         }
     }
 }

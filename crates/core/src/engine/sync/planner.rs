@@ -6,18 +6,25 @@
 use std::cmp::Reverse;
 
 use super::anti_entropy::{SHORT_GAP, Surroundings};
-use super::forecast::{self, Forecast, Speed};
-use super::views::{VIEW_LIFE, Views, by_distance};
+use super::forecast::{Forecast, Meter, Speed, Standpoint};
+use super::views::{VIEW_LIFE, View, Views, by_distance};
+use crate::engine::delivery::inbox::MAX_ARREARS_BYTES;
 use crate::fleet_state::FleetState;
 use crate::ids::{Address, MILLI, Micros, SECOND};
 use crate::wire::{Rest, Standing, VersionVector, Want};
 
 /// When one log lacks something, other peers have this long to supply it before a snapshot.
 const GONE_GRACE: Micros = SECOND;
+/// Or this long, if all who are known to hold it have said the same. Others have answered by then.
+const ALL_GONE_GRACE: Micros = 300 * MILLI;
+/// A log that has lost this many transactions was cut back, and the others will have been too.
+const TRIMMED: u64 = 2000;
 /// When a snapshot is plainly needed, nearer peers have this long to offer themselves.
 const DONOR_GRACE: Micros = 50 * MILLI;
 /// How long pulls may bring a node no nearer to the fleet's prune point.
 const TRAILING_PATIENCE: Micros = 3 * SECOND;
+/// How often a replay is weighed against a snapshot, besides after each answer.
+const REVIEW: Micros = 100 * MILLI;
 const SNAPSHOT_RETRY: Micros = SECOND;
 /// For this long, the time that a snapshot took counts against taking another.
 const SNAPSHOT_MEMORY: Micros = 60 * SECOND;
@@ -27,7 +34,11 @@ pub struct Planner {
     snapshot: Snapshot,
     /// No snapshot is asked for before this time.
     rests_until: Micros,
+    meter: Meter,
     forecast: Option<Forecast>,
+    review_at: Micros,
+    /// When the catch-up began that the last snapshot was a part of.
+    behind_since: Micros,
     /// When the last snapshot began and ended.
     last_snapshot: (Micros, Micros),
     /// Until then, what a peer's log lacks is taken for another side of the partition just merged.
@@ -40,8 +51,8 @@ pub struct Planner {
 enum Snapshot {
     #[default]
     Unneeded,
-    /// Unless all of `unless` make progress first.
-    Due { at: Micros, ahead: Address, unless: Vec<Want> },
+    /// Unless all of `unless` make progress first. The logs of the peers in `gone` lack those.
+    Due { at: Micros, ahead: Address, unless: Vec<Want>, gone: Vec<Address> },
     /// Since this time.
     Running(Micros),
 }
@@ -115,48 +126,81 @@ impl Planner {
         around: &Surroundings,
     ) -> bool {
         let Answer { from, wants, rest, link, is_long } = answer;
-        self.forecast.take_if(|forecast| forecast.is_over(now));
-        if is_long {
-            let forecast = self.forecast.get_or_insert(Forecast::new(now, from));
-            forecast.on_answer(now, from, link, rest, around.inbox.unapplied_bytes());
+        if is_long || matches!(rest, Rest::More(_)) {
+            let began = if now < self.merging_until { self.behind_since } else { now };
+            self.forecast.get_or_insert(Forecast::new(began));
+            self.review_at = now;
         }
-        let is_starting =
-            views.get(&from).is_some_and(|view| view.summary.standing == Standing::Starting);
-        match rest {
-            Rest::Nothing => false,
-            // Its snapshot would pass for its member's word, and it may yet prove to hold a branch.
-            // But it may be waiting for this node to take a whole run, and its fleet state shows if
-            // that is safe.
-            Rest::Gone if around.ready && is_starting && wants.iter().all(|it| it.after > 0) => {
-                false
+        if let Some(forecast) = &mut self.forecast {
+            // An empty answer that leaves nothing may only mean that the peer is busy.
+            if link.bytes > 0 || rest != Rest::Nothing {
+                forecast.on_answer(now, from, &wants, rest);
             }
-            Rest::Gone => {
-                let is_long = wants.iter().any(|want| want.until - want.after > SHORT_GAP);
-                let goes_on = around.ready && is_long && now < self.merging_until;
-                self.plan(now, if goes_on { DONOR_GRACE } else { GONE_GRACE }, from, wants)
-            }
-            Rest::More(left) => {
-                forecast::is_too_much(left, around.ready)
-                    && around.may_save_time
-                    && self.plan(now, DONOR_GRACE, from, Vec::new())
+            if is_long {
+                forecast.time_link(now, link);
             }
         }
+        rest == Rest::Gone && self.on_gone(now, (from, wants), views, around)
     }
 
-    /// The writer has committed `bytes`: see [`Forecast::on_committed`].
-    pub fn on_committed(&mut self, now: Micros, bytes: u64, has_oldest: bool) {
-        self.forecast.iter_mut().for_each(|it| it.on_committed(now, bytes, has_oldest));
+    /// A peer holds what was wanted, but its log does not.
+    fn on_gone(
+        &mut self,
+        now: Micros,
+        (from, wants): (Address, Vec<Want>),
+        views: &Views,
+        around: &Surroundings,
+    ) -> bool {
+        let starting = views.get(&from).filter(|view| view.summary.standing == Standing::Starting);
+        // Its snapshot would pass for its member's word, and it may yet prove to hold a branch.
+        // But it may be waiting for this node to take a whole run, and its fleet state shows if
+        // that is safe.
+        if let Some(view) = starting.filter(|_| around.ready && wants.iter().all(|it| it.after > 0))
+        {
+            // It may have started since, which a new summary would show.
+            return now >= view.seen_at + REVIEW;
+        }
+        if let Snapshot::Due { at, unless, gone, .. } = &mut self.snapshot
+            && unless
+                .iter()
+                .any(|old| wants.iter().any(|it| (it.origin, it.after) == (old.origin, old.after)))
+        {
+            gone.push(from);
+            let may_serve = |(peer, view): (&Address, &View)| {
+                !gone.contains(peer)
+                    && unless.iter().any(|it| view.summary.version(it.origin) > it.after)
+            };
+            if now + GONE_GRACE >= *at + ALL_GONE_GRACE && !views.iter().any(may_serve) {
+                *at = now;
+            }
+        }
+        let counts = wants.iter().filter(|it| it.until < u64::MAX).map(|it| it.until - it.after);
+        let is_trimmed = around.may_save_time && counts.fold(0, u64::saturating_add) >= TRIMMED;
+        let is_long = wants.iter().any(|want| want.until - want.after > SHORT_GAP);
+        let goes_on = around.ready && is_long && now < self.merging_until;
+        self.plan(now, if is_trimmed || goes_on { DONOR_GRACE } else { GONE_GRACE }, from, wants)
+    }
+
+    pub fn meter(&mut self) -> &mut Meter {
+        &mut self.meter
     }
 
     /// Gives a peer that is ahead, if a slow replay starts the search for a donor.
     pub fn review_replay(&mut self, now: Micros, around: &Surroundings) -> Option<Address> {
-        let Surroundings { inbox, ready, may_save_time, .. } = *around;
-        self.forecast.take_if(|forecast| forecast.is_over(now));
-        let forecast = self.forecast.as_mut()?;
-        forecast.set_loaded(now, inbox.is_writer_loaded());
+        let Surroundings { inbox, may_save_time, takes_changes, .. } = *around;
+        self.meter.set_loaded(now, inbox.is_writer_loaded());
+        if self.forecast.is_none() || now < self.review_at {
+            return None;
+        }
+        self.review_at = now + REVIEW;
+        let waiting = inbox.waiting_len();
+        let is_digested = waiting < MAX_ARREARS_BYTES as u64;
+        self.forecast.take_if(|forecast| forecast.is_over(now, &self.meter, is_digested));
         let (began, ended) = self.last_snapshot;
         let last_took = if now < ended + SNAPSHOT_MEMORY { ended - began } else { 0 };
-        let donor = forecast.donor(now, if ready { inbox.live_at() } else { 0 }, last_took)?;
+        let pace = Speed { bytes: inbox.paced_bytes_per_second(now).unwrap_or(0), time: SECOND };
+        let node = Standpoint { waiting, pace, is_serving: around.ready, takes_changes, last_took };
+        let donor = self.forecast.as_ref()?.donor(now, &self.meter, node)?;
         (may_save_time && self.plan(now, DONOR_GRACE, donor, Vec::new())).then_some(donor)
     }
 
@@ -173,7 +217,7 @@ impl Planner {
             Snapshot::Running(_) => false,
         };
         if is_sooner {
-            self.snapshot = Snapshot::Due { at, ahead, unless };
+            self.snapshot = Snapshot::Due { at, ahead, unless, gone: vec![ahead] };
         }
         is_sooner
     }
@@ -185,7 +229,7 @@ impl Planner {
         views: &Views,
         around: &Surroundings,
     ) -> Option<Vec<Address>> {
-        let Snapshot::Due { at, ahead, unless } = &self.snapshot else { return None };
+        let Snapshot::Due { at, ahead, unless, .. } = &self.snapshot else { return None };
         if now < *at {
             return None;
         }
@@ -197,6 +241,9 @@ impl Planner {
             return None;
         }
         let donors = rank_donors(*ahead, &stuck, views, around);
+        if now >= self.merging_until {
+            self.behind_since = self.forecast.as_ref().map_or(now, Forecast::began);
+        }
         self.snapshot = Snapshot::Running(now);
         Some(donors)
     }

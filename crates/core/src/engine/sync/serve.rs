@@ -6,7 +6,6 @@ use std::ops::Range;
 use crate::engine::delivery::inbox::{Inbox, MAX_ARREARS_BYTES};
 use crate::engine::outbox::Outbox;
 use crate::engine::sync::feeds::Feeds;
-use crate::engine::sync::forecast;
 use crate::engine::{Action, Found, Lane, Want};
 use crate::fleet_state::FleetState;
 use crate::ids::{Address, Micros, OriginId, TxnId};
@@ -29,6 +28,7 @@ pub struct Server {
     serving: BTreeMap<u64, Serving>,
     feeds: Feeds,
     requests: u64,
+    has_format_4: bool,
     /// For each origin, the version after which the log may lack something: a pull for it found
     /// nothing, and none has been served since.
     gone: BTreeMap<OriginId, u64>,
@@ -58,6 +58,7 @@ impl Server {
         (held, inbox): (&FleetState, &Inbox),
         out: &mut Outbox,
     ) {
+        self.has_format_4 = held.has_format_4();
         let has_place = self.feeds.has_place(now, from);
         // Reading a large transaction takes too long to do it only to turn the asker away.
         let lacks_much = |(_, lacked): &(_, Vec<Range<u32>>)| {
@@ -162,9 +163,11 @@ impl Server {
         let mut rest = left.map_or(Rest::Nothing, Rest::More);
         if !is_much || self.feeds.has_place(now, to) {
             self.feeds.on_answer(now, to, bytes, left.is_some());
-        } else if !left.is_some_and(|left| forecast::is_too_much(left, true)) {
-            // Otherwise the answer goes, to tell the asker that it needs a snapshot.
-            (fragments, rest) = (Vec::new(), Rest::Nothing);
+        } else {
+            // What is left tells the asker whether to take a snapshot instead. But a node of an earlier
+            // release would ask again at once.
+            fragments.clear();
+            rest = if self.has_format_4 { rest } else { Rest::Nothing };
         }
         answer(to, pull.request, fragments, rest, out);
     }

@@ -29,6 +29,7 @@ const OVERDUE: Micros = 10 * MILLI;
 /// hundredths of the time, and raises it if for under the second.
 const REVIEW: Micros = SECOND;
 const BEHIND_PERCENT: (u64, u64) = (30, 15);
+const USUAL_ROW_BYTES: u64 = 50;
 /// Counting stops here, so that it never takes long.
 const MOST_COUNTED: u64 = 20_000;
 
@@ -37,6 +38,7 @@ pub struct Pace {
     next_at: Micros,
     taken_at: Micros,
     rows: u64,
+    bytes: u64,
     /// Until when there is a live stream to spare.
     live_until: Micros,
     /// The fleet's pace, and what this node would have it be.
@@ -65,7 +67,7 @@ impl Pace {
     /// Counts a transaction of the backlog, whether or not it was due.
     pub fn on_taken(&mut self, now: Micros, txn: &Txn) {
         if self.rows == 0 || now > self.taken_at + QUIET {
-            (self.next_at, self.rows, self.offer) = (now, 0, None);
+            (self.next_at, self.rows, self.bytes, self.offer) = (now, 0, 0, None);
             self.review = Review { since: now, ..Review::default() };
         }
         self.review.behind += now.saturating_sub(self.taken_at.max(self.next_at + OVERDUE));
@@ -74,12 +76,17 @@ impl Pace {
             rows += 1;
         }
         (self.rows, self.taken_at) = (self.rows + rows, now);
+        self.bytes += txn.encoded_len() as u64;
         let rate = self.rate().min(FIRST_ROWS_PER_SECOND + 2 * self.rows);
         self.next_at = self.next_at.clamp(now.saturating_sub(CREDIT), now) + rows * SECOND / rate;
         self.review.rows += rows;
         if now >= self.review.since + REVIEW {
             self.review_offer(now, rate);
         }
+    }
+
+    fn is_kept(&self, now: Micros) -> bool {
+        now < self.live_until && now < self.taken_at + QUIET
     }
 
     fn rate(&self) -> u64 {
@@ -106,17 +113,22 @@ impl Inbox {
 
     /// The pace that this node offers, while it takes a backlog beside live writes.
     pub fn offer_pace(&self, now: Micros) -> Option<u32> {
-        let is_paced = now < self.pace.live_until && now < self.pace.taken_at + QUIET;
-        self.pace.offer.filter(|_| is_paced).map(|rate| rate as u32)
+        self.pace.offer.filter(|_| self.pace.is_kept(now)).map(|rate| rate as u32)
     }
 
     pub fn set_pace(&mut self, rows_per_second: Option<u32>) {
         self.pace.agreed = rows_per_second.map(u64::from);
     }
 
-    /// When the writer was last given a live transaction.
-    pub fn live_at(&self) -> Micros {
-        self.pace.live_until.saturating_sub(QUIET)
+    /// The pace in bytes, if one is kept, or would be once a backlog had begun to come.
+    pub fn paced_bytes_per_second(&self, now: Micros) -> Option<u64> {
+        let (Pace { rows, bytes, live_until, .. }, rate) = (&self.pace, self.pace.rate());
+        match self.pace.is_kept(now) {
+            true => (rate * bytes).checked_div(*rows),
+            false => {
+                (now < *live_until && self.pulled_bytes == 0).then_some(rate * USUAL_ROW_BYTES)
+            }
+        }
     }
 
     /// Whether the backlog's oldest transaction is due, or a live one waits for it.

@@ -57,10 +57,6 @@ impl Shares {
         HlcTimestamp { time: self.by_origin.get(&origin).map_or(0, |share| *share as u64), origin }
     }
 
-    pub fn total(&self) -> usize {
-        self.total
-    }
-
     /// The writer has been given all that `origin` has sent.
     pub fn on_drained(&mut self, now: Micros, origin: OriginId) {
         if !self.is_heavy(origin) {

@@ -39,6 +39,26 @@ A rival with an earlier stamp may itself have lost to a write that the transacti
 
 It is a script of guarded statements, each run once for each row, as `COPY` is. Handing the writer ready effects would be quicker. But it would be one more path for large writes, and would go round constraints, grants and capture. As it is, an undo can be undone.
 
+## Edits made while it runs
+
+We first accepted that an undo beats concurrent edits, as any transaction does. In the incident under load, that lost 7 of 6,308 edits to the deleted routes: those on their way when the undo got its stamp. With the stamp taken at the end of a slow run, it would be seconds' worth.
+
+Dropping the undo's effects on such rows at its commit would still lose those in flight, and its pages are written by then. An earlier stamp would break its origin's order.
+So afterwards the holder asks each member for its last write, once that member holds the undo. No later write can lose to it. The holder then writes back what the undo has overwritten, and checks that write in the same way, up to five times.
+
+## What it costs
+
+The commit that added history ran against its parent, alternately, on an idle machine with 32 cores. Three nodes of two cores had 500,000 rows, and one took 20,000 row changes a second.
+
+| Four runs of each | Without | With |
+|---|---|---|
+| CPU for a row on the origin, µs | 69.4, 61.6, 64.3, 63.2 | 65.8, 64.0, 65.7, 65.8 |
+| The same on a node that only applies | 26.3, 20.2, 21.9, 20.2 | 24.1, 20.4, 21.7, 22.9 |
+| `UPDATE` of 500,000 rows on one node, s | 7.9, 5.7, 6.0, 6.5 | 5.6, 5.7, 5.9, 6.0 |
+| `DELETE` of them | 11.5, 4.9, 10.4, 9.3 | 7.4, 5.1, 5.3, 7.5 |
+
+That is about 2 µs a row on the origin, or 3%, and 4% in the worst pair. The other rows differ by less than their own runs do.
+
 ## The feed reads the log
 
 It asks the log for the versions between its cursor and the committed fleet state, as a peer's pull does. A missing version is a gap by construction, so new ways to catch up need not tell it anything.

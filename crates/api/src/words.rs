@@ -7,6 +7,15 @@ pub fn count(number: u64, noun: &str) -> String {
     format!("{number} {noun}{}", if number == 1 { "" } else { "s" })
 }
 
+/// The first few names, and how many more there are.
+pub fn some_of(names: impl IntoIterator<Item = String>) -> String {
+    let names = Vec::from_iter(names);
+    match names.split_at_checked(5) {
+        Some((first, rest @ [_, ..])) => format!("{} and {} more", first.join(", "), rest.len()),
+        _ => names.join(", "),
+    }
+}
+
 /// A span of time in its largest whole unit.
 pub fn span(seconds: u64) -> String {
     match seconds {

@@ -25,10 +25,12 @@ pub struct HistoryFilter {
 }
 
 /// How an undo runs.
-#[derive(Clone, Copy, Debug, Default)]
+#[derive(Clone, Debug, Default)]
 pub struct UndoOptions {
     /// Go by values alone where history is missing, and leave out what the schema no longer has.
     pub force: bool,
+    /// The tokens of transactions whose writes it need not keep.
+    pub ignore: Vec<String>,
     /// How many of the rows that are left alone to pass over in the list.
     pub skip: u64,
 }
@@ -57,12 +59,12 @@ impl Client {
     }
 
     /// Says what [`undo`](Self::undo) would do, and writes nothing.
-    pub async fn plan_undo(&self, token: &str, options: UndoOptions) -> Result<Undo, Error> {
+    pub async fn plan_undo(&self, token: &str, options: &UndoOptions) -> Result<Undo, Error> {
         self.ask_undo(Method::GET, token, options).await
     }
 
     /// Writes the inverse of a transaction, but for what has been written since. It is safe to repeat.
-    pub async fn undo(&self, token: &str, options: UndoOptions) -> Result<Undo, Error> {
+    pub async fn undo(&self, token: &str, options: &UndoOptions) -> Result<Undo, Error> {
         self.ask_undo(Method::POST, token, options).await
     }
 
@@ -70,9 +72,13 @@ impl Client {
         &self,
         method: Method,
         token: &str,
-        options: UndoOptions,
+        options: &UndoOptions,
     ) -> Result<Undo, Error> {
-        let settings = [flag("force", options.force), ("skip", Some(options.skip.to_string()))];
+        let settings = [
+            flag("force", options.force),
+            ("ignore", (!options.ignore.is_empty()).then(|| options.ignore.join(","))),
+            ("skip", Some(options.skip.to_string())),
+        ];
         self.call(self.http.request(method, self.url(&["undo", token], &settings)), SLOW).await
     }
 }

@@ -19,6 +19,9 @@ pub struct Args {
     /// Go by values alone where history is missing, and leave out tables and columns that have been dropped
     #[arg(long)]
     force: bool,
+    /// Do not keep what this other transaction wrote, as when the same mistake was made twice (repeatable)
+    #[arg(long, value_name = "TOKEN")]
+    ignore: Vec<String>,
     /// Pass over this many in the list of rows that are left alone
     #[arg(long, value_name = "N", default_value_t = 0)]
     skip: u64,
@@ -31,7 +34,8 @@ pub struct Args {
 
 pub fn run(args: Args) -> anyhow::Result<()> {
     args.target.run(async |client| {
-        let options = UndoOptions { force: args.force, skip: args.skip };
+        let options =
+            &UndoOptions { force: args.force, ignore: args.ignore.clone(), skip: args.skip };
         let undo = match args.yes {
             true => client.undo(&args.token, options).await?,
             false => client.plan_undo(&args.token, options).await?,

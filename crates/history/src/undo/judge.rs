@@ -32,6 +32,7 @@ pub(super) struct Verdict {
 }
 
 /// What stays as another transaction made it.
+#[derive(Default)]
 pub(super) struct Left {
     /// None stand for the whole row.
     pub columns: Vec<ColumnId>,
@@ -99,7 +100,7 @@ impl<'c> Change<'c> {
             }
             (Some(before), None, None) => restore(before, rivals),
             (Some(before), Some(after), Some(now)) => {
-                let (mut cells, mut left) = (Cells::new(), Left { columns: Vec::new(), by: None });
+                let (mut cells, mut left) = (Cells::new(), Left::default());
                 for (id, written) in after {
                     let (rival, is_same) = (rivals.cell(*id), now.get(id) == Some(written));
                     let later = rival.map(|it| it.stamp).filter(|at| *at > stamp);
@@ -113,11 +114,45 @@ impl<'c> Change<'c> {
                         None => {}
                     }
                 }
-                Verdict {
-                    write: (!cells.is_empty()).then_some((Op::Update, cells)),
-                    left: left.if_any(),
-                }
+                update(cells, left)
             }
+        }
+    }
+
+    /// For an undo that has been written. It puts back what rivals wrote between its plan and its
+    /// stamp, as if it had come first. `has_raced` tells those from the ones that its plan knew.
+    pub fn give_way(
+        &self,
+        (stamp, has_raced): (HlcTimestamp, impl Fn(HlcTimestamp) -> bool),
+        rivals: &Rivals,
+        now: Option<&Cells>,
+    ) -> Verdict {
+        let event = rivals.event.map(|it| it.stamp).filter(|at| has_raced(*at));
+        let raced = || rivals.cells.iter().filter(|it| has_raced(it.stamp));
+        let is_deleted = event.is_some() && rivals.leave_a_row() == Some(false);
+        match (&self.before, &self.after, now) {
+            _ if event > Some(stamp) => Verdict::default(),
+            (_, Some(_), Some(_)) if is_deleted && raced().all(|it| it.stamp < stamp) => {
+                Verdict { write: Some((Op::Delete, Cells::new())), ..leave(event) }
+            }
+            (_, Some(after), Some(now)) => {
+                let (mut cells, mut left) = (Cells::new(), Left::default());
+                for rival in raced().filter(|it| it.stamp < stamp) {
+                    let written = after.get(&rival.column).filter(|it| **it != rival.value);
+                    if written.is_some() && written == now.get(&rival.column) {
+                        cells.insert(rival.column, rival.value.clone());
+                        left.add(rival.column, Some(rival.stamp));
+                    }
+                }
+                update(cells, left)
+            }
+            (Some(before), None, None)
+                if !is_deleted && (event.is_some() || raced().count() > 0) =>
+            {
+                let by = raced().map(|it| it.stamp).max().max(event);
+                Verdict { write: restore(before, rivals).write, ..leave(by) }
+            }
+            _ => Verdict::default(),
         }
     }
 
@@ -130,9 +165,13 @@ impl<'c> Change<'c> {
     }
 }
 
+fn update(cells: Cells, left: Left) -> Verdict {
+    Verdict { write: (!cells.is_empty()).then_some((Op::Update, cells)), left: left.if_any() }
+}
+
 /// A deleted row comes back with the updates that raced with its delete.
 fn restore(before: &Cells, rivals: &Rivals) -> Verdict {
-    let (mut cells, mut left) = (before.clone(), Left { columns: Vec::new(), by: None });
+    let (mut cells, mut left) = (before.clone(), Left::default());
     for rival in &rivals.cells {
         if cells.insert(rival.column, rival.value.clone()).as_ref() != Some(&rival.value) {
             left.add(rival.column, Some(rival.stamp));

@@ -24,7 +24,7 @@ use self::judge::Change;
 pub use self::plan::Plan;
 use self::rivals::Rivals;
 pub use self::search::{Found, Search, Sieve};
-use crate::{Entry, Spans, unreadable};
+use crate::{Entry, Held, Spans, unreadable};
 
 /// Rows are compared with the tables this many at a time, so that no read stays open for long.
 const ROWS_PER_READ: usize = 2000;
@@ -76,10 +76,11 @@ pub struct Undoing {
     rows: HashMap<RowId, Slot>,
     /// Where the further old values are of each row that it changed more than once.
     repeats: HashMap<RowId, Vec<u32>>,
-    /// It, and the later transactions that cancel out.
-    ignored: HashSet<HlcTimestamp>,
+    /// These are no rivals. At first they are itself, and the later transactions that cancel out.
+    pub ignored: HashSet<HlcTimestamp>,
     rivals: HashMap<RowId, Rivals>,
     earliest_rival: Micros,
+    only_gives_way: bool,
     /// What it changed that the schema no longer has.
     pub misfit: Option<String>,
 }
@@ -133,7 +134,25 @@ impl Undoing {
         let pairs = undos.iter().filter(|(_, target)| *target > entry.stamp);
         let ignored = pairs.flat_map(|&pair| <[_; 2]>::from(pair)).chain([entry.stamp]).collect();
         let (rivals, earliest_rival) = (HashMap::default(), entry.stamp.time);
-        Ok(Self { entry, before, schema, rows, repeats, ignored, rivals, earliest_rival, misfit })
+        Ok(Self {
+            entry,
+            before,
+            schema,
+            rows,
+            repeats,
+            ignored,
+            rivals,
+            earliest_rival,
+            only_gives_way: false,
+            misfit,
+        })
+    }
+
+    /// For an undo that was planned when the node `held` this much. The plan then only puts back what
+    /// others have written in the meantime, and that undo has overwritten.
+    pub fn only_giving_way(mut self, held: Held) -> Self {
+        self.entry.source.held = Arc::new(held);
+        Self { only_gives_way: true, ..self }
     }
 
     /// Those of `writes` that it must be shown. This grows once, if it is shown a rival that is
@@ -165,13 +184,18 @@ impl Undoing {
     pub fn plan(mut self, readers: &Readers, skip: u64) -> Result<Plan, ApiError> {
         let mut plan = Plan::new(self.schema.clone(), readers.dir().into(), skip);
         let (mut open, mut whole) = (HashMap::<_, Change>::default(), Vec::new());
+        let (stamp, none) = (self.entry.stamp, Rivals::default());
         let mut judge = |changes: &mut Vec<(RowId, Change)>| {
             readers.with(|conn| {
                 let mut tables = judge::Tables::new(conn);
                 for (row, change) in changes.drain(..) {
-                    let (rivals, now) = (self.rivals.remove(&row), tables.read(&change)?);
-                    let verdict =
-                        change.judge(self.entry.stamp, &rivals.unwrap_or_default(), now.as_ref());
+                    let (rivals, now) =
+                        (self.rivals.get(&row).unwrap_or(&none), tables.read(&change)?);
+                    let has_raced = |other| !self.entry.source.held.covers(other);
+                    let verdict = match self.only_gives_way {
+                        true => change.give_way((stamp, has_raced), rivals, now.as_ref()),
+                        false => change.judge(stamp, rivals, now.as_ref()),
+                    };
                     plan.add(&change, verdict)?;
                 }
                 Ok(())
@@ -179,6 +203,9 @@ impl Undoing {
         };
         let mut bytes = 0;
         for_each_row(self.schema.catalog(), &self.entry.rows, |row, table, effect| {
+            if self.only_gives_way && !self.rivals.contains_key(&row) {
+                return Ok(());
+            }
             let slot = self.rows.get_mut(&row).expect("every row has been counted");
             let mut change = match open.entry(row) {
                 Occupied(change) => change.remove(),

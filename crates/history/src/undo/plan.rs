@@ -15,8 +15,8 @@ use super::judge::{Change, Verdict, by_key};
 use crate::list::Tally;
 use crate::{shown, unreadable};
 
-/// The most rows, and about the most bytes, that a reply lists as left alone.
-const LISTED: (usize, usize) = (10_000, 1 << 20);
+/// About the most bytes of keys and names that it lists as left alone.
+const MAX_LISTED_BYTES: usize = 1 << 20;
 
 /// Rows that one statement changes. Its parameters are the values to store, the key, and then the
 /// values that the row must still have.
@@ -49,6 +49,8 @@ pub struct Plan {
 }
 
 impl Plan {
+    pub const MAX_LISTED: usize = 10_000;
+
     pub(super) fn new(schema: Arc<Schema>, dir: Arc<Path>, skip: u64) -> Self {
         let (shapes, left) = Default::default();
         Self { schema, dir, shapes, skip, listed_bytes: 0, left_rows: 0, left }
@@ -57,7 +59,7 @@ impl Plan {
     pub(super) fn add(&mut self, change: &Change, verdict: Verdict) -> io::Result<()> {
         let Change { table, key, after, .. } = change;
         self.left_rows += u64::from(verdict.left.is_some());
-        let has_room = self.left.len() < LISTED.0 && self.listed_bytes < LISTED.1;
+        let has_room = self.left.len() < Self::MAX_LISTED && self.listed_bytes < MAX_LISTED_BYTES;
         if let Some(left) = verdict.left.filter(|_| has_room && self.left_rows > self.skip) {
             let columns = left.columns.iter().filter_map(|id| table.column_by_id(*id));
             let left = LeftAlone {

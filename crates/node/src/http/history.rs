@@ -7,7 +7,7 @@ use axum::body::Body;
 use axum::extract::{Path, Request, State};
 use axum::http::{Method, Uri};
 use meshrow_api::{ApiError, Code};
-use meshrow_core::ids::Micros;
+use meshrow_core::ids::{HlcTimestamp, Micros};
 use meshrow_history::Filter;
 
 use super::body;
@@ -72,21 +72,28 @@ pub(super) async fn undo(
     method: Method,
     uri: Uri,
 ) -> Reply {
-    let params = Params::of(&uri, &["force", "skip"])?;
+    let params = Params::of(&uri, &["force", "ignore", "skip"])?;
     let options = UndoOptions {
         apply: method == Method::POST,
         force: params.flag("force")?.unwrap_or(false),
+        ignore: params.list("ignore").map(parse_stamp).collect::<Result<_, _>>()?,
         skip: params.number("skip")?.unwrap_or(0),
     };
-    let token = parse_token(token.trim())?;
-    if let Some(stamp) = token.write.filter(|_| options.apply) {
+    let stamp = parse_stamp(&token)?;
+    if options.apply {
         record::asked(
             &caller,
             if options.force { "undo by force" } else { "undo" },
             Some(&stamp.to_string()),
         );
     }
-    Ok(json(&app.node.undo(&token, options, &caller).await?))
+    Ok(json(&app.node.undo(stamp, options, &caller).await?))
+}
+
+fn parse_stamp(token: &str) -> Result<HlcTimestamp, ApiError> {
+    let error =
+        "this token names no transaction that changed rows: find one with `meshrow history`";
+    parse_token(token.trim())?.write.ok_or_else(|| ApiError::new(Code::BadRequest, error))
 }
 
 /// A cursor that is too long for a URL comes as the body.

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use fastrand::Rng;
 use serde_json::json;
 
-use super::{each, history, stamp, undo};
+use super::{assert_prints, each, history, stamp, undo};
 use crate::catch_up::{await_seal, counter, leave_only_a_snapshot, write_much};
 use crate::harness::{Http, TestFleet, converges, numbers};
 
@@ -157,6 +157,26 @@ fn undos_keep_every_other_edit_through_partitions_pruning_and_restarts() {
             );
         }
     }
+}
+
+#[test]
+fn a_delete_that_two_nodes_made_at_once_is_undone_by_ignoring_the_other() {
+    let fleet = TestFleet::up(3, 1);
+    fleet.n(0).write("INSERT INTO items VALUES (1, 'old')").ok();
+    fleet.converge();
+    fleet.partition("n1").unwrap();
+    let [first, second] = [0, 1].map(|at| stamp(fleet.n(at).write("DELETE FROM items")));
+    fleet.heal().unwrap();
+    fleet.converge();
+    assert_prints(&fleet.n(2), &format!("undo {first} --yes"), 0, &[&second, "nothing to do"]);
+    assert_prints(
+        &fleet.n(2),
+        &format!("undo {first} --ignore {second} --yes"),
+        0,
+        &["1 inserted"],
+    );
+    fleet.converge();
+    assert_eq!(fleet.n(1).rows("SELECT * FROM items"), json!([[1, "old"]]));
 }
 
 #[test]

@@ -71,6 +71,51 @@ fn a_delete_of_a_whole_table_is_found_and_undone_under_load_and_no_reader_sees_a
 }
 
 #[test]
+fn edits_that_another_region_makes_while_the_undo_runs_are_kept() {
+    const ROWS: u64 = 30_000;
+    let (fleet, stop) = (TestFleet::up(3, 3), AtomicBool::new(false));
+    let (here, far) = (fleet.n(0), fleet.n(1));
+    here.write(&format!("{} INSERT INTO items SELECT i, 'old' FROM n", numbers(ROWS))).ok();
+    let bad = [
+        "DELETE FROM items WHERE id % 3 < 2".into(),
+        "UPDATE items SET value = 'bad'".into(),
+        format!("{} INSERT INTO items SELECT -i, 'bad' FROM n WHERE i % 3 = 0", numbers(ROWS)),
+    ];
+    let token = stamp(here.post("/v1/transactions", json!(bad)));
+    fleet.converge();
+    let (done, (last, kept)) = std::thread::scope(|scope| {
+        let stopper = StopOnDrop(&stop);
+        let writer = scope.spawn(|| {
+            let (mut last, mut kept) = (0, Vec::new());
+            for id in (3..ROWS).step_by(3).take_while(|_| !stop.load(Relaxed)) {
+                let edits = [
+                    format!("UPDATE items SET value = 'edited' WHERE id = -{id}"),
+                    format!("REPLACE INTO items VALUES ({id}, 'edited'), ({id} - 1, 'edited'), ({id} - 2, 0)"),
+                    format!("DELETE FROM items WHERE id = {id} - 2"),
+                ];
+                let reply = far.post("/v1/transactions", json!(edits)).ok();
+                kept.extend((reply["results"][0]["rows_affected"] == 1).then_some((id, "edited")));
+                last = id;
+                std::thread::sleep(std::time::Duration::from_millis(5));
+            }
+            (last, kept)
+        });
+        let done = undo(&here, &token).ok();
+        drop(stopper);
+        (done, writer.join().unwrap())
+    });
+    fleet.converge();
+    let counts = "SELECT value, count(*) FROM items WHERE id > 0 GROUP BY 1";
+    assert_eq!(
+        here.rows(counts),
+        json!([["edited", last / 3 * 2], ["old", ROWS - last]]),
+        "{}",
+        done["notes"]
+    );
+    assert_eq!(here.rows("SELECT -id, value FROM items WHERE id < 0 ORDER BY 1"), json!(kept));
+}
+
+#[test]
 fn an_undo_restores_every_value_exactly_whatever_the_statements_were() {
     let fleet = TestFleet::up(1, 1);
     let node = fleet.n(0);

@@ -1,11 +1,13 @@
 //! The fleet's history, put together from what each member keeps of its own transactions.
 
 mod questions;
+mod rivals;
 mod undo;
 
 use std::cmp::Reverse;
 use std::collections::HashMap;
 use std::sync::Arc;
+use std::time::Duration;
 
 use futures_util::StreamExt;
 use meshrow_api::{ApiError, Code, History, HistoryEntry, HistoryGap, Purged};
@@ -21,6 +23,8 @@ use super::{Node, unblock};
 
 /// A search may read all of this node's history, so only this many run at once.
 const MAX_SEARCHES: usize = 2;
+/// How long an undo waits for a write to get from one member to another.
+const CATCH_UP_TIME: Duration = Duration::from_secs(30);
 
 pub(super) struct Turns {
     searching: Arc<Semaphore>,
@@ -80,7 +84,7 @@ impl Node {
             )
         });
         let Survey { mut history, covered, answered, .. } =
-            self.survey(&holders, &filter, caller).await;
+            self.survey(&holders, (&filter, caller), None).await;
         let after =
             history.transactions.last().filter(|_| history.more).map_or(filter.after, |it| it.time);
         for Span { origin, after, until } in
@@ -123,9 +127,14 @@ impl Node {
         Ok(purged)
     }
 
-    async fn survey(&self, holders: &[Holder], filter: &Filter, caller: &Caller) -> Survey {
+    async fn survey(
+        &self,
+        holders: &[Holder],
+        (filter, caller): (&Filter, &Caller),
+        after: Option<HlcTimestamp>,
+    ) -> Survey {
         let (question, mut survey) =
-            (Question::List(filter.clone(), caller.into()), Survey::default());
+            (Question::List(filter.clone(), caller.into(), after), Survey::default());
         let History { transactions, more, unasked, .. } = &mut survey.history;
         let mut answers = self.ask_holders::<Listed>(holders, &question);
         while let Some((holder, answer)) = answers.next().await {

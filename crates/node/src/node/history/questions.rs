@@ -6,20 +6,21 @@ use bytes::Bytes;
 use futures_util::stream::{FuturesUnordered, Stream};
 use meshrow_api::{ApiError, Code, Unasked};
 use meshrow_core::ids::{Address, HlcTimestamp, MemberId};
+use meshrow_core::token::Token;
 use meshrow_history::Filter;
 use meshrow_history::undo::Search;
 use meshrow_store::{Caller, Grants, Role};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
-use super::UndoOptions;
+use super::{CATCH_UP_TIME, UndoOptions};
 use crate::Node;
 use crate::node::{internal, unblock};
 
 #[derive(Serialize, Deserialize)]
 pub(super) enum Question {
-    /// The answer is a [`meshrow_history::Listed`].
-    List(Filter, Permit),
+    /// The answer is a [`meshrow_history::Listed`], from when the member holds this transaction.
+    List(Filter, Permit, Option<HlcTimestamp>),
     /// The answer is a [`meshrow_history::undo::Found`].
     Search(Search),
     /// The answer is the JSON of a [`meshrow_api::Undo`].
@@ -119,7 +120,11 @@ impl Node {
             match postcard::from_bytes(&question)
                 .map_err(|_| "it does not understand the question")?
             {
-                Question::List(filter, permit) => {
+                Question::List(filter, permit, after) => {
+                    let after = after.map(Token::from);
+                    self.wait_for(after.as_slice(), Some(CATCH_UP_TIME))
+                        .await
+                        .map_err(|it| it.error)?;
                     let list = self.search_history(move |schema| {
                         let fleet_state = disk.with_fleet_state(Clone::clone);
                         disk.history().list(

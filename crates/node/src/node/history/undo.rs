@@ -1,46 +1,45 @@
 //! Undoes a transaction on the node that made it, which alone has the values that it replaced.
 
-use std::collections::HashSet;
-use std::time::Duration;
+use std::sync::Arc;
 
-use futures_util::{StreamExt, stream};
-use meshrow_api::{ApiError, Code, HistoryEntry, TableChanges, Undo, words};
+use futures_util::StreamExt;
+use meshrow_api::words::{self, some_of};
+use meshrow_api::{ApiError, Code, HistoryEntry, TableChanges, Undo, WriteReply};
 use meshrow_core::ids::HlcTimestamp;
 use meshrow_core::token::Token;
-use meshrow_history::undo::{Found, Search, Undoing, standing};
-use meshrow_history::{Filter, Listed, Spans};
-use meshrow_store::{Caller, Script};
+use meshrow_history::undo::{Plan, Undoing, standing};
+use meshrow_history::{Filter, Held, Listed};
+use meshrow_store::{Caller, Line, Script};
 use serde::{Deserialize, Serialize};
 use tokio::sync::Notify;
 
-use super::Survey;
 use super::questions::{Failure, Holder, Question};
+use super::{CATCH_UP_TIME, Survey};
 use crate::node::{internal, unblock};
 use crate::{Node, WriteOptions};
 
-/// How long to wait for the writes that members have said that they made.
-const CATCH_UP_TIME: Duration = Duration::from_secs(30);
-/// A search can be a megabyte long, so only this many are sent at once.
-const SEARCHES_AT_ONCE: usize = 16;
-/// How many members an error names.
-const NAMED: usize = 5;
+/// How often an undo looks for writes that it has overwritten.
+const MAX_ROUNDS: usize = 5;
 
-#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct UndoOptions {
     /// Whether to write the inverse, or only to say what it is.
     pub apply: bool,
     /// Go by values alone where history is missing, and leave out what the schema no longer has.
     pub force: bool,
+    /// Transactions whose writes it need not keep.
+    pub ignore: Vec<HlcTimestamp>,
     /// How many of the rows that are left alone to pass over in the list.
     pub skip: u64,
 }
 
-fn some_of(names: impl IntoIterator<Item = String>) -> String {
-    let names = Vec::from_iter(names);
-    match names.split_at_checked(NAMED) {
-        Some((first, rest @ [_, ..])) => format!("{} and {} more", first.join(", "), rest.len()),
-        _ => names.join(", "),
-    }
+fn rows(tables: &[TableChanges]) -> u64 {
+    tables.iter().map(TableChanges::rows).sum()
+}
+
+/// Nothing if it changed no row.
+fn token_of(reply: WriteReply) -> Option<String> {
+    reply.version.map(|_| reply.token)
 }
 
 fn gone(stamp: HlcTimestamp) -> ApiError {
@@ -51,17 +50,16 @@ fn gone(stamp: HlcTimestamp) -> ApiError {
 }
 
 impl Node {
-    /// Undoes the token's write as one new transaction, on whichever node made that write.
+    /// Undoes a transaction, on whichever node made it.
     pub async fn undo(
         &self,
-        token: &Token,
+        stamp: HlcTimestamp,
         options: UndoOptions,
         caller: &Caller,
     ) -> Result<Undo, ApiError> {
         self.readers()?;
-        let no_write = "this token names no transaction that changed rows: find its own with `meshrow history`";
-        let stamp = token.write.ok_or_else(|| ApiError::new(Code::BadRequest, no_write))?;
         let holder = self.holder_of(stamp).await?;
+        let code = if options.apply { Code::UnknownOutcome } else { Code::NotReady };
         match self
             .ask_holder::<String>(&holder, &Question::Undo(stamp, options, caller.into()))
             .await
@@ -69,7 +67,6 @@ impl Node {
             Ok(json) => serde_json::from_str(&json).map_err(internal),
             Err(Failure::Refused(error)) => Err(error),
             Err(Failure::Unheard(why)) => {
-                let code = if options.apply { Code::UnknownOutcome } else { Code::NotReady };
                 let error = format!(
                     "{} was at work on the undo, but {why}. It is safe to ask again",
                     holder.name
@@ -84,6 +81,7 @@ impl Node {
         let question = Question::List(
             Filter { after, until, ..Filter::default() },
             Caller::unlimited().into(),
+            None,
         );
         let (member, is_known) = self.0.disk.with_fleet_state(|it| {
             (it.origins().get(&stamp.origin).map(|run| run.member), it.holds(stamp))
@@ -127,18 +125,14 @@ impl Node {
         caller: Caller,
     ) -> Result<Undo, ApiError> {
         let _turn = self.0.history.undoing.lock().await;
-        let filter = Filter { after: stamp.time, only_undos: true, ..Filter::default() };
-        let survey = self.survey(&self.holders(), &filter, Caller::unlimited()).await;
-        // So every write that a member in reach has acknowledged by now counts.
-        let acknowledged = Vec::from_iter(survey.last_writes.iter().map(|&it| Token::from(it)));
-        self.wait_for(&acknowledged, Some(CATCH_UP_TIME)).await?;
+        let survey = self.catch_up_with(&self.holders(), stamp, None).await?;
         let pair =
             |it: &HistoryEntry| Some((it.token.parse().ok()?, it.undoes.as_ref()?.parse().ok()?));
         let undos = standing(survey.history.transactions.iter().filter_map(pair).collect());
         let already_undone = undos.iter().find(|it| it.1 == stamp).map(|it| it.0.to_string());
 
         let (disk, asker, node) = (self.0.disk.clone(), caller.clone(), self.0.config.name.clone());
-        let (transaction, undoing) = self
+        let (transaction, mut undoing) = self
             .search_history(move |schema| {
                 let entry = disk.history().find(stamp, disk.now()).ok_or_else(|| gone(stamp))?;
                 let described =
@@ -151,6 +145,7 @@ impl Node {
         if undo.already_undone.is_some() {
             return Ok(undo);
         }
+        undoing.ignored.extend(&options.ignore);
         let mut object = |what: String, remedy: &str| match options.force {
             true => {
                 undo.notes.push(what);
@@ -163,116 +158,113 @@ impl Node {
         if let Some(misfit) = &undoing.misfit {
             object(format!("the schema no longer fits {stamp}: {misfit}"), "leaves that out")?;
         }
-        let (undoing, unknown) = self.find_rivals(undoing, &survey).await?;
+        let (undoing, unknown, held) = self.find_rivals(undoing, &survey).await?;
         if !unknown.is_empty() {
             let remedy =
                 "compares values there, and so can bring back a row that was deleted again since";
             object(survey.explain(&unknown), remedy)?;
         }
 
-        let (readers, asker) = (self.readers()?, caller.clone());
-        let (plan, new) = unblock(move || {
-            let mut plan = undoing.plan(&readers, options.skip)?;
-            plan.take_lines(&asker).map(|lines| (plan, lines))
-        })
-        .await?;
+        let (plan, lines) = self.plan_undo(undoing, options.skip, &caller).await?;
         undo.tables = plan.changes(None);
-        let rows = |tables: &[TableChanges]| tables.iter().map(TableChanges::rows).sum::<u64>();
         let planned = rows(&undo.tables);
         if options.apply && planned > 0 {
-            let script = Script { new, undoes: Some(stamp), ..Script::default() };
-            let options = WriteOptions { caller, ..WriteOptions::default() };
-            let reply = self.commit(script, &options, &Notify::new()).await?;
-            (undo.tables, undo.token) =
-                (plan.changes(Some(&reply.results)), reply.version.map(|_| reply.token));
+            let reply = self.write_lines(lines, Some(stamp), &caller).await?;
+            (undo.tables, undo.token) = (plan.changes(Some(&reply.results)), token_of(reply));
         }
         let overtaken = planned - rows(&undo.tables);
+        (undo.left_rows, undo.left) = (plan.left_rows + overtaken, plan.left);
         if overtaken > 0 {
-            let rows = words::count(overtaken, "more row");
-            undo.notes.push(format!("it also left alone {rows}, written just as it began"));
+            let rows = words::count(overtaken, "row");
+            undo.notes
+                .push(format!("the list lacks {rows} that others wrote just as the undo began"));
         }
-        Ok(Undo { left_rows: plan.left_rows + overtaken, left: plan.left, ..undo })
+        if let Err(error) = self.give_way(&mut undo, held, survey, &caller).await {
+            undo.notes
+                .push(format!("it may have overwritten edits made while it ran, since {error}"));
+        }
+        Ok(undo)
     }
 
-    /// Shows it every write that it needs. It comes back with those that nobody could show.
-    async fn find_rivals(
+    /// An undo beats the writes that are made while it runs, since its stamp is later. This writes
+    /// those again, and then any that it has overwritten in turn.
+    async fn give_way(
         &self,
-        mut undoing: Undoing,
-        survey: &Survey,
-    ) -> Result<(Undoing, Spans), ApiError> {
-        let writes = self.0.disk.with_fleet_state(Spans::of_writes);
-        let (mut sought, mut unknown) = <(Spans, Spans)>::default();
-        loop {
-            let mut wanted = undoing.needs(&writes).without(&sought);
-            if wanted.is_empty() {
-                return Ok((undoing, unknown));
-            }
-            sought.extend(wanted.iter());
-            let log = self.0.disk.log().ok_or_else(|| self.not_ready())?;
-            (undoing, wanted) =
-                unblock(move || undoing.read_log(&log, wanted).map(|rest| (undoing, rest))).await?;
-            if !wanted.is_empty() {
-                (undoing, wanted) = self.search_members(undoing, wanted, survey).await?;
-            }
-            unknown.extend(wanted.iter());
-        }
-    }
-
-    /// The same for the `wanted` writes, from the histories of the members that made them.
-    async fn search_members(
-        &self,
-        mut undoing: Undoing,
-        wanted: Spans,
-        survey: &Survey,
-    ) -> Result<(Undoing, Spans), ApiError> {
-        let origins = HashSet::<_>::from_iter(wanted.iter().map(|it| it.origin));
-        let claimed = HashSet::from_iter(survey.answered.iter().flat_map(|it| &it.1).copied());
-        // No member claims the origin of a migration's rows.
-        let may_have =
-            |own: &[_]| !origins.is_subset(&claimed) || own.iter().any(|it| origins.contains(it));
-        let (first, mut covered) = (undoing.search_for(wanted), Spans::default());
-        let holders = survey.answered.iter().filter(|it| may_have(&it.1));
-        let mut pages = Vec::from_iter(holders.map(|it| (it.0.clone(), first.from)));
-        while !pages.is_empty() {
-            let ask = |(holder, from)| {
-                let question = Question::Search(Search { from, ..first.clone() });
-                async move { (self.ask_holder::<Found>(&holder, &question).await, holder) }
+        undo: &mut Undo,
+        mut held: Held,
+        mut survey: Survey,
+        caller: &Caller,
+    ) -> Result<(), ApiError> {
+        let mut token = undo.token.clone();
+        for _ in 0..MAX_ROUNDS {
+            let Some(stamp) = token.and_then(|it| it.parse::<Token>().ok()?.write) else {
+                return Ok(());
             };
-            let mut answers = stream::iter(std::mem::take(&mut pages))
-                .map(ask)
-                .buffer_unordered(SEARCHES_AT_ONCE);
-            while let Some((answer, holder)) = answers.next().await {
-                let Ok(Found { effects, covered: more, next }) = answer else { continue };
-                covered.extend(more.iter());
-                pages.extend(next.map(|from| (holder, from)));
-                let show = move || {
-                    effects.iter().try_for_each(|it| undoing.show(it.0, &it.1)).map(|()| undoing)
-                };
-                undoing = unblock(show).await?;
+            let holders = Vec::from_iter(survey.answered.into_iter().map(|it| it.0));
+            survey = self.catch_up_with(&holders, stamp, Some(stamp)).await?;
+            undo.unasked.extend(survey.history.unasked.iter().cloned());
+            let disk = self.0.disk.clone();
+            let undoing = self.search_history(move |schema| {
+                let lost = || ApiError::new(Code::TokenExpired, "its own history was not kept");
+                let entry = disk.history().find(stamp, disk.now()).ok_or_else(lost)?;
+                Ok(Undoing::new(entry, schema.clone(), Caller::unlimited(), &[])?
+                    .only_giving_way(held))
+            });
+            let (undoing, unknown, now_held) = self.find_rivals(undoing.await?, &survey).await?;
+            if !unknown.is_empty() {
+                return Err(ApiError::new(Code::Conflict, survey.explain(&unknown)));
             }
+            let (plan, lines) = self.plan_undo(undoing, 0, caller).await?;
+            if lines.is_empty() {
+                return Ok(());
+            }
+            let reply = self.write_lines(lines, None, caller).await?;
+            let rows = words::count(rows(&plan.changes(Some(&reply.results))), "row");
+            undo.notes
+                .push(format!("a further transaction put back {rows} that others wrote meanwhile"));
+            undo.left_rows += plan.left_rows;
+            undo.left.extend(plan.left);
+            undo.left.truncate(Plan::MAX_LISTED);
+            (token, held) = (token_of(reply), now_held);
         }
-        Ok((undoing, first.writes.without(&covered)))
+        Err(ApiError::new(Code::Conflict, "others kept writing the same rows"))
     }
-}
 
-impl Survey {
-    /// Says whose writes these are, and why they cannot be looked through.
-    fn explain(&self, unknown: &Spans) -> String {
-        let mut origins = HashSet::<_>::from_iter(unknown.iter().map(|it| it.origin));
-        let mut causes = Vec::new();
-        for (holder, own) in &self.answered {
-            if own.iter().filter(|it| origins.remove(it)).count() > 0 {
-                causes.push(format!("{} has a gap in its history", holder.name));
-            }
-        }
-        if !origins.is_empty() {
-            causes.extend(
-                self.history.unasked.iter().map(|it| format!("{} cannot be asked", it.node)),
-            );
-            causes.extend(
-                self.history.unasked.is_empty().then(|| "a former member's history is gone".into()),
-            );
-        }
-        format!("some writes since then are not known, since {}", some_of(causes))
+    /// Gets every write that these members have acknowledged, and lists the undos since `stamp`. Each
+    /// answers only once it holds `after`, so whatever it writes next is stamped later.
+    async fn catch_up_with(
+        &self,
+        holders: &[Holder],
+        stamp: HlcTimestamp,
+        after: Option<HlcTimestamp>,
+    ) -> Result<Survey, ApiError> {
+        let filter = Filter { after: stamp.time, only_undos: true, ..Filter::default() };
+        let survey = self.survey(holders, (&filter, Caller::unlimited()), after).await;
+        let acknowledged = Vec::from_iter(survey.last_writes.iter().map(|&it| Token::from(it)));
+        self.wait_for(&acknowledged, Some(CATCH_UP_TIME)).await.map(|()| survey)
+    }
+
+    async fn plan_undo(
+        &self,
+        undoing: Undoing,
+        skip: u64,
+        caller: &Caller,
+    ) -> Result<(Plan, Vec<Arc<Line>>), ApiError> {
+        let (readers, caller) = (self.readers()?, caller.clone());
+        unblock(move || {
+            let mut plan = undoing.plan(&readers, skip)?;
+            plan.take_lines(&caller).map(|lines| (plan, lines))
+        })
+        .await
+    }
+
+    async fn write_lines(
+        &self,
+        new: Vec<Arc<Line>>,
+        undoes: Option<HlcTimestamp>,
+        caller: &Caller,
+    ) -> Result<WriteReply, ApiError> {
+        let options = WriteOptions { caller: caller.clone(), ..WriteOptions::default() };
+        self.commit(Script { new, undoes, ..Script::default() }, &options, &Notify::new()).await
     }
 }

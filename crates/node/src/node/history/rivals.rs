@@ -1,0 +1,103 @@
+//! Gathers the writes that an undo must respect, from this node's log and the members' histories.
+
+use std::collections::HashSet;
+
+use futures_util::{StreamExt, stream};
+use meshrow_api::ApiError;
+use meshrow_api::words::some_of;
+use meshrow_history::undo::{Found, Search, Undoing};
+use meshrow_history::{Held, Spans};
+
+use super::Survey;
+use super::questions::Question;
+use crate::Node;
+use crate::node::unblock;
+
+/// A search can be a megabyte long, so only this many are sent at once.
+const SEARCHES_AT_ONCE: usize = 16;
+
+impl Node {
+    /// Shows it every write that it needs. It comes back with those that nobody could show, and
+    /// with all that this node held.
+    pub(super) async fn find_rivals(
+        &self,
+        mut undoing: Undoing,
+        survey: &Survey,
+    ) -> Result<(Undoing, Spans, Held), ApiError> {
+        let (writes, held) =
+            self.0.disk.with_fleet_state(|it| (Spans::of_writes(it), Held::of(it)));
+        let (mut sought, mut unknown) = <(Spans, Spans)>::default();
+        loop {
+            let mut wanted = undoing.needs(&writes).without(&sought);
+            if wanted.is_empty() {
+                return Ok((undoing, unknown, held));
+            }
+            sought.extend(wanted.iter());
+            let log = self.0.disk.log().ok_or_else(|| self.not_ready())?;
+            (undoing, wanted) =
+                unblock(move || undoing.read_log(&log, wanted).map(|rest| (undoing, rest))).await?;
+            if !wanted.is_empty() {
+                (undoing, wanted) = self.search_members(undoing, wanted, survey).await?;
+            }
+            unknown.extend(wanted.iter());
+        }
+    }
+
+    /// The same for the `wanted` writes, from the histories of the members that made them.
+    async fn search_members(
+        &self,
+        mut undoing: Undoing,
+        wanted: Spans,
+        survey: &Survey,
+    ) -> Result<(Undoing, Spans), ApiError> {
+        let origins = HashSet::<_>::from_iter(wanted.iter().map(|it| it.origin));
+        let claimed = HashSet::from_iter(survey.answered.iter().flat_map(|it| &it.1).copied());
+        // No member claims the origin of a migration's rows.
+        let may_have =
+            |own: &[_]| !origins.is_subset(&claimed) || own.iter().any(|it| origins.contains(it));
+        let (first, mut covered) = (undoing.search_for(wanted), Spans::default());
+        let holders = survey.answered.iter().filter(|it| may_have(&it.1));
+        let mut pages = Vec::from_iter(holders.map(|it| (it.0.clone(), first.from)));
+        while !pages.is_empty() {
+            let ask = |(holder, from)| {
+                let question = Question::Search(Search { from, ..first.clone() });
+                async move { (self.ask_holder::<Found>(&holder, &question).await, holder) }
+            };
+            let mut answers = stream::iter(std::mem::take(&mut pages))
+                .map(ask)
+                .buffer_unordered(SEARCHES_AT_ONCE);
+            while let Some((answer, holder)) = answers.next().await {
+                let Ok(Found { effects, covered: more, next }) = answer else { continue };
+                covered.extend(more.iter());
+                pages.extend(next.map(|from| (holder, from)));
+                let show = move || {
+                    effects.iter().try_for_each(|it| undoing.show(it.0, &it.1)).map(|()| undoing)
+                };
+                undoing = unblock(show).await?;
+            }
+        }
+        Ok((undoing, first.writes.without(&covered)))
+    }
+}
+
+impl Survey {
+    /// Says whose writes these are, and why they cannot be looked through.
+    pub(super) fn explain(&self, unknown: &Spans) -> String {
+        let mut origins = HashSet::<_>::from_iter(unknown.iter().map(|it| it.origin));
+        let mut causes = Vec::new();
+        for (holder, own) in &self.answered {
+            if own.iter().filter(|it| origins.remove(it)).count() > 0 {
+                causes.push(format!("{} has a gap in its history", holder.name));
+            }
+        }
+        if !origins.is_empty() {
+            causes.extend(
+                self.history.unasked.iter().map(|it| format!("{} cannot be asked", it.node)),
+            );
+            causes.extend(
+                self.history.unasked.is_empty().then(|| "a former member's history is gone".into()),
+            );
+        }
+        format!("some writes since then are not known, since {}", some_of(causes))
+    }
+}

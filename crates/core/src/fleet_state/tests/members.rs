@@ -65,6 +65,26 @@ fn a_branch_does_not_pass_for_a_restart_beside_the_rest_of_its_members_line() {
 }
 
 #[test]
+fn a_branch_does_not_pass_for_a_restart_once_reports_follow_its_members_line() {
+    let ([a, ..], mut image) = fleet_and_branch();
+    image.learn(&a.log);
+    let line = image.fleet_state.origins.get_mut(&OriginId(200)).unwrap();
+    line.claimed = line.time;
+    assert!(image.fleet_state.holds_branch_unknown_to(&a.fleet_state));
+}
+
+#[test]
+fn a_newcomer_gives_up_a_branch_that_its_donor_lacks() {
+    let ([donor, ..], image) = fleet_and_branch();
+    let mut newcomer = Node::empty(9);
+    newcomer.learn(&image.log);
+    let (held, theirs) = (&newcomer.fleet_state, donor.fleet_state);
+    assert!(matches!(held.plan_install(&theirs, newcomer.id, false), Install::Merge(_)));
+    let offer = Manifest { owner: donor.id, ..Manifest::of_pages(1, theirs, 1, 1) };
+    assert_eq!(offer.plan(held, newcomer.id, false), Install::Replace);
+}
+
+#[test]
 fn a_branch_merges_its_members_line_only_from_a_donor_that_has_run_since_it_began() {
     let ([_, _, mut donor], image) = fleet_and_branch();
     donor.learn(&image.log);

@@ -338,7 +338,13 @@ fn a_voter_that_has_moved_counts_towards_the_majority() {
         world.restore(moved, disk, Restore::Undetected);
         world.boot(moved);
         start_all(world, &voters[..3])?;
-        start_all(world, &others)
+        // They have heard enough running peers before the moved voter answers.
+        let cut = world.network.cut([moved].into(), others.iter().copied().collect(), true);
+        others.iter().for_each(|host| world.boot(*host));
+        world.run(5 * SECOND)?;
+        assert!(others.iter().all(|host| !world.answers(*host)));
+        world.network.heal(cut);
+        world.until("answering", |world| others.iter().all(|host| world.answers(*host)))
     });
 }
 

@@ -328,10 +328,15 @@ fn the_fleet_takes_no_branch_that_has_missed_a_pruned_delete() {
 /// Three voters run, and the fourth is at an address that no fleet state has.
 #[test]
 fn a_voter_that_has_moved_counts_towards_the_majority() {
-    play(9, |world| {
+    play(7, |world| {
+        // The moved voter asks its own region and the voters to testify, but not these.
+        let abroad = add_region::<5>(world)?;
         let votes =
             |host: &Host| world.disk(0).fleet_state.voters().contains(&world.disk(*host).member);
-        let (voters, others): (Vec<_>, Vec<_>) = world.hosts().partition(votes);
+        let mut voters: Vec<_> = world.hosts().filter(votes).collect();
+        let others: Vec<_> = abroad.into_iter().filter(|host| !votes(host)).collect();
+        voters.swap(0, 3);
+        assert!(!others.is_empty() && !abroad.contains(&voters[3]));
         cut_power(world);
         let (disk, moved) = (world.disk(voters[3]).clone(), world.add_host());
         voters[3..].iter().for_each(|host| drop(world.destroy(*host)));

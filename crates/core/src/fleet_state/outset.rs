@@ -5,7 +5,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{FleetState, Origin};
 use crate::control::Control;
-use crate::ids::{HlcTimestamp, MemberId, Micros};
+use crate::ids::{HlcTimestamp, MemberId, Micros, OriginId};
 use crate::txn::Txn;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -49,10 +49,28 @@ impl FleetState {
         })
     }
 
+    /// Whether a peer that holds these versions, and the same decrees, will take all that it lacks of
+    /// this node's. It may have later reports of the members that have branched.
+    pub fn will_be_taken_by(&self, theirs: impl Fn(OriginId) -> u64) -> bool {
+        let lacked = || self.origins.iter().filter(|(id, run)| theirs(**id) < run.version);
+        let is_in_line = |member| lacked().all(|(id, it)| it.member != member || theirs(*id) > 0);
+        lacked().all(|(&origin, run)| match theirs(origin) {
+            0 => run.outset.is_some_and(|it| self.is_harmless_by(it, is_in_line)),
+            _ => !self.is_ended(origin),
+        })
+    }
+
     /// Whether a run follows all that any seal can cover before this node reports again. This node
     /// has never called more settled than any one member has reported hearing.
-    fn is_harmless(&self, Outset { follows, heard }: Outset) -> bool {
-        let reports = self.unretired().map(|(_, it)| it.report().heard).filter(|it| *it > 0);
+    fn is_harmless(&self, outset: Outset) -> bool {
+        self.is_harmless_by(outset, |_| true)
+    }
+
+    /// The same, going by the reports of only some members.
+    fn is_harmless_by(&self, outset: Outset, counts: impl Fn(MemberId) -> bool) -> bool {
+        let Outset { follows, heard } = outset;
+        let members = self.unretired().filter(|(id, _)| counts(*id));
+        let reports = members.map(|(_, it)| it.report().heard).filter(|it| *it > 0);
         let sealable = reports.min().unwrap_or(Micros::MAX).max(self.prune_point());
         sealable <= follows.min(heard)
     }

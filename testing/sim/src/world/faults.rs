@@ -68,6 +68,7 @@ impl World {
 
     pub fn pause(&mut self, host: Host) {
         trace!(self, 1, host, "is paused");
+        self.machines[host].run.iter_mut().for_each(|run| run.startup.in_touch_since = None);
         if let Some(run) = &mut self.machines[host].run {
             run.frozen.get_or_insert_default();
         }

@@ -103,12 +103,14 @@ impl CloneDetector {
     }
 
     /// Takes another member's summary, and says whether this disk must give up its state.
+    /// `is_start_safe` once a sound member holds this run's start.
     pub fn on_summary(
         &mut self,
         now: Micros,
         (peer, summary): (MemberId, &VersionVector),
         reply: Option<&Reply>,
         (held, trust): (&FleetState, DiskTrust),
+        is_start_safe: bool,
     ) -> bool {
         let is_lacked = |(origin, version): &(OriginId, u64)| {
             let followed = self.followed.as_ref().map(|it| it.get(origin).copied().unwrap_or(0));
@@ -130,7 +132,7 @@ impl CloneDetector {
                 && reply.lacks == Some(0)
                 && !self.has_refusers()
                 && held.has_started(self.me)
-                && (self.followed.is_none() || trust.is_vouched());
+                && (self.followed.is_none() || is_start_safe);
         }
         if takes_run {
             (self.doubted_at, self.taken_until) = (None, now + TAKEN);
@@ -152,8 +154,20 @@ impl CloneDetector {
         let is_older = |(origin, version): &(_, u64)| summary.version(*origin) < *version;
         let is_in_step = summary.prune_point <= held.prune_point();
         let outranks = self.me < peer && is_in_step && held.holdings_of(peer).iter().any(is_older);
-        // A peer that has sealed no more may only have yet to fetch this run.
-        let patience = if is_in_step && trust.is_vouched() { TAKEN } else { REFUSED };
+        // The peer may only have yet to fetch this run. If a seal had left out an unproven run, the
+        // node would have stepped down already.
+        let may_fetch = trust == DiskTrust::Vouched || is_in_step && trust.is_proven();
+        let patience = if may_fetch { TAKEN } else { REFUSED };
+        // A snapshot can take any time, so no timeout ends a run that the peer is sure to take.
+        let knows_its_line = reply.and_then(|it| it.newest).is_some_and(|it| held.version(it) > 0);
+        if may_fetch
+            && knows_its_line
+            && summary.decree == held.decree_number()
+            && held.will_be_taken_by(|origin| summary.version(origin))
+        {
+            self.doubted_at = Some(now);
+            return false;
+        }
         let is_untaken =
             now >= self.taken_until.max(*self.doubted_at.get_or_insert(now) + patience);
         let is_taken_in_vain = self.refusers.get(&peer).is_some_and(|it| now >= it.0 + 2 * TAKEN);

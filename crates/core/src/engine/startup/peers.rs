@@ -96,8 +96,9 @@ impl Engine {
             self.set_trust(DiskTrust::Image);
             self.move_to(State::Expelled);
         }
-        let own = (&self.durable, self.disk_trust());
-        if self.startup.clone_detector.on_summary(now, (sender, summary), reply.as_ref(), own)
+        let (own, is_safe) = ((&self.durable, self.disk_trust()), self.is_start_safe());
+        let peer = (sender, summary);
+        if self.startup.clone_detector.on_summary(now, peer, reply.as_ref(), own, is_safe)
             && !self.is_moving()
         {
             self.move_to(State::Expelled);

@@ -99,17 +99,28 @@ impl Engine {
 
     /// What the word of the members that it has heard is worth.
     fn earned_trust(&self) -> DiskTrust {
-        let proven = self.startup.vouchers.proven.iter().filter(|id| self.has_heard(**id)).count();
+        self.worth_of(|id| self.has_heard(id))
+    }
+
+    /// Whether a sound member holds this run's start. To catch up with that member, an image may first
+    /// need the writes that it has lost.
+    pub(super) fn is_start_safe(&self) -> bool {
+        self.disk_trust().is_vouched()
+            || self.worth_of(|id| self.startup.vouchers.takers.contains_key(&id)).is_vouched()
+    }
+
+    fn worth_of(&self, counts: impl Fn(MemberId) -> bool) -> DiskTrust {
+        let proven = self.startup.vouchers.proven.iter().filter(|id| counts(**id)).count();
         let voters = self.durable.voters();
         // A sole voter has only the other members to go by.
         let (heard, seats) = if voters == [self.member] {
             let others = self.other_voters();
-            (1 + others.iter().filter(|it| self.has_heard(it.0)).count(), 1 + others.len())
+            (1 + others.iter().filter(|it| counts(it.0)).count(), 1 + others.len())
         } else {
-            let heard = voters.iter().filter(|id| **id == self.member || self.has_heard(**id));
+            let heard = voters.iter().filter(|id| **id == self.member || counts(**id));
             (heard.count(), voters.len())
         };
-        if proven >= 2 || self.other_voters().iter().all(|it| self.has_heard(it.0)) {
+        if proven >= 2 || self.other_voters().iter().all(|it| counts(it.0)) {
             DiskTrust::Proven
         } else if proven == 1 || heard >= majority(seats) {
             DiskTrust::Vouched

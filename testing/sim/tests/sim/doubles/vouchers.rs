@@ -241,6 +241,43 @@ fn the_fleet_takes_that_run_even_when_no_log_has_its_start() {
     });
 }
 
+#[test]
+fn an_image_keeps_that_run_however_long_its_snapshot_takes() {
+    play_with(7, &Settings { log_limit: 16, ..settings() }, |world| {
+        world.run(30 * SECOND)?;
+        branch_beside(world, &[5], |_| {})?;
+        (100..130).try_for_each(|key| world.commit(6, Upsert(1, key)).map(drop))?;
+        world.destroy(5);
+        world.settings.transfer = 40 * SECOND;
+        world.network.heal_all();
+        world.run(120 * SECOND)?;
+        assert_eq!(world.holders(8), world.living());
+        Ok(())
+    });
+}
+
+/// By the time that any peer holds its start, all hold an update of the row that it has lost.
+#[test]
+fn an_image_takes_back_a_lost_write_in_order_to_catch_up_with_its_vouchers() {
+    play(7, |world| {
+        let (image, cut) = (world.disk(6).clone(), world.isolate(&[5]));
+        world.commit(6, Upsert(1, 7))?;
+        world.run(100 * MILLI)?;
+        world.restore(6, image, Restore::Undetected);
+        world.reboot(6);
+        let side = world.isolate(&[5, 6]);
+        world.network.heal(cut);
+        world.boot(6);
+        world.just_until(|world| world.is_about_to_start(6))?;
+        world.isolate(&[6]);
+        world.network.heal(side);
+        world.commit(0, Upsert(1, 7))?;
+        world.run(5 * SECOND)?;
+        assert_eq!(world.state(6), Some(State::Announcing));
+        world.converge().map(drop)
+    });
+}
+
 /// n2's seat has gone to a directory that never started, and n1's disk is lost.
 #[test]
 fn a_booted_voter_does_not_wait_for_a_newcomer_whose_predecessor_is_back() {

@@ -39,6 +39,13 @@ Two designs tried to keep a refused run's writes, and both lost:
   when it began, which tells them apart exactly. Peers no longer name the starts that they refuse.
 - New nodes that had the addresses of stopped voters made an image believe that it had heard from every
   voter left. A place is now vacant only if the name is there too.
+- An image's only voucher was destroyed, and the image gave up its run 1.5 s after the heal, while a
+  peer was about to fetch it by snapshot. That was 1 seed in 5,500. A longer timeout would only have
+  moved the limit. Judging by the reports that the image holds failed on that same seed, since the
+  image lacked a decree, which might have retired its voucher. So a peer now states the point that a
+  run must follow, and a run that follows it has no timeout.
+- An image took back its lost writes only once it was vouched for, but could not catch up with its
+  vouchers without them. It now takes them as soon as a sound member holds its start.
 
 ## Moves
 

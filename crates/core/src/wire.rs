@@ -98,6 +98,9 @@ pub enum Message {
     Relayed(Relayed),
     /// Asks the voters to admit a disk that has moved. Any node passes it on. Since format 4.
     Move(Move),
+    /// Precedes the reply to a summary that has an unknown run. The sender takes a branch only if that
+    /// follows all up to this time. Since format 4.
+    Sealable(Micros),
 }
 
 /// A consensus's message on its way through a third member, with the addresses that its sender

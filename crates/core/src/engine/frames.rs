@@ -84,6 +84,7 @@ impl Engine {
             }
             Message::Offers(offers) => self.on_offers(steady, offers),
             Message::Join(candidate) => self.on_join(steady, member, candidate),
+            Message::Sealable(point) => self.on_sealable(member, point),
             Message::Move(wish) => self.on_move(steady, member, wish),
             Message::AskPosition(question) => {
                 if let Some(answer) = self.position_for(now, question) {

@@ -16,6 +16,12 @@ pub(super) struct Outset {
     heard: Micros,
 }
 
+impl Outset {
+    fn is_after(self, point: Micros) -> bool {
+        point <= self.follows.min(self.heard)
+    }
+}
+
 impl Origin {
     pub(super) fn note_heard(&mut self, heard: Micros) {
         if let (false, Some(outset)) = (self.has_rows(), &mut self.outset) {
@@ -49,30 +55,26 @@ impl FleetState {
         })
     }
 
-    /// Whether a peer that holds these versions, and the same decrees, will take all that it lacks of
-    /// this node's. It may have later reports of the members that have branched.
-    pub fn will_be_taken_by(&self, theirs: impl Fn(OriginId) -> u64) -> bool {
-        let lacked = || self.origins.iter().filter(|(id, run)| theirs(**id) < run.version);
-        let is_in_line = |member| lacked().all(|(id, it)| it.member != member || theirs(*id) > 0);
-        lacked().all(|(&origin, run)| match theirs(origin) {
-            0 => run.outset.is_some_and(|it| self.is_harmless_by(it, is_in_line)),
-            _ => !self.is_ended(origin),
+    /// Whether a peer with these versions and this [`Self::sealable`] will take all that it lacks of
+    /// this node's.
+    pub fn will_be_taken_by(&self, theirs: impl Fn(OriginId) -> u64, sealable: Micros) -> bool {
+        self.origins.iter().all(|(&origin, run)| match theirs(origin) {
+            // The peer may have closed an ended origin that is this old.
+            0 if run.time <= sealable && self.is_ended(origin) => true,
+            0 => run.outset.is_some_and(|it| it.is_after(sealable)),
+            version => run.version <= version || !self.is_ended(origin),
         })
     }
 
-    /// Whether a run follows all that any seal can cover before this node reports again. This node
-    /// has never called more settled than any one member has reported hearing.
-    fn is_harmless(&self, outset: Outset) -> bool {
-        self.is_harmless_by(outset, |_| true)
+    /// The most that any seal can cover before this node reports again. This node has never called
+    /// more settled than any one member has reported hearing.
+    pub fn sealable(&self) -> Micros {
+        let reports = self.unretired().map(|(_, it)| it.report().heard).filter(|it| *it > 0);
+        reports.min().unwrap_or(Micros::MAX).max(self.prune_point())
     }
 
-    /// The same, going by the reports of only some members.
-    fn is_harmless_by(&self, outset: Outset, counts: impl Fn(MemberId) -> bool) -> bool {
-        let Outset { follows, heard } = outset;
-        let members = self.unretired().filter(|(id, _)| counts(*id));
-        let reports = members.map(|(_, it)| it.report().heard).filter(|it| *it > 0);
-        let sealable = reports.min().unwrap_or(Micros::MAX).max(self.prune_point());
-        sealable <= follows.min(heard)
+    fn is_harmless(&self, outset: Outset) -> bool {
+        outset.is_after(self.sealable())
     }
 
     /// Whether this node has a later run of a member than the other does, which began before `last`,

@@ -122,8 +122,13 @@ impl World {
             })
         };
         let is_vacant = |id: &MemberId| {
-            let home = fleet_state.member(*id).map(|member| member.member_info.address);
-            !is_present(id) && living.iter().any(|host| Some(address(*host)) == home)
+            let home = fleet_state.member(*id).map(|member| &member.member_info);
+            let is_in_place = |host: &Host| {
+                home.is_some_and(|it| {
+                    it.address == address(*host) && it.name == self.member_info(*host).name
+                })
+            };
+            !is_present(id) && living.iter().any(is_in_place)
         };
         let voters = fleet_state.voters();
         let asked: Vec<_> = match voters {

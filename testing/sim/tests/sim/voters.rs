@@ -113,7 +113,10 @@ fn a_majority_of_the_former_voters_vouches_for_no_freshness() {
         let knows = |world: &World, host| world.disk(host).fleet_state.voters().len() == 4;
         world.just_until(|world| knows(world, proposer))?;
         // They soon finish the decree themselves, so their writers must be slow to apply it.
-        unaware.iter().for_each(|host| world.machines[*host].writer_speed = Some(5));
+        for host in unaware {
+            world.machines[host].writer_speed = Some(5);
+            world.commit(host, Upsert(1, 1))?;
+        }
         world.commit(newcomer, Upsert(1, 7))?;
         world.run(5 * SECOND)?;
         for host in unaware {

@@ -39,6 +39,8 @@ pub struct CloneDetector {
     /// of them first said so, and when it last did. A peer that takes them may be a rolled-back disk too, so its word
     /// counts only once these have followed it.
     refusers: BTreeMap<MemberId, (Micros, Micros)>,
+    /// What a peer has just said that a run must follow, if that peer is to take it.
+    sealable: Option<(MemberId, Micros)>,
     /// Where the member last ran, while it may still run there, and when that counts as gone.
     former: Option<(Address, Micros)>,
     /// Whether it stepped down before that was settled.
@@ -59,6 +61,7 @@ impl CloneDetector {
             cleared: false,
             taken_until: 0,
             refusers: BTreeMap::new(),
+            sealable: None,
             former,
             gave_way: false,
             home: held.member(me).map(|me| me.member_info.address),
@@ -162,8 +165,8 @@ impl CloneDetector {
         let knows_its_line = reply.and_then(|it| it.newest).is_some_and(|it| held.version(it) > 0);
         if may_fetch
             && knows_its_line
-            && summary.decree == held.decree_number()
-            && held.will_be_taken_by(|origin| summary.version(origin))
+            && let Some((_, sealable)) = self.sealable.take().filter(|it| it.0 == peer)
+            && held.will_be_taken_by(|origin| summary.version(origin), sealable)
         {
             self.doubted_at = Some(now);
             return false;
@@ -172,6 +175,10 @@ impl CloneDetector {
             now >= self.taken_until.max(*self.doubted_at.get_or_insert(now) + patience);
         let is_taken_in_vain = self.refusers.get(&peer).is_some_and(|it| now >= it.0 + 2 * TAKEN);
         (is_untaken || is_taken_in_vain) && !outranks
+    }
+
+    pub fn on_sealable(&mut self, peer: MemberId, point: Micros) {
+        self.sealable = Some((peer, point));
     }
 
     /// This run's start will follow `held`, so doubts from before that are settled.

@@ -47,6 +47,14 @@ impl Engine {
                     .then(|| self.judge_holdings(sender, summary))
                     .flatten(),
             });
+            if self.durable.has_format_4()
+                && ask.is_some()
+                && self.runs_as_member()
+                && self.durable.has_started(sender)
+                && summary.held.iter().any(|(origin, _)| self.durable.version(*origin) == 0)
+            {
+                self.out.send(from, Message::Sealable(self.durable.sealable()));
+            }
             // Before format 4, a moved disk gives up its id once most voters are ready to admit another.
             // A voter that has yet to recover its votes is not, and may be waiting for that member.
             let is_voter = self.durable.voters().contains(&self.member);
@@ -56,6 +64,10 @@ impl Engine {
                 && !self.durable.has_format_4();
             self.send_summary_as(self.runs_as_member() && !is_unable, from, ask_back, reply);
         }
+    }
+
+    pub(in crate::engine) fn on_sealable(&mut self, peer: MemberId, point: Micros) {
+        self.startup.clone_detector.on_sealable(peer, point);
     }
 
     /// `reply` is the peer's answer to a question of this run.

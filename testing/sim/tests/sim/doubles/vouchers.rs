@@ -269,12 +269,16 @@ fn an_image_takes_back_a_lost_write_in_order_to_catch_up_with_its_vouchers() {
         world.network.heal(cut);
         world.boot(6);
         world.just_until(|world| world.is_about_to_start(6))?;
-        world.isolate(&[6]);
+        world.network.cut((0..6).collect(), [6].into(), false);
+        world.run(SECOND)?;
         world.network.heal(side);
         world.commit(0, Upsert(1, 7))?;
         world.run(5 * SECOND)?;
         assert_eq!(world.state(6), Some(State::Announcing));
-        world.converge().map(drop)
+        let member = world.disk(6).member;
+        world.converge()?;
+        assert_eq!(world.disk(6).member, member);
+        Ok(())
     });
 }
 

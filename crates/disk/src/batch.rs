@@ -16,10 +16,11 @@ use meshrow_core::writer::{
     Committed, Failed, LARGE_BYTES, Schedule, Storage, TRIAL_ROWS, run_batch,
 };
 use meshrow_history::Entry;
-use meshrow_store::budget::free_disk;
-use meshrow_store::{Database, Limits, Local, PreparedRows};
+use meshrow_store::{Database, Limits, Local};
 
 use crate::aside::{self, Aside};
+use crate::large::Link;
+use crate::large::peer::{self, Prepared};
 use crate::queue::{self, Reply, Terms, Work, Write};
 use crate::replica::{Replica, carry_out};
 use crate::replies;
@@ -53,7 +54,7 @@ pub struct Batch<'a> {
     /// What clients' writes have found of other origins since the last that came from one. Making
     /// it takes time in proportion to the fleet.
     found: Option<Position>,
-    prepared: Option<PreparedRows>,
+    prepared: Option<Prepared>,
     /// Whether it has a transaction that no client of this node made.
     has_recorded: bool,
     /// For the history of its clients' writes.
@@ -164,30 +165,15 @@ impl Storage for Batch<'_> {
     }
 
     fn prepare(&mut self, txn: &Txn) {
-        let (shared, origin, scratch) = (self.shared.clone(), self.origin, self.shared.scratch());
-        let when_over = move || {
-            let mut queue = shared.queue.lock();
-            if queue.is_running(origin) {
-                queue.schedule.on_prepared();
-                shared.wake.notify_one();
-            }
-        };
-        // At the worst each page is set aside, changed in the fork, and then written to the WAL.
-        let db_bytes = self.shared.stats.lock().db_bytes;
-        let free = free_disk(&scratch).min(free_disk(&self.shared.db_path));
-        if free / 4 < db_bytes + 4 * txn.rows().len() as u64
-            || !self.room.can_log(txn.encoded_len())
-        {
-            return when_over();
-        }
-        let rows = (txn.stamp(), txn.rows().clone());
-        if let Err(error) = self.replica.db.prepare_rows(rows, &scratch, when_over) {
-            tracing::debug!("a large transaction cannot be prepared: {error}");
+        let link = Link { shared: self.shared.clone(), origin: self.origin };
+        if !(self.room.can_log(txn.encoded_len()) && peer::start(link, txn.clone())) {
+            self.schedule(Schedule::on_prepared);
         }
     }
 
     fn begin_prepared(&mut self, is_wanted: bool) -> bool {
-        self.prepared = self.replica.db.take_prepared().filter(|_| is_wanted);
+        let prepared = self.replica.prepared.take().filter(|_| is_wanted);
+        self.prepared = prepared.and_then(|it| it.level(self.shared, self.replica));
         self.prepared.as_ref().map(|prepared| self.rows = prepared.row_count).is_some()
     }
 
@@ -205,7 +191,7 @@ impl Storage for Batch<'_> {
     fn commit(&mut self, txns: &[Txn]) -> Result<(), Error> {
         self.shared.shown.add(txns);
         match self.prepared.take() {
-            Some(prepared) => self.replica.commit_prepared(prepared),
+            Some(Prepared { ready, news, .. }) => self.replica.commit_prepared(ready, news),
             None => self.replica.commit(),
         }
     }

@@ -19,6 +19,7 @@ mod founding;
 mod full;
 mod handle;
 mod identity;
+mod large;
 mod migration;
 mod queue;
 mod rebuild;
@@ -197,6 +198,8 @@ pub struct Stats {
     pub unsalvaged: Option<String>,
     /// Rows that were found to differ from two peers' for no reason, and were set right.
     pub rows_mended: u64,
+    /// How often the file was compacted, or given indexes that were built beside it.
+    pub rearranged: u64,
     /// A row that differs from a peer's, when no third node can say which is right.
     pub divergence: Option<String>,
     /// Where mended rows' earlier contents wait for an operator.

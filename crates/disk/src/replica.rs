@@ -7,10 +7,12 @@ use meshrow_core::control::{Control, Decree};
 use meshrow_core::fleet_state::FleetState;
 use meshrow_core::txn::Txn;
 use meshrow_log::{Log, Position};
-use meshrow_store::{Database, DirectInstall, PreparedRows};
+use meshrow_store::{Commit, Database, DirectInstall};
 use rusqlite::Connection;
 
 use crate::fleet_state_tail::FleetStateTail;
+use crate::large::Ready;
+use crate::large::peer::Prepared;
 use crate::replies::used::UsedKeys;
 use crate::saved_fleet_state::SavedFleetState;
 use crate::{Error, audit, replies};
@@ -89,6 +91,8 @@ pub struct Replica {
     tail: FleetStateTail,
     /// Those of the open batch.
     pub keys: UsedKeys,
+    /// A large transaction that waits for its batch.
+    pub prepared: Option<Prepared>,
 }
 
 impl Replica {
@@ -106,6 +110,7 @@ impl Replica {
             save,
             tail,
             keys: UsedKeys::default(),
+            prepared: None,
         }
     }
 
@@ -209,17 +214,16 @@ impl Replica {
     }
 
     /// Like [`commit`](Self::commit), for a batch that is one prepared transaction.
-    pub fn commit_prepared(&mut self, prepared: PreparedRows) -> Result<(), Error> {
-        let position = self.log.end();
+    pub fn commit_prepared(&mut self, mut ready: Ready, news: Commit) -> Result<(), Error> {
+        let (position, fork) = (self.log.end(), &mut ready.staged.db);
         assert_eq!(self.log.reader().end(), position, "a batch is shown only once it is synced");
-        let applied = postcard::to_stdvec(&position)?;
-        self.db.commit_prepared(prepared, |fork| {
-            self.tail.write(fork, self.log.id(), self.applied, position)?;
-            self.keys.save(fork)?;
-            fork.put_meta(APPLIED, &applied)
-        })?;
+        fork.begin()?;
+        self.keys.save(fork)?;
+        Bookmarks::write(fork, &self.log, &self.fleet_state)?;
+        fork.commit()?;
+        ready.show(&mut self.db, news)?;
         self.tail.end_batch();
-        self.applied = position;
+        (self.applied, self.saved, self.save) = (position, position, false);
         Ok(())
     }
 
@@ -253,11 +257,11 @@ impl Replica {
     /// the log only to be served.
     pub fn install(
         &mut self,
-        staged: &Database,
+        ready: Ready,
         fleet_state: FleetState,
         recent: &[Txn],
     ) -> Result<(), Error> {
-        self.db.replace_with(staged)?;
+        ready.show(&mut self.db, Commit::of_anything())?;
         self.carry_on(fleet_state, recent)
     }
 

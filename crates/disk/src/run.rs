@@ -14,6 +14,7 @@ use meshrow_core::writer::Replication;
 use parking_lot::RwLock;
 use serde::Serialize;
 
+use crate::large::Link;
 use crate::queue::Queue;
 use crate::server::Errand;
 use crate::shared::Shared;
@@ -149,16 +150,16 @@ impl Run {
         let _ = self.audits.send(audit::Input::Stop);
     }
 
-    /// Runs `task` on the writer, between batches, and waits for it. An error from the task is a
-    /// failure of the disk.
+    /// See [`Link::on_writer`].
     pub(crate) fn on_writer<T: Send + 'static>(
         &self,
         task: impl FnOnce(&mut Writer) -> Result<T, Error> + Send + 'static,
     ) -> Result<T, Error> {
-        let (done, outcome) = mpsc::channel();
-        let task = move |writer: &mut Writer| task(writer).map(|value| drop(done.send(value)));
-        self.enqueue(|queue| queue.tasks.push_back(Box::new(task)));
-        outcome.recv().map_err(|_| Error::Storage("the writer has stopped".into()))
+        self.link().on_writer(task)
+    }
+
+    pub(crate) fn link(&self) -> Link {
+        Link { shared: self.shared.clone(), origin: self.origin }
     }
 
     pub(crate) fn emit(&self, event: Event) {

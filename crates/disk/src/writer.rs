@@ -145,8 +145,7 @@ impl<'a> Writer<'a> {
     }
 
     fn next_pruning(&self) -> Option<Instant> {
-        let db = &self.replica.db;
-        (db.needs_pruning(self.prunable) && !db.is_preparing()).then_some(self.prune_at)
+        self.replica.db.needs_pruning(self.prunable).then_some(self.prune_at)
     }
 
     fn do_chores(&mut self) -> Result<(), Error> {

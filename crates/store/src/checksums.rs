@@ -11,6 +11,7 @@ use std::sync::atomic::{AtomicBool, AtomicU32, AtomicUsize};
 use parking_lot::Mutex;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
+use crate::durable::Ahead;
 use crate::durable::second_names::Guard;
 use crate::seal;
 
@@ -129,6 +130,7 @@ pub(crate) struct Checksums {
     /// Whether seals keep other programs from reading.
     pub is_hidden: AtomicBool,
     pub guard: Guard,
+    pub ahead: Ahead,
     /// The open transaction may write only this many frames, unless it is zero.
     pub frame_limit: AtomicU32,
     /// Whether that has failed a write.
@@ -215,6 +217,12 @@ impl Checksums {
     /// The log's frames, up to the end of the last commit that was written to it.
     pub fn committed_frames(&self) -> u32 {
         self.commits.lock().frames
+    }
+
+    /// The page of each committed frame from this one on, and the database's length in pages after them.
+    pub fn committed_from(&self, frame: u32) -> (Vec<u32>, u32) {
+        let Commits { frames, len, .. } = *self.commits.lock();
+        ((frame..frames).map(|frame| self.page_in.get(frame)).collect(), len)
     }
 
     /// The number of the last commit that was not empty.

@@ -2,7 +2,6 @@
 
 mod merge;
 mod pages;
-mod prepare;
 mod room;
 mod rows;
 mod tombstones;
@@ -22,10 +21,8 @@ use meshrow_schema::{Catalog, Change};
 use rusqlite::Connection;
 
 pub use self::merge::Merge;
-use self::prepare::Preparation;
-pub use self::prepare::PreparedRows;
 use crate::capture::Capture;
-use crate::durable::{self, Checkpointer, Pages, Purpose};
+use crate::durable::{self, Checkpointer, Purpose};
 use crate::feed::{Commit, Feed};
 use crate::layout::Layout;
 use crate::mapped::Mapped;
@@ -36,6 +33,7 @@ use crate::sandbox::Sandbox;
 use crate::turn::Rivals;
 use crate::uncomputable::Review;
 use crate::versions::Versions;
+use crate::workspace::Fork;
 use crate::{Error, Limits, Result, Schema, View, copy, file, seal, structure};
 
 /// What a client's transaction did.
@@ -92,11 +90,10 @@ pub struct Database {
     sandbox: Sandbox,
     statements: HashMap<&'static str, Prepared>,
     review: Review,
-    preparation: Option<Preparation>,
     /// A scratch file has none.
     checkpointer: Option<Checkpointer>,
     /// The pages of one that has no file.
-    fork: Option<Arc<dyn Pages + Send + Sync>>,
+    fork: Option<Arc<Fork>>,
     conn: Connection,
     capture: Capture,
     schema: Arc<Schema>,
@@ -170,7 +167,6 @@ impl Database {
     }
 
     fn stop(&mut self) -> Result<()> {
-        self.preparation = None;
         self.checkpointer.take().map_or(Ok(()), |it| it.close(&self.conn))
     }
 
@@ -191,7 +187,6 @@ impl Database {
             replica: Replica::new(Versions::open(&conn)?),
             statements: HashMap::default(),
             review: Review::default(),
-            preparation: None,
             checkpointer,
             fork: None,
             conn,
@@ -277,9 +272,6 @@ impl Database {
         feed.around(|| self.own("COMMIT", &[]), || summarise(&batch))?;
         self.checkpointer.iter_mut().for_each(Checkpointer::reserve_growth);
         self.replica.versions.committed();
-        if let Some(preparation) = &self.preparation {
-            preparation.on_commit(batch);
-        }
         self.lost_inserts += std::mem::take(&mut self.replica.lost_inserts).len() as u64;
         Ok(())
     }

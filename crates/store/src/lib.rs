@@ -62,13 +62,14 @@ pub use caller::{Caller, Grants, Role, Tables};
 pub use cells::{bound, owned};
 pub use changes::{Judge, Verdicts, for_each_readable, for_each_remembered, write_changes};
 pub use copy::WriteBehind;
-pub use database::{Database, Local, Merge, PreparedRows};
+pub use database::{Database, Local, Merge};
 pub use describe::{Describer, Description};
 pub use digest::digest;
 pub use drain::{Lease, ReadKind};
 pub use durable::{
-    Blanked, Companions, DirectInstall, Exposure, PageSnapshot, Rescued, Usage, consolidate,
-    disconnect_orphans, disconnect_readers, has_lost_name, repair, rescue, unseal,
+    Blanked, Companions, DirectInstall, Durability, Exposure, PageSnapshot, Publication, Rescued,
+    Usage, consolidate, disconnect_orphans, disconnect_readers, has_lost_name, repair, rescue,
+    unseal,
 };
 pub use error::{Error, Result};
 pub use feed::{Commit, Feed, Follower};

@@ -262,14 +262,18 @@ impl Audit<'_> {
         }
         if let Some(mended @ 1..) = mended {
             tracing::warn!("{found}, for no change that explains it; mended {mended} from peers");
-            self.run.shared.stats.lock().rows_mended += mended;
         }
         Ok(mended.unwrap_or(0))
     }
 
     fn mend(&self, subject: Subject, rows: Vec<(Key, Shown)>) -> Result<u64, Error> {
         let undo = undo::path(&self.run.shared.db_path);
-        self.run.on_writer(move |writer| mend(&mut writer.replica, subject, rows, &undo))
+        self.run.on_writer(move |writer| {
+            let mended = mend(&mut writer.replica, subject, rows, &undo)?;
+            // Here, so that no fork that lacks them can be shown first.
+            writer.shared.stats.lock().rows_mended += mended;
+            Ok(mended)
+        })
     }
 
     fn report(&mut self, found: String) {

@@ -6,16 +6,15 @@ use std::path::Path;
 use std::time::{Duration, Instant};
 
 use meshrow_api::Compacted;
-use meshrow_store::Database;
 use meshrow_store::budget::free_disk;
+use meshrow_store::{Database, Durability, StagedFile};
 use rusqlite::Connection;
 
 use super::check_room;
-use super::install::Staged;
 use super::moment::Moment;
+use crate::large::{Ready, Staged, Unlogged};
 use crate::writer::Writer;
 use crate::{Error, Run};
-use meshrow_store::StagedFile;
 
 /// How long to wait for the checkpoint that cuts the file. After that a later one does.
 const CUT_TIME: Duration = Duration::from_secs(60);
@@ -31,8 +30,7 @@ impl Run {
         let length = || self.shared.db_path.metadata().map(|file| file.len());
         let (scratch, before_bytes) = (self.shared.scratch(), length()?);
         let no_trimming = self.shared.trimming.read();
-        let (log, changes) =
-            self.on_writer(|it| Ok((it.replica.log.reader().clone(), unlogged(it))))?;
+        let began = Unlogged::so_far(&self.shared);
         let Moment { pages, fleet_state, position } = Moment::take(self)?;
         let file = StagedFile::create(&scratch)?;
         file.expect_pages_of(pages.page_bytes() as usize);
@@ -42,15 +40,15 @@ impl Run {
         check_room(&self.shared.db_path, 2 * file.path().metadata()?.len())?;
         let mut db = Database::open_scratch(file.path())?;
         db.order_schema_like(&{ original })?;
-        let mut staged = Staged {
+        let staged = Staged {
             db,
             _file: Some(file),
             donor: fleet_state,
             position,
             keys: Default::default(),
         };
-        staged.draw_level(&log)?;
-        self.on_writer(move |writer| take_over(writer, staged, changes))??;
+        let ready = staged.approach(&self.link(), Durability::Synced, || true)?;
+        self.on_writer(move |writer| take_over(writer, ready, began))??;
         drop(no_trimming);
 
         let began = Instant::now();
@@ -59,12 +57,6 @@ impl Run {
         }
         Ok(Compacted { before_bytes, after_bytes: length()? })
     }
-}
-
-/// Counts the changes to the file that its log does not have.
-fn unlogged(writer: &Writer) -> u64 {
-    let stats = writer.shared.stats.lock();
-    stats.snapshots_installed + stats.rows_mended
 }
 
 /// Nobody knows the copy's size beforehand, so it stops once it has taken half of the free disk.
@@ -86,21 +78,22 @@ fn pack(from: &mut Connection, scratch: &Path, to: &Path) -> Result<(), Error> {
 /// The outer error is the live file's, and the inner only the copy's.
 fn take_over(
     writer: &mut Writer,
-    mut staged: Staged,
-    changes: u64,
+    mut ready: Ready,
+    began: Unlogged,
 ) -> Result<Result<(), Error>, Error> {
-    if unlogged(writer) != changes {
+    if Unlogged::so_far(writer.shared).rows != began.rows {
         return Ok(Err(Error::Storage("the node took rows from a peer's file meanwhile".into())));
     }
     let (replica, began) = (&mut writer.replica, Instant::now());
     let fleet_state = replica.fleet_state.clone();
-    let prepared =
-        staged.follow_to_end(replica).and_then(|()| replica.prepare(&mut staged.db, &fleet_state));
+    let prepared = ready
+        .follow_to_end(replica)
+        .and_then(|()| replica.prepare(&mut ready.staged.db, &fleet_state));
     if prepared.is_ok() {
-        replica.install(&staged.db, fleet_state, &[])?;
+        replica.install(ready, fleet_state, &[])?;
+        writer.shared.stats.lock().rearranged += 1;
         writer.publish_state();
         tracing::info!("compacted data.db; writes waited {:.1?}", began.elapsed());
-        std::thread::spawn(move || drop(staged));
     }
     Ok(prepared)
 }

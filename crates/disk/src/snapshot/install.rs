@@ -1,23 +1,20 @@
 //! The files and threads for [`meshrow_core::replica::install`], which decides.
 //!
-//! The draft is a staged file, or a fork of the live one. The writer copies its pages over the live
-//! file in one synced SQLite transaction, so a crash before that commit leaves the old state.
+//! The draft is a staged file, or a fork of the live one. It is [large work](crate::large), which
+//! ends in one synced commit, so a crash before that commit leaves the old state.
 
 use std::io::{self, Read};
 use std::sync::atomic::AtomicBool;
 use std::sync::mpsc::Receiver;
 use std::time::Instant;
 
-use meshrow_core::control::Decree;
 use meshrow_core::engine::Event;
 use meshrow_core::fleet_state::FleetState;
 use meshrow_core::ids::MemberId;
-use meshrow_core::replica::install::{self, Direction, Draft, Failure, Handover};
+use meshrow_core::replica::install::{self, Direction, Failure, Handover};
 use meshrow_core::transfer::Manifest;
 use meshrow_core::txn::Txn;
-use meshrow_log::{Position, Reader};
-use meshrow_store::budget::free_disk;
-use meshrow_store::{Database, StagedFile};
+use meshrow_store::{Database, Durability};
 
 use super::changes::{self, ChunkReader};
 use super::difference::{self, with_changes_of};
@@ -25,26 +22,10 @@ use super::moment::{self, Moment};
 use super::receive::Received;
 use super::{Context, chunk_spool, memory};
 use crate::identity::Identity;
-use crate::replica::{Replica, carry_out_decree};
+use crate::large::{Ready, Staged};
 use crate::replies::used::UsedKeys;
 use crate::writer::Writer;
 use crate::{Error, random_id, replies, stranded};
-
-/// The writer takes over once the staged file is within this much log of the live one.
-const HANDOVER: u64 = 64 << 10;
-const MAX_ROUNDS: usize = 8;
-
-/// A file on its way to becoming the live one.
-pub(super) struct Staged {
-    pub db: Database,
-    /// A fork of the live file has none.
-    pub _file: Option<StagedFile>,
-    pub donor: FleetState,
-    /// It holds the donor's transactions and this node's log up to here.
-    pub position: Position,
-    /// The keys in the donor's list that the live file's lacked.
-    pub keys: UsedKeys,
-}
 
 /// An image of pages that is still on its way.
 pub struct Awaited<'a> {
@@ -68,7 +49,8 @@ pub fn replace_with(context: &Context, donor: FleetState, image: Received) -> Re
     let own = UsedKeys::of(&context.run.on_writer(|writer| writer.replica.freeze())?)?;
     let keys = UsedKeys::of(db.connection())?.without(&own);
     let staged = Staged { db, _file: Some(image.staged), donor, position: 0, keys };
-    context.run.on_writer(move |writer| replace(writer, staged, &image.recent))?
+    let ready = staged.without_log(&context.run.link())?;
+    context.run.on_writer(move |writer| replace(writer, ready, &image.recent))?
 }
 
 /// Merges an image of pages with this node's state. The work on this node's side begins at once.
@@ -164,75 +146,29 @@ fn merge_into_local(
 
 impl Staged {
     /// Draws level with the live file, and takes its place.
-    fn finish(mut self, context: &Context, image: Manifest, recent: Vec<Txn>) -> Result<(), Error> {
-        let (Context { run, log, .. }, began) = (context, Instant::now());
-        self.draw_level(log)?;
+    fn finish(self, context: &Context, image: Manifest, recent: Vec<Txn>) -> Result<(), Error> {
+        let (run, began) = (context.run, Instant::now());
+        let ready = self.approach(&run.link(), Durability::Synced, || true)?;
         let followed = began.elapsed();
-        run.on_writer(move |writer| go_live(writer, self, &image, &recent))??;
+        run.on_writer(move |writer| go_live(writer, ready, &image, &recent))??;
         let waited = began.elapsed() - followed;
         tracing::info!(
             "replayed the log on the snapshot in {followed:.1?}; writes waited {waited:.1?}"
         );
         Ok(())
     }
-
-    /// Follows the log until little is left for the writer.
-    pub fn draw_level(&mut self, log: &Reader) -> Result<(), Error> {
-        for _ in 0..MAX_ROUNDS {
-            if log.end() - self.position > HANDOVER {
-                self.follow(log)?;
-            }
-        }
-        Ok(())
-    }
-
-    /// Takes the last of what the live file has, while the writer waits.
-    pub fn follow_to_end(&mut self, live: &Replica) -> Result<(), Error> {
-        self.follow(live.log.reader())?;
-        let mut later = UsedKeys::since_copy(live.db.connection(), self.db.connection())?;
-        self.db.begin()?;
-        later.save(&mut self.db)?;
-        self.keys.clone().save(&mut self.db)?;
-        Ok(self.db.commit()?)
-    }
-
-    /// Applies what the node has logged since.
-    fn follow(&mut self, log: &Reader) -> Result<(), Error> {
-        self.db.begin()?;
-        for (count, record) in log.replay(self.position)?.enumerate() {
-            let (end, record) = record?;
-            let txn = Txn::decode(record.payload).map_err(|e| Error::Storage(e.to_string()))?;
-            install::follow(&mut Tables(&mut self.db), &self.donor, &txn)?;
-            replies::save(&mut self.db, &record.note)?;
-            self.position = end;
-            if count % 4096 == 4095 {
-                self.db.commit()?;
-                self.db.begin()?;
-            }
-        }
-        Ok(self.db.commit()?)
-    }
-}
-
-struct Tables<'a>(&'a mut Database);
-
-impl Draft for Tables<'_> {
-    type Error = meshrow_store::Error;
-
-    fn apply_rows(&mut self, txn: &Txn) -> Result<(), Self::Error> {
-        self.0.apply_rows(txn.stamp(), txn.rows()).map(drop)
-    }
-
-    fn apply_decree(&mut self, _: u64, decree: &Decree) -> Result<(), Self::Error> {
-        carry_out_decree(self.0, decree).map(drop)
-    }
 }
 
 struct Files<'a, 'w> {
     writer: &'a mut Writer<'w>,
-    staged: Staged,
+    /// Present until the swap.
+    ready: Option<Ready>,
     /// The donor's latest transactions, which go into the log only to be served.
     recent: &'a [Txn],
+}
+
+fn unswapped<T>(ready: Option<T>) -> T {
+    ready.expect("the swap is the last step")
 }
 
 impl Handover for Files<'_, '_> {
@@ -247,7 +183,7 @@ impl Handover for Files<'_, '_> {
     }
 
     fn follow_log(&mut self) -> Result<(), Error> {
-        self.staged.follow_to_end(&self.writer.replica)
+        unswapped(self.ready.as_mut()).follow_to_end(&self.writer.replica)
     }
 
     fn keep_stranded(&mut self, donor: &FleetState) -> Result<(), Error> {
@@ -258,29 +194,25 @@ impl Handover for Files<'_, '_> {
             (&local, replica.log.reader(), &replica.fleet_state),
             donor,
         )?;
-        replies::copy(&local, &mut self.staged.db)
+        replies::copy(&local, &mut unswapped(self.ready.as_mut()).staged.db)
     }
 
     fn label(&mut self, fleet_state: &FleetState) -> Result<(), Error> {
-        let replica = &self.writer.replica;
+        let (replica, ready) = (&self.writer.replica, unswapped(self.ready.as_mut()));
+        let Staged { db, keys, .. } = &mut ready.staged;
         let lacked = self.recent.iter().filter(|txn| !replica.fleet_state.contains(txn.id()));
-        self.staged.db.begin()?;
-        self.staged.keys.regain(self.writer.member, &mut self.staged.db)?;
+        db.begin()?;
+        keys.regain(self.writer.member, db)?;
         // A donor of an earlier release has only these.
         for note in
             lacked.filter_map(|txn| replies::note_of_regained(fleet_state, self.writer.member, txn))
         {
-            replies::save(&mut self.staged.db, &note)?;
+            replies::save(db, &note)?;
         }
-        crate::audit::copy::mark(&mut self.staged.db)?;
-        self.staged.db.commit()?;
-        replica.prepare(&mut self.staged.db, fleet_state)?;
-        // This is the last step whose failure costs only the snapshot. The page journal will get the
-        // draft's room.
-        let file = &self.writer.shared.db_path;
-        let enough = free_disk(file).saturating_sub(chunk_spool::RESERVE);
-        let needed = replica.db.room_to_replace_with(&self.staged.db, enough)?;
-        Ok(chunk_spool::check_room(file, needed)?)
+        crate::audit::copy::mark(db)?;
+        db.commit()?;
+        replica.prepare(db, fleet_state)?;
+        ready.write_ahead()
     }
 
     fn become_new_member(&mut self) -> Result<(), Error> {
@@ -297,7 +229,7 @@ impl Handover for Files<'_, '_> {
         if !self.writer.restart {
             self.writer.shared.shown.set(&fleet_state);
         }
-        self.writer.replica.install(&self.staged.db, fleet_state, self.recent)
+        self.writer.replica.install(unswapped(self.ready.take()), fleet_state, self.recent)
     }
 }
 
@@ -312,19 +244,15 @@ fn by_damage(failure: Failure<Error>) -> Result<Result<(), Error>, Error> {
 
 fn go_live(
     writer: &mut Writer,
-    staged: Staged,
+    ready: Ready,
     image: &Manifest,
     recent: &[Txn],
 ) -> Result<Result<(), Error>, Error> {
-    let mut files = Files { writer, staged, recent };
+    let mut files = Files { writer, ready: Some(ready), recent };
     if let Err(failure) = install::finish_merge(&mut files, image) {
         return by_damage(failure);
     }
-    let Files { writer, staged, .. } = files;
-    announce(writer)?;
-    // Freeing a large file's pages takes a while, and the writer has better things to do.
-    std::thread::spawn(move || drop(staged));
-    Ok(Ok(()))
+    announce(writer).map(Ok)
 }
 
 pub(super) fn announce(writer: &mut Writer) -> Result<(), Error> {
@@ -338,13 +266,11 @@ pub(super) fn announce(writer: &mut Writer) -> Result<(), Error> {
 }
 
 /// Ends the run, unless the snapshot is refused.
-fn replace(
-    writer: &mut Writer,
-    staged: Staged,
-    recent: &[Txn],
-) -> Result<Result<(), Error>, Error> {
-    let donor = staged.donor.clone();
-    if let Err(failure) = install::replace(&mut Files { writer, staged, recent }, &donor) {
+fn replace(writer: &mut Writer, ready: Ready, recent: &[Txn]) -> Result<Result<(), Error>, Error> {
+    let donor = ready.staged.donor.clone();
+    if let Err(failure) =
+        install::replace(&mut Files { writer, ready: Some(ready), recent }, &donor)
+    {
         return by_damage(failure);
     }
     writer.shared.stats.lock().snapshots_installed += 1;

@@ -7,6 +7,7 @@ use meshrow_log::Position;
 use meshrow_store::PageSnapshot;
 use rusqlite::Connection;
 
+use crate::large::Link;
 use crate::{Directory, Error, Run};
 
 /// It holds no read open, which would make the WAL grow and slow every lookup.
@@ -19,8 +20,12 @@ pub struct Moment {
 
 impl Moment {
     pub fn take(run: &Run) -> Result<Self, Error> {
-        let scratch = run.shared.scratch();
-        let (pages, fleet_state, position) = run.on_writer(move |writer| {
+        Self::through(&run.link())
+    }
+
+    pub fn through(link: &Link) -> Result<Self, Error> {
+        let scratch = link.shared.scratch();
+        let (pages, fleet_state, position) = link.on_writer(move |writer| {
             let replica = &mut writer.replica;
             replica.save_fleet_state()?;
             let pages = replica.db.still(&scratch);

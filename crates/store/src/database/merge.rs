@@ -5,8 +5,6 @@
 //! built again from a sort.
 
 use std::collections::HashMap;
-use std::path::Path;
-use std::sync::Arc;
 
 use meshrow_core::rows::{Effect, TableId};
 use rusqlite::config::DbConfig::SQLITE_DBCONFIG_DEFENSIVE;
@@ -15,7 +13,7 @@ use rusqlite::types::Value;
 use super::{Database, Step};
 use crate::changes::Verdict;
 use crate::layout::Layout;
-use crate::{Error, PageSnapshot, Result, Verdicts, copy, workspace};
+use crate::{Error, Result, Verdicts};
 
 /// An index is kept up until its table has taken a row for every this many pages of the file.
 const PAGES_PER_ROW: u64 = 6;
@@ -98,15 +96,6 @@ impl Merge {
 }
 
 impl Database {
-    /// A scratch database that begins as a still of another, with no copy made.
-    pub fn fork(still: Arc<PageSnapshot>, scratch: &Path) -> Result<Self> {
-        let (conn, pages) = workspace::fork_with_pages(still, scratch)?;
-        conn.execute_batch(copy::UNSAFE_AND_FAST)?;
-        let mut db = Self::on(conn, None, &scratch.join("fork"))?;
-        db.fork = Some(pages);
-        Ok(db)
-    }
-
     /// Moves the recent versions out of memory, between batches. A merge would otherwise hold them
     /// three times: here, in the fork and in the judge.
     pub fn make_room_to_merge(&mut self) -> Result<()> {

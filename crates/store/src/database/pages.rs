@@ -1,11 +1,15 @@
-//! The file as a run of pages, for snapshots.
+//! The file as a run of pages, for snapshots and other large work.
 
 use std::path::Path;
 use std::sync::Arc;
 
-use super::{Database, Step};
-use crate::durable::{self, Checkpointer, Pages};
-use crate::{Commit, Companions, DirectInstall, Error, Exposure, PageSnapshot, Result};
+use rusqlite::Connection;
+
+use super::Database;
+use crate::durable::{Checkpointer, Durability, Pages, Publication};
+use crate::{
+    Commit, Companions, DirectInstall, Error, Exposure, PageSnapshot, Result, copy, workspace,
+};
 
 impl Database {
     /// The pages as they are now, between batches. Those that change are kept in `scratch`.
@@ -40,32 +44,88 @@ impl Database {
         DirectInstall::begin(&self.conn, &self.path)
     }
 
-    /// Says why [`commit_direct_install`](Self::commit_graft) must not be called, if so.
+    /// Says why [`commit_direct_install`](Self::commit_direct_install) must not be called, if so.
     pub fn check_direct_install(&self, direct_install: &DirectInstall) -> Result<()> {
         direct_install.check(&self.conn)
     }
 
     /// Like [`replace_with`](Self::replace_with), but it takes no longer for a larger file.
     pub fn commit_direct_install(&mut self, direct_install: DirectInstall) -> Result<()> {
-        self.change_pages(|db| direct_install.commit(&db.path))
+        self.change_pages(false, Commit::of_anything(), |db| direct_install.commit(&db.path))?;
+        self.replica.versions.reload(&self.conn)
     }
 
-    /// Takes over all of `other`'s pages, between batches. Readers see the old state or the new,
-    /// and the new only once it is durable.
-    pub fn replace_with(&mut self, other: &Self) -> Result<()> {
-        let new = other.pages()?;
-        self.lost_inserts += other.lost_inserts;
-        self.change_pages(|db| durable::replace(&db.conn, &db.path, &*new))
+    /// A scratch database that begins as a still of another, with no copy made.
+    pub fn fork(still: Arc<PageSnapshot>, scratch: &Path) -> Result<Self> {
+        Self::over(still, scratch)
     }
 
-    /// What [`replace_with`](Self::replace_with) would take of the disk. It compares every page,
-    /// unless it can give a bound that is within `enough`.
-    pub fn room_to_replace_with(&self, other: &Self, enough: u64) -> Result<u64> {
-        let new = other.pages()?;
-        match 3 * new.bytes() {
-            bound if bound <= enough => Ok(bound),
-            _ => durable::room_to_replace(&self.conn, &self.path, &*new),
+    /// Makes a scratch file into a fork, which keeps track of the pages that it changes from now on.
+    pub fn into_fork(self) -> Result<Self> {
+        if self.fork.is_some() {
+            return Ok(self);
         }
+        let (pages, dir, lost_inserts) = (self.pages()?, self.dir.clone(), self.lost_inserts);
+        drop(self);
+        let mut fork = Self::over(pages, &dir)?;
+        fork.lost_inserts = lost_inserts;
+        Ok(fork)
+    }
+
+    pub(crate) fn over(base: Arc<dyn Pages>, scratch: &Path) -> Result<Self> {
+        let (conn, pages) = workspace::fork_with_pages(base, scratch)?;
+        conn.execute_batch(copy::UNSAFE_AND_FAST)?;
+        let mut db = Self::on(conn, None, &scratch.join("fork"))?;
+        db.fork = Some(pages);
+        Ok(db)
+    }
+
+    /// Does work that the live file has done already, so that nothing is counted twice.
+    pub fn repeat<T>(&mut self, work: impl FnOnce(&mut Self) -> T) -> T {
+        let (lost_inserts, outcome) = (self.lost_inserts, work(self));
+        self.lost_inserts = lost_inserts;
+        outcome
+    }
+
+    /// Begins to make a fork the live file, between batches. Both may go on changing. It gives `None`
+    /// while another publication is in the way, and must then be called again soon.
+    pub fn begin_publication(
+        &mut self,
+        fork: &Self,
+        durability: Durability,
+    ) -> Result<Option<Publication>> {
+        assert!(fork.fork.is_some(), "only a fork says which pages it changes");
+        self.tend()?;
+        if self.live()?.checksums().ahead.is_taken() || self.live()?.is_copying_large() {
+            return Ok(None);
+        }
+        Publication::begin(&self.conn, &self.path, fork.pages()?, durability).map(Some)
+    }
+
+    /// Takes over all of the fork's pages, between batches. The time that this takes goes by what has
+    /// changed since the publication last [wrote ahead](Publication::write_ahead). `news` says how the
+    /// fork's rows differ. Afterwards the fork must be dropped.
+    pub fn publish(
+        &mut self,
+        publication: Publication,
+        fork: &mut Self,
+        news: Commit,
+    ) -> Result<()> {
+        let keeps_schema =
+            self.catalog == fork.catalog && objects(&self.conn)? == objects(&fork.conn)?;
+        self.change_pages(keeps_schema, news, |db| publication.commit(&db.conn, keeps_schema))?;
+        self.replica.versions.swap(&mut fork.replica.versions);
+        self.lost_inserts += fork.lost_inserts;
+        Ok(())
+    }
+
+    /// The same in one call, for any other database. Readers see the new state only once it is durable.
+    pub fn replace_with(&mut self, other: &Self) -> Result<()> {
+        let mut fork = Self::over(other.pages()?, &self.dir)?;
+        fork.lost_inserts = other.lost_inserts;
+        let publication =
+            Publication::begin(&self.conn, &self.path, fork.pages()?, Durability::Synced)?;
+        self.publish(publication, &mut fork, Commit::of_anything())
     }
 
     fn pages(&self) -> Result<Arc<dyn Pages>> {
@@ -76,16 +136,29 @@ impl Database {
         })
     }
 
-    fn change_pages(&mut self, commit: impl FnOnce(&Self) -> Result<u32>) -> Result<()> {
-        self.preparation.iter().for_each(|it| it.on_commit(vec![Step::Unrepeatable]));
-        self.capture.detach(&self.conn)?;
-        let frames = self.feed.around(|| commit(self), Commit::of_anything)?;
+    fn change_pages(
+        &mut self,
+        keeps_schema: bool,
+        news: Commit,
+        commit: impl FnOnce(&Self) -> Result<u32>,
+    ) -> Result<()> {
+        if !keeps_schema {
+            self.capture.detach(&self.conn)?;
+        }
+        let frames = self.feed.around(|| commit(self), || news)?;
         self.checkpointer.iter_mut().for_each(|it| it.on_raw_commit(frames));
-        self.replica.versions.reload(&self.conn)?;
-        self.reload_schema()
+        if keeps_schema { Ok(()) } else { self.reload_schema() }
     }
 
     pub(super) fn live(&self) -> Result<&Checkpointer> {
         self.checkpointer.as_ref().ok_or_else(|| Error::Storage("this is a scratch file".into()))
     }
+}
+
+/// All that a connection remembers of a file's schema.
+fn objects(conn: &Connection) -> Result<String> {
+    let list = "SELECT (SELECT schema_version FROM pragma_schema_version)
+                       || group_concat(concat_ws(' ', rowid, name, rootpage, sql), ';')
+                FROM main.sqlite_schema";
+    Ok(conn.query_row(list, [], |row| row.get(0))?)
 }

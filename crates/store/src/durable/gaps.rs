@@ -72,7 +72,7 @@ impl Gaps {
         self.is_open()
     }
 
-    fn give_up(&mut self) {
+    pub fn give_up(&mut self) {
         let (later, limit) = (self.seen + self.seen / 4, self.drain.limit());
         (self.tries, self.next_at) = (0, if self.seen < limit { later.min(limit) } else { later });
         self.drain.open();

@@ -26,15 +26,18 @@ impl Growth {
     /// If there is no room, the checkpoint will say so.
     pub fn reserve(&mut self, main: &Mapped) {
         let bytes = main.checksums().committed_bytes();
-        let has_grown = std::mem::replace(&mut self.bytes, bytes) < bytes;
-        // A checkpoint that ends by setting the file's length gives back what was held past it.
-        if has_grown
-            && main.overwrites_in_place()
-            && allocated(main).is_ok_and(|it| it < bytes + AHEAD_BYTES / 2)
-        {
-            let from = main.file().metadata().map_or(0, |it| it.len().min(bytes));
-            let len = bytes + AHEAD_BYTES - from;
-            let _ = fallocate(main.file(), FallocateFlags::KEEP_SIZE, from, len);
+        if std::mem::replace(&mut self.bytes, bytes) < bytes {
+            reserve(main, bytes);
         }
+    }
+}
+
+/// Takes the room for a database of this length.
+pub(super) fn reserve(main: &Mapped, bytes: u64) {
+    // A checkpoint that ends by setting the file's length gives back what was held past it.
+    if main.overwrites_in_place() && allocated(main).is_ok_and(|it| it < bytes + AHEAD_BYTES / 2) {
+        let from = main.file().metadata().map_or(0, |it| it.len().min(bytes));
+        let len = bytes + AHEAD_BYTES - from;
+        let _ = fallocate(main.file(), FallocateFlags::KEEP_SIZE, from, len);
     }
 }

@@ -11,6 +11,7 @@
 //! beside a busy writer never gets that far. So the thread makes passes that each leave less, and
 //! the writer copies the last few pages itself.
 
+mod ahead;
 mod commit;
 mod companions;
 mod direct_install;
@@ -25,6 +26,7 @@ mod journal_writer;
 mod orphans;
 mod patch;
 mod places;
+mod publication;
 mod recorder;
 mod remnants;
 mod repair;
@@ -45,7 +47,7 @@ use std::time::{Duration, Instant};
 use parking_lot::Mutex;
 use rusqlite::Connection;
 
-pub(crate) use self::commit::{Pages, patch, replace, room_to_replace};
+pub(crate) use self::ahead::Ahead;
 pub use self::companions::Companions;
 pub use self::direct_install::DirectInstall;
 pub(crate) use self::fence::Fence;
@@ -56,6 +58,8 @@ pub(crate) use self::hold::commit_nothing;
 pub(crate) use self::journal::if_there;
 use self::journal_writer::{JournalWriter, Outcome};
 pub use self::orphans::disconnect_orphans;
+pub(crate) use self::publication::Pages;
+pub use self::publication::{Durability, Publication};
 pub(crate) use self::recorder::Recorder;
 pub use self::remnants::Blanked;
 pub(crate) use self::repair::{Purpose, Repaired, lock_and_repair};
@@ -79,8 +83,8 @@ const MAX_TAIL_FRAMES: u32 = 1200;
 /// When commits are so large that the thread never comes that close, the writer takes what is left
 /// once the log has grown by this much more.
 const SLACK_FRAMES: u32 = 50_000;
-/// ...but not before this many passes since a snapshot was installed, since the first takes seconds.
-const PASSES_AFTER_SNAPSHOT: u32 = 6;
+/// ...but not before this many passes after a large commit, since the first takes seconds.
+const PASSES_AFTER_LARGE: u32 = 6;
 const REPORT_AFTER: Duration = Duration::from_secs(60);
 
 /// What the file takes of the disk besides its own length, in bytes.
@@ -180,11 +184,6 @@ impl Checkpointer {
         Companions { database: database.to_owned(), index, recorder }
     }
 
-    /// The number that the seal gives the last commit.
-    pub fn last_commit(&self) -> u32 {
-        self.main.checksums().last_shown()
-    }
-
     /// How long some reader has kept the log from starting over.
     pub fn held_for(&self) -> Option<Duration> {
         self.held_since.map(|since| since.elapsed())
@@ -248,21 +247,20 @@ impl Checkpointer {
         self.growth.reserve(&self.main);
     }
 
-    /// The log has this many frames, after a commit that SQLite did not make.
+    /// The log has this many frames, after a commit of whole pages. Those may keep coming, so only the
+    /// first puts off the end of a checkpoint, until the thread has copied it.
     pub fn on_raw_commit(&mut self, frames: u32) {
-        (self.passes, self.least_passes, self.last_copied) = (0, PASSES_AFTER_SNAPSHOT, None);
+        if self.least_passes == 0 {
+            (self.passes, self.least_passes) = (0, PASSES_AFTER_LARGE);
+        }
+        self.last_copied = None;
         self.reserve_growth();
         self.frames.store(frames, Ordering::Relaxed);
     }
 
-    /// The same, after a [`patch`]. Those may keep coming, so only the first puts off the end of a
-    /// checkpoint, until the thread has copied it.
-    pub fn on_patch(&mut self, frames: u32) {
-        if self.least_passes == 0 {
-            self.least_passes = self.passes + 2;
-        }
-        self.reserve_growth();
-        self.frames.store(frames, Ordering::Relaxed);
+    /// Whether such a commit is on its way into the file. Another would keep the log from starting over.
+    pub fn is_copying_large(&self) -> bool {
+        self.least_passes > 0 && self.frames.load(Ordering::Relaxed) >= self.start_at
     }
 
     /// Called by the writer between transactions.
@@ -272,6 +270,11 @@ impl Checkpointer {
         }
         if self.main.checksums().is_in_doubt() {
             return Err(Error::Storage("a commit to data.db-wal could not be written".into()));
+        }
+        if self.checksums().ahead.is_taken() {
+            // The log cannot start over until that publication ends.
+            self.gaps.give_up();
+            return Ok(());
         }
         let frames = self.frames.load(Ordering::Relaxed);
         if self.gaps.is_waiting(self.wal_bytes()) {
@@ -336,9 +339,10 @@ impl Checkpointer {
         Ok(false)
     }
 
-    /// Whether reads are waiting for [`tend`](Self::tend), which must then be called often.
+    /// Whether reads are waiting for [`tend`](Self::tend), or are slowed by a long log. It must then be
+    /// called often.
     pub fn is_awaited(&self) -> bool {
-        self.gaps.is_open()
+        self.gaps.is_open() || self.is_copying_large()
     }
 
     pub fn wal_bytes(&self) -> u64 {
@@ -361,7 +365,10 @@ impl Checkpointer {
     /// Empties the log's file now, and says whether reads let it.
     pub fn cut_wal(&mut self, writer: &Connection) -> Result<bool> {
         let frames = self.frames.load(Ordering::Relaxed);
-        if self.gaps.is_waiting(self.wal_bytes()) || !self.finish(writer, frames)? {
+        if self.checksums().ahead.is_taken()
+            || self.gaps.is_waiting(self.wal_bytes())
+            || !self.finish(writer, frames)?
+        {
             return Ok(false);
         }
         // SQLite cuts the file to this length at the commit that starts the log over.
@@ -394,6 +401,7 @@ impl Checkpointer {
 
     /// Stops, and leaves the file as any SQLite would: synced, and with no journal or fence.
     pub fn close(mut self, writer: &Connection) -> Result<()> {
+        self.checksums().ahead.end(None);
         self.requests = None;
         self.thread.take().map(JoinHandle::join);
         if self.fence.has_lost_its_name() {

@@ -15,7 +15,7 @@ use parking_lot::Mutex;
 use rusqlite::Connection;
 
 use super::hold::Hold;
-use crate::checksums::{Checksum, checksum};
+use crate::checksums::{Checksum, Checksums, checksum};
 use crate::mapped::Mapped;
 use crate::{Error, Result, alarm, seal};
 
@@ -29,6 +29,8 @@ const FIRST_TRUNK: usize = 8;
 pub struct PageSnapshot {
     main: Mapped,
     page_size: usize,
+    /// The number of its commit, if the file is a live one.
+    commit: u32,
     /// For each page, its place in `aside` from 1, or 0 while the file itself has it.
     places: Box<[AtomicU32]>,
     /// For each page. A scratch file has none.
@@ -46,6 +48,7 @@ impl PageSnapshot {
         let staged = main.checksums().of_staged(number("page_count")?);
         Ok(Self {
             checksums: staged.unwrap_or_else(|| main.checksums().of_last_commit()),
+            commit: main.checksums().last_shown(),
             main,
             page_size: number("page_size")? as usize,
             places: (0..number("page_count")?).map(|_| AtomicU32::new(0)).collect(),
@@ -71,8 +74,13 @@ impl PageSnapshot {
         self.place(page).is_some_and(|place| place.load(SeqCst) == FREE)
     }
 
+    /// Its commit's number, if it is of the file that has these checksums.
+    pub(super) fn commit_of(&self, file: &Checksums) -> Option<u32> {
+        std::ptr::eq(self.main.checksums(), file).then_some(self.commit)
+    }
+
     /// Makes every further read fail.
-    pub(crate) fn spoil(&self) {
+    fn spoil(&self) {
         self.spoiled.get_or_init(|| "the file has been closed".into());
     }
 
@@ -205,11 +213,6 @@ pub struct Exposure {
 }
 
 impl Exposure {
-    /// It must not be read yet.
-    pub(crate) fn still(&self) -> &Arc<PageSnapshot> {
-        &self.still
-    }
-
     /// Copies those pages, which is better done off the writer's thread.
     pub fn finish(self) -> Result<Arc<PageSnapshot>> {
         let mut lot = Lot { overrides: true, ..Lot::default() };

@@ -126,6 +126,17 @@ impl<'a> Wal<'a> {
         sum
     }
 
+    /// A page's bytes with which a frame that follows the checksum `from` gets the checksum `to`.
+    pub fn bytes_that_lead(&self, from: [u32; 2], page: u32, to: [u32; 2]) -> Vec<u8> {
+        let mut bytes = vec![0; self.page_size - 8];
+        let start = [page, 0].map(u32::to_be_bytes);
+        let [a, b] = self.checksum(self.checksum(from, start.as_flattened()), &bytes);
+        let last = [to[0].wrapping_sub(a), to[1].wrapping_sub(to[0])].map(|it| it.wrapping_sub(b));
+        let order = if self.header[3] & 1 == 1 { u32::to_be_bytes } else { u32::to_le_bytes };
+        bytes.extend_from_slice(last.map(order).as_flattened());
+        bytes
+    }
+
     fn checksum(&self, sum: [u32; 2], bytes: &[u8]) -> [u32; 2] {
         let pairs = bytes.as_chunks::<4>().0.as_chunks::<2>().0.iter();
         match self.header[3] & 1 {

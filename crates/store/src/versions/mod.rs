@@ -80,6 +80,7 @@ impl Versions {
     pub fn swap(&mut self, other: &mut Self) {
         self.recent.swap(&mut other.recent);
         self.spilled.swap(&mut other.spilled);
+        std::mem::swap(&mut self.pruned, &mut other.pruned);
     }
 
     /// Enough of a key's versions to merge an `op` at `stamp`. The default stamp gives them all.

@@ -178,7 +178,9 @@ pub(super) unsafe extern "C" fn write_frames(
     let word = |bytes: &[u8], at| u32::from_be_bytes(std::array::from_fn(|byte| bytes[at + byte]));
     let mut ends_commit = false;
     let mut noted = Ok(());
-    match checksums.page_size().map(|size| frame_at(at as usize, size)) {
+    let place = checksums.page_size().map(|size| frame_at(at as usize, size));
+    place.flatten().inspect(|(frame, _)| checksums.ahead.claim(frame + 1));
+    match place {
         None => {}
         Some(None) => checksums.on_wal_header(),
         Some(Some((frame, 0))) => {

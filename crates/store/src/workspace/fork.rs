@@ -7,6 +7,7 @@ use std::sync::Arc;
 use rusqlite::Connection;
 
 use super::layer;
+use crate::checksums::Checksums;
 use crate::durable::Pages;
 use crate::{PageSnapshot, Result};
 
@@ -16,43 +17,45 @@ pub fn fork(still: Arc<PageSnapshot>, dir: &Path) -> Result<Connection> {
     Ok(fork_with_pages(still, dir)?.0)
 }
 
-pub(crate) fn fork_with_pages(
-    still: Arc<PageSnapshot>,
-    dir: &Path,
-) -> Result<(Connection, Arc<dyn Pages + Send + Sync>)> {
+pub(crate) fn fork_with_pages(base: Arc<dyn Pages>, dir: &Path) -> Result<(Connection, Arc<Fork>)> {
     let (conn, overlay) = layer::connect(dir)?;
-    overlay.lock().lay_over(still.clone())?;
+    overlay.lock().lay_over(base)?;
     // Otherwise each statement outside a transaction would read the header again.
     conn.execute_batch("PRAGMA locking_mode = EXCLUSIVE")?;
-    Ok((conn, Arc::new(Fork { still, overlay })))
+    Ok((conn, Arc::new(Fork(overlay))))
 }
 
-struct Fork {
-    still: Arc<PageSnapshot>,
-    overlay: layer::Shared,
-}
+/// The pages of a private database.
+pub(crate) struct Fork(pub(super) layer::Shared);
 
 impl Pages for Fork {
     fn bytes(&self) -> u64 {
-        self.overlay.lock().len
+        self.0.lock().len
+    }
+
+    fn page_bytes(&self) -> u64 {
+        self.0.lock().block_bytes()
     }
 
     fn read(&self, offset: u64, out: &mut [u8]) -> io::Result<()> {
-        let (overlay, size) = (self.overlay.lock(), self.still.page_bytes());
-        if out.len() as u64 > size || !overlay.has_written(offset / size) {
-            // One read for all the pages that have not been written.
-            self.still.read(offset, out)?;
-        }
-        let pages = (offset / size..).zip(out.chunks_exact_mut(size as usize));
-        let mut written = pages.filter(|(block, _)| overlay.has_written(*block));
-        written.try_for_each(|(block, page)| overlay.read(block * size, page))
+        self.0.lock().read_pages(offset, out)
     }
 
     fn is_free(&self, page: u32) -> bool {
-        self.still.is_free(page) && !self.is_written(page)
+        let overlay = self.0.lock();
+        !overlay.has_written(u64::from(page) - 1)
+            && overlay.still.as_ref().is_some_and(|it| it.is_free(page))
     }
 
-    fn is_written(&self, page: u32) -> bool {
-        self.overlay.lock().has_written(u64::from(page) - 1)
+    fn began_as(&self, file: &Checksums) -> Option<u32> {
+        self.0.lock().still.as_ref()?.began_as(file)
+    }
+
+    fn written(&self) -> Vec<u32> {
+        self.0.lock().written()
+    }
+
+    fn take_fresh(&self) -> Vec<u32> {
+        self.0.lock().take_fresh()
     }
 }

@@ -20,7 +20,7 @@ use meshrow_schema::{Catalog, Change};
 use rusqlite::Connection;
 
 pub use self::fork::fork;
-pub(crate) use self::fork::fork_with_pages;
+pub(crate) use self::fork::{Fork, fork_with_pages};
 pub use self::rehearsal::{Rehearsal, Rehearsals};
 use self::snapshot::Snapshot;
 pub use self::view::View;

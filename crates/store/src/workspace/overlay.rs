@@ -5,11 +5,12 @@ use std::ops::Range;
 use std::path::PathBuf;
 use std::sync::Arc;
 
-use foldhash::HashMap;
+use foldhash::{HashMap, HashSet};
 
 use super::snapshot::Snapshot;
+use crate::Result;
 use crate::budget::ScratchFile;
-use crate::{PageSnapshot, Result};
+use crate::durable::Pages;
 
 /// Written blocks past this much go to a nameless file.
 const MEMORY_BYTES: usize = 1 << 20;
@@ -25,10 +26,12 @@ pub(super) struct Overlay {
     dir: PathBuf,
     pub base: Option<Snapshot>,
     /// In place of `base`.
-    still: Option<Arc<PageSnapshot>>,
+    pub still: Option<Arc<dyn Pages>>,
     pub len: u64,
     /// For each block that has been written, where it is kept: in `memory`, or past it in `spill`.
     places: HashMap<u64, u64>,
+    /// The pages that have been written since [`take_fresh`](Self::take_fresh), once that is called.
+    fresh: Option<HashSet<u32>>,
     memory: Vec<u8>,
     spill: Option<ScratchFile>,
     change_count: u32,
@@ -37,7 +40,17 @@ pub(super) struct Overlay {
 impl Overlay {
     pub fn new(dir: PathBuf) -> Self {
         let (places, memory) = (HashMap::default(), Vec::new());
-        Self { dir, base: None, still: None, len: 0, places, memory, spill: None, change_count: 0 }
+        Self {
+            dir,
+            base: None,
+            still: None,
+            len: 0,
+            places,
+            fresh: None,
+            memory,
+            spill: None,
+            change_count: 0,
+        }
     }
 
     /// Forgets what was written, and lets go of the snapshot.
@@ -67,7 +80,7 @@ impl Overlay {
     }
 
     /// Becomes a copy of a still for good.
-    pub fn lay_over(&mut self, still: Arc<PageSnapshot>) -> Result<()> {
+    pub fn lay_over(&mut self, still: Arc<dyn Pages>) -> Result<()> {
         let pages = (still.bytes() / still.page_bytes()) as u32;
         self.still = Some(still);
         self.start(pages)
@@ -88,6 +101,31 @@ impl Overlay {
 
     pub fn has_written(&self, block: u64) -> bool {
         self.places.contains_key(&block)
+    }
+
+    /// Also those that the still has written.
+    pub fn written(&self) -> Vec<u32> {
+        let below = self.still.iter().flat_map(|still| still.written());
+        self.places.keys().map(|block| *block as u32 + 1).chain(below).collect()
+    }
+
+    /// The first call gives nothing.
+    pub fn take_fresh(&mut self) -> Vec<u32> {
+        self.fresh.replace(HashSet::default()).into_iter().flatten().collect()
+    }
+
+    /// Like [`read`](Self::read), for whole pages, and with few calls for many.
+    pub fn read_pages(&self, at: u64, out: &mut [u8]) -> io::Result<()> {
+        let mut blocks = fragments(at, out.len(), self.block_bytes());
+        match &self.still {
+            Some(still)
+                if at + out.len() as u64 <= still.bytes()
+                    && !blocks.any(|(block, ..)| self.has_written(block)) =>
+            {
+                still.read(at, out)
+            }
+            _ => self.read(at, out),
+        }
     }
 
     /// Gives zeros where there is nothing.
@@ -125,6 +163,7 @@ impl Overlay {
     pub fn write(&mut self, at: u64, bytes: &[u8]) -> io::Result<()> {
         let size = self.block_bytes();
         for (block, offset, part) in fragments(at, bytes.len(), size) {
+            self.fresh.iter_mut().for_each(|fresh| _ = fresh.insert(block as u32 + 1));
             if let Some(place) = self.places.get(&block) {
                 self.store(place + offset, &bytes[part])?;
                 continue;
@@ -163,7 +202,7 @@ impl Overlay {
         spill.write_all_at(bytes, place)
     }
 
-    fn block_bytes(&self) -> u64 {
+    pub fn block_bytes(&self) -> u64 {
         let of_still = self.still.as_ref().map(|still| still.page_bytes());
         self.base.as_ref().map(|base| base.page_bytes).or(of_still).unwrap_or(JOURNAL_BLOCK_BYTES)
     }

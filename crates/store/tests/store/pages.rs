@@ -28,7 +28,7 @@ fn pages(still: &PageSnapshot) -> Vec<u8> {
     pages
 }
 
-fn checked_rows(conn: &Connection) -> Vec<String> {
+pub fn checked_rows(conn: &Connection) -> Vec<String> {
     assert_eq!(conn.query_row("PRAGMA integrity_check", [], |row| row.get(0)), Ok("ok".to_owned()));
     rows(conn, "t")
 }
@@ -110,7 +110,7 @@ fn before_direct_install(rng: &mut Rng) -> (Node, Connection, Node, Vec<u8>) {
 }
 
 /// The rows that a copy of the node's files has when it is opened, as after a crash.
-fn rows_after_crash(node: &Node) -> Vec<String> {
+pub fn rows_after_crash(node: &Node) -> Vec<String> {
     let (dir, from) = (tempfile::tempdir().unwrap(), node.path().with_file_name("."));
     // Another process, since closing the file in this one would drop SQLite's locks.
     let copied = std::process::Command::new("cp").arg("-R").arg(from).arg(dir.path()).status();

@@ -1,13 +1,15 @@
 //! Large transactions that are merged into a fork while the file takes others.
 
-use std::sync::mpsc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use fastrand::Rng;
 use meshrow_core::ids::{HlcTimestamp, OriginId};
 use meshrow_core::rows::{Effect, Knew, Op, Value, encode};
-use meshrow_store::Readers;
+use meshrow_store::{Commit, Database, Durability, Publication, Readers};
+use rusqlite::Connection;
 
 use crate::node::{Node, Txn, fleet, rows, seeds};
+use crate::pages::{checked_rows, rows_after_crash};
 use crate::power::{T, contents, cut_the_power_during};
 
 const KEYS: i64 = 3000;
@@ -29,24 +31,44 @@ fn random(rng: &mut Rng, time: u64, count: usize) -> Txn {
     Txn { stamp, rows: encode(keys.into_iter().map(effect)).into(), deps: Vec::new() }
 }
 
-/// Does `meanwhile` both before and after the thread ends, and says whether the fork was committed.
-fn prepare(node: &mut Node, large: &Txn, mut meanwhile: impl FnMut(&mut Node)) -> bool {
-    let (over, wait) = mpsc::channel();
-    let (scratch, when_over) = (node.path().with_file_name(""), move || over.send(()).unwrap());
-    node.db.prepare_rows((large.stamp, large.rows.clone()), &scratch, when_over).unwrap();
-    meanwhile(node);
-    wait.recv().unwrap();
-    meanwhile(node);
-    let Some(prepared) = node.db.take_prepared() else { return false };
-    node.db.commit_prepared(prepared, |fork| fork.put_meta("large", &[1])).unwrap();
-    true
+fn apply(fork: &mut Database, txns: &[&Txn]) {
+    fork.begin().unwrap();
+    txns.iter().for_each(|txn| _ = fork.apply_rows(txn.stamp, &txn.rows).unwrap());
+    fork.commit().unwrap();
+}
+
+fn fork_with(node: &mut Node, large: &Txn, recent_limit: usize) -> Database {
+    let still = node.still().unwrap().finish().unwrap();
+    let mut fork = Database::fork(still, &node.path().with_file_name("")).unwrap();
+    fork.set_recent_versions_limit(recent_limit);
+    apply(&mut fork, &[large]);
+    fork
+}
+
+fn begin_publication(node: &mut Node, fork: &Database) -> Publication {
+    let begin = || node.db.begin_publication(fork, Durability::Repeatable).unwrap();
+    std::iter::repeat_with(begin).flatten().next().unwrap()
+}
+
+/// Does `meanwhile` before each step. The fork follows the transactions that this gives.
+fn publish(node: &mut Node, mut fork: Database, mut meanwhile: impl FnMut(&mut Node) -> Vec<Txn>) {
+    let mut follow =
+        |node: &mut Node, fork: &mut Database| apply(fork, &Vec::from_iter(&meanwhile(node)));
+    follow(node, &mut fork);
+    let mut publication = begin_publication(node, &fork);
+    for _ in 0..2 {
+        publication.write_ahead().unwrap();
+        follow(node, &mut fork);
+    }
+    node.db.publish(publication, &mut fork, Commit::default()).unwrap();
 }
 
 #[test]
 fn rows_and_versions_are_as_if_it_had_been_applied_in_its_turn() {
     for seed in seeds(0..4) {
         let (rng, [mut node, mut plain, mut early]) = (&mut Rng::with_seed(seed), fleet(T));
-        node.db.set_recent_versions_limit([8 << 10, 48 << 20][seed as usize % 2]);
+        let recent_limit = [8 << 10, 48 << 20][seed as usize % 2];
+        node.db.set_recent_versions_limit(recent_limit);
         let readers = Readers::open(&node.path());
         let shown = || readers.with(|conn| Ok(rows(conn, "t"))).unwrap();
         for round in 0..6 {
@@ -56,21 +78,27 @@ fn rows_and_versions_are_as_if_it_had_been_applied_in_its_turn() {
             // How long a version is kept depends on the order, and the fork takes this first.
             early.apply(&[&large]);
             let meanwhile = |node: &mut Node| {
+                let mut txns = Vec::new();
                 for _ in 0..rng.usize(..30) {
                     let time = rng.u64(times.clone());
                     let txn = random(rng, time, 100);
                     [&mut *node, &mut plain, &mut early]
                         .into_iter()
                         .for_each(|it| it.apply(&[&txn]));
+                    txns.push(txn);
                 }
-                node.batch(|db| db.put_meta("round", &[round as u8])).unwrap();
+                // Frames that are rolled back overwrite those ahead too.
+                let undone = random(rng, time, 1000);
+                node.db.begin().unwrap();
+                node.db.apply_rows(undone.stamp, &undone.rows).unwrap();
+                node.db.write_ahead().and_then(|()| node.db.rollback()).unwrap();
                 assert!(shown() == plain.rows("t"), "nothing of it shows yet");
+                txns
             };
-            assert!(prepare(&mut node, &large, meanwhile));
+            let fork = fork_with(&mut node, &large, recent_limit);
+            publish(&mut node, fork, meanwhile);
             plain.apply(&[&large]);
             assert!(shown() == plain.rows("t") && node.rows("t") == plain.rows("t"));
-            assert_eq!(node.db.meta("round").unwrap(), Some(vec![round as u8]));
-            assert_eq!(node.db.meta("large").unwrap(), Some(vec![1]));
         }
         drop(readers);
         for _ in 0..2 {
@@ -87,18 +115,52 @@ fn rows_and_versions_are_as_if_it_had_been_applied_in_its_turn() {
 }
 
 #[test]
-fn a_fork_that_the_file_has_overtaken_in_another_way_is_not_committed() {
-    let changes: [fn(&mut Node); 4] = [
-        |node| node.migrate(&format!("CREATE TABLE u{} (k PRIMARY KEY)", fastrand::u32(..))),
-        |node| node.prune(1),
-        |node| node.batch(|db| db.mend(1, &[Value::Integer(1)], None)).unwrap(),
-        |node| node.db.replace_with(&fleet::<1>(T)[0].db).unwrap(),
-    ];
-    for change in changes {
-        let (rng, [mut node]) = (&mut Rng::with_seed(1), fleet(T));
-        node.apply(&[&random(rng, 1, 100)]);
-        assert!(!prepare(&mut node, &random(rng, 2, 1000), change));
+fn commits_that_race_the_frames_ahead_leave_another_program_and_a_recovery_the_same_rows() {
+    for seed in seeds(0..2) {
+        let (rng, [mut node, mut plain]) = (&mut Rng::with_seed(seed), fleet(T));
+        let (program, mut times) = (Connection::open(node.path()).unwrap(), 1..);
+        for _ in 0..8 {
+            let large = random(rng, times.next().unwrap(), 5000);
+            let mut fork = fork_with(&mut node, &large, 48 << 20);
+            let mut publication = begin_publication(&mut node, &fork);
+            for _ in 0..rng.usize(..4) {
+                let (is_over, mut txns) = (AtomicBool::new(false), Vec::new());
+                std::thread::scope(|scope| {
+                    let round =
+                        scope.spawn(|| (publication.write_ahead(), is_over.store(true, Relaxed)));
+                    while !is_over.load(Relaxed) && txns.len() < 20 {
+                        let count = [3, 50, 500][rng.usize(..3)];
+                        txns.push(random(rng, times.next().unwrap(), count));
+                        node.apply(&[&txns[txns.len() - 1]]);
+                    }
+                    round.join().unwrap().0.unwrap();
+                });
+                apply(&mut fork, &Vec::from_iter(&txns));
+                plain.apply(&Vec::from_iter(&txns));
+                assert!(rows(&program, "t") == plain.rows("t"), "nothing of it shows yet");
+            }
+            assert!(rows_after_crash(&node) == plain.rows("t"));
+            // One in four is given up.
+            if let Some(publication) = Some(publication).filter(|_| rng.u8(..4) > 0) {
+                node.db.publish(publication, &mut fork, Commit::default()).unwrap();
+                plain.apply(&[&large]);
+            }
+            assert!(checked_rows(&program) == plain.rows("t"));
+            assert!(rows_after_crash(&node) == plain.rows("t"));
+        }
     }
+}
+
+#[test]
+fn the_writer_writes_only_what_has_changed_since_the_last_round() {
+    let (rng, [mut node]) = (&mut Rng::with_seed(1), fleet(T));
+    let mut fork = fork_with(&mut node, &random(rng, 1, 20_000), 48 << 20);
+    let mut publication = begin_publication(&mut node, &fork);
+    assert!(publication.write_ahead().unwrap() > 2 << 20);
+    let before = node.db.usage().unwrap();
+    node.db.publish(publication, &mut fork, Commit::default()).unwrap();
+    let after = node.db.usage().unwrap();
+    assert!(after.wal > before.wal + (2 << 20) && after.wal_file < before.wal_file + (16 << 10));
 }
 
 #[test]
@@ -111,10 +173,13 @@ fn a_power_cut_around_its_commit_leaves_the_file_whole() {
             }
             let large = random(rng, time, 300);
             let meanwhile = |node: &mut Node| {
-                node.apply(&[&random(rng, time, 40)]);
+                let txn = random(rng, time, 40);
+                node.apply(&[&txn]);
                 history.push(contents(node.db.connection()));
+                vec![txn]
             };
-            assert!(prepare(node, &large, meanwhile));
+            let fork = fork_with(node, &large, 48 << 20);
+            publish(node, fork, meanwhile);
         });
     }
 }

@@ -1,0 +1,78 @@
+//! Large work: done on a fork of the file while the writer goes on, and then shown in one short step.
+//!
+//! 1. A thread [forks](Link::fork) the file, or stages another, and does the work there.
+//! 2. It lets the fork follow the log, and writes its pages ahead, until both are [level](Staged::approach).
+//! 3. The writer [shows](Ready::show) it.
+
+pub mod peer;
+mod staged;
+
+use std::sync::{Arc, mpsc};
+use std::{io, thread};
+
+use meshrow_core::ids::OriginId;
+use meshrow_store::Database;
+use meshrow_store::budget::STACK_BYTES;
+
+pub use self::staged::{Ready, Staged};
+use crate::Error;
+use crate::shared::Shared;
+use crate::snapshot::Moment;
+use crate::writer::Writer;
+
+/// How another thread reaches the writer of one run.
+#[derive(Clone)]
+pub struct Link {
+    pub shared: Arc<Shared>,
+    pub origin: OriginId,
+}
+
+impl Link {
+    /// Runs `task` on the writer, between batches, and waits for it. An error from the task is a
+    /// failure of the disk.
+    pub fn on_writer<T: Send + 'static>(
+        &self,
+        task: impl FnOnce(&mut Writer) -> Result<T, Error> + Send + 'static,
+    ) -> Result<T, Error> {
+        let (done, outcome) = mpsc::channel();
+        let task = move |writer: &mut Writer| task(writer).map(|value| drop(done.send(value)));
+        let (mut queue, stopped) =
+            (self.shared.queue.lock(), || Error::Storage("the writer has stopped".into()));
+        if !queue.is_running(self.origin) {
+            return Err(stopped());
+        }
+        queue.tasks.push_back(Box::new(task));
+        drop(queue);
+        self.shared.wake.notify_one();
+        outcome.recv().map_err(|_| stopped())
+    }
+
+    /// Runs `work` on a thread of its own.
+    fn spawn(self, work: impl FnOnce(&Self) + Send + 'static) -> io::Result<()> {
+        let thread = thread::Builder::new().name("large work".into()).stack_size(STACK_BYTES);
+        thread.spawn(move || work(&self)).map(drop)
+    }
+
+    /// The file as it is now. The log must keep all that it gets from here on.
+    fn fork(&self) -> Result<Staged, Error> {
+        let Moment { pages, fleet_state, position } = Moment::through(self)?;
+        let db = Database::fork(pages, &self.shared.scratch())?;
+        Ok(Staged { db, _file: None, donor: fleet_state, position, keys: Default::default() })
+    }
+}
+
+/// Counts the changes to the file that its log does not have, and that a fork therefore misses.
+#[derive(Clone, Copy, PartialEq)]
+pub struct Unlogged {
+    /// Those that brought rows from a peer's file.
+    pub rows: u64,
+    /// Those that left the rows as they were.
+    layout: u64,
+}
+
+impl Unlogged {
+    pub fn so_far(shared: &Shared) -> Self {
+        let stats = shared.stats.lock();
+        Self { rows: stats.snapshots_installed + stats.rows_mended, layout: stats.rearranged }
+    }
+}

@@ -1,0 +1,74 @@
+//! A peer's large transaction. [`meshrow_core::writer`] decides what may pass it.
+
+use std::panic::{AssertUnwindSafe, catch_unwind};
+
+use meshrow_core::txn::Txn;
+use meshrow_store::budget::free_disk;
+use meshrow_store::{Commit, Durability};
+
+use super::{Link, Ready, Unlogged};
+use crate::Error;
+use crate::replica::Replica;
+use crate::shared::Shared;
+
+/// How often it starts again because of a change that its fork has missed.
+const TRIES: usize = 3;
+
+/// A fork that holds the live file's transactions and one more.
+pub struct Prepared {
+    pub ready: Ready,
+    pub news: Commit,
+    pub row_count: u64,
+    pub(super) began: Unlogged,
+}
+
+impl Prepared {
+    /// Brings it level with the live file, between batches. Without a result the transaction must be
+    /// applied like any other. With one, commit nothing else before it.
+    pub fn level(mut self, shared: &Shared, live: &Replica) -> Option<Self> {
+        (self.began == Unlogged::so_far(shared)).then_some(())?;
+        self.ready.follow_to_end(live).inspect_err(note_loss).ok().map(|()| self)
+    }
+}
+
+pub(super) fn note_loss(error: &Error) {
+    tracing::info!("a large transaction cannot be applied beside other writes: {error}");
+}
+
+/// At the worst each page is set aside, changed in the fork, and then written to the WAL.
+pub(super) fn has_room(shared: &Shared, effect_bytes: usize) -> bool {
+    let free = free_disk(&shared.scratch()).min(free_disk(&shared.db_path));
+    free / 4 >= shared.stats.lock().db_bytes + 4 * effect_bytes as u64
+}
+
+/// Begins to apply it to a fork, and says whether it did. The outcome then becomes
+/// [`Replica::prepared`], and the schedule is told.
+pub fn start(link: Link, txn: Txn) -> bool {
+    let has_room = has_room(&link.shared, txn.rows().len());
+    let work = move |link: &Link| {
+        let outcome = catch_unwind(AssertUnwindSafe(|| prepare(link, &txn)));
+        let prepared = outcome.ok().and_then(|it| it.inspect_err(note_loss).ok());
+        let _ = link.on_writer(|writer| {
+            writer.replica.prepared = prepared;
+            writer.shared.queue.lock().schedule.on_prepared();
+            Ok(())
+        });
+    };
+    has_room && link.spawn(work).is_ok()
+}
+
+fn prepare(link: &Link, txn: &Txn) -> Result<Prepared, Error> {
+    let _no_trimming = link.shared.trimming.read();
+    for _ in 0..TRIES {
+        let (began, mut staged) = (Unlogged::so_far(&link.shared), link.fork()?);
+        staged.db.begin()?;
+        let row_count = staged.db.apply_rows(txn.stamp(), txn.rows())?;
+        staged.db.commit()?;
+        let ready = staged.approach(link, Durability::Repeatable, || true)?;
+        if began == Unlogged::so_far(&link.shared) {
+            let news = Commit { effects: vec![txn.rows().clone()], ..Commit::default() };
+            return Ok(Prepared { ready, news, row_count, began });
+        }
+    }
+    Err(Error::Storage("the file kept changing in ways that the log does not have".into()))
+}

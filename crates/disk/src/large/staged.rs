@@ -1,0 +1,204 @@
+//! A database on its way to becoming the live one.
+
+use std::thread;
+use std::time::{Duration, Instant};
+
+use meshrow_core::control::Decree;
+use meshrow_core::fleet_state::FleetState;
+use meshrow_core::replica::install::{self, Draft};
+use meshrow_core::txn::Txn;
+use meshrow_log::{Position, Reader};
+use meshrow_store::{Commit, Database, Durability, Publication, StagedFile};
+
+use super::Link;
+use crate::replica::{Replica, carry_out_decree};
+use crate::replies::used::UsedKeys;
+use crate::{Error, replies};
+
+/// The writer takes over once the staged file is within this much log of the live one.
+const HANDOVER: u64 = 32 << 10;
+const MAX_ROUNDS: usize = 12;
+/// It follows this much of the log in one batch.
+const BATCH_BYTES: u64 = 4 << 20;
+const PRUNE_STEP: usize = 100_000;
+/// Between rounds in which it only waits.
+const PAUSE: Duration = Duration::from_millis(5);
+
+pub struct Staged {
+    pub db: Database,
+    /// A fork of the live file has none.
+    pub _file: Option<StagedFile>,
+    pub donor: FleetState,
+    /// It holds the donor's transactions and this node's log up to here.
+    pub position: Position,
+    /// The keys in the donor's list that the live file's lacked.
+    pub keys: UsedKeys,
+}
+
+/// One that the writer can show in a few milliseconds. No checkpoint runs while it waits for that.
+pub struct Ready {
+    pub staged: Staged,
+    publication: Publication,
+}
+
+impl Staged {
+    /// Follows the log and writes its pages ahead, until little is left for the writer and `is_due`
+    /// says so. This blocks.
+    pub fn approach(
+        self,
+        link: &Link,
+        durability: Durability,
+        mut is_due: impl FnMut() -> bool,
+    ) -> Result<Ready, Error> {
+        let (log, pruned) =
+            link.on_writer(|it| Ok((it.replica.log.reader().clone(), it.replica.db.pruned())))?;
+        let (mut staged, began) = (Self { db: self.db.into_fork()?, ..self }, Instant::now());
+        for _ in 0..MAX_ROUNDS {
+            if !staged.is_level(&log) {
+                staged.follow(&log)?;
+            }
+        }
+        staged.prune(&log, pruned)?;
+        let (followed, mut ready) =
+            (began.elapsed(), staged.take_turn(link, Some(&log), durability)?);
+        let mut bytes = 0;
+        for round in 1.. {
+            ready.staged.follow(&log)?;
+            bytes += ready.publication.write_ahead()?;
+            if ready.staged.is_level(&log) || round >= MAX_ROUNDS {
+                if is_due() {
+                    break;
+                }
+                thread::sleep(PAUSE);
+            }
+        }
+        let written = began.elapsed() - followed;
+        tracing::debug!(
+            "followed the log for {followed:.1?}; wrote {bytes} bytes ahead in {written:.1?}"
+        );
+        Ok(ready)
+    }
+
+    /// For a node that keeps nothing of its own.
+    pub fn without_log(self, link: &Link) -> Result<Ready, Error> {
+        let staged = Self { db: self.db.into_fork()?, ..self };
+        staged.take_turn(link, None, Durability::Synced)
+    }
+
+    fn is_level(&self, log: &Reader) -> bool {
+        log.end() - self.position <= HANDOVER
+    }
+
+    /// Or the live file would have to forget the same versions again.
+    fn prune(&mut self, log: &Reader, point: u64) -> Result<(), Error> {
+        if point > self.db.pruned() {
+            // What the live file took before it pruned must meet the same tombstones here.
+            self.follow(log)?;
+            self.db.begin()?;
+            while self.db.prune_step(point, PRUNE_STEP)? {}
+            self.db.commit()?;
+        }
+        Ok(())
+    }
+
+    /// Only one at a time can write ahead.
+    fn take_turn(
+        mut self,
+        link: &Link,
+        log: Option<&Reader>,
+        how: Durability,
+    ) -> Result<Ready, Error> {
+        loop {
+            let (publication, staged) = link.on_writer(move |writer| {
+                Ok((writer.replica.db.begin_publication(&self.db, how)?, self))
+            })?;
+            if let Some(publication) = publication {
+                return Ok(Ready { staged, publication });
+            }
+            thread::sleep(PAUSE);
+            self = staged;
+            log.map_or(Ok(()), |log| self.follow(log))?;
+        }
+    }
+
+    /// Applies what the node has logged since.
+    fn follow(&mut self, log: &Reader) -> Result<(), Error> {
+        let mut records = log.replay(self.position)?.peekable();
+        while records.peek().is_some() {
+            let until = self.position + BATCH_BYTES;
+            self.db.repeat(|db| {
+                db.begin()?;
+                let mut tables = Tables { db, gathered: Vec::new() };
+                while self.position < until
+                    && let Some(record) = records.next()
+                {
+                    let (end, record) = record?;
+                    let txn =
+                        Txn::decode(record.payload).map_err(|e| Error::Storage(e.to_string()))?;
+                    install::follow(&mut tables, &self.donor, &txn)?;
+                    replies::save(tables.db, &record.note)?;
+                    self.position = end;
+                }
+                tables.apply_gathered()?;
+                Ok::<_, Error>(db.commit()?)
+            })?;
+        }
+        Ok(())
+    }
+}
+
+impl Ready {
+    /// Takes the last of what the live file has, while the writer waits.
+    pub fn follow_to_end(&mut self, live: &Replica) -> Result<(), Error> {
+        let staged = &mut self.staged;
+        staged.follow(live.log.reader())?;
+        let mut later = UsedKeys::since_copy(live.db.connection(), staged.db.connection())?;
+        staged.db.begin()?;
+        later.save(&mut staged.db)?;
+        staged.keys.clone().save(&mut staged.db)?;
+        staged.db.commit()?;
+        self.write_ahead()
+    }
+
+    /// This is the last step whose failure costs only the work.
+    pub fn write_ahead(&mut self) -> Result<(), Error> {
+        Ok(self.publication.write_ahead().map(drop)?)
+    }
+
+    /// Makes it the live file. `news` says how its rows differ.
+    pub fn show(self, live: &mut Database, news: Commit) -> Result<(), Error> {
+        let Self { mut staged, publication } = self;
+        live.publish(publication, &mut staged.db, news)?;
+        // Freeing its memory and its files takes a while. Without a thread that happens here.
+        let _ = thread::Builder::new().name("large work".into()).spawn(move || drop(staged));
+        Ok(())
+    }
+}
+
+struct Tables<'a> {
+    db: &'a mut Database,
+    /// Rows that are yet to be applied, which is quicker for many at once.
+    gathered: Vec<Txn>,
+}
+
+impl Tables<'_> {
+    fn apply_gathered(&mut self) -> meshrow_store::Result<()> {
+        let txns = std::mem::take(&mut self.gathered);
+        let rows: Vec<_> = txns.iter().map(|txn| (txn.stamp(), txn.rows())).collect();
+        self.db.apply_together(&rows).map(drop)
+    }
+}
+
+impl Draft for Tables<'_> {
+    type Error = meshrow_store::Error;
+
+    fn apply_rows(&mut self, txn: &Txn) -> Result<(), Self::Error> {
+        self.gathered.push(txn.clone());
+        Ok(())
+    }
+
+    fn apply_decree(&mut self, _: u64, decree: &Decree) -> Result<(), Self::Error> {
+        self.apply_gathered()?;
+        carry_out_decree(self.db, decree).map(drop)
+    }
+}

@@ -22,7 +22,7 @@ use crate::aside::{self, Aside};
 use crate::large::Link;
 use crate::large::peer::{self, Prepared};
 use crate::queue::{self, Reply, Terms, Work, Write};
-use crate::replica::{Replica, carry_out};
+use crate::replica::{Replica, carry_out, note_locks};
 use crate::replies;
 use crate::room::Room;
 use crate::shared::Shared;
@@ -117,6 +117,9 @@ impl Storage for Batch<'_> {
 
     fn record(&mut self, txn: &Txn) -> Result<(), Error> {
         (self.found, self.has_recorded) = (None, true);
+        if self.prepared.is_some() {
+            note_locks(&mut self.replica.db, &self.replica.fleet_state, txn);
+        }
         let note = self.note_of_regained(txn).unwrap_or_default();
         replies::save(&mut self.replica.db, &note)?;
         self.replica.record(txn, &note)
@@ -161,7 +164,15 @@ impl Storage for Batch<'_> {
     }
 
     fn is_large(&self, txn: &Txn) -> bool {
-        txn.rows().len() >= LARGE_BYTES && self.note_of_regained(txn).is_none()
+        match txn.control() {
+            Some(Control::Decree { number, decree }) => {
+                *number > self.replica.fleet_state.decree_number()
+                    && decree
+                        .schema_change()
+                        .is_some_and(|it| self.replica.db.is_heavy_change(it.0))
+            }
+            _ => txn.rows().len() >= LARGE_BYTES && self.note_of_regained(txn).is_none(),
+        }
     }
 
     fn prepare(&mut self, txn: &Txn) {
@@ -358,6 +369,7 @@ impl<'a> Batch<'a> {
 
     fn publish(&mut self, Committed { txns, replies, has_skipped }: Committed<Answer>) {
         self.shared.stats.lock().rows_applied += self.rows;
+        self.shared.stats.lock().note_unbuilt(&self.replica.db);
         self.shared.count_tombstones(&mut self.replica.db);
         if !txns.is_empty() {
             self.shared.history.add(std::mem::take(&mut self.entries), &txns, self.origin);

@@ -181,6 +181,10 @@ pub struct Stats {
     pub held_read: Option<String>,
     /// Names each index and generated column that raises an error on some row.
     pub uncomputable: Vec<String>,
+    /// The indexes that it has yet to build.
+    pub unbuilt: Vec<String>,
+    /// Why a new index could not be built.
+    pub index_error: Option<String>,
     /// The snapshot that is on its way.
     pub catch_up: Option<CatchUp>,
     /// Why the last snapshot could not be made or installed.

@@ -213,7 +213,7 @@ impl Replica {
         Ok(())
     }
 
-    /// Like [`commit`](Self::commit), for a batch that is one prepared transaction.
+    /// Like [`commit`](Self::commit), for a fork that holds all of the log.
     pub fn commit_prepared(&mut self, mut ready: Ready, news: Commit) -> Result<(), Error> {
         let (position, fork) = (self.log.end(), &mut ready.staged.db);
         assert_eq!(self.log.reader().end(), position, "a batch is shown only once it is synced");
@@ -312,13 +312,19 @@ pub fn carry_out(
     match txn.control() {
         None => db.apply_rows(txn.stamp(), txn.rows()),
         Some(Control::Decree { number, decree }) if *number > fleet_state.decree_number() => {
-            if matches!(decree.schema_change(), Some((_, Some(rows))) if !rows.effects.is_empty()) {
-                // Their stamp is from before the vote, and their locks do not travel with them.
-                db.note_all_locked(txn.stamp().time.max(fleet_state.clock() + 1));
-            }
+            note_locks(db, fleet_state, txn);
             carry_out_decree(db, decree)
         }
         Some(_) => Ok(0),
+    }
+}
+
+/// A migration's rows have a stamp from before the vote, and their locks do not travel with them.
+pub fn note_locks(db: &mut Database, fleet_state: &FleetState, txn: &Txn) {
+    if let Some(Control::Decree { decree, .. }) = txn.control()
+        && matches!(decree.schema_change(), Some((_, Some(rows))) if !rows.effects.is_empty())
+    {
+        db.note_all_locked(txn.stamp().time.max(fleet_state.clock() + 1));
     }
 }
 

@@ -10,6 +10,7 @@ use meshrow_core::replica::mark::Assurance;
 
 use crate::batch::Batch;
 use crate::identity::Identity;
+use crate::large::indexes::Builder;
 use crate::replica::Replica;
 use crate::room::{self, Room};
 use crate::shared::Shared;
@@ -42,6 +43,7 @@ pub struct Writer<'a> {
     pub restart: bool,
     pub room: Room,
     pub trim: Trim,
+    pub builder: Builder,
     author: Author,
     save_at: Option<Instant>,
     held_read_look_at: Option<Instant>,
@@ -70,6 +72,7 @@ impl<'a> Writer<'a> {
             restart: false,
             room: Room::default(),
             trim: Trim::default(),
+            builder: Builder::Idle(Instant::now()),
             author,
             save_at: None,
             held_read_look_at: None,
@@ -113,10 +116,16 @@ impl<'a> Writer<'a> {
     /// Sleeps until there is something to do, and says whether jobs are waiting.
     fn wait(&self) -> Result<bool, Error> {
         let tend = self.replica.db.is_awaited().then(|| Instant::now() + TEND_EVERY);
-        let chore = [self.save_at, self.next_pruning(), tend, self.held_read_look_at]
-            .into_iter()
-            .flatten()
-            .min();
+        let chore = [
+            self.save_at,
+            self.next_pruning(),
+            self.next_index_build(),
+            tend,
+            self.held_read_look_at,
+        ]
+        .into_iter()
+        .flatten()
+        .min();
         let mut queue = self.shared.queue.lock();
         let look = queue.aside().map(|running| {
             running.start(self.shared);
@@ -163,6 +172,9 @@ impl<'a> Writer<'a> {
             self.prune_at = Instant::now() + now.elapsed() * PRUNE_REST;
             self.shared.count_tombstones(&mut self.replica.db);
         }
+        if self.next_index_build().is_some_and(|due| due <= now) {
+            self.begin_index_build()?;
+        }
         if self.save_at.take_if(|due| *due <= now).is_some() {
             self.replica.save_fleet_state()?;
             Identity::refresh(self.dir, self.member, &self.replica)?;
@@ -194,6 +206,7 @@ impl<'a> Writer<'a> {
         let mut stats = self.shared.stats.lock();
         stats.db_bytes = db_bytes.map_or_else(|_| on_disk(), i64::cast_unsigned);
         stats.log_bytes = self.replica.log.end() - self.replica.log.reader().start();
+        stats.note_unbuilt(&self.replica.db);
         stats.uncomputable = self.replica.db.uncomputable().to_vec();
         let held = self.replica.db.wal_held_for().filter(|held| *held >= REPORT_HELD_READ);
         stats.held_read = held.map(|held| {

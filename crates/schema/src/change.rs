@@ -74,6 +74,18 @@ impl Change {
 /// SQLite refuses to drop a column that a trigger names. After [`Error::Stale`] nothing has
 /// changed; after any other error the caller must roll back.
 pub fn apply(conn: &Connection, change: &Change) -> Result<Catalog, Error> {
+    apply_lazily(conn, change, None)
+}
+
+/// Like [`apply`]. Given the names of the indexes that are suspended only until someone builds them, it
+/// makes each new index of a large table another such, and keeps the list up to date.
+///
+/// A table that loses an index has all of its others built, since queries may need one in its place.
+pub fn apply_lazily(
+    conn: &Connection,
+    change: &Change,
+    mut unbuilt: Option<&mut Vec<String>>,
+) -> Result<Catalog, Error> {
     let mut catalog = Catalog::load(conn)?;
     if catalog.version != change.base {
         return Err(Error::Stale { planned: change.base, current: catalog.version });
@@ -82,9 +94,22 @@ pub fn apply(conn: &Connection, change: &Change) -> Result<Catalog, Error> {
         return Ok(catalog);
     }
     guards::lower(conn, &catalog)?;
+    let mut unindexed = Vec::new();
     for step in &change.steps {
-        computed::run_step(conn, step)?;
+        unindexed.extend(step.unindexed_table(conn)?.and_then(|it| Some(catalog.table(&it)?.id)));
+        computed::run_step(conn, step, unbuilt.as_deref_mut())?;
         inspect::follow_step(conn, &mut catalog, step)?;
+    }
+    if let Some(unbuilt) = unbuilt {
+        let names = std::mem::take(unbuilt);
+        for index in
+            computed::indexes(conn, true)?.into_iter().filter(|it| names.contains(&it.name))
+        {
+            match catalog.table(&index.table).is_some_and(|it| unindexed.contains(&it.id)) {
+                true => computed::rebuild(conn, &index.name)?,
+                false => unbuilt.push(index.name),
+            }
+        }
     }
     inspect::refresh_statements(conn, &mut catalog)?;
     catalog.version += 1;

@@ -15,6 +15,7 @@ use rusqlite::{Connection, ErrorCode};
 use crate::change::Step;
 use crate::lexer::{Token, render, starts_with, tokenize};
 use crate::syntax::{IndexSyntax, TableSyntax};
+use crate::weight::is_large;
 use crate::{Column, Error, Generated, Index, Table, quote};
 
 /// As a condition, this text is false.
@@ -26,26 +27,60 @@ pub fn blames_row(error: &rusqlite::Error) -> bool {
     matches!(error.sqlite_error_code(), Some(Unknown | TooBig | ConstraintViolation | TypeMismatch))
 }
 
-/// Runs a step of a change, whatever rows its table holds.
-pub(crate) fn run_step(conn: &Connection, step: &Step) -> Result<(), Error> {
-    let error = match conn.execute_batch(&step.sql) {
-        Err(error) if blames_row(&error) => error,
-        outcome => return Ok(outcome?),
-    };
-    let tokens = tokenize(&step.sql);
-    match &step.before {
-        None if starts_with(&tokens, &["CREATE", "INDEX"]) => {
+/// Runs a step of a change, whatever rows its table holds. See [`apply_lazily`](crate::apply_lazily).
+pub(crate) fn run_step(
+    conn: &Connection,
+    step: &Step,
+    unbuilt: Option<&mut Vec<String>>,
+) -> Result<(), Error> {
+    let (tokens, widened) = (tokenize(&step.sql), step.table_if("ADD"));
+    let is_index = starts_with(&tokens, &["CREATE", "INDEX"]);
+    if let Some(unbuilt) = unbuilt {
+        let indexed = tokens.iter().skip_while(|it| !it.is("ON")).nth(1).filter(|_| is_index);
+        let find = "SELECT name FROM main.sqlite_schema WHERE name = ? COLLATE NOCASE";
+        let find =
+            |it: &Token| conn.query_row(find, [it.unquoted()], |row| row.get::<_, String>(0));
+        match (indexed.map(find).transpose()?, widened) {
+            (Some(table), _) if is_large(conn, &table)? => {
+                return create_suspended(conn, &table, step).map(|name| unbuilt.push(name));
+            }
+            (_, Some(table)) if is_large(conn, table)? => return add_column(conn, table, step),
+            _ => {}
+        }
+    }
+    match (conn.execute_batch(&step.sql), widened) {
+        (Err(error), _) if blames_row(&error) && is_index => {
             Ok(conn.execute_batch(&suspended(&step.sql)?)?)
         }
-        // Adding a column changes only the table's text, after a check that reads every row.
-        Some(table) if tokens.iter().take(6).any(|token| token.is("ADD")) => {
-            let empty = Connection::open_in_memory()?;
-            empty.execute_batch(&stored_sql(conn, table)?)?;
-            empty.execute_batch(&step.sql)?;
-            set_stored_sql(conn, table, &stored_sql(&empty, table)?)
-        }
-        _ => Err(error.into()),
+        (Err(error), Some(table)) if blames_row(&error) => add_column(conn, table, step),
+        (outcome, _) => Ok(outcome?),
     }
+}
+
+fn run_on_empty(conn: &Connection, table: &str, step: &Step) -> Result<Connection, Error> {
+    let empty = Connection::open_in_memory()?;
+    empty.execute_batch(&stored_sql(conn, table)?)?;
+    empty.execute_batch(&step.sql)?;
+    Ok(empty)
+}
+
+/// Adding a column changes only the table's text. SQLite may first check it by reading every row.
+fn add_column(conn: &Connection, table: &str, step: &Step) -> Result<(), Error> {
+    set_stored_sql(conn, table, &stored_sql(&run_on_empty(conn, table, step)?, table)?)
+}
+
+/// Gives the index's name. SQLite would read every row even for a condition that none can meet, so the
+/// index is made for another table and then changed.
+fn create_suspended(conn: &Connection, table: &str, step: &Step) -> Result<String, Error> {
+    let made = indexes(&run_on_empty(conn, table, step)?, false)?.pop();
+    let Index { name, sql, .. } = made.ok_or(rusqlite::Error::QueryReturnedNoRows)?;
+    conn.execute_batch(&format!(
+        "CREATE INDEX main.{} ON _meshrow_schema (format) WHERE 0",
+        quote(&name)
+    ))?;
+    let update = "UPDATE main.sqlite_schema SET tbl_name = ? WHERE name = ?";
+    edit_schema(conn, || conn.execute(update, [table, &name]).map(drop))?;
+    set_stored_sql(conn, &name, &suspended(&sql)?).map(|()| name)
 }
 
 /// What an index's condition is wrapped in, or what stands for one if it has none.
@@ -68,8 +103,8 @@ fn suspended(index: &str) -> Result<String, Error> {
     })
 }
 
-/// The inverse of [`suspended`]. It gives nothing for an index that is not.
-pub(crate) fn resumed(index: &str) -> Option<String> {
+/// The statement that declared a suspended index. It gives nothing for any other.
+pub fn resumed(index: &str) -> Option<String> {
     let is_marked = |token: &Token| token.text == SUSPENDED;
     index.contains(SUSPENDED).then(|| tokenize(index).into_iter().find(is_marked))??;
     if let Some(plain) = index.strip_suffix(&wrapping(false)) {

@@ -26,9 +26,10 @@ mod sizes;
 mod syntax;
 mod tidy;
 mod views;
+mod weight;
 
 pub use catalog::{Affinity, Catalog, Column, Generated, Index, KeyPart, Table, View};
-pub use change::{Change, apply};
+pub use change::{Change, apply, apply_lazily};
 pub use diff::{Diff, DiffStep, diff, is_blank};
 pub use error::Error;
 pub use forms::{RANDOM_UUID, TypeName};

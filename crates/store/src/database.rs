@@ -5,6 +5,7 @@ mod pages;
 mod room;
 mod rows;
 mod tombstones;
+pub(crate) mod unbuilt;
 
 use std::collections::hash_map::Entry;
 use std::path::{Path, PathBuf};
@@ -99,6 +100,8 @@ pub struct Database {
     schema: Arc<Schema>,
     /// The schema's.
     catalog: Arc<Catalog>,
+    /// See [`unbuilt`].
+    unbuilt: Vec<String>,
     path: PathBuf,
     dir: Arc<Path>,
     batch: Vec<Step>,
@@ -192,6 +195,7 @@ impl Database {
             conn,
             schema: Arc::default(),
             catalog: Arc::default(),
+            unbuilt: Vec::new(),
             path: path.to_owned(),
             dir: path.parent().unwrap_or(Path::new(".")).into(),
             batch: Vec::new(),
@@ -221,6 +225,7 @@ impl Database {
         self.replica.set_layouts(&layouts);
         self.sandbox.forget();
         self.is_tidy = false;
+        self.unbuilt = unbuilt::names(&self.conn)?;
         self.schema = Schema::new(catalog);
         self.catalog = self.schema.catalog().clone();
         Ok(())
@@ -412,8 +417,7 @@ impl Database {
 
     fn change_schema(&mut self, change: &Change) -> Result<()> {
         self.capture.detach_from(&self.conn, change.altered_tables())?;
-        let catalog =
-            file::with_room_to_sort(&self.conn, || meshrow_schema::apply(&self.conn, change))??;
+        let catalog = unbuilt::apply(&self.conn, change)?;
         self.adopt(catalog)
     }
 

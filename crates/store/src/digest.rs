@@ -4,11 +4,12 @@ use std::collections::BTreeMap;
 
 use meshrow_api::{Digest, TableDigest};
 use meshrow_core::rows::ValueRef;
-use meshrow_schema::quote;
+use meshrow_schema::{Index, quote};
 use rusqlite::Connection;
 use xxhash_rust::xxh3::xxh3_128;
 
 use crate::Result;
+use crate::database::unbuilt;
 use crate::prepared::Prepared;
 
 const USERS_OWN: &str = r"FROM sqlite_schema
@@ -28,7 +29,12 @@ pub fn digest(conn: &Connection) -> Result<Digest> {
         let table = scan(conn, &format!("SELECT {columns} FROM main.{}", quote(&name)))?;
         tables.insert(name, table);
     }
-    let schema = scan(conn, &format!("SELECT type, name, sql {USERS_OWN}"))?.hash;
+    // Each node builds a new index in its own time.
+    let text = |it: &str| format!("'{}'", it.replace('\'', "''"));
+    let declared = |it: Index| format!("WHEN {} THEN {} ", text(&it.name), text(&it.sql));
+    let declared: String = unbuilt::list(conn)?.into_iter().map(declared).collect();
+    let sql = format!("CASE name {declared} WHEN name THEN sql END");
+    let schema = scan(conn, &format!("SELECT type, name, {sql} {USERS_OWN}"))?.hash;
     Ok(Digest { schema, tables })
 }
 

@@ -43,7 +43,7 @@ pub trait Storage {
         replies: &mut Vec<Self::Reply>,
     ) -> Result<Option<Txn>, Self::Error>;
 
-    /// Whether a peer's rows are better applied to a copy of the tables, if others are writing.
+    /// Whether a transaction is better applied to a copy of the tables, if others are writing.
     fn is_large(&self, txn: &Txn) -> bool;
     /// Begins that, between batches. [`Schedule::on_prepared`] must follow, however it goes.
     fn prepare(&mut self, txn: &Txn);
@@ -102,12 +102,23 @@ fn sync<S: Storage>(storage: &mut S) -> Result<(), S::Error> {
     Ok(())
 }
 
+fn complete<S: Storage>(storage: &mut S, job: Replication) -> Option<Txn> {
+    match job {
+        Replication::Apply(txn) => Some(txn),
+        Replication::Author(draft) => storage.author(draft),
+    }
+}
+
 /// A batch of one large transaction.
 fn finish_large<S: Storage>(
     storage: &mut S,
     batch: &mut Committed<S::Reply>,
-    txn: Txn,
+    job: Replication,
 ) -> Result<(), S::Error> {
+    let Some(txn) = complete(storage, job) else {
+        storage.begin_prepared(false);
+        return storage.begin();
+    };
     let verdict = storage.fleet_state().check(&txn);
     batch.has_skipped = !matches!(verdict, Verdict::Ready | Verdict::Held);
     if !storage.begin_prepared(verdict == Verdict::Ready) {
@@ -120,8 +131,8 @@ fn finish_large<S: Storage>(
 }
 
 fn fill<S: Storage>(storage: &mut S, batch: &mut Committed<S::Reply>) -> Result<(), S::Error> {
-    if let Some(txn) = storage.schedule(Schedule::take_prepared) {
-        return finish_large(storage, batch, txn);
+    if let Some(job) = storage.schedule(Schedule::take_prepared) {
+        return finish_large(storage, batch, job);
     }
     storage.begin()?;
     let mut since = storage.now();
@@ -139,10 +150,7 @@ fn fill<S: Storage>(storage: &mut S, batch: &mut Committed<S::Reply>) -> Result<
             }
             Job::Replication(job) => {
                 let is_start = matches!(job, Replication::Author(Control::Start { .. }));
-                let txn = large::admit(storage, job).and_then(|job| match job {
-                    Replication::Apply(txn) => Some(txn),
-                    Replication::Author(draft) => storage.author(draft),
-                });
+                let txn = large::admit(storage, job).and_then(|job| complete(storage, job));
                 txn.map_or(Ok(()), |txn| apply(storage, batch, txn))?;
                 if is_start && batch.txns.len() > before {
                     let report = storage.fleet_state().report_with_start().map(Control::Report);

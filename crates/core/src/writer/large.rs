@@ -2,6 +2,9 @@
 //!
 //! Row changes commute, so the outcome is as if the large one had arrived later. What depends on it
 //! waits for it. So does all that could change whether the engine would have taken it.
+//!
+//! A schema change that rewrites or drops many rows is treated alike, whoever publishes it. A write that
+//! crosses such a change has the same result before it as after it.
 
 use std::time::Duration;
 
@@ -13,10 +16,14 @@ use crate::txn::Txn;
 
 /// A copy costs more in all. It is worth that only if another origin has written this lately.
 const LATELY: Duration = Duration::from_secs(1);
+/// ...or if the effects have this size, so that the first write to come would wait too long.
+const HUGE_BYTES: usize = 4 * super::LARGE_BYTES;
 
 #[derive(Default)]
 pub(super) struct Large {
     txn: Option<(Txn, Phase)>,
+    /// Whether that is this node's, and so gets its version and its stamp only at the end.
+    is_own: bool,
     /// In the order in which they came.
     waiting: Vec<Replication>,
     /// The origins of the last two small transactions that had different ones, each with its time.
@@ -82,10 +89,11 @@ impl<W> Schedule<W> {
     }
 
     /// The jobs that waited for it become the next.
-    pub(super) fn take_prepared(&mut self) -> Option<Txn> {
+    pub(super) fn take_prepared(&mut self) -> Option<Replication> {
         let (txn, _) = self.large.txn.take_if(|it| it.1 == Phase::Prepared)?;
         self.large.waiting.drain(..).rev().for_each(|job| self.replication.push_front(job));
-        Some(txn)
+        let draft = txn.control().filter(|_| self.large.is_own).cloned();
+        Some(draft.map_or(Replication::Apply(txn), Replication::Author))
     }
 }
 
@@ -98,21 +106,25 @@ pub(super) fn admit<S: Storage>(storage: &mut S, job: Replication) -> Option<Rep
         storage.schedule(|schedule| schedule.large.waiting.push(job));
         return None;
     }
-    match job {
-        Replication::Apply(txn) if is_worth_a_copy(storage, &txn) => {
-            storage.schedule(|schedule| schedule.large.txn = Some((txn, Phase::Chosen)));
-            None
+    let (txn, is_own) = match &job {
+        Replication::Apply(txn) if is_worth_a_copy(storage, txn) => (Some(txn.clone()), false),
+        Replication::Author(draft) if job.is_long() => {
+            (storage.author(draft.clone()).filter(|txn| is_worth_a_copy(storage, txn)), true)
         }
-        job => Some(job),
-    }
+        _ => (None, false),
+    };
+    let Some(txn) = txn else { return Some(job) };
+    storage.schedule(|it| (it.large.txn, it.large.is_own) = (Some((txn, Phase::Chosen)), is_own));
+    None
 }
 
 fn is_worth_a_copy<S: Storage>(storage: &mut S, txn: &Txn) -> bool {
     let (origin, now) = (txn.id().origin, storage.now());
-    txn.control().is_none()
-        && storage.is_large(txn)
+    storage.is_large(txn)
         && storage.fleet_state().check(txn) == Verdict::Ready
-        && storage.schedule(|schedule| schedule.large.would_hold_up_others(origin, now))
+        && (txn.control().is_some()
+            || txn.rows().len() >= HUGE_BYTES
+            || storage.schedule(|schedule| schedule.large.would_hold_up_others(origin, now)))
 }
 
 fn commutes(txn: &Txn) -> bool {

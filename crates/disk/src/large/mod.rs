@@ -4,6 +4,7 @@
 //! 2. It lets the fork follow the log, and writes its pages ahead, until both are [level](Staged::approach).
 //! 3. The writer [shows](Ready::show) it.
 
+pub mod indexes;
 pub mod peer;
 mod staged;
 
@@ -11,8 +12,8 @@ use std::sync::{Arc, mpsc};
 use std::{io, thread};
 
 use meshrow_core::ids::OriginId;
-use meshrow_store::Database;
 use meshrow_store::budget::STACK_BYTES;
+use meshrow_store::{Commit, Database};
 
 pub use self::staged::{Ready, Staged};
 use crate::Error;
@@ -58,6 +59,24 @@ impl Link {
         let Moment { pages, fleet_state, position } = Moment::through(self)?;
         let db = Database::fork(pages, &self.shared.scratch())?;
         Ok(Staged { db, _file: None, donor: fleet_state, position, keys: Default::default() })
+    }
+}
+
+impl Writer<'_> {
+    /// Shows a fork that has the same rows as the live file. The outer error is that file's, and the
+    /// inner only the fork's.
+    pub(crate) fn rearrange(
+        &mut self,
+        mut ready: Ready,
+        news: Commit,
+    ) -> Result<Result<(), Error>, Error> {
+        let followed = ready.follow_to_end(&self.replica);
+        if followed.is_ok() {
+            self.replica.commit_prepared(ready, news)?;
+            self.shared.stats.lock().rearranged += 1;
+            self.publish_state();
+        }
+        Ok(followed)
     }
 }
 

@@ -1,4 +1,4 @@
-//! A peer's large transaction. [`meshrow_core::writer`] decides what may pass it.
+//! A peer's large transaction, or a heavy schema change. [`meshrow_core::writer`] decides what may pass it.
 
 use std::panic::{AssertUnwindSafe, catch_unwind};
 
@@ -8,7 +8,7 @@ use meshrow_store::{Commit, Durability};
 
 use super::{Link, Ready, Unlogged};
 use crate::Error;
-use crate::replica::Replica;
+use crate::replica::{Replica, carry_out};
 use crate::shared::Shared;
 
 /// How often it starts again because of a change that its fork has missed.
@@ -62,11 +62,11 @@ fn prepare(link: &Link, txn: &Txn) -> Result<Prepared, Error> {
     for _ in 0..TRIES {
         let (began, mut staged) = (Unlogged::so_far(&link.shared), link.fork()?);
         staged.db.begin()?;
-        let row_count = staged.db.apply_rows(txn.stamp(), txn.rows())?;
+        let row_count = carry_out(&mut staged.db, &staged.donor, txn)?;
+        let news = staged.db.news();
         staged.db.commit()?;
         let ready = staged.approach(link, Durability::Repeatable, || true)?;
         if began == Unlogged::so_far(&link.shared) {
-            let news = Commit { effects: vec![txn.rows().clone()], ..Commit::default() };
             return Ok(Prepared { ready, news, row_count, began });
         }
     }

@@ -168,7 +168,9 @@ impl Ready {
     /// Makes it the live file. `news` says how its rows differ.
     pub fn show(self, live: &mut Database, news: Commit) -> Result<(), Error> {
         let Self { mut staged, publication } = self;
+        let began = Instant::now();
         live.publish(publication, &mut staged.db, news)?;
+        tracing::debug!("showed large work in {:.1?}", began.elapsed());
         // Freeing its memory and its files takes a while. Without a thread that happens here.
         let _ = thread::Builder::new().name("large work".into()).spawn(move || drop(staged));
         Ok(())

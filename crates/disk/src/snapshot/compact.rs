@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 
 use meshrow_api::Compacted;
 use meshrow_store::budget::free_disk;
-use meshrow_store::{Database, Durability, StagedFile};
+use meshrow_store::{Commit, Database, Durability, StagedFile};
 use rusqlite::Connection;
 
 use super::check_room;
@@ -40,6 +40,8 @@ impl Run {
         check_room(&self.shared.db_path, 2 * file.path().metadata()?.len())?;
         let mut db = Database::open_scratch(file.path())?;
         db.order_schema_like(&{ original })?;
+        // Or it could undo a build that ends meanwhile.
+        db.build_indexes()?;
         let staged = Staged {
             db,
             _file: Some(file),
@@ -78,24 +80,16 @@ fn pack(from: &mut Connection, scratch: &Path, to: &Path) -> Result<(), Error> {
 /// The outer error is the live file's, and the inner only the copy's.
 fn take_over(
     writer: &mut Writer,
-    mut ready: Ready,
+    ready: Ready,
     began: Unlogged,
 ) -> Result<Result<(), Error>, Error> {
     if Unlogged::so_far(writer.shared).rows != began.rows {
         return Ok(Err(Error::Storage("the node took rows from a peer's file meanwhile".into())));
     }
-    let (replica, began) = (&mut writer.replica, Instant::now());
-    let fleet_state = replica.fleet_state.clone();
-    let prepared = ready
-        .follow_to_end(replica)
-        .and_then(|()| replica.prepare(&mut ready.staged.db, &fleet_state));
-    if prepared.is_ok() {
-        replica.install(ready, fleet_state, &[])?;
-        writer.shared.stats.lock().rearranged += 1;
-        writer.publish_state();
-        tracing::info!("compacted data.db; writes waited {:.1?}", began.elapsed());
-    }
-    Ok(prepared)
+    let began = Instant::now();
+    let shown = writer.rearrange(ready, Commit::of_anything())?;
+    Ok(shown
+        .inspect(|()| tracing::info!("compacted data.db; writes waited {:.1?}", began.elapsed())))
 }
 
 /// Takes checkpoints a step further, and says whether the file and its WAL have been cut.

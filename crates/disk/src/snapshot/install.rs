@@ -146,8 +146,10 @@ fn merge_into_local(
 
 impl Staged {
     /// Draws level with the live file, and takes its place.
-    fn finish(self, context: &Context, image: Manifest, recent: Vec<Txn>) -> Result<(), Error> {
+    fn finish(mut self, context: &Context, image: Manifest, recent: Vec<Txn>) -> Result<(), Error> {
         let (run, began) = (context.run, Instant::now());
+        // This node may have built one that the donor has not.
+        self.db.build_indexes()?;
         let ready = self.approach(&run.link(), Durability::Synced, || true)?;
         let followed = began.elapsed();
         run.on_writer(move |writer| go_live(writer, ready, &image, &recent))??;

@@ -105,11 +105,15 @@ impl Host {
     }
 
     pub fn change_schema(&self, ddl: &str) {
+        self.author(self.decree(ddl));
+    }
+
+    pub fn decree(&self, ddl: &str) -> Control {
         let catalog = self.readers().with(|conn| Ok(Catalog::load(conn).unwrap())).unwrap();
         let change = meshrow_schema::plan(&catalog, &[ddl]).unwrap().encode().into();
         let (number, base) =
             self.disk.with_fleet_state(|l| (l.decree_number() + 1, l.schema_number()));
-        self.author(Control::Decree { number, decree: Decree::Schema { base, change } });
+        Control::Decree { number, decree: Decree::Schema { base, change } }
     }
 
     /// Skips events until one is picked.

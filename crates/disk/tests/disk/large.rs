@@ -1,13 +1,13 @@
-//! A peer's large transaction, and what may pass it.
+//! Large work, and what may pass it.
 
-use meshrow_core::engine::Event;
+use meshrow_core::engine::{Action, Event};
 use meshrow_core::ids::{OriginId, TxnId};
 use meshrow_core::rows::{Effect, Knew, Op, Value, encode};
 use meshrow_core::txn::Txn;
 use meshrow_disk::Options;
 use tempfile::tempdir;
 
-use crate::host::{Host, copy, crash_into};
+use crate::host::{Host, copy, crash_into, wait_until};
 
 const ROWS: i64 = 100_000;
 
@@ -62,4 +62,90 @@ fn small_transactions_pass_a_large_one_unless_they_follow_it_and_a_crash_loses_n
     drop(host);
     crash_into(image.path(), dir.path());
     check(&Host::open(dir.path(), Options::default()));
+}
+
+/// A node with a large `t`, and the origin of an earlier run, which stands in for a peer.
+fn filled(dir: &std::path::Path) -> (Host, OriginId) {
+    let peer = Host::found(dir, Options::default()).opened.origin;
+    let host = Host::start(dir, Options::default());
+    commit_order(
+        &host,
+        &[next(
+            &host,
+            (peer, 0),
+            Op::Insert,
+            &Vec::from_iter(0..ROWS),
+            "an older and longer value ",
+        )],
+    );
+    (host, peer)
+}
+
+/// What SQLite plans by, once the file has been found sound.
+fn checked_schema(host: &Host) -> String {
+    let list = "SELECT group_concat(concat_ws(' ', rowid, name, tbl_name, sql)) FROM sqlite_schema";
+    let conn = meshrow_store::open_to_read(host.disk.db_path()).unwrap();
+    conn.execute_batch("BEGIN").unwrap();
+    meshrow_store::check_structure(&conn).unwrap();
+    conn.query_row(list, [], |row| row.get(0)).unwrap()
+}
+
+#[test]
+fn rows_go_on_applying_while_an_index_builds_and_the_schema_ends_as_on_an_empty_node() {
+    let (dir, other) = (tempdir().unwrap(), tempdir().unwrap());
+    let ((host, peer), empty) = (filled(dir.path()), Host::found(other.path(), Options::default()));
+    let mut keys = 0..;
+    for ddl in [
+        "create index if not exists \"by v\" on T (v DESC)",
+        "ALTER TABLE t ADD COLUMN w INTEGER NOT NULL DEFAULT 1 CHECK (w > 0)",
+        "CREATE INDEX part ON t (upper(v), w) WHERE k % 2 = 0; ALTER TABLE t RENAME w TO x",
+    ] {
+        [&empty, &host].into_iter().for_each(|it| it.change_schema(ddl));
+        while !host.disk.stats().unbuilt.is_empty() {
+            let key = keys.next().unwrap();
+            commit_order(&host, &[next(&host, (peer, 0), Op::Update, &[key], "peer")]);
+            host.write(&format!("DELETE FROM t WHERE k = {}", ROWS - 1 - key)).unwrap();
+        }
+        assert_eq!(checked_schema(&host), checked_schema(&empty));
+    }
+    let passed = host.number("SELECT count(*) FROM t INDEXED BY \"by v\" WHERE v >= 'peer'");
+    assert!(passed == keys.start && passed > 0 && host.disk.stats().rearranged == 2);
+}
+
+#[test]
+fn a_node_that_stops_during_a_build_begins_it_again() {
+    let dir = tempdir().unwrap();
+    filled(dir.path()).0.change_schema("CREATE INDEX i ON t (v)");
+    let host = Host::start(dir.path(), Options::default());
+    wait_until("it is built", || host.disk.stats().unbuilt.is_empty());
+    assert_eq!(
+        host.number("SELECT k FROM t INDEXED BY i WHERE v = 'an older and longer value 7'"),
+        7
+    );
+}
+
+#[test]
+fn writes_pass_a_change_that_drops_many_rows_and_an_index_that_replaces_another_comes_whole() {
+    let (dir, other) = (tempdir().unwrap(), tempdir().unwrap());
+    let ((host, peer), empty) = (filled(dir.path()), Host::found(other.path(), Options::default()));
+    let first = "ALTER TABLE t ADD w; ALTER TABLE t ADD x DEFAULT 3; CREATE INDEX i ON t (v)";
+    [&empty, &host].into_iter().for_each(|it| it.change_schema(first));
+    let changes =
+        ["DROP INDEX i; CREATE INDEX i ON t (v, x)", "ALTER TABLE t DROP w", "DROP TABLE t"];
+    for (key, ddl) in (0..).zip(changes) {
+        assert_eq!(host.number("SELECT count(*) FROM t WHERE v = 'passes' || k AND x = 3"), key);
+        let (decree, small) =
+            (host.decree(ddl), next(&host, (peer, 0), Op::Update, &[key], "passes"));
+        host.act(Action::Author(decree));
+        host.opened.run.apply([small]);
+        let mut order = Vec::new();
+        host.expect(|event| {
+            if let Event::Committed(done) = event {
+                order.extend(done.iter().map(|txn| txn.control().is_some()));
+            }
+            (order.len() == 2).then_some(())
+        });
+        empty.change_schema(ddl);
+        assert_eq!((order, checked_schema(&host)), (vec![false, true], checked_schema(&empty)));
+    }
 }

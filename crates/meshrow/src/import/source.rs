@@ -87,6 +87,8 @@ impl Source {
                 left_out.extend((kind == "table").then_some(table));
                 continue;
             }
+            // A node may not have built an index yet.
+            let sql = meshrow_schema::computed::resumed(&sql).unwrap_or(sql);
             if kind == "table" {
                 tables.push(Table::describe(&conn, &table, has_gaps)?);
             }

@@ -10,11 +10,12 @@ use meshrow_core::control::{Decree, Migration, MigrationKey, MigrationRows};
 use meshrow_core::fleet_state::FleetState;
 use meshrow_core::ids::{HlcTimestamp, OriginId};
 use meshrow_core::token::Token;
-use meshrow_disk::{Draft, migration_key};
+use meshrow_disk::{Draft, Stats, migration_key};
+use meshrow_schema::lexer::tokens;
 use meshrow_schema::{Catalog, Change};
 use meshrow_store::{Schema, Script, Step, budget, timed_out};
 use tokio::sync::Notify;
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 
 use super::cancel::Cancel;
 use super::decree::DECREE_TIME;
@@ -30,6 +31,7 @@ const OF_NO_ROWS: OriginId = OriginId(1);
 /// How long a change at first holds this node's writes, before the voters are offered it. It then lets
 /// them pass, and tries again for twice as long.
 const FIRST_HOLD: Duration = Duration::from_millis(1250);
+const LOOK_AT_INDEXES: Duration = Duration::from_millis(20);
 
 /// DDL, and the terms on which it is to be made.
 struct Order {
@@ -194,10 +196,41 @@ impl Node {
         if slot.is_some() {
             self.confirm(None, &token, options, cancel).await?;
         }
+        reply.notes.extend(self.await_indexes(&order, started, options, cancel).await);
         if is_waived {
             reply.notes.push("the fleet has under 3 members, so this change was not strict".into());
         }
         Ok(WriteReply { time: started.elapsed().as_secs_f64(), token: token.to_string(), ..reply })
+    }
+
+    /// Waits until this node has built the indexes that the order made, and otherwise gives a note.
+    async fn await_indexes(
+        &self,
+        order: &Order,
+        started: Instant,
+        options: &WriteOptions,
+        cancel: &mut Cancel<'_>,
+    ) -> Option<String> {
+        let is_named = |index: &String| {
+            let mut words = order.ddl.iter().flat_map(|sql| tokens(sql));
+            words.any(|word| word.unquoted().eq_ignore_ascii_case(index))
+        };
+        loop {
+            let Stats { mut unbuilt, index_error, .. } = self.0.disk.stats();
+            unbuilt.retain(is_named);
+            if unbuilt.is_empty() {
+                return None;
+            }
+            if index_error.is_some()
+                || options.timeout.is_some_and(|it| started.elapsed() > it)
+                || cancel.unless(sleep(LOOK_AT_INDEXES)).await.is_err()
+            {
+                let names = unbuilt.join(", ");
+                return Some(format!(
+                    "the change is made, but this node has yet to build index {names}"
+                ));
+            }
+        }
     }
 
     /// Raises a fence, and finds what the script does after the change.

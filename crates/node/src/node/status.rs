@@ -57,7 +57,7 @@ impl Node {
                 .chain(stranded_warning(disk.stranded))
                 .chain(disk.unsalvaged)
                 .chain(disk.held_read)
-                .chain(disk.uncomputable.into_iter().map(of_rows))
+                .chain(disk.uncomputable.into_iter().chain(disk.index_error).map(of_rows))
                 .chain(fleet.warnings)
                 .collect(),
             backlog: fleet.backlog.max(disk.queued),

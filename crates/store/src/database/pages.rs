@@ -80,6 +80,11 @@ impl Database {
         Ok(db)
     }
 
+    /// What live queries are to be told of the open batch.
+    pub fn news(&self) -> Commit {
+        super::summarise(&self.batch)
+    }
+
     /// Does work that the live file has done already, so that nothing is counted twice.
     pub fn repeat<T>(&mut self, work: impl FnOnce(&mut Self) -> T) -> T {
         let (lost_inserts, outcome) = (self.lost_inserts, work(self));

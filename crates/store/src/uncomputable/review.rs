@@ -7,6 +7,7 @@ use meshrow_schema::{Catalog, Index, Table, all_of, computed, quote};
 use rusqlite::Connection;
 
 use super::{FAILING, Trial, empty_copy, insert_into};
+use crate::database::unbuilt;
 use crate::prepared::{Prepared, Run};
 use crate::{Error, Result, file};
 
@@ -50,7 +51,7 @@ impl Review {
         };
         for index in computed::indexes(conn, true)? {
             let Some(table) = catalog.table(&index.table) else { continue };
-            if !has_witness(table, Some(&index))? {
+            if !unbuilt::is_marked(conn, &index.name)? && !has_witness(table, Some(&index))? {
                 file::with_room_to_sort(conn, || computed::rebuild(conn, &index.name))??;
                 tracing::info!("index {} has been built again", index.name);
             }

@@ -152,9 +152,14 @@ impl Storage for Model<'_> {
 
     /// Many count as large, so that much passes them.
     fn is_large(&self, txn: &Txn) -> bool {
-        txn.control().is_none()
-            && self.world.machines[self.host].unappliable != Some(txn.stamp())
-            && (txn.encoded_len() > FRAGMENT_BYTES || txn.id().version.is_multiple_of(16))
+        let is_heavy = match txn.control() {
+            None => txn.encoded_len() > FRAGMENT_BYTES || txn.id().version.is_multiple_of(16),
+            Some(Control::Decree { number, decree }) => {
+                decree.schema_change().is_some() && (number + self.host as u64).is_multiple_of(3)
+            }
+            Some(_) => false,
+        };
+        is_heavy && self.world.machines[self.host].unappliable != Some(txn.stamp())
     }
 
     fn prepare(&mut self, _: &Txn) {

@@ -1,0 +1,80 @@
+//! Indexes of large tables, which a schema change creates empty and a fork builds later.
+//!
+//! Such an index is [suspended](meshrow_schema::computed), and has a mark in `_meshrow_meta`.
+
+use meshrow_schema::{Catalog, Change, Index, computed};
+use rusqlite::Connection;
+
+use super::Database;
+use crate::budget::free_disk;
+use crate::{Error, Result, file};
+
+/// With an index's name, the key of its mark.
+const UNBUILT: &str = "unbuilt/";
+/// SQLite's instructions between looks at the disk.
+const STEPS: i32 = 100_000;
+
+pub(crate) fn is_marked(conn: &Connection, index: &str) -> Result<bool> {
+    Ok(file::read_meta(conn, &format!("{UNBUILT}{index}"))?.is_some())
+}
+
+pub(crate) fn list(conn: &Connection) -> Result<Vec<Index>> {
+    let marked = |index: Index| is_marked(conn, &index.name).map(|is| is.then_some(index));
+    computed::indexes(conn, true)?.into_iter().map(marked).filter_map(Result::transpose).collect()
+}
+
+pub(super) fn names(conn: &Connection) -> Result<Vec<String>> {
+    Ok(list(conn)?.into_iter().map(|index| index.name).collect())
+}
+
+fn mark_only(conn: &Connection, indexes: &[String]) -> Result<()> {
+    conn.execute("DELETE FROM _meshrow_meta WHERE key GLOB ? || '*'", [UNBUILT])?;
+    let mark = |index| conn.execute(file::PUT_META, (format!("{UNBUILT}{index}"), b"")).map(drop);
+    Ok(indexes.iter().try_for_each(mark)?)
+}
+
+/// Like [`meshrow_schema::apply`], but it leaves new indexes of large tables unbuilt.
+pub(super) fn apply(conn: &Connection, change: &Change) -> Result<Catalog> {
+    let mut unbuilt = names(conn)?;
+    let apply = || meshrow_schema::apply_lazily(conn, change, Some(&mut unbuilt));
+    let catalog = file::with_room_to_sort(conn, apply)??;
+    mark_only(conn, &unbuilt).map(|()| catalog)
+}
+
+impl Database {
+    /// The indexes that no query uses yet.
+    pub fn unbuilt_indexes(&self) -> &[String] {
+        &self.unbuilt
+    }
+
+    /// Builds them, between batches. It stops once its sort has taken half of the free disk.
+    pub fn build_indexes(&mut self) -> Result<()> {
+        if self.unbuilt.is_empty() {
+            return Ok(());
+        }
+        let (dir, least) = (self.dir.clone(), free_disk(&self.dir) / 2);
+        self.conn.progress_handler(STEPS, Some(move || free_disk(&dir) < least))?;
+        self.begin()?;
+        let build = || self.unbuilt.iter().try_for_each(|it| computed::rebuild(&self.conn, it));
+        file::with_room_to_sort(&self.conn, build)?.map_err(|error| match &error {
+            meshrow_schema::Error::Sqlite(cause)
+                if cause.sqlite_error_code() == Some(rusqlite::ErrorCode::OperationInterrupted) =>
+            {
+                Error::Storage(format!("it needs over {} MiB, half of the free disk", least >> 20))
+            }
+            _ => error.into(),
+        })?;
+        self.conn.progress_handler(0, None::<fn() -> bool>)?;
+        self.unbuilt.clear();
+        mark_only(&self.conn, &[])?;
+        self.commit()?;
+        self.reload_schema()
+    }
+
+    /// See [`Change::is_heavy`].
+    pub fn is_heavy_change(&self, change: &[u8]) -> bool {
+        let is_heavy = |it: Change| Ok(it.base == self.catalog.version && it.is_heavy(&self.conn)?);
+        // Applying it will report any error.
+        Change::decode(change).and_then(is_heavy).unwrap_or(false)
+    }
+}

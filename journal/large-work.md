@@ -1,0 +1,48 @@
+# One way to do large work
+
+## The problem
+
+Small writes waited for large ones. On three nodes with two cores each and 3M rows in memory (`meshrow bench bad-hour`, one run on a busy machine):
+
+| Beside | Longest acknowledgement | Longest lag from other origins | Readable everywhere | Bare SQLite |
+|---|---|---|---|---|
+| An update of 750,000 rows | 10.1 s | 6.0 s | 18.8 s | 1.2 s |
+| A delete of 750,000 rows | 20.2 s | 11.0 s | 35.1 s | 3.0 s |
+| An index on 900,000 rows | 1.5 s | 1.8 s | 3.4 s | |
+
+Peers already applied a large transaction to a fork. But the writer then copied the fork's pages into the WAL, which took 0.3 s for a million rows and
+seconds for a snapshot. There were two such routes, each with its own way to follow the live file.
+
+The hard part is that stock SQLite reads the file. It sees a commit when the WAL's index has it, and small commits must go on appearing in that same WAL.
+
+## Showing many pages in one step
+
+| Design | Outcome |
+|---|---|
+| Build new B-trees in unused pages, through small commits, and then swap their roots | Rejected on reasoning. Its last step is truly constant. But until then `integrity_check` finds lost pages, and snapshots and backups carry them. A change to scattered rows must copy each path up to its root, and free the old pages afterwards. It cannot compact or install a file. |
+| Slip the frames into small commits under false page numbers, and relabel them | Rejected on reasoning. A read that is open would find them, and each frame's checksum covers its label. |
+| **Write the frames past the WAL's end, and join them to it** | Chosen. It knows nothing of B-trees, changes no format, and leaves nothing to clear up after a crash. |
+
+A frame's checksum follows the one before it, but the sum is linear. So eight chosen bytes in one frame lead from the live log's last checksum to any other.
+
+The first idea was to leave a gap for the commits that would come meanwhile. Nobody knows how many those are, and what they leave of the gap must be filled.
+Instead the frames begin almost at the log's end, and commits overwrite them. An overwritten page is simply written again at the far end, so the two race, and the writer never waits.
+
+The last step still touches each frame's entry in the WAL's index and in the table of checksums. So it grows with the size, but far more slowly than copying did.
+
+## Following
+
+A fork used to repeat a list of the writer's steps, kept in memory. A staged snapshot read the log. Only the second is left: it costs the writer nothing, and takes no memory however long
+the work runs. What the log lacks, such as a mended row or another fork's index, is counted, and a fork that has missed any starts again.
+
+## Indexes
+
+| Design | Outcome |
+|---|---|
+| Prepare the decree on a fork, like a large transaction | Every write depends on its node's last schema change. So writes from a node that has finished would wait on one that has not, and the publisher's for the whole build. |
+| **Apply the decree at once with a suspended index, and build that as each node's own work** | Chosen. Nothing depends on it. Earlier releases know suspended indexes, and build one that comes in a snapshot. |
+
+SQLite reads the whole table even for an index whose condition is false. So the empty index is made for another table, and its row in the schema is then changed.
+
+Dropping an index and creating its successor would have left proxies with neither during the build. Such a change takes the first design, as do dropped columns and tables.
+A column cannot be dropped lazily, since other programs' `SELECT *` would show it.

@@ -39,8 +39,8 @@ pub struct CloneDetector {
     /// of them first said so, and when it last did. A peer that takes them may be a rolled-back disk too, so its word
     /// counts only once these have followed it.
     refusers: BTreeMap<MemberId, (Micros, Micros)>,
-    /// What a peer has just said that a run must follow, if that peer is to take it.
-    sealable: Option<(MemberId, Micros)>,
+    /// What each peer last said that a run must follow, if that peer is to take it.
+    sealable: BTreeMap<MemberId, Micros>,
     /// Where the member last ran, while it may still run there, and when that counts as gone.
     former: Option<(Address, Micros)>,
     /// Whether it stepped down before that was settled.
@@ -61,7 +61,7 @@ impl CloneDetector {
             cleared: false,
             taken_until: 0,
             refusers: BTreeMap::new(),
-            sealable: None,
+            sealable: BTreeMap::new(),
             former,
             gave_way: false,
             home: held.member(me).map(|me| me.member_info.address),
@@ -165,10 +165,11 @@ impl CloneDetector {
         let knows_its_line = reply.and_then(|it| it.newest).is_some_and(|it| held.version(it) > 0);
         if may_fetch
             && knows_its_line
-            && let Some((_, sealable)) = self.sealable.take().filter(|it| it.0 == peer)
+            && let Some(&sealable) = self.sealable.get(&peer)
             && held.will_be_taken_by(|origin| summary.version(origin), sealable)
         {
             self.doubted_at = Some(now);
+            self.refusers.entry(peer).and_modify(|(first, _)| *first = now);
             return false;
         }
         let is_untaken =
@@ -178,7 +179,7 @@ impl CloneDetector {
     }
 
     pub fn on_sealable(&mut self, peer: MemberId, point: Micros) {
-        self.sealable = Some((peer, point));
+        self.sealable.insert(peer, point);
     }
 
     /// This run's start will follow `held`, so doubts from before that are settled.

@@ -117,18 +117,6 @@ impl Engine {
         }
         let reply =
             reply.map(|it| Reply { lacks: self.refused_by(sender, summary, it.lacks), ..it });
-        // A voter that has moved is not where this node asks for it.
-        if self.startup.gate.is_some()
-            && !self.disk_trust().is_vouched()
-            && self
-                .other_voters()
-                .iter()
-                .any(|it| it.0 == sender && it.1.member_info.address != from)
-            && !self.has_heard(sender)
-            && reply.as_ref().is_some_and(|it| it.tag.purpose != Purpose::Witness)
-        {
-            self.send_summary(from, Some(Purpose::Witness), None);
-        }
         if let Some(gate) = &mut self.startup.gate {
             // Only a reply says whether this disk was rolled back.
             let Some(reply) = &reply else { return PeerVerdict::TooEarly };

@@ -248,10 +248,12 @@ fn an_image_keeps_that_run_however_long_its_snapshot_takes() {
         branch_beside(world, &[5], |_| {})?;
         (100..130).try_for_each(|key| world.commit(6, Upsert(1, key)).map(drop))?;
         world.destroy(5);
-        world.settings.transfer = 40 * SECOND;
+        let usual = std::mem::replace(&mut world.settings.transfer, 40 * SECOND);
+        let member = world.disk(6).member;
         world.network.heal_all();
         world.run(120 * SECOND)?;
-        assert_eq!(world.holders(8), world.living());
+        assert_eq!((world.holders(8), world.disk(6).member), (world.living(), member));
+        world.settings.transfer = usual;
         Ok(())
     });
 }

@@ -261,6 +261,22 @@ pub struct Retired {
     pub token: String,
 }
 
+/// The reply to `POST /v1/members/{name or id}/evict`.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Evicted {
+    pub id: String,
+    pub name: String,
+    pub token: String,
+    /// The names of the members whose keys the fleet does not know, so that it takes them for strangers.
+    pub need_tickets: Vec<String>,
+}
+
+/// The reply to `POST /v1/tickets`.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct IssuedTicket {
+    pub ticket: String,
+}
+
 /// The reply to `GET /v1/digest`: a scan of one node's contents at one moment.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Digest {

@@ -1,8 +1,9 @@
 use std::time::Duration;
 
 use meshrow_api::{
-    ApiError, Compacted, Digest, Health, IDEMPOTENCY_KEY_HEADER, Members, MigrationReply, Retired,
-    SchemaReply, Statement, Status, Stranded, StrandedOutcome, Verify, Waited, WriteReply,
+    ApiError, Compacted, Digest, Evicted, Health, IDEMPOTENCY_KEY_HEADER, IssuedTicket, Members,
+    MigrationReply, Retired, SchemaReply, Statement, Status, Stranded, StrandedOutcome, Verify,
+    Waited, WriteReply,
 };
 use reqwest::header::HeaderValue;
 use reqwest::{RequestBuilder, Response, StatusCode, Url, header};
@@ -325,6 +326,19 @@ impl Client {
     pub async fn retire_among(&self, member: &str, gone: &[String]) -> Result<Retired, Error> {
         let settings = [flag("force", true), ("gone", Some(gone.join(",")))];
         self.call(self.http.post(self.url(&["members", member, "retire"], &settings)), SLOW).await
+    }
+
+    /// Retires a member, running or not, and revokes its key. With `gone` it uses force, as
+    /// [`retire_among`](Self::retire_among) does.
+    pub async fn evict(&self, member: &str, gone: Option<&[String]>) -> Result<Evicted, Error> {
+        let settings = [flag("force", gone.is_some()), ("gone", gone.map(|it| it.join(",")))];
+        self.call(self.http.post(self.url(&["members", member, "evict"], &settings)), SLOW).await
+    }
+
+    /// Makes a ticket, with which nodes can join a fleet that has evicted a member.
+    pub async fn issue_ticket(&self, revoke_others: bool) -> Result<IssuedTicket, Error> {
+        let url = self.url(&["tickets"], &[flag("revoke_others", revoke_others)]);
+        self.call(self.http.post(url), SLOW).await
     }
 
     /// The writes that this node held and the fleet closed out.

@@ -138,6 +138,13 @@ impl Author {
                 if let Decree::Seal(seal) = decree {
                     deps.extend(seal.born.iter().chain(&seal.ends));
                 }
+                if let Decree::Evict { .. } = decree {
+                    deps.extend(fleet_state.unsealed_keys());
+                }
+            }
+            Control::Key(key) => {
+                let member = fleet_state.origins().get(&self.origin)?.member;
+                fleet_state.awaits_key(member, *key).then_some(())?;
             }
             _ => {}
         }

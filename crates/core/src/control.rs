@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::ids::{Address, FleetId, HlcTimestamp, MemberId, Micros, OriginId};
+use crate::ids::{Address, FleetId, HlcTimestamp, MemberId, Micros, NodeKey, OriginId, TicketKey};
 
 /// What a member tells the fleet about itself.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -61,6 +61,8 @@ pub enum Control {
     Understands(u32),
     /// Stamps run ahead of the time of day until this time; zero if they do not. Since format 2.
     Level(Micros),
+    /// The key that the author's node proves from now on. Since format 4.
+    Key(NodeKey),
 }
 
 impl Control {
@@ -123,6 +125,17 @@ pub enum Decree {
     Discard(Vec<Span>),
     /// Admits disks that have moved, each in the place of the member that it was. Since format 4.
     Move(Vec<Move>),
+    /// Like `Retire`, and revokes the member's key and every ticket. From the first on, the fleet's
+    /// secret alone admits nobody. Since format 4.
+    Evict {
+        member: MemberId,
+        heir: MemberId,
+    },
+    /// Admits whoever holds this ticket. Since format 4.
+    Ticket {
+        key: TicketKey,
+        revokes_others: bool,
+    },
 }
 
 /// The disk of member `from` has started at another address, and goes on as `member`.
@@ -212,6 +225,14 @@ impl Decree {
         match self {
             Self::Schema { change, .. } => Some((change, None)),
             Self::Migration(it) if !it.change.is_empty() => Some((&it.change, it.rows.as_ref())),
+            _ => None,
+        }
+    }
+
+    /// The member that it retires, and the heir to its seat.
+    pub fn retirement(&self) -> Option<(MemberId, MemberId)> {
+        match *self {
+            Self::Retire { member, heir } | Self::Evict { member, heir } => Some((member, heir)),
             _ => None,
         }
     }

@@ -60,6 +60,14 @@ random_id! {
     OriginId
 }
 
+/// The public half of the key that a node proves to its peers.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct NodeKey(pub [u8; 32]);
+
+/// The public half of a ticket. It checks a ticket's signatures, and cannot make any.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct TicketKey(pub [u8; 32]);
+
 /// A transaction's place in the one order that settles conflicts.
 ///
 /// An origin's times rise with its versions, so a stamp also names a transaction and all that

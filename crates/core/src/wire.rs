@@ -101,6 +101,12 @@ pub enum Message {
     /// Precedes the reply to a summary that has an unknown run. The sender takes a branch only if that
     /// follows all up to this time. Since format 4.
     Sealable(Micros),
+    /// A `Join`, passed on by a member that trusts the candidate though it knows of the eviction with
+    /// this number. Since format 4.
+    CheckedJoin {
+        candidate: Candidate,
+        eviction: u64,
+    },
 }
 
 /// A consensus's message on its way through a third member, with the addresses that its sender

@@ -1,8 +1,8 @@
 //! `meshrow member`
 
 use meshrow_client::Value;
-use meshrow_client::api::Member;
 use meshrow_client::api::words::ago;
+use meshrow_client::api::{Evicted, Member};
 
 use crate::output::{Format, Printer, print_json};
 use crate::target::Target;
@@ -32,6 +32,22 @@ enum Verb {
         /// strict write, or most voters are gone for good. Then name all the members that are gone
         #[arg(long)]
         force: bool,
+    },
+    /// Shut a machine out for good, running or not. From then on, joining needs a ticket
+    Evict {
+        /// Its name or id. Several are evicted in turn, up to the first that is refused
+        #[arg(required = true, value_name = "MEMBER")]
+        members: Vec<String>,
+        /// Go ahead even if it may hold the last copy of a strict write, or most voters are gone
+        /// for good. Then name all the members that are gone
+        #[arg(long)]
+        force: bool,
+    },
+    /// Print a new ticket, which admits any number of nodes until the next eviction
+    Ticket {
+        /// Revoke all earlier tickets. Members that joined with them stay
+        #[arg(long)]
+        revoke_others: bool,
     },
 }
 
@@ -65,7 +81,29 @@ pub fn run(args: Args) -> anyhow::Result<()> {
             }
             Ok(())
         }
+        Verb::Evict { members, force } => {
+            for member in &members {
+                let evicted = client.evict(member, force.then_some(&members)).await?;
+                if args.json { print_json(&evicted)? } else { report(&evicted)? }
+            }
+            Ok(())
+        }
+        Verb::Ticket { revoke_others } => {
+            let issued = client.issue_ticket(revoke_others).await?;
+            if args.json { print_json(&issued) } else { Ok(say(issued.ticket)?) }
+        }
     })
+}
+
+fn report(Evicted { name, id, need_tickets, .. }: &Evicted) -> anyhow::Result<()> {
+    say(format!("evicted {name} ({id}); joining now needs a new `meshrow member ticket`"))?;
+    if !need_tickets.is_empty() {
+        say(format!(
+            "these members have yet to name their keys, and may need one too: {}",
+            need_tickets.join(", ")
+        ))?;
+    }
+    Ok(())
 }
 
 /// Leaves `who` as it is, unless it names one member.

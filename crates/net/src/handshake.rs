@@ -3,15 +3,17 @@
 
 use std::io;
 
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use snow::{Builder, HandshakeState, TransportState};
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt},
     net::TcpStream,
+    time::timeout,
 };
 
 use crate::{
-    Address, Key, Lane, PublicKey, Secret, Shared, counters::Tally, datagram::Offer, trust::Proof,
+    Address, Key, Lane, PublicKey, Refusal, Secret, Shared, counters::Tally, datagram::Offer,
+    trust::Proof,
 };
 
 /// The version of the handshake, the records and the frames of format 2. Nodes that differ in it
@@ -49,8 +51,18 @@ pub(crate) struct Hello {
     pub datagrams: Option<Offer>,
 }
 
+/// Random bytes that the dialler sends encrypted. A refusal that repeats them is the listener's own.
+pub(crate) type Challenge = [u8; 16];
+
+/// Stands where an accepted dialler gets the name of its session.
+const REFUSED: [u8; 2] = [0xff; 2];
+
 #[derive(Debug, thiserror::Error)]
 pub(crate) enum HandshakeError {
+    #[error("{}", .0.explain("it", "this node"))]
+    Distrusted(Refusal),
+    #[error("{}", .0.explain("this node", "it"))]
+    Refused(Refusal),
     #[error("it has a different fleet secret")]
     WrongSecret,
     #[error(
@@ -70,6 +82,8 @@ impl HandshakeError {
     pub fn heading(&self) -> Option<&'static str> {
         match self {
             Self::WrongSecret => Some("peer with the wrong secret"),
+            Self::Distrusted(_) => Some("peer that this node does not trust"),
+            Self::Refused(_) => Some("peer that does not trust this node"),
             Self::Version(_) => Some("peer with another wire version"),
             Self::NotMeshrow | Self::Malformed => Some("not a Meshrow peer"),
             Self::Io(_) => None,
@@ -95,6 +109,7 @@ pub(crate) async fn initiate(
     shared: &Shared,
     secret: &Secret,
     hello: &Hello,
+    challenge: Challenge,
 ) -> Result<(TransportState, Identity, Proof), HandshakeError> {
     let mut wire = Wire { stream, tally: &shared.tally };
     let mut noise = builder(secret, &shared.key)?.build_initiator()?;
@@ -106,13 +121,15 @@ pub(crate) async fn initiate(
     }
     let mut payload = vec![0; MAX_MESSAGE];
     let length = noise.read_message(&answer, &mut payload)?;
-    let peer = postcard::from_bytes(&payload[..length])?;
-    wire.write(&with_length(&noise_message(&mut noise, &postcard::to_stdvec(hello)?)?)).await?;
-    let proof = Proof { secret: secret.clone(), key: proved_key(&noise)? };
+    let (peer, credentials) = with_rest(&payload[..length])?;
+    let proof = Proof { secret: secret.clone(), key: proved_key(&noise)?, credentials };
+    shared.judge(&proof).map_err(HandshakeError::Distrusted)?;
+    let last = postcard::to_stdvec(&(hello, challenge, shared.credentials()))?;
+    wire.write(&with_length(&noise_message(&mut noise, &last)?)).await?;
     Ok((noise.into_transport_mode()?, peer, proof))
 }
 
-/// The listener's side. A refused dialler gets the preamble and an empty message, and nothing else.
+/// The listener's side. A dialler without the secret gets the preamble and an empty message, and nothing else.
 pub(crate) async fn respond(
     stream: &mut TcpStream,
     shared: &Shared,
@@ -126,13 +143,38 @@ pub(crate) async fn respond(
             return Err(refusal);
         }
     };
-    wire.write_opening(&noise_message(&mut noise, &postcard::to_stdvec(&shared.identity)?)?)
-        .await?;
+    let answer = postcard::to_stdvec(&(&shared.identity, shared.credentials()))?;
+    wire.write_opening(&noise_message(&mut noise, &answer)?).await?;
     let last = wire.read_message().await?;
     let mut payload = vec![0; MAX_MESSAGE];
     let length = noise.read_message(&last, &mut payload)?;
-    let proof = Proof { secret, key: proved_key(&noise)? };
-    Ok((noise.into_transport_mode()?, postcard::from_bytes(&payload[..length])?, proof))
+    let (hello, (challenge, credentials)) = with_rest(&payload[..length])?;
+    let proof = Proof { secret, key: proved_key(&noise)?, credentials };
+    if let Err(refusal) = shared.judge(&proof) {
+        let _ = timeout(shared.timeouts.connect, wire.turn_away(refusal, challenge)).await;
+        return Err(HandshakeError::Distrusted(refusal));
+    }
+    Ok((noise.into_transport_mode()?, hello, proof))
+}
+
+/// A message's text, and what follows it. Earlier releases send nothing there, and ignore it.
+fn with_rest<T: DeserializeOwned, R: DeserializeOwned + Default>(
+    bytes: &[u8],
+) -> postcard::Result<(T, R)> {
+    let (text, rest) = postcard::take_from_bytes(bytes)?;
+    Ok((text, if rest.is_empty() { R::default() } else { postcard::from_bytes(rest)? }))
+}
+
+/// Whether a node gives up its member on this word, which must then be proved. No other refusal
+/// repeats the challenge, since whoever carries the bytes could turn it into one of these.
+fn is_final(refusal: Refusal) -> bool {
+    matches!(refusal, Refusal::Retired(_) | Refusal::Evicted)
+}
+
+/// The refusal in what a listener sent after its first two bytes.
+pub(crate) fn refusal_in(bytes: &[u8], challenge: Challenge) -> Option<Refusal> {
+    let (repeated, refusal): (Challenge, Refusal) = postcard::from_bytes(bytes).ok()?;
+    (!is_final(refusal) || repeated == challenge).then_some(refusal)
 }
 
 fn proved_key(noise: &HandshakeState) -> Result<PublicKey, HandshakeError> {
@@ -182,6 +224,18 @@ impl Wire<'_> {
         // Closing with unread bytes resets the connection, which could discard the refusal on its way.
         let _ = self.stream.try_read(&mut [0; MAX_MESSAGE]);
         let _ = self.write_opening(&[]).await;
+    }
+
+    /// Tells the dialler why, and reads on until it has heard that and closed.
+    async fn turn_away(
+        &mut self,
+        refusal: Refusal,
+        challenge: Challenge,
+    ) -> Result<(), HandshakeError> {
+        let challenge = if is_final(refusal) { challenge } else { Challenge::default() };
+        self.write(&postcard::to_stdvec(&(REFUSED, challenge, refusal))?).await?;
+        self.stream.shutdown().await?;
+        Ok(tokio::io::copy(self.stream, &mut tokio::io::sink()).await.map(drop)?)
     }
 
     async fn read_preamble(&mut self) -> Result<(), HandshakeError> {

@@ -51,6 +51,7 @@ pub use key::{Key, PublicKey};
 pub use meshrow_address::Address;
 pub use secret::{EmptySecret, Secret};
 pub use shaping::Links;
+pub use trust::{Judge, Refusal};
 
 use crate::{
     counters::Tally, datagram::Datagrams, handshake::Identity, inbox::Inbox, log_limit::LogLimit,
@@ -150,6 +151,8 @@ struct Shared {
     lookups: Semaphore,
     refusal: Mutex<Option<(Address, String)>>,
     has_met_older_peer: Mutex<bool>,
+    /// The latest word of a peer's judge, until it is taken.
+    verdict: Mutex<Option<Refusal>>,
 }
 
 impl Shared {
@@ -215,7 +218,7 @@ impl Transport {
             identity: Identity { name, region },
             bound,
             advertised: advertise.unwrap_or(bound.into()),
-            trust: watch::Sender::new(Trust { secrets: secrets.into() }),
+            trust: watch::Sender::new(Trust { secrets: secrets.into(), judge: None }),
             key,
             peer_keys: Mutex::default(),
             links,
@@ -231,6 +234,7 @@ impl Transport {
             lookups: Semaphore::new(MAX_LOOKUPS),
             refusal: Mutex::default(),
             has_met_older_peer: Mutex::default(),
+            verdict: Mutex::default(),
         });
         tasks.spawn(inbound::accept_forever(listener, shared.clone()));
         Ok((
@@ -291,6 +295,21 @@ impl Transport {
         self.shared.trust.send_modify(|trust| trust.secrets = secrets.into());
     }
 
+    /// Replaces the judge, of which there is none at first. The connections that it refuses close
+    /// when the caller next yields.
+    pub fn set_judge(&self, judge: Option<Box<dyn Judge>>) {
+        self.shared.trust.send_if_modified(|trust| {
+            trust.judge = judge;
+            trust.judge.is_some()
+        });
+    }
+
+    /// Why a peer that this node trusts has turned it away since the last call. An
+    /// [`Event::Unreachable`] follows each such refusal.
+    pub fn take_verdict(&self) -> Option<Refusal> {
+        lock(&self.shared.verdict).take()
+    }
+
     /// Names the bytes that this node's frames start with. Later sessions send them only once.
     pub fn set_prefix(&self, prefix: &[u8]) {
         self.shared.datagrams.set_prefix(prefix[..prefix.len().min(MAX_PREFIX)].to_vec());
@@ -320,6 +339,10 @@ impl Transport {
         self.shared.bound
     }
 
+    pub fn public_key(&self) -> PublicKey {
+        self.shared.key.public()
+    }
+
     pub fn advertised(&self) -> Address {
         self.shared.advertised
     }
@@ -334,7 +357,7 @@ impl Transport {
         *lock(&self.shared.has_met_older_peer)
     }
 
-    /// The latest refusal by a peer (another secret or wire version), until that peer accepts this node.
+    /// The latest refusal by a peer (another secret or wire version, or its judge), until that peer accepts this node.
     pub fn refusal(&self) -> Option<String> {
         lock(&self.shared.refusal).as_ref().map(|(peer, reason)| format!("peer {peer}: {reason}"))
     }

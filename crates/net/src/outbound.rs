@@ -14,7 +14,7 @@ use tokio::{
 use crate::{
     Address, Lane, PublicKey, Shared,
     datagram::Offer,
-    handshake::{self, HandshakeError, Hello, Identity},
+    handshake::{self, Challenge, HandshakeError, Hello, Identity},
     lock,
     outbox::{Batch, Route},
     record,
@@ -32,6 +32,8 @@ const KERNEL_BACKLOG: u32 = 128 << 10;
 /// How long a connection is used if its address is not the one under which its listener answers.
 /// A balancer may be there, which has better nodes to offer than this one.
 const ALIAS_LIFE: Duration = Duration::from_secs(1);
+/// The most bytes of a listener's refusal.
+const MAX_REFUSAL: u64 = 64;
 
 pub(crate) async fn serve(shared: Arc<Shared>, route: Route, wake: Arc<Notify>) {
     let mut sender = Sender { shared: &shared, route, wake: &wake, path: None, unconfirmed: None };
@@ -86,31 +88,35 @@ impl Sender<'_> {
     async fn connect_and_send(&mut self) -> Result<(), HandshakeError> {
         let offer = (self.route.lane == Lane::Live).then(|| self.shared.datagrams.offer());
         let offer = offer.transpose()?;
+        let challenge = *crate::secret::random()?.first_chunk().expect("it has more bytes");
         // Boxed, so that the handshake's state is freed and does not stay part of the task.
-        let (mut stream, cipher, peer, proof) = Box::pin(self.open(offer.clone())).await?;
+        let (mut stream, cipher, peer, proof) =
+            Box::pin(self.open(offer.clone(), challenge)).await?;
         let _open = self.shared.tally.connections.hold();
         let to = (self.route.to, stream.peer_addr()?);
         let (mut reader, writer) = stream.split();
         let closed = async {
             let (shared, mut _session) = (self.shared, None);
+            let id = reader.read_u16().await;
             if let Some(offer) = offer
-                && let Ok(id) = reader.read_u16().await
+                && let Ok(id) = id
             {
                 let is_far = shared.identity.is_far(&peer, Lane::Live);
                 _session = shared.datagrams.start(to, offer, id, is_far, shared.path_to(&peer));
             }
-            // A listener says nothing more, so any outcome of a read is the end.
-            let error = reader.read(&mut [0]).await.err();
+            // A listener says nothing more, unless it turns this node away.
+            let mut rest = Vec::new();
+            let error = id.and((&mut reader).take(MAX_REFUSAL).read_to_end(&mut rest).await).err();
             let error = error.unwrap_or_else(|| io::Error::other("it closed the connection"));
             if let Some(path) = &self.path {
                 path.carry_reset(self.shared.timeouts.stall).await;
             }
-            error
+            handshake::refusal_in(&rest, challenge).map_or(error.into(), HandshakeError::Refused)
         };
         tokio::select! {
             biased;
             () = self.shared.distrusts(&proof) => Ok(()),
-            error = closed => Err(error.into()),
+            error = closed => Err(error),
             result = self.send(writer, cipher) => Ok(result?),
         }
     }
@@ -118,12 +124,13 @@ impl Sender<'_> {
     async fn open(
         &mut self,
         offer: Option<Offer>,
+        challenge: Challenge,
     ) -> Result<(TcpStream, TransportState, Identity, Proof), HandshakeError> {
         let (started, patience) = (Instant::now(), self.shared.timeouts.connect);
         if let Some(path) = &self.path {
             path.carry_connect(patience).await?;
         }
-        let (stream, (cipher, peer, proof)) = self.dial(offer).await?;
+        let (stream, (cipher, peer, proof)) = self.dial(offer, challenge).await?;
         self.unconfirmed = Some((proof.key, Instant::now() + ALIAS_LIFE));
         if let Some(path) = self.shared.path_to(&peer) {
             self.path.insert(path).carry_handshake(started, patience).await?;
@@ -136,6 +143,7 @@ impl Sender<'_> {
     async fn dial(
         &self,
         datagrams: Option<Offer>,
+        challenge: Challenge,
     ) -> Result<(TcpStream, (TransportState, Identity, Proof)), HandshakeError> {
         let (timeouts, secrets) = (self.shared.timeouts, self.shared.secrets());
         let hello = Hello {
@@ -149,7 +157,7 @@ impl Sender<'_> {
             let mut stream = self.connect().await?;
             let handshake = timeout(
                 timeouts.handshake,
-                handshake::initiate(&mut stream, self.shared, secret, &hello),
+                handshake::initiate(&mut stream, self.shared, secret, &hello, challenge),
             );
             match handshake.await.map_err(io::Error::from)? {
                 Err(HandshakeError::WrongSecret) => {}
@@ -269,6 +277,9 @@ impl Sender<'_> {
         }
         *lock(&shared.has_met_older_peer) |=
             matches!(error, HandshakeError::Version(version) if *version < crate::WIRE_VERSION);
+        if let HandshakeError::Refused(refusal) = error {
+            *lock(&shared.verdict) = Some(*refusal);
+        }
         shared.inbox.report_unreachable(peer);
     }
 }

@@ -2,28 +2,75 @@
 
 use std::sync::Arc;
 
+use serde::{Deserialize, Serialize};
+
 use crate::{PublicKey, Secret, Shared};
+
+/// Asks more of peers than the fleet secret.
+pub trait Judge: Send + Sync {
+    /// What this node shows in its handshakes, for its peers' judges.
+    fn credentials(&self) -> Vec<u8>;
+
+    /// The peer has proved that it has this key.
+    fn judge(&self, key: PublicKey, credentials: &[u8]) -> Result<(), Refusal>;
+}
+
+/// Why a judge turns a peer away.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Refusal {
+    Unknown,
+    /// With the id of the member that the key belonged to.
+    Retired(u64),
+    Evicted,
+    /// The judge's own node is.
+    SelfEvicted,
+}
+
+impl Refusal {
+    pub(crate) fn explain(self, judged: &str, judge: &str) -> String {
+        const LACK: &str = "and the two share no valid ticket from `meshrow member ticket`";
+        match self {
+            Self::Unknown => format!("{judged} is no member that {judge} knows of, {LACK}"),
+            Self::Retired(_) => format!("{judged} has been retired, {LACK}"),
+            Self::Evicted => format!("{judged} has been evicted"),
+            Self::SelfEvicted => format!("{judge} has been evicted"),
+        }
+    }
+}
 
 pub(crate) struct Trust {
     pub secrets: Arc<[Secret]>,
+    pub judge: Option<Box<dyn Judge>>,
 }
 
 /// What a peer showed in its handshake.
-#[derive(Clone)]
 pub(crate) struct Proof {
     pub secret: Secret,
     pub key: PublicKey,
+    pub credentials: Vec<u8>,
 }
 
 impl Trust {
+    fn judge(&self, proof: &Proof) -> Result<(), Refusal> {
+        self.judge.as_ref().map_or(Ok(()), |it| it.judge(proof.key, &proof.credentials))
+    }
+
     fn accepts(&self, proof: &Proof) -> bool {
-        self.secrets.iter().any(|secret| secret.0 == proof.secret.0)
+        self.secrets.iter().any(|secret| secret.0 == proof.secret.0) && self.judge(proof).is_ok()
     }
 }
 
 impl Shared {
     pub fn secrets(&self) -> Arc<[Secret]> {
         self.trust.borrow().secrets.clone()
+    }
+
+    pub fn credentials(&self) -> Vec<u8> {
+        self.trust.borrow().judge.as_ref().map(|it| it.credentials()).unwrap_or_default()
+    }
+
+    pub fn judge(&self, proof: &Proof) -> Result<(), Refusal> {
+        self.trust.borrow().judge(proof)
     }
 
     /// Resolves once a connection with this proof must close.

@@ -14,6 +14,7 @@ use serde::Deserialize;
 
 use crate::access::{Access, AccessOptions};
 use crate::seeds::Seed;
+use crate::ticket::Ticket;
 
 const DEFAULT_DIR: &str = "meshrow-data";
 const DEFAULT_HTTP: SocketAddr = loopback(7480);
@@ -73,6 +74,14 @@ pub struct Options {
     /// A file that holds the fleet's secret
     #[arg(long, env = "MESHROW_SECRET_FILE", value_name = "FILE")]
     pub secret_file: Option<PathBuf>,
+
+    /// A ticket from `meshrow member ticket`, to join a fleet that has evicted a member
+    #[arg(long, env = "MESHROW_TICKET", hide_env_values = true)]
+    pub ticket: Option<String>,
+
+    /// A file that holds such a ticket. It may be missing, so delete it once the node has joined
+    #[arg(long, env = "MESHROW_TICKET_FILE", value_name = "FILE")]
+    pub ticket_file: Option<PathBuf>,
 
     /// Make writes strict unless a request says otherwise
     #[arg(long, env = "MESHROW_STRICT", value_name = "BOOL", value_parser = BoolishValueParser::new())]
@@ -153,6 +162,7 @@ pub struct Config {
     pub seeds: Vec<Seed>,
     /// The secret that was given. Without one, the node uses the secret in its directory.
     pub secret: Option<String>,
+    pub(crate) ticket: Option<Ticket>,
     pub strict: bool,
     pub replaced_grace: Option<Duration>,
     /// Asks more of a start than the default does. It is off, because a region that is cut off must
@@ -181,6 +191,10 @@ impl Options {
             None => file.given_secret()?,
             secret => secret,
         };
+        let ticket = match self.given_ticket()? {
+            None => file.given_ticket()?,
+            ticket => ticket,
+        };
         let cores = std::thread::available_parallelism().map_or(1, NonZeroUsize::get);
         let (budget, bytes) = (Budget::default(), |mbit| u64::from(mbit) * 125_000);
         let config = Config {
@@ -195,6 +209,7 @@ impl Options {
             advertise: self.advertise.or(file.advertise),
             seeds: if self.seeds.is_empty() { file.seeds } else { self.seeds },
             secret,
+            ticket,
             strict: self.strict.or(file.strict).unwrap_or(false),
             replaced_grace: (self.replaced_grace_seconds.or(file.replaced_grace_seconds))
                 .map(|it| Duration::from_secs(it.get().into())),
@@ -229,11 +244,21 @@ impl Options {
                 .map_err(|error| without_values(&error, &text))
                 .with_context(|| format!("{} is not a valid configuration", path.display()))?;
         let base = path.parent().unwrap_or(Path::new(""));
-        let paths = [&mut file.dir, &mut file.secret_file].into_iter().flatten();
+        let paths =
+            [&mut file.dir, &mut file.secret_file, &mut file.ticket_file].into_iter().flatten();
         for relative in paths.chain(file.clients.paths()) {
             *relative = base.join(&relative);
         }
         Ok(file)
+    }
+
+    fn given_ticket(&self) -> Result<Option<Ticket>> {
+        let text = match (&self.ticket, &self.ticket_file) {
+            (Some(_), Some(_)) => bail!("give `ticket` or `ticket-file`, not both"),
+            (None, Some(path)) if path.try_exists().unwrap_or(true) => Some(read_text(path)?),
+            (ticket, _) => ticket.clone(),
+        };
+        text.filter(|it| !it.trim().is_empty()).map(|it| it.parse()).transpose()
     }
 
     fn given_secret(&self) -> Result<Option<String>> {

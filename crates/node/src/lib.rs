@@ -22,6 +22,7 @@ mod run;
 mod secret;
 mod seeds;
 mod threads;
+mod ticket;
 mod tokens;
 mod usage;
 mod vitals;

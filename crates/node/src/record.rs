@@ -77,9 +77,13 @@ fn note(before: &FleetState, decree: u64, what: &Decree) {
             batch.iter().for_each(|it| admitted(it.candidate.member, &it.candidate.member_info));
         }
         Decree::Move(batch) => batch.iter().for_each(|it| admitted(it.member, &it.member_info)),
-        Decree::Retire { member, .. } => {
+        Decree::Retire { member, .. } | Decree::Evict { member, .. } => {
             let name = before.member(*member).map(|it| &it.member_info.name);
-            tracing::info!(target: TARGET, decree, %member, name, "retired a member");
+            let verb = if matches!(what, Decree::Evict { .. }) { "evicted" } else { "retired" };
+            tracing::info!(target: TARGET, decree, %member, name, "{verb} a member");
+        }
+        Decree::Ticket { revokes_others, .. } => {
+            tracing::info!(target: TARGET, decree, revokes_others, "issued a ticket");
         }
         _ if what.schema_change().is_some() => {
             tracing::info!(target: TARGET, decree, "changed the schema");

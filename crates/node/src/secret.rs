@@ -87,13 +87,27 @@ pub(crate) fn provide(config: &Config) -> Result<()> {
 }
 
 /// The directory's key, which is made at the first start. A full disk does not stop a start.
+///
+/// A directory that starts under another name and at another address is taken for a copy, and gets
+/// a key of its own. Otherwise evicting one of the two would shut out both.
 pub(crate) fn own_key(config: &Config) -> Result<Key> {
     let path = config.dir.join("key");
-    if let Some(bytes) = fs::read(&path).ok().and_then(|bytes| bytes.try_into().ok()) {
-        return Ok(Key(bytes));
-    }
-    let key = Key::generate()?;
-    if let Err(error) = save(config, &path, &key.0) {
+    let address = config.advertise.unwrap_or(config.peer.into());
+    let saved = fs::read(&path).unwrap_or_default();
+    let is_own = |owner: &[u8]| {
+        let owner = str::from_utf8(owner).ok().and_then(|it| it.split_once('\n'));
+        owner.is_some_and(|(name, at)| {
+            name == config.name || at == address.to_string() && address.port() != 0
+        })
+    };
+    let key = match saved.split_first_chunk() {
+        Some((key, owner)) if is_own(owner) => Key(*key),
+        _ => Key::generate()?,
+    };
+    let bytes = [&key.0[..], format!("{}\n{address}", config.name).as_bytes()].concat();
+    if bytes != saved
+        && let Err(error) = save(config, &path, &bytes)
+    {
         tracing::warn!(%error, path = %path.display(), "cannot save this node's key");
     }
     Ok(key)

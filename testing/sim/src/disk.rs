@@ -6,17 +6,20 @@ use meshrow_core::consensus::Vote;
 use meshrow_core::control::{Control, Decree};
 use meshrow_core::engine::{Found, Want};
 use meshrow_core::fleet_state::FleetState;
-use meshrow_core::ids::{HlcTimestamp, MemberId};
+use meshrow_core::ids::{HlcTimestamp, MemberId, NodeKey};
 use meshrow_core::rows::{self, Tables};
 use meshrow_core::txn::Txn;
 
 use crate::file::File;
 use crate::history::Holdings;
+use crate::network::Host;
 use crate::schema::{Change, Schema};
 
 #[derive(Clone, Debug, Default)]
 pub struct Disk {
     pub member: MemberId,
+    /// Its node's key, with the name and the host that last used it.
+    pub key: Option<(NodeKey, Host, Host)>,
     pub fleet_state: FleetState,
     pub tables: Tables,
     pub schema: Schema,

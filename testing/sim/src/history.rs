@@ -257,7 +257,9 @@ impl History {
         let (mut retired, mut born) = (false, false);
         for passed in decrees.into_iter().rev() {
             match &passed.decree {
-                Decree::Retire { member: gone, .. } => retired |= *gone == member,
+                Decree::Retire { member: gone, .. } | Decree::Evict { member: gone, .. } => {
+                    retired |= *gone == member
+                }
                 Decree::Seal(seal) => {
                     if let Some(end) = seal.ends.iter().find(|end| end.origin == stamp.origin) {
                         return end.time < stamp.time;

@@ -91,7 +91,7 @@ impl World {
     }
 
     /// Repeats a request until it passes, or is stale because `is_done`. Force is used only where the manual says so.
-    fn insist(
+    pub(crate) fn insist(
         &mut self,
         what: &str,
         ask: impl Fn(&mut Self, Host) -> Option<u64>,

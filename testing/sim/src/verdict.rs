@@ -24,6 +24,8 @@ pub enum Check {
     Decrees,
     /// Only a node that was retired, rolled back or cloned is expelled.
     Stranding,
+    /// An evicted machine exchanges nothing with nodes that know of it.
+    ShutOut,
     /// Tombstones, ended origins, retired members and staged fragments go.
     Pruning,
     /// No engine panics, spins, or rejects a sound frame.

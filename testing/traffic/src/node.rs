@@ -42,6 +42,7 @@ impl Node {
         let mut rng = fastrand::Rng::with_seed(script.setup.seed << 32 ^ (id as u64) << 1 ^ now);
         let origin = history::origin(id, now > 0);
         let boot = Boot {
+            key: None,
             member: history::member(id),
             origin,
             member_info: history::member_info(script, id),

@@ -222,7 +222,12 @@ impl Consensus {
         let vote = &self.voter.vote;
         vote.slot > fleet_state.decree_number()
             && match vote.accepted() {
-                Some(Decree::Voters(_) | Decree::Retire { .. } | Decree::Move(_)) => true,
+                Some(
+                    Decree::Voters(_)
+                    | Decree::Retire { .. }
+                    | Decree::Evict { .. }
+                    | Decree::Move(_),
+                ) => true,
                 Some(Decree::Admit(batch)) => batch.iter().any(|it| !it.replaces.is_empty()),
                 _ => false,
             }
@@ -260,6 +265,11 @@ impl Consensus {
         condition: fn(&FleetState, &Decree) -> bool,
     ) {
         self.propose(now, request, decree, timeout);
+        self.set_condition(request, condition);
+    }
+
+    /// Gives such a condition to a request that has been made.
+    pub fn set_condition(&mut self, request: u64, condition: fn(&FleetState, &Decree) -> bool) {
         self.requests
             .iter_mut()
             .filter(|it| it.id == request)
@@ -500,7 +510,7 @@ impl Consensus {
                 Refusal::NoMajority { silent: which(None), recovering: which(Some(false)) }
             } else if blocked {
                 Refusal::Blocked
-            } else if lacks_successors && matches!(decree, Decree::Retire { .. }) {
+            } else if lacks_successors && decree.retirement().is_some() {
                 Refusal::TooFewLeft
             } else {
                 Refusal::Busy

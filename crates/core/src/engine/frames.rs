@@ -83,8 +83,13 @@ impl Engine {
                 }
             }
             Message::Offers(offers) => self.on_offers(steady, offers),
-            Message::Join(candidate) => self.on_join(steady, member, candidate),
             Message::Sealable(point) => self.on_sealable(member, point),
+            // A member that has yet to hear of an eviction passes on that machine's requests too.
+            Message::Join(it) if it.member != member && self.durable.latest_eviction() > 0 => {}
+            Message::CheckedJoin { eviction, .. } if eviction < self.durable.latest_eviction() => {}
+            Message::Join(candidate) | Message::CheckedJoin { candidate, .. } => {
+                self.on_join(steady, member, candidate)
+            }
             Message::Move(wish) => self.on_move(steady, member, wish),
             Message::AskPosition(question) => {
                 if let Some(answer) = self.position_for(now, question) {

@@ -7,7 +7,7 @@ use crate::control::{Control, Decree, MemberInfo};
 use crate::engine::Obstacle;
 use crate::engine::{Goal, Reached};
 use crate::fleet_state::FleetState;
-use crate::ids::{Address, MemberId, Micros, OriginId, TxnId};
+use crate::ids::{Address, MemberId, Micros, NodeKey, OriginId, TxnId};
 use crate::lane::Lane;
 use crate::overlay::{Peer, Relay};
 use crate::replica::mark::{Assurance, Mark};
@@ -26,6 +26,8 @@ pub struct Boot {
     /// A fresh random id, shared with the writer's `Author`.
     pub origin: OriginId,
     pub member_info: MemberInfo,
+    /// The key that the host proves to peers, if it has any.
+    pub key: Option<NodeKey>,
     /// The writer's fleet state after recovery.
     pub fleet_state: FleetState,
     pub vote: Option<Vote>,
@@ -90,7 +92,8 @@ pub enum Event {
     Skipped,
     /// The host gave up on an [`Action::Snapshot`]. The engine asks again if it still needs one.
     SnapshotFailed,
-    /// A donor's fleet state shows that the fleet has left this node's state out of its history.
+    /// A donor's fleet state, or a peer's refusal to connect, shows that the fleet has left this node's
+    /// state out of its history.
     LeftOut,
     /// The answer to an [`Action::Serve`] or an [`Action::ServeStaged`].
     Served {

@@ -158,6 +158,9 @@ impl Engine {
         {
             self.out.act(Action::Author(Control::Report(report)));
         }
+        if let Some(key) = self.key.filter(|key| self.durable.awaits_key(self.member, *key)) {
+            self.out.act(Action::Author(Control::Key(key)));
+        }
         self.propose_admissions(now);
         let voters = self.durable.voters();
         let is_short = voters.iter().filter(|id| self.is_up(**id)).count() < majority(voters.len());

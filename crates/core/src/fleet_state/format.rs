@@ -68,7 +68,7 @@ impl<'de> Deserialize<'de> for Common<FleetState> {
 impl Serialize for FleetState {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
         let mut parts = serializer.serialize_tuple(
-            1 + usize::from(self.has_landmarks()) + 2 * usize::from(self.has_format_4()),
+            1 + usize::from(self.has_landmarks()) + 3 * usize::from(self.has_format_4()),
         )?;
         parts.serialize_element(&Common(self))?;
         if self.has_landmarks() {
@@ -77,6 +77,7 @@ impl Serialize for FleetState {
         if self.has_format_4() {
             parts.serialize_element(&(&self.decreed.discarded, &self.decreed.moves))?;
             parts.serialize_element(&self.outsets())?;
+            parts.serialize_element(&(&self.keys, &self.decreed.evictions))?;
         }
         parts.end()
     }
@@ -84,7 +85,7 @@ impl Serialize for FleetState {
 
 impl<'de> Deserialize<'de> for FleetState {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
-        deserializer.deserialize_tuple(4, Parts)
+        deserializer.deserialize_tuple(5, Parts)
     }
 }
 
@@ -110,6 +111,8 @@ impl<'de> Visitor<'de> for Parts {
             (fleet_state.decreed.discarded, fleet_state.decreed.moves) =
                 parts.next_element()?.unwrap_or_default();
             fleet_state.set_outsets(parts.next_element()?.unwrap_or_default());
+            (fleet_state.keys, fleet_state.decreed.evictions) =
+                parts.next_element()?.unwrap_or_default();
         }
         Ok(fleet_state)
     }

@@ -188,6 +188,7 @@ impl FleetState {
         }
         if let Some(cut) = oldest_beyond_memory(decreed.retired.values().copied()) {
             decreed.retired.retain(|_, number| *number > cut);
+            self.forget_keys();
         }
     }
 

@@ -97,6 +97,7 @@ impl FleetState {
         let (ours, theirs) = (&self.decreed, &donor.decreed);
         let agree = ours.prune_point == theirs.prune_point
             && ours.voters == theirs.voters
+            && ours.evictions == theirs.evictions
             && ours.retired == theirs.retired
             && ours.schema_number == theirs.schema_number;
         if ours.number == theirs.number && !agree {
@@ -196,6 +197,8 @@ impl FleetState {
                 both.report = member.report;
             }
         }
+        self.keys.iter().for_each(|(member, named)| merged.note_key(*member, *named));
+        merged.forget_keys();
         merged
     }
 }

@@ -6,6 +6,7 @@
 mod admission;
 mod base;
 mod discards;
+mod eviction;
 mod format;
 mod horizon;
 mod install;
@@ -29,6 +30,8 @@ use serde::{Deserialize, Serialize};
 
 pub use self::admission::Admitted;
 pub use self::base::Base;
+pub use self::eviction::{AllowList, Distrust, HeldTicket, MAX_TICKETS};
+use self::eviction::{Evictions, Keys};
 pub use self::format::FORMAT;
 pub use self::install::Install;
 use self::landmarks::Landmarks;
@@ -137,6 +140,9 @@ struct Decreed {
     /// The successors since the last seal. They are encoded likewise.
     #[serde(skip)]
     moves: BTreeMap<MemberId, Moved>,
+    /// Encoded likewise.
+    #[serde(skip)]
+    evictions: Option<Evictions>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -152,6 +158,9 @@ pub struct FleetState {
     /// The latest [`Control::Level`].
     level: (HlcTimestamp, Micros),
     closed_out: bool,
+    /// Encoded after the rest, from format 4 on.
+    #[serde(skip)]
+    keys: Keys,
 }
 
 /// Whether a transaction can be applied now.
@@ -391,6 +400,7 @@ impl FleetState {
             None => self.last_rows = self.last_rows.max(stamp.time),
             Some(Control::Found { .. } | Control::FoundInFormat1 { .. }) => {}
             Some(Control::Understands(format)) => origin.understands = *format,
+            Some(Control::Key(key)) => self.note_key(author, (stamp, *key)),
             Some(Control::Level(at)) => self.level = self.level.max((stamp, *at)),
             Some(Control::Start { .. }) => {
                 self.claim(txn.deps());
@@ -473,10 +483,14 @@ impl FleetState {
             }
             Decree::Migration(migration) => self.migrate(number, migration, stamp),
             Decree::Voters(seated) => decreed.note_unseated(seated),
-            Decree::Retire { member, .. } => {
+            Decree::Retire { member, .. } | Decree::Evict { member, .. } => {
                 decreed.epoch = number;
                 decreed.retired.entry(*member).or_insert(number);
+                if matches!(decree, Decree::Evict { .. }) {
+                    self.evict(*member);
+                }
             }
+            Decree::Ticket { key, revokes_others } => self.issue_ticket(*key, *revokes_others),
             Decree::Seal(seal) => self.seal(seal),
             Decree::Reopen { .. } => decreed.epoch = number,
             Decree::Admit(batch) => batch.iter().for_each(|it| self.admit(it, stamp)),
@@ -500,7 +514,9 @@ impl FleetState {
                 !voters.is_empty()
                     && voters.iter().all(|id| self.member(*id).is_some() && may_sit(id))
             }
-            Decree::Retire { member, heir } => {
+            Decree::Ticket { key, revokes_others } => self.allows_ticket(*key, *revokes_others),
+            Decree::Evict { .. } if !self.has_format_4() => false,
+            Decree::Retire { member, heir } | Decree::Evict { member, heir } => {
                 member != heir && self.member(*member).is_some() && self.member(*heir).is_some()
             }
             Decree::Seal(seal) => self.seal_at(seal.point).as_ref() == Some(seal),

@@ -58,6 +58,7 @@ impl From<ReleasedFleetState> for FleetState {
     fn from(old: ReleasedFleetState) -> Self {
         let format = u32::from(old.fleet != FleetId::default());
         Self {
+            keys: BTreeMap::new(),
             fleet: old.fleet,
             origins: old
                 .origins

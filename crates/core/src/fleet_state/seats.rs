@@ -33,8 +33,8 @@ impl FleetState {
 
     /// The voters whose majority passes a decree that `proposer` asks for.
     pub fn deciders(&self, proposer: MemberId, decree: &Decree) -> Vec<MemberId> {
-        match decree {
-            Decree::Retire { member, .. } if self.second_to(proposer) == Some(*member) => {
+        match &decree.retirement() {
+            Some((member, _)) if self.second_to(proposer) == Some(*member) => {
                 vec![proposer]
             }
             _ => self.voters().to_vec(),
@@ -47,12 +47,14 @@ impl FleetState {
         match decree {
             Decree::Voters(seated) => voters.clone_from(seated),
             // The heir may have been replaced since it was named, and its disk be gone.
-            Decree::Retire { member, heir }
+            Decree::Retire { member, heir } | Decree::Evict { member, heir }
                 if self.decreed.replaced.contains_key(heir) && voters != [*member] =>
             {
                 voters.retain(|voter| voter != member);
             }
-            Decree::Retire { member, heir } => hand_seat(&mut voters, *member, *heir),
+            Decree::Retire { member, heir } | Decree::Evict { member, heir } => {
+                hand_seat(&mut voters, *member, *heir)
+            }
             Decree::Admit(batch) => {
                 for admission in batch {
                     for predecessor in &admission.replaces {

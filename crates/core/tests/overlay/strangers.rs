@@ -23,6 +23,7 @@ fn founder(format: u32) -> Engine {
     let id = TxnId { origin: OriginId(1), version: 1 };
     fleet_state.apply(&Txn::of_control(id, NOW.wall, Vec::new(), found));
     let boot = Boot {
+        key: None,
         member,
         origin: OriginId(2),
         member_info,

@@ -14,6 +14,7 @@ mod damage;
 mod damage_sweep;
 mod deletes;
 mod disks;
+mod eviction;
 mod far_joins;
 mod file;
 mod forked_replays;

@@ -9,11 +9,11 @@ use std::io;
 use std::time::Duration;
 
 use meshrow_core::consensus::Refusal;
-use meshrow_core::control::MemberInfo;
+use meshrow_core::control::{Control, MemberInfo};
 use meshrow_core::engine::{
     Action, Boot, Channel, Engine, Event, FOREIGN, FORKED, Lane, REPLACED_GRACE, Reached, State,
 };
-use meshrow_core::ids::{Address, FleetId, MILLI, MemberId, Micros, OriginId, SECOND};
+use meshrow_core::ids::{Address, FleetId, MILLI, MemberId, Micros, NodeKey, OriginId, SECOND};
 use meshrow_core::wire::Envelope;
 use meshrow_disk::{Notice, Opened, Run};
 use meshrow_net::shaping::FineTimer;
@@ -56,6 +56,10 @@ pub(crate) struct Host {
     doze_until: Micros,
     /// The sender whose envelope the transport was last told of.
     prefix: Option<(FleetId, MemberId)>,
+    /// The transport has a new judge, and has yet to close the connections that it refuses.
+    has_new_judge: bool,
+    /// It has done so once, or needs no judge. Until then, anyone with the fleet's secret can send frames.
+    is_guarded: bool,
 }
 
 /// One engine, from the opening of the directory until a storage error or the end.
@@ -72,6 +76,8 @@ pub(crate) struct Running {
     confirming: Waiting<(bool, usize)>,
     reaching: Waiting<Reached>,
     has_been_ready: bool,
+    /// The keys, the decrees or the ticket may have changed since the transport got its judge.
+    pub is_judge_outdated: bool,
     deciding: Waiting<Result<u64, Refusal>>,
 }
 
@@ -121,7 +127,11 @@ impl Running {
             let timeline = self.engine.clocks().timeline();
             self.lag.record(timeline, at, txns, self.origin, self.engine.fleet_state());
             self.backlogs.count(txns);
+            self.is_judge_outdated |= txns
+                .iter()
+                .any(|it| matches!(it.control(), Some(Control::Key(_) | Control::Decree { .. })));
         }
+        self.is_judge_outdated |= matches!(event, Event::Installed(_));
         self.engine.handle(now, event);
     }
 }
@@ -170,6 +180,8 @@ impl Host {
             has_applied: false,
             doze_until: 0,
             prefix: None,
+            has_new_judge: false,
+            is_guarded: false,
         }
     }
 
@@ -191,8 +203,12 @@ impl Host {
             let drained = self.drain(&mut frames, &mut inputs);
             (deadline, rest) = self.tick().unwrap_or((Micros::MAX, None));
             rest = rest.filter(|_| drained);
-            if self.transport.flush() || !drained {
+            let has_new_judge = std::mem::take(&mut self.has_new_judge);
+            if self.transport.flush() || !drained || has_new_judge {
                 tokio::task::yield_now().await;
+            }
+            if has_new_judge && !std::mem::replace(&mut self.is_guarded, true) {
+                while frames.try_recv().is_some() {}
             }
         }
     }
@@ -253,10 +269,19 @@ impl Host {
     }
 
     fn on_transport(&mut self, event: meshrow_net::Event) {
-        if let (meshrow_net::Event::Unreachable(_), Some(running)) = (&event, &mut self.running)
-            && self.transport.has_met_older_peer()
-        {
-            running.engine.on_older_peer();
+        if !self.is_guarded {
+            return;
+        }
+        if let (meshrow_net::Event::Unreachable(_), Some(running)) = (&event, &mut self.running) {
+            if self.transport.has_met_older_peer() {
+                running.engine.on_older_peer();
+            }
+            // Such a peer sends no frame that could tell the engine.
+            let dropped =
+                [meshrow_net::Refusal::Evicted, meshrow_net::Refusal::Retired(running.member.0)];
+            if self.transport.take_verdict().is_some_and(|it| dropped.contains(&it)) {
+                running.handle(Event::LeftOut);
+            }
         }
         self.feed(match event {
             meshrow_net::Event::Frame { from, bytes, .. } => Event::Frame { from, frame: bytes },
@@ -327,6 +352,7 @@ impl Host {
             member,
             origin,
             member_info: self.member_info.clone(),
+            key: Some(NodeKey(self.transport.public_key().0)),
             fleet_state,
             vote,
             seeds: self.seeds.clone(),
@@ -360,6 +386,7 @@ impl Host {
             confirming: Waiting::new(),
             reaching: Waiting::new(),
             has_been_ready: false,
+            is_judge_outdated: true,
             deciding: Waiting::new(),
         });
         self.perform_all();
@@ -374,6 +401,10 @@ impl Host {
 
     fn perform_all(&mut self) {
         let Some(running) = &mut self.running else { return };
+        if std::mem::take(&mut running.is_judge_outdated) {
+            self.has_new_judge |= self.node.judge_peers_by(running.engine.fleet_state());
+            self.is_guarded |= !self.has_new_judge;
+        }
         // The members table is filled before the first client is let in.
         if !running.has_been_ready && running.engine.state() == State::Ready {
             running.has_been_ready = true;

@@ -59,6 +59,8 @@ pub(super) fn router(node: Node) -> Router {
         .route("/v1/verify", get(verify))
         .route("/v1/members", get(members))
         .route("/v1/members/{who}/retire", post(retire))
+        .route("/v1/members/{who}/evict", post(evict))
+        .route("/v1/tickets", post(issue_ticket))
         .route("/v1/stranded", get(stranded))
         .route("/v1/stranded/replay", post(replay_stranded))
         .route("/v1/stranded/discard", post(discard_stranded))
@@ -223,6 +225,25 @@ async fn retire(
         (params.flag("force")?.unwrap_or(false), Vec::from_iter(params.list("gone")));
     record::asked(&caller, if force { "retirement by force" } else { "retirement" }, Some(&who));
     Ok(json(&app.node.retire(&who, force, &gone).await?))
+}
+
+async fn evict(
+    State(app): State<App>,
+    Extension(caller): Who,
+    Path(who): Path<String>,
+    uri: Uri,
+) -> Reply {
+    let params = Params::of(&uri, &["force", "gone"])?;
+    let (force, gone) =
+        (params.flag("force")?.unwrap_or(false), Vec::from_iter(params.list("gone")));
+    record::asked(&caller, if force { "eviction by force" } else { "eviction" }, Some(&who));
+    Ok(json(&app.node.evict(&who, force, &gone).await?))
+}
+
+async fn issue_ticket(State(app): State<App>, Extension(caller): Who, uri: Uri) -> Reply {
+    let revokes_others = Params::of(&uri, &["revoke_others"])?.flag("revoke_others")?;
+    record::asked(&caller, "ticket", None);
+    Ok(json(&app.node.issue_ticket(revokes_others.unwrap_or(false)).await?))
 }
 
 async fn stranded(State(app): State<App>) -> Reply {

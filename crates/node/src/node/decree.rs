@@ -25,13 +25,7 @@ impl Node {
         self.admit(Gate::admits_writes)?;
         let me = self.0.engine.inspect(|running| running.member).await;
         let me = me.ok_or_else(|| self.not_ready())?;
-        for other in gone {
-            match self.0.disk.with_fleet_state(|fleet_state| find_member(fleet_state, other, force))
-            {
-                Err(ambiguous) if ambiguous.code == Code::Conflict => return Err(ambiguous),
-                _ => {}
-            }
-        }
+        self.check_unambiguous(gone, force)?;
         if force && let Some(retired) = self.overrule_again(who).await? {
             return Ok(retired);
         }
@@ -44,7 +38,7 @@ impl Node {
         if force {
             let home =
                 self.0.disk.with_fleet_state(|it| it.member(id).map(|it| it.member_info.address));
-            self.retire_by_force(id, me, gone).await?;
+            self.retire_by_force(Decree::Retire { member: id, heir: me }, gone).await?;
             let address = self.other_side().await.get(&id).copied().or(home);
             address.into_iter().for_each(|address| self.0.engine.overrule(id, address));
         } else {
@@ -53,6 +47,17 @@ impl Node {
         }
         let token = self.0.disk.with_fleet_state(FleetState::decree_stamp).to_string();
         Ok(Retired { id: id.to_string(), name, token })
+    }
+
+    pub(super) fn check_unambiguous(&self, gone: &[&str], force: bool) -> Result<(), ApiError> {
+        for other in gone {
+            match self.0.disk.with_fleet_state(|fleet_state| find_member(fleet_state, other, force))
+            {
+                Err(ambiguous) if ambiguous.code == Code::Conflict => return Err(ambiguous),
+                _ => {}
+            }
+        }
+        Ok(())
     }
 
     /// The members that are known to run on the other side of a fork, with their addresses.
@@ -125,12 +130,13 @@ impl Node {
         Ok(())
     }
 
-    async fn retire_by_force(
+    /// The decree must retire a member, with this one as its heir.
+    pub(super) async fn retire_by_force(
         &self,
-        member: MemberId,
-        me: MemberId,
+        decree: Decree,
         gone: &[&str],
     ) -> Result<(), ApiError> {
+        let (member, me) = decree.retirement().expect("it retires a member");
         let _turn = self.turn_to_propose(Instant::now() + DECREE_TIME).await?;
         let timeout = DECREE_TIME + Duration::from_micros(FORCE_TIMEOUT);
         let is_gone = |(id, it): &(MemberId, &Member)| {
@@ -152,7 +158,6 @@ impl Node {
             }
             outcome => _ = self.decided(outcome)?,
         }
-        let decree = Decree::Retire { member, heir: me };
         self.decided(self.0.engine.propose(decree, DECREE_TIME).await).map(drop)
     }
 
@@ -168,13 +173,7 @@ impl Node {
         if outcome != Err(Refusal::Stale) || !is_risky {
             return self.decided(outcome).map(drop);
         }
-        let message = format!(
-            "nothing changed: {name} fell silent together with two members that were retired or replaced, \
-             or with one while a third booted. They may be the only holders of an acknowledged \
-             strict write. Start {name} again from its directory. \
-             If that is gone for good, use --force"
-        );
-        Err(ApiError::new(Code::Conflict, message))
+        Err(may_hold_last_copy(name))
     }
 
     /// Waits until this node holds every decree that has been agreed by now.
@@ -235,6 +234,16 @@ impl Node {
     }
 }
 
+pub(super) fn may_hold_last_copy(name: &str) -> ApiError {
+    let message = format!(
+        "nothing changed: {name} fell silent together with two members that were retired or replaced, \
+         or with one while a third booted. They may be the only holders of an acknowledged \
+         strict write. Start {name} again from its directory. \
+         If that is gone for good, use --force"
+    );
+    ApiError::new(Code::Conflict, message)
+}
+
 /// A running member may acknowledge a write at any moment, and a retirement would strand it.
 fn still_running(name: &str) -> ApiError {
     let message = format!(
@@ -260,7 +269,7 @@ fn unheard(fleet_state: &FleetState, gone: &[MemberId], silent: &[MemberId]) -> 
 
 /// A name usually means the member that has it now. But it may have passed to a replacement since the
 /// operator looked, and force would retire that one while it runs.
-fn find_member(
+pub(super) fn find_member(
     fleet_state: &FleetState,
     who: &str,
     force: bool,

@@ -5,6 +5,7 @@ mod backup;
 mod cancel;
 mod changes;
 mod decree;
+mod eviction;
 mod handover;
 mod history;
 mod live;
@@ -50,6 +51,7 @@ use crate::gate::Gate;
 use crate::host::Link;
 use crate::listen::{Arrival, Lobby};
 use crate::threads::ClientThreads;
+use crate::ticket::Ticket;
 use crate::{Access, prompt};
 
 /// The longest that any request may ask to run or wait.
@@ -66,6 +68,7 @@ pub struct Node(Arc<Shared>);
 struct Shared {
     config: Config,
     access: watch::Sender<Arc<Access>>,
+    ticket: parking_lot::Mutex<Option<Ticket>>,
     reload_warning: parking_lot::Mutex<Option<String>>,
     started: Instant,
     gate: watch::Sender<Gate>,
@@ -105,6 +108,7 @@ impl Node {
     ) -> Self {
         Self(Arc::new(Shared {
             access: watch::Sender::new(Arc::new(config.access.clone())),
+            ticket: config.ticket.clone().into(),
             reload_warning: Default::default(),
             config,
             started: Instant::now(),

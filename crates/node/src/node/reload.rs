@@ -1,4 +1,4 @@
-//! Reading the tokens, the certificate and the fleet's secrets again.
+//! Reading the tokens, the certificate, the fleet's secrets and the ticket again.
 
 use std::sync::Arc;
 
@@ -7,6 +7,7 @@ use tokio::signal::unix::Signal;
 use tokio::sync::watch;
 
 use super::{Node, unblock};
+use crate::host::Input;
 use crate::{Access, record, secret};
 
 impl Node {
@@ -44,6 +45,8 @@ impl Node {
         let (secrets, old) = (secret::load(&config)?, self.access());
         config.access.check_follows(&old)?;
         self.0.transport.set_secrets(secrets);
+        *self.0.ticket.lock() = config.ticket;
+        self.0.engine.send(Input::Call(Box::new(|running| running.is_judge_outdated = true)));
         self.0.access.send_modify(|access| {
             config.access.take_over(&old);
             *access = Arc::new(config.access);

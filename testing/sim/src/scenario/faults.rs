@@ -59,6 +59,7 @@ pub enum Fault {
     RestoredGroup,
     RestoredMinority,
     LoneGuarantor,
+    Eviction,
 }
 
 /// Each fault with its name in the counts and its weight.
@@ -127,6 +128,10 @@ const MINORITIES: [(Fault, &str, usize); 1] =
 pub const MOVES_FROM: u64 = 7_000_000_000;
 const MOVES: [(Fault, &str, usize); 2] =
     [(Fault::Move, "fault: a node moves", 6), (Fault::RegionMove, "fault: a region moves", 2)];
+/// Seeds from here on evict members as well.
+pub const EVICTIONS_FROM: u64 = 9_000_000_000;
+const EVICTIONS: [(Fault, &str, usize); 2] =
+    [(Fault::Eviction, "fault: eviction", 4), (Fault::Move, "fault: a node moves", 2)];
 const BRANCHES: [(Fault, &str, usize); 1] =
     [(Fault::RestoredGroup, "fault: several disks boot from images together", 6)];
 const DEPARTURES: [(Fault, &str, usize); 3] = [
@@ -170,7 +175,8 @@ pub fn deal(seed: u64, rng: &mut fastrand::Rng) -> Vec<(Fault, &'static str)> {
         BRANCHES_FROM..MINORITIES_FROM => &BRANCHES,
         MINORITIES_FROM..GUARANTORS_FROM => &MINORITIES,
         GUARANTORS_FROM..MOVES_FROM => &GUARANTORS,
-        MOVES_FROM.. => &MOVES,
+        MOVES_FROM..EVICTIONS_FROM => &MOVES,
+        EVICTIONS_FROM.. => &EVICTIONS,
     };
     on.chain(staged).flat_map(|&(fault, name, weight)| vec![(fault, name); weight]).collect()
 }
@@ -312,6 +318,7 @@ impl Scenario {
             Fault::LoneGuarantor => return self.stage_lone_guarantor(host),
             Fault::Move => return self.stage_move(vec![host]),
             Fault::RegionMove => return self.stage_region_move(host),
+            Fault::Eviction => return self.stage_eviction(host),
             Fault::Stop => return self.stage_stop(host),
             Fault::BlindRetirement => return Ok(self.stage_blind_retirement(host)),
             Fault::Departure => return self.stage_departure(host),

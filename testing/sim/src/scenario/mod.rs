@@ -5,6 +5,7 @@
 
 mod branches;
 mod departures;
+mod eviction;
 mod faults;
 mod late;
 mod moves;
@@ -16,8 +17,8 @@ use meshrow_core::ids::{MILLI, Micros, SECOND};
 use meshrow_geo::Region;
 
 pub use self::faults::{
-    BRANCHES_FROM, DEPARTURES_FROM, GUARANTORS_FROM, LATE_WRITES_FROM, MINORITIES_FROM, MOVES_FROM,
-    VOTER_TROUBLE_FROM, fault_names,
+    BRANCHES_FROM, DEPARTURES_FROM, EVICTIONS_FROM, GUARANTORS_FROM, LATE_WRITES_FROM,
+    MINORITIES_FROM, MOVES_FROM, VOTER_TROUBLE_FROM, fault_names,
 };
 use self::faults::{Fault, Undo};
 use crate::disk::Disk;
@@ -93,6 +94,7 @@ impl Scenario {
             transfer: pick(&mut rng, &[50 * MILLI, 500 * MILLI, 3 * SECOND]),
             log_travels_with_snapshot: rng.u8(..4) > 0,
             named_regions: rng.u8(..5) > 0,
+            has_keys: true,
             bug,
             trace,
             ..Settings::default()

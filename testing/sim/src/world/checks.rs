@@ -311,7 +311,7 @@ impl World {
         }
         self.check_seats(&passed);
         self.history.decrees.insert(digest, passed);
-        if let Decree::Retire { member, .. } = decree {
+        if let Decree::Retire { member, .. } | Decree::Evict { member, .. } = decree {
             self.history.retired.insert(*member);
             if !self.history.dismissed.contains(member) {
                 self.count("decree: retirement after the grace period");
@@ -323,6 +323,8 @@ impl World {
         }
         self.note_admissions(number, decree);
         self.count(match decree {
+            Decree::Evict { .. } => "decree: eviction",
+            Decree::Ticket { .. } => "decree: ticket",
             Decree::Discard(_) => "decree: discard",
             Decree::Schema { .. } | Decree::Migration(_) => "decree: schema",
             Decree::Voters(_) => "decree: voters",

@@ -266,7 +266,12 @@ impl World {
     }
 
     /// With `gone`, it uses force.
-    fn propose(&mut self, host: Host, decree: Decree, gone: Option<Vec<MemberId>>) -> Option<u64> {
+    pub(super) fn propose(
+        &mut self,
+        host: Host,
+        decree: Decree,
+        gone: Option<Vec<MemberId>>,
+    ) -> Option<u64> {
         let forced = gone.is_some();
         if !self.answers(host) {
             return None;

@@ -57,6 +57,7 @@ impl World {
         {
             self.violate(Check::Saved, format!("n{host} cannot recover: {why}"));
         }
+        let key = self.key_at_start(host);
         let former_member = self.machines[host].former_member.take();
         let machine = &self.machines[host];
         let (Some(disk), None) = (&machine.disk, &machine.run) else { return };
@@ -73,6 +74,7 @@ impl World {
             member: disk.member,
             origin,
             member_info: self.member_info(host),
+            key,
             fleet_state: disk.fleet_state.clone(),
             vote: disk.vote.clone(),
             seeds: self.living().into_iter().take(self.settings.seeds).map(address).collect(),
@@ -130,6 +132,10 @@ impl World {
 
     pub(super) fn happen(&mut self, host: Host, happening: Happening) {
         let now = self.now();
+        if matches!(happening, Happening::Frame { from, .. } if self.distrust(host, from).is_some())
+        {
+            return;
+        }
         let Some(run) = &mut self.machines[host].run else {
             match happening {
                 Happening::Boot => self.boot(host),
@@ -336,6 +342,9 @@ impl World {
 
     fn send(&mut self, from: Host, to: Address, lane: Lane, frame: Bytes) {
         let Some(target) = host_at(to).filter(|host| *host < self.machines.len()) else { return };
+        if self.refuses_connection(from, target) {
+            return;
+        }
         self.note_voucher(from, target);
         if let Some(tap) = &mut self.tap {
             tap.push((from, frame.clone()));

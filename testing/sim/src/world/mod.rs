@@ -3,6 +3,7 @@
 mod admission;
 mod checks;
 mod clients;
+mod eviction;
 mod faults;
 mod forgetting;
 mod host;
@@ -24,7 +25,7 @@ use bytes::Bytes;
 use meshrow_core::author::Author;
 use meshrow_core::control::MemberInfo;
 use meshrow_core::engine::{Event, REPLACED_GRACE, State};
-use meshrow_core::fleet_state::Origin;
+use meshrow_core::fleet_state::{HeldTicket, Origin};
 use meshrow_core::ids::{
     Address, FleetId, HlcTimestamp, MILLI, MemberId, Micros, OriginId, SECOND,
 };
@@ -74,6 +75,8 @@ pub struct Settings {
     pub trusts_images: bool,
     /// Every node runs with the operator's word for its disk.
     pub trusts_disks: bool,
+    /// Nodes have keys, which an eviction needs.
+    pub has_keys: bool,
     /// Peers may lie, so no promise is checked.
     pub hostile_peers: bool,
     pub bug: Option<Bug>,
@@ -97,6 +100,7 @@ impl Default for Settings {
             reboots: 0,
             trusts_images: true,
             trusts_disks: false,
+            has_keys: false,
             hostile_peers: false,
             bug: None,
             trace: 0,
@@ -122,6 +126,9 @@ pub struct Machine {
     pub is_trusted: bool,
     /// The member that its disk was, until the next run begins.
     former_member: Option<MemberId>,
+    ticket: Option<HeldTicket>,
+    /// The operator gives it no ticket.
+    pub is_outlaw: bool,
     /// How far its wall clock is ahead.
     pub skew: i64,
     /// The bytes of transactions that its writer gets through in a second, if it is a slow one.
@@ -165,6 +172,8 @@ pub struct World {
     pub outcomes: BTreeMap<u64, Outcome>,
     /// When set, every frame is kept here with its sender.
     pub tap: Option<Vec<(Host, Bytes)>>,
+    /// The latest that the operator was given.
+    ticket: Option<HeldTicket>,
     images: BTreeMap<ImageId, Rc<Disk>>,
     queue: Queue<(Host, Happening)>,
     serial: u64,
@@ -206,6 +215,7 @@ impl World {
             settings,
             outcomes: BTreeMap::new(),
             tap: None,
+            ticket: None,
             images: BTreeMap::new(),
             queue: Queue::default(),
             serial: 0,
@@ -236,6 +246,8 @@ impl World {
             ran_last: MemberId::default(),
             is_trusted: false,
             former_member: None,
+            ticket: None,
+            is_outlaw: false,
             skew: 0,
             writer_speed: None,
             unappliable: None,

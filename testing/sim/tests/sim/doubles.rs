@@ -270,6 +270,7 @@ fn a_newcomer_that_finds_its_twins_start_in_a_snapshot_does_not_pass_for_that_me
             ..fleet_state.member(member).unwrap().member_info.clone()
         };
         let boot = Boot {
+            key: None,
             member,
             origin: OriginId(1),
             member_info,

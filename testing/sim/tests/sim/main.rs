@@ -6,6 +6,7 @@ mod cloned_voters;
 mod decoders;
 mod dependencies;
 mod doubles;
+mod eviction;
 mod forks;
 mod histories;
 mod holders;

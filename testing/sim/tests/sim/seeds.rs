@@ -133,6 +133,13 @@ fn moves_break_no_promise() {
 }
 
 #[test]
+fn evictions_break_no_promise() {
+    let paths =
+        ["decree: eviction", "ticket: handed out", "connection: tells a node that it is out"];
+    assert_sound(scenario::EVICTIONS_FROM, 20, &paths);
+}
+
+#[test]
 fn a_seed_replays_exactly() {
     for seed in 0..5 {
         assert_eq!(scenario::run(seed, None, 0), scenario::run(seed, None, 0));

@@ -23,6 +23,8 @@ pub struct Admissions {
     /// One node runs at an address, so a later request from there takes an earlier one's place.
     waiting: BTreeMap<Address, Request<Candidate>>,
     pub is_proposing: bool,
+    /// The latest eviction that this node knew of when it took those requests.
+    eviction: u64,
 }
 
 #[derive(Debug)]
@@ -45,8 +47,12 @@ impl Engine {
         }
         if sender == candidate.member {
             let others = self.durable.voters().iter().filter(|voter| **voter != self.member);
+            let join = |candidate| match self.durable.latest_eviction() {
+                0 => Message::Join(candidate),
+                eviction => Message::CheckedJoin { candidate, eviction },
+            };
             for voter in others.filter_map(|voter| self.durable.member(*voter)) {
-                self.out.send(voter.member_info.address, Message::Join(candidate.clone()));
+                self.out.send(voter.member_info.address, join(candidate.clone()));
             }
         }
         let (waiting, address) = (&mut self.admissions.waiting, candidate.member_info.address);
@@ -69,6 +75,15 @@ impl Engine {
         {
             self.admissions.is_proposing = true;
             self.consensus.propose(now, ADMISSION, decree, TIMEOUT);
+        }
+    }
+
+    /// A request from before an eviction may be the evicted machine's. Any other is soon repeated.
+    pub(in crate::engine) fn drop_requests_before_eviction(&mut self) {
+        let latest = self.durable.latest_eviction();
+        if std::mem::replace(&mut self.admissions.eviction, latest) != latest {
+            self.admissions.waiting.clear();
+            self.consensus.set_condition(ADMISSION, |_, _| false);
         }
     }
 

@@ -1,0 +1,131 @@
+//! Evicting members, and issuing the tickets that admit nodes afterwards.
+
+use std::collections::BTreeSet;
+use std::time::{Duration, Instant};
+
+use meshrow_api::{ApiError, Code, Evicted, IssuedTicket};
+use meshrow_core::control::Decree;
+use meshrow_core::fleet_state::{FleetState, MAX_TICKETS};
+use meshrow_core::ids::MemberId;
+
+use super::decree::{DECREE_TIME, find_member, may_hold_last_copy};
+use super::{Node, internal};
+use crate::gate::Gate;
+use crate::host::Running;
+use crate::ticket::{self, Ticket};
+
+/// How long an eviction waits for running members to name their keys, as they do once they answer.
+const KEY_TIME: Duration = Duration::from_secs(5);
+
+impl Node {
+    /// Retires the member with this name or id, running or not, and revokes its key. `force` and
+    /// `gone` are as for [`retire`](Self::retire).
+    pub async fn evict(&self, who: &str, force: bool, gone: &[&str]) -> Result<Evicted, ApiError> {
+        self.admit(Gate::admits_writes)?;
+        let me = self.0.engine.inspect(|running| running.member).await;
+        let me = me.ok_or_else(|| self.not_ready())?;
+        self.check_unambiguous(gone, force)?;
+        if !self.0.disk.with_fleet_state(FleetState::has_format_4) {
+            return Err(refusal(
+                "evicting needs the fleet's format 4: first upgrade or retire every member of an earlier release",
+            ));
+        }
+        self.await_keys().await;
+        let members = self.0.disk.with_fleet_state(|it| of_one_machine(it, who))?;
+        if members.iter().any(|(id, _)| *id == me) {
+            return Err(refusal(
+                "a node cannot evict itself, nor a member with its key: ask another node",
+            ));
+        }
+        for (member, name) in &members {
+            let decree = Decree::Evict { member: *member, heir: me };
+            if force {
+                self.retire_by_force(decree, gone).await?;
+                continue;
+            }
+            let _turn = self.turn_to_propose(Instant::now() + DECREE_TIME).await?;
+            if !self.0.disk.with_fleet_state(|it| it.can_spare(*member)) {
+                return Err(may_hold_last_copy(name));
+            }
+            self.decided(self.0.engine.propose(decree, DECREE_TIME).await)?;
+        }
+        let (id, name) = members[0].clone();
+        Ok(self.0.disk.with_fleet_state(|it| {
+            let keyless = it.members().filter(|(id, _)| it.key_of(*id).is_none());
+            let need_tickets = keyless.map(|(_, it)| it.member_info.name.clone()).collect();
+            Evicted { id: id.to_string(), name, token: it.decree_stamp().to_string(), need_tickets }
+        }))
+    }
+
+    async fn await_keys(&self) {
+        let lacks_any = |Running { engine, .. }: &Running| {
+            engine.running_members().iter().any(|id| engine.fleet_state().key_of(*id).is_none())
+        };
+        let deadline = Instant::now() + KEY_TIME;
+        while self.0.engine.inspect(lacks_any).await == Some(true) && Instant::now() < deadline {
+            tokio::time::sleep(KEY_TIME / 100).await;
+        }
+    }
+
+    /// Makes a ticket, of which the fleet keeps only the public half.
+    pub async fn issue_ticket(&self, revokes_others: bool) -> Result<IssuedTicket, ApiError> {
+        let deadline = Instant::now() + DECREE_TIME;
+        let _turn = self.turn_to_propose(deadline).await?;
+        self.catch_up_on_decrees(deadline).await?;
+        let (fleet, valid) =
+            self.0.disk.with_fleet_state(|it| (it.fleet(), it.tickets().map(<[_]>::len)));
+        match valid {
+            None => {
+                return Err(refusal(
+                    "this fleet has evicted nobody, so its secret admits a node and no ticket is needed",
+                ));
+            }
+            Some(MAX_TICKETS..) if !revokes_others => {
+                return Err(refusal(&format!(
+                    "a fleet has at most {MAX_TICKETS} valid tickets: use one of those, or --revoke-others"
+                )));
+            }
+            Some(_) => {}
+        }
+        let mut ticket = Ticket::generate(fleet).map_err(internal)?;
+        let decree = Decree::Ticket { key: ticket.key(), revokes_others };
+        ticket.decree = self.decided(self.0.engine.propose(decree, DECREE_TIME).await)?;
+        Ok(IssuedTicket { ticket: ticket.to_string() })
+    }
+
+    /// Tells the transport whom to talk to. Only the engine's thread may, so that no older word wins.
+    /// Says whether it has a new judge.
+    pub(crate) fn judge_peers_by(&self, fleet_state: &FleetState) -> bool {
+        let (transport, ticket) = (&self.0.transport, self.0.ticket.lock());
+        let judge = ticket::judge(fleet_state, transport.public_key(), ticket.as_ref());
+        let is_new = judge.is_some();
+        // A node that has set its damaged files aside still knows whom it trusted.
+        if is_new || !fleet_state.is_empty() {
+            transport.set_judge(judge);
+        }
+        is_new
+    }
+}
+
+fn refusal(why: &str) -> ApiError {
+    ApiError::new(Code::Conflict, format!("nothing changed: {why}"))
+}
+
+/// The member that `who` names, and the others that its disk has been, the latest first. A name may
+/// also have passed to another machine, so it must not stand for two keys.
+fn of_one_machine(
+    fleet_state: &FleetState,
+    who: &str,
+) -> Result<Vec<(MemberId, String)>, ApiError> {
+    let named = fleet_state
+        .unretired()
+        .filter(|(id, it)| it.member_info.name == who || id.to_string() == who);
+    let keys = BTreeSet::from_iter(named.map(|(id, _)| fleet_state.key_of(id)));
+    let [key @ Some(_)] = Vec::from_iter(keys)[..] else {
+        return find_member(fleet_state, who, true).map(|member| vec![member]);
+    };
+    let mut members =
+        Vec::from_iter(fleet_state.unretired().filter(|it| fleet_state.key_of(it.0) == key));
+    members.sort_by_key(|(_, it)| std::cmp::Reverse(it.started));
+    Ok(members.into_iter().map(|(id, it)| (id, it.member_info.name.clone())).collect())
+}

@@ -1,0 +1,177 @@
+//! Tickets, which admit a node once its fleet has evicted a member, and the transport's judge.
+//!
+//! A ticket is a private Ed25519 key, whose public half is in a decree. Its holder signs its own node's
+//! key. A member in turn shows a hash of the public half and its own key, so a newcomer that knows no
+//! member's key can tell the fleet from a machine that was evicted before that decree.
+
+use std::fmt;
+use std::str::FromStr;
+
+use anyhow::Context;
+use meshrow_core::fleet_state::{AllowList, Distrust, FleetState, HeldTicket};
+use meshrow_core::ids::{FleetId, NodeKey, TicketKey};
+use meshrow_net::{Judge, PublicKey, Refusal};
+use ring::hmac;
+use ring::signature::{ED25519, Ed25519KeyPair, KeyPair, UnparsedPublicKey};
+use serde::{Deserialize, Serialize};
+use subtle::ConstantTimeEq;
+
+const PREFIX: &str = "ticket";
+
+#[derive(Clone)]
+pub(crate) struct Ticket {
+    pub fleet: FleetId,
+    /// The number of the decree that issued it.
+    pub decree: u64,
+    seed: [u8; 32],
+}
+
+impl Ticket {
+    /// One that has yet to be decreed.
+    pub fn generate(fleet: FleetId) -> Result<Self, ring::error::Unspecified> {
+        let seed = ring::rand::generate(&ring::rand::SystemRandom::new())?.expose();
+        Ok(Self { fleet, decree: 0, seed })
+    }
+
+    fn pair(&self) -> Ed25519KeyPair {
+        Ed25519KeyPair::from_seed_unchecked(&self.seed).expect("any 32 bytes are a seed")
+    }
+
+    pub fn key(&self) -> TicketKey {
+        TicketKey(self.pair().public_key().as_ref().try_into().expect("it has 32 bytes"))
+    }
+}
+
+impl fmt::Display for Ticket {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{PREFIX}-{}-{}-{}", self.fleet, self.decree, hex::encode(self.seed))
+    }
+}
+
+impl FromStr for Ticket {
+    type Err = anyhow::Error;
+
+    fn from_str(text: &str) -> anyhow::Result<Self> {
+        let parse = || match Vec::from_iter(text.trim().split('-'))[..] {
+            [PREFIX, fleet, decree, seed] => Some(Self {
+                fleet: fleet.parse().ok()?,
+                decree: decree.parse().ok()?,
+                seed: hex::decode(seed).ok()?.try_into().ok()?,
+            }),
+            _ => None,
+        };
+        parse().context("the ticket is not one that `meshrow member ticket` printed")
+    }
+}
+
+type Tag = [u8; 16];
+
+/// What a node shows in a handshake. All of it is bound to its key, so no other can use it.
+#[derive(Default, Serialize, Deserialize)]
+struct Credentials {
+    /// By its ticket, or empty.
+    signature: Vec<u8>,
+    /// One for each ticket that it knows of.
+    tags: Vec<Tag>,
+}
+
+fn tag(ticket: TicketKey, node: PublicKey) -> Tag {
+    let hash = hmac::sign(&hmac::Key::new(hmac::HMAC_SHA256, &ticket.0), &node.0);
+    *hash.as_ref().first_chunk().expect("SHA-256 is longer")
+}
+
+struct ByAllowList {
+    list: AllowList,
+    /// This node's ticket, unless that is revoked.
+    held: Option<TicketKey>,
+    credentials: Credentials,
+}
+
+/// The judge for the node with this key and ticket, unless the fleet's secret is enough.
+pub(crate) fn judge(
+    fleet_state: &FleetState,
+    own: PublicKey,
+    ticket: Option<&Ticket>,
+) -> Option<Box<dyn Judge>> {
+    let held = ticket.map(|it| HeldTicket { fleet: it.fleet, decree: it.decree, key: it.key() });
+    let list = fleet_state.allow_list(NodeKey(own.0), held)?;
+    let credentials = Credentials {
+        signature: ticket.map(|it| it.pair().sign(&own.0).as_ref().to_vec()).unwrap_or_default(),
+        tags: list.tickets().iter().map(|ticket| tag(*ticket, own)).collect(),
+    };
+    let held = held.map(|it| it.key).filter(|key| list.tickets().contains(key));
+    Some(Box::new(ByAllowList { list, held, credentials }))
+}
+
+impl Judge for ByAllowList {
+    fn credentials(&self) -> Vec<u8> {
+        postcard::to_stdvec(&self.credentials).expect("they are plain data")
+    }
+
+    fn judge(&self, key: PublicKey, credentials: &[u8]) -> Result<(), Refusal> {
+        let is_vouched = || {
+            let Credentials { signature, tags } =
+                postcard::from_bytes(credentials).unwrap_or_default();
+            let knows = |ticket| tags.iter().any(|it| it.ct_eq(&tag(ticket, key)).into());
+            let holds = |ticket: &TicketKey| {
+                UnparsedPublicKey::new(&ED25519, ticket.0).verify(&key.0, &signature).is_ok()
+            };
+            self.held.is_some_and(knows) || self.list.tickets().iter().any(holds)
+        };
+        self.list.judge(NodeKey(key.0), is_vouched).map_err(|distrust| match distrust {
+            Distrust::Unknown => Refusal::Unknown,
+            Distrust::Retired(member) => Refusal::Retired(member.0),
+            Distrust::Evicted => Refusal::Evicted,
+            Distrust::SelfEvicted => Refusal::SelfEvicted,
+        })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use meshrow_core::author::Author;
+    use meshrow_core::control::{Control, Decree, MemberInfo};
+    use meshrow_core::ids::{MemberId, OriginId};
+
+    use super::*;
+
+    fn decree(fleet_state: &mut FleetState, decree: Decree) -> u64 {
+        let control = Control::Decree { number: fleet_state.decree_number() + 1, decree };
+        fleet_state.apply(&Author::new(OriginId(1)).control(fleet_state, 1, control).unwrap());
+        fleet_state.decree_number()
+    }
+
+    #[test]
+    fn a_ticket_introduces_its_holder_and_the_fleet_to_each_other_and_nobody_else() {
+        let address = ([127, 0, 0, 1], 1).into();
+        let info = MemberInfo { name: "a".into(), region: "".into(), address, http: "".into() };
+        let (empty, mut state) = (FleetState::default(), FleetState::default());
+        state.apply(&Author::new(OriginId(1)).found(1, FleetId(7), MemberId(1), info));
+        let eviction = |member| Decree::Evict { member: MemberId(member), heir: MemberId(1) };
+        decree(&mut state, eviction(2));
+        let (before, mut ticket) = (state.clone(), Ticket::generate(FleetId(7)).unwrap());
+        ticket.decree =
+            decree(&mut state, Decree::Ticket { key: ticket.key(), revokes_others: false });
+        let ticket: Ticket = format!(" {ticket}\r\n").parse().unwrap();
+
+        let node = |state: &FleetState, key, ticket| {
+            (PublicKey([key; 32]), judge(state, PublicKey([key; 32]), ticket).unwrap())
+        };
+        type Party = (PublicKey, Box<dyn Judge>);
+        let trusts =
+            |one: &Party, other: &Party| one.1.judge(other.0, &other.1.credentials()).is_ok();
+        let (member, newcomer) = (node(&state, 1, None), node(&empty, 3, Some(&ticket)));
+        assert!(trusts(&member, &newcomer) && trusts(&newcomer, &member));
+
+        let evicted = node(&before, 2, None);
+        assert!(!trusts(&member, &evicted) && !trusts(&newcomer, &evicted));
+        assert!(member.1.judge(evicted.0, &newcomer.1.credentials()).is_err());
+        assert!(newcomer.1.judge(evicted.0, &member.1.credentials()).is_err());
+        // All that a member stores admits no other key.
+        assert!(!trusts(&member, &node(&state, 4, None)));
+
+        decree(&mut state, eviction(5));
+        assert!(!trusts(&node(&state, 1, None), &newcomer));
+        assert!(!trusts(&node(&state, 1, Some(&ticket)), &newcomer));
+    }
+}

@@ -186,6 +186,9 @@ impl Scenario {
     }
 
     fn write(&mut self, host: Host) {
+        if !self.is_living(host) {
+            return;
+        }
         let (rng, schema) = (&mut self.rng, &self.world.disk(host).schema);
         let mut statements = Vec::new();
         for _ in 0..rng.usize(1..4) {

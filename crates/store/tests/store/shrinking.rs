@@ -1,10 +1,11 @@
 //! What is known of a page must not outlive a shrinking that takes the page away.
 
+use fastrand::Rng;
 use meshrow_store::Database;
 use rusqlite::{Connection, OpenFlags};
 
-use crate::node::{Node, fleet};
-use crate::power::{Image, after_cut, contents, image, journals};
+use crate::node::{Node, fleet, seeds};
+use crate::power::{Image, after_cut, contents, image, journals, write_back};
 
 const T: &str = "CREATE TABLE t (k PRIMARY KEY, a, b)";
 const FILL: &str = "WITH RECURSIVE n(i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n)
@@ -69,4 +70,57 @@ fn a_hole_where_a_file_once_had_a_page_is_no_damage() {
     assert!(!node.db.cut_wal().unwrap());
     drop(reader);
     node.db.close().unwrap();
+}
+
+/// Grows, changes, shrinks or checkpoints the file, or begins or ends another program's read.
+fn step(node: &mut Node, small: &Node, reader: &mut Option<Connection>, rng: &mut Rng, time: u64) {
+    let (from, rows, len) = (rng.u32(..300), rng.u32(1..100), rng.u32(..1500));
+    let fill = format!(
+        "WITH RECURSIVE n(i) AS (SELECT {from} UNION ALL SELECT i + 1 FROM n)
+         REPLACE INTO t SELECT i, {time}, printf('%.{len}c', 'x') FROM n LIMIT {rows}"
+    );
+    match rng.u8(..9) {
+        0 | 1 => drop(node.write(time, &[&fill])),
+        2 => {
+            drop(node.write(time, &[&format!("UPDATE t SET a = {time} WHERE k % 9 = {from} % 9")]))
+        }
+        3 => drop(node.write(time, &[&format!("DELETE FROM t WHERE k > {from}")])),
+        4 => node.db.replace_with(&small.db).unwrap(),
+        5 if reader.take().is_none() => {
+            let flags = OpenFlags::SQLITE_OPEN_READ_ONLY;
+            let conn = reader.insert(Connection::open_with_flags(node.path(), flags).unwrap());
+            conn.execute_batch("BEGIN; PRAGMA schema_version").unwrap();
+        }
+        6 => node.db.look_at_held_read().unwrap(),
+        _ => drop(node.db.cut_wal().unwrap()),
+    }
+}
+
+#[test]
+fn a_fleet_of_one_loses_nothing_in_a_run_of_power_cuts_while_its_file_grows_and_shrinks() {
+    for seed in seeds(0..3) {
+        let (rng, [mut node, small]) = (&mut Rng::with_seed(seed), fleet(T));
+        let (mut disk, mut time) = (image(node.dir.path()), 0);
+        // With more cuts the journals would fill, and the file would be synced.
+        for cut in 0..10 {
+            node.db.guard_second_names().and_then(|()| node.db.sync_commits(true)).unwrap();
+            let mut reader = None;
+            for _ in 0..rng.u8(..12) {
+                time += 1;
+                step(&mut node, &small, &mut reader, rng, time);
+                let cache = image(node.dir.path());
+                write_back(rng, &mut disk, &cache);
+                if rng.u8(..4) == 0 {
+                    disk[0].truncate(cache[0].len());
+                }
+            }
+            let (expected, oldest) = (contents(node.db.connection()), journals(node.dir.path())[0]);
+            drop(reader);
+            node = restart(&node, |files| files.clone_from(&disk));
+            assert_eq!(contents(node.db.connection()), expected, "seed {seed}, cut {cut}");
+            if journals(node.dir.path()) == [oldest] {
+                disk = image(node.dir.path());
+            }
+        }
+    }
 }

@@ -72,7 +72,7 @@ pub enum Affinity {
 
 impl Affinity {
     /// By SQLite's rules, which look for these letters in the declared type, in this order.
-    pub(crate) fn of(declared: &str) -> Self {
+    pub fn of(declared: &str) -> Self {
         let declared = declared.to_ascii_uppercase();
         let has = |parts: &[&str]| parts.iter().any(|part| declared.contains(part));
         if has(&["INT"]) {

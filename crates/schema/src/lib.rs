@@ -24,6 +24,7 @@ mod rules;
 mod scratch;
 mod sizes;
 mod syntax;
+mod text;
 mod tidy;
 mod views;
 mod weight;
@@ -41,6 +42,7 @@ pub use plan::{Draft, plan, plan_unjudged};
 pub use postgres::postgres_mark;
 pub use released::ReleasedSpelling;
 pub use syntax::target_of;
+pub use text::{IndexText, TableText};
 pub use tidy::tidy;
 pub use views::with_postgres_names;
 

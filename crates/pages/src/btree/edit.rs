@@ -1,0 +1,181 @@
+//! Finds one entry of a tree, and reads, adds, replaces or removes it.
+
+use super::balance::{Balancer, Change, Step, is_sparse};
+use super::overflow::make_body;
+use super::page::{Chain, Page};
+use super::search::{Key, UNKNOWN};
+use super::{Entry, Guesses, Kind, MOST_LEVELS, Tree};
+use crate::error::{Parsed, damaged};
+use crate::{Error, Pages, PagesMut, Result, ValueRef};
+
+/// A place in a tree. It is good from a [`find`](Self::find) until the next edit.
+pub(crate) struct Position {
+    pub guesses: Guesses,
+    kind: Kind,
+    /// The pages above it, each with the child that was taken.
+    ancestors: Vec<Step>,
+    here: Step,
+    body: Vec<u8>,
+    balancer: Balancer,
+}
+
+impl Default for Position {
+    fn default() -> Self {
+        let (guesses, ancestors, here, body, balancer) = Default::default();
+        Self { guesses, kind: Kind::Index, ancestors, here, body, balancer }
+    }
+}
+
+pub(super) fn too_deep(page: u32) -> Error {
+    damaged(page, "its tree runs in a circle")
+}
+
+impl Position {
+    /// Goes to the entry with this key, or to where it would be. Says whether there is one.
+    pub fn find(
+        &mut self,
+        pages: &mut impl Pages,
+        tree: &Tree,
+        key: &[ValueRef<'_>],
+    ) -> Result<bool> {
+        let (guesses, key) = (self.guesses.of(tree, key), Key::new(tree, key)?);
+        let (kind, mut number) = (tree.kind(), tree.root);
+        self.kind = kind;
+        self.ancestors.clear();
+        for depth in 0..MOST_LEVELS {
+            let page = Page::new(pages.read(number)?, kind, number)?;
+            let guess = guesses.get(depth).copied().unwrap_or(UNKNOWN);
+            let (place, child) = match key.search(&page, guess) {
+                Some(place) => (place, place.child(&page)),
+                None => {
+                    let place = key.search_whole(pages, number, guess)?;
+                    (place, place.child(&Page::new(pages.read(number)?, kind, number)?))
+                }
+            };
+            if let Some(guess) = guesses.get_mut(depth) {
+                *guess = place.cell as u16;
+            }
+            self.here = Step { page: number, cell: place.cell };
+            number = child.in_page(number)?;
+            if number == 0 {
+                return Ok(place.is_exact);
+            }
+            self.ancestors.push(self.here);
+        }
+        Err(too_deep(number))
+    }
+
+    /// Goes on to the last entry under this page, and says whether there is one.
+    fn go_to_last(&mut self, pages: &mut impl Pages, mut number: u32) -> Result<bool> {
+        while self.ancestors.len() < MOST_LEVELS {
+            let page = Page::new(pages.read(number)?, self.kind, number)?;
+            if page.format.is_leaf {
+                self.here = Step { page: number, cell: page.cells.saturating_sub(1) };
+                return Ok(page.cells > 0);
+            }
+            self.ancestors.push(Step { page: number, cell: page.cells });
+            number = page.child(page.cells).in_page(number)?;
+        }
+        Err(too_deep(number))
+    }
+
+    /// The highest rowid in a tree, or zero if it is empty.
+    pub fn last_rowid(&mut self, pages: &mut impl Pages, tree: &Tree) -> Result<i64> {
+        self.kind = tree.kind();
+        self.ancestors.clear();
+        if !self.go_to_last(pages, tree.root)? {
+            return Ok(0);
+        }
+        Ok(self.page(pages)?.cell(self.here.cell).in_page(self.here.page)?.rowid)
+    }
+
+    /// The page to blame for a malformed record.
+    pub fn page_number(&self) -> u32 {
+        self.here.page
+    }
+
+    #[inline(always)]
+    fn page<'a>(&self, pages: &'a mut impl Pages) -> Result<Page<&'a [u8]>> {
+        Page::new(pages.read(self.here.page)?, self.kind, self.here.page)
+    }
+
+    /// Makes `record` the entry's.
+    pub fn read(&self, pages: &mut impl Pages, record: &mut Vec<u8>) -> Result<()> {
+        let page = self.page(pages)?;
+        let cell = page.cell(self.here.cell).in_page(self.here.page)?;
+        record.clear();
+        record.extend_from_slice(cell.local);
+        let rest = cell.rest;
+        if rest.bytes == 0 { Ok(()) } else { rest.append_to(pages, record) }
+    }
+
+    fn chain(&self, pages: &mut impl Pages) -> Result<Chain> {
+        Ok(self.page(pages)?.cell(self.here.cell).in_page(self.here.page)?.rest)
+    }
+
+    /// Adds the entry whose key was not found.
+    pub fn insert(&mut self, pages: &mut impl PagesMut, entry: Entry<'_>) -> Result<()> {
+        make_body(pages, self.kind, entry, Chain::default(), &mut self.body)?;
+        self.change(pages, Change::Insert)
+    }
+
+    /// Replaces the entry that was found by one with an equal key.
+    pub fn replace(&mut self, pages: &mut impl PagesMut, entry: Entry<'_>) -> Result<()> {
+        let old = self.chain(pages)?;
+        make_body(pages, self.kind, entry, old, &mut self.body)?;
+        self.change(pages, Change::Replace)
+    }
+
+    /// Removes the entry that was found by this key.
+    pub fn remove(
+        &mut self,
+        pages: &mut impl PagesMut,
+        tree: &Tree,
+        key: &[ValueRef<'_>],
+    ) -> Result<()> {
+        let old = self.chain(pages)?;
+        match self.page(pages)?.child(self.here.cell).in_page(self.here.page)? {
+            0 => self.change(pages, Change::Remove)?,
+            child => {
+                // The entry before it leaves its leaf and takes its place, which may move meanwhile.
+                self.ancestors.push(self.here);
+                self.go_to_last(pages, child)?;
+                let leaf = self.page(pages)?;
+                leaf.cell(self.here.cell).in_page(self.here.page)?.body.clone_into(&mut self.body);
+                self.change(pages, Change::Remove)?;
+                if !self.find(pages, tree, key)? {
+                    return Err(damaged(self.here.page, "its tree is out of order"));
+                }
+                self.change(pages, Change::Replace)?;
+            }
+        }
+        old.release(pages)
+    }
+
+    fn change(&mut self, pages: &mut impl PagesMut, change: Change) -> Result<()> {
+        let (Step { page: number, cell }, body) = (self.here, &self.body[..]);
+        let page = self.page(pages)?;
+        let (format, has_old) = (page.format, change != Change::Insert);
+        let old = if has_old { page.cell(cell).in_page(number)?.body } else { &[] };
+        if change == Change::Replace && old == body {
+            return Ok(());
+        }
+        let before = if has_old { format.cost(old.len()) } else { 0 };
+        let after = if change == Change::Remove { 0 } else { format.cost(body.len()) };
+        if before != after {
+            let used = page.used().and_then(|it| (it + after).checked_sub(before));
+            let (used, is_root) = (used.in_page(number)?, self.ancestors.is_empty());
+            if used > format.capacity() || after < before && is_sparse(format, used) && !is_root {
+                let path = (&mut self.ancestors, self.here);
+                return self.balancer.change(pages, self.kind, path, change, body);
+            }
+        }
+        let mut page = Page::new(pages.write(number)?, self.kind, number)?;
+        match change {
+            Change::Insert => page.insert(cell, 0, body),
+            Change::Replace => page.replace(cell, body),
+            Change::Remove => page.remove(cell),
+        }
+        .in_page(number)
+    }
+}

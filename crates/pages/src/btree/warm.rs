@@ -1,0 +1,114 @@
+//! Guesses of where keys are, and prefetching.
+//!
+//! A guess only chooses which cell a search tries first. So a wrong one costs time and nothing else.
+
+use std::hash::{BuildHasher, Hasher};
+
+use super::Tree;
+use super::page::Page;
+use super::search::{Key, UNKNOWN};
+use crate::{Pages, ValueRef};
+
+/// How many keys go down together.
+pub(crate) const WINDOW: usize = 32;
+/// How many keys ahead a whole page is fetched.
+const AHEAD: usize = 3;
+const CACHE_LINE: usize = 64;
+/// More of a large page would cost more than the misses that it saves.
+const MOST_FETCHED: usize = 4096;
+
+/// The cell to try in each page from the root down.
+pub(super) type Guess = [u16; 12];
+
+pub(crate) struct Guesses {
+    /// By a hash of the root, where the last search of a tree went.
+    last: Box<[Guess; 64]>,
+    /// Each key of the last window, as its hash.
+    hashes: [u32; WINDOW],
+    warmed: [Guess; WINDOW],
+}
+
+impl Default for Guesses {
+    fn default() -> Self {
+        Self { last: Box::new([[UNKNOWN; _]; _]), hashes: [0; _], warmed: [[UNKNOWN; _]; _] }
+    }
+}
+
+impl Guesses {
+    /// The search should leave there the cells that it took.
+    pub(super) fn of(&mut self, tree: &Tree, key: &[ValueRef<'_>]) -> &mut Guess {
+        let (hash, last) = (hash(tree, key), &mut self.last[tree.root as usize % 61]);
+        if let Some(at) = self.hashes.iter().position(|it| *it == hash) {
+            *last = self.warmed[at];
+        }
+        last
+    }
+
+    /// Takes a [`WINDOW`] of keys down their trees a level at a time, so that their cache misses overlap.
+    pub fn warm<'a>(
+        &mut self,
+        pages: &impl Pages,
+        keys: impl Iterator<Item = (&'a Tree, &'a [ValueRef<'a>])>,
+    ) {
+        let (mut going, mut count) = ([(0, Key::Rowid(0), 0); WINDOW], 0);
+        for (tree, values) in keys.take(WINDOW) {
+            let Ok(key) = Key::new(tree, values) else { continue };
+            (self.hashes[count], self.warmed[count]) = (hash(tree, values), [UNKNOWN; _]);
+            going[count] = (count, key, tree.root);
+            count += 1;
+        }
+        let mut found = [None; WINDOW];
+        for depth in 0..self.warmed[0].len() {
+            let found = &mut found[..std::mem::take(&mut count)];
+            for (bytes, (.., number)) in found.iter_mut().zip(&going) {
+                *bytes = pages.peek(*number).inspect(|bytes| prefetch(&bytes[..1]));
+            }
+            let (mut fetched, mut last) = (0, (0, UNKNOWN));
+            for turn in 0..found.len() + AHEAD {
+                if let Some(Some(bytes)) = found.get(turn)
+                    && std::mem::replace(&mut fetched, going[turn].2) != fetched
+                {
+                    prefetch(&bytes[..bytes.len().min(MOST_FETCHED)]);
+                }
+                let Some(turn) = turn.checked_sub(AHEAD) else { continue };
+                let (at, key, number) = going[turn];
+                let page = found[turn].and_then(|it| Page::new(it, key.kind(), number).ok());
+                let Some(page) = page.filter(|page| !page.format.is_leaf) else { continue };
+                let guess = if last.0 == number { last.1 } else { UNKNOWN };
+                let Some(place) = key.search(&page, guess) else { continue };
+                last = (number, place.cell as u16);
+                self.warmed[at][depth] = last.1;
+                if let Some(child @ 1..) = place.child(&page) {
+                    going[count] = (at, key, child);
+                    count += 1;
+                }
+            }
+        }
+    }
+}
+
+fn hash(tree: &Tree, key: &[ValueRef<'_>]) -> u32 {
+    let mut hasher = foldhash::fast::FixedState::with_seed(tree.root.into()).build_hasher();
+    for value in key {
+        match *value {
+            ValueRef::Null => {}
+            ValueRef::Integer(number) => hasher.write_i64(number),
+            ValueRef::Real(number) => hasher.write_u64(number.to_bits()),
+            ValueRef::Text(bytes) | ValueRef::Blob(bytes) => hasher.write(bytes),
+        }
+    }
+    hasher.finish() as u32
+}
+
+#[inline]
+#[allow(unsafe_code)]
+fn prefetch(bytes: &[u8]) {
+    for _line in bytes.chunks(CACHE_LINE) {
+        #[cfg(target_arch = "x86_64")]
+        // SAFETY: every x86-64 processor has the instruction, and it cannot fault.
+        unsafe {
+            use std::arch::x86_64::{_MM_HINT_T1, _mm_prefetch};
+            _mm_prefetch::<_MM_HINT_T1>(_line.as_ptr().cast());
+        }
+    }
+}

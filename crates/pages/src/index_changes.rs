@@ -1,0 +1,99 @@
+//! Changes to indexes that have yet to be made.
+
+use std::ops::Range;
+
+use crate::btree::{Position, WINDOW};
+use crate::error::damaged;
+use crate::record::{self, ValueList};
+use crate::table::Index;
+use crate::{Entry, PagesMut, Result, Tree, ValueRef};
+
+#[derive(Default)]
+pub(crate) struct IndexChanges {
+    changes: Vec<Change>,
+    records: Vec<u8>,
+    sort_keys: Vec<u8>,
+}
+
+struct Change {
+    tree: Tree,
+    record: Range<usize>,
+    sort_key: Range<usize>,
+    adds: bool,
+}
+
+impl IndexChanges {
+    pub fn len(&self) -> usize {
+        self.changes.len()
+    }
+
+    pub fn bytes(&self) -> usize {
+        2 * self.records.len() + size_of_val(&self.changes[..])
+    }
+
+    pub fn truncate(&mut self, len: usize) {
+        self.changes.truncate(len);
+        self.records.truncate(self.changes.last().map_or(0, |last| last.record.end));
+    }
+
+    /// Notes that the row's entry, if it has one, is to be added or removed. Gives its length.
+    pub fn push(&mut self, index: &Index, row: &[ValueRef<'_>], adds: bool) -> usize {
+        let start = self.records.len();
+        index.encode(row, &mut self.records);
+        let record = start..self.records.len();
+        if !record.is_empty() {
+            self.changes.push(Change { tree: index.tree.clone(), record, sort_key: 0..0, adds });
+        }
+        self.records.len() - start
+    }
+
+    /// Changes of equal keys keep their order.
+    pub fn sort(&mut self) {
+        let keys = &mut self.sort_keys;
+        keys.clear();
+        for change in &mut self.changes {
+            let start = keys.len();
+            change.tree.sort_key(&self.records[change.record.clone()], keys);
+            change.sort_key = start..keys.len();
+        }
+        self.changes.sort_by_key(|change| (change.tree.root, &keys[change.sort_key.clone()]));
+    }
+
+    /// Leaves none, even if it fails.
+    pub fn apply(&mut self, pages: &mut impl PagesMut, position: &mut Position) -> Result<()> {
+        let apply = |window| self.apply_window(pages, position, window);
+        let outcome = self.changes.chunks(WINDOW).try_for_each(apply);
+        self.truncate(0);
+        outcome
+    }
+
+    fn apply_window(
+        &self,
+        pages: &mut impl PagesMut,
+        position: &mut Position,
+        window: &[Change],
+    ) -> Result<()> {
+        let record = |change: &Change| &self.records[change.record.clone()];
+        let mut values =
+            ValueList::with_capacity(window.iter().map(|it| it.tree.parts.len()).sum());
+        window.iter().for_each(|change| values.extend(record::values(record(change))));
+        let keys =
+            || window.iter().scan(&values[..], |rest, it| rest.split_off(..it.tree.parts.len()));
+        position.guesses.warm(pages, window.iter().map(|change| &change.tree).zip(keys()));
+        for (change, key) in window.iter().zip(keys()) {
+            match (change.adds, position.find(pages, &change.tree, key)?) {
+                (true, false) => {
+                    position.insert(pages, Entry { rowid: 0, record: record(change) })?
+                }
+                (false, true) => position.remove(pages, &change.tree, key)?,
+                _ => {
+                    return Err(damaged(
+                        position.page_number(),
+                        "an index disagrees with its table",
+                    ));
+                }
+            }
+        }
+        Ok(())
+    }
+}

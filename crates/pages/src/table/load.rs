@@ -1,0 +1,238 @@
+//! Makes a table's plan from what SQLite says of it.
+
+use std::cell::RefCell;
+
+use meshrow_schema::lexer::{self, Token};
+use meshrow_schema::{IndexText, TableText, quote};
+use rusqlite::Connection;
+use rusqlite::limits::Limit;
+
+use super::column::Column;
+use super::computed::{Computer, Copied};
+use super::{Index, Table};
+use crate::Tree;
+use crate::order::{Collation, Part};
+
+/// Why only SQL can write a table.
+#[derive(Clone, Debug, thiserror::Error)]
+#[error("{0}")]
+pub struct Unsupported(String);
+
+impl From<rusqlite::Error> for Unsupported {
+    fn from(error: rusqlite::Error) -> Self {
+        Self(error.to_string())
+    }
+}
+
+impl From<&str> for Unsupported {
+    fn from(why: &str) -> Self {
+        Self(why.into())
+    }
+}
+
+type Result<T> = std::result::Result<T, Unsupported>;
+
+impl Table {
+    /// The plan of a table in the main database, whose pages must have no reserved bytes.
+    pub fn load(conn: &Connection, name: &str) -> Result<Self> {
+        Self::load_with(conn, name, |_| Ok(()))
+    }
+
+    /// `set_up` gives functions and limits to the connection on which the plan computes expressions.
+    pub fn load_with(
+        conn: &Connection,
+        name: &str,
+        set_up: impl FnOnce(&mut Connection) -> rusqlite::Result<()>,
+    ) -> Result<Self> {
+        let select = "SELECT rootpage, sql FROM main.sqlite_schema
+                      WHERE type = 'table' AND name = ? COLLATE NOCASE AND rootpage > 1";
+        let (root, sql): (u32, String) = all(conn, select, name)?.pop().ok_or("no such table")?;
+        let text = TableText::of(&sql).ok_or("it has no column list")?;
+        refuse_hidden_work(conn, name, &sql)?;
+        let mut loader = Loader::new(conn, root)?;
+        loader.add_columns(name, text.is_strict)?;
+        loader.add_indexes(name, text.has_rowid)?;
+
+        let Loader { mut table, names, expressions, .. } = loader;
+        if !expressions.is_empty() {
+            let mut own = Connection::open_in_memory()?;
+            own.set_limit(Limit::SQLITE_LIMIT_LENGTH, conn.limit(Limit::SQLITE_LIMIT_LENGTH)?)?;
+            set_up(&mut own)?;
+            let (sources, inputs) = (expressions.iter().chain(&text.generations), names.len());
+            let has_virtual = |index: &&Index| index.reads().any(|slot| table.is_virtual(slot));
+            let mut from =
+                Vec::from_iter(table.indexes.iter().filter(has_virtual).flat_map(Index::reads));
+            table.indexes_virtual_slots = !from.is_empty();
+            from.extend(columns_named(&names, sources)?.into_iter().chain([table.key[0]]));
+            table.computed_from = from;
+            let TableText { definitions, is_strict, .. } = text;
+            let copy = Copied { name, definitions, is_strict, inputs };
+            table.computer = Some(RefCell::new(Computer::new(own, &copy, &expressions)?));
+        }
+        Ok(table)
+    }
+}
+
+fn all<T>(conn: &Connection, select: &str, name: &str) -> Result<Vec<T>>
+where
+    T: for<'a> TryFrom<&'a rusqlite::Row<'a>, Error = rusqlite::Error>,
+{
+    let mut select = conn.prepare(select)?;
+    Ok(select.query_map([name], |row| row.try_into())?.collect::<rusqlite::Result<_>>()?)
+}
+
+/// Fails if SQLite does more for a write than change the table and its indexes.
+fn refuse_hidden_work(conn: &Connection, name: &str, sql: &str) -> Result<()> {
+    let select = "SELECT 'it has a trigger' FROM main.sqlite_schema
+                  WHERE type = 'trigger' AND tbl_name = ? COLLATE NOCASE
+        UNION ALL SELECT 'its file has pointer maps' FROM pragma_auto_vacuum WHERE auto_vacuum
+        UNION ALL SELECT 'its file is in UTF-16' FROM pragma_encoding WHERE encoding != 'UTF-8'";
+    if lexer::tokens(sql).any(|token| token.is("AUTOINCREMENT")) {
+        return Err("it has AUTOINCREMENT".into());
+    }
+    all(conn, select, name)?.pop().map_or(Ok(()), |(why,)| Err(Unsupported(why)))
+}
+
+/// The columns whose names appear in these expressions.
+fn columns_named<'a>(
+    names: &[String],
+    sql: impl Iterator<Item = &'a String>,
+) -> Result<Vec<usize>> {
+    let words = Vec::from_iter(sql.flat_map(|it| lexer::tokens(it)).map(|it| Token::unquoted(&it)));
+    let is_in = |list: &[String], name: &str| list.iter().any(|it| it.eq_ignore_ascii_case(name));
+    if ["rowid", "_rowid_", "oid"].iter().any(|it| is_in(&words, it) && !is_in(names, it)) {
+        return Err("an index's condition may read the rowid".into());
+    }
+    Ok((0..names.len()).filter(|at| is_in(&words, &names[*at])).collect())
+}
+
+struct Loader<'a> {
+    conn: &'a Connection,
+    table: Table,
+    /// Of the columns that are not generated.
+    names: Vec<String>,
+    /// Of each column, in SQLite's order.
+    slots: Vec<usize>,
+    /// Of each computed slot.
+    expressions: Vec<String>,
+}
+
+impl<'a> Loader<'a> {
+    fn new(conn: &'a Connection, root: u32) -> Result<Self> {
+        let table = Table {
+            tree: Tree { root, parts: [].into() },
+            columns: Vec::new(),
+            generated: Vec::new(),
+            stored: Vec::new(),
+            key: Vec::new(),
+            indexes: Vec::new(),
+            key_index: None,
+            slots: 0,
+            computed_from: Vec::new(),
+            indexes_virtual_slots: false,
+            computer: None,
+            most_bytes: conn.limit(Limit::SQLITE_LIMIT_LENGTH)? as usize,
+        };
+        Ok(Self { conn, table, names: Vec::new(), slots: Vec::new(), expressions: Vec::new() })
+    }
+
+    fn add_computed(&mut self, expression: String) -> usize {
+        self.expressions.push(expression);
+        self.table.slots += 1;
+        self.table.slots - 1
+    }
+
+    fn add_columns(&mut self, table: &str, is_strict: bool) -> Result<()> {
+        const ORDINARY: u8 = 0;
+        const VIRTUAL: u8 = 2;
+        let select = "SELECT hidden, name, type, \"notnull\", dflt_value, pk
+                      FROM pragma_table_xinfo(?, 'main') ORDER BY cid";
+        let columns: Vec<(u8, String, String, bool, Option<String>, u32)> =
+            all(self.conn, select, table)?;
+        self.table.slots = columns.iter().filter(|it| it.0 == ORDINARY).count() + 1;
+        let has_defaults = columns.iter().any(|it| it.4.is_some());
+        let scratch = has_defaults.then(Connection::open_in_memory).transpose()?;
+        let mut key = Vec::new();
+        for (kind, name, declared, not_null, default, place_in_key) in columns {
+            let mut column = Column::new(&declared, is_strict, not_null);
+            if let Some((scratch, sql)) = scratch.as_ref().zip(default) {
+                column.set_default(scratch, &sql)?;
+            }
+            let slot = if kind == ORDINARY {
+                self.table.columns.push(column);
+                self.names.push(name);
+                self.names.len() - 1
+            } else {
+                self.table.generated.push(column);
+                self.add_computed(quote(&name))
+            };
+            self.slots.push(slot);
+            self.table.stored.extend((kind != VIRTUAL).then_some(slot));
+            key.extend((place_in_key > 0).then_some((place_in_key, slot)));
+        }
+        key.sort_unstable();
+        self.table.key = key.into_iter().map(|(_, slot)| slot).collect();
+        Ok(())
+    }
+
+    fn add_indexes(&mut self, table: &str, has_rowid: bool) -> Result<()> {
+        let select = "SELECT list.name, \"unique\", origin, ifnull(rootpage, 0), sql
+                      FROM pragma_index_list(?, 'main') AS list
+                      LEFT JOIN main.sqlite_schema AS it ON it.name = list.name AND type = 'index'";
+        let list: Vec<(String, bool, String, u32, Option<String>)> = all(self.conn, select, table)?;
+        for (name, is_unique, origin, root, sql) in list {
+            let (index, keys) = self.index(name, root, sql.as_deref())?;
+            let table = &mut self.table;
+            if is_unique {
+                // A table with no primary key is keyed by its one UNIQUE constraint.
+                let is_key = origin == "pk" || origin == "u" && table.key.is_empty();
+                table.key = index.slots[..keys].to_vec();
+                let is_plain = |(at, slot): (usize, &usize)| {
+                    *slot < table.columns.len() && !table.key[..at].contains(slot)
+                };
+                if !is_key || !table.key.iter().enumerate().all(is_plain) {
+                    return Err(Unsupported(format!("{} is unique, and no plain key", index.name)));
+                }
+                if !has_rowid {
+                    (table.tree.parts, table.stored) =
+                        (index.tree.parts[..keys].into(), index.slots);
+                    continue;
+                }
+                table.key_index = Some(Tree { root, parts: index.tree.parts[..keys].into() });
+            }
+            table.indexes.push(index);
+        }
+        if self.table.key.is_empty() {
+            self.table.key.push(self.table.rowid_slot());
+        }
+        Ok(())
+    }
+
+    /// Also gives the number of its declared terms.
+    fn index(&mut self, name: String, root: u32, sql: Option<&str>) -> Result<(Index, usize)> {
+        const ROWID: i32 = -1;
+        let IndexText { terms, condition } = sql.and_then(IndexText::of).unwrap_or_default();
+        // A term may raise an error on the rows that the condition leaves out.
+        let guarded = |term: &str| match &condition {
+            Some(condition) => format!("CASE WHEN ({condition}) THEN ({term}) END"),
+            None => term.to_owned(),
+        };
+        let select =
+            "SELECT cid, desc, coll, key FROM pragma_index_xinfo(?, 'main') ORDER BY seqno";
+        let values: Vec<(i32, bool, String, bool)> = all(self.conn, select, &name)?;
+        let (mut parts, mut slots) = (Vec::new(), Vec::new());
+        for (at, (column, descends, collation, _)) in values.iter().enumerate() {
+            let unknown = || Unsupported(format!("{name} has the collation {collation}"));
+            let collation = Collation::named(collation).ok_or_else(unknown)?;
+            parts.push(Part { collation, descends: *descends });
+            slots.push(match *column {
+                0.. => self.slots[*column as usize],
+                ROWID => self.table.rowid_slot(),
+                _ => self.add_computed(guarded(terms.get(at).ok_or("an index cannot be parsed")?)),
+            });
+        }
+        let condition = condition.is_some().then(|| self.add_computed(guarded("1")));
+        let index = Index { name, tree: Tree { root, parts: parts.into() }, slots, condition };
+        Ok((index, values.iter().filter(|it| it.3).count()))
+    }
+}

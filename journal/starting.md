@@ -47,6 +47,20 @@ Two designs tried to keep a refused run's writes, and both lost:
 - An image took back its lost writes only once it was vouched for, but could not catch up with its
   vouchers without them. It now takes them as soon as a sound member holds its start.
 
+These are the sweeps at 499d6b5, which found the last two.
+
+| Seeds from | Seeds | Inside the model | Failures there | Failures beyond it |
+|---|---|---|---|---|
+| 53000000, and the three staged kinds below 4000000000 | 20,000 | 14,106 | 2 | 1 stale answer |
+| 4053000000: several images | 1,000 | 256 | 0 | 2 revived rows, 1 fork, 1 wait |
+| 5053000000: a minority of images | 2,000 | 1,314 | 0 | 2 waits |
+| 6053000000: images beside one member | 2,000 | 1,371 | 2 | 1 stranding, 1 divergence |
+| 7053000000: moves | 1,500 | 1,402 | 2 | 0 |
+
+Of the six inside the model, three were the simulator's own. It counted a pause against a voter's
+recovery, took a stranger at a voter's address for a vacancy, and wrote to a destroyed machine. One was
+a delay of 4 s before a snapshot, and two are above. Beyond the model, 9 of 8,051 histories failed.
+
 ## Moves
 
 A moved disk used to give up its id, join as a stranger, and ask for its seat later. A restart or a

@@ -72,14 +72,8 @@ impl Schema {
 
     /// Gives the times, UUIDs and booleans in a client's statement the forms in which they are stored.
     pub fn convert<'a>(&self, statement: &'a Statement) -> Result<Cow<'a, Statement>, ApiError> {
-        let normaliser = self.normaliser();
-        if !normaliser.concerns(statement) {
-            return Ok(Cow::Borrowed(statement));
-        }
-        let _room = budget::reserve(statement.sql.len() * MEMORY_FOR_BYTE + statement.size())?;
-        let mut converted = statement.clone();
-        normaliser.apply(&mut converted);
-        Ok(if converted == *statement { Cow::Borrowed(statement) } else { Cow::Owned(converted) })
+        let room = || budget::reserve(statement.sql.len() * MEMORY_FOR_BYTE + statement.size());
+        self.normaliser().convert(statement, room)
     }
 
     /// What to run on this schema for a statement that was translated for `made_for`, or else is

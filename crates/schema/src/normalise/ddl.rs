@@ -119,5 +119,5 @@ fn finish(reader: &Reader, read: Read, sql: &str) -> Result<String, Error> {
     if read.is_err() {
         refuse!("{}", super::UNREAD);
     }
-    rewrite(reader, sql, &mut Params::default())
+    rewrite(reader, sql, &mut Params::default(), &mut Default::default())
 }

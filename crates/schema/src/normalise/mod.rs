@@ -14,10 +14,12 @@ pub(crate) mod hazards;
 pub(crate) mod portable;
 mod queries;
 mod reader;
+mod recipes;
 mod relations;
 mod rewrite;
 mod trace;
 
+use std::borrow::Cow;
 use std::collections::{HashMap, HashSet};
 
 use meshrow_api::{Params, Statement, Value};
@@ -28,9 +30,10 @@ use rusqlite::hooks::{AuthContext, Authorization};
 pub use self::clock::with_plain_clock;
 use self::flow::{Nature, Storage};
 use self::reader::{Reader, target};
+use self::recipes::Recipes;
 pub use self::relations::MEMBERS_COLUMNS;
 use self::relations::{Relations, Target};
-use self::rewrite::{constant, rewrite};
+use self::rewrite::{Conversions, constant, rewrite};
 use crate::Catalog;
 use crate::lexer::{self, Kind, Token, tokenize};
 
@@ -44,6 +47,7 @@ pub struct Normaliser {
     names: HashMap<String, Needs>,
     /// The names of the columns with [`Storage::NumericKey`], in lower case.
     keys: HashSet<String>,
+    recipes: Recipes,
 }
 
 #[derive(Clone, Copy, Default, PartialEq)]
@@ -74,7 +78,7 @@ impl Normaliser {
                 }
             }
         }
-        Self { relations, names, keys }
+        Self { relations, names, keys, recipes: Recipes::default() }
     }
 
     /// The type of a table's or a view's column, if all its values come from columns of that type,
@@ -101,20 +105,47 @@ impl Normaliser {
         self.relations.exact_views.get(&name.to_ascii_lowercase()).map(String::as_str)
     }
 
+    /// What [`apply`](Self::apply) makes of a statement that it [concerns](Self::concerns). This is
+    /// quick for a text that has come before. Any other is parsed only while `reserve`'s result is held.
+    pub fn convert<'a, R, E>(
+        &self,
+        statement: &'a Statement,
+        reserve: impl FnOnce() -> Result<R, E>,
+    ) -> Result<Cow<'a, Statement>, E> {
+        if let Some(converted) = self.recipes.follow(statement) {
+            return Ok(converted);
+        }
+        let (needs, mut conversions) = (self.needs(&statement.sql), Conversions::default());
+        let mut converted = Cow::Borrowed(statement);
+        if self.has_work(statement, needs) {
+            let _room = reserve()?;
+            self.apply_noting(converted.to_mut(), &mut conversions);
+        }
+        self.recipes.learn(statement, needs, &converted.sql, conversions);
+        Ok(if *converted == *statement { Cow::Borrowed(statement) } else { converted })
+    }
+
     /// Whether [`apply`](Self::apply) may change the statement.
     pub fn concerns(&self, statement: &Statement) -> bool {
+        self.has_work(statement, self.needs(&statement.sql))
+    }
+
+    /// Those of all that it names.
+    fn needs(&self, sql: &str) -> Needs {
         let (mut needs, mut name) = (Needs::default(), String::new());
-        for token in
-            lexer::tokens(&statement.sql).filter(|it| it.is_name() || it.kind == Kind::String)
-        {
+        for token in lexer::tokens(sql).filter(|it| it.is_name() || it.kind == Kind::String) {
             lower(&token, &mut name);
             let own = self.names.get(&name).copied().unwrap_or_default();
-            if own.form || name == "meshrow_members" {
-                return true;
-            }
+            needs.form |= own.form || name == "meshrow_members";
             (needs.json, needs.key) = (needs.json || own.json, needs.key || own.key);
         }
-        needs.json && risks_json(&statement.params) || needs.key && self.may_round_key(statement)
+        needs
+    }
+
+    fn has_work(&self, statement: &Statement, needs: Needs) -> bool {
+        needs.form
+            || needs.json && risks_json(&statement.params)
+            || needs.key && self.may_round_key(statement)
     }
 
     /// Whether the statement may write a key that is computed, or is a long real. Most do not, and
@@ -149,16 +180,21 @@ impl Normaliser {
     /// Changes the statement's text, its parameters or both. It may lack its parameters. A statement
     /// that must be refused becomes one that fails with the reason.
     pub fn apply(&self, statement: &mut Statement) {
+        self.apply_noting(statement, &mut Conversions::default());
+    }
+
+    fn apply_noting(&self, statement: &mut Statement, conversions: &mut Conversions) {
         let tokens = tokenize(&statement.sql);
         let mut reader = Reader::new(&self.relations, &tokens);
         let rewritten = match reader.statement() {
-            Ok(()) => rewrite(&reader, &statement.sql, &mut statement.params),
+            Ok(()) => rewrite(&reader, &statement.sql, &mut statement.params, conversions),
             Err(_) if syntax_error(&statement.sql).is_some() => return,
             Err(_) => Err(crate::Error::refused(UNREAD)),
         };
         match rewritten {
             Ok(sql) => statement.sql = sql,
             Err(reason) => {
+                conversions.has_failed = true;
                 let reason = reason.to_string().replace('\'', "''");
                 *statement = Statement::new(format!("SELECT pg_refuse('{reason}')"), []);
             }

@@ -1,5 +1,6 @@
 //! Changes a statement's text and parameters so that each value is as its uses ask.
 
+use std::borrow::Cow;
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, HashMap};
 use std::ops::Range;
@@ -90,7 +91,37 @@ impl Edit {
     }
 }
 
+/// What was done to a statement's positional parameters.
+#[derive(Default)]
+pub(super) struct Conversions {
+    steps: Vec<(usize, Step)>,
+    /// A step could not be taken and went into the text, or the statement was refused.
+    pub has_failed: bool,
+}
+
+impl Conversions {
+    /// Does the same to other parameters, if every step can be taken.
+    pub fn repeat<'a>(&self, params: &'a Params) -> Option<Cow<'a, Params>> {
+        let mut params = Cow::Borrowed(params);
+        for (at, step) in &self.steps {
+            let Params::Positional(values) = &*params else { return None };
+            let new = step.of(values.get(*at)?)?;
+            if new != values[*at]
+                && let Params::Positional(values) = params.to_mut()
+            {
+                values[*at] = new;
+            }
+        }
+        Some(params)
+    }
+
+    pub fn size(&self) -> usize {
+        size_of_val(&self.steps[..])
+    }
+}
+
 struct Rewriter<'r> {
+    conversions: &'r mut Conversions,
     reader: &'r Reader<'r>,
     params: &'r mut Params,
     /// For each positional parameter that is used once, by its offset: its place among the values.
@@ -100,7 +131,12 @@ struct Rewriter<'r> {
 }
 
 /// The text that `reader` has read, with its values converted.
-pub(super) fn rewrite(reader: &Reader, sql: &str, params: &mut Params) -> Result<String, Error> {
+pub(super) fn rewrite(
+    reader: &Reader,
+    sql: &str,
+    params: &mut Params,
+    conversions: &mut Conversions,
+) -> Result<String, Error> {
     if reader.joins_date_to_time {
         refuse!("USING and NATURAL cannot match a date with a timestamp. Compare them with ON");
     }
@@ -108,7 +144,8 @@ pub(super) fn rewrite(reader: &Reader, sql: &str, params: &mut Params) -> Result
         refuse!("USING and NATURAL cannot convert the values of a JSON list. Compare them with ON");
     }
     let (risks_json, risks_key) = (risks_json(params), params.is_empty() || risks_key(params));
-    let mut rewriter = Rewriter { reader, params, places: None, risks_json, risks_key };
+    let mut rewriter =
+        Rewriter { conversions, reader, params, places: None, risks_json, risks_key };
     // By first token, the longest first. A recursive query is read twice, and the last reading holds.
     let mut edits = BTreeMap::new();
     let mut asked: Vec<_> = reader.flow.values.iter().filter(|it| is_asked(it)).collect();
@@ -264,10 +301,8 @@ impl Rewriter<'_> {
                     edit.instead = Some(literal(&new));
                 }
                 *old = new;
-            } else if let Some(given) = only.filter(|_| is_bare).and_then(|it| self.given(it))
-                && let Some(new) = step.of(given)
-            {
-                *given = new;
+            } else if is_bare && only.and_then(|it| self.convert_given(it, step)).is_some() {
+                continue;
             } else if self.reader.flow.is_ddl {
                 edit.wrap(in_ddl(step, value, text)?);
             } else {
@@ -329,11 +364,15 @@ impl Rewriter<'_> {
         }
     }
 
-    /// The value of a parameter that nothing else uses.
-    fn given(&mut self, token: &Token) -> Option<&mut meshrow_api::Value> {
+    /// Takes a step with the value of a parameter, if nothing else uses that.
+    fn convert_given(&mut self, token: &Token, step: Step) -> Option<()> {
         let Params::Positional(values) = self.params else { return None };
         let places = self.places.get_or_insert_with(|| sole_parameters(self.reader.tokens));
-        values.get_mut(*places.get(&token.offset)?)
+        let at = *places.get(&token.offset)?;
+        let new = step.of(values.get(at)?);
+        self.conversions.has_failed |= new.is_none();
+        self.conversions.steps.push((at, step));
+        new.map(|new| values[at] = new)
     }
 }
 

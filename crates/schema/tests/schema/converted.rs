@@ -36,9 +36,12 @@ impl Typed {
     }
 
     pub fn run(&self, mut statement: Statement) -> Outcome {
+        let convert = || self.normaliser.convert(&statement, || Ok::<_, ()>(())).unwrap();
+        let (first, remembered) = (convert().into_owned(), convert().into_owned());
         if self.normaliser.concerns(&statement) {
             self.normaliser.apply(&mut statement);
         }
+        assert_eq!([&first, &remembered], [&statement; 2]);
         self.run_as_it_is(&statement)
     }
 

@@ -1,7 +1,7 @@
-//! A client's write that outlasted its turn on the writer, and runs again in a workspace.
+//! A client's write that is too slow for the writer, and runs on a thread of its own.
 //!
-//! It keeps its place at the head of the queue, so this node's other clients wait and their writes
-//! stay in series with it. Peers' writes go on, and merge with it like any concurrent write.
+//! This node's other writes [pass it](meshrow_store::Passing). Peers' writes go on too, and merge
+//! with it like any concurrent write.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
@@ -9,8 +9,8 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use meshrow_api::{ApiError, Code};
-use meshrow_store::budget::STACK_BYTES;
-use meshrow_store::{Limits, Local, Request, Workspace, timed_out};
+use meshrow_store::budget::{STACK_BYTES, cpu_time};
+use meshrow_store::{Database, Limits, Local, Passing, Request, SlowWrite, timed_out};
 use parking_lot::Mutex;
 
 use crate::shared::Shared;
@@ -22,35 +22,49 @@ pub const TURN: Duration = Duration::from_millis(20);
 pub const LOOK_EVERY: Duration = Duration::from_millis(50);
 /// A thread that was given up on runs until its function call returns.
 const MAX_THREADS: usize = 4;
+/// Compiling more SQL than this, or copying a larger request, takes several turns and cannot be cut short.
+const TURN_BYTES: (usize, usize) = (1 << 20, 8 << 20);
 
 static THREADS: AtomicUsize = AtomicUsize::new(0);
 
-pub struct Aside {
-    /// Present until it starts.
-    request: Option<Arc<Request>>,
-    deadline: Instant,
+/// Whether it should not even be tried on the writer.
+pub fn is_too_large(request: &Request) -> bool {
+    let size = request.size();
+    size > TURN_BYTES.1 || size > TURN_BYTES.0 && request.sql().any(|sql| sql.len() > TURN_BYTES.0)
+}
+
+pub struct Aside(Arc<State>);
+
+struct State {
     cancel: Arc<AtomicBool>,
-    outcome: Arc<Mutex<Option<Result<Local, ApiError>>>>,
+    passing: Arc<Passing>,
+    /// Passers must not make it time out, so each run has the whole time.
+    deadline: Mutex<Instant>,
+    /// With the CPU time that it took.
+    outcome: Mutex<Option<(Result<Local, ApiError>, Duration)>>,
 }
 
 impl Aside {
-    pub fn new(request: Arc<Request>, deadline: Instant) -> Self {
-        let cancel = request.cancel().cloned().unwrap_or_default();
-        Self { request: Some(request), deadline, cancel, outcome: Arc::default() }
-    }
-
-    /// Call it between batches, so that the workspace holds every earlier write.
-    pub fn start(&mut self, shared: &Arc<Shared>) {
-        let Some(request) = self.request.take() else { return };
-        let run_time = self.deadline.saturating_duration_since(Instant::now());
-        let limits = Limits { run_time, ..shared.options.limits };
-        let (shared, cancel, outcome) = (shared.clone(), self.cancel.clone(), self.outcome.clone());
+    /// No other may be running.
+    pub fn start(
+        shared: &Arc<Shared>,
+        db: &mut Database,
+        request: Arc<Request>,
+        run_time: Duration,
+    ) -> Self {
+        let aside = Self(Arc::new(State {
+            cancel: request.cancel().cloned().unwrap_or_default(),
+            passing: Arc::default(),
+            deadline: Mutex::new(Instant::now() + run_time),
+            outcome: Mutex::default(),
+        }));
+        db.heed(aside.0.passing.clone());
+        let (shared, state) = (shared.clone(), aside.0.clone());
         let run = move || {
-            let run = |workspace: Workspace| Ok(workspace.run_once(&request, &limits, &cancel)?);
-            let local = view::open(&shared).and_then(run);
+            let local = state.run(&shared, &request, run_time);
             drop(request);
             THREADS.fetch_sub(1, Relaxed);
-            *outcome.lock() = Some(local);
+            *state.outcome.lock() = Some((local, cpu_time()));
             // The writer holds this from its last look until it sleeps.
             drop(shared.queue.lock());
             shared.wake.notify_one();
@@ -60,24 +74,46 @@ impl Aside {
         if !has_room || thread.spawn(run).is_err() {
             THREADS.fetch_sub(1, Relaxed);
             let error = "too many slow statements are still running; nothing was written";
-            *self.outcome.lock() = Some(Err(ApiError::new(Code::Overloaded, error)));
+            let error = ApiError::new(Code::Overloaded, error);
+            *aside.0.outcome.lock() = Some((Err(error), Duration::ZERO));
         }
+        aside
     }
 
     pub fn is_over(&self) -> bool {
-        self.outcome.lock().is_some() || self.cancel.load(Relaxed) || Instant::now() > self.deadline
+        let State { cancel, deadline, outcome, .. } = &*self.0;
+        outcome.lock().is_some() || cancel.load(Relaxed) || Instant::now() > *deadline.lock()
     }
 
-    /// What it did, once it [is over](Self::is_over).
-    pub fn finish(self) -> Result<Local, ApiError> {
+    /// What it did and what that cost, once it [is over](Self::is_over). No other of this node's
+    /// writes may come before it from now on.
+    pub fn finish(self) -> (Result<Local, ApiError>, Duration) {
         let cancelled = || ApiError::new(Code::Timeout, "the statement was cancelled");
-        let unfinished = if self.cancel.load(Relaxed) { cancelled() } else { timed_out() };
-        self.outcome.lock().take().unwrap_or(Err(unfinished))
+        let unfinished = if self.0.cancel.load(Relaxed) { cancelled() } else { timed_out() };
+        self.0.outcome.lock().take().unwrap_or((Err(unfinished), Duration::ZERO))
+    }
+}
+
+impl State {
+    fn run(
+        &self,
+        shared: &Shared,
+        request: &Request,
+        run_time: Duration,
+    ) -> Result<Local, ApiError> {
+        let open = || {
+            *self.deadline.lock() = Instant::now() + run_time;
+            view::open(shared).map_err(meshrow_store::Error::Client)
+        };
+        let (limits, path) = (Limits { run_time, ..shared.options.limits }, &shared.db_path);
+        let Self { cancel, passing, .. } = self;
+        Ok(SlowWrite { request, limits, cancel, passing, path, open: &open }.run()?)
     }
 }
 
 impl Drop for Aside {
     fn drop(&mut self) {
-        self.cancel.store(true, Relaxed);
+        self.0.cancel.store(true, Relaxed);
+        self.0.passing.end();
     }
 }

@@ -12,11 +12,10 @@ use meshrow_core::fleet_state::FleetState;
 use meshrow_core::ids::{HlcTimestamp, MemberId, OriginId};
 use meshrow_core::token::Position;
 use meshrow_core::txn::Txn;
-use meshrow_core::writer::{
-    Committed, Failed, LARGE_BYTES, Schedule, Storage, TRIAL_ROWS, run_batch,
-};
+use meshrow_core::writer::{Committed, Failed, LARGE_BYTES, Schedule, Storage, run_batch};
 use meshrow_history::Entry;
-use meshrow_store::{Database, Limits, Local};
+use meshrow_store::budget::cpu_time;
+use meshrow_store::{Database, Limits, Local, Request};
 
 use crate::aside::{self, Aside};
 use crate::large::Link;
@@ -28,6 +27,9 @@ use crate::room::Room;
 use crate::shared::Shared;
 use crate::{Error, Written, fence};
 
+/// A job that takes longer may have lost its core meanwhile.
+const SURELY_WORKING: Duration = Duration::from_micros(500);
+
 type Answer = (Reply, Result<Written, ApiError>);
 
 /// What became of a client's write, unless the disk failed.
@@ -35,7 +37,7 @@ enum Done {
     Refused(ApiError),
     /// With the transaction that it made, if any.
     Written(Written, Option<Txn>),
-    /// It goes back into the schedule as this.
+    /// It is [kept](crate::queue::Queue::keep) as this.
     Later(Work),
 }
 
@@ -57,6 +59,10 @@ pub struct Batch<'a> {
     prepared: Option<Prepared>,
     /// Whether it has a transaction that no client of this node made.
     has_recorded: bool,
+    /// The writer's CPU time, as far as jobs have been charged with it.
+    charged: Duration,
+    /// What the last job cost on another thread.
+    cost_aside: Duration,
     /// For the history of its clients' writes.
     entries: Vec<Entry>,
 }
@@ -135,17 +141,13 @@ impl Storage for Batch<'_> {
         self.author.control(fleet_state, self.shared.wall(), draft)
     }
 
-    fn write(
-        &mut self,
-        write: Write,
-        is_trial: bool,
-        replies: &mut Vec<Answer>,
-    ) -> Result<Option<Txn>, Error> {
-        let Some(Write { work, terms, reply, since }) = self.admit(write) else { return Ok(None) };
+    fn write(&mut self, write: Write, replies: &mut Vec<Answer>) -> Result<Option<Txn>, Error> {
+        let Some(write) = self.admit(write) else { return Ok(None) };
+        let Write { work, terms, reply, .. } = write;
         // A batch that holds nothing yet makes nobody wait for its end.
-        let is_alone = !is_trial && !self.has_recorded && replies.is_empty();
+        let is_alone = !self.has_recorded && replies.is_empty();
         self.replica.db.set_rivals(is_alone.then(|| self.shared.clone() as _));
-        match self.run_write(work, &terms, is_trial) {
+        match self.run_write(work, &terms) {
             Ok(Done::Written(written, txn)) => {
                 replies.push((reply, Ok(written)));
                 return Ok(txn);
@@ -153,7 +155,7 @@ impl Storage for Batch<'_> {
             Ok(Done::Refused(error)) => replies.push((reply, Err(error))),
             Ok(Done::Later(work)) => {
                 work.is_taken().inspect(|it| it.store(false, SeqCst));
-                self.shared.queue.lock().put_back(Write { work, terms, reply, since });
+                self.shared.queue.lock().keep(Write { work, terms, reply, ..write });
             }
             Err(error) => {
                 replies.push((reply, Err(ApiError::new(Code::Internal, &error))));
@@ -161,6 +163,16 @@ impl Storage for Batch<'_> {
             }
         }
         Ok(None)
+    }
+
+    fn cost(&mut self, mut time: Duration) -> Duration {
+        if time > SURELY_WORKING {
+            let before = std::mem::replace(&mut self.charged, cpu_time());
+            time = self.charged.saturating_sub(before).clamp(SURELY_WORKING, time);
+        } else {
+            self.charged += time;
+        }
+        time + std::mem::take(&mut self.cost_aside)
     }
 
     fn is_large(&self, txn: &Txn) -> bool {
@@ -229,6 +241,8 @@ impl<'a> Batch<'a> {
             found: None,
             prepared: None,
             has_recorded: false,
+            charged: cpu_time(),
+            cost_aside: Duration::ZERO,
             entries: Vec::new(),
         }
     }
@@ -269,8 +283,11 @@ impl<'a> Batch<'a> {
         write.work.is_taken().is_none_or(|it| !it.swap(true, SeqCst)).then_some(write)
     }
 
-    fn run_write(&mut self, work: Work, terms: &Terms, is_trial: bool) -> Result<Done, Error> {
+    fn run_write(&mut self, work: Work, terms: &Terms) -> Result<Done, Error> {
         let Replica { db, fleet_state, .. } = &mut *self.replica;
+        if !work.may_pass() && self.shared.queue.lock().aside.is_some() {
+            return Ok(Done::Later(work));
+        }
         let key = terms.key.as_ref();
         let earlier = key.map(|key| key.earlier_reply(work.statements(), db, fleet_state));
         if let Some(earlier) = earlier.transpose()?.flatten() {
@@ -293,32 +310,26 @@ impl<'a> Batch<'a> {
         let limits = self.shared.options.limits;
         db.set_causal_deletes(fleet_state.has_causal_deletes());
         let local = match work {
-            Work::Client(request, run_time) | Work::Heavy(request, run_time) => {
-                let (run_time, turn) = (limits.run_time.min(run_time), Some(aside::TURN));
-                let deadline = Instant::now() + run_time;
-                let rows = if is_trial { limits.rows.min(TRIAL_ROWS) } else { limits.rows };
-                let limits = Limits { run_time, turn, rows, ..limits };
+            Work::Client(request, timeout) => {
+                let (run_time, began) = (limits.run_time.min(timeout), Instant::now());
+                let limits = Limits { run_time, turn: Some(aside::TURN), ..limits };
                 match run_own(self.room, db, |db| db.run_request(&request, stamp, &limits)) {
-                    Err(meshrow_store::Error::Client(error))
-                        if is_trial && error.code == Code::TooLarge =>
-                    {
-                        return Ok(Done::Later(Work::Heavy(request, run_time)));
-                    }
-                    Err(meshrow_store::Error::Slow) if is_trial => {
-                        return Ok(Done::Later(Work::Slow(request, run_time)));
-                    }
                     Err(meshrow_store::Error::Slow) => {
-                        return Ok(Done::Later(Work::Aside(Aside::new(request, deadline))));
+                        return Ok(
+                            self.set_aside(request, run_time.saturating_sub(began.elapsed()))
+                        );
+                    }
+                    Err(meshrow_store::Error::Blocked) => {
+                        return Ok(Done::Later(Work::Client(request, timeout)));
                     }
                     local => local,
                 }
             }
-            Work::Slow(request, run_time) => {
-                let aside = Aside::new(request, Instant::now() + run_time);
-                return Ok(Done::Later(Work::Aside(aside)));
-            }
+            Work::Slow(request, run_time) => return Ok(self.set_aside(request, run_time)),
             Work::Aside(aside) => {
-                let local = aside.finish().map_err(meshrow_store::Error::Client);
+                let local;
+                (local, self.cost_aside) = aside.finish();
+                let local = local.map_err(meshrow_store::Error::Client);
                 local.and_then(|local| run_own(self.room, db, |db| db.adopt_local(local, stamp)))
             }
             Work::Replay(replay) => replay.run(db, stamp)?,
@@ -365,6 +376,17 @@ impl<'a> Batch<'a> {
         self.replica.record(&txn, &note)?;
         self.rows += local.row_count;
         Ok(Done::Written(written, Some(txn)))
+    }
+
+    /// One slow write runs at a time.
+    fn set_aside(&mut self, request: Arc<Request>, run_time: Duration) -> Done {
+        let run_time = run_time.min(self.shared.options.limits.run_time);
+        Done::Later(match self.shared.queue.lock().aside.is_some() {
+            true => Work::Slow(request, run_time),
+            false => {
+                Work::Aside(Aside::start(self.shared, &mut self.replica.db, request, run_time))
+            }
+        })
     }
 
     fn publish(&mut self, Committed { txns, replies, has_skipped }: Committed<Answer>) {

@@ -109,7 +109,7 @@ impl Fence {
         let state = Arc::<State>::default();
         shared.queue.lock().fences.up.push(state.clone());
         let fence = Self { shared: shared.clone(), state };
-        // No write passes one that is running, so the answer to an empty one comes after that.
+        // An empty write does not pass a slow one, so its answer comes after that.
         let empty = Work::Client(Arc::new(Request::Statements(Vec::new().into())), Duration::MAX);
         let answer = shared.submit(empty, Terms::default())?.blocking_recv();
         answer.map_err(|_| shared.queue.lock().refusal())?.map(|_| fence)
@@ -215,7 +215,7 @@ pub fn admit(shared: &Shared, schema_number: u64, write: Write) -> Option<Write>
         return Some(write);
     }
     let timeout = match &write.work {
-        Work::Client(request, limit) | Work::Heavy(request, limit) | Work::Slow(request, limit)
+        Work::Client(request, limit) | Work::Slow(request, limit)
             if request.sql().any(may_write) =>
         {
             *limit

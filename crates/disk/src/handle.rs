@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::path::Path;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::thread::{self, JoinHandle};
 use std::time::Duration;
 
@@ -10,6 +11,7 @@ use meshrow_api::{ApiError, Code, Statement, StrandedOutcome, StrandedTransactio
 use meshrow_core::fleet_state::{Awaited, FleetState};
 use meshrow_core::ids::{HlcTimestamp, Micros, OriginId};
 use meshrow_core::token::Token;
+use meshrow_core::writer::Backlog;
 use meshrow_schema::Change;
 use meshrow_store::{Rehearsals, Request, Script, Statements};
 use parking_lot::Mutex;
@@ -22,7 +24,7 @@ use crate::shared::Shared;
 use crate::shown::Reading;
 use crate::stranded::Stranded;
 use crate::{
-    Directory, Draft, Error, Notice, Options, Stats, Written, blind, migration, recovery,
+    Directory, Draft, Error, Notice, Options, Stats, Written, aside, blind, migration, recovery,
     supervisor,
 };
 
@@ -172,7 +174,8 @@ impl Disk {
         key: Result<Option<Key>, ApiError>,
     ) -> impl Future<Output = Result<Written, ApiError>> + Send + use<> {
         let request = Arc::new(request);
-        let work = Work::Client(request.clone(), run_time);
+        let as_work = if aside::is_too_large(&request) { Work::Slow } else { Work::Client };
+        let work = as_work(request.clone(), run_time);
         let (is_blind, source) = (blind::is_blind(&request), self.shared.source_of(&request));
         let queued =
             key.and_then(|key| self.shared.submit(work, Terms { key, after, is_blind, source }));
@@ -234,6 +237,14 @@ impl Disk {
     /// as often as is convenient.
     pub fn note_on_peers(&self, find: impl FnOnce() -> BTreeMap<OriginId, u64>) {
         self.shared.on_peers.lock().note(find);
+    }
+
+    /// Takes what [`Engine::backlog`](meshrow_core::engine::Engine::backlog) gives. Call it as often
+    /// as is convenient.
+    pub fn note_backlog(&self, (found_at, backlog): (Micros, Backlog)) {
+        if self.shared.backlog_at.swap(found_at, Relaxed) != found_at {
+            self.shared.queue.lock().schedule.on_backlog(crate::queue::now(), backlog);
+        }
     }
 
     /// The oldest stranded transactions. This blocks.

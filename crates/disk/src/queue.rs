@@ -8,7 +8,8 @@ use std::time::{Duration, Instant};
 use meshrow_api::{ApiError, Code};
 use meshrow_core::ids::OriginId;
 use meshrow_core::token::Token;
-use meshrow_core::writer::{self, Schedule, Stage};
+use meshrow_core::writer::{self, Schedule};
+use meshrow_schema::lexer::without_literals;
 use meshrow_store::{Request, Statements};
 use tokio::sync::oneshot;
 
@@ -18,6 +19,9 @@ use crate::replies::Key;
 use crate::stranded::Replay;
 use crate::writer::Writer;
 use crate::{Error, Written};
+
+/// How much of a statement tells its kind.
+const KIND_BYTES: usize = 200;
 
 /// The time, as the schedule counts it.
 pub fn now() -> Duration {
@@ -34,40 +38,34 @@ pub enum Work {
     /// With the longest that it may run. Its client keeps a clone, so that the thread that
     /// allocated it frees it.
     Client(Arc<Request>, Duration),
-    /// The same, once a trial has shown that it changes many rows.
-    Heavy(Arc<Request>, Duration),
-    /// The same, once a trial has outlasted its turn. It goes aside when its place comes.
+    /// The same, once it is known to be too slow for the writer.
     Slow(Arc<Request>, Duration),
     Aside(Aside),
     Replay(Replay),
 }
 
 impl Work {
-    /// Present if its client sent them all at once, and they have yet to run.
-    pub fn statements(&self) -> Option<&Statements> {
+    /// Present if it has yet to run, with the longest that it may.
+    pub fn request(&self) -> Option<(&Request, Duration)> {
         match self {
-            Self::Client(request, _) | Self::Heavy(request, _) | Self::Slow(request, _) => {
-                if let Request::Statements(statements) = &**request {
-                    Some(statements)
-                } else {
-                    None
-                }
-            }
+            Self::Client(request, limit) | Self::Slow(request, limit) => Some((request, *limit)),
             Self::Aside(_) | Self::Replay(_) => None,
         }
     }
 
+    /// Present if its client sent them all at once, and they have yet to run.
+    pub fn statements(&self) -> Option<&Statements> {
+        if let (Request::Statements(it), _) = self.request()? { Some(it) } else { None }
+    }
+
     /// Present if its client may withdraw it while it waits.
     pub fn is_taken(&self) -> Option<&AtomicBool> {
-        match self {
-            Self::Client(request, _) | Self::Heavy(request, _) | Self::Slow(request, _) => {
-                match &**request {
-                    Request::Script(script) => Some(&script.is_taken),
-                    Request::Statements(_) => None,
-                }
-            }
-            Self::Aside(_) | Self::Replay(_) => None,
-        }
+        if let (Request::Script(it), _) = self.request()? { Some(&it.is_taken) } else { None }
+    }
+
+    /// Whether it may be tried while a slow write runs. An empty request asks when those have ended.
+    pub fn may_pass(&self) -> bool {
+        matches!(self, Self::Client(request, _) if request.sql().next().is_some())
     }
 }
 
@@ -89,31 +87,41 @@ pub struct Write {
     pub reply: Reply,
     /// When it came.
     pub since: Duration,
+    pub size: usize,
+    pub kind: u64,
+}
+
+impl Write {
+    pub fn new(work: Work, terms: Terms, reply: Reply) -> Self {
+        let (size, kind) = work.request().map_or((0, 0), |(it, _)| (it.size(), kind_of(it)));
+        Self { work, terms, reply, since: now(), size, kind }
+    }
+}
+
+/// Writes are of one kind if they have one caller, begin with the same SQL, literals aside, and are
+/// of about the same size.
+fn kind_of(request: &Request) -> u64 {
+    let mix = |hash: u64, byte: u8| (hash ^ u64::from(byte)).wrapping_mul(0x0100_0000_01b3);
+    let first = without_literals(request.sql().next().unwrap_or_default()).take(KIND_BYTES);
+    let size = request.size().max(256).ilog2() as u8 / 2;
+    first.chain([size]).chain(request.caller().name().bytes()).fold(0xcbf2_9ce4_8422_2325, mix)
 }
 
 impl writer::Write for Write {
     fn size(&self) -> usize {
-        match &self.work {
-            Work::Client(request, _) | Work::Heavy(request, _) | Work::Slow(request, _) => {
-                request.size()
-            }
-            Work::Aside(_) | Work::Replay(_) => 0,
-        }
+        self.size
     }
 
     fn since(&self) -> Duration {
         self.since
     }
 
-    fn stage(&self) -> Stage {
-        match &self.work {
-            Work::Client(..) => Stage::Untried,
-            Work::Heavy(..) | Work::Slow(..) => Stage::Heavy,
-            Work::Aside(aside) => {
-                Stage::Offloaded { is_over: aside.is_over() || self.reply.is_closed() }
-            }
-            Work::Replay(_) => Stage::InTurn,
-        }
+    fn kind(&self) -> u64 {
+        self.kind
+    }
+
+    fn timeout(&self) -> Duration {
+        self.work.request().map_or(Duration::MAX, |(_, limit)| limit)
     }
 }
 
@@ -141,24 +149,30 @@ pub struct Queue {
     /// Dropped when no client's write is waiting or running any more.
     last_writes: Option<oneshot::Sender<()>>,
     pub schedule: Schedule<Write>,
+    /// The one slow write that runs on another thread.
+    pub aside: Option<Write>,
     pub fences: Fences,
 }
 
 impl Queue {
-    /// The first write, if it has been set aside.
-    pub fn aside(&mut self) -> Option<&mut Aside> {
-        match &mut self.schedule.first_write()?.work {
-            Work::Aside(aside) => Some(aside),
-            _ => None,
+    /// Keeps a write that runs on another thread, or else one that waits for that to end.
+    pub fn keep(&mut self, write: Write) {
+        match (&self.status, &write.work) {
+            (Status::Running(_), Work::Aside(_)) => self.aside = Some(write),
+            (Status::Running(_), _) => self.schedule.hold(write),
+            _ => _ = write.reply.send(Err(self.refusal())),
         }
     }
 
-    /// Gives a write that is not done its place again.
-    pub fn put_back(&mut self, write: Write) {
-        if matches!(self.status, Status::Running(_)) {
-            self.schedule.put_back(write);
-        } else {
-            let _ = write.reply.send(Err(self.refusal()));
+    /// If the slow write is over, makes it the next job, and the oldest other slow one the job after.
+    pub fn look_at_aside(&mut self) {
+        let is_over = |write: &mut Write| {
+            write.reply.is_closed() || matches!(&write.work, Work::Aside(it) if it.is_over())
+        };
+        if let Some(write) = self.aside.take_if(is_over) {
+            self.schedule.push_first(write);
+            self.schedule.release_first(|write| matches!(write.work, Work::Slow(..)));
+            self.schedule.release();
         }
     }
 
@@ -171,7 +185,7 @@ impl Queue {
             return Err(self.refusal());
         }
         self.suspended.clone().map_or(Ok(()), Err)?;
-        let error = "too many writes are waiting on this node; nothing was written";
+        let error = "too many writes are waiting for this node or its peers; nothing was written";
         self.schedule.push_write(write).map_err(|_| ApiError::new(Code::Overloaded, error))
     }
 
@@ -199,7 +213,8 @@ impl Queue {
 
     /// No batch may be open, unless the disk is being stopped.
     fn refuse_all(&mut self, refusal: &ApiError) {
-        self.schedule.take_writes().for_each(|write| drop(write.reply.send(Err(refusal.clone()))));
+        let writes = self.aside.take().into_iter().chain(self.schedule.take_writes());
+        writes.for_each(|write| drop(write.reply.send(Err(refusal.clone()))));
         self.last_writes = None;
     }
 

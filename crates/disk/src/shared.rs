@@ -2,7 +2,7 @@
 
 use std::path::PathBuf;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::time::Instant;
 
 use meshrow_api::ApiError;
@@ -17,7 +17,7 @@ use tokio::sync::{Notify, oneshot};
 
 use crate::directory::scratch_in;
 use crate::fence::Undecided;
-use crate::queue::{self, Queue, Status, Terms, Work, Write};
+use crate::queue::{Queue, Status, Terms, Work, Write};
 use crate::shown::Shown;
 use crate::trim::OnPeers;
 use crate::{Error, Notice, Options, Stats, Written};
@@ -32,6 +32,8 @@ pub struct Shared {
     pub queue: Mutex<Queue>,
     /// Signalled when the queue changes.
     pub wake: Condvar,
+    /// When the engine found the backlog that the schedule last heard of.
+    pub backlog_at: AtomicU64,
     pub undecided: Undecided,
     pub committed: Mutex<Committed>,
     /// Signalled when that changes.
@@ -81,6 +83,7 @@ impl Shared {
             feed: Default::default(),
             queue: Mutex::default(),
             wake: Condvar::new(),
+            backlog_at: AtomicU64::new(0),
             undecided: Undecided::default(),
             committed: Mutex::default(),
             shown: Shown::default(),
@@ -103,7 +106,8 @@ impl Shared {
         terms: Terms,
     ) -> Result<oneshot::Receiver<Result<Written, ApiError>>, ApiError> {
         let (reply, answer) = oneshot::channel();
-        self.queue.lock().push_write(Write { work, terms, reply, since: queue::now() })?;
+        let write = Write::new(work, terms, reply);
+        self.queue.lock().push_write(write)?;
         self.wake.notify_one();
         Ok(answer)
     }

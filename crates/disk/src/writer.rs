@@ -11,6 +11,7 @@ use meshrow_core::replica::mark::Assurance;
 use crate::batch::Batch;
 use crate::identity::Identity;
 use crate::large::indexes::Builder;
+use crate::queue::now;
 use crate::replica::Replica;
 use crate::room::{self, Room};
 use crate::shared::Shared;
@@ -127,30 +128,27 @@ impl<'a> Writer<'a> {
         .flatten()
         .min();
         let mut queue = self.shared.queue.lock();
-        let look = queue.aside().map(|running| {
-            running.start(self.shared);
-            Instant::now() + aside::LOOK_EVERY
-        });
+        queue.look_at_aside();
+        let look = queue.aside.as_ref().map(|_| Instant::now() + aside::LOOK_EVERY);
         if queue.fences.look_at.take_if(|due| *due <= Instant::now()).is_some() {
             queue.schedule.release();
         }
         let is_idle =
-            !queue.schedule.has_next() && queue.tasks.is_empty() && queue.failure.is_none();
+            !queue.schedule.has_next(now()) && queue.tasks.is_empty() && queue.failure.is_none();
         if is_idle && queue.is_running(self.origin) {
-            let since = Instant::now();
             match chore
                 .into_iter()
                 .chain(look)
                 .chain(queue.fences.look_at)
-                .chain(queue.schedule.grace().map(|grace| since + grace))
+                .chain(queue.schedule.rest().map(|rest| Instant::now() + rest))
                 .min()
             {
                 Some(due) => drop(self.shared.wake.wait_until(&mut queue, due)),
                 None => self.shared.wake.wait(&mut queue),
             }
-            queue.schedule.idled(since.elapsed());
+            queue.look_at_aside();
         }
-        queue.failure.take().map_or(Ok(queue.schedule.has_next()), Err)
+        queue.failure.take().map_or(Ok(queue.schedule.has_next(now())), Err)
     }
 
     fn next_pruning(&self) -> Option<Instant> {

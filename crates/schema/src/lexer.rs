@@ -117,6 +117,17 @@ pub fn with_line_feeds(sql: &str) -> String {
     text + &fed[copied..]
 }
 
+/// The bytes of a statement that are not in a string or a number.
+pub fn without_literals(sql: &str) -> impl Iterator<Item = u8> {
+    let (mut quoted, mut in_name) = (false, false);
+    sql.bytes().filter(move |&byte| {
+        quoted ^= byte == b'\'';
+        let in_number = byte.is_ascii_digit() && !in_name;
+        in_name = !in_number && (byte.is_ascii_alphanumeric() || byte == b'_');
+        !quoted && !in_number
+    })
+}
+
 /// The statements among `tokens`, without their semicolons. Empty ones are left out.
 pub fn statements<'t, 'a>(tokens: &'t [Token<'a>]) -> impl Iterator<Item = &'t [Token<'a>]> {
     tokens.split(|token| token.is(";")).filter(|statement| !statement.is_empty())

@@ -387,15 +387,7 @@ impl Recorder {
         {
             return Err(Error::Client(error));
         }
-        let limit = if self.rows > self.limits.rows {
-            format!("{} rows", self.limits.rows)
-        } else if self.out.len() > self.limits.bytes {
-            format!("{} MiB", self.limits.bytes >> 20)
-        } else {
-            return Ok(());
-        };
-        let message = format!("the transaction changes more than {limit}: split it up");
-        Err(Error::client(Code::TooLarge, message))
+        self.limits.check(self.rows, self.out.len())
     }
 }
 

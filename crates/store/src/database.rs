@@ -35,7 +35,7 @@ use crate::turn::Rivals;
 use crate::uncomputable::Review;
 use crate::versions::Versions;
 use crate::workspace::Fork;
-use crate::{Error, Limits, Result, Schema, View, copy, file, seal, structure};
+use crate::{Error, Limits, Passing, Result, Schema, View, copy, file, seal, structure};
 
 /// What a client's transaction did.
 #[derive(Debug, Default)]
@@ -52,6 +52,8 @@ pub struct Local {
     pub alone_since: Option<Micros>,
     /// Its [`Script::locks`](crate::Script::locks), if those are yet to be noted.
     pub locks: Vec<String>,
+    /// The count of effects at the end of each statement, if they ran in a workspace.
+    pub ends: Vec<u64>,
     /// What its statements saw, if they ran in a workspace.
     pub view: Option<View>,
     /// Its rows were made under another schema, so this one's constraints have yet to see them.
@@ -113,6 +115,8 @@ pub struct Database {
     /// The row changes that clients have made or tried in this batch.
     own_rows: u64,
     rivals: Option<Arc<dyn Rivals>>,
+    /// Of the slow write that is running.
+    passing: Option<Arc<Passing>>,
     feed: Feed,
     lost_inserts: u64,
     /// What each workspace holds whose rows are yet to be taken in.
@@ -204,6 +208,7 @@ impl Database {
             bulk_bytes: 0,
             own_rows: 0,
             rivals: None,
+            passing: None,
             feed: Feed::default(),
             lost_inserts: 0,
             views: Vec::new(),
@@ -308,6 +313,11 @@ impl Database {
         self.rivals = rivals;
     }
 
+    /// Makes clients' transactions fail with [`Error::Blocked`] if they may not pass this slow write.
+    pub fn heed(&mut self, passing: Arc<Passing>) {
+        self.passing = Some(passing);
+    }
+
     /// Like [`run_local`](Self::run_local), for either kind of request.
     pub fn run_request(
         &mut self,
@@ -363,20 +373,29 @@ impl Database {
         let (conn, rivals) = ((&self.conn, &*self.schema), self.rivals.take());
         let runner =
             Runner::new(&mut self.sandbox, conn, &self.capture, limits, cancel, None, rivals);
-        let results = runner.and_then(|mut runner| run(&mut runner));
+        self.passing.take_if(|it| it.is_over());
+        let mut accesses = None;
+        let results = runner.and_then(|mut runner| {
+            runner.accesses = self.passing.as_ref().map(|_| Vec::new());
+            run(&mut runner).inspect(|_| accesses = runner.accesses.take())
+        });
         self.count_own_rows(self.capture.rows());
         let captured = self.capture.finish();
         let results = results.and_then(|results| match &captured {
             Ok(Local { rows, .. }) => self
                 .replica
                 .check_alone(rows, request.and_then(Request::alone_since))
+                .and_then(|()| {
+                    let passing = self.passing.as_ref().zip(accesses);
+                    passing.map_or(Ok(()), |(slow, accesses)| slow.admit(&accesses, rows))
+                })
                 .map(|()| results),
             Err(_) => Ok(results),
         });
         // After a rollback to the savepoint, the batch's commit still writes the pages that changed.
         let is_small = captured.as_ref().is_ok_and(|local| local.rows.len() < 1 << 20);
         let results = match results {
-            Err(error @ (Error::Client(_) | Error::Slow))
+            Err(error @ (Error::Client(_) | Error::Slow | Error::Blocked))
                 if is_small && !self.conn.is_autocommit() =>
             {
                 self.take_back()?;

@@ -19,6 +19,10 @@ pub enum Error {
     /// them. They left no trace, and the batch goes on.
     #[error("the statement outlasted its turn")]
     Slow,
+    /// A client's statements must run again once the slow write that is running has ended. They
+    /// left no trace, and the batch goes on.
+    #[error("the statement must wait for a slow one")]
+    Blocked,
     /// A peer's transaction cannot be applied. It left no trace, and the batch goes on.
     #[error("cannot apply the transaction: {0}")]
     Unappliable(String),
@@ -124,7 +128,7 @@ impl From<Error> for ApiError {
     fn from(error: Error) -> Self {
         match error {
             Error::Client(error) => error,
-            Error::Slow => Self::new(Code::Timeout, error),
+            Error::Slow | Error::Blocked => Self::new(Code::Timeout, error),
             Error::Unappliable(_) => Self::new(Code::Internal, error),
             Error::Storage(_) | Error::Damaged(_) => Self::new(Code::NotReady, error),
         }

@@ -2,6 +2,10 @@
 
 use std::time::Duration;
 
+use meshrow_api::Code;
+
+use crate::{Error, Result};
+
 /// The SQL text of one statement. Parsing takes many times this much memory.
 pub const MAX_STATEMENT_BYTES: usize = 8 << 20;
 /// One value, and one row as it is written.
@@ -26,6 +30,21 @@ pub struct Limits {
     pub before_bytes: usize,
     /// The memory that its `RETURNING` and `SELECT` rows take.
     pub result_bytes: usize,
+}
+
+impl Limits {
+    /// Refuses a transaction with this many row changes, of this size.
+    pub(crate) fn check(&self, rows: u64, bytes: usize) -> Result<()> {
+        let limit = if rows > self.rows {
+            format!("{} rows", self.rows)
+        } else if bytes > self.bytes {
+            format!("{} MiB", self.bytes >> 20)
+        } else {
+            return Ok(());
+        };
+        let message = format!("the transaction changes more than {limit}: split it up");
+        Err(Error::client(Code::TooLarge, message))
+    }
 }
 
 impl Default for Limits {

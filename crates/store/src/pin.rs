@@ -36,6 +36,10 @@ impl Pin {
         Self { time, seed }
     }
 
+    pub(crate) fn time(&self) -> SystemTime {
+        self.time
+    }
+
     /// Pins the SQL that `run` runs on this thread.
     pub(crate) fn during<T>(&self, run: impl FnOnce() -> T) -> T {
         struct Unpin;

@@ -9,7 +9,8 @@ use meshrow_core::ids::Micros;
 use rusqlite::Connection;
 
 use crate::capture::Capture;
-use crate::sandbox::{Interrupt, Sandbox, Visit};
+use crate::passing::Access;
+use crate::sandbox::{Facts, Interrupt, Sandbox, Visit};
 use crate::script::{Witness, conflict};
 use crate::turn::{Rivals, Turn};
 use crate::{
@@ -92,6 +93,10 @@ pub(crate) struct Runner<'a> {
     schema: &'a Schema,
     capture: &'a Capture,
     result_bytes: usize,
+    /// If present, it gets the count of row changes at the end of each of a request's statements.
+    pub ends: Option<Vec<u64>>,
+    /// If present, it gets what the statements may have read and written.
+    pub accesses: Option<Vec<Arc<Access>>>,
 }
 
 impl<'a> Runner<'a> {
@@ -118,7 +123,8 @@ impl<'a> Runner<'a> {
                 Turn::new(length, Box::new(move || capture.rows())).unless_alone(rivals),
             );
         }
-        Ok(Self { visit, schema, capture, result_bytes: limits.result_bytes })
+        let result_bytes = limits.result_bytes;
+        Ok(Self { visit, schema, capture, result_bytes, ends: None, accesses: None })
     }
 
     pub fn request(&mut self, request: &Request) -> Result<Vec<StatementResult>> {
@@ -127,7 +133,9 @@ impl<'a> Runner<'a> {
             Request::Statements(statements) => {
                 self.each(0..statements.given().len(), |runner, at, sink| {
                     let statement = statements.fit(at, runner.schema);
-                    runner.run(&*statement.map_err(Error::Client)?, sink)
+                    runner
+                        .run(&*statement.map_err(Error::Client)?, sink)
+                        .inspect(|_| runner.note_end())
                 })
             }
             Request::Script(script) => {
@@ -137,6 +145,15 @@ impl<'a> Runner<'a> {
         }?;
         request.caller().charge(self.capture.rows(), request.paid()).map_err(Error::Client)?;
         Ok(results)
+    }
+
+    /// What a statement would read and write.
+    pub fn access(&mut self, sql: &str) -> Result<Arc<Access>> {
+        self.visit.access(self.schema.catalog(), sql)
+    }
+
+    fn note_end(&mut self) {
+        self.ends.iter_mut().for_each(|ends| ends.push(self.capture.rows()));
     }
 
     /// Runs them as they are, with no values converted.
@@ -211,6 +228,12 @@ impl<'a> Runner<'a> {
     }
 
     fn run_line(&mut self, line: &Line, sink: &mut dyn RowSink) -> Result<u64> {
+        let outcome = self.run_records(line, sink);
+        self.note_end();
+        outcome
+    }
+
+    fn run_records(&mut self, line: &Line, sink: &mut dyn RowSink) -> Result<u64> {
         let statement = self.schema.fit(&line.statement, line.made_for.as_deref(), &line.caller);
         let statement = statement.map_err(Error::Client)?;
         line.pin.during(|| {
@@ -241,7 +264,13 @@ impl<'a> Runner<'a> {
         if let Some(guard) = ignoring.and_then(|table| capture.guard(&table)) {
             self.visit.step_out(&guard)?;
         }
-        let outcome = self.visit.run(statement, |facts| capture.start_statement(facts), sink);
+        let starting = |facts: &Facts| {
+            capture.start_statement(facts);
+            if let Some(accesses) = &mut self.accesses {
+                accesses.push(facts.access(self.schema.catalog(), &statement.sql));
+            }
+        };
+        let outcome = self.visit.run(statement, starting, sink);
         outcome.map_err(|error| capture.failure().unwrap_or(error))
     }
 }

@@ -1,6 +1,7 @@
 //! Runs clients' statements on a connection that the store also uses for its own.
 
 use std::borrow::Cow;
+use std::collections::BTreeSet;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
@@ -8,7 +9,7 @@ use std::time::{Duration, Instant};
 use foldhash::HashMap;
 use meshrow_api::{self as api, ApiError, Code, Params, Statement};
 use meshrow_core::rows::ValueRef;
-use meshrow_schema::{RESERVED_PREFIX, lexer};
+use meshrow_schema::{Catalog, RESERVED_PREFIX, lexer};
 use meshrow_values::clock;
 use parking_lot::Mutex;
 use rusqlite::Connection;
@@ -18,6 +19,7 @@ use rusqlite::hooks::{AuthAction, AuthContext, Authorization};
 use rusqlite::limits::Limit;
 
 use crate::budget::{self, Quota};
+use crate::passing::Access;
 use crate::prepared::{Prepared, Run};
 use crate::turn::{self, Turn};
 use crate::{
@@ -51,6 +53,13 @@ pub(crate) struct Facts {
     pub ignores: bool,
     /// The columns in its `SET` list.
     pub assigns: Vec<String>,
+    /// The table that it changes.
+    pub written: Option<String>,
+    /// The tables and columns that it reads, if it was compiled to write. A column's name is empty
+    /// where only rows are counted.
+    pub reads: BTreeSet<(String, String)>,
+    notes_reads: bool,
+    access: OnceLock<Arc<Access>>,
     /// It may count a whole table in one instruction, which no deadline can cut short.
     counts_a_table: bool,
     /// Its calls of functions that are [quadratic](turn::is_quadratic).
@@ -59,11 +68,19 @@ pub(crate) struct Facts {
     calls: bool,
     takes_paths: bool,
     /// It or a default that it meets calls `changes()`, or one of [`policy::OWN_FUNCTIONS`].
-    may_read_connection: bool,
+    pub may_read_connection: bool,
     /// Its own text calls `changes()`.
     reads_changes: bool,
     /// The parameters, counted from 0, that it reads as JSON.
     json_parameters: Vec<usize>,
+}
+
+impl Facts {
+    /// `sql` is the statement that these are of.
+    pub fn access(&self, catalog: &Catalog, sql: &str) -> Arc<Access> {
+        let make = || budget::unconfined(|| Arc::new(Access::of(catalog, sql, self)));
+        self.access.get_or_init(make).clone()
+    }
 }
 
 /// What SQLite's callbacks share with the sandbox.
@@ -301,6 +318,18 @@ impl Visit<'_> {
         Ok(description)
     }
 
+    /// What a statement would read and write.
+    pub fn access(&mut self, catalog: &Catalog, sql: &str) -> Result<Arc<Access>> {
+        if let Some(compiled) = self.sandbox.recent.get(sql) {
+            return Ok(compiled.facts.access(catalog, sql));
+        }
+        let compiled = budget::confine(|| self.compile(sql)).map_err(Error::Client)?;
+        let compiled = compiled.map_err(|error| self.explain(error))?;
+        let access = compiled.facts.access(catalog, sql);
+        self.sandbox.remember(sql, compiled);
+        Ok(access)
+    }
+
     fn explain(&self, error: Error) -> Error {
         match (error, self.sandbox.watch.lock().failure.take()) {
             (Error::Client(_), Some(failure)) => failure,
@@ -330,7 +359,8 @@ impl Visit<'_> {
         if let Some(reason) = policy::join_refusal(sql) {
             return Err(Error::client(Code::Forbidden, reason));
         }
-        self.sandbox.watch.lock().facts = Facts::default();
+        self.sandbox.watch.lock().facts =
+            Facts { notes_reads: self.sandbox.writing, ..Facts::default() };
         let (prepared, tail) =
             budget::compiling(sql.len(), || Prepared::first(self.conn, policy::skip_trivia(sql)))?;
         if !policy::skip_trivia(tail).is_empty() {
@@ -378,6 +408,18 @@ impl Watch {
         }
         if let Some(description) = &mut self.description {
             description.note(context.action);
+        }
+        use AuthAction::{Delete, Insert, Read, Update};
+        match context.action {
+            Read { table_name, column_name } if self.facts.notes_reads => {
+                self.facts.reads.insert((table_name.into(), column_name.into()));
+            }
+            Insert { table_name } | Update { table_name, .. } | Delete { table_name }
+                if !table_name.starts_with("sqlite_") =>
+            {
+                self.facts.written.get_or_insert_with(|| table_name.into());
+            }
+            _ => {}
         }
         match context.action {
             // SQLite claims to write its catalog when a table-valued function is first used.

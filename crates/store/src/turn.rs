@@ -6,14 +6,16 @@ use std::time::{Duration, Instant};
 
 use meshrow_api::Statement;
 
-/// Every node spends time on a changed row, so the origin may too.
+/// Every node spends time on a changed row, so the origin may too, for this many.
 const TIME_FOR_ROW: Duration = Duration::from_micros(25);
+const MOST_ROWS: u64 = 6000;
+/// Whatever it has earned, a turn ends after this many times its length.
+const MOST_LENGTHS: u32 = 5;
 /// Compiling and binding, for each byte of a statement.
 const TIME_FOR_BYTE: Duration = Duration::from_nanos(50);
 /// A statement of this size is likely to list rows, which SQLite finds before it changes any.
 const LIST_BYTES: usize = 16 << 10;
 const TIME_FOR_LISTED_BYTE: Duration = Duration::from_micros(1);
-const MOST_FOR_LIST: Duration = Duration::from_millis(250);
 
 /// While no rival waits, a turn goes on for this much longer. SQLite finds all of a large
 /// statement's rows before it changes one, and running it elsewhere does all of its work twice.
@@ -71,6 +73,7 @@ pub trait Rivals: Send + Sync {
 pub(crate) struct Turn {
     length: Duration,
     left: Duration,
+    spent: Duration,
     last_look: Instant,
     rows: Box<dyn Fn() -> u64 + Send>,
     rows_counted: u64,
@@ -84,6 +87,7 @@ impl Turn {
         Self {
             length,
             left: length,
+            spent: Duration::ZERO,
             last_look: Instant::now(),
             rows,
             rows_counted: 0,
@@ -101,19 +105,20 @@ impl Turn {
         let size = statement.size();
         self.left = self.left.min(self.length) + TIME_FOR_BYTE * size as u32;
         if size >= LIST_BYTES {
-            self.left += MOST_FOR_LIST.min(TIME_FOR_LISTED_BYTE * size as u32);
+            self.left += TIME_FOR_LISTED_BYTE * size as u32;
         }
         size
     }
 
     pub fn is_over(&mut self, now: Instant) -> bool {
-        let rows = (self.rows)();
+        let rows = (self.rows)().min(MOST_ROWS);
         let earned = TIME_FOR_ROW * (rows - replace(&mut self.rows_counted, rows)) as u32;
         // One long gap is more likely a busy machine, where running it again would only add work.
         let spent = (now - replace(&mut self.last_look, now)).min(self.length / 4);
         let most = self.left.max(self.length);
         self.left = (self.left + earned).saturating_sub(spent).min(most);
-        self.left.is_zero()
+        self.spent += spent;
+        (self.left.is_zero() || self.spent >= self.length * MOST_LENGTHS)
             && self.rivals.as_mut().is_none_or(|(rivals, overtime)| {
                 *overtime = overtime.saturating_sub(spent);
                 overtime.is_zero() || rivals.are_waiting()
@@ -130,7 +135,7 @@ mod tests {
     #[test]
     fn a_turn_allows_for_finding_the_rows_that_a_statement_lists() {
         let step = Duration::from_millis(1);
-        for (bytes, steps) in [(1000, 20..22), (200_000, 225..235), (2_000_000, 365..375)] {
+        for (bytes, steps) in [(1000, 20..22), (50_000, 70..76), (2_000_000, 100..101)] {
             let mut turn = Turn::new(20 * step, Box::new(|| 0));
             turn.admit(&Statement::new("", ["k".repeat(bytes).into()]));
             let start = turn.last_look;
@@ -160,18 +165,20 @@ mod tests {
     }
 
     #[test]
-    fn a_turn_outlasts_bulk_work_and_one_pause_but_not_thinking() {
-        let (rows, step) = (Arc::new(AtomicU64::new(0)), Duration::from_millis(1));
-        let counted = rows.clone();
-        let mut turn = Turn::new(20 * step, Box::new(move || counted.load(Relaxed)));
-        let mut now = Instant::now();
-        let mut after = |time, changed| {
-            now += time;
-            rows.fetch_add(changed, Relaxed);
-            turn.is_over(now)
-        };
-        assert!(!after(1000 * step, 0));
-        assert!((0..10_000).all(|_| !after(step, 100)));
-        assert_eq!((1..).find(|_| after(step, 0)), Some(20));
+    fn a_turn_outlasts_thousands_of_rows_and_one_pause_but_neither_thinking_nor_more_rows() {
+        for (first_steps, later_rows) in [(30, 0), (60, 100)] {
+            let (rows, step) = (Arc::new(AtomicU64::new(0)), Duration::from_millis(1));
+            let counted = rows.clone();
+            let mut turn = Turn::new(20 * step, Box::new(move || counted.load(Relaxed)));
+            let mut now = Instant::now();
+            let mut after = |time, changed| {
+                now += time;
+                rows.fetch_add(changed, Relaxed);
+                turn.is_over(now)
+            };
+            assert!(!after(1000 * step, 0));
+            assert!((0..first_steps).all(|_| !after(step, 100)));
+            assert_eq!((1..).find(|_| after(step, later_rows)), Some(20));
+        }
     }
 }

@@ -8,7 +8,7 @@ use meshrow_core::control::Control;
 use meshrow_core::fleet_state::FleetState;
 use meshrow_core::ids::{HlcTimestamp, Micros, OriginId};
 use meshrow_core::txn::Txn;
-use meshrow_core::writer::{self, Committed, LARGE_BYTES, Schedule, Stage, Storage, run_batch};
+use meshrow_core::writer::{self, Committed, LARGE_BYTES, Schedule, Storage, run_batch};
 
 use super::World;
 use super::history::{self, EPOCH};
@@ -27,10 +27,6 @@ impl writer::Write for Write {
 
     fn since(&self) -> Duration {
         Duration::from_micros(self.due)
-    }
-
-    fn stage(&self) -> Stage {
-        Stage::InTurn
     }
 }
 
@@ -59,9 +55,8 @@ impl Writer {
         if self.batch.is_some() {
             return None;
         }
-        self.schedule.idled(Duration::from_micros(now.saturating_sub(self.clock)));
         self.clock = self.clock.max(now);
-        if !self.schedule.has_next() {
+        if !self.schedule.has_next(Duration::from_micros(self.clock)) {
             return None;
         }
         self.batch = run_batch(&mut Batch { writer: self, world }).ok();
@@ -132,7 +127,6 @@ impl Storage for Batch<'_> {
     fn write(
         &mut self,
         Write { index, .. }: Write,
-        _: bool,
         replies: &mut Vec<Self::Reply>,
     ) -> Result<Option<Txn>, Infallible> {
         let (Writer { author, fleet_state, clock, rng, .. }, script) =

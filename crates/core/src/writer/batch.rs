@@ -2,7 +2,6 @@
 
 use std::time::Duration;
 
-use super::schedule::patience;
 use super::{Job, Replication, Schedule, Write, large};
 use crate::control::Control;
 use crate::fleet_state::{FleetState, Verdict};
@@ -39,9 +38,12 @@ pub trait Storage {
     fn write(
         &mut self,
         write: Self::Write,
-        is_trial: bool,
         replies: &mut Vec<Self::Reply>,
     ) -> Result<Option<Txn>, Self::Error>;
+    /// What the job that has just taken `time` counts as having cost.
+    fn cost(&mut self, time: Duration) -> Duration {
+        time
+    }
 
     /// Whether a transaction is better applied to a copy of the tables, if others are writing.
     fn is_large(&self, txn: &Txn) -> bool;
@@ -98,7 +100,7 @@ fn sync<S: Storage>(storage: &mut S) -> Result<(), S::Error> {
     let since = storage.now();
     storage.sync()?;
     let time = storage.now() - since;
-    storage.schedule(|schedule| schedule.sync_time = time);
+    storage.schedule(|schedule| schedule.on_synced(time));
     Ok(())
 }
 
@@ -136,17 +138,18 @@ fn fill<S: Storage>(storage: &mut S, batch: &mut Committed<S::Reply>) -> Result<
     }
     storage.begin()?;
     let mut since = storage.now();
-    let (mut deadline, mut next) = storage.schedule(|schedule| {
+    let (mut deadline, patience, mut next) = storage.schedule(|schedule| {
         let deadline = schedule.deadline(since);
-        (deadline, schedule.next(true).map(|job| schedule.widen(job, since, deadline)))
+        let job = schedule.next(true).map(|job| schedule.widen(job, since, deadline));
+        (deadline, schedule.patience(), job)
     });
     while let Some(job) = next {
-        let (is_client, is_trial) = (matches!(job, Job::Write(_)), matches!(job, Job::Trial(_)));
+        let is_client = matches!(job, Job::Write(_));
         let before = batch.txns.len();
         match job {
-            Job::Write(write) | Job::Trial(write) => {
-                deadline = deadline.min(since + patience(&write, since));
-                batch.txns.extend(storage.write(write, is_trial, &mut batch.replies)?);
+            Job::Write(write) => {
+                deadline = deadline.min(since + patience);
+                batch.txns.extend(storage.write(write, &mut batch.replies)?);
             }
             Job::Replication(job) => {
                 let is_start = matches!(job, Replication::Author(Control::Start { .. }));
@@ -165,17 +168,16 @@ fn fill<S: Storage>(storage: &mut S, batch: &mut Committed<S::Reply>) -> Result<
         let long_too = batch.replies.is_empty();
         let is_small = |txn: &&Txn| txn.control().is_none() && !storage.is_large(txn);
         let small = batch.txns[before..].last().filter(is_small).map(|txn| txn.id().origin);
+        let cost = storage.cost(now - since);
         next = storage.schedule(|schedule| {
             small.into_iter().for_each(|origin| schedule.large.note_small(origin, now));
-            match is_trial {
-                true => schedule.charge_trial(now - since),
-                false => schedule.charge(is_client, now - since),
-            }
+            schedule.charge(now, is_client, cost);
             let job = if now < deadline { schedule.next(long_too) } else { None };
             job.map(|job| schedule.widen(job, now, deadline))
         });
         since = now;
     }
+    storage.schedule(Schedule::on_filled);
     Ok(())
 }
 

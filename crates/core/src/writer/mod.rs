@@ -5,17 +5,18 @@
 //! moment of a steady clock.
 
 mod batch;
+mod clients;
 mod large;
+mod pace;
 mod schedule;
 #[cfg(test)]
 mod tests;
-mod trials;
 
 use std::time::Duration;
 
 pub use self::batch::{Committed, Failed, Storage, run_batch};
+pub use self::pace::{Backlog, TARGET_EXCESS};
 pub use self::schedule::Schedule;
-pub use self::trials::TRIAL_ROWS;
 use crate::control::Control;
 use crate::txn::Txn;
 
@@ -28,23 +29,20 @@ pub const SORTED_BYTES: usize = 16 << 10;
 
 /// A client's transaction, as far as the schedule must know it.
 pub trait Write {
-    /// About how much memory it takes.
+    /// About how much memory it takes. That must not change while it waits.
     fn size(&self) -> usize;
     /// When it came.
     fn since(&self) -> Duration;
-    fn stage(&self) -> Stage;
-}
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Stage {
-    /// Nothing is known of its cost.
-    Untried,
-    /// A trial has shown that it is not small.
-    Heavy,
-    /// It runs on another thread. No write may pass it, since it would not see that one.
-    Offloaded { is_over: bool },
-    /// It must not be tried out of turn.
-    InTurn,
+    /// Writes of one kind count as one client's, and share the writer equally with each other kind.
+    fn kind(&self) -> u64 {
+        0
+    }
+
+    /// How long its client will wait.
+    fn timeout(&self) -> Duration {
+        Duration::MAX
+    }
 }
 
 /// Work that the engine has asked for.
@@ -67,8 +65,6 @@ impl Replication {
 
 enum Job<W> {
     Write(W),
-    /// A write to try out of its turn.
-    Trial(W),
     Replication(Replication),
     /// Peers' row changes, to be merged in the order of their keys.
     Together(Vec<Txn>),

@@ -1,20 +1,22 @@
-//! Jobs that wait for the writer, and whose turn it is. Clients and replication get equal time.
+//! Jobs that wait for the writer, and whose turn it is.
+//!
+//! Writes within their kinds' allowances share the writer equally with replication. Heavier ones get
+//! only the time that is left: peers' writes are committed already, while these can still wait.
+//! Every node applies every write, so among like nodes this alone keeps the fleet from taking more
+//! than it can apply.
 
 use std::collections::VecDeque;
 use std::time::Duration;
 
+use super::clients::{Claim, Clients};
 use super::large::Large;
-use super::{Job, Replication, SORTED_BYTES, Stage, Write};
+use super::pace::{Backlog, Pace};
+use super::{Job, Replication, SORTED_BYTES, Write};
 use crate::control::{Control, Decree};
 
-/// Clients' writes are refused past any of these.
+/// Clients' writes are refused past either of these. The last eighth is kept for light kinds.
 pub(super) const MAX_WRITES: usize = 8192;
 pub(super) const MAX_WRITE_BYTES: usize = 64 << 20;
-const MAX_WAIT: Duration = Duration::from_secs(10);
-/// A write that takes this long leaves more of peers' work than the engine hands over at once.
-const LONG_WRITE: Duration = Duration::from_millis(500);
-/// After one, clients wait until replication has left the writer idle for this part of its time.
-const GRACE_DIVISOR: u32 = 8;
 /// About how fast effects are applied.
 const BYTES_PER_MILLI: u32 = 4000;
 /// A write that comes while gathered transactions are applied has to wait for all of them.
@@ -24,54 +26,63 @@ const LEAST_PATIENCE: Duration = Duration::from_millis(2);
 /// below. A longer one spares syncs, but its pages outgrow the processor's cache.
 const SYNC_TIMES: u32 = 3;
 const LONGEST: (Duration, Duration) = (Duration::from_millis(12), Duration::from_millis(80));
+/// Heavy writes go on for this long while replication waits, which is cheaper in larger lots.
+const GATHER: Duration = Duration::from_millis(4);
+/// In seconds: the lead at which a side gives way to the other, and the most that is held against it.
+const LEAD: (f64, f64) = (0.001, 0.05);
+/// While writes wait for the pace, the writer looks this often whether one has got a better claim.
+const LOOK_EVERY: Duration = Duration::from_millis(2);
 
 pub struct Schedule<W> {
-    /// Each with the bytes that it counts for.
-    pub(super) writes: VecDeque<(W, usize)>,
-    pub(super) write_bytes: usize,
-    /// Writes that wait for [`release`](Self::release), oldest first.
-    held: Vec<(W, usize)>,
+    clients: Clients<W>,
+    /// Writes that go before every other job.
+    first: VecDeque<W>,
+    /// Writes that wait for [`release`](Self::release).
+    held: Vec<W>,
+    write_bytes: usize,
     /// The engine bounds these.
     pub(super) replication: VecDeque<Replication>,
     pub(super) large: Large,
+    pace: Pace,
+    now: Duration,
     /// How much more of the writer's time, in seconds, clients have had than replication while
-    /// both had work.
-    pub(super) client_lead: f64,
-    /// The same, for writes that were tried out of turn against all other jobs.
-    pub(super) trial_lead: f64,
-    /// How much longer the writer may idle before replication counts as having caught up.
-    pub(super) grace: Duration,
-    /// How long the last batch's sync took.
-    pub(super) sync_time: Duration,
+    /// both had a right to it.
+    client_lead: f64,
+    /// Whether the last job was a client's.
+    was_client: bool,
+    /// Since when replication has had jobs without a break.
+    replication_since: Option<Duration>,
+    /// Since when every batch has left jobs for the next.
+    behind_since: Option<Duration>,
+    /// How long the last batch's sync took, and how long they usually take.
+    sync_time: Duration,
+    usual_sync_time: Duration,
 }
 
 impl<W> Default for Schedule<W> {
     fn default() -> Self {
-        let (writes, held, replication, grace) = Default::default();
-        let (client_lead, trial_lead, sync_time) = (0.0, 0.0, Duration::ZERO);
         Self {
-            writes,
+            clients: Clients::default(),
+            first: VecDeque::new(),
+            held: Vec::new(),
             write_bytes: 0,
-            held,
-            replication,
+            replication: VecDeque::new(),
             large: Large::default(),
-            client_lead,
-            trial_lead,
-            grace,
-            sync_time,
+            pace: Pace::default(),
+            now: Duration::ZERO,
+            client_lead: 0.0,
+            was_client: false,
+            replication_since: None,
+            behind_since: None,
+            sync_time: Duration::ZERO,
+            usual_sync_time: Duration::ZERO,
         }
     }
 }
 
-/// How long other work may hold up a write's reply from `now` on. A writer that is behind gains by
-/// longer batches, so this grows with the wait so far.
-pub(super) fn patience(write: &impl Write, now: Duration) -> Duration {
-    LEAST_PATIENCE.max(now.saturating_sub(write.since()) / 2)
-}
-
 impl<W: Write> Schedule<W> {
     pub fn jobs(&self) -> usize {
-        self.writes.len() + self.replication.len() + self.large.jobs()
+        self.clients.len() + self.first.len() + self.replication.len() + self.large.jobs()
     }
 
     /// Whether a job waits that anyone would miss. Reports and seals only let tombstones go sooner.
@@ -100,104 +111,127 @@ impl<W: Write> Schedule<W> {
 
     /// Gives the write back if too many are waiting.
     pub fn push_write(&mut self, write: W) -> Result<(), W> {
-        let bytes = write.size();
-        let count = self.writes.len() + self.held.len();
-        let is_full =
-            count >= MAX_WRITES || count > 0 && self.write_bytes + bytes > MAX_WRITE_BYTES;
-        // An offloaded write is running, so its age says nothing about the wait.
-        let oldest = self.writes.get(usize::from(self.is_offloaded()));
-        let waited = oldest.map(|(oldest, _)| write.since().saturating_sub(oldest.since()));
-        if is_full || waited > Some(MAX_WAIT) {
+        let count = self.clients.len() + self.first.len() + self.held.len();
+        let eighths = if self.clients.is_heavy(&write) { 7 } else { 8 };
+        let is_full = count >= MAX_WRITES / 8 * eighths
+            || count > 0 && self.write_bytes + write.size() > MAX_WRITE_BYTES / 8 * eighths;
+        if is_full || self.clients.is_swamped_by(&write) {
             return Err(write);
         }
-        self.write_bytes += bytes;
-        self.writes.push_back((write, bytes));
+        self.write_bytes += counted_bytes(&write);
+        self.clients.push(write);
         Ok(())
     }
 
-    /// Gives a write that is not done its place again.
-    pub fn put_back(&mut self, write: W) {
-        let at = match write.stage() {
-            Stage::Offloaded { .. } => 0,
-            _ => self.writes.iter().take_while(|(it, _)| it.since() <= write.since()).count(),
-        };
-        self.writes.insert(at, (write, 0));
-    }
-
-    /// The write whose turn is next.
-    pub fn first_write(&mut self) -> Option<&mut W> {
-        self.writes.front_mut().map(|(write, _)| write)
+    /// Has a write that has had its turn already go before every other job.
+    pub fn push_first(&mut self, write: W) {
+        self.first.push_back(write);
     }
 
     /// Keeps a write out of the order until [`release`](Self::release).
     pub fn hold(&mut self, write: W) {
-        let bytes = write.size();
-        self.write_bytes += bytes;
-        self.held.push((write, bytes));
+        self.write_bytes += counted_bytes(&write);
+        self.held.push(write);
     }
 
-    /// Gives the writes that were held the next turns.
+    /// Lets the writes that were held wait for their turns again.
     pub fn release(&mut self) {
-        let at = usize::from(self.is_offloaded());
-        for write in self.held.drain(..).rev() {
-            self.writes.insert(at, write);
+        self.held.drain(..).for_each(|write| self.clients.push(write));
+    }
+
+    /// Has the oldest held write that `is_wanted` [go first](Self::push_first).
+    pub fn release_first(&mut self, is_wanted: impl Fn(&W) -> bool) {
+        let wanted = self.held.iter().enumerate().filter(|(_, write)| is_wanted(write));
+        if let Some((at, write)) = wanted.min_by_key(|(_, write)| write.since()) {
+            self.write_bytes -= counted_bytes(write);
+            self.first.push_back(self.held.remove(at));
         }
     }
 
     /// Removes all writes, so that they can be refused.
-    pub fn take_writes(&mut self) -> impl Iterator<Item = W> {
-        self.release();
+    pub fn take_writes(&mut self) -> Vec<W> {
         self.write_bytes = 0;
-        self.writes.drain(..).map(|(write, _)| write)
+        self.first.drain(..).chain(self.held.drain(..)).chain(self.clients.drain()).collect()
     }
 
-    /// How long clients still wait if no replication comes.
-    pub fn grace(&self) -> Option<Duration> {
-        Some(self.grace).filter(|grace| !grace.is_zero() && self.client_lead > 0.0)
+    /// Takes the engine's word on how far the fleet is behind this node's writes.
+    pub fn on_backlog(&mut self, now: Duration, backlog: Backlog) {
+        self.advance(now);
+        self.pace.on_backlog(backlog, self.usual_sync_time);
     }
 
-    /// Counts time in which the writer had nothing to do.
-    pub fn idled(&mut self, time: Duration) {
-        self.grace = self.grace.saturating_sub(time);
+    /// Whether a batch that began now would have a job.
+    pub fn has_next(&mut self, now: Duration) -> bool {
+        self.advance(now);
+        let may_run = |(claim, _)| claim != Claim::Spare || self.pace.allows_more();
+        !self.first.is_empty()
+            || !self.replication.is_empty()
+            || self.large.is_prepared()
+            || self.clients.next(self.now).is_some_and(may_run)
     }
 
-    pub(super) fn is_offloaded(&self) -> bool {
-        self.writes.front().is_some_and(|(it, _)| matches!(it.stage(), Stage::Offloaded { .. }))
+    /// If writes are waiting although there is no next job: how soon to ask again.
+    pub fn rest(&self) -> Option<Duration> {
+        (self.clients.len() > 0).then(|| self.pace.wait().min(LOOK_EVERY))
     }
 
-    /// Whether [`pop`](Self::pop) has a job to give.
-    pub(super) fn has_job(&self) -> bool {
-        !self.replication.is_empty() || self.has_write() && self.grace().is_none()
-    }
-
-    /// Whether the first write is there and can be done.
-    fn has_write(&self) -> bool {
-        self.writes.front().is_some_and(|(it, _)| it.stage() != Stage::Offloaded { is_over: false })
+    fn advance(&mut self, now: Duration) {
+        self.now = self.now.max(now);
+        self.pace.advance(self.now);
     }
 
     /// When a batch that begins now stops taking jobs.
-    pub(super) fn deadline(&self, now: Duration) -> Duration {
+    pub(super) fn deadline(&mut self, now: Duration) -> Duration {
+        self.advance(now);
         now + (self.sync_time * SYNC_TIMES).clamp(LONGEST.0, LONGEST.1)
     }
 
-    /// The next job of the side that has had less time, but a long one of replication's only if
-    /// `long_too`.
-    pub(super) fn pop(&mut self, long_too: bool) -> Option<Job<W>> {
-        if self.grace().is_none() {
-            self.grace = Duration::ZERO;
-            if self.replication.is_empty() {
-                self.client_lead = self.client_lead.min(0.0);
-            }
-            if !self.has_write() {
-                self.client_lead = self.client_lead.max(0.0);
-            } else if self.client_lead <= 0.0 {
-                let (write, bytes) = self.writes.pop_front()?;
-                self.write_bytes -= bytes;
-                return Some(Job::Write(write));
-            }
+    /// How long other work may hold up a write's reply. A writer that is behind gains by longer
+    /// batches, so this grows with the time for which it has been.
+    pub(super) fn patience(&self) -> Duration {
+        LEAST_PATIENCE.max(self.behind_since.map_or(Duration::ZERO, |since| (self.now - since) / 2))
+    }
+
+    /// A batch has taken its last job.
+    pub(super) fn on_filled(&mut self) {
+        let is_behind = self.has_next(self.now);
+        self.behind_since = is_behind.then(|| self.behind_since.unwrap_or(self.now));
+    }
+
+    pub(super) fn on_synced(&mut self, time: Duration) {
+        (self.sync_time, self.usual_sync_time) = (time, (self.usual_sync_time * 15 + time) / 16);
+    }
+
+    /// The next job, but a long one of replication's only if `long_too`.
+    pub(super) fn next(&mut self, long_too: bool) -> Option<Job<W>> {
+        if let Some(write) = self.first.pop_front() {
+            self.clients.note_running(&write);
+            return Some(Job::Write(write));
+        }
+        let next = self.clients.next(self.now);
+        if self.is_clients_turn(next.map(|(claim, _)| claim)) {
+            let write = self.clients.pop(next?)?;
+            self.write_bytes -= counted_bytes(&write);
+            return Some(Job::Write(write));
         }
         let is_wanted = |job: &mut Replication| long_too || !job.is_long();
         self.replication.pop_front_if(is_wanted).map(Job::Replication)
+    }
+
+    fn is_clients_turn(&mut self, claim: Option<Claim>) -> bool {
+        let has_right = matches!(claim, Some(Claim::Allowance | Claim::Overdue));
+        if !has_right || self.replication.is_empty() {
+            self.client_lead = 0.0;
+        }
+        if self.replication.is_empty() {
+            self.replication_since = None;
+            return has_right || claim.is_some() && self.pace.allows_more();
+        }
+        let has_gathered = self.now >= *self.replication_since.get_or_insert(self.now) + GATHER;
+        match has_right {
+            true => self.client_lead <= if self.was_client { LEAD.0 } else { -LEAD.0 },
+            false => claim.is_some() && self.was_client && !has_gathered && self.pace.allows_more(),
+        }
     }
 
     /// Joins a peer's row changes with those that follow it, as far as there is time before
@@ -208,7 +242,7 @@ impl<W: Write> Schedule<W> {
             Job::Replication(first) if !self.large.is_under_way() => first,
             job => return job,
         };
-        let patience = self.writes.front().map_or(LONGEST_TOGETHER, |it| patience(&it.0, now));
+        let patience = if self.clients.len() > 0 { self.patience() } else { LONGEST_TOGETHER };
         let time = deadline.saturating_sub(now).min(patience).min(LONGEST_TOGETHER);
         let most = (time * BYTES_PER_MILLI).as_millis() as usize;
         let mut room = most;
@@ -227,12 +261,19 @@ impl<W: Write> Schedule<W> {
         Job::Together(jobs.filter_map(txn).collect())
     }
 
-    /// Counts the time that a job took in its turn.
-    pub(super) fn charge(&mut self, was_client: bool, spent: Duration) {
-        self.credit_trials(spent);
-        self.client_lead += if was_client { 1.0 } else { -1.0 } * spent.as_secs_f64();
-        if was_client && spent >= LONG_WRITE && !self.replication.is_empty() {
-            self.grace = spent / GRACE_DIVISOR;
+    /// Counts what the job that has just ended cost.
+    pub(super) fn charge(&mut self, now: Duration, was_client: bool, cost: Duration) {
+        if was_client {
+            self.clients.charge(self.now, cost);
+            self.pace.charge(cost);
         }
+        self.advance(now);
+        let lead = self.client_lead + if was_client { 1.0 } else { -1.0 } * cost.as_secs_f64();
+        (self.client_lead, self.was_client) = (lead.clamp(-LEAD.1, LEAD.1), was_client);
     }
+}
+
+/// One write of any size is taken if it is alone, and must then leave room for small ones.
+fn counted_bytes(write: &impl Write) -> usize {
+    write.size().min(MAX_WRITE_BYTES / 8 * 7)
 }

@@ -1,120 +1,188 @@
+use std::collections::VecDeque;
 use std::time::Duration;
 
+use super::clients::{LONGEST_WAIT, MAX_OVERDUE};
 use super::schedule::{MAX_WRITE_BYTES, MAX_WRITES};
-use super::{Job, Replication, Schedule, Stage, Write};
+use super::{Backlog, Job, Replication, Schedule, Write};
 use crate::ids::{OriginId, TxnId};
 use crate::txn::Txn;
 
-/// A write of this many bytes.
-impl Write for usize {
+const MS: Duration = Duration::from_millis(1);
+
+#[derive(Clone, Copy, Debug, Default)]
+struct Sent {
+    kind: u64,
+    cost: Duration,
+    since: Duration,
+    size: usize,
+    timeout: Option<Duration>,
+}
+
+impl Write for Sent {
     fn size(&self) -> usize {
-        *self
+        self.size
     }
 
     fn since(&self) -> Duration {
-        Duration::ZERO
+        self.since
     }
 
-    fn stage(&self) -> Stage {
-        Stage::Untried
+    fn kind(&self) -> u64 {
+        self.kind
+    }
+
+    fn timeout(&self) -> Duration {
+        self.timeout.unwrap_or(Duration::MAX)
     }
 }
 
-fn peers() -> Replication {
-    let id = TxnId { origin: OriginId(2), version: 1 };
-    Replication::Apply(Txn::of_rows(id, 1, vec![], "".into()))
+/// A writer whose jobs only take time. One of a peer takes a millisecond.
+#[derive(Default)]
+struct Node {
+    schedule: Schedule<Sent>,
+    now: Duration,
 }
 
-#[test]
-fn busy_sides_get_equal_time_however_long_their_jobs() {
-    for (client_ms, peer_ms) in [(500, 1), (1, 500), (3, 3)] {
-        let (mut queue, mut spent) = (Schedule::default(), [0_u64; 2]);
-        for _ in 0..8000 {
-            queue.push_replication(peers());
-            queue.push_write(0).unwrap();
+impl Node {
+    fn send(&mut self, kind: u64, cost: Duration) -> bool {
+        self.schedule.push_write(Sent { kind, cost, since: self.now, ..Sent::default() }).is_ok()
+    }
+
+    fn hear_peers(&mut self, count: usize) {
+        let txn = Txn::of_rows(TxnId { origin: OriginId(2), version: 1 }, 1, vec![], "".into());
+        (0..count).for_each(|_| self.schedule.push_replication(Replication::Apply(txn.clone())));
+    }
+
+    /// Does one job or rests a moment, and gives the job if it is a client's.
+    fn step(&mut self) -> Option<Sent> {
+        let has_next = self.schedule.has_next(self.now);
+        let job = self.schedule.next(true);
+        assert_eq!(job.is_some(), has_next);
+        let write = if let Some(Job::Write(write)) = job { Some(write) } else { None };
+        let cost = write.map_or(MS, |it| it.cost);
+        self.now += cost;
+        if has_next {
+            self.schedule.charge(self.now, write.is_some(), cost);
         }
-        while spent[0] + spent[1] < 10_000 {
-            let client = matches!(queue.pop(true).unwrap(), Job::Write(_));
-            let cost = if client { client_ms } else { peer_ms };
-            spent[usize::from(client)] += cost;
-            queue.charge(client, Duration::from_millis(cost));
-            assert!(spent[0].abs_diff(spent[1]) <= 501, "{spent:?}");
+        write
+    }
+
+    /// The milliseconds that each kind gets of ten seconds, if it has so many clients in a loop.
+    fn shares<const N: usize>(&mut self, kinds: [(u32, Duration); N]) -> [u128; N] {
+        for (kind, (clients, cost)) in (0..).zip(kinds) {
+            (0..clients).for_each(|_| assert!(self.send(kind, cost)));
         }
-    }
-}
-
-#[test]
-fn after_a_long_write_replication_keeps_its_turn_across_the_engine_s_pauses() {
-    let (mut queue, second) = (Schedule::default(), Duration::from_secs(1));
-    (0..2).for_each(|_| queue.push_write(0).unwrap());
-    assert!(matches!(queue.pop(true), Some(Job::Write(_))));
-    queue.push_replication(peers());
-    queue.charge(true, 30 * second);
-    // The engine hands over more only when it hears of a commit.
-    for _ in 0..10 {
-        assert!(matches!(queue.pop(true), Some(Job::Replication(_))));
-        queue.charge(false, second);
-        assert!(queue.pop(true).is_none() && !queue.has_job());
-        queue.idled(second / 10);
-        queue.push_replication(peers());
-    }
-    queue.pop(true);
-    queue.idled(queue.grace().unwrap());
-    assert!(queue.has_job() && matches!(queue.pop(true), Some(Job::Write(_))));
-}
-
-#[test]
-fn writes_past_the_bounds_are_refused_but_one_large_write_is_not() {
-    let mut queue = Schedule::default();
-    queue.push_write(2 * MAX_WRITE_BYTES).unwrap();
-    assert!(queue.push_write(0).is_err());
-    queue.pop(true);
-    (0..MAX_WRITES).for_each(|_| queue.push_write(0).unwrap());
-    assert!(queue.push_write(0).is_err());
-}
-
-#[test]
-fn after_a_long_write_small_ones_and_replication_share_the_time() {
-    let (mut queue, step) = (Schedule::default(), Duration::from_millis(1));
-    for _ in 0..1000 {
-        queue.push_replication(peers());
-        queue.push_write(0).unwrap();
-    }
-    queue.charge(true, 30_000 * step);
-    let mut tried = 0;
-    for _ in 0..1500 {
-        match queue.next(true).unwrap() {
-            Job::Trial(_) => {
-                queue.charge_trial(step);
-                tried += 1;
+        let mut spent = [Duration::ZERO; N];
+        while self.now < 10_000 * MS {
+            if let Some(Sent { kind, cost, .. }) = self.step() {
+                spent[kind as usize] += cost;
+                self.send(kind, cost);
             }
-            Job::Replication(_) => queue.charge(false, step),
-            _ => panic!("the clients' debt is not paid"),
         }
-    }
-    assert!((795..805).contains(&tried), "{tried}");
-}
-
-/// A write that came at this second.
-impl Write for (u64, Stage) {
-    fn size(&self) -> usize {
-        0
-    }
-
-    fn since(&self) -> Duration {
-        Duration::from_secs(self.0)
-    }
-
-    fn stage(&self) -> Stage {
-        self.1
+        spent.map(|it| it.as_millis())
     }
 }
 
 #[test]
-fn only_a_write_that_waits_counts_towards_the_longest_wait() {
-    let mut queue = Schedule::default();
-    queue.put_back((0, Stage::Offloaded { is_over: false }));
-    queue.push_write((11, Stage::Untried)).unwrap();
-    queue.push_write((21, Stage::Untried)).unwrap();
-    assert!(queue.push_write((22, Stage::Untried)).is_err());
+fn kinds_get_equal_time_whatever_their_writes_cost_and_however_many_clients_send_them() {
+    let shares = Node::default().shares([(1, MS / 10), (50, MS), (8, 50 * MS)]);
+    assert!(shares.iter().all(|it| it.abs_diff(3333) < 100), "{shares:?}");
+}
+
+#[test]
+fn beside_endless_replication_a_kind_gets_its_allowance_and_all_kinds_get_half() {
+    let mut nodes = [Node::default(), Node::default()];
+    nodes.iter_mut().for_each(|node| node.hear_peers(20_000));
+    let [one] = nodes[0].shares([(4, MS)]);
+    let all: u128 = nodes[1].shares([(1, MS); 200]).iter().sum();
+    assert!(one.abs_diff(10_000 / 32) < 30 && all.abs_diff(5000) < 100, "{one}, {all}");
+}
+
+#[test]
+fn a_small_write_waits_only_for_the_heavy_one_that_is_running() {
+    let mut node = Node::default();
+    (0..200).for_each(|_| assert!(node.send(1, 50 * MS)));
+    for _ in 0..200 {
+        assert_eq!(node.step().unwrap().kind, 1);
+        (0..3).for_each(|_| assert!(node.send(2, MS / 10)));
+        (0..3).for_each(|_| assert_eq!(node.step().unwrap().kind, 2));
+    }
+}
+
+#[test]
+fn a_heavy_write_runs_after_two_seconds_or_within_its_timeout_though_the_overload_lasts() {
+    for (timeout, wait) in [(None, LONGEST_WAIT), (Some(100 * MS), 50 * MS)] {
+        let mut node = Node::default();
+        node.send(1, 1000 * MS);
+        node.step();
+        node.hear_peers(10_000);
+        node.step();
+        node.send(1, MS);
+        let last = Sent { kind: 1, size: 1, since: node.now, timeout, ..Sent::default() };
+        node.schedule.push_write(last).unwrap();
+        while node.step().is_none_or(|write| write.size == 0) {}
+        assert!((wait..wait + 10 * MS).contains(&(node.now - last.since)), "{:?}", node.now);
+    }
+}
+
+#[test]
+fn only_a_kind_that_waiting_does_not_slow_is_refused() {
+    let mut node = Node::default();
+    (0..2 * MAX_OVERDUE).for_each(|_| assert!(node.send(1, MS)));
+    node.send(2, MS);
+    node.now += LONGEST_WAIT;
+    assert!(!node.send(1, MS) && node.send(2, MS));
+    node.now += 5 * LONGEST_WAIT;
+    assert!(!node.send(2, MS) && node.send(3, MS));
+}
+
+#[test]
+fn writes_past_the_bounds_are_refused_but_neither_one_large_write_nor_small_ones_beside_it() {
+    let (mut node, of_size) = (Node::default(), |size| Sent { size, ..Sent::default() });
+    node.schedule.push_write(of_size(2 * MAX_WRITE_BYTES)).unwrap();
+    assert!(node.schedule.push_write(of_size(MAX_WRITE_BYTES / 4)).is_err());
+    assert!(node.send(1, 1000 * MS) && node.step().and(node.step()).is_some());
+    let mut taken = |kind| (0..).take_while(|_| node.send(kind, MS)).count();
+    assert_eq!([taken(1), taken(2)], [MAX_WRITES / 8 * 7, MAX_WRITES / 8]);
+}
+
+/// Floods peers that take `slowness` times as long over a write, and hears of them a round trip
+/// later. Gives the longest wait there after the first seconds, and the part of that time that they worked.
+fn flood(slowness: u32, round_trip: Duration, cost: Duration) -> (Duration, f64) {
+    let (mut node, settled, end) = (Node::default(), 5000 * MS, 25_000 * MS);
+    (0..8).for_each(|_| assert!(node.send(1, cost)));
+    // When each write was made, and when peers had applied it, by this node's time.
+    let mut unheard = VecDeque::<(Duration, Duration)>::new();
+    let [mut free_at, mut ask_at, mut longest, mut worked] = [Duration::ZERO; 4];
+    while node.now < end {
+        if node.step().is_some() {
+            node.send(1, cost);
+            free_at = free_at.max(node.now) + cost * slowness;
+            unheard.push_back((node.now, free_at));
+            if node.now > settled {
+                (longest, worked) = (longest.max(free_at - node.now), worked + cost * slowness);
+            }
+        }
+        if node.now >= ask_at {
+            unheard.retain(|(_, applied)| *applied + round_trip > node.now);
+            let age = unheard.front().map_or(Duration::ZERO, |(made, _)| node.now - *made);
+            let backlog = Backlog { age, excess: age.saturating_sub(round_trip) };
+            node.schedule.on_backlog(node.now, backlog);
+            ask_at = node.now + 40 * MS;
+        }
+    }
+    (longest, worked.div_duration_f64(end - settled))
+}
+
+#[test]
+fn a_flood_keeps_slower_peers_busy_and_their_queue_short() {
+    for (slowness, round_trip, cost) in
+        [(1, 200, 1), (2, 1, 1), (2, 100, 10), (2, 250, 1), (4, 100, 1), (4, 250, 5), (10, 50, 1)]
+    {
+        let (longest, worked) = flood(slowness, round_trip * MS, cost * MS);
+        assert!(
+            longest <= 150 * MS && worked > 0.9,
+            "{slowness}, {round_trip}: {longest:?}, {worked}"
+        );
+    }
 }

@@ -174,6 +174,27 @@ fn a_slow_delete_loses_to_an_insert_that_knew_more() {
     }
 }
 
+#[test]
+fn writes_pass_a_slow_one_unless_no_order_fits_and_each_runs_once_and_whole() {
+    let dir = tempdir().unwrap();
+    let (host, mut waiting) = (Host::found(dir.path(), Options::default()), Vec::new());
+    let long = "WITH RECURSIVE n (k) AS (SELECT 1 UNION ALL SELECT k + 1 FROM n WHERE k < 400000) \
+                INSERT INTO t SELECT k, 1 FROM n WHERE true ON CONFLICT DO NOTHING";
+    let medium = format!("UPDATE t SET v = v + (({LARGE}) > 0) WHERE k BETWEEN 0 AND 1500");
+    let meanwhile = || {
+        host.write("INSERT INTO t VALUES (0, 0), (-1, 1000)").unwrap();
+        let sql = [&medium, &medium, "DELETE FROM t WHERE k = -1"];
+        waiting.extend(sql.map(|sql| host.disk.write(vec![sql.into()], None)));
+        host.write("INSERT INTO t VALUES (-2, 0)").unwrap();
+        assert_eq!(host.rows(), 3);
+    };
+    let run = |disk: &Disk, script| block_on(disk.run_script(script, Duration::MAX, Vec::new()));
+    let long = racing(&host.disk, &[long], run, meanwhile).unwrap().token;
+    let later = Vec::from_iter(waiting.into_iter().map(|write| block_on(write).unwrap().token));
+    assert!([long, later[0], later[1]].is_sorted() && long < later[2]);
+    assert_eq!(host.number("SELECT sum(v) FROM t"), 403_002);
+}
+
 /// Otherwise peers could prune a tombstone before the write that must meet it.
 #[test]
 fn a_node_reports_no_more_as_settled_than_its_slow_write_has_seen() {

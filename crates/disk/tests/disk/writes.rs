@@ -177,20 +177,6 @@ fn transactions_applied_together_leave_no_trace_of_one_that_is_early_or_cannot_b
 }
 
 #[test]
-fn after_one_long_write_a_small_one_passes_the_next_which_still_runs_once_and_whole() {
-    let dir = tempdir().unwrap();
-    let host = Host::found(dir.path(), Options::default());
-    let long = "WITH RECURSIVE n (k) AS (SELECT 1 UNION ALL SELECT k + 1 FROM n WHERE k < 400000) \
-                INSERT INTO t SELECT k, 1 FROM n WHERE true ON CONFLICT DO UPDATE SET v = v + 1";
-    let medium = "UPDATE t SET v = v + 1 WHERE k BETWEEN 1 AND 1500";
-    let pending = [long, medium, medium, "INSERT INTO t VALUES (0, 0)"]
-        .map(|sql| host.disk.write(vec![sql.into()], None));
-    let [long, first, second, small] = pending.map(|write| block_on(write).unwrap().token);
-    assert!([long, small, first, second].is_sorted());
-    assert_eq!(host.number("SELECT sum(v) FROM t"), 403_000);
-}
-
-#[test]
 fn a_disk_that_was_rolled_back_learns_its_keys_with_the_writes_that_it_had_lost() {
     let (dir, image) = (tempdir().unwrap(), tempdir().unwrap());
     let host = Host::found(dir.path(), Options::default());

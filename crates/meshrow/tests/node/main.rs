@@ -36,6 +36,7 @@ mod moves;
 mod moving_data;
 mod outside;
 mod overload;
+mod passing;
 mod poison;
 mod process;
 mod proxy;

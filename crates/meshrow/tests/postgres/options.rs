@@ -147,13 +147,14 @@ async fn a_write_that_waits_for_the_writer_can_time_out_or_be_cancelled() {
     let (cluster, client) = Cluster::start(1).await;
     let (slow, hasty) = (cluster.connect("n0").await, cluster.connect("n0").await);
     send(&hasty, "SET statement_timeout = '300ms'").await;
-    let endless = "INSERT INTO things (n)
-        WITH RECURSIVE n(i) AS (SELECT 1 UNION ALL SELECT i FROM n) SELECT max(i) FROM n";
+    // No write to the balances can pass one that reads and writes them all.
+    let endless = "UPDATE accounts SET balance = (WITH RECURSIVE n(i) AS
+        (SELECT max(balance) FROM accounts UNION ALL SELECT i FROM n) SELECT max(i) FROM n)";
     let others = async {
         // A busy machine can hold up one write for as long, but not five in a row.
         let mut failures = 0;
         while failures < 5 {
-            let probe = hasty.batch_execute("DELETE FROM accounts WHERE id = 0").await;
+            let probe = hasty.batch_execute("UPDATE accounts SET balance = balance").await;
             failures = if probe.is_ok() { 0 } else { failures + 1 };
         }
         assert_eq!(state(hasty.batch_execute("DELETE FROM accounts").await), "57014");

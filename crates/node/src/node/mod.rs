@@ -17,7 +17,6 @@ mod read;
 mod reload;
 mod status;
 mod stranded;
-mod throttle;
 mod undecided;
 mod verdict;
 mod verify;
@@ -185,7 +184,7 @@ impl Node {
 
     /// Takes the engine's word on whether it has heard no peer, what peers hold, and who is falling behind.
     pub(crate) fn set_conditions(&self, engine: &meshrow_core::engine::Engine) {
-        self.0.writes.throttle.set(engine.is_overloaded() || engine.is_outrunning());
+        self.0.disk.note_backlog(engine.backlog());
         self.0.disk.note_on_peers(|| engine.held_by_peers());
         let alone = engine.is_alone();
         if self.0.gate.borrow().is_alone() != alone {

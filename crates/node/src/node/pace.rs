@@ -2,6 +2,8 @@
 
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
+use meshrow_schema::lexer::without_literals;
+
 const SLOTS: usize = 4096;
 /// The low bits of a slot hold its query's credit, of which each quick run earns one.
 const CREDIT: u64 = 0xff;
@@ -23,17 +25,6 @@ impl Shape {
         let mix = |hash: u64, byte| (hash ^ u64::from(byte)).wrapping_mul(0x0100_0000_01b3);
         Self(without_literals(sql).fold(0xcbf2_9ce4_8422_2325, mix) & !CREDIT)
     }
-}
-
-/// The bytes of a statement that are not in a string or a number.
-pub(super) fn without_literals(sql: &str) -> impl Iterator<Item = u8> {
-    let (mut quoted, mut in_name) = (false, false);
-    sql.bytes().filter(move |&byte| {
-        quoted ^= byte == b'\'';
-        let in_number = byte.is_ascii_digit() && !in_name;
-        in_name = !in_number && (byte.is_ascii_alphanumeric() || byte == b'_');
-        !quoted && !in_number
-    })
 }
 
 impl Default for Pace {

@@ -12,7 +12,6 @@ use meshrow_store::{Caller, Rehearsals, Script};
 use tokio::sync::{Notify, Semaphore, SemaphorePermit};
 
 use super::cancel::Cancel;
-use super::throttle::{Throttle, Turn};
 use super::{Node, allowed, aside_if, is_large};
 use crate::gate::Gate;
 
@@ -47,12 +46,11 @@ impl WriteOptions {
 
 pub(super) struct Writes {
     unconfirmed: Semaphore,
-    pub throttle: Throttle,
 }
 
 impl Default for Writes {
     fn default() -> Self {
-        Self { unconfirmed: Semaphore::new(MAX_UNCONFIRMED), throttle: Throttle::default() }
+        Self { unconfirmed: Semaphore::new(MAX_UNCONFIRMED) }
     }
 }
 
@@ -73,14 +71,13 @@ impl Node {
         let bytes = statements.iter().map(Statement::size).sum();
         // A key's fingerprint covers every byte of the statements.
         let slow = key.is_some() && is_large([bytes].into_iter());
-        let turn = self.0.writes.throttle.admit(&statements[0].sql, bytes, options.timeout).await?;
         let statements = self.normalise(statements, &options.caller).await?;
         let submit = |run_time| {
             aside_if(slow, || {
                 self.0.disk.write_within(statements, key, run_time, options.after.clone())
             })
         };
-        self.save(&options, turn, &mut Cancel::default(), submit).await
+        self.save(&options, &mut Cancel::default(), submit).await
     }
 
     /// Like [`write`](Self::write), for a script. It takes no idempotency key. Waking the waiters
@@ -102,11 +99,7 @@ impl Node {
         cancel: &mut Cancel<'_>,
     ) -> Result<WriteReply, ApiError> {
         options.caller.check_rate()?;
-        let bytes = script.lines().map(|line| line.statement.size()).sum();
-        let first = script.lines().next().map_or("", |line| &line.statement.sql);
-        let turn = self.0.writes.throttle.admit(first, bytes, options.timeout);
-        let turn = cancel.unless(turn).await??;
-        self.save(options, turn, cancel, |run_time| {
+        self.save(options, cancel, |run_time| {
             self.0.disk.run_script(script, run_time, options.after.clone())
         })
         .await
@@ -131,7 +124,6 @@ impl Node {
     async fn save<F: Future<Output = Result<Written, ApiError>>>(
         &self,
         options: &WriteOptions,
-        turn: Turn<'_>,
         cancel: &mut Cancel<'_>,
         submit: impl FnOnce(Duration) -> F,
     ) -> Result<WriteReply, ApiError> {
@@ -141,11 +133,8 @@ impl Node {
         self.admit(Gate::admits_writes)?;
         let slot = self.strict_slot(options)?;
 
-        let running = turn.begin();
         let answer = submit(options.timeout.unwrap_or(Duration::MAX));
-        let written = cancel.answer(answer, options.timeout).await;
-        running.end(written.as_ref().map_or(0, |written| written.bytes));
-        let written = written?;
+        let written = cancel.answer(answer, options.timeout).await?;
         let token = written.client_token();
         // A key's reply needs a transaction even if no row has changed.
         let txn = written.txn.filter(|_| written.changed);

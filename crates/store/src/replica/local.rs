@@ -76,7 +76,8 @@ impl Replica {
                     let last = deps.entry(since.origin).or_insert(since);
                     *last = since.max(*last);
                 }
-                effect.knew = match (versions.life.knew(stamp, pruned), &mut view) {
+                let view = view.as_mut().map(|view| view.of_row(&self.key));
+                effect.knew = match (versions.life.knew(stamp, pruned), view) {
                     _ if effect.op == Op::Update || !self.has_causal_deletes => Knew::Own,
                     (Knew::Delete(newest), Some(view)) if !view.fleet_state().holds(newest) => {
                         view.knew(&self.key, stamp)?

@@ -99,9 +99,13 @@ impl Workspace {
         cancel: &Arc<AtomicBool>,
     ) -> Result<Local> {
         Cache::of(&self.conn).widen();
-        let local = self.attempt(limits, cancel, |runner| runner.request(request))?;
+        let mut ends = None;
+        let local = self.attempt(limits, cancel, |runner| {
+            runner.ends = Some(Vec::new());
+            runner.request(request).inspect(|_| ends = runner.ends.take())
+        })?;
         let (alone_since, locks) = (request.alone_since(), request.locks().to_vec());
-        Ok(Local { alone_since, locks, ..local })
+        Ok(Local { alone_since, locks, ends: ends.unwrap_or_default(), ..local })
     }
 
     /// Runs a client's transaction, for [`Database::adopt_local`](crate::Database::adopt_local).
@@ -127,8 +131,16 @@ impl Workspace {
         self.run_once(request, limits, &request.cancel().cloned().unwrap_or_default())
     }
 
+    pub(crate) fn schema(&self) -> &Arc<Schema> {
+        &self.tables
+    }
+
+    pub(crate) fn layouts(&self) -> &[Arc<Layout>] {
+        &self.layouts
+    }
+
     /// Keeps all that `run` does, or after an error nothing.
-    fn attempt(
+    pub(crate) fn attempt(
         &mut self,
         limits: &Limits,
         cancel: &Arc<AtomicBool>,

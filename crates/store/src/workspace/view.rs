@@ -4,6 +4,7 @@ use std::fmt;
 use std::path::Path;
 use std::sync::Arc;
 
+use foldhash::HashSet;
 use meshrow_core::fleet_state::FleetState;
 use meshrow_core::ids::HlcTimestamp;
 use meshrow_core::rows::{Knew, Op};
@@ -21,6 +22,8 @@ pub struct View {
     pages: Option<Snapshot>,
     /// Few transactions need these, and a full queue takes long to read.
     versions: Option<(Versions, Connection)>,
+    /// The encoded keys of rows that the transaction did again, each lot with its later view.
+    later: Vec<(HashSet<Vec<u8>>, View)>,
 }
 
 impl View {
@@ -29,7 +32,25 @@ impl View {
         dir: Arc<Path>,
         pages: Option<Snapshot>,
     ) -> Self {
-        Self { fleet_state, dir, pages, versions: None }
+        Self { fleet_state, dir, pages, versions: None, later: Vec::new() }
+    }
+
+    /// The transaction has done the rows with these keys again, on a later view.
+    pub(crate) fn supersede(&mut self, keys: HashSet<Vec<u8>>, later: Self) {
+        self.later.push((keys, later));
+    }
+
+    /// Whether some of the transaction's effects are not those that it had on this view.
+    pub fn is_superseded(&self) -> bool {
+        !self.later.is_empty()
+    }
+
+    /// The view on which the transaction last did the row with this key.
+    pub(crate) fn of_row(&mut self, key: &[u8]) -> &mut Self {
+        match self.later.iter().rposition(|(keys, _)| keys.contains(key)) {
+            Some(at) => &mut self.later[at].1,
+            None => self,
+        }
     }
 
     /// The transactions that it holds.

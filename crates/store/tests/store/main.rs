@@ -8,6 +8,7 @@ mod merge;
 mod node;
 mod padding;
 mod pages;
+mod passing;
 mod pitfalls;
 mod poison;
 mod power;

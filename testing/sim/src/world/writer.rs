@@ -10,7 +10,7 @@ use meshrow_core::ids::{MILLI, Micros, SECOND};
 use meshrow_core::rows::{self, Op, Tables};
 use meshrow_core::txn::{FRAGMENT_BYTES, Txn};
 use meshrow_core::wire::{Envelope, Message};
-use meshrow_core::writer::{self, Replication, Schedule, Stage, Storage, run_batch};
+use meshrow_core::writer::{self, Replication, Schedule, Storage, run_batch};
 
 use super::clients::{Mode, Statement};
 use super::{Step, Trip, World, trace};
@@ -64,10 +64,6 @@ impl writer::Write for Write {
 
     fn since(&self) -> Duration {
         self.since
-    }
-
-    fn stage(&self) -> Stage {
-        Stage::Untried
     }
 }
 
@@ -139,7 +135,6 @@ impl Storage for Model<'_> {
     fn write(
         &mut self,
         write: Write,
-        _: bool,
         replies: &mut Vec<(Txn, Mode)>,
     ) -> Result<Option<Txn>, PowerCut> {
         let wall = self.world.stamp_time(self.host);
@@ -217,7 +212,6 @@ impl World {
             }
         }
         if was_idle {
-            jobs.schedule.idled(since.saturating_sub(jobs.clock));
             self.sync_later(host);
         }
     }
@@ -290,9 +284,6 @@ impl World {
         let jobs = &mut self.run_mut(host).jobs;
         (jobs.clock, jobs.free_at) = (now, free_at);
         if !jobs.is_idle() {
-            if !jobs.schedule.has_next() {
-                jobs.schedule.idled(Duration::from_micros(MILLI));
-            }
             self.count("batch: left jobs for the next");
             self.sync_later(host);
         }

@@ -1,107 +1,171 @@
-//! Whether this node writes faster than the fleet applies.
+//! How far the fleet is behind this node's writes.
 //!
-//! A node that has written much asks a few members whether they hold all but its latest writes, and
-//! slows its heavy clients while most of them do not. One slow member therefore slows nobody.
-//! Neither do members that are silent or that apply nothing, since waiting would not help them.
+//! A node that writes much asks a few members how much of that they hold, and goes by what most of
+//! them have reached. One slow member therefore slows nobody. Neither do members that are silent or
+//! that apply nothing, since waiting would not help them.
 
+use std::cmp::Reverse;
 use std::collections::{BTreeMap, VecDeque};
 use std::hash::{DefaultHasher, Hash, Hasher};
+use std::time::Duration;
 
 use crate::engine::Engine;
 use crate::engine::outbox::Outbox;
 use crate::ids::{Address, MILLI, Micros, OriginId, SECOND, TxnId};
 use crate::wire::Message;
+use crate::writer::{Backlog, LARGE_BYTES, TARGET_EXCESS};
 
 const ASKED: usize = 7;
-/// A member may lack this much. It keeps that member's writer busy until this node goes on.
-const BACKLOG_BYTES: u64 = 2 << 20;
-/// It asks once for this much that it writes, and for as long as most are behind.
-const ASK_BYTES: u64 = 64 << 10;
-const ASK_PERIOD: Micros = 25 * MILLI;
+/// A member that is busy with a large transaction is not late until this much more has been written.
+const AFTER_LARGE_BYTES: u64 = 2 << 20;
+/// It asks once for this much that it writes, and for as long as most are late.
+const ASK_BYTES: u64 = 8 << 10;
+const ASK_PERIOD: Micros = 40 * MILLI;
+/// The members to ask are drawn again after this long.
+const DRAW_LIFE: Micros = SECOND;
 /// A member counts for this long after it last said that it had applied more of this node's writes.
 /// Questions queue behind those writes, so a slow member's answers can be seconds apart.
 const STALLED: Micros = 5 * SECOND;
+/// The round trip to a region in which no node has been timed.
+const LONGEST_ROUND_TRIP: Micros = 300 * MILLI;
+const MARK_EVERY: Micros = 5 * MILLI;
+const MAX_MARKS: usize = 4096;
 
 #[derive(Debug, Default)]
 pub struct Backpressure {
     written_bytes: u64,
-    /// Versions of this origin, about [`ASK_BYTES`] apart, each with the bytes written up to it.
-    marks: VecDeque<(u64, u64)>,
-    /// The version that a member must hold, or it is behind.
-    due: u64,
-    has_news: bool,
+    /// What that was at the last question.
+    asked_bytes: u64,
+    marks: VecDeque<Mark>,
     next_ask: Micros,
-    asked: BTreeMap<Address, Option<Laggard>>,
-    is_slowed: bool,
+    next_draw: Micros,
+    asked: BTreeMap<Address, Member>,
+    /// With the time at which it was found.
+    backlog: (Micros, Backlog),
 }
 
-/// A member whose last answer was that it is behind.
+/// This origin's transactions after the mark before, up to `version`.
 #[derive(Clone, Copy, Debug)]
-struct Laggard {
+struct Mark {
     version: u64,
+    /// When the first of them was committed.
+    at: Micros,
+    /// If they are one large transaction, the bytes written up to its end.
+    large_ends_at: Option<u64>,
+}
+
+#[derive(Clone, Copy, Debug)]
+struct Member {
+    round_trip: Micros,
+    answer: Option<Answer>,
+}
+
+#[derive(Clone, Copy, Debug)]
+struct Answer {
+    version: u64,
+    at: Micros,
     moved_at: Micros,
 }
 
 impl Backpressure {
-    pub fn on_written(&mut self, version: u64, bytes: usize) {
+    pub fn on_written(&mut self, now: Micros, version: u64, bytes: usize) {
         self.written_bytes += bytes as u64;
-        let written = self.written_bytes;
-        if self.marks.back().is_none_or(|(_, at)| written >= at + ASK_BYTES) {
-            self.marks.push_back((version, written));
-        }
-        while let Some((due, _)) = self.marks.pop_front_if(|(_, at)| written >= *at + BACKLOG_BYTES)
-        {
-            (self.due, self.has_news) = (due, true);
+        let large_ends_at = (bytes >= LARGE_BYTES).then_some(self.written_bytes);
+        let is_open = |last: &&mut Mark| {
+            now < last.at + MARK_EVERY && last.large_ends_at.or(large_ends_at).is_none()
+        };
+        match self.marks.back_mut().filter(is_open) {
+            Some(last) => last.version = version,
+            None => {
+                self.marks.drain(..self.marks.len().saturating_sub(MAX_MARKS));
+                self.marks.push_back(Mark { version, at: now, large_ends_at });
+            }
         }
     }
 
     pub fn deadline(&self) -> Option<Micros> {
-        (self.is_slowed || self.has_news).then_some(self.next_ask)
+        let has_news = self.written_bytes >= self.asked_bytes + ASK_BYTES;
+        (has_news || self.backlog.1.excess > TARGET_EXCESS).then_some(self.next_ask)
     }
 
     /// Each origin draws its own few of the live `members`, and keeps to them.
-    fn ask(&mut self, now: Micros, origin: OriginId, mut members: Vec<Address>, out: &mut Outbox) {
+    fn draw(
+        &mut self,
+        origin: OriginId,
+        mut members: Vec<Address>,
+        round_trip: impl Fn(Address) -> Micros,
+    ) {
         members.sort_by_cached_key(|member| {
             let mut hasher = DefaultHasher::new();
             (origin.0, member).hash(&mut hasher);
             hasher.finish()
         });
-        members.truncate(ASKED);
-        let due = TxnId { origin, version: self.due };
-        members.iter().for_each(|member| out.send(*member, Message::AskBehind(due)));
-        let last_answer = |member| (member, self.asked.get(&member).copied().flatten());
-        self.asked = members.into_iter().map(last_answer).collect();
-        (self.has_news, self.next_ask) = (false, now + ASK_PERIOD);
+        let member = |address| {
+            let answer = self.asked.get(&address).and_then(|it| it.answer);
+            (address, Member { round_trip: round_trip(address), answer })
+        };
+        self.asked = members.into_iter().take(ASKED).map(member).collect();
+    }
+
+    fn ask(&mut self, now: Micros, origin: OriginId, out: &mut Outbox) {
+        // No member holds this version, so each says which it does hold.
+        let due = TxnId { origin, version: u64::MAX };
+        self.asked.keys().for_each(|member| out.send(*member, Message::AskBehind(due)));
+        (self.asked_bytes, self.next_ask) = (self.written_bytes, now + ASK_PERIOD);
         self.review(now);
     }
 
-    /// `behind_at` is the version that the member holds, if that is less than it was asked for.
-    pub fn on_answer(&mut self, now: Micros, from: Address, behind_at: Option<u64>) {
-        self.asked.entry(from).and_modify(|last| {
-            *last = behind_at.map(|version| {
-                let unmoved = last.filter(|last| last.version >= version);
-                unmoved.unwrap_or(Laggard { version, moved_at: now })
-            });
+    /// `held` is the version that the member holds, unless it has reasons of its own to be behind.
+    pub fn on_answer(&mut self, now: Micros, from: Address, held: Option<u64>) {
+        let Some(Member { answer, .. }) = self.asked.get_mut(&from) else { return };
+        *answer = held.map(|version| {
+            let unmoved = answer.filter(|last| last.version >= version);
+            Answer { version, at: now, moved_at: unmoved.map_or(now, |last| last.moved_at) }
         });
         self.review(now);
     }
 
     fn review(&mut self, now: Micros) {
-        let behind = self.asked.values().flatten().filter(|it| now < it.moved_at + STALLED).count();
-        self.is_slowed = behind > 1 && 2 * behind > self.asked.len();
+        let mut all = Vec::from_iter(self.asked.values().filter_map(|it| self.backlog_of(it, now)));
+        all.sort_by_key(|backlog| Reverse((backlog.excess, backlog.age)));
+        let most = (self.asked.len() / 2 + 1).max(2);
+        self.backlog = (now, all.get(most - 1).copied().unwrap_or_default());
+    }
+
+    fn backlog_of(&self, member: &Member, now: Micros) -> Option<Backlog> {
+        let answer = member.answer.filter(|it| now < it.moved_at + STALLED)?;
+        let next = self.marks.get(self.marks.partition_point(|it| it.version <= answer.version))?;
+        let is_excused =
+            next.large_ends_at.is_some_and(|end| self.written_bytes < end + AFTER_LARGE_BYTES);
+        (!is_excused).then(|| Backlog {
+            age: Duration::from_micros(now.saturating_sub(next.at)),
+            excess: Duration::from_micros(answer.at.saturating_sub(next.at + member.round_trip)),
+        })
     }
 }
 
 impl Engine {
-    /// Whether most peers are far behind this node's writes, so that it should slow its heavy clients.
-    pub fn is_outrunning(&self) -> bool {
-        self.backpressure.is_slowed
+    /// How far most peers are behind this node's writes, after the time at which that was found.
+    /// The writer's [schedule](crate::writer::Schedule::on_backlog) should hear of each new finding.
+    pub fn backlog(&self) -> (Micros, Backlog) {
+        self.backpressure.backlog
     }
 
     pub(in crate::engine) fn tick_backpressure(&mut self, now: Micros) {
-        self.refresh_nearest(now);
-        let members = self.circle.iter().map(|(member, _)| *member).collect();
-        self.backpressure.ask(now, self.origin, members, &mut self.out);
+        if now >= self.backpressure.next_draw {
+            self.refresh_nearest(now);
+            let peers = self.overlay.peers();
+            // The least in its region, since a busy member answers pings late too.
+            let round_trip = |member| {
+                let region = peers.iter().find(|it| it.addr == member).map(|it| &it.region);
+                let there = peers.iter().filter(|it| Some(&it.region) == region);
+                there.filter_map(|it| it.round_trip).min().unwrap_or(LONGEST_ROUND_TRIP)
+            };
+            let members = self.circle.iter().map(|(member, _)| *member).collect();
+            self.backpressure.draw(self.origin, members, round_trip);
+            self.backpressure.next_draw = now + DRAW_LIFE;
+        }
+        self.backpressure.ask(now, self.origin, &mut self.out);
     }
 
     /// A node that is still joining or starting is behind for reasons of its own.
@@ -116,53 +180,73 @@ mod tests {
     use super::*;
     use crate::ids::{FleetId, MemberId};
 
-    fn ask(pressure: &mut Backpressure, now: Micros, members: u16) -> Vec<Address> {
+    const ROUND_TRIP: Micros = 100 * MILLI;
+
+    /// It has written a version each 10 ms for a second, and version 10 has this size.
+    fn after_a_second(members: u16, tenth: usize) -> (Backpressure, Vec<Address>) {
+        let mut pressure = Backpressure::default();
+        for version in 1..=100 {
+            let bytes = if version == 10 { tenth } else { 1000 };
+            pressure.on_written(version * 10 * MILLI, version, bytes);
+        }
         let members = (0..members).map(|port| ([127, 0, 0, 1], port).into()).collect();
-        pressure.ask(now, OriginId(1), members, &mut Outbox::new(FleetId(1), MemberId(1)));
-        pressure.asked.keys().copied().collect()
+        pressure.draw(OriginId(1), members, |_| ROUND_TRIP);
+        let asked = pressure.asked.keys().copied().collect();
+        (pressure, asked)
+    }
+
+    fn excess_millis(pressure: &Backpressure) -> u128 {
+        pressure.backlog.1.excess.as_millis()
     }
 
     #[test]
     fn only_most_of_those_asked_and_never_one_alone_slow_a_node() {
         for (members, needed) in [(1, None), (2, Some(2)), (4, Some(3)), (899, Some(4))] {
-            let mut pressure = Backpressure::default();
-            let asked = ask(&mut pressure, 0, members);
+            let (mut pressure, asked) = after_a_second(members, 1000);
             assert_eq!(asked.len(), ASKED.min(members.into()));
             let slows = |member: &Address| {
-                pressure.on_answer(1, *member, Some(0));
-                pressure.is_slowed
+                pressure.on_answer(SECOND, *member, Some(0));
+                excess_millis(&pressure) > 0
             };
             assert_eq!(asked.iter().position(slows).map(|at| at + 1), needed);
         }
     }
 
     #[test]
-    fn members_must_hold_all_but_the_last_two_megabytes_and_the_transaction_before_those() {
-        let mut pressure = Backpressure::default();
-        pressure.on_written(1, 100 << 20);
-        (2..=2048).for_each(|version| pressure.on_written(version, 1024));
-        assert_eq!(pressure.deadline(), None);
-        for version in 2049..10_000 {
-            pressure.on_written(version, 1024);
-            assert!((2048..2048 + 64).contains(&(version - pressure.due)), "{version}");
-            assert!(pressure.marks.len() <= 32 && pressure.deadline() == Some(0));
+    fn members_are_late_by_the_age_of_what_they_lack_less_the_round_trip() {
+        for (held, excess) in [(100, 0), (95, 0), (89, 0), (79, 100), (9, 800)] {
+            let (mut pressure, asked) = after_a_second(2, 1000);
+            asked.iter().for_each(|from| pressure.on_answer(SECOND, *from, Some(held)));
+            assert_eq!(excess_millis(&pressure), excess, "{held}");
+        }
+    }
+
+    #[test]
+    fn a_large_transaction_makes_nobody_late_until_two_more_megabytes_are_written() {
+        let (mut pressure, asked) = after_a_second(2, 100 << 20);
+        for (version, bytes, excess) in [(101, 1 << 20, 0), (102, 1 << 20, 800)] {
+            pressure.on_written(SECOND, version, bytes);
+            asked.iter().for_each(|from| pressure.on_answer(SECOND, *from, Some(9)));
+            assert_eq!(excess_millis(&pressure), excess);
         }
     }
 
     #[test]
     fn a_slowed_node_asks_until_its_peers_have_caught_up_fall_silent_or_stall() {
-        let mut pressure = Backpressure::default();
-        let asked = ask(&mut pressure, 0, 2);
-        let mut answer = |now, behind_at: &[Option<u64>]| {
-            asked.iter().zip(behind_at).for_each(|(from, at)| pressure.on_answer(now, *from, *at));
-            ask(&mut pressure, now, 2);
-            assert_eq!(pressure.deadline(), pressure.is_slowed.then_some(now + ASK_PERIOD));
-            pressure.is_slowed
+        let (mut pressure, asked) = after_a_second(2, 1000);
+        let mut answer = |after, held: &[Option<u64>]| {
+            let now = SECOND + after;
+            asked.iter().zip(held).for_each(|(from, at)| pressure.on_answer(now, *from, *at));
+            pressure.ask(now, OriginId(1), &mut Outbox::new(FleetId(1), MemberId(1)));
+            let is_slowed = excess_millis(&pressure) > 0;
+            assert_eq!(pressure.deadline(), is_slowed.then_some(now + ASK_PERIOD));
+            is_slowed
         };
         assert!(answer(0, &[Some(1); 2]) && !answer(0, &[None]));
         assert!(answer(0, &[Some(1); 2]) && answer(STALLED - 1, &[Some(1); 2]));
         assert!(!answer(STALLED, &[Some(1); 2]));
         assert!(answer(STALLED, &[Some(2); 2]) && answer(2 * STALLED - 1, &[]));
         assert!(!answer(2 * STALLED, &[]));
+        assert!(answer(2 * STALLED, &[Some(3); 2]) && !answer(2 * STALLED, &[Some(100); 2]));
     }
 }

@@ -6,9 +6,8 @@
 
 use std::collections::BTreeMap;
 
-use super::waits::Class;
 use super::{Inbox, MAX_WRITER_BYTES};
-use crate::ids::{HlcTimestamp, Micros, OriginId, SECOND};
+use crate::ids::{HlcTimestamp, MILLI, Micros, OriginId, SECOND};
 use crate::txn::Txn;
 
 /// An origin is heavy while the writer has this much of its transactions.
@@ -17,6 +16,10 @@ pub(super) const SHARE_BYTES: usize = 16 << 10;
 pub(super) const HEAVY_BYTES: usize = 128 << 10;
 /// The same while another origin is writing a little, and would wait behind all of it.
 pub(super) const HEAVY_BYTES_BESIDE_LIGHT: usize = 20 << 10;
+/// Either grows to what the writer has lately applied in this time. Otherwise a fast one would run
+/// out of peers' work in each batch, and give the rest of its time to its own clients.
+const QUEUE_TIME: Micros = 50 * MILLI;
+const RATE_WINDOW: Micros = 100 * MILLI;
 /// How long after its last transaction that origin counts as writing.
 pub(super) const LIGHT_LIFE: Micros = SECOND;
 
@@ -27,6 +30,10 @@ pub struct Shares {
     total: usize,
     /// The last origin to have nothing waiting behind a small transaction, and until when it counts.
     light: Option<(OriginId, Micros)>,
+    /// When the count began, and the bytes that the writer has applied since.
+    applied: (Micros, u64),
+    /// What it applies in [`QUEUE_TIME`].
+    queue_bytes: usize,
 }
 
 impl Shares {
@@ -42,6 +49,7 @@ impl Shares {
         let (had, bytes) = (*share, txn.encoded_len().min(*share));
         *share -= bytes;
         self.total -= bytes;
+        self.applied.1 += bytes as u64;
         if had == bytes {
             self.by_origin.remove(&txn.id().origin);
         }
@@ -66,7 +74,8 @@ impl Shares {
 
     pub fn has_room(&self, now: Micros, heavy: OriginId) -> bool {
         let is_beside_light = self.light.is_some_and(|(it, until)| it != heavy && now < until);
-        self.total < if is_beside_light { HEAVY_BYTES_BESIDE_LIGHT } else { HEAVY_BYTES }
+        let least = if is_beside_light { HEAVY_BYTES_BESIDE_LIGHT } else { HEAVY_BYTES };
+        self.total < least.max(self.queue_bytes)
     }
 }
 
@@ -79,15 +88,17 @@ impl Inbox {
         }
         // The writer drops a closed origin's transactions without a commit.
         if self.with_writer.is_empty() {
-            self.shares = Shares { light: self.shares.light, ..Shares::default() };
+            (self.shares.by_origin, self.shares.total) = Default::default();
         }
     }
 
-    /// Whether more than the writer may be given is ready for it, or is being dropped.
-    pub fn is_overloaded(&self) -> bool {
-        self.is_writer_busy() && !self.is_empty()
-            || self.waits.count_ready(Class::Heavy) > 0
-                && self.backlog_bytes() >= 2 * MAX_WRITER_BYTES
-            || self.is_in_arrears() && self.is_full()
+    /// Call it after each commit.
+    pub fn time_writer(&mut self, now: Micros) {
+        let Shares { applied: (since, bytes), queue_bytes, .. } = &mut self.shares;
+        if now >= *since + RATE_WINDOW {
+            let latest = std::mem::take(bytes) * QUEUE_TIME / (now - std::mem::replace(since, now));
+            // One long job must not shorten the queue just when more has gathered.
+            *queue_bytes = (latest as usize).max(*queue_bytes / 8 * 7).min(MAX_WRITER_BYTES / 4);
+        }
     }
 }

@@ -111,11 +111,6 @@ impl Waits {
         classes.filter_map(|class| Some((class, *self.ready[class as usize].first()?)))
     }
 
-    /// How many heads of this class wait only for the writer.
-    pub fn count_ready(&self, class: Class) -> usize {
-        self.ready[class as usize].len()
-    }
-
     /// The origins that wait for transactions of `origin`, each with the time that it needs.
     pub fn waiters(&self, origin: OriginId) -> impl Iterator<Item = (OriginId, Micros)> {
         let all = (origin, 0, OriginId(0))..=(origin, Micros::MAX, OriginId(u64::MAX));

@@ -1,0 +1,269 @@
+//! Runs a slow write while others pass it.
+
+use std::borrow::Cow;
+use std::path::Path;
+use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+use std::time::{Duration, Instant, SystemTime};
+
+use meshrow_api::Statement;
+use meshrow_values::clock;
+
+use super::access::Columns;
+use super::plan::{Part, plan};
+use super::restrict::{can_be_restricted, restrict};
+use super::splice::{Splice, join};
+use super::{Inserted, Judge, Keys, Passing, Place};
+use crate::layout::Layout;
+use crate::runner::Runner;
+use crate::script::conflict;
+use crate::{
+    Caller, Error, Limits, Line, Local, Pin, Request, Result, SCHEMA_CHANGED, Schema, Script, Step,
+    Workspace, timed_out,
+};
+
+/// Passers wait during the last round, which follows one that took less than this, or so many.
+const QUICK_ROUND: Duration = Duration::from_millis(25);
+const MAX_ROUNDS: usize = 4;
+
+/// A client's transaction that is to run in workspaces.
+pub struct SlowWrite<'a> {
+    pub request: &'a Request,
+    /// They hold for each run.
+    pub limits: Limits,
+    pub cancel: &'a Arc<AtomicBool>,
+    /// The writer must [heed](crate::Database::heed) it already.
+    pub passing: &'a Passing,
+    pub path: &'a Path,
+    /// Gives a workspace that the writer has [shown](crate::Database::show) the latest commit. It is
+    /// called just before each run.
+    pub open: &'a dyn Fn() -> Result<Workspace>,
+}
+
+/// A statement that is run again for the rows that passers change.
+struct Redone {
+    /// Its number among those that run.
+    at: usize,
+    statement: Statement,
+    layout: Arc<Layout>,
+    time: Option<SystemTime>,
+}
+
+/// What the first run has left.
+struct Outcome {
+    local: Local,
+    schema: Arc<Schema>,
+    splice: Splice,
+    /// How many statements ran before the first that has a result.
+    confirmed: usize,
+}
+
+impl Outcome {
+    fn splice(&mut self) -> Result<&mut Splice> {
+        if !self.local.ends.is_empty() {
+            self.splice.append(&self.local.rows, self.local.ends.drain(..).enumerate())?;
+        }
+        Ok(&mut self.splice)
+    }
+}
+
+impl SlowWrite<'_> {
+    /// Gives what [`Database::adopt_local`](crate::Database::adopt_local) needs. From then on only
+    /// writes pass that leave it as it is.
+    pub fn run(&self) -> Result<Local> {
+        let mut is_first = true;
+        loop {
+            let (schema, redone) = self.announce(is_first)?;
+            let workspace = (self.open)()?;
+            if **workspace.schema() == *schema {
+                match self.run_in(workspace, &redone)? {
+                    Some(local) => return Ok(local),
+                    None => is_first = false,
+                }
+            }
+        }
+    }
+
+    /// Tells the writer what may pass. Unless this run `is_first`, nothing may that could spoil it.
+    fn announce(&self, is_first: bool) -> Result<(Arc<Schema>, Vec<Redone>)> {
+        let mut workspace = Workspace::open(self.path)?;
+        let (schema, mut parts) = (workspace.schema().clone(), None);
+        workspace.attempt(&self.limits, self.cancel, |runner| {
+            parts = self.parts(runner, &schema).ok();
+            Ok(Vec::new())
+        })?;
+        let plan = plan(workspace.layouts(), parts.as_deref());
+        let (lines, mut redone) = (self.lines(), Vec::new());
+        for (table, &at) in plan.values().flat_map(|it| it.redone.iter().map(move |at| (it, at))) {
+            let statement = self.statement(&lines, at, &schema)?.into_owned();
+            let time = lines.get(at).map(|(line, _)| line.pin.time());
+            redone.push(Redone { at, statement, layout: table.layout.clone(), time });
+        }
+        self.passing.begin(Judge {
+            plan,
+            place: if self.may_come_early() { Place::Open } else { Place::Last },
+            to_redo: is_first.then(Keys::new),
+            inserted: if is_first { Inserted::Unknown(Vec::new()) } else { Inserted::Any },
+        });
+        Ok((schema, redone))
+    }
+
+    /// Whether it may count as earlier than writes that readers see before it.
+    fn may_come_early(&self) -> bool {
+        let Request::Script(script) = self.request else { return true };
+        !script.is_serializable && script.steps.is_empty() && script.locks.is_empty()
+    }
+
+    /// A script's statements that run, and whether each has been rehearsed.
+    fn lines(&self) -> Vec<(&Line, bool)> {
+        let Request::Script(script) = self.request else { return Vec::new() };
+        let rehearsed = Step::last_stage(&script.steps).iter().filter_map(|step| match step {
+            Step::Line(line, _) => Some((&**line, true)),
+            Step::Mark | Step::Undo | Step::Stage(_) => None,
+        });
+        rehearsed.chain(script.new.iter().map(|line| (&**line, false))).collect()
+    }
+
+    fn statement<'a>(
+        &'a self,
+        lines: &[(&'a Line, bool)],
+        at: usize,
+        schema: &Schema,
+    ) -> Result<Cow<'a, Statement>> {
+        let fitted = match self.request {
+            Request::Statements(statements) => statements.fit(at, schema),
+            Request::Script(_) => {
+                let (line, _) = lines[at];
+                schema.fit(&line.statement, line.made_for.as_deref(), &line.caller)
+            }
+        };
+        fitted.map_err(Error::Client)
+    }
+
+    fn parts(&self, runner: &mut Runner, schema: &Schema) -> Result<Vec<Part>> {
+        let lines = self.lines();
+        let (count, has_undone) = match self.request {
+            Request::Statements(statements) => (statements.given().len(), false),
+            Request::Script(it) => {
+                (lines.len(), it.steps.iter().any(|it| matches!(it, Step::Mark)))
+            }
+        };
+        let part = |at| {
+            let (statement, line) = (self.statement(&lines, at, schema)?, lines.get(at));
+            let is_plain = line.is_none_or(|(line, _)| line.input.is_none() && !line.copies);
+            Ok(Part {
+                access: runner.access(&statement.sql)?,
+                may_be_redone: is_plain && !has_undone && can_be_restricted(&statement),
+                is_confirmed: line.is_some_and(|(_, is_rehearsed)| *is_rehearsed),
+            })
+        };
+        (0..count).map(part).collect()
+    }
+
+    /// Gives nothing if it must start again.
+    fn run_in(&self, workspace: Workspace, redone: &[Redone]) -> Result<Option<Local>> {
+        let _one_time = clock::stop(Some(SystemTime::now()));
+        let (schema, splice) =
+            (workspace.schema().clone(), Splice::new(workspace.layouts().into()));
+        let local = workspace.run_once(self.request, &self.limits, self.cancel)?;
+        let confirmed = local.ends.len() - local.results.len();
+        let mut outcome = Outcome { local, schema, splice, confirmed };
+        let keyed: Vec<_> = self.judge(|judge| {
+            let keyed = judge.plan.iter().filter(|(_, table)| table.read_by_key != Columns::NONE);
+            keyed.map(|(id, _)| *id).collect()
+        })?;
+        if !keyed.is_empty() {
+            let own = outcome.splice()?.hashes(|table| keyed.contains(&table));
+            if !self.judge(|judge| judge.settle_inserted(own))? {
+                return Ok(None);
+            }
+        }
+        match self.follow_passers(outcome, redone) {
+            Err(Error::Client(error)) if error.error == SCHEMA_CHANGED => Ok(None),
+            local => local.map(Some),
+        }
+    }
+
+    fn follow_passers(&self, mut outcome: Outcome, redone: &[Redone]) -> Result<Local> {
+        let (mut befores, mut is_last) = (Vec::new(), false);
+        loop {
+            let keys = self.judge(|judge| judge.take_to_redo(is_last))?;
+            if keys.is_empty() {
+                break;
+            }
+            let started = Instant::now();
+            let Local { before, view, .. } = self.redo(&mut outcome, redone, &keys)?;
+            if let Some((first, later)) = outcome.local.view.as_mut().zip(view) {
+                first.supersede(keys.into_keys().collect(), later);
+            }
+            befores.insert(0, before);
+            is_last = befores.len() >= MAX_ROUNDS || started.elapsed() < QUICK_ROUND;
+        }
+        let Outcome { mut local, splice, confirmed, .. } = outcome;
+        if befores.is_empty() {
+            return Ok(local);
+        }
+        for Redone { at, .. } in redone.iter().filter(|it| it.at >= confirmed) {
+            local.results[at - confirmed].rows_affected = splice.tally(*at).0;
+        }
+        let dir = self.path.with_file_name("").into();
+        let (rows, row_count) = splice.finish(&dir)?;
+        self.request.caller().check_size(row_count).map_err(Error::Client)?;
+        self.limits.check(row_count, rows.len())?;
+        // Of two old values for one cell, the first counts.
+        let befores: Option<Vec<_>> = befores.into_iter().chain([local.before.take()]).collect();
+        let before = befores.and_then(|parts| join(parts.iter(), &dir).ok());
+        Ok(Local { rows, row_count, before, ..local })
+    }
+
+    /// Replaces the effects on these rows by those that the latest commit gives.
+    fn redo(&self, outcome: &mut Outcome, redone: &[Redone], keys: &Keys) -> Result<Local> {
+        let (mut numbers, mut new) = (Vec::new(), Vec::new());
+        for Redone { at, statement, layout, time } in redone {
+            let own = keys.values().filter(|(table, _)| *table == layout.id);
+            for statement in restrict(statement, layout, &Vec::from_iter(own.map(|it| &it.1[..]))) {
+                // A fresh seed, or these rows would get the random values of the first ones.
+                let pin = Pin::at(time.unwrap_or_else(clock::now));
+                let (made_for, caller) = (Some(outcome.schema.clone()), Caller::default());
+                new.push(Arc::new(Line {
+                    statement,
+                    made_for,
+                    caller,
+                    pin,
+                    input: None,
+                    copies: false,
+                }));
+                numbers.push(*at);
+            }
+        }
+        let (request, confirmed) =
+            (Request::Script(Script { new, ..Script::default() }), outcome.confirmed);
+        let splice = outcome.splice()?;
+        let ran = (self.open)()?.run_once(&request, &self.limits, self.cancel);
+        let mut local = ran.map_err(|mut error| {
+            if let Error::Client(error) = &mut error {
+                let number =
+                    |line: usize| numbers[line].checked_sub(confirmed).unwrap_or(numbers[line]);
+                error.statement = error.statement.map(number);
+            }
+            error
+        })?;
+        let told = |splice: &Splice| {
+            Vec::from_iter(
+                redone.iter().filter(|it| it.at < confirmed).map(|it| splice.tally(it.at)),
+            )
+        };
+        let was_told = told(splice);
+        splice.remove(keys)?;
+        splice.append(&local.rows, numbers.iter().copied().zip(local.ends.drain(..)))?;
+        if told(splice) == was_told {
+            Ok(local)
+        } else {
+            Err(Error::Client(conflict()).in_statement(0))
+        }
+    }
+
+    fn judge<T>(&self, look: impl FnOnce(&mut Judge) -> T) -> Result<T> {
+        self.passing.with(look).ok_or_else(|| Error::Client(timed_out()))
+    }
+}

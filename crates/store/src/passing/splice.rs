@@ -1,0 +1,147 @@
+//! A transaction's encoded effects, from which those on a few rows can be dropped without reading
+//! the rest again.
+
+use std::io::Write;
+use std::path::Path;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use foldhash::HashSet;
+use meshrow_core::rows::{Effect, EffectReader, EffectWriter, TableId, put_alone};
+use xxhash_rust::xxh3::xxh3_64;
+
+use super::Keys;
+use crate::layout::Layout;
+use crate::{Result, Spool};
+
+/// A chunk ends at either size.
+const CHUNK_EFFECTS: usize = 64;
+const CHUNK_BYTES: usize = 256 << 10;
+/// A spool takes long bytes in parts of this size.
+const PART_BYTES: usize = 1 << 20;
+
+/// Consecutive effects of one statement.
+struct Chunk {
+    statement: usize,
+    table: TableId,
+    /// The effect before, encoded alone, since the first may refer to it.
+    lead: Vec<u8>,
+    bytes: Bytes,
+    /// Of each effect's key.
+    hashes: Vec<u64>,
+}
+
+pub(super) struct Splice {
+    layouts: Vec<Arc<Layout>>,
+    chunks: Vec<Chunk>,
+    key: Vec<u8>,
+}
+
+impl Splice {
+    pub fn new(mut layouts: Vec<Arc<Layout>>) -> Self {
+        layouts.sort_by_key(|layout| layout.id);
+        Self { layouts, chunks: Vec::new(), key: Vec::new() }
+    }
+
+    /// Adds effects as they were captured. `ends` has the number of each statement that made them,
+    /// with the count of effects up to its last.
+    pub fn append(&mut self, rows: &Bytes, ends: impl Iterator<Item = (usize, u64)>) -> Result<()> {
+        let (mut effects, mut count, mut start) = (EffectReader::new(rows), 0, 0);
+        let (mut lead, mut hashes) = (Vec::new(), Vec::new());
+        for (statement, end) in ends {
+            while count < end
+                && let Some((effect, body)) = effects.read_with_body()?
+            {
+                hashes.push(xxh3_64(self.key_of(effect)));
+                count += 1;
+                if count == end || hashes.len() == CHUNK_EFFECTS || body.end - start > CHUNK_BYTES {
+                    self.chunks.push(Chunk {
+                        statement,
+                        table: effect.table,
+                        lead: std::mem::replace(&mut lead, as_lead(effect)),
+                        bytes: rows.slice(std::mem::replace(&mut start, body.end)..body.end),
+                        hashes: std::mem::take(&mut hashes),
+                    });
+                }
+            }
+        }
+        assert_eq!(start, rows.len(), "every effect is some statement's");
+        Ok(())
+    }
+
+    pub fn remove(&mut self, keys: &Keys) -> Result<()> {
+        let hashes: HashSet<_> = keys.keys().map(|key| xxh3_64(key)).collect();
+        let mut has_lost_lead = false;
+        for at in 0..self.chunks.len() {
+            let is_hit = self.chunks[at].hashes.iter().any(|hash| hashes.contains(hash));
+            if std::mem::replace(&mut has_lost_lead, is_hit) || is_hit {
+                self.rewrite(at, keys)?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Makes a chunk stand alone, without its effects on these rows.
+    fn rewrite(&mut self, at: usize, keys: &Keys) -> Result<()> {
+        let lead = std::mem::take(&mut self.chunks[at].lead);
+        let whole = [&lead[..], &self.chunks[at].bytes].concat();
+        let (mut effects, mut writer) = (EffectReader::new(&whole), EffectWriter::default());
+        let (mut bytes, mut hashes) = (Vec::new(), Vec::new());
+        if !lead.is_empty() {
+            effects.read()?;
+        }
+        while let Some(effect) = effects.read()? {
+            let key = self.key_of(effect);
+            if !keys.contains_key(key) {
+                hashes.push(xxh3_64(key));
+                writer.write(effect.clone(), &mut bytes);
+            }
+        }
+        (self.chunks[at].bytes, self.chunks[at].hashes) = (bytes.into(), hashes);
+        Ok(())
+    }
+
+    fn key_of(&mut self, effect: &Effect) -> &[u8] {
+        let at = self.layouts.binary_search_by_key(&effect.table, |layout| layout.id);
+        self.layouts[at.expect("it was captured")].encode_key(&effect.key, &mut self.key);
+        &self.key
+    }
+
+    /// The sorted hashes of the keys in some tables.
+    pub fn hashes(&self, is_wanted: impl Fn(TableId) -> bool) -> Vec<u64> {
+        let chunks = self.chunks.iter().filter(|chunk| is_wanted(chunk.table));
+        let mut hashes: Vec<_> = chunks.flat_map(|chunk| &chunk.hashes).copied().collect();
+        hashes.sort_unstable();
+        hashes
+    }
+
+    /// How many effects a statement has, and a hash of their keys in any order.
+    pub fn tally(&self, statement: usize) -> (u64, u64) {
+        let chunks = self.chunks.iter().filter(|chunk| chunk.statement == statement);
+        let hashes = chunks.flat_map(|chunk| &chunk.hashes);
+        hashes.fold((0, 0), |(count, sum), hash| (count + 1, hash.wrapping_add(sum)))
+    }
+
+    /// The effects, and how many they are.
+    pub fn finish(self, dir: &Arc<Path>) -> Result<(Bytes, u64)> {
+        let count = self.chunks.iter().map(|chunk| chunk.hashes.len() as u64).sum();
+        Ok((join(self.chunks.iter().map(|chunk| &chunk.bytes), dir)?, count))
+    }
+}
+
+/// No effect refers to a long value of the one before, so those need no copy.
+fn as_lead(effect: &Effect) -> Vec<u8> {
+    let is_short =
+        |cell: &&(_, meshrow_core::rows::Value)| cell.1.as_ref().identity().2.len() <= 1024;
+    let cell = |cell| Some(cell).filter(is_short).cloned().unwrap_or((cell.0, Default::default()));
+    let (key, cells) = (effect.key.clone(), effect.cells.iter().map(cell).collect());
+    let mut lead = Vec::new();
+    put_alone(&mut lead, &Effect::new(effect.table, effect.op, key, cells));
+    lead
+}
+
+pub(super) fn join<'a>(parts: impl Iterator<Item = &'a Bytes>, dir: &Arc<Path>) -> Result<Bytes> {
+    let mut spool = Spool::new(dir.clone());
+    parts.flat_map(|part| part.chunks(PART_BYTES)).try_for_each(|part| spool.write_all(part))?;
+    Ok(spool.finish()?)
+}

@@ -1,0 +1,274 @@
+//! Writes that pass a slow one, judged against plain SQLite running them in series.
+
+use std::cell::RefCell;
+use std::sync::Arc;
+
+use fastrand::Rng;
+use meshrow_api::{Params, Statement};
+use meshrow_core::fleet_state::FleetState;
+use meshrow_core::ids::{FleetId, MemberId};
+use meshrow_core::{author::Author, control::MemberInfo};
+use meshrow_store::{Error, Limits, Local, Passing, Request, SlowWrite, Workspace};
+use rusqlite::Connection;
+
+use crate::node::{Node, Txn, fleet, rows, seeds};
+
+const DDL: &str =
+    "CREATE TABLE t (k INTEGER PRIMARY KEY, a, b, g AS (a + 1)); CREATE INDEX by_a ON t (a);
+    CREATE TABLE u (x TEXT COLLATE NOCASE, k INTEGER, a CHECK (a < 40), PRIMARY KEY (x, k));
+    CREATE VIEW v AS SELECT * FROM t; CREATE VIEW joined AS SELECT x FROM t NATURAL JOIN u";
+const FILL: [&str; 4] = [
+    "DELETE FROM t",
+    "DELETE FROM u",
+    "INSERT INTO t VALUES (0, 1, 2), (1, 3, 0), (2, 2, 5), (3, 0, 1), (4, 5, 4), (5, 4, 3)",
+    "INSERT INTO u VALUES ('p', 1, 3), ('P', 2, 2), ('q', 2, 0), ('Q', 6, 5)",
+];
+/// Each `#` becomes a small number.
+const STATEMENTS: &[&str] = &[
+    "UPDATE t SET a = a + # WHERE k = #",
+    "UPDATE t SET a = # WHERE k = #",
+    "UPDATE t SET b = # WHERE k = #",
+    "UPDATE t SET a = a * 2 + #",
+    "UPDATE t SET b = #; -- all",
+    "UPDATE OR IGNORE main.t AS it SET b = it.a + # WHERE a > # OR k = #",
+    "UPDATE t SET b = g WHERE t.k IN (#, #, #)",
+    "UPDATE t SET k = # WHERE k = #",
+    "UPDATE OR REPLACE t SET k = # WHERE k = #",
+    "UPDATE t SET b = (SELECT sum(a) FROM t) WHERE k = #",
+    "UPDATE t SET b = (SELECT max(a) FROM v)",
+    "UPDATE t SET b = (SELECT count(*) FROM u WHERE u.k = t.k)",
+    "UPDATE t SET b = u.a FROM u WHERE u.k = t.k AND x = 'p'",
+    "UPDATE t SET b = changes() WHERE k = #",
+    "UPDATE u SET a = a * 3 + #",
+    "UPDATE u SET a = a + # WHERE x = 'Q'",
+    "DELETE FROM t WHERE k = #",
+    "DELETE FROM t WHERE a < #",
+    "DELETE FROM t WHERE a = (SELECT min(a) FROM 't')",
+    "WITH c (n) AS (SELECT k FROM u) DELETE FROM t WHERE k IN c",
+    "DELETE FROM u WHERE k = #",
+    "DELETE FROM u",
+    "INSERT INTO t VALUES (#, #, #)",
+    "INSERT INTO t VALUES (8 + #, #, #)",
+    "INSERT OR IGNORE INTO t VALUES (#, #, #), (#, #, #)",
+    "REPLACE INTO t VALUES (#, #, #)",
+    "INSERT INTO t VALUES (#, #, #) ON CONFLICT DO UPDATE SET a = a + excluded.a",
+    "INSERT INTO t VALUES (#, #, #) ON CONFLICT DO UPDATE SET b = excluded.b",
+    "INSERT INTO t VALUES (#, #, #) ON CONFLICT DO UPDATE SET b = excluded.b WHERE a > #",
+    "INSERT INTO t SELECT max(k) + 1, #, # FROM t HAVING count(*) > 0",
+    "INSERT INTO u VALUES ('P', #, #) ON CONFLICT DO NOTHING",
+    "INSERT INTO u VALUES ('q', #, #)",
+    "REPLACE INTO u SELECT 'r', k, b FROM t",
+    "REPLACE INTO u SELECT 's', 0, count(*) FROM t",
+    "REPLACE INTO u SELECT 's', 1, count(*) FROM joined",
+    "SELECT sum(a) FROM t",
+    "SELECT count(*) FROM u JOIN t USING (a)",
+];
+
+/// Each statement's count of changed rows, or its one value. Nothing if the transaction failed.
+type Answer = Option<Vec<Option<i64>>>;
+
+struct Origin {
+    node: Node,
+    /// It gets the transactions only as effects.
+    twin: Node,
+    author: Author,
+    fleet_state: FleetState,
+}
+
+impl Origin {
+    fn new() -> Self {
+        let [node, twin] = fleet(DDL);
+        let (author, mut fleet_state) = (Author::new(node.origin), FleetState::default());
+        let (name, region, http) = Default::default();
+        let info = MemberInfo { name, region, address: ([127, 0, 0, 1], 1).into(), http };
+        fleet_state.apply(&author.clone().found(1, FleetId(1), MemberId(1), info));
+        Self { node, twin, author, fleet_state }
+    }
+
+    /// Commits either, and gives nothing if it must wait.
+    fn commit(&mut self, write: Result<Local, &Request>) -> Option<Answer> {
+        let stamp = self.author.next_stamp(&self.fleet_state, 0).unwrap();
+        let outcome = self.node.batch(|db| match write {
+            Ok(local) => db.adopt_local(local, stamp),
+            Err(request) => db.run_request(request, stamp, &Limits::default()),
+        });
+        let Local { rows, results, .. } = match outcome {
+            Err(Error::Blocked) => return None,
+            Err(Error::Client(_)) => return Some(None),
+            local => local.unwrap(),
+        };
+        self.fleet_state.apply(&self.author.rows(&self.fleet_state, stamp, &[], rows.clone()));
+        self.twin.apply(&[&Txn { stamp, rows, deps: Vec::new() }]);
+        let number = |result: meshrow_api::StatementResult| match result.rows {
+            Some(rows) if let meshrow_api::Value::Integer(number) = rows[0][0] => Some(number),
+            Some(_) => None,
+            None => Some(result.rows_affected as i64),
+        };
+        Some(Some(results.into_iter().map(number).collect()))
+    }
+
+    fn write(&mut self, sql: &[impl AsRef<str>]) -> Option<Answer> {
+        self.commit(Err(&request(sql)))
+    }
+
+    /// Calls `meanwhile` whenever the slow write has opened a view, and once more before its commit.
+    fn write_slowly(&mut self, request: &Request, meanwhile: impl FnMut(&mut Self)) -> Answer {
+        let (passing, path) = (Arc::<Passing>::default(), &self.node.path());
+        self.node.db.heed(passing.clone());
+        let shared = RefCell::new((self, meanwhile));
+        let open = || {
+            let (origin, meanwhile) = &mut *shared.borrow_mut();
+            let mut workspace = Workspace::open(path)?;
+            workspace.stand_by()?;
+            assert!(origin.node.db.show(&mut workspace, &origin.fleet_state)?);
+            meanwhile(origin);
+            Ok(workspace)
+        };
+        let (limits, cancel) = (Limits::default(), &Arc::default());
+        let local =
+            SlowWrite { request, limits, cancel, passing: &passing, path, open: &open }.run();
+        let (origin, mut meanwhile) = shared.into_inner();
+        meanwhile(origin);
+        passing.end();
+        origin.commit(Ok(local.ok()?)).unwrap()
+    }
+
+    fn tables(&self) -> Vec<String> {
+        assert_eq!(tables(self.node.db.connection()), tables(self.twin.db.connection()));
+        tables(self.node.db.connection())
+    }
+}
+
+fn request(sql: &[impl AsRef<str>]) -> Request {
+    Request::Statements(Vec::from_iter(sql.iter().map(|it| it.as_ref().into())).into())
+}
+
+fn tables(conn: &Connection) -> Vec<String> {
+    [rows(conn, "t ORDER BY k"), rows(conn, "u ORDER BY x, k")].concat()
+}
+
+/// The tables, if plain SQLite gives these answers in this order.
+fn in_series(history: &[(Vec<String>, Answer)]) -> Option<Vec<String>> {
+    let conn = Connection::open_in_memory().unwrap();
+    conn.execute_batch(&DDL.replace("));", ")) WITHOUT ROWID;")).unwrap();
+    conn.execute_batch(&FILL.join(";")).unwrap();
+    let number = |sql: &String| match sql.starts_with("SELECT") {
+        true => conn.query_row(sql, [], |row| row.get(0)).ok(),
+        false => conn.execute_batch(sql).ok().map(|()| Some(conn.changes() as i64)),
+    };
+    let agrees = |(sql, answer): &(Vec<String>, Answer)| {
+        conn.execute_batch("BEGIN").unwrap();
+        let found: Answer = sql.iter().map(number).collect();
+        conn.execute_batch(if found.is_some() { "COMMIT" } else { "ROLLBACK" }).unwrap();
+        found == *answer
+    };
+    history.iter().all(agrees).then(|| tables(&conn))
+}
+
+fn draw(rng: &mut Rng) -> Vec<String> {
+    let mut all = Vec::<String>::new();
+    for _ in 0..rng.usize(1..=3).min(rng.usize(1..=3)) {
+        let mut sql = rng.choice(STATEMENTS).unwrap().to_string();
+        while sql.contains('#') {
+            sql = sql.replacen('#', &rng.u8(..8).to_string(), 1);
+        }
+        all.extend(sql.contains("changes()").then(|| "UPDATE u SET a = 1 WHERE a > 2".into()));
+        all.push(sql);
+    }
+    all
+}
+
+#[test]
+fn a_slow_write_and_those_that_pass_it_give_the_answers_and_tables_of_some_serial_order() {
+    let (mut origin, mut passed, mut waited, mut came_early) = (Origin::new(), 0, 0, 0);
+    for seed in seeds(0..1500) {
+        let (mut rng, mut passers) = (Rng::with_seed(seed), Vec::new());
+        origin.write(&FILL).unwrap().unwrap();
+        let slow = draw(&mut rng);
+        let answer = origin.write_slowly(&request(&slow), |origin| {
+            for sql in Vec::from_iter((0..rng.usize(..5)).map(|_| draw(&mut rng))) {
+                let answer = origin.write(&sql);
+                *(if answer.is_some() { &mut passed } else { &mut waited }) += 1;
+                passers.extend(answer.filter(Option::is_some).map(|answer| (sql, answer)));
+            }
+        });
+        let (found, slow) = (Some(origin.tables()), [(slow, answer)]);
+        let fits =
+            |at: &usize| in_series(&[&passers[..*at], &slow, &passers[*at..]].concat()) == found;
+        let place = (0..=passers.len()).rfind(fits);
+        assert!(place.is_some(), "seed {seed}: {slow:?} among {passers:#?} left {found:?}");
+        came_early += u32::from(place < Some(passers.len()));
+    }
+    assert!(
+        passed > waited / 2 && waited > 0 && came_early > 0,
+        "{passed}, {waited}, {came_early}"
+    );
+}
+
+#[test]
+fn the_usual_small_writes_pass_the_usual_large_ones_even_on_the_same_rows() {
+    let mut origin = Origin::new();
+    for slow in [
+        "UPDATE t SET b = 7",
+        "UPDATE t SET a = a + 1",
+        "DELETE FROM t WHERE a < 3",
+        "DELETE FROM t",
+        "UPDATE t SET b = (SELECT max(a) FROM u WHERE u.k = t.k)",
+        "INSERT INTO t SELECT 100 + a, 0, 0 FROM u",
+        "INSERT INTO u SELECT 'copy', k, a FROM t",
+    ] {
+        origin.write(&FILL).unwrap().unwrap();
+        let mut small = vec![
+            "UPDATE t SET a = a + 1 WHERE k = 2",
+            "INSERT INTO t VALUES (9, 1, 1)",
+            "DELETE FROM t WHERE k = 3",
+            "INSERT INTO t VALUES (3, 1, 1) ON CONFLICT DO UPDATE SET a = excluded.a",
+        ];
+        let pass = |origin: &mut Origin| {
+            small
+                .drain(..)
+                .for_each(|sql| assert!(origin.write(&[sql]).is_some(), "{slow}: {sql}"));
+        };
+        origin.write_slowly(&request(&[slow]), pass).unwrap();
+        origin.tables();
+    }
+}
+
+#[test]
+fn a_slow_write_ends_however_often_its_rows_are_written() {
+    let mut origin = Origin::new();
+    for slow in [
+        "UPDATE t SET a = a + 1",
+        "INSERT INTO t VALUES (3, 0, 0) ON CONFLICT DO UPDATE SET a = a + 1",
+    ] {
+        origin.write(&FILL).unwrap().unwrap();
+        let (mut views, mut passed) = (0, 0);
+        let bump = |origin: &mut Origin| {
+            passed += i64::from(origin.write(&["UPDATE t SET a = a + 1"]).is_some());
+            views += 1;
+            assert!(views < 10);
+        };
+        origin.write_slowly(&request(&[slow]), bump).unwrap();
+        let found = origin.write(&["SELECT a FROM t WHERE k = 3"]).unwrap().unwrap();
+        assert!(passed > 0 && found == [Some(passed + 1)]);
+    }
+}
+
+#[test]
+fn rows_that_are_done_again_keep_the_parameters_and_the_time_and_may_have_any_key() {
+    let sql = "UPDATE t SET b = :n || strftime('%f', 'now') WHERE a < :n";
+    let named = Params::Named([("n".into(), 9.into())].into());
+    for params in [Params::Positional(vec![9.into()]), named] {
+        let mut origin = Origin::new();
+        origin.write(&FILL).unwrap().unwrap();
+        let mut inserts = Some([
+            "INSERT INTO t VALUES (0.1, 1, 1), (x'00', 1, 1), (CAST(x'ff00' AS TEXT), 1, 1), ('', 1, 1)",
+            "WITH RECURSIVE n (i) AS (SELECT 10 UNION SELECT i + 1 FROM n LIMIT 5990) INSERT INTO t SELECT i, 1, 1 FROM n",
+        ]);
+        let request = Request::Statements(vec![Statement { sql: sql.into(), params }].into());
+        let insert =
+            |origin: &mut Origin| _ = inserts.take().map(|it| origin.write(&it).unwrap().unwrap());
+        assert_eq!(origin.write_slowly(&request, insert), Some(vec![Some(6000)]));
+        assert_eq!(origin.write(&["SELECT count(DISTINCT b) FROM t"]), Some(Some(vec![Some(1)])));
+    }
+}

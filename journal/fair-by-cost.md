@@ -1,0 +1,47 @@
+# Overload, fair by cost
+
+## The problem
+
+An origin's order is kept, so a small write waits on each peer behind all that its node wrote before. The [first throttle](overload.md) began at a backlog of 2 MiB, which is one to ten seconds of work,
+and the node's own queue was in order of arrival. In the bad hour's burst, small writes waited 1.1 s for their acknowledgement, and had a p99 lag of 2.1 s.
+
+The budget is 250 ms. The network takes up to 133, and a busy origin's batch about 30. That leaves about 80 for the queue on a peer.
+
+## The design
+
+1. **Kinds of write share the writer by CPU time** (`core/src/writer/clients.rs`). Each has an allowance of a thirty-second, and the rest goes to the kind that has had least.
+2. **Peers' writes go before heavy clients.** Every node applies every write, and an own row costs more than a peer's. So among like nodes no origin can take more than the others can apply, and this needs no message.
+3. **Heavy clients are paced by delay** (`pace.rs`), for peers that are slower or behind thin links. The origin asks seven members what they hold, and takes the age of the next write, less the round trip.
+   Past 50 ms it sets its clients' share of the writer to the rate at which those members apply. The question is the old one, with a version that nobody holds, so earlier releases answer it.
+4. **The engine gives the writer 50 ms of peers' work,** by its measured rate. With a fixed 20 KiB the writer ran out in each batch, and rule 2 had nothing to act on.
+
+This replaces the trials, the grace after a long write, and the node's throttle.
+
+| Option | Verdict |
+|---|---|
+| A fixed share for heavy clients beside replication | By reasoning: with 900 origins it would have to be 0.2% |
+| Stop while peers are late, and go on when they are not | By reasoning: the news takes a round trip, in which an origin at twice their rate queues as much again |
+| Count a kind as heavy by its recent share | A client in a loop would wait 600 ms at the start of each overload, while its share decayed. Only what is drawn on the allowance counts |
+
+## The pace
+
+A model of one flood, and peers 2 to 10 times slower, gave these longest queues in ms. The peers worked over 97% of the time in all.
+
+| Rule | 2×, 1 ms away | 2×, 250 ms | 4×, 100 ms | 4×, 250 ms |
+|---|---|---|---|---|
+| Back off to 95%; grow by 25% a second, and faster with time | 66 | 290 | 111 | 274 |
+| Grow only in proportion to the slack | 63 | 232 | 91 | 190 |
+| And no fixed step back | 53 | 138 | 59 | 188 |
+| **And a third of the acceleration** | 52 | 67 | 59 | 138 |
+
+We had expected the step back to keep the queue short. It emptied it, and the growth that followed overshot.
+
+## Figures
+
+`meshrow bench bad-hour` on four nodes with two cores and 1M rows each, once for each row, on a very busy machine. Only the large differences count.
+
+| In the burst | Small writes' p99 lag, ms | Their longest acknowledgement, ms |
+|---|---|---|
+| Before | 2,096 | 1,138 |
+| Rules 1 to 3, with the first rule of the pace | 1,703 | 119 |
+| All four | 219 | 141 |

@@ -1,0 +1,47 @@
+# Small writes pass a slow one
+
+## The problem
+
+A [slow write](slow-statements.md) ran on a private view, but kept the head of its node's queue, so that `n = n + 1` lost nothing. Bulk work did not even leave the writer.
+Beside an update of 250,000 rows, a small write on the same node waited 3.2 s for its acknowledgement. The target is 150 ms beside a million.
+
+SQLite says nothing of which rows a statement has read. Its authorizer names the columns, and capture gives the rows that were written.
+
+## Options
+
+All but the last were judged by reasoning.
+
+| Option | Verdict |
+|---|---|
+| Merge the slow write like a peer's | Loses increments, and deletes rows that a passer has just refreshed |
+| Validate by the pages that it read, and run it again | A scan reads every page, so it would always run again, and the second time everyone would wait |
+| Give it the view's stamp, so that passers win | An origin's stamps must grow with its versions. Increments are lost too |
+| Append effects that put passed rows back | Putting back a deleted row is an insert, which would revive it against a peer's concurrent delete |
+| Judge by columns alone | Right, and enough for a backfill of a new column. But every insert or delete on the table waits, and so does each heartbeat beside `DELETE … WHERE seen < ?` |
+| **Judge by columns, and do again the rows that passers change** | Chosen |
+
+## The design
+
+The slow write's statements are compiled before its view opens, which gives a plan for each table (`store/src/passing`). The writer runs each other write as usual, and judges its effects before it keeps them.
+
+- **An update or delete that judges each row by itself** is run again for just the keys that passers touched, on a later view, and its earlier effects on those keys are dropped. That is PostgreSQL's recheck under
+  `READ COMMITTED`, but it also takes in rows that are new or have begun to match, so the result is serial. Rounds shrink, and such passers wait during the last.
+- **An insert** reads only the keys that it writes. Passers' keys are compared with its own at the end. On a match it runs once more, and this time they wait.
+- **A passer that changes what it scans** can still count as later, if it touches nothing that the slow write writes. This is what lets writes pass `INSERT INTO archive SELECT`.
+  A reader may then see a state that no serial order has, so serializable transactions are left out.
+- Anything else waits, as all did before.
+
+We first meant to validate only at the commit. Knowing the plan ahead is better: a conflict that will last holds its writer at once, and does not waste a whole run first.
+
+Dropping effects must not read a million of them again in the last round. Effects refer to their predecessors, so they are indexed once in chunks of 64, and only the chunks that are hit are encoded again.
+
+## Traps
+
+- The authorizer is silent about columns that `USING` or `NATURAL` match, and names a generated column without those that it reads.
+- A redone delete must know of the passer's delete and insert of that key, or it loses to that insert. So each round keeps its view.
+- A redone row must get the statement's time, but not its random seed, or it would get the first row's UUID.
+- The old values that an undo restores are those of the view. They miss a passer that only overwrote a column which the slow write does not read.
+
+## What is left
+
+One slow write runs at a time. A subquery on the statement's own table counts as a scan of every column that the statement reads anywhere, since the authorizer does not say where it read them.

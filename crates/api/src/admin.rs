@@ -219,6 +219,8 @@ pub struct Counters {
     pub duplicate_pushes: u64,
     pub disk_write_bytes: u64,
     pub rows_applied: u64,
+    /// Merged row changes that were not written straight into the file's pages.
+    pub rows_through_sql: u64,
     pub db_bytes: u64,
     /// Of transactions that came in several pieces, counted again each time that one is fetched.
     pub piece_bytes_in: u64,

@@ -179,6 +179,8 @@ pub struct Stats {
     pub unstaged: Option<String>,
     /// A read that has been held open on the file for so long that its WAL is growing.
     pub held_read: Option<String>,
+    /// Says so if commits have kept waiting for the disk.
+    pub stalls: Option<String>,
     /// Names each index and generated column that raises an error on some row.
     pub uncomputable: Vec<String>,
     /// The indexes that it has yet to build.

@@ -176,8 +176,7 @@ impl Replica {
             self.db.put_meta(APPLIED, &postcard::to_stdvec(&end)?)?;
         }
         self.keys.save(&mut self.db)?;
-        self.db.write_ahead()?;
-        Ok(self.log.sync()?)
+        self.log.sync_with(|| Ok(self.db.write_ahead()?))
     }
 
     /// Shows the batch to readers. The log must be synced.

@@ -206,6 +206,7 @@ impl<'a> Writer<'a> {
         stats.log_bytes = self.replica.log.end() - self.replica.log.reader().start();
         stats.note_unbuilt(&self.replica.db);
         stats.uncomputable = self.replica.db.uncomputable().to_vec();
+        stats.stalls = self.replica.log.stall_warning();
         let held = self.replica.db.wal_held_for().filter(|held| *held >= REPORT_HELD_READ);
         stats.held_read = held.map(|held| {
             format!(

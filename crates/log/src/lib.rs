@@ -15,6 +15,7 @@ mod parity;
 mod reader;
 mod scan;
 mod segment;
+mod stalls;
 mod writer;
 
 use std::io;

@@ -3,7 +3,8 @@
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::{fs, io, mem};
+use std::time::{Duration, Instant};
+use std::{fs, io, mem, panic, thread};
 
 use meshrow_core::ids::TxnId;
 
@@ -13,6 +14,7 @@ use crate::mark::Mark;
 use crate::parity::Parity;
 use crate::scan::{self, Findings};
 use crate::segment::{self, Segment};
+use crate::stalls::Stalls;
 use crate::{Cut, Error, Faults, Position, Reader, files, floor};
 
 /// Records are gathered into writes of about this size.
@@ -20,6 +22,8 @@ const BUFFER: usize = 256 << 10;
 /// Zeros are written this far ahead, so that most syncs only overwrite blocks. Such a sync needs no
 /// change to the file system's own records, and so does not wait for its journal.
 const PADDING: u64 = 512 << 10;
+/// A batch of this size, about 500 rows, leaves its caller enough to do to be worth a thread.
+const OVERLAPPED_BYTES: u64 = 32 << 10;
 
 #[derive(Clone, Debug)]
 pub struct Options {
@@ -53,6 +57,7 @@ pub struct Log {
     /// The id, offset and payload length of each record that awaits a sync.
     batch: Vec<(TxnId, u32, u32)>,
     abandoned: bool,
+    stalls: Stalls,
 }
 
 impl Log {
@@ -107,6 +112,7 @@ impl Log {
             parity: Parity::new(len),
             batch: Vec::new(),
             abandoned: false,
+            stalls: Stalls::default(),
         })
     }
 
@@ -200,18 +206,41 @@ impl Log {
 
     /// Makes the batch durable and shows it to readers.
     pub fn sync(&mut self) -> Result<(), Error> {
+        self.sync_with(|| Ok(()))
+    }
+
+    /// Does `work` first, or while a long batch is being synced. If that fails the batch counts as
+    /// unsynced, and must be abandoned.
+    pub fn sync_with<E: From<Error>>(
+        &mut self,
+        work: impl FnOnce() -> Result<(), E>,
+    ) -> Result<(), E> {
         if self.abandoned {
-            return Err(Error::Abandoned);
+            return Err(Error::Abandoned.into());
         }
         if self.batch.is_empty() {
-            return Ok(());
+            return work();
         }
-        self.parity.encode(&self.active, &mut self.buffer);
-        self.flush()?;
-        self.pad();
-        // The next batch takes the parity's place.
-        self.written = self.parity.end;
-        self.sync_file()?;
+        let bytes = self.parity.end - self.synced;
+        let (began, took) = if bytes < OVERLAPPED_BYTES {
+            work()?;
+            self.write_batch().and_then(|()| self.timed_sync())
+        } else {
+            self.write_batch().map_err(Error::from)?;
+            thread::scope(|scope| {
+                let thread = thread::Builder::new().name("log-sync".into());
+                let syncing = thread.spawn_scoped(scope, || self.timed_sync());
+                work().map(|()| match syncing {
+                    Ok(thread) => thread.join().unwrap_or_else(|it| panic::resume_unwind(it)),
+                    Err(_) => self.timed_sync(),
+                })
+            })?
+        }
+        .map_err(Error::from)?;
+        // A large batch takes its time on any disk.
+        if bytes <= PADDING {
+            self.stalls.note(began, took);
+        }
         self.synced = self.written;
         self.write_mark();
         if let Some(part) = self.reader.parts_mut().last_mut() {
@@ -219,6 +248,25 @@ impl Log {
             part.len = self.synced;
         }
         Ok(())
+    }
+
+    fn write_batch(&mut self) -> io::Result<()> {
+        self.parity.encode(&self.active, &mut self.buffer);
+        self.flush()?;
+        self.pad();
+        // The next batch takes the parity's place.
+        self.written = self.parity.end;
+        Ok(())
+    }
+
+    fn timed_sync(&self) -> io::Result<(Instant, Duration)> {
+        let began = Instant::now();
+        self.sync_file().map(|()| (began, began.elapsed()))
+    }
+
+    /// Says so if syncs have kept stalling lately, and why that may be.
+    pub fn stall_warning(&self) -> Option<String> {
+        self.stalls.warning()
     }
 
     fn write_mark(&self) {

@@ -4,6 +4,7 @@ mod convergence;
 
 use std::collections::BTreeSet;
 use std::io::{BufRead, BufReader};
+use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
 use std::time::Duration;
 
@@ -180,24 +181,22 @@ fn kept_halves_are_apart_again_in_each_run() {
     writes_the_gap_once_and_crosses_it_twice("halves");
 }
 
+/// A program in `dir` that runs a line of the shell's, and then becomes `meshrow`.
+fn wrapped_program(dir: &Path, line: &str) -> PathBuf {
+    let (script, program) = (dir.join("script"), dir.join("other"));
+    let text = format!("#!/bin/sh\n{line}\nexec {} \"$@\"\n", env!("CARGO_BIN_EXE_meshrow"));
+    std::fs::write(&script, text).unwrap();
+    // A file that this process has written may still be open in a child of another test.
+    assert!(Command::new("install").arg(script).arg(&program).status().unwrap().success());
+    program
+}
+
 #[test]
 fn another_program_runs_on_the_given_cores_and_a_stalled_driver_says_so() {
     let (dir, core) =
         (tempfile::tempdir().unwrap(), Cores::allowed().unwrap().0.pop_last().unwrap());
-    let (program, fleet) = (dir.path().join("other"), dir.path().join("fleet"));
-    let script =
-        format!("#!/bin/sh\necho another build\nexec {} \"$@\"\n", env!("CARGO_BIN_EXE_meshrow"));
-    std::fs::write(dir.path().join("script"), script).unwrap();
-    // A file that this process has written may still be open in a child of another test.
-    assert!(
-        Command::new("install")
-            .arg(dir.path().join("script"))
-            .arg(&program)
-            .status()
-            .unwrap()
-            .success()
-    );
-
+    let (program, fleet) =
+        (wrapped_program(dir.path(), "echo another build"), dir.path().join("fleet"));
     let flags = format!(
         "bench --json --nodes 2 --pin {core} --rows 400 --rate 500 --read-rate 0 --warmup 0 --duration 3"
     );
@@ -235,4 +234,24 @@ fn chosen_targets_are_printed_beside_their_figures() {
     );
     assert!(beyond["figure"].is_null() && beyond["met"].is_null());
     assert_eq!(dir.path().read_dir().unwrap().count(), 0);
+}
+
+#[test]
+fn nodes_that_edit_pages_and_nodes_that_apply_through_sql_give_the_same_answers() {
+    let home = tempfile::tempdir().unwrap();
+    let choose = r#"case "$*" in *"--name n"[02]*) on=false;; *) on=true;; esac; export MESHROW_DIRECT_APPLY=$on"#;
+    let program = wrapped_program(home.path(), choose);
+    for shape in ["larkspan", "3", "wide:2"] {
+        let figures = checked_run(&format!(
+            "--binary {} --shape {shape} --seed 1 --nodes 5 --regions 2 --rows 4k --rate 1500 \
+             --read-rate 50 --warmup 0 --duration 3 --fault 1:partition:iad --fault 2:heal",
+            program.display()
+        ));
+        let share = |of: &str| figures["resources"]["share_through_sql"][of].as_f64().unwrap();
+        assert!(
+            share("max") > 0.1 && share("median") < 0.01,
+            "{shape}: {:#}",
+            figures["resources"]
+        );
+    }
 }

@@ -102,6 +102,11 @@ pub struct Options {
     #[arg(num_args = 0..=1, require_equals = true, default_missing_value = "true")]
     pub trust_disk: Option<bool>,
 
+    /// Write peers' rows straight into the file's pages. With false they go through SQL, which is slower [default: false]
+    #[arg(long, env = "MESHROW_DIRECT_APPLY", value_name = "BOOL", value_parser = BoolishValueParser::new())]
+    #[arg(num_args = 0..=1, require_equals = true, default_missing_value = "true")]
+    pub direct_apply: Option<bool>,
+
     /// The most Mbit/s at which to send snapshots, or 0 for no limit [default: 800]
     #[arg(long, env = "MESHROW_SNAPSHOT_MBIT", value_name = "MBIT")]
     pub snapshot_mbit: Option<u32>,
@@ -168,6 +173,7 @@ pub struct Config {
     /// Asks more of a start than the default does. It is off, because a region that is cut off must
     /// still serve.
     pub wait_for_voters: bool,
+    pub direct_apply: bool,
     /// The operator's word that the disk is no old image and no clone.
     pub trust_disk: bool,
     pub snapshot_budget: Budget,
@@ -213,6 +219,7 @@ impl Options {
             strict: self.strict.or(file.strict).unwrap_or(false),
             replaced_grace: (self.replaced_grace_seconds.or(file.replaced_grace_seconds))
                 .map(|it| Duration::from_secs(it.get().into())),
+            direct_apply: self.direct_apply.or(file.direct_apply).unwrap_or(false),
             wait_for_voters: self.wait_for_voters.or(file.wait_for_voters).unwrap_or(false),
             trust_disk: self.trust_disk.or(file.trust_disk).unwrap_or(false),
             snapshot_budget: Budget {

@@ -179,6 +179,7 @@ fn member_info(config: &Config, address: Address, http: SocketAddr) -> MemberInf
 }
 
 fn start_disk(config: &Config, directory: Directory, clock: Clock, link: Link) -> Result<Disk> {
+    meshrow_store::set_direct_apply(config.direct_apply);
     let options = meshrow_disk::Options {
         clock: Arc::new(move || clock.steady()),
         history: config.history,

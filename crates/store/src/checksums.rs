@@ -3,16 +3,18 @@
 //! They are kept in memory. Each commit stores their total in the file's [`seal`], and opening
 //! the file works them out again and checks them against that.
 
+mod table;
+
 use std::io;
-use std::sync::OnceLock;
 use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
 use std::sync::atomic::{AtomicBool, AtomicU32, AtomicUsize};
 
 use parking_lot::Mutex;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use crate::durable::Ahead;
+use self::table::{Number, Table};
 use crate::durable::second_names::Guard;
+use crate::durable::{Ahead, Notes};
 use crate::seal;
 
 /// Zero stands for a page that nothing is known of.
@@ -46,7 +48,7 @@ fn share(page: u32, checksum: Checksum, page_size: usize) -> u64 {
     }
 }
 
-fn is_lock_page(page: u32, page_size: usize) -> bool {
+pub(crate) fn is_lock_page(page: u32, page_size: usize) -> bool {
     (page as usize - 1) * page_size == LOCK_BYTE
 }
 
@@ -56,44 +58,19 @@ pub(crate) fn total(checksums: &[Checksum], len: u32, page_size: usize) -> u64 {
     (1..=len).map(share).fold(0, u64::wrapping_add)
 }
 
-/// An array that grows while other threads read it. Each part is twice as long as the last.
+/// What is known of one page. It lies together, since a commit touches all of it.
 #[derive(Default)]
-struct Table([OnceLock<Box<[AtomicU32]>>; 21]);
-
-impl Table {
-    const FIRST_BITS: u32 = 12;
-
-    fn place(index: u32) -> (usize, usize) {
-        let at = index as usize + (1 << Self::FIRST_BITS);
-        ((at.ilog2() - Self::FIRST_BITS) as usize, at - (1 << at.ilog2()))
-    }
-
-    fn get(&self, index: u32) -> u32 {
-        let (part, at) = Self::place(index);
-        self.0[part].get().map_or(0, |part| part[at].load(Acquire))
-    }
-
-    fn prefetch(&self, index: u32) {
-        let (part, at) = Self::place(index);
-        self.0[part].get().inspect(|part| crate::mapped::prefetch(&part[at..=at]));
-    }
-
-    fn clear(&self) {
-        self.clear_from(0);
-    }
-
-    fn clear_from(&self, index: u32) {
-        let (part, at) = Self::place(index);
-        let first = self.0[part].get().into_iter().flat_map(|part| &part[at..]);
-        let rest = self.0[part + 1..].iter().filter_map(OnceLock::get).flatten();
-        first.chain(rest).for_each(|entry| entry.store(0, Release));
-    }
-
-    fn set(&self, index: u32, value: u32) {
-        let (part, at) = Self::place(index);
-        let zeros = || (0..1u64 << Self::FIRST_BITS << part).map(|_| AtomicU32::new(0)).collect();
-        self.0[part].get_or_init(zeros)[at].store(value, Release);
-    }
+struct Page {
+    /// The checksum of its bytes in the file itself.
+    in_file: Number,
+    /// Its checksum as of the last commit.
+    latest: Number,
+    /// The commit that last changed it in this process.
+    changed_in: Number,
+    /// The commit that outdated its bytes in the file itself, or zero if unknown.
+    outdated_in_file: Number,
+    /// The frame that it was last committed in. That may have been overwritten since.
+    last_frame: Number,
 }
 
 /// SQLite's own locks order each change here before the reads that depend on it.
@@ -103,16 +80,7 @@ pub(crate) struct Checksums {
     page_size: AtomicUsize,
     /// In its place, for a [staged file](crate::StagedFile), which has no seal and no frames.
     staged_page_size: AtomicUsize,
-    /// By page number, for the bytes in the file itself.
-    in_file: Table,
-    /// By page number, as of the last commit.
-    latest: Table,
-    /// By page number, the commit that last changed it in this process.
-    changed_in: Table,
-    /// By page number, the commit that outdated its bytes in the file itself, or zero if unknown.
-    outdated_in_file: Table,
-    /// By page number, the frame that it was last committed in. That may have been overwritten since.
-    last_frame: Table,
+    pages: Table<Page>,
     /// By frame number, what its page's `last_frame` was before it.
     earlier_frame: Table,
     /// By frame number, the commit that outdated it, or zero if unknown.
@@ -135,6 +103,7 @@ pub(crate) struct Checksums {
     pub frame_limit: AtomicU32,
     /// Whether that has failed a write.
     pub has_met_limit: AtomicBool,
+    pub notes: Mutex<Notes>,
     /// Held while the file is written or cut.
     pub writing: Mutex<()>,
 }
@@ -169,25 +138,26 @@ impl Checksums {
     /// Checks every read from now on.
     pub fn start(&self, found: &Found<'_>) {
         let Found { page_size, in_file, latest, frames, pages, len, commits } = *found;
-        for (table, list) in [
-            (&self.in_file, in_file),
-            (&self.latest, latest),
-            (&self.frames, frames),
-            (&self.page_in, pages),
-        ] {
-            (0..).zip(list).for_each(|(index, checksum)| table.set(index, *checksum));
+        for (table, list) in [(&self.frames, frames), (&self.page_in, pages)] {
+            (0..).zip(list).for_each(|(frame, number)| table.set(frame, *number));
         }
-        self.in_file.clear_from(in_file.len() as u32);
-        [&self.outdated_in_file, &self.outdated_frames].into_iter().for_each(Table::clear);
+        (0..)
+            .zip(in_file)
+            .for_each(|(page, checksum)| self.pages.make(page).in_file.set(*checksum));
+        (0..).zip(latest).for_each(|(page, checksum)| self.pages.make(page).latest.set(*checksum));
+        self.pages.from(in_file.len() as u32).for_each(|page| page.in_file.set(0));
+        self.pages.from(0).for_each(|page| page.outdated_in_file.set(0));
+        self.outdated_frames.from(0).for_each(|commit| commit.set(0));
         for (frame, &page) in (0..).zip(pages) {
             self.note_last_frame(page, frame, commits);
         }
         for (page, _) in (0..).zip(in_file.iter().zip(latest)).filter(|(_, (old, new))| old != new)
         {
-            self.outdated_in_file.set(page, commits);
+            self.pages.make(page).outdated_in_file.set(commits);
         }
         let (total, frames) = (total(latest, len, page_size), frames.len() as u32);
         *self.commits.lock() = Commits { total, len, frames, ..Commits::default() };
+        *self.notes.lock() = Notes::default();
         self.count.store(commits, Release);
         self.on_shown();
         self.page_size.store(page_size, Relaxed);
@@ -196,12 +166,12 @@ impl Checksums {
 
     /// This frame has outdated the page's others, by the commit `count`.
     fn note_last_frame(&self, page: u32, frame: u32, count: u32) {
-        let last = self.last_frame.get(page);
+        let last = self.pages.at(page).last_frame.get();
         if last < frame && self.page_in.get(last) == page {
             self.outdated_frames.set(last, count);
         }
         self.earlier_frame.set(frame, last);
-        self.last_frame.set(page, frame);
+        self.pages.make(page).last_frame.set(frame);
     }
 
     /// `None` if the file is not checked.
@@ -223,6 +193,26 @@ impl Checksums {
     pub fn committed_from(&self, frame: u32) -> (Vec<u32>, u32) {
         let Commits { frames, len, .. } = *self.commits.lock();
         ((frame..frames).map(|frame| self.page_in.get(frame)).collect(), len)
+    }
+
+    /// A page's checksum at the last commit, when the log had so many `frames`, and its frame if it has
+    /// one. Call it on the writer's thread.
+    pub fn last_committed(&self, page: u32, frames: u32) -> (Checksum, Option<u32>) {
+        let frame = Some(self.pages.at(page).last_frame.get());
+        (
+            self.pages.at(page).latest.get(),
+            frame.filter(|it| *it < frames && self.page_in.get(*it) == page),
+        )
+    }
+
+    /// The log's frames and the database's pages at the last commit.
+    pub fn committed(&self) -> (u32, u32) {
+        let commits = self.commits.lock();
+        (commits.frames, commits.len)
+    }
+
+    pub fn of_frame(&self, frame: u32) -> Checksum {
+        self.frames.get(frame)
     }
 
     /// The number of the last commit that was not empty.
@@ -250,8 +240,14 @@ impl Checksums {
 
     /// Starts to load what a check of this page will need.
     pub fn prefetch(&self, page: u32) {
-        self.latest.prefetch(page);
-        self.changed_in.prefetch(page);
+        crate::mapped::prefetch(std::slice::from_ref(self.pages.at(page)));
+    }
+
+    /// The same for a frame.
+    pub fn prefetch_frame(&self, frame: u32) {
+        for table in [&self.frames, &self.page_in, &self.outdated_frames, &self.earlier_frame] {
+            crate::mapped::prefetch(std::slice::from_ref(table.at(frame)));
+        }
     }
 
     /// Whether any read has failed its check.
@@ -282,16 +278,16 @@ impl Checksums {
         // SQLite reads zeros past the file's end.
         let found = bytes.map(checksum).or_else(|| Some(checksum(&vec![0; self.page_size()?])));
         let is_older = || {
-            let expected = self.in_file.get(page);
+            let expected = self.pages.at(page).in_file.get();
             (expected == 0 || found == Some(expected))
-                && self.may_be_older(page, self.outdated_in_file.get(page), began)
+                && self.may_be_older(page, self.pages.at(page).outdated_in_file.get(), began)
         };
-        found == Some(self.latest.get(page)) || is_older()
+        found == Some(self.pages.at(page).latest.get()) || is_older()
     }
 
     pub fn is_frame_sound(&self, frame: u32, bytes: Option<&[u8]>, began: Option<u32>) -> bool {
         let (expected, page) = (self.frames.get(frame), self.page_in.get(frame));
-        let is_current = page == 0 || expected == self.latest.get(page);
+        let is_current = page == 0 || expected == self.pages.at(page).latest.get();
         let is_intact = bytes.map(checksum) == Some(expected);
         is_intact && (is_current || self.may_be_older(page, self.outdated_frames.get(frame), began))
     }
@@ -299,14 +295,15 @@ impl Checksums {
     /// Whether a version was outdated only after the read began. Otherwise it is damage to the log's
     /// index that has led the read to it.
     fn may_be_older(&self, page: u32, outdated_in: u32, began: Option<u32>) -> bool {
-        let outdated_in = if outdated_in == 0 { self.changed_in.get(page) } else { outdated_in };
+        let outdated_in =
+            if outdated_in == 0 { self.pages.at(page).changed_in.get() } else { outdated_in };
         began.is_none_or(|began| outdated_in.wrapping_sub(began).cast_signed() > 0)
     }
 
     /// Whether a commit after the one with this number has written the page.
     pub fn has_changed(&self, page: u32, since: u32) -> bool {
         let later = 1..=self.count.load(Acquire).wrapping_sub(since);
-        later.contains(&self.changed_in.get(page).wrapping_sub(since))
+        later.contains(&self.pages.at(page).changed_in.get().wrapping_sub(since))
     }
 
     /// Unless what was read is sound, the file counts as damaged until it is opened again.
@@ -321,7 +318,7 @@ impl Checksums {
     /// Each page's checksum at the last commit, from the first page. Call it on the writer's thread.
     pub fn of_last_commit(&self) -> Box<[Checksum]> {
         let (len, size) = (self.commits.lock().len, self.page_size.load(Relaxed));
-        let of = |page| if is_lock_page(page, size) { 0 } else { self.latest.get(page) };
+        let of = |page| if is_lock_page(page, size) { 0 } else { self.pages.at(page).latest.get() };
         (1..=len).map(of).collect()
     }
 
@@ -332,19 +329,21 @@ impl Checksums {
 
     /// The checksums of the first `len` pages of the file itself.
     pub fn of_file(&self, len: u32) -> Box<[Checksum]> {
-        (1..=len).map(|page| self.in_file.get(page)).collect()
+        (1..=len).map(|page| self.pages.at(page).in_file.get()).collect()
     }
 
-    pub fn on_checkpoint(&self, page: u32, bytes: &[u8]) {
-        let copied = checksum(bytes);
+    pub fn on_checkpoint(&self, page: u32, copied: Checksum) {
         // A commit may have outdated the frame since the checkpoint chose it, or be about to.
         let _commits = self.commits.lock();
         let earlier = |&frame: &u32| Some(self.earlier_frame.get(frame)).filter(|it| *it < frame);
-        let source = std::iter::successors(Some(self.last_frame.get(page)), earlier)
+        let source = std::iter::successors(Some(self.pages.at(page).last_frame.get()), earlier)
             .take_while(|frame| self.page_in.get(*frame) == page)
             .find(|frame| self.frames.get(*frame) == copied);
-        self.outdated_in_file.set(page, source.map_or(0, |it| self.outdated_frames.get(it)));
-        self.in_file.set(page, copied);
+        self.pages
+            .make(page)
+            .outdated_in_file
+            .set(source.map_or(0, |it| self.outdated_frames.get(it)));
+        self.pages.make(page).in_file.set(copied);
     }
 
     /// The file is being cut from one of these lengths to the other. If it grows again, it may have
@@ -352,18 +351,20 @@ impl Checksums {
     pub fn on_cut(&self, from: u64, to: u64) {
         let Some(size) = self.page_size() else { return };
         (to / size as u64 + 1..=from / size as u64)
-            .for_each(|page| self.in_file.set(page as u32, 0));
+            .for_each(|page| self.pages.make(page as u32).in_file.set(0));
     }
 
     /// A page past the database's end has gone straight into the file.
     pub fn on_direct_install(&self, page: u32, bytes: &[u8]) {
         let checksum = checksum(bytes);
-        self.outdated_in_file.set(page, 0);
-        [&self.in_file, &self.latest].into_iter().for_each(|table| table.set(page, checksum));
+        self.pages.make(page).outdated_in_file.set(0);
+        let Page { in_file, latest, .. } = self.pages.make(page);
+        [in_file, latest].into_iter().for_each(|it| it.set(checksum));
     }
 
     /// The log starts over.
     pub fn on_wal_header(&self) {
+        *self.notes.lock() = Notes::default();
         let mut commits = self.commits.lock();
         commits.frames = 0;
         commits.uncommitted.clear();
@@ -371,7 +372,12 @@ impl Checksums {
 
     /// A frame gets its bytes, which are not the first page's.
     pub fn on_frame(&self, frame: u32, bytes: &[u8]) {
-        self.frames.set(frame, checksum(bytes));
+        self.on_checked_frame(frame, checksum(bytes));
+    }
+
+    /// The same, given their checksum.
+    pub fn on_checked_frame(&self, frame: u32, checksum: Checksum) {
+        self.frames.set(frame, checksum);
         self.page_in.set(frame, 0);
         self.outdated_frames.set(frame, 0);
     }
@@ -417,16 +423,16 @@ impl Checksums {
         let changed = frame.checked_sub(commits.frames).filter(|_| !commits.in_doubt);
         commits.in_doubt = true;
         let changed = changed.and_then(|count| commits.uncommitted.get(..count as usize));
-        let share = |page| share(page, self.latest.get(page), size);
+        let share = |page| share(page, self.pages.at(page).latest.get(), size);
         let (mut total, count) = (commits.total, self.count.load(Acquire).wrapping_add(1));
         let commit = |frame, page| {
             // In this order, for the sake of reads that are under way.
-            if self.in_file.get(page) == self.latest.get(page) {
-                self.outdated_in_file.set(page, count);
+            if self.pages.at(page).in_file.get() == self.pages.at(page).latest.get() {
+                self.pages.make(page).outdated_in_file.set(count);
             }
             self.note_last_frame(page, frame, count);
-            self.changed_in.set(page, count);
-            self.latest.set(page, self.frames.get(frame));
+            self.pages.make(page).changed_in.set(count);
+            self.pages.make(page).latest.set(self.frames.get(frame));
             self.page_in.set(frame, page);
         };
         for (frame, &page) in (commits.frames..).zip(changed.ok_or_else(cannot_seal)?) {
@@ -504,7 +510,7 @@ mod tests {
     fn no_later_read_gets_a_version_that_was_outdated_while_a_checkpoint_copied_it() {
         let checksums = opened(&[]);
         [1, 2, 3].into_iter().for_each(|version| commit(&checksums, version));
-        checksums.on_checkpoint(2, &[1; SIZE]);
+        checksums.on_checkpoint(2, checksum(&[1; SIZE]));
         assert!(checksums.is_page_sound(2, Some(&[1; SIZE]), Some(11)));
         assert!(!checksums.is_page_sound(2, Some(&[1; SIZE]), Some(12)));
     }

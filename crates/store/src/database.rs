@@ -23,10 +23,12 @@ use rusqlite::Connection;
 
 pub use self::merge::Merge;
 use crate::capture::Capture;
+use crate::direct::{Direct, Own};
 use crate::durable::{self, Checkpointer, Purpose};
 use crate::feed::{Commit, Feed};
 use crate::layout::Layout;
 use crate::mapped::Mapped;
+use crate::pager::{self, Pager};
 use crate::prepared::Prepared;
 use crate::replica::{Recorded, Replica};
 use crate::runner::{Request, Runner};
@@ -93,6 +95,7 @@ pub struct Database {
     sandbox: Sandbox,
     statements: HashMap<&'static str, Prepared>,
     review: Review,
+    direct: Direct,
     /// A scratch file has none.
     checkpointer: Option<Checkpointer>,
     /// The pages of one that has no file.
@@ -144,9 +147,12 @@ impl Database {
             Ok(false) => Error::Damaged("its first page is gone".into()),
             Err(error) => error.into(),
         };
-        let (repaired, mut conn) = opened.ok_or_else(no_wal)??;
-        let checkpointer = Checkpointer::start(&mut conn, path, repaired)?;
-        let mut database = Self::on(conn, Some(checkpointer), path)?;
+        let (repaired, file) = opened.ok_or_else(no_wal)??;
+        let checkpointer = Checkpointer::start(file, path, repaired)?;
+        let pager = Pager::new(checkpointer.base());
+        let conn = pager::connect(&pager, path)?;
+        file::set_up_for_batches(&conn)?;
+        let mut database = Self::on(conn, Some((checkpointer, pager)), path)?;
         // It may have had no seal.
         durable::commit_nothing(&database.conn)?;
         if database.live()?.checksums().guard.is_on() {
@@ -174,6 +180,7 @@ impl Database {
     }
 
     fn stop(&mut self) -> Result<()> {
+        self.direct.roll_back()?;
         self.checkpointer.take().map_or(Ok(()), |it| it.close(&self.conn))
     }
 
@@ -185,15 +192,22 @@ impl Database {
         Self::on(conn, None, path)
     }
 
-    fn on(mut conn: Connection, checkpointer: Option<Checkpointer>, path: &Path) -> Result<Self> {
+    fn on(
+        mut conn: Connection,
+        live: Option<(Checkpointer, pager::Shared)>,
+        path: &Path,
+    ) -> Result<Self> {
+        let (checkpointer, pager) = live.unzip();
+        let direct = Direct::new(&conn, pager)?;
         file::upgrade(&conn)?;
         file::forget_statistics(&conn)?;
         let mut database = Self {
             sandbox: Sandbox::install(&mut conn, true)?,
             capture: Capture::install(&mut conn)?,
-            replica: Replica::new(Versions::open(&conn)?),
+            replica: Replica::new(Versions::sharing(&conn, &direct)?, &direct),
             statements: HashMap::default(),
             review: Review::default(),
+            direct,
             checkpointer,
             fork: None,
             conn,
@@ -245,7 +259,7 @@ impl Database {
     /// A change outside a batch would show at once, before the log has it.
     #[track_caller]
     fn assert_in_batch(&self) {
-        assert!(!self.conn.is_autocommit(), "tables change only inside a batch");
+        assert!(self.direct.is_in_batch(), "tables change only inside a batch");
         assert!(!self.is_written_ahead, "a batch that is written ahead changes no more");
     }
 
@@ -253,14 +267,14 @@ impl Database {
         assert!(self.batch.is_empty(), "the last batch was neither committed nor rolled back");
         self.narrow_cache()?;
         self.checkpointer.iter_mut().try_for_each(|it| it.before_batch(&self.conn))?;
-        self.own("BEGIN IMMEDIATE", &[]).map(drop)
+        self.direct.begin(&self.conn)
     }
 
     /// Does most of a commit's work, and shows nothing. Only the commit or a rollback may follow.
     pub fn write_ahead(&mut self) -> Result<()> {
         self.finish_batch()?;
         self.is_written_ahead = true;
-        self.conn.cache_flush().map_err(|error| Error::from(error).blame_storage())
+        self.direct.flush()
     }
 
     pub fn is_written_ahead(&self) -> bool {
@@ -269,7 +283,7 @@ impl Database {
 
     fn finish_batch(&mut self) -> Result<()> {
         self.assert_in_batch();
-        self.review.run(&self.conn, &self.catalog).map_err(Error::blame_storage)?;
+        self.review.run(&self.conn, &self.direct, &self.catalog).map_err(Error::blame_storage)?;
         self.replica.versions.flush().map_err(Error::blame_storage)
     }
 
@@ -279,7 +293,7 @@ impl Database {
             self.finish_batch()?;
         }
         let (feed, batch) = (self.feed.clone(), std::mem::take(&mut self.batch));
-        feed.around(|| self.own("COMMIT", &[]), || summarise(&batch))?;
+        feed.around(|| self.direct.commit(), || summarise(&batch))?;
         self.checkpointer.iter_mut().for_each(Checkpointer::reserve_growth);
         self.replica.versions.committed();
         self.lost_inserts += std::mem::take(&mut self.replica.lost_inserts).len() as u64;
@@ -435,6 +449,7 @@ impl Database {
     }
 
     fn change_schema(&mut self, change: &Change) -> Result<()> {
+        self.direct.begin_sql()?;
         self.capture.detach_from(&self.conn, change.altered_tables())?;
         let catalog = unbuilt::apply(&self.conn, change)?;
         self.adopt(catalog)
@@ -451,6 +466,7 @@ impl Database {
     }
 
     fn tidy(&mut self) -> Result<()> {
+        self.direct.begin_sql()?;
         if let Some(catalog) = meshrow_schema::tidy(&self.conn, &self.catalog)? {
             self.adopt(catalog)?;
         }
@@ -472,7 +488,12 @@ impl Database {
 
     /// Keeps `value` in the file, in step with the rows of the batch.
     pub fn put_meta(&mut self, key: &str, value: &[u8]) -> Result<()> {
-        self.execute(file::PUT_META, vec![key.into(), Value::Blob(value.to_vec())]).map(drop)
+        let row = [key.into(), Value::Blob(value.to_vec())];
+        if !self.direct.set(Own::Meta, &row.each_ref().map(crate::bound))? {
+            self.own(file::PUT_META, &row)?;
+        }
+        self.batch.push(Step::Sql(file::PUT_META, row.into()));
+        Ok(())
     }
 
     /// One key's stored columns, if it has a row, and what is remembered of its changes.
@@ -511,6 +532,7 @@ impl Database {
     }
 
     fn own(&mut self, sql: &'static str, values: &[Value]) -> Result<u64> {
+        self.direct.begin_sql()?;
         let prepared = match self.statements.entry(sql) {
             Entry::Occupied(entry) => entry.into_mut(),
             Entry::Vacant(entry) => entry.insert(Prepared::new(&self.conn, sql)?),
@@ -518,16 +540,20 @@ impl Database {
         prepared.execute(values.iter().map(Value::as_ref)).map_err(Error::blame_storage)
     }
 
-    /// Returns to the last commit. The triggers roll back with the schema.
+    /// Returns to the last commit.
     fn abandon(&mut self) -> Result<()> {
-        if !self.conn.is_autocommit() {
-            self.own("ROLLBACK", &[])?;
+        let had_schema = self.direct.roll_back()?;
+        if had_schema {
+            // SQLite cannot drop a trigger whose table has gone from under it.
+            self.edit_schema(|conn| {
+                conn.execute_batch("DELETE FROM temp.sqlite_schema WHERE type = 'trigger'")
+            })?;
         }
         self.is_tidy = false;
         self.replica.lost_inserts.clear();
         self.replica.versions.rolled_back(&self.conn)?;
         let same = Catalog::load(&self.conn).is_ok_and(|old| old == *self.catalog);
-        if same { Ok(()) } else { self.reload_schema() }
+        if same && !had_schema { Ok(()) } else { self.reload_schema() }
     }
 
     /// Removes all trace of the work that failed with `error`, keeping the rest of the batch.
@@ -540,7 +566,7 @@ impl Database {
 
     fn redo(&mut self) -> Result<()> {
         self.abandon()?;
-        self.own("BEGIN IMMEDIATE", &[])?;
+        self.direct.begin(&self.conn)?;
         let batch = std::mem::take(&mut self.batch);
         batch.iter().try_for_each(|step| self.do_again(step))?;
         self.batch = batch;

@@ -10,6 +10,9 @@ use crate::limits::MAX_ROW_BYTES;
 
 pub type Result<T, E = Error> = std::result::Result<T, E>;
 
+/// In SQLite's words.
+const FULL_DISK: &str = "database or disk is full";
+
 #[derive(Clone, Debug, thiserror::Error)]
 pub enum Error {
     /// A client's statement was refused. It left no trace, and the batch goes on.
@@ -63,7 +66,11 @@ impl Error {
 
     /// Whether SQLite found no room on the disk, as it may for a sort.
     pub(crate) fn is_full_disk(&self) -> bool {
-        matches!(self, Self::Storage(message) if message.ends_with("database or disk is full"))
+        matches!(self, Self::Storage(message) if message.ends_with(FULL_DISK))
+    }
+
+    pub(crate) fn full_disk() -> Self {
+        Self::Storage(FULL_DISK.into())
     }
 
     /// Names the client's statement that failed.

@@ -84,12 +84,8 @@ pub(crate) fn open(path: &Path) -> Result<Option<Connection>> {
         let message = format!("{file} has format {format}, and this Meshrow reads format {FORMAT}");
         return Err(Error::Storage(message));
     }
-    set_extra_cache(&conn, 0)?;
-    conn.execute_batch(
-        "PRAGMA journal_size_limit = 134217728;
-         PRAGMA cache_spill = -32768;
-         PRAGMA foreign_keys = OFF;",
-    )?;
+    set_up_for_batches(&conn)?;
+    conn.execute_batch("PRAGMA journal_size_limit = 134217728")?;
     // A restored backup may be in another mode. The page size counts only for a new file.
     conn.execute_batch(&format!(
         "PRAGMA synchronous = FULL; PRAGMA page_size = {PAGE_BYTES}; PRAGMA journal_mode = WAL"
@@ -113,6 +109,11 @@ pub(crate) fn open(path: &Path) -> Result<Option<Connection>> {
     }
     leave_unsynced(&conn)?;
     Ok(Some(conn))
+}
+
+pub(crate) fn set_up_for_batches(conn: &Connection) -> Result<()> {
+    set_extra_cache(conn, 0)?;
+    Ok(conn.execute_batch("PRAGMA cache_spill = -32768; PRAGMA foreign_keys = OFF")?)
 }
 
 /// The seal can be made only once a commit's other pages are written. When none is left to write,

@@ -20,6 +20,7 @@ mod copy;
 mod database;
 mod describe;
 mod digest;
+mod direct;
 mod drain;
 mod durable;
 mod error;
@@ -31,6 +32,7 @@ mod limits;
 mod mapped;
 mod members;
 mod memory;
+mod pager;
 mod passing;
 mod pin;
 mod pitfalls;
@@ -55,6 +57,7 @@ mod uncomputable;
 mod unreadable;
 mod versions;
 mod vfs;
+mod virtual_file;
 mod workspace;
 
 pub use alarm::Alarm;
@@ -66,6 +69,7 @@ pub use copy::WriteBehind;
 pub use database::{Database, Local, Merge};
 pub use describe::{Describer, Description};
 pub use digest::digest;
+pub use direct::{rows_through_sql, set_direct_apply};
 pub use drain::{Lease, ReadKind};
 pub use durable::{
     Blanked, Companions, DirectInstall, Durability, Exposure, PageSnapshot, Publication, Rescued,

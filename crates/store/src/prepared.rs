@@ -83,6 +83,12 @@ impl Prepared {
         unsafe { ffi::sqlite3_stmt_readonly(self.0.as_ptr()) != 0 }
     }
 
+    /// Whether its connection is between `BEGIN` and `COMMIT`.
+    pub fn is_in_transaction(&self) -> bool {
+        // SAFETY: the connection is live.
+        unsafe { ffi::sqlite3_get_autocommit(self.db()) == 0 }
+    }
+
     /// The bytes that it takes.
     pub fn memory(&self) -> usize {
         // SAFETY: the statement is live.

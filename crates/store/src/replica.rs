@@ -12,6 +12,7 @@ use meshrow_core::rows::{Effect, EffectReader, Op, RowVersions, TableId, Value, 
 use rusqlite::Connection;
 
 pub(crate) use self::local::Recorded;
+use crate::direct::Direct;
 use crate::layout::Layout;
 use crate::table::Table;
 use crate::versions::Versions;
@@ -20,6 +21,7 @@ use crate::{Error, Result};
 pub(crate) struct Replica {
     tables: HashMap<TableId, Table>,
     pub versions: Versions,
+    direct: Direct,
     /// Whether this node's inserts and deletes say what it knew.
     pub has_causal_deletes: bool,
     /// Hashes of the keys and stamps of the inserts that have lost to a delete in the open batch.
@@ -30,11 +32,12 @@ pub(crate) struct Replica {
 }
 
 impl Replica {
-    pub fn new(versions: Versions) -> Self {
+    pub fn new(versions: Versions, direct: &Direct) -> Self {
         let (tables, lost_inserts, key) = Default::default();
         Self {
             tables,
             versions,
+            direct: direct.clone(),
             has_causal_deletes: true,
             lost_inserts,
             locked: HashMap::default(),
@@ -43,8 +46,10 @@ impl Replica {
     }
 
     pub fn set_layouts(&mut self, layouts: &[Arc<Layout>]) {
-        self.tables =
-            layouts.iter().map(|layout| (layout.id, Table::new(layout.clone()))).collect();
+        self.tables = layouts
+            .iter()
+            .map(|layout| (layout.id, Table::new(layout.clone()).sharing(&self.direct)))
+            .collect();
     }
 
     pub fn set_checked(&mut self, is_checked: bool) {

@@ -6,9 +6,8 @@
 
 use std::ops::Range;
 
+use meshrow_pages::wal::by_pairs;
 use xxhash_rust::xxh3::xxh3_64;
-
-use crate::durable::wal_checksum;
 
 const MAGIC: &[u8] = b"SQLite format 3\0";
 pub(crate) const HEADER_BYTES: usize = 100;
@@ -48,6 +47,18 @@ pub(crate) fn page_size_in_wal_mode(header: &[u8]) -> Option<usize> {
 /// The database's length in pages.
 pub(crate) fn pages(first: &[u8]) -> u32 {
     number(first, PAGE_COUNT) as u32
+}
+
+/// SQLite's own count of changes.
+pub(crate) fn changes(first: &[u8]) -> u32 {
+    number(first, CHANGES..CHANGES + 4) as u32
+}
+
+/// Also sets the copy, without which SQLite would not believe the database's length.
+pub(crate) fn set_changes(first: &mut [u8], count: u32) {
+    for at in [CHANGES, CHANGES_COPY] {
+        first[at..at + 4].copy_from_slice(&count.to_be_bytes());
+    }
 }
 
 /// A count that grows by one with each commit, and wraps.
@@ -108,7 +119,7 @@ pub(crate) fn matches(first: &[u8], total: u64) -> bool {
 pub(crate) fn put(first: &mut [u8], total: u64, commits: u32, read_version: u8) {
     let sum = |first: &[u8]| {
         let pairs = first[..FILLER.start + 4].as_chunks().0.as_chunks().0.iter();
-        wal_checksum([0, 0], pairs.map(|pair| pair.map(u32::from_ne_bytes)))
+        by_pairs([0, 0], pairs.map(|pair| pair.map(u32::from_ne_bytes)))
     };
     let before = sum(first);
     let last = u32::from_ne_bytes(std::array::from_fn(|at| first[FILLER.start + 4 + at]));

@@ -54,7 +54,7 @@ impl StagedFile {
         let size = size.ok_or_else(|| io::Error::other("the image is not a node's database"))?;
         checksums.stage(size);
         for (page, bytes) in (self.len / size as u64 + 1..).zip(pages.chunks_exact(size)) {
-            checksums.on_checkpoint(page as u32, bytes);
+            checksums.on_checkpoint(page as u32, crate::checksums::checksum(bytes));
         }
         self.main.file().write_all_at(pages, self.len)?;
         self.len += pages.len() as u64;

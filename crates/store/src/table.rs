@@ -6,10 +6,11 @@ use meshrow_core::rows::{Cell, ColumnId, Op, Value};
 use meshrow_schema::{Catalog, all_of, quote};
 use rusqlite::Connection;
 
+use crate::direct::{Direct, Plan, count_row_through_sql};
 use crate::layout::{Column, Layout};
 use crate::prepared::Prepared;
 use crate::uncomputable::Failing;
-use crate::{Error, Result};
+use crate::{Error, Result, bound};
 
 /// Statements kept for one table. Each set of assigned columns needs its own.
 const CACHED_SHAPES: usize = 64;
@@ -26,6 +27,8 @@ pub(crate) struct Table {
     pub layout: Arc<Layout>,
     /// Whether its effects were made for another definition, and so must pass this one's constraints.
     pub is_checked: bool,
+    direct: Option<Direct>,
+    pub plan: Plan,
     shapes: Vec<Shape>,
     select: Option<Prepared>,
     probe: Option<Prepared>,
@@ -33,7 +36,20 @@ pub(crate) struct Table {
 
 impl Table {
     pub fn new(layout: Arc<Layout>) -> Self {
-        Self { layout, is_checked: false, shapes: Vec::new(), select: None, probe: None }
+        Self {
+            layout,
+            direct: None,
+            plan: Plan::default(),
+            is_checked: false,
+            shapes: Vec::new(),
+            select: None,
+            probe: None,
+        }
+    }
+
+    /// For a table that is written in these batches.
+    pub fn sharing(self, direct: &Direct) -> Self {
+        Self { direct: Some(direct.clone()), ..self }
     }
 
     /// Runs one effect, less its cells of dropped columns, and says whether it found or made a row.
@@ -44,12 +60,39 @@ impl Table {
         key: &[Value],
         cells: &[Cell],
     ) -> Result<bool> {
+        if !self.is_checked
+            && let Some(found) = self.edit(conn, op, key, cells)?
+        {
+            return Ok(found);
+        }
+        if let Some(direct) = &self.direct {
+            count_row_through_sql();
+            direct.begin_sql()?;
+        }
         match self.run(conn, op, key, cells) {
             Err(Error::Client(_)) if !self.is_checked => {
                 self.write_in_any_case(conn, op, key, cells)
             }
             outcome => outcome,
         }
+    }
+
+    fn edit(
+        &mut self,
+        conn: &Connection,
+        op: Op,
+        key: &[Value],
+        cells: &[Cell],
+    ) -> Result<Option<bool>> {
+        let (layout, key) = (&*self.layout, key.iter().map(bound));
+        let cells =
+            cells.iter().filter_map(|(id, value)| Some((layout.position(*id)?, bound(value))));
+        let Some(direct) = &self.direct else { return Ok(None) };
+        direct.edit((conn, &layout.name), &mut self.plan, |editor, pages, table| match op {
+            Op::Insert => editor.upsert(pages, table, key, cells),
+            Op::Update => editor.update(pages, table, key, cells),
+            Op::Delete => editor.delete(pages, table, key),
+        })
     }
 
     /// Replaces the whole row, without the indexes and generated columns that raise an error on it.

@@ -60,10 +60,15 @@ fn gauges(status: &Status) -> [Metric; 18] {
     ]
 }
 
-fn counters(status: &Status) -> [Metric; 15] {
+fn counters(status: &Status) -> [Metric; 16] {
     let totals = &status.counters;
     [
         ("cpu_seconds", "CPU time", totals.cpu_micros as f64 / 1e6),
+        (
+            "rows_through_sql",
+            "Merged row changes that were written through SQL",
+            totals.rows_through_sql as f64,
+        ),
         ("rows_applied", "Row changes applied, local and peers'", totals.rows_applied as f64),
         ("rows_mended", "Diverged rows set right from peers", totals.rows_mended as f64),
         (

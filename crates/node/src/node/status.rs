@@ -57,6 +57,7 @@ impl Node {
                 .chain(stranded_warning(disk.stranded))
                 .chain(disk.unsalvaged)
                 .chain(disk.held_read)
+                .chain(disk.stalls)
                 .chain(disk.uncomputable.into_iter().chain(disk.index_error).map(of_rows))
                 .chain(fleet.warnings)
                 .collect(),
@@ -72,6 +73,7 @@ impl Node {
                 udp_peers: links.udp_peers,
                 tcp_only_peers: links.tcp_only_peers,
                 rows_applied: disk.rows_applied,
+                rows_through_sql: meshrow_store::rows_through_sql(),
                 db_bytes: disk.db_bytes,
                 piece_bytes_in: disk.piece_bytes_in,
                 snapshots_made: disk.snapshots_made,

@@ -116,7 +116,7 @@ impl Database {
         })
     }
 
-    fn edit_schema(
+    pub(super) fn edit_schema(
         &mut self,
         edit: impl FnOnce(&rusqlite::Connection) -> rusqlite::Result<()>,
     ) -> Result<()> {

@@ -46,7 +46,7 @@ impl Database {
 
     /// Says why [`commit_direct_install`](Self::commit_direct_install) must not be called, if so.
     pub fn check_direct_install(&self, direct_install: &DirectInstall) -> Result<()> {
-        direct_install.check(&self.conn)
+        direct_install.check()
     }
 
     /// Like [`replace_with`](Self::replace_with), but it takes no longer for a larger file.

@@ -40,7 +40,7 @@ impl Database {
     /// Puts each commit in the page journal before it is shown, or no longer. Only then can the
     /// file be mended after a crash, a checkpoint by another program that syncs nothing, and a power cut.
     pub fn sync_commits(&mut self, syncs: bool) -> Result<()> {
-        self.checkpointer.as_mut().map_or(Ok(()), |it| it.sync_commits(&self.conn, syncs))
+        self.checkpointer.as_mut().map_or(Ok(()), |it| it.sync_commits(syncs))
     }
 
     /// Does `work` in the open batch. Gives `None`, with all trace of it removed, if the batch would
@@ -78,14 +78,14 @@ impl Database {
             ffi::sqlite3_db_status(self.conn.handle(), kind, &raw mut cached, &raw mut peak, 0)
         };
         let written = self.checkpointer.as_ref().map(|it| it.checksums().uncommitted_bytes());
-        u64::from(cached.cast_unsigned()) + written.unwrap_or(0)
+        u64::from(cached.cast_unsigned()) + self.direct.unflushed_bytes() + written.unwrap_or(0)
     }
 
     fn fits_in(&self, room: u64) -> Result<bool> {
         if self.batch_bytes() <= room / 3 {
             return Ok(true);
         }
-        self.conn.cache_flush()?;
+        self.direct.flush()?;
         let checksums = self.live()?.checksums();
         let pages: u32 = self.conn.pragma_query_value(None, "page_count", |row| row.get(0))?;
         let len = u64::from(pages) * checksums.page_size().unwrap_or(0) as u64;

@@ -13,6 +13,11 @@ const CACHE_PER_EFFECT_BYTE: usize = 80;
 const MOST_CACHE_BYTES: usize = 32 << 20;
 
 impl Database {
+    /// Sets whether merged rows are written into the pages directly. Call it between batches.
+    pub fn set_direct(&mut self, is_on: bool) {
+        self.direct.set_on(is_on);
+    }
+
     /// Merges a peer's transaction, and gives the number of its row changes.
     ///
     /// Transactions may come in any order. One may come again, unless it is at or below a point

@@ -12,7 +12,6 @@ use rusqlite::Connection;
 
 use super::commit::{RawCommit, check_fit};
 use super::hold::Hold;
-use super::journal_writer::committed_frames;
 use super::second_names::PADDING_PAGES;
 use crate::copy::WriteBehind;
 use crate::mapped::Mapped;
@@ -99,9 +98,9 @@ impl DirectInstall {
     }
 
     /// Why it cannot be committed, if it cannot. Nothing has been harmed.
-    pub(crate) fn check(&self, writer: &Connection) -> Result<()> {
+    pub(crate) fn check(&self) -> Result<()> {
         let refuse = |why: &str| Err(Error::Storage(why.into()));
-        if committed_frames(writer)? != self.hold.frames {
+        if self.main.checksums().committed_frames() != self.hold.frames {
             return refuse("the file was written to while the snapshot travelled");
         }
         if self.len == 0 || !self.len.is_multiple_of(self.hold.page_size as u64) {

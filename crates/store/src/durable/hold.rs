@@ -4,7 +4,7 @@ use std::path::Path;
 
 use rusqlite::Connection;
 
-use super::journal_writer::{committed_frames, pin};
+use super::journal_writer::pin;
 use super::wal::{Frame, Wal, beside};
 use crate::mapped::Mapped;
 use crate::{Error, Result, file};
@@ -29,11 +29,12 @@ impl Hold {
         pin(&read)?;
         // So that the log ends after the read.
         commit_nothing(writer)?;
+        let main = Mapped::open(path)?;
         Ok(Self {
             _read: read,
-            main: Mapped::open(path)?,
+            frames: main.checksums().committed_frames(),
+            main,
             file: Mapped::open(&beside(path, "-wal"))?,
-            frames: committed_frames(writer)?,
             page_size: number("page_size")? as usize,
             pages: number("page_count")?,
         })

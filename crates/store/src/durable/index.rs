@@ -2,14 +2,17 @@
 //! <https://sqlite.org/walformat.html>.
 #![allow(unsafe_code)]
 
-use std::sync::atomic::Ordering::{Relaxed, Release};
+use std::sync::atomic::Ordering::{Relaxed, Release, SeqCst};
 use std::sync::atomic::{AtomicU16, AtomicU32, fence};
+use std::time::{Duration, Instant};
 use std::{iter, ptr};
 
+use meshrow_pages::wal::by_pairs;
 use rusqlite::{Connection, ffi};
 
-use super::wal::checksum;
-use crate::{Error, Result};
+use crate::file::BUSY_WAIT;
+use crate::mapped::Mapped;
+use crate::{Error, Result, vfs};
 
 /// Of a region: the words that hold frames' pages, and the slots of its hash table.
 const WORDS: usize = 4096;
@@ -27,6 +30,31 @@ const FRAMES: usize = 4;
 const PAGES: usize = 5;
 const FRAME_SUM: usize = 6;
 const OWN_SUM: usize = 10;
+/// The word that counts the frames which checkpoints have copied.
+const COPIED: usize = 2 * HEADER_WORDS;
+
+/// SQLite's write lock, borrowed from the [fence](super::Fence). A reader that finds the index's header
+/// half written takes it to build the index again.
+pub(super) struct WriteLock(Mapped);
+
+impl WriteLock {
+    pub fn take(main: &Mapped) -> Result<Self> {
+        let mut since = None;
+        while main.locks().borrowed[0].swap(true, SeqCst) {
+            if since.get_or_insert_with(Instant::now).elapsed() > BUSY_WAIT {
+                return Err(Error::Storage("database is locked".into()));
+            }
+            std::thread::sleep(Duration::from_micros(50));
+        }
+        Ok(Self(main.clone()))
+    }
+}
+
+impl Drop for WriteLock {
+    fn drop(&mut self) {
+        self.0.locks().borrowed[0].store(false, SeqCst);
+    }
+}
 
 #[repr(C)]
 struct Region {
@@ -42,14 +70,9 @@ pub(super) struct Index<'a> {
 }
 
 impl<'a> Index<'a> {
-    /// `lock` must be in a write transaction for as long as this is used.
+    /// For as long as this is used, `lock` must be in a write transaction, or a [`WriteLock`] be held.
     pub fn of(lock: &'a Connection) -> Result<Self> {
-        let mut file = ptr::null_mut::<ffi::sqlite3_file>();
-        // SAFETY: the call stores one pointer, which is good while the connection is open.
-        unsafe {
-            let (op, out) = (ffi::SQLITE_FCNTL_FILE_POINTER, (&raw mut file).cast());
-            ffi::sqlite3_file_control(lock.handle(), c"main".as_ptr(), op, out);
-        }
+        let file = vfs::main_file(lock);
         Ok(Self { file, first: map(file, 0)? })
     }
 
@@ -58,6 +81,20 @@ impl<'a> Index<'a> {
         let (region, word) = place(frames);
         let is_clean = word == 0 || map(self.file, region)?.words[word].load(Relaxed) == 0;
         Ok(is_clean && self.first.words[FRAMES].load(Relaxed) == frames)
+    }
+
+    /// The same, and whether the header is sound and gives the last frame this checksum.
+    pub fn ends_with(&self, frames: u32, sum: [u32; 2]) -> Result<bool> {
+        let mut header: [_; HEADER_WORDS] = std::array::from_fn(|at| self.word(at).load(Relaxed));
+        header[FRAME_SUM..][..2].copy_from_slice(&sum);
+        sum_up(&mut header);
+        let is_right = |at| self.word(at).load(Relaxed) == header[at % HEADER_WORDS];
+        Ok((0..2 * HEADER_WORDS).all(is_right) && self.ends_at(frames)?)
+    }
+
+    /// Whether the file has all of the log, which can then start over.
+    pub fn is_copied(&self) -> bool {
+        self.word(COPIED).load(Relaxed) == self.word(FRAMES).load(Relaxed)
     }
 
     /// Shows readers a commit of frames with these pages. `sum` is its last frame's checksum, and
@@ -110,7 +147,7 @@ pub(super) fn frames_shown(header: &[u8; HEADER_BYTES]) -> u32 {
 }
 
 fn sum_up(header: &mut [u32; HEADER_WORDS]) {
-    let own = checksum([0, 0], header[..OWN_SUM].as_chunks().0.iter().copied());
+    let own = by_pairs([0, 0], header[..OWN_SUM].as_chunks().0.iter().copied());
     header[OWN_SUM..].copy_from_slice(&own);
 }
 

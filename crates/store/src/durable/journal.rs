@@ -141,10 +141,20 @@ impl Journal {
     }
 
     pub fn add(&mut self, page: u32, older: &[&[u8]], new: &[u8]) -> io::Result<()> {
+        self.add_runs(page, checksums::hash(new), |out| patch::diff(older, new, out))
+    }
+
+    /// Adds the patch that `write` gives, which leads to a page with this hash.
+    pub fn add_runs(
+        &mut self,
+        page: u32,
+        hash: u64,
+        write: impl FnOnce(&mut Vec<u8>),
+    ) -> io::Result<()> {
         self.runs.clear();
-        patch::diff(older, new, &mut self.runs);
+        write(&mut self.runs);
         put_varint(&mut self.buffer, page.into());
-        self.buffer.extend_from_slice(&checksums::hash(new).to_le_bytes());
+        self.buffer.extend_from_slice(&hash.to_le_bytes());
         put_varint(&mut self.buffer, self.runs.len() as u64);
         self.buffer.extend_from_slice(&self.runs);
         if self.buffer.len() < WRITE_BYTES {

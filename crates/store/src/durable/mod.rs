@@ -17,12 +17,14 @@ mod companions;
 mod direct_install;
 mod fence;
 mod flush;
+mod frames;
 mod gaps;
 mod growth;
 mod hold;
 mod index;
 mod journal;
 mod journal_writer;
+mod notes;
 mod orphans;
 mod patch;
 mod places;
@@ -52,11 +54,13 @@ pub use self::companions::Companions;
 pub use self::direct_install::DirectInstall;
 pub(crate) use self::fence::Fence;
 pub use self::fence::{disconnect_readers, has_lost_name};
+use self::frames::Frames;
 use self::gaps::Gaps;
 use self::growth::Growth;
 pub(crate) use self::hold::commit_nothing;
 pub(crate) use self::journal::if_there;
 use self::journal_writer::{JournalWriter, Outcome};
+pub(crate) use self::notes::Notes;
 pub use self::orphans::disconnect_orphans;
 pub(crate) use self::publication::Pages;
 pub use self::publication::{Durability, Publication};
@@ -68,7 +72,7 @@ pub use self::rescue::{Rescued, rescue};
 use self::second_names::Padding;
 pub(crate) use self::still::Stills;
 pub use self::still::{Exposure, PageSnapshot};
-pub(crate) use self::wal::{FRAME_HEADER, WAL_HEADER, beside, checksum as wal_checksum};
+pub(crate) use self::wal::{FRAME_HEADER, WAL_HEADER, beside};
 use crate::checksums::Checksums;
 use crate::drain::Drain;
 use crate::mapped::Mapped;
@@ -102,6 +106,8 @@ pub(crate) struct Checkpointer {
     pub stills: Stills,
     pub fence: Fence,
     main: Mapped,
+    /// The one ordinary connection that commits.
+    file: Arc<Mutex<Connection>>,
     journal_writer: Arc<Mutex<JournalWriter>>,
     recorder: Arc<Mutex<Recorder>>,
     wal: Mapped,
@@ -128,7 +134,7 @@ pub(crate) struct Checkpointer {
 }
 
 impl Checkpointer {
-    pub fn start(writer: &mut Connection, path: &Path, repaired: Repaired) -> Result<Self> {
+    pub fn start(mut writer: Connection, path: &Path, repaired: Repaired) -> Result<Self> {
         let Repaired { mut fence, unsynced } = repaired;
         if !fence.is_up() {
             fence.admit()?;
@@ -156,6 +162,7 @@ impl Checkpointer {
             stills,
             fence,
             main: Mapped::open(path)?,
+            file: Arc::new(Mutex::new(writer)),
             journal_writer,
             recorder,
             wal: Mapped::open(&beside(path, "-wal"))?,
@@ -179,6 +186,13 @@ impl Checkpointer {
         })
     }
 
+    /// What the writer's pager reads from, and commits to.
+    pub fn base(&self) -> Frames {
+        let (files, size) =
+            ((self.main.clone(), self.wal.clone()), self.frame_bytes as usize - FRAME_HEADER);
+        Frames::new(files, self.file.clone(), self.frames.clone(), size)
+    }
+
     pub fn companions(&self, database: &Path) -> Companions {
         let (index, recorder) = (self.fence.index.clone(), Arc::downgrade(&self.recorder));
         Companions { database: database.to_owned(), index, recorder }
@@ -200,9 +214,13 @@ impl Checkpointer {
         move || Ok(wal.sync_gently()?)
     }
 
-    pub fn sync_commits(&mut self, writer: &Connection, syncs: bool) -> Result<()> {
+    pub fn sync_commits(&mut self, syncs: bool) -> Result<()> {
         if self.syncs_commits != syncs {
-            writer.pragma_update(None, "synchronous", if syncs { "FULL" } else { "OFF" })?;
+            self.file.lock().pragma_update(
+                None,
+                "synchronous",
+                if syncs { "FULL" } else { "OFF" },
+            )?;
             self.main.record_commits_with(syncs.then_some(&self.recorder));
             self.recorder.lock().record(self.main.checksums().committed_frames())?;
             self.syncs_commits = syncs;
@@ -372,9 +390,10 @@ impl Checkpointer {
             return Ok(false);
         }
         // SQLite cuts the file to this length at the commit that starts the log over.
+        let writer = self.file.lock();
         let usual: i64 = writer.pragma_query_value(None, "journal_size_limit", |row| row.get(0))?;
         writer.pragma_update(None, "journal_size_limit", 0)?;
-        commit_nothing(writer)?;
+        commit_nothing(&writer)?;
         writer.pragma_update(None, "journal_size_limit", usual)?;
         // Journals that are over their limit go after the first record of a new log.
         self.journal_writer.lock().record().map(|()| true)
@@ -414,7 +433,7 @@ impl Checkpointer {
         drop(self.journal_writer);
         self.padding.take().map_or(Ok(()), |mut it| it.remove(writer))?;
         self.fence.lower()?;
-        crate::file::empty_wal(writer)?;
+        crate::file::empty_wal(&self.file.lock())?;
         Ok(self.fence.keep_wal()?)
     }
 }

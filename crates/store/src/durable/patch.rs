@@ -3,17 +3,70 @@
 //! A patch holds new bytes, not a difference to compute with. So patches applied in order give the
 //! last version whatever mix of the earlier ones a torn page holds.
 
+use std::ops::{BitOr, Range};
+
 use meshrow_core::rows::{put_varint, take_varint};
 
 const WORD: usize = 8;
 /// Pages are compared in blocks, whose words each have a bit in one mask. No page is smaller.
 const BLOCK: usize = 64 * WORD;
 
+/// Masks are kept only for pages of the usual size.
+const MASK_BLOCKS: usize = 4;
+
+/// A bit for each word of a page.
+#[derive(Clone, Copy, Default)]
+pub(super) struct Mask([u64; MASK_BLOCKS]);
+
+impl Mask {
+    /// The words that differ, if a patch of just those would do.
+    pub fn between(old: &[u8], new: &[u8]) -> Option<Self> {
+        let changed = |block| changed_words(&old.as_chunks().0[block], &new.as_chunks().0[block]);
+        (new.len() == MASK_BLOCKS * BLOCK && can_build_on(old))
+            .then(|| Self(std::array::from_fn(changed)))
+    }
+
+    /// The bytes from its first word to its last.
+    pub fn span(self) -> Range<u32> {
+        let blocks =
+            || self.0.into_iter().zip(0..MASK_BLOCKS as u32).filter(|(bits, _)| *bits != 0);
+        let start = blocks().next().map_or(0, |(bits, at)| 64 * at + bits.trailing_zeros());
+        let end = blocks().next_back().map_or(0, |(bits, at)| 64 * (at + 1) - bits.leading_zeros());
+        start * WORD as u32..end * WORD as u32
+    }
+
+    /// Like [`diff`], for these words.
+    pub fn patch(self, new: &[u8], out: &mut Vec<u8>) {
+        put_runs(self.0.into_iter(), new, out);
+    }
+}
+
+impl BitOr for Mask {
+    type Output = Self;
+
+    fn bitor(self, other: Self) -> Self {
+        Self(std::array::from_fn(|block| self.0[block] | other.0[block]))
+    }
+}
+
+/// A page that was never written reads as zeros, but the disk may hold anything there.
+pub(super) fn can_build_on(old: &[u8]) -> bool {
+    old.iter().any(|byte| *byte != 0)
+}
+
 /// Appends runs of words: how many to skip, how many follow, and those words. They cover every word
 /// in which any of `older` differs from `new`. With no older versions they cover the whole page.
 pub(super) fn diff(older: &[&[u8]], new: &[u8], out: &mut Vec<u8>) {
+    let changed = new.as_chunks::<BLOCK>().0.iter().enumerate().map(|(block, new)| {
+        let each = older.iter().map(|old| changed_words(&old.as_chunks().0[block], new));
+        each.reduce(u64::bitor).unwrap_or(u64::MAX)
+    });
+    put_runs(changed, new, out);
+}
+
+fn put_runs(blocks: impl Iterator<Item = u64>, new: &[u8], out: &mut Vec<u8>) {
     let (words, mut written) = (new.as_chunks::<WORD>().0, 0);
-    let mut put = |run: std::ops::Range<usize>| {
+    let mut put = |run: Range<usize>| {
         if !run.is_empty() {
             put_varint(out, (run.start - written) as u64);
             put_varint(out, run.len() as u64);
@@ -21,13 +74,8 @@ pub(super) fn diff(older: &[&[u8]], new: &[u8], out: &mut Vec<u8>) {
             out.extend_from_slice(words[run].as_flattened());
         }
     };
-    if older.is_empty() {
-        return put(0..words.len());
-    }
     let mut run = 0..0;
-    for (block, new) in new.as_chunks::<BLOCK>().0.iter().enumerate() {
-        let each = older.iter().map(|old| changed_words(&old.as_chunks().0[block], new));
-        let mut changed = each.fold(0, |all, changed| all | changed);
+    for (block, mut changed) in blocks.enumerate() {
         while changed != 0 {
             let first = changed.trailing_zeros();
             let len = (changed >> first).trailing_ones();

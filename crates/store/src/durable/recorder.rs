@@ -6,6 +6,7 @@
 //! enters the database is therefore journalled whole, whatever the file has in its place.
 
 use std::io;
+use std::ops::Range;
 use std::path::Path;
 use std::sync::Arc;
 use std::time::Instant;
@@ -16,9 +17,11 @@ use rusqlite::Connection;
 use super::flush::{self, Flush};
 use super::journal::{Folder, Journal, Mark};
 use super::journal_writer::{committed_frames, damaged};
+use super::notes::{Note, Upcoming};
+use super::patch::{Mask, can_build_on};
 use super::repair::{settle, write_again};
 use super::still::Stills;
-use super::wal::{Wal, beside};
+use super::wal::{FRAME_HEADER, Wal, beside};
 use crate::drain::Drain;
 use crate::mapped::{Mapped, prefetch};
 use crate::{Error, Result};
@@ -26,6 +29,8 @@ use crate::{Error, Result};
 /// The file is synced, and the journals go, when they reach half its size, within these bounds.
 /// More means fewer writes of each page, and a longer repair.
 const JOURNAL_BYTES: std::ops::RangeInclusive<u64> = 16 << 20..=1 << 30;
+/// Frames' headers are asked for this far ahead of their use.
+const HEADERS_AHEAD: u32 = 16;
 
 pub(crate) struct Recorder {
     main: Mapped,
@@ -38,8 +43,8 @@ pub(crate) struct Recorder {
     unsynced: Vec<u32>,
     mark: Mark,
     /// The last journalled frame of each page in this generation of the log, unless the page has
-    /// left the database since.
-    frames: HashMap<u32, u32>,
+    /// left the database since. With it are the bytes in which its frames may differ from the file.
+    frames: HashMap<u32, (u32, Range<u32>)>,
     /// The fewest pages that the database has had since this generation began. Patches may build on
     /// the file's version of these, and of no others.
     fewest_pages: u32,
@@ -102,6 +107,7 @@ impl Recorder {
     /// Leaves the file as any SQLite would, with no journals.
     pub(super) fn close(&mut self) -> Result<()> {
         self.stills.spoil();
+        self.main.checksums().notes.lock().upcoming.clear();
         self.flush.iter().for_each(Flush::hurry);
         // A failure of the flush or of the journal matters no more, once the files are synced.
         let _ = self.end_flush();
@@ -164,9 +170,14 @@ impl Recorder {
         let missing = || Error::Storage("the write-ahead log changed under its journal".into());
         let frame = |number| wal.frame(number)?.ok_or_else(missing);
         let (mut changed, mut shrunk_to) = (Vec::new(), u32::MAX);
-        for number in self.mark.frames..end {
+        let notes = self.main.checksums().notes.lock().take(end);
+        let start = self.mark.frames;
+        let mut notes = notes.iter().skip_while(|(frame, _)| *frame < start).peekable();
+        for number in start..end {
+            self.wal.prefetch(wal.offset(number + HEADERS_AHEAD), 1);
             let frame = frame(number)?;
-            changed.push((frame.page, number, frame.bytes));
+            let note = notes.next_if(|(frame, _)| *frame == number).map(|(_, note)| note);
+            changed.push(Version { page: frame.page, frame: number, bytes: frame.bytes, note });
             if frame.commits > 0 {
                 if frame.commits < self.mark.pages {
                     shrunk_to = shrunk_to.min(frame.commits);
@@ -178,19 +189,31 @@ impl Recorder {
             self.fewest_pages = self.fewest_pages.min(shrunk_to);
             self.frames.retain(|page, _| *page <= shrunk_to);
         }
-        changed.sort_unstable_by_key(|(page, number, _)| (*page, *number));
-        self.stills.before_change(changed.iter().map(|(page, ..)| *page), shrunk_to);
-        let (page_size, mut pages) = (self.mark.page_size, Vec::new());
-        for versions in changed.chunk_by(|a, b| a.0 == b.0) {
-            let (page, last, _) = versions[versions.len() - 1];
-            let old = match self.frames.insert(page, last) {
-                Some(earlier) => Some(frame(earlier)?.bytes),
+        changed.sort_unstable_by_key(|it| u64::from(it.page) << 32 | u64::from(it.frame));
+        self.stills.before_change(changed.iter().map(|it| it.page), shrunk_to);
+        let (page_size, mut pages, mut upcoming) = (self.mark.page_size, Vec::new(), Vec::new());
+        for versions in changed.chunk_by(|a, b| a.page == b.page) {
+            let Version { page, frame: last, .. } = versions[versions.len() - 1];
+            let earlier = self.frames.get(&page).cloned();
+            let old = match earlier {
+                Some((frame, _)) => self.wal.bytes(wal.offset(frame) + FRAME_HEADER, page_size)?,
                 // The file's header changes outside of commits: see `second_names`.
                 None if whole || page == 1 || page > self.fewest_pages => None,
                 None => self.main.bytes((page as usize - 1) * page_size, page_size)?,
             };
-            pages.push((old, versions));
+            let mask = old.and_then(|_| {
+                versions.iter().try_fold(Mask::default(), |all, it| Some(all | it.note?.changed?))
+            });
+            let mut span = mask.map_or(0..page_size as u32, Mask::span);
+            if let Some((_, earlier)) = earlier {
+                span = span.start.min(earlier.start)..span.end.max(earlier.end);
+            }
+            self.frames.insert(page, (last, span.clone()));
+            upcoming.push(Upcoming { page, frame: last, changed: span });
+            pages.push(History { old, versions, mask });
         }
+        upcoming.reverse();
+        self.main.checksums().notes.lock().upcoming = upcoming;
         self.journal.start_record(self.mark);
         add_patches(&mut self.journal, &pages)?;
         Ok(self.journal.finish_record()?)
@@ -232,26 +255,50 @@ impl Recorder {
     }
 }
 
-/// A frame's page number, its own number and its bytes.
-type Version<'a> = (u32, u32, &'a [u8]);
+#[derive(Clone, Copy)]
+struct Version<'a> {
+    page: u32,
+    frame: u32,
+    bytes: &'a [u8],
+    note: Option<&'a Note>,
+}
 
-/// Takes each page's journalled bytes, if it has any, and its versions since.
-fn add_patches(journal: &mut Journal, pages: &[(Option<&[u8]>, &[Version<'_>])]) -> io::Result<()> {
+/// What has become of one page.
+struct History<'a> {
+    /// Its journalled bytes, if it has any.
+    old: Option<&'a [u8]>,
+    versions: &'a [Version<'a>],
+    /// The words that they have changed, if the writer has said.
+    mask: Option<Mask>,
+}
+
+impl History<'_> {
+    fn prefetch(&self) {
+        let versions = self.versions.iter().rev().map(|it| it.bytes);
+        match self.mask.map(Mask::span) {
+            Some(span) => versions
+                .take(1)
+                .for_each(|it| prefetch(&it[span.start as usize..span.end as usize])),
+            None => self.old.into_iter().chain(versions.take(4)).for_each(prefetch),
+        }
+    }
+}
+
+fn add_patches(journal: &mut Journal, pages: &[History<'_>]) -> io::Result<()> {
     let mut older = Vec::new();
-    for (at, (old, versions)) in pages.iter().enumerate() {
-        if let Some((old, versions)) = pages.get(at + 1) {
-            old.iter()
-                .chain(versions.iter().map(|(.., bytes)| bytes).take(4))
-                .for_each(|it| prefetch(it));
+    for (at, History { old, versions, mask }) in pages.iter().enumerate() {
+        pages.get(at + 4).inspect(|it| it.prefetch());
+        let Some((last, between)) = versions.split_last() else { continue };
+        if let Some((mask, note)) = mask.zip(last.note) {
+            journal.add_runs(last.page, note.hash, |out| mask.patch(last.bytes, out))?;
+            continue;
         }
-        let Some((&(page, _, new), between)) = versions.split_last() else { continue };
         older.clear();
-        // A page that was never written reads as zeros, but the disk may hold anything there.
-        if let Some(old) = old.filter(|old| old.iter().any(|byte| *byte != 0)) {
+        if let Some(old) = old.filter(|old| can_build_on(old)) {
             // Another program may checkpoint any commit in between, if a power cut ends the log there.
-            older.extend(between.iter().map(|(.., bytes)| *bytes).chain([old]));
+            older.extend(between.iter().map(|it| it.bytes).chain([old]));
         }
-        journal.add(page, &older, new)?;
+        journal.add(last.page, &older, last.bytes)?;
     }
     Ok(())
 }

@@ -1,9 +1,12 @@
 //! Reads SQLite's write-ahead log, whose format is described at <https://sqlite.org/fileformat.html>.
 
+use std::borrow::Cow;
 use std::hash::{BuildHasher, RandomState};
 use std::io;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
+
+use meshrow_pages::wal::{Term, checksum};
 
 use crate::mapped::Mapped;
 
@@ -105,23 +108,39 @@ impl<'a> Wal<'a> {
 
     /// Where the frame with this number begins.
     pub fn offset(&self, number: u32) -> usize {
-        WAL_HEADER + number as usize * (FRAME_HEADER + self.page_size)
+        Self::offset_of(number, self.page_size)
+    }
+
+    pub fn offset_of(number: u32, page_size: usize) -> usize {
+        WAL_HEADER + number as usize * (FRAME_HEADER + page_size)
+    }
+
+    /// The header of a frame that follows one with the checksum `sum`, which becomes its own.
+    pub fn frame_header(
+        &self,
+        sum: &mut [u32; 2],
+        page: u32,
+        commits: u32,
+        term: Term,
+    ) -> [u8; FRAME_HEADER] {
+        let mut header = [0; FRAME_HEADER];
+        header[..8].copy_from_slice([page, commits].map(u32::to_be_bytes).as_flattened());
+        *sum = term.after(self.checksum(*sum, &header[..8]));
+        header[8..16].copy_from_slice(&self.header[16..24]);
+        header[16..].copy_from_slice(sum.map(u32::to_be_bytes).as_flattened());
+        header
     }
 
     /// Adds to `out` a frame that follows one with the checksum `sum`, and gives its own.
     pub fn encode(
         &self,
-        sum: [u32; 2],
+        mut sum: [u32; 2],
         page: u32,
         commits: u32,
         bytes: &[u8],
         out: &mut Vec<u8>,
     ) -> [u32; 2] {
-        let start = [page, commits].map(u32::to_be_bytes);
-        let sum = self.checksum(self.checksum(sum, start.as_flattened()), bytes);
-        out.extend_from_slice(start.as_flattened());
-        out.extend_from_slice(&self.header[16..24]);
-        out.extend_from_slice(sum.map(u32::to_be_bytes).as_flattened());
+        out.extend_from_slice(&self.frame_header(&mut sum, page, commits, self.term(bytes)));
         out.extend_from_slice(bytes);
         sum
     }
@@ -138,10 +157,19 @@ impl<'a> Wal<'a> {
     }
 
     fn checksum(&self, sum: [u32; 2], bytes: &[u8]) -> [u32; 2] {
-        let pairs = bytes.as_chunks::<4>().0.as_chunks::<2>().0.iter();
-        match self.header[3] & 1 {
-            1 => checksum(sum, pairs.map(|pair| pair.map(u32::from_be_bytes))),
-            _ => checksum(sum, pairs.map(|pair| pair.map(u32::from_le_bytes))),
+        checksum(sum, &self.in_own_order(bytes))
+    }
+
+    /// What a page adds to the checksum of its frame.
+    pub fn term(&self, page: &[u8]) -> Term {
+        Term::of(&self.in_own_order(page))
+    }
+
+    /// The log's words have the byte order of the machine that started it.
+    fn in_own_order<'b>(&self, bytes: &'b [u8]) -> Cow<'b, [u8]> {
+        match (self.header[3] & 1 == 1) == cfg!(target_endian = "big") {
+            true => bytes.into(),
+            false => bytes.chunks(4).flat_map(|word| word.iter().rev()).copied().collect(),
         }
     }
 }
@@ -150,11 +178,4 @@ impl Frame<'_> {
     pub fn sum(&self) -> [u32; 2] {
         [16, 20].map(|at| word(self.header, at))
     }
-}
-
-pub(crate) fn checksum(sum: [u32; 2], pairs: impl Iterator<Item = [u32; 2]>) -> [u32; 2] {
-    pairs.fold(sum, |[a, b], [x, y]| {
-        let a = a.wrapping_add(x).wrapping_add(b);
-        [a, b.wrapping_add(y).wrapping_add(a)]
-    })
 }

@@ -8,7 +8,7 @@ use meshrow_core::rows::{Effect, EffectReader, Op, Value, put_alone};
 use rusqlite::Connection;
 
 use super::Replica;
-use crate::{Result, budget};
+use crate::{Result, bound, budget};
 
 /// About how much memory the changes that are sorted together may take. Scattered keys have most
 /// pages of their table written once for each window, so a large transaction needs few windows.
@@ -17,6 +17,8 @@ const WINDOW_BYTES: usize = 32 << 20;
 const NARROW_BYTES: usize = 1 << 20;
 /// Changed pages would in the end push every other out of the cache. They are written out after this many changes.
 const FLUSH_CHANGES: usize = 8192;
+/// This many keys go down their trees together, so that their waits for memory overlap.
+const GROUP: usize = 32;
 /// A larger change is merged where it stands, and not copied.
 const CHANGE_BYTES: usize = 64 << 10;
 
@@ -122,17 +124,43 @@ impl Replica {
             let rest = |it: &Change| (it.key(&bytes), it.stamp, it.marks[0]);
             a.prefix.cmp(&b.prefix).then_with(|| rest(a).cmp(&rest(b)))
         });
-        let mut reader = EffectReader::new(&[]);
-        for (at, change) in changes.iter().enumerate() {
-            if at > 0 && at % FLUSH_CHANGES == 0 {
-                conn.cache_flush()?;
+        let is_overwritten =
+            |at: usize| changes.get(at + 1).is_some_and(|next| changes[at].is_like(next, &bytes));
+        let needed: Vec<_> =
+            (0..changes.len()).filter(|at| !is_overwritten(*at)).map(|at| &changes[at]).collect();
+        let mut readers: Vec<_> =
+            needed.iter().take(GROUP).map(|_| EffectReader::new(&[])).collect();
+        self.direct.clone().with_indexes_last(|| {
+            for (group, done) in needed.chunks(GROUP).zip((GROUP..).step_by(GROUP)) {
+                self.merge_group(conn, group, &bytes, &mut readers)?;
+                self.direct.bound_indexes()?;
+                if done % FLUSH_CHANGES == 0 {
+                    conn.cache_flush()?;
+                }
             }
-            if changes.get(at + 1).is_some_and(|next| change.is_like(next, &bytes)) {
-                continue;
-            }
-            change.key(&bytes).clone_into(&mut self.key);
-            reader.restart(change.part(&bytes, 1, 3));
-            let effect = reader.read()?.expect("it was just encoded");
+            Ok(())
+        })
+    }
+
+    fn merge_group<'a>(
+        &mut self,
+        conn: &Connection,
+        group: &[&Change],
+        bytes: &'a [u8],
+        readers: &mut [EffectReader<'a>],
+    ) -> Result<()> {
+        let mut effects = Vec::with_capacity(group.len());
+        for (change, reader) in group.iter().zip(readers) {
+            reader.restart(change.part(bytes, 1, 3));
+            effects.push(reader.read()?.expect("it was just encoded"));
+        }
+        self.direct.warm(
+            effects.iter().filter_map(|it| {
+                Some((&self.tables.get(&it.table)?.plan, it.key.iter().map(bound)))
+            }),
+        );
+        for (change, effect) in group.iter().zip(effects) {
+            change.key(bytes).clone_into(&mut self.key);
             self.merge_encoded(conn, change.stamp, effect)?;
         }
         Ok(())

@@ -8,6 +8,7 @@ use rusqlite::Connection;
 
 use super::{FAILING, Trial, empty_copy, insert_into};
 use crate::database::unbuilt;
+use crate::direct::Direct;
 use crate::prepared::{Prepared, Run};
 use crate::{Error, Result, file};
 
@@ -19,6 +20,8 @@ pub(crate) struct Review {
     /// SQLite's number for the schema at the last look. Giving way to a row always changes it.
     schema: Option<i64>,
     read_schema: Option<Prepared>,
+    /// What [`Direct::schema_changes`] gave before the last look.
+    changes: Option<u64>,
     /// By table, and by index or else for its generated columns. With these most looks need no scan.
     witnesses: HashMap<(u32, Option<String>), Witness>,
     pub warnings: Vec<String>,
@@ -33,7 +36,17 @@ struct Witness {
 
 impl Review {
     /// Call it just before each commit.
-    pub fn run(&mut self, conn: &Connection, catalog: &Catalog) -> Result<()> {
+    pub fn run(&mut self, conn: &Connection, direct: &Direct, catalog: &Catalog) -> Result<()> {
+        let changes = direct.schema_changes()?;
+        if changes.is_none() || changes != self.changes || !self.warnings.is_empty() {
+            direct.begin_sql()?;
+            self.look(conn, catalog)?;
+            self.changes = changes;
+        }
+        Ok(())
+    }
+
+    fn look(&mut self, conn: &Connection, catalog: &Catalog) -> Result<()> {
         let is_same_schema = self.schema_number(conn)? == self.schema;
         if is_same_schema && self.warnings.is_empty() {
             return Ok(());

@@ -26,6 +26,7 @@ use self::recent::Recent;
 pub(crate) use self::scan::Scan;
 use self::spilled::Spilled;
 pub(crate) use self::upgrade::from_format_2;
+use crate::direct::Direct;
 use crate::prepared::Prepared;
 use crate::{Error, Result, file};
 
@@ -53,15 +54,22 @@ pub(crate) struct Versions {
     spilled: Spilled,
     pruned: Option<Micros>,
     save: Prepared,
+    direct: Direct,
     pub recent_limit: usize,
 }
 
 impl Versions {
     pub fn open(conn: &Connection) -> Result<Self> {
+        Self::sharing(conn, &Direct::new(conn, None)?)
+    }
+
+    /// For versions that are written in these batches.
+    pub fn sharing(conn: &Connection, direct: &Direct) -> Result<Self> {
         Ok(Self {
             open: Open::default(),
             flushed: false,
-            recent: Recent::open(conn)?,
+            recent: Recent::open(conn, direct)?,
+            direct: direct.clone(),
             spilled: Spilled::open(conn)?,
             pruned: read_pruned(conn)?,
             save: Prepared::new(conn, file::PUT_META)?,
@@ -72,7 +80,7 @@ impl Versions {
     /// Reads them again from the file.
     pub fn reload(&mut self, conn: &Connection) -> Result<()> {
         self.recent.clear();
-        *self = Self { recent_limit: self.recent_limit, ..Self::open(conn)? };
+        *self = Self { recent_limit: self.recent_limit, ..Self::sharing(conn, &self.direct)? };
         Ok(())
     }
 
@@ -126,12 +134,16 @@ impl Versions {
         if self.recent.bytes() > self.recent_limit {
             self.spill_to(self.recent_limit - self.recent_limit / SPILL_DIVISOR)?;
         }
+        if self.spilled.is_joining() {
+            self.direct.begin_sql()?;
+        }
         self.spilled.join_step(step)
     }
 
     /// Makes a run of the queue's oldest entries, leaving at most `bytes`.
     fn spill_to(&mut self, bytes: usize) -> Result<()> {
         let mut entries = self.recent.pop_sorted(bytes)?;
+        self.direct.begin_sql()?;
         while let Some((key, versions)) = entries.entry() {
             self.spilled.add(key, versions)?;
             entries.advance();

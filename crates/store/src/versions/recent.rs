@@ -12,9 +12,11 @@ use hashbrown::hash_table::Entry;
 use meshrow_core::ids::Micros;
 use meshrow_core::rows::{RowVersions, ValueRef, take_varint};
 use rusqlite::Connection;
+use rusqlite::types::ValueRef::{Blob, Integer};
 
 use super::damaged;
 use crate::budget::free_disk;
+use crate::direct::{Direct, Own};
 use crate::prepared::Prepared;
 use crate::{Result, Spool};
 
@@ -54,6 +56,7 @@ pub(super) struct Recent {
     tombstones: u64,
     insert: Prepared,
     delete: Prepared,
+    direct: Direct,
 }
 
 impl Chunk {
@@ -106,12 +109,13 @@ fn widen(hash: u32) -> u64 {
 }
 
 impl Recent {
-    pub fn open(conn: &Connection) -> Result<Self> {
+    pub fn open(conn: &Connection, direct: &Direct) -> Result<Self> {
         let mut recent = Self {
             chunks: Chunks::default(),
             shards: std::array::from_fn(|_| HashTable::new()),
             hasher: RandomState::default(),
             tombstones: 0,
+            direct: direct.clone(),
             insert: Prepared::new(conn, "INSERT INTO _meshrow_recent VALUES (?, ?, ?)")?,
             delete: Prepared::new(conn, "DELETE FROM _meshrow_recent WHERE id = ?")?,
         };
@@ -132,6 +136,7 @@ impl Recent {
         // Statements stay with their connection.
         std::mem::swap(&mut self.insert, &mut other.insert);
         std::mem::swap(&mut self.delete, &mut other.delete);
+        std::mem::swap(&mut self.direct, &mut other.direct);
     }
 
     fn locate(&self, key: &[u8]) -> (usize, u32) {
@@ -147,9 +152,11 @@ impl Recent {
     }
 
     pub fn push(&mut self, chunk: Chunk) -> Result<()> {
-        let [id, newest] =
-            [self.chunks.next_id(), chunk.newest.cast_signed()].map(ValueRef::Integer);
-        self.insert.execute([id, newest, ValueRef::Blob(&chunk.bytes)])?;
+        let (id, newest) = (self.chunks.next_id(), chunk.newest.cast_signed());
+        if !self.direct.set(Own::Recent, &[Integer(id), Integer(newest), Blob(&chunk.bytes)])? {
+            let [id, newest] = [id, newest].map(ValueRef::Integer);
+            self.insert.execute([id, newest, ValueRef::Blob(&chunk.bytes)])?;
+        }
         self.index(chunk)
     }
 
@@ -212,7 +219,9 @@ impl Recent {
             visit(offset, latest.is_ok());
             offset = next;
         }
-        self.delete.execute([ValueRef::Integer(id)])?;
+        if !self.direct.set(Own::Recent, &[Integer(id)])? {
+            self.delete.execute([ValueRef::Integer(id)])?;
+        }
         Ok(Some(chunk))
     }
 

@@ -188,6 +188,10 @@ impl Spilled {
         }
     }
 
+    pub fn is_joining(&self) -> bool {
+        self.runs.iter().any(|run| run.joining.is_some())
+    }
+
     /// Moves about `bytes` into the newest run that is being joined, which is the smallest.
     pub fn join_step(&mut self, bytes: usize) -> Result<()> {
         let Some(at) = self.runs.iter().rposition(|run| run.joining.is_some()) else {

@@ -7,14 +7,12 @@ use rusqlite::ffi::{
     SQLITE_CORRUPT, SQLITE_IOERR_READ, SQLITE_IOERR_WRITE, SQLITE_OK, sqlite3_file,
 };
 
-use super::{State, flush, state, writer};
+use super::{OVERREAD, State, flush, state, writer};
 use crate::cache::IS_WIDE;
+use crate::checksums::checksum;
 use crate::durable::{FRAME_HEADER, WAL_HEADER, second_names};
 use crate::mapped::prefetch;
 use crate::seal;
-
-/// SQLite may read this far past the end of a damaged page.
-const OVERREAD: usize = 256;
 
 /// The frame in which this byte of a log lies, and how far into it.
 fn frame_at(at: usize, page_size: usize) -> Option<(u32, usize)> {
@@ -149,17 +147,32 @@ pub(super) unsafe extern "C" fn write_page(
         let checksums = state.main.checksums();
         let _writing = checksums.writing.lock();
         let page = slice::from_raw_parts(bytes.cast(), len as usize);
+        let (number, copied) = ((at / i64::from(len)) as u32 + 1, checksum(page));
+        let [this, next] = checksums.notes.lock().reach(number);
+        if let Some(next) = next.filter(|_| !state.twin.is_null()) {
+            // The next page arrives from memory while the kernel takes this one.
+            let bytes = FRAME_HEADER + page.len();
+            checksums.prefetch(next.page);
+            checksums.prefetch_frame(next.frame);
+            let start = (next.page as usize - 1) * page.len() + next.changed.start as usize;
+            state.main.prefetch(start, next.changed.len());
+            super::state(state.twin)
+                .mapped
+                .prefetch(WAL_HEADER + next.frame as usize * bytes, bytes);
+        }
+        let this = this.filter(|it| checksums.of_frame(it.frame) == copied);
+        let changed =
+            this.map_or(0..page.len(), |it| it.changed.start as usize..it.changed.end as usize);
         let guarded = (at == 0).then(|| second_names::guarded_copy(&state.main, page)).flatten();
-        let code = match state.main.guard().leaves_out(at as u64) {
+        let (from, part) =
+            (at + changed.start as i64, &guarded.as_deref().unwrap_or(page)[changed]);
+        let code = match part.is_empty() || state.main.guard().leaves_out(at as u64) {
             true => SQLITE_OK,
-            false => real!(
-                state,
-                xWrite(file, guarded.as_deref().unwrap_or(page).as_ptr().cast(), len, at)
-            ),
+            false => real!(state, xWrite(file, part.as_ptr().cast(), part.len() as c_int, from)),
         };
         let size = checksums.page_size().or(checksums.staged_page_size());
         if code == SQLITE_OK && size == Some(len as usize) {
-            checksums.on_checkpoint((at / i64::from(len)) as u32 + 1, page);
+            checksums.on_checkpoint(number, copied);
         }
         code
     }

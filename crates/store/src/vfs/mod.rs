@@ -37,6 +37,8 @@ use crate::mapped::Mapped;
 
 const NAME: &CStr = c"meshrow";
 const UNSHARED_NAME: &CStr = c"meshrow-unshared";
+/// SQLite may read this far past the end of a damaged page.
+pub(crate) const OVERREAD: usize = 256;
 const WRITE_LOCK: c_int = 0;
 const FIRST_READ_LOCK: c_int = 3;
 
@@ -75,7 +77,7 @@ fn connect_through(layer: &CStr, path: &Path, flags: OpenFlags) -> Result<Connec
     Ok(conn)
 }
 
-fn default_vfs() -> *mut sqlite3_vfs {
+pub(crate) fn default_vfs() -> *mut sqlite3_vfs {
     // SAFETY: a null name asks for the default.
     unsafe { ffi::sqlite3_vfs_find(ptr::null()) }
 }
@@ -112,6 +114,38 @@ unsafe fn state<'a>(file: *mut sqlite3_file) -> &'a mut State {
     unsafe { &mut *(*file).pMethods.cast::<State>().cast_mut() }
 }
 
+/// The connection's database file.
+pub(crate) fn main_file(conn: &Connection) -> *mut sqlite3_file {
+    let mut file = ptr::null_mut::<sqlite3_file>();
+    let (op, out) = (ffi::SQLITE_FCNTL_FILE_POINTER, (&raw mut file).cast());
+    // SAFETY: the call stores one pointer, which is good while the connection is open.
+    unsafe { ffi::sqlite3_file_control(conn.handle(), ptr::null(), op, out) };
+    file
+}
+
+/// Opens a file through the default layer.
+///
+/// # Safety
+/// The arguments must be those that SQLite gave to a layer's `xOpen`.
+pub(crate) unsafe fn open_plain(
+    name: *const c_char,
+    file: *mut sqlite3_file,
+    flags: c_int,
+    out_flags: *mut c_int,
+) -> c_int {
+    // SAFETY: by the caller's promise.
+    unsafe {
+        let vfs = default_vfs();
+        let open = (*vfs).xOpen;
+        let code =
+            open.map_or(ffi::SQLITE_CANTOPEN, |open| open(vfs, name, file, flags, out_flags));
+        if code == SQLITE_OK && flags & ffi::SQLITE_OPEN_SUBJOURNAL != 0 {
+            savepoints::wrap(file);
+        }
+        code
+    }
+}
+
 unsafe extern "C" fn open(
     layer: *mut sqlite3_vfs,
     name: *const c_char,
@@ -121,13 +155,7 @@ unsafe extern "C" fn open(
 ) -> c_int {
     // SAFETY: SQLite's arguments are passed on as they came. A database and its log have names.
     unsafe {
-        let vfs = default_vfs();
-        let open = (*vfs).xOpen;
-        let code =
-            open.map_or(ffi::SQLITE_CANTOPEN, |open| open(vfs, name, file, flags, out_flags));
-        if code == SQLITE_OK && flags & ffi::SQLITE_OPEN_SUBJOURNAL != 0 {
-            savepoints::wrap(file);
-        }
+        let code = open_plain(name, file, flags, out_flags);
         if code != SQLITE_OK || flags & (ffi::SQLITE_OPEN_MAIN_DB | ffi::SQLITE_OPEN_WAL) == 0 {
             return code;
         }
@@ -206,7 +234,7 @@ unsafe extern "C" fn close(file: *mut sqlite3_file) -> c_int {
     }
 }
 
-extern "C" fn unfetch(_: *mut sqlite3_file, _: i64, _: *mut c_void) -> c_int {
+pub(crate) extern "C" fn unfetch(_: *mut sqlite3_file, _: i64, _: *mut c_void) -> c_int {
     SQLITE_OK
 }
 

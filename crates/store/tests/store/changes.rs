@@ -46,7 +46,8 @@ fn a_fork_takes_a_merge_while_its_file_moves_on_and_then_replaces_it() {
     ours.reopen();
     assert_eq!(ours.rows("t"), replay.rows("t"));
     assert_eq!(ours.rows("pragma_integrity_check"), ["'ok'"]);
-    assert_eq!(ours.rows("pragma_journal_mode"), ["'wal'"]);
+    let reader = meshrow_store::open_to_read(&ours.path()).unwrap();
+    assert_eq!(rows(&reader, "pragma_journal_mode"), ["'wal'"]);
     // The tombstones came along: an older insert does not bring a row back.
     ours.apply(&[&filled]);
     assert_eq!(rows(ours.db.connection(), "t"), replay.rows("t"));

@@ -4,6 +4,7 @@ mod ahead;
 mod capture;
 mod changes;
 mod damage;
+mod direct;
 mod merge;
 mod node;
 mod padding;

@@ -24,6 +24,8 @@ pub(crate) struct Resources {
     pub peer_mbit_out: Option<Spread>,
     pub peer_frames_out_per_sec: Option<Spread>,
     pub disk_bytes_per_row: Option<Spread>,
+    /// Of all row changes, those that a node merged through SQL and not by editing pages.
+    pub share_through_sql: Option<Spread>,
     pub file_mb: Option<Spread>,
     pub driver_cpu_cores: Option<f32>,
 }
@@ -68,6 +70,7 @@ impl Resources {
             peer_mbit_out: each(on_wire, |c| c.peer_bytes_out, secs * 1e6 / 8.0),
             peer_frames_out_per_sec: each(on_wire, |c| c.peer_frames_out, secs),
             disk_bytes_per_row: each(&all, |c| c.disk_write_bytes, rows),
+            share_through_sql: each(on_wire, |c| c.rows_through_sql, rows),
             file_mb: Spread::of(last.nodes.iter().flatten().map(|c| c.db_bytes as f64 / 1e6)),
             driver_cpu_cores: growth(first.driver, last.driver, cpu)
                 .map(|us| (us / secs / 1e6) as f32),

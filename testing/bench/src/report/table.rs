@@ -129,6 +129,7 @@ fn resource_rows(f: &mut Formatter<'_>, resources: &Resources) -> Result {
         ("Sent to peers, Mbit/s", resources.peer_mbit_out),
         ("Frames sent a second", resources.peer_frames_out_per_sec),
         ("Bytes to disk for a row change", resources.disk_bytes_per_row),
+        ("Share merged through SQL", resources.share_through_sql),
         ("Data file, MB", resources.file_mb),
     ];
     if rows.iter().any(|(_, spread)| spread.is_some()) {

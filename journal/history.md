@@ -46,6 +46,9 @@ We first accepted that an undo beats concurrent edits, as any transaction does. 
 Dropping the undo's effects on such rows at its commit would still lose those in flight, and its pages are written by then. An earlier stamp would break its origin's order.
 So afterwards the holder asks each member for its last write, once that member holds the undo. No later write can lose to it. The holder then writes back what the undo has overwritten, and checks that write in the same way, up to five times.
 
+An independent check, run by a model, killed the holder just after the undo's commit. The repeat then did nothing, and 66 edits stayed overwritten. The holder now notes on disk that an undo is unfinished, and the writer saves an undo's entry before its commit.
+After a power cut that entry can still be missing, and the reply then says that edits may have been overwritten.
+
 ## What it costs
 
 The commit that added history ran against its parent, alternately, on an idle machine with 32 cores. Three nodes of two cores had 500,000 rows, and one took 20,000 row changes a second.
@@ -57,7 +60,7 @@ The commit that added history ran against its parent, alternately, on an idle ma
 | `UPDATE` of 500,000 rows on one node, s | 7.9, 5.7, 6.0, 6.5 | 5.6, 5.7, 5.9, 6.0 |
 | `DELETE` of them | 11.5, 4.9, 10.4, 9.3 | 7.4, 5.1, 5.3, 7.5 |
 
-That is about 2 µs a row on the origin, or 3%, and 4% in the worst pair. The other rows differ by less than their own runs do.
+That is about 2 µs a row on the origin, or 3%, and 4% in the worst pair. The other rows differ by less than their own runs do. In a profile of the origin, the history thread has 0.9% of the samples, and copying old values 0.4%.
 
 ## The feed reads the log
 

@@ -363,6 +363,9 @@ impl<'a> Batch<'a> {
             let previous = fleet_state.origins().get(&self.origin).map_or(0, |it| it.wrote.time);
             let (source, rows, before) = (terms.source.clone(), local.rows.clone(), local.before);
             self.entries.push(Entry { stamp, previous, source, rows, before });
+            if terms.source.undoes.is_some() {
+                self.shared.history.add_ahead(std::mem::take(&mut self.entries));
+            }
         }
         local.deps.extend(self.author.seal_for(fleet_state, db.pruned()));
         local.deps.extend(causes.into_iter().flatten());

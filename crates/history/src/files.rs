@@ -110,11 +110,11 @@ impl Files {
     }
 
     /// After a failure, the next entries begin a new file.
-    pub fn append(&mut self, entries: Vec<Entry>) -> io::Result<()> {
+    pub fn append(&mut self, entries: &mut [Entry]) -> io::Result<()> {
         self.try_append(entries).inspect_err(|_| self.open = None)
     }
 
-    fn try_append(&mut self, entries: Vec<Entry>) -> io::Result<()> {
+    fn try_append(&mut self, entries: &mut [Entry]) -> io::Result<()> {
         let is_removed = |file: &File| !file.metadata().is_ok_and(|it| it.nlink() > 0);
         let longest = self.bounds.age / SEGMENTS;
         if self
@@ -126,7 +126,7 @@ impl Files {
         }
         let (room, now) = (self.room(), SystemTime::now());
         let mut bytes = self.bytes();
-        for mut entry in entries {
+        for entry in entries {
             // One transaction must not push out all others.
             if entry.size() as u64 > room / 2 {
                 entry.before = None;
@@ -143,7 +143,7 @@ impl Files {
                 Some(ref mut open) => open,
                 None => self.begin()?,
             };
-            let written = open.encoder.write(&entry, &mut open.out)? as u64;
+            let written = open.encoder.write(entry, &mut open.out)? as u64;
             let last = self.segments.back_mut().expect("an open segment is listed");
             (last.bytes, last.changed, bytes) = (last.bytes + written, now, bytes + written);
             if last.bytes >= SEGMENT_BYTES.min(room / u64::from(SEGMENTS)) {

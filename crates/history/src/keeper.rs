@@ -2,19 +2,25 @@
 //!
 //! The writer only adds to a queue. If that is full, or the disk fails, entries are dropped.
 
+use std::collections::BTreeMap;
 use std::io;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
 
+use meshrow_api::TableChanges;
 use meshrow_core::control::{Control, Decree, MigrationRows};
 use meshrow_core::fleet_state::FleetState;
-use meshrow_core::ids::{MemberId, Micros, OriginId};
+use meshrow_core::ids::{HlcTimestamp, MemberId, Micros, OriginId};
+use meshrow_core::rows::EffectReader;
 use meshrow_core::txn::Txn;
+use meshrow_schema::Catalog;
+use meshrow_store::Caller;
 use parking_lot::{Condvar, Mutex};
 
 use crate::files::{self, Files};
+use crate::list::Tally;
 use crate::runs::Runs;
 use crate::{Entry, Held};
 
@@ -59,10 +65,13 @@ pub struct History {
     /// Whoever holds this may empty the queue.
     files: Mutex<Files>,
     pub(crate) runs: Mutex<Runs>,
+    saving_runs: Mutex<()>,
     /// With the time until which it serves.
     held: Mutex<Option<(Arc<Held>, Instant)>>,
     /// The rows of this node's latest migration, until its decree comes.
     drafted: Mutex<Option<Entry>>,
+    /// Each client's row changes since the process started.
+    written: Mutex<BTreeMap<String, Tally>>,
     thread: Mutex<Option<JoinHandle<()>>>,
 }
 
@@ -70,6 +79,8 @@ pub struct History {
 struct Queue {
     entries: Vec<Entry>,
     bytes: usize,
+    /// These are in the files already.
+    uncounted: Vec<Entry>,
     has_new_run: bool,
     is_stopping: bool,
 }
@@ -95,8 +106,10 @@ impl History {
             queue: Mutex::default(),
             wake: Condvar::new(),
             runs: Mutex::new(runs.unwrap_or_default()),
+            saving_runs: Mutex::default(),
             held: Mutex::default(),
             drafted: Mutex::default(),
+            written: Mutex::default(),
             thread: Mutex::default(),
         })
     }
@@ -153,7 +166,29 @@ impl History {
                 || Entry { stamp: rows.stamp, rows: rows.effects.clone(), ..Entry::default() };
             entries.extend(drafted.or_else(|| (txn.id().origin == own).then(bare)));
         }
-        if entries.is_empty() || self.bounds.before_bytes() == 0 {
+        self.enqueue(entries);
+    }
+
+    /// Takes the entries of a batch that is not yet committed, and saves them at once. It is for an undo,
+    /// which cannot be finished after a kill without its own entry.
+    pub fn add_ahead(&self, entries: Vec<Entry>) {
+        self.enqueue(entries);
+        self.save_queued(&mut self.files.lock()).unwrap_or_else(|error| complain(&error));
+    }
+
+    /// What the node held when it planned an undo of `target`, if that undo was cut short.
+    pub fn unfinished_undo(&self, target: HlcTimestamp) -> Option<Held> {
+        self.runs.lock().unfinished_undos.get(&target).cloned()
+    }
+
+    /// Sets that, or clears it. This blocks.
+    pub fn set_unfinished_undo(&self, target: HlcTimestamp, held: Option<Held>) {
+        self.runs.lock().set_unfinished_undo(target, held);
+        self.save_runs().unwrap_or_else(|error| complain(&error));
+    }
+
+    fn enqueue(&self, mut entries: Vec<Entry>) {
+        if entries.is_empty() {
             return;
         }
         let mut queue = self.queue.lock();
@@ -167,9 +202,8 @@ impl History {
 
     /// Removes all entries, and gives their size.
     pub fn purge(&self) -> io::Result<u64> {
-        let mut files = self.files.lock();
-        self.take_queued();
-        files.purge()
+        let _ = self.save();
+        self.files.lock().purge()
     }
 
     /// The time up to which entries have expired by `now`.
@@ -190,19 +224,52 @@ impl History {
         entries
     }
 
-    fn take_queued(&self) -> Vec<Entry> {
-        let mut queue = self.queue.lock();
-        queue.bytes = 0;
-        std::mem::take(&mut queue.entries)
+    /// The rows that each client has changed here since the process started, in each table.
+    pub fn written(&self, catalog: &Catalog) -> Vec<(String, TableChanges)> {
+        let written = self.written.lock().clone();
+        let named = written.into_iter().flat_map(|(client, tally)| {
+            tally
+                .named(catalog, Caller::unlimited())
+                .into_iter()
+                .map(move |it| (client.clone(), it))
+        });
+        named.collect()
+    }
+
+    /// Drops the entries that are saved, and counts their rows.
+    fn count_saved(&self) {
+        let entries = std::mem::take(&mut self.queue.lock().uncounted);
+        let (mut written, mut effects) = (self.written.lock(), EffectReader::new(&[]));
+        for run in entries.chunk_by(|a, b| a.source.client == b.source.client) {
+            let tally = written.entry(run[0].source.client.clone()).or_default();
+            for entry in run {
+                effects.restart(&entry.rows);
+                while let Ok(Some(effect)) = effects.read() {
+                    tally.add(effect.table, effect.op, 1);
+                }
+            }
+        }
     }
 
     fn save(&self) -> io::Result<()> {
-        let mut files = self.files.lock();
-        let entries = self.take_queued();
-        if entries.is_empty() { Ok(()) } else { files.append(entries) }
+        let outcome = self.save_queued(&mut self.files.lock());
+        self.count_saved();
+        outcome
+    }
+
+    fn save_queued(&self, files: &mut Files) -> io::Result<()> {
+        let mut queue = self.queue.lock();
+        queue.bytes = 0;
+        let mut entries = std::mem::take(&mut queue.entries);
+        drop(queue);
+        let is_kept = !entries.is_empty() && self.bounds.before_bytes() > 0;
+        let outcome = if is_kept { files.append(&mut entries) } else { Ok(()) };
+        self.queue.lock().uncounted.append(&mut entries);
+        outcome
     }
 
     fn save_runs(&self) -> io::Result<()> {
+        let _turn = self.saving_runs.lock();
         let body = postcard::to_stdvec(&*self.runs.lock()).map_err(io::Error::other)?;
         files::create_folder(&self.dir)?;
         let file = [&crc32fast::hash(&body).to_le_bytes()[..], &body].concat();

@@ -121,7 +121,7 @@ impl Rows<'_> {
 }
 
 /// Counts of row changes, by table.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub(crate) struct Tally(BTreeMap<TableId, TableChanges>);
 
 impl Tally {

@@ -72,6 +72,27 @@ fn a_delete_of_a_whole_table_is_found_and_undone_under_load_and_no_reader_sees_a
 
 #[test]
 fn edits_that_another_region_makes_while_the_undo_runs_are_kept() {
+    race_an_undo(|_, _| {});
+}
+
+#[test]
+fn they_are_kept_too_if_the_undos_node_is_killed_just_after_its_commit_and_is_asked_again() {
+    race_an_undo(|fleet, token| {
+        let node = fleet.n(0);
+        std::thread::scope(|scope| {
+            let asking = scope.spawn(|| undo(&node, token));
+            while node.rows("SELECT id FROM items WHERE id = 30000") == json!([])
+                && !asking.is_finished()
+            {}
+            // It now waits for its peers.
+            fleet.pause("n2").and_then(|_| fleet.kill("n0")).unwrap();
+        });
+        fleet.resume("n2").and_then(|_| fleet.start("n0")).unwrap();
+        node.await_health();
+    });
+}
+
+fn race_an_undo(first: fn(&TestFleet, &str)) {
     const ROWS: u64 = 30_000;
     let (fleet, stop) = (TestFleet::up(3, 3), AtomicBool::new(false));
     let (here, far) = (fleet.n(0), fleet.n(1));
@@ -100,6 +121,7 @@ fn edits_that_another_region_makes_while_the_undo_runs_are_kept() {
             }
             (last, kept)
         });
+        first(&fleet, &token);
         let done = undo(&here, &token).ok();
         drop(stopper);
         (done, writer.join().unwrap())

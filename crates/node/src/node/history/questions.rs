@@ -142,7 +142,9 @@ impl Node {
                     encode(found.await)
                 }
                 Question::Undo(stamp, options, permit) => {
-                    let undo = self.undo_own(stamp, options, permit.into()).await;
+                    // It must not stop half way if its client leaves.
+                    let undo = async move { self.undo_own(stamp, options, permit.into()).await };
+                    let undo = tokio::spawn(undo).await.map_err(internal).flatten();
                     encode(undo.and_then(|it| serde_json::to_string(&it).map_err(internal)))
                 }
                 Question::Purge => {

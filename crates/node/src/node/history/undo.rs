@@ -142,7 +142,17 @@ impl Node {
             .await?;
         let unasked = survey.history.unasked.clone();
         let mut undo = Undo { transaction, already_undone, unasked, ..Undo::default() };
+        let unfinished = self.0.disk.history().unfinished_undo(stamp);
         if undo.already_undone.is_some() {
+            match unfinished {
+                Some(held) if options.apply => {
+                    self.finish(&mut undo, (stamp, held), survey, &caller).await
+                }
+                Some(_) => undo.notes.push(
+                    "that undo was cut short: apply it again to put back what it overwrote".into(),
+                ),
+                None => {}
+            }
             return Ok(undo);
         }
         undoing.ignored.extend(&options.ignore);
@@ -169,6 +179,7 @@ impl Node {
         undo.tables = plan.changes(None);
         let planned = rows(&undo.tables);
         if options.apply && planned > 0 {
+            self.set_unfinished(stamp, Some(held.clone())).await;
             let reply = self.write_lines(lines, Some(stamp), &caller).await?;
             (undo.tables, undo.token) = (plan.changes(Some(&reply.results)), token_of(reply));
         }
@@ -179,11 +190,39 @@ impl Node {
             undo.notes
                 .push(format!("the list lacks {rows} that others wrote just as the undo began"));
         }
-        if let Err(error) = self.give_way(&mut undo, held, survey, &caller).await {
-            undo.notes
-                .push(format!("it may have overwritten edits made while it ran, since {error}"));
+        if options.apply && planned > 0 {
+            self.finish(&mut undo, (stamp, held), survey, &caller).await;
+        } else if unfinished.is_some() {
+            undo.notes.push(
+                "an earlier undo was cut short, and may have overwritten edits made while it ran"
+                    .into(),
+            );
         }
         Ok(undo)
+    }
+
+    async fn finish(
+        &self,
+        undo: &mut Undo,
+        (target, held): (HlcTimestamp, Held),
+        survey: Survey,
+        caller: &Caller,
+    ) {
+        match self.give_way(undo, held, survey, caller).await {
+            Ok(()) => self.set_unfinished(target, None).await,
+            Err(error) => undo
+                .notes
+                .push(format!("it may have overwritten edits made while it ran, since {error}")),
+        }
+    }
+
+    async fn set_unfinished(&self, target: HlcTimestamp, held: Option<Held>) {
+        let disk = self.0.disk.clone();
+        let _ = unblock(move || {
+            disk.history().set_unfinished_undo(target, held);
+            Ok(())
+        })
+        .await;
     }
 
     /// An undo beats the writes that are made while it runs, since its stamp is later. This writes
@@ -195,7 +234,7 @@ impl Node {
         mut survey: Survey,
         caller: &Caller,
     ) -> Result<(), ApiError> {
-        let mut token = undo.token.clone();
+        let mut token = undo.token.clone().or(undo.already_undone.clone());
         for _ in 0..MAX_ROUNDS {
             let Some(stamp) = token.and_then(|it| it.parse::<Token>().ok()?.write) else {
                 return Ok(());

@@ -39,6 +39,8 @@ Dropping effects must not read a million of them again in the last round. Effect
 
 - The authorizer is silent about columns that `USING` or `NATURAL` match, and names a generated column without those that it reads.
 - A redone delete must know of the passer's delete and insert of that key, or it loses to that insert. So each round keeps its view.
+- **The later view also holds peers' transactions,** which we had taken for harmless, since nodes are not isolated from each other. An independent check showed one statement seeing half of a peer's transfer.
+  So a round now also does the rows that peers have changed. If they have changed what it scans, the slow write starts again, and passers wait.
 - A redone row must get the statement's time, but not its random seed, or it would get the first row's UUID.
 - The old values that an undo restores are those of the view. They miss a passer that only overwrote a column which the slow write does not read.
 

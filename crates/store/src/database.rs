@@ -329,6 +329,7 @@ impl Database {
 
     /// Makes clients' transactions fail with [`Error::Blocked`] if they may not pass this slow write.
     pub fn heed(&mut self, passing: Arc<Passing>) {
+        passing.listen_to(&self.feed);
         self.passing = Some(passing);
     }
 

@@ -10,13 +10,14 @@
 //! - Otherwise it waits.
 
 mod access;
+mod later;
 mod plan;
 mod restrict;
 mod slow;
 mod splice;
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use meshrow_core::rows::{EffectReader, Op, TableId, Value};
 use parking_lot::Mutex;
@@ -26,7 +27,7 @@ pub(crate) use self::access::Access;
 use self::access::{Columns, Manner};
 use self::plan::Plan;
 pub use self::slow::SlowWrite;
-use crate::{Error, Result};
+use crate::{Error, Feed, Result};
 
 /// Past this many rows to do again, which take about 30 MB, passers wait.
 const MAX_TO_REDO: usize = 100_000;
@@ -36,7 +37,7 @@ type Keys = BTreeMap<Vec<u8>, (TableId, Vec<Value>)>;
 
 /// What one slow write shares with the writer.
 #[derive(Default)]
-pub struct Passing(Mutex<Phase>);
+pub struct Passing(Mutex<Phase>, OnceLock<Feed>);
 
 #[derive(Default)]
 enum Phase {
@@ -48,7 +49,7 @@ enum Phase {
 }
 
 struct Judge {
-    plan: Plan,
+    plan: Arc<Plan>,
     place: Place,
     /// The rows that it has yet to do again, while it takes any more.
     to_redo: Option<Keys>,
@@ -72,7 +73,7 @@ enum Inserted {
     /// It has started again once, so any key counts as one of them.
     Any,
     /// Sorted.
-    Known(Vec<u64>),
+    Known(Arc<[u64]>),
 }
 
 /// What the slow write must know of one passer.
@@ -86,6 +87,11 @@ impl Passing {
     /// Call it when the slow write has been given up, or is the writer's next.
     pub fn end(&self) {
         *self.0.lock() = Phase::Over;
+    }
+
+    /// Lets the slow write hear of the writer's commits.
+    pub(crate) fn listen_to(&self, feed: &Feed) {
+        self.1.get_or_init(|| feed.clone());
     }
 
     pub(crate) fn is_over(&self) -> bool {
@@ -186,7 +192,7 @@ impl Judge {
     }
 
     /// Says whether no passer has written any of the slow write's `own` keys, which are sorted.
-    fn settle_inserted(&mut self, own: Vec<u64>) -> bool {
+    fn settle_inserted(&mut self, own: Arc<[u64]>) -> bool {
         let is_own = |key: &u64| own.binary_search(key).is_ok();
         let has_met =
             matches!(&self.inserted, Inserted::Unknown(others) if others.iter().any(is_own));

@@ -10,6 +10,7 @@ use meshrow_api::Statement;
 use meshrow_values::clock;
 
 use super::access::Columns;
+use super::later::News;
 use super::plan::{Part, plan};
 use super::restrict::{can_be_restricted, restrict};
 use super::splice::{Splice, join};
@@ -54,6 +55,8 @@ struct Outcome {
     local: Local,
     schema: Arc<Schema>,
     splice: Splice,
+    /// Present if any row may have to be done again.
+    news: Option<News>,
     /// How many statements ran before the first that has a result.
     confirmed: usize,
 }
@@ -73,10 +76,10 @@ impl SlowWrite<'_> {
     pub fn run(&self) -> Result<Local> {
         let mut is_first = true;
         loop {
-            let (schema, redone) = self.announce(is_first)?;
+            let (schema, redone, news) = self.announce(is_first)?;
             let workspace = (self.open)()?;
             if **workspace.schema() == *schema {
-                match self.run_in(workspace, &redone)? {
+                match self.run_in(workspace, news, &redone)? {
                     Some(local) => return Ok(local),
                     None => is_first = false,
                 }
@@ -85,27 +88,29 @@ impl SlowWrite<'_> {
     }
 
     /// Tells the writer what may pass. Unless this run `is_first`, nothing may that could spoil it.
-    fn announce(&self, is_first: bool) -> Result<(Arc<Schema>, Vec<Redone>)> {
+    fn announce(&self, is_first: bool) -> Result<(Arc<Schema>, Vec<Redone>, Option<News>)> {
         let mut workspace = Workspace::open(self.path)?;
         let (schema, mut parts) = (workspace.schema().clone(), None);
         workspace.attempt(&self.limits, self.cancel, |runner| {
             parts = self.parts(runner, &schema).ok();
             Ok(Vec::new())
         })?;
-        let plan = plan(workspace.layouts(), parts.as_deref());
+        let plan = Arc::new(plan(workspace.layouts(), parts.as_deref()));
         let (lines, mut redone) = (self.lines(), Vec::new());
         for (table, &at) in plan.values().flat_map(|it| it.redone.iter().map(move |at| (it, at))) {
             let statement = self.statement(&lines, at, &schema)?.into_owned();
             let time = lines.get(at).map(|(line, _)| line.pin.time());
             redone.push(Redone { at, statement, layout: table.layout.clone(), time });
         }
+        let feed = self.passing.1.get().filter(|_| is_first && !redone.is_empty());
+        let news = feed.map(|feed| News::new(feed.follow(), plan.clone()));
         self.passing.begin(Judge {
             plan,
             place: if self.may_come_early() { Place::Open } else { Place::Last },
             to_redo: is_first.then(Keys::new),
             inserted: if is_first { Inserted::Unknown(Vec::new()) } else { Inserted::Any },
         });
-        Ok((schema, redone))
+        Ok((schema, redone, news))
     }
 
     /// Whether it may count as earlier than writes that readers see before it.
@@ -161,25 +166,32 @@ impl SlowWrite<'_> {
     }
 
     /// Gives nothing if it must start again.
-    fn run_in(&self, workspace: Workspace, redone: &[Redone]) -> Result<Option<Local>> {
+    fn run_in(
+        &self,
+        workspace: Workspace,
+        news: Option<News>,
+        redone: &[Redone],
+    ) -> Result<Option<Local>> {
         let _one_time = clock::stop(Some(SystemTime::now()));
         let (schema, splice) =
             (workspace.schema().clone(), Splice::new(workspace.layouts().into()));
         let local = workspace.run_once(self.request, &self.limits, self.cancel)?;
         let confirmed = local.ends.len() - local.results.len();
-        let mut outcome = Outcome { local, schema, splice, confirmed };
+        let mut outcome = Outcome { local, schema, splice, news, confirmed };
         let keyed: Vec<_> = self.judge(|judge| {
             let keyed = judge.plan.iter().filter(|(_, table)| table.read_by_key != Columns::NONE);
             keyed.map(|(id, _)| *id).collect()
         })?;
         if !keyed.is_empty() {
-            let own = outcome.splice()?.hashes(|table| keyed.contains(&table));
+            let own: Arc<[_]> = outcome.splice()?.hashes(|table| keyed.contains(&table)).into();
+            outcome.news.iter_mut().for_each(|news| news.own = own.clone());
             if !self.judge(|judge| judge.settle_inserted(own))? {
                 return Ok(None);
             }
         }
         match self.follow_passers(outcome, redone) {
             Err(Error::Client(error)) if error.error == SCHEMA_CHANGED => Ok(None),
+            Err(Error::Blocked) => Ok(None),
             local => local.map(Some),
         }
     }
@@ -187,12 +199,12 @@ impl SlowWrite<'_> {
     fn follow_passers(&self, mut outcome: Outcome, redone: &[Redone]) -> Result<Local> {
         let (mut befores, mut is_last) = (Vec::new(), false);
         loop {
-            let keys = self.judge(|judge| judge.take_to_redo(is_last))?;
+            let mut keys = self.judge(|judge| judge.take_to_redo(is_last))?;
             if keys.is_empty() {
                 break;
             }
             let started = Instant::now();
-            let Local { before, view, .. } = self.redo(&mut outcome, redone, &keys)?;
+            let Local { before, view, .. } = self.redo(&mut outcome, redone, &mut keys)?;
             if let Some((first, later)) = outcome.local.view.as_mut().zip(view) {
                 first.supersede(keys.into_keys().collect(), later);
             }
@@ -217,7 +229,8 @@ impl SlowWrite<'_> {
     }
 
     /// Replaces the effects on these rows by those that the latest commit gives.
-    fn redo(&self, outcome: &mut Outcome, redone: &[Redone], keys: &Keys) -> Result<Local> {
+    fn redo(&self, outcome: &mut Outcome, redone: &[Redone], keys: &mut Keys) -> Result<Local> {
+        let workspace = outcome.news.as_mut().ok_or(Error::Blocked)?.open(self.open, keys)?;
         let (mut numbers, mut new) = (Vec::new(), Vec::new());
         for Redone { at, statement, layout, time } in redone {
             let own = keys.values().filter(|(table, _)| *table == layout.id);
@@ -239,7 +252,7 @@ impl SlowWrite<'_> {
         let (request, confirmed) =
             (Request::Script(Script { new, ..Script::default() }), outcome.confirmed);
         let splice = outcome.splice()?;
-        let ran = (self.open)()?.run_once(&request, &self.limits, self.cancel);
+        let ran = workspace.run_once(&request, &self.limits, self.cancel);
         let mut local = ran.map_err(|mut error| {
             if let Error::Client(error) = &mut error {
                 let number =

@@ -111,6 +111,19 @@ impl Origin {
         self.commit(Err(&request(sql)))
     }
 
+    /// The twin takes a write, and this node gets that as a peer's.
+    fn hear(&mut self, sql: &[impl AsRef<str>]) {
+        let stamp = self.author.next_stamp(&self.fleet_state, 0).unwrap();
+        self.fleet_state.apply(&self.author.rows(
+            &self.fleet_state,
+            stamp,
+            &[],
+            Default::default(),
+        ));
+        let ran = self.twin.batch(|db| db.run_request(&request(sql), stamp, &Limits::default()));
+        self.node.apply(&[&Txn { stamp, rows: ran.unwrap().rows, deps: Vec::new() }]);
+    }
+
     /// Calls `meanwhile` whenever the slow write has opened a view, and once more before its commit.
     fn write_slowly(&mut self, request: &Request, meanwhile: impl FnMut(&mut Self)) -> Answer {
         let (passing, path) = (Arc::<Passing>::default(), &self.node.path());
@@ -231,6 +244,33 @@ fn the_usual_small_writes_pass_the_usual_large_ones_even_on_the_same_rows() {
         };
         origin.write_slowly(&request(&[slow]), pass).unwrap();
         origin.tables();
+    }
+}
+
+#[test]
+fn a_slow_write_that_is_passed_sees_all_of_a_peers_transaction_or_none() {
+    let transfer = ["UPDATE t SET a = a - 10 WHERE k = 1", "UPDATE t SET a = a + 10 WHERE k = 2"];
+    let across = ["UPDATE u SET a = a - 10 WHERE k = 1", "UPDATE t SET a = a + 10 WHERE k = 2"];
+    let negate = "INSERT INTO u VALUES ('p', 1, 0) ON CONFLICT DO UPDATE SET a = -a";
+    for (slow, peer, holds) in [
+        (&["UPDATE t SET b = a"][..], transfer, "sum(b) = 15"),
+        (&["UPDATE t SET b = 0 * a + (SELECT a FROM u WHERE k = 1)"], across, "min(b) = max(b)"),
+        (&["UPDATE t SET b = a", negate], across, "sum(b) - (SELECT a FROM u WHERE k = 1) = 18"),
+    ] {
+        for peers_view in 1..=2 {
+            let (mut origin, mut views) = (Origin::new(), 0);
+            origin.write(&FILL).unwrap().unwrap();
+            let meanwhile = |origin: &mut Origin| {
+                views += 1;
+                if views == peers_view {
+                    origin.hear(&peer);
+                }
+                assert!(origin.write(&["UPDATE t SET a = a WHERE k = 2"]).is_some() || views > 2);
+            };
+            origin.write_slowly(&request(slow), meanwhile).unwrap();
+            let found = origin.write(&[format!("SELECT {holds} FROM t")]).unwrap();
+            assert_eq!(found, Some(vec![Some(1)]), "{slow:?} left {:?}", origin.tables());
+        }
     }
 }
 

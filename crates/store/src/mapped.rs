@@ -246,7 +246,7 @@ impl Mapped {
 
 /// Whether changing a file's bytes needs no room. Where it does, as on Btrfs and ZFS, a write to a map
 /// would end the process once the disk is full.
-fn overwrites_in_place(path: &Path) -> bool {
+pub(crate) fn overwrites_in_place(path: &Path) -> bool {
     const EXT4_XFS_TMPFS: [u32; 3] = [0xef53, 0x5846_5342, 0x0102_1994];
     cfg!(target_os = "linux")
         && rustix::fs::statfs(path).is_ok_and(|it| EXT4_XFS_TMPFS.contains(&(it.f_type as u32)))

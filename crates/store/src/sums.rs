@@ -123,7 +123,7 @@ fn place(at: u64) -> (usize, usize) {
     (at as usize / BLOCK, at as usize % BLOCK)
 }
 
-fn damaged() -> io::Error {
+pub(crate) fn damaged() -> io::Error {
     let why = "a temporary file does not match its checksum, so the disk may be failing";
     tracing::error!("{why}");
     io::Error::other(why)

@@ -11,7 +11,7 @@ use meshrow_api::{ApiError, Code};
 use rustix::fs::StatVfs;
 
 use super::descriptors;
-use super::statement::{Refusal, is_confined, refuse};
+use super::statement::{Refusal, refuse};
 use crate::sums::Sums;
 
 const MAX_BYTES: u64 = 16 << 30;
@@ -140,26 +140,21 @@ pub struct ScratchFile {
     file: File,
     sums: Sums,
     claim: Claim,
-    /// Whether the write in hand is a client's. The node's own are never refused.
-    is_clients: fn() -> bool,
+    /// Whether it is a client's. The node's own writes are never refused.
+    is_clients: bool,
 }
 
 impl ScratchFile {
     pub fn new(dir: &Path) -> io::Result<Self> {
-        Self::open(dir, || true)
-    }
-
-    /// Its writes are a client's only inside [`confine`](super::confine).
-    pub(crate) fn for_sql(dir: &Path) -> io::Result<Self> {
-        Self::open(dir, is_confined)
+        Self::open(dir, true)
     }
 
     pub(crate) fn unlimited(dir: &Path) -> io::Result<Self> {
-        Self::open(dir, || false)
+        Self::open(dir, false)
     }
 
-    fn open(dir: &Path, is_clients: fn() -> bool) -> io::Result<Self> {
-        if is_clients() && !descriptors::may_open() {
+    fn open(dir: &Path, is_clients: bool) -> io::Result<Self> {
+        if is_clients && !descriptors::may_open() {
             return Err(refuse(Refusal::Files).into());
         }
         Ok(Self {
@@ -171,15 +166,11 @@ impl ScratchFile {
     }
 
     pub fn write_all_at(&mut self, bytes: &[u8], at: u64) -> io::Result<()> {
-        if (self.is_clients)() {
+        if self.is_clients {
             self.claim.cover(at + bytes.len() as u64, || rustix::fs::fstatvfs(&self.file))?;
         }
         let read = |out: &mut [u8], at| self.file.read_exact_at(out, at);
         self.sums.write((bytes, at), read, || self.file.write_all_at(bytes, at))
-    }
-
-    pub(crate) fn check_growth(&self) -> io::Result<()> {
-        check_growth(&self.file)
     }
 
     pub fn read_exact_at(&self, out: &mut [u8], at: u64) -> io::Result<()> {

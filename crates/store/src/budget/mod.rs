@@ -9,6 +9,7 @@ mod disk;
 mod effort;
 mod heap;
 mod overtime;
+mod page_file;
 mod statement;
 mod temporary;
 mod tidy;
@@ -29,6 +30,7 @@ pub use self::heap::{
 pub(crate) use self::heap::{count, weight};
 pub(crate) use self::overtime::is_overtime;
 pub use self::overtime::watched;
+pub(crate) use self::page_file::PageFile;
 pub use self::statement::{STACK_BYTES, compiling, confine, unconfined};
 pub(crate) use self::statement::{forget, is_confined, may_allocate, may_descend, refusal};
 pub(crate) use self::temporary::limit_temporary_files;

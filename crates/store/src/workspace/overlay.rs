@@ -1,5 +1,6 @@
 //! A private file: a snapshot's pages, if any, under whatever has been written over them.
 
+use std::collections::hash_map::Entry;
 use std::io;
 use std::ops::Range;
 use std::path::PathBuf;
@@ -9,11 +10,9 @@ use foldhash::{HashMap, HashSet};
 
 use super::snapshot::Snapshot;
 use crate::Result;
-use crate::budget::ScratchFile;
+use crate::budget::PageFile;
 use crate::durable::Pages;
 
-/// Written blocks past this much go to a nameless file.
-const MEMORY_BYTES: usize = 1 << 20;
 const JOURNAL_BLOCK_BYTES: u64 = 4 << 10;
 
 /// Fields of a SQLite file's header.
@@ -23,34 +22,22 @@ const PAGE_COUNT: Range<usize> = 28..32;
 const PAGE_COUNT_VALID_FOR: Range<usize> = 92..96;
 
 pub(super) struct Overlay {
-    dir: PathBuf,
     pub base: Option<Snapshot>,
     /// In place of `base`.
     pub still: Option<Arc<dyn Pages>>,
     pub len: u64,
-    /// For each block that has been written, where it is kept: in `memory`, or past it in `spill`.
-    places: HashMap<u64, u64>,
+    /// For each block that has been written, its number in `written`.
+    places: HashMap<u64, u32>,
     /// The pages that have been written since [`take_fresh`](Self::take_fresh), once that is called.
     fresh: Option<HashSet<u32>>,
-    memory: Vec<u8>,
-    spill: Option<ScratchFile>,
+    written: PageFile,
     change_count: u32,
 }
 
 impl Overlay {
     pub fn new(dir: PathBuf) -> Self {
-        let (places, memory) = (HashMap::default(), Vec::new());
-        Self {
-            dir,
-            base: None,
-            still: None,
-            len: 0,
-            places,
-            fresh: None,
-            memory,
-            spill: None,
-            change_count: 0,
-        }
+        let (places, written) = (HashMap::default(), PageFile::new(dir.into()));
+        Self { base: None, still: None, len: 0, places, fresh: None, written, change_count: 0 }
     }
 
     /// Forgets what was written, and lets go of the snapshot.
@@ -60,8 +47,8 @@ impl Overlay {
             self.read(CHANGE_COUNT.start as u64, &mut count)?;
             self.change_count = u32::from_be_bytes(count);
         }
-        (self.len, self.places, self.spill) = (0, HashMap::default(), None);
-        self.memory.clear();
+        (self.len, self.places) = (0, HashMap::default());
+        self.written.clear();
         self.base.as_mut().map_or(Ok(()), Snapshot::end)
     }
 
@@ -132,12 +119,12 @@ impl Overlay {
     pub fn read(&self, at: u64, out: &mut [u8]) -> io::Result<()> {
         for (block, offset, part) in fragments(at, out.len(), self.block_bytes()) {
             let out = &mut out[part];
-            match (self.places.get(&block).map(|place| place + offset), &self.spill, &self.base) {
-                (Some(at), ..) if at < MEMORY_BYTES as u64 => {
-                    out.copy_from_slice(&self.memory[at as usize..][..out.len()]);
+            match (self.places.get(&block), &self.base) {
+                (Some(place), _) => {
+                    let whole = self.written.get(*place, self.block_bytes() as usize)?;
+                    out.copy_from_slice(&whole[offset as usize..][..out.len()]);
                 }
-                (Some(at), Some(spill), _) => spill.read_exact_at(out, at)?,
-                (None, _, Some(base)) if block < base.pages.into() => {
+                (None, Some(base)) if block < base.pages.into() => {
                     base.read(block as u32 + 1, offset, out)?;
                 }
                 _ => self.read_still(block, offset as usize, out)?,
@@ -164,42 +151,24 @@ impl Overlay {
         let size = self.block_bytes();
         for (block, offset, part) in fragments(at, bytes.len(), size) {
             self.fresh.iter_mut().for_each(|fresh| _ = fresh.insert(block as u32 + 1));
-            if let Some(place) = self.places.get(&block) {
-                self.store(place + offset, &bytes[part])?;
-                continue;
-            }
-            let place = self.places.len() as u64 * size;
             if part.len() as u64 == size {
-                self.store(place, &bytes[part])?;
+                self.store(block, &bytes[part])?;
             } else {
                 let mut whole = vec![0; size as usize];
                 self.read(block * size, &mut whole)?;
                 whole[offset as usize..][..part.len()].copy_from_slice(&bytes[part]);
-                self.store(place, &whole)?;
+                self.store(block, &whole)?;
             }
-            self.places.insert(block, place);
         }
         self.len = self.len.max(at + bytes.len() as u64);
         Ok(())
     }
 
-    fn store(&mut self, place: u64, bytes: &[u8]) -> io::Result<()> {
-        if place < MEMORY_BYTES as u64 {
-            let end = place as usize + bytes.len();
-            self.memory.resize(end.max(self.memory.len()), 0);
-            self.memory[place as usize..end].copy_from_slice(bytes);
-            return Ok(());
+    fn store(&mut self, block: u64, bytes: &[u8]) -> io::Result<()> {
+        match self.places.entry(block) {
+            Entry::Occupied(place) => self.written.set(*place.get(), bytes),
+            Entry::Vacant(place) => self.written.push(bytes).map(|it| _ = place.insert(it)),
         }
-        let spill = match &mut self.spill {
-            Some(spill) => spill,
-            None => self.spill.insert(ScratchFile::for_sql(&self.dir)?),
-        };
-        // A fork is the node's own, so no client's budget bounds it.
-        let is_new = place == self.places.len() as u64 * bytes.len() as u64;
-        if self.still.is_some() && is_new && place.is_multiple_of(MEMORY_BYTES as u64) {
-            spill.check_growth()?;
-        }
-        spill.write_all_at(bytes, place)
     }
 
     pub fn block_bytes(&self) -> u64 {

@@ -5,9 +5,11 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use futures_util::{StreamExt, TryStreamExt, stream};
-use meshrow_workload::{Batch, Host, Shape, Statement, TableInfo, Workload};
+use meshrow_workload::{Batch, Host, Shape, Statement, TableInfo, Value, Workload};
+use tokio::task::block_in_place;
 use tokio::time::Instant;
 
+use crate::catch_up::PATIENCE;
 use crate::fleet::{Fleet, System, unix_micros};
 use crate::report::LoadFigures;
 use crate::{Options, Scenario, progress};
@@ -19,6 +21,7 @@ const DRIVER_TABLES: [&str; 2] = [
      data_seed INTEGER,\n    data_rows INTEGER\n)",
 ];
 const LOADS_IN_FLIGHT: usize = 12;
+const ROWS_PER_INSERT: usize = 100;
 const SCHEMA_TIMEOUT: Duration = Duration::from_secs(60);
 /// A fleet that spreads the load more slowly than this is taken to be stuck.
 const SLOWEST_ROWS_PER_SEC: f64 = 1000.0;
@@ -80,14 +83,21 @@ pub(crate) async fn prepare(fleet: &Arc<Fleet>, options: &Options, seed: u32) ->
         Ok(runs) => {
             ensure!(runs.is_empty(), "the fleet holds an earlier run's data: add --skip-load")
         }
-        Err(_) => create_schema(fleet, &*data).await?,
+        Err(_) => create_schema(fleet, &*data, !options.load_sorted).await?,
     }
     let none = vec![0; data.tables().len()];
     let empty = fleet.until_all(&count_rows(&*data), &none, Instant::now()).await;
     empty.context("the workload's tables are not empty; start from an empty fleet")?;
 
     let started = Instant::now();
-    insert_rows(fleet, &data, options.load_batch).await?;
+    if options.load_sorted {
+        let batches = block_in_place(|| sorted_batches(&*data, options.load_batch as usize));
+        insert_rows(fleet, &data, batches.into_iter()).await?;
+        create_indexes(fleet, &*data).await?;
+    } else {
+        let batches = Batch::all(data.rows(), options.load_batch);
+        insert_rows(fleet, &data, batches.map(Part::Mixed)).await?;
+    }
     let acknowledged_secs = started.elapsed().as_secs_f64();
     record_run(fleet, i64::from(shape.code()) << 32 | i64::from(seed), data.rows() as i64).await?;
     wait_for_rows(fleet, &*data, options).await?;
@@ -107,30 +117,107 @@ pub(crate) fn expected_counts(data: &dyn Workload) -> Vec<i64> {
     data.tables().iter().map(|table| table.rows.into()).collect()
 }
 
-async fn create_schema(fleet: &Fleet, data: &dyn Workload) -> Result<()> {
+async fn create_schema(fleet: &Fleet, data: &dyn Workload, with_indexes: bool) -> Result<()> {
     ensure!(
         fleet.system == System::Meshrow,
         "the nodes lack the schema and take none over HTTP: \
          start them with the file that `meshrow bench --print-schema` prints"
     );
-    fleet.members[0].http.migrate(&all_statements(data)).await.context("the schema was refused")?;
+    let mut ddl = all_statements(data);
+    ddl.retain(|sql| with_indexes || !sql.starts_with("CREATE INDEX"));
+    fleet.members[0].http.migrate(&ddl).await.context("the schema was refused")?;
     let probe = Statement::new("SELECT count(*) FROM bench_history", []);
     let spread = fleet.until_all(&probe, &[0], Instant::now() + SCHEMA_TIMEOUT).await;
     spread.context("the schema did not reach every node")
 }
 
-async fn insert_rows(fleet: &Arc<Fleet>, data: &Arc<dyn Workload>, batch_rows: u64) -> Result<()> {
+/// One transaction of the load.
+enum Part {
+    Mixed(Batch),
+    /// A table's number, and those of some of its rows.
+    Sorted(usize, Vec<u32>),
+}
+
+impl Part {
+    /// Also gives the count of rows.
+    fn statements(self, data: &dyn Workload) -> (u64, Vec<Statement>) {
+        match self {
+            Self::Mixed(batch) => (batch.rows(), data.load_statements(batch)),
+            Self::Sorted(table, rows) => {
+                let TableInfo { name, columns, .. } = &data.tables()[table];
+                let insert = |rows: &[u32]| {
+                    Statement::insert(
+                        name,
+                        columns,
+                        rows.iter().map(|it| data.loaded_row(table, *it)),
+                    )
+                };
+                (rows.len() as u64, rows.chunks(ROWS_PER_INSERT).map(insert).collect())
+            }
+        }
+    }
+}
+
+fn sorted_batches(data: &dyn Workload, batch_rows: usize) -> Vec<Part> {
+    let sort = |number: usize, table: &TableInfo| {
+        let mut rows = Vec::from_iter(0..table.rows);
+        rows.sort_by_cached_key(|row| sort_key(&data.loaded_row(number, *row)[..table.key_len]));
+        Vec::from_iter(rows.chunks(batch_rows.max(1)).map(|it| Part::Sorted(number, it.to_vec())))
+    };
+    let tables = data.tables();
+    std::thread::scope(|scope| {
+        let each = tables.iter().enumerate();
+        let threads: Vec<_> =
+            each.map(|(at, table)| scope.spawn(move || sort(at, table))).collect();
+        threads.into_iter().flat_map(|it| it.join().expect("sorting cannot fail")).collect()
+    })
+}
+
+/// Near enough to SQLite's order, which here decides only the speed.
+fn sort_key(key: &[Value]) -> Vec<u8> {
+    let mut bytes = Vec::new();
+    for value in key {
+        match value {
+            Value::Integer(number) => bytes.extend((number ^ i64::MIN).to_be_bytes()),
+            Value::Text(text) => bytes.extend(text.as_bytes()),
+            Value::Blob(blob) => bytes.extend(blob),
+            _ => {}
+        }
+        bytes.push(0);
+    }
+    bytes
+}
+
+async fn create_indexes(fleet: &Fleet, data: &dyn Workload) -> Result<()> {
+    let of_table = |it: &TableInfo| it.create().into_iter().skip(1);
+    let ddl: Vec<_> = data.tables().iter().flat_map(of_table).collect();
+    if ddl.is_empty() {
+        return Ok(());
+    }
+    fleet.members[0].http.migrate(&ddl).await.context("the indexes were refused")?;
+    let built =
+        "SELECT count(*) FROM sqlite_schema WHERE type = 'index' AND sql NOT GLOB '*_meshrow_*'";
+    let (built, count) = (Statement::new(built, []), [ddl.len() as i64]);
+    fleet.until_all(&built, &count, Instant::now() + PATIENCE).await
+}
+
+async fn insert_rows(
+    fleet: &Arc<Fleet>,
+    data: &Arc<dyn Workload>,
+    parts: impl Iterator<Item = Part>,
+) -> Result<()> {
     let bar = progress::stage(format!("Loading {} rows", data.rows()), Some(data.rows()));
-    let insert = |(number, batch): (usize, Batch)| {
+    let insert = |(number, part): (usize, Part)| {
         let (fleet, data, bar) = (fleet.clone(), data.clone(), bar.clone());
         tokio::spawn(async move {
-            let (member, rows) = (&fleet.members[number % fleet.members.len()], batch.rows());
-            let inserted = member.http.execute(&data.load_statements(batch)).await;
+            let (member, (rows, statements)) =
+                (&fleet.members[number % fleet.members.len()], part.statements(&*data));
+            let inserted = member.http.execute(&statements).await;
             bar.inc(rows);
             inserted.with_context(|| format!("the load failed on {}", member.host.name))
         })
     };
-    let inserts = stream::iter(Batch::all(data.rows(), batch_rows).enumerate()).map(insert);
+    let inserts = stream::iter(parts.enumerate()).map(insert);
     inserts.buffer_unordered(LOADS_IN_FLIGHT).map(|joined| joined?).try_collect().await
 }
 

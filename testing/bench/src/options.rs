@@ -92,6 +92,9 @@ pub struct Options {
     /// Rows in each transaction of the load
     #[arg(long, value_name = "ROWS", default_value = "1000", value_parser = rows)]
     pub load_batch: u64,
+    /// Load as `import` does: sort each table by its key, and create the indexes last
+    #[arg(long)]
+    pub load_sorted: bool,
     /// Row changes a second, across the fleet
     #[arg(long, default_value = "6000", value_parser = rate)]
     pub rate: f64,

@@ -52,7 +52,7 @@ impl Statement {
     }
 
     /// One `INSERT` of whole rows.
-    pub(crate) fn insert(
+    pub fn insert(
         table: &str,
         columns: &[impl Borrow<str>],
         rows: impl IntoIterator<Item = Vec<Value>>,

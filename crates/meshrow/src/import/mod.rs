@@ -2,12 +2,13 @@
 
 mod changes;
 mod integrity;
+mod objects;
+mod sender;
 mod source;
 
 use std::fs::File;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
-use std::time::Duration;
 
 use anyhow::{Context, anyhow, bail, ensure};
 use meshrow_client::api::words::count;
@@ -16,13 +17,12 @@ use meshrow_schema::lexer::{calls, tokenize};
 use meshrow_schema::{Catalog, quote};
 use meshrow_store::Rescued;
 
+use self::sender::Sender;
 use self::source::{Batch, Source, Table};
 use crate::schema::live_schema;
 use crate::target::{InputFile, Target, private_folder};
 use crate::terminal::{remark, say};
 
-const RETRY_PAUSE: Duration = Duration::from_millis(200);
-const MAX_TRIES: u32 = 300;
 /// Fields of a SQLite file's header.
 const JOURNAL_MODE_AT: usize = 18;
 const CHANGE_COUNT_AT: usize = 24;
@@ -56,7 +56,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         source.fit_to(&live);
         check_empty(&client, &source, &live, args.replace).await?;
         let changes = check_values(&source, &live, args.convert).context("nothing was imported")?;
-        create_missing(&client, &source, &live).await?;
+        let indexes = objects::create_missing(&client, &source, &live, args.replace).await?;
         changes.iter().for_each(|change| remark(format!("Converting {change}")));
         let total = source.tables.iter().map(|table| table.rows).sum();
         let bar =
@@ -69,15 +69,18 @@ pub fn run(args: Args) -> anyhow::Result<()> {
             let head = format!("INSERT INTO {} ({})", quote(&table.name), columns.join(", "));
             let tail = live.table(&table.name).map(|it| overwriting(table, it));
             let tail = tail.filter(|_| args.replace).unwrap_or_default();
+            let mut sender = Sender::new(&client);
             let copy = source.for_each_batch(table, async |batch| {
                 let Batch { tuples, params, rows, .. } = batch;
-                insert(&client, Statement::new(format!("{head} VALUES {tuples}{tail}"), params))
-                    .await?;
-                bar.inc(rows);
-                copied += rows;
+                let statement = Statement::new(format!("{head} VALUES {tuples}{tail}"), params);
+                sender.send(statement, rows).await?;
+                bar.set_position(before + sender.rows);
                 Ok(())
             });
-            let damage = copy.await.with_context(|| {
+            let (read, sent) = (copy.await, sender.finish().await);
+            copied += sender.rows;
+            bar.set_position(copied);
+            let damage = read.and_then(|damage| sent.map(|()| damage)).with_context(|| {
                 let (name, done) = (&table.name, bar.position());
                 format!("stopped in {name} after {done} rows in all; mend the cause, and go on with --replace")
             })?;
@@ -85,6 +88,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
             faults.extend(fault.map(|fault| format!("{}: {fault}", table.name)));
         }
         drop(bar);
+        objects::create_indexes(&client, &indexes).await?;
         if !source.left_out.is_empty() {
             remark(format!("Left out as replication's bookkeeping: {}", source.left_out.join(", ")));
         }
@@ -211,32 +215,4 @@ async fn check_empty(
         ensure!(client.query(sql.as_str()).await?.next().await?.is_none(), refusal);
     }
     Ok(())
-}
-
-/// A table that the fleet has already is left as it is, with its own indexes.
-async fn create_missing(client: &Client, source: &Source, live: &Catalog) -> anyhow::Result<()> {
-    let has_view = |name: &str| live.views.iter().any(|view| view.name.eq_ignore_ascii_case(name));
-    let missing =
-        source.objects.iter().filter(|it| live.table(&it.table).is_none() && !has_view(&it.table));
-    let ddl: Vec<_> = missing.map(|object| &object.sql).collect();
-    if !ddl.is_empty() {
-        let advice = "nothing was imported. Create the table yourself in a form that replicates, \
-                      or leave it out with --table";
-        client.migrate(&ddl).await.context(advice)?;
-    }
-    Ok(())
-}
-
-async fn insert(client: &Client, statement: Statement) -> anyhow::Result<()> {
-    let statements = [statement];
-    let mut tries = 0;
-    loop {
-        tries += 1;
-        match client.execute(&statements).await {
-            Err(error) if error.is_retryable() && tries < MAX_TRIES => {
-                tokio::time::sleep(RETRY_PAUSE).await;
-            }
-            outcome => return Ok(outcome.map(drop)?),
-        }
-    }
 }

@@ -13,6 +13,8 @@ use super::integrity::Findings;
 const BATCH_BYTES: usize = 1 << 20;
 /// With SQLite's 2,000 columns in one more row, this stays under its limit on parameters.
 const BATCH_VALUES: usize = 30_000;
+/// A node runs a transaction of many more rows twice.
+const BATCH_ROWS: u64 = 1000;
 
 /// The last column says whether the object is bookkeeping. Only a file that cr-sqlite has set up
 /// has that extension's or Corrosion's.
@@ -145,7 +147,10 @@ impl Source {
                 Err(error) => return Err(error.into()),
             };
             batch.push((0..table.columns.len()).map(|column| row.get_ref_unwrap(column)));
-            if batch.bytes >= BATCH_BYTES || batch.params.len() >= BATCH_VALUES {
+            if batch.bytes >= BATCH_BYTES
+                || batch.params.len() >= BATCH_VALUES
+                || batch.rows >= BATCH_ROWS
+            {
                 take(std::mem::take(&mut batch)).await?;
             }
         };

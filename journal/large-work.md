@@ -46,3 +46,22 @@ SQLite reads the whole table even for an index whose condition is false. So the 
 
 Dropping an index and creating its successor would have left proxies with neither during the build. Such a change takes the first design, as do dropped columns and tables.
 A column cannot be dropped lazily, since other programs' `SELECT *` would show it.
+
+## A node's own large write
+
+Its statements run on a private view, and the writer used to apply their rows a second time. Now the view's pages become the base of a fork, which only notes the versions.
+
+The difficulty is the stamp. Versions contain it, so it is needed a second or more before the commit. But it must be later than those of the node's writes that pass meanwhile.
+
+| Design | Outcome |
+|---|---|
+| Stamp it at once, and hold the node's other writes | They would wait for seconds. |
+| Give its rows an earlier stamp than their transaction, as a migration's have | Rejected on reasoning. Catching up asks whether a node holds a stamp, and would take the passers for proof of it. |
+| Store a placeholder, and keep its meaning in the file | Rejected on reasoning. It changes the format, and every reader of versions. |
+| Use a far stamp, and rewrite the versions at the end | Not built. It needs a guess too, though of a shorter step. It is the next thing to try. |
+| **Guess how long the rest will take, use that time, and commit when it comes** | Chosen. A guess that is too long is only waited out. One that is too short costs the fork's work again, but not the statements. If no other write has come, the guess is zero. |
+
+Committing before the stamp's time would let it beat a write that another node made after its acknowledgement.
+
+A passer may change a row that the large write has read. That row is then done again, so the fork must forget its first version. A newer entry of the recent queue replaces an older one
+whole, while sorted runs are joined. So such a fork spills nothing, and copies the row and its versions from the live file.

@@ -9,10 +9,14 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use meshrow_api::{ApiError, Code};
+use meshrow_core::ids::HlcTimestamp;
 use meshrow_store::budget::{STACK_BYTES, cpu_time};
-use meshrow_store::{Database, Limits, Local, Passing, Request, SlowWrite, timed_out};
+use meshrow_store::{Limits, Local, Passing, Request, SlowWrite, timed_out};
 use parking_lot::Mutex;
 
+use crate::large::Link;
+use crate::large::own::{Forked, Own};
+use crate::replica::Replica;
 use crate::shared::Shared;
 use crate::view;
 
@@ -33,35 +37,48 @@ pub fn is_too_large(request: &Request) -> bool {
     size > TURN_BYTES.1 || size > TURN_BYTES.0 && request.sql().any(|sql| sql.len() > TURN_BYTES.0)
 }
 
-pub struct Aside(Arc<State>);
+/// A large write also has a fork that holds it.
+type Outcome = Result<(Local, Option<Forked>), ApiError>;
+
+pub struct Aside {
+    state: Arc<State>,
+    /// The writes that its client has named. Found again at its commit, they could be later than its stamp.
+    pub causes: Vec<HlcTimestamp>,
+}
 
 struct State {
     cancel: Arc<AtomicBool>,
     passing: Arc<Passing>,
     /// Passers must not make it time out, so each run has the whole time.
     deadline: Mutex<Instant>,
+    is_forked: Arc<AtomicBool>,
     /// With the CPU time that it took.
-    outcome: Mutex<Option<(Result<Local, ApiError>, Duration)>>,
+    outcome: Mutex<Option<(Outcome, Duration)>>,
 }
 
 impl Aside {
     /// No other may be running.
     pub fn start(
-        shared: &Arc<Shared>,
-        db: &mut Database,
+        link: Link,
+        replica: &mut Replica,
         request: Arc<Request>,
         run_time: Duration,
+        causes: Vec<HlcTimestamp>,
     ) -> Self {
-        let aside = Self(Arc::new(State {
-            cancel: request.cancel().cloned().unwrap_or_default(),
+        let (shared, cancel) = (link.shared.clone(), request.cancel().cloned().unwrap_or_default());
+        let own = Own::new(link, replica.log.reader().clone(), cancel.clone());
+        let state = Arc::new(State {
+            cancel,
+            is_forked: own.has_begun.clone(),
             passing: Arc::default(),
             deadline: Mutex::new(Instant::now() + run_time),
             outcome: Mutex::default(),
-        }));
-        db.heed(aside.0.passing.clone());
-        let (shared, state) = (shared.clone(), aside.0.clone());
+        });
+        let aside = Self { state, causes };
+        replica.db.heed(aside.state.passing.clone());
+        let state = aside.state.clone();
         let run = move || {
-            let local = state.run(&shared, &request, run_time);
+            let local = state.run(&shared, &request, run_time, own);
             drop(request);
             THREADS.fetch_sub(1, Relaxed);
             *state.outcome.lock() = Some((local, cpu_time()));
@@ -75,45 +92,45 @@ impl Aside {
             THREADS.fetch_sub(1, Relaxed);
             let error = "too many slow statements are still running; nothing was written";
             let error = ApiError::new(Code::Overloaded, error);
-            *aside.0.outcome.lock() = Some((Err(error), Duration::ZERO));
+            *aside.state.outcome.lock() = Some((Err(error), Duration::ZERO));
         }
         aside
     }
 
     pub fn is_over(&self) -> bool {
-        let State { cancel, deadline, outcome, .. } = &*self.0;
-        outcome.lock().is_some() || cancel.load(Relaxed) || Instant::now() > *deadline.lock()
+        let State { cancel, deadline, is_forked, outcome, .. } = &*self.state;
+        outcome.lock().is_some()
+            || cancel.load(Relaxed)
+            || Instant::now() > *deadline.lock() && !is_forked.load(Relaxed)
     }
 
     /// What it did and what that cost, once it [is over](Self::is_over). No other of this node's
     /// writes may come before it from now on.
-    pub fn finish(self) -> (Result<Local, ApiError>, Duration) {
+    pub fn finish(self) -> (Outcome, Duration) {
         let cancelled = || ApiError::new(Code::Timeout, "the statement was cancelled");
-        let unfinished = if self.0.cancel.load(Relaxed) { cancelled() } else { timed_out() };
-        self.0.outcome.lock().take().unwrap_or((Err(unfinished), Duration::ZERO))
+        let unfinished = if self.state.cancel.load(Relaxed) { cancelled() } else { timed_out() };
+        self.state.outcome.lock().take().unwrap_or((Err(unfinished), Duration::ZERO))
     }
 }
 
 impl State {
-    fn run(
-        &self,
-        shared: &Shared,
-        request: &Request,
-        run_time: Duration,
-    ) -> Result<Local, ApiError> {
+    fn run(&self, shared: &Shared, request: &Request, run_time: Duration, mut own: Own) -> Outcome {
         let open = || {
             *self.deadline.lock() = Instant::now() + run_time;
             view::open(shared).map_err(meshrow_store::Error::Client)
         };
         let (limits, path) = (Limits { run_time, ..shared.options.limits }, &shared.db_path);
         let Self { cancel, passing, .. } = self;
-        Ok(SlowWrite { request, limits, cancel, passing, path, open: &open }.run()?)
+        let write = SlowWrite { request, limits, cancel, passing, path, open: &open };
+        let mut local = write.run_with(&mut own)?;
+        let forked = own.finish(&mut local);
+        Ok((local, forked))
     }
 }
 
 impl Drop for Aside {
     fn drop(&mut self) {
-        self.0.cancel.store(true, Relaxed);
-        self.0.passing.end();
+        self.state.cancel.store(true, Relaxed);
+        self.state.passing.end();
     }
 }

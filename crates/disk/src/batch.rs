@@ -12,13 +12,16 @@ use meshrow_core::fleet_state::FleetState;
 use meshrow_core::ids::{HlcTimestamp, MemberId, OriginId};
 use meshrow_core::token::Position;
 use meshrow_core::txn::Txn;
-use meshrow_core::writer::{Committed, Failed, LARGE_BYTES, Schedule, Storage, run_batch};
+use meshrow_core::writer::{
+    Committed, Failed, LARGE_BYTES, Reserved, Schedule, Storage, run_batch,
+};
 use meshrow_history::Entry;
 use meshrow_store::budget::cpu_time;
-use meshrow_store::{Database, Limits, Local, Request};
+use meshrow_store::{Database, Limits, Local, Request, View};
 
 use crate::aside::{self, Aside};
 use crate::large::Link;
+use crate::large::own::Forked;
 use crate::large::peer::{self, Prepared};
 use crate::queue::{self, Reply, Terms, Work, Write};
 use crate::replica::{Replica, carry_out, note_locks};
@@ -57,6 +60,8 @@ pub struct Batch<'a> {
     /// it takes time in proportion to the fleet.
     found: Option<Position>,
     prepared: Option<Prepared>,
+    /// The pages under that, if it is a client's.
+    view: Option<View>,
     /// Whether it has a transaction that no client of this node made.
     has_recorded: bool,
     /// The writer's CPU time, as far as jobs have been charged with it.
@@ -188,8 +193,7 @@ impl Storage for Batch<'_> {
     }
 
     fn prepare(&mut self, txn: &Txn) {
-        let link = Link { shared: self.shared.clone(), origin: self.origin };
-        if !(self.room.can_log(txn.encoded_len()) && peer::start(link, txn.clone())) {
+        if !(self.room.can_log(txn.encoded_len()) && peer::start(self.link(), txn.clone())) {
             self.schedule(Schedule::on_prepared);
         }
     }
@@ -198,6 +202,10 @@ impl Storage for Batch<'_> {
         let prepared = self.replica.prepared.take().filter(|_| is_wanted);
         self.prepared = prepared.and_then(|it| it.level(self.shared, self.replica));
         self.prepared.as_ref().map(|prepared| self.rows = prepared.row_count).is_some()
+    }
+
+    fn is_prepared(&self) -> bool {
+        self.prepared.is_some()
     }
 
     fn sync(&mut self) -> Result<(), Error> {
@@ -213,7 +221,7 @@ impl Storage for Batch<'_> {
 
     fn commit(&mut self, txns: &[Txn]) -> Result<(), Error> {
         self.shared.shown.add(txns);
-        match self.prepared.take() {
+        match self.prepared.take().inspect(|_| self.shared.stats.lock().prepared += 1) {
             Some(Prepared { ready, news, .. }) => self.replica.commit_prepared(ready, news),
             None => self.replica.commit(),
         }
@@ -240,6 +248,7 @@ impl<'a> Batch<'a> {
             together: Vec::new(),
             found: None,
             prepared: None,
+            view: None,
             has_recorded: false,
             charged: cpu_time(),
             cost_aside: Duration::ZERO,
@@ -250,6 +259,10 @@ impl<'a> Batch<'a> {
     /// Does waiting jobs. After an error the replica must be dropped.
     pub fn run(mut self) -> Result<(), Error> {
         run_batch(&mut self).map(|batch| self.publish(batch)).map_err(refuse)
+    }
+
+    fn link(&self) -> Link {
+        Link { shared: self.shared.clone(), origin: self.origin }
     }
 
     fn note_of_regained(&self, txn: &Txn) -> Option<Vec<u8>> {
@@ -279,6 +292,12 @@ impl<'a> Batch<'a> {
         if write.reply.is_closed() {
             return None;
         }
+        let mut queue = self.shared.queue.lock();
+        if queue.schedule.reserved() == Reserved::All {
+            queue.schedule.hold(write);
+            return None;
+        }
+        drop(queue);
         let write = fence::admit(self.shared, self.replica.fleet_state.schema_number(), write)?;
         write.work.is_taken().is_none_or(|it| !it.swap(true, SeqCst)).then_some(write)
     }
@@ -293,17 +312,17 @@ impl<'a> Batch<'a> {
         if let Some(earlier) = earlier.transpose()?.flatten() {
             return Ok(earlier.map_or_else(Done::Refused, |it| Done::Written(it, None)));
         }
-        let causes: Option<Vec<_>> = terms
-            .after
-            .iter()
-            .map(|token| fleet_state.causes(token, |dep| self.author.follows(dep)))
-            .collect();
+        let causes_of = |token| fleet_state.causes(token, |dep| self.author.follows(dep));
+        let causes: Option<Vec<_>> = match &work {
+            Work::Aside(aside) => Some(vec![aside.causes.clone()]),
+            _ => terms.after.iter().map(causes_of).collect(),
+        };
         let Some(causes) = causes else {
             let error =
                 "this node started again, and lacks what `after` names; nothing was written";
             return Ok(Done::Refused(ApiError::new(Code::NotReady, error)));
         };
-        let stamp = match self.author.next_stamp(fleet_state, self.shared.wall()) {
+        let mut stamp = match self.author.next_stamp(fleet_state, self.shared.wall()) {
             Ok(stamp) => stamp,
             Err(error) => return Ok(Done::Refused(ApiError::new(Code::NotReady, error))),
         };
@@ -315,9 +334,11 @@ impl<'a> Batch<'a> {
                 let limits = Limits { run_time, turn: Some(aside::TURN), ..limits };
                 match run_own(self.room, db, |db| db.run_request(&request, stamp, &limits)) {
                     Err(meshrow_store::Error::Slow) => {
-                        return Ok(
-                            self.set_aside(request, run_time.saturating_sub(began.elapsed()))
-                        );
+                        return Ok(self.set_aside(
+                            request,
+                            run_time.saturating_sub(began.elapsed()),
+                            causes.concat(),
+                        ));
                     }
                     Err(meshrow_store::Error::Blocked) => {
                         return Ok(Done::Later(Work::Client(request, timeout)));
@@ -325,12 +346,14 @@ impl<'a> Batch<'a> {
                     local => local,
                 }
             }
-            Work::Slow(request, run_time) => return Ok(self.set_aside(request, run_time)),
+            Work::Slow(request, run_time) => {
+                return Ok(self.set_aside(request, run_time, causes.concat()));
+            }
             Work::Aside(aside) => {
-                let local;
-                (local, self.cost_aside) = aside.finish();
-                let local = local.map_err(meshrow_store::Error::Client);
-                local.and_then(|local| run_own(self.room, db, |db| db.adopt_local(local, stamp)))
+                let outcome;
+                (outcome, self.cost_aside) = aside.finish();
+                let outcome = outcome.map_err(meshrow_store::Error::Client);
+                outcome.and_then(|(local, forked)| self.take_in(local, forked, &mut stamp))
             }
             Work::Replay(replay) => replay.run(db, stamp)?,
         };
@@ -341,6 +364,7 @@ impl<'a> Batch<'a> {
             Err(meshrow_store::Error::Client(error)) => return Ok(Done::Refused(error)),
             other => other?,
         };
+        let Replica { db, fleet_state, .. } = &mut *self.replica;
         let changed = !local.rows.is_empty();
         let found = match changed {
             true if terms.is_blind => None,
@@ -367,7 +391,9 @@ impl<'a> Batch<'a> {
                 self.shared.history.add_ahead(std::mem::take(&mut self.entries));
             }
         }
-        local.deps.extend(self.author.seal_for(fleet_state, db.pruned()));
+        if self.prepared.is_none() {
+            local.deps.extend(self.author.seal_for(fleet_state, db.pruned()));
+        }
         local.deps.extend(causes.into_iter().flatten());
         let mut txn = self.author.rows(fleet_state, stamp, &local.deps, local.rows);
         if let Some(key) = key {
@@ -375,19 +401,51 @@ impl<'a> Batch<'a> {
         }
         (written.txn, written.bytes) = (Some(txn.id()), txn.encoded_len());
         let note = key.map(|key| key.note(&written)).transpose()?.unwrap_or_default();
-        replies::save(db, &note)?;
+        if let Some(fork) = self.prepared.as_mut().map(|it| &mut it.ready.staged.db) {
+            fork.begin()?;
+            replies::save(fork, &note)?;
+            fork.commit()?;
+        } else {
+            replies::save(db, &note)?;
+        }
         self.replica.record(&txn, &note)?;
         self.rows += local.row_count;
         Ok(Done::Written(written, Some(txn)))
     }
 
+    /// Makes a slow write part of the batch. If that shows its fork, it gets the stamp that it has there.
+    fn take_in(
+        &mut self,
+        mut local: Local,
+        forked: Option<Forked>,
+        stamp: &mut HlcTimestamp,
+    ) -> meshrow_store::Result<Local> {
+        let Replica { log, .. } = &*self.replica;
+        let fits = log.end() == log.reader().end() && self.room.can_log(local.rows.len());
+        let forked = forked.filter(|_| fits).and_then(|it| it.level(self.shared, self.replica));
+        let db = &mut self.replica.db;
+        let Some(forked) = forked else {
+            return run_own(self.room, db, |db| db.adopt_local(local, *stamp));
+        };
+        db.admit_forked(&local, *stamp)?;
+        db.rollback()?;
+        (self.prepared, self.view, *stamp) =
+            (Some(forked.prepared), local.view.take(), forked.stamp);
+        Ok(local)
+    }
+
     /// One slow write runs at a time.
-    fn set_aside(&mut self, request: Arc<Request>, run_time: Duration) -> Done {
+    fn set_aside(
+        &mut self,
+        request: Arc<Request>,
+        run_time: Duration,
+        causes: Vec<HlcTimestamp>,
+    ) -> Done {
         let run_time = run_time.min(self.shared.options.limits.run_time);
         Done::Later(match self.shared.queue.lock().aside.is_some() {
             true => Work::Slow(request, run_time),
             false => {
-                Work::Aside(Aside::start(self.shared, &mut self.replica.db, request, run_time))
+                Work::Aside(Aside::start(self.link(), self.replica, request, run_time, causes))
             }
         })
     }

@@ -206,6 +206,8 @@ pub struct Stats {
     pub rows_mended: u64,
     /// How often the file was compacted, or given indexes that were built beside it.
     pub rearranged: u64,
+    /// How many transactions were prepared on a fork, and shown from there.
+    pub prepared: u64,
     /// A row that differs from a peer's, when no third node can say which is right.
     pub divergence: Option<String>,
     /// Where mended rows' earlier contents wait for an operator.

@@ -1,6 +1,7 @@
 //! The writer's side of the file: batches of local and peers' transactions.
 
 mod merge;
+mod own;
 mod pages;
 mod room;
 mod rows;
@@ -22,6 +23,7 @@ use meshrow_schema::{Catalog, Change};
 use rusqlite::Connection;
 
 pub use self::merge::Merge;
+pub use self::own::Original;
 use crate::capture::Capture;
 use crate::direct::{Direct, Own};
 use crate::durable::{self, Checkpointer, Purpose};

@@ -166,6 +166,21 @@ impl Replica {
         self.versions.put(&encoded, versions)
     }
 
+    /// Sets a row and its recent versions.
+    pub fn restore(
+        &mut self,
+        conn: &Connection,
+        id: TableId,
+        key: &[Value],
+        row: Option<Vec<Value>>,
+        versions: RowVersions,
+    ) -> Result<()> {
+        let (table, mut encoded) = (self.table_for(id, key)?, Vec::new());
+        table.layout.encode_key(key, &mut encoded);
+        table.set(conn, key, row)?;
+        self.versions.put(&encoded, versions)
+    }
+
     /// Runs an effect that the merge rule has already settled.
     pub fn write(&mut self, conn: &Connection, effect: &Effect) -> Result<()> {
         let Effect { table, op, key, cells, .. } = effect;

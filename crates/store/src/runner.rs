@@ -26,6 +26,10 @@ pub enum Request {
 }
 
 impl Request {
+    pub(crate) fn has_savepoints(&self) -> bool {
+        matches!(self, Self::Script(it) if it.steps.iter().any(|step| matches!(step, Step::Mark)))
+    }
+
     /// About how much memory it takes that its client does not hold anyway.
     pub fn size(&self) -> usize {
         match self {

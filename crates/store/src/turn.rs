@@ -17,9 +17,8 @@ const TIME_FOR_BYTE: Duration = Duration::from_nanos(50);
 const LIST_BYTES: usize = 16 << 10;
 const TIME_FOR_LISTED_BYTE: Duration = Duration::from_micros(1);
 
-/// While no rival waits, a turn goes on for this much longer. SQLite finds all of a large
-/// statement's rows before it changes one, and running it elsewhere does all of its work twice.
-const OVERTIME: Duration = Duration::from_secs(5);
+/// While no rival waits, a turn goes on for this much longer, which is about what moving it would cost.
+const OVERTIME: Duration = Duration::from_millis(100);
 
 /// Nothing can stop a function call, so during a turn values are kept this small.
 const VALUE_BYTES: usize = 1 << 20;

@@ -52,6 +52,10 @@ pub trait Storage {
     /// Begins a batch that has applied the prepared transaction, and must get no other job. Says
     /// `false`, having begun nothing, if the copy is of no use or `is_wanted` is false.
     fn begin_prepared(&mut self, is_wanted: bool) -> bool;
+    /// Whether a client's write has made the open batch such a one.
+    fn is_prepared(&self) -> bool {
+        false
+    }
 
     /// Makes all that was recorded survive a power cut.
     fn sync(&mut self) -> Result<(), Self::Error>;
@@ -150,6 +154,7 @@ fn fill<S: Storage>(storage: &mut S, batch: &mut Committed<S::Reply>) -> Result<
             Job::Write(write) => {
                 deadline = deadline.min(since + patience);
                 batch.txns.extend(storage.write(write, &mut batch.replies)?);
+                deadline = if storage.is_prepared() { since } else { deadline };
             }
             Job::Replication(job) => {
                 let is_start = matches!(job, Replication::Author(Control::Start { .. }));

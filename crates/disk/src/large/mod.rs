@@ -5,6 +5,7 @@
 //! 3. The writer [shows](Ready::show) it.
 
 pub mod indexes;
+pub mod own;
 pub mod peer;
 mod staged;
 

@@ -48,7 +48,7 @@ impl Staged {
         self,
         link: &Link,
         durability: Durability,
-        mut is_due: impl FnMut() -> bool,
+        is_due: impl FnMut() -> bool,
     ) -> Result<Ready, Error> {
         let (log, pruned) =
             link.on_writer(|it| Ok((it.replica.log.reader().clone(), it.replica.db.pruned())))?;
@@ -59,23 +59,10 @@ impl Staged {
             }
         }
         staged.prune(&log, pruned)?;
-        let (followed, mut ready) =
-            (began.elapsed(), staged.take_turn(link, Some(&log), durability)?);
-        let mut bytes = 0;
-        for round in 1.. {
-            ready.staged.follow(&log)?;
-            bytes += ready.publication.write_ahead()?;
-            if ready.staged.is_level(&log) || round >= MAX_ROUNDS {
-                if is_due() {
-                    break;
-                }
-                thread::sleep(PAUSE);
-            }
-        }
+        let (followed, ready) = (began.elapsed(), staged.take_turn(link, Some(&log), durability)?);
+        let ready = ready.keep_level(&log, is_due)?;
         let written = began.elapsed() - followed;
-        tracing::debug!(
-            "followed the log for {followed:.1?}; wrote {bytes} bytes ahead in {written:.1?}"
-        );
+        tracing::debug!("followed the log for {followed:.1?}, and wrote ahead for {written:.1?}");
         Ok(ready)
     }
 
@@ -148,6 +135,25 @@ impl Staged {
 }
 
 impl Ready {
+    /// Makes rounds until little is left for the writer and `is_due` says so.
+    pub fn keep_level(
+        mut self,
+        log: &Reader,
+        mut is_due: impl FnMut() -> bool,
+    ) -> Result<Self, Error> {
+        for round in 1.. {
+            self.staged.follow(log)?;
+            self.write_ahead()?;
+            if self.staged.is_level(log) || round >= MAX_ROUNDS {
+                if is_due() {
+                    break;
+                }
+                thread::sleep(PAUSE);
+            }
+        }
+        Ok(self)
+    }
+
     /// Takes the last of what the live file has, while the writer waits.
     pub fn follow_to_end(&mut self, live: &Replica) -> Result<(), Error> {
         let staged = &mut self.staged;

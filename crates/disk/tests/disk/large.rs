@@ -1,13 +1,16 @@
 //! Large work, and what may pass it.
 
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+
 use meshrow_core::engine::{Action, Event};
 use meshrow_core::ids::{OriginId, TxnId};
 use meshrow_core::rows::{Effect, Knew, Op, Value, encode};
 use meshrow_core::txn::Txn;
-use meshrow_disk::Options;
+use meshrow_disk::{Notice, Options};
+use meshrow_store::Database;
 use tempfile::tempdir;
 
-use crate::host::{Host, copy, crash_into, wait_until};
+use crate::host::{Host, block_on, copy, crash_into, wait_until};
 
 const ROWS: i64 = 100_000;
 
@@ -148,4 +151,106 @@ fn writes_pass_a_change_that_drops_many_rows_and_an_index_that_replaces_another_
         empty.change_schema(ddl);
         assert_eq!((order, checked_schema(&host)), (vec![false, true], checked_schema(&empty)));
     }
+}
+
+/// Runs `large`, and `small` again and again until that has ended. Gives how often it ran.
+fn beside(large: impl FnOnce() + Send, mut small: impl FnMut(i64)) -> i64 {
+    std::thread::scope(|scope| {
+        let large = scope.spawn(large);
+        (0..).take_while(|_| !large.is_finished()).map(&mut small).count() as i64
+    })
+}
+
+#[test]
+fn own_large_writes_lose_no_update_to_their_passers_and_leave_what_a_peer_gets() {
+    let (dir, other) = (tempdir().unwrap(), tempdir().unwrap());
+    let host = Host::found(dir.path(), Options::default());
+    let (disk, mut rng) = (host.disk.clone(), fastrand::Rng::with_seed(1));
+    let large = |sql: &str| drop(block_on(disk.write(vec![sql.into()], Some(sql.into()))).unwrap());
+    large(&format!(
+        "WITH RECURSIVE n(i) AS (SELECT 0 UNION ALL SELECT i + 1 FROM n) INSERT INTO t SELECT i, 0 FROM n LIMIT {ROWS}"
+    ));
+    let raise = "UPDATE t SET v = v + 1000";
+    let raised = beside(
+        || large(raise),
+        |number| {
+            let sql = format!("UPDATE t SET v = v + 1 WHERE k = {}", number * 7919 % ROWS);
+            host.write_keyed(&number.to_string(), &sql).unwrap();
+        },
+    );
+    large(raise);
+    assert!(host.write_keyed("1", "UPDATE t SET v = v + 1 WHERE k = 7919").unwrap().repeated);
+    assert_eq!(host.number("SELECT sum(v) FROM t"), 1000 * ROWS + raised);
+    // Each key is deleted and inserted again several times, so what the large delete knew differs by key.
+    beside(
+        || large("DELETE FROM t WHERE k % 2 = 0"),
+        |_| {
+            let key = rng.i64(0..50) * 1001;
+            let either = [
+                format!("DELETE FROM t WHERE k = {key}"),
+                format!("REPLACE INTO t VALUES ({key}, 1)"),
+            ];
+            host.write(&either[rng.usize(..2)]).unwrap();
+        },
+    );
+    assert_eq!(
+        (
+            host.disk.stats().prepared,
+            host.number("SELECT count(*) FROM t WHERE k % 2 = 0 AND v > 1")
+        ),
+        (3, 0)
+    );
+    checked_schema(&host);
+
+    drop(Host::found(other.path(), Options::default()));
+    let mut peer = Database::open(&other.path().join("data.db")).unwrap();
+    peer.begin().unwrap();
+    for notice in host.notices.try_iter() {
+        let Notice::Event(Event::Committed(txns)) = notice else { continue };
+        txns.iter().for_each(|txn| _ = peer.apply_rows(txn.stamp(), txn.rows()).unwrap());
+    }
+    peer.commit().unwrap();
+    drop(host);
+    let mut own = Database::open(&dir.path().join("data.db")).unwrap();
+    for key in (0..ROWS).map(|key| [Value::Integer(key)]) {
+        assert_eq!(own.inspect(1, &key).unwrap(), peer.inspect(1, &key).unwrap(), "{key:?}");
+    }
+}
+
+#[test]
+fn forks_that_overlap_undo_neither_each_others_rows_nor_their_indexes() {
+    let dir = tempdir().unwrap();
+    let (host, peer) = filled(dir.path());
+    let (all, is_over) = (Vec::from_iter(0..ROWS), AtomicBool::new(false));
+    let (run, disk) = (host.opened.run.clone(), host.disk.clone());
+    host.change_schema("ALTER TABLE t ADD n DEFAULT 0");
+    std::thread::scope(|scope| {
+        let raises = scope.spawn(|| {
+            let raise = |_| {
+                block_on(disk.write(vec!["UPDATE t SET n = n + 1 WHERE k % 4 = 0".into()], None))
+                    .unwrap();
+                run.compact().unwrap();
+            };
+            (0..20).take_while(|_| !is_over.load(Relaxed)).map(raise).count() as i64
+        });
+        for round in 0..3 {
+            host.change_schema(&format!("CREATE INDEX i{round} ON t (v, n)"));
+            let value = format!("the longer value of round {round}, in row ");
+            commit_peers(&host, next(&host, (peer, 0), Op::Update, &all, &value));
+            wait_until("it is built", || host.disk.stats().unbuilt.is_empty());
+            for index in 0..=round {
+                let count =
+                    format!("SELECT count(*) FROM t INDEXED BY i{index} WHERE v = '{value}' || k");
+                assert_eq!(host.number(&count), ROWS);
+            }
+        }
+        is_over.store(true, Relaxed);
+        assert_eq!(raises.join().unwrap() * ROWS / 4, host.number("SELECT sum(n) FROM t"));
+    });
+    checked_schema(&host);
+}
+
+fn commit_peers(host: &Host, txn: Txn) {
+    host.opened.run.apply([txn.clone()]);
+    wait_until("it is applied", || host.disk.with_fleet_state(|it| it.contains(txn.id())));
 }

@@ -11,7 +11,7 @@ use meshrow_api::{ApiError, Code};
 use rustix::fs::StatVfs;
 
 use super::descriptors;
-use super::statement::{Refusal, refuse};
+use super::statement::{Refusal, is_confined, refuse};
 use crate::sums::Sums;
 
 const MAX_BYTES: u64 = 16 << 30;
@@ -140,21 +140,26 @@ pub struct ScratchFile {
     file: File,
     sums: Sums,
     claim: Claim,
-    /// Whether it is a client's. The node's own writes are never refused.
-    is_clients: bool,
+    /// Whether the write in hand is a client's. The node's own are never refused.
+    is_clients: fn() -> bool,
 }
 
 impl ScratchFile {
     pub fn new(dir: &Path) -> io::Result<Self> {
-        Self::open(dir, true)
+        Self::open(dir, || true)
+    }
+
+    /// Its writes are a client's only inside [`confine`](super::confine).
+    pub(crate) fn for_sql(dir: &Path) -> io::Result<Self> {
+        Self::open(dir, is_confined)
     }
 
     pub(crate) fn unlimited(dir: &Path) -> io::Result<Self> {
-        Self::open(dir, false)
+        Self::open(dir, || false)
     }
 
-    fn open(dir: &Path, is_clients: bool) -> io::Result<Self> {
-        if is_clients && !descriptors::may_open() {
+    fn open(dir: &Path, is_clients: fn() -> bool) -> io::Result<Self> {
+        if is_clients() && !descriptors::may_open() {
             return Err(refuse(Refusal::Files).into());
         }
         Ok(Self {
@@ -166,7 +171,7 @@ impl ScratchFile {
     }
 
     pub fn write_all_at(&mut self, bytes: &[u8], at: u64) -> io::Result<()> {
-        if self.is_clients {
+        if (self.is_clients)() {
             self.claim.cover(at + bytes.len() as u64, || rustix::fs::fstatvfs(&self.file))?;
         }
         let read = |out: &mut [u8], at| self.file.read_exact_at(out, at);

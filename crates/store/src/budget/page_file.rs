@@ -82,11 +82,6 @@ impl PageFile {
         Ok(())
     }
 
-    /// Whether the block has reached the file, where it stays at one address.
-    pub fn is_settled(&self, number: u32) -> bool {
-        (number as usize) < self.sums.len()
-    }
-
     fn address(&self, at: usize) -> *mut u8 {
         self.maps[at / MAP_BYTES].as_mut_ptr().wrapping_add(at % MAP_BYTES)
     }

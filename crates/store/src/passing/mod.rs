@@ -26,7 +26,7 @@ use xxhash_rust::xxh3::xxh3_64;
 pub(crate) use self::access::Access;
 use self::access::{Columns, Manner};
 use self::plan::Plan;
-pub use self::slow::SlowWrite;
+pub use self::slow::{Forker, SlowWrite};
 use crate::{Error, Feed, Result};
 
 /// Past this many rows to do again, which take about 30 MB, passers wait.
@@ -198,6 +198,11 @@ impl Judge {
             matches!(&self.inserted, Inserted::Unknown(others) if others.iter().any(is_own));
         self.inserted = Inserted::Known(own);
         !has_met
+    }
+
+    /// The rows to do again so far.
+    fn take_some_to_redo(&mut self) -> Keys {
+        self.to_redo.as_mut().map(std::mem::take).unwrap_or_default()
     }
 
     /// The rows to do again. No more can follow if there are none, or if this `is_last`.

@@ -7,6 +7,7 @@ use std::sync::atomic::AtomicBool;
 use std::time::{Duration, Instant, SystemTime};
 
 use meshrow_api::Statement;
+use meshrow_core::rows::{TableId, Value};
 use meshrow_values::clock;
 
 use super::access::Columns;
@@ -39,6 +40,31 @@ pub struct SlowWrite<'a> {
     /// Gives a workspace that the writer has [shown](crate::Database::show) the latest commit. It is
     /// called just before each run.
     pub open: &'a dyn Fn() -> Result<Workspace>,
+}
+
+/// Takes a large outcome into a fork of the file, and keeps that up to date.
+pub trait Forker {
+    /// Gets the first run, and says whether it has taken it. Its rows may then say what they knew.
+    fn begin(&mut self, local: &mut Local, ran_for: Duration, may_redo: bool) -> bool;
+    /// The effects on the rows with these keys are now those of `redone`, which it may change alike.
+    fn redo(&mut self, local: &mut Local, keys: Vec<(TableId, Vec<Value>)>, redone: &mut Local);
+    /// Waits a little, and says whether it is time for the last round. It gives nothing if it has no fork.
+    fn is_due(&mut self, local: &mut Local) -> Option<bool>;
+    /// The write is about to run again from its start.
+    fn forget(&mut self) {}
+}
+
+/// It takes nothing.
+impl Forker for () {
+    fn begin(&mut self, _: &mut Local, _: Duration, _: bool) -> bool {
+        false
+    }
+
+    fn redo(&mut self, _: &mut Local, _: Vec<(TableId, Vec<Value>)>, _: &mut Local) {}
+
+    fn is_due(&mut self, _: &mut Local) -> Option<bool> {
+        None
+    }
 }
 
 /// A statement that is run again for the rows that passers change.
@@ -74,12 +100,16 @@ impl SlowWrite<'_> {
     /// Gives what [`Database::adopt_local`](crate::Database::adopt_local) needs. From then on only
     /// writes pass that leave it as it is.
     pub fn run(&self) -> Result<Local> {
+        self.run_with(&mut ())
+    }
+
+    pub fn run_with(&self, forker: &mut dyn Forker) -> Result<Local> {
         let mut is_first = true;
         loop {
             let (schema, redone, news) = self.announce(is_first)?;
             let workspace = (self.open)()?;
             if **workspace.schema() == *schema {
-                match self.run_in(workspace, news, &redone)? {
+                match self.run_in(workspace, news, &redone, forker)? {
                     Some(local) => return Ok(local),
                     None => is_first = false,
                 }
@@ -171,11 +201,14 @@ impl SlowWrite<'_> {
         workspace: Workspace,
         news: Option<News>,
         redone: &[Redone],
+        forker: &mut dyn Forker,
     ) -> Result<Option<Local>> {
         let _one_time = clock::stop(Some(SystemTime::now()));
         let (schema, splice) =
             (workspace.schema().clone(), Splice::new(workspace.layouts().into()));
+        let started = Instant::now();
         let local = workspace.run_once(self.request, &self.limits, self.cancel)?;
+        let (ran_for, ends) = (started.elapsed(), local.ends.clone());
         let confirmed = local.ends.len() - local.results.len();
         let mut outcome = Outcome { local, schema, splice, news, confirmed };
         let keyed: Vec<_> = self.judge(|judge| {
@@ -189,27 +222,50 @@ impl SlowWrite<'_> {
                 return Ok(None);
             }
         }
-        match self.follow_passers(outcome, redone) {
-            Err(Error::Client(error)) if error.error == SCHEMA_CHANGED => Ok(None),
-            Err(Error::Blocked) => Ok(None),
-            local => local.map(Some),
+        if forker.begin(&mut outcome.local, ran_for, !redone.is_empty()) {
+            outcome.splice.clear();
+            outcome.local.ends = ends;
         }
+        match self.follow_passers(outcome, redone, forker) {
+            Err(Error::Client(error)) if error.error == SCHEMA_CHANGED => {}
+            Err(Error::Blocked) => {}
+            local => return local.map(Some),
+        }
+        forker.forget();
+        Ok(None)
     }
 
-    fn follow_passers(&self, mut outcome: Outcome, redone: &[Redone]) -> Result<Local> {
+    fn follow_passers(
+        &self,
+        mut outcome: Outcome,
+        redone: &[Redone],
+        forker: &mut dyn Forker,
+    ) -> Result<Local> {
         let (mut befores, mut is_last) = (Vec::new(), false);
+        // The first round is the longest, so it comes before any waiting.
+        let mut is_due = Some(false);
         loop {
-            let mut keys = self.judge(|judge| judge.take_to_redo(is_last))?;
+            let mut keys = self.judge(|judge| match is_due {
+                Some(false) => judge.take_some_to_redo(),
+                _ => judge.take_to_redo(is_last || is_due.is_some()),
+            })?;
             if keys.is_empty() {
-                break;
+                if is_due != Some(false) {
+                    break;
+                }
+                is_due = forker.is_due(&mut outcome.local);
+                continue;
             }
             let started = Instant::now();
-            let Local { before, view, .. } = self.redo(&mut outcome, redone, &mut keys)?;
+            let Local { before, view, .. } = self.redo(&mut outcome, redone, &mut keys, forker)?;
             if let Some((first, later)) = outcome.local.view.as_mut().zip(view) {
                 first.supersede(keys.into_keys().collect(), later);
             }
             befores.insert(0, before);
             is_last = befores.len() >= MAX_ROUNDS || started.elapsed() < QUICK_ROUND;
+            if is_due == Some(false) {
+                is_due = forker.is_due(&mut outcome.local);
+            }
         }
         let Outcome { mut local, splice, confirmed, .. } = outcome;
         if befores.is_empty() {
@@ -229,7 +285,13 @@ impl SlowWrite<'_> {
     }
 
     /// Replaces the effects on these rows by those that the latest commit gives.
-    fn redo(&self, outcome: &mut Outcome, redone: &[Redone], keys: &mut Keys) -> Result<Local> {
+    fn redo(
+        &self,
+        outcome: &mut Outcome,
+        redone: &[Redone],
+        keys: &mut Keys,
+        forker: &mut dyn Forker,
+    ) -> Result<Local> {
         let workspace = outcome.news.as_mut().ok_or(Error::Blocked)?.open(self.open, keys)?;
         let (mut numbers, mut new) = (Vec::new(), Vec::new());
         for Redone { at, statement, layout, time } in redone {
@@ -251,7 +313,7 @@ impl SlowWrite<'_> {
         }
         let (request, confirmed) =
             (Request::Script(Script { new, ..Script::default() }), outcome.confirmed);
-        let splice = outcome.splice()?;
+        outcome.splice()?;
         let ran = workspace.run_once(&request, &self.limits, self.cancel);
         let mut local = ran.map_err(|mut error| {
             if let Error::Client(error) = &mut error {
@@ -261,6 +323,8 @@ impl SlowWrite<'_> {
             }
             error
         })?;
+        forker.redo(&mut outcome.local, keys.values().cloned().collect(), &mut local);
+        let splice = &mut outcome.splice;
         let told = |splice: &Splice| {
             Vec::from_iter(
                 redone.iter().filter(|it| it.at < confirmed).map(|it| splice.tally(it.at)),

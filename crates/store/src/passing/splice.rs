@@ -7,7 +7,9 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use foldhash::HashSet;
-use meshrow_core::rows::{Effect, EffectReader, EffectWriter, TableId, put_alone};
+use meshrow_core::rows::{
+    Effect, EffectReader, EffectWriter, Knew, Op, TableId, put_alone, put_knew,
+};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::Keys;
@@ -26,7 +28,10 @@ struct Chunk {
     table: TableId,
     /// The effect before, encoded alone, since the first may refer to it.
     lead: Vec<u8>,
+    /// They do not begin with what an effect knew.
     bytes: Bytes,
+    /// What its first insert or delete knew, and its last.
+    knew: Option<(Knew, Knew)>,
     /// Of each effect's key.
     hashes: Vec<u64>,
 }
@@ -43,15 +48,21 @@ impl Splice {
         Self { layouts, chunks: Vec::new(), key: Vec::new() }
     }
 
-    /// Adds effects as they were captured. `ends` has the number of each statement that made them,
+    pub fn clear(&mut self) {
+        self.chunks.clear();
+    }
+
+    /// Adds effects. `ends` has the number of each statement that made them,
     /// with the count of effects up to its last.
     pub fn append(&mut self, rows: &Bytes, ends: impl Iterator<Item = (usize, u64)>) -> Result<()> {
         let (mut effects, mut count, mut start) = (EffectReader::new(rows), 0, 0);
-        let (mut lead, mut hashes) = (Vec::new(), Vec::new());
+        let (mut lead, mut hashes, mut knew) = (Vec::new(), Vec::new(), None);
         for (statement, end) in ends {
             while count < end
                 && let Some((effect, body)) = effects.read_with_body()?
             {
+                start = if hashes.is_empty() { body.start } else { start };
+                note_knew(&mut knew, effect);
                 hashes.push(xxh3_64(self.key_of(effect)));
                 count += 1;
                 if count == end || hashes.len() == CHUNK_EFFECTS || body.end - start > CHUNK_BYTES {
@@ -60,6 +71,7 @@ impl Splice {
                         table: effect.table,
                         lead: std::mem::replace(&mut lead, as_lead(effect)),
                         bytes: rows.slice(std::mem::replace(&mut start, body.end)..body.end),
+                        knew: knew.take(),
                         hashes: std::mem::take(&mut hashes),
                     });
                 }
@@ -84,7 +96,8 @@ impl Splice {
     /// Makes a chunk stand alone, without its effects on these rows.
     fn rewrite(&mut self, at: usize, keys: &Keys) -> Result<()> {
         let lead = std::mem::take(&mut self.chunks[at].lead);
-        let whole = [&lead[..], &self.chunks[at].bytes].concat();
+        let first = self.chunks[at].knew.take().map(|(first, _)| saying(first)).unwrap_or_default();
+        let whole = [&lead[..], &first, &self.chunks[at].bytes].concat();
         let (mut effects, mut writer) = (EffectReader::new(&whole), EffectWriter::default());
         let (mut bytes, mut hashes) = (Vec::new(), Vec::new());
         if !lead.is_empty() {
@@ -94,10 +107,13 @@ impl Splice {
             let key = self.key_of(effect);
             if !keys.contains_key(key) {
                 hashes.push(xxh3_64(key));
+                note_knew(&mut self.chunks[at].knew, effect);
                 writer.write(effect.clone(), &mut bytes);
             }
         }
-        (self.chunks[at].bytes, self.chunks[at].hashes) = (bytes.into(), hashes);
+        let start = EffectReader::new(&bytes).read_with_body()?.map_or(0, |(_, body)| body.start);
+        (self.chunks[at].bytes, self.chunks[at].hashes) =
+            (Bytes::from(bytes).slice(start..), hashes);
         Ok(())
     }
 
@@ -125,8 +141,27 @@ impl Splice {
     /// The effects, and how many they are.
     pub fn finish(self, dir: &Arc<Path>) -> Result<(Bytes, u64)> {
         let count = self.chunks.iter().map(|chunk| chunk.hashes.len() as u64).sum();
-        Ok((join(self.chunks.iter().map(|chunk| &chunk.bytes), dir)?, count))
+        let (mut parts, mut said) = (Vec::new(), Knew::Own);
+        for Chunk { bytes, knew, .. } in self.chunks {
+            if let Some((first, last)) = knew {
+                parts.extend((std::mem::replace(&mut said, last) != first).then(|| saying(first)));
+            }
+            parts.push(bytes);
+        }
+        Ok((join(parts.iter(), dir)?, count))
     }
+}
+
+fn note_knew(knew: &mut Option<(Knew, Knew)>, effect: &Effect) {
+    if effect.op != Op::Update {
+        knew.get_or_insert((effect.knew, effect.knew)).1 = effect.knew;
+    }
+}
+
+fn saying(knew: Knew) -> Bytes {
+    let mut bytes = Vec::new();
+    put_knew(&mut bytes, knew);
+    bytes.into()
 }
 
 /// No effect refers to a long value of the one before, so those need no copy.

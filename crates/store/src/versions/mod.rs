@@ -130,9 +130,11 @@ impl Versions {
         let Some(chunk) = self.open.take() else { return Ok(()) };
         self.flushed = true;
         let step = (JOIN_RATE * chunk.len()).max(LEAST_JOIN_STEP.min(self.recent_limit));
+        // A fork may have left the queue far over its limit.
+        let floor = self.recent.bytes().saturating_sub(chunk.len()).max(self.recent_limit);
         self.recent.push(chunk)?;
         if self.recent.bytes() > self.recent_limit {
-            self.spill_to(self.recent_limit - self.recent_limit / SPILL_DIVISOR)?;
+            self.spill_to(floor - self.recent_limit / SPILL_DIVISOR)?;
         }
         if self.spilled.is_joining() {
             self.direct.begin_sql()?;

@@ -48,7 +48,11 @@ impl Pages for Fork {
     }
 
     fn began_as(&self, file: &Checksums) -> Option<u32> {
-        self.0.lock().still.as_ref()?.began_as(file)
+        let overlay = self.0.lock();
+        match &overlay.base {
+            Some(base) => std::ptr::eq(base.main.checksums(), file).then_some(base.commit),
+            None => overlay.still.as_ref()?.began_as(file),
+        }
     }
 
     fn written(&self) -> Vec<u32> {

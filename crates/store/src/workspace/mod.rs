@@ -115,8 +115,12 @@ impl Workspace {
         limits: &Limits,
         cancel: &Arc<AtomicBool>,
     ) -> Result<Local> {
+        if !request.has_savepoints() {
+            // After an error all of this is dropped, so no page need be kept for a rollback.
+            self.conn.execute_batch("PRAGMA main.journal_mode = OFF")?;
+        }
         let local = self.run(request, limits, cancel)?;
-        let view = |seen| View::new(seen, self.dir, self.overlay.lock().base.take());
+        let view = |seen| View::new(seen, self.dir, Arc::new(Fork(self.overlay)));
         Ok(Local { view: self.seen.map(view), ..local })
     }
 

@@ -32,12 +32,22 @@ pub(super) struct Overlay {
     fresh: Option<HashSet<u32>>,
     written: PageFile,
     change_count: u32,
+    is_spoiled: bool,
 }
 
 impl Overlay {
     pub fn new(dir: PathBuf) -> Self {
         let (places, written) = (HashMap::default(), PageFile::new(dir.into()));
-        Self { base: None, still: None, len: 0, places, fresh: None, written, change_count: 0 }
+        Self {
+            base: None,
+            still: None,
+            len: 0,
+            places,
+            fresh: None,
+            written,
+            change_count: 0,
+            is_spoiled: false,
+        }
     }
 
     /// Forgets what was written, and lets go of the snapshot.
@@ -60,10 +70,9 @@ impl Overlay {
         self.start(pages).map(|()| schema)
     }
 
-    /// Becomes a copy of the commit that `base` is reading.
-    pub fn take_over(&mut self, base: Option<Snapshot>) -> Result<()> {
-        self.base = base;
-        self.start(self.base.as_ref().map_or(0, |base| base.pages))
+    /// Lets go of the snapshot, and makes every further read fail.
+    pub fn spoil(&mut self) {
+        (self.base, self.is_spoiled) = (None, true);
     }
 
     /// Becomes a copy of a still for good.
@@ -117,6 +126,9 @@ impl Overlay {
 
     /// Gives zeros where there is nothing.
     pub fn read(&self, at: u64, out: &mut [u8]) -> io::Result<()> {
+        if self.is_spoiled {
+            return Err(io::Error::other("this private copy has been given up"));
+        }
         for (block, offset, part) in fragments(at, out.len(), self.block_bytes()) {
             let out = &mut out[part];
             match (self.places.get(&block), &self.base) {

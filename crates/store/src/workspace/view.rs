@@ -10,16 +10,15 @@ use meshrow_core::ids::HlcTimestamp;
 use meshrow_core::rows::{Knew, Op};
 use rusqlite::Connection;
 
-use super::layer;
-use super::snapshot::Snapshot;
+use super::fork::{Fork, fork_with_pages};
 use crate::Result;
 use crate::versions::Versions;
 
 pub struct View {
     fleet_state: Arc<FleetState>,
     dir: Arc<Path>,
-    /// Until `versions` takes them.
-    pages: Option<Snapshot>,
+    /// As the transaction has left them, which has not touched the versions.
+    pages: Arc<Fork>,
     /// Few transactions need these, and a full queue takes long to read.
     versions: Option<(Versions, Connection)>,
     /// The encoded keys of rows that the transaction did again, each lot with its later view.
@@ -27,11 +26,7 @@ pub struct View {
 }
 
 impl View {
-    pub(super) fn new(
-        fleet_state: Arc<FleetState>,
-        dir: Arc<Path>,
-        pages: Option<Snapshot>,
-    ) -> Self {
+    pub(super) fn new(fleet_state: Arc<FleetState>, dir: Arc<Path>, pages: Arc<Fork>) -> Self {
         Self { fleet_state, dir, pages, versions: None, later: Vec::new() }
     }
 
@@ -40,9 +35,8 @@ impl View {
         self.later.push((keys, later));
     }
 
-    /// Whether some of the transaction's effects are not those that it had on this view.
-    pub fn is_superseded(&self) -> bool {
-        !self.later.is_empty()
+    pub(crate) fn pages(&self) -> Arc<Fork> {
+        self.pages.clone()
     }
 
     /// The view on which the transaction last did the row with this key.
@@ -63,13 +57,19 @@ impl View {
         let (versions, _) = match &mut self.versions {
             Some(opened) => opened,
             None => {
-                let (conn, overlay) = layer::connect(&self.dir)?;
-                overlay.lock().take_over(self.pages.take())?;
+                let (conn, _) = fork_with_pages(self.pages.clone(), &self.dir)?;
                 self.versions.insert((Versions::open(&conn)?, conn))
             }
         };
         let life = versions.get(key, HlcTimestamp::default(), Op::Insert)?.unwrap_or_default().life;
         Ok(life.knew(stamp, versions.pruned()))
+    }
+}
+
+/// A fork of its pages may take long to free, and must not hold up a checkpoint meanwhile.
+impl Drop for View {
+    fn drop(&mut self) {
+        self.pages.0.lock().spoil();
     }
 }
 

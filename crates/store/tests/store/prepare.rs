@@ -152,6 +152,25 @@ fn commits_that_race_the_frames_ahead_leave_another_program_and_a_recovery_the_s
 }
 
 #[test]
+fn a_fork_that_has_missed_a_pruning_takes_the_files_later_writes_alike() {
+    let (rng, [mut node, mut plain]) = (&mut Rng::with_seed(1), fleet(T));
+    let first =
+        [node.write(1, &["INSERT INTO t VALUES (-1, 1, x'')"]), node.write(2, &["DELETE FROM t"])];
+    let large = random(rng, 10, 1000);
+    let fork = fork_with(&mut node, &large, 48 << 20);
+    plain.apply(&[&first[0], &first[1], &large]);
+    let mut times = 3..;
+    publish(&mut node, fork, |node| {
+        node.prune(2);
+        let txn = node.write(times.next().unwrap(), &["REPLACE INTO t VALUES (-1, random(), x'')"]);
+        plain.apply(&[&txn]);
+        vec![txn]
+    });
+    assert!(node.rows("t") == plain.rows("t") && node.db.pruned() == 0);
+    assert!(node.db.inspect(1, &[Value::Integer(-1)]).unwrap().0.is_some());
+}
+
+#[test]
 fn the_writer_writes_only_what_has_changed_since_the_last_round() {
     let (rng, [mut node]) = (&mut Rng::with_seed(1), fleet(T));
     let mut fork = fork_with(&mut node, &random(rng, 1, 20_000), 48 << 20);

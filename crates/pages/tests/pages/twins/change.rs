@@ -116,6 +116,11 @@ impl Change {
         Self { op, key, cells }
     }
 
+    /// Otherwise SQLite may choose a rowid at random.
+    pub fn has_key(&self) -> bool {
+        self.key != [Value::Null] && self.key != [Value::Real(f64::NAN.to_bits())]
+    }
+
     pub fn edit(
         &self,
         editor: &mut Editor,

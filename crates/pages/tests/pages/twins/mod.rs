@@ -102,7 +102,8 @@ impl<'a> Twins<'a> {
             Err(why) if why.to_string().contains("no plain key") => return,
             table => table.unwrap(),
         };
-        for change in self.changes(&shape, self.most_changes / 10) {
+        for change in self.changes(&shape, self.most_changes / 10).iter().filter(|it| it.has_key())
+        {
             assert_eq!(change.run(&conn, &shape).ok(), change.run(&self.by_sql, &shape).ok());
         }
         drop(conn);

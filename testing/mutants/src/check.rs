@@ -1,4 +1,4 @@
-//! The tests and seeds that may catch a bug in the protocol.
+//! The tests and seeds that may catch a bug in the protocol or in the page editor.
 
 use std::fmt;
 use std::path::{Path, PathBuf};
@@ -22,6 +22,8 @@ pub enum Check {
     Core(String),
     /// `sim PATH`: one of the simulator's scripted histories.
     Sim(String),
+    /// `pages PATH`: one of the page editor's tests.
+    Pages(String),
     /// `seed NUMBER`: one of its random runs.
     Seed(String),
 }
@@ -33,8 +35,9 @@ impl TryFrom<String> for Check {
         match text.split_once(' ') {
             Some(("core", test)) => Ok(Self::Core(test.into())),
             Some(("sim", test)) => Ok(Self::Sim(test.into())),
+            Some(("pages", test)) => Ok(Self::Pages(test.into())),
             Some(("seed", seed)) => Ok(Self::Seed(seed.into())),
-            _ => Err("expected `core PATH`, `sim PATH` or `seed NUMBER`"),
+            _ => Err("expected `core PATH`, `sim PATH`, `pages PATH` or `seed NUMBER`"),
         }
     }
 }
@@ -44,6 +47,7 @@ impl fmt::Display for Check {
         match self {
             Self::Core(test) => write!(f, "core {test}"),
             Self::Sim(test) => write!(f, "sim {test}"),
+            Self::Pages(test) => write!(f, "pages {test}"),
             Self::Seed(seed) => write!(f, "seed {seed}"),
         }
     }
@@ -54,6 +58,7 @@ pub struct Programs {
     core: PathBuf,
     sim: PathBuf,
     sweep: PathBuf,
+    pages: PathBuf,
 }
 
 impl Catcher for Programs {
@@ -61,9 +66,11 @@ impl Catcher for Programs {
     type Check = Check;
 
     fn build(copy: Source) -> Result<Self> {
-        let command = "test --no-run -p meshrow-core -p meshrow-sim --lib --test sim";
-        let [core, sim, sweep] = copy.build(command, ["meshrow_core", "sim", "meshrow-sim"])?;
-        Ok(Self { core, sim, sweep })
+        let command = "test --no-run -p meshrow-core -p meshrow-sim -p meshrow-pages \
+                       --lib --test sim --test pages";
+        let [core, sim, sweep, pages] =
+            copy.build(command, ["meshrow_core", "sim", "meshrow-sim", "pages"])?;
+        Ok(Self { core, sim, sweep, pages })
     }
 
     /// Tries the check that the mutant names, and every other one only if that misses the bug.
@@ -93,13 +100,15 @@ impl Programs {
         let core = tests(&self.core).into_iter().map(Check::Core);
         let sim = tests(&self.sim).into_iter().filter(|it| !it.starts_with("seeds::"));
         let seeds = SEEDS.into_iter().flatten().map(|seed| Check::Seed(seed.to_string()));
-        core.chain(sim.map(Check::Sim)).chain(seeds).collect()
+        let pages = tests(&self.pages).into_iter().map(Check::Pages);
+        core.chain(pages).chain(sim.map(Check::Sim)).chain(seeds).collect()
     }
 
     fn passes(&self, check: &Check, mutant: &str) -> bool {
         let (program, option, value) = match check {
             Check::Core(test) => (&self.core, "--exact", test),
             Check::Sim(test) => (&self.sim, "--exact", test),
+            Check::Pages(test) => (&self.pages, "--exact", test),
             Check::Seed(seed) => (&self.sweep, "--replay", seed),
         };
         let mut command = Command::new(program);

@@ -180,3 +180,21 @@ fn a_file_grows_past_the_lock_byte_without_using_its_page() {
     }
     assert!(connect(path).query_row("SELECT a FROM t", [], |row| row.get(0)) == Ok(blob));
 }
+
+#[test]
+fn a_row_grows_and_shrinks_through_every_length_and_by_whole_pages() {
+    for options in ["", "WITHOUT ROWID"] {
+        let mut case = case(&format!(
+            "PRAGMA page_size = 512; CREATE TABLE t (k INTEGER PRIMARY KEY, a) {options}"
+        ));
+        for len in (0..1100).flat_map(|len| [len, len + 508]) {
+            let cells = [(1, Blob(&[7; 2000][..len]))];
+            let outcome = case.editor.upsert(&mut case.store, &case.table, [Integer(1)], cells);
+            assert_eq!(outcome.unwrap(), Outcome::Done);
+            fs::write(&case.path, case.store.memory.bytes()).unwrap();
+            let select = "SELECT a, integrity_check FROM t, pragma_integrity_check";
+            let found = connect(&case.path).query_row(select, [], |row| row.try_into());
+            assert_eq!(found, Ok((vec![7u8; len], "ok".to_owned())));
+        }
+    }
+}

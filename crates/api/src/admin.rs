@@ -105,10 +105,20 @@ pub struct Status {
     pub warnings: Vec<String>,
     /// Whether one of those says that its rows differ from its peers', or did until they were mended.
     pub diverged: bool,
+    /// Whether one says that the fleet has forked.
+    pub has_forked: bool,
+    /// How many of them only say that a replaced disk has yet to be retired.
+    pub old_disk_warnings: u64,
     pub peers: Vec<Peer>,
     pub regions: Vec<Region>,
     /// The last ten minutes, oldest first, leaving out windows in which nothing arrived.
     pub lag: Vec<Lag>,
+    /// The latest lag of peers' reports, which they send for a while after any node has written.
+    pub report_lag: Option<Lag>,
+    /// Row changes applied, this node's and its peers', over the last few seconds.
+    pub rows_per_second: f64,
+    /// Set if the engine does not answer. All that this says of the fleet is then that old.
+    pub view_age_seconds: Option<f64>,
     pub counters: Counters,
 }
 

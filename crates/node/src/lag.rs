@@ -6,6 +6,7 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use meshrow_api::Lag;
+use meshrow_core::control::Control;
 use meshrow_core::fleet_state::FleetState;
 use meshrow_core::ids::{MILLI, Micros, OriginId, SECOND};
 use meshrow_core::timeline::Timeline;
@@ -18,6 +19,8 @@ const BUCKETS: [f64; 14] =
     [0.01, 0.025, 0.05, 0.1, 0.15, 0.2, 0.3, 0.5, 1., 2.5, 10., 30., 300., 3600.];
 
 pub(crate) struct LagMeter {
+    /// Which transactions it times.
+    counts: fn(&Txn) -> bool,
     pub histogram: prometheus::Histogram,
     /// When the open window began.
     began: Micros,
@@ -30,10 +33,20 @@ pub(crate) struct LagMeter {
 }
 
 impl LagMeter {
-    pub fn new() -> Self {
+    pub fn of_writes() -> Self {
+        Self::new(|txn| txn.control().is_none())
+    }
+
+    /// Reports travel as writes do, so they show the lag from peers that write nothing.
+    pub fn of_reports() -> Self {
+        Self::new(|txn| matches!(txn.control(), Some(Control::Report(_))))
+    }
+
+    fn new(counts: fn(&Txn) -> bool) -> Self {
         let help = "Time from a peer's transaction's stamp until it was committed here";
         let options = prometheus::histogram_opts!("meshrow_lag_seconds", help, BUCKETS.to_vec());
         Self {
+            counts,
             histogram: prometheus::Histogram::with_opts(options).expect("the options are valid"),
             began: 0,
             open: hdrhistogram::Histogram::new(2).expect("two digits are allowed"),
@@ -52,7 +65,7 @@ impl LagMeter {
         fleet_state: &FleetState,
     ) {
         self.roll(clock.time(steady), fleet_state);
-        for txn in txns.iter().filter(|txn| txn.control().is_none() && txn.id().origin != own) {
+        for txn in txns.iter().filter(|txn| (self.counts)(txn) && txn.id().origin != own) {
             let Some(lag) = clock.age(txn.stamp().time, steady) else { continue };
             self.histogram.observe(lag as f64 / SECOND as f64);
             // It grows to fit any value that is a clock's.

@@ -121,6 +121,7 @@ async fn live<F: Future<Output = ()> + Send + 'static>(
         Node::new(config.clone(), disk.clone(), link.clone(), transport.clone(), clients.clone());
     tokio::spawn(vitals::take_pulse(link.clone()));
     tokio::spawn(seeds::follow(config.seeds, move |seeds| link.send(Input::Seeds(seeds))));
+    clients.first.spawn(node.clone().sample_rate());
     tokio::spawn(node.clone().follow_members());
     tokio::spawn(node.clone().settle_votes());
     tokio::spawn(node.clone().reload_at_each(hang_ups));

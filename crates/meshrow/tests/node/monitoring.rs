@@ -1,7 +1,11 @@
 //! Metrics and the status page.
 
+mod alerts;
+mod page;
+
 use std::process::Command;
 
+use crate::grants::{As, log_in, node_with_tokens};
 use crate::harness::{Http, TestFleet, eventually};
 use crate::process::Process;
 
@@ -28,6 +32,32 @@ fn metrics_and_the_page_show_lag_and_a_node_that_is_down() {
     assert!(page.contains("Down or cut off</b>n2") && page.contains("<svg"), "{page}");
 }
 
+#[tokio::test]
+async fn requests_errors_and_rows_are_counted_by_interface_table_and_token() {
+    let (node, _dir) = node_with_tokens();
+    let [ops, prom, agent] = ["ops", "prom", "agent"].map(|name| As(&node.http, name));
+    agent.write("INSERT INTO health VALUES (1, 'up'), (2, 'up')").ok();
+    agent.query("SELECT 1").rows();
+    agent.query("SELECT nothing");
+    let pg = log_in(&node, "bulk").await.unwrap();
+    pg.batch_execute("DELETE FROM health").await.unwrap();
+    pg.batch_execute("INSERT INTO routes VALUES (1, 'again')").await.unwrap_err();
+    for line in [
+        r#"meshrow_request_seconds_count{interface="http",kind="query"} 2"#,
+        r#"meshrow_request_seconds_count{interface="http",kind="write"} 3"#,
+        r#"meshrow_request_seconds_count{interface="postgres",kind="sql"} 2"#,
+        r#"meshrow_request_errors_total{code="400",interface="http",kind="query"} 1"#,
+        r#"meshrow_request_errors_total{code="23505",interface="postgres",kind="sql"} 1"#,
+        r#"meshrow_rows_written_total{client="agent",op="insert",table="health"} 2"#,
+        r#"meshrow_rows_written_total{client="bulk",op="delete",table="health"} 2"#,
+    ] {
+        eventually(line, || ops.get("/metrics").body.lines().any(|it| it == line));
+    }
+    let unnamed = r#"meshrow_rows_written_total{client="ops",op="insert",table=""} 2"#;
+    eventually(unnamed, || prom.get("/metrics").body.contains(unnamed));
+    assert!(!prom.get("/metrics").body.contains("certs") && !prom.get("/").body.contains("certs"));
+}
+
 #[test]
 fn each_region_has_one_main_relay_and_two_spares() {
     let fleet = TestFleet::up(8, 2);
@@ -45,8 +75,9 @@ fn every_metric_that_the_alert_rules_use_exists() {
     let dir = tempfile::tempdir().unwrap();
     let node = Process::start(dir.path(), &[]);
     node.http.await_health();
+    node.http.write("a mistake, so that errors have a count");
     let metrics = node.http.get("/metrics").body;
-    let words = include_str!("../../../../deploy/alerts.yml").split([' ', '(', ')', '[']);
+    let words = include_str!("../../../../deploy/alerts.yml").split([' ', '(', ')', '[', '{']);
     let used: Vec<_> = words.filter(|word| word.starts_with("meshrow_")).map(str::trim).collect();
     assert!(used.len() > 5);
     for name in used {

@@ -10,7 +10,7 @@ use crate::members::await_voters;
 use crate::process::{Process, meshrow};
 
 /// Three nodes with rows 1 to 10, each of value 0. Then n2 is cut off.
-fn with_n2_cut_off() -> TestFleet {
+pub fn with_n2_cut_off() -> TestFleet {
     let fleet = TestFleet::up(3, 1);
     let rows = fleet.n(0).write(&format!("{} INSERT INTO items SELECT i, 0 FROM n", numbers(10)));
     fleet.n(2).rows_after(&rows.token(), "SELECT 1");
@@ -19,7 +19,7 @@ fn with_n2_cut_off() -> TestFleet {
 }
 
 /// Retires n2, and lets it return once the fleet has pruned its versions and tombstones.
-fn strand(fleet: &TestFleet, transactions: u64) {
+pub fn strand(fleet: &TestFleet, transactions: u64) {
     let (peer, node) = (fleet.n(0), fleet.n(2));
     let before = peer.status()["prune_point"].clone();
     eventually("n2 is retired", || peer.post("/v1/members/n2/retire", "").status == 200);

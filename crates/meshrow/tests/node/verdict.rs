@@ -27,7 +27,7 @@ impl Hung {
     }
 
     /// The engine has the process's first thread.
-    fn engine(node: &Http) -> Self {
+    pub fn engine(node: &Http) -> Self {
         Self::thread(node.status()["pid"].to_string().parse().unwrap())
     }
 

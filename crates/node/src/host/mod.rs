@@ -68,6 +68,7 @@ pub(crate) struct Running {
     pub member: MemberId,
     pub origin: OriginId,
     pub lag: LagMeter,
+    pub report_lag: LagMeter,
     pub backlogs: Backlogs,
     pub run: Run,
     clock: Clock,
@@ -125,7 +126,9 @@ impl Running {
             let at = now.steady.saturating_sub(age);
             self.engine.time_commit(at, txns);
             let timeline = self.engine.clocks().timeline();
-            self.lag.record(timeline, at, txns, self.origin, self.engine.fleet_state());
+            for meter in [&mut self.lag, &mut self.report_lag] {
+                meter.record(timeline, at, txns, self.origin, self.engine.fleet_state());
+            }
             self.backlogs.count(txns);
             self.is_judge_outdated |= txns
                 .iter()
@@ -250,9 +253,9 @@ impl Host {
         running.forget_gone_callers(now.steady);
         if running.engine.deadline() <= now.steady {
             running.engine.tick(now);
-            running
-                .lag
-                .roll(running.engine.clocks().wall(now.steady), running.engine.fleet_state());
+            for meter in [&mut running.lag, &mut running.report_lag] {
+                meter.roll(running.engine.clocks().wall(now.steady), running.engine.fleet_state());
+            }
             running.backlogs.review(now.steady, running.engine.fleet_state());
             running.log_clock_warnings(now.steady);
             self.perform_all();
@@ -377,7 +380,8 @@ impl Host {
             engine,
             member,
             origin,
-            lag: LagMeter::new(),
+            lag: LagMeter::of_writes(),
+            report_lag: LagMeter::of_reports(),
             backlogs: Backlogs::default(),
             run,
             clock: self.clock.clone(),

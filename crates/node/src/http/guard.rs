@@ -20,7 +20,7 @@ fn required_role(method: &Method, path: &str) -> Option<Role> {
     let reads = ["/v1/queries", "/v1/subscriptions", "/v1/updates/", "/v1/changes"];
     match path {
         "/v1/health" => None,
-        "/" | "/metrics" | "/v1/status" | "/v1/members" => Some(Role::Metrics),
+        "/" | "/refresh.js" | "/metrics" | "/v1/status" | "/v1/members" => Some(Role::Metrics),
         "/v1/transactions" => Some(Role::Write),
         "/v1/verify" => Some(Role::Admin),
         _ if ["/v1/stranded", "/v1/backup", "/v1/undo"].iter().any(|it| path.starts_with(it)) => {
@@ -58,7 +58,8 @@ pub(super) fn admit<B>(
         if request.headers().contains_key(AUTHORIZATION) {
             record::failed_login("http", from, None);
         }
-        let reason = "this node needs a valid token: send `Authorization: Bearer TOKEN`";
+        let reason = "this node needs a valid token: send `Authorization: Bearer TOKEN`. In a browser, \
+                      give it as the password, with any user name";
         let mut response = Failure(ApiError::new(Code::Unauthorized, reason)).into_response();
         // A browser then asks for the token as a password, which opens the status page.
         // Chromium reads only one challenge from each header.
@@ -73,7 +74,13 @@ pub(super) fn admit<B>(
 
 fn token(headers: &HeaderMap) -> Option<String> {
     let bearer = headers.typed_get::<Authorization<Bearer>>().map(|it| it.token().to_owned());
-    bearer.or_else(|| Some(headers.typed_get::<Authorization<Basic>>()?.password().to_owned()))
+    // A browser's dialog cannot say which of its two fields is meant.
+    let basic = || headers.typed_get::<Authorization<Basic>>();
+    bearer.or_else(|| {
+        basic().map(|it| {
+            if it.password().is_empty() { it.username() } else { it.password() }.to_owned()
+        })
+    })
 }
 
 /// The reply to a request that the node has no room for. `full` is the reason, if it has none for

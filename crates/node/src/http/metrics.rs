@@ -1,9 +1,13 @@
 //! `GET /metrics`, in Prometheus's text format.
 
-use meshrow_api::Status;
-use prometheus::{Counter, Gauge, Histogram, Registry, TextEncoder};
+use meshrow_api::{State, Status, TableChanges};
+use prometheus::{Counter, Gauge, Histogram, IntCounterVec, Registry, TextEncoder, opts};
 
-pub(super) fn render(status: &Status, lag: Option<Histogram>) -> prometheus::Result<String> {
+pub(super) fn render(
+    status: &Status,
+    lag: Option<Histogram>,
+    written: &[(String, TableChanges)],
+) -> prometheus::Result<String> {
     let registry = Registry::new();
     for (name, help, value) in gauges(status) {
         let gauge = Gauge::new(format!("meshrow_{name}"), help)?;
@@ -18,12 +22,21 @@ pub(super) fn render(status: &Status, lag: Option<Histogram>) -> prometheus::Res
     if let Some(lag) = lag {
         registry.register(Box::new(lag))?;
     }
+    let rows = opts!("meshrow_rows_written_total", "Row changes made by this node's clients");
+    let rows = IntCounterVec::new(rows, &["client", "table", "op"])?;
+    for (client, TableChanges { table, inserted, updated, deleted }) in written {
+        for (op, count) in [("insert", inserted), ("update", updated), ("delete", deleted)] {
+            rows.with_label_values(&[client, table.as_deref().unwrap_or(""), op]).inc_by(*count);
+        }
+    }
+    registry.register(Box::new(rows))?;
+    crate::requests::register(&registry)?;
     TextEncoder::new().encode_to_string(&registry.gather())
 }
 
 type Metric = (&'static str, &'static str, f64);
 
-fn gauges(status: &Status) -> [Metric; 18] {
+fn gauges(status: &Status) -> [Metric; 20] {
     let up = status.peers.iter().filter(|peer| peer.alive).count();
     let snapshot = status.snapshot.clone().unwrap_or_default();
     [
@@ -32,6 +45,16 @@ fn gauges(status: &Status) -> [Metric; 18] {
             "stale_seconds",
             "Time since it last held all that most voters did",
             status.stale_seconds.unwrap_or(f64::INFINITY),
+        ),
+        (
+            "stalled",
+            "1 if its engine or its writer makes no progress",
+            (status.state == State::Stalled).into(),
+        ),
+        (
+            "old_disk_warnings",
+            "Warnings that a replaced disk has yet to be retired",
+            status.old_disk_warnings as f64,
         ),
         ("warnings", "Conditions that need an operator", status.warnings.len() as f64),
         (

@@ -17,7 +17,7 @@ use std::net::SocketAddr;
 use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use axum::Router;
 use axum::body::Body;
@@ -36,7 +36,7 @@ use tokio_rustls::TlsAcceptor;
 
 use self::unheeded::Unheeded;
 use crate::threads::Socket;
-use crate::{Access, Node, Vital, keep_place};
+use crate::{Access, Node, RequestKind, Vital, keep_place};
 
 /// How long requests in progress get to finish at shutdown.
 const DRAIN_TIME: Duration = Duration::from_secs(5);
@@ -109,6 +109,7 @@ where
     let (unheeded, has_asked) = (Arc::<Unheeded>::default(), AtomicBool::new(false));
     let service = service_fn(|mut request: Request<Incoming>| {
         has_asked.store(true, Relaxed);
+        let (kind, began) = (RequestKind::of_path(request.uri().path()), Instant::now());
         let (access, is_public) = (node.access(), guard::is_public(&request));
         let (user, refusal) = match guard::admit(&access, &request, from) {
             Ok(user) => (user.inspect(|user| users.add(user)), None),
@@ -132,11 +133,13 @@ where
             }
         };
         let user = user.map(|user| (node.clone(), user));
-        async {
+        async move {
             let reply = match routed {
                 Ok(reply) => removal::bound(reply.await?, user),
                 Err(refusal) => refusal,
             };
+            let error = Some(reply.status()).filter(|status| !status.is_success());
+            kind.inspect(|kind| kind.count(began, error.as_ref().map(|it| it.as_str())));
             Ok::<_, std::convert::Infallible>(match tally {
                 Some(tally) => Box::pin(tally.follow(reply)).await,
                 None => reply,

@@ -30,6 +30,7 @@ pub(super) struct App {
 pub(super) fn router(node: Node) -> Router {
     Router::new()
         .route("/", get(status_page))
+        .route("/refresh.js", get(async || reply::with_type("text/javascript", page::SCRIPT)))
         .route("/metrics", get(metrics))
         .route(
             "/v1/transactions",
@@ -175,11 +176,13 @@ async fn status(
 }
 
 async fn status_page(State(app): State<App>, Extension(caller): Who) -> impl IntoResponse {
-    ([(CONTENT_SECURITY_POLICY, page::POLICY)], Html(page::render(&app.node.status(&caller).await)))
+    let (status, sizes) = tokio::join!(app.node.status(&caller), app.node.table_sizes(&caller));
+    ([(CONTENT_SECURITY_POLICY, page::POLICY)], Html(page::render(&status, sizes.as_ref())))
 }
 
 async fn metrics(State(app): State<App>, Extension(caller): Who) -> Reply {
-    let text = metrics::render(&app.node.status(&caller).await, app.node.lag_histogram());
+    let (status, written) = tokio::join!(app.node.status(&caller), app.node.rows_written(&caller));
+    let text = metrics::render(&status, app.node.lag_histogram(), &written);
     let text = text.map_err(|error| ApiError::new(Code::Internal, error))?;
     Ok(reply::with_type(prometheus::TEXT_FORMAT, text))
 }

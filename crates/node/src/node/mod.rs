@@ -6,6 +6,7 @@ mod cancel;
 mod changes;
 mod decree;
 mod eviction;
+mod figures;
 mod handover;
 mod history;
 mod live;
@@ -38,6 +39,7 @@ use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::watch;
 use tokio::task::JoinHandle;
 
+pub(crate) use self::figures::Sizes;
 pub(crate) use self::handover::NOT_HANDED_OVER;
 pub use self::handover::StoppedLast;
 pub use self::history::UndoOptions;
@@ -92,6 +94,7 @@ struct Shared {
     /// Scans read the whole file, so they take turns.
     scanning: Arc<tokio::sync::Mutex<()>>,
     history: history::Turns,
+    figures: figures::Figures,
     last_view: status::LastView,
     /// The warning about the last peer heard from another fleet or fork, and its time.
     estranged: parking_lot::Mutex<Option<(String, Instant)>>,
@@ -130,6 +133,7 @@ impl Node {
             questions: ask::Questions::default(),
             scanning: Arc::default(),
             history: history::Turns::default(),
+            figures: figures::Figures::default(),
             last_view: status::LastView::default(),
             estranged: Default::default(),
         }))

@@ -61,6 +61,7 @@ impl Node {
                 .chain(disk.uncomputable.into_iter().chain(disk.index_error).map(of_rows))
                 .chain(fleet.warnings)
                 .collect(),
+            rows_per_second: self.rows_per_second(disk.rows_applied),
             backlog: fleet.backlog.max(disk.queued),
             counters: Counters {
                 peer_bytes_in: links.bytes_in + links.datagram_bytes_in,
@@ -106,6 +107,7 @@ impl Node {
         let mut status = status.clone();
         if !is_current {
             let age = at.elapsed();
+            status.view_age_seconds = Some(age.as_secs_f64());
             status.stale_seconds = status.stale_seconds.map(|stale| stale + age.as_secs_f64());
             status.warnings.push(format!(
                 "this node's engine does not answer, so its view of the fleet is {} s old",
@@ -135,9 +137,12 @@ pub(super) fn by_name(name: &str) -> (&str, usize, &str) {
 
 fn fleet_status(running: &Running, region: String, has_grace: bool) -> Status {
     let (fleet_state, status) = (running.engine.fleet_state(), running.engine.status());
+    let [of_voters, of_old_disks] = member_warnings(fleet_state, &status, has_grace);
+    let old_disk_warnings = of_old_disks.len() as u64;
     let warnings = [
         running.clock_warnings(),
-        member_warnings(fleet_state, &status, has_grace),
+        of_voters,
+        of_old_disks,
         fork_warning(running),
         Vec::from_iter(running.engine.needs_operator().then(|| OLD_VOTES.to_owned())),
         Vec::from_iter(running.engine.awaits_proof().then(|| UNPROVEN.to_owned())),
@@ -164,6 +169,8 @@ fn fleet_status(running: &Running, region: String, has_grace: bool) -> Status {
     let holders = status.holding_back.iter().filter_map(|(id, _)| fleet_state.member(*id));
     Status {
         warnings,
+        old_disk_warnings,
+        has_forked: running.engine.other_side().next().is_some(),
         fleet: fleet_state.fleet().to_string(),
         member: running.member.to_string(),
         origin: running.origin.to_string(),
@@ -178,9 +185,10 @@ fn fleet_status(running: &Running, region: String, has_grace: bool) -> Status {
         prune_point: fleet_state.prune_point(),
         pruning_held_by: holders.map(|member| member.member_info.name.clone()).collect(),
         backlog: status.behind,
-        regions: regions(region, &peers, &running.lag),
+        regions: regions(region, &peers, [&running.lag, &running.report_lag]),
         peers,
         lag: running.lag.history(),
+        report_lag: running.report_lag.history().pop(),
         counters: Counters {
             pushes: status.pushes,
             duplicate_pushes: status.duplicate_pushes,
@@ -204,11 +212,12 @@ fn fork_warning(running: &Running) -> Vec<String> {
     Vec::from_iter((!ids.is_empty()).then_some(warning))
 }
 
+/// Those about voters, and those about replaced disks.
 fn member_warnings(
     fleet_state: &FleetState,
     status: &engine::Status,
     has_grace: bool,
-) -> Vec<String> {
+) -> [Vec<String>; 2] {
     let name = |id: &MemberId| {
         fleet_state.member(*id).map_or("a member", |it| it.member_info.name.as_str())
     };
@@ -256,17 +265,17 @@ fn member_warnings(
             doubted.join(" ")
         )
     });
-    stuck.into_iter().chain(doubted).chain(kept).chain(replaced).collect()
+    [stuck.into_iter().chain(doubted).collect(), kept.into_iter().chain(replaced).collect()]
 }
 
-fn regions(own: String, peers: &[Peer], lag: &LagMeter) -> Vec<Region> {
+fn regions(own: String, peers: &[Peer], meters: [&LagMeter; 2]) -> Vec<Region> {
     let mut regions = BTreeMap::from([(own, (1, 1))]);
     for peer in peers {
         let (nodes, up) = regions.entry(peer.region.clone()).or_default();
         (*nodes, *up) = (*nodes + 1, *up + u64::from(peer.alive));
     }
     let region = |(name, (nodes, up)): (String, _)| Region {
-        lag_ms: lag.mean_ms_from(&name).filter(|_| up > 0),
+        lag_ms: meters.iter().find_map(|it| it.mean_ms_from(&name)).filter(|_| up > 0),
         name,
         nodes,
         up,

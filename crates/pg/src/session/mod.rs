@@ -181,9 +181,10 @@ impl Session {
 
     async fn converse(&mut self) -> Result<()> {
         // After an error in the extended protocol, all is ignored up to the next Sync.
-        let mut skipping = false;
+        let (mut failure, mut exchange_began) = (None, None);
         loop {
             let request = self.receive().await?;
+            let began = *exchange_began.get_or_insert_with(std::time::Instant::now);
             self.begin_statement();
             self.commit_follows = false;
             let ends_exchange = matches!(request, Request::Sync(_) | Request::Query(_));
@@ -191,7 +192,7 @@ impl Session {
                 Request::Terminate(_) => return Ok(()),
                 Request::Sync(_) => self.end_implicit_transaction().await,
                 Request::Flush(_) => self.link.wire.flush().await,
-                _ if skipping => continue,
+                _ if failure.is_some() => continue,
                 Request::Query(query) => self.query(&query.query).await,
                 other => self.extended_request(other).await,
             };
@@ -205,10 +206,11 @@ impl Session {
                 self.fail_transaction();
                 self.link.wire.send_error(&error)?;
                 self.link.wire.flush().await?;
-                skipping = true;
+                failure = Some(error.state);
             }
             if ends_exchange {
-                skipping = false;
+                meshrow_node::RequestKind::Postgres.count(began, failure.take());
+                exchange_began = None;
                 self.send_ready().await?;
             }
             self.link.wire.make_room().await?;

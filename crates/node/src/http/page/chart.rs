@@ -1,4 +1,6 @@
-//! Lag over time, as inline SVG.
+//! Lag over time. Only the lines are SVG, so the labels keep their size at any width.
+//!
+//! The scale is logarithmic, so that one spike does not flatten the rest.
 
 use std::fmt::Write;
 
@@ -6,51 +8,68 @@ use maud::{Markup, html};
 use meshrow_api::Lag;
 use meshrow_api::words::ago;
 
-const WIDTH: f64 = 1000.;
-const HEIGHT: f64 = 150.;
-/// Room for the labels, left of and below the plot.
-const MARGIN: f64 = 64.;
+/// The side of the square that is stretched over the plot.
+const SIDE: f64 = 1000.;
 /// Windows further apart than this are not joined by a line.
 const GAP_MICROS: u64 = 5_000_000;
 const MIN_SPAN_MICROS: u64 = 60_000_000;
+/// The values that may get a line, in milliseconds.
+const TICKS: [u64; 8] = [1, 10, 100, 1000, 10_000, 120_000, 1_200_000, 10_800_000];
 
 pub(super) fn lag(history: &[Lag]) -> Markup {
     let (Some(first), Some(last)) = (history.first(), history.last()) else {
         return html! { p { small { "No other node's write has arrived in the last ten minutes." } } };
     };
     let start = first.at.min(last.at.saturating_sub(MIN_SPAN_MICROS));
-    let top = round_up(history.iter().map(|lag| lag.p99_ms).max().unwrap_or(0));
-    let y = |ms: u64| HEIGHT * (1. - ms as f64 / top as f64);
+    let ticks = ticks_around(history);
+    let (low, high) = (ticks[0], ticks[ticks.len() - 1]);
+    let y =
+        |ms: u64| SIDE * (high as f64 / ms.clamp(low, high) as f64).log(high as f64 / low as f64);
     let line = |value: fn(&Lag) -> u64| {
         let (mut path, mut previous) = (String::new(), 0);
         for lag in history {
-            let x = WIDTH * (lag.at - start) as f64 / (last.at - start) as f64;
+            let x = SIDE * (lag.at - start) as f64 / (last.at - start) as f64;
             let pen = if lag.at - previous > GAP_MICROS { 'M' } else { 'L' };
             // The stroke of no length shows a lone window as a dot.
-            let _ = write!(path, "{pen}{x:.0} {:.1}h0", y(value(lag)));
+            let _ = write!(path, "{pen}{x:.0} {:.0}h0", y(value(lag)));
             previous = lag.at;
         }
         path
     };
-    let frame = format!("-{MARGIN} -10 {} {}", WIDTH + MARGIN + 40., HEIGHT + 34.);
     html! {
-        svg viewBox=(frame) role="img" aria-label="Median and p99 lag over time" {
-            @for ms in [0, top / 2, top] {
-                path.grid d={ "M0 " (y(ms)) "H" (WIDTH) } {}
-                text x="-8" y=(y(ms) + 4.) text-anchor="end" { (ms) " ms" }
+        div.chart {
+            div.plot {
+                @for &ms in ticks {
+                    div.tick style={ "top:" (format!("{:.1}%", 100. * y(ms) / SIDE)) } { small { (super::millis(ms)) } }
+                }
+                svg viewBox={ "0 0 " (SIDE) " " (SIDE) } preserveAspectRatio="none" role="img" aria-label="Median and p99 lag over time" {
+                    path.p50 d=(line(|lag| lag.p50_ms)) {}
+                    path.p99 d=(line(|lag| lag.p99_ms)) {}
+                }
             }
-            path.p50 d=(line(|lag| lag.p50_ms)) {}
-            path.p99 d=(line(|lag| lag.p99_ms)) {}
-            text x=(WIDTH + 8.) y=(y(last.p99_ms)) { "p99" }
-            text x=(WIDTH + 8.) y=(y(last.p50_ms) + 12.) { "p50" }
-            text y=(HEIGHT + 20.) { (ago(start)) }
-            text x=(WIDTH) y=(HEIGHT + 20.) text-anchor="end" { (ago(last.at)) }
+            div.axis { small { (ago(start)) } small { b.p99 { "p99" } " and median" } small { (ago(last.at)) } }
         }
     }
 }
 
-/// The next of 10, 20, 50, 100, 200…
-fn round_up(ms: u64) -> u64 {
-    let steps = (1..18).flat_map(|power| [1, 2, 5].map(|digit| digit * 10u64.pow(power)));
-    steps.into_iter().find(|step| *step >= ms).unwrap_or(ms)
+/// At least two.
+fn ticks_around(history: &[Lag]) -> &'static [u64] {
+    let is_below_all = |tick: &u64| history.iter().all(|lag| *tick <= lag.p50_ms);
+    let first = TICKS.partition_point(is_below_all).clamp(1, TICKS.len() - 1) - 1;
+    let last = TICKS.partition_point(|tick| history.iter().any(|lag| *tick < lag.p99_ms));
+    &TICKS[first..=last.clamp(first + 1, TICKS.len() - 1)]
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_scale_spans_the_lags_in_few_lines() {
+        let ticks = |p50_ms, p99_ms| ticks_around(&[Lag { p50_ms, p99_ms, ..Lag::default() }]);
+        assert_eq!(ticks(48, 90), [10, 100]);
+        assert_eq!(ticks(0, 0), [1, 10]);
+        assert_eq!(ticks(48, 200_000), &TICKS[1..7]);
+        assert_eq!(ticks(u64::MAX, u64::MAX), &TICKS[6..]);
+    }
 }

@@ -1,39 +1,46 @@
-//! The status page. It is plain HTML that reloads itself, with no script and no outside assets.
+//! The status page. It is plain HTML with no outside assets, and a script only keeps it current.
 
 mod chart;
+mod verdicts;
 
 use maud::{DOCTYPE, Markup, PreEscaped, html};
 use meshrow_api::words::{ago, size, span};
-use meshrow_api::{Peer, Region, State, Status};
+use meshrow_api::{Peer, Region, Status};
 
-/// Lets the page load nothing, and no other site frame it.
-pub(super) const POLICY: &str =
-    "default-src 'none'; style-src 'unsafe-inline'; img-src data:; frame-ancestors 'none'";
-/// A longer list would push the regions off the screen.
-const MAX_NAMES: usize = 40;
+use crate::node::Sizes;
 
-pub(super) fn render(status: &Status) -> String {
+/// Lets the page load nothing but itself and its script, and no other site frame it.
+pub(super) const POLICY: &str = "default-src 'none'; script-src 'self'; connect-src 'self'; \
+                                 style-src 'unsafe-inline'; img-src data:; frame-ancestors 'none'";
+pub(super) const SCRIPT: &str = include_str!("refresh.js");
+/// In a larger fleet, a node is a dot.
+const MAX_NAMED_PEERS: usize = 60;
+const MAX_TABLES: usize = 50;
+
+pub(super) fn render(status: &Status, sizes: Option<&Sizes>) -> String {
     let page = html! {
         (DOCTYPE)
         html lang="en" {
             head {
                 meta charset="utf-8";
                 meta name="viewport" content="width=device-width, initial-scale=1";
-                meta http-equiv="refresh" content="5";
                 link rel="icon" href="data:,";
                 title { (status.name) " · Meshrow" }
                 style { (PreEscaped(include_str!("style.css"))) }
+                script type="module" src="refresh.js" {}
+                noscript { meta http-equiv="refresh" content="5"; }
             }
             body {
-                (heading(status))
-                (figures(status))
-                (attention(status))
-                section { h2 { "Lag into this node" } (chart::lag(&status.lag)) }
-                section {
-                    h2 { "Regions" small { "with the mean lag of their writes to this node" } }
+                header #heading { (heading(status)) }
+                section #verdicts { (verdicts::verdicts(status)) }
+                dl #figures { (figures(status)) }
+                section #lag { h2 { "Lag into this node" } (chart::lag(&status.lag)) }
+                section #regions {
+                    h2 { "Regions" small { "with the mean lag from each to this node" } }
                     div.regions { @for region in &status.regions { (tile(region, status)) } }
                 }
-                footer {
+                section #tables { @if let Some(sizes) = sizes { (tables(sizes)) } }
+                footer #footer {
                     "Member " (status.member) " of fleet " (status.fleet) " · "
                     a href="v1/status" { "JSON" } " · " a href="metrics" { "metrics" }
                 }
@@ -43,37 +50,42 @@ pub(super) fn render(status: &Status) -> String {
     page.into_string()
 }
 
+fn millis(ms: u64) -> String {
+    match ms {
+        ..1000 => format!("{ms} ms"),
+        1000..10_000 => format!("{} s", (ms / 100) as f64 / 10.),
+        _ => span(ms / 1000),
+    }
+}
+
 fn heading(status: &Status) -> Markup {
-    let tone = match status.state {
-        State::Ready => "good",
-        State::ReadOnly | State::Stalled | State::Stopping => "bad",
-        _ => "slow",
-    };
     html! {
-        header {
-            h1 { (status.name) }
-            span.badge.(tone) { (status.state.name().replace('_', " ")) }
-            small {
-                @if !status.region.is_empty() { (status.region) " · " }
-                "Meshrow " (status.version) " · up " (span(status.uptime_seconds as u64))
-            }
+        h1 { (status.name) }
+        span.badge.(verdicts::tone_of(status)) { (status.state.name().replace('_', " ")) }
+        small {
+            @if !status.region.is_empty() { (status.region) " · " }
+            "Meshrow " (status.version) " · up " (span(status.uptime_seconds as u64))
         }
     }
 }
 
 fn figures(status: &Status) -> Markup {
     let up = 1 + status.peers.iter().filter(|peer| peer.alive).count();
-    let (lag_label, lag) = match (status.is_stale(), status.stale_seconds, status.lag.last()) {
-        (true, Some(stale), _) => ("lag".into(), format!("up to {}", span(stale as u64))),
-        (true, None, _) => ("lag".into(), "unknown".into()),
-        (false, _, Some(lag)) => {
-            (format!("p99 lag, {}", ago(lag.at)), format!("{} ms", lag.p99_ms))
+    let stale = status.stale_seconds.map(|stale| span(stale.ceil() as u64));
+    let (lag_label, lag) = match (status.is_stale(), status.lag.last(), status.report_lag) {
+        (true, ..) => {
+            ("lag".into(), stale.as_ref().map_or("unknown".into(), |it| format!("up to {it}")))
         }
-        (false, _, None) => ("p99 lag".into(), "–".into()),
+        (_, Some(lag), _) => (format!("p99 lag, {}", ago(lag.at)), millis(lag.p99_ms)),
+        (_, _, Some(lag)) => (format!("idle lag, {}", ago(lag.at)), millis(lag.p99_ms)),
+        _ => ("p99 lag".into(), "–".into()),
     };
+    let places = usize::from(status.rows_per_second > 0. && status.rows_per_second < 10.);
     let figures = [
         ("nodes up", format!("{up} of {}", 1 + status.peers.len())),
         (lag_label.as_str(), lag),
+        ("stale by at most", stale.unwrap_or_else(|| "unknown".into())),
+        ("row changes a second", format!("{:.places$}", status.rows_per_second)),
         ("backlog", status.backlog.to_string()),
         ("delete markers", status.markers.to_string()),
         (
@@ -82,33 +94,7 @@ fn figures(status: &Status) -> Markup {
         ),
         ("database", size(status.counters.db_bytes)),
     ];
-    html! { dl { @for (label, figure) in figures { div { dt { (label) } dd { (figure) } } } } }
-}
-
-fn attention(status: &Status) -> Markup {
-    let down = status.peers.iter().filter(|peer| !peer.alive).map(|peer| peer.label().to_owned());
-    let behind = status.peers.iter().filter(|peer| peer.is_behind());
-    let behind = behind.map(|peer| format!("{} ({})", peer.label(), peer.behind));
-    let lists = [
-        ("bad", "Down or cut off", down.collect()),
-        ("slow", "Behind, by transactions", behind.collect()),
-        ("slow", "Holding back pruning", status.pruning_held_by.clone()),
-    ];
-    html! {
-        @for problem in status.reason.iter().chain(&status.warnings) { p.note.bad { (problem) } }
-        @if let Some(snapshot) = &status.snapshot {
-            p.note.slow {
-                b { "Catching up" } (snapshot.progress)
-                progress value=(snapshot.done_bytes) max=(snapshot.total_bytes.max(1)) {}
-            }
-        }
-        @for (tone, label, names) in lists.iter().filter(|list| !list.2.is_empty()) {
-            p.note.(tone) {
-                b { (label) } (names[..names.len().min(MAX_NAMES)].join(", "))
-                @if names.len() > MAX_NAMES { " and " (names.len() - MAX_NAMES) " more" }
-            }
-        }
-    }
+    html! { @for (label, figure) in figures { div { dt { (label) } dd { (figure) } } } }
 }
 
 fn tile(region: &Region, status: &Status) -> Markup {
@@ -117,17 +103,46 @@ fn tile(region: &Region, status: &Status) -> Markup {
         _ if peer.is_behind() => ("slow", "behind"),
         _ => ("good", "up"),
     };
+    let is_named = status.peers.len() <= MAX_NAMED_PEERS;
+    // A peer may have said anything.
+    let is_web = |url: &&String| url.starts_with("http://") || url.starts_with("https://");
     html! {
         div.region.bad[region.up == 0] {
             b { @if region.name.is_empty() { "no region" } @else { (region.name) } }
-            small { @if let Some(ms) = region.lag_ms { (format!("{ms:.0} ms")) } }
+            small { @if let Some(ms) = region.lag_ms { (millis(ms.round() as u64)) } }
             div {
-                @if region.name == status.region { i.me title={ (status.name) ": this node" } {} }
+                @if region.name == status.region {
+                    span title={ (status.name) ": this node" } { i.me {} @if is_named { (status.name) } }
+                }
                 @for peer in status.peers.iter().filter(|peer| peer.region == region.name) {
                     @let (tone, state) = look(peer);
-                    i.(tone) title={ (peer.label()) ": " (state) } {}
+                    a href=[Some(&peer.http).filter(is_web)] title={ (peer.label()) ": " (state) } {
+                        i.(tone) {} @if is_named { (peer.label()) }
+                    }
                 }
             }
+        }
+    }
+}
+
+fn tables(Sizes { tables, at, .. }: &Sizes) -> Markup {
+    // It is meant to be pasted into a shell.
+    let is_plain = |name: &&str| name.chars().all(|it| it.is_ascii_alphanumeric() || it == '_');
+    let example = tables.iter().map(|it| &*it.name).find(is_plain).unwrap_or("name");
+    html! {
+        h2 { "Tables" small { "as of " (span(at.elapsed().as_secs())) " ago" } }
+        @if tables.is_empty() {
+            p { small { "None to show. Create one with " code { "meshrow exec 'CREATE TABLE …'" } } }
+        } @else {
+            table {
+                tr { th { "name" } th { "rows" } th { "with indexes" } }
+                @for it in tables.iter().take(MAX_TABLES) { tr { td { (it.name) } td { (it.rows) } td { (size(it.bytes)) } } }
+            }
+            p { small {
+                @if tables.len() > MAX_TABLES { "These are the largest of " (tables.len()) ". " }
+                "Read one with " code { "meshrow query 'SELECT * FROM \"" (example) "\" LIMIT 10'" }
+                ", and see who wrote to it with " code { "meshrow history --table " (example) }
+            } }
         }
     }
 }

@@ -1,0 +1,117 @@
+//! One verdict on this node and one on its fleet, and what needs attention.
+
+use maud::{Markup, html};
+use meshrow_api::words::{count, span};
+use meshrow_api::{State, Status};
+
+/// A longer list would push the rest off the screen.
+const MAX_NAMES: usize = 40;
+
+type Verdict = (&'static str, String);
+
+pub(super) fn verdicts(status: &Status) -> Markup {
+    let down = status.peers.iter().filter(|peer| !peer.alive).map(|peer| peer.label().to_owned());
+    let behind = status.peers.iter().filter(|peer| peer.is_behind());
+    let behind = behind.map(|peer| format!("{} ({})", peer.label(), peer.behind));
+    let lists = [
+        ("bad", "Down or cut off", down.collect()),
+        ("slow", "Behind, by transactions", behind.collect()),
+        ("slow", "Holding back pruning", status.pruning_held_by.clone()),
+    ];
+    html! {
+        div.verdicts {
+            @for (subject, (tone, text)) in [("The fleet", of_fleet(status)), ("This node", of_node(status))] {
+                p.note.(tone) { b { (subject) } (text) }
+            }
+        }
+        @for (tone, label, names) in lists.iter().filter(|list| !list.2.is_empty()) {
+            p.note.(tone) { b { (label) } (listed(names)) }
+        }
+        @for warning in &status.warnings { p.note.slow { (without_force(warning, status)) } }
+        @if let Some(snapshot) = &status.snapshot {
+            p.note.slow {
+                b { "Catching up" } (snapshot.progress)
+                progress value=(snapshot.done_bytes) max=(snapshot.total_bytes.max(1)) {}
+            }
+        }
+    }
+}
+
+pub(super) fn tone_of(status: &Status) -> &'static str {
+    of_node(status).0
+}
+
+fn of_node(status: &Status) -> Verdict {
+    let (tone, what) = match status.state {
+        State::Starting | State::CatchingUp => ("slow", "Does not answer clients yet".into()),
+        State::ReadOnly => ("bad", "Takes no writes".into()),
+        State::Stalled => ("bad", "Has stalled".into()),
+        State::Stopping => ("bad", "Is stopping".into()),
+        _ if status.view_age_seconds.is_some() => {
+            ("bad", "Its engine does not answer, so it exchanges no writes".into())
+        }
+        _ if status.is_stale() || status.state == State::Alone => {
+            let since = status.stale_seconds.map_or("since before it started".into(), |it| {
+                format!("of the last {}", span(it.ceil() as u64))
+            });
+            ("slow", format!("Answers clients, but may lack other nodes' writes {since}"))
+        }
+        _ if !status.warnings.is_empty() => (
+            "slow",
+            format!("Is up to date, and has {}", count(status.warnings.len() as u64, "warning")),
+        ),
+        _ => ("good", "Answers clients, and is up to date".into()),
+    };
+    let reason =
+        status.reason.as_ref().map(|reason| format!(": {}", without_force(reason, status)));
+    (tone, what + &reason.unwrap_or_default())
+}
+
+fn of_fleet(status: &Status) -> Verdict {
+    let nodes = 1 + status.peers.len();
+    let down = status.peers.iter().filter(|peer| !peer.alive).count();
+    let behind = status.peers.iter().filter(|peer| peer.is_behind()).count();
+    let cut_off = status.regions.iter().filter(|it| it.up == 0 && !it.name.is_empty());
+    let cut_off = Vec::from_iter(cut_off.map(|it| it.name.clone()));
+    match () {
+        () if status.view_age_seconds.is_some()
+            || status.state == State::Starting
+            || status.member.is_empty() =>
+        {
+            ("slow", "This node cannot tell just now".into())
+        }
+        () if !cut_off.is_empty() => (
+            "bad",
+            format!(
+                "No node answers in {}. In all, {down} of {nodes} cannot be reached from here",
+                listed(&cut_off)
+            ),
+        ),
+        () if down > 0 => ("bad", format!("{down} of {nodes} nodes cannot be reached from here")),
+        () if status.has_forked => ("bad", "Has forked, and this page shows only one side".into()),
+        () if status.is_stale() => {
+            ("slow", "No node is known to be down, but this view is stale".into())
+        }
+        () if behind > 0 => ("slow", format!("All nodes answer, with {behind} of {nodes} behind")),
+        () if nodes == 1 => ("good", "Has only this node".into()),
+        () => ("good", format!("All {nodes} nodes answer")),
+    }
+}
+
+fn listed(names: &[String]) -> String {
+    let more = (names.len() > MAX_NAMES).then(|| format!(" and {} more", names.len() - MAX_NAMES));
+    names[..names.len().min(MAX_NAMES)].join(", ") + &more.unwrap_or_default()
+}
+
+/// A warning is a cause, a semicolon and a remedy. A partition looks like lost nodes, and force would
+/// then fork the fleet, so the page does not put that remedy in front of a hurried reader.
+fn without_force(warning: &str, status: &Status) -> String {
+    match warning.split_once("; ") {
+        Some((cause, remedy))
+            if remedy.contains("--force") && status.peers.iter().any(|it| !it.alive) =>
+        {
+            format!("{cause}; first check the network and the nodes that do not answer")
+        }
+        _ => warning.to_owned(),
+    }
+}

@@ -61,6 +61,9 @@ Of the six inside the model, three were the simulator's own. It counted a pause 
 recovery, took a stranger at a voter's address for a vacancy, and wrote to a destroyed machine. One was
 a delay of 4 s before a snapshot, and two are above. Beyond the model, 9 of 8,051 histories failed.
 
+After those fixes, 3,000 new seeds with images were clean, and one of 500 with moves
+[was slow](bugs/rare_starts_outlast_the_promise.md).
+
 ## Moves
 
 A moved disk used to give up its id, join as a stranger, and ask for its seat later. A restart or a

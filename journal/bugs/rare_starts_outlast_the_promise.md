@@ -1,6 +1,6 @@
 # In rare simulated histories a node has not answered 30 s after the heal
 
-**Found by** the simulator, in 3 of 40,000 seeds. None has been staged on real processes, and none gave a wrong answer or lost a write. It is open.
+**Found by** the simulator, in 3 of 40,000 seeds. None has been staged on real processes, and none gave a wrong answer or lost a write. Those three are fixed, and one more is open.
 
 | Seed | What happened |
 |---|---|
@@ -8,6 +8,6 @@
 | 2020001840 | A rolled-back disk waits in a fleet that has lost most of its members. We did not trace whom it waits for |
 | 1020002791 | An old image is cast out, and finds no donor that it may use. It restarts, waits 8 s to be cast out again, and has its snapshot only after 30 s |
 
-**Not fixed.** No fix was tried. In the first case the manual asks for `--trust-disk`, so the fault may lie in the simulator's operator. We left its checks as they are.
+**Fix.** [The rule for starting](../starting.md) replaced the waits of these histories. `a_booted_node_does_not_wait_for_voters_whose_disks_are_lost` scripts the first.
 
-**Tests.** `known_issue_a_booted_node_waits_for_voters_whose_disks_are_lost` and `known_issue_an_outcast_image_that_restarts_joins_late` replay the first and the last, and are expected to fail.
+**Still open.** In 1 of 500 seeds with moves (7054000194 at e8fc440), most of 16 nodes moved again and again while no decree could pass. After the heal their moves and admissions took several decrees, about 4 s apart. The last node was admitted after 28 s, and was still waiting for its neighbours at 30 s. We did not trace why the decrees are so far apart, and there is no test.

@@ -4,6 +4,8 @@
 //! under an encoding in which equal keys have equal bytes, and which keeps a table's keys of one
 //! type in their order, so that neighbouring rows have neighbouring versions.
 
+use std::ffi::CStr;
+
 use meshrow_core::rows::{TableId, Value, put_varint, take_varint};
 
 const NULL: u8 = 1;
@@ -119,37 +121,53 @@ fn put_string(out: &mut Vec<u8>, tag: u8, bytes: &[u8]) {
     out.push(0);
 }
 
-/// A key equal to the one that was encoded, though perhaps spelt otherwise.
-pub(crate) fn decode(mut input: &[u8]) -> Option<(TableId, Vec<Value>)> {
-    let input = &mut input;
-    let table = take_varint(input)?.try_into().ok()?;
-    let mut key = Vec::new();
+/// Makes `key` equal to the one that was encoded, though perhaps spelt otherwise.
+pub(crate) fn decode(input: &[u8], key: &mut Vec<Value>) -> Option<TableId> {
+    let (table, mut input) = table_of(input)?;
+    let (input, mut count) = (&mut input, 0);
     while let Some(tag) = input.split_off_first() {
-        key.push(match *tag {
+        key.resize(key.len().max(count + 1), Value::Null);
+        key[count] = match *tag {
             NULL => Value::Null,
             INTEGER => Value::Integer((take_word(input)? ^ SIGN).cast_signed()),
             REAL => Value::Real(f64::from_bits(take_word(input)?)),
-            TEXT => Value::Text(take_string(input)?),
-            BLOB => Value::Blob(take_string(input)?),
+            TEXT => Value::Text(take_string(input, key[count].take_buffer())?),
+            BLOB => Value::Blob(take_string(input, key[count].take_buffer())?),
             _ => return None,
-        });
+        };
+        count += 1;
     }
-    Some((table, key))
+    key.truncate(count);
+    Some(table)
+}
+
+/// Also gives the rest of the encoded key.
+pub(crate) fn table_of(mut input: &[u8]) -> Option<(TableId, &[u8])> {
+    Some((take_varint(&mut input)?.try_into().ok()?, input))
+}
+
+/// The start of an encoded key as a number. Keys whose numbers differ are in the order of those.
+#[inline]
+pub(crate) fn prefix(key: &[u8]) -> u128 {
+    u128::from_be_bytes(key.first_chunk().copied().unwrap_or_else(|| {
+        let mut padded = [0; 16];
+        padded[..key.len()].copy_from_slice(key);
+        padded
+    }))
 }
 
 fn take_word(input: &mut &[u8]) -> Option<u64> {
     Some(u64::from_be_bytes(input.split_off(..8)?.try_into().ok()?))
 }
 
-fn take_string(input: &mut &[u8]) -> Option<Vec<u8>> {
-    let mut bytes = Vec::new();
+fn take_string(input: &mut &[u8], mut bytes: Vec<u8>) -> Option<Vec<u8>> {
     loop {
-        let byte = *input.split_off_first()?;
-        if byte == 0 {
-            let Some(rest) = input.strip_prefix(&[ESCAPE]) else { return Some(bytes) };
-            *input = rest;
-        }
-        bytes.push(byte);
+        let run = CStr::from_bytes_until_nul(input).ok()?.to_bytes();
+        bytes.extend_from_slice(run);
+        *input = &input[run.len() + 1..];
+        let Some(rest) = input.strip_prefix(&[ESCAPE]) else { return Some(bytes) };
+        *input = rest;
+        bytes.push(0);
     }
 }
 
@@ -183,7 +201,8 @@ mod tests {
                 out
             };
             for a in &values {
-                let (table, back) = decode(&encoded(a)).unwrap();
+                let mut back = vec![Value::from("stale"); 3];
+                let table = decode(&encoded(a), &mut back).unwrap();
                 assert!(table == 300 && back.len() == 2 && equal(a, &back[1]), "{a:?}");
                 for b in &values {
                     assert_eq!(encoded(a) == encoded(b), equal(a, b), "{a:?} {b:?} {collation:?}");

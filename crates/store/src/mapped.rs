@@ -258,7 +258,7 @@ pub(crate) fn prefetch<T>(page: &[T]) {
 }
 
 #[allow(unused_variables)]
-fn prefetch_at(start: *const u8, len: usize) {
+pub(crate) fn prefetch_at(start: *const u8, len: usize) {
     #[cfg(target_arch = "x86_64")]
     for line in (0..len).step_by(64) {
         use std::arch::x86_64::{_MM_HINT_T0, _mm_prefetch};

@@ -312,11 +312,8 @@ fn take_bytes<'a>(input: &mut &'a [u8]) -> Option<&'a [u8]> {
 
 /// Copies `bytes` into the allocation of the value that they replace.
 fn refill(value: &mut Value, bytes: &[u8]) -> Vec<u8> {
-    let mut buffer = match std::mem::take(value) {
-        Value::Text(buffer) | Value::Blob(buffer) => buffer,
-        _ => Vec::new(),
-    };
-    bytes.clone_into(&mut buffer);
+    let mut buffer = value.take_buffer();
+    buffer.extend_from_slice(bytes);
     buffer
 }
 

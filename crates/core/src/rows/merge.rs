@@ -249,10 +249,16 @@ impl RowVersions {
     /// do without that look, and only if they are newer than all of it: an update, and anything
     /// that lies over [a bare insert](Self::encodes_bare_insert).
     pub fn over(mut self, older: Self) -> Self {
+        self.lay_over(&older);
+        self
+    }
+
+    /// The same in place.
+    pub fn lay_over(&mut self, older: &Self) {
         if self.life.since == HlcTimestamp::default() {
             self.life = Life { live: self.life.live, ..older.life };
         }
-        for (column, stamp) in older.assigned {
+        for &(column, stamp) in &older.assigned {
             if stamp > self.life.deleted && find(&self.assigned, column).is_none() {
                 set(&mut self.assigned, column, stamp);
                 if let Some(value) = find(&older.hidden, column).filter(|_| !self.life.shows(stamp))
@@ -261,7 +267,6 @@ impl RowVersions {
                 }
             }
         }
-        self
     }
 
     /// Effects that bring any replica of this key up to these versions, from a node that has

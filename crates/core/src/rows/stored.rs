@@ -50,19 +50,27 @@ impl RowVersions {
     }
 
     /// Reads all of `input`, or gives `None` if `encode` did not write it.
-    pub fn decode(mut input: &[u8]) -> Option<Self> {
+    pub fn decode(input: &[u8]) -> Option<Self> {
+        let mut versions = Self::default();
+        versions.decode_from(input).map(|()| versions)
+    }
+
+    /// The same, in the memory that these versions have.
+    pub fn decode_from(&mut self, mut input: &[u8]) -> Option<()> {
         let (input, mut previous) = (&mut input, HlcTimestamp::default());
         let head = take_varint(input)?;
-        let life = Life { live: head & 1 == 1, ..take_life(input, &mut previous)? };
-        let assigned =
-            (0..head >> 1).map(|_| take_stamped(input, &mut previous)).collect::<Option<_>>()?;
-        let mut hidden = Vec::new();
+        self.life = Life { live: head & 1 == 1, ..take_life(input, &mut previous)? };
+        self.assigned.clear();
+        for _ in 0..head >> 1 {
+            self.assigned.push(take_stamped(input, &mut previous)?);
+        }
+        self.hidden.clear();
         while !input.is_empty() {
             let mut cell = (take_varint(input)?.try_into().ok()?, Value::Null);
             take_value(input, &mut cell.1)?;
-            hidden.push(cell);
+            self.hidden.push(cell);
         }
-        Some(Self { life, assigned, hidden })
+        Some(())
     }
 }
 

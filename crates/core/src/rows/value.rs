@@ -30,6 +30,17 @@ pub enum ValueRef<'a> {
 }
 
 impl Value {
+    /// Leaves a null, and gives the memory of its bytes for another value's.
+    #[inline]
+    pub fn take_buffer(&mut self) -> Vec<u8> {
+        let (Self::Text(mut buffer) | Self::Blob(mut buffer)) = std::mem::take(self) else {
+            return Vec::new();
+        };
+        buffer.clear();
+        buffer
+    }
+
+    #[inline]
     pub fn as_ref(&self) -> ValueRef<'_> {
         match self {
             Self::Null => ValueRef::Null,

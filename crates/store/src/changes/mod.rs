@@ -10,25 +10,22 @@
 //! its row.
 
 mod judge;
+mod rows;
 mod stream;
+mod verdicts;
 
 use std::io::Write;
 
-use foldhash::HashMap;
 use meshrow_core::ids::{HlcTimestamp, Micros};
-use meshrow_core::rows::{Effect, Op, RowVersions, TableId};
-use meshrow_schema::Catalog;
+use meshrow_core::rows::{Effect, Op, RowVersions};
 use rusqlite::Connection;
 
-pub(crate) use self::judge::Verdict;
-pub use self::judge::{Judge, Verdicts};
+pub use self::judge::Judge;
+use self::rows::Rows;
 use self::stream::PartWriter;
-use crate::layout::Layout;
-use crate::table::Table;
+pub use self::verdicts::Verdicts;
 use crate::versions::{self, Scan};
-use crate::{Error, Result, key};
-
-type Tables = HashMap<TableId, Table>;
+use crate::{Error, Result};
 
 /// Writes what stands for the file's unpruned transactions that are `wanted`, less what has since
 /// been overwritten. Hold a read open on `conn`.
@@ -41,7 +38,7 @@ pub fn write_changes(
     out: &mut impl Write,
 ) -> Result<()> {
     let mut part = PartWriter::default();
-    for_each_changed(conn, wanted, Err, |key, mut effects, displaced| {
+    for_each_changed(conn, wanted, Keys::Encoded, Err, |key, mut effects, displaced| {
         if displaced > 0 {
             let mark = Effect::new(0, Op::Update, Vec::new(), Vec::new());
             effects.push((HlcTimestamp { time: displaced, ..HlcTimestamp::default() }, mark));
@@ -58,7 +55,7 @@ pub fn for_each_remembered(
     wanted: impl FnMut(HlcTimestamp) -> bool,
     mut visit: impl FnMut(HlcTimestamp, &Effect) -> Result<()>,
 ) -> Result<()> {
-    for_each_changed(conn, wanted, Err, |_, effects, _| {
+    for_each_changed(conn, wanted, Keys::InEffects, Err, |_, effects, _| {
         effects.iter().try_for_each(|(stamp, effect)| visit(*stamp, effect))
     })
 }
@@ -73,6 +70,7 @@ pub fn for_each_readable(
     let _ = for_each_changed(
         conn,
         wanted,
+        Keys::InEffects,
         |_| Ok(()),
         |_, effects, _| {
             visited = effects.iter().try_for_each(|(stamp, effect)| visit(*stamp, effect));
@@ -82,21 +80,30 @@ pub fn for_each_readable(
     visited
 }
 
+/// Where a visitor looks for a row's key.
+#[derive(Clone, Copy, PartialEq)]
+enum Keys {
+    Encoded,
+    InEffects,
+}
+
 /// Gives each key that may have `wanted` changes, in order, with effects that stand for those and
 /// the time of an insert or delete that lost to them.
 fn for_each_changed(
     conn: &Connection,
     mut wanted: impl FnMut(HlcTimestamp) -> bool,
+    keys: Keys,
     on_bad_key: fn(Error) -> Result<()>,
     mut visit: impl FnMut(&[u8], Vec<(HlcTimestamp, Effect)>, Micros) -> Result<()>,
 ) -> Result<()> {
-    let (mut tables, mut scan) = (open_tables(conn)?, Scan::open(conn)?);
+    let (mut rows, mut scan) = (Rows::open(conn)?, Scan::open(conn)?);
     let pruned = versions::read_pruned(conn)?.unwrap_or(0);
-    while let Some((key, versions)) = scan.next()? {
-        let read = versions::decode(versions).and_then(|versions| {
+    let mut versions = RowVersions::default();
+    while let Some((key, encoded)) = scan.next()? {
+        let read = versions.decode_from(encoded).ok_or_else(versions::damaged).and_then(|()| {
             let mut changes = Vec::new();
             if versions.stamps().any(&mut wanted) {
-                changes = effects(&mut tables, conn, key, &versions, pruned)?;
+                changes = effects(&mut rows, conn, (key, keys), &versions, pruned)?;
                 changes.retain(|(stamp, _)| wanted(*stamp));
             }
             Ok((changes, versions.life.displaced))
@@ -112,25 +119,22 @@ fn for_each_changed(
 
 /// A live row's insert has all of its cells, the key's included.
 fn effects(
-    tables: &mut Tables,
+    rows: &mut Rows,
     conn: &Connection,
-    key: &[u8],
+    (encoded, keys): (&[u8], Keys),
     versions: &RowVersions,
     pruned: Micros,
 ) -> Result<Vec<(HlcTimestamp, Effect)>> {
     let damaged = || Error::Damaged("a row does not match its versions".into());
-    let (id, key) = key::decode(key).ok_or_else(damaged)?;
-    let Some(table) = tables.get_mut(&id) else { return Ok(Vec::new()) };
-    if versions.is_tombstone() {
-        return Ok(versions.effects(id, &key, Vec::new(), pruned));
-    }
-    let row = table.read(conn, &key)?.ok_or_else(damaged)?;
-    let key = table.layout.key_of(&row);
-    let cells = table.layout.columns.iter().map(|column| column.id).zip(row);
-    Ok(versions.effects(id, &key, cells.collect(), pruned))
-}
-
-fn open_tables(conn: &Connection) -> Result<Tables> {
-    let catalog = Catalog::load(conn).map_err(|error| Error::from(error).blame_storage())?;
-    Ok(Layout::all(&catalog)?.into_iter().map(|layout| (layout.id, Table::new(layout))).collect())
+    let Some(mut row) = rows.at(encoded, damaged)? else { return Ok(Vec::new()) };
+    let cells =
+        if versions.is_tombstone() { Vec::new() } else { row.cells(conn)?.ok_or_else(damaged)? };
+    let key = match keys {
+        Keys::Encoded => Vec::new(),
+        Keys::InEffects if cells.is_empty() => row.key()?.1.to_vec(),
+        Keys::InEffects => {
+            row.layout().key.iter().map(|part| cells[part.position].1.clone()).collect()
+        }
+    };
+    Ok(versions.effects(row.layout().id, &key, cells, pruned))
 }

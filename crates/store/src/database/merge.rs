@@ -11,7 +11,6 @@ use rusqlite::config::DbConfig::SQLITE_DBCONFIG_DEFENSIVE;
 use rusqlite::types::Value;
 
 use super::{Database, Step};
-use crate::changes::Verdict;
 use crate::layout::Layout;
 use crate::{Error, Result, Verdicts};
 
@@ -46,10 +45,9 @@ impl Merge {
     /// decided.
     pub fn carry_out(&mut self, db: &mut Database, verdicts: &Verdicts) -> Result<()> {
         db.lost_inserts += verdicts.lost_inserts;
-        let written = verdicts.for_each(|verdict| match verdict {
-            Verdict::Row(effect) => self.write(db, effect),
-            Verdict::Versions(key, versions) => db.replica.versions.append(key, versions),
-        });
+        let written = verdicts.rows().try_for_each(|row| self.write(db, &row.to_effect()));
+        let append = |[key, versions]: [&[u8]; 2]| db.replica.versions.append(key, versions);
+        let written = written.and_then(|()| verdicts.versions().try_for_each(append));
         written.map_err(Error::blame_storage)
     }
 

@@ -5,8 +5,8 @@ use meshrow_core::rows::{RowVersions, ValueRef, put_varint, take_varint};
 use rusqlite::Connection;
 
 use super::damaged;
-use crate::Result;
 use crate::prepared::Prepared;
+use crate::{Result, key};
 
 pub(super) const SCHEMA: &str = "CREATE TABLE _meshrow_runs \
     (run INTEGER NOT NULL, last BLOB NOT NULL, entries BLOB NOT NULL, UNIQUE (run, last))";
@@ -105,6 +105,7 @@ pub(super) struct Cursor {
     /// The run has no key from this one up to `key`, once `seek` has set it.
     sought: Vec<u8>,
     key: Vec<u8>,
+    prefix: u128,
     /// In `block`. The next entry starts at its end.
     versions: std::ops::Range<usize>,
 }
@@ -112,12 +113,29 @@ pub(super) struct Cursor {
 impl Cursor {
     pub fn new(run: RunId) -> Self {
         let (block, last, sought, key) = Default::default();
-        Self { run, block, last, sought, key, versions: 0..0 }
+        Self { run, block, last, sought, key, prefix: 0, versions: 0..0 }
     }
 
     /// The key and encoded versions here, or `None` past the end.
     pub fn entry(&self) -> Option<(&[u8], &[u8])> {
         (!self.block.is_empty()).then(|| (&self.key[..], &self.block[self.versions.clone()]))
+    }
+
+    /// The key here, in a form that compares quickly.
+    pub fn place(&self) -> Option<(u128, &[u8])> {
+        (!self.block.is_empty()).then_some((self.prefix, &self.key))
+    }
+
+    /// Moves on to the first entry at or after `place`, and reads no block that lies between.
+    pub fn skip_to(&mut self, blocks: &mut Blocks, place: (u128, &[u8])) -> Result<()> {
+        let is_behind = |cursor: &Self| cursor.place().is_some_and(|here| here < place);
+        if is_behind(self) && *self.last < *place.1 {
+            self.load(blocks, place.1)?;
+        }
+        while is_behind(self) {
+            self.step().ok_or_else(damaged)?;
+        }
+        Ok(())
     }
 
     /// Whether `seek` would stay within this block.
@@ -144,14 +162,6 @@ impl Cursor {
         self.load(blocks, &after(&self.last))
     }
 
-    /// Moves on while entries have nothing newer than `expired`.
-    pub fn skip_expired(&mut self, blocks: &mut Blocks, expired: Micros) -> Result<()> {
-        while self.entry().is_some_and(|(_, versions)| is_expired(versions, expired)) {
-            self.advance(blocks)?;
-        }
-        Ok(())
-    }
-
     fn load(&mut self, blocks: &mut Blocks, key: &[u8]) -> Result<()> {
         self.block.clear();
         let mut found = blocks.find.run([ValueRef::Integer(self.run), ValueRef::Blob(key)])?;
@@ -172,6 +182,7 @@ impl Cursor {
             rest.split_off(..len)
         };
         self.key.extend_from_slice(part()?);
+        self.prefix = key::prefix(&self.key);
         let len = part()?.len();
         let end = self.block.len() - rest.len();
         self.versions = end - len..end;

@@ -220,11 +220,11 @@ fn join(newer: Option<RowVersions>, older: Option<RowVersions>) -> Option<RowVer
     }
 }
 
-pub(crate) fn decode(bytes: &[u8]) -> Result<RowVersions> {
+fn decode(bytes: &[u8]) -> Result<RowVersions> {
     RowVersions::decode(bytes).ok_or_else(damaged)
 }
 
-fn damaged() -> Error {
+pub(crate) fn damaged() -> Error {
     Error::Damaged("a row's versions do not decode".into())
 }
 

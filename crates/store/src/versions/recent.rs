@@ -18,7 +18,7 @@ use super::damaged;
 use crate::budget::free_disk;
 use crate::direct::{Direct, Own};
 use crate::prepared::Prepared;
-use crate::{Result, Spool};
+use crate::{Result, Spool, key, mapped};
 
 pub(super) const SCHEMA: &str = "CREATE TABLE _meshrow_recent \
     (id INTEGER PRIMARY KEY, newest INTEGER NOT NULL, entries BLOB NOT NULL)";
@@ -27,6 +27,8 @@ pub(super) const SCHEMA: &str = "CREATE TABLE _meshrow_recent \
 const SHARDS: usize = 64;
 /// With less of the disk free, the queue is read into memory, so that opening a file takes no room.
 const ROOM_TO_SPOOL: u64 = 256 << 20;
+/// Entries in key order lie all over memory, so each is fetched this many steps early.
+const READ_AHEAD: usize = 8;
 
 /// Entries that were written together.
 pub(super) struct Chunk {
@@ -267,6 +269,7 @@ fn read_chunks(conn: &Connection) -> Result<(i64, Vec<Chunk>)> {
 }
 
 /// The last entry of each key in some chunks, in key order.
+#[derive(Default)]
 pub(super) struct Sorted {
     chunks: Vec<Chunk>,
     /// Each a chunk's number and an offset. The next is last.
@@ -287,10 +290,20 @@ impl Sorted {
         Ok(Self::new(chunks, places))
     }
 
-    fn new(chunks: Vec<Chunk>, mut places: Vec<(u32, u32)>) -> Self {
-        let key = |&(chunk, offset): &(u32, u32)| chunks[chunk as usize].key(offset);
-        places.sort_unstable_by(|a, b| key(b).cmp(&key(a)).then(b.cmp(a)));
-        places.dedup_by(|a, b| key(a) == key(b));
+    fn new(chunks: Vec<Chunk>, places: Vec<(u32, u32)>) -> Self {
+        let key =
+            |(chunk, offset): (u32, u32)| chunks[chunk as usize].key(offset).unwrap_or_default();
+        // Most comparisons then touch no chunk, which would miss the processor's cache.
+        let prefixed = |place| {
+            let prefix = key::prefix(key(place));
+            (((prefix >> 64) as u64, prefix as u64), place)
+        };
+        let mut all: Vec<_> = places.into_iter().map(prefixed).collect();
+        all.sort_unstable_by(|a, b| {
+            b.0.cmp(&a.0).then_with(|| (key(b.1), b.1).cmp(&(key(a.1), a.1)))
+        });
+        all.dedup_by(|a, b| a.0 == b.0 && key(a.1) == key(b.1));
+        let places = all.iter().map(|(_, place)| *place).collect();
         Self { chunks, places }
     }
 
@@ -302,5 +315,8 @@ impl Sorted {
 
     pub fn advance(&mut self) {
         self.places.pop();
+        if let Some(&(chunk, offset)) = self.places.iter().nth_back(READ_AHEAD) {
+            mapped::prefetch_at(self.chunks[chunk as usize].bytes[offset as usize..].as_ptr(), 64);
+        }
     }
 }

@@ -1,12 +1,13 @@
 //! Reading many layers of versions as one, in key order.
 
 use meshrow_core::ids::Micros;
+use meshrow_core::rows::RowVersions;
 use rusqlite::Connection;
 
-use super::blocks::{Blocks, Cursor, RunId};
+use super::blocks::{Blocks, Cursor, RunId, is_expired};
 use super::recent::Sorted;
-use super::{decode, spilled};
-use crate::Result;
+use super::{damaged, spilled};
+use crate::{Result, key};
 
 /// Some runs, joined.
 pub(super) struct Joined {
@@ -14,6 +15,8 @@ pub(super) struct Joined {
     cursors: Vec<(Cursor, Micros)>,
     key: Vec<u8>,
     versions: Vec<u8>,
+    /// Room for joining two layers.
+    decoded: [RowVersions; 2],
 }
 
 impl Joined {
@@ -26,43 +29,70 @@ impl Joined {
         let open = |(run, expired)| {
             let mut cursor = Cursor::new(run);
             cursor.seek(blocks, from)?;
-            cursor.skip_expired(blocks, expired)?;
             Ok((cursor, expired))
         };
         let cursors = runs.map(open).collect::<Result<_>>()?;
-        Ok(Self { cursors, key: Vec::new(), versions: Vec::new() })
+        Ok(Self { cursors, key: Vec::new(), versions: Vec::new(), decoded: Default::default() })
     }
 
-    fn next_key(&self) -> Option<&[u8]> {
-        self.cursors.iter().filter_map(|(cursor, _)| Some(cursor.entry()?.0)).min()
+    fn least(cursors: &[(Cursor, Micros)]) -> Option<(u128, &[u8])> {
+        cursors.iter().filter_map(|(cursor, _)| cursor.place()).min()
     }
 
     /// The next key and its encoded versions.
     pub fn next(&mut self, blocks: &mut Blocks) -> Result<Option<(&[u8], &[u8])>> {
-        let keys = self.cursors.iter().filter_map(|(cursor, _)| Some(cursor.entry()?.0));
-        let Some(least) = keys.min() else { return Ok(None) };
-        least.clone_into(&mut self.key);
-        self.versions.clear();
-        self.gather(blocks).map(Some)
+        self.next_under(blocks, &mut Sorted::default())
     }
 
-    /// Puts what the runs have of `key` under `versions`, and moves past it.
-    fn gather(&mut self, blocks: &mut Blocks) -> Result<(&[u8], &[u8])> {
-        for (cursor, expired) in &mut self.cursors {
-            let Some((_, older)) = cursor.entry().filter(|entry| *entry.0 == *self.key) else {
-                continue;
+    /// The same with one more layer on top.
+    fn next_under(
+        &mut self,
+        blocks: &mut Blocks,
+        top: &mut Sorted,
+    ) -> Result<Option<(&[u8], &[u8])>> {
+        loop {
+            let of_top = top.entry().map(|(key, _)| (key::prefix(key), key));
+            let Some((_, key)) = Self::least(&self.cursors).into_iter().chain(of_top).min() else {
+                return Ok(None);
             };
-            if self.versions.is_empty() {
-                self.versions.extend_from_slice(older);
-            } else {
-                let whole = decode(&self.versions)?.over(decode(older)?);
-                self.versions.clear();
-                whole.encode(&mut self.versions);
+            key.clone_into(&mut self.key);
+            self.gather(blocks, top)?;
+            if !self.versions.is_empty() {
+                return Ok(Some((&self.key, &self.versions)));
+            }
+        }
+    }
+
+    /// Joins what the layers have of `key` in `versions`, and moves past it. They stay empty if all has expired.
+    fn gather(&mut self, blocks: &mut Blocks, top: &mut Sorted) -> Result<()> {
+        let (place, [whole, older]) = ((key::prefix(&self.key), &self.key[..]), &mut self.decoded);
+        self.versions.clear();
+        if let Some((_, versions)) = top.entry().filter(|(key, _)| *key == place.1) {
+            self.versions.extend_from_slice(versions);
+            top.advance();
+        }
+        let mut is_joined = false;
+        for (cursor, expired) in self.cursors.iter_mut().filter(|it| it.0.place() == Some(place)) {
+            match cursor.entry().filter(|(_, versions)| !is_expired(versions, *expired)) {
+                Some((_, only)) if self.versions.is_empty() => {
+                    self.versions.extend_from_slice(only)
+                }
+                Some((_, under)) => {
+                    if !std::mem::replace(&mut is_joined, true) {
+                        whole.decode_from(&self.versions).ok_or_else(damaged)?;
+                    }
+                    older.decode_from(under).ok_or_else(damaged)?;
+                    whole.lay_over(older);
+                }
+                None => {}
             }
             cursor.advance(blocks)?;
-            cursor.skip_expired(blocks, *expired)?;
         }
-        Ok((&self.key, &self.versions))
+        if is_joined {
+            self.versions.clear();
+            whole.encode(&mut self.versions);
+        }
+        Ok(())
     }
 }
 
@@ -85,13 +115,20 @@ impl Scan {
 
     /// The next key and its whole encoded versions.
     pub fn next(&mut self) -> Result<Option<(&[u8], &[u8])>> {
-        let is_next = |entry: &(&[u8], _)| self.runs.next_key().is_none_or(|key| entry.0 <= key);
-        let Some((key, versions)) = self.recent.entry().filter(is_next) else {
-            return self.runs.next(&mut self.blocks);
-        };
+        self.runs.next_under(&mut self.blocks, &mut self.recent)
+    }
+
+    /// The whole encoded versions of a key that lies after all so far. It joins none that it passes.
+    pub fn find(&mut self, key: &[u8]) -> Result<Option<&[u8]>> {
+        let place = (key::prefix(key), key);
+        while self.recent.entry().is_some_and(|(here, _)| here < key) {
+            self.recent.advance();
+        }
+        for (cursor, _) in &mut self.runs.cursors {
+            cursor.skip_to(&mut self.blocks, place)?;
+        }
         key.clone_into(&mut self.runs.key);
-        versions.clone_into(&mut self.runs.versions);
-        self.recent.advance();
-        self.runs.gather(&mut self.blocks).map(Some)
+        self.runs.gather(&mut self.blocks, &mut self.recent)?;
+        Ok(Some(&self.runs.versions[..]).filter(|versions| !versions.is_empty()))
     }
 }

@@ -107,6 +107,8 @@ pub enum Message {
         candidate: Candidate,
         eviction: u64,
     },
+    /// How far some nodes have got with the snapshots that they are merging. Since format 4.
+    Merging(Vec<Merger>),
 }
 
 /// A consensus's message on its way through a third member, with the addresses that its sender
@@ -142,6 +144,20 @@ pub struct Want {
 pub struct Offer {
     pub member: MemberId,
     pub rate: u32,
+    pub age_millis: u16,
+}
+
+/// A running node that is merging snapshots.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Merger {
+    /// Its own latest transaction when it began the present one. Those who hold that are on its side.
+    pub last: TxnId,
+    /// Two for each snapshot before the present one, and one more once that is ready to be shown.
+    pub step: u32,
+    /// A node that has what it lacks, and what the rest of its side probably lacks too.
+    pub donor: Address,
+    /// Counts its announcements.
+    pub beat: u32,
     pub age_millis: u16,
 }
 

@@ -48,6 +48,8 @@ pub struct Shared {
     pub is_ready: AtomicBool,
     /// Whether it has said that the node is fetching what it has missed.
     pub is_catching_up: AtomicBool,
+    /// Set by the engine when a snapshot's draft is to go live.
+    pub may_publish: AtomicBool,
     /// Held while the stranded transactions are listed, replayed or discarded.
     pub stranded: Mutex<()>,
     /// Read-locked by work that needs the log to keep all that it gets.
@@ -91,6 +93,7 @@ impl Shared {
             busy_since: Mutex::default(),
             timeline: Mutex::default(),
             is_ready: AtomicBool::new(false),
+            may_publish: AtomicBool::new(false),
             is_catching_up: AtomicBool::new(false),
             stranded: Mutex::default(),
             trimming: RwLock::default(),

@@ -38,6 +38,10 @@ pub struct CatchUp {
     /// How fast a node installs the merged file
     #[arg(long, default_value_t = 500, value_parser = clap::value_parser!(u32).range(1..))]
     pub install_mb: u32,
+    /// Print each step of each snapshot to standard error
+    #[arg(long)]
+    #[serde(skip)]
+    pub trace: bool,
 }
 
 impl Default for CatchUp {

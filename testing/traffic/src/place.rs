@@ -229,6 +229,10 @@ impl Place {
                     node.snapshots.transfer.start(now, donors, site, expelled, held);
                     None
                 }
+                Action::Publish => {
+                    node.snapshots.publish();
+                    None
+                }
                 Action::State(state) => {
                     node.snapshots.transfer.set_state(state);
                     None

@@ -40,7 +40,7 @@ pub struct Snapshots {
     /// When the merge will have taken all the chunks so far.
     merged_at: Micros,
     /// The image that waits for the writer's batch to end.
-    pub ready: Option<ImageId>,
+    ready: Option<ImageId>,
 }
 
 pub enum Chore {
@@ -48,13 +48,17 @@ pub enum Chore {
     Tick,
     Made(Box<Manifest>),
     Packed { image: ImageId, index: u64 },
-    Merged(ImageId),
+    Merged,
 }
 
 impl Snapshots {
     pub fn new(node: usize, seed: u64) -> Self {
         let transfer = Transfer::new(history::member(node), Budget::default(), seed);
         Self { transfer, tick_at: Micros::MAX, inbound: None, merged_at: 0, ready: None }
+    }
+
+    pub fn publish(&mut self) {
+        self.ready = self.inbound.as_ref().map(|manifest| manifest.id);
     }
 
     fn on_stored(&mut self, now: Micros, (image, index): (ImageId, u64), size: Size) {
@@ -85,7 +89,7 @@ impl Place {
             Chore::Packed { image, index } => {
                 snapshots.on_stored(now, (image, index), world.history.image(image))
             }
-            Chore::Merged(image) => snapshots.ready = Some(image),
+            Chore::Merged => node.tell(Event::Drafted),
         }
     }
 
@@ -101,12 +105,40 @@ impl Place {
         }
     }
 
+    fn trace(&self, node: &Node, world: &World, what: std::fmt::Arguments) {
+        if world.script.setup.catch_up.trace {
+            let since = (self.queue.now() as f64 - world.script.turn() as f64) / 1e6;
+            eprintln!("{since:7.3} {} n{} {what}", world.script.label(node.id), node.id);
+        }
+    }
+
     fn chore(&mut self, at: Micros, node: &Node, chore: Chore) {
         self.queue.at(at, (node.id, Happening::Snapshots(chore.into())));
     }
 
     fn carry_out(&mut self, node: &mut Node, output: Output, world: &World) {
         let (now, speeds) = (self.queue.now(), &world.script.setup.catch_up);
+        match &output {
+            Output::Send(to, Message::Ask(ask)) => self.trace(
+                node,
+                world,
+                format_args!(
+                    "asks n{}, far: {}, as a relay: {}",
+                    history::node_at(*to),
+                    ask.far,
+                    ask.relay
+                ),
+            ),
+            Output::Make(id) | Output::MakeChanges(id, _) => {
+                self.trace(node, world, format_args!("makes {id:016x}"))
+            }
+            Output::Receive { manifest, .. } => {
+                self.trace(node, world, format_args!("fetches {:016x}", manifest.id))
+            }
+            Output::Install(_) => self.trace(node, world, format_args!("has every chunk")),
+            Output::Failed => self.trace(node, world, format_args!("got no snapshot")),
+            _ => {}
+        }
         match output {
             Output::Send(to, message) => {
                 let bytes = postcard::experimental::serialized_size(&message).unwrap_or_default();
@@ -129,7 +161,7 @@ impl Place {
                     snapshots.merged_at.max(now) + time_for(merged, speeds.merge_mb);
                 snapshots.on_stored(now, (image, index), size);
             }
-            Output::Install(image) => {
+            Output::Install(_) => {
                 let Some(manifest) = &node.snapshots.inbound else { return };
                 let held = node.engine.fleet_state();
                 let own = match manifest.base {
@@ -140,7 +172,7 @@ impl Place {
                 };
                 let takes = time_for(gap::changes_bytes(own), speeds.merge_mb)
                     + time_for(file_bytes(&manifest.fleet_state, world), speeds.install_mb);
-                self.chore(node.snapshots.merged_at + takes, node, Chore::Merged(image));
+                self.chore(node.snapshots.merged_at + takes, node, Chore::Merged);
             }
             Output::Failed => node.tell(Event::SnapshotFailed),
             Output::LeftOut | Output::Rejoin => unreachable!("no scenario expels a node"),
@@ -189,6 +221,7 @@ impl Place {
         for write in world.history.writes_between(&node.writer.fleet_state, &merged) {
             self.observe(node, write, world);
         }
+        self.trace(node, world, format_args!("installs {image:016x}"));
         node.tally.images_installed += 1;
         node.writer.fleet_state = merged.clone();
         Some(Event::Installed(merged.into()))

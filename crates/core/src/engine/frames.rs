@@ -82,6 +82,7 @@ impl Engine {
                     self.look_for_donors(steady, from);
                 }
             }
+            Message::Merging(mergers) => self.on_merging(steady, mergers),
             Message::Offers(offers) => self.on_offers(steady, offers),
             Message::Sealable(point) => self.on_sealable(member, point),
             // A member that has yet to hear of an eviction passes on that machine's requests too.

@@ -85,6 +85,8 @@ pub enum Event {
     /// The writer synced and committed these, its own included, in this order. It must report
     /// every transaction that it applies to its fleet state.
     Committed(Vec<Txn>),
+    /// A snapshot is merged into a draft, which follows the log until [`Action::Publish`].
+    Drafted,
     /// A snapshot was merged, and this is the writer's fleet state now. It must keep its place
     /// among the `Committed` events. After `Install::Replace` the host starts a new engine instead.
     Installed(Box<FleetState>),
@@ -206,6 +208,8 @@ pub enum Action {
         expelled: bool,
         site: Site,
     },
+    /// Install the draft of [`Event::Drafted`]. It comes within a few seconds of that.
+    Publish,
     /// Give the directory a new member id, keep its data, and start another engine from it.
     JoinAnew,
     /// The same with this id, which is that of the member's successor.

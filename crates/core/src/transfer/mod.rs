@@ -197,9 +197,9 @@ impl Transfer {
         self.neighbours.clone_from(&site.neighbours);
         let takes_any = expelled || held.is_empty();
         let mut fetch = Fetch::new(now, donors, site, expelled, takes_any, &mut self.out);
-        // A running node was cut off, and may have much of its own to keep.
+        // Only a whole image shows a copied disk whether it holds a branch.
         let takes_changes = !std::mem::take(&mut self.changes_failed) && !takes_any;
-        fetch.held = (self.state == State::Ready && takes_changes).then(|| held.base());
+        fetch.held = (held.has_started(self.me) && takes_changes).then(|| held.base());
         (fetch.partial, fetch.stuck) = (self.partial.take(), self.stuck.take());
         self.fetch = Some(fetch);
         self.tick(now);

@@ -484,6 +484,7 @@ impl Host {
                     | Action::JoinAnew
                     | Action::GoOnAs(_)
                     | Action::Snapshot { .. }
+                    | Action::Publish
                     | Action::Deliver {
                         channel: Channel::Transfer | Channel::Audit, ..
                     }

@@ -12,7 +12,7 @@ use meshrow_core::txn::{Fragment, Txn};
 use meshrow_core::wire::{Envelope, Message, Standing};
 
 use super::checks::Startup;
-use super::transfer::Snapshots;
+use super::transfer::{Chore, Snapshots};
 use super::writer::{Job, Jobs};
 use super::{Happening, Step, World, address, host_at, trace};
 use crate::network::{Fate, Host};
@@ -292,6 +292,7 @@ impl World {
             Action::Snapshot { donors, expelled, site } => {
                 self.begin_transfer(host, donors, expelled, site)
             }
+            Action::Publish => self.later(host, HANDOFF, Step::Snapshots(Chore::Publish)),
             Action::JoinAnew => self.later(host, HANDOFF, Step::JoinAnew(None)),
             Action::GoOnAs(member) => self.later(host, HANDOFF, Step::JoinAnew(Some(member))),
             Action::State(state) => {

@@ -16,6 +16,8 @@ pub struct Snapshots {
     pub transfer: Transfer,
     tick_at: Micros,
     pub inbound: Option<Inbound>,
+    /// The image whose draft waits for the engine's word.
+    drafted: Option<ImageId>,
 }
 
 /// The end of some slow work of that thread.
@@ -23,13 +25,14 @@ pub enum Chore {
     Tick(Micros),
     Made(Box<Manifest>),
     Packed { image: ImageId, is_last: bool },
-    Install(ImageId),
+    Merged(ImageId),
+    Publish,
 }
 
 impl Snapshots {
     pub fn new(member: MemberId, seed: u64) -> Self {
         let transfer = Transfer::new(member, Budget::default(), seed);
-        Self { transfer, tick_at: Micros::MAX, inbound: None }
+        Self { transfer, tick_at: Micros::MAX, inbound: None, drafted: None }
     }
 }
 
@@ -80,7 +83,12 @@ impl World {
                 }
                 transfer.on_stored(now, image, CHUNK_BYTES)
             }),
-            Chore::Install(image) => {
+            Chore::Merged(image) => {
+                self.run_mut(host).snapshots.drafted = Some(image);
+                self.notify(host, Event::Drafted);
+            }
+            Chore::Publish => {
+                let Some(image) = self.run_mut(host).snapshots.drafted.take() else { return };
                 self.with_transfer(host, |transfer, _, _| transfer.on_finished(image));
                 let inbound = self.run_mut(host).snapshots.inbound.take();
                 if !inbound.is_some_and(|inbound| self.install(host, inbound)) {
@@ -146,7 +154,7 @@ impl World {
             }
             Output::Install(image) => {
                 let delay = self.rng.u64(..=self.settings.transfer / 3);
-                self.later(host, delay, Step::Snapshots(Chore::Install(image)));
+                self.later(host, delay, Step::Snapshots(Chore::Merged(image)));
             }
             Output::Failed => {
                 trace!(self, 1, host, "got no snapshot");

@@ -37,6 +37,7 @@ pub struct Startup {
     waits_for_voters: bool,
     vouchers: Vouchers,
     tenants: Tenants,
+    is_member: bool,
     /// Whether the directory held a fleet's data when this run began.
     pub came_with_data: bool,
     /// The member that this directory was, while that one may have a seat to give up.
@@ -78,6 +79,7 @@ impl Startup {
             waits_for_voters: boot.waits_for_voters && !matches!(assurance, Assurance::Operator(_)),
             vouchers: Vouchers::default(),
             tenants: Tenants::new(),
+            is_member,
             came_with_data,
             former_member: boot.former_member,
             alone: false,
@@ -86,6 +88,11 @@ impl Startup {
             moved,
             obstacle: None,
         }
+    }
+
+    /// Whether its member had run before this start.
+    pub fn is_member(&self) -> bool {
+        self.is_member
     }
 
     /// Whether the disk may lack writes that it once acknowledged, and hold some that are late.

@@ -13,6 +13,7 @@ use crate::engine::outbox::Outbox;
 use crate::engine::sync::planner::{Answer, Planner};
 use crate::engine::sync::pulls::Pulls;
 use crate::engine::sync::views::{MAX_VIEWS, VIEW_LIFE, View, Views, by_distance};
+use crate::fleet_state::FleetState;
 use crate::ids::{Address, MILLI, Micros, OriginId, SECOND, TxnId};
 use crate::wire::{Message, Pull, Pulled, Rest, Standing, VersionVector};
 
@@ -26,8 +27,12 @@ const GAP_AGE_PER_BACKOFF: Micros = 32;
 const MAX_GAP_BACKOFF: Micros = 2 * SECOND;
 /// How often the inbox is looked at while something waits there.
 const SCAN: Micros = 25 * MILLI;
+/// That time is added again for each so many gaps, since each costs every look some work.
+const GAPS_PER_SCAN: usize = 100;
 /// While a snapshot is on its way, only gaps this short are pulled, to keep live changes flowing.
 pub(super) const SHORT_GAP: u64 = 64;
+/// Of a longer one that holds live changes up, this many versions are pulled at a time.
+const PRESSING_STEP: u64 = 1024;
 /// The most ranges that one pull asks for, besides the first of each origin.
 const MAX_LATER_WANTS: usize = 2048;
 
@@ -53,6 +58,8 @@ pub struct AntiEntropy {
     urgent: Vec<(TxnId, Address)>,
     pulls: Pulls,
     planner: Planner,
+    /// When a long gap that holds live changes up may next be pulled.
+    press_at: Micros,
     scan_at: Option<Micros>,
     rng: fastrand::Rng,
 }
@@ -76,6 +83,7 @@ impl AntiEntropy {
             urgent: Vec::new(),
             pulls: Pulls::default(),
             planner: Planner::default(),
+            press_at: 0,
             scan_at: None,
             rng,
         }
@@ -87,6 +95,11 @@ impl AntiEntropy {
 
     pub fn is_snapshot_running(&self) -> bool {
         self.planner.is_snapshot_running()
+    }
+
+    /// Whether a snapshot may be about to bring what the inbox has of a backlog.
+    pub fn may_skip_backlog(&self, now: Micros) -> bool {
+        self.planner.may_skip_backlog(now, self.pulls.long_answer_since())
     }
 
     /// The most transactions that any peer lately showed and this node has yet to commit.
@@ -133,7 +146,7 @@ impl AntiEntropy {
 
     /// Something waits in the inbox.
     pub fn watch(&mut self, now: Micros) {
-        self.scan_by(now + SCAN);
+        self.scan_by(now + SCAN * (1 + self.gaps.len() / GAPS_PER_SCAN) as Micros);
     }
 
     /// Pulls a transaction from `holder` without the usual grace.
@@ -152,7 +165,11 @@ impl AntiEntropy {
     ) -> bool {
         let sealed_off = self.planner.is_sealed_off(now, &summary, around.inbox.admitted());
         let peer = (from, summary.standing);
-        let grace = if around.ready { SUMMARY_GRACE } else { 0 };
+        let grace = if around.ready && !was_cut_off(around.inbox.admitted(), &summary) {
+            SUMMARY_GRACE
+        } else {
+            0
+        };
         // A steady flow of summaries must not put off the pull for ever.
         let planned = self.views.get(&from).and_then(|view| view.pull_at);
         let pull_at = (!sealed_off).then(|| planned.unwrap_or(now + grace));
@@ -260,6 +277,9 @@ impl AntiEntropy {
                 let wants = around.inbox.wants(now, id.origin, id.version, &needs);
                 self.pull(now, holder, [wants], around, out);
             }
+            if self.is_snapshot_running() {
+                self.pull_pressing(now, around, &needs, out);
+            }
             self.pull_from_views(now, around, &needs, out);
             self.pull_gaps(now, (around, circle), &needs, out);
         }
@@ -296,6 +316,30 @@ impl AntiEntropy {
             let wants = held.map(|(origin, until)| inbox.wants(now, *origin, *until, needs));
             self.pull(now, peer, wants.collect::<Vec<_>>(), around, out);
             self.views.entry(peer).and_modify(|view| view.pull_at = None);
+        }
+    }
+
+    /// Live transactions must not wait for a snapshot, so what they need of a long gap is pulled.
+    fn pull_pressing(
+        &mut self,
+        now: Micros,
+        around: &Surroundings,
+        needs: &Needs,
+        out: &mut Outbox,
+    ) {
+        let mut asks = BTreeMap::<Address, Vec<_>>::new();
+        for (origin, holder) in around.inbox.pressing_needs() {
+            let next = around.inbox.next_missing(now, origin, needs);
+            if let Some(next) =
+                next.filter(|_| now >= self.press_at && !self.pulls.asks_for(origin))
+            {
+                let want = Want { origin, after: next - 1, until: next + PRESSING_STEP };
+                asks.entry(holder).or_default().push(want);
+            }
+        }
+        for (holder, wants) in asks {
+            self.press_at = now + SCAN;
+            self.send_pull(now, holder, wants, around, out);
         }
     }
 
@@ -382,13 +426,29 @@ impl AntiEntropy {
             wants.extend(ranges.into_iter().take_while(is_free).take(1 + later));
             later -= (wants.len() - before).saturating_sub(1);
         }
-        if wants.is_empty() {
-            return;
+        if !wants.is_empty() {
+            self.send_pull(now, peer, wants, around, out);
         }
+    }
+
+    fn send_pull(
+        &mut self,
+        now: Micros,
+        peer: Address,
+        wants: Vec<Want>,
+        around: &Surroundings,
+        out: &mut Outbox,
+    ) {
         let resume = wants.iter().flat_map(|want| around.inbox.partly_here(want)).collect();
         let request = self.rng.u64(..1 << 28);
         let budget_bytes = self.pulls.begin(now, request, peer, wants.clone());
         let pull = Pull { request, wants, resume, budget_bytes };
         out.send(peer, Message::Pull(pull));
     }
+}
+
+/// Whether the peer has much of an origin from which nothing has come for seconds. No push brings that.
+fn was_cut_off(held: &FleetState, peer: &VersionVector) -> bool {
+    let mut silent = held.origins().iter().filter(|(_, it)| it.time + VIEW_LIFE < held.clock());
+    silent.any(|(origin, it)| peer.version(*origin) > it.version + SHORT_GAP)
 }

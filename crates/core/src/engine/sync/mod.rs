@@ -5,6 +5,7 @@
 pub(super) mod anti_entropy;
 mod feeds;
 mod forecast;
+pub(super) mod meeting;
 pub(super) mod offers;
 mod planner;
 mod pulls;

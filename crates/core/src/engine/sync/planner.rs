@@ -36,6 +36,7 @@ pub struct Planner {
     rests_until: Micros,
     meter: Meter,
     forecast: Option<Forecast>,
+    /// Zero after an answer that has yet to be weighed.
     review_at: Micros,
     /// When the catch-up began that the last snapshot was a part of.
     behind_since: Micros,
@@ -73,6 +74,16 @@ impl Planner {
 
     pub fn is_snapshot_running(&self) -> bool {
         matches!(self.snapshot, Snapshot::Running(_))
+    }
+
+    /// Whether a snapshot is on its way, or the first long answer, whose end may call for one. That one
+    /// began at `answer_since`.
+    pub fn may_skip_backlog(&self, now: Micros, answer_since: Option<Micros>) -> bool {
+        match (&self.snapshot, &self.forecast) {
+            (Snapshot::Due { .. } | Snapshot::Running(_), _) => true,
+            (_, Some(_)) => self.review_at == 0,
+            (_, None) => answer_since.is_some_and(|since| now < since + SECOND),
+        }
     }
 
     /// Whether the peer has sealed history that pulls do not bring. Origins that it has closed are
@@ -129,7 +140,7 @@ impl Planner {
         if is_long || matches!(rest, Rest::More(_)) {
             let began = if now < self.merging_until { self.behind_since } else { now };
             self.forecast.get_or_insert(Forecast::new(began));
-            self.review_at = now;
+            self.review_at = 0;
         }
         if let Some(forecast) = &mut self.forecast {
             // An empty answer that leaves nothing may only mean that the peer is busy.

@@ -62,6 +62,7 @@ struct Outstanding {
     longest_wait: Option<Micros>,
     /// It is remembered for a while, since its answer may only be late.
     is_given_up: bool,
+    is_long: bool,
     bytes: u64,
     fragments: u64,
 }
@@ -99,6 +100,11 @@ impl Pulls {
         self.awaited().any(|pull| pull.peer == peer)
     }
 
+    /// When the oldest long answer began that has yet to end.
+    pub fn long_answer_since(&self) -> Option<Micros> {
+        self.awaited().filter(|pull| pull.is_long).map(|pull| pull.begun_at).min()
+    }
+
     pub fn is_gaining(&self, now: Micros) -> bool {
         self.gained_at.is_some_and(|at| now < at + PATIENCE.1)
     }
@@ -121,6 +127,7 @@ impl Pulls {
             patience: self.distant.get(&peer).copied().unwrap_or(FIRST_PATIENCE),
             longest_wait: None,
             is_given_up: false,
+            is_long: false,
             bytes: 0,
             fragments: 0,
         };
@@ -156,6 +163,7 @@ impl Pulls {
         let patience = self.patience.max(round_trips);
         (pull.heard_at, pull.patience, pull.longest_wait) = (now, patience, Some(longest));
         pull.bytes += part.fragments.iter().map(|fragment| fragment.data.len() as u64).sum::<u64>();
+        pull.is_long = part.is_long;
         pull.fragments += part.fragments.len() as u64;
         self.gained_at = part.is_long.then_some(now).or(self.gained_at);
         let Some(rest) = part.rest else {

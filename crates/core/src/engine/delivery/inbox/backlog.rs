@@ -29,6 +29,8 @@ const OVERDUE: Micros = 10 * MILLI;
 /// hundredths of the time, and raises it if for under the second.
 const REVIEW: Micros = SECOND;
 const BEHIND_PERCENT: (u64, u64) = (30, 15);
+/// Until this many rows have been counted, each is taken to have the usual size.
+const FAIR_SAMPLE: u64 = 1000;
 const USUAL_ROW_BYTES: u64 = 50;
 /// Counting stops here, so that it never takes long.
 const MOST_COUNTED: u64 = 20_000;
@@ -45,6 +47,8 @@ pub struct Pace {
     agreed: Option<u64>,
     offer: Option<u64>,
     review: Review,
+    /// A snapshot may bring all of the backlog, so it goes only as far as live transactions need it.
+    is_held: bool,
 }
 
 /// How this node has kept the pace lately.
@@ -61,7 +65,7 @@ impl Pace {
     }
 
     pub fn is_due(&self, now: Micros) -> bool {
-        now >= self.next_at || now >= self.live_until
+        !self.is_held && (now >= self.next_at || now >= self.live_until)
     }
 
     /// Counts a transaction of the backlog, whether or not it was due.
@@ -120,15 +124,39 @@ impl Inbox {
         self.pace.agreed = rows_per_second.map(u64::from);
     }
 
-    /// The pace in bytes, if one is kept, or would be once a backlog had begun to come.
+    /// The pace in bytes, if one is kept, or would be once a backlog was begun.
     pub fn paced_bytes_per_second(&self, now: Micros) -> Option<u64> {
-        let (Pace { rows, bytes, live_until, .. }, rate) = (&self.pace, self.pace.rate());
-        match self.pace.is_kept(now) {
-            true => (rate * bytes).checked_div(*rows),
-            false => {
-                (now < *live_until && self.pulled_bytes == 0).then_some(rate * USUAL_ROW_BYTES)
-            }
+        let (Pace { rows, bytes, .. }, rate) = (&self.pace, self.pace.rate());
+        let may_be_old = || self.pulled_bytes == 0 || self.queues.values().any(|it| it.is_backlog);
+        match self.pace.is_kept(now) && *rows >= FAIR_SAMPLE {
+            true => Some(rate * bytes / rows),
+            false => (self.has_live_writes(now) && may_be_old()).then_some(rate * USUAL_ROW_BYTES),
         }
+    }
+
+    pub fn has_live_writes(&self, now: Micros) -> bool {
+        now < self.pace.live_until
+    }
+
+    /// What a node builds on, its peers need too, and those that wait for a snapshot pull no backlog.
+    pub fn hold_backlog(&mut self, holds: bool) {
+        self.pace.is_held = holds;
+    }
+
+    /// The origins that were up to date here, until they built on something that is long overdue.
+    pub fn held_up(&self) -> impl Iterator<Item = OriginId> {
+        let is_next = |head: &Txn| {
+            head.id().version == self.admitted.version(head.id().origin) + 1
+                && !is_old(head, &self.admitted)
+        };
+        let overdue = self
+            .waits
+            .live_deps()
+            .filter(|(dep, _)| dep.time.saturating_add(SECOND) < self.admitted.clock());
+        let waiters = overdue.map(|(_, waiter)| waiter);
+        waiters.filter(move |it| {
+            self.queues.get(it).and_then(|queue| queue.head()).is_some_and(is_next)
+        })
     }
 
     /// Whether the backlog's oldest transaction is due, or a live one waits for it.

@@ -29,6 +29,19 @@ impl Inbox {
         needs
     }
 
+    /// What the origins that are [held up](Self::held_up) wait for, directly or not. Each comes with the
+    /// address of a node that has built on it, and so holds it.
+    pub fn pressing_needs(&self) -> Needs {
+        let address = |origin| Some((origin, self.admitted.origins().get(&origin)?.address?));
+        let (mut needs, mut waiting) =
+            (Needs::new(), Vec::from_iter(self.held_up().filter_map(address)));
+        while let Some((origin, holder)) = waiting.pop() {
+            let deps = self.waits.deps_of(origin).iter().map(|dep| (dep.origin, holder));
+            waiting.extend(deps.filter(|(origin, _)| needs.insert(*origin, holder).is_none()));
+        }
+        needs
+    }
+
     /// The latest time of `origin` that a running origin waits for, directly or not.
     pub(super) fn needed_until(&self, origin: OriginId) -> Micros {
         let counted =

@@ -1,0 +1,138 @@
+//! Lets the nodes of one side show a merged snapshot together.
+//!
+//! A live update waits for the insert of its row. So a node that showed the other side's rows early,
+//! and built on them, would have its writes held up on every peer that is still merging. Instead each
+//! keeps its finished draft back until nine in ten have theirs. Neighbours pass on the progress of the
+//! few nodes with the lowest origins. Those are random, so all see the same fair sample.
+//!
+//! That news also tells the side's other nodes where to look, so that they begin at about the same time.
+
+use std::collections::BTreeMap;
+
+use crate::engine::{Action, Engine};
+use crate::ids::{Address, MILLI, Micros, OriginId, SECOND, TxnId};
+use crate::wire::{Merger, Message, Purpose};
+
+const SAMPLE: usize = 16;
+/// Neighbours are told this often, or sooner when there is news.
+const PERIOD: Micros = 150 * MILLI;
+const NEWS_DELAY: Micros = 10 * MILLI;
+/// A node of which nothing new is heard for this long has finished, failed or died.
+const LIFE: Micros = 2500 * MILLI;
+/// No draft is kept back for longer.
+const PATIENCE: Micros = 3 * SECOND;
+/// How often a node that is not merging asks another's donor what it has.
+const LOOK: Micros = SECOND;
+
+#[derive(Debug, Default)]
+pub struct Meeting {
+    /// Each with the time at which it lapses.
+    sample: BTreeMap<OriginId, (Merger, Micros)>,
+    /// This node's own progress, and until when it tells of that.
+    own: Option<(Merger, Micros)>,
+    /// Since when a finished draft has been kept back.
+    drafted_at: Option<Micros>,
+    tell_at: Option<Micros>,
+    beat: u32,
+    look_at: Micros,
+}
+
+impl Meeting {
+    pub fn deadline(&self) -> Option<Micros> {
+        self.tell_at
+    }
+
+    pub fn on_drafted(&mut self, now: Micros) {
+        self.own.iter_mut().for_each(|(own, _)| own.step |= 1);
+        (self.drafted_at, self.tell_at) = (Some(now), Some(now));
+    }
+
+    pub fn on_snapshot_ended(&mut self, now: Micros) {
+        self.own = self.own.map(|(own, _)| (Merger { step: own.step | 1, ..own }, now + LIFE));
+        self.drafted_at = None;
+    }
+
+    /// Says whether this is news.
+    fn add(&mut self, now: Micros, merger: Merger) -> bool {
+        let (origin, age) = (merger.last.origin, Micros::from(merger.age_millis) * MILLI);
+        let (known, lapses) = (self.sample.get(&origin).copied(), now + LIFE.saturating_sub(age));
+        if known.is_some_and(|(old, _)| old.beat >= merger.beat) {
+            return false;
+        }
+        self.sample.insert(origin, (merger, lapses));
+        // One that has lapsed stays for a while, or a neighbour could hand it back as new.
+        self.sample.retain(|_, (_, lapses)| now < *lapses + 4 * LIFE);
+        self.list(now).any(|it| it.last.origin == origin)
+            && known.is_none_or(|(old, _)| old.step != merger.step)
+    }
+
+    fn list(&self, now: Micros) -> impl Iterator<Item = Merger> {
+        let aged = move |(merger, lapses): &(Merger, Micros)| {
+            let age = LIFE - lapses.checked_sub(now)?;
+            Some(Merger { age_millis: age.div_ceil(MILLI) as u16, ..*merger })
+        };
+        self.sample.values().filter_map(aged).take(SAMPLE)
+    }
+
+    fn are_most_level(&self, now: Micros) -> bool {
+        let Some((own, _)) = self.own else { return true };
+        let behind =
+            self.list(now).filter(|it| it.step < own.step && it.last.origin != own.last.origin);
+        behind.count() <= self.list(now).count() / 10
+    }
+}
+
+impl Engine {
+    pub(in crate::engine) fn join_meeting(&mut self, now: Micros, donor: Address) {
+        // After a split of many sides, one snapshot follows another.
+        let step = self.meeting.own.take().map_or(0, |(own, _)| own.step.next_multiple_of(2));
+        if self.is_ready() && self.durable.has_format_4() {
+            let last = TxnId { origin: self.origin, version: self.durable.version(self.origin) };
+            self.meeting.own =
+                Some((Merger { last, step, donor, beat: 0, age_millis: 0 }, Micros::MAX));
+            self.meeting.tell_at = Some(now);
+        }
+    }
+
+    /// A node of another side is no reason to wait, since it shows none of this node's writes yet.
+    pub(in crate::engine) fn on_merging(&mut self, now: Micros, mut mergers: Vec<Merger>) {
+        mergers.truncate(SAMPLE);
+        mergers.retain(|it| self.durable.contains(it.last) && self.meeting.add(now, *it));
+        if !mergers.is_empty() {
+            self.meeting.tell_at =
+                Some(self.meeting.tell_at.unwrap_or(Micros::MAX).min(now + NEWS_DELAY));
+        }
+        mergers.retain(|it| it.step % 2 == 0 && it.donor != self.member_info.address);
+        if self.is_ready()
+            && !self.anti_entropy.is_snapshot_running()
+            && now >= self.meeting.look_at
+            && let Some(merger) = self.rng.choice(mergers)
+        {
+            self.meeting.look_at = now + LOOK;
+            self.send_summary(merger.donor, Some(Purpose::Exchange), None);
+        }
+    }
+
+    pub(in crate::engine) fn attend_meeting(&mut self, now: Micros) {
+        let meeting = &mut self.meeting;
+        if meeting.tell_at.is_some_and(|at| at <= now) {
+            meeting.own.take_if(|(_, until)| *until <= now);
+            meeting.beat += 1;
+            meeting.own.map(|(own, _)| meeting.add(now, Merger { beat: meeting.beat, ..own }));
+            let list = Vec::from_iter(meeting.list(now));
+            meeting.tell_at = (meeting.own.is_some() || !list.is_empty()).then_some(now + PERIOD);
+            for neighbour in self.overlay.neighbours().into_iter().filter(|_| !list.is_empty()) {
+                self.out.send(neighbour, Message::Merging(list.clone()));
+            }
+        }
+        let Some(since) = meeting.drafted_at else { return };
+        if meeting.are_most_level(now)
+            || now >= since + PATIENCE
+            || !self.inbox.has_live_writes(now)
+            || self.inbox.held_up().next().is_some()
+        {
+            meeting.drafted_at = None;
+            self.out.act(Action::Publish);
+        }
+    }
+}

@@ -109,6 +109,10 @@ pub enum Message {
     },
     /// How far some nodes have got with the snapshots that they are merging. Since format 4.
     Merging(Vec<Merger>),
+    /// To a partner in spreading a large transaction. Since format 4.
+    Swap(Swap),
+    /// One of the fragments that a `Swap` asked for.
+    Swapped(Fragment),
 }
 
 /// A consensus's message on its way through a third member, with the addresses that its sender
@@ -145,6 +149,14 @@ pub struct Offer {
     pub member: MemberId,
     pub rate: u32,
     pub age_millis: u16,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Swap {
+    pub id: TxnId,
+    /// A bit for each fragment that the sender has, the lowest first.
+    pub has: Bytes,
+    pub asks: Vec<u32>,
 }
 
 /// A running node that is merging snapshots.

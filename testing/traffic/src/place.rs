@@ -330,6 +330,7 @@ fn payload(frame: &[u8]) -> u64 {
     let fragments = match &message {
         Ok(Message::Overlay(message)) => message.fragments(),
         Ok(Message::Pulled(part)) => &part.fragments,
+        Ok(Message::Swapped(fragment)) => std::slice::from_ref(fragment),
         _ => &[],
     };
     fragments.iter().map(|fragment| fragment.data.len() as u64).sum()

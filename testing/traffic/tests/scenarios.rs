@@ -93,3 +93,37 @@ fn after_a_gap_that_has_left_the_logs_one_image_serves_many_nodes() {
         assert!(reunion.images_installed == 40 && reunion.images_made <= 8, "{report:?}");
     }
 }
+
+#[test]
+fn writes_within_a_side_stay_quick_while_its_nodes_merge_the_other_sides() {
+    for (scenario, sides, gap) in [
+        (Scenario::Region, 2, 8_000_000),
+        (Scenario::Split, 2, 1_500_000),
+        (Scenario::Split, 4, 4_000_000),
+    ] {
+        let catch_up = CatchUp { gap, sides, ..CatchUp::default() };
+        let report = run(&Setup { catch_up, rate: 1500, ..setup(scenario) });
+        assert!(report.reunion.as_ref().unwrap().images_installed >= 40, "{report:?}");
+        assert!(report.excess[2].is_some_and(|p999| p999 <= 100.0), "{report:?}");
+    }
+}
+
+#[test]
+fn a_large_transaction_reaches_many_regions_in_little_more_than_the_time_of_one_link() {
+    let catch_up = CatchUp { large_mb: 120, ..CatchUp::default() };
+    let small = setup(Scenario::Large);
+    let report = run(&Setup {
+        catch_up,
+        nodes: 80,
+        regions: 16,
+        rate: 50,
+        row_micros: 1,
+        seconds: 6,
+        ..small
+    });
+    // One link takes 3.2 s, and new connections about two more to open and to grow.
+    assert!(
+        report.lag_max.is_some_and(|lag| lag < 6500) && report.copies_into_region < 1.5,
+        "{report:?}"
+    );
+}

@@ -73,8 +73,10 @@ impl Engine {
             Message::Pulled(part) => {
                 let way = if part.is_long && self.is_ready() { Way::Arrears } else { Way::Pulled };
                 for fragment in &part.fragments {
-                    if self.takes(fragment) {
-                        self.inbox.offer(steady, from, fragment, way, &mut self.out);
+                    if self.takes(fragment)
+                        && self.inbox.offer(steady, from, fragment, way, &mut self.out)
+                    {
+                        self.join_swarm(steady, fragment, way);
                     }
                 }
                 let around = surroundings(&self.inbox, &self.nearest, self.state, &self.startup);
@@ -83,6 +85,8 @@ impl Engine {
                 }
             }
             Message::Merging(mergers) => self.on_merging(steady, mergers),
+            Message::Swap(swap) => self.on_swap(steady, from, swap),
+            Message::Swapped(fragment) => self.on_swapped(steady, from, &fragment),
             Message::Offers(offers) => self.on_offers(steady, offers),
             Message::Sealable(point) => self.on_sealable(member, point),
             // A member that has yet to hear of an eviction passes on that machine's requests too.

@@ -63,6 +63,21 @@ fn a_transaction_too_large_to_push_is_passed_on_before_it_is_whole() {
 }
 
 #[test]
+fn a_large_transaction_spreads_though_its_origin_and_partners_fail_meanwhile() {
+    for pause in [300 * MILLI, 2 * SECOND, 4 * SECOND] {
+        play((12, 4), 5 * MB as u64, |world| {
+            let last = write(world, ORIGIN, 1, 16 * MB, pause)?;
+            [ORIGIN, 2, 3].into_iter().for_each(|host| world.crash(host));
+            let cut = world.isolate(&[4, 7]);
+            world.run(3 * SECOND)?;
+            [ORIGIN, 2, 3].into_iter().for_each(|host| world.boot(host));
+            world.network.heal(cut);
+            spreads(world, last, 30, 150 * MB)
+        });
+    }
+}
+
+#[test]
 fn a_returning_regions_backlog_is_passed_on_by_those_who_have_pulled_it() {
     for shape in [(30, 30), (40, 8)] {
         play(shape, MB as u64, |world| {

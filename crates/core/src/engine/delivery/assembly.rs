@@ -29,7 +29,8 @@ struct Partial {
     staged: Vec<bool>,
     missing: usize,
     grew_at: Micros,
-    pushed_at: Option<Micros>,
+    /// Until then more is expected without any pull.
+    coming_until: Micros,
     /// Who sent the latest fragment.
     source: Address,
     way: Way,
@@ -37,7 +38,7 @@ struct Partial {
 
 impl Partial {
     fn is_coming(&self, now: Micros) -> bool {
-        self.missing == 0 || self.pushed_at.is_some_and(|at| now < at + FLOWING)
+        self.missing == 0 || now < self.coming_until
     }
 
     fn missing_fragments(&self) -> Vec<Range<u32>> {
@@ -78,7 +79,7 @@ impl Assembly {
             staged: vec![false; count],
             missing: count,
             grew_at: now,
-            pushed_at: None,
+            coming_until: 0,
             source,
             way,
         });
@@ -88,12 +89,19 @@ impl Assembly {
         partial.staged[fragment.index as usize] = true;
         partial.missing -= 1;
         (partial.grew_at, partial.source, partial.way) = (now, source, way.max(partial.way));
-        partial.pushed_at = (way == Way::Pushed).then_some(now).or(partial.pushed_at);
+        if way == Way::Pushed {
+            partial.coming_until = partial.coming_until.max(now + FLOWING);
+        }
         out.act(Action::Stage(fragment.clone()));
         if partial.missing == 0 {
             out.act(Action::Assemble(fragment.id));
         }
         true
+    }
+
+    /// More of a transaction that is partly here will come by this time, without any pull.
+    pub fn expect(&mut self, id: TxnId, by: Micros) {
+        self.0.entry(id).and_modify(|partial| partial.coming_until = by);
     }
 
     fn has_room(&self, fragment: &Fragment, way: Way) -> bool {

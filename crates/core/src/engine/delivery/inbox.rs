@@ -119,6 +119,11 @@ impl Inbox {
         waiting.or_else(|| self.large_with_writer.iter().find(|txn| txn.id() == id))
     }
 
+    /// See [`Assembly::expect`].
+    pub fn expect(&mut self, id: TxnId, by: Micros) {
+        self.assembly.expect(id, by);
+    }
+
     /// See [`Assembly::staged`].
     pub fn staged(&self, id: TxnId) -> Option<(&[bool], usize)> {
         self.assembly.staged(id)

@@ -10,4 +10,5 @@ pub(super) mod offers;
 mod planner;
 mod pulls;
 pub(super) mod serve;
+pub(super) mod swarm;
 mod views;

@@ -26,6 +26,8 @@ const MOST_FRAGMENTS_WITHOUT_PLACE: usize = 64;
 #[derive(Debug, Default)]
 pub struct Server {
     serving: BTreeMap<u64, Serving>,
+    /// The partners whose fragments the host is reading.
+    swapping: BTreeMap<u64, Address>,
     feeds: Feeds,
     requests: u64,
     has_format_4: bool,
@@ -110,6 +112,13 @@ impl Server {
         answer(to, pull.request, Vec::new(), Rest::Nothing, out);
     }
 
+    /// Sends staged fragments to a partner in their swarm.
+    pub fn swap(&mut self, to: Address, id: TxnId, indexes: Vec<u32>, out: &mut Outbox) {
+        self.requests += 1;
+        self.swapping.insert(self.requests, to);
+        out.act(Action::ServeStaged { request: self.requests, id, indexes });
+    }
+
     fn begin(&mut self, to: Address, pull: Pull, has_more_staged: bool) -> u64 {
         self.requests += 1;
         self.serving.insert(self.requests, Serving { to, pull, has_more_staged });
@@ -117,6 +126,10 @@ impl Server {
     }
 
     pub fn on_served(&mut self, now: Micros, request: u64, found: Found, out: &mut Outbox) {
+        if let (Some(to), Found::Fragments(fragments)) = (self.swapping.remove(&request), &found) {
+            let send = |fragment| out.send_on(Lane::Bulk, to, Message::Swapped(fragment));
+            return fragments.iter().cloned().for_each(send);
+        }
         let Some(Serving { to, pull, has_more_staged }) = self.serving.remove(&request) else {
             return;
         };

@@ -1,0 +1,161 @@
+//! Spreads a transaction that is too large to push: each node fetches different fragments from several
+//! partners at once, and passes them on.
+//!
+//! In a tree the leaves' uplinks are idle, and all go at the pace of the slowest above them. Here every
+//! uplink works. Each node of a region brings one stripe of the fragments from abroad, so each crosses
+//! into the region about once. It is best effort, like a push: when it brings nothing, pulls take over.
+
+mod session;
+mod set;
+
+use std::collections::BTreeMap;
+
+use self::session::{MAX_WINDOW, Session};
+use self::set::FragmentSet;
+use crate::engine::delivery::inbox::Way;
+use crate::engine::{Engine, Lane, MAX_PUSHED_TXN_BYTES};
+use crate::ids::{Address, MILLI, Micros, SECOND, TxnId};
+use crate::txn::{Fragment, Txn};
+use crate::wire::{Message, Swap};
+
+const MAX_SWARMS: usize = 8;
+/// How many partners a node chooses in its own region, and in others. About as many choose it.
+const PARTNERS: [usize; 2] = [3, 4];
+const TURN: Micros = 20 * MILLI;
+/// Partners are told again this often, in case they missed it or had yet to hear of the transaction.
+const REPEAT: Micros = 250 * MILLI;
+/// Pulls leave the transaction alone for this long after a partner has given a fragment.
+const FLOWING: Micros = 2 * SECOND;
+/// A node leaves a swarm in which it has neither given nor got anything for this long.
+const IDLE: Micros = 8 * SECOND;
+
+#[derive(Debug, Default)]
+pub struct Swarms {
+    by_txn: BTreeMap<TxnId, Swarm>,
+    turn_at: Micros,
+}
+
+#[derive(Debug)]
+struct Swarm {
+    session: Session,
+    count: u32,
+    whole: Option<Txn>,
+    /// What partners have asked for and not yet been sent.
+    orders: Vec<(Address, Vec<u32>)>,
+    active_at: Micros,
+    repeat_at: Micros,
+}
+
+impl Swarms {
+    pub fn deadline(&self) -> Option<Micros> {
+        (!self.by_txn.is_empty()).then_some(self.turn_at)
+    }
+
+    /// From now on its fragments are cut from this, and the host no longer has them.
+    pub fn on_whole(&mut self, txn: &Txn) {
+        if let Some(swarm) = self.by_txn.get_mut(&txn.id()) {
+            swarm.session.set_has(FragmentSet::of(swarm.count, |_| true));
+            swarm.whole = Some(txn.clone());
+        }
+    }
+}
+
+impl Engine {
+    /// Joins the swarm of a transaction of which a fragment has just come, if it needs one.
+    pub(in crate::engine) fn join_swarm(&mut self, now: Micros, fragment: &Fragment, way: Way) {
+        let swarms = &self.swarms.by_txn;
+        if fragment.total as usize <= MAX_PUSHED_TXN_BYTES
+            || !(self.is_ready() && self.durable.has_format_4())
+            || swarms.len() >= MAX_SWARMS
+            || swarms.contains_key(&fragment.id)
+        {
+            return;
+        }
+        self.refresh_nearest(now);
+        let peers = |is_far| self.circle.iter().filter(move |it| it.1 == is_far).map(|it| it.0);
+        let rank = peers(false).filter(|peer| *peer < self.member_info.address).count();
+        let mut session =
+            Session::new(now, fragment.count(), (rank as u32, peers(false).count() as u32 + 1));
+        for is_far in [false, true] {
+            for peer in self.rng.choose_multiple(peers(is_far), PARTNERS[usize::from(is_far)]) {
+                session.add_partner(peer, is_far);
+            }
+        }
+        let (count, orders) = (fragment.count(), Vec::new());
+        let swarm = Swarm { session, count, whole: None, orders, active_at: now, repeat_at: now };
+        self.swarms.by_txn.insert(fragment.id, swarm);
+        // One that had to be pulled may have reached everyone else long ago.
+        if way == Way::Pushed {
+            self.inbox.expect(fragment.id, now + FLOWING);
+        }
+    }
+
+    pub(in crate::engine) fn on_swap(&mut self, now: Micros, from: Address, mut swap: Swap) {
+        let Some(swarm) = self.swarms.by_txn.get_mut(&swap.id) else { return };
+        let is_far = !self.circle.iter().take_while(|it| !it.1).any(|it| it.0 == from);
+        if swarm.session.add_partner(from, is_far) {
+            swarm.session.on_listed(from, &swap.has);
+            swap.asks.truncate(MAX_WINDOW);
+            if !swap.asks.is_empty() {
+                swarm.orders.push((from, swap.asks));
+                swarm.active_at = now;
+                self.fill_orders(swap.id);
+            }
+        }
+    }
+
+    pub(in crate::engine) fn on_swapped(
+        &mut self,
+        now: Micros,
+        from: Address,
+        fragment: &Fragment,
+    ) {
+        let is_staging = self.takes(fragment) && self.inbox.staged(fragment.id).is_some();
+        let Some(swarm) = self.swarms.by_txn.get_mut(&fragment.id).filter(|_| is_staging) else {
+            return;
+        };
+        swarm.session.on_fragment(now, from, fragment.index);
+        swarm.active_at = now;
+        self.inbox.offer(now, from, fragment, Way::Pushed, &mut self.out);
+        self.inbox.expect(fragment.id, now + FLOWING);
+    }
+
+    fn fill_orders(&mut self, id: TxnId) {
+        let Some(Swarm { whole, orders, .. }) = self.swarms.by_txn.get_mut(&id) else { return };
+        if let Some(txn) = whole {
+            for (to, asks) in orders.drain(..) {
+                for fragment in asks.into_iter().filter_map(|index| txn.fragments(index).next()) {
+                    self.out.send_on(Lane::Bulk, to, Message::Swapped(fragment));
+                }
+            }
+        // The host gives none back while it joins them.
+        } else if self.inbox.staged(id).is_some_and(|(staged, _)| staged.contains(&false)) {
+            orders.drain(..).for_each(|(to, asks)| self.server.swap(to, id, asks, &mut self.out));
+        }
+    }
+
+    pub(in crate::engine) fn tick_swarms(&mut self, now: Micros) {
+        self.swarms.turn_at = now + TURN;
+        let is_kept = |id, swarm: &Swarm| swarm.whole.is_some() || self.inbox.staged(id).is_some();
+        self.swarms.by_txn.retain(|id, swarm| now < swarm.active_at + IDLE && is_kept(*id, swarm));
+        for (&id, swarm) in &mut self.swarms.by_txn {
+            if now >= swarm.repeat_at {
+                swarm.repeat_at = now + REPEAT;
+                swarm.session.tell_again();
+                // Pulls may have brought some too.
+                if let Some((staged, _)) = self.inbox.staged(id).filter(|_| swarm.whole.is_none()) {
+                    swarm.session.set_has(FragmentSet::of(swarm.count, |it| {
+                        staged.get(it as usize) == Some(&true)
+                    }));
+                }
+            }
+            for (to, asks) in swarm.session.turn(now, &mut self.rng) {
+                let has = swarm.session.has().to_bytes().into();
+                self.out.send(to, Message::Swap(Swap { id, has, asks }));
+            }
+        }
+        Vec::from_iter(self.swarms.by_txn.keys().copied())
+            .into_iter()
+            .for_each(|id| self.fill_orders(id));
+    }
+}

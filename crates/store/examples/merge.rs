@@ -7,7 +7,7 @@ use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
 use foldhash::HashSet;
-use meshrow_store::{Database, Judge, Merge, Result, fork, write_changes};
+use meshrow_store::{Database, Frozen, Judge, Merge, Result, write_changes};
 use rustix::time::{ClockId, clock_gettime};
 
 fn cpu() -> Duration {
@@ -35,16 +35,16 @@ fn main() -> Result<()> {
     write_changes(ours.connection(), note, &mut std::io::sink())?;
     let lacks = |stamp: meshrow_core::ids::HlcTimestamp| !shared.contains(&stamp.origin);
 
-    let (donor, mut stream) = (fork(theirs.still(dir)?.finish()?, dir)?, Vec::new());
-    donor.execute_batch("BEGIN")?;
+    let (donor, mut stream) = (Frozen::of(theirs.still(dir)?.finish()?, dir)?, Vec::new());
     timed("read", || write_changes(&donor, lacks, &mut stream))?;
     println!("{} MB of changes", stream.len() / 1_000_000);
 
     let still = ours.still(dir)?.finish()?;
-    let original = fork(still.clone(), dir)?;
-    original.execute_batch("BEGIN")?;
-    let mut draft = timed("fork", || Database::fork(still, dir))?;
-    let mut judge = timed("open", || Judge::new(&original))?;
+    let (original, mut draft) = timed("fork", || {
+        let mut draft = Database::fork(still, dir)?;
+        draft.make_room_to_merge().and_then(|()| draft.freeze())
+    })?;
+    let mut judge = Judge::new(&original)?;
     let (mut merge, mut input) = (Merge::begin(&mut draft)?, &stream[..]);
     let (began, mut writing) = (cpu(), Duration::ZERO);
     while let Some(verdicts) = judge.next(&original, &mut input, lacks)? {

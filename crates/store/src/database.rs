@@ -5,6 +5,7 @@ mod own;
 mod pages;
 mod room;
 mod rows;
+mod schema_history;
 mod tombstones;
 pub(crate) mod unbuilt;
 
@@ -24,6 +25,7 @@ use rusqlite::Connection;
 
 pub use self::merge::Merge;
 pub use self::own::Original;
+pub use self::schema_history::SchemaHistory;
 use crate::capture::Capture;
 use crate::direct::{Direct, Own};
 use crate::durable::{self, Checkpointer, Purpose};
@@ -455,6 +457,7 @@ impl Database {
         self.direct.begin_sql()?;
         self.capture.detach_from(&self.conn, change.altered_tables())?;
         let catalog = unbuilt::apply(&self.conn, change)?;
+        schema_history::note(&self.conn, change)?;
         self.adopt(catalog)
     }
 

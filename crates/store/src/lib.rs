@@ -64,9 +64,11 @@ pub use alarm::Alarm;
 pub use before::{OldRow, OldRows};
 pub use caller::{Caller, Grants, Role, Tables};
 pub use cells::{bound, owned};
-pub use changes::{Judge, Verdicts, for_each_readable, for_each_remembered, write_changes};
+pub use changes::{
+    Frozen, Judge, Source, Verdicts, for_each_readable, for_each_remembered, write_changes,
+};
 pub use copy::WriteBehind;
-pub use database::{Database, Local, Merge, Original};
+pub use database::{Database, Local, Merge, Original, SchemaHistory};
 pub use describe::{Describer, Description};
 pub use digest::digest;
 pub use direct::{rows_through_sql, set_direct_apply};

@@ -6,7 +6,7 @@ use crate::fleet_state::{FORMAT, FleetState};
 use crate::ids::{Address, FleetId, MemberId, Micros};
 use crate::overlay;
 use crate::txn::Fragment;
-use crate::wire::{Envelope, Message, Purpose, Reply, Standing, VersionVector};
+use crate::wire::{Envelope, Message, Purpose, Reply, Rest, Standing, VersionVector};
 
 /// How many consensus messages of unknown members are kept. Their senders repeat the others.
 const MAX_EARLY: usize = 16;
@@ -71,7 +71,8 @@ impl Engine {
                 self.server.on_pull(steady, from, pull, (&self.durable, &self.inbox), &mut self.out)
             }
             Message::Pulled(part) => {
-                let way = if part.is_long && self.is_ready() { Way::Arrears } else { Way::Pulled };
+                let is_long = part.is_long || matches!(part.rest, Some(Rest::More(_)));
+                let way = if is_long && self.is_ready() { Way::Arrears } else { Way::Pulled };
                 for fragment in &part.fragments {
                     if self.takes(fragment)
                         && self.inbox.offer(steady, from, fragment, way, &mut self.out)

@@ -24,7 +24,25 @@ pub struct Base {
     versions: BTreeMap<OriginId, u64>,
 }
 
+/// A set of transactions that is asked about millions of stamps.
+pub struct HeldTimes {
+    by_origin: foldhash::HashMap<OriginId, Micros>,
+    otherwise: Micros,
+}
+
+impl HeldTimes {
+    #[inline]
+    pub fn holds(&self, stamp: HlcTimestamp) -> bool {
+        stamp.time <= self.by_origin.get(&stamp.origin).copied().unwrap_or(self.otherwise)
+    }
+}
+
 impl Base {
+    pub fn times(&self) -> HeldTimes {
+        let by_origin = self.times.keys().map(|origin| (*origin, self.time(*origin))).collect();
+        HeldTimes { by_origin, otherwise: self.floor }
+    }
+
     pub fn holds(&self, stamp: HlcTimestamp) -> bool {
         stamp.time <= self.time(stamp.origin)
     }
@@ -61,6 +79,12 @@ impl FleetState {
         self.origins.iter().map(|(origin, held)| (*origin, held.time)).chain(closed)
     }
 
+    /// It gives the same answers as [`holds`](Self::holds).
+    pub fn times(&self) -> HeldTimes {
+        let ends = self.ends().filter_map(|(origin, _)| Some((origin, self.end_of(origin)?.time)));
+        HeldTimes { by_origin: ends.collect(), otherwise: self.decreed.forgotten }
+    }
+
     /// All that this node holds.
     pub fn base(&self) -> Base {
         let floor = self.prune_point();
@@ -87,7 +111,8 @@ impl FleetState {
         };
         let floor = peer.floor.min(self.prune_point());
         let times = self.ends().filter_map(leave_out).collect();
-        let (schema_number, versions) = (self.schema_number(), BTreeMap::new());
+        let (schema_number, versions) =
+            (self.schema_number().min(peer.schema_number), BTreeMap::new());
         let base = Base { schema_number, floor, times, versions };
         (self.has_changes_for(peer, &base) && !self.is_far_ahead_of(peer)).then_some(base)
     }
@@ -103,7 +128,7 @@ impl FleetState {
     }
 
     /// Whether this node's changes, less `base`, bring a peer that holds `peer` all that it lacks.
-    /// They carry no schema, and nothing that has been pruned.
+    /// They carry nothing that has been pruned, and before format 4 no schema.
     pub fn has_changes_for(&self, peer: &Base, base: &Base) -> bool {
         let point = self.prune_point();
         let began_later = |origin| self.origins.get(&origin).is_some_and(|it| it.started > point);
@@ -111,7 +136,7 @@ impl FleetState {
             began_later(origin) || peer.time(origin) >= time.min(point)
         };
         peer.covers(base)
-            && peer.schema_number >= self.schema_number()
+            && (self.has_format_4() || peer.schema_number >= self.schema_number())
             && self.decreed.forgotten <= peer.floor
             && self.ends().all(has_pruned)
     }

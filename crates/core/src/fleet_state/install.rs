@@ -150,13 +150,6 @@ impl FleetState {
         self.origins.iter().filter_map(awaited).collect()
     }
 
-    /// How many transactions this node holds that the other lacks, of origins that are not closed.
-    pub fn lead_over(&self, other: &Self) -> u64 {
-        let leads =
-            self.origins.iter().map(|(id, held)| held.version.saturating_sub(other.version(*id)));
-        leads.fold(0, u64::saturating_add)
-    }
-
     /// Whether this node holds something that the other's seals left out.
     fn is_left_out_by(&self, other: &Self) -> bool {
         self.origins.iter().any(|(&origin, held)| match other.decreed.closed.get(&origin) {

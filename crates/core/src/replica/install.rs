@@ -2,8 +2,9 @@
 //!
 //! The slow work is done on a *draft*, a file that nobody reads, while the node runs on:
 //!
-//! 1. The host notes the node's state at one moment, and merges it with the image in the
-//!    [`direction`] given.
+//! 1. The host notes the node's state at one moment, and merges the two. An image of changes goes into
+//!    a copy of the node's file. An image of pages is the draft, and takes the node's own changes.
+//!    Either way the draft first makes any schema changes that only the other side has.
 //! 2. It lets the draft [`follow`] what the node has logged since that moment.
 //! 3. Between two of the writer's batches, it calls [`finish_merge`].
 //!
@@ -15,32 +16,10 @@ use crate::ids::MemberId;
 use crate::transfer::Manifest;
 use crate::txn::Txn;
 
-/// Which file becomes the draft.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Direction {
-    /// A copy of the node's own, which takes what only the donor holds.
-    IntoLocal,
-    /// The image, which takes what only the node holds, if there is any.
-    IntoImage { has_own: bool },
-}
-
-/// A merge starts from the file with the newer schema, or else from the one that leaves less to
-/// merge. The other must not have pruned anything that it alone holds.
-pub fn direction(
-    local: &FleetState,
-    image: &Manifest,
-    me: MemberId,
-) -> Result<Direction, &'static str> {
-    merged_fleet_state(local, image, me)?;
+/// Whether a node that holds `local` has anything to merge into an image of pages.
+pub fn has_own(local: &FleetState, image: &Manifest) -> bool {
     let donor = &image.fleet_state;
-    let lead = |a: &FleetState, b: &FleetState| (a.schema_number(), a.lead_over(b));
-    let is_ahead = !local.is_empty()
-        && local.prune_point() == donor.prune_point()
-        && lead(local, donor) > lead(donor, local);
-    if image.base.is_some() || is_ahead {
-        return Ok(Direction::IntoLocal);
-    }
-    Ok(Direction::IntoImage { has_own: local.is_ahead_anywhere(donor) })
+    local.is_ahead_anywhere(donor)
 }
 
 /// The fleet state of a node that holds `local`, once it has merged the image.

@@ -12,9 +12,10 @@ use bytes::{Buf, Bytes};
 use meshrow_core::fleet_state::Base;
 use meshrow_core::transfer::{CHUNK_BYTES, ImageId, Manifest};
 use meshrow_core::txn::Txn;
+use meshrow_store::{Frozen, SchemaHistory};
 
 use super::chunk_spool::{ChunkSpool, Packer, Unpacker};
-use super::moment::{self, Moment};
+use super::moment::Moment;
 use super::{Context, Input, make, receive};
 use crate::Error;
 use crate::replies::used::UsedKeys;
@@ -30,8 +31,8 @@ pub fn make(
     let (run, began) = (context.run, Instant::now());
     let Moment { pages, fleet_state, .. } = Moment::take(context.run)?;
     let (file, tail) =
-        (moment::read(pages, context.dir)?, make::recent_log(context.log, &fleet_state));
-    let keys = fleet_state.has_format_4().then(|| UsedKeys::of(&file)).transpose()?;
+        (Frozen::of(pages, &context.dir.scratch())?, make::recent_log(context.log, &fleet_state));
+    let has_format_4 = fleet_state.has_format_4();
     let manifest = Manifest::of_changes(id, fleet_state, base.clone());
     run.tell_snapshots(Input::Made(Box::new(manifest)));
 
@@ -45,8 +46,12 @@ pub fn make(
     out.write_all(&(tail.len() as u32).to_le_bytes())?;
     out.write_all(&tail)?;
     drop(tail);
-    keys.map_or(Ok(()), |keys| keys.write_to(&mut out))?;
-    meshrow_store::write_changes(&file, |stamp| !base.holds(stamp), &mut out)?;
+    if has_format_4 {
+        UsedKeys::of(&file)?.write_to(&mut out)?;
+        SchemaHistory::of(&file)?.write_to(&mut out)?;
+    }
+    let held = base.times();
+    meshrow_store::write_changes(&file, |stamp| !held.holds(stamp), &mut out)?;
     let megabytes = out.finish()? / 1_000_000;
     tracing::info!(
         "made snapshot {id:016x}, {megabytes} MB of changes, in {:.1?}",

@@ -6,15 +6,14 @@ use std::sync::mpsc;
 use std::thread::{self, Scope, ScopedJoinHandle};
 
 use meshrow_core::fleet_state::FleetState;
-use meshrow_store::{Database, Judge, Merge};
-use rusqlite::Connection;
+use meshrow_store::{Database, Frozen, Judge, Merge};
 
 use super::changes::{ChunkReader, ChunkWriter};
 use super::chunk_spool::ChunkSpool;
 use crate::{Directory, Error};
 
-/// How many parts' verdicts may wait to be written. Each has about 200 KB.
-const VERDICTS_AHEAD: usize = 32;
+/// How many parts' verdicts may wait to be written. Each has about 1 MB.
+const VERDICTS_AHEAD: usize = 8;
 
 /// Merges the changes into a file that holds `held`. `original` is a read of the file of which it
 /// is a copy, if there is one. That lets another thread judge while this one writes.
@@ -22,8 +21,9 @@ pub fn merge(
     mut changes: impl Read + Send,
     db: &mut Database,
     held: &FleetState,
-    original: Option<Connection>,
+    original: Option<Frozen>,
 ) -> Result<(), Error> {
+    let held = held.times();
     let (lacks, mut merge) = (|stamp| !held.holds(stamp), Merge::begin(db)?);
     let Some(original) = original else {
         let mut judge = Judge::new(db.connection())?;
@@ -53,7 +53,7 @@ pub fn merge(
 /// whenever `take` begins to take it.
 pub fn with_changes_of<T>(
     dir: &Directory,
-    file: Connection,
+    file: Frozen,
     other: &FleetState,
     cancel: &AtomicBool,
     take: impl FnOnce(ChunkReader) -> Result<T, Error>,

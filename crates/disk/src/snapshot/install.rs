@@ -4,21 +4,21 @@
 //! ends in one synced commit, so a crash before that commit leaves the old state.
 
 use std::io::{self, Read};
-use std::sync::atomic::AtomicBool;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::mpsc::Receiver;
 use std::time::Instant;
 
 use meshrow_core::engine::Event;
 use meshrow_core::fleet_state::FleetState;
 use meshrow_core::ids::MemberId;
-use meshrow_core::replica::install::{self, Direction, Failure, Handover};
+use meshrow_core::replica::install::{self, Failure, Handover};
 use meshrow_core::transfer::Manifest;
 use meshrow_core::txn::Txn;
-use meshrow_store::{Database, Durability};
+use meshrow_store::{Database, Durability, Frozen, SchemaHistory};
 
 use super::changes::{self, ChunkReader};
 use super::difference::{self, with_changes_of};
-use super::moment::{self, Moment};
+use super::moment::Moment;
 use super::receive::Received;
 use super::{Context, chunk_spool, memory};
 use crate::identity::Identity;
@@ -58,19 +58,9 @@ pub fn merge_with(context: &Context, image: Awaited) -> Result<(), Error> {
     // The log must keep what the node takes from here on.
     let _no_trimming = context.run.shared.trimming.read();
     let local = Moment::take(context.run)?;
-    let direction = install::direction(&local.fleet_state, &image.manifest, context.run.member);
-    let (staged, recent) = if let Direction::IntoImage { has_own } = direction.map_err(refused)? {
-        merge_into_image(context, local, &image, has_own)?
-    } else {
-        let Moment { pages, fleet_state, .. } = local;
-        drop(pages);
-        let Received { staged, recent } = image.wait()?;
-        let file = staged.connect()?;
-        file.execute_batch("BEGIN")?;
-        let keys = UsedKeys::of(&file)?;
-        let merge = |theirs: ChunkReader| merge_into_local(context, &image.manifest, keys, theirs);
-        (with_changes_of(context.dir, file, &fleet_state, image.cancel, merge)?, recent)
-    };
+    install::merged_fleet_state(&local.fleet_state, &image.manifest, context.run.member)
+        .map_err(refused)?;
+    let (staged, recent) = merge_into_image(context, local, &image)?;
     staged.finish(context, image.manifest, recent)
 }
 
@@ -82,9 +72,11 @@ pub fn merge_changes(
 ) -> Result<(), Error> {
     let _no_trimming = context.run.shared.trimming.read();
     let recent = changes::read_recent(&mut image)?;
-    let keys = manifest.fleet_state.has_format_4().then(|| UsedKeys::read_from(&mut image));
-    let keys = keys.transpose()?.unwrap_or_default();
-    let staged = merge_into_local(context, &manifest, keys, &mut image)?;
+    let (keys, schema) = match manifest.fleet_state.has_format_4() {
+        true => (UsedKeys::read_from(&mut image)?, SchemaHistory::read_from(&mut image)?),
+        false => Default::default(),
+    };
+    let staged = merge_into_local(context, &manifest, (keys, schema), &mut image)?;
     // The transfer must end before the install does.
     io::copy(&mut image, &mut io::sink())?;
     staged.finish(context, manifest, recent)
@@ -98,13 +90,16 @@ fn merge_into_image(
     context: &Context,
     local: Moment,
     image: &Awaited,
-    has_own: bool,
 ) -> Result<(Staged, Vec<Txn>), Error> {
+    let has_own = install::has_own(&local.fleet_state, &image.manifest);
     let (Moment { pages, position, .. }, donor) = (local, &image.manifest.fleet_state);
-    let open = |ours: Option<ChunkReader>| {
+    let open = |ours: Option<(SchemaHistory, ChunkReader)>| {
         let Received { staged, recent } = image.wait()?;
         let mut db = Database::open_scratch(staged.path())?;
-        ours.map(|ours| difference::merge(ours, &mut db, donor, None)).transpose()?;
+        if let Some((schema, changes)) = ours {
+            db.follow_schema(&schema)?;
+            difference::merge(changes, &mut db, donor, None)?;
+        }
         // Replies that come later are in the log, and repeating some does no harm.
         let live = context.run.on_writer(|writer| writer.replica.freeze())?;
         replies::copy(&live, &mut db)?;
@@ -115,29 +110,28 @@ fn merge_into_image(
         drop(pages);
         return open(None);
     }
-    let conn = moment::read(pages, context.dir)?;
-    with_changes_of(context.dir, conn, donor, image.cancel, |ours| open(Some(ours)))
+    let file = Frozen::of(pages, &context.dir.scratch())?;
+    let schema = SchemaHistory::of(&file)?;
+    with_changes_of(context.dir, file, donor, image.cancel, |ours| open(Some((schema, ours))))
 }
 
 /// Merges the donor's changes into a fork of the live file.
 fn merge_into_local(
     context: &Context,
     image: &Manifest,
-    keys: UsedKeys,
+    (keys, schema): (UsedKeys, SchemaHistory),
     changes: impl Read + Send,
 ) -> Result<Staged, Error> {
     let (scratch, began) = (context.dir.scratch(), Instant::now());
     // The pages that change, all of them again in the WAL, and the growth of the live file.
     chunk_spool::check_room(&scratch, context.run.shared.stats.lock().db_bytes * 5 / 2)?;
-    context.run.on_writer(|writer| {
-        writer.replica.db.make_room_to_merge()?;
-        memory::give_back();
-        Ok(())
-    })?;
     let Moment { pages, fleet_state, position } = Moment::take(context.run)?;
     install::merged_fleet_state(&fleet_state, image, context.run.member).map_err(refused)?;
-    let original = moment::read(pages.clone(), context.dir)?;
     let mut db = Database::fork(pages, &scratch)?;
+    db.follow_schema(&schema)?;
+    db.make_room_to_merge()?;
+    let (original, mut db) = db.freeze()?;
+    memory::give_back();
     difference::merge(changes, &mut db, &fleet_state, Some(original))?;
     tracing::info!("merged a snapshot into this node's rows in {:.1?}", began.elapsed());
     let keys = keys.without(&UsedKeys::of(db.connection())?);
@@ -150,7 +144,13 @@ impl Staged {
         let (run, began) = (context.run, Instant::now());
         // This node may have built one that the donor has not.
         self.db.build_indexes()?;
-        let ready = self.approach(&run.link(), Durability::Synced, || true)?;
+        run.shared.may_publish.store(false, Relaxed);
+        let mut news = Some(Event::Drafted);
+        let is_due = || {
+            news.take().into_iter().for_each(|event| run.emit(event));
+            run.shared.may_publish.load(Relaxed) || !run.shared.queue.lock().is_running(run.origin)
+        };
+        let ready = self.approach(&run.link(), Durability::Synced, is_due)?;
         let followed = began.elapsed();
         run.on_writer(move |writer| go_live(writer, ready, &image, &recent))??;
         let waited = began.elapsed() - followed;

@@ -5,10 +5,9 @@ use std::sync::Arc;
 use meshrow_core::fleet_state::FleetState;
 use meshrow_log::Position;
 use meshrow_store::PageSnapshot;
-use rusqlite::Connection;
 
 use crate::large::Link;
-use crate::{Directory, Error, Run};
+use crate::{Error, Run};
 
 /// It holds no read open, which would make the WAL grow and slow every lookup.
 pub struct Moment {
@@ -37,11 +36,4 @@ impl Moment {
         })?;
         Ok(Self { pages: pages?.finish()?, fleet_state, position })
     }
-}
-
-/// Opens a read of a moment's pages.
-pub fn read(pages: Arc<PageSnapshot>, dir: &Directory) -> Result<Connection, Error> {
-    let conn = meshrow_store::fork(pages, &dir.scratch())?;
-    conn.execute_batch("BEGIN")?;
-    Ok(conn)
 }

@@ -435,7 +435,7 @@ fn a_flipped_value_in_a_stranded_write_is_not_replayed() {
 }
 
 #[test]
-fn a_flipped_value_in_a_snapshot_whose_changes_are_merged_reaches_no_table() {
+fn a_flipped_value_in_a_snapshot_that_is_merged_reaches_no_table() {
     const ROUTE: &[u8] = b"backend=10.0.0.1";
     let fleet = TestFleet::up(2, 1);
     let (node, donor, scratch) = (fleet.n(0), fleet.n(1), dir_of(&fleet, "n0").join("tmp"));
@@ -452,8 +452,9 @@ fn a_flipped_value_in_a_snapshot_whose_changes_are_merged_reaches_no_table() {
         |rows| format!("{} REPLACE INTO bulk SELECT i, randomblob(300) FROM n", numbers(rows));
     (0..15).for_each(|_| drop(donor.write(&fill(15_000)).ok()));
     let token = donor.write("INSERT INTO items VALUES (1, 'backend=10.0.0.1')").token();
-    // With more transactions than its donor, the node merges the image into its own file.
-    (0..200).for_each(|_| drop(node.write(&fill(300)).ok()));
+    // With far fewer transactions than its donor, the node gets pages, and merges its own into them.
+    (0..200).for_each(|_| drop(donor.write(&fill(1)).ok()));
+    node.write(&fill(300)).ok();
     fleet.kill("n0").unwrap();
     let link = |mbit| meshrow_fleet::LinkSettings { link_mbit: Some(mbit), ..Default::default() };
     fleet.set_links(link(10.0)).and_then(|_| fleet.heal()).unwrap();

@@ -6,9 +6,9 @@ use meshrow_core::ids::{HlcTimestamp, Micros};
 use meshrow_core::rows::{Life, Op, RowVersions};
 use rusqlite::Connection;
 
-use super::Verdicts;
 use super::rows::Rows;
 use super::stream::{Part, PartReader, malformed};
+use super::{Source, Verdicts};
 use crate::Result;
 use crate::versions::{self, Scan};
 
@@ -24,11 +24,12 @@ pub struct Judge {
 
 impl Judge {
     /// The file must have the stream's schema or a later one. Until the stream ends, nothing but
-    /// this judge's verdicts may change what `conn` sees.
-    pub fn new(conn: &Connection) -> Result<Self> {
+    /// this judge's verdicts may change it.
+    pub fn new<'a>(file: impl Into<Source<'a>>) -> Result<Self> {
+        let file @ Source { conn, .. } = file.into();
         let pruned = versions::read_pruned(conn)?.unwrap_or(0);
         Ok(Self {
-            rows: Rows::open(conn)?,
+            rows: Rows::open(&file)?,
             pruned,
             known: Scan::open(conn)?,
             versions: RowVersions::default(),

@@ -11,6 +11,7 @@
 
 mod judge;
 mod rows;
+mod source;
 mod stream;
 mod verdicts;
 
@@ -22,23 +23,24 @@ use rusqlite::Connection;
 
 pub use self::judge::Judge;
 use self::rows::Rows;
+pub use self::source::{Frozen, Source};
 use self::stream::PartWriter;
 pub use self::verdicts::Verdicts;
 use crate::versions::{self, Scan};
 use crate::{Error, Result};
 
 /// Writes what stands for the file's unpruned transactions that are `wanted`, less what has since
-/// been overwritten. Hold a read open on `conn`.
+/// been overwritten. Hold a read open on it.
 ///
 /// An insert that lost is left out, but its reader must keep the key's versions for as long as if it
 /// had merged it. An update with no cells gives that time.
-pub fn write_changes(
-    conn: &Connection,
+pub fn write_changes<'a>(
+    file: impl Into<Source<'a>>,
     wanted: impl FnMut(HlcTimestamp) -> bool,
     out: &mut impl Write,
 ) -> Result<()> {
     let mut part = PartWriter::default();
-    for_each_changed(conn, wanted, Keys::Encoded, Err, |key, mut effects, displaced| {
+    for_each_changed(file.into(), wanted, Keys::Encoded, Err, |key, mut effects, displaced| {
         if displaced > 0 {
             let mark = Effect::new(0, Op::Update, Vec::new(), Vec::new());
             effects.push((HlcTimestamp { time: displaced, ..HlcTimestamp::default() }, mark));
@@ -55,7 +57,7 @@ pub fn for_each_remembered(
     wanted: impl FnMut(HlcTimestamp) -> bool,
     mut visit: impl FnMut(HlcTimestamp, &Effect) -> Result<()>,
 ) -> Result<()> {
-    for_each_changed(conn, wanted, Keys::InEffects, Err, |_, effects, _| {
+    for_each_changed(conn.into(), wanted, Keys::InEffects, Err, |_, effects, _| {
         effects.iter().try_for_each(|(stamp, effect)| visit(*stamp, effect))
     })
 }
@@ -68,7 +70,7 @@ pub fn for_each_readable(
 ) -> Result<()> {
     let mut visited = Ok(());
     let _ = for_each_changed(
-        conn,
+        conn.into(),
         wanted,
         Keys::InEffects,
         |_| Ok(()),
@@ -90,20 +92,22 @@ enum Keys {
 /// Gives each key that may have `wanted` changes, in order, with effects that stand for those and
 /// the time of an insert or delete that lost to them.
 fn for_each_changed(
-    conn: &Connection,
+    file @ Source { conn, .. }: Source,
     mut wanted: impl FnMut(HlcTimestamp) -> bool,
     keys: Keys,
     on_bad_key: fn(Error) -> Result<()>,
     mut visit: impl FnMut(&[u8], Vec<(HlcTimestamp, Effect)>, Micros) -> Result<()>,
 ) -> Result<()> {
-    let (mut rows, mut scan) = (Rows::open(conn)?, Scan::open(conn)?);
+    let (mut rows, mut scan) = (Rows::open(&file)?, Scan::open(conn)?);
     let pruned = versions::read_pruned(conn)?.unwrap_or(0);
     let mut versions = RowVersions::default();
     while let Some((key, encoded)) = scan.next()? {
         let read = versions.decode_from(encoded).ok_or_else(versions::damaged).and_then(|()| {
             let mut changes = Vec::new();
             if versions.stamps().any(&mut wanted) {
-                changes = effects(&mut rows, conn, (key, keys), &versions, pruned)?;
+                let since = versions.life.since;
+                let is_whole = keys == Keys::InEffects || since.time > 0 && wanted(since);
+                changes = effects(&mut rows, conn, (key, keys), (&versions, is_whole), pruned)?;
                 changes.retain(|(stamp, _)| wanted(*stamp));
             }
             Ok((changes, versions.life.displaced))
@@ -117,18 +121,22 @@ fn for_each_changed(
     Ok(())
 }
 
-/// A live row's insert has all of its cells, the key's included.
+/// A live row's insert has all of its cells, the key's included, unless only its updates are asked for.
 fn effects(
     rows: &mut Rows,
     conn: &Connection,
     (encoded, keys): (&[u8], Keys),
-    versions: &RowVersions,
+    (versions, is_whole): (&RowVersions, bool),
     pruned: Micros,
 ) -> Result<Vec<(HlcTimestamp, Effect)>> {
     let damaged = || Error::Damaged("a row does not match its versions".into());
     let Some(mut row) = rows.at(encoded, damaged)? else { return Ok(Vec::new()) };
-    let cells =
-        if versions.is_tombstone() { Vec::new() } else { row.cells(conn)?.ok_or_else(damaged)? };
+    let is_wanted = |column| is_whole || versions.assigned.iter().any(|it| it.0 == column);
+    let cells = if versions.is_tombstone() {
+        Vec::new()
+    } else {
+        row.cells(conn, is_wanted)?.ok_or_else(damaged)?
+    };
     let key = match keys {
         Keys::Encoded => Vec::new(),
         Keys::InEffects if cells.is_empty() => row.key()?.1.to_vec(),

@@ -1,33 +1,57 @@
 //! Reads a file's rows by their encoded keys, which come in order.
 
+use std::io::ErrorKind;
+use std::sync::Arc;
+
 use foldhash::HashMap;
 use meshrow_core::rows::{Cell, ColumnId, TableId, Value};
+use meshrow_pages::Cursor;
 use meshrow_schema::Catalog;
 use rusqlite::Connection;
+use smallvec::SmallVec;
 
+use super::Source;
+use crate::durable::Pages;
 use crate::layout::Layout;
 use crate::table::Table;
-use crate::{Error, Result, key};
+use crate::{Error, Result, bound, key, owned};
 
 /// Holds statements of the connection that it was made for, so it must be dropped before that.
 pub(super) struct Rows {
-    tables: HashMap<TableId, Table>,
+    tables: HashMap<TableId, (Table, Option<Walk>)>,
     key: Vec<Value>,
+}
+
+/// A walk through one table's pages.
+struct Walk {
+    table: meshrow_pages::Table,
+    cursor: Cursor,
+    pages: LastPage,
+}
+
+/// A cursor keeps its own path, so one page is all that need be held for it.
+struct LastPage {
+    file: Arc<dyn Pages>,
+    bytes: Vec<u8>,
 }
 
 /// The place of one key. Many keys are settled by their versions alone, so it is decoded only if need be.
 pub(super) struct RowAt<'a> {
     table: &'a mut Table,
+    walk: Option<&'a mut Walk>,
     undecoded: Option<&'a [u8]>,
     key: &'a mut Vec<Value>,
     bad_key: fn() -> Error,
 }
 
 impl Rows {
-    pub fn open(conn: &Connection) -> Result<Self> {
+    pub fn open(Source { conn, pages }: &Source) -> Result<Self> {
         let catalog = Catalog::load(conn).map_err(|error| Error::from(error).blame_storage())?;
-        let layouts = Layout::all(&catalog)?.into_iter();
-        Ok(Self { tables: layouts.map(|it| (it.id, Table::new(it))).collect(), key: Vec::new() })
+        let open = |layout: Arc<Layout>| {
+            let walk = pages.clone().and_then(|file| Walk::open(conn, &layout.name, file));
+            (layout.id, (Table::new(layout), walk))
+        };
+        Ok(Self { tables: Layout::all(&catalog)?.into_iter().map(open).collect(), key: Vec::new() })
     }
 
     /// Gives `None` if the key's table has been dropped.
@@ -36,13 +60,9 @@ impl Rows {
         encoded: &'a [u8],
         bad_key: fn() -> Error,
     ) -> Result<Option<RowAt<'a>>> {
-        let table = self.tables.get_mut(&key::table_of(encoded).ok_or_else(bad_key)?.0);
-        Ok(table.map(|table| RowAt {
-            table,
-            undecoded: Some(encoded),
-            key: &mut self.key,
-            bad_key,
-        }))
+        let found = self.tables.get_mut(&key::table_of(encoded).ok_or_else(bad_key)?.0);
+        let (undecoded, key) = (Some(encoded), &mut self.key);
+        Ok(found.map(|(table, walk)| RowAt { table, walk: walk.as_mut(), undecoded, key, bad_key }))
     }
 }
 
@@ -63,18 +83,76 @@ impl RowAt<'_> {
 
     pub fn exists(&mut self, conn: &Connection) -> Result<bool> {
         self.key()?;
-        self.table.has(conn, self.key)
+        match &mut self.walk {
+            Some(walk) => walk.seek(self.key).map_err(unreadable),
+            None => self.table.has(conn, self.key),
+        }
     }
 
-    /// All of the row's stored columns, in the layout's order.
-    pub fn cells(&mut self, conn: &Connection) -> Result<Option<Vec<Cell>>> {
+    /// The row's stored columns that are `wanted`, in the layout's order.
+    pub fn cells(
+        &mut self,
+        conn: &Connection,
+        wanted: impl Fn(ColumnId) -> bool,
+    ) -> Result<Option<Vec<Cell>>> {
         self.key()?;
-        let row = self.table.read(conn, self.key)?;
-        Ok(row.map(|row| self.layout().columns.iter().map(|it| it.id).zip(row).collect()))
+        let Some(walk) = &mut self.walk else {
+            let row = self.table.read(conn, self.key)?;
+            let ids = self.layout().columns.iter().map(|it| it.id);
+            return Ok(row.map(|row| ids.zip(row).filter(|cell| wanted(cell.0)).collect()));
+        };
+        walk.cells(self.key, &self.table.layout, wanted).map_err(unreadable)
     }
 
     pub fn cell(&mut self, conn: &Connection, column: ColumnId) -> Result<Option<Value>> {
-        let cells = self.cells(conn)?.unwrap_or_default();
-        Ok(cells.into_iter().find(|cell| cell.0 == column).map(|cell| cell.1))
+        Ok(self.cells(conn, |it| it == column)?.and_then(|mut it| it.pop()).map(|cell| cell.1))
+    }
+}
+
+impl Walk {
+    fn open(conn: &Connection, name: &str, file: Arc<dyn Pages>) -> Option<Self> {
+        let table = meshrow_pages::Table::load(conn, name).ok()?;
+        let pages = LastPage { bytes: vec![0; file.page_bytes() as usize], file };
+        Some(Self { cursor: Cursor::new(table.tree()), table, pages })
+    }
+
+    fn seek(&mut self, key: &[Value]) -> meshrow_pages::Result<bool> {
+        self.cursor.seek(&mut self.pages, &SmallVec::<[_; 4]>::from_iter(key.iter().map(bound)))
+    }
+
+    fn cells(
+        &mut self,
+        key: &[Value],
+        layout: &Layout,
+        wanted: impl Fn(ColumnId) -> bool,
+    ) -> meshrow_pages::Result<Option<Vec<Cell>>> {
+        let entry = if self.seek(key)? { self.cursor.entry(&mut self.pages)? } else { None };
+        let Some(entry) = entry else { return Ok(None) };
+        let (row, mut cells) = (self.table.row(entry)?, Vec::with_capacity(layout.columns.len()));
+        let all = layout.columns.iter().map(|it| it.id).zip(row.values());
+        cells.extend(all.filter(|cell| wanted(cell.0)).map(|(id, value)| (id, owned(value))));
+        Ok(Some(cells))
+    }
+}
+
+impl meshrow_pages::Pages for LastPage {
+    fn page_size(&self) -> usize {
+        self.bytes.len()
+    }
+
+    fn read(&mut self, page: u32) -> meshrow_pages::Result<&[u8]> {
+        let offset = u64::from(page.wrapping_sub(1)) * self.bytes.len() as u64;
+        if offset >= self.file.bytes() {
+            return Err(meshrow_pages::Error::Damaged { page, why: "it lies outside the file" });
+        }
+        self.file.read(offset, &mut self.bytes)?;
+        Ok(&self.bytes)
+    }
+}
+
+fn unreadable(error: meshrow_pages::Error) -> Error {
+    match error {
+        meshrow_pages::Error::Io(error) if error.kind() != ErrorKind::InvalidData => error.into(),
+        error => Error::Damaged(error.to_string()),
     }
 }

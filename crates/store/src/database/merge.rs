@@ -94,8 +94,8 @@ impl Merge {
 }
 
 impl Database {
-    /// Moves the recent versions out of memory, between batches. A merge would otherwise hold them
-    /// three times: here, in the fork and in the judge.
+    /// Sorts the recent versions into a run, between batches. A merge and its judge would otherwise each
+    /// do that, and each hold them in memory.
     pub fn make_room_to_merge(&mut self) -> Result<()> {
         self.begin()?;
         self.replica.versions.spill_all().map_err(Error::blame_storage)?;

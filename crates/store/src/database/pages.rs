@@ -8,7 +8,8 @@ use rusqlite::Connection;
 use super::Database;
 use crate::durable::{Checkpointer, Durability, Pages, Publication};
 use crate::{
-    Commit, Companions, DirectInstall, Error, Exposure, PageSnapshot, Result, copy, workspace,
+    Commit, Companions, DirectInstall, Error, Exposure, Frozen, PageSnapshot, Result, copy,
+    workspace,
 };
 
 impl Database {
@@ -62,14 +63,16 @@ impl Database {
 
     /// Makes a scratch file into a fork, which keeps track of the pages that it changes from now on.
     pub fn into_fork(self) -> Result<Self> {
-        if self.fork.is_some() {
-            return Ok(self);
-        }
+        if self.fork.is_some() { Ok(self) } else { Ok(self.freeze()?.1) }
+    }
+
+    /// Gives a read of a scratch database as it is now, and a fork in which to go on changing it.
+    pub fn freeze(self) -> Result<(Frozen, Self)> {
         let (pages, dir, lost_inserts) = (self.pages()?, self.dir.clone(), self.lost_inserts);
         drop(self);
-        let mut fork = Self::over(pages, &dir)?;
+        let mut fork = Self::over(pages.clone(), &dir)?;
         fork.lost_inserts = lost_inserts;
-        Ok(fork)
+        Ok((Frozen::over(pages, &dir)?, fork))
     }
 
     pub(crate) fn over(base: Arc<dyn Pages>, scratch: &Path) -> Result<Self> {

@@ -7,7 +7,7 @@ use meshrow_core::control::Decree;
 use meshrow_core::engine::Event;
 use meshrow_core::fleet_state::FleetState;
 use meshrow_core::ids::{HlcTimestamp, MemberId};
-use meshrow_core::replica::install::{self, Direction, Draft, Handover};
+use meshrow_core::replica::install::{self, Draft, Handover};
 use meshrow_core::transfer::Manifest;
 use meshrow_core::txn::Txn;
 
@@ -19,8 +19,8 @@ use crate::network::Host;
 /// An image that is on its way to becoming a host's state.
 pub struct Inbound {
     pub offer: Box<Manifest>,
-    /// It is `None` for an expelled node.
-    direction: Option<Direction>,
+    /// Whether the node is expelled.
+    replaces: bool,
     /// Only its tables and schema count, and the decrees that its fleet state says they have had.
     draft: Disk,
     /// What the host has logged since the draft was begun.
@@ -116,43 +116,51 @@ impl World {
         replaces: bool,
     ) -> Result<Inbound, &'static str> {
         let (local, image) = (self.disk(host), self.images.get(&offer.id).ok_or("no such image")?);
-        let direction =
-            (!replaces).then(|| install::direction(&local.fleet_state, &offer, local.member));
-        let direction = direction.transpose()?;
-        let (from, other) = match direction {
-            Some(Direction::IntoLocal) => (local, Some(&**image)),
-            Some(Direction::IntoImage { has_own }) => (&**image, has_own.then_some(local)),
-            None => (&**image, None),
+        if !replaces {
+            install::merged_fleet_state(&local.fleet_state, &offer, local.member)?;
+        }
+        let (from, other) = match offer.base {
+            Some(_) => (local, Some(&**image)),
+            None => (
+                &**image,
+                (!replaces && install::has_own(&local.fleet_state, &offer)).then_some(local),
+            ),
         };
         let Disk { fleet_state, tables, schema, .. } = from;
         let (fleet_state, tables, schema) = (fleet_state.clone(), tables.clone(), schema.clone());
         let mut draft = Disk { fleet_state, tables, schema, ..Disk::default() };
         if let Some(other) = other {
+            if other.fleet_state.schema_number() > from.fleet_state.schema_number() {
+                draft.schema = other.schema.clone();
+            }
             let is_left_out = |stamp| offer.base.as_ref().is_some_and(|base| base.holds(stamp));
             draft.tables.absorb(&other.tables, |it| is_left_out(it) || from.fleet_state.holds(it));
             draft.schema.trim(&mut draft.tables);
         }
-        Ok(Inbound { offer, direction, draft, logged: Vec::new() })
+        Ok(Inbound { offer, replaces, draft, logged: Vec::new() })
     }
 
     /// Says whether the snapshot was taken.
     pub(super) fn install(&mut self, host: Host, inbound: Inbound) -> bool {
-        let (offer, direction) = (inbound.offer.clone(), inbound.direction);
+        let (offer, replaces) = (inbound.offer.clone(), inbound.replaces);
         let (image, disk) = (self.images[&offer.id].clone(), self.disk(host));
         let before = holdings(&disk.tables, End::First);
         let missed_a_seal = image.fleet_state.prune_point() < disk.fleet_state.prune_point();
         let has_own = disk.fleet_state.is_ahead_anywhere(&image.fleet_state);
         let mut model = Model { world: self, host, inbound, stranded: [].into(), former: None };
-        let outcome = match direction {
-            Some(_) => install::finish_merge(&mut model, &offer),
-            None => install::replace(&mut model, &offer.fleet_state),
+        let outcome = match replaces {
+            false => install::finish_merge(&mut model, &offer),
+            true => install::replace(&mut model, &offer.fleet_state),
         };
         let Model { stranded, former, .. } = model;
-        trace!(self, 1, host, "installs {}'s snapshot, {direction:?}: {outcome:?}", image.member);
+        trace!(
+            self,
+            1, host, "installs {}'s snapshot, replacing: {replaces}: {outcome:?}", image.member
+        );
         if outcome.is_err() {
             return false;
         }
-        if direction.is_none() {
+        if replaces {
             self.note_replaced(host, former, &stranded);
         } else {
             self.count(match offer.base {

@@ -25,6 +25,8 @@ const DONOR_GRACE: Micros = 50 * MILLI;
 const TRAILING_PATIENCE: Micros = 3 * SECOND;
 /// How often a replay is weighed against a snapshot, besides after each answer.
 const REVIEW: Micros = 100 * MILLI;
+/// A new connection across the world takes about this long for a first answer.
+const FIRST_ANSWER: Micros = 2500 * MILLI;
 const SNAPSHOT_RETRY: Micros = SECOND;
 /// For this long, the time that a snapshot took counts against taking another.
 const SNAPSHOT_MEMORY: Micros = 60 * SECOND;
@@ -82,7 +84,7 @@ impl Planner {
         match (&self.snapshot, &self.forecast) {
             (Snapshot::Due { .. } | Snapshot::Running(_), _) => true,
             (_, Some(_)) => self.review_at == 0,
-            (_, None) => answer_since.is_some_and(|since| now < since + SECOND),
+            (_, None) => answer_since.is_some_and(|since| now < since + FIRST_ANSWER),
         }
     }
 

@@ -25,6 +25,10 @@ pub fn set_direct_apply(is_on: bool) {
     IS_ON.store(is_on, Relaxed);
 }
 
+pub(crate) fn is_on() -> bool {
+    IS_ON.load(Relaxed)
+}
+
 /// How many merged row changes this process has written through SQL.
 pub fn rows_through_sql() -> u64 {
     ROWS_THROUGH_SQL.load(Relaxed)

@@ -14,6 +14,8 @@ use super::{World, gap, history};
 const MOMENT: Micros = 100 * MILLI;
 /// The hundredths that compression leaves of pages, and of changes.
 const PACKED: [usize; 2] = [43, 61];
+/// A byte of changes takes about as long as this many of pages.
+const DEARER: u64 = 8;
 /// Chunks borrow their length from this, so that none is ever copied.
 static ZEROS: [u8; CHUNK_BYTES] = [0; CHUNK_BYTES];
 /// About what the engine's envelope and a chunk's fields add.
@@ -129,7 +131,7 @@ impl Place {
                     ask.relay
                 ),
             ),
-            Output::Make(id) | Output::MakeChanges(id, _) => {
+            Output::Make(id) | Output::MakeChanges { image: id, .. } => {
                 self.trace(node, world, format_args!("makes {id:016x}"))
             }
             Output::Receive { manifest, .. } => {
@@ -150,7 +152,15 @@ impl Place {
                 self.carry(node, to, chunk, bytes + WRAPPING, world);
             }
             Output::Make(image) => self.make(node, image, None, world),
-            Output::MakeChanges(image, base) => self.make(node, image, Some(base), world),
+            Output::MakeChanges { image, base, or_pages } => {
+                let held = node.engine.fleet_state();
+                let changes =
+                    gap::changes_bytes(world.history.rows_beyond(held, &base, &world.script));
+                match or_pages && changes * DEARER > file_bytes(held, world) {
+                    true => node.snapshots.transfer.make_pages(image),
+                    false => self.make(node, image, Some(base), world),
+                }
+            }
             Output::Receive { manifest, .. } => {
                 (node.snapshots.inbound, node.snapshots.merged_at) = (Some(manifest), now + MOMENT)
             }

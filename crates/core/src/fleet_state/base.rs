@@ -10,7 +10,7 @@ use crate::ids::{HlcTimestamp, Micros, OriginId, SECOND};
 /// Changes reach back this much further than their asker needs, so that they also serve its
 /// neighbours. Of an origin whose writes it has all of, they bring only what is this new.
 const SLACK: Micros = 3 * SECOND;
-/// Pages go to a peer that lacks this many times as many transactions as it alone holds.
+/// Pages may go to a peer that lacks this many times as many transactions as it alone holds.
 const LOPSIDED: u64 = 4;
 
 /// A set of transactions: each origin's up to some time.
@@ -94,7 +94,7 @@ impl FleetState {
     }
 
     /// What this node's changes should leave out for a peer that holds `peer`. Gives `None` if
-    /// changes cannot serve it, or would be slower than pages.
+    /// changes cannot serve it.
     pub fn base_for(&self, peer: &Base) -> Option<Base> {
         // Pulls that began before the ask have taken each of the peer's neighbours a different way
         // into what they all lack, so that is sent from where the earliest origin stops.
@@ -114,11 +114,11 @@ impl FleetState {
         let (schema_number, versions) =
             (self.schema_number().min(peer.schema_number), BTreeMap::new());
         let base = Base { schema_number, floor, times, versions };
-        (self.has_changes_for(peer, &base) && !self.is_far_ahead_of(peer)).then_some(base)
+        self.has_changes_for(peer, &base).then_some(base)
     }
 
-    /// Whether the peer does better to take the whole file and merge its own changes into that.
-    fn is_far_ahead_of(&self, peer: &Base) -> bool {
+    /// Whether the peer would have little to merge into this node's whole file.
+    pub fn is_far_ahead_of(&self, peer: &Base) -> bool {
         let theirs = |origin| peer.versions.get(origin).copied().unwrap_or(0);
         let ours = self.origins.iter().map(|(id, held)| held.version.saturating_sub(theirs(id)));
         let lacked = peer.versions.iter().map(|(id, held)| held.saturating_sub(self.version(*id)));

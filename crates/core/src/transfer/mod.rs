@@ -79,7 +79,13 @@ pub enum Output {
     Make(ImageId),
     /// The same for an image of this node's changes, less the base. Call [`Transfer::on_last`]
     /// before its last chunk is stored, as must a node that fetches it.
-    MakeChanges(ImageId, Base),
+    ///
+    /// With `or_pages`, call [`Transfer::make_pages`] instead if those would be quicker.
+    MakeChanges {
+        image: ImageId,
+        base: Base,
+        or_pages: bool,
+    },
     /// Get ready to store this image's chunks, or call [`Transfer::on_broken`]. If it `replaces`
     /// the node's state, nothing is to be merged.
     Receive {
@@ -325,8 +331,9 @@ impl Transfer {
         let own = self.own.get_or_insert_with(|| {
             let id = self.rng.u64(..);
             let base = ask.held.as_ref().and_then(|asker| held.base_for(asker));
-            self.out
-                .push_back(base.clone().map_or(Output::Make(id), |b| Output::MakeChanges(id, b)));
+            let or_pages = ask.held.as_ref().is_some_and(|asker| held.is_far_ahead_of(asker));
+            let changes = |base| Output::MakeChanges { image: id, base, or_pages };
+            self.out.push_back(base.clone().map_or(Output::Make(id), changes));
             Source::new(now, id, base)
         });
         if own.suits(now, &ask) || own.feeds(from) {
@@ -410,6 +417,14 @@ impl Transfer {
             source.describe(now, *offer.clone(), &mut self.out);
             self.fetched.replace(source).into_iter().for_each(|old| old.give_up(&mut self.out));
             self.out.push_back(Output::Receive { manifest: offer, replaces: fetch.expelled });
+        }
+    }
+
+    /// Turns an image of changes, which has yet to be offered, into one of pages.
+    pub fn make_pages(&mut self, image: ImageId) {
+        if let Some(own) = self.own.as_mut().filter(|own| own.id == image) {
+            own.base = None;
+            self.out.extend([Output::Drop(image), Output::Make(image)]);
         }
     }
 

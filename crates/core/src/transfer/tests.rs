@@ -221,7 +221,7 @@ impl Net {
                     (1..=CHUNKS)
                         .for_each(|n| self.plan(COPY + n * pack, at, Happening::Packed(id)));
                 }
-                Output::MakeChanges(..) => unreachable!("the askers are empty"),
+                Output::MakeChanges { .. } => unreachable!("the askers are empty"),
                 Output::Receive { .. } => node.stored = 0,
                 Output::Store { image, index, data } if data.len() == CHUNK => {
                     assert_eq!(index, node.stored);

@@ -24,14 +24,18 @@ use crate::replies::used::UsedKeys;
 pub fn make(
     context: &Context,
     id: ImageId,
-    base: Base,
+    (base, or_pages): (Base, bool),
     chunk_spool: &ChunkSpool,
     cancel: &AtomicBool,
 ) -> Result<(), Error> {
     let (run, began) = (context.run, Instant::now());
     let Moment { pages, fleet_state, .. } = Moment::take(context.run)?;
-    let (file, tail) =
-        (Frozen::of(pages, &context.dir.scratch())?, make::recent_log(context.log, &fleet_state));
+    let (file, held) = (Frozen::of(pages, &context.dir.scratch())?, base.times());
+    if or_pages && file.is_mostly_changes(|stamp| !held.holds(stamp))? {
+        run.tell_snapshots(Input::TooMany(id));
+        return Ok(());
+    }
+    let tail = make::recent_log(context.log, &fleet_state);
     let has_format_4 = fleet_state.has_format_4();
     let manifest = Manifest::of_changes(id, fleet_state, base.clone());
     run.tell_snapshots(Input::Made(Box::new(manifest)));
@@ -50,7 +54,6 @@ pub fn make(
         UsedKeys::of(&file)?.write_to(&mut out)?;
         SchemaHistory::of(&file)?.write_to(&mut out)?;
     }
-    let held = base.times();
     meshrow_store::write_changes(&file, |stamp| !held.holds(stamp), &mut out)?;
     let megabytes = out.finish()? / 1_000_000;
     tracing::info!(

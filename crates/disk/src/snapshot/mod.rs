@@ -52,6 +52,8 @@ pub enum Input {
     Frame(Address, Bytes),
     State(State),
     Made(Box<Manifest>),
+    /// In its place, for changes that would take longer than pages.
+    TooMany(ImageId),
     Packed(ImageId, usize),
     /// The same for the last chunk of an image of changes.
     Ended(ImageId, usize),
@@ -193,6 +195,7 @@ impl<'scope, 'env> Snapshots<'scope, 'env> {
             },
             Input::State(state) => self.on_state(state),
             Input::Made(manifest) => self.transfer.on_made(now, *manifest),
+            Input::TooMany(image) => self.transfer.make_pages(image),
             Input::Packed(image, bytes) => self.transfer.on_stored(now, image, bytes),
             Input::Ended(image, bytes) => {
                 self.transfer.on_last(image);
@@ -241,8 +244,8 @@ impl<'scope, 'env> Snapshots<'scope, 'env> {
                 }
             }
             Output::Make(image) => self.make(image),
-            Output::MakeChanges(image, base) => {
-                let begun = self.make_changes(image, base);
+            Output::MakeChanges { image, base, or_pages } => {
+                let begun = self.make_changes(image, base, or_pages);
                 begun.unwrap_or_else(|error| self.give_up(image, "make", &error));
             }
             Output::Receive { manifest, replaces } => {
@@ -288,12 +291,13 @@ impl<'scope, 'env> Snapshots<'scope, 'env> {
         });
     }
 
-    fn make_changes(&mut self, id: ImageId, base: Base) -> Result<(), Error> {
+    fn make_changes(&mut self, id: ImageId, base: Base, or_pages: bool) -> Result<(), Error> {
         let (context, image) =
             (self.context, self.add_image(id, ChunkSpool::new(&self.context.dir.scratch())?));
         context.run.shared.stats.lock().snapshots_made += 1;
         self.spawn("snapshot-make", move || {
-            if let Err(error) = changes::make(context, id, base, &image.chunk_spool, &image.cancel)
+            if let Err(error) =
+                changes::make(context, id, (base, or_pages), &image.chunk_spool, &image.cancel)
                 && !image.cancel.load(Relaxed)
             {
                 context.run.tell_snapshots(Input::MakeFailed(id, error));

@@ -9,6 +9,7 @@
 //! However many transactions changed a key, it costs one write of its versions and at most one of
 //! its row.
 
+mod estimate;
 mod judge;
 mod rows;
 mod source;
@@ -105,10 +106,7 @@ fn for_each_changed(
         let read = versions.decode_from(encoded).ok_or_else(versions::damaged).and_then(|()| {
             let mut changes = Vec::new();
             if versions.stamps().any(&mut wanted) {
-                let since = versions.life.since;
-                let is_whole = keys == Keys::InEffects || since.time > 0 && wanted(since);
-                changes = effects(&mut rows, conn, (key, keys), (&versions, is_whole), pruned)?;
-                changes.retain(|(stamp, _)| wanted(*stamp));
+                changes = effects(&mut rows, conn, (key, keys), &versions, &mut wanted, pruned)?;
             }
             Ok((changes, versions.life.displaced))
         });
@@ -121,16 +119,19 @@ fn for_each_changed(
     Ok(())
 }
 
-/// A live row's insert has all of its cells, the key's included, unless only its updates are asked for.
+/// A live row's insert has all of its cells, the key's included.
 fn effects(
     rows: &mut Rows,
     conn: &Connection,
     (encoded, keys): (&[u8], Keys),
-    (versions, is_whole): (&RowVersions, bool),
+    versions: &RowVersions,
+    mut wanted: impl FnMut(HlcTimestamp) -> bool,
     pruned: Micros,
 ) -> Result<Vec<(HlcTimestamp, Effect)>> {
     let damaged = || Error::Damaged("a row does not match its versions".into());
     let Some(mut row) = rows.at(encoded, damaged)? else { return Ok(Vec::new()) };
+    let since = versions.life.since;
+    let is_whole = keys == Keys::InEffects || since.time > 0 && wanted(since);
     let is_wanted = |column| is_whole || versions.assigned.iter().any(|it| it.0 == column);
     let cells = if versions.is_tombstone() {
         Vec::new()
@@ -144,5 +145,7 @@ fn effects(
             row.layout().key.iter().map(|part| cells[part.position].1.clone()).collect()
         }
     };
-    Ok(versions.effects(row.layout().id, &key, cells, pruned))
+    let mut effects = versions.effects(row.layout().id, &key, cells, pruned);
+    effects.retain(|(stamp, _)| wanted(*stamp));
+    Ok(effects)
 }

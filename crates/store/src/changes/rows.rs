@@ -14,7 +14,7 @@ use super::Source;
 use crate::durable::Pages;
 use crate::layout::Layout;
 use crate::table::Table;
-use crate::{Error, Result, bound, key, owned};
+use crate::{Error, Result, bound, direct, key, owned};
 
 /// Holds statements of the connection that it was made for, so it must be dropped before that.
 pub(super) struct Rows {
@@ -48,7 +48,10 @@ impl Rows {
     pub fn open(Source { conn, pages }: &Source) -> Result<Self> {
         let catalog = Catalog::load(conn).map_err(|error| Error::from(error).blame_storage())?;
         let open = |layout: Arc<Layout>| {
-            let walk = pages.clone().and_then(|file| Walk::open(conn, &layout.name, file));
+            let walk = pages
+                .clone()
+                .filter(|_| direct::is_on())
+                .and_then(|file| Walk::open(conn, &layout.name, file));
             (layout.id, (Table::new(layout), walk))
         };
         Ok(Self { tables: Layout::all(&catalog)?.into_iter().map(open).collect(), key: Vec::new() })

@@ -21,6 +21,10 @@ impl Frozen {
         Self::over(still, scratch)
     }
 
+    pub(super) fn bytes(&self) -> u64 {
+        self.pages.bytes()
+    }
+
     pub(crate) fn over(pages: Arc<dyn Pages>, scratch: &Path) -> Result<Self> {
         let (conn, _) = workspace::fork_with_pages(pages.clone(), scratch)?;
         conn.execute_batch("BEGIN")?;

@@ -13,6 +13,7 @@ mod blocks;
 mod filter;
 mod open;
 mod recent;
+mod sample;
 mod scan;
 mod spilled;
 mod upgrade;
@@ -23,6 +24,7 @@ use rusqlite::Connection;
 
 use self::open::Open;
 use self::recent::Recent;
+pub(crate) use self::sample::sample;
 pub(crate) use self::scan::Scan;
 use self::spilled::Spilled;
 pub(crate) use self::upgrade::from_format_2;

@@ -208,6 +208,16 @@ impl AntiEntropy {
             let fed = Gap { next: None, since: now, pull_at, tries: 0, feeder: Some(from) };
             self.gaps.entry(want.origin).and_modify(|gap| *gap = fed);
         }
+        // Other logs have holes where snapshots were merged, so the next to be asked is the author.
+        for want in wants.iter().filter(|_| rest == Rest::Gone) {
+            let author =
+                around.inbox.admitted().origins().get(&want.origin).and_then(|it| it.address);
+            if let Some(gap) =
+                self.gaps.get_mut(&want.origin).filter(|it| it.tries < 4 && author != Some(from))
+            {
+                (gap.tries, gap.feeder, gap.pull_at) = (4, author, now);
+            }
+        }
         let answer = Answer { from, wants, rest, link, is_long: part.is_long };
         self.plan(|planner, views| planner.on_answer(now, answer, views, around))
     }

@@ -42,6 +42,8 @@ pub struct Planner {
     review_at: Micros,
     /// When the catch-up began that the last snapshot was a part of.
     behind_since: Micros,
+    /// About the time of the newest stamp then.
+    began_with: Micros,
     /// When the last snapshot began and ended.
     last_snapshot: (Micros, Micros),
     /// Until then, what a peer's log lacks is taken for another side of the partition just merged.
@@ -187,9 +189,17 @@ impl Planner {
                 *at = now;
             }
         }
-        let counts = wants.iter().filter(|it| it.until < u64::MAX).map(|it| it.until - it.after);
+        // What was written since the catch-up began is in its author's log, if not in those of others
+        // who have merged it.
+        let origins = around.inbox.admitted().origins();
+        let is_new = |want: &Want| {
+            now < self.merging_until
+                && origins.get(&want.origin).is_some_and(|it| it.time >= self.began_with)
+        };
+        let old = || wants.iter().filter(|want| !is_new(want));
+        let counts = old().filter(|it| it.until < u64::MAX).map(|it| it.until - it.after);
         let is_trimmed = around.may_save_time && counts.fold(0, u64::saturating_add) >= TRIMMED;
-        let is_long = wants.iter().any(|want| want.until - want.after > SHORT_GAP);
+        let is_long = old().any(|want| want.until - want.after > SHORT_GAP);
         let goes_on = around.ready && is_long && now < self.merging_until;
         self.plan(now, if is_trimmed || goes_on { DONOR_GRACE } else { GONE_GRACE }, from, wants)
     }
@@ -256,6 +266,7 @@ impl Planner {
         let donors = rank_donors(*ahead, &stuck, views, around);
         if now >= self.merging_until {
             self.behind_since = self.forecast.as_ref().map_or(now, Forecast::began);
+            self.began_with = held.clock().saturating_sub(SECOND);
         }
         self.snapshot = Snapshot::Running(now);
         Some(donors)

@@ -29,8 +29,8 @@ const OVERDUE: Micros = 10 * MILLI;
 /// hundredths of the time, and raises it if for under the second.
 const REVIEW: Micros = SECOND;
 const BEHIND_PERCENT: (u64, u64) = (30, 15);
-/// Until this many rows have been counted, each is taken to have the usual size.
-const FAIR_SAMPLE: u64 = 1000;
+/// Until this many bytes have been counted, each row is taken to have the usual size.
+const FAIR_SAMPLE: u64 = 50_000;
 const USUAL_ROW_BYTES: u64 = 50;
 /// Counting stops here, so that it never takes long.
 const MOST_COUNTED: u64 = 20_000;
@@ -128,8 +128,8 @@ impl Inbox {
     pub fn paced_bytes_per_second(&self, now: Micros) -> Option<u64> {
         let (Pace { rows, bytes, .. }, rate) = (&self.pace, self.pace.rate());
         let may_be_old = || self.pulled_bytes == 0 || self.queues.values().any(|it| it.is_backlog);
-        match self.pace.is_kept(now) && *rows >= FAIR_SAMPLE {
-            true => Some(rate * bytes / rows),
+        match self.pace.is_kept(now) && *bytes >= FAIR_SAMPLE {
+            true => (rate * bytes).checked_div(*rows),
             false => (self.has_live_writes(now) && may_be_old()).then_some(rate * USUAL_ROW_BYTES),
         }
     }

@@ -1,0 +1,41 @@
+//! An even sample of a file's entries of versions.
+
+use meshrow_core::rows::take_varint;
+use rusqlite::Connection;
+
+use crate::Result;
+
+/// About this many blocks or chunks are read of each table, and this many entries of each.
+const ROWS: u64 = 200;
+const ENTRIES: usize = 8;
+
+/// Gives keys and their encoded versions, each with the number of entries that it stands for. A key
+/// may have several entries, each with only a part of its versions.
+pub(crate) fn sample(conn: &Connection, mut visit: impl FnMut(&[u8], &[u8], u64)) -> Result<()> {
+    for (table, shares_keys) in [("_meshrow_runs", true), ("_meshrow_recent", false)] {
+        let mut list = conn.prepare(&format!("SELECT rowid FROM {table}"))?;
+        let ids: Vec<i64> = list.query_map([], |row| row.get(0))?.collect::<Result<_, _>>()?;
+        let step = (ids.len() as u64).div_ceil(ROWS).max(1);
+        let mut read = conn.prepare(&format!("SELECT entries FROM {table} WHERE rowid = ?"))?;
+        for id in ids.into_iter().step_by(step as usize) {
+            let bytes: Vec<u8> = read.query_row([id], |row| row.get(0))?;
+            let entries = entries(&bytes, shares_keys);
+            for group in entries.chunks(entries.len().div_ceil(ENTRIES).max(1)) {
+                visit(&group[0].0, group[0].1, step * group.len() as u64);
+            }
+        }
+    }
+    Ok(())
+}
+
+/// A block's entries begin with how much of the key they share with the one before. A chunk's do not.
+fn entries(mut rest: &[u8], shares_keys: bool) -> Vec<(Vec<u8>, &[u8])> {
+    let mut key = Vec::new();
+    let next = || {
+        key.truncate(if shares_keys { take_varint(&mut rest)? as usize } else { 0 });
+        let mut part = || take_varint(&mut rest).and_then(|len| rest.split_off(..len as usize));
+        key.extend_from_slice(part()?);
+        Some((key.clone(), part()?))
+    };
+    std::iter::from_fn(next).collect()
+}

@@ -203,8 +203,7 @@ impl History {
         // What a snapshot brought is in no log.
         let is_gone = |want: &Want| {
             let side = world.script.side_of(want.origin.0.wrapping_mul(GATHER) as usize / 2);
-            let is_merged =
-                node.tally.images_installed > 0 && side != world.script.side_of(node.id);
+            let is_merged = want.after < node.merged.get(&want.origin).copied().unwrap_or(0);
             self.log(want.origin)[want.after as usize].0.stamp().time < EPOCH
                 && (is_merged || !self.is_logged[side])
         };

@@ -1,8 +1,10 @@
 //! One node: its engine, its writer and its snapshot thread.
 
+use std::collections::BTreeMap;
+
 use meshrow_core::engine::{Boot, Engine, Event, Goal, Now, REPLACED_GRACE, State};
 use meshrow_core::fleet_state::FleetState;
-use meshrow_core::ids::{Micros, SECOND};
+use meshrow_core::ids::{Micros, OriginId, SECOND};
 use meshrow_core::replica::mark::Assurance;
 use meshrow_core::token::Token;
 use meshrow_core::txn::Txn;
@@ -34,6 +36,8 @@ pub struct Node {
     pub busy_until: Micros,
     pub writer: Writer,
     pub snapshots: Snapshots,
+    /// How far snapshots have brought each origin.
+    pub merged: BTreeMap<OriginId, u64>,
     pub tally: Tally,
 }
 
@@ -66,6 +70,7 @@ impl Node {
             busy_until: 0,
             snapshots: Snapshots::new(id, rng.u64(..)),
             writer: Writer::new(id, origin, fleet_state, rng),
+            merged: BTreeMap::new(),
             tally: Tally::default(),
         }
     }

@@ -232,6 +232,8 @@ impl Place {
             self.observe(node, write, world);
         }
         self.trace(node, world, format_args!("installs {image:016x}"));
+        let versions = merged.origins().iter().map(|(origin, held)| (*origin, held.version));
+        node.merged.extend(versions.filter(|it| it.1 > node.writer.fleet_state.version(it.0)));
         node.tally.images_installed += 1;
         node.writer.fleet_state = merged.clone();
         Some(Event::Installed(merged.into()))

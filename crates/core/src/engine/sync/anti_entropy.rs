@@ -433,7 +433,7 @@ impl AntiEntropy {
         let (mut wants, mut later) = (Vec::new(), MAX_LATER_WANTS);
         for ranges in by_origin {
             let before = wants.len();
-            wants.extend(ranges.into_iter().take_while(is_free).take(1 + later));
+            wants.extend(ranges.into_iter().filter(is_free).take(1 + later));
             later -= (wants.len() - before).saturating_sub(1);
         }
         if !wants.is_empty() {

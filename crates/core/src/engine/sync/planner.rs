@@ -27,6 +27,8 @@ const TRAILING_PATIENCE: Micros = 3 * SECOND;
 const REVIEW: Micros = 100 * MILLI;
 /// A new connection across the world takes about this long for a first answer.
 const FIRST_ANSWER: Micros = 2500 * MILLI;
+/// After that, it takes this long to learn how much all peers have left.
+const SIZING: Micros = 1200 * MILLI;
 const SNAPSHOT_RETRY: Micros = SECOND;
 /// For this long, the time that a snapshot took counts against taking another.
 const SNAPSHOT_MEMORY: Micros = 60 * SECOND;
@@ -38,7 +40,7 @@ pub struct Planner {
     rests_until: Micros,
     meter: Meter,
     forecast: Option<Forecast>,
-    /// Zero after an answer that has yet to be weighed.
+    sizing_until: Micros,
     review_at: Micros,
     /// When the catch-up began that the last snapshot was a part of.
     behind_since: Micros,
@@ -80,12 +82,12 @@ impl Planner {
         matches!(self.snapshot, Snapshot::Running(_))
     }
 
-    /// Whether a snapshot is on its way, or the first long answer, whose end may call for one. That one
-    /// began at `answer_since`.
+    /// Whether a snapshot is on its way, or may yet be called for by the first long answers. The oldest
+    /// of those began at `answer_since`.
     pub fn may_skip_backlog(&self, now: Micros, answer_since: Option<Micros>) -> bool {
         match (&self.snapshot, &self.forecast) {
             (Snapshot::Due { .. } | Snapshot::Running(_), _) => true,
-            (_, Some(_)) => self.review_at == 0,
+            (_, Some(_)) => now < self.sizing_until,
             (_, None) => answer_since.is_some_and(|since| now < since + FIRST_ANSWER),
         }
     }
@@ -141,8 +143,14 @@ impl Planner {
         around: &Surroundings,
     ) -> bool {
         let Answer { from, wants, rest, link, is_long } = answer;
+        // One answer may cover few of the origins, and summaries show the rest.
+        let mut is_first = false;
         if is_long || matches!(rest, Rest::More(_)) {
             let began = if now < self.merging_until { self.behind_since } else { now };
+            is_first = self.forecast.is_none() && matches!(rest, Rest::More(_)) && around.ready;
+            if is_first {
+                self.sizing_until = now + SIZING;
+            }
             self.forecast.get_or_insert(Forecast::new(began));
             self.review_at = 0;
         }
@@ -155,7 +163,7 @@ impl Planner {
                 forecast.time_link(now, link);
             }
         }
-        rest == Rest::Gone && self.on_gone(now, (from, wants), views, around)
+        is_first || rest == Rest::Gone && self.on_gone(now, (from, wants), views, around)
     }
 
     /// A peer holds what was wanted, but its log does not.
@@ -196,11 +204,16 @@ impl Planner {
             now < self.merging_until
                 && origins.get(&want.origin).is_some_and(|it| it.time >= self.began_with)
         };
-        let old = || wants.iter().filter(|want| !is_new(want));
-        let counts = old().filter(|it| it.until < u64::MAX).map(|it| it.until - it.after);
-        let is_trimmed = around.may_save_time && counts.fold(0, u64::saturating_add) >= TRIMMED;
-        let is_long = old().any(|want| want.until - want.after > SHORT_GAP);
-        let goes_on = around.ready && is_long && now < self.merging_until;
+        // A pull may ask for far more than the peer has.
+        let held_there =
+            |want: &Want| views.get(&from).map_or(0, |it| it.summary.version(want.origin));
+        let counts = wants
+            .iter()
+            .filter(|it| !is_new(it))
+            .map(|it| held_there(it).min(it.until).saturating_sub(it.after));
+        let count = counts.fold(0, u64::saturating_add);
+        let is_trimmed = around.may_save_time && count >= TRIMMED;
+        let goes_on = around.ready && count > SHORT_GAP && now < self.merging_until;
         self.plan(now, if is_trimmed || goes_on { DONOR_GRACE } else { GONE_GRACE }, from, wants)
     }
 
@@ -305,7 +318,7 @@ fn rank_donors(
             && summary.prune_point >= held.prune_point()
             && (!sealed || summary.prune_point > held.heard())
             && summary.lacked_by(held) >= enough
-            && stuck.iter().all(|want| summary.version(want.origin) > want.after)
+            && (stuck.is_empty() || stuck.iter().any(|it| summary.version(it.origin) > it.after))
     };
     let others = views.iter().filter(|(peer, view)| **peer != ahead && suits(&view.summary));
     let donors = others.map(|(peer, _)| *peer).chain([ahead]).collect();

@@ -65,7 +65,7 @@ impl Pace {
     }
 
     pub fn is_due(&self, now: Micros) -> bool {
-        !self.is_held && (now >= self.next_at || now >= self.live_until)
+        !self.is_held && now >= self.next_at || now >= self.live_until
     }
 
     /// Counts a transaction of the backlog, whether or not it was due.
@@ -145,18 +145,18 @@ impl Inbox {
 
     /// The origins that were up to date here, until they built on something that is long overdue.
     pub fn held_up(&self) -> impl Iterator<Item = OriginId> {
-        let is_next = |head: &Txn| {
-            head.id().version == self.admitted.version(head.id().origin) + 1
-                && !is_old(head, &self.admitted)
-        };
         let overdue = self
             .waits
             .live_deps()
             .filter(|(dep, _)| dep.time.saturating_add(SECOND) < self.admitted.clock());
-        let waiters = overdue.map(|(_, waiter)| waiter);
-        waiters.filter(move |it| {
-            self.queues.get(it).and_then(|queue| queue.head()).is_some_and(is_next)
-        })
+        overdue.map(|(_, waiter)| waiter).filter(|waiter| self.is_up_to_date(*waiter))
+    }
+
+    /// Whether the transaction that waits at the head of an origin's queue is its next, and a live one.
+    fn is_up_to_date(&self, origin: OriginId) -> bool {
+        let head = self.queues.get(&origin).filter(|it| !it.is_backlog).and_then(|it| it.head());
+        let next = self.admitted.version(origin) + 1;
+        head.is_some_and(|head| head.id().version == next && !is_old(head, &self.admitted))
     }
 
     /// Whether the backlog's oldest transaction is due, or a live one waits for it.
@@ -166,12 +166,8 @@ impl Inbox {
 
     /// Whether a live transaction builds on the backlog as far as this stamp.
     fn is_awaited(&self, stamp: HlcTimestamp) -> bool {
-        let is_live = |waiter| {
-            let head = self.queues.get(&waiter).filter(|queue| !queue.is_backlog);
-            head.and_then(|queue| queue.head()).is_some_and(|head| !is_old(head, &self.admitted))
-        };
         let mut later = self.waits.live_deps().take_while(|(dep, _)| *dep >= stamp);
-        later.any(|(dep, waiter)| self.is_backlog(dep.origin) && is_live(waiter))
+        later.any(|(dep, waiter)| self.is_backlog(dep.origin) && self.is_up_to_date(waiter))
     }
 }
 

@@ -174,15 +174,19 @@ pub fn suspend(conn: &Connection, index: &Index) -> Result<(), Error> {
     Ok(conn.execute_batch(&format!("REINDEX main.{}", quote(&index.name)))?)
 }
 
+/// Gives a suspended index its declared statement again, and names its table. It must be built at once.
+pub fn resume(conn: &Connection, name: &str) -> Result<String, Error> {
+    resumed(&stored_sql(conn, name)?).iter().try_for_each(|sql| set_stored_sql(conn, name, sql))?;
+    let select = "SELECT tbl_name FROM main.sqlite_schema WHERE name = ?1 COLLATE NOCASE";
+    Ok(conn.query_row(select, [name], |row| row.get(0))?)
+}
+
 /// Builds an index from its table's rows, or suspends it if one of them makes it raise.
 pub fn rebuild(conn: &Connection, name: &str) -> Result<(), Error> {
-    let stored = stored_sql(conn, name)?;
-    let declared = resumed(&stored);
-    declared.iter().try_for_each(|sql| set_stored_sql(conn, name, sql))?;
+    let table = resume(conn, name)?;
     match conn.execute_batch(&format!("REINDEX main.{}", quote(name))) {
         Err(error) if blames_row(&error) => {
-            let (name, sql) = (name.to_owned(), declared.unwrap_or(stored));
-            suspend(conn, &Index { name, table: String::new(), sql })
+            suspend(conn, &Index { name: name.to_owned(), table, sql: stored_sql(conn, name)? })
         }
         outcome => Ok(outcome?),
     }

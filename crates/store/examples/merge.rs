@@ -23,6 +23,7 @@ fn timed<T>(step: &str, work: impl FnOnce() -> T) -> T {
 
 fn main() -> Result<()> {
     meshrow_store::configure();
+    meshrow_store::set_direct_apply(true);
     let paths: Vec<_> = std::env::args().skip(1).map(PathBuf::from).collect();
     let [ours, theirs] = &paths[..] else { panic!("usage: merge OURS THEIRS") };
     let dir = ours.parent().unwrap_or(Path::new("."));

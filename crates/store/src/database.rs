@@ -3,6 +3,7 @@
 mod merge;
 mod own;
 mod pages;
+mod reindex;
 mod room;
 mod rows;
 mod schema_history;
@@ -156,7 +157,7 @@ impl Database {
         let pager = Pager::new(checkpointer.base());
         let conn = pager::connect(&pager, path)?;
         file::set_up_for_batches(&conn)?;
-        let mut database = Self::on(conn, Some((checkpointer, pager)), path)?;
+        let mut database = Self::on(conn, (Some(checkpointer), Some(pager)), path)?;
         // It may have had no seal.
         durable::commit_nothing(&database.conn)?;
         if database.live()?.checksums().guard.is_on() {
@@ -193,15 +194,14 @@ impl Database {
         durable::repair(path)?;
         let conn = file::open(path)?.ok_or_else(|| Error::Damaged("it is blank".into()))?;
         conn.execute_batch(copy::UNSAFE_AND_FAST)?;
-        Self::on(conn, None, path)
+        Self::on(conn, (None, None), path)
     }
 
     fn on(
         mut conn: Connection,
-        live: Option<(Checkpointer, pager::Shared)>,
+        (checkpointer, pager): (Option<Checkpointer>, Option<pager::Shared>),
         path: &Path,
     ) -> Result<Self> {
-        let (checkpointer, pager) = live.unzip();
         let direct = Direct::new(&conn, pager)?;
         file::upgrade(&conn)?;
         file::forget_statistics(&conn)?;

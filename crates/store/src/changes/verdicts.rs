@@ -2,9 +2,7 @@
 
 use std::ops::Range;
 
-use meshrow_core::rows::{
-    Cell, ColumnId, Effect, Op, RowVersions, TableId, Value, ValueRef, Write,
-};
+use meshrow_core::rows::{Cell, ColumnId, Effect, Op, RowVersions, TableId, Value, Write};
 
 use crate::layout::Layout;
 
@@ -41,7 +39,7 @@ struct Row {
 /// All that a key's effects do to its row, as one effect.
 #[derive(Clone, Copy)]
 pub(crate) struct RowWrite<'a> {
-    pub table: TableId,
+    table: TableId,
     pub op: Op,
     key: &'a [(ColumnId, Flat)],
     cells: &'a [(ColumnId, Flat)],
@@ -138,33 +136,31 @@ impl Verdicts {
     }
 }
 
-impl<'a> RowWrite<'a> {
-    fn value(self, flat: &Flat) -> ValueRef<'a> {
-        match flat {
-            Flat::Null => ValueRef::Null,
-            Flat::Integer(number) => ValueRef::Integer(*number),
-            Flat::Real(number) => ValueRef::Real(*number),
-            Flat::Text(range) => ValueRef::Text(&self.bytes[range.clone()]),
-            Flat::Blob(range) => ValueRef::Blob(&self.bytes[range.clone()]),
+impl RowWrite<'_> {
+    fn copy(self, flat: &Flat, value: &mut Value) {
+        let mut filled = |range: &Range<usize>| {
+            let mut buffer = value.take_buffer();
+            buffer.extend_from_slice(&self.bytes[range.clone()]);
+            buffer
+        };
+        *value = match flat {
+            Flat::Null => Value::Null,
+            Flat::Integer(number) => Value::Integer(*number),
+            Flat::Real(number) => Value::Real(*number),
+            Flat::Text(range) => Value::Text(filled(range)),
+            Flat::Blob(range) => Value::Blob(filled(range)),
+        };
+    }
+
+    /// Reuses the effect's memory. An insert's cells include those of its key.
+    pub fn fill(self, effect: &mut Effect) {
+        (effect.table, effect.op) = (self.table, self.op);
+        effect.key.resize(self.key.len(), Value::Null);
+        effect.cells.resize(self.cells.len(), (0, Value::Null));
+        self.key.iter().zip(&mut effect.key).for_each(|((_, flat), value)| self.copy(flat, value));
+        for ((column, flat), cell) in self.cells.iter().zip(&mut effect.cells) {
+            cell.0 = *column;
+            self.copy(flat, &mut cell.1);
         }
-    }
-
-    pub fn key(self) -> impl Iterator<Item = ValueRef<'a>> {
-        self.key.iter().map(move |(_, flat)| self.value(flat))
-    }
-
-    /// An insert's include those of its key.
-    pub fn cells(self) -> impl Iterator<Item = (ColumnId, ValueRef<'a>)> {
-        self.cells.iter().map(move |(column, flat)| (*column, self.value(flat)))
-    }
-
-    pub fn to_effect(self) -> Effect {
-        let cells = self.cells().map(|(column, value)| (column, value.to_value()));
-        Effect::new(
-            self.table,
-            self.op,
-            self.key().map(ValueRef::to_value).collect(),
-            cells.collect(),
-        )
     }
 }

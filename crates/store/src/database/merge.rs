@@ -45,10 +45,20 @@ impl Merge {
     /// decided.
     pub fn carry_out(&mut self, db: &mut Database, verdicts: &Verdicts) -> Result<()> {
         db.lost_inserts += verdicts.lost_inserts;
-        let written = verdicts.rows().try_for_each(|row| self.write(db, &row.to_effect()));
-        let append = |[key, versions]: [&[u8]; 2]| db.replica.versions.append(key, versions);
-        let written = written.and_then(|()| verdicts.versions().try_for_each(append));
-        written.map_err(Error::blame_storage)
+        self.write_all(db, verdicts).map_err(Error::blame_storage)
+    }
+
+    fn write_all(&mut self, db: &mut Database, verdicts: &Verdicts) -> Result<()> {
+        let (direct, mut effects) = (db.direct.clone(), <[Effect; 3]>::default());
+        direct.with_indexes_last(|| {
+            verdicts.rows().try_for_each(|row| {
+                let effect = &mut effects[row.op as usize];
+                row.fill(effect);
+                self.write(db, effect)
+            })
+        })?;
+        direct.begin_sql()?;
+        verdicts.versions().try_for_each(|[key, it]| db.replica.versions.append(key, it))
     }
 
     fn write(&mut self, db: &mut Database, effect: &Effect) -> Result<()> {
@@ -87,7 +97,7 @@ impl Merge {
         })?;
         for row in &self.hidden {
             let Value::Text(name) = &row[2] else { continue };
-            meshrow_schema::computed::rebuild(&db.conn, name)?;
+            db.rebuild_index(name)?;
         }
         db.commit()
     }
@@ -118,6 +128,7 @@ impl Database {
         &mut self,
         edit: impl FnOnce(&rusqlite::Connection) -> rusqlite::Result<()>,
     ) -> Result<()> {
+        self.direct.begin_sql()?;
         self.conn.set_db_config(SQLITE_DBCONFIG_DEFENSIVE, false)?;
         self.conn.execute_batch("PRAGMA writable_schema = ON")?;
         edit(&self.conn)?;

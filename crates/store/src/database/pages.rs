@@ -8,7 +8,7 @@ use rusqlite::Connection;
 use super::Database;
 use crate::durable::{Checkpointer, Durability, Pages, Publication};
 use crate::{
-    Commit, Companions, DirectInstall, Error, Exposure, Frozen, PageSnapshot, Result, copy,
+    Commit, Companions, DirectInstall, Error, Exposure, Frozen, PageSnapshot, Result, pager,
     workspace,
 };
 
@@ -76,9 +76,11 @@ impl Database {
     }
 
     pub(crate) fn over(base: Arc<dyn Pages>, scratch: &Path) -> Result<Self> {
-        let (conn, pages) = workspace::fork_with_pages(base, scratch)?;
-        conn.execute_batch(copy::UNSAFE_AND_FAST)?;
-        let mut db = Self::on(conn, None, &scratch.join("fork"))?;
+        let ((pager, pages), path) =
+            (workspace::fork_with_pager(base, scratch)?, scratch.join("fork"));
+        let conn = pager::connect(&pager, &path)?;
+        conn.execute_batch("PRAGMA cache_size = -4096")?;
+        let mut db = Self::on(conn, (None, Some(pager)), &path)?;
         db.fork = Some(pages);
         Ok(db)
     }

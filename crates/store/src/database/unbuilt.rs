@@ -6,13 +6,10 @@ use meshrow_schema::{Catalog, Change, Index, computed};
 use rusqlite::Connection;
 
 use super::Database;
-use crate::budget::free_disk;
-use crate::{Error, Result, file};
+use crate::{Result, file};
 
 /// With an index's name, the key of its mark.
 const UNBUILT: &str = "unbuilt/";
-/// SQLite's instructions between looks at the disk.
-const STEPS: i32 = 100_000;
 
 pub(crate) fn is_marked(conn: &Connection, index: &str) -> Result<bool> {
     Ok(file::read_meta(conn, &format!("{UNBUILT}{index}"))?.is_some())
@@ -52,19 +49,9 @@ impl Database {
         if self.unbuilt.is_empty() {
             return Ok(());
         }
-        let (dir, least) = (self.dir.clone(), free_disk(&self.dir) / 2);
-        self.conn.progress_handler(STEPS, Some(move || free_disk(&dir) < least))?;
         self.begin()?;
-        let build = || self.unbuilt.iter().try_for_each(|it| computed::rebuild(&self.conn, it));
-        file::with_room_to_sort(&self.conn, build)?.map_err(|error| match &error {
-            meshrow_schema::Error::Sqlite(cause)
-                if cause.sqlite_error_code() == Some(rusqlite::ErrorCode::OperationInterrupted) =>
-            {
-                Error::Storage(format!("it needs over {} MiB, half of the free disk", least >> 20))
-            }
-            _ => error.into(),
-        })?;
-        self.conn.progress_handler(0, None::<fn() -> bool>)?;
+        self.unbuilt.clone().iter().try_for_each(|it| self.rebuild_index(it))?;
+        self.direct.begin_sql()?;
         self.unbuilt.clear();
         mark_only(&self.conn, &[])?;
         self.commit()?;

@@ -6,6 +6,7 @@
 mod fork;
 mod layer;
 mod overlay;
+mod paged;
 mod rehearsal;
 mod snapshot;
 mod view;
@@ -21,6 +22,7 @@ use rusqlite::Connection;
 
 pub use self::fork::fork;
 pub(crate) use self::fork::{Fork, fork_with_pages};
+pub(crate) use self::paged::fork_with_pager;
 pub use self::rehearsal::{Rehearsal, Rehearsals};
 use self::snapshot::Snapshot;
 pub use self::view::View;

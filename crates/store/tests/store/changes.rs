@@ -1,6 +1,9 @@
 //! Streams of changes, and the forks that they are merged into. `property` checks the rule itself.
 
-use meshrow_store::{Database, Exposure, Judge, Merge, Result, fork, write_changes};
+use meshrow_store::{
+    Database, Exposure, Frozen, Judge, Merge, Result, SchemaHistory, fork, rows_through_sql,
+    write_changes,
+};
 
 use crate::node::{Node, fleet, rows};
 
@@ -69,4 +72,60 @@ fn a_stream_that_is_cut_short_is_refused_and_a_damaged_one_causes_no_panic() {
         }
     }
     assert_eq!(ours.rows("t"), [""; 0]);
+}
+
+#[test]
+fn pages_and_sql_give_the_same_merge_across_a_missed_schema_change() {
+    let ddl =
+        "CREATE TABLE t (k COLLATE NOCASE PRIMARY KEY DESC, a, b); CREATE INDEX by_a ON t (a);
+               CREATE INDEX by_b ON t (length(b)) WHERE a > 0";
+    let change = "ALTER TABLE t ADD COLUMN c REAL DEFAULT 5; CREATE INDEX by_c ON t (c)";
+    let [mut ours, mut theirs, mut replay] = fleet(ddl);
+    let filled = ours.write(1, &[FILL, "INSERT INTO t SELECT 'Key' || k, a, b FROM t"]);
+    [&mut theirs, &mut replay].into_iter().for_each(|node| {
+        node.apply(&[&filled]);
+        node.migrate(change);
+    });
+    let txns = [
+        theirs.write(2, &["UPDATE t SET c = 2, b = randomblob(abs(a) % 9000) WHERE a % 9 = 0"]),
+        ours.write(3, &["UPDATE t SET b = 1 WHERE a % 3 = 0", "DELETE FROM t WHERE a % 7 = 0"]),
+        theirs.write(
+            4,
+            &[
+                "DELETE FROM t WHERE a % 5 = 0",
+                "REPLACE INTO t SELECT upper(k), 1, 2, 3 FROM t WHERE a % 4 = 0",
+            ],
+        ),
+    ];
+    replay.apply(&txns.each_ref());
+    let (dir, mut streams) = (ours.path().with_file_name(""), Vec::new());
+    for is_direct in [false, true] {
+        meshrow_store::set_direct_apply(is_direct);
+        let (donor, mut stream) = (theirs.still().and_then(Exposure::finish).unwrap(), Vec::new());
+        let donor = Frozen::of(donor, &dir).unwrap();
+        write_changes(&donor, |stamp| stamp.time > 1, &mut stream).unwrap();
+        assert!(
+            donor.is_mostly_changes(|_| true).unwrap()
+                && !donor.is_mostly_changes(|it| it.time == 3).unwrap()
+        );
+
+        let mut db =
+            Database::fork(ours.still().and_then(Exposure::finish).unwrap(), &dir).unwrap();
+        db.follow_schema(&SchemaHistory::of(&donor).unwrap()).unwrap();
+        let ((original, mut db), through_sql) = (db.freeze().unwrap(), rows_through_sql());
+        let (mut merge, mut judge) =
+            (Merge::begin(&mut db).unwrap(), Judge::new(&original).unwrap());
+        let mut input = &stream[..];
+        while let Some(verdicts) = judge.next(&original, &mut input, |_| true).unwrap() {
+            merge.carry_out(&mut db, &verdicts).unwrap();
+        }
+        merge.finish(&mut db).and_then(|()| db.build_indexes()).unwrap();
+        assert!(is_direct || rows_through_sql() > through_sql);
+        assert!(rows(db.connection(), "t") == replay.rows("t"));
+        assert_eq!(rows(db.connection(), "pragma_integrity_check"), ["'ok'"]);
+        let schema = "(SELECT name, sql FROM sqlite_schema)";
+        assert_eq!(rows(db.connection(), schema), replay.rows(schema));
+        streams.push(stream);
+    }
+    assert!(streams[0] == streams[1]);
 }

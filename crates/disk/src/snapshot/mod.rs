@@ -194,7 +194,10 @@ impl<'scope, 'env> Snapshots<'scope, 'env> {
                 Err(error) => tracing::debug!("{from} sent a malformed snapshot frame: {error}"),
             },
             Input::State(state) => self.on_state(state),
-            Input::Made(manifest) => self.transfer.on_made(now, *manifest),
+            Input::Made(manifest) => {
+                shared.stats.lock().snapshots_made += 1;
+                self.transfer.on_made(now, *manifest);
+            }
             Input::TooMany(image) => self.transfer.make_pages(image),
             Input::Packed(image, bytes) => self.transfer.on_stored(now, image, bytes),
             Input::Ended(image, bytes) => {
@@ -283,7 +286,6 @@ impl<'scope, 'env> Snapshots<'scope, 'env> {
     fn make(&mut self, id: ImageId) {
         let (context, (orders, taken)) = (self.context, mpsc::channel());
         self.own.insert(id, orders);
-        context.run.shared.stats.lock().snapshots_made += 1;
         self.spawn("snapshot-make", move || {
             if let Err(error) = make::serve(context, id, &taken) {
                 context.run.tell_snapshots(Input::MakeFailed(id, error));
@@ -294,7 +296,6 @@ impl<'scope, 'env> Snapshots<'scope, 'env> {
     fn make_changes(&mut self, id: ImageId, base: Base, or_pages: bool) -> Result<(), Error> {
         let (context, image) =
             (self.context, self.add_image(id, ChunkSpool::new(&self.context.dir.scratch())?));
-        context.run.shared.stats.lock().snapshots_made += 1;
         self.spawn("snapshot-make", move || {
             if let Err(error) =
                 changes::make(context, id, (base, or_pages), &image.chunk_spool, &image.cancel)

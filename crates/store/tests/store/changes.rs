@@ -98,6 +98,7 @@ fn pages_and_sql_give_the_same_merge_across_a_missed_schema_change() {
         ),
     ];
     replay.apply(&txns.each_ref());
+    replay.db.build_indexes().unwrap();
     let (dir, mut streams) = (ours.path().with_file_name(""), Vec::new());
     for is_direct in [false, true] {
         meshrow_store::set_direct_apply(is_direct);

@@ -322,10 +322,20 @@ impl AntiEntropy {
                     && !self.pulls.asks_for(*origin)
                     && (!inbox.is_stocked() || inbox.next_missing(now, *origin, needs).is_some())
             };
+            // Pulls to near peers that have none of it keep the origins busy much of the time.
+            let summary = &self.views[&peer].summary;
+            let is_put_off = |(origin, until): &(OriginId, u64)| {
+                *until > inbox.admitted().version(*origin) + SHORT_GAP
+                    && self.pulls.asks_for(*origin)
+            };
+            let waits = !self.is_snapshot_running()
+                && !self.is_gaining(now)
+                && summary.held.iter().any(is_put_off)
+                && was_cut_off(inbox.admitted(), summary);
             let held = self.views[&peer].summary.held.iter().filter(is_due);
             let wants = held.map(|(origin, until)| inbox.wants(now, *origin, *until, needs));
             self.pull(now, peer, wants.collect::<Vec<_>>(), around, out);
-            self.views.entry(peer).and_modify(|view| view.pull_at = None);
+            self.views.entry(peer).and_modify(|view| view.pull_at = waits.then_some(now));
         }
     }
 

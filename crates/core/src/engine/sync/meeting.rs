@@ -97,8 +97,8 @@ impl Engine {
     /// A node of another side is no reason to wait, since it shows none of this node's writes yet.
     pub(in crate::engine) fn on_merging(&mut self, now: Micros, mut mergers: Vec<Merger>) {
         mergers.truncate(SAMPLE);
-        mergers.retain(|it| self.durable.contains(it.last) && self.meeting.add(now, *it));
-        if !mergers.is_empty() {
+        mergers.retain(|it| self.durable.contains(it.last));
+        if mergers.iter().filter(|it| self.meeting.add(now, **it)).count() > 0 {
             self.meeting.tell_at =
                 Some(self.meeting.tell_at.unwrap_or(Micros::MAX).min(now + NEWS_DELAY));
         }

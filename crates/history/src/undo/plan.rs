@@ -1,6 +1,6 @@
 //! The statements of an undo, and the list of what it leaves alone.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, HashSet};
 use std::io;
 use std::path::Path;
 use std::sync::Arc;
@@ -11,7 +11,8 @@ use meshrow_core::rows::{ColumnId, Op, TableId, Value};
 use meshrow_schema::{Table, all_of, quote};
 use meshrow_store::{Caller, Input, Line, Pin, Record, Schema, Spool};
 
-use super::judge::{Change, Verdict, by_key};
+use super::judge::{Change, Left, Verdict, by_key};
+use super::{for_each_row, row_id};
 use crate::list::Tally;
 use crate::{shown, unreadable};
 
@@ -41,6 +42,8 @@ pub struct Plan {
     schema: Arc<Schema>,
     dir: Arc<Path>,
     shapes: BTreeMap<Shape, Rows>,
+    /// The table and the key of each of their rows.
+    keys: Spool,
     skip: u64,
     listed_bytes: usize,
     /// How many rows it leaves alone, in whole or in part.
@@ -53,27 +56,23 @@ impl Plan {
 
     pub(super) fn new(schema: Arc<Schema>, dir: Arc<Path>, skip: u64) -> Self {
         let (shapes, left) = Default::default();
-        Self { schema, dir, shapes, skip, listed_bytes: 0, left_rows: 0, left }
+        Self {
+            schema,
+            keys: Spool::new(dir.clone()),
+            dir,
+            shapes,
+            skip,
+            listed_bytes: 0,
+            left_rows: 0,
+            left,
+        }
     }
 
     pub(super) fn add(&mut self, change: &Change, verdict: Verdict) -> io::Result<()> {
         let Change { table, key, after, .. } = change;
-        self.left_rows += u64::from(verdict.left.is_some());
-        let has_room = self.left.len() < Self::MAX_LISTED && self.listed_bytes < MAX_LISTED_BYTES;
-        if let Some(left) = verdict.left.filter(|_| has_room && self.left_rows > self.skip) {
-            let columns = left.columns.iter().filter_map(|id| table.column_by_id(*id));
-            let left = LeftAlone {
-                table: table.name.clone(),
-                key: key.iter().map(shown).collect(),
-                columns: columns.map(|it| it.name.clone()).collect(),
-                written_by: left.by.map(|stamp| stamp.to_string()),
-            };
-            let sizes =
-                left.key.iter().map(api::Value::size).chain(left.columns.iter().map(String::len));
-            self.listed_bytes += sizes.sum::<usize>();
-            self.left.push(left);
-        }
+        verdict.left.inspect(|left| self.leave(table, key, left));
         let Some((op, mut stored)) = verdict.write else { return Ok(()) };
+        put(&mut self.keys, &(table.id, key))?;
         stored.retain(|id, _| table.column_by_id(*id).is_some());
         let expected =
             after.iter().flatten().filter(|it| op == Op::Delete || stored.contains_key(it.0));
@@ -89,7 +88,44 @@ impl Plan {
             .entry(Shape { table: table.id, stored, expected, raw })
             .or_insert_with(|| Rows { op, count: 0, spool: Spool::new(self.dir.clone()) });
         rows.count += 1;
-        rows.spool.append(|out| _ = postcard::to_io(&parts, out).expect("values always encode"))
+        put(&mut rows.spool, &parts)
+    }
+
+    fn leave(&mut self, table: &Table, key: &[Value], left: &Left) {
+        self.left_rows += 1;
+        let has_room = self.left.len() < Self::MAX_LISTED && self.listed_bytes < MAX_LISTED_BYTES;
+        if has_room && self.left_rows > self.skip {
+            let columns = left.columns.iter().filter_map(|id| table.column_by_id(*id));
+            let left = LeftAlone {
+                table: table.name.clone(),
+                key: key.iter().map(shown).collect(),
+                columns: columns.map(|it| it.name.clone()).collect(),
+                written_by: left.by.map(|stamp| stamp.to_string()),
+            };
+            let sizes =
+                left.key.iter().map(api::Value::size).chain(left.columns.iter().map(String::len));
+            self.listed_bytes += sizes.sum::<usize>();
+            self.left.push(left);
+        }
+    }
+
+    /// Also lists as left alone the rows that its statements found changed, given their `effects`.
+    pub fn leave_those_not_in(&mut self, effects: &[u8]) -> Result<(), ApiError> {
+        let (schema, mut written) = (self.schema.clone(), HashSet::new());
+        for_each_row(schema.catalog(), effects, |row, _, _| {
+            written.insert(row);
+            Ok(())
+        })?;
+        let keys = std::mem::replace(&mut self.keys, Spool::new(self.dir.clone())).finish();
+        let mut rest = &keys.map_err(unreadable)?[..];
+        while let Ok(((id, key), after)) = postcard::take_from_bytes::<(_, Vec<Value>)>(rest) {
+            let table = schema.catalog().table_by_id(id).expect("its rows were read");
+            if !written.contains(&row_id(table, &key)) {
+                self.leave(table, &key, &Left::default());
+            }
+            rest = after;
+        }
+        Ok(())
     }
 
     /// Its statements, each of which runs once for each of its rows. Call it once.
@@ -121,6 +157,10 @@ impl Plan {
         }
         tally.named(self.schema.catalog(), Caller::unlimited())
     }
+}
+
+fn put(spool: &mut Spool, value: &impl serde::Serialize) -> io::Result<()> {
+    spool.append(|out| _ = postcard::to_io(value, out).expect("values always encode"))
 }
 
 impl Shape {

@@ -127,6 +127,10 @@ fn race_an_undo(first: fn(&TestFleet, &str)) {
         (done, writer.join().unwrap())
     });
     fleet.converge();
+    assert_eq!(
+        done["left_rows"].as_u64().unwrap().min(10_000),
+        done["left"].as_array().unwrap().len() as u64
+    );
     let counts = "SELECT value, count(*) FROM items WHERE id > 0 GROUP BY 1";
     assert_eq!(
         here.rows(counts),

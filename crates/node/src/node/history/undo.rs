@@ -42,6 +42,10 @@ fn token_of(reply: WriteReply) -> Option<String> {
     reply.version.map(|_| reply.token)
 }
 
+fn stamp_in(token: &Option<String>) -> Option<HlcTimestamp> {
+    token.as_ref()?.parse::<Token>().ok()?.write
+}
+
 fn gone(stamp: HlcTimestamp) -> ApiError {
     let error = format!(
         "the history of {stamp} has expired, or was purged or lost, so it cannot be undone"
@@ -175,7 +179,7 @@ impl Node {
             object(survey.explain(&unknown), remedy)?;
         }
 
-        let (plan, lines) = self.plan_undo(undoing, options.skip, &caller).await?;
+        let (mut plan, lines) = self.plan_undo(undoing, options.skip, &caller).await?;
         undo.tables = plan.changes(None);
         let planned = rows(&undo.tables);
         if options.apply && planned > 0 {
@@ -184,12 +188,20 @@ impl Node {
             (undo.tables, undo.token) = (plan.changes(Some(&reply.results)), token_of(reply));
         }
         let overtaken = planned - rows(&undo.tables);
-        (undo.left_rows, undo.left) = (plan.left_rows + overtaken, plan.left);
-        if overtaken > 0 {
-            let rows = words::count(overtaken, "row");
-            undo.notes
-                .push(format!("the list lacks {rows} that others wrote just as the undo began"));
-        }
+        undo.left_rows = plan.left_rows + overtaken;
+        let (disk, written) = (self.0.disk.clone(), stamp_in(&undo.token));
+        undo.left = unblock(move || {
+            let effects = |stamp| disk.history().find(stamp, disk.now()).map(|entry| entry.rows);
+            if overtaken > 0
+                && let Some(effects) = written.map_or(Some(Default::default()), effects)
+            {
+                // The undo is written, and the count is right even if the list stays short.
+                let _ = plan.leave_those_not_in(&effects);
+            }
+            Ok(plan.left)
+        })
+        .await
+        .unwrap_or_default();
         if options.apply && planned > 0 {
             self.finish(&mut undo, (stamp, held), survey, &caller).await;
         } else if unfinished.is_some() {
@@ -236,7 +248,7 @@ impl Node {
     ) -> Result<(), ApiError> {
         let mut token = undo.token.clone().or(undo.already_undone.clone());
         for _ in 0..MAX_ROUNDS {
-            let Some(stamp) = token.and_then(|it| it.parse::<Token>().ok()?.write) else {
+            let Some(stamp) = stamp_in(&token) else {
                 return Ok(());
             };
             let holders = Vec::from_iter(survey.answered.into_iter().map(|it| it.0));

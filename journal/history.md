@@ -62,6 +62,21 @@ The commit that added history ran against its parent, alternately, on an idle ma
 
 That is about 2 µs a row on the origin, or 3%, and 4% in the worst pair. The other rows differ by less than their own runs do. In a profile of the origin, the history thread has 0.9% of the samples, and copying old values 0.4%.
 
+## The incident again
+
+Three nodes in three regions shared twelve cores of a busy machine, with their files in memory. They took 5,500 row changes a second, a twentieth of which updated or inserted the routes in question.
+
+| Three runs | |
+|---|---|
+| `DELETE` of 500,000 routes | 9.4, 10.1, 9.0 s |
+| From its reply until the undo was readable everywhere, with the search and a preview | 33, 38, 30 s |
+| Of that, `history` and the preview | 0.4 and 4.0, 0.5 and 5.4, 0.4 and 3.4 s |
+| Acknowledged edits lost, of about 9,500 in each | None |
+| Longest wait of a small write, on the holder and elsewhere | 7.0 and 0.07, 8.4 and 0.08, 6.7 and 0.06 s |
+
+The 1,500 changes were kept and the 200 routes stayed deleted each time. The holder's own clients also inserted some of those keys, and for that a slow write runs again while it holds such writes back.
+When the undo still ran once, on the writer, and did not look for edits afterwards, one run took 21 s. Reading these transactions from the feed gave 0.8 to 0.9 million lines a second by `curl`, and 0.2 million by `meshrow changes`.
+
 ## The feed reads the log
 
 It asks the log for the versions between its cursor and the committed fleet state, as a peer's pull does. A missing version is a gap by construction, so new ways to catch up need not tell it anything.

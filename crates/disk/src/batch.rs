@@ -441,7 +441,10 @@ impl<'a> Batch<'a> {
         run_time: Duration,
         causes: Vec<HlcTimestamp>,
     ) -> Done {
-        let run_time = run_time.min(self.shared.options.limits.run_time);
+        // An undo goes row by row, and its client cannot split it up.
+        let is_undo = matches!(&*request, Request::Script(script) if script.undoes.is_some());
+        let run_time =
+            run_time.min(self.shared.options.limits.run_time * if is_undo { 10 } else { 1 });
         Done::Later(match self.shared.queue.lock().aside.is_some() {
             true => Work::Slow(request, run_time),
             false => {

@@ -40,6 +40,20 @@ or anyone on the path could stop a healthy node.
 In 2 of the first 600 seeds the evicted machine was admitted again. It had asked a voter that lacked the decree, and that voter proposed the request after it had learned.
 The new member could never start, but it held pruning back. A voter now drops its waiting requests at each eviction, and a request that is passed on says which eviction its sender knew.
 
+After that fix, no evicted machine got back in during 1,600 seeds from 9000001000. Six broke another check. Five were beyond the fault model, and in the sixth one node of a pair lost its disk while the other was moving.
+
+## The cost
+
+We timed the commit before grants against the same with grants, reloading and eviction added, in turn, on 32 idle cores. The fleets had no tokens and had evicted nobody.
+The first three rows are from `meshrow bench --nodes 9 --regions 3 --rows 1M --duration 20`, and the last from `bench targets --short --only reads.cpu`. The runs differ more than the two programs do.
+
+| | Before | After |
+|---|---|---|
+| p99 lag, ms | 121, 121, 119 | 119, 119, 120 |
+| CPU for a row change, µs | 111, 106, 99 | 98, 104, 103 |
+| Median acknowledgement, ms | 1.67, 1.59, 1.42 | 1.44, 1.54, 1.49 |
+| CPU for a read, µs | 93, 83, 84 | 87, 85, 86 |
+
 ## Limits
 
 Transactions are not signed, so a hostile member can forge anything until each of its peers has dropped it. Signing would add 64 bytes to every transaction, and a check of tens of microseconds on every node.

@@ -30,6 +30,7 @@ pub fn add_to(catalog: &mut Catalog) {
         declared_type: declared_type.into(),
         not_null: name != "alive",
         default: None,
+        first_default: None,
         generated: None,
     };
     let part = |column| KeyPart { column, collation: "BINARY".into(), descending: false };

@@ -26,6 +26,7 @@ pub(crate) struct Gate {
     /// No peer has been heard since the engine started.
     alone: bool,
     is_joining: bool,
+    is_evicted: bool,
     joined_at: Option<Instant>,
     ready_at: Option<Instant>,
     stopping: bool,
@@ -94,6 +95,10 @@ impl Gate {
         self.alone
     }
 
+    pub fn evicted(&mut self) {
+        self.is_evicted = true;
+    }
+
     pub fn stop(&mut self) {
         self.stopping = true;
     }
@@ -129,6 +134,10 @@ impl Gate {
                 (State::Alone, "no peer has answered it since it started".into())
             }
             (Some(Ready), _) => return Health { state: State::Ready, reason: None },
+            _ if self.is_evicted && !self.caught_up => {
+                let why = "this node has been evicted, and can join again only with an empty directory and a new ticket";
+                (State::Starting, why.into())
+            }
             (_, Some(cause)) if self.caught_up => {
                 (State::ReadOnly, format!("it is recovering from a storage error: {cause}"))
             }

@@ -52,6 +52,7 @@ const BY_WORDS: &[(&str, &str)] = &[
     ("no such view", "42P01"),
     ("no such column", "42703"),
     ("has no column named", "42703"),
+    ("no such constraint", state::UNDEFINED_OBJECT),
     ("no such index", state::UNDEFINED_OBJECT),
     ("no such collation", state::UNDEFINED_OBJECT),
     ("no such function", "42883"),

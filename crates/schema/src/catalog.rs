@@ -53,9 +53,12 @@ pub struct Column {
     /// Empty if none was declared.
     pub declared_type: String,
     pub not_null: bool,
-    /// The default, as SQL. For a column added to an existing table it is a constant, and an
+    /// The default, as SQL. For a column added to an existing table it starts as a constant, and an
     /// `INSERT` that omits the column stores just what the older rows show.
     pub default: Option<String>,
+    /// Its first default, if that has been changed. An insert from before the column gets this value.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub first_default: Option<String>,
     /// Each node computes generated columns itself, so effects never carry them.
     pub generated: Option<Generated>,
 }

@@ -30,7 +30,19 @@ pub(crate) struct Step {
     pub after: Option<String>,
 }
 
+impl Step {
+    /// Whether it is an existing table's new `CREATE TABLE` statement, which changes no row.
+    pub fn redefines(&self) -> bool {
+        self.before.is_some() && self.sql.starts_with("CREATE TABLE")
+    }
+}
+
 impl Change {
+    /// Whether it changes a column or drops a check, which nodes can do from the fleet's format 4 on.
+    pub fn redefines_tables(&self) -> bool {
+        self.steps.iter().any(Step::redefines)
+    }
+
     /// Whether it does nothing, as with `IF NOT EXISTS` on what exists. It then needs no decree.
     pub fn is_empty(&self) -> bool {
         self.steps.is_empty()

@@ -33,6 +33,9 @@ pub(crate) fn run_step(
     step: &Step,
     unbuilt: Option<&mut Vec<String>>,
 ) -> Result<(), Error> {
+    if let Some(table) = step.before.as_ref().filter(|_| step.redefines()) {
+        return set_stored_sql(conn, table, &step.sql);
+    }
     let (tokens, widened) = (tokenize(&step.sql), step.table_if("ADD"));
     let is_index = starts_with(&tokens, &["CREATE", "INDEX"]);
     if let Some(unbuilt) = unbuilt {

@@ -72,6 +72,26 @@ pub(crate) fn plain(table: &Table, column: &Column) -> Option<String> {
     .then_some(plain)
 }
 
+/// A column's default as an expression. It is the same before and after [`tidy`](crate::tidy).
+pub(crate) fn as_expression(table: &Table, column: &Column) -> String {
+    // SQLite reports a default without its outer parentheses.
+    let bare =
+        |it: String| it.strip_prefix('(').map_or(&*it, |rest| &rest[..rest.len() - 1]).to_owned();
+    let own = column.default.as_deref().filter(|it| !it.eq_ignore_ascii_case("NULL"));
+    plain(table, column).map(bare).or(own.map(name_as_string)).unwrap_or_else(|| "NULL".into())
+}
+
+/// SQLite takes a default that is a name for a string, so its case counts.
+fn name_as_string(default: &str) -> String {
+    let keywords = ["TRUE", "FALSE", "CURRENT_DATE", "CURRENT_TIME", "CURRENT_TIMESTAMP"];
+    match tokenize(default)[..] {
+        [name] if name.is_name() && !name.is_any(&keywords) => {
+            format!("'{}'", name.unquoted().replace('\'', "''"))
+        }
+        _ => default.to_owned(),
+    }
+}
+
 /// Here 0.0 and -0.0 differ.
 fn is_identical(one: &Value, other: &Value) -> bool {
     format!("{one:?}") == format!("{other:?}")

@@ -3,7 +3,9 @@
 use rusqlite::Connection;
 
 use crate::change::Step;
-use crate::{Catalog, Column, Error, Generated, Index, KeyPart, Table, View, is_reserved};
+use crate::{
+    Catalog, Column, Error, Generated, Index, KeyPart, Table, View, defaults, is_reserved,
+};
 
 /// Updates the entry of the table that `step`, which has just run, created, altered or dropped.
 pub(crate) fn follow_step(
@@ -19,7 +21,13 @@ pub(crate) fn follow_step(
         (Some(at), None) => drop(catalog.tables.remove(at)),
         (Some(at), Some(name)) => {
             let old = &catalog.tables[at];
-            catalog.tables[at] = read_table(conn, name, old.id, Some(old))?;
+            let mut new = read_table(conn, name, old.id, Some(old))?;
+            for (column, was) in new.columns.iter_mut().zip(&old.columns) {
+                if step.redefines() && column.default != was.default {
+                    column.first_default.get_or_insert_with(|| defaults::as_expression(old, was));
+                }
+            }
+            catalog.tables[at] = new;
         }
         (None, Some(name)) => {
             catalog.last_table_id += 1;
@@ -83,6 +91,7 @@ fn read_columns(conn: &Connection, table: &str) -> rusqlite::Result<Vec<Column>>
                 declared_type: row.get(1)?,
                 not_null: row.get(2)?,
                 default: row.get(3)?,
+                first_default: None,
                 generated: match row.get(4)? {
                     2 => Some(Generated::Virtual),
                     3 => Some(Generated::Stored),
@@ -103,6 +112,7 @@ fn assign_ids(columns: &mut [Column], old: Option<&Table>) -> u32 {
             false => old.column(&column.name),
         });
         column.id = same.map_or(next, |same| same.id);
+        column.first_default = same.and_then(|same| same.first_default.clone());
         next += u32::from(same.is_none());
     }
     next

@@ -7,6 +7,7 @@
 mod catalog;
 mod change;
 pub mod computed;
+mod constraints;
 mod defaults;
 mod diff;
 mod error;
@@ -31,6 +32,7 @@ mod weight;
 
 pub use catalog::{Affinity, Catalog, Column, Generated, Index, KeyPart, Table, View};
 pub use change::{Change, apply, apply_lazily};
+pub use constraints::Check;
 pub use diff::{Diff, DiffStep, diff, is_blank};
 pub use error::Error;
 pub use forms::{RANDOM_UUID, TypeName};

@@ -5,7 +5,7 @@
 
 use meshrow_values::Type;
 
-use crate::lexer::{Kind, closing, outermost, render, tokenize};
+use crate::lexer::{outermost, tokenize};
 use crate::syntax::{TableSyntax, Tokens, canonical, has_words};
 use crate::{Column, Table, TypeName, forms, quote};
 
@@ -32,26 +32,6 @@ pub(crate) fn without_mark<'t>(definition: Tokens<'t>) -> Tokens<'t> {
 }
 
 impl Table {
-    /// Each of its [`checks`](Self::checks), after the name that its author gave it, as PostgreSQL reads that.
-    pub fn named_checks(&self) -> Vec<(Option<String>, String)> {
-        let tokens = tokenize(&self.sql);
-        let name_of = |check: &str| {
-            let (at, _) = tokens.windows(4).enumerate().find(|(at, words)| {
-                let close = || closing(&tokens, at + 3);
-                words[0].is("CONSTRAINT")
-                    && words[2].is("CHECK")
-                    && close().is_some_and(|close| render(&tokens[at + 4..close]) == check)
-            })?;
-            let name = &tokens[at + 1];
-            Some(if name.kind == Kind::Word {
-                name.text.to_ascii_lowercase()
-            } else {
-                name.unquoted()
-            })
-        };
-        self.checks().into_iter().map(|check| (name_of(&check), check)).collect()
-    }
-
     /// The columns that have a [`postgres_mark`].
     pub fn postgres_columns(&self) -> Vec<&Column> {
         if !self.sql.contains(PREFIX) {

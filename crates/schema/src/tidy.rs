@@ -9,7 +9,7 @@ use std::collections::HashMap;
 use rusqlite::Connection;
 
 use crate::computed::{edit_schema, set_stored_sql};
-use crate::lexer::{closing, outermost, tokenize};
+use crate::lexer::tokenize;
 use crate::syntax::{TableSyntax, Tokens};
 use crate::{Catalog, Error, defaults, guards, inspect};
 
@@ -47,9 +47,8 @@ pub fn tidy(conn: &Connection, catalog: &Catalog) -> Result<Option<Catalog>, Err
 
 /// The bytes from the word `DEFAULT` to the end of the value that holds.
 fn default_of(definition: Tokens) -> Option<std::ops::Range<usize>> {
-    let (at, word) = outermost(definition).filter(|(_, it)| it.is("DEFAULT")).last()?;
-    let first = at + 1 + usize::from(definition.get(at + 1)?.is_any(&["+", "-"]));
-    Some(word.end()..definition[closing(definition, first)?].end())
+    let (word, last) = crate::plan::columns::defaults(definition).last()?;
+    Some(definition[word].end()..definition[last].end())
 }
 
 /// Lists the node's own objects first, then tables, indexes and views, each in the order of their

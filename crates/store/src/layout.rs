@@ -1,8 +1,9 @@
 //! A table as effects see it: its stored columns and its key.
 
-use std::sync::Arc;
+use std::borrow::Cow;
+use std::sync::{Arc, OnceLock};
 
-use meshrow_core::rows::{ColumnId, TableId, Value};
+use meshrow_core::rows::{Cell, ColumnId, TableId, Value};
 use meshrow_schema::Affinity;
 
 use crate::key::{self, Collation};
@@ -20,6 +21,8 @@ pub(crate) struct Layout {
     pub key: Vec<KeyPart>,
     /// See [`pitfalls::guard`].
     pub guard: String,
+    /// The value of each [first default](meshrow_schema::Column::first_default), once it is needed.
+    first_defaults: Vec<(ColumnId, String, OnceLock<Value>)>,
 }
 
 pub(crate) struct Column {
@@ -61,6 +64,9 @@ impl Layout {
             max_value_bytes: SHARED_ROW_BYTES / table.row_growth().max(1),
             key: Vec::new(),
             guard: pitfalls::guard(table),
+            first_defaults: (table.columns.iter())
+                .filter_map(|it| Some((it.id, it.first_default.clone()?, OnceLock::new())))
+                .collect(),
         };
         let part = |part: &meshrow_schema::KeyPart| {
             let collation = Collation::named(&part.collation)?;
@@ -69,6 +75,23 @@ impl Layout {
         layout.key = (table.key.iter().map(part).collect::<Option<_>>())
             .ok_or_else(|| Error::Storage(format!("the key of {} is unreadable", table.name)))?;
         Ok(layout)
+    }
+
+    /// The cells of an insert that may be older than a column whose default has changed since. Nodes
+    /// that had the row before that change gave it the first default, so all must.
+    pub fn completed<'c>(&self, cells: &'c [Cell]) -> Result<Cow<'c, [Cell]>> {
+        let mut cells = Cow::Borrowed(cells);
+        for (id, sql, known) in &self.first_defaults {
+            if cells.iter().all(|cell| cell.0 != *id) {
+                if known.get().is_none() {
+                    let read = |row: &rusqlite::Row| row.get_ref(0).map(crate::owned);
+                    let empty = rusqlite::Connection::open_in_memory()?;
+                    let _ = known.set(empty.query_row(&format!("SELECT {sql}"), [], read)?);
+                }
+                cells.to_mut().extend(known.get().map(|value| (*id, value.clone())));
+            }
+        }
+        Ok(cells)
     }
 
     /// Where a column is in `columns`, unless it was dropped.

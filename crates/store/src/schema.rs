@@ -130,8 +130,8 @@ impl Schema {
         let is_same = |old: &Column, new: &Column| {
             let is_own = committed.is_none_or(|table| table.column_by_id(old.id).is_none());
             (is_own && old.name == new.name || !is_own && old.id == new.id)
-                && (&old.declared_type, &old.default, old.generated)
-                    == (&new.declared_type, &new.default, new.generated)
+                && (&old.declared_type, &old.default, old.generated, old.not_null)
+                    == (&new.declared_type, &new.default, new.generated, new.not_null)
         };
         let keeps_meaning = |column: &Column| {
             let is_used = words.has_wildcard || words.has(&column.name);

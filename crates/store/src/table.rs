@@ -60,6 +60,7 @@ impl Table {
         key: &[Value],
         cells: &[Cell],
     ) -> Result<bool> {
+        let cells = &*if op == Op::Insert { self.layout.completed(cells)? } else { cells.into() };
         if !self.is_checked
             && let Some(found) = self.edit(conn, op, key, cells)?
         {

@@ -82,6 +82,10 @@ impl FleetState {
         self.has_format_4() && self.key_of(member) != Some(key)
     }
 
+    pub fn is_evicted(&self, member: MemberId) -> bool {
+        self.decreed.evictions.as_ref().is_some_and(|it| it.members.contains(&member))
+    }
+
     /// The number of that decree, or zero before any.
     pub fn latest_eviction(&self) -> u64 {
         self.decreed.evictions.as_ref().map_or(0, |it| it.latest)
@@ -98,13 +102,12 @@ impl FleetState {
         // since a later eviction may have revoked it.
         let is_ours = |it: &HeldTicket| self.is_empty() || it.fleet == self.fleet;
         let ahead = ticket.filter(|it| is_ours(it) && it.decree > self.decree_number());
-        let evictions = self.decreed.evictions.as_ref();
-        if evictions.is_none() && ahead.is_none() {
+        if self.decreed.evictions.is_none() && ahead.is_none() {
             return None;
         }
         // Members share a key if one's disk has become the other. The last one here counts.
         let mut keys = Vec::from_iter(self.keys.iter().map(|(&member, &(stamp, key))| {
-            let (rank, verdict) = if evictions.is_some_and(|it| it.members.contains(&member)) {
+            let (rank, verdict) = if self.is_evicted(member) {
                 (2, Err(Distrust::Evicted))
             } else if self.is_retired(member) {
                 (0, Err(Distrust::Retired(member)))

@@ -8,6 +8,7 @@ mod booting;
 mod budgets;
 mod catch_up;
 mod clocks;
+mod columns;
 mod confined;
 mod crowds;
 mod damage;

@@ -49,4 +49,4 @@ macro_rules! scripts {
     )*};
 }
 
-scripts!(columns, names, types, views);
+scripts!(alterations, columns, names, types, views);

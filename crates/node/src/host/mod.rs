@@ -280,9 +280,12 @@ impl Host {
                 running.engine.on_older_peer();
             }
             // Such a peer sends no frame that could tell the engine.
-            let dropped =
-                [meshrow_net::Refusal::Evicted, meshrow_net::Refusal::Retired(running.member.0)];
-            if self.transport.take_verdict().is_some_and(|it| dropped.contains(&it)) {
+            let verdict = self.transport.take_verdict();
+            let is_evicted = verdict == Some(meshrow_net::Refusal::Evicted);
+            if is_evicted {
+                self.node.change_gate(Gate::evicted);
+            }
+            if is_evicted || verdict == Some(meshrow_net::Refusal::Retired(running.member.0)) {
                 running.handle(Event::LeftOut);
             }
         }
@@ -407,6 +410,9 @@ impl Host {
         let Some(running) = &mut self.running else { return };
         if std::mem::take(&mut running.is_judge_outdated) {
             self.has_new_judge |= self.node.judge_peers_by(running.engine.fleet_state());
+            if running.engine.fleet_state().is_evicted(running.member) {
+                self.node.change_gate(Gate::evicted);
+            }
             self.is_guarded |= !self.has_new_judge;
         }
         // The members table is filled before the first client is let in.

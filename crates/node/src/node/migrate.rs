@@ -365,6 +365,11 @@ impl Node {
         }
         order.ran_on.as_ref().map_or(Ok(()), |old| old.check_ddl(&catalog, &order.ddl))?;
         let mut change = plan(catalog, order.ddl.clone()).await?;
+        if change.redefines_tables() && !self.0.disk.with_fleet_state(FleetState::has_format_4) {
+            let error = "nothing changed: changing a column or dropping a CHECK needs the fleet's \
+                         format 4. First upgrade or retire every member of an earlier release";
+            return Err(ApiError::new(Code::Conflict, error));
+        }
         change.nonce = fastrand::u64(..);
         Ok(Plan::Change { base, change })
     }

@@ -3,8 +3,8 @@
 use std::collections::HashSet;
 use std::hash::{DefaultHasher, Hash, Hasher};
 
-use meshrow_schema::lexer::{Kind, Token, closing, items, render, starts_with, tokenize};
-use meshrow_schema::{Column, Generated, RANDOM_UUID, Table, View, with_plain_clock};
+use meshrow_schema::lexer::{Kind, Token, closing, items, render, tokenize};
+use meshrow_schema::{Check, Column, Generated, RANDOM_UUID, Table, View, with_plain_clock};
 
 use super::types;
 use crate::names::{self, quote_if_needed};
@@ -180,28 +180,9 @@ impl Objects {
     }
 
     fn add_checks(&mut self, oid: i64, table: &Table) {
-        let checks = table.named_checks();
-        let mut taken: HashSet<_> = checks.iter().filter_map(|it| it.0.clone()).collect();
-        for (name, check) in checks {
-            let (tokens, mut named) = (tokenize(&check), Vec::new());
-            let is_column =
-                |&at: &usize| tokens[at].is_name() && !starts_with(&tokens[at + 1..], &["("]);
-            for column in (0..tokens.len())
-                .filter(is_column)
-                .filter_map(|at| table.column(&tokens[at].unquoted()))
-            {
-                named.extend((!named.contains(&column)).then_some(column));
-            }
-            let stem = match named[..] {
-                [only] => format!("{}_{}_check", table.name, only.name),
-                _ => format!("{}_check", table.name),
-            };
-            let mut free =
-                (0..).map(|at| if at == 0 { stem.clone() } else { format!("{stem}{at}") });
-            let name =
-                name.or_else(|| free.find(|it| taken.insert(it.clone()))).unwrap_or_default();
-            let (columns, definition) =
-                (named.into_iter().map(number).collect(), format!("CHECK ({check})"));
+        for Check { name, expression, columns, .. } in table.named_checks() {
+            let columns = columns.into_iter().map(number).collect();
+            let definition = format!("CHECK ({expression})");
             let own = self.new_oid((oid, &name));
             self.constraints.push(Constraint {
                 oid: own,

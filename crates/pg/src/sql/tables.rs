@@ -15,7 +15,7 @@ use super::dialect::Rewrite;
 use crate::error::{Error, Result, fail, state};
 use crate::names;
 use crate::prepared::Request;
-use crate::translate::{Definitions, NewDefault, is_opaque, needs_mark, view_reading};
+use crate::translate::{Definitions, NewDefault, column_type, is_opaque, needs_mark, view_reading};
 use crate::types::Type;
 
 type Tokens<'t> = &'t [Token<'t>];
@@ -244,6 +244,13 @@ impl<'t> Reader<'t> {
     }
 
     fn alter(&mut self, rest: &mut Tokens<'t>) -> Result<()> {
+        match self.stored {
+            Some(table) if eat(rest, &["ALTER"]) => return self.alter_column(table, rest),
+            Some(table) if eat(rest, &["DROP", "CONSTRAINT"]) => {
+                return self.drop_check(table, rest);
+            }
+            _ => {}
+        }
         let is_constraint = rest.get(1).is_some_and(|it| it.is_any(TABLE_CLAUSES));
         let Some(table) = self.stored.filter(|_| !is_constraint) else { return Ok(()) };
         if eat(rest, &["RENAME", "TO"]) {
@@ -270,6 +277,52 @@ impl<'t> Reader<'t> {
         if verb == "RENAME" && eat(rest, &["TO"]) {
             self.new_column(rest)?;
         }
+        end(rest)
+    }
+
+    /// The planner knows which changes are safe.
+    fn alter_column(&mut self, table: &'t Table, rest: &mut Tokens<'t>) -> Result<()> {
+        eat(rest, &["COLUMN"]);
+        if items(rest).len() > 1 {
+            return Err(Error::unsupported("ALTER TABLE with several changes"));
+        }
+        let name = self.old_column(table, rest)?;
+        let declared = table.column(name).map_or("", |it| &it.declared_type);
+        let is_marked = table.postgres_columns().iter().any(|it| it.name == name);
+        let needs_mark = if eat(rest, &["SET", "DEFAULT"]) {
+            let wide = column_type(declared).unwrap_or(Type::Text);
+            let wide = if wide.is_integer() { "bigint" } else { wide.name() };
+            let declared = if !is_marked && differs_in_sqlite(declared) { wide } else { declared };
+            self.default(rest, declared).and_then(|needs_mark| end(rest).map(|()| needs_mark))?
+        } else if eat(rest, &["TYPE"]) || eat(rest, &["SET", "DATA", "TYPE"]) {
+            let schema = &self.request.schema.catalog;
+            let reads_it = |view: &[Token]| {
+                schema.named_in(view).0.contains(&table)
+                    && view
+                        .iter()
+                        .any(|it| it.is_name() && it.unquoted().eq_ignore_ascii_case(name))
+            };
+            if schema.views.iter().any(|it| reads_it(&tokenize(&it.sql))) {
+                return Err(Error::unsupported("changing the type of a column that a view names"));
+            }
+            differs_in_sqlite(&checked_type(&render(rest))?)
+        } else {
+            false
+        };
+        match needs_mark && !is_marked {
+            true => Err(Error::unsupported(format_args!("this change to the column {name}"))),
+            false => Ok(()),
+        }
+    }
+
+    fn drop_check(&mut self, table: &Table, rest: &mut Tokens<'t>) -> Result<()> {
+        eat(rest, &["IF", "EXISTS"]);
+        let ((name, token), checks) = (name(rest)?, table.named_checks());
+        let mut alike = checks.iter().filter(|it| it.name.eq_ignore_ascii_case(&name)).peekable();
+        if alike.peek().is_some() && alike.all(|it| it.name != name) {
+            return Err(differs_in_case(&name));
+        }
+        self.spell(token, &name);
         end(rest)
     }
 

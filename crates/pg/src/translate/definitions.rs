@@ -181,6 +181,7 @@ fn column_of(declared: &str) -> meshrow_schema::Column {
         declared_type: declared.to_owned(),
         not_null,
         default,
+        first_default: None,
         generated,
     }
 }

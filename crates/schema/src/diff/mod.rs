@@ -11,6 +11,7 @@ use crate::error::refuse;
 use crate::expression::{is_document, leading_guard};
 use crate::lexer::{self, Kind, outermost, render, starts_with, tokenize};
 use crate::normalise::ddl;
+use crate::plan::columns::{defaults, is_widening};
 use crate::plan::{described, doubt_in_column};
 use crate::rules::{is_checked_json, split_validity_tests};
 use crate::syntax::{IndexSyntax, TableSyntax, Tokens, canonical, clauses, has_words};
@@ -118,9 +119,11 @@ fn tidy(file: &str) -> String {
     text
 }
 
-/// The columns that a table loses and gains.
+/// The columns that a table changes, loses and gains.
 struct TableEdit<'a> {
     table: &'a Table,
+    /// Each follows `ALTER TABLE name`.
+    altered: Vec<String>,
     dropped: Vec<&'a Column>,
     added: Vec<String>,
 }
@@ -133,13 +136,15 @@ impl<'a> TableEdit<'a> {
         let converted = ddl::table_like(old, &new.sql)?;
         let converted = tokenize(&converted);
         let forms = [&is, &TableSyntax::of(&converted)?];
-        if forms.iter().all(|form| table_traits(old, &was) != table_traits(new, form)) {
+        let adds_check =
+            |form: &&TableSyntax| !are_among(&checks(&form.constraints), &checks(&was.constraints));
+        if table_traits(old) != table_traits(new) || forms.iter().all(adds_check) {
             refuse!(
                 "its primary key, table-level CHECKs or STRICT option differ from the file's, and \
                  cannot change. Create a new table, copy the rows, and drop this one"
             );
         }
-        let mut dropped: Vec<&Column> = Vec::new();
+        let (mut dropped, mut altered) = (Vec::<&Column>::new(), Vec::new());
         for (column, definition) in old.columns.iter().zip(&was.columns) {
             let Some((wanted, text)) = new.column(&column.name).zip(is.column(&column.name)) else {
                 dropped.push(column);
@@ -166,18 +171,40 @@ impl<'a> TableEdit<'a> {
             } else if column.generated.is_some() && (changed || mentions(definition, &dropped)) {
                 dropped.push(column);
             } else if changed {
-                refuse!(
-                    "column `{}` cannot become `{}`, since other nodes may hold rows that do not \
-                     fit. Add a new column, copy the values, and drop the old one",
-                    render(definition),
-                    render(text)
+                let mut texts = forms.iter().filter_map(|form| form.column(&column.name));
+                let Some(actions) =
+                    texts.find_map(|it| alterations((old, column, definition), (new, wanted, it)))
+                else {
+                    refuse!(
+                        "column `{}` cannot become `{}`, since other nodes may hold rows that do not \
+                         fit. Add a new column, copy the values, and drop the old one",
+                        render(definition),
+                        render(text)
+                    );
+                };
+                altered.extend(
+                    actions.iter().map(|it| format!("ALTER COLUMN {} {it}", quote(&column.name))),
                 );
+            }
+        }
+        // The last goes first, since the names of unnamed ones are numbered in order.
+        for check in old.named_checks().into_iter().rev() {
+            let own = canonical(&tokenize(&check.expression));
+            let has_it = |form: &&TableSyntax| match check.owner {
+                Some(owner) => {
+                    dropped.contains(&owner)
+                        || checks(form.column(&owner.name).as_slice()).contains(&own)
+                }
+                None => checks(&form.constraints).contains(&own),
+            };
+            if !forms.iter().any(has_it) {
+                altered.push(format!("DROP CONSTRAINT {}", quote(&check.name)));
             }
         }
         let stays = |name: &str| old.column(name).is_some_and(|it| !dropped.contains(&it));
         let added = new.columns.iter().zip(&is.columns).filter(|(column, _)| !stays(&column.name));
         let added = added.map(|(_, definition)| render(definition)).collect();
-        Ok(Self { table: old, dropped, added })
+        Ok(Self { table: old, altered, dropped, added })
     }
 
     fn disturbs(&self, index: &Index) -> bool {
@@ -187,6 +214,9 @@ impl<'a> TableEdit<'a> {
 
     fn add_steps(&self, diff: &mut Diff) {
         let table = quote(&self.table.name);
+        for action in &self.altered {
+            diff.push(format!("ALTER TABLE {table} {action}"), false);
+        }
         // Generated columns go first, since they may read the others.
         let mut dropped = self.dropped.clone();
         dropped.sort_by_key(|column| (column.generated.is_none(), std::cmp::Reverse(column.id)));
@@ -205,13 +235,22 @@ fn mentions(tokens: Tokens, columns: &[&Column]) -> bool {
     names.into_iter().any(|name| columns.iter().any(|it| it.name.eq_ignore_ascii_case(&name)))
 }
 
-fn table_traits(table: &Table, syntax: &TableSyntax) -> impl PartialEq + use<> {
+fn table_traits(table: &Table) -> impl PartialEq + use<> {
     let names = table.key_columns().map(|column| column.name.to_ascii_lowercase());
     let orders = table.key.iter().map(|part| (part.collation.clone(), part.descending));
-    (names.zip(orders).collect::<Vec<_>>(), checks(&syntax.constraints), table.strict)
+    (names.zip(orders).collect::<Vec<_>>(), table.strict)
 }
 
-fn column_traits(table: &Table, column: &Column, definition: Tokens) -> impl PartialEq + use<> {
+#[derive(PartialEq)]
+struct Traits {
+    declared_type: Vec<String>,
+    not_null: bool,
+    collation: String,
+    default: Vec<String>,
+    checks: Vec<Vec<String>>,
+}
+
+fn column_traits(table: &Table, column: &Column, definition: Tokens) -> Traits {
     let collation = outermost(definition)
         .filter(|(_, token)| token.is("COLLATE"))
         .filter_map(|(at, _)| definition.get(at + 1))
@@ -221,28 +260,44 @@ fn column_traits(table: &Table, column: &Column, definition: Tokens) -> impl Par
         [literal] => forms::regular_literal(&literal, forms::form_of(&column.declared_type)?),
         _ => None,
     };
-    let default = column.default.as_deref().filter(|it| !it.eq_ignore_ascii_case("NULL"));
-    // SQLite reports a default without its outer parentheses.
-    let bare =
-        |it: String| it.strip_prefix('(').map_or(&*it, |rest| &rest[..rest.len() - 1]).to_owned();
-    let default = crate::defaults::plain(table, column).map(bare).or(default.map(name_as_string));
-    (
-        canonical(&tokenize(&column.declared_type)),
-        (column.not_null, collation),
-        default.map(|default| canonical(&tokenize(&regular(&default).unwrap_or(default)))),
-        checks(&[forms::as_written(definition)]),
-    )
+    let default = crate::defaults::as_expression(table, column);
+    Traits {
+        declared_type: canonical(&tokenize(&column.declared_type)),
+        not_null: column.not_null,
+        collation,
+        default: canonical(&tokenize(&regular(&default).unwrap_or(default))),
+        checks: checks(&[forms::as_written(definition)]),
+    }
 }
 
-/// SQLite takes a default that is a name for a string, so its case counts.
-fn name_as_string(default: &str) -> String {
-    let keywords = ["TRUE", "FALSE", "CURRENT_DATE", "CURRENT_TIME", "CURRENT_TIMESTAMP"];
-    match tokenize(default)[..] {
-        [name] if name.is_name() && !name.is_any(&keywords) => {
-            format!("'{}'", name.unquoted().replace('\'', "''"))
-        }
-        _ => default.to_owned(),
-    }
+/// Whether a file's checks are all among the live ones.
+fn are_among(wanted: &[Vec<String>], live: &[Vec<String>]) -> bool {
+    wanted.iter().all(|check| live.contains(check))
+}
+
+/// What must follow `ALTER COLUMN name` for the live column to be the file's, but for its checks. `None`
+/// if it cannot become that.
+fn alterations(
+    (old, column, definition): (&Table, &Column, Tokens),
+    (new, wanted, text): (&Table, &Column, Tokens),
+) -> Option<Vec<String>> {
+    let (was, is) = (column_traits(old, column, definition), column_traits(new, wanted, text));
+    let keeps_type = was.declared_type == is.declared_type;
+    let is_looser = (keeps_type || is_widening(&column.declared_type, &wanted.declared_type))
+        && (was.not_null || !is.not_null)
+        && was.collation == is.collation
+        && are_among(&is.checks, &was.checks)
+        && wanted.generated.is_none();
+    let default = || match defaults(text).last() {
+        Some((word, last)) => format!("SET {}", render(&text[word..=last])),
+        None => "DROP DEFAULT".into(),
+    };
+    let actions = [
+        (!keeps_type).then(|| format!("TYPE {}", wanted.declared_type)),
+        (was.default != is.default).then(default),
+        (was.not_null != is.not_null).then(|| "DROP NOT NULL".into()),
+    ];
+    is_looser.then(|| actions.into_iter().flatten().collect())
 }
 
 fn checks(definitions: &[Tokens]) -> Vec<Vec<String>> {

@@ -1,5 +1,6 @@
 //! Turns DDL into a [`Change`] by rehearsing it on an empty copy of the schema.
 
+pub(crate) mod columns;
 mod readers;
 mod views;
 
@@ -292,11 +293,12 @@ impl Draft {
         let of_constraint = cursor.rest.get(1).is_some_and(|next| {
             next.is_any(&["CONSTRAINT", "CHECK", "PRIMARY", "UNIQUE", "FOREIGN"])
         });
-        if of_constraint || cursor.eat(&["ALTER"]) || cursor.eat(&["MODIFY"]) {
-            refuse!(
-                "a column's type and constraints cannot change, since other nodes may hold rows \
-                 that break them. Add a new column, copy the values, and drop the old one"
-            );
+        if cursor.eat(&["ALTER"]) {
+            return self.alter_column(&name, cursor);
+        } else if cursor.eat(&["DROP", "CONSTRAINT"]) {
+            return self.drop_check(&name, cursor);
+        } else if of_constraint || cursor.eat(&["MODIFY"]) {
+            refuse!("{}", columns::FIXED);
         }
         let verb = ["ADD", "DROP", "RENAME"].into_iter().find(|verb| cursor.eat(&[verb]));
         let is_tables = verb == Some("RENAME") && cursor.eat(&["TO"]);

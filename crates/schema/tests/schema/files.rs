@@ -109,7 +109,7 @@ fn a_changed_column_or_key_is_refused_with_advice() {
     let live = Node::with(FILE).catalog();
     for (from, to, advice) in [
         ("meta TEXT", "meta BLOB", "Add a new column"),
-        ("meta TEXT", "meta TEXT DEFAULT 'x'", "Add a new column"),
+        ("meta TEXT", "meta TEXT NOT NULL DEFAULT 'x'", "Add a new column"),
         ("meta TEXT", "meta TEXT COLLATE NOCASE", "Add a new column"),
         ("meta TEXT", "meta TEXT CHECK (meta <> '')", "Add a new column"),
         ("meta TEXT", "meta TEXT, extra NOT NULL", "DEFAULT"),

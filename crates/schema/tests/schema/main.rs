@@ -2,6 +2,7 @@
 
 mod changes;
 mod clock;
+mod columns;
 mod converted;
 mod files;
 mod guards;

@@ -1,0 +1,77 @@
+//! Changes to a column's default, type and constraints.
+
+use meshrow_schema::{Catalog, apply, diff, plan};
+use rusqlite::Connection;
+
+fn after(changes: &[&str]) -> Result<Catalog, meshrow_schema::Error> {
+    let conn = Connection::open_in_memory().unwrap();
+    changes.iter().try_fold(Catalog::default(), |old, ddl| apply(&conn, &plan(&old, &[ddl])?))
+}
+
+#[test]
+fn a_statement_and_a_file_make_the_same_change() {
+    for (old, change, new) in [
+        ("a INT", "ALTER a SET DEFAULT -1", "a INT DEFAULT -1"),
+        ("a DEFAULT(1)NOT NULL", "ALTER a SET DEFAULT 'x'", "a DEFAULT 'x' NOT NULL"),
+        ("a INT NOT NULL CONSTRAINT d DEFAULT 1", "ALTER COLUMN A DROP DEFAULT", "a INT NOT NULL"),
+        ("a BOOLEAN", "ALTER a SET DEFAULT 'yes'", "a BOOLEAN DEFAULT 1"),
+        (
+            "a NOT NULL ON CONFLICT ABORT CHECK (a NOT NULL)",
+            "ALTER a DROP NOT NULL",
+            "a CHECK (a NOT NULL)",
+        ),
+        ("a CHECK (a > 0) CHECK (a < 9)", "DROP CONSTRAINT t_a_check1", "a CHECK (a > 0)"),
+        ("a, CONSTRAINT Low CHECK (a < 9)", "DROP CONSTRAINT IF EXISTS low", "a"),
+        ("a, CHECK (a < 9), CHECK (k > 0)", "DROP CONSTRAINT t_a_check", "a, CHECK (k > 0)"),
+        (
+            "a VARCHAR(3) NOT NULL",
+            "ALTER a TYPE character varying(4)",
+            "a character varying(4) NOT NULL",
+        ),
+        ("a VARCHAR(3)", "ALTER a SET DATA TYPE TEXT", "a TEXT"),
+        (
+            "a SMALLINT CONSTRAINT postgres_smallint CHECK (\"a\" BETWEEN -32768 AND 32767)",
+            "ALTER a TYPE BIGINT",
+            "a BIGINT",
+        ),
+    ] {
+        let [old, new] = [old, new].map(|it| format!("CREATE TABLE t (k INT PRIMARY KEY, {it})"));
+        let from_file = diff(&after(&[&old]).unwrap(), &new).unwrap().ddl().join(";");
+        for ddl in [format!("ALTER TABLE t {change}"), from_file] {
+            let changed = after(&[&old, &ddl]).unwrap();
+            assert_eq!(changed.to_string(), after(&[&new]).unwrap().to_string(), "{ddl}");
+            assert_eq!(diff(&changed, &new).unwrap().ddl(), [""; 0], "{ddl}");
+        }
+    }
+}
+
+#[test]
+fn what_a_stored_or_late_row_could_break_is_refused() {
+    let table = "CREATE TABLE t (k INT PRIMARY KEY, n INT, s VARCHAR(5), day DATE, g AS (n + 1),
+                     doc TEXT CHECK (json_valid(doc)))";
+    for (change, words) in [
+        ("ALTER n TYPE SMALLINT", "cannot change"),
+        ("ALTER n TYPE TEXT", "cannot change"),
+        ("ALTER n TYPE BIGINT NOT NULL", "cannot change"),
+        ("ALTER s TYPE VARCHAR(4)", "cannot change"),
+        ("ALTER s TYPE CHAR(9)", "cannot change"),
+        ("ALTER n SET DEFAULT 1 NOT NULL", "syntax error"),
+        ("ALTER n SET DEFAULT 1, z", "syntax error"),
+        ("ALTER n SET DEFAULT", "syntax error"),
+        ("ALTER n SET DEFAULT -", "syntax error"),
+        ("ALTER n SET DEFAULT )", "syntax error"),
+        ("ALTER n SET DEFAULT (k)", "not constant"),
+        ("ALTER n SET DEFAULT (changes())", "changes"),
+        ("ALTER day SET DEFAULT 'soon'", "stored form"),
+        ("ALTER g SET DEFAULT 1", "generated"),
+        ("ALTER k DROP NOT NULL", "primary key"),
+        ("DROP CONSTRAINT IF EXISTS t_pkey", "no CHECK that you wrote"),
+        ("DROP CONSTRAINT valid_date", "no CHECK that you wrote"),
+        ("DROP CONSTRAINT other", "t_doc_check"),
+        ("DROP CONSTRAINT t_doc_check", "valid JSON"),
+    ] {
+        let ddl = [table, "CREATE INDEX i ON t (doc ->> 'a')", &format!("ALTER TABLE t {change}")];
+        let error = after(&ddl).expect_err(change).to_string();
+        assert!(error.contains(words), "{change}: {error}");
+    }
+}

@@ -8,11 +8,15 @@ use meshrow_client::{Client, Statement};
 use tokio::task::JoinHandle;
 
 const UNDER_WAY: usize = 6;
+/// A transaction ends at either size. A node would run one of many more rows twice.
+const TRANSACTION: (u64, usize) = (2000, 1 << 20);
 const RETRY_PAUSE: Duration = Duration::from_millis(200);
 const MAX_TRIES: u32 = 300;
 
 pub struct Sender<'a> {
     client: &'a Client,
+    /// The next transaction, with its rows and its size.
+    gathered: (Vec<Statement>, u64, usize),
     /// Oldest first, each with its count of rows.
     under_way: VecDeque<(JoinHandle<Result<()>>, u64)>,
     /// How many have been committed.
@@ -21,19 +25,33 @@ pub struct Sender<'a> {
 
 impl<'a> Sender<'a> {
     pub fn new(client: &'a Client) -> Self {
-        Self { client, under_way: VecDeque::new(), rows: 0 }
+        Self { client, gathered: Default::default(), under_way: VecDeque::new(), rows: 0 }
     }
 
     /// The error may be an earlier insert's.
     pub async fn send(&mut self, statement: Statement, rows: u64) -> Result<()> {
+        let (statements, all_rows, size) = &mut self.gathered;
+        (*all_rows, *size) = (*all_rows + rows, *size + statement.size());
+        statements.push(statement);
+        if *all_rows < TRANSACTION.0 && *size < TRANSACTION.1 {
+            return Ok(());
+        }
         // Very long values would take too much memory otherwise.
-        let most = if statement.size() > 4 << 20 { 0 } else { UNDER_WAY };
-        self.under_way.push_back((tokio::spawn(insert(self.client.clone(), statement)), rows));
+        let most = if *size > 4 * TRANSACTION.1 { 0 } else { UNDER_WAY };
+        self.start();
         self.wait_until(most).await
+    }
+
+    fn start(&mut self) {
+        let (statements, rows, _) = std::mem::take(&mut self.gathered);
+        if !statements.is_empty() {
+            self.under_way.push_back((tokio::spawn(insert(self.client.clone(), statements)), rows));
+        }
     }
 
     /// Waits for all, even after an error, and gives the first.
     pub async fn finish(&mut self) -> Result<()> {
+        self.start();
         self.wait_until(0).await
     }
 
@@ -46,8 +64,7 @@ impl<'a> Sender<'a> {
     }
 }
 
-async fn insert(client: Client, statement: Statement) -> Result<()> {
-    let statements = [statement];
+async fn insert(client: Client, statements: Vec<Statement>) -> Result<()> {
     let mut tries = 0;
     loop {
         tries += 1;

@@ -13,8 +13,8 @@ use super::integrity::Findings;
 const BATCH_BYTES: usize = 1 << 20;
 /// With SQLite's 2,000 columns in one more row, this stays under its limit on parameters.
 const BATCH_VALUES: usize = 30_000;
-/// A node runs a transaction of many more rows twice.
-const BATCH_ROWS: u64 = 1000;
+/// A node remembers what it has made of a short statement's text.
+const BATCH_ROWS: u64 = 100;
 
 /// The last column says whether the object is bookkeeping. Only a file that cr-sqlite has set up
 /// has that extension's or Corrosion's.
@@ -75,7 +75,8 @@ impl Source {
     /// wherever rows were lost.
     pub fn open(path: &Path, only: &[String], has_gaps: bool) -> Result<Self> {
         let conn = Connection::open_with_flags(path, OpenFlags::SQLITE_OPEN_READ_ONLY)?;
-        conn.execute_batch("BEGIN")?;
+        // Reading a table in key order may jump all over the file.
+        conn.execute_batch("PRAGMA mmap_size = 2147418112; BEGIN")?;
         let found: Vec<(String, String, String, bool)> = conn
             .prepare(OBJECTS)?
             .query_map([], |row| row.try_into())?
@@ -253,6 +254,9 @@ impl Batch {
             ValueRef::Null => (Value::Null, "?"),
             ValueRef::Integer(integer) => (integer.into(), "?"),
             ValueRef::Real(real) => (real.into(), "?"),
+            // As JSON's numbers, bytes take several times as long to read. But a node would treat a long
+            // value for this function as slow.
+            ValueRef::Blob(blob) if blob.len() < 4 << 10 => (hex(blob).into(), "unhex(?)"),
             // Without the cast, a JSON column would doubt that a blob is meant.
             ValueRef::Blob(blob) => (blob.into(), "CAST(? AS BLOB)"),
             // JSON cannot carry text that is not UTF-8.
@@ -264,4 +268,9 @@ impl Batch {
         self.params.push(value);
         mark
     }
+}
+
+fn hex(bytes: &[u8]) -> String {
+    let digits = bytes.iter().flat_map(|byte| [byte >> 4, byte & 15]);
+    digits.map(|digit| char::from(b"0123456789abcdef"[usize::from(digit)])).collect()
 }

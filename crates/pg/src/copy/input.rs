@@ -8,6 +8,7 @@ use meshrow_api::{ApiError, Code, Value};
 use meshrow_store::{Input, Record, Spool};
 
 use super::fields::{Field, Fields};
+use super::sorted::Sorted;
 use super::{Format, Header, Options, codes};
 use crate::error::{Error, Result, fail, state};
 use crate::parameter::Parameter;
@@ -15,6 +16,8 @@ use crate::rows::spool_failed;
 
 /// More than the text of the largest transaction that a node takes, unless most of it is quotes.
 const MAX_BYTES: usize = 1 << 30;
+/// The pages for fewer bytes than this stay in memory, whatever their order.
+const SORTED_BYTES: usize = 4 << 20;
 
 /// A column that is filled.
 #[derive(Debug)]
@@ -76,13 +79,21 @@ impl Receiver {
         Ok(self.spool.write_all(text.as_bytes()).map_err(spool_failed)?)
     }
 
-    /// Checks that every row can be read.
-    pub fn finish(mut self, targets: Vec<Target>) -> Result<Data> {
+    /// Checks that every row can be read. `key` has the places of the key's columns among the targets.
+    pub fn finish(
+        mut self,
+        targets: Vec<Target>,
+        key: &[usize],
+        spools: [Spool; 2],
+    ) -> Result<Box<dyn Input>> {
         self.push(&[], true)?;
         let bytes = self.spool.finish().map_err(spool_failed)?;
         let data = Data { bytes, options: self.options, targets };
+        if data.bytes.len() >= SORTED_BYTES {
+            return Ok(Box::new(Sorted::new(data.read(), key, spools)?));
+        }
         data.read().try_for_each(|record| record.map(drop))?;
-        Ok(data)
+        Ok(Box::new(data))
     }
 }
 

@@ -4,6 +4,7 @@ mod codes;
 mod fields;
 mod input;
 mod output;
+mod sorted;
 
 pub(crate) use input::{Receiver, Target};
 pub(crate) use output::Encoder;

@@ -89,10 +89,14 @@ impl Session {
             let not_null = column.is_some_and(|column| column.not_null);
             Target { not_null, name, parameter, zone: insert.reading.zone.clone() }
         };
+        let key = schema.catalog.table(table).into_iter().flat_map(|table| table.key_columns());
+        let place = |name: &str| columns.iter().position(|it| it.eq_ignore_ascii_case(name));
+        let key: Vec<_> = key.map_while(|column| place(&column.name)).collect();
+        let spools = [(); 2].map(|()| self.server.node.spool());
         let targets = columns.into_iter().zip(&insert.parameters).map(target).collect();
-        let data = block_in_place(|| receiver.finish(targets))?;
+        let data = block_in_place(|| receiver.finish(targets, &key, spools))?;
 
-        let line = Line { input: Some(Box::new(data)), ..self.line(&insert, Vec::new()) };
+        let line = Line { input: Some(data), ..self.line(&insert, Vec::new()) };
         let result = self.write_line(&insert, Arc::new(line), last).await?;
         Ok(result.rows_affected)
     }

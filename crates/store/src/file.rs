@@ -85,7 +85,6 @@ pub(crate) fn open(path: &Path) -> Result<Option<Connection>> {
         return Err(Error::Storage(message));
     }
     set_up_for_batches(&conn)?;
-    conn.execute_batch("PRAGMA journal_size_limit = 134217728")?;
     // A restored backup may be in another mode. The page size counts only for a new file.
     conn.execute_batch(&format!(
         "PRAGMA synchronous = FULL; PRAGMA page_size = {PAGE_BYTES}; PRAGMA journal_mode = WAL"

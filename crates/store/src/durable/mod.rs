@@ -89,6 +89,9 @@ const MAX_TAIL_FRAMES: u32 = 1200;
 const SLACK_FRAMES: u32 = 50_000;
 /// ...but not before this many passes after a large commit, since the first takes seconds.
 const PASSES_AFTER_LARGE: u32 = 6;
+/// The log's file is cut back to this length, a step at a time. A step takes a few milliseconds.
+const KEPT_WAL_BYTES: u64 = 128 << 20;
+const CUT_STEP_BYTES: u64 = 16 << 20;
 const REPORT_AFTER: Duration = Duration::from_secs(60);
 
 /// What the file takes of the disk besides its own length, in bytes.
@@ -121,6 +124,8 @@ pub(crate) struct Checkpointer {
     least_passes: u32,
     last_copied: Option<u32>,
     running: bool,
+    /// Whether the log's file may be over [`KEPT_WAL_BYTES`].
+    is_wal_long: bool,
     held_since: Option<Instant>,
     /// How many frames that read has let a checkpoint copy.
     held_at: u32,
@@ -175,6 +180,7 @@ impl Checkpointer {
             least_passes: 0,
             last_copied: None,
             running: false,
+            is_wal_long: true,
             held_since: None,
             held_at: 0,
             reported: false,
@@ -289,6 +295,7 @@ impl Checkpointer {
         if self.main.checksums().is_in_doubt() {
             return Err(Error::Storage("a commit to data.db-wal could not be written".into()));
         }
+        self.shorten_wal()?;
         if self.checksums().ahead.is_taken() {
             // The log cannot start over until that publication ends.
             self.gaps.give_up();
@@ -333,6 +340,26 @@ impl Checkpointer {
         Ok(())
     }
 
+    /// How much of the log's file must stay.
+    fn needed_wal(&self) -> u64 {
+        let frames = u64::from(self.checksums().committed_frames());
+        if self.checksums().ahead.is_taken() { u64::MAX } else { (frames + 1) * self.frame_bytes }
+    }
+
+    fn shorten_wal(&mut self) -> Result<()> {
+        if self.needed_wal() > KEPT_WAL_BYTES {
+            self.is_wal_long = true;
+        } else if self.is_wal_long {
+            let len = self.wal.file().metadata()?.len();
+            self.is_wal_long = len > KEPT_WAL_BYTES;
+            if self.is_wal_long {
+                let len = KEPT_WAL_BYTES.max(len - CUT_STEP_BYTES);
+                self.wal.shrink(len as usize, || self.wal.file().set_len(len))?;
+            }
+        }
+        Ok(())
+    }
+
     /// Says whether the log will start over.
     fn finish(&mut self, writer: &Connection, frames: u32) -> Result<bool> {
         (self.passes, self.least_passes, self.last_copied) = (0, 0, None);
@@ -360,7 +387,9 @@ impl Checkpointer {
     /// Whether reads are waiting for [`tend`](Self::tend), or are slowed by a long log. It must then be
     /// called often.
     pub fn is_awaited(&self) -> bool {
-        self.gaps.is_open() || self.is_copying_large()
+        self.gaps.is_open()
+            || self.is_copying_large()
+            || self.is_wal_long && self.needed_wal() <= KEPT_WAL_BYTES
     }
 
     pub fn wal_bytes(&self) -> u64 {

@@ -1,8 +1,8 @@
 //! One of this node's own large transactions, once its statements have run in a workspace.
 //!
-//! Its versions must have its stamp, and that must be later than those of the writes that pass it. So it
-//! takes a stamp from the near future, and is shown when that time comes. If it is not ready by then and
-//! another write has overtaken the stamp, it takes a later one and notes its versions again.
+//! Its versions must have its stamp, and that must be later than those of the writes that pass it. So they
+//! first get one that is far off. When all else is ready, they are moved to one in the near future, and it is
+//! shown when that time comes. If another transaction overtakes that stamp, it makes a new fork.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
@@ -10,7 +10,7 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use meshrow_core::fleet_state::FleetState;
-use meshrow_core::ids::HlcTimestamp;
+use meshrow_core::ids::{HlcTimestamp, Micros};
 use meshrow_core::rows::{TableId, Value};
 use meshrow_core::writer::Reserved;
 use meshrow_log::{Position, Reader};
@@ -28,6 +28,8 @@ const LARGE: (u64, usize) = (8000, 8 << 20);
 const ROUND: Duration = Duration::from_millis(60);
 /// Other writes are stopped this long before the stamp's time.
 const NOTICE: Duration = Duration::from_millis(15);
+/// No transaction that can be decoded has this time.
+const FAR_OFF: Micros = Micros::MAX / 2 + 1;
 /// After this many stamps were overtaken, other writes wait.
 const TRIES: u32 = 3;
 
@@ -59,7 +61,8 @@ struct Attempt {
     fork: Fork,
     stamp: HlcTimestamp,
     began: Unlogged,
-    since: Instant,
+    /// How long noting its versions took.
+    took: Duration,
     /// When the stamp's time comes.
     due: Instant,
     /// The last decree when it was last looked at. Peers must have that, if the fork has pruned by it.
@@ -132,21 +135,26 @@ impl Own {
         seen.ok_or_else(|| Error::Storage("its client has given up".into()))
     }
 
-    /// Makes a fork with all that it has done so far, for a commit in `time` from now.
-    fn attempt(&mut self, local: &mut Local, time: Duration) -> Result<Attempt, Error> {
+    /// The time that a transaction would get now.
+    fn now(&self, what: Reserved) -> Result<Micros, Error> {
+        let clock = self.reserve(what, FleetState::clock)?;
+        Ok(self.link.shared.wall().max(clock + 1))
+    }
+
+    /// Makes a fork with all that it has done so far. Unless it `is_passed`, it takes its stamp now.
+    fn attempt(&mut self, local: &mut Local, is_passed: bool) -> Result<Attempt, Error> {
         self.tries += 1;
         if self.tries > 2 * TRIES {
             return Err(Error::Storage("other changes kept overtaking it".into()));
         }
-        let (what, time) = match self.tries > TRIES {
-            true => (Reserved::All, Duration::ZERO),
-            false => (Reserved::Controls, time),
-        };
+        let is_passed = is_passed && self.tries <= TRIES;
+        let now = self.now(if self.tries > TRIES { Reserved::All } else { Reserved::Controls })?;
+        let stamp =
+            HlcTimestamp { time: if is_passed { FAR_OFF } else { now }, origin: self.link.origin };
         let (shared, since) = (self.link.shared.clone(), Instant::now());
-        let now = shared.wall().max(self.reserve(what, FleetState::clock)? + 1);
-        let stamp = HlcTimestamp { time: now + time.as_micros() as u64, origin: self.link.origin };
         let view = local.view.as_ref().ok_or_else(|| Error::Storage("it has no view".into()))?;
-        let (mut began, may_restore) = (Unlogged::so_far(&shared), self.redone.is_some());
+        let (mut began, may_restore) =
+            (Unlogged::so_far(&shared), is_passed || self.redone.is_some());
         if began.rows != self.viewed.rows {
             return Err(Error::Storage("the node took rows from a peer's file meanwhile".into()));
         }
@@ -171,13 +179,13 @@ impl Own {
             staged.db.apply_rows(stamp, rows)?;
         }
         staged.db.commit()?;
-        tracing::debug!("noted a large write's versions in {:.1?}, of {time:.1?}", since.elapsed());
+        tracing::debug!("noted a large write's versions in {:.1?}", since.elapsed());
         Ok(Attempt {
             fork: Fork::Behind(staged),
             stamp,
             began,
-            since,
-            due: since + time,
+            took: since.elapsed(),
+            due: since,
             decree: stamp,
         })
     }
@@ -193,9 +201,42 @@ impl Own {
         Ok(())
     }
 
+    /// Takes the next step towards a stamp in the near future. Rows are done again between the two.
+    fn draw_near(&self, attempt: Attempt) -> Result<Attempt, Error> {
+        let mut ready = match attempt.fork {
+            Fork::Level(ready) => ready.keep_level(&self.log, || true)?,
+            Fork::Behind(staged) => {
+                let ready = staged.approach(&self.link, Durability::Repeatable, || true)?;
+                return Ok(Attempt { fork: Fork::Level(ready), ..attempt });
+            }
+        };
+        let (mut stamp, mut guess) = (attempt.stamp, attempt.took / 5);
+        loop {
+            // The fork follows nothing meanwhile, so all else that it holds is earlier.
+            let (now, since) = (self.now(Reserved::Controls)?, Instant::now());
+            let wait = guess.mul_f32(1.5) + 2 * ROUND;
+            let from = std::mem::replace(&mut stamp.time, now + wait.as_micros() as u64);
+            ready.staged.db.restamp(from, stamp.time)?;
+            ready.write_ahead()?;
+            guess = since.elapsed();
+            tracing::debug!("moved a large write's stamp in {guess:.1?}, of {wait:.1?}");
+            if guess.mul_f32(1.2) + ROUND < wait {
+                return Ok(Attempt {
+                    fork: Fork::Level(ready),
+                    stamp,
+                    due: since + wait,
+                    ..attempt
+                });
+            }
+        }
+    }
+
     /// Also says whether its time has come. All other writes then wait.
     fn wait(&mut self, mut attempt: Attempt, local: &mut Local) -> Result<(Attempt, bool), Error> {
         let Attempt { stamp, began, due, .. } = attempt;
+        if stamp.time == FAR_OFF {
+            return self.draw_near(attempt).map(|attempt| (attempt, false));
+        }
         let (shared, until) = (&self.link.shared, Instant::now() + ROUND);
         let is_near = || {
             let clock = shared.committed.lock().fleet_state.clock();
@@ -219,9 +260,8 @@ impl Own {
     }
 
     fn try_again(&mut self, last: Attempt, local: &mut Local) -> Result<Attempt, Error> {
-        let time = last.since.elapsed().mul_f32(1.25) + ROUND;
         drop(last);
-        self.attempt(local, time)
+        self.attempt(local, true)
     }
 
     fn amend(&self, attempt: &mut Attempt, keys: &Keys, redone: &mut Local) -> Result<(), Error> {
@@ -239,7 +279,7 @@ impl Own {
 }
 
 impl Forker for Own {
-    fn begin(&mut self, local: &mut Local, ran_for: Duration, may_redo: bool) -> bool {
+    fn begin(&mut self, local: &mut Local, may_redo: bool) -> bool {
         let shared = &self.link.shared;
         if local.row_count < LARGE.0 && local.rows.len() < LARGE.1
             || !has_room(shared, local.rows.len())
@@ -249,13 +289,9 @@ impl Forker for Own {
         let wrote = |it: &FleetState| it.origins().get(&self.link.origin).map(|it| it.wrote.time);
         let is_passed = local.view.as_ref().and_then(|view| wrote(view.fleet_state()))
             != wrote(&shared.committed.lock().fleet_state);
-        // Statements that mostly search say little about the work that is left.
-        let by_size = Duration::from_micros(4 * local.row_count + local.rows.len() as u64 / 100);
-        let to_follow = Duration::from_nanos(200 * (self.log.end() - self.position));
-        let time = 3 * ROUND + by_size.min(ran_for / 2) + to_follow;
         (self.rows, self.redone, self.tries) = (local.rows.clone(), may_redo.then(Vec::new), 0);
         self.has_begun.store(true, Relaxed);
-        let attempt = self.attempt(local, if is_passed { time } else { Duration::ZERO });
+        let attempt = self.attempt(local, is_passed);
         self.attempt = attempt.inspect_err(|error| self.give_up(error)).ok();
         self.attempt.as_ref().inspect(|_| local.rows = self.rows.clone()).is_some()
     }

@@ -34,7 +34,7 @@ impl Sorted {
             key.iter().for_each(|at| put_key(&mut sort_key, &values[*at]));
             let put = |out: &mut Vec<u8>| {
                 put_bytes(out, &sort_key);
-                put_varint(out, line as u64);
+                put_varint(out, line);
                 values.iter().for_each(|value| put_value(out, value));
             };
             rows.append(put).map_err(spool_failed)?;
@@ -53,7 +53,7 @@ impl Sorted {
     fn record(&self, start: u64) -> Option<Record> {
         let rest = &mut self.bytes.get(start as usize..)?;
         take_bytes(rest)?;
-        let line = take_varint(rest)? as usize;
+        let line = take_varint(rest)?;
         Some((line, (0..self.width).map(|_| take_value(rest)).collect::<Option<_>>()?))
     }
 }

@@ -3,7 +3,7 @@
 use std::path::Path;
 
 use bytes::Bytes;
-use meshrow_core::ids::HlcTimestamp;
+use meshrow_core::ids::{HlcTimestamp, Micros};
 use meshrow_core::rows::{RowVersions, TableId, Value};
 
 use super::{Database, Local};
@@ -47,6 +47,20 @@ impl Database {
         Ok((rows, deps))
     }
 
+    /// Gives the fork's own transaction another time, between batches. Both must be later than all else
+    /// that it holds. Like [`restore`](Self::restore), this needs versions that are recent.
+    pub fn restamp(&mut self, from: Micros, to: Micros) -> Result<()> {
+        self.check_restorable()?;
+        self.begin()?;
+        self.replica.versions.restamp(from, to)?;
+        self.commit()
+    }
+
+    fn check_restorable(&self) -> Result<()> {
+        let error = || Error::Storage("its versions can no longer be taken back".into());
+        (self.replica.versions.recent_limit == usize::MAX).then_some(()).ok_or_else(error)
+    }
+
     pub fn original(&mut self, table: TableId, key: Vec<Value>) -> Result<Original> {
         let (row, versions) = self.inspect(table, &key)?;
         Ok(Original { table, key, row, versions })
@@ -55,9 +69,7 @@ impl Database {
     /// Takes back all that the fork's own transaction did to a row, in the open batch. The fork may
     /// later get changes that the row has had already.
     pub fn restore(&mut self, original: Original) -> Result<()> {
-        if self.replica.versions.recent_limit < usize::MAX {
-            return Err(Error::Storage("its versions can no longer be taken back".into()));
-        }
+        self.check_restorable()?;
         let Original { table, key, row, mut versions } = original;
         versions.life.live = row.is_some();
         self.replica.restore(&self.conn, table, &key, row, versions)

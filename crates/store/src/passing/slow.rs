@@ -45,7 +45,7 @@ pub struct SlowWrite<'a> {
 /// Takes a large outcome into a fork of the file, and keeps that up to date.
 pub trait Forker {
     /// Gets the first run, and says whether it has taken it. Its rows may then say what they knew.
-    fn begin(&mut self, local: &mut Local, ran_for: Duration, may_redo: bool) -> bool;
+    fn begin(&mut self, local: &mut Local, may_redo: bool) -> bool;
     /// The effects on the rows with these keys are now those of `redone`, which it may change alike.
     fn redo(&mut self, local: &mut Local, keys: Vec<(TableId, Vec<Value>)>, redone: &mut Local);
     /// Waits a little, and says whether it is time for the last round. It gives nothing if it has no fork.
@@ -56,7 +56,7 @@ pub trait Forker {
 
 /// It takes nothing.
 impl Forker for () {
-    fn begin(&mut self, _: &mut Local, _: Duration, _: bool) -> bool {
+    fn begin(&mut self, _: &mut Local, _: bool) -> bool {
         false
     }
 
@@ -206,9 +206,8 @@ impl SlowWrite<'_> {
         let _one_time = clock::stop(Some(SystemTime::now()));
         let (schema, splice) =
             (workspace.schema().clone(), Splice::new(workspace.layouts().into()));
-        let started = Instant::now();
         let local = workspace.run_once(self.request, &self.limits, self.cancel)?;
-        let (ran_for, ends) = (started.elapsed(), local.ends.clone());
+        let ends = local.ends.clone();
         let confirmed = local.ends.len() - local.results.len();
         let mut outcome = Outcome { local, schema, splice, news, confirmed };
         let keyed: Vec<_> = self.judge(|judge| {
@@ -222,7 +221,7 @@ impl SlowWrite<'_> {
                 return Ok(None);
             }
         }
-        if forker.begin(&mut outcome.local, ran_for, !redone.is_empty()) {
+        if forker.begin(&mut outcome.local, !redone.is_empty()) {
             outcome.splice.clear();
             outcome.local.ends = ends;
         }

@@ -1,5 +1,7 @@
 //! The queue of recently written versions: a blob for each commit, and an index of them in memory.
 
+mod restamp;
+
 use std::collections::VecDeque;
 use std::hash::BuildHasher;
 use std::io::Write;

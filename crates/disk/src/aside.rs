@@ -122,6 +122,7 @@ impl State {
         let (limits, path) = (Limits { run_time, ..shared.options.limits }, &shared.db_path);
         let Self { cancel, passing, .. } = self;
         let write = SlowWrite { request, limits, cancel, passing, path, open: &open };
+        own.let_wal_start_over();
         let mut local = write.run_with(&mut own)?;
         let forked = own.finish(&mut local);
         Ok((local, forked))

@@ -262,7 +262,7 @@ impl<'a> Batch<'a> {
     }
 
     fn link(&self) -> Link {
-        Link { shared: self.shared.clone(), origin: self.origin }
+        Link::new(self.shared, self.origin)
     }
 
     fn note_of_regained(&self, txn: &Txn) -> Option<Vec<u8>> {

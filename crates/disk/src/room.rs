@@ -100,6 +100,11 @@ impl Room {
         Ok(done)
     }
 
+    /// Whether the writer applies nothing until some read ends.
+    pub fn is_waiting(&self) -> bool {
+        self.waiting_since.is_some()
+    }
+
     /// Whether a log on a disk of its own has room for this much more.
     pub fn can_log(&self, bytes: usize) -> bool {
         self.logged + bytes as u64 <= self.for_log

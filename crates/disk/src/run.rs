@@ -160,7 +160,7 @@ impl Run {
     }
 
     pub(crate) fn link(&self) -> Link {
-        Link { shared: self.shared.clone(), origin: self.origin }
+        Link::new(&self.shared, self.origin)
     }
 
     pub(crate) fn emit(&self, event: Event) {

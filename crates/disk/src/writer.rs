@@ -108,7 +108,12 @@ impl<'a> Writer<'a> {
         Identity::save(self.dir, self.member, &mut self.replica)
     }
 
-    fn wait_for_room(&self) -> Result<(), Error> {
+    fn wait_for_room(&mut self) -> Result<(), Error> {
+        // The read may be that of the node's own large work, which can end only through the writer.
+        self.replica.db.end_publication();
+        self.replica.prepared = None;
+        let tasks = std::mem::take(&mut self.shared.queue.lock().tasks);
+        tasks.into_iter().try_for_each(|task| task(self))?;
         *self.shared.busy_since.lock() = None;
         std::thread::sleep(2 * room::LOOK_EVERY);
         self.shared.queue.lock().failure.take().map_or(Ok(()), Err)

@@ -37,7 +37,7 @@ impl Writer<'_> {
                 Ok(())
             });
         };
-        Ok(Link { shared: self.shared.clone(), origin: self.origin }.spawn(work)?)
+        Ok(Link::new(self.shared, self.origin).spawn(work)?)
     }
 
     fn end_index_build(&mut self, names: &str, took: Duration, outcome: Result<bool, Error>) {

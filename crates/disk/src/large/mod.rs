@@ -27,9 +27,15 @@ use crate::writer::Writer;
 pub struct Link {
     pub shared: Arc<Shared>,
     pub origin: OriginId,
+    /// Whether the thread has a read open, and so must not wait for the WAL to start over.
+    holds_wal: bool,
 }
 
 impl Link {
+    pub fn new(shared: &Arc<Shared>, origin: OriginId) -> Self {
+        Self { shared: shared.clone(), origin, holds_wal: false }
+    }
+
     /// Runs `task` on the writer, between batches, and waits for it. An error from the task is a
     /// failure of the disk.
     pub fn on_writer<T: Send + 'static>(

@@ -100,8 +100,17 @@ impl Own {
     /// Call it before the transaction's first view is opened.
     pub fn new(link: Link, log: Reader, cancel: Arc<AtomicBool>) -> Self {
         let (viewed, position) = (Unlogged::so_far(&link.shared), log.end());
+        let link = Link { holds_wal: true, ..link };
         let (has_begun, rows, redone, tries, attempt) = Default::default();
         Self { link, log, cancel, has_begun, position, viewed, rows, redone, tries, attempt }
+    }
+
+    /// Call it before its view is opened. Views that followed each other at once would hold the WAL for ever.
+    pub fn let_wal_start_over(&self) {
+        let is_ending = || self.link.on_writer(|writer| Ok(writer.replica.db.is_wal_ending()));
+        while !self.cancel.load(Relaxed) && is_ending().unwrap_or(false) {
+            std::thread::sleep(NOTICE);
+        }
     }
 
     /// The fork that holds the finished transaction, if there is one.

@@ -95,10 +95,16 @@ impl Staged {
         log: Option<&Reader>,
         how: Durability,
     ) -> Result<Ready, Error> {
+        let holds_wal = link.holds_wal;
         loop {
             let (publication, staged) = link.on_writer(move |writer| {
-                Ok((writer.replica.db.begin_publication(&self.db, how)?, self))
-            })?;
+                let live = &mut writer.replica.db;
+                Ok(match writer.room.is_waiting() {
+                    true => Err(Error::Storage("the node is waiting for room on its disk".into())),
+                    false if live.is_wal_ending() && !holds_wal => Ok((None, self)),
+                    false => Ok((live.begin_publication(&self.db, how)?, self)),
+                })
+            })??;
             if let Some(publication) = publication {
                 return Ok(Ready { staged, publication });
             }

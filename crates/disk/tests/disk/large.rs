@@ -254,3 +254,26 @@ fn commit_peers(host: &Host, txn: Txn) {
     host.opened.run.apply([txn.clone()]);
     wait_until("it is applied", || host.disk.with_fleet_state(|it| it.contains(txn.id())));
 }
+
+#[test]
+fn the_wal_starts_over_between_large_writes_that_always_overlap() {
+    let dir = tempdir().unwrap();
+    let (host, peer) = filled(dir.path());
+    host.change_schema("ALTER TABLE t ADD pad");
+    let (disk, wal) = (host.disk.clone(), dir.path().join("data.db-wal"));
+    let write = || {
+        let sql = "UPDATE t SET pad = randomblob(300) WHERE k < 10000";
+        (0..10).for_each(|_| drop(block_on(disk.write(vec![sql.into()], None)).unwrap()));
+    };
+    let both = || std::thread::scope(|scope| drop([scope.spawn(write), scope.spawn(write)]));
+    let (keys, mut longest) = (Vec::from_iter(ROWS - 10_000..ROWS), 0);
+    beside(both, |round| {
+        commit_peers(&host, next(&host, (peer, 0), Op::Update, &keys, &format!("{round:300}")));
+        longest = wal.metadata().unwrap().len().max(longest);
+    });
+    assert!(
+        host.disk.stats().prepared > 0 && longest < 64 << 20,
+        "it grew to {} MiB",
+        longest >> 20
+    );
+}

@@ -21,6 +21,16 @@ impl Database {
         self.checkpointer.as_ref().is_some_and(Checkpointer::is_awaited)
     }
 
+    /// Whether a long write-ahead log is about to start over, unless something begins to hold it.
+    pub fn is_wal_ending(&self) -> bool {
+        self.checkpointer.as_ref().is_some_and(|it| it.awaits_reads() || it.is_copying_large())
+    }
+
+    /// Makes any publication that is under way fail at its next round.
+    pub fn end_publication(&self) {
+        self.checkpointer.iter().for_each(Checkpointer::end_publication);
+    }
+
     /// Takes checkpoints a step further, as each batch does.
     pub fn tend(&mut self) -> Result<()> {
         self.checkpointer.as_mut().map_or(Ok(()), |it| it.tend(&self.conn))

@@ -6,7 +6,7 @@
 use std::io;
 use std::sync::atomic::{AtomicBool, AtomicU32, Ordering::SeqCst};
 
-use parking_lot::Mutex;
+use parking_lot::{Mutex, MutexGuard};
 
 /// The other thread begins this far past the writer, and twice as far each time that it is overtaken.
 /// What the writer has not used of that by the end is filled with frames that say nothing.
@@ -72,6 +72,12 @@ impl Ahead {
         }
     }
 
+    /// Fails if the turn has been ended.
+    pub(super) fn lock(&self, turn: &Turn) -> io::Result<MutexGuard<'_, u64>> {
+        let ended = || io::Error::other("the file was closed, or ran out of room, meanwhile");
+        Some(self.turn.lock()).filter(|current| **current == turn.number).ok_or_else(ended)
+    }
+
     /// Has `write` put `count` frames at the number that it is given. They follow the turn's others,
     /// unless the writer has overwritten all of those.
     pub(super) fn append(
@@ -80,10 +86,7 @@ impl Ahead {
         count: u32,
         write: impl FnOnce(u32) -> io::Result<()>,
     ) -> io::Result<()> {
-        let current = self.turn.lock();
-        if *current != turn.number {
-            return Err(io::Error::other("the file has been closed or replaced meanwhile"));
-        }
+        let _alone = self.lock(turn)?;
         let claimed = self.claimed();
         if claimed >= turn.frames.end {
             turn.frames = claimed + turn.lead..claimed + turn.lead;

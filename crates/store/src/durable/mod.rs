@@ -282,9 +282,20 @@ impl Checkpointer {
         self.frames.store(frames, Ordering::Relaxed);
     }
 
+    pub fn end_publication(&self) {
+        self.checksums().ahead.end(None);
+    }
+
+    /// Whether the log will start over once the node's own reads have ended.
+    pub fn awaits_reads(&self) -> bool {
+        self.gaps.is_open()
+    }
+
     /// Whether such a commit is on its way into the file. Another would keep the log from starting over.
     pub fn is_copying_large(&self) -> bool {
-        self.least_passes > 0 && self.frames.load(Ordering::Relaxed) >= self.start_at
+        self.least_passes > 0
+            && !self.awaits_reads()
+            && self.frames.load(Ordering::Relaxed) >= self.start_at
     }
 
     /// Called by the writer between transactions.
@@ -449,7 +460,7 @@ impl Checkpointer {
 
     /// Stops, and leaves the file as any SQLite would: synced, and with no journal or fence.
     pub fn close(mut self, writer: &Connection) -> Result<()> {
-        self.checksums().ahead.end(None);
+        self.end_publication();
         self.requests = None;
         self.thread.take().map(JoinHandle::join);
         if self.fence.has_lost_its_name() {

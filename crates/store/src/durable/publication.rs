@@ -131,6 +131,7 @@ impl Publication {
     /// Makes one round, on any thread, and gives the bytes that it wrote. Nothing shows yet, and a
     /// failure costs only this publication.
     pub fn write_ahead(&mut self) -> Result<u64> {
+        drop(self.hold.main.checksums().ahead.lock(&self.turn)?);
         let mut due = if self.frame_of.is_empty() { self.differing()? } else { Vec::new() };
         due.extend(self.changed());
         let pages = self.write(due)?;

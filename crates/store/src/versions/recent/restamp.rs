@@ -59,7 +59,8 @@ impl Recent {
 
 fn moved(mut versions: RowVersions, from: Micros, to: Micros) -> RowVersions {
     let RowVersions { life, assigned, .. } = &mut versions;
-    let of_life = [&mut life.since.time, &mut life.era.time, &mut life.deleted.time, &mut life.displaced];
+    let of_life =
+        [&mut life.since.time, &mut life.era.time, &mut life.deleted.time, &mut life.displaced];
     let times = assigned.iter_mut().map(|(_, stamp)| &mut stamp.time).chain(of_life);
     times.filter(|time| **time == from).for_each(|time| *time = to);
     versions

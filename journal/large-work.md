@@ -58,10 +58,17 @@ The difficulty is the stamp. Versions contain it, so it is needed a second or mo
 | Stamp it at once, and hold the node's other writes | They would wait for seconds. |
 | Give its rows an earlier stamp than their transaction, as a migration's have | Rejected on reasoning. Catching up asks whether a node holds a stamp, and would take the passers for proof of it. |
 | Store a placeholder, and keep its meaning in the file | Rejected on reasoning. It changes the format, and every reader of versions. |
-| Use a far stamp, and rewrite the versions at the end | Not built. It needs a guess too, though of a shorter step. It is the next thing to try. |
-| **Guess how long the rest will take, use that time, and commit when it comes** | Chosen. A guess that is too long is only waited out. One that is too short costs the fork's work again, but not the statements. If no other write has come, the guess is zero. |
+| Guess how long the rest will take, use that time, and commit when it comes | Built first. On a busy machine the guess was too short in three of five large writes, once twice in a row, and each miss cost 4 to 5 s. |
+| **Use a far stamp, and when all else is ready, rewrite the versions for a near one** | Chosen. That step needs a guess too, but a miss repeats only the rewriting. If no other write has come, it takes the present time at once. |
 
 Committing before the stamp's time would let it beat a write that another node made after its acknowledgement.
 
 A passer may change a row that the large write has read. That row is then done again, so the fork must forget its first version. A newer entry of the recent queue replaces an older one
 whole, while sorted runs are joined. So such a fork spills nothing, and copies the row and its versions from the live file.
+
+## What went wrong
+
+- **Large writes that overlapped kept the WAL from starting over,** and at half the disk the writer then waited for its own fork, which waited for the writer. An independent check, run by a model, found it.
+  A new view or publication now waits for the checkpoint of the last, and a writer that waits for room ends its own large work.
+- **An index build filled a small disk,** because a sorter writes a whole run between two looks at the disk. Runs now shrink with the free room. The node also stayed healthy without its index, and no longer does.
+- **SQLite cut a long WAL's file in one call on the writer.** We blamed that for a pause of 0.5 s, without timing the call itself. The file is now cut 16 MiB at a time.

@@ -227,7 +227,8 @@ impl Disk {
             stuck: hung
                 .or(stats.stuck.clone())
                 .or(stats.unstaged.clone())
-                .or_else(|| self.shared.committed.lock().unappliable()),
+                .or_else(|| self.shared.committed.lock().unappliable())
+                .or(stats.index_error.clone()),
             mended: undo::warning(&undo::path(&self.shared.db_path)),
             ..stats
         }

@@ -185,7 +185,7 @@ pub struct Stats {
     pub uncomputable: Vec<String>,
     /// The indexes that it has yet to build.
     pub unbuilt: Vec<String>,
-    /// Why a new index could not be built.
+    /// Why a new index could not be built. Its queries would be planned unlike its peers', so that counts as `stuck`.
     pub index_error: Option<String>,
     /// The snapshot that is on its way.
     pub catch_up: Option<CatchUp>,

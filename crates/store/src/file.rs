@@ -172,10 +172,17 @@ pub(crate) fn set_extra_cache(conn: &Connection, bytes: usize) -> Result<()> {
     Ok(conn.execute_batch(&format!("PRAGMA cache_size = -{}", CACHE_KIB + (bytes >> 10)))?)
 }
 
-/// For building an index, during which the node applies nothing. Each of the sorter's threads takes
+/// How much to sort at a time. Each such run is written whole, between two looks at the disk.
+pub(crate) fn run_bytes(wanted: usize, dir: &Path) -> usize {
+    (crate::budget::free_disk(dir) / 32).clamp(512 << 10, wanted as u64) as usize
+}
+
+/// For building an index. Each of the sorter's threads takes
 /// as much memory as the cache may.
 pub(crate) fn with_room_to_sort<T>(conn: &Connection, work: impl FnOnce() -> T) -> Result<T> {
-    conn.execute_batch("PRAGMA cache_size = -16384; PRAGMA threads = 3")?;
+    let dir = conn.path().and_then(|path| Path::new(path).parent()).unwrap_or(Path::new("."));
+    let kibibytes = run_bytes(16 << 20, dir) >> 10;
+    conn.execute_batch(&format!("PRAGMA cache_size = -{kibibytes}; PRAGMA threads = 3"))?;
     let result = work();
     conn.execute_batch("PRAGMA threads = 0")?;
     set_extra_cache(conn, 0)?;

@@ -187,3 +187,20 @@ async fn four_bytes_are_no_bigint() {
     let oid = client.prepare_typed("SELECT $1::text", &[Type::OID]).await.unwrap();
     assert_eq!(client.query_one(&oid, &[&u32::MAX]).await.unwrap().get::<_, &str>(0), "4294967295");
 }
+
+#[tokio::test]
+async fn a_large_file_is_sorted_without_changing_a_value_or_an_errors_line() {
+    let (_cluster, client) = Cluster::start(1).await;
+    // The keys are alike for longer than the part by which most are sorted.
+    let line =
+        |n: i64| format!("the same long beginning é{n:06}\t{}\t{n}.5\t\\\\x{n:064x}\t\\N\n", -n);
+    let shuffled: String = (0..50_000).map(|n| line(n * 7919 % 50_000)).collect();
+    let sql = "COPY things (id, n, r, b, at) FROM STDIN";
+    let error = copy_in(&client, sql, (shuffled.clone() + &line(7)).as_bytes()).await.unwrap_err();
+    assert!(error.as_db_error().unwrap().message().ends_with("in line 50001"), "{error:?}");
+    assert_eq!(copy_in(&client, sql, shuffled.as_bytes()).await.unwrap(), 50_000);
+    let stored = copy_out(&client, "COPY things (id, n, r, b, at) TO STDOUT").await;
+    assert!(
+        shuffled.len() > 4 << 20 && stored == (0..50_000).map(line).collect::<String>().as_bytes()
+    );
+}

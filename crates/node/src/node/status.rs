@@ -58,7 +58,7 @@ impl Node {
                 .chain(disk.unsalvaged)
                 .chain(disk.held_read)
                 .chain(disk.stalls)
-                .chain(disk.uncomputable.into_iter().chain(disk.index_error).map(of_rows))
+                .chain(disk.uncomputable.into_iter().map(of_rows))
                 .chain(fleet.warnings)
                 .collect(),
             rows_per_second: self.rows_per_second(disk.rows_applied),

@@ -22,14 +22,19 @@ impl Database {
     /// taken half of the free disk.
     pub(super) fn rebuild_index(&mut self, name: &str) -> Result<()> {
         let (dir, least) = (self.dir.clone(), free_disk(&self.dir) / 2);
-        let too_large =
-            || Error::Storage(format!("it needs over {} MiB, half of the free disk", least >> 20));
+        let too_large = || {
+            Error::Storage(format!(
+                "it needs more of the disk than the {} MiB that it may take",
+                least >> 20
+            ))
+        };
         self.direct.begin_sql()?;
         let table = computed::resume(&self.conn, name)?;
         let mut is_short = false;
         let built =
             self.direct.edit((&self.conn, &table), &mut Plan::default(), |_, pager, table| {
-                let sorting = Sorting { memory: SORTED_BYTES, dir: dir.to_path_buf() };
+                let sorting =
+                    Sorting { memory: file::run_bytes(SORTED_BYTES, &dir), dir: dir.to_path_buf() };
                 build_index(
                     &mut Passing { pager, dir: &dir, least, count: 0, is_short: &mut is_short },
                     table,

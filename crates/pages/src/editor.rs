@@ -3,7 +3,7 @@
 use crate::btree::{Position, WINDOW};
 use crate::error::{Parsed, damaged};
 use crate::index_changes::IndexChanges;
-use crate::record::{self, OwnedValues, ValueList, is_identical};
+use crate::record::{self, OwnedValues, ValueList};
 use crate::{Entry, Kind, Pages, PagesMut, Result, Row, Table, Tree, ValueRef};
 
 #[must_use]
@@ -48,7 +48,7 @@ pub struct Editor {
     now: IndexChanges,
     /// Of the row before its change, and after.
     records: [Vec<u8>; 2],
-    computed: [OwnedValues; 2],
+    computed: [Vec<OwnedValues>; 2],
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -247,25 +247,16 @@ impl Editor {
             Op::Delete => Some(()),
         };
         Ok(filled.and_then(|()| {
-            let differs = |old: &[ValueRef<'_>], new: &[ValueRef<'_>], slot: usize| {
-                old.get(slot).zip(new.get(slot)).is_none_or(|(old, new)| !is_identical(*old, *new))
-            };
-            let computes = table.computed_from.iter().any(|slot| differs(old, new, *slot));
             if op != Op::Delete {
                 new[table.rowid_slot()] = ValueRef::Integer(rowid);
-                if computes {
-                    table.compute(new, for_new, |_| true)?;
-                } else if exists {
-                    new[table.rowid_slot()..].copy_from_slice(&old[table.rowid_slot()..]);
-                }
+                table.compute_new(old, new, for_new)?;
                 new_record.clear();
                 table.encode_row(new, new_record)?;
             }
-            if computes && exists && table.indexes_virtual_slots && !indexes.is_empty() {
-                table.compute(old, for_old, |slot| table.is_virtual(slot))?;
+            if exists {
+                table.compute_old(indexes, [old, new], for_old)?;
             }
-            for index in indexes.iter().filter(|it| it.reads().any(|slot| differs(old, new, slot)))
-            {
+            for index in indexes.iter().filter(|index| index.may_differ(old, new)) {
                 if exists {
                     changes.push(index, old, false);
                 }

@@ -1,7 +1,9 @@
 //! Builds an index from its table.
 
+use std::slice;
+
 use crate::error::{Parsed, damaged};
-use crate::record::{OwnedValues, ValueList};
+use crate::record::ValueList;
 use crate::{
     Builder, Cursor, Entry, Error, Outcome, PagesMut, Result, Sorter, Sorting, Table, clear_tree,
 };
@@ -14,15 +16,13 @@ pub fn build_index(
     sorting: Sorting,
 ) -> Result<Outcome> {
     let index = table.index_named(name).ok_or(Error::Misuse("the table has no such index"))?;
-    let is_wanted = |slot| table.is_virtual(slot) && index.reads().any(|it| it == slot);
-    let computes = index.reads().any(is_wanted);
     let (mut rows, mut sorter) = (Cursor::new(table.tree()), Sorter::new(sorting));
-    let (mut computed, mut record, mut key) = (OwnedValues::default(), Vec::new(), Vec::new());
+    let (mut computed, mut record, mut key) = (Vec::new(), Vec::new(), Vec::new());
     rows.first(pages)?;
     while let Some(entry) = rows.entry(pages)? {
         let mut row = ValueList::new();
         table.decode(entry, &mut row).in_page(table.tree.root)?;
-        if computes && table.compute(&mut row, &mut computed, is_wanted).is_none() {
+        if table.compute_old(slice::from_ref(index), [&mut row, &mut []], &mut computed).is_none() {
             return Ok(Outcome::Declined);
         }
         record.clear();

@@ -178,6 +178,15 @@ impl OwnedValues {
         self.starts.clear();
     }
 
+    pub fn copy_from(&mut self, other: &Self) {
+        self.records.clone_from(&other.records);
+        self.starts.clone_from(&other.starts);
+    }
+
+    pub fn bytes(&self) -> usize {
+        self.records.len()
+    }
+
     pub fn push(&mut self, value: ValueRef<'_>) {
         self.starts.push(self.records.len());
         encode([value], &mut self.records);

@@ -28,18 +28,22 @@ impl Column {
         Self { affinity, is_strict: in_strict_table && !is_any, not_null, defaults }
     }
 
-    /// Has SQLite work out the default's values, in an empty database.
-    pub fn set_default(&mut self, scratch: &Connection, sql: &str) -> rusqlite::Result<()> {
-        let declared = match self.affinity {
+    /// A type that gives its affinity, in a table that is not strict.
+    pub fn plain_type(&self) -> &'static str {
+        match self.affinity {
             Affinity::Numeric => "NUMERIC",
             Affinity::Real => "REAL",
             Affinity::Text => "TEXT",
             Affinity::None => "BLOB",
-        };
+        }
+    }
+
+    /// Has SQLite work out the default's values, in an empty database.
+    pub fn set_default(&mut self, scratch: &Connection, sql: &str) -> rusqlite::Result<()> {
         // A bare word is text, unless it is in parentheses.
         let sql = if lexer::tokens(sql).count() == 1 { sql.into() } else { format!("({sql}\n)") };
         scratch.execute_batch("DROP TABLE IF EXISTS t; CREATE TABLE t AS SELECT 1 AS a")?;
-        let add = format!("ALTER TABLE t ADD b {declared} DEFAULT {sql}");
+        let add = format!("ALTER TABLE t ADD b {} DEFAULT {sql}", self.plain_type());
         self.defaults.clear();
         if scratch.execute_batch(&format!("{add}\n; INSERT INTO t DEFAULT VALUES")).is_ok() {
             let mut select = scratch.prepare("SELECT b FROM t ORDER BY rowid")?;

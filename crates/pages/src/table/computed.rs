@@ -1,64 +1,160 @@
 //! Has SQLite compute a row's generated columns and index expressions.
 //!
 //! A query would not do. It would lack the columns' affinities and collations, and some functions raise
-//! only in a schema, such as `date('now')`. So the row is offered to an empty copy of its table. The
-//! copy's first `CHECK`s hand over the values, and the next turns the row away.
+//! only in a schema, such as `date('now')`. So the values are offered to an empty table with the same
+//! columns. Its first `CHECK`s hand over the results, and the next turns the row away.
 
+use std::cell::RefCell;
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use meshrow_schema::quote;
+use foldhash::HashMap;
+use meshrow_schema::{lexer, quote};
 use parking_lot::Mutex;
 use rusqlite::functions::FunctionFlags;
 use rusqlite::{Connection, params_from_iter};
 
+use super::Unsupported;
 use crate::ValueRef;
-use crate::record::OwnedValues;
+use crate::record::{self, OwnedValues};
+
+/// Conditions mostly read a column with few values, so a group remembers this many results, for
+/// inputs up to this long.
+const MOST_KNOWN: usize = 256;
+const SHORT_BYTES: usize = 24;
+
+/// A column as SQL declares it, without its default and its `CHECK`s.
+pub(super) struct Declared {
+    pub slot: usize,
+    pub name: String,
+    /// Its type, collation and `NOT NULL`.
+    pub traits: String,
+    pub generation: Option<String>,
+    pub is_stored: bool,
+}
+
+/// The computed slots that depend on the same inputs. A change runs only the groups that it needs.
+pub(crate) struct Group {
+    /// Slots that records hold. Any that is generated is in an earlier group.
+    pub inputs: Vec<usize>,
+    pub outputs: Vec<usize>,
+    insert: String,
+    /// By a record of the inputs.
+    known: RefCell<HashMap<Vec<u8>, OwnedValues>>,
+}
 
 pub(super) struct Computer {
     conn: Connection,
-    insert: String,
     kept: Arc<Mutex<OwnedValues>>,
+    inputs: RefCell<Vec<u8>>,
 }
 
-/// A table, without its table constraints.
-pub(super) struct Copied<'a> {
-    pub name: &'a str,
-    pub definitions: Vec<String>,
-    pub is_strict: bool,
-    /// How many of its columns are not generated.
-    pub inputs: usize,
+/// The columns that an expression may read, also through those that are `computed`.
+fn columns_behind(
+    columns: &[Declared],
+    sql: &str,
+    is_computed: impl Fn(&Declared) -> bool,
+) -> Result<BTreeSet<usize>, Unsupported> {
+    let (mut found, mut pending) = (BTreeSet::new(), lexer::tokenize(sql));
+    while let Some(word) = pending.pop().map(|token| token.unquoted().to_ascii_lowercase()) {
+        match columns.iter().position(|column| column.name.eq_ignore_ascii_case(&word)) {
+            Some(at) if found.insert(at) && is_computed(&columns[at]) => {
+                pending.extend(columns[at].generation.iter().flat_map(|it| lexer::tokens(it)));
+            }
+            None if ["rowid", "_rowid_", "oid"].contains(&&*word) => {
+                return Err("an index's condition may read the rowid".into());
+            }
+            _ => {}
+        }
+    }
+    Ok(found)
+}
+
+/// A group, before its table is made.
+#[derive(Default)]
+struct Draft {
+    inputs: Vec<usize>,
+    generated: BTreeSet<usize>,
+    outputs: Vec<usize>,
+    checks: String,
 }
 
 impl Computer {
-    pub fn new(conn: Connection, table: &Copied<'_>, wanted: &[String]) -> rusqlite::Result<Self> {
+    /// `wanted` has the slot and the expression of each generated column, and then those of indexes.
+    pub fn new(
+        conn: Connection,
+        columns: &[Declared],
+        is_strict: bool,
+        wanted: &[(usize, String)],
+    ) -> Result<(Self, Vec<Group>), Unsupported> {
         let kept = Arc::new(Mutex::new(OwnedValues::default()));
-        let (shared, flags) = (kept.clone(), FunctionFlags::SQLITE_INNOCUOUS);
-        conn.create_scalar_function("_meshrow_keep", 1, flags | FunctionFlags::SQLITE_UTF8, {
-            move |call| {
-                shared.lock().push(call.get_raw(0));
-                Ok(true)
-            }
+        let (shared, flags) =
+            (kept.clone(), FunctionFlags::SQLITE_UTF8 | FunctionFlags::SQLITE_INNOCUOUS);
+        conn.create_scalar_function("_meshrow_keep", 1, flags, move |call| {
+            shared.lock().push(call.get_raw(0));
+            Ok(true)
         })?;
-        let checks =
-            String::from_iter(wanted.iter().map(|it| format!("CHECK (_meshrow_keep({it}))")));
-        let (name, definitions) = (quote(table.name), table.definitions.join(", "));
-        let strict = if table.is_strict { "STRICT" } else { "" };
-        conn.execute_batch(&format!(
-            "PRAGMA foreign_keys = OFF;
-             CREATE TABLE {name} (_meshrow_first ANY {checks} CHECK (0), {definitions}) {strict};
-             BEGIN"
-        ))?;
-        let insert =
-            format!("INSERT OR IGNORE INTO {name} VALUES (0{})", ",?".repeat(table.inputs));
-        conn.prepare_cached(&insert)?;
-        Ok(Self { conn, insert, kept })
+
+        let mut drafts = Vec::<Draft>::new();
+        for (slot, sql) in wanted {
+            let is_column = columns.iter().any(|column| column.slot == *slot);
+            let is_computed =
+                |it: &Declared| it.generation.is_some() && (is_column || !it.is_stored);
+            let read = columns_behind(columns, sql, is_computed)?.into_iter();
+            let (generated, inputs): (Vec<_>, _) = read.partition(|at| is_computed(&columns[*at]));
+            let at = drafts.iter().position(|draft| draft.inputs == inputs).unwrap_or_else(|| {
+                drafts.push(Draft { inputs, ..Draft::default() });
+                drafts.len() - 1
+            });
+            drafts[at].generated.extend(generated);
+            drafts[at].outputs.push(*slot);
+            drafts[at].checks += &format!("CHECK (_meshrow_keep({sql}))");
+        }
+
+        conn.set_prepared_statement_cache_capacity(drafts.len());
+        let mut groups = Vec::new();
+        for (number, Draft { inputs, generated, outputs, checks }) in drafts.into_iter().enumerate()
+        {
+            let mut list = format!("_meshrow_first ANY {checks} CHECK (0)");
+            for at in inputs.iter().chain(&generated) {
+                let Declared { name, traits, generation, .. } = &columns[*at];
+                list += &format!(", {} {traits}", quote(name));
+                list.extend(
+                    generation
+                        .iter()
+                        .filter(|_| generated.contains(at))
+                        .map(|it| format!(" AS ({it})")),
+                );
+            }
+            let strict = if is_strict { "STRICT" } else { "" };
+            conn.execute_batch(&format!("CREATE TABLE t{number} ({list}) {strict}"))?;
+            let insert =
+                format!("INSERT OR IGNORE INTO t{number} VALUES (0{})", ",?".repeat(inputs.len()));
+            conn.prepare(&insert)?;
+            let inputs = inputs.iter().map(|at| columns[*at].slot).collect();
+            groups.push(Group { inputs, outputs, insert, known: RefCell::default() });
+        }
+        conn.execute_batch("BEGIN")?;
+        Ok((Self { conn, kept, inputs: RefCell::default() }, groups))
     }
 
     /// Gives `None` if an expression raises an error. `out` is empty if a `NOT NULL` fails.
-    pub fn run(&mut self, columns: &[ValueRef<'_>], out: &mut OwnedValues) -> Option<()> {
+    pub fn run(&self, group: &Group, row: &[ValueRef<'_>], out: &mut OwnedValues) -> Option<()> {
+        let (key, known) = (&mut *self.inputs.borrow_mut(), &mut *group.known.borrow_mut());
+        let inputs = group.inputs.iter().map(|slot| row[*slot]);
+        key.clear();
+        record::encode(inputs.clone(), key);
+        let is_short = key.len() <= SHORT_BYTES;
+        if is_short && let Some(results) = known.get(key) {
+            out.copy_from(results);
+            return Some(());
+        }
         self.kept.lock().clear();
-        self.conn.prepare_cached(&self.insert).ok()?.execute(params_from_iter(columns)).ok()?;
+        self.conn.prepare_cached(&group.insert).ok()?.execute(params_from_iter(inputs)).ok()?;
         std::mem::swap(out, &mut self.kept.lock());
+        if is_short && known.len() < MOST_KNOWN && out.bytes() <= 4 * SHORT_BYTES {
+            known.insert(key.clone(), out.clone());
+        }
         Some(())
     }
 }

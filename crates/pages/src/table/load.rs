@@ -1,14 +1,11 @@
 //! Makes a table's plan from what SQLite says of it.
 
-use std::cell::RefCell;
-
-use meshrow_schema::lexer::{self, Token};
-use meshrow_schema::{IndexText, TableText, quote};
+use meshrow_schema::{IndexText, TableText, lexer, quote};
 use rusqlite::Connection;
 use rusqlite::limits::Limit;
 
 use super::column::Column;
-use super::computed::{Computer, Copied};
+use super::computed::{Computer, Declared};
 use super::{Index, Table};
 use crate::Tree;
 use crate::order::{Collation, Part};
@@ -50,24 +47,21 @@ impl Table {
         let text = TableText::of(&sql).ok_or("it has no column list")?;
         refuse_hidden_work(conn, name, &sql)?;
         let mut loader = Loader::new(conn, root)?;
-        loader.add_columns(name, text.is_strict)?;
+        loader.add_columns(name, &text)?;
         loader.add_indexes(name, text.has_rowid)?;
 
-        let Loader { mut table, names, expressions, .. } = loader;
+        let Loader { mut table, declared, expressions, .. } = loader;
         if !expressions.is_empty() {
             let mut own = Connection::open_in_memory()?;
             own.set_limit(Limit::SQLITE_LIMIT_LENGTH, conn.limit(Limit::SQLITE_LIMIT_LENGTH)?)?;
             set_up(&mut own)?;
-            let (sources, inputs) = (expressions.iter().chain(&text.generations), names.len());
-            let has_virtual = |index: &&Index| index.reads().any(|slot| table.is_virtual(slot));
-            let mut from =
-                Vec::from_iter(table.indexes.iter().filter(has_virtual).flat_map(Index::reads));
-            table.indexes_virtual_slots = !from.is_empty();
-            from.extend(columns_named(&names, sources)?.into_iter().chain([table.key[0]]));
-            table.computed_from = from;
-            let TableText { definitions, is_strict, .. } = text;
-            let copy = Copied { name, definitions, is_strict, inputs };
-            table.computer = Some(RefCell::new(Computer::new(own, &copy, &expressions)?));
+            let (computer, groups) = Computer::new(own, &declared, text.is_strict, &expressions)?;
+            for index in &mut table.indexes {
+                let lacked = index.reads().filter(|slot| !table.stored.contains(slot));
+                let group = |slot| groups.iter().position(|group| group.outputs.contains(&slot));
+                index.groups = lacked.filter_map(group).collect();
+            }
+            (table.computer, table.groups) = (Some(computer), groups);
         }
         Ok(table)
     }
@@ -93,28 +87,13 @@ fn refuse_hidden_work(conn: &Connection, name: &str, sql: &str) -> Result<()> {
     all(conn, select, name)?.pop().map_or(Ok(()), |(why,)| Err(Unsupported(why)))
 }
 
-/// The columns whose names appear in these expressions.
-fn columns_named<'a>(
-    names: &[String],
-    sql: impl Iterator<Item = &'a String>,
-) -> Result<Vec<usize>> {
-    let words = Vec::from_iter(sql.flat_map(|it| lexer::tokens(it)).map(|it| Token::unquoted(&it)));
-    let is_in = |list: &[String], name: &str| list.iter().any(|it| it.eq_ignore_ascii_case(name));
-    if ["rowid", "_rowid_", "oid"].iter().any(|it| is_in(&words, it) && !is_in(names, it)) {
-        return Err("an index's condition may read the rowid".into());
-    }
-    Ok((0..names.len()).filter(|at| is_in(&words, &names[*at])).collect())
-}
-
 struct Loader<'a> {
     conn: &'a Connection,
     table: Table,
-    /// Of the columns that are not generated.
-    names: Vec<String>,
-    /// Of each column, in SQLite's order.
-    slots: Vec<usize>,
-    /// Of each computed slot.
-    expressions: Vec<String>,
+    /// In SQLite's order.
+    declared: Vec<Declared>,
+    /// Each computed slot, and its expression.
+    expressions: Vec<(usize, String)>,
 }
 
 impl<'a> Loader<'a> {
@@ -128,46 +107,60 @@ impl<'a> Loader<'a> {
             indexes: Vec::new(),
             key_index: None,
             slots: 0,
-            computed_from: Vec::new(),
-            indexes_virtual_slots: false,
+            groups: Vec::new(),
             computer: None,
             most_bytes: conn.limit(Limit::SQLITE_LIMIT_LENGTH)? as usize,
         };
-        Ok(Self { conn, table, names: Vec::new(), slots: Vec::new(), expressions: Vec::new() })
+        Ok(Self { conn, table, declared: Vec::new(), expressions: Vec::new() })
     }
 
     fn add_computed(&mut self, expression: String) -> usize {
-        self.expressions.push(expression);
+        self.expressions.push((self.table.slots, expression));
         self.table.slots += 1;
         self.table.slots - 1
     }
 
-    fn add_columns(&mut self, table: &str, is_strict: bool) -> Result<()> {
+    fn add_columns(&mut self, table: &str, text: &TableText) -> Result<()> {
         const ORDINARY: u8 = 0;
         const VIRTUAL: u8 = 2;
+        let (texts, is_strict) = (&text.columns, text.is_strict);
         let select = "SELECT hidden, name, type, \"notnull\", dflt_value, pk
                       FROM pragma_table_xinfo(?, 'main') ORDER BY cid";
         let columns: Vec<(u8, String, String, bool, Option<String>, u32)> =
             all(self.conn, select, table)?;
+        if !columns
+            .iter()
+            .map(|it| it.0 == ORDINARY)
+            .eq(texts.iter().map(|it| it.generation.is_none()))
+        {
+            return Err("its columns cannot be parsed".into());
+        }
         self.table.slots = columns.iter().filter(|it| it.0 == ORDINARY).count() + 1;
         let has_defaults = columns.iter().any(|it| it.4.is_some());
         let scratch = has_defaults.then(Connection::open_in_memory).transpose()?;
         let mut key = Vec::new();
-        for (kind, name, declared, not_null, default, place_in_key) in columns {
+        for (column, text) in columns.into_iter().zip(texts) {
+            let (kind, name, declared, not_null, default, place_in_key) = column;
             let mut column = Column::new(&declared, is_strict, not_null);
             if let Some((scratch, sql)) = scratch.as_ref().zip(default) {
                 column.set_default(scratch, &sql)?;
             }
+            let traits = format!(
+                "{} COLLATE {} {}",
+                if is_strict { &declared } else { column.plain_type() },
+                quote(text.collation.as_deref().unwrap_or("BINARY")),
+                if not_null { "NOT NULL" } else { "" }
+            );
             let slot = if kind == ORDINARY {
                 self.table.columns.push(column);
-                self.names.push(name);
-                self.names.len() - 1
+                self.table.columns.len() - 1
             } else {
                 self.table.generated.push(column);
                 self.add_computed(quote(&name))
             };
-            self.slots.push(slot);
-            self.table.stored.extend((kind != VIRTUAL).then_some(slot));
+            let (generation, is_stored) = (text.generation.clone(), kind != VIRTUAL);
+            self.declared.push(Declared { slot, name, traits, generation, is_stored });
+            self.table.stored.extend(is_stored.then_some(slot));
             key.extend((place_in_key > 0).then_some((place_in_key, slot)));
         }
         key.sort_unstable();
@@ -226,13 +219,19 @@ impl<'a> Loader<'a> {
             let collation = Collation::named(collation).ok_or_else(unknown)?;
             parts.push(Part { collation, descends: *descends });
             slots.push(match *column {
-                0.. => self.slots[*column as usize],
+                0.. => self.declared[*column as usize].slot,
                 ROWID => self.table.rowid_slot(),
                 _ => self.add_computed(guarded(terms.get(at).ok_or("an index cannot be parsed")?)),
             });
         }
         let condition = condition.is_some().then(|| self.add_computed(guarded("1")));
-        let index = Index { name, tree: Tree { root, parts: parts.into() }, slots, condition };
+        let index = Index {
+            name,
+            tree: Tree { root, parts: parts.into() },
+            slots,
+            condition,
+            groups: Vec::new(),
+        };
         Ok((index, values.iter().filter(|it| it.3).count()))
     }
 }

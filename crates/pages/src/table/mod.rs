@@ -7,14 +7,19 @@ mod column;
 mod computed;
 mod load;
 
-use std::cell::RefCell;
-
 use self::column::Column;
-use self::computed::Computer;
+use self::computed::{Computer, Group};
 pub use self::load::Unsupported;
 use crate::error::Parsed;
-use crate::record::{self, OwnedValues, ValueList};
+use crate::record::{self, OwnedValues, ValueList, is_identical};
 use crate::{Entry, Kind, Outcome, Result, Tree, ValueRef};
+
+/// Stands in a slot that has no value yet. No column admits it, and SQLite never computes it.
+const UNSET: ValueRef<'static> = ValueRef::Real(f64::NAN);
+
+fn is_unset(value: &ValueRef<'_>) -> bool {
+    matches!(value, ValueRef::Real(number) if number.is_nan())
+}
 
 /// It is good until the schema changes. A column's number is its place among those that are not generated.
 pub struct Table {
@@ -28,11 +33,8 @@ pub struct Table {
     /// The index that leads from a key to its rowid, if one must.
     pub(crate) key_index: Option<Tree>,
     slots: usize,
-    /// The slots whose change needs the computed ones: those that they may depend on, those that share an
-    /// index with a virtual one, and the key's.
-    pub(crate) computed_from: Vec<usize>,
-    pub(crate) indexes_virtual_slots: bool,
-    computer: Option<RefCell<Computer>>,
+    pub(crate) groups: Vec<Group>,
+    computer: Option<Computer>,
     /// SQLite refuses a longer record.
     pub(crate) most_bytes: usize,
 }
@@ -44,9 +46,26 @@ pub(crate) struct Index {
     slots: Vec<usize>,
     /// The slot that is 1 for the rows of a partial index.
     condition: Option<usize>,
+    /// The groups that compute what it reads and records lack.
+    groups: Vec<usize>,
+}
+
+#[inline]
+fn differ(
+    old: &[ValueRef<'_>],
+    new: &[ValueRef<'_>],
+    mut slots: impl Iterator<Item = usize>,
+) -> bool {
+    old.len() != new.len() || slots.any(|slot| !is_identical(old[slot], new[slot]))
 }
 
 impl Index {
+    /// Whether the two rows may have different entries. A row that does not exist has no slots.
+    #[inline]
+    pub fn may_differ(&self, old: &[ValueRef<'_>], new: &[ValueRef<'_>]) -> bool {
+        differ(old, new, self.reads())
+    }
+
     pub fn reads(&self) -> impl Iterator<Item = usize> {
         self.slots.iter().copied().chain(self.condition)
     }
@@ -88,11 +107,11 @@ impl Table {
         cells: impl IntoIterator<Item = (usize, ValueRef<'c>)>,
         out: &mut Vec<u8>,
     ) -> Outcome {
-        let (mut computed, start) = (OwnedValues::default(), out.len());
+        let (mut computed, start) = (Vec::new(), out.len());
         let (mut admitted, mut row) = (ValueList::new(), ValueList::new());
         let done = (self.admit_key(key, &mut admitted))
             .and_then(|()| self.new_row(&admitted, cells, &mut row))
-            .and_then(|()| self.compute(&mut row, &mut computed, |_| true))
+            .and_then(|()| self.compute_new(&[], &mut row, &mut computed))
             .and_then(|()| self.encode_row(&row, out));
         out.truncate(done.map_or(start, |()| out.len()));
         done.map_or(Outcome::Declined, |()| Outcome::Done)
@@ -107,11 +126,6 @@ impl Table {
     #[inline]
     fn alias(&self) -> Option<usize> {
         (self.tree.kind() == Kind::Rowid && self.key_index.is_none()).then(|| self.key[0])
-    }
-
-    /// Whether an entry alone does not give this slot.
-    pub(crate) fn is_virtual(&self, slot: usize) -> bool {
-        slot > self.rowid_slot() && !self.stored.contains(&slot)
     }
 
     pub(crate) fn admit_key<'a, 'k: 'a>(
@@ -142,9 +156,9 @@ impl Table {
             && self.alias().is_none_or(|slot| row[slot] == key[0])
     }
 
-    /// Fills the slots that are not virtual. Gives `None` if the record is malformed.
+    /// Fills the slots that an entry holds. Gives `None` if the record is malformed.
     pub(crate) fn decode<'a>(&'a self, entry: Entry<'a>, row: &mut ValueList<'a>) -> Option<()> {
-        row.resize(self.slots, ValueRef::Null);
+        row.resize(self.slots, UNSET);
         let (mut values, row) = (record::values(entry.record), &mut row[..]);
         for &slot in &self.stored {
             row[slot] = values.next().or_else(|| self.columns.get(slot)?.in_older_rows())?;
@@ -163,10 +177,7 @@ impl Table {
         cells: impl IntoIterator<Item = (usize, ValueRef<'c>)>,
         row: &mut ValueList<'a>,
     ) -> Option<()> {
-        // No column admits this, so it can mark those that have no value yet.
-        row.resize(self.columns.len(), ValueRef::Real(f64::NAN));
-        let is_unset = |value: &ValueRef<'_>| matches!(value, ValueRef::Real(it) if it.is_nan());
-        row.resize(self.slots, ValueRef::Null);
+        row.resize(self.slots, UNSET);
         self.key.iter().zip(key).for_each(|(slot, value)| row[*slot] = *value);
         for (slot, value) in cells {
             let column = self.columns.get(slot)?;
@@ -197,19 +208,62 @@ impl Table {
         (!assigns_key || self.has_key(row, key)).then_some(())
     }
 
-    /// Fills those of the computed slots that are wanted.
-    pub(crate) fn compute<'a>(
+    /// Gives `new` the computed slots of `old`, if that exists, and computes those whose inputs differ.
+    pub(crate) fn compute_new<'a>(
         &self,
-        row: &mut [ValueRef<'a>],
-        computed: &'a mut OwnedValues,
-        is_wanted: impl Fn(usize) -> bool,
+        old: &[ValueRef<'a>],
+        new: &mut [ValueRef<'a>],
+        room: &'a mut Vec<OwnedValues>,
     ) -> Option<()> {
-        let Some(computer) = &self.computer else { return Some(()) };
-        computer.borrow_mut().run(&row[..self.columns.len()], computed)?;
-        for (at, slot) in (self.rowid_slot() + 1..self.slots).enumerate() {
-            let value = computed.get(at)?;
-            if is_wanted(slot) {
-                row[slot] = self.generated.get(at).map_or(Some(value), |it| it.admit(value))?;
+        new.iter_mut().zip(old).skip(self.rowid_slot()).for_each(|(new, old)| *new = *old);
+        for (group, room) in self.groups_with(room) {
+            if differ(old, new, group.inputs.iter().copied()) {
+                group.outputs.iter().for_each(|slot| new[*slot] = UNSET);
+                self.compute(group, [new, &mut []], room)?;
+            }
+        }
+        Some(())
+    }
+
+    /// Then computes what these indexes still need of both rows, unless their entries must be the same.
+    pub(crate) fn compute_old<'a>(
+        &self,
+        indexes: &[Index],
+        [old, new]: [&mut [ValueRef<'a>]; 2],
+        room: &'a mut Vec<OwnedValues>,
+    ) -> Option<()> {
+        for (at, (group, room)) in self.groups_with(room).enumerate() {
+            if indexes.iter().any(|index| index.groups.contains(&at) && index.may_differ(old, new))
+            {
+                self.compute(group, [old, new], room)?;
+            }
+        }
+        Some(())
+    }
+
+    fn groups_with<'a>(
+        &self,
+        room: &'a mut Vec<OwnedValues>,
+    ) -> impl Iterator<Item = (&Group, &'a mut OwnedValues)> {
+        room.resize_with(room.len().max(self.groups.len()), OwnedValues::default);
+        self.groups.iter().zip(room)
+    }
+
+    /// Runs a group on the first row, and fills those of its slots that are unset in either.
+    fn compute<'a>(
+        &self,
+        group: &Group,
+        mut rows: [&mut [ValueRef<'a>]; 2],
+        results: &'a mut OwnedValues,
+    ) -> Option<()> {
+        self.computer.as_ref()?.run(group, rows[0], results)?;
+        for (at, &slot) in group.outputs.iter().enumerate() {
+            let (value, column) =
+                (results.get(at)?, self.generated.get(slot - self.rowid_slot() - 1));
+            for place in
+                rows.iter_mut().filter_map(|row| row.get_mut(slot)).filter(|it| is_unset(it))
+            {
+                *place = column.map_or(Some(value), |column| column.admit(value))?;
             }
         }
         Some(())

@@ -76,6 +76,18 @@ fn an_update_writes_neither_the_overflow_pages_nor_the_indexes_that_it_leaves_al
 }
 
 #[test]
+fn an_index_may_name_its_table_and_quote_its_columns() {
+    let mut case = case(
+        r#"CREATE TABLE t (k PRIMARY KEY, "a ""b" TEXT COLLATE [nocase] CHECK ("a ""b" != k));
+           CREATE INDEX i ON t (lower([a "b]) DESC) WHERE main.t."a ""b" = 'x.y' AND k > -.5"#,
+    );
+    let outcome =
+        case.editor.upsert(&mut case.store, &case.table, [Integer(1)], [(1, Text(b"X.Y"))]);
+    assert_eq!(outcome.unwrap(), Outcome::Done);
+    assert_eq!(case.number("SELECT count(*) FROM t"), 1);
+}
+
+#[test]
 fn times_and_uuids_go_straight_into_their_numeric_columns() {
     let Case { store, table, editor, .. } =
         &mut case("CREATE TABLE t (k UUID PRIMARY KEY, at TIMESTAMP)");

@@ -3,15 +3,12 @@
 //! The list is a chain of *trunks*. Each has the next one's number, a count of *leaves*, and their numbers.
 
 use crate::error::damaged;
+use crate::header::{self, FIRST_TRUNK, FREE_PAGES, PAGE_COUNT};
 use crate::{Error, Pages, PagesMut, Result};
 
 /// SQLite never uses the page that holds this byte of the file.
 pub const LOCK_BYTE: usize = 1 << 30;
 
-/// Fields of the first page.
-const PAGE_COUNT: usize = 28;
-const FIRST_TRUNK: usize = 32;
-const FREE_PAGES: usize = 36;
 /// Fields of a trunk.
 const NEXT_TRUNK: usize = 0;
 const LEAF_COUNT: usize = 4;
@@ -29,6 +26,25 @@ pub(crate) fn put32(bytes: &mut [u8], at: usize, value: u32) {
     bytes[at..at + 4].copy_from_slice(&value.to_be_bytes());
 }
 
+/// A page that lists free ones.
+pub struct Trunk<'a>(pub &'a [u8]);
+
+impl Trunk<'_> {
+    /// Zero in the last.
+    pub fn next(&self) -> u32 {
+        get32(self.0, NEXT_TRUNK)
+    }
+
+    pub fn leaves(&self) -> impl ExactSizeIterator<Item = u32> {
+        let places = self.0[LEAVES..].as_chunks().0.iter().copied();
+        places.take(get32(self.0, LEAF_COUNT) as usize).map(u32::from_be_bytes)
+    }
+
+    pub fn used_bytes(&self) -> usize {
+        LEAVES + 4 * self.leaves().len()
+    }
+}
+
 /// What the first page says.
 pub(crate) struct Space {
     pub len: u32,
@@ -40,7 +56,8 @@ pub(crate) struct Space {
 impl Space {
     pub fn read(pages: &mut impl Pages) -> Result<Self> {
         let (lock_page, first) = ((LOCK_BYTE / pages.page_size()) as u32 + 1, pages.read(1)?);
-        let [len, trunk, free] = [PAGE_COUNT, FIRST_TRUNK, FREE_PAGES].map(|at| get32(first, at));
+        let [len, trunk, free] =
+            [PAGE_COUNT, FIRST_TRUNK, FREE_PAGES].map(|at| header::get(first, at));
         let space = Self { len, trunk, free, lock_page };
         match free < len && if free == 0 { trunk == 0 } else { space.has(trunk) } {
             true => Ok(space),
@@ -55,9 +72,9 @@ impl Space {
 
     fn write(&self, pages: &mut impl PagesMut) -> Result<()> {
         let first = pages.write(1)?;
-        put32(first, PAGE_COUNT, self.len);
-        put32(first, FIRST_TRUNK, self.trunk);
-        put32(first, FREE_PAGES, self.free);
+        header::set(first, PAGE_COUNT, self.len);
+        header::set(first, FIRST_TRUNK, self.trunk);
+        header::set(first, FREE_PAGES, self.free);
         Ok(())
     }
 }

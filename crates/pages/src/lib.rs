@@ -11,6 +11,7 @@ mod btree;
 mod editor;
 mod error;
 mod free;
+pub mod header;
 mod index_build;
 mod index_changes;
 mod order;
@@ -22,10 +23,12 @@ pub mod wal;
 
 pub use rusqlite::types::ValueRef;
 
-pub use self::btree::{Builder, Cursor, Entry, Kind, Tree, clear_tree, create_tree, drop_tree};
+pub use self::btree::{
+    Builder, Cursor, Entry, Kind, LoosePage, Tree, clear_tree, create_tree, drop_tree,
+};
 pub use self::editor::{Editor, Found, Indexes, Outcome};
 pub use self::error::{Error, Result};
-pub use self::free::LOCK_BYTE;
+pub use self::free::{LOCK_BYTE, Trunk};
 pub use self::index_build::build_index;
 pub use self::sort::{Sorted, Sorter, Sorting};
 pub use self::source::{Memory, Pages, PagesMut};

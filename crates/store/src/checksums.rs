@@ -9,6 +9,7 @@ use std::io;
 use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
 use std::sync::atomic::{AtomicBool, AtomicU32, AtomicUsize};
 
+pub(crate) use meshrow_pages::LOCK_BYTE;
 use parking_lot::Mutex;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
@@ -19,9 +20,6 @@ use crate::seal;
 
 /// Zero stands for a page that nothing is known of.
 pub(crate) type Checksum = u32;
-
-/// SQLite never uses the page that holds this byte of the file.
-pub(crate) const LOCK_BYTE: usize = 1 << 30;
 
 pub(crate) fn checksum(page: &[u8]) -> Checksum {
     from_hash(hash(page))

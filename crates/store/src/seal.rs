@@ -6,14 +6,14 @@
 
 use std::ops::Range;
 
+use meshrow_pages::header::{self, MAGIC};
+pub(crate) use meshrow_pages::header::{BYTES as HEADER_BYTES, PAGE_COUNT};
 use meshrow_pages::wal::by_pairs;
 use xxhash_rust::xxh3::xxh3_64;
 
-const MAGIC: &[u8] = b"SQLite format 3\0";
-pub(crate) const HEADER_BYTES: usize = 100;
 /// SQLite only reads a file whose write version is over 2, and refuses one whose read version is.
-const WRITE_VERSION: usize = 18;
-const READ_VERSION: usize = 19;
+const WRITE_VERSION: usize = header::VERSIONS.start;
+const READ_VERSION: usize = WRITE_VERSION + 1;
 pub(crate) const WAL_MODE: u8 = 2;
 pub(crate) const UNKNOWN_VERSION: u8 = 3;
 /// The read versions of a [guarded](crate::durable::second_names) file, in place of [`WAL_MODE`]. With the
@@ -21,15 +21,15 @@ pub(crate) const UNKNOWN_VERSION: u8 = 3;
 pub(crate) const STANDS_ALONE: u8 = 1;
 const NEEDS_WAL: u8 = 4;
 /// The first bytes of SQLite's count of changes, and of its copy of that.
-const CHANGES: usize = 24;
-const CHANGES_COPY: usize = 92;
-pub(crate) const PAGE_COUNT: Range<usize> = 28..32;
+const CHANGES: usize = header::CHANGES.start;
+const CHANGES_COPY: usize = header::CHANGES_COPY.start;
 /// These three fill the bytes that SQLite's header keeps for expansion.
 const DIGEST: Range<usize> = 72..80;
 const COMMITS: Range<usize> = 80..84;
 const FILLER: Range<usize> = 84..92;
 /// Counters that SQLite's backup call changes in a copy.
-const COUNTERS: [Range<usize>; 3] = [24..28, 40..44, 92..100];
+const COUNTERS: [Range<usize>; 3] =
+    [header::CHANGES, header::SCHEMA_COOKIE, CHANGES_COPY..HEADER_BYTES];
 
 /// No other page begins so, in a file of under 2 TB.
 pub(crate) fn is_first_page(page: &[u8]) -> bool {

@@ -12,15 +12,15 @@ use crate::free::{get32, put32};
 use crate::record::take_varint;
 
 /// Fields of the header.
-const FIRST_BLOCK: usize = 1;
-const CELLS: usize = 3;
-const CONTENT: usize = 5;
+pub(super) const FIRST_BLOCK: usize = 1;
+pub(super) const CELLS: usize = 3;
+pub(super) const CONTENT: usize = 5;
 const FRAGMENTS: usize = 7;
 const RIGHT: usize = 8;
 
 /// A free block begins with the next one's offset and its own length. No cell is smaller, and any
 /// smaller hole is a *fragment*.
-const LEAST_BLOCK: usize = 4;
+pub(super) const LEAST_BLOCK: usize = 4;
 const MOST_FRAGMENTS: usize = 60;
 
 /// How a page's cells are laid out.
@@ -49,18 +49,18 @@ pub(super) struct Chain {
 
 impl Format {
     #[inline(always)]
-    fn flag(self) -> u8 {
+    pub fn flag(self) -> u8 {
         8 * u8::from(self.is_leaf) + if self.kind == Kind::Rowid { 5 } else { 2 }
     }
 
     #[inline(always)]
-    fn child_len(self) -> usize {
+    pub fn child_len(self) -> usize {
         if self.is_leaf { 0 } else { 4 }
     }
 
     /// Where the offset of this cell is.
     #[inline(always)]
-    fn pointer(self, cell: usize) -> usize {
+    pub fn pointer(self, cell: usize) -> usize {
         RIGHT + self.child_len() + 2 * cell
     }
 

@@ -6,23 +6,21 @@
 use std::ops::Range;
 use std::os::unix::fs::FileExt;
 
+use meshrow_pages::header;
 use rusqlite::{Connection, Transaction, TransactionBehavior};
 
 use super::hold::{Hold, wal_changed};
 use super::index::Index;
 use super::wal::Wal;
 use crate::mapped::Mapped;
-use crate::{Error, Result, seal};
+use crate::{Error, Result};
 
 const LOT_BYTES: usize = 256 << 10;
 /// Where the first page says its size, the file's format and whose file it is.
-const MUST_MATCH: [Range<usize>; 3] = [16..18, 60..64, 68..72];
-/// Both are 2 in a file with a write-ahead log.
-const JOURNAL_MODE: Range<usize> = 18..20;
+const MUST_MATCH: [Range<usize>; 3] =
+    [header::PAGE_SIZE, header::USER_VERSION, header::APPLICATION_ID];
 /// A connection without the log drops its cache when this count changes, so it must never go back.
-const CHANGE_COUNTS: [Range<usize>; 2] = [24..28, 92..96];
-/// Connections read the schema again when this changes.
-const SCHEMA_COOKIE: Range<usize> = 40..44;
+const CHANGE_COUNTS: [Range<usize>; 2] = [header::CHANGES, header::CHANGES_COPY];
 
 pub(super) struct RawCommit<'a> {
     /// Holds the write lock. The writer's own connection would not see that its cache is stale.
@@ -122,17 +120,17 @@ impl<'a> RawCommit<'a> {
     pub fn finish(self, first: &[u8], len: u32) -> Result<u32> {
         let cookie: i32 = self.lock.pragma_query_value(None, "schema_version", |row| row.get(0))?;
         let mut first = first.to_vec();
-        first[SCHEMA_COOKIE].copy_from_slice(&cookie.wrapping_add(1).to_be_bytes());
+        first[header::SCHEMA_COOKIE].copy_from_slice(&cookie.wrapping_add(1).to_be_bytes());
         self.end_with(first, len)
     }
 
     /// The same, for a commit that leaves the schema as it is.
     pub fn end_with(mut self, mut first: Vec<u8>, len: u32) -> Result<u32> {
-        first[JOURNAL_MODE].fill(2);
+        first[header::VERSIONS].fill(2);
         for count in CHANGE_COUNTS {
             first[count.clone()].copy_from_slice(&self.old_first[count]);
         }
-        first[seal::PAGE_COUNT].copy_from_slice(&len.to_be_bytes());
+        first[header::PAGE_COUNT].copy_from_slice(&len.to_be_bytes());
         let checksums = self.main.checksums();
         checksums.ahead.claim(self.frames() + 1);
         checksums.seal(self.frames(), &mut first)?;

@@ -148,7 +148,7 @@ impl Frames {
             out.flush()?;
             checksums.notes.lock().add(*start, notes);
             self.main.record_commit().transpose()?;
-            Index::of(&self.file.lock())?.append(pages, len, *sum)
+            Result::<()>::Ok(Index::of(&self.file.lock())?.append(pages, len, *sum)?)
         };
         show().inspect_err(|_| checksums.on_failed_commit())?;
         checksums.on_shown();

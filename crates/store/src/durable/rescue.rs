@@ -10,9 +10,10 @@ use std::os::unix::fs::FileExt;
 use std::path::Path;
 
 use memmap2::MmapMut;
+use meshrow_pages::{Kind, LoosePage, header};
 
 use super::journal::{self, Folder, if_there};
-use super::remnants::{INDEX_LEAF, Node, TABLE_LEAF, number};
+use super::remnants::link;
 use super::repair::{Choice, last_hashes, newest_whole, patches};
 use super::state::{State, Verdict};
 use super::wal::{Wal, beside};
@@ -21,6 +22,7 @@ use crate::checksums::{LOCK_BYTE, checksum, from_hash};
 use crate::mapped::Mapped;
 use crate::{Error, Result, seal};
 
+const INDEX_LEAF: u8 = 10;
 /// The length of a record of `NULL`s. It fits into the place of any cell that overflows.
 const NULLS_BYTES: u8 = 127;
 
@@ -45,7 +47,8 @@ pub fn rescue(path: &Path, copy: &Path, keeps_damage: bool) -> Result<Option<Res
     if !is_sealed || fence::is_served(&file)? {
         return Ok(None);
     }
-    let size = number::<2>(&header, 16).filter(|size| *size >= 2048 && size.is_power_of_two());
+    let size = Some(header::get(&header, header::PAGE_SIZE) as usize)
+        .filter(|size| *size >= 2048 && size.is_power_of_two());
     let size = size.ok_or_else(|| Error::Damaged("its header is wrong".into()))?;
     let wal = beside(copy, "-frames");
     io::copy(&mut file, &mut File::create_new(copy)?)?;
@@ -135,7 +138,7 @@ fn skip_wrong_pages(pages: &mut [&mut [u8]], right: &State) -> usize {
         at * size != LOCK_BYTE && checksum(pages[at]) != right.get(*page)
     };
     let wrong: BTreeSet<_> = (2..=pages.len() as u32).filter(is_wrong).collect();
-    let next: Vec<_> = pages.iter().map(|page| number::<4>(page, 0).unwrap_or(0) as u32).collect();
+    let next: Vec<_> = pages.iter().map(|page| link(page)).collect();
     let is_spoilt = |(start, len): (u32, usize)| {
         let follow = |page: &u32| next.get(page.checked_sub(1)? as usize).copied();
         let chain = std::iter::successors(Some(start), follow);
@@ -148,16 +151,15 @@ fn skip_wrong_pages(pages: &mut [&mut [u8]], right: &State) -> usize {
             bytes.fill(0);
             bytes[..10].copy_from_slice(&[INDEX_LEAF, 0, 0, 0, 1, high, low, 0, high, low]);
             put_nulls(&mut bytes[cell..]);
-        } else if let Some(node) = Node::of(page, bytes) {
+        } else if let Some(node) = LoosePage::of(page, bytes) {
             // A long value goes on in other pages, which SQLite reads without looking at them.
-            for pointer in node.pointers.clone().step_by(2) {
-                if node.overflow(bytes, pointer).is_some_and(is_spoilt) {
-                    let cell = number::<2>(bytes, pointer).unwrap_or(0);
-                    match node.kind {
+            for cell in 0..node.cells {
+                if node.overflow(bytes, cell).is_some_and(is_spoilt) {
+                    let body = node.body_at(bytes, cell).unwrap_or(0);
+                    match node.kind() {
                         // Only the schema and the node's own tables have rowids.
-                        TABLE_LEAF => bytes.fill(0),
-                        INDEX_LEAF => put_nulls(&mut bytes[cell..]),
-                        _ => put_nulls(&mut bytes[cell + 4..]),
+                        Kind::Rowid => bytes.fill(0),
+                        Kind::Index => put_nulls(&mut bytes[body..]),
                     }
                 }
             }

@@ -17,19 +17,16 @@ use std::io;
 use std::os::unix::fs::FileExt;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst};
 
+use meshrow_pages::header::{self, FIRST_TRUNK, FREE_PAGES};
 use rusqlite::Connection;
 
 use super::commit::RawCommit;
 use super::hold::commit_nothing;
-use super::wal::word;
 use crate::checksums::LOCK_BYTE;
 use crate::mapped::Mapped;
 use crate::{Result, seal};
 
 pub(super) const PADDING_PAGES: u32 = 2;
-/// Where the header has the first page of SQLite's list of free pages, and their count.
-const FIRST_TRUNK: usize = 32;
-const FREE_PAGES: usize = 36;
 
 /// Of one database.
 #[derive(Default)]
@@ -140,23 +137,23 @@ impl Padding {
             return Ok(());
         };
         let (commit, mut first) = self.begin(writer)?;
-        let free = word(&first, FREE_PAGES) - PADDING_PAGES;
-        put_words(&mut first, FIRST_TRUNK, [old_trunk, free]);
+        let free = header::get(&first, FREE_PAGES) - PADDING_PAGES;
+        put_words(&mut first, FIRST_TRUNK.start, [old_trunk, free]);
         commit.end_with(first, old_len).map(drop)
     }
 
     fn add(&self, writer: &Connection) -> Result<Added> {
         let (mut commit, mut first) = self.begin(writer)?;
         let (size, old_len, old_trunk) =
-            (first.len(), seal::pages(&first), word(&first, FIRST_TRUNK));
+            (first.len(), seal::pages(&first), header::get(&first, FIRST_TRUNK));
         let after = |page: u32| page + 1 + u32::from(page as usize * size == LOCK_BYTE);
         let (trunk, leaf, mut page) = (after(old_len), after(after(old_len)), vec![0; size]);
         commit.add(leaf, &page)?;
         // A trunk has the next trunk's number, a count of leaves, and their numbers.
         put_words(&mut page, 0, [old_trunk, 1, leaf]);
         commit.add(trunk, &page)?;
-        let free = word(&first, FREE_PAGES) + PADDING_PAGES;
-        put_words(&mut first, FIRST_TRUNK, [trunk, free]);
+        let free = header::get(&first, FREE_PAGES) + PADDING_PAGES;
+        put_words(&mut first, FIRST_TRUNK.start, [trunk, free]);
         commit.end_with(first, leaf)?;
         let commit = self.main.checksums().last_shown();
         Ok(Added { commit, pages: [trunk, leaf], old_len, old_trunk })

@@ -11,6 +11,7 @@ use std::path::Path;
 use std::sync::atomic::{AtomicU32, Ordering::SeqCst};
 use std::sync::{Arc, OnceLock, Weak};
 
+use meshrow_pages::{Trunk, header};
 use parking_lot::Mutex;
 use rusqlite::Connection;
 
@@ -22,8 +23,6 @@ use crate::{Error, Result, alarm, seal};
 const WRITE_BYTES: usize = 256 << 10;
 /// The place of a page that holds nothing. It reads as zeros, which cost nothing to send.
 const FREE: u32 = u32::MAX;
-/// Which word of the first page names the first page of SQLite's list of free ones.
-const FIRST_TRUNK: usize = 8;
 
 /// Reading takes no lock, so a thread of the lowest priority cannot hold up a checkpoint.
 pub struct PageSnapshot {
@@ -156,17 +155,15 @@ impl PageSnapshot {
 
     /// Pruning leaves up to a third of a file free, and full of old bytes.
     fn blank_free_pages(&self) -> io::Result<()> {
-        let words = |page: u32| {
-            let bytes = self.page(page)?;
-            let words = bytes.as_chunks().0.iter().copied().map(u32::from_be_bytes);
-            io::Result::Ok(words.collect::<Vec<_>>())
-        };
-        let (mut trunk, mut seen) = (words(1)?[FIRST_TRUNK], foldhash::HashSet::default());
-        while self.place(trunk).is_some() && seen.insert(trunk) {
-            let words = words(trunk)?;
-            let leaves = words[2..].iter().take(words[1] as usize);
-            leaves.filter_map(|leaf| self.place(*leaf)).for_each(|it| it.store(FREE, SeqCst));
-            trunk = words[0];
+        let mut next = header::get(&self.page(1)?, header::FIRST_TRUNK);
+        let mut seen = foldhash::HashSet::default();
+        while self.place(next).is_some() && seen.insert(next) {
+            let trunk = Trunk(&self.page(next)?);
+            trunk
+                .leaves()
+                .filter_map(|leaf| self.place(leaf))
+                .for_each(|it| it.store(FREE, SeqCst));
+            next = trunk.next();
         }
         Ok(())
     }

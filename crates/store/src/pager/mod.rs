@@ -11,10 +11,10 @@ mod slots;
 mod sql;
 
 use std::collections::hash_map::Entry;
-use std::ops::Range;
 use std::{io, slice};
 
 use foldhash::HashMap;
+use meshrow_pages::header::{SCHEMA_COOKIE, VERSIONS};
 
 pub(crate) use self::joint::Joint;
 use self::slots::Slots;
@@ -26,10 +26,6 @@ use crate::{Error, seal};
 const MOST_PLACES: usize = 1 << 14;
 /// A small table stays in the processor's cache from batch to batch.
 const KEPT_PLACES: usize = 200;
-
-/// Fields of the first page. With versions of 1, SQLite looks for no write-ahead log.
-const VERSIONS: Range<usize> = 18..20;
-const SCHEMA_COOKIE: Range<usize> = 40..44;
 
 /// The committed pages, and where a batch goes. A page that fails its check gives
 /// [`io::ErrorKind::InvalidData`].
@@ -182,6 +178,7 @@ impl Pager {
             self.forget_places();
             let mut first = vec![0; self.size];
             self.base.read(1, &mut first)?;
+            // SQLite then looks for no write-ahead log.
             first[VERSIONS].fill(1);
             seal::set_changes(&mut first, seal::changes(&self.first));
             self.set_first(&first);

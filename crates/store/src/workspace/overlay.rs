@@ -7,6 +7,7 @@ use std::path::PathBuf;
 use std::sync::Arc;
 
 use foldhash::{HashMap, HashSet};
+use meshrow_pages::header::{CHANGES, CHANGES_COPY, PAGE_COUNT, VERSIONS};
 
 use super::snapshot::Snapshot;
 use crate::Result;
@@ -14,12 +15,6 @@ use crate::budget::PageFile;
 use crate::durable::Pages;
 
 const JOURNAL_BLOCK_BYTES: u64 = 4 << 10;
-
-/// Fields of a SQLite file's header.
-const VERSIONS: Range<usize> = 18..20;
-const CHANGE_COUNT: Range<usize> = 24..28;
-const PAGE_COUNT: Range<usize> = 28..32;
-const PAGE_COUNT_VALID_FOR: Range<usize> = 92..96;
 
 pub(super) struct Overlay {
     pub base: Option<Snapshot>,
@@ -54,7 +49,7 @@ impl Overlay {
     pub fn clear(&mut self) -> Result<()> {
         if self.len > 0 {
             let mut count = [0; 4];
-            self.read(CHANGE_COUNT.start as u64, &mut count)?;
+            self.read(CHANGES.start as u64, &mut count)?;
             self.change_count = u32::from_be_bytes(count);
         }
         (self.len, self.places) = (0, HashMap::default());
@@ -89,9 +84,9 @@ impl Overlay {
         // The copy has no write-ahead log. A new count makes SQLite drop the pages in its cache.
         let count = self.change_count.wrapping_add(1).to_be_bytes();
         header[VERSIONS].fill(1);
-        header[CHANGE_COUNT].copy_from_slice(&count);
+        header[CHANGES].copy_from_slice(&count);
         header[PAGE_COUNT].copy_from_slice(&pages.to_be_bytes());
-        header[PAGE_COUNT_VALID_FOR].copy_from_slice(&count);
+        header[CHANGES_COPY].copy_from_slice(&count);
         Ok(self.write(0, &header)?)
     }
 

@@ -84,6 +84,13 @@ fn upgrade_as_one_fleet(variable: &str, old_format: u32) {
     upgrade_under_load(variable, |nodes, upgraded| {
         if done.replace(done.get() + 1) + 1 < NODES {
             assert!(nodes.iter().all(|node| node.status()["format"] == old_format));
+            let (node, other) = (&nodes[upgraded], (upgraded + 1) % NODES);
+            for early in [
+                node.migrate("ALTER TABLE items ALTER value SET DEFAULT 1"),
+                node.post(&format!("/v1/members/n{other}/evict"), &json!(null)),
+            ] {
+                assert!(early.status == 409 && early.body.contains("format 4"), "{early:?}");
+            }
         }
         let table = format!("after_{upgraded}");
         nodes[upgraded].migrate(&format!("CREATE TABLE {table} (id INTEGER PRIMARY KEY)")).ok();

@@ -21,3 +21,4 @@ The status page advised force in a partition, showed no lag after the README's s
 
 CI shortens the rules' times to seconds, and stages each alert's fault under a real Prometheus. It cannot also show that a healthy fleet fires none, since a busy machine does lag for seconds.
 That check uses the rules as they are, takes eight minutes, and is run by hand: `measure_alerts_on_a_healthy_fleet…` in the node tests.
+In its one run so far, four nodes took 4,200 row changes a second through a join and a replaced disk, and no alert fired. The node that joined was not itself scraped.

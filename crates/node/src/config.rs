@@ -102,7 +102,7 @@ pub struct Options {
     #[arg(num_args = 0..=1, require_equals = true, default_missing_value = "true")]
     pub trust_disk: Option<bool>,
 
-    /// Write peers' rows straight into the file's pages. With false they go through SQL, which is slower [default: false]
+    /// Write peers' rows straight into the file's pages. With false they go through SQL, which is slower [default: true]
     #[arg(long, env = "MESHROW_DIRECT_APPLY", value_name = "BOOL", value_parser = BoolishValueParser::new())]
     #[arg(num_args = 0..=1, require_equals = true, default_missing_value = "true")]
     pub direct_apply: Option<bool>,
@@ -219,7 +219,7 @@ impl Options {
             strict: self.strict.or(file.strict).unwrap_or(false),
             replaced_grace: (self.replaced_grace_seconds.or(file.replaced_grace_seconds))
                 .map(|it| Duration::from_secs(it.get().into())),
-            direct_apply: self.direct_apply.or(file.direct_apply).unwrap_or(false),
+            direct_apply: self.direct_apply.or(file.direct_apply).unwrap_or(true),
             wait_for_voters: self.wait_for_voters.or(file.wait_for_voters).unwrap_or(false),
             trust_disk: self.trust_disk.or(file.trust_disk).unwrap_or(false),
             snapshot_budget: Budget {

@@ -15,9 +15,7 @@ use crate::{Error, Result};
 /// Index changes that wait to be sorted may take this much memory.
 const MOST_PENDING_BYTES: usize = 8 << 20;
 
-/// It saves the writer a quarter of its time. Turn it on once the editor's fuzzing has passed: see
-/// `journal/applier.md`.
-static IS_ON: AtomicBool = AtomicBool::new(false);
+static IS_ON: AtomicBool = AtomicBool::new(true);
 static ROWS_THROUGH_SQL: AtomicU64 = AtomicU64::new(0);
 
 /// Turns the direct editor on or off for every database that this process opens from now on.

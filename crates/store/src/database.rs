@@ -386,6 +386,7 @@ impl Database {
         run: impl FnOnce(&mut Runner) -> Result<Vec<StatementResult>>,
     ) -> Result<Local> {
         self.assert_in_batch();
+        self.direct.begin_sql_step()?;
         self.own("SAVEPOINT client", &[])?;
         self.capture.start(*limits, self.dir.clone(), self.rows_to_widen());
         let cancel = request.and_then(Request::cancel);

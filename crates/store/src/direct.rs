@@ -261,6 +261,13 @@ impl Direct {
         Ok(())
     }
 
+    /// The same, where no savepoint is open. What SQL has done so far can then be undone only with the batch.
+    pub fn begin_sql_step(&self) -> Result<()> {
+        self.begin_sql()?;
+        self.0.lock().pager.iter().for_each(|it| it.lock().forget_undo());
+        Ok(())
+    }
+
     /// A number that differs whenever the schema does, if there is a quick way to tell.
     pub fn schema_changes(&self) -> Result<Option<u64>> {
         let state = &mut *self.0.lock();

@@ -68,7 +68,7 @@ impl Table {
         }
         if let Some(direct) = &self.direct {
             count_row_through_sql();
-            direct.begin_sql()?;
+            direct.begin_sql_step()?;
         }
         match self.run(conn, op, key, cells) {
             Err(Error::Client(_)) if !self.is_checked => {

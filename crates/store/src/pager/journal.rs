@@ -1,18 +1,18 @@
 //! SQLite's rollback journal, by which it undoes a statement or returns to a savepoint.
 //!
-//! Only its end stays in memory. What a client's SQL pushes out goes to a scratch file. The node's own
-//! SQL sets no savepoints, and is undone together with its batch, so what that pushes out is dropped.
+//! Earlier steps of a batch are undone only together with it, so their part is dropped. That keeps the
+//! journal in the processor's cache. What one step adds beyond a bound goes to a scratch file.
 
 use std::io;
 use std::path::Path;
 use std::sync::Arc;
 
 use super::Shared;
-use crate::budget::{self, ScratchFile};
+use crate::budget::ScratchFile;
 use crate::virtual_file::VirtualFile;
 
 const MEMORY_BYTES: usize = 16 << 20;
-const KEPT_BYTES: usize = 4 << 20;
+const KEPT_BYTES: usize = 1 << 20;
 
 pub(super) struct Journal {
     pager: Shared,
@@ -32,19 +32,19 @@ impl Journal {
     }
 
     fn push_out(&mut self) -> io::Result<()> {
-        let old = &self.end[..MEMORY_BYTES / 4 * 3];
-        self.pager.lock().sql.is_past_undoing = true;
-        if budget::is_confined() {
-            let file = match &mut self.file {
-                Some(file) => file,
-                None => self.file.insert(ScratchFile::for_sql(&self.dir)?),
-            };
-            file.write_all_at(old, self.start - self.dropped)?;
-        } else {
-            (self.file, self.dropped) = (None, self.start + old.len() as u64);
-        }
-        self.start += self.end.drain(..old.len()).len() as u64;
+        let file = match &mut self.file {
+            Some(file) => file,
+            None => self.file.insert(ScratchFile::for_sql(&self.dir)?),
+        };
+        file.write_all_at(&self.end, self.start - self.dropped)?;
+        self.empty_memory();
         Ok(())
+    }
+
+    fn empty_memory(&mut self) {
+        self.pager.lock().sql.is_past_undoing = true;
+        self.start = self.len();
+        self.end.clear();
     }
 
     fn read_old(&self, at: u64, out: &mut [u8]) -> io::Result<()> {
@@ -72,6 +72,10 @@ impl VirtualFile for Journal {
     }
 
     fn write(&mut self, at: u64, bytes: &[u8]) -> io::Result<()> {
+        if std::mem::take(&mut self.pager.lock().sql.may_forget) && at > 0 {
+            self.empty_memory();
+            (self.file, self.dropped) = (None, self.start);
+        }
         if self.end.len() + bytes.len() > MEMORY_BYTES {
             self.push_out().map_err(|error| io::Error::new(io::ErrorKind::StorageFull, error))?;
         }

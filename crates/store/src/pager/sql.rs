@@ -26,6 +26,8 @@ pub(super) struct Session {
     last_written: u32,
     /// A rollback of its transaction would lose earlier work of the batch, or cannot be done.
     pub is_past_undoing: bool,
+    /// No savepoint or statement needs what the journal has so far.
+    pub may_forget: bool,
     /// The journal's memory, between transactions.
     pub spare: Vec<u8>,
 }
@@ -55,6 +57,11 @@ impl Pager {
     /// The transaction that SQLite has begun will hold several steps of the batch.
     pub fn expect_commit(&mut self) {
         self.sql.is_past_undoing = true;
+    }
+
+    /// No statement is running and no savepoint is open, so the journal can use its memory again.
+    pub fn forget_undo(&mut self) {
+        self.sql.may_forget = true;
     }
 
     /// An edit has failed halfway.

@@ -149,6 +149,7 @@ impl Replica {
         bytes: &'a [u8],
         readers: &mut [EffectReader<'a>],
     ) -> Result<()> {
+        self.versions.warm(group.iter().map(|change| change.key(bytes)));
         let mut effects = Vec::with_capacity(group.len());
         for (change, reader) in group.iter().zip(readers) {
             reader.restart(change.part(bytes, 1, 3));

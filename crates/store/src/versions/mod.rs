@@ -93,6 +93,11 @@ impl Versions {
         std::mem::swap(&mut self.pruned, &mut other.pruned);
     }
 
+    /// A hint that these keys are about to be merged.
+    pub fn warm<'a>(&self, keys: impl Iterator<Item = &'a [u8]>) {
+        self.recent.warm(keys);
+    }
+
     /// Enough of a key's versions to merge an `op` at `stamp`. The default stamp gives them all.
     pub fn get(&mut self, key: &[u8], stamp: HlcTimestamp, op: Op) -> Result<Option<RowVersions>> {
         let recent = self.open.get(key).or_else(|| self.recent.get(key)).map(decode).transpose()?;

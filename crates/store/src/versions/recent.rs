@@ -27,6 +27,8 @@ pub(super) const SCHEMA: &str = "CREATE TABLE _meshrow_recent \
 
 /// The index grows one shard at a time, so that no commit waits for all of it to be rehashed.
 const SHARDS: usize = 64;
+/// The most keys that are warmed together.
+const WARMED: usize = 32;
 /// With less of the disk free, the queue is read into memory, so that opening a file takes no room.
 const ROOM_TO_SPOOL: u64 = 256 << 20;
 /// Entries in key order lie all over memory, so each is fetched this many steps early.
@@ -96,9 +98,13 @@ pub(super) fn entry(bytes: &[u8], offset: u32) -> Option<(&[u8], &[u8], u32)> {
 }
 
 impl Chunks {
+    fn of(&self, slot: &Slot) -> &Chunk {
+        &self.queue[slot.chunk.wrapping_sub(self.first_id as u32) as usize]
+    }
+
     fn entry(&self, slot: &Slot) -> (&[u8], &[u8]) {
-        let chunk = &self.queue[slot.chunk.wrapping_sub(self.first_id as u32) as usize];
-        let (key, versions, _) = chunk.entry(slot.offset).expect("it was read when it was indexed");
+        let (key, versions, _) =
+            self.of(slot).entry(slot.offset).expect("it was read when it was indexed");
         (key, versions)
     }
 
@@ -153,6 +159,20 @@ impl Recent {
         let (shard, hash) = self.locate(key);
         let is_it = |slot: &Slot| slot.hash == hash && self.chunks.entry(slot).0 == key;
         self.shards[shard].find(widen(hash), is_it).map(|slot| self.chunks.entry(slot).1)
+    }
+
+    /// Starts to load what [`get`](Self::get) will need for these keys. No step waits for another key's, so
+    /// their waits for memory overlap.
+    pub fn warm<'a>(&self, keys: impl Iterator<Item = &'a [u8]>) {
+        let (mut places, mut slots) = ([None; WARMED], [None; WARMED]);
+        places.iter_mut().zip(keys).for_each(|(place, key)| *place = Some(self.locate(key)));
+        for (slot, (shard, hash)) in slots.iter_mut().zip(places.into_iter().flatten()) {
+            *slot = self.shards[shard].iter_hash(widen(hash)).next();
+            slot.inspect(|slot| crate::mapped::prefetch(std::slice::from_ref(*slot)));
+        }
+        for slot in slots.into_iter().flatten() {
+            crate::mapped::prefetch(&self.chunks.of(slot).bytes[slot.offset as usize..][..1]);
+        }
     }
 
     pub fn push(&mut self, chunk: Chunk) -> Result<()> {

@@ -103,3 +103,22 @@ fn a_batch_that_outgrows_memory_and_changes_its_pages_again_survives_a_crash() {
     );
     assert_eq!(rows(db.connection(), "pragma_integrity_check"), ["'ok'"]);
 }
+
+#[test]
+fn a_refused_statement_that_changed_more_than_memory_holds_leaves_the_rest_of_its_batch() {
+    let [mut node] = fleet(SCHEMA);
+    let fill = "WITH RECURSIVE n(k) AS (SELECT 1 UNION ALL SELECT k + 1 FROM n WHERE k < 400)
+                INSERT INTO t SELECT k, 0, zeroblob(60000) FROM n";
+    node.write(1, &[fill]);
+    let (stamps, limits) = ([2, 3].map(|time| node.stamp(time)), Limits::default());
+    node.batch(|db| {
+        db.run_local(&statements(&["UPDATE t SET a = 1 WHERE k <= 3"]), stamps[0], &limits)
+            .unwrap();
+        let refused = statements(&["UPDATE t SET a = iif(k < 400, 1000, 'no')"]);
+        let error =
+            crate::node::client_error(db.run_local(&refused, stamps[1], &limits).unwrap_err());
+        assert_eq!(error.code, meshrow_api::Code::Constraint);
+    });
+    assert_eq!(node.rows("(SELECT sum(a), sum(length(b)) FROM t)"), ["3 24000000"]);
+    assert_eq!(node.rows("pragma_integrity_check"), ["'ok'"]);
+}

@@ -365,10 +365,13 @@ fn outlives_a_failed_sync<T>(settle_cache: impl Fn(&fs::File) -> T) {
         file_len() > 25 << 20
     });
     // The log can then still be synced, and only the file's new pages find no room.
-    fs::File::open(dir.join("data.db-wal")).unwrap().sync_all().unwrap();
+    let others =
+        ["-ignore_readdir_race", "-type", "f", "!", "-name", "data.db", "-exec", "sync", "{}", ";"];
+    run(Command::new("find").arg(dir).args(others));
     let ballast = pool.path().join("ballast");
     let room = rustix::fs::statvfs(pool.path()).map(|it| it.f_bavail * it.f_frsize).unwrap();
-    fs::write(&ballast, vec![1; room as usize - (2 << 20)]).unwrap();
+    let flags = rustix::fs::FallocateFlags::empty();
+    rustix::fs::fallocate(fs::File::create(&ballast).unwrap(), flags, 0, room - (2 << 20)).unwrap();
     assert!(!node.terminate().success());
     assert!(node.log.take().unwrap().join().unwrap().contains("could not be synced"));
     drop(late);

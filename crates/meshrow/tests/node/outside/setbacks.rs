@@ -60,6 +60,9 @@ fn a_subscription_ends_and_shows_no_older_state_while_a_damaged_wal_is_repaired(
     let http = &node.http;
     http.migrate("CREATE TABLE other (id INTEGER PRIMARY KEY, value)").ok();
     http.write(&format!("{} INSERT INTO items SELECT i, 0 FROM n", numbers(3000))).ok();
+    // On a slow machine the writes take more frames, and no checkpoint may take this one from the WAL.
+    let mut reader = Program::open_in_mode(dir.path(), "ro");
+    assert_eq!(reader.ask("BEGIN; SELECT count(*) FROM other"), "0");
     http.write("INSERT INTO other VALUES (1, 'the flipped value')").ok();
     for _ in 0..40 {
         http.post("/v1/transactions", json!(vec!["UPDATE items SET value = value + 1"; 15])).ok();
@@ -72,6 +75,7 @@ fn a_subscription_ends_and_shows_no_older_state_while_a_damaged_wal_is_repaired(
     };
     let streams: Vec<_> = (0..3).map(follow).collect();
     spoil(&dir.path().join("data.db-wal"), b"the flipped value", 1, b"?");
+    reader.close();
     assert_ne!(http.query("", "SELECT * FROM other").status, 200);
     for events in streams {
         let events: Vec<_> = events.collect();

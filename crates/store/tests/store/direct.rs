@@ -72,7 +72,6 @@ fn assert_alike(nodes: [&Node; 2], context: &str) {
 fn mixed_batches_leave_what_sql_alone_does_through_failures_and_rollbacks() {
     for seed in seeds(0..12) {
         let ([mut peer, mut direct, mut plain], mut rng) = (fleet(SCHEMA), Rng::with_seed(seed));
-        direct.db.set_direct(true);
         plain.db.set_direct(false);
         plain.origin = direct.origin;
         for time in (100..1500).step_by(100) {

@@ -45,3 +45,22 @@ We had expected the step back to keep the queue short. It emptied it, and the gr
 | Before | 2,096 | 1,138 |
 | Rules 1 to 3, with the first rule of the pace | 1,703 | 119 |
 | All four | 219 | 141 |
+
+These runs alternated with the third release on a separate machine, on three new seeds: `meshrow bench bad-hour --nodes 6 --regions 3 --node-cores 2 --rows 600k --large-rows 150k --phase-secs 5 --peak-rate 100k`, in memory.
+They also have the direct applier, [statements by key](by-key.md), and large writes shown from a fork.
+
+| Phase | Small writes' p99 lag, ms: before | After | Longest acknowledgement, ms: before | After |
+|---|---|---|---|---|
+| Burst | 3,598, 2,453, 1,939 | 199, **274**, 184 | 593 | 158 |
+| Burst, and a node dies | 1,814, 2,061, 2,395 | 168, 182, 210 | 518 | 196 |
+| Retry loop | 156, 164, 150 | 138, 136, 135 | 58 | 30 |
+| Backfill | 591, 628, 433 | 118, 122, 118 | 1,549 | 33 |
+| Mass delete | 689, 726, 942 | 121, 122, 122 | 2,006 | 42 |
+
+The burst's own writes took 11.2, 10.1 and 12.3 s in place of 17.8, 14.0 and 11.8.
+
+## What is left
+
+- One burst missed the 250 ms. We have not traced it. The pace acts only a round trip after a flood begins, and only on what most members report.
+- A quiet client that sends the flood's own statement, with the same token, waits with it.
+- The simulators run the schedule and the questions, but only the model above heeds the answers.

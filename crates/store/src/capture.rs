@@ -177,6 +177,16 @@ impl Capture {
         }
     }
 
+    /// Takes a change that no trigger reports, with the values that one would pass.
+    pub fn take_row<'a>(
+        &self,
+        layout: &Layout,
+        op: Op,
+        values: impl Iterator<Item = ValueRef<'a>>,
+    ) -> Result<()> {
+        self.0.lock().recorder.as_mut().ok_or_else(stop)?.take(layout, op, values)
+    }
+
     /// Leaves changes out of the effects, or takes them in again.
     pub fn pause(&self, paused: bool) {
         if let Some(recorder) = &mut self.0.lock().recorder {

@@ -1,5 +1,6 @@
 //! The writer's side of the file: batches of local and peers' transactions.
 
+mod keyed;
 mod merge;
 mod own;
 mod pages;
@@ -31,6 +32,7 @@ use crate::capture::Capture;
 use crate::direct::{Direct, Own};
 use crate::durable::{self, Checkpointer, Purpose};
 use crate::feed::{Commit, Feed};
+use crate::keyed::Keyed;
 use crate::layout::Layout;
 use crate::mapped::Mapped;
 use crate::pager::{self, Pager};
@@ -98,6 +100,8 @@ pub struct Database {
     // These hold statements, so they come before the connection and are dropped first.
     replica: Replica,
     sandbox: Sandbox,
+    keyed: Keyed,
+    run_by_key: u64,
     statements: HashMap<&'static str, Prepared>,
     review: Review,
     direct: Direct,
@@ -227,6 +231,8 @@ impl Database {
             own_rows: 0,
             rivals: None,
             passing: None,
+            keyed: Keyed::default(),
+            run_by_key: 0,
             feed: Feed::default(),
             lost_inserts: 0,
             views: Vec::new(),
@@ -247,6 +253,7 @@ impl Database {
         self.capture.attach(&self.conn, &layouts, &self.sandbox.trigger_prefix)?;
         self.replica.set_layouts(&layouts);
         self.sandbox.forget();
+        self.keyed = Keyed::default();
         self.is_tidy = false;
         self.unbuilt = unbuilt::names(&self.conn)?;
         self.schema = Schema::new(catalog);
@@ -344,7 +351,11 @@ impl Database {
         stamp: HlcTimestamp,
         limits: &Limits,
     ) -> Result<Local> {
-        self.run_client(stamp, limits, Some(request), |runner| runner.request(request))
+        if let Some(local) = self.run_by_key(request, stamp, limits)? {
+            return Ok(local);
+        }
+        let ran = self.run_client(stamp, limits, Some(request), |runner| runner.request(request));
+        ran.inspect(|_| self.keyed.learn(&self.schema))
     }
 
     /// Takes in a transaction that ran in a [`Workspace`](crate::Workspace). Peers' changes since

@@ -27,6 +27,7 @@ mod error;
 mod feed;
 mod file;
 mod key;
+mod keyed;
 mod layout;
 mod limits;
 mod mapped;

@@ -127,6 +127,10 @@ impl Replica {
         self.versions.put(&self.key, versions)
     }
 
+    pub fn table(&mut self, id: TableId) -> Option<&mut Table> {
+        self.tables.get_mut(&id)
+    }
+
     fn table_for(&mut self, id: TableId, key: &[Value]) -> Result<&mut Table> {
         let table = self.tables.get_mut(&id).filter(|table| table.layout.key.len() == key.len());
         table.ok_or_else(|| Error::Unappliable("a key fits no table".into()))

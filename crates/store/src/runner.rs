@@ -59,7 +59,7 @@ impl Request {
     }
 
     /// See [`Script::paid`].
-    fn paid(&self) -> &AtomicU64 {
+    pub(crate) fn paid(&self) -> &AtomicU64 {
         match self {
             Self::Statements(statements) => &statements.paid,
             Self::Script(script) => &script.paid,

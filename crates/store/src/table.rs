@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use meshrow_core::rows::{Cell, ColumnId, Op, Value};
+use meshrow_pages::{Cursor, Found, Outcome, Row};
 use meshrow_schema::{Catalog, all_of, quote};
 use rusqlite::Connection;
 
@@ -10,10 +11,12 @@ use crate::direct::{Direct, Plan, count_row_through_sql};
 use crate::layout::{Column, Layout};
 use crate::prepared::Prepared;
 use crate::uncomputable::Failing;
-use crate::{Error, Result, bound};
+use crate::{Error, Result, bound, owned};
 
 /// Statements kept for one table. Each set of assigned columns needs its own.
 const CACHED_SHAPES: usize = 64;
+/// A longer row is left to SQL, which keeps to the budgets.
+const MAX_COPIED_BYTES: usize = 16 << 10;
 
 struct Shape {
     op: Op,
@@ -187,6 +190,47 @@ impl Table {
         Ok(run
             .step()?
             .then(|| (0..layout.columns.len()).map(|at| run.get(at).to_value()).collect()))
+    }
+
+    /// The rows whose keys begin with these values, read without SQL. Gives nothing if that cannot be
+    /// done, or if they are long or more than `most`.
+    pub fn rows_by_key(
+        &mut self,
+        conn: &Connection,
+        key: &[Value],
+        most: usize,
+    ) -> Result<Option<Vec<Vec<Value>>>> {
+        let Some(direct) = &self.direct else { return Ok(None) };
+        let (layout, mut rows) = (&*self.layout, Vec::with_capacity(1));
+        let mut keep = |row: Row| {
+            let fits = rows.len() < most && row.record().len() <= MAX_COPIED_BYTES;
+            rows.extend(fits.then(|| row.values().map(owned).collect()));
+            if fits { Outcome::Done } else { Outcome::Declined }
+        };
+        let read = direct.edit((conn, &layout.name), &mut self.plan, |editor, pages, table| {
+            if key.len() == layout.key.len() {
+                return Ok(match editor.get(pages, table, key.iter().map(bound))? {
+                    Found::Row(row) => keep(row),
+                    Found::Missing => Outcome::Missing,
+                    Found::Declined => Outcome::Declined,
+                });
+            }
+            let mut cursor = Cursor::new(table.tree());
+            let mut has_more = cursor.seek(pages, &Vec::from_iter(key.iter().map(bound)))?;
+            while has_more && let Some(entry) = cursor.entry(pages)? {
+                let row = table.row(entry)?;
+                let parts = layout.key[..key.len()].iter().filter_map(|it| row.get(it.position));
+                if !layout.same_key(&Vec::from_iter(parts.map(owned)), key) {
+                    break;
+                }
+                if keep(row) == Outcome::Declined {
+                    return Ok(Outcome::Declined);
+                }
+                has_more = cursor.next(pages)?;
+            }
+            Ok(Outcome::Done)
+        })?;
+        Ok(read.map(|_| rows))
     }
 
     pub fn has(&mut self, conn: &Connection, key: &[Value]) -> Result<bool> {

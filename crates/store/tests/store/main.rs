@@ -5,6 +5,7 @@ mod capture;
 mod changes;
 mod damage;
 mod direct;
+mod keyed;
 mod merge;
 mod node;
 mod padding;

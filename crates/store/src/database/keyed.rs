@@ -1,0 +1,38 @@
+//! Clients' transactions that [need no engine](crate::keyed).
+
+use meshrow_core::ids::HlcTimestamp;
+
+use super::{Database, Local};
+use crate::keyed::Run;
+use crate::{Error, Limits, Request, Result};
+
+impl Database {
+    /// Gives nothing, having changed nothing, if SQLite must run the request.
+    pub(super) fn run_by_key(
+        &mut self,
+        request: &Request,
+        stamp: HlcTimestamp,
+        limits: &Limits,
+    ) -> Result<Option<Local>> {
+        self.assert_in_batch();
+        // Passers are judged by what SQLite says that they read.
+        let is_passing = self.passing.as_ref().is_some_and(|it| !it.is_over());
+        let Some(planned) = self.keyed.plan(request, &self.schema).filter(|_| !is_passing) else {
+            return Ok(None);
+        };
+        self.capture.start(*limits, self.dir.clone(), None);
+        self.capture.hold_to(request.caller());
+        let run = Run::new(&mut self.keyed, &mut self.replica, &self.conn, &self.capture);
+        let (results, captured) = (run.statements(&planned), self.capture.finish());
+        let Some((results, local)) = results?.zip(captured.ok()) else { return Ok(None) };
+        request.caller().charge(local.row_count, request.paid()).map_err(Error::Client)?;
+        self.run_by_key += 1;
+        let (alone_since, locks) = (request.alone_since(), request.locks().to_vec());
+        self.adopt_local(Local { results, alone_since, locks, ..local }, stamp).map(Some)
+    }
+
+    /// How many of clients' transactions have run without SQLite's engine.
+    pub fn count_run_by_key(&self) -> u64 {
+        self.run_by_key
+    }
+}

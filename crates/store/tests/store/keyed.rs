@@ -1,0 +1,135 @@
+//! Statements by key must do just what SQLite does with them.
+
+use fastrand::Rng;
+use meshrow_api::{Statement, Value};
+use meshrow_core::rows::decode;
+use meshrow_store::{Limits, Local, OldRows, Request, Result};
+
+use crate::node::{client_error, fleet, seeds};
+
+const KEYS: &[&str] =
+    &["INT", "INT", "INT", "INT", "INT", "", "", "", "", "TEXT", "REAL", "INT COLLATE NOCASE"];
+const COLUMNS: &[&str] = &[
+    "",
+    "INT",
+    "TEXT",
+    "REAL",
+    "BLOB",
+    "TEXT COLLATE NOCASE CHECK (@ <> 'A')",
+    "INT NOT NULL DEFAULT 7",
+    "TEXT DEFAULT 'x'",
+    "REAL DEFAULT 1",
+    "INT DEFAULT (1 + 1)",
+    "INT CHECK (@ IN (0, 1, '2', 'a'))",
+];
+const OTHERS: &[&str] = &["", "", ", g AS (abs(a))", ", g AS (nullif(b, 1)) NOT NULL"];
+const INDEXES: &[&str] = &["(a)", "(b DESC, k)", "(json_type(b))", "(a) WHERE abs(b) > 1"];
+/// `T` and `U` become either table.
+const STATEMENTS: &[&str] = &[
+    "INSERT INTO T VALUES (?, ?, ?, ?)",
+    "INSERT INTO T (k, j) VALUES (?, ?), (?, 1);",
+    "insert into \"T\" (b, j, k, b) values (?, ?, ?, ?) on conflict do nothing",
+    "INSERT INTO T (j, k, a) VALUES (?, ?, ?), (?, ?, NULL) ON CONFLICT (j, k) DO UPDATE SET a = excluded.a, b = excluded.b",
+    "INSERT INTO T VALUES (?, ?, 1, ?) ON CONFLICT DO UPDATE SET a = T.a + excluded.a",
+    "INSERT INTO T VALUES ((SELECT a FROM U WHERE j = ? AND k = ?), ?, 1, '1') ON CONFLICT DO NOTHING",
+    "INSERT INTO T VALUES (?, 0, 2, 2), (?, 1, (SELECT b FROM U WHERE j = ? AND k = 0), 0)",
+    "INSERT INTO T VALUES (?, 0, 2, 2), (?, 1, 1, 1) ON CONFLICT DO UPDATE SET b = (SELECT b FROM U WHERE j = ? AND k = 0) + 1",
+    "UPDATE T SET a = ? WHERE j = ? AND k = ?",
+    "UPDATE T SET a = b, b = a WHERE k = ? AND j = ?",
+    "UPDATE T SET a = 1, a = a - ? + 1 WHERE j = ?",
+    "UPDATE T SET b = (SELECT b FROM U WHERE j = ? AND k = 0) + 1 WHERE j = ?",
+    "UPDATE T SET b = (SELECT a FROM U WHERE j = ? AND k = ?) WHERE j = ? AND k = 1",
+    "UPDATE T SET b = ? WHERE j = (SELECT k FROM U WHERE j = ? AND k = ?) AND k = ?",
+    "UPDATE T SET b = ? WHERE k = ?",
+    "UPDATE T SET k = ? WHERE j = ? AND k = ?",
+    "UPDATE T SET b = ? * 2 WHERE j = ? AND j = ?",
+    "DELETE FROM T WHERE j = ? AND k = ?",
+    "DELETE FROM T WHERE j = (SELECT a FROM U WHERE j = ? AND k = ?)",
+    "DELETE FROM T WHERE j = ? AND a = ?",
+];
+
+fn schema(rng: &mut Rng) -> String {
+    let mut pick = |all: &[&str]| rng.choice(all).unwrap().to_string();
+    let table = |name| {
+        let [j, k] = [(); 2].map(|()| pick(KEYS));
+        let [a, b] = ["a", "b"].map(|column| pick(COLUMNS).replace('@', column));
+        let (other, order, index) = (
+            pick(OTHERS),
+            pick(&["", "", "", "", "DESC", "DESC", "DESC", "COLLATE RTRIM"]),
+            pick(INDEXES),
+        );
+        let is_typed = other.is_empty() && [&j, &k, &a, &b].iter().all(|it| !it.is_empty());
+        format!(
+            "CREATE TABLE {name} (j {j}, k {k}, a {a}, b {b}{other}, PRIMARY KEY (j, k {order})) {};
+             CREATE INDEX {name}_index ON {name} {index};",
+            if is_typed { pick(&["", "STRICT"]) } else { String::new() }
+        )
+    };
+    ["t", "u"].map(table).concat()
+}
+
+fn value(rng: &mut Rng) -> Value {
+    let texts = ["a", "A", "1", " 1", "1e0", "1e-1", "1-1", "0x1", "1\0a", "inf", "", "1:", "a "];
+    match rng.u8(..16) {
+        0 => rng.choice([1.0, 0.5, 0.0, -0.0, 1e300, f64::INFINITY, f64::NAN]).map(Value::Real),
+        1 => rng.choice([i64::MIN, i64::MAX, (1 << 53) + 1]).map(Value::Integer),
+        2 => rng.choice([Value::Null, Value::Blob(vec![b'1'])]),
+        3 | 4 => rng.choice(texts).map(Value::from),
+        5..=8 => Some("a".into()),
+        _ => Some(Value::Integer(rng.i64(0..3))),
+    }
+    .unwrap()
+}
+
+fn statement(rng: &mut Rng) -> Statement {
+    let (sql, [t, u]) =
+        (rng.choice(STATEMENTS).unwrap(), [(); 2].map(|()| ["t", "u"][rng.usize(..2)]));
+    let sql =
+        [" T ", " T.", "\"T\""].iter().fold(sql.replace(" U ", &format!(" {u} ")), |sql, it| {
+            sql.replace(it, &it.replace('T', t))
+        });
+    let count = sql.matches('?').count() + usize::from(rng.u8(..) == 0);
+    Statement::new(sql, Vec::from_iter((0..count).map(|_| value(rng))))
+}
+
+/// One statement may change its rows in any order.
+fn summary(outcome: Result<Local>) -> Result<(Vec<u64>, Vec<String>), String> {
+    let local = outcome.map_err(|error| client_error(error).error)?;
+    let mut parts = Vec::from_iter(decode(&local.rows).unwrap().iter().map(|it| format!("{it:?}")));
+    parts.extend(OldRows::new(&local.before.unwrap()).map(|it| format!("{:?}", it.unwrap().cells)));
+    parts.sort();
+    Ok((local.results.iter().map(|it| it.rows_affected).collect(), parts))
+}
+
+#[test]
+fn statements_by_key_have_the_results_effects_and_errors_that_sqlite_gives_them() {
+    let (limits, mut by_key, mut all) =
+        (Limits { before_bytes: 1 << 20, ..Limits::default() }, 0, 0);
+    for seed in seeds(0..24) {
+        let mut rng = Rng::with_seed(seed);
+        let (ddl, mut nodes) = (schema(&mut rng), fleet("CREATE TABLE other (k INT PRIMARY KEY)"));
+        nodes.iter_mut().for_each(|node| node.migrate_unjudged(&ddl));
+        let [node, twin] = &mut nodes;
+        node.db.set_direct(true);
+        let schema = meshrow_store::Schema::new((**node.db.catalog()).clone());
+        node.db.begin().and(twin.db.begin()).unwrap();
+        for time in 1..1000 {
+            let given = Vec::from_iter((0..rng.usize(1..3)).map(|_| statement(&mut rng)));
+            let converted =
+                Vec::from_iter(given.iter().map(|it| schema.convert(it).unwrap().into_owned()));
+            let (request, stamp) = (Request::Statements(given.into()), node.stamp(time));
+            let found = summary(node.db.run_request(&request, stamp, &limits));
+            let expected = summary(twin.db.run_local(&converted, stamp, &limits));
+            assert_eq!(found, expected, "seed {seed}: {converted:?} on {ddl}");
+            all += u64::from(found.is_ok());
+        }
+        node.db.commit().and(twin.db.commit()).unwrap();
+        assert_eq!(
+            [node.rows("t"), node.rows("u")],
+            [twin.rows("t"), twin.rows("u")],
+            "seed {seed}"
+        );
+        by_key += node.db.count_run_by_key();
+    }
+    assert!(by_key > all / 20, "{by_key} of {all}");
+}

@@ -1,0 +1,49 @@
+# Statements by key, without the engine
+
+## The problem
+
+One origin stopped at 39,000 rows a second, and the target is 100,000. That leaves the writer 10 µs for a row, and it took 23. The profile was flat: no function had over 5% of the node.
+SQLite's engine, its page cache, the capture triggers, a savepoint and the sandbox each took a little.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| Run small statements on other cores, and validate them at the commit | Not built. By reasoning: a view is at least a batch old, which is 1,200 rows at the target. With Zipf's keys about half of the transactions would meet a deploy of one of their services in that time. Each row would also go through the trees twice. [Slow writes](passing.md) do work so |
+| **Work out the effects of simple statements ourselves** | Chosen |
+| And fetch the pages of a transaction's statements side by side | No gain, so it is `experiments/client-writes/warm.patch`. The profile had suggested one, but four or five statements are too few to pay for working out their keys twice |
+
+## The design
+
+`store/src/keyed` reads inserts, upserts, and updates and deletes by a key or its first parts. Values are parameters, literals, sums of integers, and lookups by key in another table.
+
+A second way to run SQL is a place for bugs, so it decides as little as it can:
+
+- It only reads. Its effects go through the usual capture, and are applied as a peer's are. So it can decline at any point, and every error comes from SQLite.
+- It takes a text only after SQLite has run it, and a value only if the column plainly keeps it as it is.
+- SQLite judges `CHECK`s, strict types, generated columns and indexes' expressions, on an empty copy of the table in memory.
+
+A seeded test compares its results, effects, old values and errors with SQLite's. That found at once that SQLite judges an upsert's new row even if it then does nothing.
+
+## Figures
+
+`meshrow bench --nodes 3 --node-cores 4,2,2 --rows 500k --write-on n0`, for 3 s in memory, alternating with the third release. The host was noisy, and another fleet ran on its other cores.
+
+| | Rows a second, of 130,000 offered | CPU for a row at 20,000 a second, µs |
+|---|---|---|
+| The third release | 29,700, 35,100, 40,100 | 80, 83, 75 |
+| All through SQL | 28,200, 34,100, 31,200 | 68, 75, 83 |
+| **By key** | 52,500, 70,000, 39,000 | 69, 63, 80 |
+| And with pages fetched side by side | 49,300, 36,700, 39,400 | 74, 69, 79 |
+| That, without remembered conversions | | 75, 66, 70 |
+
+**Both targets are missed:** 100,000 rows a second, and 25 µs. The gain is in the highest rate. At 20,000 rows a second none shows above the noise, where the writer wakes for every dozen rows or so.
+
+`schema/src/normalise/recipes.rs` remembers what became of a statement's text, which spares lexing it again, and parsing it if its table has typed columns. Lexing left the profile, but these runs cannot show so small a gain, and have no typed columns.
+
+## What is left
+
+On a busy machine the writer now has 44% of an origin, the client threads 36%, the engine 12% and checkpoints 5%. The writer's top entries are finding, copying and checking pages.
+The client threads' cost is spread over HTTP, JSON, allocation and the kernel.
+
+Statements that call a function still go through SQL. Those of the PostgreSQL port often do, since arithmetic and casts are translated into calls. So do all statements while a slow write runs.

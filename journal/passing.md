@@ -38,11 +38,16 @@ Dropping effects must not read a million of them again in the last round. Effect
 ## Traps
 
 - The authorizer is silent about columns that `USING` or `NATURAL` match, and names a generated column without those that it reads.
-- A redone delete must know of the passer's delete and insert of that key, or it loses to that insert. So each round keeps its view.
+- A redone delete must know of a passer's earlier delete of that key, or a peer's insert that knew of that one would outlive it. So each round keeps its view.
 - **The later view also holds peers' transactions,** which we had taken for harmless, since nodes are not isolated from each other. An independent check showed one statement seeing half of a peer's transfer.
   So a round now also does the rows that peers have changed. If they have changed what it scans, the slow write starts again, and passers wait.
 - A redone row must get the statement's time, but not its random seed, or it would get the first row's UUID.
-- The old values that an undo restores are those of the view. They miss a passer that only overwrote a column which the slow write does not read.
+- A passer that only overwrites a column needs no row done again, but an undo of the slow write must restore its value and not the view's. So the writer collects those values.
+
+## Figures
+
+Beside an update or delete of 150,000 rows, the longest acknowledgement went from 1.1–2.0 s to 6–42 ms in [three runs](fair-by-cost.md#figures), with the large write shown from a fork.
+Passing by itself, while the writer still applied the rows, took that beside 250,000 from 3.2 s to 1.3–1.6 s, in one run on a busy machine. In none of these did a row have to be done again.
 
 ## What is left
 

@@ -42,6 +42,11 @@ impl Columns {
         }
     }
 
+    /// The values that are lost to whoever writes these.
+    pub fn replaced(self) -> Self {
+        Self(if self.meets(Self::DELETES) { Self::ALL.0 } else { self.0 } & !Self::ROWS.0)
+    }
+
     pub fn meets(self, other: Self) -> bool {
         self.0 & other.0 != 0
     }

@@ -12,6 +12,7 @@
 mod access;
 mod later;
 mod plan;
+mod replaced;
 mod restrict;
 mod slow;
 mod splice;
@@ -19,13 +20,14 @@ mod splice;
 use std::collections::BTreeMap;
 use std::sync::{Arc, OnceLock};
 
-use meshrow_core::rows::{EffectReader, Op, TableId, Value};
+use meshrow_core::rows::{Effect, EffectReader, Op, TableId, Value};
 use parking_lot::Mutex;
 use xxhash_rust::xxh3::xxh3_64;
 
 pub(crate) use self::access::Access;
 use self::access::{Columns, Manner};
 use self::plan::Plan;
+use self::replaced::Replaced;
 pub use self::slow::{Forker, SlowWrite};
 use crate::{Error, Feed, Result};
 
@@ -54,6 +56,10 @@ struct Judge {
     /// The rows that it has yet to do again, while it takes any more.
     to_redo: Option<Keys>,
     inserted: Inserted,
+    /// Whether the node keeps old values for an undo.
+    keeps_old: bool,
+    /// Present while it takes any more.
+    replaced: Option<Replaced>,
 }
 
 /// The slow write's place in the serial order.
@@ -81,6 +87,7 @@ enum Inserted {
 struct Notes {
     to_redo: Keys,
     not_to_insert: Vec<u64>,
+    replaced: Vec<Effect>,
 }
 
 impl Passing {
@@ -160,6 +167,11 @@ impl Judge {
             }
             table.layout.encode_key(&effect.key, &mut key);
             notes.not_to_insert.extend(needs_own_key.then(|| xxh3_64(&key)));
+            let replaced = Some(table.written.replaced())
+                .filter(|it| self.keeps_old && !is_after && *it != Columns::NONE);
+            if replaced.is_some_and(|it| effect.op == Op::Insert || changed.meets(it)) {
+                notes.replaced.push(effect.clone());
+            }
             if !is_after && changed.meets(table.read_by_row) {
                 notes.to_redo.insert(key.clone(), (effect.table, effect.key.clone()));
             }
@@ -174,7 +186,9 @@ impl Judge {
             Inserted::Any => false,
             Inserted::Known(own) => own.binary_search(key).is_err(),
         };
-        if !notes.not_to_insert.iter().all(is_free) {
+        let has_room = self.replaced.as_ref().is_some_and(Replaced::has_room)
+            || notes.replaced.iter().all(|effect| effect.op == Op::Insert);
+        if !has_room || !notes.not_to_insert.iter().all(is_free) {
             return false;
         }
         if !notes.to_redo.is_empty() {
@@ -187,6 +201,12 @@ impl Judge {
         }
         if let Inserted::Unknown(others) = &mut self.inserted {
             others.extend(notes.not_to_insert);
+        }
+        if let Some(replaced) = &mut self.replaced {
+            notes
+                .replaced
+                .into_iter()
+                .for_each(|it| replaced.note(&self.plan[&it.table].layout, it));
         }
         true
     }

@@ -137,6 +137,8 @@ impl SlowWrite<'_> {
         self.passing.begin(Judge {
             plan,
             place: if self.may_come_early() { Place::Open } else { Place::Last },
+            keeps_old: self.limits.before_bytes > 0,
+            replaced: Some(Default::default()),
             to_redo: is_first.then(Keys::new),
             inserted: if is_first { Inserted::Unknown(Vec::new()) } else { Inserted::Any },
         });
@@ -267,20 +269,25 @@ impl SlowWrite<'_> {
             }
         }
         let Outcome { mut local, splice, confirmed, .. } = outcome;
-        if befores.is_empty() {
+        let (has_redone, dir) = (!befores.is_empty(), Arc::from(self.path.with_file_name("")));
+        let replaced = self.judge(|judge| judge.replaced.take())?.filter(|it| !it.is_empty());
+        if has_redone || replaced.is_some() {
+            // Of two old values for one cell, the first counts.
+            let replaced = replaced.map(|it| it.encode(Arc::clone(&dir), self.limits.before_bytes));
+            let parts = replaced.into_iter().chain(befores).chain([local.before.take()]);
+            local.before =
+                parts.collect::<Option<Vec<_>>>().and_then(|it| join(it.iter(), &dir).ok());
+        }
+        if !has_redone {
             return Ok(local);
         }
         for Redone { at, .. } in redone.iter().filter(|it| it.at >= confirmed) {
             local.results[at - confirmed].rows_affected = splice.tally(*at).0;
         }
-        let dir = self.path.with_file_name("").into();
         let (rows, row_count) = splice.finish(&dir)?;
         self.request.caller().check_size(row_count).map_err(Error::Client)?;
         self.limits.check(row_count, rows.len())?;
-        // Of two old values for one cell, the first counts.
-        let befores: Option<Vec<_>> = befores.into_iter().chain([local.before.take()]).collect();
-        let before = befores.and_then(|parts| join(parts.iter(), &dir).ok());
-        Ok(Local { rows, row_count, before, ..local })
+        Ok(Local { rows, row_count, ..local })
     }
 
     /// Replaces the effects on these rows by those that the latest commit gives.

@@ -8,7 +8,7 @@ use meshrow_api::{Params, Statement};
 use meshrow_core::fleet_state::FleetState;
 use meshrow_core::ids::{FleetId, MemberId};
 use meshrow_core::{author::Author, control::MemberInfo};
-use meshrow_store::{Error, Limits, Local, Passing, Request, SlowWrite, Workspace};
+use meshrow_store::{Error, Limits, Local, OldRows, Passing, Request, SlowWrite, Workspace};
 use rusqlite::Connection;
 
 use crate::node::{Node, Txn, fleet, rows, seeds};
@@ -73,6 +73,8 @@ struct Origin {
     twin: Node,
     author: Author,
     fleet_state: FleetState,
+    /// The old values of the last slow write.
+    before: Option<bytes::Bytes>,
 }
 
 impl Origin {
@@ -82,7 +84,7 @@ impl Origin {
         let (name, region, http) = Default::default();
         let info = MemberInfo { name, region, address: ([127, 0, 0, 1], 1).into(), http };
         fleet_state.apply(&author.clone().found(1, FleetId(1), MemberId(1), info));
-        Self { node, twin, author, fleet_state }
+        Self { node, twin, author, fleet_state, before: None }
     }
 
     /// Commits either, and gives nothing if it must wait.
@@ -137,12 +139,14 @@ impl Origin {
             meanwhile(origin);
             Ok(workspace)
         };
-        let (limits, cancel) = (Limits::default(), &Arc::default());
+        let (limits, cancel) =
+            (Limits { before_bytes: 1 << 20, ..Limits::default() }, &Arc::default());
         let local =
             SlowWrite { request, limits, cancel, passing: &passing, path, open: &open }.run();
         let (origin, mut meanwhile) = shared.into_inner();
         meanwhile(origin);
         passing.end();
+        origin.before = local.as_ref().ok()?.before.clone();
         origin.commit(Ok(local.ok()?)).unwrap()
     }
 
@@ -244,6 +248,7 @@ fn the_usual_small_writes_pass_the_usual_large_ones_even_on_the_same_rows() {
         };
         origin.write_slowly(&request(&[slow]), pass).unwrap();
         origin.tables();
+        assert_eq!(origin.node.rows("t").is_empty(), slow == "DELETE FROM t");
     }
 }
 
@@ -272,6 +277,44 @@ fn a_slow_write_that_is_passed_sees_all_of_a_peers_transaction_or_none() {
             assert_eq!(found, Some(vec![Some(1)]), "{slow:?} left {:?}", origin.tables());
         }
     }
+}
+
+#[test]
+fn the_old_values_of_a_slow_write_are_those_that_its_passers_left() {
+    let update = ["UPDATE t SET b = 40 WHERE k = 2", "UPDATE t SET b = 41 WHERE k = 2"];
+    let renew = [update[0], "DELETE FROM t WHERE k = 2", "INSERT INTO t VALUES (2, 2, 41)"];
+    for (slow, small) in [
+        ("UPDATE t SET b = 7", &update[..]),
+        ("UPDATE t SET b = 7", &renew),
+        ("DELETE FROM t WHERE a < 9", &update),
+        ("UPDATE t SET b = (SELECT max(a) FROM t)", &update),
+        ("REPLACE INTO t VALUES (2, 7, 7)", &update),
+    ] {
+        let (mut origin, mut small) = (Origin::new(), small.to_vec());
+        origin.write(&FILL).unwrap().unwrap();
+        let pass = |it: &mut Origin| small.drain(..).for_each(|sql| _ = it.write(&[sql]).unwrap());
+        origin.write_slowly(&request(&[slow]), pass).unwrap();
+        let rows = OldRows::new(origin.before.as_ref().unwrap()).map(|row| row.unwrap().cells);
+        let mut cells = rows.filter(|cells| cells[0].1.to_value() == 2.into()).flatten();
+        assert_eq!(cells.find(|cell| cell.0 == 2).unwrap().1.to_value(), 41.into(), "{slow}");
+    }
+}
+
+/// A peer's insert that knew of the passer's delete would otherwise outlive the slow one.
+#[test]
+fn a_delete_that_is_done_again_knows_of_its_passers_deletes() {
+    let (mut origin, mut passers_delete) = (Origin::new(), None);
+    origin.write(&FILL).unwrap().unwrap();
+    let table = origin.node.db.catalog().table("t").unwrap().id;
+    let life = |origin: &mut Origin| origin.twin.db.inspect(table, &[3.into()]).unwrap().1.life;
+    let renew = |origin: &mut Origin| {
+        passers_delete.get_or_insert_with(|| {
+            origin.write(&["DELETE FROM t WHERE k = 3", "INSERT INTO t VALUES (3, 1, 1)"]).unwrap();
+            life(origin).deleted
+        });
+    };
+    origin.write_slowly(&request(&["DELETE FROM t"]), renew).unwrap();
+    assert!(Some(life(&mut origin).era) > passers_delete);
 }
 
 #[test]

@@ -28,6 +28,8 @@ const REPEAT: Micros = 250 * MILLI;
 const FLOWING: Micros = 2 * SECOND;
 /// A node leaves a swarm in which it has neither given nor got anything for this long.
 const IDLE: Micros = 8 * SECOND;
+/// The writer counts on the room of a larger one's staged copy, once it has committed that.
+const MOST_KEPT_BYTES: usize = 16 << 20;
 
 #[derive(Debug, Default)]
 pub struct Swarms {
@@ -49,6 +51,13 @@ struct Swarm {
 impl Swarms {
     pub fn deadline(&self) -> Option<Micros> {
         (!self.by_txn.is_empty()).then_some(self.turn_at)
+    }
+
+    /// Takes a peer's transaction.
+    pub fn on_committed(&mut self, txn: &Txn) {
+        if txn.encoded_len() > MOST_KEPT_BYTES {
+            self.by_txn.remove(&txn.id());
+        }
     }
 
     /// From now on its fragments are cut from this, and the host no longer has them.

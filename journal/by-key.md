@@ -41,6 +41,8 @@ A seeded test compares its results, effects, old values and errors with SQLite's
 
 `schema/src/normalise/recipes.rs` remembers what became of a statement's text, which spares lexing it again, and parsing it if its table has typed columns. Lexing left the profile, but these runs cannot show so small a gain, and have no typed columns.
 
+One-row writes on the PostgreSQL port were not worked on. `crates/pg/bench/writes.sh` gave 0.41, 0.74 and 0.43 times PostgreSQL's rate with 1, 16 and 128 clients, once, on a busy machine.
+
 ## What is left
 
 On a busy machine the writer now has 44% of an origin, the client threads 36%, the engine 12% and checkpoints 5%. The writer's top entries are finding, copying and checking pages.

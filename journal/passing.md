@@ -49,6 +49,9 @@ Dropping effects must not read a million of them again in the last round. Effect
 Beside an update or delete of 150,000 rows, the longest acknowledgement went from 1.1–2.0 s to 6–42 ms in [three runs](fair-by-cost.md#figures), with the large write shown from a fork.
 Passing by itself, while the writer still applied the rows, took that beside 250,000 from 3.2 s to 1.3–1.6 s, in one run on a busy machine. In none of these did a row have to be done again.
 
+Beside `UPDATE t SET n = n + 1` of a million rows, one client incremented random rows of that table. In three runs on a busy machine, 1,300 to 1,800 of its writes passed in 4.8 to 5.7 s, and the sums were right.
+Its longest waits were **179**, 58 and 75 ms.
+
 ## What is left
 
 One slow write runs at a time. A subquery on the statement's own table counts as a scan of every column that the statement reads anywhere, since the authorizer does not say where it read them.

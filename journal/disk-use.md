@@ -15,6 +15,8 @@ shrank, and a backup of an emptied table held 19,123 of its 20,000 values.
 
 A gap is asked for only when the open reads are young. Otherwise one query of a minute would stall all the others again and again
 for nothing. At the WAL's limit, reads are stopped and run again, which no client sees because results are collected first.
+"Young" was at first 8 ms for each MiB of the WAL. At a load average of 170, reads of a tenth of a second took over a second, and the WAL
+reached 151 MiB. It is now 16 ms, so reads of up to 2 s get their gap by 125 MiB. Slow queries then wait for a gap twice as often.
 
 One node in memory, 400,000 rows, 6,000 row changes a second for 20 s, one run each on a busy machine. The new build is a debug build.
 Loading the table had left the WAL's file at about 60 MB.

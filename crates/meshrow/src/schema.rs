@@ -45,7 +45,7 @@ struct Apply {
     /// Show the plan and change nothing
     #[arg(long)]
     dry_run: bool,
-    /// Allow steps that drop a table or a column, with its values
+    /// Allow steps that drop a table, a column or a constraint for good
     #[arg(long)]
     allow_destructive: bool,
 }
@@ -130,8 +130,9 @@ async fn try_to_apply(client: &Client, flags: &Apply, file: &str) -> anyhow::Res
     }
     ensure!(
         flags.allow_destructive || plan.steps.iter().all(|step| !step.destructive),
-        "nothing was changed, since the plan drops stored values. Pass --allow-destructive to go \
-         ahead. To rename, first run `meshrow exec 'ALTER TABLE … RENAME …'`"
+        "nothing was changed, since the plan drops stored values or a constraint for good. Pass \
+         --allow-destructive to go ahead. To rename, first run \
+         `meshrow exec 'ALTER TABLE … RENAME …'`"
     );
     let reply = client.migrate_from(agreed.version, &plan.ddl()).await?;
     say(format!("-- Applied {}, token {}", count(plan.steps.len() as u64, "step"), reply.token))?;

@@ -16,7 +16,7 @@ use parking_lot::{Condvar, Mutex};
 /// The log's limit, on a disk with room.
 pub(crate) const MAX_WAL_BYTES: u64 = 1 << 30;
 /// New reads wait this long for each MiB that the log has, so they seldom wait for long.
-const PATIENCE_FOR_MIB: Duration = Duration::from_millis(8);
+const PATIENCE_FOR_MIB: Duration = Duration::from_millis(16);
 const PATIENCE: (Duration, Duration) = (Duration::from_millis(250), Duration::from_secs(2));
 /// For the checkpoint, once the reads have ended.
 const CHECKPOINT_TIME: Duration = Duration::from_millis(500);

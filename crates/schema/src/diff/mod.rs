@@ -30,7 +30,7 @@ pub struct Diff {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize)]
 pub struct DiffStep {
     pub sql: String,
-    /// It discards stored values.
+    /// It discards stored values, or a constraint that cannot be added again.
     pub destructive: bool,
 }
 
@@ -215,7 +215,9 @@ impl<'a> TableEdit<'a> {
     fn add_steps(&self, diff: &mut Diff) {
         let table = quote(&self.table.name);
         for action in &self.altered {
-            diff.push(format!("ALTER TABLE {table} {action}"), false);
+            let is_final =
+                action.starts_with("DROP CONSTRAINT") || action.ends_with("DROP NOT NULL");
+            diff.push(format!("ALTER TABLE {table} {action}"), is_final);
         }
         // Generated columns go first, since they may read the others.
         let mut dropped = self.dropped.clone();

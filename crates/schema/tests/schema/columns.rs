@@ -75,3 +75,17 @@ fn what_a_stored_or_late_row_could_break_is_refused() {
         assert!(error.contains(words), "{change}: {error}");
     }
 }
+
+#[test]
+fn a_step_that_drops_a_constraint_is_destructive_and_one_that_changes_a_default_is_not() {
+    let table = |column| format!("CREATE TABLE t (k INT PRIMARY KEY, a INT {column})");
+    for (column, destructive) in [("NOT NULL", true), ("CHECK (a > 0)", true), ("DEFAULT 1", false)]
+    {
+        let steps = diff(&after(&[&table(column)]).unwrap(), &table("")).unwrap().steps;
+        assert_eq!(
+            Vec::from_iter(steps.iter().map(|it| it.destructive)),
+            [destructive],
+            "{column}"
+        );
+    }
+}

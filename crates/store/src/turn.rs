@@ -149,9 +149,9 @@ mod tests {
     }
 
     #[test]
-    fn a_turn_goes_on_for_five_seconds_more_unless_a_rival_comes() {
+    fn a_turn_goes_on_for_100_ms_more_unless_a_rival_comes() {
         let step = Duration::from_millis(1);
-        for (rival_comes, ends) in [(5, 20), (300, 300), (9000, 5019)] {
+        for (rival_comes, ends) in [(5, 20), (60, 60), (9000, 119)] {
             let rivals = Arc::new(AtomicU64::new(0));
             let mut turn = Turn::new(20 * step, Box::new(|| 0)).unless_alone(Some(rivals.clone()));
             let start = turn.last_look;

@@ -72,3 +72,26 @@ whole, while sorted runs are joined. So such a fork spills nothing, and copies t
   A new view or publication now waits for the checkpoint of the last, and a writer that waits for room ends its own large work.
 - **An index build filled a small disk,** because a sorter writes a whole run between two looks at the disk. Runs now shrink with the free room. The node also stayed healthy without its index, and no longer does.
 - **SQLite cut a long WAL's file in one call on the writer.** We blamed that for a pause of 0.5 s, without timing the call itself. The file is now cut 16 MiB at a time.
+
+## Results
+
+These are single runs of the fleet above, on a busy machine, with the direct applier off. A range spans runs on different commits of this work. None was made on the quiet box.
+
+| Beside | Longest acknowledgement | Longest lag from other origins | Readable everywhere |
+|---|---|---|---|
+| The update | 195 to 368 ms | 1.0 to 1.8 s | 18 to 28 s |
+| The delete | 303 to 635 ms, and 961 at a load average of 468 | 1.2 to 3.3 s | 30 to 59 s |
+| The index | 16 ms alone, 171 after those two | 135 ms alone, 895 after those two | |
+| Target | 150 ms | 150 ms | Twice bare SQLite |
+
+So the pauses are far shorter, but only the index by itself met the target, and large writes arrive no sooner. Memory rose from about 280 MB to 360, and the target is 256.
+The last step took 6 to 66 ms. Appending the transaction to the log took another 40 to 65 ms on the writer.
+
+On one node, 3M rows in random order took 33 s through `import` (91 before) and 51 s through `COPY` (72 before). The target is 15 s for 4M. `bench --load-sorted` has never been run.
+
+## What is left
+
+- We think that the lag comes from nodes finishing at different times: a write from one that has finished waits on one that has not. Showing the transaction together would then end it.
+- The log's append should leave the writer, and peers should get the rows before the commit.
+- A fleet of one journals a commit before showing it, so it still pauses in proportion to the size.
+- The simulator does not model the stamp of a node's own large write.

@@ -74,4 +74,4 @@ values never grew by whole pages of equal bytes. A scripted case now does that.
 
 **SQLite 3.40 faults some files that 3.55 wrote by itself.** In 4 of the first 159 seeds, its `integrity_check` found an index wrong in the file
 that only SQL had touched. Three of those indexes compare columns of different affinities. So the test asks
-that both files be faulted alike. We have not checked whether the schema rules warn of such an index.
+that both files be faulted alike. On a real node, an index on `a IN (b, c)` with a text column and two numeric ones shows it. The reply to that DDL names the version that readers need, and a query by 3.40 got the node's rows.

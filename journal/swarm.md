@@ -1,0 +1,36 @@
+# A large transaction from several peers at once
+
+## The problem
+
+220 MB take one link 5.9 s, and took 29 s to reach 60 regions. Pulls formed a tree in which each node fed two, so each got half an uplink and the leaves' uplinks were idle.
+
+## Options
+
+| Way | Verdict |
+|---|---|
+| Push it as smaller ones are, at a set pace | Not built. The origin does not know the links, and a thin one would overflow its queue |
+| A fixed tree for each stripe, from the list of members | Not built. One slow or dead node stalls a stripe for all below it |
+| Send it as an image, by chains and detours | Not built. A chain goes at its slowest node's pace, and referrals take a round trip for each region |
+| **Partners swap lists, and each asks for what it lacks** | Chosen. The asker's window follows each partner's delay, so it needs no knowledge of links |
+
+Only the last was built, so its only rival in figures is the tree. Simulated, one run each, with writers that take 1 µs a row:
+
+| 220 MB to 60 regions | Tree of pulls, s | Swarm, s | Copies into a region |
+|---|---|---|---|
+| One node in each | 28.1 | 15.3 | |
+| Four in each | 29.2 | 8.0 | 2.65, now 1.0 |
+
+```sh
+meshrow-traffic run --scenario large --large-mb 220 --nodes 240 --rate 100 --row-micros 1
+```
+
+With one node in a region, everything must leave by the origin's own link abroad, and some fragments leave twice.
+
+## What we got wrong
+
+At first only a pushed fragment made a node join. A neighbour of the origin could pull its first fragment before the push came, and in one run a node
+was still without the transaction at the end. That ended once pulled fragments counted too.
+
+## What is left
+
+Backlogs of many small transactions still [go by the tree](bugs/heavy_data_reaches_many_regions_late.md), and images by chains. It has not been timed on real processes.

@@ -72,6 +72,23 @@ The code before the first row was not timed on this input. The last two rows nee
 
 We kept the stream's format, which has cells and not whole records. Records could be copied into new leaves with no search, but a one-column update of a wide row would cost a kilobyte.
 
+## On real processes
+
+Six two-core nodes with 600,000 rows on disk were split three ways for 1.5M changes, on the bench box, with seeds 9141 to 9143. Both fleets ran at once, and kept the disk 95% busy.
+The program ran its merges at a lower priority than live work.
+
+| | Copies match, s |
+|---|---|
+| Pages written directly | 9.3, 8.8, 8.1 |
+| `--direct-apply=false` | 10.5, 10.1, 9.4 |
+
+The longest write took 420 to 555 ms, and a node's memory reached 202, 266 and 272 MB. **There is no paired baseline**: all three runs of the third release outlasted the 130 s that we allowed
+for a whole run. The 31 to 37 s above are from another setup.
+
+A region's return was timed only on the busy shared machine, and before merges had that priority: 1M rows, a gap of 4.4M changes, and 1.1M made while away.
+It took 6 to 15 s with pages written directly, and 15 to 16 s without. **Healthy nodes' p99 lag was 1.5 to 1.9 s**, because the writer lacked CPU beside the merge.
+Neither 65M changes nor 900 nodes have been timed since this work.
+
 ## Ways that went
 
 - A missed schema change forced pages. The file now keeps its last 256 changes, and they travel with the rows.

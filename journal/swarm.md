@@ -26,6 +26,9 @@ meshrow-traffic run --scenario large --large-mb 220 --nodes 240 --rate 100 --row
 
 With one node in a region, everything must leave by the origin's own link abroad, and some fragments leave twice.
 
+The first row is from before the fix below. Both are from before a node gave back its staged copy of a transaction over 16 MiB at the commit, which it does because the kept copy filled a disk.
+It now stops serving its partners at that moment, so the last nodes may be later than this.
+
 ## What we got wrong
 
 At first only a pushed fragment made a node join. A neighbour of the origin could pull its first fragment before the push came, and in one run a node

@@ -10,10 +10,10 @@ use super::changes::{ChunkReader, Incoming};
 use super::chunk_spool::ChunkSpool;
 use super::install::{self, Awaited};
 use super::receive::{Pages, Received, Receiving};
-use super::{Image, Input, Snapshots, adopt, leftover, memory};
+use super::{Image, Input, Snapshots, adopt, leftover, load, memory};
 use crate::Error;
 
-impl Snapshots<'_, '_> {
+impl<'scope> Snapshots<'scope, '_> {
     pub(super) fn receive(&mut self, manifest: Manifest) -> Result<(), Error> {
         self.stop_receiving();
         let (context, id) = (self.context, manifest.id);
@@ -36,7 +36,7 @@ impl Snapshots<'_, '_> {
         if merges {
             let (merge, whole) = mpsc::channel();
             self.merge = Some(merge);
-            self.spawn("snapshot-merge", move || {
+            self.spawn_merge(move || {
                 let awaited = Awaited { manifest, whole, cancel: &image.cancel };
                 let outcome = install::merge_with(context, awaited);
                 context.run.tell_snapshots(Input::Merged(id, outcome));
@@ -49,13 +49,21 @@ impl Snapshots<'_, '_> {
         let (context, id) = (self.context, manifest.id);
         let (incoming, arrivals) = Incoming::new(id)?;
         self.incoming = Some(incoming);
-        self.spawn("snapshot-merge", move || {
+        self.spawn_merge(move || {
             let reader = ChunkReader::new(id, &image.chunk_spool, &image.cancel, arrivals);
             let merge = |reader| install::merge_changes(context, manifest, reader);
             let outcome = reader.map_err(Error::from).and_then(merge);
             context.run.tell_snapshots(Input::Merged(id, outcome));
         });
         Ok(())
+    }
+
+    fn spawn_merge(&self, merge: impl FnOnce() + Send + 'scope) {
+        let has_clients = self.state == State::Ready;
+        self.spawn("snapshot-merge", move || {
+            has_clients.then(load::give_way);
+            merge();
+        });
     }
 
     pub(super) fn next_kept(&mut self) -> Option<Output> {

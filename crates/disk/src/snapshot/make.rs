@@ -61,10 +61,7 @@ pub fn serve(context: &Context, id: ImageId, orders: &Receiver<Order>) -> Result
     let state = || Ok((Packer::new()?, Vec::new()));
     let mut packing =
         Spare::start(state, move |(packer, buffer), index| plain.pack(packer, buffer, index))?;
-    // A donor's own clients come first even on a machine with no time to spare. On Linux this call
-    // concerns only the calling thread.
-    #[cfg(target_os = "linux")]
-    let _ = rustix::process::nice(3);
+    super::load::give_way();
     let (mut last, mut packed, mut wanted) = (VecDeque::<Bytes>::new(), 0, AHEAD);
     loop {
         let order = match orders.try_recv() {

@@ -297,6 +297,7 @@ impl<'scope, 'env> Snapshots<'scope, 'env> {
         let (context, image) =
             (self.context, self.add_image(id, ChunkSpool::new(&self.context.dir.scratch())?));
         self.spawn("snapshot-make", move || {
+            load::give_way();
             if let Err(error) =
                 changes::make(context, id, (base, or_pages), &image.chunk_spool, &image.cancel)
                 && !image.cancel.load(Relaxed)

@@ -27,6 +27,8 @@ const SNAPSHOT_OVERHEAD: Micros = SECOND;
 /// A snapshot brings this much log along, so it never pays for less.
 const SNAPSHOT_LOG_BYTES: u64 = 4 << 20;
 /// Logs are cut back to about a quarter of the file. One that is this much longer may be cut mid-replay.
+/// A node that answers nobody has no clients to spare, and turns much sooner.
+const LOG_DIVISOR: [u64; 2] = [4, 20];
 const LOG_SLACK: u64 = 16 << 20;
 /// In the time for one byte of log, a node merges the changes of so many, or installs so many of pages.
 const MERGED_PER_BYTE: u64 = 4;
@@ -204,7 +206,7 @@ impl Forecast {
         [replay.max(link.time_for(left)), snapshot.saturating_add(SNAPSHOT_OVERHEAD)]
     }
 
-    /// Gives a donor if the replay would end too late, and later than a snapshot, or might never end.
+    /// Gives a donor if the replay would end too late, and later than a snapshot, or is long beside the file.
     pub fn donor(&self, now: Micros, meter: &Meter, node: Standpoint) -> Option<Address> {
         let is_much = self.file_bytes > 0 && self.left_bytes() + node.waiting > SNAPSHOT_LOG_BYTES;
         let [replay, snapshot] =
@@ -212,9 +214,9 @@ impl Forecast {
         let allowed = (self.began + PATIENCE[usize::from(!node.is_serving)]).saturating_sub(now);
         // Speeds may mislead, and one snapshot must not lead to the next for ever.
         let is_late = replay > allowed.max(snapshot).max(node.last_took * 3 / 2);
-        let may_be_cut =
-            self.left_bytes() > LOG_SLACK + self.file_bytes / 4 && snapshot < Micros::MAX;
-        self.left.values().max().filter(|_| is_late || may_be_cut).map(|(_, peer)| *peer)
+        let kept = self.file_bytes / LOG_DIVISOR[usize::from(!node.is_serving)];
+        let is_long = self.left_bytes() > LOG_SLACK + kept && snapshot < Micros::MAX;
+        self.left.values().max().filter(|_| is_late || is_long).map(|(_, peer)| *peer)
     }
 }
 

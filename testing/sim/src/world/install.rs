@@ -131,7 +131,9 @@ impl World {
         let mut draft = Disk { fleet_state, tables, schema, ..Disk::default() };
         if let Some(other) = other {
             if other.fleet_state.schema_number() > from.fleet_state.schema_number() {
+                // So the log's copy of such a decree does nothing, as in a real file.
                 draft.schema = other.schema.clone();
+                draft.fleet_state = other.fleet_state.clone();
             }
             let is_left_out = |stamp| offer.base.as_ref().is_some_and(|base| base.holds(stamp));
             draft.tables.absorb(&other.tables, |it| is_left_out(it) || from.fleet_state.holds(it));

@@ -206,6 +206,8 @@ impl Fleet {
         let (mut stream, db) = (Vec::new(), &mut ours.node.db);
         let wanted = |stamp| !base.holds(stamp);
         meshrow_store::write_changes(theirs.node.db.connection(), wanted, &mut stream).unwrap();
+        let schema = meshrow_store::SchemaHistory::of(theirs.node.db.connection()).unwrap();
+        db.follow_schema(&schema).unwrap();
         let (mut merge, mut stream) = (Merge::begin(db).unwrap(), &stream[..]);
         let (mut judge, lacks) =
             (Judge::new(db.connection()).unwrap(), |it| !ours.fleet_state.holds(it));

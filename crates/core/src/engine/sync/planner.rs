@@ -328,3 +328,23 @@ fn rank_donors(
     donors.sort_by_cached_key(|peer| Reverse(gain(peer).min(most)));
     donors
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::ids::OriginId;
+    use crate::wire::Left;
+
+    #[test]
+    fn a_long_replay_turns_to_a_snapshot_again_after_a_failure_with_no_further_answer() {
+        let (peer, mut forecast) = (Address::from(([127, 0, 0, 1], 1)), Forecast::new(0));
+        let rest = Rest::More(Left { log_bytes: 1 << 30, file_bytes: 1 << 20 });
+        forecast.on_answer(0, peer, &[Want { origin: OriginId(1), after: 0, until: 9 }], rest);
+        let mut planner = Planner { forecast: Some(forecast), ..Planner::default() };
+        planner.on_failed(SECOND);
+        let (pace, is_serving, takes_changes) = (Speed::default(), true, true);
+        let node = Standpoint { waiting: 0, pace, is_serving, takes_changes, last_took: 0 };
+        let donor = |now| planner.forecast.as_ref()?.donor(now, &planner.meter, node);
+        assert_eq!([2 * SECOND, 10 * SECOND].map(donor), [None, Some(peer)]);
+    }
+}

@@ -483,6 +483,8 @@ impl Transfer {
         if let Some(fetch) = &mut self.fetch
             && let Some(donor) = self.accusation.as_mut().and_then(|it| it.recall(now))
         {
+            // Only a whole image can repeat the accusation.
+            fetch.held = None;
             fetch.ask_first(donor);
         }
         let (avoid, out) = (self.avoid, &mut self.out);

@@ -30,6 +30,8 @@ const FLOWING: Micros = 2 * SECOND;
 const IDLE: Micros = 8 * SECOND;
 /// The writer counts on the room of a larger one's staged copy, once it has committed that.
 const MOST_KEPT_BYTES: usize = 16 << 20;
+/// So such a copy is kept only until no partner has asked for any of it for this long.
+const UNWANTED: Micros = SECOND;
 
 #[derive(Debug, Default)]
 pub struct Swarms {
@@ -46,6 +48,14 @@ struct Swarm {
     orders: Vec<(Address, Vec<u32>)>,
     active_at: Micros,
     repeat_at: Micros,
+    wanted_until: Micros,
+    is_in_the_way: bool,
+}
+
+impl Swarm {
+    fn is_over(&self, now: Micros) -> bool {
+        now >= if self.is_in_the_way { self.wanted_until } else { self.active_at + IDLE }
+    }
 }
 
 impl Swarms {
@@ -54,9 +64,10 @@ impl Swarms {
     }
 
     /// Takes a peer's transaction.
-    pub fn on_committed(&mut self, txn: &Txn) {
+    pub fn on_committed(&mut self, now: Micros, txn: &Txn) {
         if txn.encoded_len() > MOST_KEPT_BYTES {
-            self.by_txn.remove(&txn.id());
+            self.by_txn.entry(txn.id()).and_modify(|swarm| swarm.is_in_the_way = true);
+            self.by_txn.retain(|_, swarm| !swarm.is_over(now));
         }
     }
 
@@ -91,7 +102,16 @@ impl Engine {
             }
         }
         let (count, orders) = (fragment.count(), Vec::new());
-        let swarm = Swarm { session, count, whole: None, orders, active_at: now, repeat_at: now };
+        let swarm = Swarm {
+            session,
+            count,
+            whole: None,
+            orders,
+            active_at: now,
+            repeat_at: now,
+            wanted_until: 0,
+            is_in_the_way: false,
+        };
         self.swarms.by_txn.insert(fragment.id, swarm);
         // One that had to be pulled may have reached everyone else long ago.
         if way == Way::Pushed {
@@ -107,7 +127,7 @@ impl Engine {
             swap.asks.truncate(MAX_WINDOW);
             if !swap.asks.is_empty() {
                 swarm.orders.push((from, swap.asks));
-                swarm.active_at = now;
+                (swarm.active_at, swarm.wanted_until) = (now, now + UNWANTED);
                 self.fill_orders(swap.id);
             }
         }
@@ -146,7 +166,7 @@ impl Engine {
     pub(in crate::engine) fn tick_swarms(&mut self, now: Micros) {
         self.swarms.turn_at = now + TURN;
         let is_kept = |id, swarm: &Swarm| swarm.whole.is_some() || self.inbox.staged(id).is_some();
-        self.swarms.by_txn.retain(|id, swarm| now < swarm.active_at + IDLE && is_kept(*id, swarm));
+        self.swarms.by_txn.retain(|id, swarm| !swarm.is_over(now) && is_kept(*id, swarm));
         for (&id, swarm) in &mut self.swarms.by_txn {
             if now >= swarm.repeat_at {
                 swarm.repeat_at = now + REPEAT;

@@ -263,9 +263,13 @@ pub struct Member {
     /// The clock of its last report, in microseconds since the Unix epoch.
     pub last_report: u64,
     pub holds_pruning: bool,
+    /// It has asked to leave the fleet.
+    pub leaving: bool,
+    /// It has fallen silent in a fleet that retires such members, and has no part in strict writes.
+    pub suspended: bool,
 }
 
-/// The reply to `POST /v1/members/{name or id}/retire`.
+/// The reply to `POST /v1/members/{name or id}/retire`, and to `POST /v1/leave`.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Retired {
     pub id: String,

@@ -321,6 +321,18 @@ impl Client {
         self.call(self.http.post(url), SLOW).await
     }
 
+    /// Retires a member whose disk is gone for good, even if a strict write may have gone with it.
+    /// Unlike force, this needs a majority of the voters, and is refused while the member runs.
+    pub async fn retire_lost(&self, member: &str) -> Result<Retired, Error> {
+        let url = self.url(&["members", member, "retire"], &[flag("disk_lost", true)]);
+        self.call(self.http.post(url), SLOW).await
+    }
+
+    /// Has this node hand its writes and its seat to the others, and leave the fleet for good.
+    pub async fn leave(&self) -> Result<Retired, Error> {
+        self.call(self.http.post(self.url(&["leave"], &[])), SLOW).await
+    }
+
     /// Retires a member with force, and says which others are gone for good too. Without a majority,
     /// force is refused while any member is silent that is neither a voter nor one of those.
     pub async fn retire_among(&self, member: &str, gone: &[String]) -> Result<Retired, Error> {
@@ -333,6 +345,12 @@ impl Client {
     pub async fn evict(&self, member: &str, gone: Option<&[String]>) -> Result<Evicted, Error> {
         let settings = [flag("force", gone.is_some()), ("gone", gone.map(|it| it.join(",")))];
         self.call(self.http.post(self.url(&["members", member, "evict"], &settings)), SLOW).await
+    }
+
+    /// Evicts a member whose disk is gone for good, as [`retire_lost`](Self::retire_lost) retires one.
+    pub async fn evict_lost(&self, member: &str) -> Result<Evicted, Error> {
+        let url = self.url(&["members", member, "evict"], &[flag("disk_lost", true)]);
+        self.call(self.http.post(url), SLOW).await
     }
 
     /// Makes a ticket, with which nodes can join a fleet that has evicted a member.

@@ -9,10 +9,14 @@ use crate::fleet_state::{FORMAT, FleetState, Verdict};
 use crate::ids::{FleetId, HlcTimestamp, MemberId, Micros, OriginId, TxnId};
 use crate::txn::Txn;
 
-/// The origin has not started, or has been ended by a retirement or by another copy of its disk.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
-#[error("this node is not a running member of its fleet, so it cannot write")]
-pub struct NotWritable;
+pub enum NotWritable {
+    /// The origin has not started, or has been ended by a retirement or by another copy of its disk.
+    #[error("this node is not a running member of its fleet, so it cannot write")]
+    NotRunning,
+    #[error("this node has asked to leave its fleet, and takes no write until the voters decide")]
+    Leaving,
+}
 
 /// The writer of one origin.
 ///
@@ -59,10 +63,16 @@ impl Author {
         fleet_state: &FleetState,
         wall: Micros,
     ) -> Result<HlcTimestamp, NotWritable> {
-        let running = fleet_state.origins().contains_key(&self.origin)
-            && !fleet_state.is_ended(self.origin)
-            && !fleet_state.is_closed_out();
-        running.then(|| self.stamp_after(fleet_state, wall)).ok_or(NotWritable)
+        match self.running_member(fleet_state) {
+            None => Err(NotWritable::NotRunning),
+            Some(member) if fleet_state.is_leaving(member) => Err(NotWritable::Leaving),
+            Some(_) => Ok(self.stamp_after(fleet_state, wall)),
+        }
+    }
+
+    fn running_member(&self, fleet_state: &FleetState) -> Option<MemberId> {
+        let member = fleet_state.origins().get(&self.origin)?.member;
+        (!fleet_state.is_ended(self.origin) && !fleet_state.is_closed_out()).then_some(member)
     }
 
     /// The dependency to add to the next transaction with rows, if the tables have been pruned
@@ -141,17 +151,21 @@ impl Author {
                 if let Decree::Evict { .. } = decree {
                     deps.extend(fleet_state.unsealed_keys());
                 }
+                if let Decree::Leave(batch) = decree {
+                    deps.extend(batch.iter().map(|it| it.notice));
+                }
             }
+            Control::Notice { .. } => deps.extend(fleet_state.frontier()),
             Control::Key(key) => {
                 let member = fleet_state.origins().get(&self.origin)?.member;
                 fleet_state.awaits_key(member, *key).then_some(())?;
             }
             _ => {}
         }
-        let stamp = match control {
-            Control::Start { .. } => self.stamp_after(fleet_state, wall),
-            _ => self.next_stamp(fleet_state, wall).ok()?,
-        };
+        if !matches!(control, Control::Start { .. }) {
+            self.running_member(fleet_state)?;
+        }
+        let stamp = self.stamp_after(fleet_state, wall);
         if !deps.iter().all(|dep| dep.time < stamp.time) {
             return None;
         }

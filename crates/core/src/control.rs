@@ -63,6 +63,11 @@ pub enum Control {
     Level(Micros),
     /// The key that the author's node proves from now on. Since format 4.
     Key(NodeKey),
+    /// The author wants to leave the fleet. It depends on every row change that the author holds, and
+    /// stands until a [`Decree::Stay`] after this decree. Since format 4.
+    Notice {
+        decree: u64,
+    },
 }
 
 impl Control {
@@ -136,6 +141,23 @@ pub enum Decree {
         key: TicketKey,
         revokes_others: bool,
     },
+    /// Retires members that have given notice, and have no seat. Since format 4.
+    Leave(Vec<Leaver>),
+    /// Voids every notice so far, unless one since decree `after` has. Since format 4.
+    Stay {
+        after: u64,
+    },
+    /// Keeps silent members out of strict writes. Since format 4.
+    Suspend(Vec<MemberId>),
+    /// Ends that. Since format 4.
+    Resume(Vec<MemberId>),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Leaver {
+    pub member: MemberId,
+    /// Its [`Control::Notice`].
+    pub notice: HlcTimestamp,
 }
 
 /// The disk of member `from` has started at another address, and goes on as `member`.
@@ -234,6 +256,14 @@ impl Decree {
         match *self {
             Self::Retire { member, heir } | Self::Evict { member, heir } => Some((member, heir)),
             _ => None,
+        }
+    }
+
+    /// Every member that it retires.
+    pub fn retirees(&self) -> Vec<MemberId> {
+        match self {
+            Self::Leave(batch) => batch.iter().map(|it| it.member).collect(),
+            _ => self.retirement().into_iter().map(|(member, _)| member).collect(),
         }
     }
 

@@ -104,6 +104,7 @@ impl Run {
             | Action::Confirmed { .. }
             | Action::Reached { .. }
             | Action::Decided { .. }
+            | Action::Left
             | Action::Deliver { channel: Channel::Operator, .. }
             | Action::Rejected { .. } => return Some(action),
         }

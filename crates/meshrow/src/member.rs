@@ -1,12 +1,15 @@
 //! `meshrow member`
 
-use meshrow_client::Value;
 use meshrow_client::api::words::ago;
-use meshrow_client::api::{Evicted, Member};
+use meshrow_client::api::{Evicted, Member, Retired};
+use meshrow_client::{Client, Value};
 
 use crate::output::{Format, Printer, print_json};
 use crate::target::Target;
 use crate::terminal::say;
+
+/// Their decrees pass one after another, and all must do so within a request's time.
+const LOST_AT_ONCE: usize = 10;
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -23,13 +26,20 @@ pub struct Args {
 enum Verb {
     /// List the fleet's members
     List,
+    /// Have this node hand over its writes and its seat, and leave the fleet for good. Any number of
+    /// nodes may do so at once. Then stop it, and delete its directory
+    Leave,
     /// Remove a member that is gone for good, so that delete markers can be pruned
     Retire {
         /// Its name or id. Several are retired in turn, up to the first that is refused
         #[arg(required = true, value_name = "MEMBER")]
         members: Vec<String>,
-        /// Go ahead even if that may lose writes: it is running, it may hold the last copy of a
-        /// strict write, or most voters are gone for good. Then name all the members that are gone
+        /// These members' disks are gone for good, so give up any strict write that only they held.
+        /// It needs a majority of the voters, and retires all that are not running
+        #[arg(long, conflicts_with = "force")]
+        disk_lost: bool,
+        /// Go ahead even if it is running, or most voters are gone for good. That may lose writes, and
+        /// fork the fleet. Name all the members that are gone
         #[arg(long)]
         force: bool,
     },
@@ -38,8 +48,10 @@ enum Verb {
         /// Its name or id. Several are evicted in turn, up to the first that is refused
         #[arg(required = true, value_name = "MEMBER")]
         members: Vec<String>,
-        /// Go ahead even if it may hold the last copy of a strict write, or most voters are gone
-        /// for good. Then name all the members that are gone
+        /// These members' disks are gone for good, so give up any strict write that only they held
+        #[arg(long, conflicts_with = "force")]
+        disk_lost: bool,
+        /// Go ahead even if most voters are gone for good. Name all the members that are gone
         #[arg(long)]
         force: bool,
     },
@@ -62,7 +74,20 @@ pub fn run(args: Args) -> anyhow::Result<()> {
             let printer = Printer::stdout(Format::Table, &header)?;
             Ok(printer.finish(list.members.into_iter().map(row))?)
         }
-        Verb::Retire { members, force } => {
+        Verb::Leave => {
+            let left = client.leave().await?;
+            if args.json {
+                return print_json(&left);
+            }
+            Ok(say(format!(
+                "{} ({}) has left; stop it, and delete its directory",
+                left.name, left.id
+            ))?)
+        }
+        Verb::Retire { members, disk_lost: true, .. } => {
+            retire_lost(&client, &members, args.json).await
+        }
+        Verb::Retire { members, force, .. } => {
             // A retirement may admit a waiting node under one of the later names.
             let listed = if members.len() > 1 { client.members().await?.members } else { vec![] };
             let pinned = Vec::from_iter(members.iter().map(|who| id_of(who, &listed)));
@@ -74,16 +99,16 @@ pub fn run(args: Args) -> anyhow::Result<()> {
                     true => client.retire_among(member, all).await?,
                     false => client.retire(member, force).await?,
                 };
-                match args.json {
-                    true => print_json(&retired)?,
-                    false => say(format!("retired {} ({})", retired.name, retired.id))?,
-                }
+                report_retired(&retired, args.json)?;
             }
             Ok(())
         }
-        Verb::Evict { members, force } => {
+        Verb::Evict { members, force, disk_lost } => {
             for member in &members {
-                let evicted = client.evict(member, force.then_some(&members)).await?;
+                let evicted = match disk_lost {
+                    true => client.evict_lost(member).await?,
+                    false => client.evict(member, force.then_some(&members)).await?,
+                };
                 if args.json { print_json(&evicted)? } else { report(&evicted)? }
             }
             Ok(())
@@ -93,6 +118,34 @@ pub fn run(args: Args) -> anyhow::Result<()> {
             if args.json { print_json(&issued) } else { Ok(say(issued.ticket)?) }
         }
     })
+}
+
+/// One that is refused holds up none of the others.
+async fn retire_lost(client: &Client, members: &[String], json: bool) -> anyhow::Result<()> {
+    let mut refusals = Vec::new();
+    for some in members.chunks(LOST_AT_ONCE) {
+        let ask = |who: &String| {
+            let (client, who) = (client.clone(), who.clone());
+            tokio::spawn(async move { client.retire_lost(&who).await })
+        };
+        for (who, reply) in some.iter().zip(Vec::from_iter(some.iter().map(ask))) {
+            match reply.await? {
+                Ok(retired) => report_retired(&retired, json)?,
+                Err(error) => refusals.push((who, error)),
+            }
+        }
+    }
+    let names = Vec::from_iter(refusals.iter().map(|(who, _)| who.as_str())).join(", ");
+    let first = refusals.into_iter().next().map(|(_, error)| anyhow::Error::from(error));
+    first.map_or(Ok(()), |error| Err(error.context(format!("cannot retire {names}"))))
+}
+
+fn report_retired(retired: &Retired, json: bool) -> anyhow::Result<()> {
+    if json {
+        print_json(retired)
+    } else {
+        Ok(say(format!("retired {} ({})", retired.name, retired.id))?)
+    }
 }
 
 fn report(Evicted { name, id, need_tickets, .. }: &Evicted) -> anyhow::Result<()> {
@@ -117,6 +170,8 @@ fn id_of(who: &str, members: &[Member]) -> String {
 fn row(member: Member) -> Vec<Value> {
     let mut state = vec![if member.alive { "up" } else { "silent" }];
     state.extend(member.voter.then_some("voter"));
+    state.extend(member.leaving.then_some("leaving"));
+    state.extend(member.suspended.then_some("suspended"));
     state.extend(member.holds_pruning.then_some("holds pruning back"));
     let Member { name, region, address, id, last_report, .. } = member;
     [name, region, address, id, ago(last_report), state.join(", ")].map(Value::Text).into()

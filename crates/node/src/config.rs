@@ -92,6 +92,15 @@ pub struct Options {
     #[arg(long, env = "MESHROW_REPLACED_GRACE_SECONDS", value_name = "SECONDS")]
     pub replaced_grace_seconds: Option<NonZeroU32>,
 
+    /// Retire a member that has been silent for this long, and strand its unsent writes. No strict write is given up [default: never]
+    #[arg(long, env = "MESHROW_RETIRE_SILENT_SECONDS", value_name = "SECONDS")]
+    pub retire_silent_seconds: Option<NonZeroU32>,
+
+    /// Leave the fleet for good at SIGTERM or SIGINT, as `meshrow member leave` does
+    #[arg(long, env = "MESHROW_LEAVE_ON_STOP", value_name = "BOOL", value_parser = BoolishValueParser::new())]
+    #[arg(num_args = 0..=1, require_equals = true, default_missing_value = "true")]
+    pub leave_on_stop: Option<bool>,
+
     /// At every start, answer only after hearing from a majority of the voters, and after a boot only once proven
     #[arg(long, env = "MESHROW_WAIT_FOR_VOTERS", value_name = "BOOL", value_parser = BoolishValueParser::new())]
     #[arg(num_args = 0..=1, require_equals = true, default_missing_value = "true")]
@@ -170,6 +179,13 @@ pub struct Config {
     pub(crate) ticket: Option<Ticket>,
     pub strict: bool,
     pub replaced_grace: Option<Duration>,
+    /// Lets pruning go on after a crash with no operator. It is off, because a member that was only cut
+    /// off then has its plain writes stranded. Turn it on where machines vanish with their disks.
+    /// See `journal/churn.md`.
+    pub retire_silent: Option<Duration>,
+    /// Spares an operator each retirement. It is off, because every restart would then be a join. Turn
+    /// it on where a stop takes the disk with it. See `journal/churn.md`.
+    pub leave_on_stop: bool,
     /// Asks more of a start than the default does. It is off, because a region that is cut off must
     /// still serve.
     pub wait_for_voters: bool,
@@ -219,6 +235,9 @@ impl Options {
             strict: self.strict.or(file.strict).unwrap_or(false),
             replaced_grace: (self.replaced_grace_seconds.or(file.replaced_grace_seconds))
                 .map(|it| Duration::from_secs(it.get().into())),
+            retire_silent: (self.retire_silent_seconds.or(file.retire_silent_seconds))
+                .map(|it| Duration::from_secs(it.get().into())),
+            leave_on_stop: self.leave_on_stop.or(file.leave_on_stop).unwrap_or(false),
             direct_apply: self.direct_apply.or(file.direct_apply).unwrap_or(true),
             wait_for_voters: self.wait_for_voters.or(file.wait_for_voters).unwrap_or(false),
             trust_disk: self.trust_disk.or(file.trust_disk).unwrap_or(false),

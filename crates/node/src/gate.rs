@@ -2,7 +2,7 @@
 
 use std::time::{Duration, Instant};
 
-use meshrow_api::{Health, State};
+use meshrow_api::{Health, Retired, State};
 use meshrow_core::engine;
 
 /// How long a new member's health waits for empty seats among the voters to be filled.
@@ -27,6 +27,8 @@ pub(crate) struct Gate {
     alone: bool,
     is_joining: bool,
     is_evicted: bool,
+    /// Its member has left the fleet, and it waits to be stopped.
+    left: Option<Retired>,
     joined_at: Option<Instant>,
     ready_at: Option<Instant>,
     stopping: bool,
@@ -99,6 +101,14 @@ impl Gate {
         self.is_evicted = true;
     }
 
+    pub fn leave(&mut self, member: Retired) {
+        self.left = Some(member);
+    }
+
+    pub fn left(&self) -> Option<&Retired> {
+        self.left.as_ref()
+    }
+
     pub fn stop(&mut self) {
         self.stopping = true;
     }
@@ -118,11 +128,11 @@ impl Gate {
     }
 
     pub fn admits_reads(&self) -> bool {
-        self.caught_up && !self.stopping
+        self.caught_up && !self.stopping && self.left.is_none()
     }
 
     pub fn admits_writes(&self) -> bool {
-        self.engine == Some(engine::State::Ready) && !self.stopping
+        self.engine == Some(engine::State::Ready) && !self.stopping && self.left.is_none()
     }
 
     pub fn health(&self) -> Health {
@@ -130,6 +140,9 @@ impl Gate {
         let obstacle = self.obstacle.as_ref().unwrap_or(&engine::Obstacle::NoPeer);
         let (state, reason) = match (self.engine, &self.failure) {
             _ if self.stopping => (State::Stopping, "it is shutting down".into()),
+            _ if self.left.is_some() => {
+                (State::Stopping, "it has left its fleet; stop it, and delete its directory".into())
+            }
             (Some(Ready), _) if self.alone => {
                 (State::Alone, "no peer has answered it since it started".into())
             }

@@ -7,6 +7,7 @@ use std::time::{Duration, Instant};
 
 use meshrow_core::control::{Control, Decree};
 use meshrow_core::fleet_state::FleetState;
+use meshrow_core::ids::MemberId;
 use meshrow_core::txn::Txn;
 use meshrow_schema::lexer::{self, Kind, Token};
 use meshrow_store::Caller;
@@ -72,15 +73,21 @@ fn note(before: &FleetState, decree: u64, what: &Decree) {
         let (name, address) = (&info.name, info.address.to_string());
         tracing::info!(target: TARGET, decree, %member, name, address, "admitted a member");
     };
+    let of_member = |member: &MemberId, message: &str| {
+        let name = before.member(*member).map(|it| &it.member_info.name);
+        tracing::info!(target: TARGET, decree, %member, name, "{message}");
+    };
     match what {
         Decree::Admit(batch) => {
             batch.iter().for_each(|it| admitted(it.candidate.member, &it.candidate.member_info));
         }
         Decree::Move(batch) => batch.iter().for_each(|it| admitted(it.member, &it.member_info)),
-        Decree::Retire { member, .. } | Decree::Evict { member, .. } => {
-            let name = before.member(*member).map(|it| &it.member_info.name);
-            let verb = if matches!(what, Decree::Evict { .. }) { "evicted" } else { "retired" };
-            tracing::info!(target: TARGET, decree, %member, name, "{verb} a member");
+        Decree::Retire { member, .. } => of_member(member, "retired a member"),
+        Decree::Evict { member, .. } => of_member(member, "evicted a member"),
+        Decree::Leave(batch) => batch.iter().for_each(|it| of_member(&it.member, "a member left")),
+        Decree::Suspend(silent) => silent.iter().for_each(|it| of_member(it, "suspended a member")),
+        Decree::Resume(back) => {
+            back.iter().for_each(|it| of_member(it, "a suspended member is back"))
         }
         Decree::Ticket { revokes_others, .. } => {
             tracing::info!(target: TARGET, decree, revokes_others, "issued a ticket");

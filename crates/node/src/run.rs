@@ -4,7 +4,7 @@ use std::net::SocketAddr;
 use std::path::Path;
 use std::sync::Arc;
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, ensure};
 use meshrow_core::control::MemberInfo;
 use meshrow_core::ids::Address;
 use meshrow_disk::{Directory, Disk};
@@ -17,7 +17,6 @@ use tokio::signal::unix::{SignalKind, signal};
 use crate::clock::Clock;
 use crate::gate::Gate;
 use crate::host::{Host, Input, Link};
-use crate::node::{NOT_HANDED_OVER, StoppedLast};
 use crate::threads::ClientThreads;
 use crate::{Config, Node, http, listen, prompt, secret, seeds, vitals};
 
@@ -137,13 +136,7 @@ async fn live<F: Future<Output = ()> + Send + 'static>(
         for port in [Some(serving), pg].into_iter().flatten() {
             node.announce_stop_during(port).await?;
         }
-        let handed = node.hand_over(hurried).await;
-        ensure!(handed.is_safe || handed.was_shared, NOT_HANDED_OVER);
-        match node.left_behind() {
-            Some(what) => bail!("stopped, but do not delete the directory yet: {what}"),
-            None if handed.is_safe => Ok(()),
-            None => bail!(StoppedLast),
-        }
+        node.hand_over(hurried).await
     };
     let outcome = tokio::select! {
         Err(error) = Host::new(node.clone(), transport, member_info, clock).run(frames, inputs) => Err(error).context("the engine has no timer"),

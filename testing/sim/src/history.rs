@@ -127,6 +127,7 @@ pub struct History {
     pub has_other_disks: bool,
     pub acceptances: Vec<Acceptance>,
     pub spread: crate::world::spread::Spread,
+    pub leaves: crate::world::leaving::Leaves,
     pub tokens: crate::world::tokens::Tokens,
     pub writes: BTreeMap<HlcTimestamp, Write>,
     /// By the digest of the sequence that each one ends.
@@ -257,9 +258,6 @@ impl History {
         let (mut retired, mut born) = (false, false);
         for passed in decrees.into_iter().rev() {
             match &passed.decree {
-                Decree::Retire { member: gone, .. } | Decree::Evict { member: gone, .. } => {
-                    retired |= *gone == member
-                }
                 Decree::Seal(seal) => {
                     if let Some(end) = seal.ends.iter().find(|end| end.origin == stamp.origin) {
                         return end.time < stamp.time;
@@ -269,7 +267,7 @@ impl History {
                         return true;
                     }
                 }
-                _ => {}
+                other => retired |= other.retirees().contains(&member),
             }
         }
         false

@@ -99,7 +99,7 @@ impl World {
     ) -> Result<(), Violation> {
         let mut last = None;
         for _ in 0..SPARE_TRIES {
-            let host = self.rng.choice(self.answering()).expect("a host that answers");
+            let Some(host) = self.rng.choice(self.answering()) else { break };
             let request = ask(self, host);
             last = self.reply_to(request)?;
             match &last {

@@ -54,6 +54,7 @@ impl Node {
             vote: None,
             seeds: vec![history::address(0)],
             replaced_grace: REPLACED_GRACE,
+            silence_limit: None,
             waits_for_voters: false,
             assurance: Assurance::Operator(None),
             shown_elsewhere: None,

@@ -247,6 +247,7 @@ impl Place {
                 | Action::Confirmed { .. }
                 | Action::Decided { .. }
                 | Action::Deliver { .. }
+                | Action::Left
                 | Action::Rejected { .. } => None,
             };
             if let Some((at, event)) = answer {

@@ -13,12 +13,14 @@ mod attempt;
 mod barrier;
 mod choose;
 mod doubt;
+mod force;
 mod large_proposal;
 mod message;
 mod moved;
 mod outbox;
 mod quorum_round;
 mod refusal;
+mod requests;
 #[cfg(test)]
 mod tests;
 mod voter;
@@ -27,31 +29,33 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 pub use choose::{Candidate, MAX_VOTERS, Presence, desired_voters};
 pub use doubt::Doubt;
+pub use force::FORCE_TIMEOUT;
 pub use message::{Message, Vote};
 pub use refusal::Refusal;
+pub use requests::Condition;
 
 use crate::control::Decree;
 use crate::fleet_state::FleetState;
-use crate::ids::{Address, MILLI, MemberId, Micros, OriginId, SECOND};
+use crate::ids::{MILLI, MemberId, Micros, OriginId, SECOND};
 use crate::lane::Lane;
 use crate::replica::mark::Assurance;
 use crate::replica::trust::DiskTrust;
 use attempt::{Attempt, Progress, seated_by};
 use barrier::Barrier;
 use doubt::Run;
-use message::{Answer, Ballot};
+use message::{Answer, Ballot, Question};
 use outbox::Outbox;
+use requests::Request;
 use voter::Voter;
 
-/// Requests that may wait their turn on one node.
-const MAX_REQUESTS: usize = 256;
 /// A voter finishes a value that it accepted once its proposer has been quiet for this long,
 /// and for up to as long again.
 const ORPHAN: Micros = 2 * SECOND;
+/// How long a voter leaves a contested slot to another proposer after each of its questions, and up to
+/// half as long again. That covers two phases across the world.
+const GIVE_WAY: Micros = SECOND;
 /// A voter counts as answering for this long after its last answer.
 const RECENT: Micros = 4 * SECOND;
-/// The shortest timeout with which [`Consensus::force`] has room to finish another's value first.
-pub const FORCE_TIMEOUT: Micros = 5 * attempt::SURVEY;
 
 /// What the host must do.
 #[derive(Debug)]
@@ -72,39 +76,6 @@ pub enum Output {
     },
 }
 
-#[derive(Debug)]
-struct Request {
-    id: u64,
-    decree: Decree,
-    began: Micros,
-    expires: Micros,
-    /// When it expires, unless it has been offered.
-    offer_by: Micros,
-    forced: bool,
-    /// The members that a forced request takes to be gone, besides the voters that are silent.
-    gone: Vec<MemberId>,
-    /// It is stale in any slot before which this is false of the fleet state.
-    condition: fn(&FleetState, &Decree) -> bool,
-    /// The decree went out for acceptance in the current slot.
-    offered: bool,
-    /// A forced request has seen that there is no majority. If one comes back, it uses that.
-    justified: bool,
-}
-
-impl Request {
-    fn expiry(&self) -> Micros {
-        if self.offered { self.expires } else { self.expires.min(self.offer_by) }
-    }
-}
-
-impl Request {
-    /// The members that must answer before force goes ahead. Once it has, there is no way back.
-    fn awaited(&self, fleet_state: &FleetState) -> BTreeSet<MemberId> {
-        let is_excused = |id: &MemberId| self.justified || self.gone.contains(id);
-        fleet_state.members().map(|(id, _)| id).filter(|id| !is_excused(id)).collect()
-    }
-}
-
 /// One node's part in agreeing on decrees.
 #[derive(Debug)]
 pub struct Consensus {
@@ -121,6 +92,8 @@ pub struct Consensus {
     blocked: bool,
     /// No attempt starts before this.
     rest_until: Micros,
+    /// The latest question of another proposer in a contested slot, and until when it has the way.
+    rival: (u64, Micros),
     /// When to finish the value that our voter accepted.
     finish_at: Option<Micros>,
     /// When each voter last answered, and whether it had recovered.
@@ -153,6 +126,7 @@ impl Consensus {
             failures: 0,
             blocked: false,
             rest_until: 0,
+            rival: (0, 0),
             finish_at: None,
             heard: BTreeMap::new(),
             tick_now: true,
@@ -237,121 +211,6 @@ impl Consensus {
     pub fn all_heard_at(&self, fleet_state: &FleetState) -> Option<Micros> {
         let heard_at = |id| self.heard.get(id).filter(|it| it.1).map(|it| it.0);
         fleet_state.voters().iter().map(heard_at).min().flatten()
-    }
-
-    /// Whether no request is waiting.
-    pub fn is_idle(&self) -> bool {
-        self.requests.is_empty()
-    }
-
-    /// Whether some request still awaits its [`Output::Done`].
-    pub fn owes_answers(&self) -> bool {
-        !self.is_idle() || !self.barriers.is_empty()
-    }
-
-    /// Asks for a decree. Exactly one [`Output::Done`] follows, within `timeout`.
-    pub fn propose(&mut self, now: Micros, request: u64, decree: Decree, timeout: Micros) {
-        self.enqueue(request, decree, now, timeout, false);
-    }
-
-    /// Like [`propose`](Self::propose), but refused as stale unless the decrees before it leave
-    /// `condition` true.
-    pub fn propose_if(
-        &mut self,
-        now: Micros,
-        request: u64,
-        decree: Decree,
-        timeout: Micros,
-        condition: fn(&FleetState, &Decree) -> bool,
-    ) {
-        self.propose(now, request, decree, timeout);
-        self.set_condition(request, condition);
-    }
-
-    /// Gives such a condition to a request that has been made.
-    pub fn set_condition(&mut self, request: u64, condition: fn(&FleetState, &Decree) -> bool) {
-        self.requests
-            .iter_mut()
-            .filter(|it| it.id == request)
-            .for_each(|it| it.condition = condition);
-    }
-
-    /// From `deadline` on, a request is refused whenever it is not out for acceptance.
-    pub fn offer_by(&mut self, request: u64, deadline: Micros) {
-        self.requests
-            .iter_mut()
-            .filter(|it| it.id == request)
-            .for_each(|it| it.offer_by = deadline);
-    }
-
-    /// Waits until this node holds every decree that has been agreed by now. Exactly one
-    /// [`Output::Done`] follows within `timeout`, with the number of the latest.
-    pub fn catch_up(&mut self, now: Micros, request: u64, timeout: Micros) {
-        if self.barriers.len() >= MAX_REQUESTS {
-            return self.out.push(Output::Done { request, result: Err(Refusal::Busy) });
-        }
-        self.barriers.push(Barrier::new(request, now.saturating_add(timeout)));
-    }
-
-    /// Passes a decree with the voters that are left, when most are gone for good. The decree
-    /// should unseat those. It is refused while a majority answers, and it first waits for any
-    /// newer decree that a member holds and finishes any value that a survivor accepted.
-    /// So it is also refused while any member is silent that is neither a voter nor among the `gone`.
-    ///
-    /// If the missing voters are only cut off, they can decide the same number differently. The
-    /// two sides then ignore each other until one retires the other's members.
-    pub fn force(
-        &mut self,
-        now: Micros,
-        request: u64,
-        decree: Decree,
-        gone: Vec<MemberId>,
-        timeout: Micros,
-    ) {
-        self.enqueue(request, decree, now, timeout, true);
-        if let Some(queued) = self.requests.front_mut().filter(|it| it.id == request) {
-            queued.gone = gone;
-        }
-    }
-
-    /// A peer's summary shows a later decree. Force would give that number to another, so it is
-    /// refused, unless it was told that this member is gone.
-    pub fn on_peer_ahead(&mut self, member: MemberId, address: Address) {
-        if self.requests.front().is_some_and(|it| !it.gone.contains(&member))
-            && let Some(survey) = self.attempt.as_mut().and_then(Attempt::as_survey)
-        {
-            survey.ahead = Some(address);
-            survey.awaited.remove(&member);
-        }
-    }
-
-    /// A member's summary shows no later decree, which is all that force asks of one that is no voter.
-    pub fn on_peer_level(&mut self, member: MemberId) {
-        if let Some(survey) = self.attempt.as_mut().and_then(Attempt::as_survey) {
-            survey.awaited.remove(&member);
-        }
-    }
-
-    /// A voter's summary shows it running, and in this slot. It may have accepted a decree that has
-    /// passed, so force needs its answer, unless it was told that this member is gone.
-    pub fn on_voter_running(&mut self, member: MemberId, address: Address) {
-        if self.requests.front().is_some_and(|it| !it.justified && !it.gone.contains(&member))
-            && let Some(survey) = self.attempt.as_mut().and_then(Attempt::as_survey)
-        {
-            survey.running.insert(member, address);
-        }
-    }
-
-    /// If a survey has run long enough for answers to come, the members that have given none.
-    pub fn unsurveyed(&mut self, now: Micros) -> Option<Vec<MemberId>> {
-        let attempt = self.attempt.as_mut()?;
-        attempt.as_survey()?;
-        let quorum_round = &attempt.quorum_round;
-        let is_silent = |id: &MemberId| {
-            !quorum_round.answers.contains_key(id) && !quorum_round.elsewhere.contains_key(id)
-        };
-        (now >= quorum_round.started + attempt::SURVEY / 6)
-            .then(|| quorum_round.asked.iter().copied().filter(is_silent).collect())
     }
 
     pub fn on_message(
@@ -442,37 +301,6 @@ impl Consensus {
         self.out.outputs.pop_front()
     }
 
-    fn enqueue(&mut self, id: u64, decree: Decree, began: Micros, timeout: Micros, forced: bool) {
-        if self.requests.len() >= MAX_REQUESTS {
-            return self.out.push(Output::Done { request: id, result: Err(Refusal::Busy) });
-        }
-        let expires = began.saturating_add(timeout);
-        let request = Request {
-            id,
-            decree,
-            began,
-            expires,
-            offer_by: Micros::MAX,
-            forced,
-            gone: Vec::new(),
-            condition: |_, _| true,
-            offered: false,
-            justified: false,
-        };
-        if forced {
-            // The requests before it are waiting for the majority that it is to restore.
-            self.requests.push_front(request);
-            self.attempt.take_if(|attempt| !attempt.is_forced());
-        } else {
-            // A change of voters may be waiting for newcomers that are down, and need not go first.
-            let can_wait =
-                |r: &Request| matches!(r.decree, Decree::Voters(_)) && !r.offered && !r.forced;
-            let place = self.requests.iter().rposition(|r| !can_wait(r)).map_or(0, |last| last + 1);
-            self.requests.insert(place, request);
-        }
-        self.tick_now = true;
-    }
-
     /// Moves to the fleet state's next slot, and ends the requests that the last one settled.
     fn follow(&mut self, fleet_state: &FleetState) {
         let (decided, slot) = (self.slot, fleet_state.decree_number() + 1);
@@ -486,58 +314,11 @@ impl Consensus {
         self.out.large_proposal.enter_slot(|id| fleet_state.voters().contains(&id));
         (self.slot, self.finish_at, self.blocked) = (slot, None, false);
         (self.highest, self.failures, self.rest_until) = (Ballot::default(), 0, 0);
+        self.rival = (0, 0);
         self.end_requests(|request| match fleet_state.was_decreed(decided, &request.decree) {
             _ if !std::mem::take(&mut request.offered) => None,
             Some(won) => won.then_some(Ok(decided)),
             None => Some(Err(Refusal::Undecided)),
-        });
-    }
-
-    fn expire(&mut self, now: Micros, voters: &BTreeSet<MemberId>, fleet_state: &FleetState) {
-        self.heard.retain(|id, (at, _)| voters.contains(id) && now < *at + RECENT);
-        if self.requests.is_empty() {
-            return;
-        }
-        let (heard, blocked) = (self.heard.clone(), self.blocked);
-        let lacks_successors = self.attempt.as_ref().is_some_and(Attempt::awaits_successors);
-        // An answer from before the request says nothing of why it failed.
-        let timed_out = |Request { began: since, decree, .. }: &Request| {
-            let which = |state| -> Vec<_> {
-                let said = |id: &MemberId| heard.get(id).filter(|it| it.0 >= *since).map(|it| it.1);
-                voters.iter().copied().filter(|id| said(id) == state).collect()
-            };
-            if which(Some(true)).len() < majority(voters.len()) {
-                Refusal::NoMajority { silent: which(None), recovering: which(Some(false)) }
-            } else if blocked {
-                Refusal::Blocked
-            } else if lacks_successors && decree.retirement().is_some() {
-                Refusal::TooFewLeft
-            } else {
-                Refusal::Busy
-            }
-        };
-        self.end_requests(|request| {
-            let expired = now >= request.expiry();
-            if request.offered {
-                expired.then_some(Err(Refusal::Undecided))
-            } else if !fleet_state.allows(&request.decree)
-                || !(request.condition)(fleet_state, &request.decree)
-            {
-                Some(Err(Refusal::Stale))
-            } else {
-                expired.then(|| Err(timed_out(request)))
-            }
-        });
-    }
-
-    fn end_requests(
-        &mut self,
-        mut outcome: impl FnMut(&mut Request) -> Option<Result<u64, Refusal>>,
-    ) {
-        self.requests.retain_mut(|request| {
-            let Some(result) = outcome(request) else { return true };
-            self.out.push(Output::Done { request: request.id, result });
-            false
         });
     }
 
@@ -557,6 +338,7 @@ impl Consensus {
             Message::Ask(question) => {
                 if question.slot == self.slot {
                     self.out.large_proposal.on_question(now, &question);
+                    self.note_rival(now, from, &question);
                 }
                 // The long wait for a large decree is for others' attempts.
                 let gives_way = from != self.out.me || self.out.large_proposal.delay() == 0;
@@ -573,6 +355,15 @@ impl Consensus {
             }
             Message::Tell(answer) => self.on_answer(now, from, &answer),
             Message::Saving => {}
+        }
+    }
+
+    /// Voters that all propose, and take longer to win than they rest, would outbid each other for tens
+    /// of seconds. The first ballot gets no such way, or a busy proposer would keep every slot.
+    fn note_rival(&mut self, now: Micros, from: MemberId, question: &Question) {
+        let is_contested = question.ballot.round > 1 && question.ballot >= self.voter.vote.promised;
+        if is_contested && from != self.out.me && question.nonce != self.rival.0 {
+            self.rival = (question.nonce, now + GIVE_WAY + self.out.rng.u64(..GIVE_WAY / 2));
         }
     }
 
@@ -595,7 +386,8 @@ impl Consensus {
             Some(Request { decree: Decree::Seal(_), .. }) => self.out.large_proposal.expected_until,
             Some(_) => 0,
         };
-        Some(wanted.max(self.rest_until))
+        let is_forced = self.requests.front().is_some_and(|request| request.forced);
+        Some(wanted.max(self.rest_until).max(if is_forced { 0 } else { self.rival.1 }))
     }
 
     /// Drops an attempt that nobody wants any more, and starts one that is due.
@@ -692,12 +484,6 @@ impl Consensus {
             Progress::Voiceless(voter) => self.refuse_force(Refusal::Voiceless(voter)),
         }
         self.attempt = None;
-    }
-
-    fn refuse_force(&mut self, refusal: Refusal) {
-        if let Some(request) = self.requests.pop_front_if(|request| !request.justified) {
-            self.out.push(Output::Done { request: request.id, result: Err(refusal) });
-        }
     }
 }
 

@@ -19,6 +19,8 @@ pub enum Refusal {
         "nothing changed: too few of the voters that would be left are running; wait for any that are joining, or first retire those that are gone"
     )]
     TooFewLeft,
+    #[error("nothing changed: no other member is running and staying, so this one cannot leave")]
+    NobodyStays,
     #[error("nothing changed: member {0} is running")]
     Running(MemberId),
     #[error("nothing changed: a majority of the voters answers, so there is no need for force")]

@@ -34,6 +34,8 @@ pub struct Boot {
     pub seeds: Vec<Address>,
     /// How long pruning waits for a member whose place another has taken.
     pub replaced_grace: Micros,
+    /// How long a member may be silent before the fleet retires it.
+    pub silence_limit: Option<Micros>,
     /// Even an intact member answers only once it holds what a majority of the voters do, and is proven.
     pub waits_for_voters: bool,
     pub assurance: Assurance,
@@ -137,6 +139,14 @@ pub enum Event {
     Retire {
         request: u64,
         member: MemberId,
+        /// An operator's word that its disk is gone for good, and with it any such write.
+        is_disk_lost: bool,
+        timeout: Micros,
+    },
+    /// Hand all that this node holds, and its seat, to the other members, and have it retired; answered
+    /// by [`Action::Decided`]. A refusal may take 5 s longer than `timeout`.
+    Leave {
+        request: u64,
         timeout: Micros,
     },
     /// The node is stopping cleanly. The host says so several times a second, until
@@ -214,6 +224,8 @@ pub enum Action {
     JoinAnew,
     /// The same with this id, which is that of the member's successor.
     GoOnAs(MemberId),
+    /// The member is retired as this run asked, and the fleet has all that it held. Stop the node.
+    Left,
     /// The state changed. It starts as `Waiting`.
     State(State),
     /// Whether the node is fetching what it has missed, and needs its link for that. It starts false.

@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 
 use crate::consensus::{Refusal, majority};
 use crate::control::{Control, Decree};
+use crate::engine::admin::maintenance::is_still_due;
 use crate::engine::{Action, CHORE, Engine, Now, PROBE};
 use crate::fleet_state::FORMAT;
 use crate::ids::{Address, FleetId, MILLI, MemberId, Micros, SECOND};
@@ -86,6 +87,7 @@ impl Engine {
             self.review_state(now);
             if self.is_ready() {
                 self.do_chores(steady);
+                self.tick_leaving(steady);
                 self.tick_liveness(now);
                 self.help_survey(steady);
             }
@@ -195,7 +197,7 @@ impl Engine {
                 && matches!(decree, Decree::Seal(_)))
         {
             let called = self.maintenance.taken_for_gone(now, &decree, &self.durable);
-            self.propose_if_silent(now, CHORE, (decree, called), CHORE_TIMEOUT);
+            self.propose_if_silent(now, CHORE, (decree, called), is_still_due, CHORE_TIMEOUT);
         }
     }
 

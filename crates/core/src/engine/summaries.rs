@@ -84,6 +84,10 @@ impl Engine {
         // A copied disk is on no side. If nobody shares its decrees, it goes with those who answer.
         let adrift = !self.durable.has_started(self.member)
             && self.startup.gate.as_ref().is_some_and(|gate| gate.is_friendless(now.steady));
+        if retired && self.leaving.expects_retirement() {
+            // It pulls the decree, which says whether the fleet has all that it held.
+            return;
+        }
         if retired || adrift {
             // The snapshot's fleet state will show that this node's state cannot be kept.
             return self.anti_entropy.demand_snapshot(now.steady, from);

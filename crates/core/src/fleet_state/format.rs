@@ -68,7 +68,7 @@ impl<'de> Deserialize<'de> for Common<FleetState> {
 impl Serialize for FleetState {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
         let mut parts = serializer.serialize_tuple(
-            1 + usize::from(self.has_landmarks()) + 3 * usize::from(self.has_format_4()),
+            1 + usize::from(self.has_landmarks()) + 4 * usize::from(self.has_format_4()),
         )?;
         parts.serialize_element(&Common(self))?;
         if self.has_landmarks() {
@@ -78,6 +78,7 @@ impl Serialize for FleetState {
             parts.serialize_element(&(&self.decreed.discarded, &self.decreed.moves))?;
             parts.serialize_element(&self.outsets())?;
             parts.serialize_element(&(&self.keys, &self.decreed.evictions))?;
+            parts.serialize_element(&(&self.notices, &self.decreed.departures))?;
         }
         parts.end()
     }
@@ -85,7 +86,7 @@ impl Serialize for FleetState {
 
 impl<'de> Deserialize<'de> for FleetState {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
-        deserializer.deserialize_tuple(5, Parts)
+        deserializer.deserialize_tuple(6, Parts)
     }
 }
 
@@ -113,6 +114,9 @@ impl<'de> Visitor<'de> for Parts {
             fleet_state.set_outsets(parts.next_element()?.unwrap_or_default());
             (fleet_state.keys, fleet_state.decreed.evictions) =
                 parts.next_element()?.unwrap_or_default();
+            // The first builds of this format saved none.
+            (fleet_state.notices, fleet_state.decreed.departures) =
+                parts.next_element().ok().flatten().unwrap_or_default();
         }
         Ok(fleet_state)
     }

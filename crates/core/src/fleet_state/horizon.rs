@@ -190,6 +190,7 @@ impl FleetState {
             decreed.retired.retain(|_, number| *number > cut);
             self.forget_keys();
         }
+        self.forget_departures();
     }
 
     /// Whether a member was retired and a seal has since closed all its origins.

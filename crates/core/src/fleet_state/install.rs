@@ -98,6 +98,7 @@ impl FleetState {
         let agree = ours.prune_point == theirs.prune_point
             && ours.voters == theirs.voters
             && ours.evictions == theirs.evictions
+            && ours.departures == theirs.departures
             && ours.retired == theirs.retired
             && ours.schema_number == theirs.schema_number;
         if ours.number == theirs.number && !agree {
@@ -191,6 +192,7 @@ impl FleetState {
             }
         }
         self.keys.iter().for_each(|(member, named)| merged.note_key(*member, *named));
+        self.notices.iter().for_each(|(member, notice)| merged.note_notice(*member, *notice));
         merged.forget_keys();
         merged
     }

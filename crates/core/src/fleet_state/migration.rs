@@ -33,10 +33,15 @@ impl FleetState {
             && migration.rows.as_ref().is_none_or(|rows| self.prune_point() <= rows.settled)
     }
 
-    /// Whether this node holds all that a decree's rows must follow, if it has any.
+    /// Whether this node holds all that a decree's rows must follow, or the notices that it acts on.
     pub(crate) fn has_causes_of(&self, decree: &Decree) -> bool {
-        let Decree::Migration(migration) = decree else { return true };
-        migration.rows.iter().flat_map(|rows| &rows.deps).all(|dep| self.satisfies(*dep))
+        match decree {
+            Decree::Migration(it) => {
+                it.rows.iter().flat_map(|rows| &rows.deps).all(|dep| self.satisfies(*dep))
+            }
+            Decree::Leave(batch) => batch.iter().all(|it| self.satisfies(it.notice)),
+            _ => true,
+        }
     }
 
     /// How far a report shows that its author held all of history. A migration's rows are stamped

@@ -11,6 +11,7 @@ mod format;
 mod horizon;
 mod install;
 mod landmarks;
+mod leaving;
 mod migration;
 mod moves;
 mod outset;
@@ -20,6 +21,7 @@ mod released;
 mod retirement;
 mod seats;
 mod succession;
+mod suspension;
 #[cfg(test)]
 mod tests;
 mod unseating;
@@ -36,6 +38,7 @@ pub use self::format::FORMAT;
 pub use self::install::Install;
 use self::landmarks::Landmarks;
 pub use self::landmarks::Line;
+use self::leaving::{Departures, Notices};
 pub use self::migration::MIGRATION_KEYS;
 use self::moves::Moved;
 use self::outset::Outset;
@@ -143,6 +146,9 @@ struct Decreed {
     /// Encoded likewise.
     #[serde(skip)]
     evictions: Option<Evictions>,
+    /// Encoded likewise.
+    #[serde(skip)]
+    departures: Departures,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -161,6 +167,9 @@ pub struct FleetState {
     /// Encoded after the rest, from format 4 on.
     #[serde(skip)]
     keys: Keys,
+    /// Encoded likewise.
+    #[serde(skip)]
+    notices: Notices,
 }
 
 /// Whether a transaction can be applied now.
@@ -401,6 +410,7 @@ impl FleetState {
             Some(Control::Found { .. } | Control::FoundInFormat1 { .. }) => {}
             Some(Control::Understands(format)) => origin.understands = *format,
             Some(Control::Key(key)) => self.note_key(author, (stamp, *key)),
+            Some(Control::Notice { decree }) => self.note_notice(author, (stamp, *decree)),
             Some(Control::Level(at)) => self.level = self.level.max((stamp, *at)),
             Some(Control::Start { .. }) => {
                 self.claim(txn.deps());
@@ -491,6 +501,12 @@ impl FleetState {
                 }
             }
             Decree::Ticket { key, revokes_others } => self.issue_ticket(*key, *revokes_others),
+            Decree::Leave(batch) => self.let_leave(batch),
+            Decree::Stay { .. } => decreed.departures.called_off = number,
+            Decree::Suspend(silent) => {
+                decreed.departures.suspended.extend(silent.iter().map(|id| (*id, number)))
+            }
+            Decree::Resume(back) => decreed.departures.suspended.retain(|id, _| !back.contains(id)),
             Decree::Seal(seal) => self.seal(seal),
             Decree::Reopen { .. } => decreed.epoch = number,
             Decree::Admit(batch) => batch.iter().for_each(|it| self.admit(it, stamp)),
@@ -520,6 +536,10 @@ impl FleetState {
                 member != heir && self.member(*member).is_some() && self.member(*heir).is_some()
             }
             Decree::Seal(seal) => self.seal_at(seal.point).as_ref() == Some(seal),
+            Decree::Leave(batch) => batch.iter().all(|it| self.may_leave(it)),
+            Decree::Stay { after } => self.has_format_4() && !self.is_called_off(*after),
+            Decree::Suspend(silent) => self.allows_suspension(silent),
+            Decree::Resume(back) => back.iter().all(|id| self.is_back(*id)),
             Decree::Reopen { .. } => !self.awaits_seal(),
             Decree::Discard(_) => self.has_format_4(),
             Decree::Admit(batch) => self.allows_admissions(batch),

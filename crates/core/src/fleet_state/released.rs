@@ -59,6 +59,7 @@ impl From<ReleasedFleetState> for FleetState {
         let format = u32::from(old.fleet != FleetId::default());
         Self {
             keys: BTreeMap::new(),
+            notices: BTreeMap::new(),
             fleet: old.fleet,
             origins: old
                 .origins

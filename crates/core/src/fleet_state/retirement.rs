@@ -1,7 +1,7 @@
 //! Whether retiring a member might strand a strict write.
 //!
 //! Such a write is on its author and two others, who were all running when it was acknowledged.
-//! A member *leaves* when it is replaced or retired. If the author has reported since a holder left,
+//! A member *leaves* when it is suspended, replaced or retired. If the author has reported since a holder left,
 //! the fleet has the write, which came before that report. If a holder has reported since the author
 //! left, the fleet has it too, since the report depends on all that it held of the author's.
 //! So a write is in danger only if three members left without word from them in between.
@@ -9,7 +9,8 @@
 //! A member that started with no mark may have come back on an older image, so its word says nothing
 //! of what its earlier run held. It counts as one of the three, beside two that were silent meanwhile.
 //!
-//! A member whose disk has moved has not left with it. Its successor counts in its place.
+//! A member whose disk has moved has not left with it. Its successor counts in its place. Nor has one
+//! that gave notice taken anything with it.
 
 use std::collections::BTreeSet;
 
@@ -33,10 +34,25 @@ impl FleetState {
         !self.is_left_by_move(member) && self.holds_no_last_copy(member, |_| false)
     }
 
+    /// Whether the fleet can retire a suspended member on no other ground than its silence.
+    pub fn can_spare_silent(&self, member: MemberId) -> bool {
+        self.is_suspended(member)
+            && !self.is_back(member)
+            && self.keeps_most_without(&[])
+            && self.is_outlived_by_all(member)
+            && !self.needs_word_on(member)
+    }
+
+    /// Whether only an operator's word that its disk is lost can let a silent member go.
+    pub fn needs_word_on(&self, member: MemberId) -> bool {
+        self.is_in_transit(member) || !self.holds_no_last_copy(member, |_| false)
+    }
+
     fn holds_no_last_copy(&self, member: MemberId, goes_on: impl Fn(MemberId) -> bool) -> bool {
         let Some((id, record)) = self.members.get_key_value(&member) else { return true };
         let is_gone = |(other, _): &(&MemberId, &Member)| {
-            *other == id || self.has_left(**other) && !goes_on(**other)
+            let is_gone = self.gone_at(**other).is_some() && !self.has_departed(**other);
+            *other == id || is_gone && !goes_on(**other)
         };
         let gone: Vec<_> = self.members.iter().filter(is_gone).collect();
         let may_be_author = |(author, its): (&MemberId, &Member)| {
@@ -68,13 +84,14 @@ impl FleetState {
     /// Whether every remaining member has reported since `member` left. Until then, those that are
     /// silent may yet prove to have left with it, and they hold pruning back anyway.
     pub fn is_outlived_by_all(&self, member: MemberId) -> bool {
-        self.members().all(|(other, _)| self.outlived(other, member))
+        self.members().all(|(other, _)| self.is_suspended(other) || self.outlived(other, member))
     }
 
     /// Whether a member that has left may share a strict write with two others, neither of whom has
     /// been heard from since. `present` is known not to be one of them.
     pub fn may_hold_last_copy(&self, member: MemberId, present: MemberId) -> bool {
         let others = self.members.keys().filter(|id| ![member, present].contains(id));
+        let others = others.filter(|id| !self.has_departed(**id) && !self.has_departed(member));
         others.filter(|other| self.left_together(member, **other)).count() >= STRICT_COPIES
     }
 
@@ -93,7 +110,7 @@ impl FleetState {
 
     /// Whether a member has yet to report since the last one left.
     pub fn awaits_word_from(&self, member: MemberId) -> bool {
-        let unsealed = self.members.keys().filter_map(|id| self.left_at(*id));
+        let unsealed = self.members.keys().filter_map(|id| self.gone_at(*id));
         unsealed.max().is_some_and(|left| self.last_word(member) < left)
     }
 
@@ -102,10 +119,15 @@ impl FleetState {
     }
 
     fn outlived(&self, survivor: MemberId, other: MemberId) -> bool {
-        self.left_at(other).is_some_and(|left| self.last_word(survivor) >= left)
+        self.gone_at(other).is_some_and(|left| self.last_word(survivor) >= left)
     }
 
-    /// The number of the decree by which a member left.
+    /// The number of the decree since which a member has had no part in strict writes.
+    fn gone_at(&self, member: MemberId) -> Option<u64> {
+        self.left_at(member).into_iter().chain(self.suspended_at(member)).min()
+    }
+
+    /// The number of the decree by which a member lost its place.
     fn left_at(&self, member: MemberId) -> Option<u64> {
         self.decreed.replaced.get(&member).or(self.decreed.retired.get(&member)).copied()
     }

@@ -156,14 +156,15 @@ impl FleetState {
             }
     }
 
-    /// What a report must depend on: where each ended origin or replaced member stops, and the
-    /// start of each member that others may know by another run.
+    /// What a report must depend on: where each ended origin, or replaced or suspended member, stops,
+    /// and the start of each member that others may know by another run.
     pub fn vouched(&self) -> Vec<HlcTimestamp> {
         let admitted_again = self.decreed.admitted.iter().filter(|(_, it)| it.again);
         let mut restarted: BTreeSet<_> = admitted_again.map(|(member, _)| *member).collect();
         let mut deps = Vec::new();
         for (&origin, held) in &self.origins {
-            if !self.is_ended(origin) && !self.is_replaced(held.member) {
+            let is_away = self.is_replaced(held.member) || self.is_suspended(held.member);
+            if !self.is_ended(origin) && !is_away {
                 continue;
             }
             deps.push(HlcTimestamp { time: held.time, origin });

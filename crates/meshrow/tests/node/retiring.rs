@@ -60,7 +60,8 @@ fn status_gives_the_one_command_that_lets_pruning_go_on_without_them() {
     let (node, mut ids) = (fleet.n(0), Vec::new());
     eventually("status names all three", || {
         let warnings = node.status()["warnings"].to_string();
-        let command = warnings.split('`').find(|it| it.ends_with("--force")).unwrap_or_default();
+        let command =
+            warnings.split('`').find(|it| it.ends_with("--disk-lost")).unwrap_or_default();
         ids = command.split(' ').skip(1).map(String::from).collect();
         ids.len() == 3 + THREE.len()
     });

@@ -128,10 +128,20 @@ impl Link {
             .await
     }
 
-    /// Retires a member, unless that might strand a strict write.
-    pub async fn retire(&self, member: MemberId, timeout: Duration) -> Result<u64, Refusal> {
-        self.decide(timeout, move |request, timeout| Event::Retire { request, member, timeout })
-            .await
+    /// Retires a member, unless that might strand a strict write that is on a disk which still exists.
+    pub async fn retire(
+        &self,
+        member: MemberId,
+        is_disk_lost: bool,
+        timeout: Duration,
+    ) -> Result<u64, Refusal> {
+        let event =
+            move |request, timeout| Event::Retire { request, member, is_disk_lost, timeout };
+        self.decide(timeout, event).await
+    }
+
+    pub async fn leave(&self, timeout: Duration) -> Result<u64, Refusal> {
+        self.decide(timeout, |request, timeout| Event::Leave { request, timeout }).await
     }
 
     /// Waits until this node holds every decree that has been agreed by now.

@@ -304,6 +304,7 @@ impl Host {
                     self.perform_all();
                 }
             }
+            Input::Disk(Notice::Opened(_)) if self.node.has_left() => {}
             Input::Disk(Notice::Opened(opened)) => self.on_opened(*opened),
             Input::Disk(Notice::Failed(cause)) => {
                 tracing::error!(cause, "storage failed; refusing writes until it works again");
@@ -364,6 +365,7 @@ impl Host {
             seeds: self.seeds.clone(),
             replaced_grace: (self.node.config().replaced_grace)
                 .map_or(REPLACED_GRACE, |it| it.as_micros() as Micros),
+            silence_limit: self.node.config().retire_silent.map(|it| it.as_micros() as Micros),
             waits_for_voters: self.node.config().wait_for_voters,
             assurance: if self.node.config().trust_disk {
                 run.assurance.trusted()
@@ -420,6 +422,7 @@ impl Host {
             running.has_been_ready = true;
             self.node.show_members(Sighting::of(running));
         }
+        let mut has_left = false;
         let mut actions = std::iter::from_fn(|| running.engine.poll()).peekable();
         while let Some(action) = actions.next() {
             if let Action::Apply(first) = action {
@@ -450,6 +453,7 @@ impl Host {
                     };
                     self.transport.send(to, lane, frame);
                 }
+                Some(Action::Left) => has_left = true,
                 Some(Action::KeepOpen(peers)) => self.transport.keep_open(&peers),
                 Some(Action::State(state)) => self.node.change_gate(|gate| gate.moved(state)),
                 Some(Action::Hindered(obstacle)) => {
@@ -497,6 +501,12 @@ impl Host {
                     | Action::CatchingUp(_)),
                 ) => unreachable!("the disk performs {action:?}"),
             }
+        }
+        if has_left {
+            // A process that ended would be started again, and join as a new member.
+            self.node.note_left(running);
+            self.transport.keep_open(&[]);
+            self.running = None;
         }
     }
 }

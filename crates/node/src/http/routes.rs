@@ -17,6 +17,7 @@ use super::params::Params;
 use super::reply::{self, Failure, Reply, json};
 use super::{history, live};
 use super::{metrics, page};
+use crate::node::Word;
 use crate::{Caller, Node, ReadOptions, WaitOptions, WriteOptions, record};
 
 /// Every request has one, but for those that anyone may make.
@@ -61,6 +62,7 @@ pub(super) fn router(node: Node) -> Router {
         .route("/v1/members", get(members))
         .route("/v1/members/{who}/retire", post(retire))
         .route("/v1/members/{who}/evict", post(evict))
+        .route("/v1/leave", post(leave))
         .route("/v1/tickets", post(issue_ticket))
         .route("/v1/stranded", get(stranded))
         .route("/v1/stranded/replay", post(replay_stranded))
@@ -223,11 +225,11 @@ async fn retire(
     Path(who): Path<String>,
     uri: Uri,
 ) -> Reply {
-    let params = Params::of(&uri, &["force", "gone"])?;
-    let (force, gone) =
-        (params.flag("force")?.unwrap_or(false), Vec::from_iter(params.list("gone")));
-    record::asked(&caller, if force { "retirement by force" } else { "retirement" }, Some(&who));
-    Ok(json(&app.node.retire(&who, force, &gone).await?))
+    let params = Params::of(&uri, REMOVAL)?;
+    let gone = Vec::from_iter(params.list("gone"));
+    let (word, how) = word_of(&params, &gone)?;
+    record::asked(&caller, &format!("retirement{how}"), Some(&who));
+    Ok(json(&app.node.retire(&who, word).await?))
 }
 
 async fn evict(
@@ -236,11 +238,31 @@ async fn evict(
     Path(who): Path<String>,
     uri: Uri,
 ) -> Reply {
-    let params = Params::of(&uri, &["force", "gone"])?;
-    let (force, gone) =
-        (params.flag("force")?.unwrap_or(false), Vec::from_iter(params.list("gone")));
-    record::asked(&caller, if force { "eviction by force" } else { "eviction" }, Some(&who));
-    Ok(json(&app.node.evict(&who, force, &gone).await?))
+    let params = Params::of(&uri, REMOVAL)?;
+    let gone = Vec::from_iter(params.list("gone"));
+    let (word, how) = word_of(&params, &gone)?;
+    record::asked(&caller, &format!("eviction{how}"), Some(&who));
+    Ok(json(&app.node.evict(&who, word).await?))
+}
+
+const REMOVAL: &[&str] = &["force", "gone", "disk_lost"];
+
+/// Also gives its words for the record.
+fn word_of<'a>(params: &Params, gone: &'a [&str]) -> Result<(Word<'a>, &'static str), ApiError> {
+    match (params.flag("force")?, params.flag("disk_lost")?) {
+        (Some(true), Some(true)) => {
+            Err(ApiError::new(Code::BadRequest, "give `force` or `disk_lost`, not both"))
+        }
+        (Some(true), _) => Ok((Word::Force(gone), " by force")),
+        (_, Some(true)) => Ok((Word::DiskLost, " of a lost disk")),
+        _ => Ok((Word::None, "")),
+    }
+}
+
+async fn leave(State(app): State<App>, Extension(caller): Who, uri: Uri) -> Reply {
+    Params::of(&uri, &[])?;
+    record::asked(&caller, "leave", None);
+    Ok(json(&app.node.leave().await?))
 }
 
 async fn issue_ticket(State(app): State<App>, Extension(caller): Who, uri: Uri) -> Reply {

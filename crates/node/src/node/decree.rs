@@ -17,25 +17,38 @@ pub(super) const DECREE_TIME: Duration = Duration::from_secs(10);
 /// Long enough to notice that a member has just stopped, or been cut off.
 const SILENCE_TIME: Duration = Duration::from_secs(6);
 
+/// What an operator vouches for, in asking to remove a member.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Word<'a> {
+    None,
+    /// Its disk is gone for good, with any strict write that only lost disks held.
+    DiskLost,
+    /// It is to go even if that loses writes. If no majority answers, this node first becomes the only
+    /// voter. For that, every other silent member must have its name or id in this list.
+    Force(&'a [&'a str]),
+}
+
 impl Node {
-    /// Retires the member with this name or id. With `force` it does so even if that may lose
-    /// writes, and first makes this node the only voter if no majority answers. For that, every
-    /// other silent member must have its name or id among the `gone`.
-    pub async fn retire(&self, who: &str, force: bool, gone: &[&str]) -> Result<Retired, ApiError> {
+    /// Retires the member with this name or id.
+    pub async fn retire(&self, who: &str, word: Word<'_>) -> Result<Retired, ApiError> {
         self.admit(Gate::admits_writes)?;
         let me = self.0.engine.inspect(|running| running.member).await;
         let me = me.ok_or_else(|| self.not_ready())?;
-        self.check_unambiguous(gone, force)?;
-        if force && let Some(retired) = self.overrule_again(who).await? {
+        self.check_unambiguous(word)?;
+        if let Word::Force(_) = word
+            && let Some(retired) = self.overrule_again(who).await?
+        {
             return Ok(retired);
         }
-        let (id, name) =
-            self.0.disk.with_fleet_state(|fleet_state| find_member(fleet_state, who, force))?;
+        let (id, name) = self
+            .0
+            .disk
+            .with_fleet_state(|fleet_state| find_member(fleet_state, who, word != Word::None))?;
         if id == me {
-            let message = "a node cannot retire itself: stop it, and ask another node";
+            let message = "a node cannot retire itself: use `meshrow member leave`, or stop it and ask another node";
             return Err(ApiError::new(Code::Conflict, message));
         }
-        if force {
+        if let Word::Force(gone) = word {
             let home =
                 self.0.disk.with_fleet_state(|it| it.member(id).map(|it| it.member_info.address));
             self.retire_by_force(Decree::Retire { member: id, heir: me }, gone).await?;
@@ -43,15 +56,16 @@ impl Node {
             address.into_iter().for_each(|address| self.0.engine.overrule(id, address));
         } else {
             self.await_silence(id, &name).await?;
-            self.retire_with_care(id, &name).await?;
+            self.retire_with_care(id, &name, word == Word::DiskLost).await?;
         }
         let token = self.0.disk.with_fleet_state(FleetState::decree_stamp).to_string();
         Ok(Retired { id: id.to_string(), name, token })
     }
 
-    pub(super) fn check_unambiguous(&self, gone: &[&str], force: bool) -> Result<(), ApiError> {
+    pub(super) fn check_unambiguous(&self, word: Word) -> Result<(), ApiError> {
+        let Word::Force(gone) = word else { return Ok(()) };
         for other in gone {
-            match self.0.disk.with_fleet_state(|fleet_state| find_member(fleet_state, other, force))
+            match self.0.disk.with_fleet_state(|fleet_state| find_member(fleet_state, other, true))
             {
                 Err(ambiguous) if ambiguous.code == Code::Conflict => return Err(ambiguous),
                 _ => {}
@@ -161,9 +175,18 @@ impl Node {
         self.decided(self.0.engine.propose(decree, DECREE_TIME).await).map(drop)
     }
 
-    async fn retire_with_care(&self, member: MemberId, name: &str) -> Result<(), ApiError> {
-        let _turn = self.turn_to_propose(Instant::now() + DECREE_TIME).await?;
-        let outcome = self.0.engine.retire(member, DECREE_TIME).await;
+    async fn retire_with_care(
+        &self,
+        member: MemberId,
+        name: &str,
+        is_disk_lost: bool,
+    ) -> Result<(), ApiError> {
+        // Lost disks come in dozens, and each roll call takes seconds, so those are held side by side.
+        let _turn = match is_disk_lost {
+            true => None,
+            false => Some(self.turn_to_propose(Instant::now() + DECREE_TIME).await?),
+        };
+        let outcome = self.0.engine.retire(member, is_disk_lost, DECREE_TIME).await;
         if let Err(Refusal::Running(_)) = outcome {
             return Err(still_running(name));
         }
@@ -173,7 +196,14 @@ impl Node {
         if outcome != Err(Refusal::Stale) || !is_risky {
             return self.decided(outcome).map(drop);
         }
-        Err(may_hold_last_copy(name))
+        if self.0.disk.with_fleet_state(|it| it.is_in_transit(member)) {
+            let message = format!(
+                "nothing changed: the disk of {name} is in the middle of a move. If it has been lost since, \
+                 first retire the member that it was to become"
+            );
+            return Err(ApiError::new(Code::Conflict, message));
+        }
+        if is_disk_lost { self.decided(outcome).map(drop) } else { Err(may_hold_last_copy(name)) }
     }
 
     /// Waits until this node holds every decree that has been agreed by now.
@@ -206,10 +236,10 @@ impl Node {
 
     pub(super) fn decided(&self, outcome: Result<u64, Refusal>) -> Result<u64, ApiError> {
         *self.0.no_majority.lock() = None;
-        let refusal = match outcome {
-            Ok(number) => return Ok(number),
-            Err(refusal) => refusal,
-        };
+        outcome.map_err(|refusal| self.refused(refusal))
+    }
+
+    pub(super) fn refused(&self, refusal: Refusal) -> ApiError {
         let code = match &refusal {
             Refusal::NoMajority { silent, recovering } => {
                 let error = self
@@ -217,12 +247,13 @@ impl Node {
                     .disk
                     .with_fleet_state(|fleet_state| no_majority(fleet_state, silent, recovering));
                 *self.0.no_majority.lock() = Some((error.clone(), Instant::now()));
-                return Err(error);
+                return error;
             }
             Refusal::Busy => Code::Overloaded,
             Refusal::Stale
             | Refusal::Running(_)
             | Refusal::TooFewLeft
+            | Refusal::NobodyStays
             | Refusal::MajorityAnswers
             | Refusal::Unheard(_)
             | Refusal::Behind(_)
@@ -230,7 +261,7 @@ impl Node {
             | Refusal::Blocked => Code::Conflict,
             Refusal::Undecided => Code::UnknownOutcome,
         };
-        Err(ApiError::new(code, refusal))
+        ApiError::new(code, refusal)
     }
 }
 
@@ -239,7 +270,7 @@ pub(super) fn may_hold_last_copy(name: &str) -> ApiError {
         "nothing changed: {name} fell silent together with two members that were retired or replaced, \
          or with one while a third booted. They may be the only holders of an acknowledged \
          strict write. Start {name} again from its directory. \
-         If that is gone for good, use --force"
+         If that is gone for good, use --disk-lost"
     );
     ApiError::new(Code::Conflict, message)
 }

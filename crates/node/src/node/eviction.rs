@@ -8,7 +8,7 @@ use meshrow_core::control::Decree;
 use meshrow_core::fleet_state::{FleetState, MAX_TICKETS};
 use meshrow_core::ids::MemberId;
 
-use super::decree::{DECREE_TIME, find_member, may_hold_last_copy};
+use super::decree::{DECREE_TIME, Word, find_member, may_hold_last_copy};
 use super::{Node, internal};
 use crate::gate::Gate;
 use crate::host::Running;
@@ -18,13 +18,12 @@ use crate::ticket::{self, Ticket};
 const KEY_TIME: Duration = Duration::from_secs(5);
 
 impl Node {
-    /// Retires the member with this name or id, running or not, and revokes its key. `force` and
-    /// `gone` are as for [`retire`](Self::retire).
-    pub async fn evict(&self, who: &str, force: bool, gone: &[&str]) -> Result<Evicted, ApiError> {
+    /// Retires the member with this name or id, running or not, and revokes its key.
+    pub async fn evict(&self, who: &str, word: Word<'_>) -> Result<Evicted, ApiError> {
         self.admit(Gate::admits_writes)?;
         let me = self.0.engine.inspect(|running| running.member).await;
         let me = me.ok_or_else(|| self.not_ready())?;
-        self.check_unambiguous(gone, force)?;
+        self.check_unambiguous(word)?;
         if !self.0.disk.with_fleet_state(FleetState::has_format_4) {
             return Err(refusal(
                 "evicting needs the fleet's format 4: first upgrade or retire every member of an earlier release",
@@ -39,12 +38,12 @@ impl Node {
         }
         for (member, name) in &members {
             let decree = Decree::Evict { member: *member, heir: me };
-            if force {
+            if let Word::Force(gone) = word {
                 self.retire_by_force(decree, gone).await?;
                 continue;
             }
             let _turn = self.turn_to_propose(Instant::now() + DECREE_TIME).await?;
-            if !self.0.disk.with_fleet_state(|it| it.can_spare(*member)) {
+            if word == Word::None && !self.0.disk.with_fleet_state(|it| it.can_spare(*member)) {
                 return Err(may_hold_last_copy(name));
             }
             self.decided(self.0.engine.propose(decree, DECREE_TIME).await)?;

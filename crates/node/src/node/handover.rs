@@ -3,7 +3,9 @@
 use std::fmt;
 use std::time::Duration;
 
+use anyhow::{Result, bail, ensure};
 use meshrow_api::words::count;
+use meshrow_core::consensus::Refusal;
 use meshrow_core::engine::HandedOver;
 use meshrow_core::fleet_state::FleetState;
 use tokio::time::timeout;
@@ -19,7 +21,7 @@ const HURRIED_TIME: Duration = Duration::from_secs(1);
 
 const OVER: HandedOver = HandedOver { is_safe: false, was_shared: false, is_over: true };
 
-pub(crate) const NOT_HANDED_OVER: &str = "stopped, but no peer confirmed that it will keep the last writes that this node holds. They are safe in its \
+const NOT_HANDED_OVER: &str = "stopped, but no peer confirmed that it will keep the last writes that this node holds. They are safe in its \
      directory and will spread when it starts again: do not retire it or delete the directory first";
 
 /// The end of a stop that was clean, but after which this directory may be the last copy.
@@ -51,12 +53,19 @@ impl Node {
         }
     }
 
-    /// The last step of a clean stop, once clients have had their time. It says whether peers hold
-    /// all that this node does. `hurried` cuts the wait short.
-    pub(crate) async fn hand_over(&self, hurried: impl Future<Output = ()>) -> HandedOver {
+    /// The last step of a clean stop, once clients have had their time. It fails unless peers hold
+    /// all that this node does, and it has left if it was to. `hurried` cuts the wait short.
+    pub(crate) async fn hand_over(&self, hurried: impl Future<Output = ()>) -> Result<()> {
         let mut progress = HandedOver::default();
+        let is_to_leave = self.0.config.leave_on_stop
+            && !self.has_left()
+            && !self.0.disk.with_fleet_state(FleetState::is_empty);
+        let mut refusal = is_to_leave.then_some(Refusal::Undecided);
         let handing_over = async {
             self.announce_stop_during(self.end_writes()).await;
+            if is_to_leave {
+                refusal = self.announce_stop_during(self.ask_to_leave()).await.err();
+            }
             while !progress.is_over {
                 progress = self.hand_over_step().await;
                 tokio::time::sleep(STOP_STEP).await;
@@ -71,11 +80,23 @@ impl Node {
             _ = timeout(STOP_TIME, handing_over) => {}
             () = hurried => {}
         }
-        progress
+        let refusal = refusal.filter(|_| !self.has_left());
+        ensure!(progress.is_safe || progress.was_shared, NOT_HANDED_OVER);
+        if let Some(what) = self.left_behind() {
+            bail!("stopped, but do not delete the directory yet: {what}");
+        }
+        match refusal {
+            None if progress.is_safe => Ok(()),
+            None | Some(Refusal::NobodyStays) => bail!(StoppedLast),
+            Some(refusal) => bail!(
+                "stopped, but could not leave its fleet ({}); start it again, or retire it from another node",
+                self.explain(refusal)
+            ),
+        }
     }
 
     /// What else of value the directory has, that no peer will take.
-    pub(crate) fn left_behind(&self) -> Option<String> {
+    pub(super) fn left_behind(&self) -> Option<String> {
         let stats = self.0.disk.stats();
         let stranded = count(stats.stranded, "stranded transaction");
         let stranded = format!("it keeps {stranded}, for `meshrow stranded` to replay or discard");
@@ -93,6 +114,7 @@ impl Node {
         let progress = self.0.engine.hand_over(false).await;
         let gate = self.0.gate.borrow().clone();
         match progress {
+            _ if gate.left().is_some() => HandedOver { is_safe: true, ..OVER },
             _ if gate.is_rebuilding() => OVER,
             Some(progress) => progress,
             None if gate.has_failed() => {

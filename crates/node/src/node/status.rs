@@ -6,10 +6,10 @@ use std::time::{Duration, Instant};
 
 use meshrow_api::{ApiError, Counters, Member, Members, Peer, Region, Relay, Status};
 use meshrow_core::fleet_state::FleetState;
-use meshrow_core::ids::{MemberId, SECOND};
-use meshrow_core::{engine, overlay};
+use meshrow_core::overlay;
 
 use super::Node;
+use super::member_warnings::{self, Limits};
 use crate::Caller;
 use crate::host::Running;
 use crate::lag::LagMeter;
@@ -92,13 +92,9 @@ impl Node {
 
     async fn engine_view(&self) -> Status {
         let region = self.0.config.region.clone();
-        let has_grace = self.0.config.replaced_grace.is_some();
+        let limits = Limits::of(&self.0.config);
         let view = self.0.engine.inspect(move |running| {
-            (
-                fleet_status(running, region, has_grace),
-                running.lag.histogram.clone(),
-                Instant::now(),
-            )
+            (fleet_status(running, region, limits), running.lag.histogram.clone(), Instant::now())
         });
         let answer = tokio::time::timeout(ENGINE_PATIENCE, view).await;
         let mut last = self.0.last_view.0.lock();
@@ -135,13 +131,14 @@ pub(super) fn by_name(name: &str) -> (&str, usize, &str) {
     (name.trim_end_matches(|c: char| c.is_ascii_digit()), name.len(), name)
 }
 
-fn fleet_status(running: &Running, region: String, has_grace: bool) -> Status {
+fn fleet_status(running: &Running, region: String, limits: Limits) -> Status {
     let (fleet_state, status) = (running.engine.fleet_state(), running.engine.status());
-    let [of_voters, of_old_disks] = member_warnings(fleet_state, &status, has_grace);
+    let of_old_disks = member_warnings::of_old_disks(fleet_state, &status, limits);
     let old_disk_warnings = of_old_disks.len() as u64;
     let warnings = [
         running.clock_warnings(),
-        of_voters,
+        member_warnings::of_voters(fleet_state, &status, limits),
+        Vec::from_iter(member_warnings::of_silent(fleet_state)),
         of_old_disks,
         fork_warning(running),
         Vec::from_iter(running.engine.needs_operator().then(|| OLD_VOTES.to_owned())),
@@ -212,62 +209,6 @@ fn fork_warning(running: &Running) -> Vec<String> {
     Vec::from_iter((!ids.is_empty()).then_some(warning))
 }
 
-/// Those about voters, and those about replaced disks.
-fn member_warnings(
-    fleet_state: &FleetState,
-    status: &engine::Status,
-    has_grace: bool,
-) -> [Vec<String>; 2] {
-    let name = |id: &MemberId| {
-        fleet_state.member(*id).map_or("a member", |it| it.member_info.name.as_str())
-    };
-    let settled = status.replaced.iter().filter(|(id, _)| !fleet_state.is_in_transit(*id));
-    let (kept, replaced): (Vec<_>, Vec<_>) =
-        settled.partition(|(id, _)| !fleet_state.can_spare(*id));
-    let kept = (!kept.is_empty()).then(|| {
-        let names: Vec<_> = kept.iter().map(|(id, _)| name(id)).collect();
-        let ids: Vec<_> = kept.iter().map(|(id, _)| id.to_string()).collect();
-        format!(
-            "pruning waits for the old directories of {}, which were replaced together and may be the only holders of a strict write; start the nodes from them or, if they are gone for good, run `meshrow member retire {} --force`",
-            names.join(", "),
-            ids.join(" ")
-        )
-    });
-    let replaced = replaced.iter().map(|(id, left)| {
-        let wait = match has_grace && fleet_state.can_spare_unasked(*id) {
-            true => format!("{} s more for its old one; after that, writes that only the old one holds are stranded", left / SECOND),
-            false => "for its old one, which may hold writes that no other node does".into(),
-        };
-        if fleet_state.is_left_by_move(*id) {
-            return format!(
-                "{} has moved to another address, and its disk could be a copy, so pruning waits {wait}; if no other copy is left, run `meshrow member retire {id}`",
-                name(id)
-            );
-        }
-        format!(
-            "{} started with another directory, so pruning waits {wait}; if it is gone for good, run `meshrow member retire {id}`",
-            name(id)
-        )
-    });
-    let missing: Vec<_> = status.missing_voters.iter().map(name).collect();
-    let stuck = (!missing.is_empty()).then(|| {
-        format!(
-            "no majority of the voters can be reached (missing: {}), so joins, schema changes and pruning wait; if those are gone for good, run `meshrow member retire {} --force` on a member",
-            missing.join(", "),
-            missing.join(" ")
-        )
-    });
-    let doubted: Vec<_> = status.doubted_voters.iter().map(name).collect();
-    let doubted = (!doubted.is_empty()).then(|| {
-        format!(
-            "this node counts as stale, since voters that were unseated by force may still be running ({}); if they are gone for good, run `meshrow member retire {} --force`",
-            doubted.join(", "),
-            doubted.join(" ")
-        )
-    });
-    [stuck.into_iter().chain(doubted).collect(), kept.into_iter().chain(replaced).collect()]
-}
-
 fn regions(own: String, peers: &[Peer], meters: [&LagMeter; 2]) -> Vec<Region> {
     let mut regions = BTreeMap::from([(own, (1, 1))]);
     for peer in peers {
@@ -306,6 +247,8 @@ fn members(running: &Running) -> Vec<Member> {
         alive: alive.contains(&id),
         last_report: fleet_state.last_heard(member),
         holds_pruning: holding.contains(&id),
+        leaving: fleet_state.is_leaving(id),
+        suspended: fleet_state.is_suspended(id),
     });
     members.collect()
 }

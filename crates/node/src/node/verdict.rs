@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use meshrow_api::{ApiError, Code, Health, State};
+use meshrow_core::fleet_state::FleetState;
 
 use super::Node;
 use crate::host::Running;
@@ -59,6 +60,16 @@ impl Node {
         {
             let reason = "it has joined, and the fleet is seating its voters";
             return Some((State::Starting, reason.into()));
+        }
+        let is_leaving = |held: &FleetState| {
+            held.members().any(|(id, it)| {
+                held.is_leaving(id) && it.member_info.address == self.0.transport.advertised()
+            })
+        };
+        if self.0.disk.with_fleet_state(|held| held.has_leavers() && is_leaving(held)) {
+            let reason =
+                "it has asked to leave its fleet, and takes no write until the voters decide";
+            return Some((State::ReadOnly, reason.into()));
         }
         let stuck = self.0.disk.stats().stuck.map(|cause| (State::Stalled, cause));
         stuck.or_else(|| self.stalled_vote().map(|cause| (State::ReadOnly, cause)))

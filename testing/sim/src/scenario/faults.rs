@@ -37,6 +37,8 @@ pub enum Fault {
     SchemaChange,
     Move,
     RegionMove,
+    LongSilence,
+    Leave,
     // From here on, a disk may be lost.
     Wipe,
     EmptyMount,
@@ -60,6 +62,7 @@ pub enum Fault {
     RestoredMinority,
     LoneGuarantor,
     Eviction,
+    Reclaim,
 }
 
 /// Each fault with its name in the counts and its weight.
@@ -132,6 +135,13 @@ const MOVES: [(Fault, &str, usize); 2] =
 pub const EVICTIONS_FROM: u64 = 9_000_000_000;
 const EVICTIONS: [(Fault, &str, usize); 2] =
     [(Fault::Eviction, "fault: eviction", 4), (Fault::Move, "fault: a node moves", 2)];
+/// Seeds from here on have members leave, vanish or fall silent instead.
+pub const CHURN_FROM: u64 = 10_000_000_000;
+const CHURN: [(Fault, &str, usize); 3] = [
+    (Fault::Leave, "fault: members leave", 6),
+    (Fault::LongSilence, "fault: members are silent for longer than the limit", 2),
+    (Fault::Reclaim, "fault: machines vanish", 2),
+];
 const BRANCHES: [(Fault, &str, usize); 1] =
     [(Fault::RestoredGroup, "fault: several disks boot from images together", 6)];
 const DEPARTURES: [(Fault, &str, usize); 3] = [
@@ -158,6 +168,11 @@ impl Fault {
     }
 }
 
+/// Whether a seed loses disks and retires members only in the histories that it stages.
+pub fn is_gentle(seed: u64) -> bool {
+    seed >= MOVES_FROM && !(seed / 12).is_multiple_of(3)
+}
+
 /// The kinds of fault that a seed turns on, each as often as its weight.
 pub fn deal(seed: u64, rng: &mut fastrand::Rng) -> Vec<(Fault, &'static str)> {
     let share = pick(rng, &[0.2, 0.4, 0.8]);
@@ -165,7 +180,7 @@ pub fn deal(seed: u64, rng: &mut fastrand::Rng) -> Vec<(Fault, &'static str)> {
         3 => OLD_DISKS.contains(fault) && rng.f64() < 0.8,
         _ => rng.f64() < share,
     });
-    let is_gentle = seed >= MOVES_FROM && !(seed / 12).is_multiple_of(3);
+    let is_gentle = is_gentle(seed);
     let on = on.filter(|(fault, ..)| !is_gentle || fault.keeps_disks() && *fault != Fault::Retire);
     let staged: &[_] = match seed {
         ..LATE_WRITES_FROM => &[],
@@ -176,7 +191,10 @@ pub fn deal(seed: u64, rng: &mut fastrand::Rng) -> Vec<(Fault, &'static str)> {
         MINORITIES_FROM..GUARANTORS_FROM => &MINORITIES,
         GUARANTORS_FROM..MOVES_FROM => &GUARANTORS,
         MOVES_FROM..EVICTIONS_FROM => &MOVES,
-        EVICTIONS_FROM.. => &EVICTIONS,
+        EVICTIONS_FROM..CHURN_FROM => &EVICTIONS,
+        // In half of these no disk is lost but by leaving, and so no write may be.
+        CHURN_FROM.. if is_gentle && seed.is_multiple_of(2) => &CHURN[..2],
+        CHURN_FROM.. => &CHURN,
     };
     on.chain(staged).flat_map(|&(fault, name, weight)| vec![(fault, name); weight]).collect()
 }
@@ -319,6 +337,9 @@ impl Scenario {
             Fault::Move => return self.stage_move(vec![host]),
             Fault::RegionMove => return self.stage_region_move(host),
             Fault::Eviction => return self.stage_eviction(host),
+            Fault::Leave => return self.stage_leave(host),
+            Fault::Reclaim => return self.stage_reclaim(host),
+            Fault::LongSilence => return self.stage_long_silence(host),
             Fault::Stop => return self.stage_stop(host),
             Fault::BlindRetirement => return Ok(self.stage_blind_retirement(host)),
             Fault::Departure => return self.stage_departure(host),
@@ -334,7 +355,7 @@ impl Scenario {
         self.rng.choice(members).and_then(|member| self.world.retire(host, member)).is_some()
     }
 
-    fn cut_off(&mut self, host: Host) {
+    pub(super) fn cut_off(&mut self, host: Host) {
         let cut = self.world.isolate(&[host]);
         self.afterwards(Undo::Heal(cut));
     }

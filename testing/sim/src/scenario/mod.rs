@@ -4,6 +4,7 @@
 //! uniform mix would.
 
 mod branches;
+mod churn;
 mod departures;
 mod eviction;
 mod faults;
@@ -17,7 +18,7 @@ use meshrow_core::ids::{MILLI, Micros, SECOND};
 use meshrow_geo::Region;
 
 pub use self::faults::{
-    BRANCHES_FROM, DEPARTURES_FROM, EVICTIONS_FROM, GUARANTORS_FROM, LATE_WRITES_FROM,
+    BRANCHES_FROM, CHURN_FROM, DEPARTURES_FROM, EVICTIONS_FROM, GUARANTORS_FROM, LATE_WRITES_FROM,
     MINORITIES_FROM, MOVES_FROM, VOTER_TROUBLE_FROM, fault_names,
 };
 use self::faults::{Fault, Undo};
@@ -106,6 +107,9 @@ impl Scenario {
             seed.is_multiple_of(2) && deck.iter().all(|(fault, _)| fault.keeps_disks());
         settings.trusts_disks =
             seed % 8 == 1 && !deck.iter().any(|(fault, _)| fault.makes_images());
+        // It may retire the anchor, so the fleet must not depend on that one's disk.
+        let has_limit = seed >= CHURN_FROM && faults::is_gentle(seed) && seed % 5 < 3;
+        settings.silence_limit = has_limit.then_some([8, 12, 20][(seed % 5) as usize % 3] * SECOND);
         settings.reboots = [0, 30, 100][(seed / 4 % 3) as usize];
         // In a small fleet a trusted clone may become the only voter, and that is as good as force.
         settings.trusts_images = size >= 4 && (seed / 12).is_multiple_of(3) && seed < BRANCHES_FROM;

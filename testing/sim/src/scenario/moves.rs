@@ -84,6 +84,17 @@ impl Scenario {
             _ if has_room => self.world.relocate(host),
             _ => host,
         };
+        if host == self.anchor && to == self.unreliable {
+            // That machine's disk is gone, and the anchor's must not be rolled back in its place.
+            (self.anchor, self.unreliable) = (to, host);
+            self.backups.iter_mut().chain(&mut self.originals).for_each(|it| {
+                it.0 = [(host, to), (to, host)]
+                    .iter()
+                    .find(|swap| swap.0 == it.0)
+                    .map_or(it.0, |it| it.1);
+            });
+            return to;
+        }
         let owners = self.backups.iter_mut().chain(&mut self.originals).map(|it| &mut it.0);
         for known in
             owners.chain([&mut self.anchor, &mut self.unreliable]).filter(|it| **it == host)

@@ -316,14 +316,22 @@ impl World {
             if !self.history.dismissed.contains(member) {
                 self.count("decree: retirement after the grace period");
                 let has_moved = self.history.has_left_by_move(*member, digest);
-                if self.settings.replaced_grace == Micros::MAX || has_moved {
+                let is_overdue = self.settings.replaced_grace < Micros::MAX && !has_moved;
+                if !is_overdue && self.settings.silence_limit.is_none() {
                     self.violate(Check::Decrees, format!("{member} is retired, and nobody asked"));
                 }
             }
         }
+        if let Decree::Leave(batch) = decree {
+            self.note_leavers(batch);
+        }
         self.note_admissions(number, decree);
         self.count(match decree {
             Decree::Evict { .. } => "decree: eviction",
+            Decree::Leave(_) => "decree: members leave",
+            Decree::Stay { .. } => "decree: notices called off",
+            Decree::Suspend(_) => "decree: suspension",
+            Decree::Resume(_) => "decree: resumption",
             Decree::Ticket { .. } => "decree: ticket",
             Decree::Discard(_) => "decree: discard",
             Decree::Schema { .. } | Decree::Migration(_) => "decree: schema",
@@ -405,6 +413,8 @@ impl World {
                 ("row versions", disk.tables.versions.len(), 0),
                 ("origins", disk.fleet_state.origins().len(), living.len()),
                 ("members", disk.fleet_state.unretired().count(), living.len()),
+                ("suspended members", disk.fleet_state.suspended().count(), 0),
+                ("notices", usize::from(disk.fleet_state.has_leavers()), 0),
                 ("staged transactions", run.staged.len(), 0),
                 ("waiting bytes", run.engine.backlog_bytes(), 0),
                 ("unanswered requests", run.strict.len() + run.proposals.len(), 0),
@@ -435,6 +445,8 @@ impl World {
                 && copies.iter().map(|copy| copy.lineage).chain([write.lineage]).all(is_refused)
             {
                 Some((Check::Strict, format!("{} was confirmed, and is stranded", write.stamp)))
+            } else if self.has_only_leaves() {
+                Some((Check::Saved, format!("{} is gone with a member that left", write.stamp)))
             } else if history.cast_out_unasked.contains(&write.lineage) {
                 Some((Check::Stranding, format!("{} is stranded, and nobody asked", write.stamp)))
             } else {

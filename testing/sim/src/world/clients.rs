@@ -241,13 +241,27 @@ impl World {
 
     /// Asks as an operator does who gives no `--force`.
     pub fn retire_with_care(&mut self, host: Host, member: MemberId) -> Option<u64> {
+        self.retire_if_silent(host, member, false)
+    }
+
+    /// Asks as one does who gives `--disk-lost`.
+    pub fn retire_lost(&mut self, host: Host, member: MemberId) -> Option<u64> {
+        self.retire_if_silent(host, member, true)
+    }
+
+    fn retire_if_silent(
+        &mut self,
+        host: Host,
+        member: MemberId,
+        is_disk_lost: bool,
+    ) -> Option<u64> {
         let heir = self.answers(host).then(|| self.disk(host).member).filter(|it| *it != member)?;
         trace!(self, 1, host, "is asked to retire {member}, without force");
         self.history.dismissed.insert(member);
         let request = self.next_serial();
         self.run_mut(host).proposals.insert(request, Decree::Retire { member, heir });
         let timeout = self.settings.decree_timeout;
-        self.notify(host, Event::Retire { request, member, timeout });
+        self.notify(host, Event::Retire { request, member, is_disk_lost, timeout });
         Some(request)
     }
 
@@ -295,7 +309,7 @@ impl World {
     }
 
     pub(super) fn on_decided(&mut self, host: Host, request: u64, result: Outcome) {
-        if self.on_barrier(host, request, &result) {
+        if self.on_barrier(host, request, &result) || self.on_leave_reply(host, request, &result) {
             return;
         }
         trace!(self, 1, host, "replies {result:?}");
@@ -310,6 +324,7 @@ impl World {
             Err(Refusal::Busy) => "reply: busy",
             Err(Refusal::Blocked) => "reply: blocked by a seal",
             Err(Refusal::TooFewLeft) => "reply: too few voters would be left",
+            Err(Refusal::NobodyStays) => "reply: nobody stays",
             Err(Refusal::Stale) => "reply: stale",
             Err(Refusal::Running(_)) => "reply: the member is running",
             Err(Refusal::MajorityAnswers) => "reply: force refused",

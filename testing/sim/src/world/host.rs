@@ -79,6 +79,7 @@ impl World {
             vote: disk.vote.clone(),
             seeds: self.living().into_iter().take(self.settings.seeds).map(address).collect(),
             replaced_grace: self.settings.replaced_grace,
+            silence_limit: self.settings.silence_limit,
             waits_for_voters: self.settings.waits_for_voters,
             assurance: self.assurance(host),
             shown_elsewhere: self.unreached_elsewhere(host),
@@ -189,6 +190,7 @@ impl World {
             Step::Prepared => self.on_prepared(host),
             Step::Sync => self.sync(host),
             Step::Prune => self.prune(host),
+            Step::Left => self.on_left(host),
             Step::Snapshots(chore) => self.on_chore(host, chore),
         }
     }
@@ -293,6 +295,7 @@ impl World {
                 self.begin_transfer(host, donors, expelled, site)
             }
             Action::Publish => self.later(host, HANDOFF, Step::Snapshots(Chore::Publish)),
+            Action::Left => self.later(host, 0, Step::Left),
             Action::JoinAnew => self.later(host, HANDOFF, Step::JoinAnew(None)),
             Action::GoOnAs(member) => self.later(host, HANDOFF, Step::JoinAnew(Some(member))),
             Action::State(state) => {

@@ -193,6 +193,12 @@ impl World {
         if self.needs_operator(host) || self.is_misplaced(host) && self.has_moved_with_most(host) {
             return true;
         }
+        // A successor waits for the voters that admitted it, and no other disk may be left of them.
+        let is_member = |it: &Host| self.disk(*it).fleet_state.has_started(self.disk(*it).member);
+        if fleet_state.has_history(*me) && !past.tampered && !living.iter().any(is_member) {
+            return !self.machines[host].is_trusted
+                && !self.hosts().any(|it| self.machines[it].is_trusted);
+        }
         let elsewhere = self.unreached_elsewhere(host);
         if !fleet_state.has_started(*me) || !past.is_unvouched && elsewhere.is_none() {
             return false;

@@ -13,7 +13,7 @@ use meshrow_core::txn::Txn;
 
 use super::{Step, World, trace};
 use crate::disk::Disk;
-use crate::history::{End, holdings};
+use crate::history::{End, Holdings, holdings};
 use crate::network::Host;
 
 /// An image that is on its way to becoming a host's state.
@@ -174,7 +174,7 @@ impl World {
             self.notify(host, Event::Installed(self.disk(host).fleet_state.clone().into()));
             self.later(host, 0, Step::Prune);
         }
-        self.note_copies(host, &before);
+        self.note_copies(host, &if replaces { Holdings::new() } else { before });
         if self.settings.log_travels_with_snapshot {
             let limit = self.settings.log_limit;
             let disk = self.disk_mut(host);
@@ -200,7 +200,9 @@ impl World {
             if self.must_strand_nothing() {
                 self.history.cast_out_unasked.insert(former.past.lineage);
             }
-            let is_given_up = self.history.retired.contains(&former.member)
+            let is_for_silence = self.settings.silence_limit.is_some()
+                && !self.history.dismissed.contains(&former.member);
+            let is_given_up = self.history.retired.contains(&former.member) && !is_for_silence
                 || !former.past.served
                 || self.settings.trusts_images;
             self.history.refused_disks.extend((!is_given_up).then_some(former.past.lineage));

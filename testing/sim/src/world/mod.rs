@@ -9,6 +9,7 @@ mod forgetting;
 mod host;
 mod images;
 mod install;
+pub(crate) mod leaving;
 mod model;
 mod moves;
 pub(crate) mod spread;
@@ -67,6 +68,7 @@ pub struct Settings {
     /// How many of the first hosts are seeds.
     pub seeds: usize,
     pub replaced_grace: Micros,
+    pub silence_limit: Option<Micros>,
     pub waits_for_voters: bool,
     /// How many in a hundred of the crashes and restored disks take the machine's memory with them.
     pub reboots: u64,
@@ -96,6 +98,7 @@ impl Default for Settings {
             named_regions: true,
             seeds: usize::MAX,
             replaced_grace: REPLACED_GRACE,
+            silence_limit: None,
             waits_for_voters: false,
             reboots: 0,
             trusts_images: true,
@@ -158,6 +161,7 @@ enum Step {
     Prepared,
     JoinAnew(Option<MemberId>),
     Prune,
+    Left,
     Snapshots(transfer::Chore),
 }
 

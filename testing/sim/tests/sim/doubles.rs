@@ -278,6 +278,7 @@ fn a_newcomer_that_finds_its_twins_start_in_a_snapshot_does_not_pass_for_that_me
             vote: None,
             seeds: vec![address(0)],
             replaced_grace: world.settings.replaced_grace,
+            silence_limit: None,
             waits_for_voters: false,
             assurance: Assurance::None,
             shown_elsewhere: None,

@@ -1,6 +1,7 @@
 //! The simulator's quick runs, and histories that chance seldom reaches.
 
 mod admission;
+mod churn;
 mod clocks;
 mod cloned_voters;
 mod decoders;

@@ -74,6 +74,13 @@ fn trouble_among_the_voters_breaks_no_promise() {
 }
 
 #[test]
+fn churn_breaks_no_promise() {
+    let paths =
+        ["leave: done", "leave: undecided", "decree: notices called off", "decree: resumption"];
+    assert_sound(scenario::CHURN_FROM, 24, &paths);
+}
+
+#[test]
 fn departures_break_no_promise() {
     let paths = ["stop: spared", "stop: not spared", "reply: the member is running"];
     assert_sound(scenario::DEPARTURES_FROM, 40, &paths);

@@ -403,6 +403,7 @@ impl Engine {
         let others: BTreeMap<_, _> =
             fleet_state.members().filter(|it| it.0 != self.member).collect();
         let mut holders = Vec::from_iter(self.handover.holders(owed, fleet_state));
+        let counts = |id| counts(id) && !fleet_state.is_leaving(id);
         holders.iter_mut().for_each(|it| it.retain(|id| counts(*id)));
         // Two members at one address are two directories of one node.
         let places_of = |holders: &Vec<MemberId>| -> BTreeSet<_> {

@@ -28,6 +28,11 @@ pub fn strands_none(fleet_state: &FleetState, decree: &Decree) -> bool {
     !matches!(decree, Decree::Retire { member, .. } if !fleet_state.can_spare(*member))
 }
 
+/// Whether a member may make strict writes, and be a copy of others'.
+fn takes_part(fleet_state: &FleetState, member: MemberId) -> bool {
+    !fleet_state.has_left(member) && !fleet_state.is_suspended(member)
+}
+
 /// Live members, nearest first, and whether each is in another region.
 pub type Circle<'a> = &'a [(Address, bool)];
 
@@ -63,6 +68,8 @@ struct Holder {
 /// A peer's question that this node cannot answer yet.
 #[derive(Debug)]
 struct Watch {
+    /// Unless it only seeks a voucher.
+    asker: Option<MemberId>,
     txn: Option<TxnId>,
     found: Awaited,
     is_handover: bool,
@@ -118,14 +125,15 @@ impl Engine {
         // A replaced disk must be vouched for before it can ask for its place.
         let seeks_voucher = hold.txn.is_none_or(|id| id.version == 1) && hold.found.is_none();
         let is_out =
-            self.durable.has_left(asker) && (!seeks_voucher || self.durable.is_retired(asker));
-        if !self.is_ready() || is_out {
+            !takes_part(&self.durable, asker) && (!seeks_voucher || self.durable.is_retired(asker));
+        if !self.is_ready() || is_out || self.durable.is_leaving(self.member) {
             return;
         }
         let Hold { ticket, txn, found } = hold;
         let has_position = found.is_some();
         let found = Awaited::new(Token { write: None, found });
-        let mut watch = Watch { txn, found, is_handover, expires: now + WATCH_LIFE };
+        let asker = Some(asker).filter(|_| !seeks_voucher);
+        let mut watch = Watch { asker, txn, found, is_handover, expires: now + WATCH_LIFE };
         if watch.is_held_by(&self.durable, self.disk_trust()) {
             return self.out.send(from, Message::Holding(ticket));
         }
@@ -144,8 +152,11 @@ impl Engine {
 
     /// Tells the askers whose transactions are now synced.
     pub(in crate::engine) fn answer_holds(&mut self, now: Micros) {
-        let trust = self.disk_trust();
+        let (trust, is_leaving) = (self.disk_trust(), self.durable.is_leaving(self.member));
         self.strict.watched.retain(|&(ticket, asker), watch| {
+            if is_leaving || watch.asker.is_some_and(|it| !takes_part(&self.durable, it)) {
+                return false;
+            }
             let held = watch.is_held_by(&self.durable, trust);
             if held {
                 self.out.send(asker, Message::Holding(ticket));
@@ -165,6 +176,9 @@ impl Engine {
         }
         let Some(waiting) = self.strict.confirming.get_mut(&ticket) else { return };
         waiting.hold.txn.into_iter().for_each(|id| self.handover.on_held(member, id, self.origin));
+        if !takes_part(&self.durable, member) {
+            return;
+        }
         if self.durable.is_admitted_after(member, waiting.decree) {
             // Its disk may also have answered as the member that it was. So all are asked again,
             // under a ticket that no answer from before its admission can have.
@@ -176,11 +190,11 @@ impl Engine {
             return;
         }
         // A member that has moved, or a machine that has come back as a new member, is one copy.
-        // A member that has been retired or replaced since it answered is none.
+        // A member that has been retired, replaced or suspended since it answered is none.
         waiting.holders.retain(|earlier| {
             earlier.member != member
                 && earlier.address != from
-                && !self.durable.has_left(earlier.member)
+                && takes_part(&self.durable, earlier.member)
         });
         let elsewhere = self.member_info.is_in_other_region(&record.member_info);
         waiting.holders.push(Holder { member, address: from, elsewhere });

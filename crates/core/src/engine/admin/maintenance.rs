@@ -2,9 +2,9 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use super::silence::Silence;
 use crate::consensus::{Candidate, Presence, desired_voters};
 use crate::control::{Decree, MemberInfo, Report};
-use crate::engine::acks::strict::strands_none;
 use crate::fleet_state::FleetState;
 use crate::ids::{Address, HlcTimestamp, MILLI, MemberId, Micros, SECOND};
 
@@ -37,12 +37,14 @@ pub fn report_period(fleet_state: &FleetState) -> Micros {
 
 /// Whether a chore may still pass after the decrees that have come since it was proposed.
 pub fn is_still_due(fleet_state: &FleetState, decree: &Decree) -> bool {
-    strands_none(fleet_state, decree)
-        && !matches!(decree, Decree::Retire { member, .. } if !fleet_state.is_replaced(*member) || !fleet_state.can_spare_unasked(*member))
+    let Decree::Retire { member, .. } = *decree else { return true };
+    fleet_state.is_replaced(member) && fleet_state.can_spare_unasked(member)
+        || fleet_state.can_spare_silent(member)
 }
 
-/// All that chores change: the prune point, the voters, the format and how many members are left.
-type Tended = (Micros, Vec<MemberId>, u32, usize);
+/// All that chores change: the prune point, the voters, the format, and how many members are left
+/// and suspended.
+type Tended = (Micros, Vec<MemberId>, u32, [usize; 2]);
 
 #[derive(Debug)]
 pub struct Maintenance {
@@ -64,13 +66,19 @@ pub struct Maintenance {
     /// transaction. Wall clocks could cut a grace short.
     replaced_since: BTreeMap<(MemberId, u64, Micros), Micros>,
     down_since: BTreeMap<MemberId, Micros>,
+    silence: Silence,
     /// Since when some chore has been due, and none has been done.
     untended: Option<(Tended, Micros)>,
     rng: fastrand::Rng,
 }
 
 impl Maintenance {
-    pub fn new(me: MemberId, grace: Micros, rng: fastrand::Rng) -> Self {
+    pub fn new(
+        me: MemberId,
+        grace: Micros,
+        silence_limit: Option<Micros>,
+        rng: fastrand::Rng,
+    ) -> Self {
         Self {
             me,
             grace,
@@ -84,6 +92,7 @@ impl Maintenance {
             first_published: None,
             replaced_since: BTreeMap::new(),
             down_since: BTreeMap::new(),
+            silence: Silence::new(silence_limit),
             untended: None,
             rng,
         }
@@ -150,11 +159,12 @@ impl Maintenance {
 
     /// These members' silence so far proves nothing, so it is timed afresh.
     pub fn forget_silence(&mut self, of: impl Fn(MemberId) -> bool) {
+        self.silence.forget(&of);
         self.down_since.retain(|member, _| !of(*member));
         self.replaced_since.retain(|(member, ..), _| !of(*member));
     }
 
-    /// The members that a chore retires or unseats because this node has not heard from them.
+    /// The members that a chore retires, suspends or unseats because this node has not heard from them.
     pub fn taken_for_gone(
         &self,
         now: Micros,
@@ -163,6 +173,7 @@ impl Maintenance {
     ) -> Vec<MemberId> {
         match chore {
             Decree::Retire { member, .. } => vec![*member],
+            Decree::Suspend(silent) => silent.clone(),
             Decree::Voters(seated) => {
                 let unseated = fleet_state.voters().iter().filter(|id| !seated.contains(id));
                 unseated.copied().filter(|id| self.presence(now, *id) == Presence::Gone).collect()
@@ -187,6 +198,7 @@ impl Maintenance {
     ) -> Option<Decree> {
         if !fleet_state.voters().contains(&self.me) {
             self.down_since.clear();
+            self.silence.forget(|_| true);
             self.untended = None;
             return None;
         }
@@ -206,14 +218,26 @@ impl Maintenance {
         });
         let since = |id| self.down_since.get(&id).copied().unwrap_or(now);
         self.down_since = down.map(|(id, _)| (id, since(id))).collect();
+        // A newcomer is down until it has started, but not silent while it fetches its snapshot.
+        let is_joining = |id: &MemberId| {
+            let newcomer = fleet_state.member(*id).filter(|it| it.started.is_none());
+            !fleet_state.is_replaced(*id)
+                && newcomer.is_some_and(|it| is_alive(it.member_info.address))
+        };
+        let silent = self.down_since.keys().copied().filter(|id| !is_joining(id));
+        self.silence.note(now, silent, fleet_state);
 
-        let chore = self
-            .overdue_retirement(now, fleet_state)
+        let chore = (fleet_state.departure().or_else(|| fleet_state.resumption()))
+            .or_else(|| self.silence.suspension(now, fleet_state))
+            .or_else(|| self.overdue_retirement(now, fleet_state))
             .or_else(|| self.better_voters(now, fleet_state))
             .or_else(|| fleet_state.next_format().map(Decree::Format))
             .or_else(|| self.seal(now, fleet_state));
         self.untended.take_if(|_| chore.is_none());
-        let chore = chore.filter(|_| self.has_turn(now, fleet_state))?;
+        let is_awaited = |it: &Decree| {
+            matches!(it, Decree::Suspend(_) | Decree::Resume(_)) || fleet_state.has_leavers()
+        };
+        let chore = chore.filter(|it| self.has_turn(now, fleet_state, is_awaited(it)))?;
         match chore {
             Decree::Retire { .. } => self.retire_at = now + RETIREMENT_GAP,
             Decree::Seal(_) => self.seal_at = now + report_period(fleet_state),
@@ -223,20 +247,20 @@ impl Maintenance {
     }
 
     /// Any voter may propose, and taking turns only avoids duels. One that is up may still lack a
-    /// majority, so the turn passes on while nothing gets done.
-    fn has_turn(&mut self, now: Micros, fleet_state: &FleetState) -> bool {
+    /// majority, so the turn passes on while nothing gets done: sooner, if the chore `is_awaited`.
+    fn has_turn(&mut self, now: Micros, fleet_state: &FleetState, is_awaited: bool) -> bool {
         let voters = fleet_state.voters();
         let tended = (
             fleet_state.prune_point(),
             voters.to_vec(),
             fleet_state.format(),
-            fleet_state.unretired().count(),
+            [fleet_state.unretired().count(), fleet_state.suspended().count()],
         );
         self.untended.take_if(|(then, _)| *then != tended);
         let (_, since) = self.untended.get_or_insert((tended, now));
         let before = voters.iter().take_while(|voter| **voter != self.me);
         let ahead = before.filter(|voter| !self.down_since.contains_key(voter)).count() as Micros;
-        now >= *since + ahead * (report_period(fleet_state) + TURN)
+        now >= *since + ahead * (TURN + if is_awaited { 0 } else { report_period(fleet_state) })
     }
 
     fn overdue_retirement(&self, now: Micros, fleet_state: &FleetState) -> Option<Decree> {
@@ -247,7 +271,7 @@ impl Maintenance {
         let is_safe = |it: &MemberId| {
             fleet_state.is_outlived_by_all(*it) && fleet_state.can_spare_unasked(*it)
         };
-        let member = overdue.find(is_safe)?;
+        let member = overdue.find(is_safe).or_else(|| self.silence.overdue(now, fleet_state))?;
         fleet_state.retirement(member, self.me)
     }
 
@@ -263,6 +287,7 @@ impl Maintenance {
         let presence = |id| self.presence(now, id);
         let members: Vec<_> = fleet_state
             .members()
+            .filter(|(id, _)| !fleet_state.is_leaving(*id))
             .map(|(id, m)| Candidate { id, region: &m.member_info.region, presence: presence(id) })
             .collect();
         let current: BTreeSet<_> = fleet_state.voters().iter().copied().collect();

@@ -1,8 +1,10 @@
-//! Joins, moves, forks and periodic maintenance.
+//! Joins, moves, departures, forks and periodic maintenance.
 
 pub(super) mod admissions;
 pub(super) mod force;
 pub(super) mod fork;
+pub(super) mod leaving;
 pub(super) mod maintenance;
 pub(super) mod move_requests;
+mod silence;
 pub(super) mod voter_links;

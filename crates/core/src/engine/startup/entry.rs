@@ -240,6 +240,12 @@ impl Engine {
             Passage::Open { alone: true } if self.startup.clone_detector.is_doubted() => {
                 Passage::Closed(Obstacle::NoPeer)
             }
+            // A successor can start on an operator's word, if the voters that admitted it are gone.
+            Passage::Closed(Obstacle::NoPeer)
+                if is_new && self.durable.has_history(self.member) =>
+            {
+                Passage::Closed(Obstacle::Unvouched(self.silent(self.other_voters())))
+            }
             Passage::Open { .. } if !is_new => {
                 self.obstacle_of_doubt(waited).map_or(passage, Passage::Closed)
             }

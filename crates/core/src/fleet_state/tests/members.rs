@@ -270,7 +270,7 @@ fn a_voter_closes_its_own_earlier_origin_only_once_the_others_know_its_latest() 
     nodes[0].restart(101);
     report(&mut nodes, 4);
     let Node { id, fleet_state, .. } = &nodes[0];
-    let mut maintenance = Maintenance::new(*id, 0, fastrand::Rng::with_seed(0));
+    let mut maintenance = Maintenance::new(*id, 0, None, fastrand::Rng::with_seed(0));
     assert!(fleet_state.next_seal().is_some());
     assert_eq!(maintenance.decree(0, &member_info(*id), fleet_state, |_| true), Some(same_voters));
 }
@@ -327,7 +327,7 @@ fn the_grace_of_a_replaced_member_begins_again_whenever_it_is_heard_from() {
     let [mut a, _, mut old] = fleet();
     let successor = Candidate { member_info: member_info(old.id), ..Node::empty(9).candidate() };
     a.decree(Decree::Admit(vec![a.fleet_state.admission(&successor).unwrap()]));
-    let mut maintenance = Maintenance::new(a.id, 100, fastrand::Rng::with_seed(0));
+    let mut maintenance = Maintenance::new(a.id, 100, None, fastrand::Rng::with_seed(0));
     let mut left_at = |now, fleet_state: &FleetState| {
         maintenance.note_replaced(now, fleet_state);
         Vec::from_iter(maintenance.graces(now).map(|(_, left)| left))

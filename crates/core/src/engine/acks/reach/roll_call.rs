@@ -7,10 +7,9 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use super::witnesses::Witnesses;
-use crate::consensus::Refusal;
+use crate::consensus::{Condition, Refusal};
 use crate::control::Decree;
 use crate::engine::acks::strict::strands_none;
-use crate::engine::admin::maintenance::is_still_due;
 use crate::engine::{Action, CHORE, Engine};
 use crate::fleet_state::FleetState;
 use crate::ids::{MILLI, MemberId, Micros, SECOND};
@@ -27,6 +26,7 @@ pub struct RollCall {
     request: u64,
     decree: Decree,
     /// For the vote that follows.
+    condition: Condition,
     timeout: Micros,
     voters: Vec<MemberId>,
     /// The members that must be silent, each with the time of its newest transaction here.
@@ -73,16 +73,34 @@ fn last_heard(fleet_state: &FleetState, id: MemberId) -> Micros {
 }
 
 impl Engine {
+    /// An operator has asked for this, without force.
+    pub(in crate::engine) fn retire(
+        &mut self,
+        now: Micros,
+        request: u64,
+        member: MemberId,
+        is_disk_lost: bool,
+        timeout: Micros,
+    ) {
+        // A disk that is on its way to another address is lost only once its successor is.
+        let is_at_rest: Condition =
+            |held, decree| !decree.retirees().into_iter().any(|it| held.is_in_transit(it));
+        let condition = if is_disk_lost { is_at_rest } else { strands_none };
+        let decree = Decree::Retire { member, heir: self.member };
+        self.propose_if_silent(now, request, (decree, vec![member]), condition, timeout);
+    }
+
     /// Proposes a decree once the `called` members have proved silent.
     pub(in crate::engine) fn propose_if_silent(
         &mut self,
         now: Micros,
         request: u64,
         (decree, called): (Decree, Vec<MemberId>),
+        condition: Condition,
         timeout: Micros,
     ) {
         if called.is_empty() {
-            return self.propose_with_care(now, request, decree, timeout);
+            return self.consensus.propose_if(now, request, decree, timeout, condition);
         }
         self.refresh_nearest(now);
         let fleet_state = &self.durable;
@@ -99,6 +117,7 @@ impl Engine {
         let call = RollCall {
             request,
             decree,
+            condition,
             timeout,
             voters: fleet_state.voters().to_vec(),
             asked: theirs.chain(ours).map(|(id, _)| id).chain(called.iter().copied()).collect(),
@@ -145,9 +164,11 @@ impl Engine {
     }
 
     fn end_roll_call(&mut self, now: Micros, call: RollCall, verdict: Result<(), Refusal>) {
-        let RollCall { request, decree, timeout, .. } = call;
+        let RollCall { request, decree, condition, timeout, .. } = call;
         match verdict {
-            Ok(()) if self.has_voice() => self.propose_with_care(now, request, decree, timeout),
+            Ok(()) if self.has_voice() => {
+                self.consensus.propose_if(now, request, decree, timeout, condition)
+            }
             _ if request != CHORE => {
                 let result = Err(verdict.err().unwrap_or(Refusal::Busy));
                 self.out.act(Action::Decided { request, result });
@@ -156,10 +177,5 @@ impl Engine {
             Err(Refusal::NoMajority { .. }) => self.maintenance.forget_silence(|_| true),
             _ => {}
         }
-    }
-
-    fn propose_with_care(&mut self, now: Micros, request: u64, decree: Decree, timeout: Micros) {
-        let condition = if request == CHORE { is_still_due } else { strands_none };
-        self.consensus.propose_if(now, request, decree, timeout, condition);
     }
 }

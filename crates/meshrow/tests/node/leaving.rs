@@ -1,0 +1,158 @@
+//! Members that leave by themselves, are declared lost, or are retired for their silence.
+
+use std::process::{Command, Output};
+
+use meshrow_client::Client;
+use serde_json::{Value, json};
+
+use crate::harness::{BINARY, Http, TestFleet, eventually};
+use crate::members::await_voters;
+
+pub fn member_command(node: &Http, args: &[&str]) -> Output {
+    Command::new(BINARY).arg("member").args(args).env("MESHROW_URL", &node.url).output().unwrap()
+}
+
+#[track_caller]
+pub fn assert_success(output: &Output) {
+    assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
+}
+
+pub fn await_pruning(node: &Http) {
+    node.write("INSERT INTO items VALUES (-1, 0)").ok();
+    node.write("DELETE FROM items WHERE id = -1").ok();
+    eventually("the marker goes", || node.status()["markers"] == 0);
+}
+
+fn names_where(node: &Http, is_so: impl Fn(&Value) -> bool) -> Vec<String> {
+    let members = node.members().into_iter().filter(is_so);
+    members.map(|it| it["name"].as_str().unwrap().to_owned()).collect()
+}
+
+fn names(node: &Http) -> Vec<String> {
+    names_where(node, |_| true)
+}
+
+#[test]
+fn most_voters_leave_at_once_and_their_last_writes_stay() {
+    let fleet = TestFleet::up(7, 3);
+    await_voters(&fleet, 7);
+    std::thread::scope(|scope| {
+        for index in 0..5 {
+            let node = fleet.n(index);
+            scope.spawn(move || {
+                node.write(&format!("INSERT INTO items VALUES ({index}, 0)")).ok();
+                assert_success(&member_command(&node, &["leave"]));
+            });
+        }
+    });
+    let gone = fleet.n(0);
+    gone.get("/v1/health").refused(503, "not_ready", "has left its fleet");
+    gone.write("INSERT INTO items VALUES (9, 0)").refused(503, "not_ready", "has left");
+    let token = gone.post("/v1/leave", "").token();
+    assert_eq!(fleet.stop("n0,n1,n2,n3,n4").unwrap().clean_stops, 5);
+
+    let node = fleet.n(6);
+    assert_eq!(node.rows_after(&token, "SELECT count(*) >= 1 FROM items"), json!([[1]]));
+    eventually("two are left", || names(&node) == ["n5", "n6"]);
+    assert_eq!(node.count(), 5);
+    node.migrate("CREATE TABLE more (id INTEGER PRIMARY KEY)").ok();
+    await_pruning(&node);
+    assert_eq!(node.status()["warnings"], json!([]));
+}
+
+#[test]
+fn a_node_that_cannot_leave_says_why_and_carries_on() {
+    let fleet = TestFleet::up(3, 1);
+    await_voters(&fleet, 3);
+    let node = fleet.n(2);
+    fleet.partition("n2").unwrap();
+    node.post("/v1/leave", "").refused(503, "no_majority", "nothing changed");
+    node.write("INSERT INTO items VALUES (1, 0)").ok();
+    fleet.heal().unwrap();
+
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
+    for index in [0, 1] {
+        let client = Client::new(&fleet.n(index).url).unwrap();
+        eventually("it hears the others", || fleet.n(index).count() == 1);
+        assert_eq!(runtime.block_on(client.leave()).unwrap().name, format!("n{index}"));
+    }
+    node.post("/v1/leave", "").refused(409, "conflict", "no other member");
+    node.write("INSERT INTO items VALUES (2, 0)").ok();
+    await_pruning(&node);
+}
+
+#[test]
+fn with_leave_on_stop_a_stop_retires_the_node_and_its_directory_can_join_again() {
+    let fleet = TestFleet::up_with(4, 1, &["--leave-on-stop"]);
+    await_voters(&fleet, 4);
+    let (node, old) = (fleet.n(3), fleet.n(0).status()["member"].clone());
+    fleet.n(0).write("INSERT INTO items VALUES (1, 0)").ok();
+    assert_eq!(fleet.stop("n0,n1").unwrap().clean_stops, 2);
+    eventually("two are left", || names(&node) == ["n2", "n3"]);
+    assert_eq!(node.count(), 1);
+
+    fleet.start("n0").unwrap();
+    fleet.n(0).await_health();
+    let status = fleet.n(0).status();
+    assert!(status["member"] != old && status["stranded"] == 0, "{status}");
+    await_pruning(&node);
+}
+
+#[test]
+fn a_whole_fleet_that_stops_with_leave_on_stop_comes_back_by_itself() {
+    let fleet = TestFleet::up_with(5, 1, &["--leave-on-stop"]);
+    await_voters(&fleet, 5);
+    let all = "n0,n1,n2,n3,n4";
+    for (index, node) in fleet.all().iter().enumerate() {
+        node.write(&format!("INSERT INTO items VALUES ({index}, 0)")).ok();
+    }
+    assert!(fleet.stop(all).unwrap().clean_stops < 5, "some directory must be kept");
+    fleet.start(all).unwrap();
+    for node in fleet.all() {
+        node.await_health();
+        eventually("it has every row", || node.count() == 5);
+    }
+    await_pruning(&fleet.n(0));
+}
+
+#[test]
+fn disk_lost_retires_three_that_went_together_but_never_a_running_member_or_without_a_majority() {
+    let fleet = TestFleet::up(7, 1);
+    await_voters(&fleet, 7);
+    let node = fleet.n(0);
+    node.post("/v1/members/n1/retire?disk_lost=true", "").refused(409, "conflict", "is running");
+    let both = node.post("/v1/members/n1/retire?disk_lost=true&force=true", "");
+    both.refused(400, "bad_request", "not both");
+
+    fleet.kill("n4,n5,n6").and_then(|_| fleet.partition("n3")).unwrap();
+    let refusal = node.post("/v1/members/n4/retire?disk_lost=true", "");
+    refusal.refused(503, "no_majority", "nothing changed");
+    fleet.heal().unwrap();
+    eventually("n3 is back", || names_where(&node, |it| it["alive"] == true).len() == 4);
+
+    assert_success(&member_command(&node, &["retire", "n4", "n5", "n6", "--disk-lost"]));
+    assert_eq!(names(&node), ["n0", "n1", "n2", "n3"]);
+    await_pruning(&node);
+}
+
+#[test]
+fn a_silent_member_is_retired_and_three_that_fell_silent_together_are_not() {
+    let fleet = TestFleet::up_with(8, 1, &["--retire-silent-seconds=10"]);
+    await_voters(&fleet, 7);
+    let node = fleet.n(0);
+    fleet.partition("n5,n6,n7").unwrap();
+    let insert = "INSERT INTO items VALUES (1, 0)";
+    let token = fleet.n(7).write_with("strict=true&timeout=90", insert).token();
+    let warns = |node: &Http, words| node.status()["warnings"].to_string().contains(words);
+    eventually("status gives the command", || warns(&node, "--disk-lost"));
+    eventually("their side is told too", || warns(&fleet.n(7), "the fleet may retire it"));
+    assert_eq!(names_where(&node, |it| it["suspended"] == true), ["n5", "n6", "n7"]);
+    fleet.heal().unwrap();
+    assert_eq!(node.rows_after(&token, "SELECT id FROM items"), json!([[1]]));
+    eventually("all are back", || names_where(&node, |it| it["suspended"] == true).is_empty());
+    fleet.n(7).write_with("strict=true&timeout=90", "INSERT INTO items VALUES (2, 0)").ok();
+
+    fleet.kill("n7").unwrap();
+    await_pruning(&node);
+    assert_eq!(names(&node), ["n0", "n1", "n2", "n3", "n4", "n5", "n6"]);
+}

@@ -1,0 +1,108 @@
+//! What status says about members that are missing, and what to do about them.
+
+use std::time::Duration;
+
+use meshrow_core::engine::Status;
+use meshrow_core::fleet_state::FleetState;
+use meshrow_core::ids::{MemberId, SECOND};
+
+use crate::Config;
+
+/// The settings by which the fleet retires members unasked.
+#[derive(Clone, Copy)]
+pub(super) struct Limits {
+    has_grace: bool,
+    silence: Option<Duration>,
+}
+
+impl Limits {
+    pub fn of(config: &Config) -> Self {
+        Self { has_grace: config.replaced_grace.is_some(), silence: config.retire_silent }
+    }
+}
+
+fn name<'a>(fleet_state: &'a FleetState, id: &MemberId) -> &'a str {
+    fleet_state.member(*id).map_or("a member", |it| it.member_info.name.as_str())
+}
+
+fn names<'a>(fleet_state: &'a FleetState, ids: &[MemberId]) -> Vec<&'a str> {
+    ids.iter().map(|id| name(fleet_state, id)).collect()
+}
+
+fn retire_as_lost(ids: &[MemberId]) -> String {
+    let ids: Vec<_> = ids.iter().map(MemberId::to_string).collect();
+    format!("`meshrow member retire {} --disk-lost`", ids.join(" "))
+}
+
+pub(super) fn of_voters(fleet_state: &FleetState, status: &Status, limits: Limits) -> Vec<String> {
+    let missing = names(fleet_state, &status.missing_voters);
+    let stuck = (!missing.is_empty()).then(|| {
+        format!(
+            "no majority of the voters can be reached (missing: {}), so joins, schema changes and pruning wait; if those are gone for good, run `meshrow member retire {} --force` on a member",
+            missing.join(", "),
+            missing.join(" ")
+        )
+    });
+    let at_risk = limits.silence.filter(|_| !missing.is_empty()).map(|limit| {
+        format!(
+            "if this node is cut off for {} s, the fleet may retire it, and its writes since the cut are then stranded",
+            limit.as_secs()
+        )
+    });
+    let doubted = names(fleet_state, &status.doubted_voters);
+    let doubted = (!doubted.is_empty()).then(|| {
+        format!(
+            "this node counts as stale, since voters that were unseated by force may still be running ({}); if they are gone for good, run `meshrow member retire {} --force`",
+            doubted.join(", "),
+            doubted.join(" ")
+        )
+    });
+    [stuck, at_risk, doubted].into_iter().flatten().collect()
+}
+
+/// The suspended members that the fleet will not retire by itself.
+pub(super) fn of_silent(fleet_state: &FleetState) -> Option<String> {
+    let is_kept = |id: &MemberId| !fleet_state.is_replaced(*id) && fleet_state.needs_word_on(*id);
+    let kept: Vec<_> = fleet_state.suspended().filter(is_kept).collect();
+    (!kept.is_empty()).then(|| {
+        format!(
+            "pruning waits for {}, which fell silent together and may be the only holders of a strict write; bring them back or, if their disks are gone for good, run {}",
+            names(fleet_state, &kept).join(", "),
+            retire_as_lost(&kept)
+        )
+    })
+}
+
+pub(super) fn of_old_disks(
+    fleet_state: &FleetState,
+    status: &Status,
+    limits: Limits,
+) -> Vec<String> {
+    let settled = status.replaced.iter().filter(|(id, _)| !fleet_state.is_in_transit(*id));
+    let (kept, replaced): (Vec<_>, Vec<_>) =
+        settled.partition(|(id, _)| !fleet_state.can_spare(*id));
+    let kept: Vec<_> = kept.into_iter().map(|(id, _)| id).collect();
+    let kept = (!kept.is_empty()).then(|| {
+        format!(
+            "pruning waits for the old directories of {}, which were replaced together and may be the only holders of a strict write; start the nodes from them or, if they are gone for good, run {}",
+            names(fleet_state, &kept).join(", "),
+            retire_as_lost(&kept)
+        )
+    });
+    let replaced = replaced.iter().map(|(id, left)| {
+        let wait = match limits.has_grace && fleet_state.can_spare_unasked(*id) {
+            true => format!("{} s more for its old one; after that, writes that only the old one holds are stranded", left / SECOND),
+            false => "for its old one, which may hold writes that no other node does".into(),
+        };
+        let name = name(fleet_state, id);
+        if fleet_state.is_left_by_move(*id) {
+            return format!(
+                "{name} has moved to another address, and its disk could be a copy, so pruning waits {wait}; if no other copy is left, run `meshrow member retire {id}`"
+            );
+        }
+        format!(
+            "{name} started with another directory, so pruning waits {wait}; if it is gone for good, run `meshrow member retire {id}`"
+        )
+    });
+    kept.into_iter().chain(replaced).collect()
+}

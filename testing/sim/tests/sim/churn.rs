@@ -1,0 +1,224 @@
+//! Members that leave of their own accord, and members that the fleet retires for their silence.
+
+use meshrow_core::consensus::Refusal;
+use meshrow_core::ids::{MILLI, MemberId, Micros, SECOND};
+use meshrow_sim::network::Host;
+use meshrow_sim::verdict::Check;
+use meshrow_sim::world::Statement::Upsert;
+use meshrow_sim::world::{Mode, Settings, World};
+
+use crate::stage::{Outcome, Stage, play, play_with};
+
+const LIMIT: Micros = 60 * SECOND;
+
+fn with_limit() -> Settings {
+    Settings { silence_limit: Some(LIMIT), ..Settings::default() }
+}
+
+/// Has these nodes leave at once, and destroys each as soon as it says that it has.
+fn must_leave(world: &mut World, hosts: &[Host]) -> Outcome {
+    let requests: Vec<_> = hosts.iter().map(|host| world.leave(*host)).collect();
+    for (host, request) in hosts.iter().zip(requests) {
+        let reply = world.reply_to(request)?;
+        assert!(matches!(reply, Some(Ok(_))), "n{host}: {reply:?}");
+        world.destroy(*host);
+    }
+    Ok(())
+}
+
+fn hosts_that_vote(world: &World, votes: bool) -> Vec<Host> {
+    let voters = world.disk(world.living()[0]).fleet_state.voters();
+    world
+        .living()
+        .into_iter()
+        .filter(|it| voters.contains(&world.disk(*it).member) == votes)
+        .collect()
+}
+
+fn is_retired(world: &World, member: MemberId) -> bool {
+    world.history.retired.contains(&member)
+}
+
+#[test]
+fn all_the_voters_and_most_others_leave_at_once() {
+    play(16, |world| {
+        let mut hosts = hosts_that_vote(world, true);
+        hosts.extend(&hosts_that_vote(world, false)[3..]);
+        for &host in &hosts {
+            world.commit(host, Upsert(1, host as i64))?;
+        }
+        let began = world.now();
+        must_leave(world, &hosts)?;
+        assert!(world.now() < began + 5 * SECOND);
+        world.until("all rows are kept", |it| {
+            hosts.iter().all(|key| it.holders(*key as i64).len() == 3)
+        })
+    });
+}
+
+#[test]
+fn the_last_holders_of_a_strict_write_hand_it_over_as_they_leave() {
+    play(10, |world| {
+        let side = hosts_that_vote(world, false);
+        let cut = world.isolate(&side);
+        assert!(world.commit_strict(side[0], Upsert(1, 1))?);
+        world.destroy(side[0]);
+        world.network.heal(cut);
+        must_leave(world, &side[1..])?;
+        assert!(world.holders(1).len() >= 4);
+        Ok(())
+    });
+}
+
+#[test]
+fn a_node_that_restarts_before_the_vote_on_its_notice_takes_no_write_until_it_knows_the_outcome() {
+    play(9, |world| {
+        let host = hosts_that_vote(world, false)[0];
+        let (member, voter) = (world.disk(host).member, hosts_that_vote(world, true)[0]);
+        world.leave(host);
+        world.just_until(|it| it.disk(voter).fleet_state.is_leaving(member))?;
+        world.isolate(&[host]);
+        world.kill(host);
+        world.start(host)?;
+        let before = world.history.writes.len();
+        world.write(host, vec![Upsert(1, 1)], Mode::Local);
+        world.run(30 * SECOND)?;
+        assert!(is_retired(world, member));
+        assert_eq!(world.history.writes.len(), before);
+        Ok(())
+    });
+}
+
+#[test]
+fn a_notice_that_no_peer_got_is_called_off_after_a_restart() {
+    play(3, |world| {
+        let member = world.disk(2).member;
+        world.leave(2);
+        world.just_until(|it| it.disk(2).fleet_state.is_leaving(member))?;
+        world.kill(2);
+        world.start(2)?;
+        world.until("it stays", |it| !it.disk(2).fleet_state.is_leaving(member))?;
+        world.commit(2, Upsert(1, 1))?;
+        world.prune(0)?;
+        assert!(!is_retired(world, member));
+        Ok(())
+    });
+}
+
+#[test]
+fn when_all_ask_to_leave_some_are_told_that_they_cannot() {
+    play(4, |world| {
+        let requests: Vec<_> = world.hosts().map(|host| world.leave(host)).collect();
+        let mut stayed = Vec::new();
+        for (host, request) in requests.into_iter().enumerate() {
+            if world.reply_to(request)? == Some(Err(Refusal::NobodyStays)) {
+                stayed.push(host);
+            }
+        }
+        world.commit(stayed[0], Upsert(1, 1)).map(drop)
+    });
+}
+
+#[test]
+fn three_that_were_cut_off_together_keep_their_strict_write_however_long_they_are_silent() {
+    play_with(9, &with_limit(), |world| {
+        world.isolate(&[6, 7, 8]);
+        assert!(world.commit_strict(8, Upsert(1, 1))?);
+        world.commit(0, Upsert(1, 2))?;
+        world.run(3 * LIMIT)?;
+        assert_eq!(world.disk(0).fleet_state.suspended().count(), 3);
+        assert!(world.history.retired.is_empty());
+        world.heal();
+        world.until("the write has spread", |it| it.holders(1).len() == 9)?;
+        world.until("they are back", |it| it.disk(0).fleet_state.suspended().count() == 0)
+    });
+}
+
+#[test]
+fn members_that_crash_half_a_minute_apart_are_all_retired_with_no_operator() {
+    let settings = Settings { silence_limit: Some(3 * LIMIT), ..Settings::default() };
+    play_with(12, &settings, |world| {
+        let (hosts, mut members) = (hosts_that_vote(world, false), Vec::new());
+        for &host in &hosts[..4] {
+            members.push(world.disk(host).member);
+            world.destroy(host);
+            world.run(30 * SECOND)?;
+        }
+        assert!(world.history.retired.is_empty());
+        world.await_that(Check::Pruning, 3 * LIMIT, |world| {
+            members.iter().find(|it| !is_retired(world, **it)).map(|it| format!("{it} is a member"))
+        })
+    });
+}
+
+#[test]
+fn members_that_are_cut_off_one_after_another_confirm_nothing_that_their_retirement_would_strand() {
+    let settings = Settings { silence_limit: Some(2 * LIMIT), ..Settings::default() };
+    play_with(12, &settings, |world| {
+        let side = hosts_that_vote(world, false);
+        for count in 1..=3 {
+            world.network.heal_all();
+            world.isolate(&side[..count]);
+            world.run(25 * SECOND)?;
+        }
+        for &host in &side[..3] {
+            assert!(!world.commit_strict(host, Upsert(1, 1))?, "n{host}");
+        }
+        world.run(3 * LIMIT)?;
+        assert_eq!(world.history.retired.len(), 3);
+        Ok(())
+    });
+}
+
+#[test]
+fn neither_the_voters_nor_the_first_of_a_pair_retire_most_of_the_fleet() {
+    for size in [2, 9] {
+        play_with(size, &with_limit(), |world| {
+            let kept = world.disk(0).fleet_state.voters()[..size / 2].to_vec();
+            let is_kept = |host: &Host| kept.contains(&world.disk(*host).member);
+            let side: Vec<_> = world.hosts().filter(is_kept).collect();
+            world.isolate(&side);
+            world.run(3 * LIMIT)?;
+            assert_eq!(world.disk(side[0]).fleet_state.suspended().count(), 0);
+            assert!(world.history.retired.is_empty());
+            Ok(())
+        });
+    }
+}
+
+#[test]
+fn a_newcomer_that_fetches_for_longer_than_the_limit_is_not_silent() {
+    let settings =
+        Settings { silence_limit: Some(10 * SECOND), log_limit: 5, ..Settings::default() };
+    play_with(4, &settings, |world| {
+        for key in 0..10 {
+            world.commit(0, Upsert(1, key))?;
+        }
+        let host = world.add_host();
+        world.network.loses_snapshots = true;
+        world.boot(host);
+        world.run(40 * SECOND)?;
+        assert!(world.disk(0).fleet_state.member(world.disk(host).member).is_some());
+        assert!(!world.answers(host));
+        world.network.loses_snapshots = false;
+        Ok(())
+    });
+}
+
+#[test]
+fn voters_that_all_propose_over_slow_links_soon_let_one_win() {
+    let regions = meshrow_geo::regions();
+    for seed in 0..8 {
+        let settings =
+            Settings { sync: 80 * MILLI, decree_timeout: 60 * SECOND, ..Settings::default() };
+        let far = (0..7).map(|at| &regions[at * regions.len() / 7]);
+        let mut world = World::new(seed, settings, far);
+        world.run(30 * SECOND).unwrap();
+        let before = world.disk(0).fleet_state.schema_number();
+        world.hosts().for_each(|host| _ = world.change_schema(host));
+        let undecided =
+            |it: &World| (it.disk(0).fleet_state.schema_number() == before).then(String::new);
+        let outcome = world.await_that(Check::Decrees, 4 * SECOND, undecided);
+        outcome.unwrap_or_else(|violation| panic!("seed {seed}: {violation}"));
+    }
+}

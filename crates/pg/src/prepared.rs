@@ -10,7 +10,7 @@ use crate::error::{Error, Result, fail, state};
 use crate::parameter::Parameter;
 use crate::schema::Schema;
 use crate::settings::{Dialect, Reading};
-use crate::sql::{self, Command, Typer};
+use crate::sql::{self, Command, CursorCommand, Typer};
 use crate::translate::{Stop, translate};
 use crate::types::{Field, Type, in_sqlite};
 
@@ -24,6 +24,10 @@ pub(crate) struct Prepared {
     pub is_translated: bool,
     /// Why this DDL cannot run. That counts only once the node is known to have the agreed schema.
     pub refusal: Option<Error>,
+    /// This DDL says `CONCURRENTLY`, and so may be in no transaction.
+    pub stands_alone: bool,
+    /// That of a cursor which it declares.
+    pub query: Option<Box<Self>>,
     pub parameters: Vec<Parameter>,
     /// How many of them the statement uses. A client may declare more.
     pub bound: usize,
@@ -74,6 +78,8 @@ impl Prepared {
             sql: String::new(),
             is_translated: false,
             refusal: None,
+            stands_alone: false,
+            query: None,
             parameters: Vec::new(),
             bound: 0,
             takes_time: false,
@@ -110,12 +116,19 @@ impl Prepared {
                 let tokens = &sql::tokenize(source, Dialect::Postgres);
                 prepared.translate(Request { source, tokens, ..request })?;
             }
+            Command::Cursor(it) if let CursorCommand::Declare { query, start, .. } = &**it => {
+                let tokens = &tokens[*start..];
+                let query = Self::new((**query).clone(), Request { tokens, ..request })?;
+                (prepared.parameters, prepared.bound) = (query.parameters.clone(), query.bound);
+                prepared.query = Some(Box::new(query));
+            }
             Command::Ddl(_) if !declared.is_empty() => {
                 fail!(NOT_SUPPORTED, "a schema change takes no parameters")
             }
             Command::Ddl(_) => {
                 prepared.sql = sql::plain(source, tokens);
                 if reading.dialect == Dialect::Postgres {
+                    prepared.stands_alone = tokens.get(2).is_some_and(|it| it.is("CONCURRENTLY"));
                     match sql::checked_ddl(request) {
                         Ok(sql) => prepared.sql = sql,
                         Err(error) => prepared.refusal = Some(error),
@@ -134,8 +147,9 @@ impl Prepared {
         Ok(prepared)
     }
 
+    /// A `FETCH` has the columns of whichever cursor has that name at the time.
     pub fn holds_for(&self, schema: u64, reading: &Reading) -> bool {
-        self.schema == schema && *self.reading == *reading
+        self.schema == schema && *self.reading == *reading && self.command.fetches_from().is_none()
     }
 
     fn read_or_write(&mut self, request: Request) -> Result<()> {

@@ -8,7 +8,7 @@ use std::borrow::Cow;
 use std::io::Write;
 use std::sync::Arc;
 
-use bytes::Bytes;
+use bytes::{Buf, Bytes};
 use meshrow_api::{ApiError, Code, Value, ValueRef};
 use meshrow_store::{Column, RowSink, Spool};
 use meshrow_values::{
@@ -97,6 +97,32 @@ impl RowWriter {
         self.columns(&columns.iter().map(AsRef::as_ref).map(column).collect::<Vec<_>>())?;
         for row in rows {
             self.row(&row.iter().map(Value::as_ref).collect::<Vec<_>>())?;
+        }
+        self.finish()
+    }
+
+    /// Encodes rows that have been encoded as text.
+    pub fn write_again(mut self, rows: Rows) -> Result<Rows> {
+        let (Rows { fields, messages, .. }, zone) = (&rows, Zone::default());
+        let columns = fields.iter().map(|it| Column { name: &it.name, declared_type: None });
+        self.columns(&Vec::from_iter(columns))?;
+        let mut rest = &messages[..];
+        // A message has its type, its length and its number of cells, and each cell its length.
+        while rest.split_off(..7).is_some() {
+            let value = |field: &Field| {
+                let length = usize::try_from(rest.get_i32()).ok();
+                let Some(text) = length.and_then(|it| rest.split_off(..it)) else {
+                    return Ok(Value::Null);
+                };
+                match field.kind.unwrap_or(Type::Text) {
+                    kind if kind.is_reference() => {
+                        Err(Error::unsupported("a binary FETCH of OIDs"))
+                    }
+                    kind => Ok(meshrow_values::parse(&String::from_utf8_lossy(text), kind, &zone)?),
+                }
+            };
+            let row = fields.iter().map(value).collect::<Result<Vec<_>>>()?;
+            self.row(&Vec::from_iter(row.iter().map(Value::as_ref)))?;
         }
         self.finish()
     }

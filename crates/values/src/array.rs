@@ -104,6 +104,18 @@ pub(crate) fn from_list(list: List, element: Type) -> Result<Value> {
     Array::flat(list.into_iter().map(value).collect::<Result<_>>()?).print(element).map(Value::Text)
 }
 
+/// A list of rows, each with one element of every list. Shorter lists are filled with NULL.
+pub(crate) fn zip(lists: Vec<List>) -> Result<Value> {
+    let longest = lists.iter().map(Vec::len).max().unwrap_or(0);
+    // The result stays within the room that is kept for the call.
+    if longest * lists.len() > 4 * lists.iter().map(Vec::len).sum::<usize>() + 1000 {
+        return Err(Error::unsupported("unnest of many arrays of such different lengths"));
+    }
+    let row = |at| Vec::from_iter(lists.iter().map(|it| it.get(at).and_then(Option::as_deref)));
+    let rows = Vec::from_iter((0..longest).map(row));
+    Ok(serde_json::to_string(&rows).expect("they are plain data").into())
+}
+
 /// What `generate_series` gives, in JSON.
 pub(crate) fn series(first: i64, last: i64, step: i64) -> Result<Value> {
     if step == 0 {

@@ -1,5 +1,7 @@
 //! The functions and collations that translated statements call. Types are passed as their OIDs.
 
+use std::collections::HashSet;
+
 use bigdecimal::{BigDecimal, RoundingMode, Signed};
 use jiff::civil::DateTime;
 use meshrow_api::Value;
@@ -116,6 +118,9 @@ const FUNCTIONS: &[(&str, i32, Function)] = &[
         Ok(json::get(it.text(0)?, &it.0[1], it.kind(2)? == Type::Jsonb)?
             .map_or(Value::Null, Into::into))
     }),
+    ("pg_json_path", 2, |it| {
+        Ok(json::follow(it.text(0)?, it.list(1)?)?.map_or(Value::Null, Into::into))
+    }),
     ("pg_json_text", 1, |it| json::as_text(it.text(0)?)),
     ("pg_json_typeof", 1, |it| Ok(json::type_name(it.text(0)?)?.into())),
     ("pg_json_length", 1, |it| Ok((json::array_length(it.text(0)?)? as i64).into())),
@@ -178,6 +183,19 @@ const FUNCTIONS: &[(&str, i32, Function)] = &[
             .iter()
             .position(|it| *it == wanted)
             .map_or(Value::Null, |at| (at as i64).into()))
+    }),
+    // NULL equals no element.
+    ("pg_json_among", 3, |it| {
+        let whole: HashSet<_> = it.list(0)?.into_iter().flatten().collect();
+        let mut found = it.list(1)?.into_iter().map(|it| it.is_some_and(|it| whole.contains(&it)));
+        Ok(if it.integer(2)? == 1 { found.all(|it| it) } else { found.any(|it| it) }.into())
+    }),
+    ("pg_json_zip", -1, |it| {
+        array::zip((0..it.0.len()).map(|at| it.list(at)).collect::<Result<_>>()?)
+    }),
+    ("pg_json_without", 2, |it| {
+        let unwanted = it.list(1)?;
+        Ok(array::write_list(it.list(0)?.into_iter().filter(|it| !unwanted.contains(it)).collect()))
     }),
     ("pg_json_join", 2, |it| match it.text(1)? {
         // The result stays within the room that is kept for the call.

@@ -188,6 +188,20 @@ pub(crate) fn get<'a>(text: &'a str, step: &Value, is_jsonb: bool) -> Result<Opt
     })
 }
 
+/// The operator `#>`. In an array, a step is a number.
+pub(crate) fn follow(text: &str, path: Vec<Option<String>>) -> Result<Option<&str>> {
+    if path.len() > MAX_DEPTH {
+        return Err(Error::unsupported(format_args!("a path of over {MAX_DEPTH} steps")));
+    }
+    let mut found = Some(bounded(text)?);
+    for step in path {
+        let (Some(text), Some(step)) = (found, step) else { return Ok(None) };
+        let index = step.trim_ascii_start().parse::<i32>().ok().filter(|_| text.starts_with('['));
+        found = get(text, &index.map_or_else(|| step.into(), Value::from), false)?;
+    }
+    Ok(found)
+}
+
 /// What `->>` gives for a value that `->` found.
 pub(crate) fn as_text(text: &str) -> Result<Value> {
     match text {

@@ -184,6 +184,27 @@ fn programs_that_read_the_catalog_find_what_is_there() {
     succeed("python3", &["reflection.py", &cluster.url("n0")]);
 }
 
+#[test]
+#[ignore = "needs SQLAlchemy and Alembic"]
+fn alembic_finds_no_difference_after_each_of_its_migrations() {
+    for driver in ["postgresql+psycopg:", "postgresql+psycopg2:"] {
+        let cluster = Cluster::empty(3, &[]);
+        succeed("python3", &["with_alembic.py", &cluster.url("n1").replace("postgresql:", driver)]);
+    }
+}
+
+#[tokio::test]
+#[ignore = "needs Knex"]
+async fn knex_migrates_and_queries_once_it_has_the_manuals_tables() {
+    let cluster = Cluster::empty(3, &[]);
+    let refusal = run("node", &["with-knex.js", &cluster.url("n0")]).unwrap_err();
+    assert!(refusal.contains("create it first as docs/tools.md shows"), "{refusal}");
+    let manual = include_str!("../../../../docs/tools.md");
+    let tables = manual.split("```").find_map(|it| it.strip_prefix("sql\n")).unwrap();
+    cluster.connect("n0").await.batch_execute(tables).await.unwrap();
+    succeed("node", &["with-knex.js", &cluster.url("n0")]);
+}
+
 #[tokio::test]
 #[ignore = "needs node-postgres"]
 async fn node_postgres_works() {

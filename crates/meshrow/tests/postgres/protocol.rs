@@ -392,3 +392,34 @@ pub async fn raw_session(cluster: &Cluster) -> TcpStream {
     while read_message(&mut socket).await.0 != b'Z' {}
     socket
 }
+
+#[tokio::test]
+async fn a_cursor_takes_parameters_and_gives_binary_rows_of_the_promised_types() {
+    let (_cluster, client) = Cluster::start(1).await;
+    let declare = "DECLARE c CURSOR WITH HOLD FOR
+        SELECT id, ARRAY['a b', NULL], '\\x00ff'::bytea, 0.1::float8 * id, NULL::bool FROM accounts WHERE id >= $1";
+    client.execute(declare, &[&1_i64]).await.unwrap();
+    let fetch = client.prepare("FETCH c").await.unwrap();
+    for id in [1_i64, 2] {
+        let row = client.query_one(&fetch, &[]).await.unwrap();
+        let found = (row.get(0), row.get(1), row.get(2), row.get(3), row.get(4));
+        let expected =
+            (id, vec![Some("a b"), None], vec![0_u8, 255], 0.1 * id as f64, None::<bool>);
+        assert_eq!(expected, found);
+    }
+    client.batch_execute("CLOSE c; DECLARE c CURSOR WITH HOLD FOR SELECT 'other'").await.unwrap();
+    assert_eq!(state(client.query(&fetch, &[]).await), "0A000");
+    assert_eq!(text(&client, "FETCH c").await, "other");
+}
+
+#[tokio::test]
+async fn an_address_is_never_sent_as_text_which_a_driver_would_take_for_its_bytes() {
+    let (_cluster, client) = Cluster::start(1).await;
+    let table = "CREATE TABLE hosts (id INTEGER PRIMARY KEY, ip INET, tags TEXT[]);
+        INSERT INTO hosts VALUES (1, '10.0.0.1', '{a,b}'), (2, 'nowhere', NULL)";
+    client.batch_execute(&crate::in_sqlite(table)).await.unwrap();
+    let select = "SELECT ip, tags FROM hosts WHERE id = $1";
+    let row = client.query_one(select, &[&1_i64]).await.unwrap();
+    assert_eq!((std::net::IpAddr::from([10, 0, 0, 1]), vec!["a", "b"]), (row.get(0), row.get(1)));
+    assert_eq!(state(client.query_one(select, &[&2_i64]).await), "42804");
+}

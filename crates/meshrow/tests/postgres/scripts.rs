@@ -49,4 +49,4 @@ macro_rules! scripts {
     )*};
 }
 
-scripts!(alterations, columns, names, types, views);
+scripts!(alterations, columns, cursors, names, tools, types, views);

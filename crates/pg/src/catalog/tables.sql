@@ -113,6 +113,10 @@ SELECT 'public'::name AS schemaname, relname AS tablename, current_user AS table
     false AS rowsecurity
 FROM pg_class WHERE relkind = 'r';
 
+-- No statistics are kept.
+CREATE VIEW pg_catalog.pg_statio_all_tables AS
+SELECT oid AS relid, 'public'::name AS schemaname, relname FROM pg_class WHERE relkind = 'r';
+
 CREATE VIEW pg_catalog.pg_views AS
 SELECT 'public'::name AS schemaname, relname AS viewname, current_user AS viewowner,
     pg_get_viewdef(oid) AS definition

@@ -17,6 +17,7 @@ impl Session {
     ) -> Result<()> {
         let can_repeat = match command {
             Command::Copy(copy) => !matches!(copy.kind, CopyKind::From(..)),
+            Command::Cursor(_) => true,
             other => matches!(other, Command::Read { .. } | Command::Write(_) | Command::Ddl(_)),
         };
         if error.message != SCHEMA_CHANGED || !can_repeat {

@@ -64,6 +64,7 @@ impl Session {
                 outcome.map_err(reworded).map(|()| &**tag)?
             }
             Command::Catalog => return self.read_catalog(prepared, values, layout).await,
+            Command::Cursor(it) => return self.cursor(it, prepared, values, layout, last).await,
             Command::Copy(copy) => return self.copy(copy, last).await,
             Command::Show { name, column } => {
                 return self.one_value(column, self.show(&text(name)?)?, layout);
@@ -125,6 +126,7 @@ impl Session {
                     fail!(ACTIVE_TRANSACTION, "DISCARD ALL cannot run inside a transaction block");
                 }
                 self.extended.deallocate(None)?;
+                self.close_cursors(None);
                 self.token.clear();
                 self.reading = self.server.node.begin_reading();
                 self.reset_settings().map(|()| "DISCARD ALL")?

@@ -33,6 +33,9 @@ impl Session {
         let saved = outcome.as_ref().map_or_else(|error| error.token.is_some(), |_| true);
         self.settings =
             if saved { transaction.settings_after } else { transaction.settings_before };
+        if saved {
+            self.cursors.keep_held(transaction.cursors);
+        }
         if let Err(Error { token: Some(token), .. }) = &outcome {
             self.set_token(token.clone())?;
         }

@@ -12,6 +12,9 @@ use crate::settings::Dialect;
 impl Session {
     pub(super) async fn change_schema(&mut self, prepared: &Prepared, last: bool) -> Result<()> {
         self.check_may(Role::Admin)?;
+        if prepared.stands_alone && !self.commits(last) {
+            fail!(ACTIVE_TRANSACTION, "CONCURRENTLY cannot run inside a transaction block");
+        }
         let sql = &prepared.sql;
         let has_read = !self.begin().sources.is_empty();
         let is_alone = self.commits(last) && self.begin().is_empty() && !has_read;
@@ -23,14 +26,6 @@ impl Session {
             // No statement needs the new schema, so only the voters' schema judges the change.
             self.begin().ddl.push(sql.to_owned());
             return self.commit(Vec::new()).await.map(drop);
-        }
-        // At the commit the schema changes first, which is the same only for what is new.
-        let creates = sql.get(..6).is_some_and(|verb| verb.eq_ignore_ascii_case("CREATE"));
-        if self.begin().has_writes() && !creates {
-            fail!(
-                NOT_SUPPORTED,
-                "ALTER and DROP cannot follow a write in one transaction: COMMIT first"
-            );
         }
         let live = self.live_schema().await?.clone();
         self.begin().has_answered_ddl |= has_read || !self.commit_follows;

@@ -115,7 +115,8 @@ impl Session {
                 let name = close.name.unwrap_or_default();
                 match close.target_type {
                     b'S' => drop(self.extended.statements.remove(&name)),
-                    _ => drop(self.extended.portals.remove(&name)),
+                    _ if self.extended.portals.remove(&name).is_some() => {}
+                    _ => self.close_cursors(Some(&name)),
                 }
                 self.link.wire.send(CloseComplete::new())
             }
@@ -241,7 +242,10 @@ impl Session {
 
     /// If the portal runs next, its values can decide its types.
     async fn describe_portal(&mut self, name: &str) -> Result<()> {
-        let portal = self.extended.portals.get_mut(name).ok_or_else(|| no_portal(name))?;
+        let Some(portal) = self.extended.portals.get_mut(name) else {
+            let fields = self.cursor_fields(name).ok_or_else(|| no_portal(name))?.to_vec();
+            return self.send_description(&fields, &[]);
+        };
         // COPY sends messages as it runs, and those must come after its description.
         portal.owes_description = !matches!(portal.prepared.command, Command::Copy(_))
             && matches!(

@@ -5,6 +5,7 @@ mod blocks;
 mod commands;
 mod commit;
 mod copy;
+mod cursors;
 mod ddl;
 mod doom;
 mod extended;
@@ -69,6 +70,8 @@ pub(crate) struct Session {
     /// The part of it that the caller last saw in the catalog, if that was not all.
     visible: Option<Arc<Schema>>,
     extended: Extended,
+    /// Those that have outlasted their transactions.
+    cursors: cursors::Cursors,
     recent: prepare::Recent,
 }
 
@@ -167,6 +170,7 @@ impl Session {
             live: None,
             visible: None,
             extended: Extended::default(),
+            cursors: Default::default(),
             recent: Default::default(),
         }
     }

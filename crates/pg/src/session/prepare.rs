@@ -91,9 +91,14 @@ impl Session {
     /// The connection that runs a statement enforces the grants. But a client may also just ask for
     /// its columns.
     fn prepare_anew(&self, command: Command, request: Request) -> Result<Prepared> {
-        let prepared = Prepared::new(command, request)?;
-        if matches!(prepared.command, Command::Read { .. } | Command::Write(_)) {
-            self.caller.check_statement(&prepared.made_for, &prepared.sql)?;
+        let mut prepared = Prepared::new(command, request)?;
+        let runs = prepared.query.as_deref().unwrap_or(&prepared);
+        if matches!(runs.command, Command::Read { .. } | Command::Write(_)) {
+            self.caller.check_statement(&runs.made_for, &runs.sql)?;
+        }
+        if let Some(fields) = prepared.command.fetches_from().and_then(|it| self.cursor_fields(it))
+        {
+            prepared.fields = fields.into();
         }
         Ok(prepared)
     }

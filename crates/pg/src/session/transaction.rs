@@ -15,6 +15,7 @@ use meshrow_schema::lexer::{Token, tokenize};
 use meshrow_schema::{Catalog, Change, Draft};
 use meshrow_store::{Line, Moment, Rehearsal, Seen, Step, budget};
 
+use super::cursors::Cursors;
 use super::lease::Lease;
 use super::locks::{Check, Held, Locks};
 use super::sources::Sources;
@@ -65,6 +66,7 @@ pub(super) struct Transaction {
     traces: Traces,
     pub sources: Sources,
     pub locks: Locks,
+    pub cursors: Cursors,
     /// The snapshot that a serializable transaction's reads share until it changes something.
     pub moment: Option<Lease<Moment>>,
     /// Where all of its steps have been taken.
@@ -92,6 +94,7 @@ struct Savepoint {
     held: Held,
     read_only: bool,
     writes: usize,
+    cursors: u64,
     ddl: usize,
     /// The schema with that much of the DDL, if there was any.
     schema: Option<Arc<Schema>>,
@@ -133,6 +136,7 @@ impl Transaction {
             traces: Traces::default(),
             sources: Sources::default(),
             locks: Locks::default(),
+            cursors: Cursors::default(),
             moment: None,
             rehearsal: None,
         }
@@ -294,7 +298,7 @@ impl Transaction {
         };
         (self.moment, self.rehearsal) = (None, None);
         self.ddl.push(sql.to_owned());
-        let added = self.redraft(base.clone(), draft);
+        let added = self.redraft(base.clone(), draft).and_then(|()| self.check_order(sql));
         if added.is_err() {
             self.ddl.pop();
             self.redraft(base, None)?;
@@ -306,6 +310,21 @@ impl Transaction {
             }
         }
         added
+    }
+
+    /// At the commit the schema changes first. That comes to the same if the DDL only creates, or
+    /// leaves alone all that the statements before it named.
+    fn check_order(&self, sql: &str) -> Result<()> {
+        let creates = sql.get(..6).is_some_and(|verb| verb.eq_ignore_ascii_case("CREATE"));
+        let mut earlier = Step::last_stage(&self.steps).iter().chain(self.locks.guarded_from(0));
+        let is_kept = |new: &Arc<Schema>| earlier.all(|step| means_the_same(step, &new.catalog));
+        if self.has_writes() && !creates && !self.schema().is_some_and(is_kept) {
+            fail!(
+                NOT_SUPPORTED,
+                "a transaction that has written cannot ALTER or DROP what it has used: COMMIT first"
+            );
+        }
+        Ok(())
     }
 
     /// `draft`, if given, lacks only the last statement.
@@ -338,6 +357,7 @@ impl Transaction {
             held: self.locks.held,
             read_only: self.read_only,
             writes: self.writes,
+            cursors: self.cursors.declared,
             ddl: self.ddl.len(),
             schema: self.schema().cloned(),
             settings: settings.clone(),
@@ -390,6 +410,7 @@ impl Transaction {
             self.before_ddl.truncate(ddl);
             self.redraft(drafted.base, None)?;
         }
+        self.cursors.roll_back_to(self.savepoints[at].cursors);
         self.savepoints.truncate(at + 1);
         self.savepoints[at].place = self.place();
         self.settings_after = self.savepoints[at].settings_after.clone();
@@ -402,18 +423,9 @@ impl Transaction {
         let Some(earlier) = self.savepoints[savepoint].schema.as_ref().or(base) else {
             return false;
         };
-        let holds = |line: &Line| {
-            let tokens = tokenize(&line.statement.sql);
-            let reads_schema = |token: &Token| {
-                let name = token.unquoted().to_ascii_lowercase();
-                name.starts_with("sqlite_") || name.starts_with("pragma")
-            };
-            let named = line.made_for.as_ref().map(|schema| schema.catalog().named_in(&tokens));
-            !tokens.iter().any(reads_schema) && named == Some(earlier.catalog.named_in(&tokens))
-        };
         let mut steps =
             self.steps[from.steps..].iter().chain(self.locks.guarded_from(from.guarded));
-        steps.all(|step| if let Step::Line(line, _) = step { holds(line) } else { true })
+        steps.all(|step| means_the_same(step, &earlier.catalog))
     }
 
     fn place(&self) -> Place {
@@ -450,4 +462,16 @@ impl Transaction {
             None => fail!(NO_SAVEPOINT, "savepoint \"{name}\" does not exist"),
         }
     }
+}
+
+/// Whether a step names only what is in `catalog` as it was when the step was taken.
+fn means_the_same(step: &Step, catalog: &Catalog) -> bool {
+    let Step::Line(line, _) = step else { return true };
+    let tokens = tokenize(&line.statement.sql);
+    let reads_schema = |token: &Token| {
+        let name = token.unquoted().to_ascii_lowercase();
+        name.starts_with("sqlite_") || name.starts_with("pragma") || token.is("INDEXED")
+    };
+    let named = line.made_for.as_ref().map(|schema| schema.catalog().named_in(&tokens));
+    !tokens.iter().any(reads_schema) && named == Some(catalog.named_in(&tokens))
 }

@@ -3,8 +3,8 @@
 use meshrow_schema::Catalog;
 use meshrow_schema::lexer::{Kind, Token, closing, items, outermost, quote, starts_with};
 
-use super::Copy;
 use super::dialect::{locking_clauses, parameter_number};
+use super::{Copy, CursorCommand};
 use crate::catalog;
 use crate::error::{Error, Result, fail, state};
 use crate::settings::Isolation;
@@ -23,6 +23,7 @@ pub(crate) enum Command {
     /// A read of PostgreSQL's catalog.
     Catalog,
     Copy(Box<Copy>),
+    Cursor(Box<CursorCommand>),
     Begin(Modes),
     SetTransaction(Modes),
     SetDefaultTransaction(Modes),
@@ -98,15 +99,17 @@ impl Command {
             "DEALLOCATE" => Self::Deallocate(rest.last().filter(|it| !it.is("ALL")).map(name)),
             "DISCARD" if starts_with(rest, &["ALL"]) => Self::DiscardAll,
             "UNLISTEN" => Self::Nothing("UNLISTEN"),
-            "CLOSE" if starts_with(rest, &["ALL"]) => Self::Nothing("CLOSE CURSOR ALL"),
+            "DECLARE" | "FETCH" | "MOVE" | "CLOSE" => {
+                Self::Cursor(Box::new(CursorCommand::parse(tokens, schema)?))
+            }
             "COPY" => Self::Copy(Box::new(Copy::parse(rest)?)),
             "TRUNCATE" => fail!(NOT_SUPPORTED, "TRUNCATE is not supported: use DELETE"),
             verb @ ("LISTEN" | "NOTIFY") => {
                 fail!(NOT_SUPPORTED, "{verb} is not supported: subscribe to a query over HTTP")
             }
-            verb @ ("PREPARE" | "EXECUTE" | "DECLARE" | "FETCH") => fail!(
+            verb @ ("PREPARE" | "EXECUTE") => fail!(
                 NOT_SUPPORTED,
-                "{verb} is not supported: use the driver's own prepared statements and portals"
+                "{verb} is not supported: use the driver's own prepared statements"
             ),
             _ => Self::Read { locking: locking_clauses(tokens).next().is_some() },
         })
@@ -119,6 +122,13 @@ impl Command {
             Self::SetConfig { .. } => Some("set_config"),
             _ => None,
         }
+    }
+
+    /// The cursor whose rows it returns.
+    pub fn fetches_from(&self) -> Option<&str> {
+        let Self::Cursor(command) = self else { return None };
+        let CursorCommand::Fetch { name, sends: true, .. } = &**command else { return None };
+        Some(name)
     }
 
     /// How many parameters a session's command takes.

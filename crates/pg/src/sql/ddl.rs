@@ -39,8 +39,17 @@ const ARITHMETIC: &[&str] = &["+", "-", "*", "/", "%"];
 const LINKS: &[&str] =
     &["=", "<>", "!=", "<", "<=", ">", ">=", "NOT", "IN", "BETWEEN", "AND", "(", ","];
 
-/// The statement as the node takes it.
+/// The statement as the node takes it, which may be as several.
 pub(crate) fn checked_ddl(request: Request) -> Result<String> {
+    let several = super::several::split(request.tokens)?;
+    if several.is_empty() {
+        return checked_statement(request);
+    }
+    let statements = several.iter().map(|tokens| checked_statement(Request { tokens, ..request }));
+    Ok(statements.collect::<Result<Vec<_>>>()?.join("; "))
+}
+
+fn checked_statement(request: Request) -> Result<String> {
     let Request { source, tokens, schema, .. } = request;
     let outcome = translated(request).and_then(|sql| match () {
         () if starts_with(tokens, &["CREATE", "VIEW"]) => checked_view(request, &sql),

@@ -198,12 +198,19 @@ impl<'t> Rewrite<'t> {
         self.tokens[at].is_any(&["public", "\"public\""]) && is_table
     }
 
+    /// White space, comments, or other changes of a statement that makes several.
+    fn gap(&self, before: &Token, after: &Token) -> &str {
+        &self.source[before.end()..after.offset]
+    }
+
     pub fn render(&self) -> String {
         let (Some(first), Some(last)) = (self.tokens.first(), self.tokens.last()) else {
             return String::new();
         };
         let whole = &self.source[first.offset..last.end()];
-        if self.replaced.is_empty() && !whole.contains("/*") && !whole.contains("--") {
+        let is_unbroken =
+            || self.tokens.windows(2).all(|it| self.gap(&it[0], &it[1]).trim_ascii().is_empty());
+        if self.replaced.is_empty() && is_unbroken() {
             return whole.to_owned();
         }
         let (mut sql, mut copied) = (String::new(), first.offset);

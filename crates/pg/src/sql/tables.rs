@@ -103,17 +103,31 @@ impl<'t> Reader<'t> {
         self.rewrite.replace(self.place(token), text);
     }
 
+    /// Takes these words, if they are next, and leaves them out of the translation.
+    fn omit(&mut self, rest: &mut Tokens<'t>, words: &[&str]) -> bool {
+        let whole = *rest;
+        let is_there = eat(rest, words);
+        if is_there {
+            self.rewrite.replace(self.place(&whole[..words.len()]), "");
+        }
+        is_there
+    }
+
+    /// Nothing is ever dropped along with another thing, so the statement is refused where the word counts.
+    fn omit_cascade(&mut self, rest: &mut Tokens<'t>) -> bool {
+        !self.omit(rest, &["RESTRICT"]) && self.omit(rest, &["CASCADE"])
+    }
+
     fn statement(&mut self, mut rest: Tokens<'t>) -> Result<()> {
         let rest = &mut rest;
         let mut starts =
             |verb| ["TABLE", "INDEX", "VIEW"].into_iter().find(|it| eat(rest, &[verb, it]));
         if let Some(kind) = starts("CREATE") {
+            // No index makes a write wait.
+            _ = kind == "INDEX" && self.omit(rest, &["CONCURRENTLY"]);
             eat(rest, &["IF", "NOT", "EXISTS"]);
-            if kind == "INDEX" && rest.first().is_some_and(|it| it.is_any(&["ON", "CONCURRENTLY"]))
-            {
-                return Err(Error::unsupported(
-                    "an index that has no name, or is made CONCURRENTLY,",
-                ));
+            if kind == "INDEX" && starts_with(rest, &["ON"]) {
+                return Err(Error::unsupported("an index that has no name"));
             }
             self.definitions.table = self.new_relation(rest)?;
             match kind {
@@ -125,12 +139,19 @@ impl<'t> Reader<'t> {
                 _ => Ok(()),
             }
         } else if let Some(kind) = starts("DROP") {
+            _ = kind == "INDEX" && self.omit(rest, &["CONCURRENTLY"]);
             eat(rest, &["IF", "EXISTS"]);
-            self.old_relation(rest).and_then(|()| end(rest)).and_then(|()| self.check_dropped(kind))
+            self.old_relation(rest)?;
+            let cascades = self.omit_cascade(rest);
+            end(rest).and_then(|()| self.check_dropped(kind)).map_err(|error| match error.state {
+                "2BP01" if cascades => Error::new(state::NOT_SUPPORTED, error.message),
+                _ => error,
+            })
         } else if eat(rest, &["ALTER", "TABLE"]) {
-            if starts_with(rest, &["IF", "EXISTS"]) || starts_with(rest, &["ONLY"]) {
+            if starts_with(rest, &["IF", "EXISTS"]) {
                 return Err(unexpected(rest));
             }
+            self.omit(rest, &["ONLY"]);
             self.old_relation(rest).and_then(|()| self.alter(rest))
         } else {
             Ok(())
@@ -210,7 +231,7 @@ impl<'t> Reader<'t> {
         let (catalog, (name, token)) = (&self.request.schema.catalog, self.relation_name(rest)?);
         let known = names::relation_called(catalog, &name);
         if known.is_none() && catalog.has_name(&name) {
-            let may_be_absent = starts_with(&self.request.tokens[2..], &["IF", "EXISTS"]);
+            let may_be_absent = self.request.tokens.iter().take(5).any(|it| it.is("EXISTS"));
             return Err(if may_be_absent {
                 differs_in_case(&name)
             } else {
@@ -260,10 +281,21 @@ impl<'t> Reader<'t> {
             return Ok(());
         };
         eat(rest, &["COLUMN"]);
-        let has_condition =
-            starts_with(rest, &["IF", "NOT"]) || starts_with(rest, &["IF", "EXISTS"]);
-        if has_condition || items(rest).len() > 1 {
-            return Err(Error::unsupported("ALTER TABLE with IF, or with several changes,"));
+        let condition: &[_] =
+            if verb == "ADD" { &["IF", "NOT", "EXISTS"] } else { &["IF", "EXISTS"] };
+        // The planner heeds it, by the schema that the voters have.
+        if verb != "RENAME" && eat(rest, condition) {
+            let (name, mut after) = (name(&mut &**rest)?.0, &rest[1..]);
+            let is_there = names::column_called(table, &name).is_some();
+            if !is_there && table.column(&name).is_some() {
+                return Err(differs_in_case(&name));
+            } else if verb == "ADD" && is_there {
+                self.stored = None;
+                self.definitions.remove(&name);
+            } else if verb == "DROP" && !is_there {
+                self.omit_cascade(&mut after);
+                return end(after);
+            }
         }
         if verb == "ADD" {
             return self.define(&[rest]);
@@ -276,6 +308,8 @@ impl<'t> Reader<'t> {
         }
         if verb == "RENAME" && eat(rest, &["TO"]) {
             self.new_column(rest)?;
+        } else if verb == "DROP" {
+            self.omit_cascade(rest);
         }
         end(rest)
     }
@@ -283,9 +317,6 @@ impl<'t> Reader<'t> {
     /// The planner knows which changes are safe.
     fn alter_column(&mut self, table: &'t Table, rest: &mut Tokens<'t>) -> Result<()> {
         eat(rest, &["COLUMN"]);
-        if items(rest).len() > 1 {
-            return Err(Error::unsupported("ALTER TABLE with several changes"));
-        }
         let name = self.old_column(table, rest)?;
         let declared = table.column(name).map_or("", |it| &it.declared_type);
         let is_marked = table.postgres_columns().iter().any(|it| it.name == name);
@@ -305,7 +336,14 @@ impl<'t> Reader<'t> {
             if schema.views.iter().any(|it| reads_it(&tokenize(&it.sql))) {
                 return Err(Error::unsupported("changing the type of a column that a view names"));
             }
-            differs_in_sqlite(&checked_type(&render(rest))?)
+            let using = rest.iter().position(|it| it.is("USING")).unwrap_or(rest.len());
+            let (words, using) = rest.split_at(using);
+            if is_plain_conversion(using, table, name, words) {
+                self.rewrite.replace(self.place(using), "");
+            } else {
+                end(using)?;
+            }
+            differs_in_sqlite(&checked_type(&render(words))?)
         } else {
             false
         };
@@ -323,6 +361,7 @@ impl<'t> Reader<'t> {
             return Err(differs_in_case(&name));
         }
         self.spell(token, &name);
+        self.omit_cascade(rest);
         end(rest)
     }
 
@@ -331,13 +370,21 @@ impl<'t> Reader<'t> {
         if starts_with(rest, &["USING", "btree"]) {
             self.rewrite.replace(self.place(rest.split_off(..2).unwrap_or_default()), "");
         }
-        let mut expressions = items(group(rest)?);
+        let (mut expressions, has_table) = (items(group(rest)?), self.stored.is_some());
         if eat(rest, &["WHERE"]) {
             expressions.push(rest)
         } else {
             end(rest)?
         }
-        for expression in expressions.into_iter().filter(|_| self.stored.is_some()) {
+        for mut expression in expressions.into_iter().filter(|_| has_table) {
+            // The order of NULL in an index changes no answer.
+            if let [_, .., nulls, place] = expression
+                && nulls.is("NULLS")
+                && place.is_any(&["FIRST", "LAST"])
+            {
+                let words = expression.split_off(expression.len() - 2..).unwrap_or_default();
+                self.rewrite.replace(self.place(words), "");
+            }
             self.definitions.check_indexed(match expression {
                 [term @ .., order] if order.is_any(&["ASC", "DESC"]) => term,
                 term => term,
@@ -466,6 +513,23 @@ impl<'t> Reader<'t> {
     }
 }
 
+/// Whether this is `USING column` or `USING column::type`, which only say what a change of type does anyway.
+fn is_plain_conversion(using: Tokens, table: &Table, column: &str, new_type: Tokens) -> bool {
+    let is_column = |it: &Token| {
+        names::column_called(table, &names::of_token(it)).is_some_and(|it| it.name == column)
+    };
+    match using {
+        [_, open, inner @ .., close] if open.is("(") && close.is(")") => {
+            is_plain_conversion(&[&using[..1], inner].concat(), table, column, new_type)
+        }
+        [_, name] => is_column(name),
+        [_, name, sign, cast @ ..] => {
+            is_column(name) && sign.is("::") && render(cast).eq_ignore_ascii_case(&render(new_type))
+        }
+        _ => false,
+    }
+}
+
 /// SQLite drops a check with the definition that it stands in, and PostgreSQL with a column that it names.
 fn holds_check_on_others(table: &Table, column: &str) -> bool {
     let is_own = |token: &Token| token.is_name() && token.unquoted().eq_ignore_ascii_case(column);
@@ -488,8 +552,9 @@ fn differs_in_case(name: &str) -> Error {
 
 fn numbers_rows(what: &str) -> Error {
     let message = format!(
-        "{what} is not supported, since two nodes would give the same number to different rows. \
-         Supply values from the client, or use UUID DEFAULT gen_random_uuid()"
+        "{what} is not supported in either dialect, since two nodes would give the same number to \
+         different rows. Supply values from the client, or use UUID DEFAULT gen_random_uuid(). If \
+         this is a migration tool's own table, create it first as docs/tools.md shows"
     );
     Error::new(state::NOT_SUPPORTED, message)
 }

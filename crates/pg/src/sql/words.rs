@@ -14,8 +14,8 @@ const FUNCTIONS: &str = "changes char datetime glob group_concat hex if ifnull i
     randomblob sqlite_source_id sqlite_version strftime time timediff total total_changes typeof unhex \
     unicode unixepoch unlikely zeroblob";
 /// Statements of PostgreSQL's that are not supported, and have no advice of their own.
-const OTHER_VERBS: &str = "ANALYSE CALL CHECKPOINT CLOSE CLUSTER COMMENT DISCARD DO EXPLAIN GRANT \
-    IMPORT LOAD LOCK MERGE MOVE REASSIGN REFRESH REVOKE SECURITY TABLE";
+const OTHER_VERBS: &str = "ANALYSE CALL CHECKPOINT CLUSTER COMMENT DISCARD DO EXPLAIN GRANT \
+    IMPORT LOAD LOCK MERGE REASSIGN REFRESH REVOKE SECURITY TABLE";
 const AFTER_IS: &[&str] = &[
     "NULL",
     "TRUE",

@@ -180,12 +180,39 @@ impl Translator<'_> {
         Ok(Term::new(format!("({subject} IN (SELECT {element} FROM {elements}))"), Type::Bool))
     }
 
-    /// `||` of two arrays.
+    /// `@>`, `<@` and `&&`.
+    pub(super) fn compare_elements(&mut self, left: Term, sign: &str, right: Term) -> Result<Term> {
+        if left.kind != right.kind && left.kind != Kind::Unknown && right.kind != Kind::Unknown {
+            return unsupported(format_args!("{sign} of values whose types differ"));
+        }
+        let mut sides = self.unify(vec![left, right])?;
+        check_comparable(&sides[0])?;
+        if sign == "<@" {
+            sides.reverse();
+        }
+        let (whole, part) =
+            (self.list_of(&sides[0], true)?.sql, self.list_of(&sides[1], true)?.sql);
+        let needs_all = u8::from(sign != "&&");
+        Ok(Term::new(format!("pg_json_among({whole}, {part}, {needs_all})"), Type::Bool))
+    }
+
+    /// An array of just this value, to be joined to `other`.
+    fn alone(&mut self, value: Term, other: &Term) -> Result<Term> {
+        let element = match (other.kind, value.kind.known()) {
+            (Kind::Known(Type::Array(&it)), own) if own.is_none_or(|own| own == it) => it,
+            (Kind::Known(Type::Array(&it)), Some(own)) if own.is_integer() && own < it => it,
+            _ => return unsupported("joining an array and a value of another type"),
+        };
+        let value = self.coerce(value, element)?;
+        let (text, kind) = self.as_element(value)?;
+        Ok(array_from(&format!("json_array({text})"), kind))
+    }
+
+    /// `||` of two arrays, or of an array and an element.
     pub(super) fn join_arrays(&mut self, left: Term, right: Term) -> Result<Term> {
         let is_whole = |it: &Term| matches!(it.kind, Kind::Unknown | Kind::Known(Type::Array(_)));
-        if !is_whole(&left) || !is_whole(&right) {
-            return unsupported("|| of an array and anything but an array");
-        }
+        let left = if is_whole(&left) { left } else { self.alone(left, &right)? };
+        let right = if is_whole(&right) { right } else { self.alone(right, &left)? };
         let sides = self.unify(vec![left, right])?;
         let (left, right) = (self.list_of(&sides[0], false)?, self.list_of(&sides[1], false)?);
         let both = format!(
@@ -202,6 +229,23 @@ impl Translator<'_> {
         };
         if !name.starts_with("array_") && name != "cardinality" {
             return Ok(None);
+        }
+        match (name, rest) {
+            ("array_append", [value]) => {
+                let value = self.alone(value.clone(), array)?;
+                return self.join_arrays(array.clone(), value).map(Some);
+            }
+            ("array_cat", [other]) if is_array(other) || other.kind == Kind::Unknown => {
+                return self.join_arrays(array.clone(), other.clone()).map(Some);
+            }
+            ("array_remove", [value]) => {
+                check_comparable(array)?;
+                let value = self.alone(value.clone(), array)?;
+                let (all, unwanted) = (self.list_of(array, false)?, self.list_of(&value, false)?);
+                let rest = format!("pg_json_without({}, {})", all.sql, unwanted.sql);
+                return Ok(Some(array_from(&rest, value.kind.known().expect("it has a list"))));
+            }
+            _ => {}
         }
         let list = self.list_of(array, matches!(name, "cardinality" | "array_to_string"))?;
         let count = format!("json_array_length({})", list.sql);

@@ -61,6 +61,10 @@ impl<'a> Definitions<'a> {
         self.columns.push(Column::new(name.to_owned(), term));
     }
 
+    pub fn remove(&mut self, name: &str) {
+        self.columns.retain(|it| !it.is_called(name));
+    }
+
     fn translator(&self) -> Translator<'_> {
         Translator::new(self.source, self.schema, &self.reading)
     }

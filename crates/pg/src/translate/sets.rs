@@ -71,6 +71,11 @@ impl Translator<'_> {
             ("pg_partition_ancestors", [table]) => self
                 .coerce(table.clone(), Type::RegClass)
                 .map(|_| ("'[]'".to_owned(), Type::RegClass))?,
+            // One such as `current_schema()` gives one row.
+            (_, []) if let Some(value) = self.system_call(name, &[])? => {
+                let kind = value.kind.known().expect("the catalog's functions have types");
+                (format!("json_array({})", value.sql), kind)
+            }
             _ => return unsupported(signature(name, &arguments)),
         };
         Ok(List { sql, element, first: 1 })
@@ -103,12 +108,35 @@ impl Translator<'_> {
         };
         self.charge_columns(&seen.columns)?;
         self.scopes.push(seen);
-        let list = self.set(&name, arguments)?;
+        // Several arrays are read side by side.
+        let lists = match name == "unnest" && arguments.len() > 1 {
+            true => {
+                arguments.into_iter().map(|it| self.set(&name, vec![it])).collect::<Result<_>>()?
+            }
+            false => vec![self.set(&name, arguments)?],
+        };
         let is_lateral = self.scopes.pop().is_some_and(|seen| seen.uses.count() > 0);
         // SQLite may call it again for each row of a join.
         refuse_any(&[(random_values != self.counts.random_values, "a set from random values")])?;
-        let (own, name) = (self.alias(), alias.map_or(Ok(name), |it| folded(&it.name))?);
-        let mut columns = vec![Column::new(name.clone(), list.read(&format!("{own}.value")))];
+        let (own, label) = (self.alias(), name.clone());
+        let name = alias.map_or(Ok(name), |it| folded(&it.name))?;
+        let (rows, mut columns) = match &lists[..] {
+            [list] => (
+                list.sql.clone(),
+                vec![Column::new(name.clone(), list.read(&format!("{own}.value")))],
+            ),
+            all => {
+                let column = |(at, list): (usize, &List)| {
+                    Column::new(label.clone(), list.read(&format!("{own}.value ->> {at}")))
+                };
+                let lists =
+                    Vec::from_iter(all.iter().map(|it| format!("coalesce({}, '[]')", it.sql)));
+                (
+                    format!("pg_json_zip({})", lists.join(", ")),
+                    all.iter().enumerate().map(column).collect(),
+                )
+            }
+        };
         if is_numbered {
             let number = Term::new(format!("({own}.key + 1)"), Type::Int8);
             columns.push(Column::new("ordinality".to_owned(), number));
@@ -117,7 +145,7 @@ impl Translator<'_> {
             columns = renamed(columns, alias)?;
         }
         Ok((
-            format!("json_each({}) AS {own}", list.sql),
+            format!("json_each({rows}) AS {own}"),
             Scope { is_lateral, ..Scope::named(name, columns) },
         ))
     }

@@ -154,7 +154,10 @@ pub(super) fn column_kind(declared: &str) -> (Kind, Vec<i64>) {
     let first = name.split(' ').next().unwrap_or_default();
     let is_opaque = name.contains('[') || OPAQUE_TYPES.split(' ').any(|it| it == first);
     let kind = match Type::called(&name).or_else(|| by_affinity(&name)) {
-        _ if is_opaque => Kind::Opaque,
+        _ if is_opaque => {
+            let is_held = |it: &Type| it.is_opaque() && (*it == Type::Time || sizes.is_empty());
+            Type::called_on_port(&name).filter(is_held).map_or(Kind::Opaque, Kind::Known)
+        }
         Some(Type::Int8) if name.contains("big") || name.ends_with('8') => Type::Int8.into(),
         Some(kind) if kind.is_integer() => Type::WideInt4.into(),
         Some(Type::Float4) => Type::Float8.into(),
@@ -183,7 +186,7 @@ pub(super) fn marked(sql: String, kind: Type, indexed: bool) -> Term {
 
 /// Whether a column has this type only if it was made in this dialect.
 pub(crate) fn needs_mark(kind: Type) -> bool {
-    matches!(kind, Type::Int2 | Type::Int4 | Type::Float4) || kind.is_opaque()
+    matches!(kind, Type::Int2 | Type::Int4 | Type::Float4)
 }
 
 fn regular(sql: &str, kind: Type) -> Term {
@@ -209,6 +212,7 @@ pub(super) fn stored(sql: String, declared: &str, is_regular: bool, indexed: boo
             let term = regular(&stored, kind);
             Term { origin: Origin::Irregular { stored, indexed: false, index: None }, ..term }
         }
+        Some(kind) if kind.is_opaque() => marked(sql, kind, indexed),
         Some(kind @ Type::Numeric) if sizes.is_empty() => regular(&sql, kind),
         Some(kind @ Type::Numeric) => Term::new(
             format!("pg_round({}, {})", regular(&sql, kind).sql, sizes.get(1).unwrap_or(&0)),

@@ -76,7 +76,7 @@ impl<'t> Targets<'t> {
 
     /// SQLite would take two spellings of one such value for two keys.
     pub fn check_key(&self, given: &[Target]) -> Result<()> {
-        match given.iter().find(|it| it.kind == Kind::Opaque && self.table.is_key(it.column.id)) {
+        match given.iter().find(|it| it.kind.is_opaque() && self.table.is_key(it.column.id)) {
             None => Ok(()),
             Some(Target { column, .. }) => rejected(
                 crate::error::state::NOT_SUPPORTED,

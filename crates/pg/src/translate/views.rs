@@ -99,7 +99,7 @@ impl<'a> Translator<'a> {
                     && column_type(&it.declared_type) != Some(kind)
             });
             let mut term = match computed {
-                _ if let Some(kind) = translated.filter(|&it| needs_mark(it)) => {
+                _ if let Some(kind) = translated.filter(|&it| needs_mark(it) || it.is_opaque()) => {
                     marked(sql, kind, true)
                 }
                 Some(kind) => stored(sql, kind.short_name(), false, false),

@@ -303,6 +303,16 @@ impl Draft {
         let verb = ["ADD", "DROP", "RENAME"].into_iter().find(|verb| cursor.eat(&[verb]));
         let is_tables = verb == Some("RENAME") && cursor.eat(&["TO"]);
         let _ = is_tables || cursor.eat(&["COLUMN"]);
+        let (head, adds) = (&tokens[..tokens.len() - cursor.rest.len()], verb == Some("ADD"));
+        if adds && cursor.eat(&["IF", "NOT", "EXISTS"])
+            || verb == Some("DROP") && cursor.eat(&["IF", "EXISTS"])
+        {
+            let plain = [head, cursor.rest].concat();
+            return match self.table(&name)?.column(&cursor.name()?).is_some() == adds {
+                true => Ok(()),
+                false => self.alter_table(&plain, Cursor { rest: &plain[2..] }, exempt),
+            };
+        }
         let (definition, sql) = (cursor.rest, render(tokens));
         let alteration = match (verb, cursor.name()) {
             (Some("ADD"), Ok(column)) => Alteration::Add(column),

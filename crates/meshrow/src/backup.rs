@@ -1,15 +1,15 @@
 //! `meshrow backup`
 
 use std::fs::File;
-use std::io::{self, IsTerminal, Seek, Write};
-use std::path::{Path, PathBuf};
+use std::io::{self, Seek, Write};
+use std::path::PathBuf;
 
-use anyhow::{Context, ensure};
+use anyhow::Context;
 use meshrow_client::Client;
 use meshrow_client::api::words::size;
-use tempfile::NamedTempFile;
 
-use crate::target::{Target, is_standard_stream};
+use crate::destination::Destination;
+use crate::target::Target;
 use crate::terminal::{remark, say};
 
 #[derive(clap::Args)]
@@ -25,33 +25,20 @@ pub struct Args {
 
 pub fn run(args: Args) -> anyhow::Result<()> {
     let Args { file, overwrite, target } = args;
-    if is_standard_stream(&file) {
-        return target.run(async |client| to_standard_output(&client).await);
-    }
-    // The backup would take the place of a pipe, a device or a link such as /dev/stdout.
-    ensure!(
-        file.symlink_metadata().ok().is_none_or(|it| it.is_file()),
-        "{} is not an ordinary file: name one, or - for standard output",
-        file.display()
-    );
-    ensure!(overwrite || !file.exists(), "{} exists: pass --overwrite", file.display());
-    let unwritable = || format!("cannot write {}", file.display());
-    let folder =
-        std::path::absolute(&file)?.parent().map(Path::to_owned).with_context(unwritable)?;
-    let draft = NamedTempFile::new_in(&folder).with_context(unwritable)?;
+    let destination = Destination::new(&file, overwrite)?;
     target.run(async |client| {
+        let Destination::File { draft, .. } = &destination else {
+            return to_standard_output(&client).await;
+        };
+        let unwritable = || format!("cannot write {}", file.display());
         let bytes = download(&client, draft.as_file(), unwritable).await?;
-        draft.as_file().sync_all().with_context(unwritable)?;
-        draft.persist(&file).with_context(unwritable)?;
-        File::open(&folder)?.sync_all()?;
-        say(format!("Wrote {} ({})", file.display(), size(bytes)))?;
-        Ok(())
+        destination.finish()?;
+        Ok(say(format!("Wrote {} ({})", file.display(), size(bytes)))?)
     })
 }
 
 /// Unlike other output, a backup whose reader leaves early is a failure.
 async fn to_standard_output(client: &Client) -> anyhow::Result<()> {
-    ensure!(!io::stdout().is_terminal(), "- means standard output, so pipe it or redirect it");
     let unwritable = || format!("cannot write to {}", std::env::temp_dir().display());
     let mut draft = tempfile::tempfile().with_context(unwritable)?;
     let bytes = download(client, &draft, unwritable).await?;
@@ -64,7 +51,7 @@ async fn to_standard_output(client: &Client) -> anyhow::Result<()> {
 }
 
 /// Fills `draft` with a backup, checks it, and gives its length.
-async fn download(
+pub async fn download(
     client: &Client,
     mut draft: &File,
     unwritable: impl Fn() -> String,

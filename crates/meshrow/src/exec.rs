@@ -49,6 +49,11 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     let texts: Vec<_> = texts.iter().map(|text| lexer::with_line_feeds(text)).collect();
     let script = Script::split(&texts)?;
     ensure!(!script.statements.is_empty(), "there is no statement to run");
+    ensure!(
+        !script.has_ddl || !script.statements.iter().any(|it| tokenize(it)[0].is("INSERT")),
+        "nothing was run: one call cannot both change the schema and write rows. To load a dump, \
+         use `meshrow import`"
+    );
     if args.flags.has_params() && (script.statements.len() > 1 || script.has_ddl) {
         bail!("parameters need exactly one statement, and a schema change takes none");
     }

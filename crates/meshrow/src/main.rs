@@ -5,6 +5,8 @@ mod bench;
 mod changes;
 mod compact;
 mod completions;
+mod destination;
+mod dump;
 mod exec;
 mod fleet;
 mod history;
@@ -69,11 +71,13 @@ enum Command {
     Stranded(stranded::Args),
     /// Save a node's tables to one file, while it runs
     Backup(backup::Args),
+    /// Write the tables as SQL, for SQLite, PostgreSQL or `import`
+    Dump(dump::Args),
     /// Give back the space of deleted rows in a node's file, while it runs
     Compact(compact::Args),
     /// Put a backup in an empty directory
     Restore(node::RestoreArgs),
-    /// Copy the tables of a SQLite file, such as Corrosion's, into the fleet
+    /// Copy the tables of a SQLite file or dump into the fleet
     Import(import::Args),
     /// Print a completion script for a shell
     Completions(completions::Args),
@@ -98,6 +102,7 @@ fn run(command: Command) -> anyhow::Result<()> {
         Command::Member(args) => member::run(args),
         Command::Stranded(args) => stranded::run(args),
         Command::Backup(args) => backup::run(args),
+        Command::Dump(args) => dump::run(args),
         Command::Compact(args) => compact::run(args),
         Command::Restore(args) => node::restore(args),
         Command::Import(args) => import::run(args),

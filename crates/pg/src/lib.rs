@@ -7,6 +7,7 @@
 mod catalog;
 mod copy;
 mod error;
+mod export;
 mod names;
 mod parameter;
 mod prepared;
@@ -28,6 +29,7 @@ use meshrow_node::{Node, Vital};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::task::JoinSet;
 
+pub use crate::export::export;
 use crate::schema::Schemas;
 use crate::session::Session;
 use crate::startup::Door;

@@ -13,7 +13,7 @@ use meshrow_schema::Change;
 use xxhash_rust::xxh3::{Xxh3Default, xxh3_128};
 
 use crate::layout::Layout;
-use crate::{Caller, Column, Pin, RowSink, Schema};
+use crate::{CHECK_ONLY, Caller, Column, Pin, RowSink, Schema};
 
 /// A statement that gives the same result whenever it meets the same rows.
 #[derive(Debug)]
@@ -185,11 +185,13 @@ pub(crate) fn conflict() -> ApiError {
 pub(crate) struct Witness<'a> {
     hasher: Xxh3Default,
     sink: Option<&'a mut dyn RowSink>,
+    /// The rows are [`CHECK_ONLY`], which no result keeps.
+    skips_rows: bool,
 }
 
 impl<'a> Witness<'a> {
     pub fn new(sink: Option<&'a mut dyn RowSink>) -> Self {
-        Self { hasher: Xxh3Default::new(), sink }
+        Self { hasher: Xxh3Default::new(), sink, skips_rows: false }
     }
 
     pub fn finish(mut self, rows_affected: u64) -> Seen {
@@ -213,11 +215,14 @@ impl<'a> Witness<'a> {
 
 impl RowSink for Witness<'_> {
     fn columns(&mut self, columns: &[Column<'_>]) -> Result<(), ApiError> {
+        self.skips_rows = matches!(columns, [only] if only.name == CHECK_ONLY);
         self.sink.as_mut().map_or(Ok(()), |sink| sink.columns(columns))
     }
 
     fn row(&mut self, cells: &[ValueRef<'_>]) -> Result<(), ApiError> {
-        cells.iter().for_each(|&cell| self.add(cell));
+        if !self.skips_rows {
+            cells.iter().for_each(|&cell| self.add(cell));
+        }
         self.sink.as_mut().map_or(Ok(()), |sink| sink.row(cells))
     }
 }

@@ -3,6 +3,7 @@
 mod changes;
 mod integrity;
 mod objects;
+mod script;
 mod sender;
 mod source;
 
@@ -29,7 +30,7 @@ const CHANGE_COUNT_AT: usize = 24;
 
 #[derive(clap::Args)]
 pub struct Args {
-    /// A SQLite file, such as a Corrosion node's, or - for standard input. It is only read
+    /// A SQLite file, such as a Corrosion node's, or a dump of one, or - for standard input. It is only read
     file: PathBuf,
     /// Import only these tables, with their indexes (repeatable)
     #[arg(long = "table", value_name = "NAME")]
@@ -109,6 +110,10 @@ pub fn run(args: Args) -> anyhow::Result<()> {
 /// Opens a file whose values are right, as far as anything can show. A node's own file is read through
 /// a `copy`, which leaves out its damaged pages.
 fn open(args: &Args, path: &Path, copy: &Path) -> anyhow::Result<Source> {
+    if script::is_script(path)? {
+        script::run(path, copy)?;
+        return Source::open(copy, &args.tables, false);
+    }
     let advice = "Pass --ignore-checksum to import what it holds all the same";
     let rescued = meshrow_store::rescue(path, copy, args.ignore_checksum)?;
     match rescued {

@@ -40,6 +40,7 @@ mod moving_data;
 mod outside;
 mod overload;
 mod passing;
+mod pods;
 mod poison;
 mod process;
 mod proxy;

@@ -11,6 +11,7 @@ mod copy;
 mod definitions;
 mod dialect;
 mod differential;
+mod dumps;
 mod exact;
 mod meanings;
 mod migrations;

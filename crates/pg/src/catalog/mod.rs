@@ -110,6 +110,11 @@ pub(crate) fn query(
     })?
 }
 
+/// How a column's type is written.
+pub(crate) fn type_name(column: &crate::translate::Described) -> Option<String> {
+    types::format(column.oid, Some(column.modifier))
+}
+
 /// The value of a translated expression that names no column.
 pub(crate) fn value_of(sql: &str) -> Result<Value, ApiError> {
     let value = |row: &rusqlite::Row| Ok(cell(row.get_ref(0)?).into());

@@ -17,7 +17,9 @@ use super::words::{check_words, starts_escaped};
 use crate::error::{Error, Result, state};
 use crate::names;
 use crate::prepared::Request;
-use crate::translate::{check_syntax, difference_in_query, needs_translation, query_of};
+use crate::translate::{
+    Definitions, check_syntax, difference_in_query, needs_translation, query_of,
+};
 use crate::types::Type;
 
 /// Functions that both dialects have, and that differ in their answers.
@@ -77,12 +79,32 @@ fn does_nothing(sql: &str, catalog: &Catalog) -> bool {
         && !starts_with(&tokens[6..], &["."])
 }
 
-fn checked_view(request: Request, sql: &str) -> Result<String> {
+/// Refuses a `CREATE VIEW` whose query the dialects read differently.
+pub(crate) fn check_query(request: Request) -> Result<()> {
     check_words(request.tokens)?;
     let by_types = difference_by_types(request)?;
     let difference = difference_by_words(request, request.tokens).or(by_types);
-    let is_marked =
-        difference.map_or_else(|| needs_mark(request), Err).map_err(|it| read_otherwise(&it))?;
+    difference.map_or(Ok(()), |what| Err(read_otherwise(&what)))
+}
+
+/// The same for a check on a table that exists, or for the value of a column that is `declared` so.
+pub(crate) fn check_stored(
+    request: Request,
+    table: &str,
+    expression: &[Token],
+    declared: Option<&str>,
+) -> Result<()> {
+    let Request { source, tokens, schema, reading, .. } = request;
+    check_words(tokens)?;
+    let stored =
+        schema.catalog.table(table).ok_or_else(|| names::no_table(&schema.catalog, table))?;
+    let definitions = Definitions::of_empty(stored, source, schema, reading);
+    check_expression(request, expression, definitions.difference(expression, declared)?)
+}
+
+fn checked_view(request: Request, sql: &str) -> Result<String> {
+    check_query(request)?;
+    let is_marked = needs_mark(request).map_err(|it| read_otherwise(&it))?;
     let bind =
         || budget::compiling(sql.len(), || with_postgres_names(&request.schema.catalog, sql));
     let sql = block_in_place(|| budget::confine(bind))?

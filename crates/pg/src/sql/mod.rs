@@ -18,7 +18,7 @@ pub(crate) use command::{Argument, Command, Modes};
 pub(crate) use constants::{Lifted, lift_constants};
 pub(crate) use copy::{Copy, CopyKind};
 pub(crate) use cursors::CursorCommand;
-pub(crate) use ddl::checked_ddl;
+pub(crate) use ddl::{check_query, check_stored, checked_ddl};
 pub(crate) use dialect::{Rewrite, locking_clauses, parameter_number, plain};
 pub(crate) use infer::Typer;
 pub(crate) use lexer::tokenize;

@@ -48,6 +48,13 @@ impl<'a> Definitions<'a> {
         }
     }
 
+    /// Those of a table that has no rows yet.
+    pub fn of_empty(table: &Table, source: &'a str, schema: &'a Schema, reading: &Reading) -> Self {
+        let mut own = Self::new(source, schema, reading);
+        own.add_stored(table);
+        Self { table: table.name.clone(), has_rows: false, ..own }
+    }
+
     pub fn add_stored(&mut self, table: &Table) {
         self.columns = self.translator().table_columns(table, "t");
         self.has_rows = true;

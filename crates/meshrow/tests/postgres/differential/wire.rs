@@ -41,6 +41,10 @@ impl Postgres {
         assert!(output.status.success() || std::thread::panicking(), "{program}: {output:?}");
     }
 
+    pub fn url(&self) -> String {
+        format!("postgresql://me@/postgres?host={}", self.0.path().display())
+    }
+
     pub fn connect(&self) -> Client {
         Client::new(Box::new(UnixStream::connect(self.0.path().join(".s.PGSQL.5432")).unwrap()))
     }

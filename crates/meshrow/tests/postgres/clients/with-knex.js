@@ -88,11 +88,13 @@ assert.deepEqual(await db("services").count().sum("weight").max("weight"), [
   { count: "2", sum: "8", max: 7 },
 ]);
 assert.deepEqual(await db("services").orderBy("app").limit(1).offset(1).pluck("app"), ["web"]);
-const found = db("services").whereILike("app", "W%").whereJsonSupersetOf("meta", { a: [1] });
+const found = db("services")
+  .whereILike("app", "W%")
+  .whereJsonSupersetOf("meta", { a: [1] });
 assert.equal(await found.del(), 1);
 
 assert.deepEqual((await db.migrate.down(config))[1], ["3_zones"]);
 assert.deepEqual(await db.migrate.up(config), [2, ["3_zones"]]);
-assert.deepEqual((await db.migrate.rollback(config, true))[1], names.toReversed());
+assert.deepEqual((await db.migrate.rollback(config, true))[1], [...names].reverse());
 assert.equal(await db.schema.hasTable("services"), false);
 await db.destroy();

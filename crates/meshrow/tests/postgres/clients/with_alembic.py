@@ -33,9 +33,15 @@ def models(version: int) -> sa.MetaData:
     hosts = sa.Table(
         "hosts",
         metadata,
-        sa.Column("id", sa.Uuid, primary_key=True, server_default=sa.func.gen_random_uuid()),
-        sa.Column("name", sa.String(20 if is_first else 200), nullable=False, index=True),
-        sa.Column("weight", sa.Integer if is_first else sa.BigInteger, nullable=not is_first),
+        sa.Column(
+            "id", sa.Uuid, primary_key=True, server_default=sa.func.gen_random_uuid()
+        ),
+        sa.Column(
+            "name", sa.String(20 if is_first else 200), nullable=False, index=True
+        ),
+        sa.Column(
+            "weight", sa.Integer if is_first else sa.BigInteger, nullable=not is_first
+        ),
         sa.Column("zone", sa.Text, server_default="fra" if is_first else "ams"),
         sa.Column("port", sa.SmallInteger, server_default="80"),
         sa.Column("slots", sa.BigInteger, server_default="0"),
@@ -48,7 +54,9 @@ def models(version: int) -> sa.MetaData:
         sa.Column("tags", pg.ARRAY(sa.Text), server_default="{}"),
         sa.Column("ip", pg.INET),
         sa.Column("key", sa.LargeBinary),
-        sa.Column("state", sa.Enum("on", "off", native_enum=False, create_constraint=True)),
+        sa.Column(
+            "state", sa.Enum("on", "off", native_enum=False, create_constraint=True)
+        ),
         sa.Column("spare", sa.BigInteger, sa.Computed("slots - 1", persisted=True)),
         sa.Column("old" if version < 3 else "new", sa.Text),
         sa.CheckConstraint("weight >= 0", name="not_negative"),
@@ -76,19 +84,26 @@ def use(hosts: sa.Table) -> None:
 
     orm.registry().map_imperatively(Host, hosts)
     with orm.Session(engine) as session:
-        rows = [{"name": f"h{n:03}", "weight": n, "tags": ["a,b", str(n)]} for n in range(ROWS)]
+        rows = [
+            {"name": f"h{n:03}", "weight": n, "tags": ["a,b", str(n)]}
+            for n in range(ROWS)
+        ]
         added = session.scalars(sa.insert(Host).returning(Host), rows).all()
         added[7].meta = {"port": 443}
         assert abs((datetime.now(UTC) - added[0].seen).total_seconds()) < 600
         session.commit()
-        in_parts = sa.select(Host).order_by(hosts.c.name).execution_options(yield_per=40)
+        in_parts = (
+            sa.select(Host).order_by(hosts.c.name).execution_options(yield_per=40)
+        )
         weights = []
         for host in session.scalars(in_parts):
             weights.append(host.weight)
             host.weight += 1
         assert weights == list(range(ROWS))
         session.commit()
-        found = session.scalars(sa.select(Host).where(hosts.c.meta["port"].as_integer() == 443))
+        found = session.scalars(
+            sa.select(Host).where(hosts.c.meta["port"].as_integer() == 443)
+        )
         assert [(it.weight, it.tags) for it in found] == [(8, ["a,b", "7"])]
         tagged = sa.select(hosts.c.name).where(hosts.c.tags.contains(["9"]))
         assert session.scalars(tagged).all() == ["h009"]

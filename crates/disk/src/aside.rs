@@ -15,9 +15,10 @@ use meshrow_store::{Limits, Local, Passing, Request, SlowWrite, timed_out};
 use parking_lot::Mutex;
 
 use crate::large::Link;
-use crate::large::own::{Forked, Own};
+use crate::large::own::{Own, Undated};
 use crate::replica::Replica;
 use crate::shared::Shared;
+use crate::snapshot::load::give_way;
 use crate::view;
 
 /// How long a client's statements may hold the writer without changing rows.
@@ -38,7 +39,7 @@ pub fn is_too_large(request: &Request) -> bool {
 }
 
 /// A large write also has a fork that holds it.
-type Outcome = Result<(Local, Option<Forked>), ApiError>;
+type Outcome = Result<(Local, Option<Undated>), ApiError>;
 
 pub struct Aside {
     state: Arc<State>,
@@ -78,6 +79,7 @@ impl Aside {
         replica.db.heed(aside.state.passing.clone());
         let state = aside.state.clone();
         let run = move || {
+            give_way();
             let local = state.run(&shared, &request, run_time, own);
             drop(request);
             THREADS.fetch_sub(1, Relaxed);
@@ -122,7 +124,8 @@ impl State {
         let (limits, path) = (Limits { run_time, ..shared.options.limits }, &shared.db_path);
         let Self { cancel, passing, .. } = self;
         let write = SlowWrite { request, limits, cancel, passing, path, open: &open };
-        own.let_wal_start_over();
+        let _no_rearranging = shared.rearranging.read();
+        let _no_trimming = shared.trimming.read();
         let mut local = write.run_with(&mut own)?;
         let forked = own.finish(&mut local);
         Ok((local, forked))

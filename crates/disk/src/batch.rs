@@ -12,16 +12,14 @@ use meshrow_core::fleet_state::FleetState;
 use meshrow_core::ids::{HlcTimestamp, MemberId, OriginId};
 use meshrow_core::token::Position;
 use meshrow_core::txn::Txn;
-use meshrow_core::writer::{
-    Committed, Failed, LARGE_BYTES, Reserved, Schedule, Storage, run_batch,
-};
+use meshrow_core::writer::{Committed, Failed, LARGE_BYTES, Schedule, Storage, run_batch};
 use meshrow_history::Entry;
 use meshrow_store::budget::cpu_time;
-use meshrow_store::{Database, Limits, Local, Request, View};
+use meshrow_store::{Database, Limits, Local, Request};
 
 use crate::aside::{self, Aside};
 use crate::large::Link;
-use crate::large::own::Forked;
+use crate::large::own::Undated;
 use crate::large::peer::{self, Prepared};
 use crate::queue::{self, Reply, Terms, Work, Write};
 use crate::replica::{Replica, carry_out, note_locks};
@@ -60,8 +58,6 @@ pub struct Batch<'a> {
     /// it takes time in proportion to the fleet.
     found: Option<Position>,
     prepared: Option<Prepared>,
-    /// The pages under that, if it is a client's.
-    view: Option<View>,
     /// Whether it has a transaction that no client of this node made.
     has_recorded: bool,
     /// The writer's CPU time, as far as jobs have been charged with it.
@@ -248,7 +244,6 @@ impl<'a> Batch<'a> {
             together: Vec::new(),
             found: None,
             prepared: None,
-            view: None,
             has_recorded: false,
             charged: cpu_time(),
             cost_aside: Duration::ZERO,
@@ -292,12 +287,6 @@ impl<'a> Batch<'a> {
         if write.reply.is_closed() {
             return None;
         }
-        let mut queue = self.shared.queue.lock();
-        if queue.schedule.reserved() == Reserved::All {
-            queue.schedule.hold(write);
-            return None;
-        }
-        drop(queue);
         let write = fence::admit(self.shared, self.replica.fleet_state.schema_number(), write)?;
         write.work.is_taken().is_none_or(|it| !it.swap(true, SeqCst)).then_some(write)
     }
@@ -322,7 +311,7 @@ impl<'a> Batch<'a> {
                 "this node started again, and lacks what `after` names; nothing was written";
             return Ok(Done::Refused(ApiError::new(Code::NotReady, error)));
         };
-        let mut stamp = match self.author.next_stamp(fleet_state, self.shared.wall()) {
+        let stamp = match self.author.next_stamp(fleet_state, self.shared.wall()) {
             Ok(stamp) => stamp,
             Err(error) => return Ok(Done::Refused(ApiError::new(Code::NotReady, error))),
         };
@@ -353,7 +342,7 @@ impl<'a> Batch<'a> {
                 let outcome;
                 (outcome, self.cost_aside) = aside.finish();
                 let outcome = outcome.map_err(meshrow_store::Error::Client);
-                outcome.and_then(|(local, forked)| self.take_in(local, forked, &mut stamp))
+                outcome.and_then(|(local, forked)| self.take_in(local, forked, stamp))
             }
             Work::Replay(replay) => replay.run(db, stamp)?,
         };
@@ -391,9 +380,7 @@ impl<'a> Batch<'a> {
                 self.shared.history.add_ahead(std::mem::take(&mut self.entries));
             }
         }
-        if self.prepared.is_none() {
-            local.deps.extend(self.author.seal_for(fleet_state, db.pruned()));
-        }
+        local.deps.extend(self.author.seal_for(fleet_state, db.pruned()));
         local.deps.extend(causes.into_iter().flatten());
         let mut txn = self.author.rows(fleet_state, stamp, &local.deps, local.rows);
         if let Some(key) = key {
@@ -413,24 +400,24 @@ impl<'a> Batch<'a> {
         Ok(Done::Written(written, Some(txn)))
     }
 
-    /// Makes a slow write part of the batch. If that shows its fork, it gets the stamp that it has there.
+    /// Makes a slow write part of the batch.
     fn take_in(
         &mut self,
         mut local: Local,
-        forked: Option<Forked>,
-        stamp: &mut HlcTimestamp,
+        forked: Option<Undated>,
+        stamp: HlcTimestamp,
     ) -> meshrow_store::Result<Local> {
         let Replica { log, .. } = &*self.replica;
         let fits = log.end() == log.reader().end() && self.room.can_log(local.rows.len());
-        let forked = forked.filter(|_| fits).and_then(|it| it.level(self.shared, self.replica));
+        let forked =
+            forked.filter(|_| fits).and_then(|it| it.level(self.shared, self.replica, stamp));
         let db = &mut self.replica.db;
         let Some(forked) = forked else {
-            return run_own(self.room, db, |db| db.adopt_local(local, *stamp));
+            return run_own(self.room, db, |db| db.adopt_local(local, stamp));
         };
-        db.admit_forked(&local, *stamp)?;
+        db.admit_forked(&local, stamp)?;
         db.rollback()?;
-        (self.prepared, self.view, *stamp) =
-            (Some(forked.prepared), local.view.take(), forked.stamp);
+        (self.prepared, local.view) = (Some(forked), None);
         Ok(local)
     }
 

@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 use meshrow_api::{ApiError, Code};
 use meshrow_core::ids::OriginId;
 use meshrow_core::token::Token;
-use meshrow_core::writer::{self, Reserved, Schedule};
+use meshrow_core::writer::{self, Schedule};
 use meshrow_schema::lexer::without_literals;
 use meshrow_store::{Request, Statements};
 use tokio::sync::oneshot;
@@ -173,7 +173,6 @@ impl Queue {
             self.schedule.push_first(write);
             self.schedule.release_first(|write| matches!(write.work, Work::Slow(..)));
             self.schedule.release();
-            self.schedule.reserve(Reserved::Nothing);
         }
     }
 

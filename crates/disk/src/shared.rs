@@ -54,6 +54,8 @@ pub struct Shared {
     pub stranded: Mutex<()>,
     /// Read-locked by work that needs the log to keep all that it gets.
     pub trimming: RwLock<()>,
+    /// Read-locked by large transactions, whose forks would miss a new index or a compaction.
+    pub rearranging: RwLock<()>,
     pub on_peers: Mutex<OnPeers>,
     host: Mutex<Host>,
 }
@@ -97,6 +99,7 @@ impl Shared {
             is_catching_up: AtomicBool::new(false),
             stranded: Mutex::default(),
             trimming: RwLock::default(),
+            rearranging: RwLock::default(),
             on_peers: Mutex::default(),
             host: Mutex::new(Host { notify, origin: None }),
         }

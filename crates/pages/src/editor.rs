@@ -1,10 +1,12 @@
 //! Changes rows, and their entries in indexes.
 
+use std::io;
+
 use crate::btree::{Position, WINDOW};
 use crate::error::{Parsed, damaged};
-use crate::index_changes::IndexChanges;
+use crate::index_changes::{IndexChanges, SetAside};
 use crate::record::{self, OwnedValues, ValueList};
-use crate::{Entry, Kind, Pages, PagesMut, Result, Row, Table, Tree, ValueRef};
+use crate::{Entry, Kind, Pages, PagesMut, Result, Row, Sorting, Table, Tree, ValueRef};
 
 #[must_use]
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -46,6 +48,8 @@ pub struct Editor {
     /// Those that wait for a flush, and those of the row at hand.
     later: IndexChanges,
     now: IndexChanges,
+    /// Those that wait too, and are older.
+    aside: Option<SetAside>,
     /// Of the row before its change, and after.
     records: [Vec<u8>; 2],
     computed: [Vec<OwnedValues>; 2],
@@ -66,16 +70,29 @@ impl Editor {
 
     /// Makes the index changes that were left for later.
     pub fn flush(&mut self, pages: &mut impl PagesMut) -> Result<()> {
+        if let Some(aside) = self.aside.take() {
+            return aside.apply(&mut self.later, pages, &mut self.position);
+        }
         self.later.sort();
         self.later.apply(pages, &mut self.position)
+    }
+
+    /// Moves them to a sorter, which takes any number. After a failure they must be discarded.
+    pub fn set_aside(&mut self, sorting: impl FnOnce() -> Sorting) -> io::Result<()> {
+        self.aside.get_or_insert_with(|| SetAside::new(sorting())).take(&mut self.later)
+    }
+
+    pub fn has_pending(&self) -> bool {
+        self.later.len() > 0 || self.aside.is_some()
     }
 
     /// Forgets them, since their rows were rolled back.
     pub fn discard(&mut self) {
         self.later.truncate(0);
+        self.aside = None;
     }
 
-    /// The memory that they take.
+    /// The memory that they take, until they are set aside.
     pub fn pending_bytes(&self) -> usize {
         self.later.bytes()
     }
@@ -192,7 +209,7 @@ impl Editor {
         given_key: impl IntoIterator<Item = ValueRef<'k>>,
         cells: impl IntoIterator<Item = (usize, ValueRef<'c>)>,
     ) -> Result<Outcome> {
-        if self.indexes != Indexes::Later && self.later.len() > 0 {
+        if self.indexes != Indexes::Later && self.has_pending() {
             self.flush(pages)?;
         }
         let mut key = ValueList::new();

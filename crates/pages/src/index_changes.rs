@@ -1,12 +1,13 @@
 //! Changes to indexes that have yet to be made.
 
+use std::io;
 use std::ops::Range;
 
 use crate::btree::{Position, WINDOW};
 use crate::error::damaged;
 use crate::record::{self, ValueList};
 use crate::table::Index;
-use crate::{Entry, PagesMut, Result, Tree, ValueRef};
+use crate::{Entry, PagesMut, Result, Sorter, Sorting, Tree, ValueRef};
 
 #[derive(Default)]
 pub(crate) struct IndexChanges {
@@ -20,6 +21,58 @@ struct Change {
     record: Range<usize>,
     sort_key: Range<usize>,
     adds: bool,
+}
+
+/// Changes that are too many for memory.
+pub(crate) struct SetAside {
+    /// Each key is a tree's number here and a sort key. Each value says whether it adds, and has the record.
+    sorter: Sorter,
+    trees: Vec<Tree>,
+}
+
+impl SetAside {
+    pub fn new(sorting: Sorting) -> Self {
+        Self { sorter: Sorter::new(sorting), trees: Vec::new() }
+    }
+
+    pub fn take(&mut self, from: &mut IndexChanges) -> io::Result<()> {
+        let pair = &mut from.sort_keys;
+        for Change { tree, record, adds, .. } in from.changes.drain(..) {
+            let (record, known) =
+                (&from.records[record], self.trees.iter().position(|it| it.root == tree.root));
+            pair.clear();
+            pair.extend((known.unwrap_or(self.trees.len()) as u32).to_be_bytes());
+            tree.sort_key(record, pair);
+            let split = pair.len();
+            pair.push(adds.into());
+            pair.extend_from_slice(record);
+            self.sorter.push(&pair[..split], &pair[split..])?;
+            self.trees.extend(known.is_none().then_some(tree));
+        }
+        from.truncate(0);
+        Ok(())
+    }
+
+    /// Makes these changes and the `rest`.
+    pub fn apply(
+        mut self,
+        rest: &mut IndexChanges,
+        pages: &mut impl PagesMut,
+        position: &mut Position,
+    ) -> Result<()> {
+        self.take(rest)?;
+        let mut sorted = self.sorter.finish()?;
+        while let Some((key, value)) = sorted.next()? {
+            let (tree, start) = (u32::from_be_bytes(key.as_chunks().0[0]), rest.records.len());
+            rest.records.extend_from_slice(&value[1..]);
+            let (tree, record) = (self.trees[tree as usize].clone(), start..rest.records.len());
+            rest.changes.push(Change { tree, record, sort_key: 0..0, adds: value[0] == 1 });
+            if rest.len() == WINDOW {
+                rest.apply(pages, position)?;
+            }
+        }
+        rest.apply(pages, position)
+    }
 }
 
 impl IndexChanges {

@@ -3,17 +3,21 @@
 //! Merged rows, and the node's notes of each commit, are written into the B-trees by [`meshrow_pages`].
 //! What that cannot do exactly as SQLite would goes through SQL.
 
+use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 
-use meshrow_pages::{Editor, Indexes, Outcome, Table, ValueRef};
+use meshrow_pages::{Editor, Indexes, Outcome, Sorting, Table, ValueRef};
 use rusqlite::Connection;
 
 use crate::pager::{self, Joint, Pager, failure};
 use crate::prepared::Prepared;
-use crate::{Error, Result};
+use crate::{Error, Result, file};
 
 /// Index changes that wait to be sorted may take this much memory.
 const MOST_PENDING_BYTES: usize = 8 << 20;
+/// If they may wait in a file, they go to its sorter in lots of this size, and that has this much memory.
+const LOT_BYTES: usize = 128 << 10;
+const SORTED_BYTES: usize = 16 << 20;
 
 static IS_ON: AtomicBool = AtomicBool::new(true);
 static ROWS_THROUGH_SQL: AtomicU64 = AtomicU64::new(0);
@@ -72,6 +76,10 @@ struct State {
     rollback: Prepared,
     is_on: bool,
     editor: Editor,
+    /// Where index changes may wait that outgrow their memory.
+    scratch: Option<PathBuf>,
+    /// Whether they are being left for later.
+    are_indexes_last: bool,
     own: [Plan; 2],
 }
 
@@ -130,9 +138,10 @@ impl State {
     }
 
     fn flush_indexes(&mut self) -> Result<()> {
-        let Some(pager) = self.pager.as_ref().filter(|_| self.editor.pending_bytes() > 0) else {
+        let Some(pager) = self.pager.clone().filter(|_| self.editor.has_pending()) else {
             return Ok(());
         };
+        self.end_sql()?;
         let pager = &mut *pager.lock();
         assert!(pager.take_from_sql(), "no statement stays open among merged rows");
         let flushed = self.editor.flush(pager);
@@ -160,6 +169,8 @@ impl Direct {
             rollback: rollback?,
             is_on,
             editor,
+            scratch: None,
+            are_indexes_last: false,
             own,
         };
         Ok(Self(Joint::new(state)))
@@ -230,31 +241,49 @@ impl Direct {
     /// Does `work`, whose direct edits then reach the indexes together, in order. Any SQL in it that uses
     /// an index must follow [`begin_sql`](Self::begin_sql).
     pub fn with_indexes_last<T>(&self, work: impl FnOnce() -> Result<T>) -> Result<T> {
+        if std::mem::replace(&mut self.0.lock().are_indexes_last, true) {
+            return work();
+        }
         self.0.lock().editor.set_indexes(Indexes::Later);
         let done = work();
         let state = &mut *self.0.lock();
         let done = done.and_then(|done| state.flush_indexes().map(|()| done));
         state.editor.discard();
         state.editor.set_indexes(Indexes::Now);
+        state.are_indexes_last = false;
         done
+    }
+
+    /// Lets such work keep any number of changes in this folder, or no longer.
+    pub fn let_indexes_wait_in(&self, scratch: Option<&Path>) {
+        self.0.lock().scratch = scratch.map(Into::into);
     }
 
     /// Call it now and then during such work.
     pub fn bound_indexes(&self) -> Result<()> {
         let state = &mut *self.0.lock();
-        if state.editor.pending_bytes() < MOST_PENDING_BYTES {
-            Ok(())
-        } else {
-            state.flush_indexes()
+        match &state.scratch {
+            Some(dir) if state.editor.pending_bytes() >= LOT_BYTES => {
+                let sorting =
+                    || Sorting { memory: file::run_bytes(SORTED_BYTES, dir), dir: dir.clone() };
+                state.editor.set_aside(sorting).map_err(failure)
+            }
+            None if state.editor.pending_bytes() >= MOST_PENDING_BYTES => state.flush_indexes(),
+            _ => Ok(()),
         }
     }
 
     /// Makes the batch's next statements share one transaction of SQLite's, which lasts until the next
     /// direct edit. Without it each is a transaction by itself, which is slower.
     pub fn begin_sql(&self) -> Result<()> {
+        self.0.lock().flush_indexes()?;
+        self.begin_own_sql()
+    }
+
+    /// The same, for statements that use no index of a user's table.
+    pub fn begin_own_sql(&self) -> Result<()> {
         let state = &mut *self.0.lock();
         if !state.begin.is_in_transaction() && state.is_in_batch() {
-            state.flush_indexes()?;
             run(&mut state.begin)?;
             state.pager.iter().for_each(|it| it.lock().expect_commit());
         }

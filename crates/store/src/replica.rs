@@ -1,5 +1,6 @@
 //! The merge rule, run against the user tables and their versions.
 
+mod bulk;
 mod local;
 mod ordered;
 
@@ -170,7 +171,7 @@ impl Replica {
         self.versions.put(&encoded, versions)
     }
 
-    /// Sets a row and its recent versions.
+    /// Sets a row and its versions, in a fork that has an undated transaction.
     pub fn restore(
         &mut self,
         conn: &Connection,
@@ -182,7 +183,7 @@ impl Replica {
         let (table, mut encoded) = (self.table_for(id, key)?, Vec::new());
         table.layout.encode_key(key, &mut encoded);
         table.set(conn, key, row)?;
-        self.versions.put(&encoded, versions)
+        self.versions.restore(&encoded, versions)
     }
 
     /// Runs an effect that the merge rule has already settled.

@@ -26,20 +26,8 @@ pub(super) struct Large {
     is_own: bool,
     /// In the order in which they came.
     waiting: Vec<Replication>,
-    reserved: Reserved,
-    /// The control transactions that this holds back.
-    held_back: Vec<Replication>,
     /// The origins of the last two small transactions that had different ones, each with its time.
     small: [Option<(OriginId, Duration)>; 2],
-}
-
-/// Which of this node's other transactions wait, because its slow write has taken a stamp already.
-#[derive(Clone, Copy, Default, PartialEq)]
-pub enum Reserved {
-    #[default]
-    Nothing,
-    Controls,
-    All,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -60,7 +48,7 @@ impl Large {
     }
 
     pub fn jobs(&self) -> usize {
-        self.waiting.len() + self.held_back.len() + usize::from(self.is_under_way())
+        self.waiting.len() + usize::from(self.is_under_way())
     }
 
     pub fn note_small(&mut self, origin: OriginId, now: Duration) {
@@ -93,20 +81,6 @@ impl Large {
 }
 
 impl<W: Write> Schedule<W> {
-    pub fn reserve(&mut self, what: Reserved) {
-        if std::mem::replace(&mut self.large.reserved, what) == Reserved::All {
-            self.release();
-        }
-        if what == Reserved::Nothing {
-            self.large.held_back.drain(..).rev().for_each(|job| self.replication.push_front(job));
-        }
-    }
-
-    /// With [`Reserved::All`], the storage must [hold](Self::hold) each write that it is given.
-    pub fn reserved(&self) -> Reserved {
-        self.large.reserved
-    }
-
     /// Call it when the work that [`Storage::prepare`] began is over, however it went.
     pub fn on_prepared(&mut self) {
         if let Some((_, phase @ Phase::Preparing)) = &mut self.large.txn {
@@ -125,12 +99,6 @@ impl<W: Write> Schedule<W> {
 
 /// Gives the job back if it is to be done now. Otherwise the schedule keeps it.
 pub(super) fn admit<S: Storage>(storage: &mut S, job: Replication) -> Option<Replication> {
-    if matches!(job, Replication::Author(_))
-        && storage.schedule(|it| it.reserved()) != Reserved::Nothing
-    {
-        storage.schedule(|schedule| schedule.large.held_back.push(job));
-        return None;
-    }
     if storage.schedule(|schedule| schedule.large.is_under_way()) {
         if matches!(&job, Replication::Apply(txn) if may_pass(storage, txn)) {
             return Some(job);

@@ -15,7 +15,6 @@ mod tests;
 use std::time::Duration;
 
 pub use self::batch::{Committed, Failed, Storage, run_batch};
-pub use self::large::Reserved;
 pub use self::pace::{Backlog, TARGET_EXCESS};
 pub use self::schedule::Schedule;
 use crate::control::Control;

@@ -58,6 +58,7 @@ fn build(link: &Link) -> Result<bool, Error> {
     let _no_trimming = link.shared.trimming.read();
     let (began, mut staged) = (Unlogged::so_far(&link.shared), link.fork()?);
     staged.db.build_indexes()?;
+    let _alone = link.shared.rearranging.write();
     let ready = staged.approach(link, Durability::Repeatable, || true)?;
     link.on_writer(move |writer| match began == Unlogged::so_far(writer.shared) {
         // The order of a live query's rows may follow its plan.

@@ -20,6 +20,7 @@ pub use self::staged::{Ready, Staged};
 use crate::Error;
 use crate::shared::Shared;
 use crate::snapshot::Moment;
+use crate::snapshot::load::give_way;
 use crate::writer::Writer;
 
 /// How another thread reaches the writer of one run.
@@ -27,13 +28,11 @@ use crate::writer::Writer;
 pub struct Link {
     pub shared: Arc<Shared>,
     pub origin: OriginId,
-    /// Whether the thread has a read open, and so must not wait for the WAL to start over.
-    holds_wal: bool,
 }
 
 impl Link {
     pub fn new(shared: &Arc<Shared>, origin: OriginId) -> Self {
-        Self { shared: shared.clone(), origin, holds_wal: false }
+        Self { shared: shared.clone(), origin }
     }
 
     /// Runs `task` on the writer, between batches, and waits for it. An error from the task is a
@@ -58,7 +57,11 @@ impl Link {
     /// Runs `work` on a thread of its own.
     fn spawn(self, work: impl FnOnce(&Self) + Send + 'static) -> io::Result<()> {
         let thread = thread::Builder::new().name("large work".into()).stack_size(STACK_BYTES);
-        thread.spawn(move || work(&self)).map(drop)
+        let run = move || {
+            give_way();
+            work(&self);
+        };
+        thread.spawn(run).map(drop)
     }
 
     /// The file as it is now. The log must keep all that it gets from here on.

@@ -58,6 +58,8 @@ pub fn start(link: Link, txn: Txn) -> bool {
 }
 
 fn prepare(link: &Link, txn: &Txn) -> Result<Prepared, Error> {
+    // It must not queue behind an index that waits for a slow write.
+    let _no_rearranging = link.shared.rearranging.read_recursive();
     let _no_trimming = link.shared.trimming.read();
     for _ in 0..TRIES {
         let (began, mut staged) = (Unlogged::so_far(&link.shared), link.fork()?);

@@ -23,6 +23,12 @@ const BATCH_BYTES: u64 = 4 << 20;
 const PRUNE_STEP: usize = 100_000;
 /// Between rounds in which it only waits.
 const PAUSE: Duration = Duration::from_millis(5);
+/// ...or this many times as long as the last took.
+const REST: u32 = 8;
+/// If a read has kept the WAL at this length, large work waits this long for it to end, and looks this often.
+const LONG_WAL: u64 = 24 << 20;
+const HELD_PATIENCE: Duration = Duration::from_secs(2);
+const HELD_PAUSE: Duration = Duration::from_millis(50);
 
 pub struct Staged {
     pub db: Database,
@@ -95,13 +101,22 @@ impl Staged {
         log: Option<&Reader>,
         how: Durability,
     ) -> Result<Ready, Error> {
-        let holds_wal = link.holds_wal;
+        let (began, mut look_at) = (Instant::now(), Instant::now());
         loop {
+            let is_patient = began.elapsed() < HELD_PATIENCE;
+            let looks = Instant::now() >= look_at;
+            look_at += HELD_PAUSE * u32::from(looks);
             let (publication, staged) = link.on_writer(move |writer| {
                 let live = &mut writer.replica.db;
+                // The read may have been this work's own. If each kept the WAL from starting over, it would only grow.
+                let is_held =
+                    is_patient && live.wal_held_for().is_some() && live.usage()?.wal > LONG_WAL;
+                if is_held && looks {
+                    live.look_at_held_read()?;
+                }
                 Ok(match writer.room.is_waiting() {
                     true => Err(Error::Storage("the node is waiting for room on its disk".into())),
-                    false if live.is_wal_ending() && !holds_wal => Ok((None, self)),
+                    false if is_held || live.is_wal_ending() => Ok((None, self)),
                     false => Ok((live.begin_publication(&self.db, how)?, self)),
                 })
             })??;
@@ -148,13 +163,14 @@ impl Ready {
         mut is_due: impl FnMut() -> bool,
     ) -> Result<Self, Error> {
         for round in 1.. {
+            let began = Instant::now();
             self.staged.follow(log)?;
             self.write_ahead()?;
             if self.staged.is_level(log) || round >= MAX_ROUNDS {
                 if is_due() {
                     break;
                 }
-                thread::sleep(PAUSE);
+                thread::sleep(PAUSE.max(REST * began.elapsed()).min(8 * PAUSE));
             }
         }
         Ok(self)

@@ -49,9 +49,10 @@ impl Run {
             position,
             keys: Default::default(),
         };
+        let alone = self.shared.rearranging.write();
         let ready = staged.approach(&self.link(), Durability::Synced, || true)?;
         self.on_writer(move |writer| take_over(writer, ready, began))??;
-        drop(no_trimming);
+        drop((alone, no_trimming));
 
         let began = Instant::now();
         while !self.on_writer(cut)? && began.elapsed() < CUT_TIME {

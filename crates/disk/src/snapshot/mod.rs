@@ -8,7 +8,7 @@ mod difference;
 mod inbound;
 mod install;
 mod leftover;
-mod load;
+pub(crate) mod load;
 mod make;
 mod memory;
 mod moment;

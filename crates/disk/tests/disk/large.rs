@@ -2,6 +2,7 @@
 
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
+use meshrow_api::Statement;
 use meshrow_core::engine::{Action, Event};
 use meshrow_core::ids::{OriginId, TxnId};
 use meshrow_core::rows::{Effect, Knew, Op, Value, encode};
@@ -161,12 +162,17 @@ fn beside(large: impl FnOnce() + Send, mut small: impl FnMut(i64)) -> i64 {
     })
 }
 
+/// A quick machine could finish the statement alone on the writer, but never with so long a value.
+fn slowly(sql: &str) -> Vec<Statement> {
+    vec!["SELECT length(hex(zeroblob(1000000)))".into(), sql.into()]
+}
+
 #[test]
 fn own_large_writes_lose_no_update_to_their_passers_and_leave_what_a_peer_gets() {
     let (dir, other) = (tempdir().unwrap(), tempdir().unwrap());
     let host = Host::found(dir.path(), Options::default());
     let (disk, mut rng) = (host.disk.clone(), fastrand::Rng::with_seed(1));
-    let large = |sql: &str| drop(block_on(disk.write(vec![sql.into()], Some(sql.into()))).unwrap());
+    let large = |sql: &str| drop(block_on(disk.write(slowly(sql), Some(sql.into()))).unwrap());
     large(&format!(
         "WITH RECURSIVE n(i) AS (SELECT 0 UNION ALL SELECT i + 1 FROM n) INSERT INTO t SELECT i, 0 FROM n LIMIT {ROWS}"
     ));
@@ -215,6 +221,24 @@ fn own_large_writes_lose_no_update_to_their_passers_and_leave_what_a_peer_gets()
     for key in (0..ROWS).map(|key| [Value::Integer(key)]) {
         assert_eq!(own.inspect(1, &key).unwrap(), peer.inspect(1, &key).unwrap(), "{key:?}");
     }
+}
+
+#[test]
+fn a_large_write_keeps_its_fork_while_its_node_publishes_decrees_and_builds_indexes() {
+    let dir = tempdir().unwrap();
+    let (host, _) = filled(dir.path());
+    let (disk, before) = (host.disk.clone(), host.disk.stats().prepared);
+    let large = || drop(block_on(disk.write(slowly("UPDATE t SET v = 'large'"), None)).unwrap());
+    let passed = beside(large, |number| {
+        if number < 8 {
+            host.change_schema(&format!("CREATE INDEX i{number} ON t (v, k + {number})"));
+        }
+        host.write(&format!("UPDATE t SET v = 'large' WHERE k = {}", number % ROWS)).unwrap();
+    });
+    wait_until("they are built", || host.disk.stats().unbuilt.is_empty());
+    assert_eq!(host.disk.stats().prepared, before + 1, "{passed} writes passed");
+    assert_eq!(host.number("SELECT count(*) FROM t INDEXED BY i0 WHERE v = 'large'"), ROWS);
+    checked_schema(&host);
 }
 
 #[test]

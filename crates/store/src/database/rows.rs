@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use meshrow_core::ids::HlcTimestamp;
-use meshrow_core::writer::SORTED_BYTES;
+use meshrow_core::writer::{LARGE_BYTES, SORTED_BYTES};
 
 use super::{Database, Step};
 use crate::cache::{IS_WIDE, ROWS_TO_WIDEN};
@@ -24,10 +24,17 @@ impl Database {
     /// that has been pruned, or first came in a merge of changes, which leaves out inserts that lost.
     pub fn apply_rows(&mut self, stamp: HlcTimestamp, rows: &Bytes) -> Result<u64> {
         self.assert_in_batch();
-        if rows.len() >= SORTED_BYTES {
-            return Ok(self.apply_together(&[(stamp, rows)])?.iter().sum());
-        }
-        let applied = self.replica.apply(&self.conn, stamp, rows);
+        let applied = match rows.len() {
+            ..SORTED_BYTES => self.replica.apply(&self.conn, stamp, rows),
+            SORTED_BYTES..LARGE_BYTES => {
+                return Ok(self.apply_together(&[(stamp, rows)])?.iter().sum());
+            }
+            _ => {
+                self.widen_cache(rows.len())?;
+                let scratch = self.fork.is_some().then_some(&*self.dir);
+                self.replica.apply_large(&self.conn, scratch, stamp, rows)
+            }
+        };
         let count = applied.map_err(|error| self.undo(error.blame_peer()))?;
         self.batch.push(Step::Rows(stamp, rows.clone()));
         Ok(count)

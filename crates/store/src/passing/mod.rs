@@ -15,6 +15,7 @@ mod plan;
 mod replaced;
 mod restrict;
 mod slow;
+mod sorted;
 mod splice;
 
 use std::collections::BTreeMap;

@@ -14,7 +14,8 @@ use super::access::Columns;
 use super::later::News;
 use super::plan::{Part, plan};
 use super::restrict::{can_be_restricted, restrict};
-use super::splice::{Splice, join};
+use super::sorted::sort;
+use super::splice::{Splice, join, key_hashes};
 use super::{Inserted, Judge, Keys, Passing, Place};
 use crate::layout::Layout;
 use crate::runner::Runner;
@@ -44,28 +45,18 @@ pub struct SlowWrite<'a> {
 
 /// Takes a large outcome into a fork of the file, and keeps that up to date.
 pub trait Forker {
-    /// Gets the first run, and says whether it has taken it. Its rows may then say what they knew.
-    fn begin(&mut self, local: &mut Local, may_redo: bool) -> bool;
-    /// The effects on the rows with these keys are now those of `redone`, which it may change alike.
-    fn redo(&mut self, local: &mut Local, keys: Vec<(TableId, Vec<Value>)>, redone: &mut Local);
-    /// Waits a little, and says whether it is time for the last round. It gives nothing if it has no fork.
-    fn is_due(&mut self, local: &mut Local) -> Option<bool>;
+    /// Gets the first run. If it takes that, its rows then say what they knew.
+    fn begin(&mut self, _local: &mut Local) {}
+    /// The effects on the rows with these keys are now those of `new`, which it may change alike.
+    fn redo(&mut self, _local: &mut Local, _keys: &[(TableId, Vec<Value>)], _new: &mut Local) {}
+    /// Does all that it can before the last round, during which some writes wait.
+    fn approach(&mut self) {}
     /// The write is about to run again from its start.
     fn forget(&mut self) {}
 }
 
 /// It takes nothing.
-impl Forker for () {
-    fn begin(&mut self, _: &mut Local, _: bool) -> bool {
-        false
-    }
-
-    fn redo(&mut self, _: &mut Local, _: Vec<(TableId, Vec<Value>)>, _: &mut Local) {}
-
-    fn is_due(&mut self, _: &mut Local) -> Option<bool> {
-        None
-    }
-}
+impl Forker for () {}
 
 /// A statement that is run again for the rows that passers change.
 struct Redone {
@@ -201,32 +192,28 @@ impl SlowWrite<'_> {
     fn run_in(
         &self,
         workspace: Workspace,
-        news: Option<News>,
+        mut news: Option<News>,
         redone: &[Redone],
         forker: &mut dyn Forker,
     ) -> Result<Option<Local>> {
         let _one_time = clock::stop(Some(SystemTime::now()));
-        let (schema, splice) =
-            (workspace.schema().clone(), Splice::new(workspace.layouts().into()));
-        let local = workspace.run_once(self.request, &self.limits, self.cancel)?;
-        let ends = local.ends.clone();
-        let confirmed = local.ends.len() - local.results.len();
-        let mut outcome = Outcome { local, schema, splice, news, confirmed };
+        let (schema, layouts) = (workspace.schema().clone(), workspace.layouts().to_vec());
+        let mut local = workspace.run_once(self.request, &self.limits, self.cancel)?;
+        sort(&mut local, &layouts, &self.path.with_file_name(""))?;
         let keyed: Vec<_> = self.judge(|judge| {
-            let keyed = judge.plan.iter().filter(|(_, table)| table.read_by_key != Columns::NONE);
-            keyed.map(|(id, _)| *id).collect()
+            let keyed = judge.plan.values().filter(|table| table.read_by_key != Columns::NONE);
+            keyed.map(|table| table.layout.clone()).collect()
         })?;
         if !keyed.is_empty() {
-            let own: Arc<[_]> = outcome.splice()?.hashes(|table| keyed.contains(&table)).into();
-            outcome.news.iter_mut().for_each(|news| news.own = own.clone());
+            let own: Arc<[_]> = key_hashes(&local.rows, &keyed)?.into();
+            news.iter_mut().for_each(|news| news.own = own.clone());
             if !self.judge(|judge| judge.settle_inserted(own))? {
                 return Ok(None);
             }
         }
-        if forker.begin(&mut outcome.local, !redone.is_empty()) {
-            outcome.splice.clear();
-            outcome.local.ends = ends;
-        }
+        forker.begin(&mut local);
+        let confirmed = local.ends.len() - local.results.len();
+        let outcome = Outcome { local, schema, splice: Splice::new(layouts), news, confirmed };
         match self.follow_passers(outcome, redone, forker) {
             Err(Error::Client(error)) if error.error == SCHEMA_CHANGED => {}
             Err(Error::Blocked) => {}
@@ -242,31 +229,28 @@ impl SlowWrite<'_> {
         redone: &[Redone],
         forker: &mut dyn Forker,
     ) -> Result<Local> {
-        let (mut befores, mut is_last) = (Vec::new(), false);
-        // The first round is the longest, so it comes before any waiting.
-        let mut is_due = Some(false);
-        loop {
-            let mut keys = self.judge(|judge| match is_due {
-                Some(false) => judge.take_some_to_redo(),
-                _ => judge.take_to_redo(is_last || is_due.is_some()),
+        let (mut befores, mut was_quick) = (Vec::new(), false);
+        for number in 1.. {
+            // The first round is the longest, so it comes before the fork draws level.
+            let mut keys = self.judge(|judge| match number {
+                1 => judge.take_some_to_redo(),
+                _ => judge.take_to_redo(was_quick || number > MAX_ROUNDS),
             })?;
-            if keys.is_empty() {
-                if is_due != Some(false) {
-                    break;
-                }
-                is_due = forker.is_due(&mut outcome.local);
-                continue;
-            }
             let started = Instant::now();
-            let Local { before, view, .. } = self.redo(&mut outcome, redone, &mut keys, forker)?;
-            if let Some((first, later)) = outcome.local.view.as_mut().zip(view) {
-                first.supersede(keys.into_keys().collect(), later);
+            if !keys.is_empty() {
+                let Local { before, view, .. } =
+                    self.redo(&mut outcome, redone, &mut keys, forker)?;
+                if let Some((first, later)) = outcome.local.view.as_mut().zip(view) {
+                    first.supersede(keys.into_keys().collect(), later);
+                }
+                befores.insert(0, before);
+            } else if number > 1 {
+                break;
             }
-            befores.insert(0, before);
-            is_last = befores.len() >= MAX_ROUNDS || started.elapsed() < QUICK_ROUND;
-            if is_due == Some(false) {
-                is_due = forker.is_due(&mut outcome.local);
+            if number == 1 {
+                forker.approach();
             }
+            was_quick = started.elapsed() < QUICK_ROUND;
         }
         let Outcome { mut local, splice, confirmed, .. } = outcome;
         let (has_redone, dir) = (!befores.is_empty(), Arc::from(self.path.with_file_name("")));
@@ -329,7 +313,7 @@ impl SlowWrite<'_> {
             }
             error
         })?;
-        forker.redo(&mut outcome.local, keys.values().cloned().collect(), &mut local);
+        forker.redo(&mut outcome.local, &Vec::from_iter(keys.values().cloned()), &mut local);
         let splice = &mut outcome.splice;
         let told = |splice: &Splice| {
             Vec::from_iter(

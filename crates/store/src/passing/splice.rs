@@ -7,9 +7,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use foldhash::HashSet;
-use meshrow_core::rows::{
-    Effect, EffectReader, EffectWriter, Knew, Op, TableId, put_alone, put_knew,
-};
+use meshrow_core::rows::{Effect, EffectReader, EffectWriter, Knew, Op, put_alone, put_knew};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::Keys;
@@ -25,7 +23,6 @@ const PART_BYTES: usize = 1 << 20;
 /// Consecutive effects of one statement.
 struct Chunk {
     statement: usize,
-    table: TableId,
     /// The effect before, encoded alone, since the first may refer to it.
     lead: Vec<u8>,
     /// They do not begin with what an effect knew.
@@ -48,10 +45,6 @@ impl Splice {
         Self { layouts, chunks: Vec::new(), key: Vec::new() }
     }
 
-    pub fn clear(&mut self) {
-        self.chunks.clear();
-    }
-
     /// Adds effects. `ends` has the number of each statement that made them,
     /// with the count of effects up to its last.
     pub fn append(&mut self, rows: &Bytes, ends: impl Iterator<Item = (usize, u64)>) -> Result<()> {
@@ -68,7 +61,6 @@ impl Splice {
                 if count == end || hashes.len() == CHUNK_EFFECTS || body.end - start > CHUNK_BYTES {
                     self.chunks.push(Chunk {
                         statement,
-                        table: effect.table,
                         lead: std::mem::replace(&mut lead, as_lead(effect)),
                         bytes: rows.slice(std::mem::replace(&mut start, body.end)..body.end),
                         knew: knew.take(),
@@ -123,14 +115,6 @@ impl Splice {
         &self.key
     }
 
-    /// The sorted hashes of the keys in some tables.
-    pub fn hashes(&self, is_wanted: impl Fn(TableId) -> bool) -> Vec<u64> {
-        let chunks = self.chunks.iter().filter(|chunk| is_wanted(chunk.table));
-        let mut hashes: Vec<_> = chunks.flat_map(|chunk| &chunk.hashes).copied().collect();
-        hashes.sort_unstable();
-        hashes
-    }
-
     /// How many effects a statement has, and a hash of their keys in any order.
     pub fn tally(&self, statement: usize) -> (u64, u64) {
         let chunks = self.chunks.iter().filter(|chunk| chunk.statement == statement);
@@ -150,6 +134,19 @@ impl Splice {
         }
         Ok((join(parts.iter(), dir)?, count))
     }
+}
+
+/// The sorted hashes of the keys that these effects have in some tables.
+pub(super) fn key_hashes(rows: &[u8], tables: &[Arc<Layout>]) -> Result<Vec<u64>> {
+    let (mut effects, mut key, mut hashes) = (EffectReader::new(rows), Vec::new(), Vec::new());
+    while let Some(effect) = effects.read()? {
+        if let Some(layout) = tables.iter().find(|it| it.id == effect.table) {
+            layout.encode_key(&effect.key, &mut key);
+            hashes.push(xxh3_64(&key));
+        }
+    }
+    hashes.sort_unstable();
+    Ok(hashes)
 }
 
 fn note_knew(knew: &mut Option<(Knew, Knew)>, effect: &Effect) {

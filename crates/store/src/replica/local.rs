@@ -8,6 +8,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use meshrow_core::ids::{HlcTimestamp, Micros};
 use meshrow_core::rows::{EffectReader, Knew, Op, RowVersions, put_knew};
+use meshrow_core::writer::SORTED_BYTES;
 use rusqlite::Connection;
 
 use super::Replica;
@@ -42,6 +43,19 @@ impl Replica {
             }
         }
         if is_alone { Ok(()) } else { Err(Error::Client(conflict()).in_statement(0)) }
+    }
+
+    /// Like [`record`](Self::record), in a fork.
+    pub fn record_large(
+        &mut self,
+        conn: &Connection,
+        view: Option<&mut View>,
+        stamp: HlcTimestamp,
+        rows: &Bytes,
+        dir: &Arc<Path>,
+    ) -> Result<Recorded> {
+        let record = |replica: &mut Self| replica.record(Some(conn), view, stamp, rows, dir);
+        if rows.len() < SORTED_BYTES { record(self) } else { self.in_bulk(Some(dir), record) }
     }
 
     /// Notes the versions of a transaction of this node. If it has yet to change the tables, pass
@@ -80,12 +94,13 @@ impl Replica {
                 effect.knew = match (versions.life.knew(stamp, pruned), view) {
                     _ if effect.op == Op::Update || !self.has_causal_deletes => Knew::Own,
                     (Knew::Delete(newest), Some(view)) if !view.fleet_state().holds(newest) => {
-                        view.knew(&self.key, stamp)?
+                        view.knew(&self.key, stamp, captured)?
                     }
                     (knew, _) => knew,
                 };
                 if let Some(conn) = unchanged {
                     self.merge_into(conn, stamp, effect, versions)?;
+                    self.direct.bound_indexes()?;
                 } else {
                     versions.merge(stamp, effect, pruned, |_| Ok::<_, Error>(None))?;
                     self.versions.put(&self.key, versions)?;

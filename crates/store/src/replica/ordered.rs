@@ -33,7 +33,7 @@ struct Change {
 
 /// Changes lie encoded in one buffer, which is quicker than allocating for each value.
 #[derive(Default)]
-struct Window {
+pub(super) struct Window {
     changes: Vec<Change>,
     bytes: Vec<u8>,
 }
@@ -96,7 +96,7 @@ impl Replica {
         Ok(counts)
     }
 
-    fn add(
+    pub(super) fn add(
         &mut self,
         conn: &Connection,
         window: &mut Window,
@@ -117,7 +117,7 @@ impl Replica {
         Ok(())
     }
 
-    fn drain(&mut self, conn: &Connection, window: &mut Window) -> Result<()> {
+    pub(super) fn drain(&mut self, conn: &Connection, window: &mut Window) -> Result<()> {
         let Window { mut changes, bytes } = std::mem::take(window);
         // One transaction's changes to one key keep their order.
         changes.sort_unstable_by(|a, b| {

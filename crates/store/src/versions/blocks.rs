@@ -5,6 +5,7 @@ use meshrow_core::rows::{RowVersions, ValueRef, put_varint, take_varint};
 use rusqlite::Connection;
 
 use super::damaged;
+use super::undated::{self, Dater, UNDATED};
 use crate::prepared::Prepared;
 use crate::{Result, key};
 
@@ -15,10 +16,13 @@ pub(super) const SCHEMA: &str = "CREATE TABLE _meshrow_runs \
 const BLOCK_BYTES: usize = 4000;
 
 pub(super) type RunId = i64;
+/// A run's id, and its newest time, which its [undated] entries have.
+pub(super) type Named = (RunId, Micros);
 
 pub(super) struct Blocks {
     insert: Prepared,
     find: Prepared,
+    delete: Prepared,
     delete_through: Prepared,
     delete_some: Prepared,
 }
@@ -31,12 +35,27 @@ impl Blocks {
             find: prepare(
                 "SELECT last, entries FROM _meshrow_runs WHERE run = ? AND last >= ? ORDER BY last",
             )?,
+            delete: prepare("DELETE FROM _meshrow_runs WHERE run = ? AND last = ?")?,
             delete_through: prepare("DELETE FROM _meshrow_runs WHERE run = ? AND last <= ?")?,
             delete_some: prepare(
                 "DELETE FROM _meshrow_runs \
                  WHERE rowid IN (SELECT rowid FROM _meshrow_runs WHERE run = ? LIMIT ?)",
             )?,
         })
+    }
+
+    /// Writes the cursor's block again from there on, with only the entries that it `keeps`. Call it at the
+    /// block's first entry. The cursor ends in the next block.
+    pub fn rewrite(&mut self, at: &mut Cursor, keeps: impl Fn(&[u8]) -> bool) -> Result<()> {
+        let (run, last, mut builder) = (at.run.0, at.last.clone(), Builder::default());
+        self.delete.execute([ValueRef::Integer(run), ValueRef::Blob(&last)])?;
+        while let Some((key, versions)) = at.entry().filter(|(key, _)| **key <= *last) {
+            if keeps(key) {
+                builder.add(self, run, key, versions)?;
+            }
+            at.advance(self)?;
+        }
+        builder.finish(self, run)
     }
 
     /// Deletes the blocks that have no key after `key`.
@@ -99,7 +118,9 @@ impl Builder {
 
 /// A place in a run. It keeps no statement open, so the table may change between its steps.
 pub(super) struct Cursor {
-    run: RunId,
+    run: Named,
+    /// It is past the run's end, and not merely new.
+    has_ended: bool,
     block: Vec<u8>,
     last: Vec<u8>,
     /// The run has no key from this one up to `key`, once `seek` has set it.
@@ -111,9 +132,9 @@ pub(super) struct Cursor {
 }
 
 impl Cursor {
-    pub fn new(run: RunId) -> Self {
+    pub fn new(run: Named) -> Self {
         let (block, last, sought, key) = Default::default();
-        Self { run, block, last, sought, key, prefix: 0, versions: 0..0 }
+        Self { run, has_ended: false, block, last, sought, key, prefix: 0, versions: 0..0 }
     }
 
     /// The key and encoded versions here, or `None` past the end.
@@ -138,9 +159,9 @@ impl Cursor {
         Ok(())
     }
 
-    /// Whether `seek` would stay within this block.
+    /// Whether `seek` would stay within this block, or past the end. The run must not have grown.
     pub fn is_near(&self, key: &[u8]) -> bool {
-        !self.block.is_empty() && *self.sought <= *key && *key <= *self.last
+        (self.has_ended || !self.block.is_empty() && *key <= *self.last) && *self.sought <= *key
     }
 
     /// Moves to the first entry at or after `key`. Not for a cursor that has been advanced.
@@ -162,12 +183,14 @@ impl Cursor {
         self.load(blocks, &after(&self.last))
     }
 
-    fn load(&mut self, blocks: &mut Blocks, key: &[u8]) -> Result<()> {
+    /// Moves to the start of the block in which the key would be.
+    pub fn load(&mut self, blocks: &mut Blocks, key: &[u8]) -> Result<()> {
         self.block.clear();
-        let mut found = blocks.find.run([ValueRef::Integer(self.run), ValueRef::Blob(key)])?;
-        if found.step()? {
+        let mut found = blocks.find.run([ValueRef::Integer(self.run.0), ValueRef::Blob(key)])?;
+        self.has_ended = !found.step()?;
+        if !self.has_ended {
             found.get(0).identity().2.clone_into(&mut self.last);
-            self.block.extend_from_slice(found.get(1).identity().2);
+            copy_dated(found.get(1).identity().2, self.run.1, &mut self.block)?;
             self.versions = 0..0;
             self.step().ok_or_else(damaged)?;
         }
@@ -188,6 +211,33 @@ impl Cursor {
         self.versions = end - len..end;
         Some(())
     }
+}
+
+/// Copies a block of a run whose newest time is this.
+pub(super) fn copy_dated(mut block: &[u8], newest: Micros, out: &mut Vec<u8>) -> Result<()> {
+    if newest == UNDATED || !undated::may_be_in(block) {
+        out.extend_from_slice(block);
+        return Ok(());
+    }
+    let mut dater = Dater::new(newest);
+    while !block.is_empty() {
+        let (key, versions) = split_entry(&mut block).ok_or_else(damaged)?;
+        let versions = dater.date(versions)?;
+        out.extend_from_slice(key);
+        put_varint(out, versions.len() as u64);
+        out.extend_from_slice(versions);
+    }
+    Ok(())
+}
+
+/// Takes a block's next entry: all that it says of its key, and its versions.
+fn split_entry<'a>(block: &mut &'a [u8]) -> Option<(&'a [u8], &'a [u8])> {
+    let whole = *block;
+    take_varint(block)?;
+    let len = take_varint(block)? as usize;
+    block.split_off(..len)?;
+    let (key, len) = (&whole[..whole.len() - block.len()], take_varint(block)? as usize);
+    Some((key, block.split_off(..len)?))
 }
 
 /// The least key after `key`.

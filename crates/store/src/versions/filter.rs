@@ -5,7 +5,7 @@
 
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::blocks::{Blocks, Cursor, RunId};
+use super::blocks::{Blocks, Cursor, Named};
 use crate::Result;
 
 /// With four bits of one word for each key, about one absent key in thirty gets through.
@@ -22,7 +22,7 @@ pub(super) struct Filter {
 
 impl Filter {
     /// The run must not grow any more.
-    pub fn start(blocks: &mut Blocks, run: RunId, keys: u64) -> Result<Option<Self>> {
+    pub fn start(blocks: &mut Blocks, run: Named, keys: u64) -> Result<Option<Self>> {
         if keys > MOST_KEYS {
             return Ok(None);
         }

@@ -10,23 +10,27 @@
 //! it reads every run that holds more than bare inserts.
 
 mod blocks;
+mod bulk;
 mod filter;
 mod open;
 mod recent;
 mod sample;
 mod scan;
 mod spilled;
+mod undated;
 mod upgrade;
 
 use meshrow_core::ids::{HlcTimestamp, Micros};
 use meshrow_core::rows::{Op, RowVersions, ValueRef};
 use rusqlite::Connection;
 
+use self::bulk::Bulk;
 use self::open::Open;
 use self::recent::Recent;
 pub(crate) use self::sample::sample;
 pub(crate) use self::scan::Scan;
 use self::spilled::Spilled;
+pub(crate) use self::undated::UNDATED;
 pub(crate) use self::upgrade::from_format_2;
 use crate::direct::Direct;
 use crate::prepared::Prepared;
@@ -54,6 +58,7 @@ pub(crate) struct Versions {
     flushed: bool,
     recent: Recent,
     spilled: Spilled,
+    bulk: Option<Bulk>,
     pruned: Option<Micros>,
     save: Prepared,
     direct: Direct,
@@ -73,6 +78,7 @@ impl Versions {
             recent: Recent::open(conn, direct)?,
             direct: direct.clone(),
             spilled: Spilled::open(conn)?,
+            bulk: None,
             pruned: read_pruned(conn)?,
             save: Prepared::new(conn, file::PUT_META)?,
             recent_limit: RECENT_BYTES,
@@ -101,12 +107,16 @@ impl Versions {
     /// Enough of a key's versions to merge an `op` at `stamp`. The default stamp gives them all.
     pub fn get(&mut self, key: &[u8], stamp: HlcTimestamp, op: Op) -> Result<Option<RowVersions>> {
         let recent = self.open.get(key).or_else(|| self.recent.get(key)).map(decode).transpose()?;
-        Ok(join(recent, self.spilled.get(key, stamp.time, op)?))
+        self.pass(key, recent.is_some())?;
+        let is_in_order = self.bulk.as_ref().is_some_and(Bulk::is_in_order);
+        Ok(join(recent, self.spilled.get(key, stamp.time, op, is_in_order)?))
     }
 
     pub fn put(&mut self, key: &[u8], versions: RowVersions) -> Result<()> {
         assert!(versions.is_well_formed(), "a merge went wrong: {:?}", versions.life);
-        self.open.put(key, &versions);
+        if !self.put_in_run(key, &versions)? {
+            self.open.put(key, &versions);
+        }
         if self.open.bytes() >= OPEN_BYTES {
             self.flush()?;
         }
@@ -133,7 +143,7 @@ impl Versions {
 
     /// Writes the open batch's entries into the file. Call it before each commit.
     pub fn flush(&mut self) -> Result<()> {
-        self.spilled.close_run()?;
+        self.close_run()?;
         let Some(chunk) = self.open.take() else { return Ok(()) };
         self.flushed = true;
         let step = (JOIN_RATE * chunk.len()).max(LEAST_JOIN_STEP.min(self.recent_limit));
@@ -144,7 +154,7 @@ impl Versions {
             self.spill_to(floor - self.recent_limit / SPILL_DIVISOR)?;
         }
         if self.spilled.is_joining() {
-            self.direct.begin_sql()?;
+            self.direct.begin_own_sql()?;
         }
         self.spilled.join_step(step)
     }
@@ -152,7 +162,7 @@ impl Versions {
     /// Makes a run of the queue's oldest entries, leaving at most `bytes`.
     fn spill_to(&mut self, bytes: usize) -> Result<()> {
         let mut entries = self.recent.pop_sorted(bytes)?;
-        self.direct.begin_sql()?;
+        self.direct.begin_own_sql()?;
         while let Some((key, versions)) = entries.entry() {
             self.spilled.add(key, versions)?;
             entries.advance();

@@ -1,6 +1,6 @@
 //! The queue of recently written versions: a blob for each commit, and an index of them in memory.
 
-mod restamp;
+mod date;
 
 use std::collections::VecDeque;
 use std::hash::BuildHasher;

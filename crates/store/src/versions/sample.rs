@@ -3,6 +3,9 @@
 use meshrow_core::rows::take_varint;
 use rusqlite::Connection;
 
+use super::UNDATED;
+use super::blocks::copy_dated;
+use super::spilled::read_runs;
 use crate::Result;
 
 /// About this many blocks or chunks are read of each table, and this many entries of each.
@@ -12,14 +15,19 @@ const ENTRIES: usize = 8;
 /// Gives keys and their encoded versions, each with the number of entries that it stands for. A key
 /// may have several entries, each with only a part of its versions.
 pub(crate) fn sample(conn: &Connection, mut visit: impl FnMut(&[u8], &[u8], u64)) -> Result<()> {
-    for (table, shares_keys) in [("_meshrow_runs", true), ("_meshrow_recent", false)] {
+    let runs = Vec::from_iter(read_runs(conn)?.iter().map(|run| run.named()));
+    for (table, run) in [("_meshrow_runs", "run"), ("_meshrow_recent", "NULL")] {
         let mut list = conn.prepare(&format!("SELECT rowid FROM {table}"))?;
         let ids: Vec<i64> = list.query_map([], |row| row.get(0))?.collect::<Result<_, _>>()?;
         let step = (ids.len() as u64).div_ceil(ROWS).max(1);
-        let mut read = conn.prepare(&format!("SELECT entries FROM {table} WHERE rowid = ?"))?;
+        let mut read =
+            conn.prepare(&format!("SELECT {run}, entries FROM {table} WHERE rowid = ?"))?;
         for id in ids.into_iter().step_by(step as usize) {
-            let bytes: Vec<u8> = read.query_row([id], |row| row.get(0))?;
-            let entries = entries(&bytes, shares_keys);
+            let (run, stored): (Option<i64>, Vec<u8>) =
+                read.query_row([id], |row| row.try_into())?;
+            let (named, mut bytes) = (runs.iter().find(|it| Some(it.0) == run), Vec::new());
+            copy_dated(&stored, named.map_or(UNDATED, |it| it.1), &mut bytes)?;
+            let entries = entries(&bytes, run.is_some());
             for group in entries.chunks(entries.len().div_ceil(ENTRIES).max(1)) {
                 visit(&group[0].0, group[0].1, step * group.len() as u64);
             }

@@ -4,7 +4,7 @@ use meshrow_core::ids::Micros;
 use meshrow_core::rows::RowVersions;
 use rusqlite::Connection;
 
-use super::blocks::{Blocks, Cursor, RunId, is_expired};
+use super::blocks::{Blocks, Cursor, Named, is_expired};
 use super::recent::Sorted;
 use super::{damaged, spilled};
 use crate::{Result, key};
@@ -23,7 +23,7 @@ impl Joined {
     /// Stands before the first key at or after `from`. The runs come newest first.
     pub fn open(
         blocks: &mut Blocks,
-        runs: impl Iterator<Item = (RunId, Micros)>,
+        runs: impl Iterator<Item = (Named, Micros)>,
         from: &[u8],
     ) -> Result<Self> {
         let open = |(run, expired)| {

@@ -8,10 +8,10 @@ use meshrow_core::rows::{Op, RowVersions, ValueRef};
 use rusqlite::Connection;
 use serde::{Deserialize, Serialize};
 
-use super::blocks::{Blocks, Builder, Cursor, RunId, after, is_expired};
+use super::blocks::{Blocks, Builder, Cursor, Named, RunId, after, is_expired};
 use super::filter::Filter;
 use super::scan::Joined;
-use super::{damaged, decode, join};
+use super::{UNDATED, damaged, decode, join};
 use crate::prepared::Prepared;
 use crate::{Error, Result, file};
 
@@ -51,6 +51,10 @@ struct Joining {
 }
 
 impl Run {
+    pub fn named(&self) -> Named {
+        (self.id, self.newest)
+    }
+
     fn is_gone(&self) -> bool {
         self.newest <= self.expired
     }
@@ -68,13 +72,20 @@ impl Run {
         Ok(())
     }
 
-    fn get(&mut self, blocks: &mut Blocks, key: &[u8]) -> Result<Option<RowVersions>> {
-        let cursor = self.cursor.get_or_insert_with(|| Cursor::new(self.id));
-        if !cursor.is_near(key) && self.joining.is_none() {
+    /// Keys that come in order share their blocks, and need no filter.
+    fn get(
+        &mut self,
+        blocks: &mut Blocks,
+        key: &[u8],
+        is_in_order: bool,
+    ) -> Result<Option<RowVersions>> {
+        let named = self.named();
+        let cursor = self.cursor.get_or_insert_with(|| Cursor::new(named));
+        if !is_in_order && !cursor.is_near(key) && self.joining.is_none() {
             match &mut self.filter {
                 Some(filter) if filter.rules_out(key) => return Ok(None),
                 Some(filter) => filter.grow(blocks)?,
-                None => self.filter = Filter::start(blocks, self.id, self.entries)?,
+                None => self.filter = Filter::start(blocks, named, self.entries)?,
             }
         }
         cursor.seek(blocks, key)?;
@@ -92,8 +103,8 @@ pub(super) fn read_runs(conn: &Connection) -> Result<Vec<Run>> {
 /// As [`Joined`] takes them.
 pub(super) fn layers<'a>(
     runs: impl DoubleEndedIterator<Item = &'a Run>,
-) -> impl Iterator<Item = (RunId, Micros)> {
-    runs.rev().filter(|run| !run.is_gone()).map(|run| (run.id, run.expired))
+) -> impl Iterator<Item = (Named, Micros)> {
+    runs.rev().filter(|run| !run.is_gone()).map(|run| (run.named(), run.expired))
 }
 
 pub(super) struct Spilled {
@@ -133,16 +144,49 @@ impl Spilled {
     }
 
     /// Enough of a key's versions to merge an `op` at `time`.
-    pub fn get(&mut self, key: &[u8], time: Micros, op: Op) -> Result<Option<RowVersions>> {
+    pub fn get(
+        &mut self,
+        key: &[u8],
+        time: Micros,
+        op: Op,
+        is_in_order: bool,
+    ) -> Result<Option<RowVersions>> {
         let older = self.runs.iter().take_while(|run| run.newest < time).count();
         let mut versions = None;
         for (at, run) in self.runs.iter_mut().enumerate().rev() {
             let is_beaten = at < older && (op == Op::Update || run.is_bare);
             if !is_beaten && !run.is_gone() {
-                versions = join(versions, run.get(&mut self.blocks, key)?);
+                versions = join(versions, run.get(&mut self.blocks, key, is_in_order)?);
             }
         }
         Ok(versions)
+    }
+
+    /// Gives the undated entries a time, and if it `rewrites` them stores that in each.
+    pub fn date(&mut self, time: Micros, rewrites: bool) -> Result<()> {
+        for run in self.runs.iter_mut().filter(|run| run.newest == UNDATED) {
+            (run.newest, run.cursor) = (time, None);
+            let mut cursor = Cursor::new(run.named());
+            cursor.load(&mut self.blocks, &[])?;
+            while rewrites && cursor.entry().is_some() {
+                self.blocks.rewrite(&mut cursor, |_| true)?;
+            }
+        }
+        self.save()
+    }
+
+    /// Removes a key from each run that may have undated entries.
+    pub fn remove_undated(&mut self, key: &[u8]) -> Result<()> {
+        for run in self.runs.iter_mut().filter(|run| run.newest == UNDATED) {
+            let mut cursor = Cursor::new(run.named());
+            cursor.seek(&mut self.blocks, key)?;
+            let Some((_, versions)) = cursor.entry().filter(|it| it.0 == key) else { continue };
+            run.tombstones -= u64::from(RowVersions::encodes_tombstone(versions));
+            (run.entries, run.cursor) = (run.entries - 1, None);
+            cursor.load(&mut self.blocks, key)?;
+            self.blocks.rewrite(&mut cursor, |other| other != key)?;
+        }
+        Ok(())
     }
 
     pub fn has_open_run(&self) -> bool {
@@ -211,6 +255,7 @@ impl Spilled {
             }
         }
         builder.finish(blocks, run.id)?;
+        run.cursor = None;
         if is_done {
             sources.iter().try_for_each(|id| blocks.delete_some(*id, u32::MAX).map(drop))?;
             self.runs.retain(|run| !sources.contains(&run.id));

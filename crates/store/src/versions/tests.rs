@@ -2,7 +2,7 @@ use std::collections::BTreeMap;
 
 use fastrand::Rng;
 use meshrow_core::ids::OriginId;
-use meshrow_core::rows::{Effect, Life, Op, Value};
+use meshrow_core::rows::{Effect, Knew, Life, Op, Value};
 
 use super::*;
 use crate::file;
@@ -140,5 +140,91 @@ fn a_file_of_format_2_keeps_the_spilled_versions_that_had_not_expired() {
     for _ in 0..2 {
         let db = crate::Database::open(&dir.path().join("data.db")).unwrap();
         assert_eq!((db.tombstones(), &scanned(db.connection())[..]), (900, &entries[100..]));
+    }
+}
+
+/// Versions, and two maps of them: with a large transaction undated, and with its stamp all along.
+struct Trio(Versions, [Model; 2]);
+
+impl Trio {
+    const STAMPED: Micros = 9000;
+
+    fn merge(&mut self, rng: &mut Rng, number: u32, time: Micros) {
+        let (key, op) = (Self::key(number), [Op::Insert, Op::Update, Op::Delete][rng.usize(..3)]);
+        let (cells, knew) = (vec![(1, Value::Null)], Knew::Nothing { pruned: 0 });
+        let effect = Effect { op, cells, knew, ..Effect::default() };
+        let stamp = |time| HlcTimestamp { time, origin: OriginId(7) };
+        let [undated, dated] = self
+            .1
+            .each_mut()
+            .map(|it| it.entry(key.clone()).or_insert(RowVersions::forgotten(true)));
+        let known = self.0.get(&key, stamp(time), op).unwrap();
+        let mut known = known.unwrap_or(RowVersions::forgotten(undated.life.live));
+        let at_last = if time == UNDATED { Self::STAMPED } else { time };
+        for (versions, time) in [(&mut known, time), (undated, time), (dated, at_last)] {
+            versions.merge(stamp(time), &effect, 0, |_| Ok::<_, ()>(Some(Value::Null))).unwrap();
+        }
+        self.0.put(&key, known).unwrap();
+    }
+
+    fn merge_others(&mut self, rng: &mut Rng, times: std::ops::Range<Micros>) {
+        for time in times {
+            let number = rng.u32(..20_000);
+            self.merge(rng, number, time);
+            if time % 100 == 99 {
+                self.0.flush().unwrap();
+            }
+        }
+    }
+
+    fn key(number: u32) -> Vec<u8> {
+        format!("key-{number:05}").into_bytes()
+    }
+}
+
+#[test]
+fn undated_versions_in_bulk_end_as_if_they_had_had_their_stamp_all_along() {
+    for seed in 0..12 {
+        let (dir, rng) = (tempfile::tempdir().unwrap(), &mut Rng::with_seed(seed));
+        let conn = file::open(&dir.path().join("data.db")).unwrap().unwrap();
+        conn.execute_batch("BEGIN").unwrap();
+        let recent_limit = [20_000, 200_000, RECENT_BYTES][seed as usize % 3];
+        let versions = Versions { recent_limit, ..Versions::open(&conn).unwrap() };
+        let (mut trio, has_format_4) = (Trio(versions, Default::default()), seed < 6);
+        trio.merge_others(rng, 1..3000);
+        let before = trio.1[0].clone();
+        trio.0.begin_bulk(seed % 2 == 0).unwrap();
+        (0..20_000).chain(15_000..19_000).for_each(|number| trio.merge(rng, number, UNDATED));
+        trio.0.end_bulk().unwrap();
+        assert!(spilled::read_runs(&conn).unwrap().iter().any(|it| it.named().1 == UNDATED));
+        for key in (0..20_000).step_by(97).chain(9000..9400).map(Trio::key) {
+            let whole = before.get(&key).cloned().unwrap_or(RowVersions::forgotten(true));
+            trio.1.iter_mut().for_each(|model| _ = model.insert(key.clone(), whole.clone()));
+            trio.0.restore(&key, whole).unwrap();
+        }
+        trio.merge_others(rng, 3000..5000);
+        trio.0.date(Trio::STAMPED, has_format_4).unwrap();
+        trio.1[0] = trio.1[1].clone();
+        let mut select = conn.prepare("SELECT entries FROM _meshrow_runs").unwrap();
+        let blocks = select.query_map([], |row| row.get::<_, Vec<u8>>(0)).unwrap();
+        let is_undated = |block: Vec<u8>| {
+            let mut dated = Vec::new();
+            blocks::copy_dated(&block, 1, &mut dated).unwrap();
+            dated != block
+        };
+        assert_eq!(blocks.map(Result::unwrap).any(is_undated), has_format_4);
+        for times in [5000..6000, Trio::STAMPED + 1..12_000] {
+            trio.merge_others(rng, times);
+            let found = scanned(&conn);
+            assert_eq!(found.len(), trio.1[1].len());
+            for (key, versions) in found {
+                assert_eq!(
+                    since(0, Some(versions)),
+                    since(0, trio.1[1].get(&key).cloned()),
+                    "seed {seed}"
+                );
+            }
+            trio.0.reload(&conn).unwrap();
+        }
     }
 }

@@ -48,11 +48,7 @@ impl Pages for Fork {
     }
 
     fn began_as(&self, file: &Checksums) -> Option<u32> {
-        let overlay = self.0.lock();
-        match &overlay.base {
-            Some(base) => std::ptr::eq(base.main.checksums(), file).then_some(base.commit),
-            None => overlay.still.as_ref()?.began_as(file),
-        }
+        self.0.lock().still.as_ref()?.began_as(file)
     }
 
     fn written(&self) -> Vec<u32> {

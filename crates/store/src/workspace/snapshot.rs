@@ -16,7 +16,6 @@ use rusqlite::ffi::{self, sqlite3_file};
 use rusqlite::{Connection, OpenFlags};
 
 use crate::drain::{Drain, Lease, ReadKind};
-use crate::mapped::Mapped;
 use crate::{Result, vfs};
 
 const LOG_HEADER: u64 = 32;
@@ -40,9 +39,6 @@ struct Block {
 
 pub(super) struct Snapshot {
     conn: Connection,
-    pub main: Mapped,
-    /// The number of its commit, or of one just before.
-    pub commit: u32,
     drain: Arc<Drain>,
     lease: Option<Lease>,
     /// For the next read.
@@ -61,8 +57,6 @@ impl Snapshot {
         let page_bytes = number(&conn, "PRAGMA page_size")?.into();
         Ok(Self {
             conn,
-            main: Mapped::open(path)?,
-            commit: 0,
             drain: Drain::of(path),
             lease: None,
             reserved: None,
@@ -80,7 +74,6 @@ impl Snapshot {
         loop {
             self.reserve()?;
             self.lease = self.reserved.take();
-            self.commit = self.main.checksums().last_shown();
             let before = self.commit_words()?;
             self.conn.prepare_cached("BEGIN")?.execute([])?;
             let schema = number(&self.conn, "PRAGMA schema_version")?;

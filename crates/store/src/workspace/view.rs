@@ -17,8 +17,8 @@ use crate::versions::Versions;
 pub struct View {
     fleet_state: Arc<FleetState>,
     dir: Arc<Path>,
-    /// As the transaction has left them, which has not touched the versions.
-    pages: Arc<Fork>,
+    /// As the transaction has left them, which has not touched the versions. They hold the WAL.
+    pages: Option<Arc<Fork>>,
     /// Few transactions need these, and a full queue takes long to read.
     versions: Option<(Versions, Connection)>,
     /// The encoded keys of rows that the transaction did again, each lot with its later view.
@@ -27,16 +27,12 @@ pub struct View {
 
 impl View {
     pub(super) fn new(fleet_state: Arc<FleetState>, dir: Arc<Path>, pages: Arc<Fork>) -> Self {
-        Self { fleet_state, dir, pages, versions: None, later: Vec::new() }
+        Self { fleet_state, dir, pages: Some(pages), versions: None, later: Vec::new() }
     }
 
     /// The transaction has done the rows with these keys again, on a later view.
     pub(crate) fn supersede(&mut self, keys: HashSet<Vec<u8>>, later: Self) {
         self.later.push((keys, later));
-    }
-
-    pub(crate) fn pages(&self) -> Arc<Fork> {
-        self.pages.clone()
     }
 
     /// The view on which the transaction last did the row with this key.
@@ -52,24 +48,24 @@ impl View {
         &self.fleet_state
     }
 
-    /// What an insert or delete of this key knew, if it was made here.
-    pub(crate) fn knew(&mut self, key: &[u8], stamp: HlcTimestamp) -> Result<Knew> {
+    /// Lets go of the pages, once the transaction's effects say what they knew.
+    pub(crate) fn release(&mut self) {
+        (self.versions, self.pages) = (None, None);
+        self.later.iter_mut().for_each(|(_, later)| later.release());
+    }
+
+    /// What an insert or delete of this key knew, if it was made here and now `says` that.
+    pub(crate) fn knew(&mut self, key: &[u8], stamp: HlcTimestamp, says: Knew) -> Result<Knew> {
+        let Some(pages) = &self.pages else { return Ok(says) };
         let (versions, _) = match &mut self.versions {
             Some(opened) => opened,
             None => {
-                let (conn, _) = fork_with_pages(self.pages.clone(), &self.dir)?;
+                let (conn, _) = fork_with_pages(pages.clone(), &self.dir)?;
                 self.versions.insert((Versions::open(&conn)?, conn))
             }
         };
         let life = versions.get(key, HlcTimestamp::default(), Op::Insert)?.unwrap_or_default().life;
         Ok(life.knew(stamp, versions.pruned()))
-    }
-}
-
-/// A fork of its pages may take long to free, and must not hold up a checkpoint meanwhile.
-impl Drop for View {
-    fn drop(&mut self) {
-        self.pages.0.lock().spoil();
     }
 }
 

@@ -1,0 +1,82 @@
+//! Puts each statement's effects in the order of their keys, in which every node merges them quickest.
+//!
+//! SQL promises no order within a statement. Statements keep theirs, except that inserts into one table
+//! that follow each other count as one. Effects on one key always keep their order.
+
+use std::path::Path;
+use std::sync::Arc;
+
+use meshrow_core::rows::{Effect, EffectReader, EffectWriter, Op, put_alone};
+use meshrow_pages::{Sorter, Sorting};
+
+use crate::layout::Layout;
+use crate::{Local, Result, Spool, file};
+
+/// Fewer effects gain little.
+const LEAST_EFFECTS: u64 = 4096;
+/// Longer ones have pages of their own, and would take the sorter's memory.
+const MOST_EFFECT_BYTES: usize = 64 << 10;
+const MEMORY_BYTES: usize = 16 << 20;
+
+/// The effects of a workspace must not yet say what their node knew.
+pub(super) fn sort(local: &mut Local, layouts: &[Arc<Layout>], dir: &Path) -> Result<()> {
+    if local.row_count < LEAST_EFFECTS {
+        return Ok(());
+    }
+    let (mut last, mut is_sorted, mut longest) = ((0, Vec::new()), true, 0);
+    for_each(local, layouts, |group, key, _, len| {
+        is_sorted &= (last.0, &last.1[..]) <= (group, key);
+        (last.0, longest) = (group, len.max(longest));
+        key.clone_into(&mut last.1);
+        Ok(())
+    })?;
+    if is_sorted || longest > MOST_EFFECT_BYTES {
+        return Ok(());
+    }
+    let sorting = Sorting { memory: file::run_bytes(MEMORY_BYTES, dir), dir: dir.into() };
+    let (mut sorter, mut pair) = (Sorter::new(sorting), Vec::new());
+    for_each(local, layouts, |group, key, effect, _| {
+        pair.clear();
+        pair.extend(group.to_be_bytes());
+        pair.extend_from_slice(key);
+        let split = pair.len();
+        put_alone(&mut pair, effect);
+        Ok(sorter.push(&pair[..split], &pair[split..])?)
+    })?;
+    let (mut sorted, mut out) = (sorter.finish()?, Spool::new(dir));
+    let mut writer = EffectWriter::default();
+    while let Some((_, alone)) = sorted.next()? {
+        if let Some((effect, _)) = EffectReader::new(alone).read_with_body()? {
+            out.add_effect(&mut writer, std::mem::take(effect))?;
+        }
+    }
+    local.rows = out.finish()?;
+    Ok(())
+}
+
+/// Gives each effect with the number of its group, its encoded key and its length.
+fn for_each(
+    local: &Local,
+    layouts: &[Arc<Layout>],
+    mut visit: impl FnMut(u32, &[u8], &Effect, usize) -> Result<()>,
+) -> Result<()> {
+    let (mut effects, mut key) = (EffectReader::new(&local.rows), Vec::new());
+    let (mut group, mut count, mut last) = (0, 0, None);
+    let mut layout: Option<&Arc<Layout>> = None;
+    for end in &local.ends {
+        let first = count;
+        while count < *end
+            && let Some((effect, body)) = effects.read_with_body()?
+        {
+            let inserts_into = (effect.op == Op::Insert).then_some(effect.table);
+            group += u32::from(count == first && (inserts_into.is_none() || inserts_into != last));
+            (count, last) = (count + 1, inserts_into);
+            let is_its = |it: &&Arc<Layout>| it.id == effect.table;
+            layout = layout.filter(is_its).or_else(|| layouts.iter().find(is_its));
+            layout.expect("it was captured").encode_key(&effect.key, &mut key);
+            visit(group, &key, effect, body.len())?;
+        }
+    }
+    assert_eq!(count, local.row_count, "every effect is some statement's");
+    Ok(())
+}

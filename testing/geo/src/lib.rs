@@ -1,4 +1,4 @@
-//! Larkspan's 60 regions and a model of the network between them.
+//! Larkspan's 60 regions, 90 more for a larger fleet, and a model of the network between them.
 //!
 //! Link shaping, the simulator and the benchmark all take their delays from here, so their figures compare.
 
@@ -31,8 +31,13 @@ pub fn distance_of(millis: f64) -> &'static str {
     DISTANCES[[1.0, 20.0, 80.0].partition_point(|limit| *limit <= millis)]
 }
 
-/// Every region. A fleet with fewer takes the first ones.
+/// Larkspan's regions. A fleet with fewer takes the first ones.
 pub fn regions() -> &'static [Region] {
+    &all_regions()[..60]
+}
+
+/// [`regions`], and then those of a fleet that has outgrown them.
+pub fn all_regions() -> &'static [Region] {
     static REGIONS: LazyLock<Vec<Region>> = LazyLock::new(|| {
         let lines = include_str!("../regions.csv").lines().skip(1);
         lines.map(|line| Region::parse(line).expect("regions.csv is well formed")).collect()
@@ -42,7 +47,7 @@ pub fn regions() -> &'static [Region] {
 
 /// The region with this name, such as `fra`.
 pub fn region(name: &str) -> Option<&'static Region> {
-    regions().iter().find(|region| region.name == name)
+    all_regions().iter().find(|region| region.name == name)
 }
 
 /// The region of node number `node` when nodes are dealt out evenly over the first `region_count` regions.
@@ -97,6 +102,12 @@ mod tests {
         for (rank, expected) in [(1800, 64.0), (3564, 133.0), (3599, 143.0)] {
             assert!((ms[rank] - expected).abs() < 1.5, "rank {rank} is {} ms", ms[rank]);
         }
+    }
+
+    #[test]
+    fn all_regions_have_different_names() {
+        let names: std::collections::BTreeSet<_> = all_regions().iter().map(|it| it.name).collect();
+        assert_eq!((names.len(), all_regions().len()), (150, 150));
     }
 
     #[test]

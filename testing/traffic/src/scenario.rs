@@ -74,7 +74,7 @@ pub struct Setup {
     pub scenario: Scenario,
     #[arg(long, default_value_t = 900, value_parser = clap::value_parser!(u16).range(2..))]
     pub nodes: u16,
-    #[arg(long, default_value_t = 60, value_parser = clap::value_parser!(u8).range(1..=60))]
+    #[arg(long, default_value_t = 60, value_parser = clap::value_parser!(u8).range(1..=150))]
     pub regions: u8,
     /// Row changes a second, across the fleet
     #[arg(long, default_value_t = 6000)]
@@ -161,7 +161,7 @@ pub struct Script {
 
 impl Script {
     pub fn new(setup: &Setup) -> Self {
-        let regions = &meshrow_geo::regions()[..usize::from(setup.regions)];
+        let regions = &meshrow_geo::all_regions()[..usize::from(setup.regions)];
         let delay = |a: &meshrow_geo::Region, b| a.delay_to(b).as_micros() as Micros;
         let delays =
             regions.iter().map(|a| regions.iter().map(|b| delay(a, b)).collect()).collect();
@@ -233,7 +233,7 @@ impl Script {
     pub fn label(&self, node: usize) -> &'static str {
         match self.setup.scenario {
             Scenario::Unlabelled => "",
-            _ => meshrow_geo::regions()[self.place_of[node]].name,
+            _ => meshrow_geo::all_regions()[self.place_of[node]].name,
         }
     }
 
@@ -316,7 +316,7 @@ impl Script {
     fn dataset(&self) -> Dataset {
         let host = |(node, place): (usize, &usize)| Host {
             name: format!("n{node}"),
-            region: meshrow_geo::regions()[*place].name.into(),
+            region: meshrow_geo::all_regions()[*place].name.into(),
         };
         Dataset::new(
             self.setup.seed,

@@ -11,6 +11,7 @@ pub mod lane;
 pub mod overlay;
 pub mod replica;
 pub mod rows;
+pub mod sorted_map;
 pub mod state;
 pub mod timeline;
 pub mod token;

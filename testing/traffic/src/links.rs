@@ -1,7 +1,6 @@
 //! One node's connections and link, modelled on the real transport and on TCP.
 
-use std::collections::HashMap;
-
+use foldhash::HashMap;
 use meshrow_core::engine::{Lane, MAX_DATAGRAM_FRAME};
 use meshrow_core::ids::{MILLI, Micros, SECOND};
 use meshrow_geo::{LINK_MBIT, WAN_MBIT};

@@ -7,6 +7,9 @@ use anyhow::{Context, Result};
 use clap::Parser;
 use meshrow_traffic::{Report, Setup, plot, run};
 
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
 #[derive(Parser)]
 #[command(about = "Lag and bytes in a large simulated fleet")]
 enum Command {

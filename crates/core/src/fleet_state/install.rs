@@ -173,7 +173,7 @@ impl FleetState {
         merged.last_rows = donor.last_rows.max(self.last_rows);
         for (&origin, held) in self.origins.iter().filter(|(origin, _)| !donor.is_closed(**origin))
         {
-            let both = merged.origins.entry(origin).or_insert(*held);
+            let both = merged.origins.get_or_insert_with(origin, || *held);
             (both.version, both.time) = (both.version, both.time).max((held.version, held.time));
             both.address = both.address.or(held.address);
             both.wrote = both.wrote.max(held.wrote);
@@ -182,7 +182,7 @@ impl FleetState {
             both.understands = both.understands.max(held.understands);
         }
         for (&id, member) in self.members.iter().filter(|(id, _)| !donor.is_sealed_away(**id)) {
-            let both = merged.members.entry(id).or_insert_with(|| member.clone());
+            let both = merged.members.get_or_insert_with(id, || member.clone());
             both.joined = both.joined.min(member.joined);
             if member.started > both.started {
                 (both.started, both.member_info) = (member.started, member.member_info.clone());

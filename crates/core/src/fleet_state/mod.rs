@@ -48,6 +48,7 @@ pub use self::retirement::STRICT_COPIES;
 pub use self::succession::Hindrance;
 use crate::control::{Control, Decree, MemberInfo, MigrationKey, Report, Span};
 use crate::ids::{Address, FleetId, HlcTimestamp, MemberId, Micros, OriginId, TxnId};
+use crate::sorted_map::SortedMap;
 use crate::txn::Txn;
 
 /// How many decrees' digests are remembered.
@@ -155,8 +156,8 @@ struct Decreed {
 #[serde(remote = "Self")]
 pub struct FleetState {
     fleet: FleetId,
-    origins: BTreeMap<OriginId, Origin>,
-    members: BTreeMap<MemberId, Member>,
+    origins: SortedMap<OriginId, Origin>,
+    members: SortedMap<MemberId, Member>,
     decreed: Decreed,
     clock: Micros,
     /// The time of the newest transaction with rows.
@@ -258,7 +259,7 @@ impl FleetState {
     }
 
     /// The origins that are not closed.
-    pub fn origins(&self) -> &BTreeMap<OriginId, Origin> {
+    pub fn origins(&self) -> &SortedMap<OriginId, Origin> {
         &self.origins
     }
 

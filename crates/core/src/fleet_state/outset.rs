@@ -108,9 +108,9 @@ impl FleetState {
         let origin = start.id().origin;
         let follows =
             self.followed(self.origins[&origin].member, start).filter(|_| self.has_format_4());
-        self.origins
-            .entry(origin)
-            .and_modify(|it| it.outset = follows.map(|follows| Outset { follows, heard: 0 }));
+        if let Some(run) = self.origins.get_mut(&origin) {
+            run.outset = follows.map(|follows| Outset { follows, heard: 0 });
+        }
     }
 
     /// In the order of the origins.

@@ -4,6 +4,9 @@ use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::sync::Arc;
 
+use foldhash::fast::FixedState;
+use indexmap::IndexMap;
+
 use crate::control::digest;
 use crate::ids::{Address, Micros, SECOND};
 
@@ -18,8 +21,8 @@ pub struct Directory {
     region: Arc<str>,
     /// Members by region, this node included. Each list is sorted.
     regions: BTreeMap<Arc<str>, Vec<Address>>,
-    /// The same members, sorted by [`scatter`].
-    ring: Vec<(u64, Address, Arc<str>)>,
+    /// The same members and their regions, sorted by [`scatter`].
+    ring: IndexMap<Address, Arc<str>, FixedState>,
     guests: BTreeMap<Address, (Arc<str>, Micros)>,
     listed: bool,
 }
@@ -30,7 +33,7 @@ impl Directory {
             me,
             region: region.into(),
             regions: BTreeMap::new(),
-            ring: Vec::new(),
+            ring: IndexMap::default(),
             guests: BTreeMap::new(),
             listed: false,
         };
@@ -66,9 +69,9 @@ impl Directory {
             let known = self.regions.get_key_value(region.as_str()).map(|(name, _)| name.clone());
             let region = known.unwrap_or_else(|| region.into());
             self.regions.entry(region.clone()).or_default().push(addr);
-            self.ring.push((scatter(addr, 0), addr, region));
+            self.ring.insert(addr, region);
         }
-        self.ring.sort_unstable();
+        self.ring.sort_by_cached_key(|addr, _| (scatter(*addr, 0), *addr));
     }
 
     /// Remembers a peer for a while, unless the roster has it. Returns whether it is new.
@@ -84,14 +87,11 @@ impl Directory {
     }
 
     pub fn is_member(&self, addr: Address) -> bool {
-        self.place(addr).is_ok()
+        self.ring.contains_key(&addr)
     }
 
     pub fn region_of(&self, addr: Address) -> Option<&Arc<str>> {
-        match self.place(addr) {
-            Ok(place) => Some(&self.ring[place].2),
-            Err(_) => self.guests.get(&addr).map(|(region, _)| region),
-        }
+        self.ring.get(&addr).or_else(|| self.guests.get(&addr).map(|(region, _)| region))
     }
 
     /// How many peers [`Self::peers`] yields.
@@ -101,10 +101,10 @@ impl Directory {
 
     /// Every other node: the members in ring order from this node on, then the guests.
     pub fn peers(&self) -> impl Iterator<Item = (Address, &Arc<str>)> {
-        let (Ok(place) | Err(place)) = self.place(self.me);
+        let place = self.ring.get_index_of(&self.me).expect("the ring always has this node");
         let members = self.ring[place + 1..].iter().chain(&self.ring[..place]);
         let guests = self.guests.iter().map(|(addr, (region, _))| (*addr, region));
-        members.map(|(_, addr, region)| (*addr, region)).chain(guests)
+        members.map(|(addr, region)| (*addr, region)).chain(guests)
     }
 
     /// The other nodes of this region: members in address order from this node on, then guests.
@@ -113,11 +113,6 @@ impl Directory {
         let (Ok(place) | Err(place)) = members.binary_search(&self.me);
         let guests = self.guests.iter().filter(|(_, (region, _))| *region == self.region);
         members[place + 1..].iter().chain(&members[..place]).chain(guests.map(|g| g.0)).copied()
-    }
-
-    fn place(&self, addr: Address) -> Result<usize, usize> {
-        let key = (scatter(addr, 0), addr);
-        self.ring.binary_search_by_key(&key, |(hash, addr, _)| (*hash, *addr))
     }
 }
 

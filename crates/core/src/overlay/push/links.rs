@@ -6,6 +6,8 @@
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BinaryHeap, VecDeque};
 
+use foldhash::HashMap;
+
 use super::abroad::UPLINK;
 use super::mending::{Receiving, Sending};
 use super::message::{Batch, Duty, Message, Offer, fits_datagrams, is_bulk, size};
@@ -141,7 +143,8 @@ impl<T> Link<T> {
 
 /// `T` is what the sender wants back if the receiver turns out to have been silent.
 pub struct Links<T> {
-    links: BTreeMap<Address, Link<T>>,
+    /// Nothing depends on its order.
+    links: HashMap<Address, Link<T>>,
     timers: BinaryHeap<Reverse<(Micros, Address)>>,
     /// What silent links have not taken, and when the next of it goes after all.
     withheld: BTreeMap<Address, (Micros, VecDeque<(Duty, Batch)>)>,

@@ -1,6 +1,8 @@
 //! Where fragments wait: to fill a batch, and to see whether a spare copy is needed.
 
-use std::collections::{HashSet, VecDeque};
+use std::collections::VecDeque;
+
+use foldhash::HashSet;
 
 use super::abroad::UPLINK;
 use super::message::{Batch, Beat, DATAGRAM_BATCH_BYTES, PLANES, Plane, size};
@@ -125,7 +127,9 @@ impl Served {
         if now >= self.turn_at {
             self.turn_at = now + GENERATION;
             self.keys.swap(0, 1);
-            self.keys[0] = HashSet::with_capacity(self.keys[1].len());
+            self.keys[0].clear();
+            let expected = self.keys[1].len();
+            self.keys[0].shrink_to(expected);
         }
         let key = key(fragment);
         !self.keys[1].contains(&key) && self.keys[0].insert(key)

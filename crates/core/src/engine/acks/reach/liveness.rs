@@ -95,7 +95,7 @@ impl Engine {
     /// The members that the overlay takes to be running. Of those that have had one address, only
     /// the last to start can be.
     pub fn running_members(&self) -> BTreeSet<MemberId> {
-        let mut tenants = BTreeMap::new();
+        let mut tenants = foldhash::HashMap::default();
         for (_, member) in self.durable.members() {
             let started = tenants.entry(member.member_info.address).or_insert(member.started);
             *started = member.started.max(*started);

@@ -1,6 +1,7 @@
 //! What peers say to each other. A later version may add messages, but sends them only once the
-//! fleet has decreed a [format](crate::fleet state::FORMAT) that has them.
+//! fleet has decreed a [format](crate::fleet_state::FORMAT) that has them.
 
+pub mod abridged;
 pub mod freshness;
 pub mod reach;
 
@@ -113,6 +114,14 @@ pub enum Message {
     Swap(Swap),
     /// One of the fragments that a `Swap` asked for.
     Swapped(Fragment),
+    /// A `VersionVector` that asks or answers for [`Purpose::Routine`]. Since format 4.
+    Abridged {
+        summary: abridged::Abridged,
+        ask: Option<Tag>,
+        reply: Option<Reply>,
+    },
+    /// The sender could not restore the summary that asked it. Since format 4.
+    AskInFull,
 }
 
 /// A consensus's message on its way through a third member, with the addresses that its sender
@@ -210,6 +219,8 @@ pub enum Purpose {
     Seed(Address),
     /// The asker waits for this very peer. A newcomer asks so only once it is admitted.
     Witness,
+    /// An exchange in which both summaries are abridged. Since format 4.
+    Routine,
 }
 
 /// What a summary's sender makes of the summary that it answers.

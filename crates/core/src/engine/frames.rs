@@ -40,6 +40,11 @@ impl Engine {
             self.startup.clone_detector.on_own_frame(steady, from);
         }
         self.overlay.heard(steady, from);
+        self.on_message(now, (from, member), message);
+    }
+
+    fn on_message(&mut self, now: Now, (from, member): (Address, MemberId), message: Message) {
+        let steady = now.steady;
         match message {
             // Gossip would bring the name to nodes that cannot read it.
             Message::Overlay(_) if !self.durable.is_empty() && !self.durable.can_record(from) => {}
@@ -52,6 +57,15 @@ impl Engine {
                 self.note_side(steady, (from, member), &summary);
                 self.on_summary(now, (from, member), summary, ask, reply);
             }
+            Message::Abridged { summary, ask, reply } => match summary.restore(&self.durable) {
+                Some(summary) => {
+                    let message = Message::VersionVector { summary, ask, reply };
+                    self.on_message(now, (from, member), message);
+                }
+                None if ask.is_some() => self.out.send(from, Message::AskInFull),
+                None => self.send_summary(from, Some(Purpose::Exchange), None),
+            },
+            Message::AskInFull => self.send_summary(from, Some(Purpose::Exchange), None),
             Message::Disowned { member: disowned, retired } => {
                 if disowned == self.member {
                     self.on_rejection(now, (from, member), retired);

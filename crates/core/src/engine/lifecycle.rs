@@ -111,8 +111,9 @@ impl Engine {
                 }
             }
             if self.out.fleet != FleetId::default() {
+                let purpose = if is_settled { self.usual_purpose() } else { Purpose::Exchange };
                 for peer in self.exchange_partners(steady) {
-                    self.send_summary(peer, Some(Purpose::Exchange), None);
+                    self.send_summary(peer, Some(purpose), None);
                 }
                 self.ask_witnesses();
             }

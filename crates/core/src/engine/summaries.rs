@@ -3,6 +3,7 @@
 use crate::engine::startup::PeerVerdict;
 use crate::engine::{Action, Engine, FORKED, Now, State, surroundings};
 use crate::ids::{Address, MemberId, Micros};
+use crate::wire::abridged::WORTH_ABRIDGING;
 use crate::wire::{Message, Purpose, Reply, Standing, Tag, VersionVector};
 
 /// How many of the nearest peers are asked whether they could give a snapshot.
@@ -123,8 +124,20 @@ impl Engine {
         ask: Option<Purpose>,
         reply: Option<Reply>,
     ) {
+        let is_routine = ask.or(reply.as_ref().map(|it| it.tag.purpose)) == Some(Purpose::Routine);
         let ask = ask.map(|purpose| Tag::new(self.origin, purpose));
-        self.out.send(to, Message::VersionVector { summary: self.summary(is_ready), ask, reply });
+        let summary = self.summary(is_ready);
+        let message = match is_routine {
+            true => Message::Abridged { summary: summary.into(), ask, reply },
+            false => Message::VersionVector { summary, ask, reply },
+        };
+        self.out.send(to, message);
+    }
+
+    /// How a running node that has no doubts asks a neighbour.
+    pub(super) fn usual_purpose(&self) -> Purpose {
+        let is_long = self.durable.origins().len() >= WORTH_ABRIDGING;
+        if is_long && self.durable.has_format_4() { Purpose::Routine } else { Purpose::Exchange }
     }
 
     pub(super) fn summary(&self, is_ready: bool) -> VersionVector {

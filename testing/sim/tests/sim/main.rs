@@ -28,5 +28,6 @@ mod silence;
 mod spread;
 mod stage;
 mod stops;
+mod summaries;
 mod voter_links;
 mod voters;

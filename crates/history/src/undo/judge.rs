@@ -138,9 +138,10 @@ impl<'c> Change<'c> {
             (_, Some(after), Some(now)) => {
                 let (mut cells, mut left) = (Cells::new(), Left::default());
                 for rival in raced().filter(|it| it.stamp < stamp) {
-                    let written = after.get(&rival.column).filter(|it| **it != rival.value);
+                    let written = after.get(&rival.column);
                     if written.is_some() && written == now.get(&rival.column) {
-                        cells.insert(rival.column, rival.value.clone());
+                        let is_lost = written != Some(&rival.value);
+                        cells.extend(is_lost.then(|| (rival.column, rival.value.clone())));
                         left.add(rival.column, Some(rival.stamp));
                     }
                 }
@@ -192,7 +193,7 @@ impl Left {
 }
 
 /// The conditions that find a row by its key. `parameter` gives the SQL for each value in turn.
-pub(super) fn by_key(table: &Table, mut parameter: impl FnMut() -> &'static str) -> Vec<String> {
+pub(super) fn by_key(table: &Table, mut parameter: impl FnMut() -> String) -> Vec<String> {
     let parts = table.key_columns().zip(&table.key);
     parts
         .map(|(column, part)| {
@@ -218,7 +219,7 @@ impl<'c> Tables<'c> {
             Vacant(place) => {
                 let columns =
                     Vec::from_iter(table.stored_columns().map(|it| quote(&it.name))).join(", ");
-                let (name, found) = (quote(&table.name), all_of(&by_key(table, || "?")));
+                let (name, found) = (quote(&table.name), all_of(&by_key(table, || "?".into())));
                 place.insert(
                     self.conn.prepare(&format!("SELECT {columns} FROM {name} WHERE {found}"))?,
                 )

@@ -20,7 +20,7 @@ use crate::{shown, unreadable};
 const MAX_LISTED_BYTES: usize = 1 << 20;
 
 /// Rows that one statement changes. Its parameters are the values to store, the key, and then the
-/// values that the row must still have.
+/// values that the row is expected to have still.
 #[derive(PartialEq, Eq, PartialOrd, Ord)]
 struct Shape {
     table: TableId,
@@ -166,21 +166,29 @@ fn put(spool: &mut Spool, value: &impl serde::Serialize) -> io::Result<()> {
 impl Shape {
     fn sql(&self, table: &Table, op: Op) -> String {
         let mut places = 0..;
-        let mut parameter = || match places.next().is_some_and(|at| self.raw.contains(&at)) {
-            true => "CAST(? AS TEXT)",
-            false => "?",
+        let mut parameter = || match places.next().expect("numbers do not run out") {
+            at if self.raw.contains(&at) => format!("CAST(?{} AS TEXT)", at + 1),
+            at => format!("?{}", at + 1),
         };
         let column = |id: &ColumnId| quote(&table.column_by_id(*id).expect("it was judged").name);
-        let (columns, values): (Vec<_>, Vec<_>) =
-            self.stored.iter().map(|id| (column(id), parameter())).unzip();
-        let (name, columns, values) = (quote(&table.name), columns.join(", "), values.join(", "));
+        let mut values: Vec<_> = self.stored.iter().map(|_| parameter()).collect();
         let mut conditions = by_key(table, &mut parameter);
-        conditions.extend(
-            self.expected
-                .iter()
-                .map(|id| format!("+{} IS {} COLLATE BINARY", column(id), parameter())),
-        );
-        let found = all_of(&conditions);
+        let is_same = |id| (id, format!("+{} IS {} COLLATE BINARY", column(id), parameter()));
+        let same: BTreeMap<_, _> = self.expected.iter().map(is_same).collect();
+        if op == Op::Update && same.len() > 1 {
+            // A cell that was written after the plan keeps that value, and the others are restored.
+            for (id, value) in self.stored.iter().zip(&mut values) {
+                if let Some(is_same) = same.get(id) {
+                    *value = format!("CASE WHEN {is_same} THEN {value} ELSE {} END", column(id));
+                }
+            }
+            let changed = Vec::from_iter(same.values().map(|is_same| format!("NOT ({is_same})")));
+            conditions.push(format!("NOT ({})", all_of(&changed)));
+        } else {
+            conditions.extend(same.into_values());
+        }
+        let columns = Vec::from_iter(self.stored.iter().map(column)).join(", ");
+        let (name, values, found) = (quote(&table.name), values.join(", "), all_of(&conditions));
         match op {
             Op::Insert => {
                 format!("INSERT INTO {name} ({columns}) VALUES ({values}) ON CONFLICT DO NOTHING")

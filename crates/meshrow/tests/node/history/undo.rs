@@ -327,3 +327,31 @@ async fn rows_that_came_with_a_schema_change_are_listed_followed_and_undone() {
     undo(&node.http, all["transactions"][0]["token"].as_str().unwrap()).ok();
     assert_eq!(node.http.rows("SELECT * FROM t"), json!([[1, "a", null]]));
 }
+
+#[test]
+fn an_edit_to_one_cell_while_the_undo_runs_does_not_keep_the_rows_other_cells_bad() {
+    const ROWS: u64 = 10_000;
+    let (fleet, stop) = (TestFleet::up(1, 1), AtomicBool::new(false));
+    let node = fleet.n(0);
+    node.migrate("ALTER TABLE items ADD COLUMN other TEXT").ok();
+    node.write(&format!("{} INSERT INTO items SELECT i, 'old', 'old' FROM n", numbers(ROWS))).ok();
+    let token = stamp(node.write("UPDATE items SET value = 'bad', other = 'bad'"));
+    let (done, edited) = std::thread::scope(|scope| {
+        let stopper = StopOnDrop(&stop);
+        let writer = scope.spawn(|| {
+            let edit = |id| node.write(&format!("UPDATE items SET value = 'new' WHERE id = {id}"));
+            (1..ROWS).take_while(|_| !stop.load(Relaxed)).inspect(|id| _ = edit(*id).ok()).count()
+                as u64
+        });
+        while node.rows("SELECT value FROM items WHERE id = 1") != json!([["new"]]) {}
+        let done = undo(&node, &token).ok();
+        drop(stopper);
+        (done, writer.join().unwrap())
+    });
+    assert_eq!(
+        node.rows("SELECT value, other, count(*) FROM items GROUP BY 1, 2"),
+        json!([["new", "old", edited], ["old", "old", ROWS - edited]])
+    );
+    let mut left = done["left"].as_array().unwrap().iter();
+    assert!(left.all(|it| it["columns"] == json!(["value"])), "{}", done["left"]);
+}

@@ -265,7 +265,10 @@ impl Node {
             if !unknown.is_empty() {
                 return Err(ApiError::new(Code::Conflict, survey.explain(&unknown)));
             }
-            let (plan, lines) = self.plan_undo(undoing, 0, caller).await?;
+            let (mut plan, lines) = self.plan_undo(undoing, 0, caller).await?;
+            undo.left_rows += plan.left_rows;
+            undo.left.append(&mut plan.left);
+            undo.left.truncate(Plan::MAX_LISTED);
             if lines.is_empty() {
                 return Ok(());
             }
@@ -273,9 +276,6 @@ impl Node {
             let rows = words::count(rows(&plan.changes(Some(&reply.results))), "row");
             undo.notes
                 .push(format!("a further transaction put back {rows} that others wrote meanwhile"));
-            undo.left_rows += plan.left_rows;
-            undo.left.extend(plan.left);
-            undo.left.truncate(Plan::MAX_LISTED);
             (token, held) = (token_of(reply), now_held);
         }
         Err(ApiError::new(Code::Conflict, "others kept writing the same rows"))

@@ -126,6 +126,11 @@ impl Editor {
         table.row(Entry { rowid, record: &self.records[0] }).map(Found::Row)
     }
 
+    /// Remembers the way to the row of the last [`get`](Self::get), which may soon be changed.
+    pub fn remember_way(&mut self) {
+        self.position.guesses.keep_latest();
+    }
+
     /// `INSERT OR REPLACE`, except that a row keeps its rowid. A column that has no cell takes its
     /// default, and cells of the key's columns are ignored.
     pub fn upsert<'k, 'c>(

@@ -23,6 +23,8 @@ const BLOB: u64 = 3;
 const NULL: u64 = REAL;
 /// A spool takes a long value in parts of this size, and needs no file for less.
 const PART_BYTES: usize = 1 << 20;
+/// Most values are shorter.
+const SHORT_BYTES: usize = 256;
 /// They take at most this part of the free disk.
 const DISK_DIVISOR: u64 = 16;
 
@@ -81,13 +83,15 @@ impl Before {
         if len > PART_BYTES && !std::mem::replace(&mut self.has_looked_at_disk, true) {
             self.limit = self.limit.min((free_disk(&self.dir) / DISK_DIVISOR) as usize);
         }
+        let (short, long) = bytes.split_at(bytes.len().min(SHORT_BYTES));
         let head = |out: &mut Vec<u8>| {
-            out.reserve(128);
+            out.reserve(SHORT_BYTES);
             numbers.iter().for_each(|number| put_varint(out, *number));
+            out.extend_from_slice(short);
         };
         let is_kept = len <= self.limit
             && spool.append(head).is_ok()
-            && bytes.chunks(PART_BYTES).all(|part| spool.write_all(part).is_ok());
+            && long.chunks(PART_BYTES).all(|part| spool.write_all(part).is_ok());
         if !is_kept {
             self.spool = None;
         }

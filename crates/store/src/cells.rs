@@ -24,3 +24,16 @@ pub fn owned(value: ValueRef<'_>) -> Value {
         ValueRef::Blob(bytes) => Value::Blob(bytes.to_vec()),
     }
 }
+
+/// The same with no copy.
+#[inline]
+pub(crate) fn borrowed(value: ValueRef<'_>) -> meshrow_core::rows::ValueRef<'_> {
+    use meshrow_core::rows::ValueRef as Ours;
+    match value {
+        ValueRef::Null => Ours::Null,
+        ValueRef::Integer(number) => Ours::Integer(number),
+        ValueRef::Real(number) => Ours::Real(number),
+        ValueRef::Text(bytes) => Ours::Text(bytes),
+        ValueRef::Blob(bytes) => Ours::Blob(bytes),
+    }
+}

@@ -5,6 +5,7 @@ use std::sync::{Arc, OnceLock};
 
 use meshrow_core::rows::{Cell, ColumnId, TableId, Value};
 use meshrow_schema::Affinity;
+use rusqlite::types::ValueRef;
 
 use crate::key::{self, Collation};
 use crate::limits::SHARED_ROW_BYTES;
@@ -112,18 +113,18 @@ impl Layout {
         key::encode(self.id, key.iter().zip(self.key.iter().map(|part| part.collation)), out);
     }
 
-    /// Whether the column at `position` is part of `key`, and can hold no other value that equals
-    /// its value there.
-    pub fn is_key_with_one_spelling(&self, position: usize, key: &[Value]) -> bool {
-        let part = self.key.iter().zip(key).find(|(part, _)| part.position == position);
-        part.is_some_and(|(part, value)| match value {
-            Value::Null | Value::Blob(_) => true,
-            Value::Text(_) => part.collation == Collation::Binary,
+    /// Whether the column at `position` is part of the key, and can hold no other value that equals
+    /// this one.
+    pub fn is_key_with_one_spelling(&self, position: usize, value: ValueRef<'_>) -> bool {
+        let part = self.key.iter().find(|part| part.position == position);
+        part.is_some_and(|part| match value {
+            ValueRef::Null | ValueRef::Blob(_) => true,
+            ValueRef::Text(_) => part.collation == Collation::Binary,
             // A numeric column keeps the real -2^63 as it is.
-            Value::Integer(number) => {
-                self.columns[position].affinity == Affinity::Numeric && *number != i64::MIN
+            ValueRef::Integer(number) => {
+                self.columns[position].affinity == Affinity::Numeric && number != i64::MIN
             }
-            Value::Real(_) => false,
+            ValueRef::Real(_) => false,
         })
     }
 

@@ -12,6 +12,8 @@ use crate::budget::{self, Claim, ScratchFile};
 const MEMORY_BYTES: usize = 1 << 20;
 /// While memory is short, a reply moves to a file at this size already.
 const LEAST_MEMORY_BYTES: usize = 32 << 10;
+/// Most effects are shorter.
+const EFFECT_BYTES: usize = 128;
 
 struct Finished {
     map: memmap2::Mmap,
@@ -66,9 +68,10 @@ impl Spool {
     pub(crate) fn add_effect(
         &mut self,
         writer: &mut EffectWriter,
-        effect: Effect,
+        effect: &mut Effect,
     ) -> io::Result<()> {
         let (mut buffer, mut outcome) = (std::mem::take(&mut self.buffer), Ok(()));
+        buffer.reserve(EFFECT_BYTES);
         writer.write_around(effect, &mut buffer, |buffer, long| {
             if outcome.is_ok() {
                 outcome = self.write_out(buffer).and_then(|()| self.write_out(long));

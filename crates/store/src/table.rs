@@ -6,12 +6,13 @@ use meshrow_core::rows::{Cell, ColumnId, Op, Value};
 use meshrow_pages::{Cursor, Found, Outcome, Row};
 use meshrow_schema::{Catalog, all_of, quote};
 use rusqlite::Connection;
+use rusqlite::types::ValueRef;
 
 use crate::direct::{Direct, Plan, count_row_through_sql};
 use crate::layout::{Column, Layout};
 use crate::prepared::Prepared;
 use crate::uncomputable::Failing;
-use crate::{Error, Result, bound, owned};
+use crate::{Error, Result, bound};
 
 /// Statements kept for one table. Each set of assigned columns needs its own.
 const CACHED_SHAPES: usize = 64;
@@ -192,45 +193,51 @@ impl Table {
             .then(|| (0..layout.columns.len()).map(|at| run.get(at).to_value()).collect()))
     }
 
-    /// The rows whose keys begin with these values, read without SQL. Gives nothing if that cannot be
-    /// done, or if they are long or more than `most`.
+    /// Gives `keep` each row whose key begins with just these values, read without SQL. Says `false` if that
+    /// cannot be done, if a row is long, or if `keep` does.
     pub fn rows_by_key(
         &mut self,
         conn: &Connection,
-        key: &[Value],
-        most: usize,
-    ) -> Result<Option<Vec<Vec<Value>>>> {
-        let Some(direct) = &self.direct else { return Ok(None) };
-        let (layout, mut rows) = (&*self.layout, Vec::with_capacity(1));
-        let mut keep = |row: Row| {
-            let fits = rows.len() < most && row.record().len() <= MAX_COPIED_BYTES;
-            rows.extend(fits.then(|| row.values().map(owned).collect()));
-            if fits { Outcome::Done } else { Outcome::Declined }
+        key: &[ValueRef<'_>],
+        mut keep: impl FnMut(&Row) -> bool,
+    ) -> Result<bool> {
+        let Some(direct) = &self.direct else { return Ok(false) };
+        let layout = &*self.layout;
+        let mut keep = |row: &Row| match row.record().len() <= MAX_COPIED_BYTES && keep(row) {
+            true => Outcome::Done,
+            false => Outcome::Declined,
         };
         let read = direct.edit((conn, &layout.name), &mut self.plan, |editor, pages, table| {
             if key.len() == layout.key.len() {
-                return Ok(match editor.get(pages, table, key.iter().map(bound))? {
+                let outcome = match &editor.get(pages, table, key.iter().copied())? {
                     Found::Row(row) => keep(row),
                     Found::Missing => Outcome::Missing,
                     Found::Declined => Outcome::Declined,
-                });
+                };
+                editor.remember_way();
+                return Ok(outcome);
             }
             let mut cursor = Cursor::new(table.tree());
-            let mut has_more = cursor.seek(pages, &Vec::from_iter(key.iter().map(bound)))?;
+            let mut has_more = cursor.seek(pages, key)?;
             while has_more && let Some(entry) = cursor.entry(pages)? {
                 let row = table.row(entry)?;
-                let parts = layout.key[..key.len()].iter().filter_map(|it| row.get(it.position));
-                if !layout.same_key(&Vec::from_iter(parts.map(owned)), key) {
-                    break;
-                }
-                if keep(row) == Outcome::Declined {
+                let parts = || layout.key.iter().filter_map(|it| row.get(it.position)).zip(key);
+                // A real may equal an integer.
+                if parts().any(|(part, _)| matches!(part, ValueRef::Real(_))) {
                     return Ok(Outcome::Declined);
                 }
+                if parts().any(|(part, given)| part != *given) {
+                    break;
+                }
+                if keep(&row) == Outcome::Declined {
+                    return Ok(Outcome::Declined);
+                }
+                drop(row);
                 has_more = cursor.next(pages)?;
             }
             Ok(Outcome::Done)
         })?;
-        Ok(read.map(|_| rows))
+        Ok(read.is_some())
     }
 
     pub fn has(&mut self, conn: &Connection, key: &[Value]) -> Result<bool> {

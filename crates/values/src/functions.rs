@@ -17,6 +17,8 @@ use crate::{array, once, opaque, spellings, text, time};
 
 type Function = fn(&Arguments) -> Result<Value>;
 
+/// Arguments up to this length need no room to be kept.
+const SHORT_BYTES: usize = 4 << 10;
 const INEXACT_KEY: &str = "a key that is given as a real from 2^53 on may have been rounded. Give it \
     as an integer, or use a table whose key is declared TEXT";
 const NO_DOCUMENT: &str = "a parameter for a JSON column is a blob, as is any array of numbers from 0 \
@@ -207,6 +209,30 @@ const FUNCTIONS: &[(&str, i32, Function)] = &[
     ("pg_text_storable", 1, |it| storable_text(&it.0[0])),
 ];
 
+/// One of the functions whose result follows from its arguments alone.
+#[derive(Clone, Copy)]
+pub struct Scalar(Function);
+
+impl Scalar {
+    /// Those that may make a long result from short arguments are left out.
+    pub fn named(name: &str, arguments: usize) -> Option<Self> {
+        let is_it =
+            |it: &&(&str, i32, _)| it.0.eq_ignore_ascii_case(name) && it.1 as usize == arguments;
+        FUNCTIONS.iter().find(is_it).filter(|it| it.0 != "pg_series").map(|it| Self(it.2))
+    }
+
+    /// What a call in SQL gives. Gives nothing for an error, or for arguments that need room to be kept.
+    pub fn call(self, arguments: &[ValueRef<'_>]) -> Option<Value> {
+        let is_long = |it: &ValueRef<'_>| it.as_bytes().is_ok_and(|it| it.len() > SHORT_BYTES);
+        (!arguments.iter().any(is_long)).then(|| self.apply(arguments.iter().copied()).ok())?
+    }
+
+    fn apply<'a>(self, arguments: impl Iterator<Item = ValueRef<'a>>) -> Result<Value> {
+        let arguments = Arguments(arguments.map(value_of).collect());
+        if arguments.0.contains(&Value::Null) { Ok(Value::Null) } else { self.0(&arguments) }
+    }
+}
+
 /// Asked before a function gets long arguments, with its name and their lengths. It refuses, or
 /// gives room that is kept during the call.
 pub type Admit<Room> = fn(&str, &[usize]) -> std::result::Result<Room, String>;
@@ -226,9 +252,7 @@ pub fn install<Room: 'static>(
     for &(name, count, function) in FUNCTIONS {
         conn.create_scalar_function(name, count, flags, move |call| {
             let _room = room_for(call, name, admit)?;
-            let arguments = Arguments((0..call.len()).map(|at| argument(call, at)).collect());
-            let has_null = arguments.0.contains(&Value::Null);
-            result(if has_null { Ok(Value::Null) } else { function(&arguments) })
+            result(Scalar(function).apply((0..call.len()).map(|at| call.get_raw(at))))
         })?;
     }
     conn.create_scalar_function("pg_json_contains", 2, flags, move |call| {
@@ -262,7 +286,6 @@ fn room_for<Room>(
     name: &str,
     admit: Admit<Room>,
 ) -> rusqlite::Result<Option<Room>> {
-    const SHORT_BYTES: usize = 4 << 10;
     let length = |at| match call.get_raw(at) {
         // Each bad byte becomes a character of three.
         ValueRef::Text(bytes) if bytes.len() > SHORT_BYTES && str::from_utf8(bytes).is_err() => {
@@ -278,7 +301,11 @@ fn room_for<Room>(
 }
 
 fn argument(call: &Context, at: usize) -> Value {
-    match call.get_raw(at) {
+    value_of(call.get_raw(at))
+}
+
+fn value_of(value: ValueRef<'_>) -> Value {
+    match value {
         ValueRef::Null => Value::Null,
         ValueRef::Integer(number) => number.into(),
         ValueRef::Real(number) => number.into(),

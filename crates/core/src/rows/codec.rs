@@ -63,20 +63,27 @@ pub fn decode(bytes: &[u8]) -> Result<Vec<Effect>, DecodeError> {
 /// Encodes one transaction's effects, one at a time.
 #[derive(Default)]
 pub struct EffectWriter {
-    previous: Option<Effect>,
+    previous: Effect,
+    started: bool,
     knew: Knew,
 }
 
 impl EffectWriter {
-    pub fn write(&mut self, effect: Effect, out: &mut Vec<u8>) {
-        self.write_around(effect, out, |out, long| out.extend_from_slice(long));
+    /// Goes on with another transaction, in the same buffers.
+    pub fn restart(&mut self) {
+        (self.started, self.knew) = (false, Knew::Own);
+    }
+
+    pub fn write(&mut self, mut effect: Effect, out: &mut Vec<u8>) {
+        self.write_around(&mut effect, out, |out, long| out.extend_from_slice(long));
     }
 
     /// Like [`write`](Self::write), but leaves it to `put_long` to add the bytes of a value of
-    /// megabytes, which it need not copy.
+    /// megabytes, which it need not copy. It leaves an earlier effect in `effect`, whose memory can
+    /// serve for the next.
     pub fn write_around(
         &mut self,
-        mut effect: Effect,
+        effect: &mut Effect,
         out: &mut Vec<u8>,
         mut put_long: impl FnMut(&mut Vec<u8>, &[u8]),
     ) {
@@ -84,13 +91,13 @@ impl EffectWriter {
             self.knew = effect.knew;
             put_knew(out, effect.knew);
         }
-        let previous = self.previous.as_ref().filter(|previous| same_shape(previous, &effect));
+        let previous = Some(&self.previous).filter(|it| self.started && same_shape(it, effect));
         match previous {
             Some(_) => put_varint(out, SAME_SHAPE),
-            None => put_shape(out, &effect),
+            None => put_shape(out, effect),
         }
         let mut earlier = previous.into_iter().flat_map(values);
-        let Effect { key, cells, .. } = &mut effect;
+        let Effect { key, cells, .. } = effect;
         for value in key.iter_mut().chain(cells.iter_mut().map(|(_, value)| value)) {
             let is_repeat = earlier.next() == Some(value) && may_repeat(value);
             let tag = if matches!(value, Value::Text(_)) { LONG_TEXT } else { BLOB };
@@ -107,7 +114,8 @@ impl EffectWriter {
             }
         }
         drop(earlier);
-        self.previous = Some(effect);
+        std::mem::swap(&mut self.previous, effect);
+        self.started = true;
     }
 }
 

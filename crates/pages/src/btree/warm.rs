@@ -26,22 +26,34 @@ pub(crate) struct Guesses {
     /// Each key of the last window, as its hash.
     hashes: [u32; WINDOW],
     warmed: [Guess; WINDOW],
+    /// The last search's hash and its place in `last`, and where in the window to keep the next.
+    latest: (u32, usize),
+    next: usize,
 }
 
 impl Default for Guesses {
     fn default() -> Self {
-        Self { last: Box::new([[UNKNOWN; _]; _]), hashes: [0; _], warmed: [[UNKNOWN; _]; _] }
+        let (last, warmed) = (Box::new([[UNKNOWN; _]; _]), [[UNKNOWN; _]; _]);
+        Self { last, hashes: [0; _], warmed, latest: (0, 0), next: 0 }
     }
 }
 
 impl Guesses {
     /// The search should leave there the cells that it took.
     pub(super) fn of(&mut self, tree: &Tree, key: &[ValueRef<'_>]) -> &mut Guess {
-        let (hash, last) = (hash(tree, key), &mut self.last[tree.root as usize % 61]);
+        self.latest = (hash(tree, key), tree.root as usize % 61);
+        let (hash, last) = (self.latest.0, &mut self.last[self.latest.1]);
         if let Some(at) = self.hashes.iter().position(|it| *it == hash) {
             *last = self.warmed[at];
         }
         last
+    }
+
+    /// Puts the key of the last search into the window, with the way that it went.
+    pub fn keep_latest(&mut self) {
+        (self.hashes[self.next], self.warmed[self.next]) =
+            (self.latest.0, self.last[self.latest.1]);
+        self.next = (self.next + 1) % WINDOW;
     }
 
     /// Takes a [`WINDOW`] of keys down their trees a level at a time, so that their cache misses overlap.

@@ -3,7 +3,6 @@
 use meshrow_core::ids::HlcTimestamp;
 
 use super::{Database, Local};
-use crate::keyed::Run;
 use crate::{Error, Limits, Request, Result};
 
 impl Database {
@@ -20,15 +19,13 @@ impl Database {
         let Some(planned) = self.keyed.plan(request, &self.schema).filter(|_| !is_passing) else {
             return Ok(None);
         };
-        self.capture.start(*limits, self.dir.clone(), None);
-        self.capture.hold_to(request.caller());
-        let run = Run::new(&mut self.keyed, &mut self.replica, &self.conn, &self.capture);
-        let (results, captured) = (run.statements(&planned), self.capture.finish());
-        let Some((results, local)) = results?.zip(captured.ok()) else { return Ok(None) };
+        let tables = (&mut self.replica, &self.conn);
+        let ran = self.keyed.run(&planned, tables, (limits, request.caller()), &self.dir)?;
+        let Some(local) = ran else { return Ok(None) };
         request.caller().charge(local.row_count, request.paid()).map_err(Error::Client)?;
         self.run_by_key += 1;
         let (alone_since, locks) = (request.alone_since(), request.locks().to_vec());
-        self.adopt_local(Local { results, alone_since, locks, ..local }, stamp).map(Some)
+        self.adopt_local(Local { alone_since, locks, ..local }, stamp).map(Some)
     }
 
     /// How many of clients' transactions have run without SQLite's engine.

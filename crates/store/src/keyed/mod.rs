@@ -11,13 +11,14 @@ mod run;
 use std::borrow::Cow;
 use std::sync::Arc;
 
+use bumpalo::Bump;
 use foldhash::HashMap;
-use meshrow_api::{Params, Statement};
+use meshrow_api::Statement;
 use meshrow_core::rows::TableId;
 
 use self::parse::Plan;
 use self::rules::Rules;
-pub(crate) use self::run::Run;
+use crate::capture::Spare;
 use crate::{Request, Schema};
 
 /// A larger transaction gains little, and needs SQLite's limits on time and memory.
@@ -36,6 +37,9 @@ pub(crate) struct Keyed {
     tables: HashMap<TableId, Rules>,
     /// The new texts of the last request.
     unknown: Vec<String>,
+    /// Memory that serves one transaction after another.
+    arena: Bump,
+    spare: Spare,
 }
 
 /// A statement with its plan.
@@ -61,7 +65,7 @@ impl Keyed {
                 }
             };
             // One without parameters carries its data inline, and does not come again.
-            if !matches!(&statement.params, Params::Positional(values) if !values.is_empty()) {
+            if statement.params.is_empty() {
                 return None;
             }
             room = room.checked_sub(statement.size())?;

@@ -1,12 +1,16 @@
 //! Reads the few forms of statement that need no engine. SQLite has accepted the text already.
 //!
 //! ```text
-//! INSERT INTO t [(c, …)] VALUES (x, …), … [ON CONFLICT [(c, …)] DO NOTHING | DO UPDATE SET c = x, …]
-//! UPDATE t SET c = x, … WHERE k = x AND …
-//! DELETE FROM t WHERE k = x AND …
-//! x: a parameter, a literal, a column, excluded.c, x + x, x - x, or (SELECT c FROM u WHERE k = x AND …)
+//! INSERT [OR REPLACE | OR IGNORE] INTO t [(c, …)] VALUES (x, …), …
+//!     [ON CONFLICT [(c, …)] DO NOTHING | DO UPDATE SET c = x, … [WHERE test AND …]]
+//! UPDATE t SET c = x, … WHERE k = x AND … [AND test …]
+//! DELETE FROM t WHERE k = x AND … [AND test …]
+//! test: a column or excluded.c, then one of = <> < <= > >=, and then x
+//! x: a parameter, a literal, a column, excluded.c, x + x, x - x, (x), CAST(x AS BLOB), a call of one of
+//!    PostgreSQL's functions, or (SELECT c FROM u WHERE k = x AND …)
 //! ```
 
+use std::cmp::Ordering::{self, Equal, Greater, Less};
 use std::collections::hash_map::Entry;
 use std::sync::Arc;
 
@@ -14,31 +18,55 @@ use foldhash::HashMap;
 use meshrow_core::rows::{TableId, Value};
 use meshrow_schema::Catalog;
 use meshrow_schema::lexer::{Kind, Token, starts_with, tokenize};
+use meshrow_values::Scalar;
 
 use super::rules::{Rules, literal};
 use crate::layout::Layout;
-use crate::sandbox::Facts;
 
 /// Bare, these are not names, or not always.
 const WORDS: &[&str] =
     &["NULL", "TRUE", "FALSE", "CURRENT_DATE", "CURRENT_TIME", "CURRENT_TIMESTAMP"];
 
+const SIGNS: &[(&str, &[Ordering])] = &[
+    ("=", &[Equal]),
+    ("==", &[Equal]),
+    ("<>", &[Less, Greater]),
+    ("!=", &[Less, Greater]),
+    ("<", &[Less]),
+    ("<=", &[Less, Equal]),
+    (">", &[Greater]),
+    (">=", &[Greater, Equal]),
+];
+/// No statement with more is planned, which bounds the depth of its terms.
+const MAX_NESTING: usize = 32;
+
 /// Columns are given by their positions in their table's layout.
 pub(crate) struct Plan {
     pub(super) table: Arc<Layout>,
-    pub(super) parameters: usize,
+    /// The name of each, unless it is a question mark.
+    pub(super) parameters: Vec<Option<String>>,
     pub(super) verb: Verb,
-    /// For each row that it finds.
+    /// What a row that it finds must pass, and what that row then gets.
+    pub(super) tests: Vec<Test>,
     pub(super) sets: Vec<(usize, Term)>,
-    pub(super) facts: Facts,
+    /// For each column, whether it is among those.
+    pub(super) assigned: Vec<bool>,
 }
 
 pub(super) enum Verb {
-    /// Whole rows, and whether it is an upsert.
-    Insert(Vec<Vec<Term>>, bool),
+    /// Whole rows.
+    Insert(Vec<Vec<Term>>, OnConflict),
     /// Both have the first parts of a key.
     Update(Vec<Term>),
     Delete(Vec<Term>),
+}
+
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum OnConflict {
+    Fail,
+    Replace,
+    /// With no assignments, it does nothing.
+    Update,
 }
 
 #[derive(Clone)]
@@ -49,16 +77,38 @@ pub(super) enum Term {
     Excluded(usize),
     /// With the sign of the second.
     Sum(Box<[Term; 2]>, i64),
+    AsBlob(Box<Term>),
+    Call(Scalar, Vec<Term>),
     /// A column of the row with a whole key.
     Lookup(Arc<Layout>, Vec<Term>, usize),
+}
+
+pub(super) struct Test {
+    pub sides: [Term; 2],
+    /// It holds if the first side compares with the second in one of these ways.
+    pub orders: &'static [Ordering],
+}
+
+impl Term {
+    /// Whether it or a part of it is as `is_wanted` asks.
+    pub fn has(&self, is_wanted: fn(&Self) -> bool) -> bool {
+        let parts = match self {
+            Self::Sum(parts, _) => &parts[..],
+            Self::AsBlob(part) => std::slice::from_ref(&**part),
+            Self::Call(_, parts) | Self::Lookup(_, parts, _) => parts,
+            _ => &[],
+        };
+        is_wanted(self) || parts.iter().any(|part| part.has(is_wanted))
+    }
 }
 
 struct Parser<'a> {
     catalog: &'a Catalog,
     tables: &'a mut HashMap<TableId, Rules>,
     rest: &'a [Token<'a>],
-    parameters: usize,
+    parameters: Vec<Option<String>>,
     target: Option<TableId>,
+    nesting: usize,
 }
 
 pub(super) fn plan(
@@ -66,30 +116,38 @@ pub(super) fn plan(
     tables: &mut HashMap<TableId, Rules>,
     sql: &str,
 ) -> Option<Plan> {
-    let tokens = tokenize(sql);
-    let mut parser = Parser { catalog, tables, rest: &tokens, parameters: 0, target: None };
-    let (table, verb, sets) = parser.statement()?;
-    let mut facts = Facts::default();
-    facts.assigns = sets.iter().map(|(at, _)| table.columns[*at].name.clone()).collect();
+    let (tokens, parameters) = (tokenize(sql), Vec::new());
+    let mut parser =
+        Parser { catalog, tables, rest: &tokens, parameters, target: None, nesting: 0 };
+    let (table, verb, sets, tests) = parser.statement()?;
+    let assigned = (0..table.columns.len()).map(|at| sets.iter().any(|it| it.0 == at)).collect();
     let is_all = parser.rest.iter().all(|token| token.is(";"));
-    is_all.then_some(Plan { table, parameters: parser.parameters, verb, sets, facts })
+    is_all.then_some(Plan { table, parameters: parser.parameters, verb, tests, sets, assigned })
 }
 
 type Sets = Vec<(usize, Term)>;
+type Parts = (Arc<Layout>, Verb, Sets, Vec<Test>);
 
 impl Parser<'_> {
-    fn statement(&mut self) -> Option<(Arc<Layout>, Verb, Sets)> {
-        if self.take(&["INSERT", "INTO"]).is_some() {
-            return self.insert();
+    fn statement(&mut self) -> Option<Parts> {
+        for (words, on_conflict) in [
+            (&["INSERT", "INTO"][..], OnConflict::Fail),
+            (&["INSERT", "OR", "IGNORE", "INTO"], OnConflict::Update),
+            (&["INSERT", "OR", "REPLACE", "INTO"], OnConflict::Replace),
+            (&["REPLACE", "INTO"], OnConflict::Replace),
+        ] {
+            if self.take(words).is_some() {
+                return self.insert(on_conflict);
+            }
         }
         let deletes = self.take(&["DELETE", "FROM"]).is_some();
         let table = if deletes { self.table()? } else { self.take(&["UPDATE"])?.table()? };
         let sets = if deletes { Vec::new() } else { self.sets(&table)? };
-        let key = self.key(&table)?;
-        Some((table, if deletes { Verb::Delete(key) } else { Verb::Update(key) }, sets))
+        let (key, tests) = self.key(&table)?;
+        Some((table, if deletes { Verb::Delete(key) } else { Verb::Update(key) }, sets, tests))
     }
 
-    fn insert(&mut self) -> Option<(Arc<Layout>, Verb, Sets)> {
+    fn insert(&mut self, mut on_conflict: OnConflict) -> Option<Parts> {
         let table = self.table()?;
         let listed = match self.rest.first()?.is("(") {
             true => self.enclosed(|it| it.column(&table))?,
@@ -117,15 +175,19 @@ impl Parser<'_> {
             given.for_each(|(at, term)| row[*at] = term);
             Some(row)
         })?;
-        let (is_upsert, mut sets) = (self.take(&["ON", "CONFLICT"]).is_some(), Vec::new());
-        // The key is the only constraint that it could name.
-        if is_upsert && self.rest.first()?.is("(") {
-            self.enclosed(|it| it.column(&table))?;
+        let (mut sets, mut tests) = Default::default();
+        if on_conflict == OnConflict::Fail && self.take(&["ON", "CONFLICT"]).is_some() {
+            on_conflict = OnConflict::Update;
+            // The key is the only constraint that it could name.
+            if self.rest.first()?.is("(") {
+                self.enclosed(|it| it.column(&table))?;
+            }
+            if self.take(&["DO", "NOTHING"]).is_none() {
+                sets = self.take(&["DO", "UPDATE"])?.sets(&table)?;
+                tests = self.take(&["WHERE"]).map_or(Some(Vec::new()), |it| it.tests(&table))?;
+            }
         }
-        if is_upsert && self.take(&["DO", "NOTHING"]).is_none() {
-            sets = self.take(&["DO", "UPDATE"])?.sets(&table)?;
-        }
-        Some((table, Verb::Insert(rows, is_upsert), sets))
+        Some((table, Verb::Insert(rows, on_conflict), sets, tests))
     }
 
     fn sets(&mut self, table: &Layout) -> Option<Sets> {
@@ -135,17 +197,38 @@ impl Parser<'_> {
         })
     }
 
-    /// A `WHERE` clause that gives the first parts of the key, and nothing else.
-    fn key(&mut self, table: &Layout) -> Option<Vec<Term>> {
-        let given = self.take(&["WHERE"])?.list("AND", |it| {
-            let (at, term) = (it.column(table)?, it.take(&["="])?.term(None)?);
-            // Otherwise SQLite might convert the key, and not the value.
-            let is_alike = !matches!(&term, Term::Lookup(other, _, column)
-                if other.columns[*column].affinity != table.columns[at].affinity);
-            is_alike.then_some((at, term))
-        })?;
+    /// A `WHERE` clause that gives the first parts of the key, and its tests of other columns.
+    fn key(&mut self, table: &Layout) -> Option<(Vec<Term>, Vec<Test>)> {
+        let (mut given, mut others) = (Vec::new(), Vec::new());
+        for test in self.take(&["WHERE"])?.tests(table)? {
+            match test.sides {
+                [Term::Column(at), term] if table.columns[at].in_key => {
+                    // Otherwise SQLite might convert the key, and not the value.
+                    let is_alike = !matches!(&term, Term::Lookup(other, _, column)
+                        if other.columns[*column].affinity != table.columns[at].affinity);
+                    let reads_row = term.has(|it| matches!(it, Term::Column(_)));
+                    (test.orders == [Equal] && is_alike && !reads_row).then_some(())?;
+                    given.push((at, term));
+                }
+                sides => others.push(Test { sides, orders: test.orders }),
+            }
+        }
         let term_for = |position| given.iter().find(|it| it.0 == position).map(|it| it.1.clone());
-        table.key.get(..given.len())?.iter().map(|part| term_for(part.position)).collect()
+        let parts = table.key.get(..given.len()).filter(|parts| !parts.is_empty())?;
+        Some((parts.iter().map(|part| term_for(part.position)).collect::<Option<_>>()?, others))
+    }
+
+    fn tests(&mut self, table: &Layout) -> Option<Vec<Test>> {
+        let lists = self.list("AND", |it| {
+            if it.rest.first()?.is("(") {
+                return it.within(|it| it.tests(table));
+            }
+            let left = it.column_of_either_row(table)?;
+            let sign = it.rest.split_off_first()?;
+            let (_, orders) = SIGNS.iter().find(|(text, _)| sign.is(text))?;
+            Some(vec![Test { sides: [left, it.term(Some(table))?], orders }])
+        })?;
+        Some(lists.into_iter().flatten().collect())
     }
 
     /// It may read the columns of `row`'s table.
@@ -161,25 +244,55 @@ impl Parser<'_> {
     fn operand(&mut self, row: Option<&Layout>) -> Option<Term> {
         let token = *self.rest.first()?;
         if token.kind == Kind::Parameter {
-            let digits = token.text.strip_prefix('?')?;
-            let number =
-                if digits.is_empty() { self.parameters + 1 } else { digits.parse().ok()? };
-            (self.parameters, self.rest) = (self.parameters.max(number), &self.rest[1..]);
-            return number.checked_sub(1).map(Term::Parameter);
+            return self.take(&[token.text])?.parameter(token.text).map(Term::Parameter);
         }
         if let Some(value) = literal(&token) {
             return self.take(&[token.text]).map(|_| Term::Literal(value));
         }
-        if self.take(&["excluded", "."]).is_some() {
-            return self.column(row?).map(Term::Excluded);
+        if token.is("(") {
+            return self.within(|it| match it.take(&["SELECT"]) {
+                Some(it) => it.lookup(),
+                None => it.term(row),
+            });
         }
-        if self.take(&["(", "SELECT"]).is_none() {
-            return self.column(row?).map(Term::Column);
+        if token.kind != Kind::Word || !self.rest.get(1).is_some_and(|next| next.is("(")) {
+            return self.column_of_either_row(row?);
         }
+        self.take(&[token.text])?.within(|it| {
+            let mut arguments = it.list(",", |it| it.term(row))?;
+            if token.is("CAST") && it.take(&["AS", "BLOB"]).is_some() {
+                return arguments.pop().map(|it| Term::AsBlob(it.into()));
+            }
+            Scalar::named(token.text, arguments.len()).map(|it| Term::Call(it, arguments))
+        })
+    }
+
+    /// Numbers it as SQLite does, but from 0.
+    fn parameter(&mut self, text: &str) -> Option<usize> {
+        let (count, name) = (self.parameters.len(), Some(text.to_owned()));
+        let at = match text.strip_prefix('?') {
+            Some("") => count,
+            Some(digits) => digits.parse::<u16>().ok()?.checked_sub(1)?.into(),
+            None => self.parameters.iter().position(|it| *it == name).unwrap_or(count),
+        };
+        self.parameters.resize(count.max(at + 1), name.filter(|_| !text.starts_with('?')));
+        Some(at)
+    }
+
+    fn lookup(&mut self) -> Option<Term> {
         let (name, table) = (self.name()?, self.take(&["FROM"])?.table()?);
         let column = table.columns.iter().position(|it| it.name.eq_ignore_ascii_case(&name))?;
-        let key = self.key(&table).filter(|key| key.len() == table.key.len())?;
-        self.take(&[")"]).map(|_| Term::Lookup(table, key, column))
+        let (key, tests) = self.key(&table)?;
+        let reads_outer_row = key.iter().any(|it| it.has(|it| matches!(it, Term::Excluded(_))));
+        (key.len() == table.key.len() && tests.is_empty() && !reads_outer_row)
+            .then_some(Term::Lookup(table, key, column))
+    }
+
+    fn column_of_either_row(&mut self, table: &Layout) -> Option<Term> {
+        match self.take(&["excluded", "."]) {
+            Some(it) => it.column(table).map(Term::Excluded),
+            None => self.column(table).map(Term::Column),
+        }
     }
 
     fn table(&mut self) -> Option<Arc<Layout>> {
@@ -211,8 +324,15 @@ impl Parser<'_> {
     }
 
     fn enclosed<T>(&mut self, item: impl Fn(&mut Self) -> Option<T>) -> Option<Vec<T>> {
-        let items = self.take(&["("])?.list(",", item)?;
-        self.take(&[")"]).map(|_| items)
+        self.within(|it| it.list(",", item))
+    }
+
+    /// Reads what is in parentheses.
+    fn within<T>(&mut self, read: impl FnOnce(&mut Self) -> Option<T>) -> Option<T> {
+        self.nesting = Some(self.nesting + 1).filter(|it| *it <= MAX_NESTING)?;
+        let inner = read(self.take(&["("])?)?;
+        self.nesting -= 1;
+        self.take(&[")"]).map(|_| inner)
     }
 
     fn list<T>(&mut self, between: &str, item: impl Fn(&mut Self) -> Option<T>) -> Option<Vec<T>> {

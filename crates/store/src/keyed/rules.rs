@@ -9,8 +9,11 @@ use meshrow_schema::lexer::{Kind, Token, closing, tokenize};
 use meshrow_schema::{Affinity, Catalog, Table, quote};
 use rusqlite::Connection;
 use rusqlite::limits::Limit;
+use rusqlite::types::ValueRef;
 
+use crate::cells::borrowed;
 use crate::layout::Layout;
+use crate::owned;
 use crate::prepared::Prepared;
 
 /// Nothing can stop a function call, so the copy of a table takes no longer row.
@@ -24,6 +27,8 @@ pub(super) struct Rules {
     pub layout: Arc<Layout>,
     /// Whether `=` finds the same keys equal as the table does.
     pub has_plain_key: bool,
+    /// Whether any column, or the key, may name a collation.
+    pub collates: bool,
     /// Both are positions in the layout.
     not_null: Vec<usize>,
     /// The columns that a constraint, a generated column or an index's expression reads.
@@ -61,6 +66,7 @@ impl Rules {
         let copy = (table.strict || !read.is_empty()).then(|| Copy::new(table, &layout, &indexes));
         Some(Self {
             has_plain_key: !collates_key(table, &tokens)?,
+            collates: tokens.iter().any(|it| it.is("COLLATE")),
             not_null: positions(&|name| table.column(name).is_none_or(|it| it.not_null)),
             judged: positions(&|name| table.strict || is_read(name)),
             copy: copy.transpose().ok()?,
@@ -70,26 +76,26 @@ impl Rules {
     }
 
     /// Whether SQLite would surely store this row.
-    pub fn allow(&mut self, row: &[Value]) -> bool {
-        if self.not_null.iter().any(|at| row[*at] == Value::Null) {
+    pub fn allow(&mut self, row: &[ValueRef<'_>]) -> bool {
+        if self.not_null.iter().any(|at| row[*at] == ValueRef::Null) {
             return false;
         }
         let Some(copy) = &mut self.copy else { return true };
-        let judged = || self.judged.iter().map(|at| &row[*at]);
-        let is_short = judged().all(|value| value.as_ref().identity().2.len() <= REMEMBERED.1);
-        let hash =
-            |seed, value: &Value| FixedState::with_seed(seed).hash_one(value.as_ref().identity());
+        let judged = || self.judged.iter().map(|at| borrowed(row[*at]).identity());
+        let is_short = judged().all(|value| value.2.len() <= REMEMBERED.1);
+        let hash = |seed, value| FixedState::with_seed(seed).hash_one(value);
         let place =
             is_short.then(|| &mut self.passed[judged().fold(0, hash) as usize % REMEMBERED.0]);
-        if matches!(&place, Some(Some(passed)) if judged().eq(passed)) {
+        if let Some(Some(passed)) = &place
+            && judged().eq(passed.iter().map(|it| it.as_ref().identity()))
+        {
             return true;
         }
         let is_allowed = copy.clear.execute([]).is_ok()
-            && matches!(copy.insert.execute(row.iter().map(Value::as_ref)), Ok(1));
-        place
-            .filter(|_| is_allowed)
-            .into_iter()
-            .for_each(|it| *it = Some(judged().cloned().collect()));
+            && matches!(copy.insert.execute(row.iter().copied().map(borrowed)), Ok(1));
+        if let Some(place) = place.filter(|_| is_allowed) {
+            *place = Some(self.judged.iter().map(|at| owned(row[*at])).collect());
+        }
         is_allowed
     }
 }
@@ -132,25 +138,24 @@ fn collates_key(table: &Table, tokens: &[Token]) -> Option<bool> {
 }
 
 /// The value as a column with this affinity stores it, if that is plain to see.
-pub(super) fn stored(value: Value, affinity: Affinity) -> Option<Value> {
+pub(super) fn stored(value: ValueRef<'_>, affinity: Affinity) -> Option<ValueRef<'_>> {
     let is_kept = match (&value, affinity) {
-        (Value::Integer(number), Affinity::Real) => {
-            return (number.unsigned_abs() < EXACT).then_some(Value::Real(*number as f64));
+        (ValueRef::Integer(number), Affinity::Real) => {
+            return (number.unsigned_abs() < EXACT).then_some(ValueRef::Real(*number as f64));
         }
-        (Value::Null | Value::Blob(_), _) | (Value::Text(_), Affinity::Text | Affinity::None) => {
-            true
-        }
-        (Value::Integer(_) | Value::Real(_), Affinity::Text) => false,
-        (Value::Integer(_), _) => true,
-        (Value::Real(real), Affinity::Numeric) => real.is_finite() && real.fract() != 0.0,
-        (Value::Real(real), _) => real.is_finite() && real.to_bits() != (-0.0_f64).to_bits(),
-        (Value::Text(text), _) => is_no_number(text),
+        (ValueRef::Null | ValueRef::Blob(_), _)
+        | (ValueRef::Text(_), Affinity::Text | Affinity::None) => true,
+        (ValueRef::Integer(_) | ValueRef::Real(_), Affinity::Text) => false,
+        (ValueRef::Integer(_), _) => true,
+        (ValueRef::Real(real), Affinity::Numeric) => real.is_finite() && real.fract() != 0.0,
+        (ValueRef::Real(real), _) => real.is_finite() && real.to_bits() != (-0.0_f64).to_bits(),
+        (ValueRef::Text(text), _) => is_no_number(text),
     };
     is_kept.then_some(value)
 }
 
 /// It holds for words, times, dates and UUIDs.
-fn is_no_number(text: &[u8]) -> bool {
+pub(super) fn is_no_number(text: &[u8]) -> bool {
     let is_foreign = |byte: &u8| *byte == b':' || byte.is_ascii_alphabetic() && byte | 32 != b'e';
     let has_inner_dash = |pair: &[u8]| pair[0].is_ascii_digit() && pair[1] == b'-';
     !text.contains(&0) && (text.iter().any(is_foreign) || text.windows(2).any(has_inner_dash))

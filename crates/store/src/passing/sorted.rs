@@ -47,7 +47,7 @@ pub(super) fn sort(local: &mut Local, layouts: &[Arc<Layout>], dir: &Path) -> Re
     let mut writer = EffectWriter::default();
     while let Some((_, alone)) = sorted.next()? {
         if let Some((effect, _)) = EffectReader::new(alone).read_with_body()? {
-            out.add_effect(&mut writer, std::mem::take(effect))?;
+            out.add_effect(&mut writer, effect)?;
         }
     }
     local.rows = out.finish()?;

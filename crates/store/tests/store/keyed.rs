@@ -1,7 +1,7 @@
 //! Statements by key must do just what SQLite does with them.
 
 use fastrand::Rng;
-use meshrow_api::{Statement, Value};
+use meshrow_api::{Params, Statement, Value};
 use meshrow_core::rows::decode;
 use meshrow_store::{Limits, Local, OldRows, Request, Result};
 
@@ -46,6 +46,24 @@ const STATEMENTS: &[&str] = &[
     "DELETE FROM T WHERE j = ? AND k = ?",
     "DELETE FROM T WHERE j = (SELECT a FROM U WHERE j = ? AND k = ?)",
     "DELETE FROM T WHERE j = ? AND a = ?",
+    "DELETE FROM T WHERE ((j = ?) AND (k = ?)) AND b <> ?",
+    "DELETE FROM T WHERE j = k AND k = ?",
+    "DELETE FROM T WHERE j = ? AND k > ?",
+    "DELETE FROM T WHERE j = ? AND a >= pg_upper(?)",
+    "REPLACE INTO T VALUES (?, ?, ?, ?)",
+    "INSERT OR REPLACE INTO T (j, k, b) VALUES (?, ?, CAST(? AS BLOB)), (?, 0, 1)",
+    "INSERT OR IGNORE INTO T VALUES (?, ?, ?, ?)",
+    "INSERT OR IGNORE INTO T VALUES (?, ?, ?, 1) ON CONFLICT DO UPDATE SET b = 2",
+    "INSERT INTO T VALUES (?, ?, ?, ?) ON CONFLICT DO UPDATE SET a = excluded.a WHERE excluded.a > T.a",
+    "INSERT INTO T VALUES (?, ?, 1, 1) ON CONFLICT DO UPDATE SET a = pg_upper(?) WHERE b <= pg_lower(?)",
+    "UPDATE T SET a = ? WHERE j = ? AND k = ? AND a = ?",
+    "UPDATE T SET a = ? WHERE j = ? AND a < b AND b != ?",
+    "UPDATE T SET a = 2 WHERE j = ? AND b = (SELECT b FROM U WHERE j = ? AND k = 0)",
+    "UPDATE T SET a = pg_arithmetic(T.a, '+', ?, 20) WHERE (T.j = ?)",
+    "UPDATE T SET a = pg_arithmetic(?, '/', ?, 23), b = (?) WHERE j = pg_lower(?) AND k = ?",
+    "UPDATE T SET b = pg_cast_any(?, 701, 'UTC') WHERE j = ? AND k = (? - (1 - ?))",
+    "UPDATE T SET a = :a, b = @b WHERE j = :j AND k = :a",
+    "UPDATE T SET a = ?2, b = :b WHERE j = :j AND k = ?3",
 ];
 
 fn schema(rng: &mut Rng) -> String {
@@ -88,7 +106,12 @@ fn statement(rng: &mut Rng) -> Statement {
         [" T ", " T.", "\"T\""].iter().fold(sql.replace(" U ", &format!(" {u} ")), |sql, it| {
             sql.replace(it, &it.replace('T', t))
         });
-    let count = sql.matches('?').count() + usize::from(rng.u8(..) == 0);
+    if sql.contains(":a") && rng.bool() {
+        let names = [":a", "b", "j"].into_iter().skip(usize::from(rng.u8(..32) == 0));
+        let params = Params::Named(names.map(|name| (name.into(), value(rng))).collect());
+        return Statement { sql, params };
+    }
+    let count = sql.matches(['?', ':']).count() + usize::from(rng.u8(..) == 0);
     Statement::new(sql, Vec::from_iter((0..count).map(|_| value(rng))))
 }
 

@@ -2,12 +2,14 @@
 
 use std::collections::BTreeMap;
 use std::fmt;
+use std::marker::PhantomData;
 
 use serde::de::value::MapAccessDeserializer;
 use serde::de::{self, IgnoredAny, MapAccess, SeqAccess, Visitor};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use crate::Value;
+use crate::value::InText;
 
 /// SQLite's own limit.
 const MAX_PARAMETERS: usize = 32_766;
@@ -82,13 +84,33 @@ impl Serialize for Statement {
 
 impl<'de> Deserialize<'de> for Statement {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
-        deserializer.deserialize_any(StatementVisitor)
+        deserializer.deserialize_any(StatementVisitor::<Value>(PhantomData))
+    }
+}
+
+/// Reads a statement more quickly, but only from a string or a slice of JSON.
+pub struct StatementInText(pub Statement);
+
+impl<'de> Deserialize<'de> for StatementInText {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        deserializer.deserialize_any(StatementVisitor::<InText>(PhantomData)).map(Self)
     }
 }
 
 impl<'de> Deserialize<'de> for Params {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
-        deserializer.deserialize_any(ParamsVisitor)
+        ParamsOf::<Value>::deserialize(deserializer).map(|it| it.0)
+    }
+}
+
+/// Parameters whose values are read as `V`.
+struct ParamsOf<V>(Params, PhantomData<V>);
+
+impl<'de, V: Deserialize<'de> + Into<Value>> Deserialize<'de> for ParamsOf<V> {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        deserializer
+            .deserialize_any(ParamsVisitor::<V>(PhantomData))
+            .map(|it| Self(it, PhantomData))
     }
 }
 
@@ -101,9 +123,9 @@ struct Verbose {
     named_params: Option<Params>,
 }
 
-struct StatementVisitor;
+struct StatementVisitor<V>(PhantomData<V>);
 
-impl<'de> Visitor<'de> for StatementVisitor {
+impl<'de, V: Deserialize<'de> + Into<Value>> Visitor<'de> for StatementVisitor<V> {
     type Value = Statement;
 
     fn expecting(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
@@ -116,7 +138,8 @@ impl<'de> Visitor<'de> for StatementVisitor {
 
     fn visit_seq<A: SeqAccess<'de>>(self, mut seq: A) -> Result<Statement, A::Error> {
         let sql = seq.next_element()?.ok_or_else(|| de::Error::invalid_length(0, &self))?;
-        let params = seq.next_element::<Option<Params>>()?.flatten().unwrap_or_default();
+        let params = seq.next_element::<Option<ParamsOf<V>>>()?.flatten();
+        let params = params.map(|it| it.0).unwrap_or_default();
         if seq.next_element::<IgnoredAny>()?.is_some() {
             return Err(de::Error::custom(r#"parameters go in one array: ["sql", [a, b]]"#));
         }
@@ -135,9 +158,9 @@ impl<'de> Visitor<'de> for StatementVisitor {
     }
 }
 
-struct ParamsVisitor;
+struct ParamsVisitor<V>(PhantomData<V>);
 
-impl<'de> Visitor<'de> for ParamsVisitor {
+impl<'de, V: Deserialize<'de> + Into<Value>> Visitor<'de> for ParamsVisitor<V> {
     type Value = Params;
 
     fn expecting(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
@@ -146,8 +169,8 @@ impl<'de> Visitor<'de> for ParamsVisitor {
 
     fn visit_seq<A: SeqAccess<'de>>(self, mut seq: A) -> Result<Params, A::Error> {
         let mut values = Vec::new();
-        while let Some(value) = seq.next_element()? {
-            values.push(value);
+        while let Some(value) = seq.next_element::<V>()? {
+            values.push(value.into());
             check_count(values.len())?;
         }
         Ok(Params::Positional(values))
@@ -155,8 +178,8 @@ impl<'de> Visitor<'de> for ParamsVisitor {
 
     fn visit_map<A: MapAccess<'de>>(self, mut map: A) -> Result<Params, A::Error> {
         let mut values = BTreeMap::new();
-        while let Some((name, value)) = map.next_entry()? {
-            values.insert(name, value);
+        while let Some((name, value)) = map.next_entry::<_, V>()? {
+            values.insert(name, value.into());
             check_count(values.len())?;
         }
         Ok(Params::Named(values))
@@ -176,7 +199,10 @@ mod tests {
     use super::*;
 
     fn read(json: &str) -> Result<Statement, String> {
-        serde_json::from_str(json).map_err(|error| error.to_string())
+        let statement = serde_json::from_str(json).map_err(|error| error.to_string());
+        let quick = serde_json::from_str::<StatementInText>(json);
+        assert_eq!(quick.map(|it| it.0).map_err(|error| error.to_string()), statement);
+        statement
     }
 
     #[test]

@@ -169,6 +169,22 @@ impl<'de> Deserialize<'de> for Value {
     }
 }
 
+/// Reads a value with no copy of its JSON, which takes a parser that has the whole text.
+pub(crate) struct InText(Value);
+
+impl From<InText> for Value {
+    fn from(value: InText) -> Self {
+        value.0
+    }
+}
+
+impl<'de> Deserialize<'de> for InText {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        let json = <&RawValue>::deserialize(deserializer)?;
+        Value::from_json(json.get()).map(Self).map_err(D::Error::custom)
+    }
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;

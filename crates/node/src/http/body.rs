@@ -6,7 +6,7 @@ use std::time::Duration;
 use axum::body::{Body, HttpBody};
 use bytes::Bytes;
 use http_body_util::BodyExt;
-use meshrow_api::{ApiError, Code, Statement};
+use meshrow_api::{ApiError, Code, Statement, StatementInText};
 use meshrow_store::budget::{self, Reservation};
 use serde::de::{self, Deserialize, Deserializer as _, SeqAccess, Visitor};
 use serde_json::Deserializer;
@@ -42,7 +42,10 @@ pub(super) async fn statements(
     limit: usize,
 ) -> Result<(Vec<Statement>, Reservation), ApiError> {
     read_with(body, limit, |json| {
-        let (mut parser, mut shortage) = (Deserializer::from_slice(json), None);
+        // The parser would check each string by itself.
+        let json =
+            str::from_utf8(json).map_err(|error| malformed("an array of statements", error))?;
+        let (mut parser, mut shortage) = (Deserializer::from_str(json), None);
         let statements = parser.deserialize_seq(Statements(&mut shortage));
         let statements = statements.and_then(|it| parser.end().map(|()| it));
         let statements = statements
@@ -113,7 +116,7 @@ impl<'de> Visitor<'de> for Statements<'_> {
 
     fn visit_seq<A: SeqAccess<'de>>(self, mut seq: A) -> Result<Self::Value, A::Error> {
         let (mut statements, mut size) = (Vec::new(), 0);
-        while let Some(statement) = seq.next_element::<Statement>()? {
+        while let Some(StatementInText(statement)) = seq.next_element()? {
             size += statement.size();
             statements.push(statement);
             if let Err(error) = budget::check_rest(size + RESULT_BYTES * statements.len(), size) {
@@ -143,6 +146,6 @@ pub(super) fn linger(mut body: Body, kept: impl Send + 'static) {
     }));
 }
 
-fn malformed(expected: &str, error: serde_json::Error) -> ApiError {
+fn malformed(expected: &str, error: impl fmt::Display) -> ApiError {
     ApiError::new(Code::BadRequest, format!("the body must be {expected} in JSON: {error}"))
 }

@@ -11,6 +11,8 @@ use crate::Caller;
 use crate::node::{aside_if, is_large};
 
 pub(super) const NDJSON: &str = "application/x-ndjson";
+/// Most replies to writes are shorter.
+const USUAL_BYTES: usize = 1 << 10;
 
 /// What a route returns.
 pub(super) type Reply = Result<Response, Failure>;
@@ -37,7 +39,8 @@ pub(super) fn with_type(content_type: &'static str, body: impl Into<Body>) -> Re
 }
 
 pub(super) fn json(body: &impl Serialize) -> Response {
-    let mut bytes = serde_json::to_vec(body).expect("replies have only string keys");
+    let mut bytes = Vec::with_capacity(USUAL_BYTES);
+    serde_json::to_writer(&mut bytes, body).expect("replies have only string keys");
     bytes.push(b'\n');
     with_type("application/json", bytes)
 }

@@ -22,8 +22,10 @@ use std::time::{Duration, Instant};
 use std::{fs, thread};
 
 use clap::Parser;
+use meshrow_core::author::Author;
 use meshrow_core::control::{Control, MemberInfo};
 use meshrow_core::engine::Event;
+use meshrow_core::fleet_state::FleetState;
 use meshrow_core::ids::{MemberId, OriginId, TxnId};
 use meshrow_core::rows::{Effect, Op, Value, encode};
 use meshrow_core::txn::Txn;
@@ -48,6 +50,9 @@ struct Args {
     /// Microseconds between the peer's deliveries.
     #[arg(long, default_value_t = 2000)]
     tick: u64,
+    /// The workload comes from this many further members, and not from one.
+    #[arg(long, default_value_t = 0)]
+    members: u16,
     /// One-row writes of this node's own, each second.
     #[arg(long, default_value_t = 0)]
     own: u32,
@@ -75,17 +80,22 @@ fn main() {
     let host = Host::start(&args.dir, Options::default());
     admit_another_member(&host);
     let bulk = bulk_update(&host, second, args.bulk, args.scattered);
-    let (first, clock) = host.disk.with_fleet_state(|it| (it.version(peer) + 1, it.clock()));
+    let origins = if args.members == 0 { vec![peer] } else { start_members(&host, args.members) };
+    let mut state = host.disk.with_fleet_state(FleetState::clone);
+    let (clock, mut rng) = (state.clock(), fastrand::Rng::with_seed(args.seed));
     let data = traffic::dataset(args.rows);
     let writes = traffic::writes(&data, args.seed, args.rate);
     let tick_of = |due: Duration| {
         Duration::from_micros(args.tick) * (due.as_micros() as u64 / args.tick) as u32
     };
-    let txns: Vec<_> = (first..)
+    let txns: Vec<_> = (clock + 1..)
         .zip(writes.take_while(|txn| txn.due.as_secs() < args.seconds))
-        .map(|(version, txn)| {
-            let (id, time) = (TxnId { origin: peer, version }, clock + version);
-            (tick_of(txn.due), Txn::of_rows(id, time, Vec::new(), txn.rows))
+        .map(|(time, write)| {
+            let origin = origins[rng.usize(..origins.len())];
+            let id = TxnId { origin, version: state.version(origin) + 1 };
+            let txn = Txn::of_rows(id, time, Vec::new(), write.rows);
+            state.apply(&txn);
+            (tick_of(write.due), txn)
         })
         .collect();
 
@@ -110,8 +120,9 @@ fn main() {
                 panic!("the disk failed, or skipped a transaction")
             };
             let now = started.elapsed();
-            let peers = done.iter().filter(|txn| txn.id().origin == peer);
-            lags.extend(peers.map(|txn| now - txns[(txn.id().version - first) as usize].0));
+            let peers =
+                done.iter().filter(|txn| ![second, host.opened.origin].contains(&txn.id().origin));
+            lags.extend(peers.map(|txn| now - txns[(txn.stamp().time - clock - 1) as usize].0));
             commits += 1;
             if done.iter().any(|txn| txn.id().origin == second) {
                 println!("  {:.2?} for the bulk update", now - Duration::from_secs(args.bulk_at));
@@ -144,6 +155,36 @@ fn admit_another_member(host: &Host) {
     let member_info = MemberInfo { address: "127.0.0.1:2".parse().unwrap(), ..member_info("b") };
     host.author(Control::Join { member: MemberId(2), member_info });
     assert_eq!(host.disk.with_fleet_state(|fleet_state| fleet_state.members().count()), 2);
+}
+
+/// Gives their origins, each of which has written something.
+fn start_members(host: &Host, count: u16) -> Vec<OriginId> {
+    let (mut state, mut txns) = (host.disk.with_fleet_state(FleetState::clone), Vec::new());
+    let mut start = |number: u16| {
+        let (member, origin) = (MemberId(fastrand::u64(..)), OriginId(fastrand::u64(..)));
+        let address = ([127, 0, 0, 2], number).into();
+        let member_info = MemberInfo { address, ..member_info(&format!("n{number}")) };
+        let join = Control::Join { member, member_info: member_info.clone() };
+        let start = Control::Start { member, member_info };
+        for (by, draft) in [(host.opened.origin, join), (origin, start)] {
+            txns.extend(
+                Author::new(by).control(&state, 0, draft).inspect(|it| _ = state.apply(it)),
+            );
+        }
+        let gone =
+            encode([Effect::new(Table::Services as u32 + 1, Op::Delete, vec!["".into()], vec![])]);
+        let stamp = Author::new(origin).next_stamp(&state, 0).unwrap();
+        txns.push(Author::new(origin).rows(&state, stamp, &[], gone.into()));
+        state.apply(&txns[txns.len() - 1]);
+        origin
+    };
+    let origins = (1..=count).map(&mut start).collect();
+    let last = txns.last().cloned();
+    host.opened.run.apply(txns);
+    host.expect(|event| {
+        matches!(event, Event::Committed(it) if it.last() == last.as_ref()).then_some(())
+    });
+    origins
 }
 
 fn bulk_update(host: &Host, origin: OriginId, rows: u32, is_scattered: bool) -> Option<Txn> {

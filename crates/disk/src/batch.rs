@@ -10,7 +10,6 @@ use meshrow_core::control::Control;
 use meshrow_core::engine::Event;
 use meshrow_core::fleet_state::FleetState;
 use meshrow_core::ids::{HlcTimestamp, MemberId, OriginId};
-use meshrow_core::token::Position;
 use meshrow_core::txn::Txn;
 use meshrow_core::writer::{Committed, Failed, LARGE_BYTES, Schedule, Storage, run_batch};
 use meshrow_history::Entry;
@@ -26,7 +25,7 @@ use crate::replica::{Replica, carry_out, note_locks};
 use crate::replies;
 use crate::room::Room;
 use crate::shared::Shared;
-use crate::{Error, Written, fence};
+use crate::{Error, Found, Written, fence};
 
 /// A job that takes longer may have lost its core meanwhile.
 const SURELY_WORKING: Duration = Duration::from_micros(500);
@@ -56,7 +55,7 @@ pub struct Batch<'a> {
     together: Vec<u64>,
     /// What clients' writes have found of other origins since the last that came from one. Making
     /// it takes time in proportion to the fleet.
-    found: Option<Position>,
+    found: Option<Arc<Found>>,
     prepared: Option<Prepared>,
     /// Whether it has a transaction that no client of this node made.
     has_recorded: bool,
@@ -216,7 +215,7 @@ impl Storage for Batch<'_> {
     }
 
     fn commit(&mut self, txns: &[Txn]) -> Result<(), Error> {
-        self.shared.shown.add(txns);
+        self.shared.shown.add(txns, &self.replica.fleet_state);
         match self.prepared.take().inspect(|_| self.shared.stats.lock().prepared += 1) {
             Some(Prepared { ready, news, .. }) => self.replica.commit_prepared(ready, news),
             None => self.replica.commit(),
@@ -358,11 +357,11 @@ impl<'a> Batch<'a> {
         let found = match changed {
             true if terms.is_blind => None,
             true => {
-                let found =
-                    self.found.get_or_insert_with(|| fleet_state.position_without(self.origin));
-                (!found.is_sealed()).then(|| found.clone())
+                let make = || Found::new(fleet_state.position_without(self.origin));
+                let found = self.found.get_or_insert_with(make);
+                (!found.position.is_sealed()).then(|| found.clone())
             }
-            false => Some(fleet_state.position()),
+            false => Some(Found::new(fleet_state.position())),
         };
         let results = local.results;
         let mut written =

@@ -6,6 +6,7 @@
 //! `journal/damage.md` has the costs.
 
 use std::fs;
+use std::ops::Range;
 
 use bytes::{Buf, BufMut, Bytes};
 use meshrow_core::fleet_state::{FleetState, Verdict};
@@ -19,11 +20,19 @@ const CLEAR: &str = "DELETE FROM _meshrow_meta WHERE key > 'tail/' AND key < 'ta
 /// Where the previous release kept the tail, beside the SQLite file.
 const OLD_FILE: &str = "ledger-tail";
 
-/// The open batch's transactions.
-#[derive(Default)]
-pub struct FleetStateTail(Vec<u8>);
+/// Commits share an entry up to this size, since a new one changes a page of the table's index too.
+const SHARED_BYTES: usize = 800;
 
-/// `from` is where in the log the batch begins.
+#[derive(Default)]
+pub struct FleetStateTail {
+    /// The open batch's transactions.
+    batch: Vec<u8>,
+    /// The last entry, and the part of the log that it covers.
+    entry: Vec<u8>,
+    span: Range<Position>,
+}
+
+/// `from` is where in the log the entry begins.
 fn key(log_id: u64, from: Position) -> String {
     format!("tail/{log_id:016x}/{from:016x}")
 }
@@ -33,24 +42,31 @@ impl FleetStateTail {
     pub fn add(&mut self, txn: &Txn) {
         let [head, rows] = txn.encoded();
         let rows = &rows[..rows.len().min(1)];
-        self.0.put_u32_le((head.len() + rows.len()) as u32);
-        self.0.put_slice(head);
-        self.0.put_slice(rows);
+        self.batch.put_u32_le((head.len() + rows.len()) as u32);
+        self.batch.put_slice(head);
+        self.batch.put_slice(rows);
     }
 
-    /// Saves the batch, which the log has between these positions, in the open transaction.
+    /// Saves the batch, which the log has at `span`, in the open transaction. The log takes over from
+    /// the file's fleet state at `saved`.
     pub fn write(
-        &self,
+        &mut self,
         db: &mut Database,
-        log_id: u64,
-        from: Position,
-        to: Position,
+        (log_id, saved): (u64, Position),
+        span: Range<Position>,
     ) -> Result<()> {
-        db.put_meta(&key(log_id, from), &[&to.to_le_bytes()[..], &self.0].concat())
+        let follows = self.span.end == span.start && (saved..span.start).contains(&self.span.start);
+        if !follows || self.entry.len() + self.batch.len() > SHARED_BYTES {
+            (self.entry, self.span.start) = (vec![0; size_of::<Position>()], span.start);
+        }
+        self.span.end = span.end;
+        self.entry[..size_of::<Position>()].copy_from_slice(&span.end.to_le_bytes());
+        self.entry.extend_from_slice(&self.batch);
+        db.put_meta(&key(log_id, self.span.start), &self.entry)
     }
 
     pub fn end_batch(&mut self) {
-        self.0.clear();
+        self.batch.clear();
     }
 
     /// Call it in each transaction that saves the fleet state.

@@ -42,16 +42,15 @@ mod trim;
 mod view;
 mod vote;
 mod writer;
+mod written;
 
 use std::sync::Arc;
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
-use meshrow_api::StatementResult;
 use meshrow_core::consensus::Vote;
 use meshrow_core::engine::Event;
 use meshrow_core::fleet_state::FleetState;
-use meshrow_core::ids::{FleetId, HlcTimestamp, MemberId, Micros, OriginId, TxnId};
-use meshrow_core::token::{Position, Token};
+use meshrow_core::ids::{FleetId, MemberId, Micros, OriginId};
 use meshrow_core::transfer::Budget;
 use meshrow_store::{Limits, Readers};
 
@@ -65,6 +64,7 @@ pub use replies::{MAX_KEY_BYTES, REPLIES_KEPT, migration_key};
 pub use run::Run;
 pub use shown::Reading;
 pub use snapshot::CatchUp;
+pub use written::{Found, Written};
 
 #[derive(Clone)]
 pub struct Options {
@@ -136,31 +136,6 @@ pub struct Rebuilding {
     pub reason: String,
     /// The fleet that they belong to, if that is known.
     pub fleet: Option<FleetId>,
-}
-
-/// A client's transaction that is synced and committed.
-#[derive(Clone, Debug, PartialEq)]
-pub struct Written {
-    pub results: Vec<StatementResult>,
-    /// `None` if it changed nothing and had no idempotency key.
-    pub txn: Option<TxnId>,
-    /// Its stamp, or else that of this node's last transaction.
-    pub token: HlcTimestamp,
-    /// Whether it changed any row.
-    pub changed: bool,
-    /// The size of the transaction that this run of it made.
-    pub bytes: usize,
-    /// What else this node had applied, unless the statements cannot have found any of it.
-    pub found: Option<Position>,
-    /// Whether this is the saved reply to an earlier request with the same key.
-    pub repeated: bool,
-}
-
-impl Written {
-    /// The token that its client gets.
-    pub fn client_token(&self) -> Token {
-        Token { write: self.changed.then_some(self.token), found: self.found.clone() }
-    }
 }
 
 #[derive(Clone, Debug, Default)]

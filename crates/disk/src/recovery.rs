@@ -250,6 +250,38 @@ mod tests {
     }
 
     #[test]
+    fn the_tables_alone_give_the_fleet_state_after_each_commit_and_commits_share_entries() {
+        let temp = tempfile::tempdir().unwrap();
+        let (dir, options) = (Directory::lock(&temp).unwrap(), Options::default());
+        let address = ([127, 0, 0, 1], 1).into();
+        let member_info =
+            MemberInfo { name: "a".into(), region: "".into(), address, http: "".into() };
+        dir.found(member_info, 5).unwrap();
+        let Recovered { mut replica, .. } = recover(&dir, &options).unwrap();
+        let mut author = Author::new(*replica.fleet_state.origins().keys().next().unwrap());
+        for commit in 1..100 {
+            replica.begin().unwrap();
+            for _ in 0..if commit % 25 == 0 { 60 } else { commit % 3 } {
+                let stamp = author.next_stamp(&replica.fleet_state, 6).unwrap();
+                let rows = author.rows(&replica.fleet_state, stamp, &[], "rows".into());
+                replica.record(&rows, &[]).unwrap();
+            }
+            replica.sync().and_then(|()| replica.commit()).unwrap();
+            if commit == 10 || commit == 11 {
+                replica.save_fleet_state().unwrap();
+                continue;
+            }
+            let bookmarks = Bookmarks::read(&replica.db).unwrap().unwrap();
+            let saved = bookmarks.saved.fleet_state.clone();
+            let told = FleetStateTail::read(&replica.db, bookmarks).unwrap_or(saved);
+            assert_eq!(told, replica.fleet_state, "commit {commit}");
+        }
+        let count = "SELECT count(*) FROM _meshrow_meta WHERE key GLOB 'tail/*'";
+        let entries: i64 = replica.db.connection().query_row(count, [], |it| it.get(0)).unwrap();
+        assert!(entries < 15, "{entries}");
+    }
+
+    #[test]
     fn a_start_is_dropped_if_a_power_cut_took_the_report_that_was_written_with_it() {
         for (has_rows, has_report, is_kept) in
             [(true, false, false), (true, true, true), (false, false, true)]

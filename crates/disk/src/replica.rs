@@ -172,7 +172,7 @@ impl Replica {
         if self.save {
             Bookmarks::write_at(&mut self.db, id, end, &self.fleet_state)?;
         } else if end != self.applied {
-            self.tail.write(&mut self.db, id, self.applied, end)?;
+            self.tail.write(&mut self.db, (id, self.saved), self.applied..end)?;
             self.db.put_meta(APPLIED, &postcard::to_stdvec(&end)?)?;
         }
         self.keys.save(&mut self.db)?;

@@ -164,6 +164,7 @@ impl Key {
             Found::Position(found) if changed => (fleet_state.has_record_of(token), Some(found)),
             Found::Position(found) => (fleet_state.covers(&found.clone().into()), Some(found)),
         };
+        let found = found.map(crate::Found::new);
         let written = Written { results, txn, token, changed, bytes: 0, found, repeated: true };
         if !is_kept {
             for key in self.of_its_replay(db, token)? {
@@ -186,7 +187,7 @@ impl Key {
                  was too large to keep this long",
                 self.text
             );
-            let token = changed.then(|| written.client_token().to_string());
+            let token = changed.then(|| written.print_token());
             return Ok(Some(Err(ApiError { token, ..ApiError::new(Code::Conflict, error) })));
         }
         Ok(Some(Ok(written)))
@@ -217,7 +218,7 @@ impl Key {
     pub fn note(&self, written: &Written) -> Result<Vec<u8>, Error> {
         let results = serde_json::to_string(&written.results).map_err(io::Error::from)?;
         let note = Note { key: self, txn: written.txn, token: written.token, results };
-        let found = written.found.clone().map_or(Found::Nothing, Found::Position);
+        let found = written.client_token().found.map_or(Found::Nothing, Found::Position);
         Ok(postcard::to_stdvec(&(note, Coverage { changed: written.changed, found }))?)
     }
 }

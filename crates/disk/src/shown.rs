@@ -37,11 +37,12 @@ struct Latest {
 }
 
 impl Shown {
-    pub fn add(&self, txns: &[Txn]) {
+    /// `fleet_state` has these transactions already.
+    pub fn add(&self, txns: &[Txn], fleet_state: &FleetState) {
+        self.mark.lock().advance_by(fleet_state, txns);
         let latest = &mut *self.latest.lock();
         txns.iter().for_each(|txn| _ = latest.fleet_state.apply(txn));
         latest.token = None;
-        self.mark.lock().advance(&latest.fleet_state);
     }
 
     pub fn set(&self, fleet_state: &FleetState) {

@@ -33,6 +33,8 @@ const PRUNE_REST: u32 = 7;
 /// The first write after pruning depends on the seal. By this time peers have that, so they do not
 /// hold the write up.
 const PRUNE_AFTER: Duration = Duration::from_secs(1);
+/// Finding how far to prune takes a look at every member, so a large fleet does it less often.
+const LOOK_GAP_FOR_ORIGIN: Duration = Duration::from_micros(50);
 
 pub struct Writer<'a> {
     pub dir: &'a Directory,
@@ -51,6 +53,9 @@ pub struct Writer<'a> {
     /// The furthest that the fleet state has allowed pruning to go.
     prunable: Micros,
     prune_at: Instant,
+    /// When it may next look how far that is, and whether it has put a look off until then.
+    look_at: Instant,
+    owes_look: bool,
 }
 
 impl<'a> Writer<'a> {
@@ -79,6 +84,8 @@ impl<'a> Writer<'a> {
             held_read_look_at: None,
             prunable: 0,
             prune_at: Instant::now(),
+            look_at: Instant::now(),
+            owes_look: false,
         }
     }
 
@@ -125,6 +132,7 @@ impl<'a> Writer<'a> {
         let chore = [
             self.save_at,
             self.next_pruning(),
+            self.owes_look.then_some(self.look_at),
             self.next_index_build(),
             tend,
             self.held_read_look_at,
@@ -165,8 +173,13 @@ impl<'a> Writer<'a> {
             self.replica.db.tend()?;
         }
         let (now, fleet_state) = (Instant::now(), &self.replica.fleet_state);
-        if self.prunable < fleet_state.prune_point() && self.prunable < fleet_state.prunable() {
-            (self.prunable, self.prune_at) = (fleet_state.prunable(), now + PRUNE_AFTER);
+        self.owes_look = self.prunable < fleet_state.prune_point() && now < self.look_at;
+        if self.prunable < fleet_state.prune_point() && !self.owes_look {
+            let prunable = fleet_state.prunable();
+            self.look_at = now + LOOK_GAP_FOR_ORIGIN * fleet_state.origins().len() as u32;
+            if self.prunable < prunable {
+                (self.prunable, self.prune_at) = (prunable, now + PRUNE_AFTER);
+            }
         }
         if self.next_pruning().is_some_and(|due| due <= now) {
             self.replica.begin()?;

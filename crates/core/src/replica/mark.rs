@@ -8,6 +8,10 @@ use serde::{Deserialize, Serialize};
 use crate::consensus::Vote;
 use crate::fleet_state::FleetState;
 use crate::ids::{HlcTimestamp, Micros, OriginId, TxnId};
+use crate::txn::Txn;
+
+/// Steps may add the writes of this many origins. Those then take under 4 KiB, with the rest of a mark.
+const MAX_RECENT: usize = 128;
 
 /// How far a member had got. It is moved after each sync, before anyone is shown or told anything.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -20,6 +24,9 @@ pub struct Mark {
     members: u64,
     /// Each open origin's last write that is not sealed. Others' can make up the extent.
     writes: Vec<HlcTimestamp>,
+    /// How many of those it had before its first [step](Self::step). An origin may come again after them.
+    #[serde(skip)]
+    older: usize,
     /// Names the last saved vote, if that includes all that the member ever said as a voter.
     vote: Option<u64>,
     /// What it was before those of the node's other directories were added.
@@ -42,16 +49,48 @@ impl Mark {
             .origins()
             .iter()
             .map(|(&origin, it)| HlcTimestamp { time: it.wrote.time, origin });
-        let writes = writes.filter(|write| write.time > fleet_state.prune_point()).collect();
+        let writes: Vec<_> =
+            writes.filter(|write| write.time > fleet_state.prune_point()).collect();
         Some(Self {
             last,
             extent,
             members,
+            older: writes.len(),
             writes,
             vote: before.and_then(|it| it.vote),
             own: None,
             age: 0,
         })
+    }
+
+    /// Moves it past the transactions that have made `fleet_state` of the one that it was of, in a time that
+    /// does not grow with the fleet. Says `false` if it must be made [anew](Self::of).
+    pub fn step(&mut self, fleet_state: &FleetState, origin: OriginId, txns: &[Txn]) -> bool {
+        if self.last.origin != origin || self.decree() != fleet_state.decree_number() {
+            return false;
+        }
+        self.last.version = fleet_state.version(origin);
+        self.extent.1 += txns.len() as u64;
+        for write in txns.iter().filter(|txn| !txn.rows().is_empty()).map(Txn::stamp) {
+            let recent = &mut self.writes[self.older..];
+            match recent.iter().position(|it| it.origin == write.origin) {
+                Some(at) => recent[at] = write,
+                None if recent.len() < MAX_RECENT => self.writes.push(write),
+                None => return false,
+            }
+        }
+        true
+    }
+
+    /// A short mark that has all that steps have changed, and no other writes.
+    pub fn recent(&self) -> Self {
+        Self { writes: self.writes[self.older..].to_vec(), older: 0, own: None, ..*self }
+    }
+
+    /// The mark from which that part was taken, given one that it had before those steps.
+    pub fn with_recent(self, recent: Self) -> Self {
+        let writes = [self.writes, recent.writes].concat();
+        Self { older: writes.len(), writes, ..recent }
     }
 
     /// Call it once the vote is synced, and before the engine is told.

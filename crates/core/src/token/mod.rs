@@ -95,6 +95,13 @@ impl Position {
         out.finish()
     }
 
+    /// As it ends a token.
+    pub fn print(&self) -> String {
+        let mut text = ".".to_owned();
+        BASE64_URL_SAFE_NO_PAD.encode_string(self.encode(), &mut text);
+        text
+    }
+
     /// Reads all of `input`, or gives `None` if [`encode`](Self::encode) did not write it.
     pub fn decode(input: &[u8]) -> Option<Self> {
         let mut input = BitReader::new(input);
@@ -183,9 +190,7 @@ impl fmt::Display for Token {
             Some(write) => write!(f, "{write}")?,
             None => f.write_str(NO_WRITE)?,
         }
-        self.found
-            .iter()
-            .try_for_each(|found| write!(f, ".{}", BASE64_URL_SAFE_NO_PAD.encode(found.encode())))
+        self.found.iter().try_for_each(|found| f.write_str(&found.print()))
     }
 }
 

@@ -6,6 +6,8 @@
 //! A node can run as one member after another, as on an empty mount point or a copy. So links stand
 //! for the node, and lead to the file of whichever member last started there.
 //!
+//! A whole mark grows with the fleet. So most commits write only its recent part, in a place of its own.
+//!
 //! A running node puts back what a cleaner removes. A starting one removes the marks that nothing has
 //! used for a month, since nothing else runs on behalf of a node that is gone.
 
@@ -20,6 +22,7 @@ use meshrow_core::control::MemberInfo;
 use meshrow_core::fleet_state::FleetState;
 use meshrow_core::ids::{MemberId, Micros, OriginId};
 use meshrow_core::replica::mark::{Assurance, Mark};
+use meshrow_core::txn::Txn;
 use rustix::process::geteuid;
 use rustix::time::{ClockId, clock_gettime};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
@@ -27,6 +30,8 @@ use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 use crate::Directory;
 
 const SHARED_MEMORY: &str = "/dev/shm";
+/// Where the recent part lies. It is within one page, so no kill can cut its write short.
+const RECENT_AT: usize = 1 << 20;
 const UNUSED_LIFE: Duration = Duration::from_secs(30 * 24 * 3600);
 
 /// Begins the names of this user's marks and links.
@@ -57,6 +62,8 @@ pub struct MarkFile {
     file: Option<File>,
     is_locked: bool,
     mark: Option<Mark>,
+    /// The whole mark that this run last wrote, if a recent part may follow that.
+    whole: Option<Sign>,
     /// The machine's uptime when the mark was last moved.
     moved_at: Micros,
     /// What the node had shown on another directory when this run began.
@@ -65,6 +72,22 @@ pub struct MarkFile {
     others: Vec<PathBuf>,
     /// The node's links, once this run has started.
     names: Option<[PathBuf; 2]>,
+}
+
+/// What tells one mark in a file from another.
+#[derive(Clone, Copy)]
+struct Sign {
+    /// Its first bytes, which name its run.
+    head: [u8; 16],
+    check: u64,
+}
+
+impl Sign {
+    /// A clone on this machine writes to the same file.
+    fn begins(&self, file: &File) -> bool {
+        let mut head = [0; _];
+        file.read_exact_at(&mut head, 0).is_ok() && head == self.head
+    }
 }
 
 impl MarkFile {
@@ -89,16 +112,36 @@ impl MarkFile {
             let dir = dir.path().to_owned();
             *self = Self { dir, member, file, is_locked, mark, moved_at, ..Self::default() };
         }
-        (self.origin, self.names) = (origin, None);
+        (self.origin, self.names, self.whole) = (origin, None, None);
         self.others = others(dir, member, fleet_state);
         self.elsewhere = read_all(&self.others);
         self.tend();
         self.mark.clone().map_or(Assurance::None, Assurance::Mark)
     }
 
+    /// The disk has synced these transactions since the last call, and so all of `fleet_state`.
+    pub fn advance_by(&mut self, fleet_state: &FleetState, txns: &[Txn]) {
+        // Releases before that format read only the whole mark.
+        if let (Some(whole), Some(mark), Some(file)) = (self.whole, &mut self.mark, &self.file)
+            && fleet_state.has_format_4()
+            && whole.begins(file)
+            && mark.step(fleet_state, self.origin, txns)
+        {
+            debug_assert!(mark.is_reached_by(fleet_state));
+            let recent = mark.recent();
+            self.moved_at = uptime();
+            self.whole = self.write_at(RECENT_AT, Some(&recent), whole.check).map(|_| whole);
+        } else {
+            self.advance(fleet_state);
+        }
+    }
+
     /// The disk has synced all of `fleet_state`.
     pub fn advance(&mut self, fleet_state: &FleetState) {
-        let Some(mark) = Mark::of(fleet_state, self.origin, self.mark.as_ref()) else { return };
+        let Some(mark) = Mark::of(fleet_state, self.origin, self.mark.as_ref()) else {
+            self.whole = None;
+            return;
+        };
         (self.mark, self.moved_at) = (Some(mark), uptime());
         self.write();
         if self.names.is_none() {
@@ -140,13 +183,21 @@ impl MarkFile {
     fn write(&mut self) {
         let Some(file) = &self.file else { return };
         self.is_locked = self.is_locked || file.try_lock().is_ok();
-        let mut bytes = postcard::to_stdvec(&self.mark).expect("a mark always encodes");
-        let check = xxh3_64_with_seed(&bytes, self.moved_at);
+        self.whole = self.write_at(0, self.mark.as_ref(), 0).filter(|_| self.names.is_some());
+    }
+
+    /// Gives nothing if it fails, or if what it wrote reaches into the recent part's place.
+    fn write_at(&self, at: usize, mark: Option<&Mark>, seed: u64) -> Option<Sign> {
+        let file = self.file.as_ref()?;
+        let mut bytes = postcard::to_stdvec(&mark).expect("a mark always encodes");
+        let check = xxh3_64_with_seed(&bytes, self.moved_at ^ seed);
         bytes.extend([self.moved_at, check].map(u64::to_le_bytes).as_flattened());
-        if file.write_all_at(&bytes, 0).is_err() {
+        if file.write_all_at(&bytes, at as u64).is_err() {
             // No mark is safe, and an older one is not.
             let _ = file.set_len(0);
+            return None;
         }
+        (bytes.len() <= RECENT_AT).then_some(Sign { head: *bytes.first_chunk()?, check })
     }
 }
 
@@ -220,24 +271,36 @@ fn read_path(path: &Path) -> Option<Mark> {
     read(&open(path, false).ok()?)
 }
 
-/// Earlier releases wrote no uptime. What follows their mark is left from a longer one.
+/// A recent part counts only if it was written for this whole mark.
 fn read(mut file: &File) -> Option<Mark> {
     let mut bytes = Vec::new();
     file.read_to_end(&mut bytes).ok()?;
-    let (mark, rest) = postcard::take_from_bytes::<Option<Mark>>(&bytes).ok()?;
+    let (whole, check) = decode(&bytes, 0)?;
+    Some(match check.and_then(|check| decode(bytes.get(RECENT_AT..)?, check)) {
+        Some((recent, Some(_))) => whole.with_recent(recent),
+        _ => whole,
+    })
+}
+
+/// Also gives its checksum, if it has one. Earlier releases wrote none, and no uptime. What follows their
+/// mark is left from a longer one.
+fn decode(bytes: &[u8], seed: u64) -> Option<(Mark, Option<u64>)> {
+    let (mark, rest) = postcard::take_from_bytes::<Option<Mark>>(bytes).ok()?;
     let (mut mark, encoded) = (mark?, &bytes[..bytes.len() - rest.len()]);
     if let [moved_at, check, ..] = *rest.as_chunks().0
         && let [moved_at, check] = [moved_at, check].map(u64::from_le_bytes)
-        && check == xxh3_64_with_seed(encoded, moved_at)
+        && check == xxh3_64_with_seed(encoded, moved_at ^ seed)
     {
         mark.age = uptime().saturating_sub(moved_at);
+        return Some((mark, Some(check)));
     }
-    Some(mark)
+    Some((mark, None))
 }
 
 #[cfg(test)]
 mod tests {
     use meshrow_core::author::Author;
+    use meshrow_core::control::Control;
     use meshrow_core::ids::FleetId;
 
     use super::*;
@@ -269,6 +332,60 @@ mod tests {
         drop(first);
         begin(2).note_vote(&Vote::default());
         assert!(begin(3).mark.unwrap().age >= age);
+        fs::remove_file(mark_path(member)).unwrap();
+    }
+
+    #[test]
+    fn the_file_always_asks_for_just_what_a_whole_mark_would_and_a_commit_writes_little_of_it() {
+        let temp = tempfile::tempdir().unwrap();
+        let (dir, member) =
+            (Directory::lock(&temp).unwrap(), MemberId(crate::random_id().unwrap()));
+        let info = |port: u16| {
+            let address = ([127, 0, 0, 1], port).into();
+            MemberInfo { name: port.to_string(), region: "".into(), address, http: "".into() }
+        };
+        let (mut state, own) = (FleetState::default(), OriginId(1));
+        state.apply(&Author::new(own).found(5, FleetId(member.0), member, info(1)));
+        for id in 2..=400 {
+            let (member, member_info) = (MemberId(id), info(id as u16));
+            let join = Control::Join { member, member_info: member_info.clone() };
+            state.apply(&Author::new(own).control(&state, 0, join).unwrap());
+            let start = Control::Start { member, member_info };
+            state.apply(&Author::new(OriginId(id)).control(&state, 0, start).unwrap());
+        }
+        let [mut file, mut clone] = [own, OriginId(2)].map(|origin| {
+            let mut file = MarkFile::default();
+            file.begin(&dir, member, origin, &state);
+            file
+        });
+        let write = |state: &FleetState, origin| {
+            let stamp = Author::new(origin).next_stamp(state, 0).unwrap();
+            Author::new(origin).rows(state, stamp, &[], "rows".into())
+        };
+        let (mut rng, mut wholes) = (fastrand::Rng::with_seed(1), 0);
+        // It is one write behind.
+        let mut rival = state.clone();
+        for round in 0..600 {
+            let txn = write(&state, OriginId(rng.u64(1..400)));
+            state.apply(&txn);
+            match round % 200 {
+                50 => clone.advance(&rival),
+                100 => file.note_vote(&Vote::default()),
+                _ => {}
+            }
+            let before = file.whole.map(|it| it.check);
+            file.advance_by(&state, std::slice::from_ref(&txn));
+            wholes += u32::from(file.whole.map(|it| it.check) != before);
+            let mark = read_path(&mark_path(member)).unwrap();
+            assert!(mark.is_reached_by(&state) && !mark.is_reached_by(&rival), "round {round}");
+            // This one has as many transactions, but not the same.
+            let mut other = rival.clone();
+            other.apply(&write(&other, OriginId(400)));
+            assert!(!mark.is_reached_by(&other), "round {round}");
+            rival.apply(&txn);
+        }
+        assert!((4..20).contains(&wholes), "{wholes}");
+        file.names.iter().flatten().for_each(|name| fs::remove_file(name).unwrap());
         fs::remove_file(mark_path(member)).unwrap();
     }
 }

@@ -135,18 +135,18 @@ impl Node {
 
         let answer = submit(options.timeout.unwrap_or(Duration::MAX));
         let written = cancel.answer(answer, options.timeout).await?;
-        let token = written.client_token();
+        let token = written.print_token();
         // A key's reply needs a transaction even if no row has changed.
         let txn = written.txn.filter(|_| written.changed);
         if slot.is_some() {
-            Box::pin(self.confirm(txn, &token, options, cancel)).await?;
+            Box::pin(self.confirm(txn, &written.client_token(), options, cancel)).await?;
         }
         Ok(WriteReply {
             results: written.results,
             time: started.elapsed().as_secs_f64(),
             version: txn.map(|txn| txn.version),
             actor_id: txn.map(|txn| txn.origin.to_string()),
-            token: token.to_string(),
+            token,
             ..WriteReply::default()
         })
     }

@@ -120,9 +120,10 @@ impl Layout {
         part.is_some_and(|part| match value {
             ValueRef::Null | ValueRef::Blob(_) => true,
             ValueRef::Text(_) => part.collation == Collation::Binary,
-            // A numeric column keeps the real -2^63 as it is.
+            // A numeric column keeps the reals -0.0 and -2^63 as they are.
             ValueRef::Integer(number) => {
-                self.columns[position].affinity == Affinity::Numeric && number != i64::MIN
+                self.columns[position].affinity == Affinity::Numeric
+                    && ![0, i64::MIN].contains(&number)
             }
             ValueRef::Real(_) => false,
         })

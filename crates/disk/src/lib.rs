@@ -63,7 +63,7 @@ pub use migration::Draft;
 pub use replies::{MAX_KEY_BYTES, REPLIES_KEPT, migration_key};
 pub use run::Run;
 pub use shown::Reading;
-pub use snapshot::CatchUp;
+pub use snapshot::{CatchUp, give_way};
 pub use written::{Found, Written};
 
 #[derive(Clone)]

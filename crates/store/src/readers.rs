@@ -12,12 +12,11 @@ use parking_lot::Mutex;
 use rusqlite::hooks::{AuthAction, AuthContext, Authorization};
 use rusqlite::{Connection, OpenFlags};
 
-use crate::budget::Idle;
+use crate::budget::{Idle, Quota};
 use crate::drain::{Drain, Lease, ReadKind};
 use crate::prepared::Prepared;
 use crate::sandbox::{Interrupt, Sandbox, Visit};
 use crate::script::{Witness, conflict};
-use crate::turn::Turn;
 use crate::{
     Caller, Error, Line, Result, RowSink, Schema, Seen, Spool, Step, budget, digest, policy, vfs,
 };
@@ -94,7 +93,7 @@ struct Pool {
     withdrawn: Arc<AtomicBool>,
     /// The file's, when the pool was made. Another one withdraws it.
     setbacks: u64,
-    idle: Arc<Idle<Reader>>,
+    idle: Arc<Idle<Box<Reader>>>,
     /// The last schema that a reader took up, with SQLite's number for it.
     schema: Mutex<Option<(i64, Arc<Schema>)>>,
 }
@@ -209,22 +208,22 @@ impl Readers {
     }
 
     /// Like [`query_again`](Self::query_again), on a thread that others need. It gives up with
-    /// [`Code::Timeout`] after this much `work`, or at a value so large that one function call could
-    /// hold the thread. If it finishes, it says whether it kept within that work.
+    /// [`Code::Timeout`] once its quota is spent, or at a value so large that one function call could
+    /// hold the thread. If it finishes, it says whether it [kept within](Quota::was_kept) the quota.
     pub fn query_briefly(
         &self,
         query: Query,
-        work: Duration,
+        quota: impl FnOnce() -> Quota,
         sink: &mut dyn RowSink,
-    ) -> Result<bool, ApiError> {
+    ) -> Result<Option<bool>, ApiError> {
         /// The work runs out long before this time does.
         const AMPLE: Duration = Duration::from_secs(60);
         self.borrow(|sandbox, conn, schema| {
-            let mut visit = sandbox.enter(conn, Instant::now() + AMPLE, None)?;
-            visit.take_turn(Turn::new(AMPLE, Box::new(|| 0)));
-            visit.limit_work(work);
+            let quota = quota();
+            let mut visit = sandbox.enter(conn, quota.began() + AMPLE, None)?;
+            visit.limit_work(quota);
             run(&mut visit, schema, query, sink)?;
-            Ok(!visit.has_passed_work_limit())
+            Ok(visit.has_kept_quota())
         })
         .map_err(ApiError::from)
     }
@@ -287,7 +286,7 @@ impl Readers {
         self.vouch(result)
     }
 
-    fn take(&self, may_open: fn() -> Result<(), ApiError>) -> Result<Reader> {
+    fn take(&self, may_open: fn() -> Result<(), ApiError>) -> Result<Box<Reader>> {
         self.vouch(Ok(()))?;
         if let Some(reader) = self.0.idle.take() {
             return Ok(reader);
@@ -296,10 +295,10 @@ impl Readers {
         let mut conn = (self.0.connect)(&self.0.path)?;
         let sandbox = Sandbox::install(&mut conn, false)?;
         let probe = Prepared::new(&conn, "PRAGMA schema_version")?;
-        Ok(Reader { sandbox, probe, conn, schema: Arc::default(), number: None })
+        Ok(Box::new(Reader { sandbox, probe, conn, schema: Arc::default(), number: None }))
     }
 
-    fn give_back(&self, reader: Reader) {
+    fn give_back(&self, reader: Box<Reader>) {
         if reader.conn.is_autocommit() {
             self.0.idle.keep(reader);
         }
@@ -322,7 +321,7 @@ fn interrupt(
 /// The database as it was at one moment.
 pub struct Moment {
     /// Present until the drop.
-    reader: Option<Reader>,
+    reader: Option<Box<Reader>>,
     readers: Readers,
     lease: Arc<Lease>,
 }

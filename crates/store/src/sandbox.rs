@@ -1,6 +1,5 @@
 //! Runs clients' statements on a connection that the store also uses for its own.
 
-use std::borrow::Cow;
 use std::collections::BTreeSet;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
@@ -17,6 +16,7 @@ use rusqlite::config::DbConfig;
 use rusqlite::functions::FunctionFlags;
 use rusqlite::hooks::{AuthAction, AuthContext, Authorization};
 use rusqlite::limits::Limit;
+use smallvec::SmallVec;
 
 use crate::budget::{self, Quota};
 use crate::passing::Access;
@@ -40,6 +40,9 @@ const TICKS: u64 = 16;
 /// SQLite's own limit, which peers' rows and readers get: two writers' columns can merge into a row
 /// that neither could write.
 const MERGED_ROW_BYTES: i32 = 1_000_000_000;
+
+/// A list for each column or parameter, which seldom needs the heap.
+type Few<T> = SmallVec<[T; 16]>;
 
 /// Polled while a statement runs. An error stops it.
 pub(crate) type Interrupt = Box<dyn FnMut() -> Option<ApiError> + Send>;
@@ -205,14 +208,15 @@ impl Visit<'_> {
         self.sandbox.watch.lock().turn = Some(turn);
     }
 
-    /// From here on, statements time out once they have done this much work.
-    pub fn limit_work(&mut self, limit: Duration) {
-        self.sandbox.watch.lock().quota = Some(Quota::begin(limit));
+    /// From here on, statements time out once they have spent `quota`. As in a turn, they fail with
+    /// [`Error::Slow`] at a value so large that one function call could hold the thread.
+    pub fn limit_work(&mut self, quota: Quota) {
+        self.sandbox.watch.lock().quota = Some(quota);
     }
 
-    /// A statement can finish past that limit, since some steps cannot be cut short.
-    pub fn has_passed_work_limit(&self) -> bool {
-        self.sandbox.watch.lock().quota.as_mut().is_some_and(|it| it.is_spent(Duration::ZERO))
+    /// A statement can finish past its quota, since some steps cannot be cut short.
+    pub fn has_kept_quota(&self) -> Option<bool> {
+        self.sandbox.watch.lock().quota.as_mut()?.was_kept()
     }
 
     /// Whether SQLite has given up the whole transaction, as it does for `OR ROLLBACK`.
@@ -246,7 +250,7 @@ impl Visit<'_> {
         starting: impl FnOnce(&Facts),
         sink: &mut dyn RowSink,
     ) -> Result<u64> {
-        let size = self.sandbox.watch.lock().turn.as_mut().map(|turn| turn.admit(statement));
+        let size = self.sandbox.watch.lock().admit(statement);
         let mut fresh = None;
         if !self.sandbox.recent.contains_key(&statement.sql) {
             fresh = Some(self.compile(&statement.sql)?);
@@ -282,7 +286,7 @@ impl Visit<'_> {
         let size = size.unwrap_or_else(|| statement.size());
         let (stopped, was_due) = (OnceLock::new(), AtomicBool::new(false));
         let should_stop = || {
-            let reason = watch.try_lock().and_then(|mut it| it.check_request(Duration::ZERO).err());
+            let reason = watch.try_lock().and_then(|mut it| it.check_request(Instant::now()).err());
             // A refused allocation ends even a reader's transaction, so `tick` gets its chance first.
             let reason = reason.filter(|_| was_due.swap(true, Relaxed));
             reason.map(|reason| stopped.get_or_init(|| reason)).is_some()
@@ -392,6 +396,12 @@ impl Drop for Visit<'_> {
 }
 
 impl Watch {
+    /// Gives the size of a statement that is about to run, if others need its thread.
+    fn admit(&mut self, statement: &Statement) -> Option<usize> {
+        let on_turn = self.turn.as_mut().map(|turn| turn.admit(statement));
+        on_turn.or_else(|| self.quota.as_ref().map(|_| statement.size()))
+    }
+
     fn authorize(&mut self, context: &AuthContext<'_>, trigger_prefix: &str) -> Authorization {
         let in_trigger = context.accessor.is_some_and(|name| name.starts_with(trigger_prefix));
         if self.deadline.is_none() {
@@ -451,17 +461,18 @@ impl Watch {
         if let Some(refusal) = budget::refusal() {
             return Err(Error::Client(refusal));
         }
-        self.check_request(stall)?;
-        if self.quota.as_mut().is_some_and(|it| it.is_spent(stall)) {
+        let now = Instant::now();
+        self.check_request(now + stall)?;
+        if self.quota.as_mut().is_some_and(|it| it.is_spent(now, stall)) {
             return Err(Error::Client(timed_out()));
         }
-        let is_slow = self.turn.as_mut().is_some_and(|turn| turn.is_over(Instant::now()));
+        let is_slow = self.turn.as_mut().is_some_and(|turn| turn.is_over(now));
         if is_slow { Err(Error::Slow) } else { Ok(()) }
     }
 
     /// The part of [`check`](Self::check) that any thread can do.
-    fn check_request(&mut self, stall: Duration) -> Result<()> {
-        if self.deadline.is_some_and(|deadline| Instant::now() + stall > deadline) {
+    fn check_request(&mut self, time: Instant) -> Result<()> {
+        if self.deadline.is_some_and(|deadline| time > deadline) {
             return Err(Error::Client(timed_out()));
         }
         let interrupted = self.interrupt.as_mut().and_then(|interrupt| interrupt());
@@ -495,8 +506,7 @@ fn execute(
         let (name, declared_type) = run.column(index);
         Column { name: name.unwrap_or_default(), declared_type }
     };
-    let columns: Vec<_> = (0..run.column_count()).map(column).collect();
-    sink.columns(&columns).map_err(Error::Client)?;
+    sink.columns(&Few::from_iter((0..run.column_count()).map(column))).map_err(Error::Client)?;
     while has_row {
         send_row(&run, sink).map_err(Error::Client)?;
         has_row = run.step()?;
@@ -506,21 +516,29 @@ fn execute(
 
 fn send_row(run: &Run<'_>, sink: &mut dyn RowSink) -> Result<(), ApiError> {
     let _copies = budget::reserve_to_encode(run.row_bytes())?;
-    let read = |index| match run.get(index) {
-        cell @ ValueRef::Text(bytes) => (cell, String::from_utf8_lossy(bytes)),
-        cell => (cell, Cow::Borrowed("")),
-    };
-    let cells: Vec<_> = (0..run.column_count()).map(read).collect();
+    let (mut cells, mut mended) = (Few::new(), Vec::new());
+    for index in 0..run.column_count() {
+        cells.push(match run.get(index) {
+            ValueRef::Null => api::ValueRef::Null,
+            ValueRef::Integer(number) => api::ValueRef::Integer(number),
+            ValueRef::Real(number) => api::ValueRef::Real(number),
+            ValueRef::Text(bytes) => {
+                api::ValueRef::Text(str::from_utf8(bytes).unwrap_or_else(|_| {
+                    mended.push((index, String::from_utf8_lossy(bytes).into_owned()));
+                    ""
+                }))
+            }
+            ValueRef::Blob(bytes) => api::ValueRef::Blob(bytes),
+        });
+    }
     // A cell that SQLite was denied the memory for reads as empty.
     budget::refusal().map_or(Ok(()), Err)?;
-    let cells = cells.iter().map(|(cell, text)| match *cell {
-        ValueRef::Null => api::ValueRef::Null,
-        ValueRef::Integer(number) => api::ValueRef::Integer(number),
-        ValueRef::Real(number) => api::ValueRef::Real(number),
-        ValueRef::Text(_) => api::ValueRef::Text(text),
-        ValueRef::Blob(bytes) => api::ValueRef::Blob(bytes),
-    });
-    sink.row(&cells.collect::<Vec<_>>())
+    if mended.is_empty() {
+        return sink.row(&cells);
+    }
+    let mut cells = cells.to_vec();
+    mended.iter().for_each(|(index, text)| cells[*index] = api::ValueRef::Text(text));
+    sink.row(&cells)
 }
 
 fn parameter(value: &api::Value) -> ValueRef<'_> {
@@ -534,7 +552,7 @@ fn parameter(value: &api::Value) -> ValueRef<'_> {
 }
 
 /// A value for each parameter, in order. SQLite would take a missing one as NULL.
-fn bindings<'a>(prepared: &Prepared, params: &'a Params) -> Result<Vec<&'a api::Value>> {
+fn bindings<'a>(prepared: &Prepared, params: &'a Params) -> Result<Few<&'a api::Value>> {
     let count = prepared.parameter_count();
     let mistake = |message| Err(Error::client(Code::BadRequest, message));
     let named = match params {
@@ -545,7 +563,7 @@ fn bindings<'a>(prepared: &Prepared, params: &'a Params) -> Result<Vec<&'a api::
         }
         Params::Named(named) => named,
     };
-    let mut values = Vec::with_capacity(count);
+    let mut values = Few::with_capacity(count);
     for index in 0..count {
         let Some(name) = prepared.parameter_name(index) else {
             return mistake(format!("parameter {} has no name: pass an array", index + 1));

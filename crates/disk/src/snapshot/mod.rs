@@ -33,6 +33,7 @@ use self::changes::Incoming;
 use self::chunk_spool::ChunkSpool;
 pub(crate) use self::chunk_spool::check_room;
 use self::leftover::PartialDownload;
+pub use self::load::give_way;
 use self::load::{Load, SAMPLE_EVERY};
 pub(crate) use self::moment::Moment;
 pub use self::progress::CatchUp;

@@ -49,6 +49,7 @@ mod restarts;
 mod restores;
 mod retiring;
 mod retries;
+mod runs_of_queries;
 mod schema_changes;
 mod schema_files;
 mod shapes;

@@ -26,14 +26,19 @@ const LINGER_TIME: Duration = Duration::from_secs(10);
 
 /// Also gives room to work on it. Keep that until the request is done.
 pub(super) async fn statement(body: Body) -> Result<(Statement, Reservation), ApiError> {
-    read_with(body, MAX_OTHER_BYTES, |json| {
-        let mut parser = Deserializer::from_slice(json);
-        let statement =
-            Statement::deserialize(&mut parser).and_then(|it| parser.end().map(|()| it));
-        let statement = statement.map_err(|error| malformed("one statement", error))?;
-        room_for(std::slice::from_ref(&statement)).map(|room| (statement, room))
-    })
-    .await
+    read_with(body, MAX_OTHER_BYTES, parse_statement).await
+}
+
+/// The same for a small body that has arrived whole.
+pub(super) fn statement_in(bytes: &[u8]) -> Result<(Statement, Reservation), ApiError> {
+    parse_within_budget(bytes, parse_statement)
+}
+
+fn parse_statement(json: &[u8]) -> Result<(Statement, Reservation), ApiError> {
+    let mut parser = Deserializer::from_slice(json);
+    let statement = Statement::deserialize(&mut parser).and_then(|it| parser.end().map(|()| it));
+    let statement = statement.map_err(|error| malformed("one statement", error))?;
+    room_for(std::slice::from_ref(&statement)).map(|room| (statement, room))
 }
 
 /// Like [`statement`], for an array of them.
@@ -73,11 +78,16 @@ async fn read_with<T: Send + 'static>(
 ) -> Result<T, ApiError> {
     let bytes = read(&mut body, limit).await.inspect_err(|_| linger(body, ()))?;
     let is_small = bytes.len() <= SMALL_BYTES;
-    let parse = move || {
-        let _room = budget::reserve((COPIES - 1) * bytes.len())?;
-        parse(bytes.strip_prefix("\u{feff}".as_bytes()).unwrap_or(&bytes))
-    };
+    let parse = move || parse_within_budget(&bytes, parse);
     if is_small { parse() } else { crate::node::unblock(parse).await }
+}
+
+fn parse_within_budget<T>(
+    bytes: &[u8],
+    parse: fn(&[u8]) -> Result<T, ApiError>,
+) -> Result<T, ApiError> {
+    let _room = budget::reserve((COPIES - 1) * bytes.len())?;
+    parse(bytes.strip_prefix("\u{feff}".as_bytes()).unwrap_or(bytes))
 }
 
 /// Takes memory only as the bytes arrive, so a client that sends nothing holds none.

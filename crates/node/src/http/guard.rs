@@ -1,6 +1,6 @@
 //! Decides whether a request may reach its route.
 
-use std::net::{IpAddr, SocketAddr};
+use std::net::IpAddr;
 use std::sync::Arc;
 
 use axum::http::header::{AUTHORIZATION, HOST, ORIGIN, REFERER, WWW_AUTHENTICATE};
@@ -13,7 +13,7 @@ use meshrow_api::{ApiError, Code};
 use meshrow_store::budget;
 
 use super::reply::{self, Failure};
-use crate::{Access, Role, User, record};
+use crate::{Access, Role, User};
 
 /// The role that a request needs; `None` if anyone may make it.
 fn required_role(method: &Method, path: &str) -> Option<Role> {
@@ -42,7 +42,7 @@ pub(super) fn is_public<B>(request: &Request<B>) -> bool {
 pub(super) fn admit<B>(
     access: &Access,
     request: &Request<B>,
-    from: Option<SocketAddr>,
+    on_wrong_token: impl FnOnce(),
 ) -> Result<Option<Arc<User>>, Box<Response>> {
     let Some(needed) = required_role(request.method(), request.uri().path()) else {
         return Ok(None);
@@ -56,7 +56,7 @@ pub(super) fn admit<B>(
     let Some(user) = token(request.headers()).and_then(|token| access.user_with_token(&token))
     else {
         if request.headers().contains_key(AUTHORIZATION) {
-            record::failed_login("http", from, None);
+            on_wrong_token();
         }
         let reason = "this node needs a valid token: send `Authorization: Bearer TOKEN`. In a browser, \
                       give it as the password, with any user name";

@@ -7,8 +7,9 @@ use axum::http::{HeaderMap, Method, StatusCode, Uri};
 use axum::response::{Html, IntoResponse, Response};
 use axum::routing::{get, post};
 use axum::{Extension, Router};
+use bytes::Bytes;
 use futures_util::StreamExt;
-use meshrow_api::{ApiError, Code, IDEMPOTENCY_KEY_HEADER, SchemaReply, WriteReply};
+use meshrow_api::{ApiError, Code, IDEMPOTENCY_KEY_HEADER, SchemaReply, Statement, WriteReply};
 use tokio_util::io::ReaderStream;
 
 use super::body::{self, MAX_OTHER_BYTES, MAX_TRANSACTION_BYTES};
@@ -19,6 +20,9 @@ use super::{history, live};
 use super::{metrics, page};
 use crate::node::Word;
 use crate::{Caller, Node, ReadOptions, WaitOptions, WriteOptions, record};
+
+pub(super) const QUERIES: &str = "/v1/queries";
+pub(super) const TRANSACTIONS: &str = "/v1/transactions";
 
 /// Every request has one, but for those that anyone may make.
 pub(super) type Who = Extension<Caller>;
@@ -33,15 +37,12 @@ pub(super) fn router(node: Node) -> Router {
         .route("/", get(status_page))
         .route("/refresh.js", get(async || reply::with_type("text/javascript", page::SCRIPT)))
         .route("/metrics", get(metrics))
-        .route(
-            "/v1/transactions",
-            post(async |app, who, r| reply::of_write(write(app, who, r).await)),
-        )
+        .route(TRANSACTIONS, post(transact))
         .route(
             "/v1/migrations",
             post(async |app, who, r| reply::of_write(migrate(app, who, r).await)),
         )
-        .route("/v1/queries", post(query))
+        .route(QUERIES, post(query))
         .route("/v1/subscriptions", post(live::subscribe))
         .route("/v1/subscriptions/several", post(live::subscribe_all))
         .route("/v1/subscriptions/{id}", get(live::resume))
@@ -70,6 +71,10 @@ pub(super) fn router(node: Node) -> Router {
         .fallback(unknown_path)
         .method_not_allowed_fallback(wrong_method)
         .with_state(App { node })
+}
+
+pub(super) async fn transact(app: State<App>, who: Who, request: Request) -> Response {
+    reply::of_write(write(app, who, request).await)
 }
 
 async fn write(
@@ -127,15 +132,31 @@ async fn migrate(
 async fn query(State(app): State<App>, Extension(caller): Who, request: Request) -> Reply {
     let (head, body) = request.into_parts();
     let (statement, _room) = body::statement(body).await?;
-    let params = Params::of(&head.uri, &["after", "timeout", "token"])?;
-    let wants_token = params.flag("token")?.unwrap_or(true);
-    let options =
-        ReadOptions { caller, after: params.after()?, timeout: params.timeout()?, time: None };
-    app.node.wait_for(&options.after, options.timeout).await?;
-    let reading = app.node.begin_reading();
-    let lines = app.node.query(statement, None, &options, Lines::new).await?;
-    let token = if wants_token { app.node.read_token(reading)? } else { None };
-    Ok(reply::with_type(reply::NDJSON, lines.finish(token.as_deref())?))
+    let lines = Asking::new(caller, &head.uri)?.answer(&app.node, statement).await?;
+    Ok(reply::with_type(reply::NDJSON, lines))
+}
+
+/// All that a query's request says besides its statement.
+pub(super) struct Asking {
+    options: ReadOptions,
+    wants_token: bool,
+}
+
+impl Asking {
+    pub fn new(caller: Caller, uri: &Uri) -> Result<Self, ApiError> {
+        let params = Params::of(uri, &["after", "timeout", "token"])?;
+        let wants_token = params.flag("token")?.unwrap_or(true);
+        let (after, timeout) = (params.after()?, params.timeout()?);
+        Ok(Self { options: ReadOptions { caller, after, timeout, time: None }, wants_token })
+    }
+
+    pub async fn answer(&self, node: &Node, statement: Statement) -> Result<Bytes, ApiError> {
+        node.wait_for(&self.options.after, self.options.timeout).await?;
+        let reading = node.begin_reading();
+        let lines = node.query(statement, None, &self.options, Lines::new).await?;
+        let token = if self.wants_token { node.read_token(reading)? } else { None };
+        lines.finish(token.as_deref())
+    }
 }
 
 async fn schema(State(app): State<App>, Extension(caller): Who, uri: Uri) -> Reply {

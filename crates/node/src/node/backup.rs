@@ -8,7 +8,7 @@ use meshrow_disk::Run;
 use tokio::sync::OwnedMutexGuard;
 use tokio::time::timeout;
 
-use super::{Node, unblock};
+use super::{Node, Urgency};
 use crate::gate::Gate;
 
 const TURN_TIME: Duration = Duration::from_secs(1);
@@ -41,7 +41,7 @@ impl Node {
             timeout(TURN_TIME, self.0.backing_up.clone().lock_owned()).await.map_err(busy)?;
         let run = self.0.engine.inspect(|running| running.run.clone()).await;
         let run = run.ok_or_else(|| self.not_ready())?;
-        unblock(move || {
+        self.unblock_as(Urgency::Bulk, move || {
             let failed = |error| ApiError::new(Code::Internal, format!("{failure}: {error}"));
             Ok((work(&run).map_err(failed)?, turn))
         })

@@ -38,6 +38,7 @@ use meshrow_net::Transport;
 use meshrow_store::{Readers, Rehearsals};
 use parking_lot::RwLock;
 use tokio::net::{TcpListener, TcpStream};
+use tokio::runtime::Handle;
 use tokio::sync::watch;
 use tokio::task::JoinHandle;
 
@@ -230,14 +231,40 @@ impl Node {
         self.admit(|gate| gate.admits_reads() && !readers.is_withdrawn())?;
         Ok(readers)
     }
+
+    /// Like [`unblock`], on a thread of that urgency.
+    async fn unblock_as<T: Send + 'static>(
+        &self,
+        urgency: Urgency,
+        work: impl FnOnce() -> Result<T, ApiError> + Send + 'static,
+    ) -> Result<T, ApiError> {
+        match urgency {
+            Urgency::Usual => unblock(work).await,
+            Urgency::Bulk => unblock_on(&self.0.threads.bulk, work).await,
+        }
+    }
+}
+
+#[derive(Clone, Copy)]
+enum Urgency {
+    Usual,
+    /// It gives way to quick reads and small writes, when they want the same core.
+    Bulk,
 }
 
 /// Runs blocking work on a thread of its own.
 pub(crate) async fn unblock<T: Send + 'static>(
     work: impl FnOnce() -> Result<T, ApiError> + Send + 'static,
 ) -> Result<T, ApiError> {
+    unblock_on(&Handle::current(), work).await
+}
+
+async fn unblock_on<T: Send + 'static>(
+    pool: &Handle,
+    work: impl FnOnce() -> Result<T, ApiError> + Send + 'static,
+) -> Result<T, ApiError> {
     // Tokio panics if it can start no thread. The work has then not begun.
-    let start = AssertUnwindSafe(|| tokio::task::spawn_blocking(|| unhurried(work)));
+    let start = AssertUnwindSafe(|| pool.spawn_blocking(|| unhurried(work)));
     let no_thread = |_| ApiError::new(Code::Overloaded, "the node may start no more threads");
     catch_unwind(start).map_err(no_thread)?.await.map_err(internal)?
 }

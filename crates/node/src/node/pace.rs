@@ -1,5 +1,7 @@
 //! Remembers which queries are quick enough to run on a thread that serves other clients too.
 
+use std::cell::Cell;
+use std::hash::BuildHasher;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use meshrow_schema::lexer::without_literals;
@@ -12,6 +14,10 @@ const ENOUGH: u64 = 4;
 /// What a slow run costs. Any run may be slow because its pages were cold, and sending a busy
 /// query to other threads for that would make the machine busier still.
 const PENALTY: u64 = 32;
+/// What a run costs that may have been slow. This many are then timed exactly.
+const DOUBT: u64 = 8;
+/// The texts whose shapes each thread remembers.
+const TEXTS: usize = 16;
 
 /// A lossy table: a collision or a race only sends a query the slower way, or tries it the quick way.
 pub(super) struct Pace(Box<[AtomicU64]>);
@@ -22,6 +28,21 @@ pub(super) struct Shape(u64);
 
 impl Shape {
     pub fn of(sql: &str) -> Self {
+        thread_local! {
+            static KNOWN: [Cell<(u64, Shape)>; TEXTS] =
+                const { [const { Cell::new((0, Shape(0))) }; TEXTS] };
+        }
+        let text = foldhash::quality::FixedState::default().hash_one(sql);
+        KNOWN.with(|known| {
+            let slot = &known[text as usize % TEXTS];
+            if slot.get().0 != text {
+                slot.set((text, Self::read(sql)));
+            }
+            slot.get().1
+        })
+    }
+
+    fn read(sql: &str) -> Self {
         let mix = |hash: u64, byte| (hash ^ u64::from(byte)).wrapping_mul(0x0100_0000_01b3);
         Self(without_literals(sql).fold(0xcbf2_9ce4_8422_2325, mix) & !CREDIT)
     }
@@ -47,11 +68,18 @@ impl Pace {
         self.credit(shape) >= Some(ENOUGH)
     }
 
-    pub fn record(&self, shape: Shape, quick: bool) {
+    /// Whether it has been quick for so long that its runs need not be timed exactly.
+    pub fn is_trusted(&self, shape: Shape) -> bool {
+        self.credit(shape) == Some(CREDIT)
+    }
+
+    /// Takes whether a run was quick, if that is known.
+    pub fn record(&self, shape: Shape, quick: impl Into<Option<bool>>) {
         let before = self.credit(shape);
-        let credit = match quick {
-            true => before.map_or(ENOUGH, |credit| CREDIT.min(credit + 1)),
-            false => before.unwrap_or(0).saturating_sub(PENALTY),
+        let credit = match quick.into() {
+            Some(true) => before.map_or(ENOUGH, |credit| CREDIT.min(credit + 1)),
+            Some(false) => before.unwrap_or(0).saturating_sub(PENALTY),
+            None => before.unwrap_or(0).min(CREDIT - DOUBT),
         };
         if before != Some(credit) {
             self.slot(shape).store(shape.0 | credit, Relaxed);
@@ -92,5 +120,14 @@ mod tests {
         assert!(pace.is_quick(shape));
         (0..7).for_each(|_| pace.record(shape, false));
         assert!(!pace.is_quick(shape));
+    }
+
+    #[test]
+    fn runs_in_doubt_end_a_querys_trust_but_never_send_it_aside() {
+        let (pace, shape) = (Pace::default(), Shape::of("SELECT 1"));
+        (0..1000).for_each(|_| pace.record(shape, true));
+        assert!(pace.is_trusted(shape));
+        (0..1000).for_each(|_| pace.record(shape, None));
+        assert!(pace.is_quick(shape) && !pace.is_trusted(shape));
     }
 }

@@ -6,12 +6,13 @@ use std::time::{Duration, Instant, SystemTime};
 
 use meshrow_api::{ApiError, Code, Statement};
 use meshrow_core::token::Token;
+use meshrow_store::budget::Quota;
 use meshrow_store::{Caller, Readers, RowSink, Schema, Spool, budget, clock, timed_out};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::timeout;
 
 use super::pace::{Pace, Shape};
-use super::{Node, allowed, is_large, unblock};
+use super::{Node, Urgency, allowed, is_large};
 
 const RUN_TIME: Duration = Duration::from_secs(60);
 /// How long after its deadline a query is given up on, if it has not stopped by itself.
@@ -113,9 +114,13 @@ impl Node {
                 (&statement, made_for.map(Arc::as_ref), &options.caller),
             );
             let _clock = clock::stop(options.time);
-            let outcome = readers.query_briefly(query, INLINE_WORK, &mut sink);
+            let quota = || match reads.pace.is_trusted(shape) {
+                true => Quota::begin_on_trust(INLINE_WORK),
+                false => Quota::begin(INLINE_WORK),
+            };
+            let outcome = readers.query_briefly(query, quota, &mut sink);
             let gave_up = outcome.as_ref().is_err_and(|error| error.code == Code::Timeout);
-            reads.pace.record(shape, !gave_up && !matches!(outcome, Ok(false)));
+            reads.pace.record(shape, outcome.as_ref().map_or(Some(!gave_up), |kept| *kept));
             if !gave_up {
                 return outcome.map(|_| sink);
             }
@@ -137,14 +142,12 @@ impl Node {
         loop {
             let (node, query, began) = (self.clone(), query.clone(), Instant::now());
             let (mut sink, now, caller) = (new_sink(), options.time, options.caller.clone());
-            let read = self.read_aside(Some(time), move |readers, deadline, cancel| {
-                let (mut quota, query) = (
-                    budget::Quota::begin(INLINE_WORK / 2),
-                    (&query.0, query.1.as_deref(), &caller),
-                );
+            let read = self.read_on(Urgency::Bulk, Some(time), move |readers, deadline, cancel| {
+                let (mut quota, query) =
+                    (Quota::begin(INLINE_WORK / 2), (&query.0, query.1.as_deref(), &caller));
                 let _clock = clock::stop(now);
                 let outcome = readers.query_again(stops, query, deadline, Some(cancel), &mut sink);
-                node.0.reads.pace.record(shape, !quota.is_spent(Duration::ZERO));
+                node.0.reads.pace.record(shape, quota.was_kept());
                 outcome.map(|()| sink)
             });
             match read.await {
@@ -162,10 +165,19 @@ impl Node {
         timeout: Option<Duration>,
         read: impl FnOnce(&Readers, Instant, Arc<AtomicBool>) -> Result<T, ApiError> + Send + 'static,
     ) -> Result<T, ApiError> {
+        self.read_on(Urgency::Usual, timeout, read).await
+    }
+
+    async fn read_on<T: Send + 'static>(
+        &self,
+        urgency: Urgency,
+        timeout: Option<Duration>,
+        read: impl FnOnce(&Readers, Instant, Arc<AtomicBool>) -> Result<T, ApiError> + Send + 'static,
+    ) -> Result<T, ApiError> {
         let thread = self.0.reads.thread().await?;
         let (node, guard) = (self.clone(), CancelOnDrop::default());
         let (cancel, run_time) = (guard.0.clone(), allowed(timeout, RUN_TIME));
-        let read = unblock(move || {
+        let read = self.unblock_as(urgency, move || {
             let _thread = thread;
             read(&node.readers()?, Instant::now() + run_time, cancel)
         });

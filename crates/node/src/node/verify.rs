@@ -8,7 +8,7 @@ use tokio::task::JoinSet;
 use tokio::time::{Instant, timeout_at};
 
 use super::status::by_name;
-use super::{Node, allowed, unblock};
+use super::{Node, Urgency, allowed};
 
 const VERIFY_TIME: Duration = Duration::from_secs(600);
 
@@ -25,7 +25,7 @@ impl Node {
         scan: impl FnOnce() -> Result<T, ApiError> + Send + 'static,
     ) -> Result<T, ApiError> {
         let turn = self.0.scanning.clone().lock_owned().await;
-        unblock(move || {
+        self.unblock_as(Urgency::Bulk, move || {
             let _turn = turn;
             scan()
         })

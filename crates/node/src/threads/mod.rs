@@ -16,6 +16,7 @@ use std::sync::Arc;
 use std::task::Poll;
 use std::time::{Duration, Instant};
 
+use meshrow_disk::give_way;
 use parking_lot::Mutex;
 use tokio::net::TcpStream;
 use tokio::runtime::{Builder, Handle, Runtime};
@@ -37,6 +38,10 @@ pub(crate) struct ClientThreads {
     most: usize,
     /// It also accepts the connections.
     pub first: Handle,
+    /// Its blocking threads give way to all others. A thread cannot take that back without privilege,
+    /// so they are a pool of their own.
+    pub bulk: Handle,
+    bulk_runtime: Mutex<Option<Runtime>>,
     /// Each with a token, of which each of its connections holds a clone.
     started: Mutex<Vec<(Runtime, Arc<()>)>>,
     for_writers: Mutex<Vec<WritersThread>>,
@@ -91,7 +96,11 @@ impl ClientThreads {
         let runtime = start_one("clients")?;
         let first = runtime.handle().clone();
         let started = Mutex::new(vec![(runtime, Arc::default())]);
-        Ok(Self { most, first, started, for_writers: Mutex::default() })
+        let mut builder = Builder::new_current_thread();
+        builder.thread_stack_size(meshrow_store::budget::STACK_BYTES);
+        let runtime = builder.thread_name("slow reads").on_thread_start(give_way).build()?;
+        let (bulk, bulk_runtime) = (runtime.handle().clone(), Mutex::new(Some(runtime)));
+        Ok(Self { most, first, bulk, bulk_runtime, started, for_writers: Mutex::default() })
     }
 
     /// Serves a connection, on whichever threads suit it.
@@ -198,6 +207,7 @@ impl ClientThreads {
         started.into_iter().for_each(|(runtime, _)| runtime.shutdown_background());
         let for_writers = std::mem::take(&mut *self.for_writers.lock());
         for_writers.into_iter().for_each(|thread| thread.runtime.shutdown_background());
+        self.bulk_runtime.lock().take().into_iter().for_each(Runtime::shutdown_background);
     }
 }
 

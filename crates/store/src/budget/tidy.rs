@@ -38,8 +38,15 @@ trait Shed: Send + Sync {
 /// Connections that are kept for their next use, while there is room for them.
 pub(crate) struct Idle<T> {
     most: usize,
-    /// With how many of them, from the first, have lain unused.
-    kept: Mutex<(Vec<T>, usize)>,
+    /// Each with the core that last used it, and how many of them, from the first, have lain unused.
+    kept: Mutex<(Vec<(usize, T)>, usize)>,
+}
+
+fn this_core() -> usize {
+    #[cfg(target_os = "linux")]
+    return rustix::thread::sched_getcpu();
+    #[cfg(not(target_os = "linux"))]
+    0
 }
 
 impl<T: Send + 'static> Idle<T> {
@@ -51,22 +58,25 @@ impl<T: Send + 'static> Idle<T> {
         pool
     }
 
+    /// Prefers one that this core's cache still has.
     pub fn take(&self) -> Option<T> {
+        let here = this_core();
         let (kept, unused) = &mut *self.kept.lock();
-        let taken = kept.pop();
-        *unused = kept.len().min(*unused);
-        taken
+        let at = kept.iter().rposition(|(core, _)| *core == here).or(kept.len().checked_sub(1))?;
+        *unused -= usize::from(at < *unused);
+        Some(kept.remove(at).1)
     }
 
     pub fn keep(&self, item: T) {
+        let here = this_core();
         let (kept, _) = &mut *self.kept.lock();
         if kept.len() < self.most {
-            kept.push(item);
+            kept.push((here, item));
         }
     }
 
     pub fn clear(&self) {
-        *self.kept.lock() = Default::default();
+        let _closed = std::mem::take(&mut *self.kept.lock());
     }
 }
 

@@ -41,24 +41,50 @@ fn sleeps() -> u32 {
 pub struct Quota {
     limit: Duration,
     began: Instant,
-    cpu_time: Duration,
+    /// The thread's CPU time as it began, once that is needed.
+    cpu_time: Option<Duration>,
+    /// More than the whole limit had passed by the clock before that.
+    has_gap: bool,
     /// Counted only once the limit has passed by the clock, which saves most reads a system call.
     sleeps: Option<u32>,
 }
 
 impl Quota {
     pub fn begin(limit: Duration) -> Self {
-        Self { limit, began: Instant::now(), cpu_time: cpu_time(), sleeps: None }
+        Self { cpu_time: Some(cpu_time()), ..Self::begin_on_trust(limit) }
+    }
+
+    /// Makes no system call for work that ends within a quarter of the limit. Whatever comes before
+    /// the first look after that counts as a quarter.
+    pub fn begin_on_trust(limit: Duration) -> Self {
+        Self { limit, began: Instant::now(), cpu_time: None, has_gap: false, sleeps: None }
+    }
+
+    pub fn began(&self) -> Instant {
+        self.began
     }
 
     /// Whether it is used up, or would be after `further` work.
-    pub fn is_spent(&mut self, further: Duration) -> bool {
-        if self.began.elapsed() + further <= self.limit {
+    pub fn is_spent(&mut self, now: Instant, further: Duration) -> bool {
+        let (elapsed, trusted) = (now.saturating_duration_since(self.began), self.limit / 4);
+        if self.cpu_time.is_none() && elapsed > trusted {
+            self.cpu_time = Some(cpu_time().saturating_sub(trusted));
+            self.has_gap = elapsed > self.limit;
+        }
+        if elapsed + further <= self.limit {
             return false;
         }
-        let now = sleeps();
-        let slept = now.wrapping_sub(*self.sleeps.get_or_insert(now));
-        cpu_time().saturating_sub(self.cpu_time) + FOR_A_SLEEP * slept + further > self.limit
+        let used = self.cpu_time.map_or(elapsed, |began| cpu_time().saturating_sub(began));
+        let sleeps = sleeps();
+        let slept = sleeps.wrapping_sub(*self.sleeps.get_or_insert(sleeps));
+        used + FOR_A_SLEEP * slept + further > self.limit
+    }
+
+    /// Whether the work so far was within the limit. On trust, one long step cannot be told from a
+    /// wait for a core, and that gives `None`.
+    pub fn was_kept(&mut self) -> Option<bool> {
+        let is_spent = self.is_spent(Instant::now(), Duration::ZERO);
+        (is_spent || !self.has_gap).then_some(!is_spent)
     }
 }
 
@@ -68,22 +94,35 @@ mod tests {
 
     const LIMIT: Duration = Duration::from_millis(50);
 
+    fn work_for(time: Duration) {
+        let until = cpu_time() + time;
+        while cpu_time() < until {}
+    }
+
     #[test]
     fn time_off_the_core_is_no_work() {
         let mut quota = Quota::begin(LIMIT);
         std::thread::sleep(2 * LIMIT);
-        assert!(!quota.is_spent(Duration::ZERO));
-        assert!(quota.is_spent(LIMIT));
-        let until = cpu_time() + LIMIT;
-        while cpu_time() < until {}
-        assert!(quota.is_spent(Duration::ZERO));
+        assert_eq!(quota.was_kept(), Some(true));
+        assert!(quota.is_spent(Instant::now(), LIMIT));
+        work_for(LIMIT);
+        assert_eq!(quota.was_kept(), Some(false));
     }
 
     #[test]
     fn many_short_waits_are_work() {
         let mut quota = Quota { began: Instant::now() - LIMIT, ..Quota::begin(LIMIT) };
-        assert!(!quota.is_spent(Duration::ZERO));
+        assert_eq!(quota.was_kept(), Some(true));
         (0..600).for_each(|_| std::thread::sleep(FOR_A_SLEEP));
-        assert!(quota.is_spent(Duration::ZERO));
+        assert_eq!(quota.was_kept(), Some(false));
+    }
+
+    #[test]
+    fn on_trust_a_long_step_gets_no_verdict_and_later_work_counts() {
+        let mut quota = Quota::begin_on_trust(LIMIT);
+        work_for(2 * LIMIT);
+        assert_eq!(quota.was_kept(), None);
+        work_for(LIMIT);
+        assert_eq!(quota.was_kept(), Some(false));
     }
 }

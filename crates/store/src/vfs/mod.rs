@@ -179,6 +179,7 @@ unsafe extern "C" fn open(
             methods.xUnfetch = Some(unfetch);
             methods.xFileControl = Some(control);
             methods.xShmLock = Some(lock);
+            methods.xShmBarrier = Some(barrier);
             if CStr::from_ptr((*layer).zName) == UNSHARED_NAME {
                 methods.xLock = Some(lock_as_reader);
             }
@@ -296,6 +297,11 @@ unsafe extern "C" fn lock(
         state(file).has_borrowed[slot] = holds;
         code
     }
+}
+
+/// SQLite's own also takes a lock of the whole process, which any thread may hold as it loses its core.
+extern "C" fn barrier(_: *mut sqlite3_file) {
+    std::sync::atomic::fence(SeqCst);
 }
 
 /// SQLite keeps the log's index in memory only once it believes that it has the file to itself.

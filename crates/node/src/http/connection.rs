@@ -1,0 +1,241 @@
+//! One client's connection: which of its requests are let in, who answers them, and how it ends.
+
+use std::convert::Infallible;
+use std::future::poll_fn;
+use std::net::SocketAddr;
+use std::pin::{Pin, pin};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::task::Poll;
+use std::time::{Duration, Instant};
+
+use axum::body::Body;
+use axum::extract::State;
+use axum::response::Response;
+use axum::{Extension, Router};
+use futures_util::FutureExt;
+use futures_util::future::Either;
+use http_body_util::BodyExt;
+use hyper::body::Incoming;
+use hyper::server::conn::{http1, http2};
+use hyper::service::{Service, service_fn};
+use hyper::{Method, Request};
+use hyper_util::rt::{TokioExecutor, TokioIo, TokioTimer};
+use hyper_util::service::TowerToHyperService;
+use meshrow_api::ApiError;
+use parking_lot::Mutex;
+use tokio::sync::watch;
+use tokio::time::{sleep, timeout};
+
+use super::routes::{self, App};
+use super::shortcut::{self, Shortcut};
+use super::unheeded::Unheeded;
+use super::wire::{Stream, Wire};
+use super::{DRAIN_TIME, body, guard, removal};
+use crate::{Node, RequestKind, keep_place, record};
+
+/// The most that a connection of HTTP/1 reads at once, and the limit on any request's head.
+const BUFFER_BYTES: usize = 128 << 10;
+/// How long after its first byte a connection has to complete the head of a request.
+const FIRST_HEAD_TIME: Duration = Duration::from_secs(30);
+/// Each subscription holds a stream of HTTP/2 open, and a client's requests past this wait.
+const MAX_STREAMS: u32 = 16_384;
+/// How a connection of HTTP/2 begins.
+const PREFACE: &[u8] = b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n";
+
+pub(super) struct Connection {
+    pub node: Node,
+    pub users: removal::Users,
+    routes: TowerToHyperService<Router>,
+    from: Option<SocketAddr>,
+    /// Why the node has no room for it, if so.
+    full: Option<ApiError>,
+    unheeded: Arc<Unheeded>,
+    has_asked: AtomicBool,
+    /// Its task is polled right after this is set, so nothing needs waking.
+    is_closing: AtomicBool,
+    /// Present if the last request suits the shortcut. It is set once all of a good reply is taken.
+    is_answered: Mutex<Option<Arc<AtomicBool>>>,
+}
+
+/// Sets its flag when it is dropped.
+struct Done(Arc<AtomicBool>);
+
+impl Drop for Done {
+    fn drop(&mut self) {
+        self.0.store(true, Relaxed);
+    }
+}
+
+impl Connection {
+    pub fn new(
+        node: Node,
+        router: Router,
+        from: Option<SocketAddr>,
+        full: Option<ApiError>,
+    ) -> Self {
+        let (users, unheeded, has_asked, is_closing, is_answered) = Default::default();
+        let routes = TowerToHyperService::new(router);
+        Self { node, users, routes, from, full, unheeded, has_asked, is_closing, is_answered }
+    }
+
+    pub fn is_closing(&self) -> bool {
+        self.is_closing.load(Relaxed)
+    }
+
+    pub async fn attend(self, stream: impl Stream, mut is_stopping: watch::Receiver<bool>) {
+        let never_asks = async {
+            sleep(FIRST_HEAD_TIME).await;
+            if self.has_asked.load(Relaxed) {
+                std::future::pending().await
+            }
+        };
+        let mut serving = pin!(self.serve(stream));
+        tokio::select! {
+            biased;
+            // A client that hangs up is no fault of the node's.
+            _ = serving.as_mut() => return,
+            () = never_asks => return,
+            _ = is_stopping.wait_for(|is_stopping| *is_stopping || self.users.are_removed()) => {}
+        }
+        self.is_closing.store(true, Relaxed);
+        let time = if self.users.are_removed() { DRAIN_TIME } else { Duration::MAX };
+        let _ = timeout(time, serving).await;
+    }
+
+    /// Waits for more from the client, unless it has gone or the connection is to close.
+    pub async fn hear(&self, wire: &mut Wire<'_, impl Stream>) -> Option<()> {
+        let mut read = pin!(wire.read_more());
+        poll_fn(|cx| match self.is_closing() {
+            true => Poll::Ready(None),
+            false => read.as_mut().poll(cx).map(|is_there| is_there.then_some(())),
+        })
+        .await
+    }
+
+    async fn serve(&self, stream: impl Stream) -> Option<()> {
+        let is_flushed = AtomicBool::new(false);
+        let mut wire = Wire::new(stream, &is_flushed);
+        while wire.unread.len() < PREFACE.len() && PREFACE.starts_with(&wire.unread) {
+            self.hear(&mut wire).await?;
+        }
+        if wire.unread.starts_with(PREFACE) {
+            return Box::pin(self.serve_http2(wire)).await;
+        }
+        let mut shortcut = Shortcut::new(self);
+        loop {
+            wire = Box::pin(self.serve_http1(wire, &is_flushed)).await?;
+            shortcut.serve(&mut wire).await?;
+        }
+    }
+
+    async fn serve_http2(&self, wire: Wire<'_, impl Stream>) -> Option<()> {
+        let mut builder = http2::Builder::new(TokioExecutor::new());
+        builder.timer(TokioTimer::new()).max_concurrent_streams(MAX_STREAMS);
+        builder.max_header_list_size(BUFFER_BYTES as u32);
+        let service = service_fn(|request| self.answer(request));
+        let mut serving = pin!(builder.serve_connection(TokioIo::new(wire), service));
+        let mut is_told = false;
+        poll_fn(|cx| {
+            if self.is_closing() && !std::mem::replace(&mut is_told, true) {
+                serving.as_mut().graceful_shutdown();
+            }
+            serving.as_mut().poll(cx).map(|_| None)
+        })
+        .await
+    }
+
+    /// Gives the wire back once it has sent the whole answer to a query, with no further request begun.
+    async fn serve_http1<'a, S: Stream>(
+        &self,
+        wire: Wire<'a, S>,
+        is_flushed: &AtomicBool,
+    ) -> Option<Wire<'a, S>> {
+        let mut builder = http1::Builder::new();
+        // Pooled connections may idle for as long as they like. TCP keep-alive finds the dead ones.
+        builder.header_read_timeout(None).max_buf_size(BUFFER_BYTES);
+        builder.keep_alive(self.full.is_none());
+        let service = service_fn(|request| self.answer(request));
+        let mut serving = builder.serve_connection(TokioIo::new(wire), service);
+        let mut is_told = false;
+        poll_fn(|cx| {
+            if self.is_closing() && !std::mem::replace(&mut is_told, true) {
+                Pin::new(&mut serving).graceful_shutdown();
+            }
+            if serving.poll_unpin(cx).is_ready() {
+                return Poll::Ready(None);
+            }
+            let is_idle = !is_told
+                && is_flushed.load(Relaxed)
+                && self.is_answered.lock().take_if(|it| it.load(Relaxed)).is_some();
+            if is_idle { Poll::Ready(Some(())) } else { Poll::Pending }
+        })
+        .await?;
+        let parts = serving.into_parts();
+        let mut wire = parts.io.into_inner();
+        wire.put_back(&parts.read_buf);
+        Some(wire)
+    }
+
+    fn answer(
+        &self,
+        mut request: Request<Incoming>,
+    ) -> impl Future<Output = Result<Response, Infallible>> + use<> {
+        self.has_asked.store(true, Relaxed);
+        let (kind, began) = (RequestKind::of_path(request.uri().path()), Instant::now());
+        let (access, is_public) = (self.node.access(), guard::is_public(&request));
+        let on_wrong_token = || record::failed_login("http", self.from, None);
+        let (user, refusal) = match guard::admit(&access, &request, on_wrong_token) {
+            Ok(user) => (user.inspect(|user| self.users.add(user)), None),
+            Err(refusal) => (None, Some(*refusal)),
+        };
+        let caller = Extension(user.as_ref().map(|it| it.caller.clone()).unwrap_or_default());
+        if access.is_open() || refusal.is_none() && !is_public {
+            keep_place();
+        }
+        let is_answered = shortcut::body_bytes(&request).map(|_| Arc::default());
+        self.is_answered.lock().clone_from(&is_answered);
+        let refusal = refusal.or_else(|| guard::lack_of_room(self.full.as_ref(), &request));
+        let tally = (is_public || refusal.is_some()).then(|| self.unheeded.count());
+        let routed = match refusal {
+            // The router would add a tenth to a small write's cost.
+            None if request.uri().path() == routes::TRANSACTIONS
+                && request.method() == Method::POST =>
+            {
+                let app = State(App { node: self.node.clone() });
+                let write = routes::transact(app, caller, request.map(Body::new));
+                Ok(Either::Left(Box::pin(write).map(Ok)))
+            }
+            None => {
+                if !is_public {
+                    request.extensions_mut().insert(caller.0);
+                }
+                Ok(Either::Right(self.routes.call(request)))
+            }
+            Some(refusal) => {
+                body::linger(Body::new(request.into_body()), tally.clone());
+                Err(refusal)
+            }
+        };
+        let user = user.map(|user| (self.node.clone(), user));
+        async move {
+            let reply = match routed {
+                Ok(reply) => removal::bound(reply.await?, user),
+                Err(refusal) => refusal,
+            };
+            let error = Some(reply.status()).filter(|status| !status.is_success());
+            kind.inspect(|kind| kind.count(began, error.as_ref().map(|it| it.as_str())));
+            // Only a good answer shows that all of its request has been read.
+            Ok(match (tally, is_answered.filter(|_| error.is_none()).map(Done)) {
+                (Some(tally), _) => Box::pin(tally.follow(reply)).await,
+                (None, Some(done)) => reply.map(|body| {
+                    Body::new(body.map_err(move |error| {
+                        let _kept = &done;
+                        error
+                    }))
+                }),
+                (None, None) => reply,
+            })
+        }
+    }
+}

@@ -21,6 +21,7 @@ use parking_lot::Mutex;
 use crate::checksums::Checksums;
 use crate::durable::Recorder;
 use crate::durable::second_names::Guard;
+use crate::vfs::ReadLocks;
 
 const SMALLEST_MAP: usize = 1 << 30;
 
@@ -54,6 +55,7 @@ pub(crate) struct Locks {
     pub lends: AtomicBool,
     /// Whether each of those two is borrowed.
     pub borrowed: [AtomicBool; 2],
+    pub reads: ReadLocks,
     index: Mutex<Option<Arc<File>>>,
 }
 

@@ -62,6 +62,7 @@ impl Fence {
         let index = fence.index.insert(fence.main.index_file(&beside(path, "-shm"))?);
         wait_for(index, libc::F_WRLCK, WRITE_AND_CHECKPOINT)?;
         fence.main.locks().lends.store(true, SeqCst);
+        fence.main.locks().reads.turn_on(index);
         Ok(fence)
     }
 
@@ -119,8 +120,11 @@ impl Fence {
     /// have a commit that the file lacks.
     pub fn await_reads_without_wal(&self) -> io::Result<()> {
         let (Some(index), started) = (&self.index, Instant::now()) else { return Ok(()) };
-        // This command does not see the locks of this process's own connections.
-        let holder = || lock_call(index, libc::F_GETLK, libc::F_WRLCK, READ_WITHOUT_WAL);
+        let holder = || {
+            // The command sees a kept lock, and no other of this process's own connections.
+            self.main.locks().reads.let_go(0);
+            lock_call(index, libc::F_GETLK, libc::F_WRLCK, READ_WITHOUT_WAL)
+        };
         while i32::from(holder()?.l_type) != libc::F_UNLCK && started.elapsed() < TIME_TO_BEGIN_READ
         {
             std::thread::sleep(PAUSE);
@@ -202,9 +206,11 @@ impl Fence {
 impl Drop for Fence {
     fn drop(&mut self) {
         self.main.locks().lends.store(false, SeqCst);
-        for file in self.index.as_deref().into_iter().chain([self.main.file()]) {
-            // Unlocking all of an open file cannot fail.
-            let _ = set_lock(file, libc::F_UNLCK, (0, 0));
+        self.main.locks().reads.turn_off();
+        let index = self.index.as_deref().map(|index| (index, WRITE_AND_CHECKPOINT));
+        for (file, bytes) in index.into_iter().chain([(self.main.file(), (0, 0))]) {
+            // Unlocking whole locks of an open file cannot fail.
+            let _ = set_lock(file, libc::F_UNLCK, bytes);
         }
         self.main.locks().claimed.store(false, SeqCst);
     }
@@ -269,7 +275,7 @@ fn wait_for(file: &File, kind: impl Into<i32> + Copy, bytes: (usize, usize)) -> 
     }
 }
 
-fn set_lock(file: &File, kind: impl Into<i32>, bytes: (usize, usize)) -> io::Result<()> {
+pub(crate) fn set_lock(file: &File, kind: impl Into<i32>, bytes: (usize, usize)) -> io::Result<()> {
     lock_call(file, libc::F_OFD_SETLK, kind, bytes).map(drop)
 }
 

@@ -52,7 +52,7 @@ use rusqlite::Connection;
 pub(crate) use self::ahead::Ahead;
 pub use self::companions::Companions;
 pub use self::direct_install::DirectInstall;
-pub(crate) use self::fence::Fence;
+pub(crate) use self::fence::{Fence, set_lock};
 pub use self::fence::{disconnect_readers, has_lost_name};
 use self::frames::Frames;
 use self::gaps::Gaps;

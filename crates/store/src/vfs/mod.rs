@@ -17,6 +17,7 @@ macro_rules! real {
 
 mod checked;
 mod pending;
+mod read_locks;
 mod savepoints;
 
 use std::ffi::{CStr, OsStr, c_char, c_int, c_void};
@@ -31,6 +32,7 @@ use rusqlite::ffi::{self, SQLITE_OK, sqlite3_file, sqlite3_io_methods, sqlite3_v
 use rusqlite::{Connection, OpenFlags};
 
 use self::pending::Pending;
+pub(crate) use self::read_locks::ReadLocks;
 use crate::Result;
 use crate::durable::second_names;
 use crate::mapped::Mapped;
@@ -105,6 +107,10 @@ struct State {
     first_page_read: u32,
     /// Whether it has borrowed the fence's write lock, and its checkpoint lock.
     has_borrowed: [bool; 2],
+    /// Only connections that never write use [`ReadLocks`].
+    only_reads: bool,
+    /// The one of those that it has joined.
+    joined: Option<usize>,
 }
 
 /// # Safety
@@ -198,6 +204,8 @@ unsafe extern "C" fn open(
             began: None,
             first_page_read: 0,
             has_borrowed: [false; 2],
+            only_reads: flags & ffi::SQLITE_OPEN_READONLY != 0,
+            joined: None,
         };
         (*file).pMethods = Box::into_raw(Box::new(state)).cast();
         SQLITE_OK
@@ -230,6 +238,7 @@ unsafe extern "C" fn close(file: *mut sqlite3_file) -> c_int {
             state(twin).twin = ptr::null_mut();
         }
         let state = Box::from_raw(state(file));
+        state.joined.inspect(|slot| state.main.locks().reads.leave(*slot));
         (*file).pMethods = state.real;
         real!(state, xClose(file))
     }
@@ -272,13 +281,31 @@ unsafe extern "C" fn lock(
         };
         let (locks, takes) = (state(file).main.locks(), flags & ffi::SQLITE_SHM_LOCK != 0);
         if first >= FIRST_READ_LOCK && flags & ffi::SQLITE_SHM_SHARED != 0 {
-            let code = real(first, count);
+            let slot = (first - FIRST_READ_LOCK) as usize;
+            let code = if takes && state(file).only_reads && locks.reads.join(slot) {
+                state(file).joined = Some(slot);
+                SQLITE_OK
+            } else if state(file).joined.take_if(|it| !takes && *it == slot).is_some() {
+                locks.reads.leave(slot);
+                SQLITE_OK
+            } else {
+                let code = real(first, count);
+                if takes && code == SQLITE_OK && state(file).only_reads {
+                    locks.reads.keep(slot);
+                }
+                code
+            };
             let began = takes && code == SQLITE_OK;
             let began = began.then(|| state(file).main.checksums().last_shown());
             for file in [file, wal].into_iter().filter(|file| !file.is_null()) {
                 state(file).began = began;
             }
             return code;
+        }
+        if first >= FIRST_READ_LOCK && takes {
+            let mut slots = (first..first + count).map(|lock| (lock - FIRST_READ_LOCK) as usize);
+            let are_free = slots.all(|slot| locks.reads.let_go(slot));
+            return if are_free { real(first, count) } else { ffi::SQLITE_BUSY };
         }
         let slot = first as usize;
         let Some(has_borrowed) = state(file).has_borrowed.get_mut(slot) else {

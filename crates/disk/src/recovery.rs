@@ -7,7 +7,7 @@ use meshrow_core::ids::MemberId;
 use meshrow_core::replica::recovery::{self, Bookmark, Entry, LogExtent, Pairing, Replayed};
 use meshrow_core::txn::Txn;
 use meshrow_log::{Cut, Log, Options, Position};
-use meshrow_store::Database;
+use meshrow_store::{Database, PageScan};
 use rusqlite::{Connection, OpenFlags};
 
 use crate::identity::Identity;
@@ -17,6 +17,9 @@ use crate::{Directory, Error, Rebuilding, random_id, rebuild, replies, set_aside
 
 pub const IF_ALONE: &str =
     "(if no other member is left, stop it and run `meshrow init --from-existing`)";
+
+/// A slow cloud disk reads this much in a second.
+const READ_AT_START_BYTES: u64 = 128 << 20;
 
 pub struct Recovered {
     pub replica: Replica,
@@ -53,9 +56,19 @@ pub fn holds_nothing(dir: &Directory) -> Result<bool, Error> {
 }
 
 pub fn recover_in_place(dir: &Directory, options: &Options) -> Result<Recovered, Error> {
+    recover_with(dir, options, PageScan::All)
+}
+
+/// The same for a start with no sign of trouble. It leaves most of a large file to the scrub.
+pub fn recover_quickly(dir: &Directory, options: &Options) -> Result<Recovered, Error> {
+    let is_large = dir.db_path().metadata().is_ok_and(|it| it.len() > READ_AT_START_BYTES);
+    recover_with(dir, options, if is_large { PageScan::Recent } else { PageScan::All })
+}
+
+fn recover_with(dir: &Directory, options: &Options, scan: PageScan) -> Result<Recovered, Error> {
     dir.sync_files()?;
     let identity = Identity::load(dir)?;
-    let (mut replica, damage) = pair(dir, options)?;
+    let (mut replica, damage) = pair(dir, options, scan)?;
     let set_aside = set_aside::awaits_replay(dir)?;
     if set_aside.is_some() || replica.applied() == 0 {
         // The file may be older than what the node has shown.
@@ -98,8 +111,12 @@ pub fn check_usable(dir: &Directory) -> Result<(), Error> {
 }
 
 /// Opens the SQLite file and the log that continues it. Also gives where the log is damaged.
-fn pair(dir: &Directory, options: &Options) -> Result<(Replica, Option<Position>), Error> {
-    let mut db = Database::open(&dir.db_path())?;
+fn pair(
+    dir: &Directory,
+    options: &Options,
+    scan: PageScan,
+) -> Result<(Replica, Option<Position>), Error> {
+    let mut db = Database::open_with(&dir.db_path(), scan)?;
     replies::create_table(&mut db)?;
     let bookmarks = Bookmarks::read(&db)?;
     if bookmarks.is_none() {
@@ -224,7 +241,7 @@ mod tests {
     fn the_file_says_all_that_it_holds_after_a_replay_of_several_commits() {
         let temp = tempfile::tempdir().unwrap();
         let (dir, options) = (Directory::lock(&temp).unwrap(), Options::default());
-        let (mut replica, _) = pair(&dir, &options).unwrap();
+        let (mut replica, _) = pair(&dir, &options, PageScan::All).unwrap();
         let address = ([127, 0, 0, 1], 1).into();
         let member_info =
             MemberInfo { name: "a".into(), region: "".into(), address, http: "".into() };
@@ -241,7 +258,7 @@ mod tests {
         replica.log.sync().unwrap();
         drop(replica);
 
-        let (mut replica, _) = pair(&dir, &options).unwrap();
+        let (mut replica, _) = pair(&dir, &options, PageScan::All).unwrap();
         replay(&dir, &options, &mut replica, None).unwrap();
         let bookmarks = Bookmarks::read(&replica.db).unwrap().unwrap();
         let saved = bookmarks.saved.fleet_state.clone();

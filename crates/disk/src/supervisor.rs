@@ -87,6 +87,7 @@ fn open(
     let options = &shared.options.log;
     let in_place = match failure {
         Some(Error::Damaged(reason)) => rebuild::recheck(dir, options, reason),
+        None if !meshrow_store::has_restarted() => recovery::recover_quickly(dir, options),
         _ => recovery::recover_in_place(dir, options),
     };
     if let Err(Error::Damaged(reason)) = in_place {
@@ -130,6 +131,7 @@ fn serve(
     shared.history.begin_run(member, origin, &fleet_state);
     *shared.log.lock() = Some(log.clone());
     stranded::infer_basis(dir, &replica);
+    let is_unchecked = replica.db.is_unchecked();
     let mut writer = Writer::new(dir, shared, member, origin, replica, &run.assurance);
     writer.publish_state();
     stranded::count(dir, shared);
@@ -145,7 +147,8 @@ fn serve(
             queue.close(Status::Running(origin));
             queue.failure = None;
             drop(queue);
-            named("scrub").spawn_scoped(scope, || scrub::run(&run))?;
+            let for_scrub = &run;
+            named("scrub").spawn_scoped(scope, move || scrub::run(for_scrub, is_unchecked))?;
             let run = run.clone();
             let opened = Opened {
                 run,

@@ -143,8 +143,8 @@ impl Checksums {
             .zip(in_file)
             .for_each(|(page, checksum)| self.pages.make(page).in_file.set(*checksum));
         (0..).zip(latest).for_each(|(page, checksum)| self.pages.make(page).latest.set(*checksum));
-        self.pages.from(in_file.len() as u32).for_each(|page| page.in_file.set(0));
-        self.pages.from(0).for_each(|page| page.outdated_in_file.set(0));
+        self.pages.from(in_file.len() as u32).for_each(|page| page.in_file.clear());
+        self.pages.from(0).for_each(|page| page.outdated_in_file.clear());
         self.outdated_frames.from(0).for_each(|commit| commit.set(0));
         for (frame, &page) in (0..).zip(pages) {
             self.note_last_frame(page, frame, commits);

@@ -139,9 +139,14 @@ impl Database {
     /// Opens the file at `path`, or creates it. It mends the file after a power cut, and fails with
     /// [`Error::Damaged`] unless every page is then right.
     pub fn open(path: &Path) -> Result<Self> {
+        Self::open_with(path, durable::PageScan::All)
+    }
+
+    /// The same, but it may leave pages [unchecked](Self::is_unchecked).
+    pub fn open_with(path: &Path, scan: durable::PageScan) -> Result<Self> {
         // The locks can be taken only on a file that exists, and has a write-ahead log.
         let attempt = |_| -> Result<_> {
-            let repaired = durable::lock_and_repair(path, Purpose::Write)?;
+            let repaired = durable::lock_and_repair(path, Purpose::Write, scan)?;
             if repaired.is_none() && !path.try_exists()? {
                 return file::create(path, Self::fill_draft).map(|()| None);
             }
@@ -178,8 +183,21 @@ impl Database {
     }
 
     /// After a crash, lets other programs connect again. Call it once the file has all that it had.
+    /// They check nothing that they read, so they also wait for [`note_checked`](Self::note_checked).
     pub fn admit_readers(&mut self) -> Result<()> {
-        self.checkpointer.as_mut().map_or(Ok(()), |it| it.fence.admit())
+        self.checkpointer.as_mut().map_or(Ok(()), |it| it.fence.declare_fit(!it.is_unchecked))
+    }
+
+    /// Whether opening the file left some pages unread. This process checks each page that it uses.
+    pub fn is_unchecked(&self) -> bool {
+        self.checkpointer.as_ref().is_some_and(|it| it.is_unchecked)
+    }
+
+    /// Call it once a still has been [verified](crate::PageSnapshot::verify).
+    pub fn note_checked(&mut self) -> Result<()> {
+        let Some(live) = &mut self.checkpointer else { return Ok(()) };
+        live.is_unchecked = false;
+        if live.fence.is_fit() { live.fence.admit() } else { Ok(()) }
     }
 
     /// Syncs the file, and leaves it as any SQLite would. Dropping it does the same, but cannot tell

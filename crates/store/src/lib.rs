@@ -75,9 +75,9 @@ pub use digest::digest;
 pub use direct::{rows_through_sql, set_direct_apply};
 pub use drain::{Lease, ReadKind};
 pub use durable::{
-    Blanked, Companions, DirectInstall, Durability, Exposure, PageSnapshot, Publication, Rescued,
-    Usage, consolidate, disconnect_orphans, disconnect_readers, has_lost_name, repair, rescue,
-    unseal,
+    Blanked, Companions, DirectInstall, Durability, Exposure, PageScan, PageSnapshot, Publication,
+    Rescued, Usage, consolidate, disconnect_orphans, disconnect_readers, has_lost_name, repair,
+    rescue, unseal,
 };
 pub use error::{Error, Result};
 pub use feed::{Commit, Feed, Follower};
@@ -100,6 +100,6 @@ pub use spool::Spool;
 pub use staged::StagedFile;
 pub use structure::{check_structure, check_trees};
 pub use turn::Rivals;
-pub use unreadable::{allow_restart, prepare_restart};
+pub use unreadable::{allow_restart, has_restarted, prepare_restart};
 pub use versions::pruned_in;
 pub use workspace::{Rehearsal, Rehearsals, View, Workspace, fork};

@@ -17,6 +17,8 @@ use rustix::process::{parent_process_death_signal, set_parent_process_death_sign
 
 /// `EX_IOERR` of `sysexits.h`.
 const EXIT_CODE: c_int = 74;
+/// Is in the environment of a program that has started itself again.
+const RESTARTED: &str = "_MESHROW_RESTARTED";
 
 /// A new program takes its priority and its blocked signals from the thread that starts it. So that is
 /// left to this one, and not to whichever met the fault.
@@ -28,7 +30,7 @@ static HAS_FAULTED: AtomicBool = AtomicBool::new(false);
 /// thread, and then call [`allow_restart`].
 pub fn prepare_restart() -> io::Result<()> {
     let mut command = Command::new(std::env::current_exe()?);
-    command.args(std::env::args_os().skip(1));
+    command.args(std::env::args_os().skip(1)).env(RESTARTED, "1");
     let with_parent = parent_process_death_signal()?;
     let restart = move || {
         // Each thread has its own, and only this one's will last.
@@ -42,6 +44,11 @@ pub fn prepare_restart() -> io::Result<()> {
     let restarter = thread::Builder::new().name("restart".into()).spawn(restart)?;
     RESTARTER.get_or_init(|| restarter.thread().clone());
     Ok(())
+}
+
+/// Whether this program was started again in that way. It should then read all of its file first.
+pub fn has_restarted() -> bool {
+    std::env::var_os(RESTARTED).is_some()
 }
 
 /// Allow it only once the files have been read, and until the node is told to stop.

@@ -31,7 +31,8 @@ const STRUCTURE: Pass = Pass {
 };
 const LOOK_EVERY: Duration = Duration::from_secs(1);
 
-pub fn run(run: &Run) {
+/// `is_unchecked` if the start left pages unread, which then come first.
+pub fn run(run: &Run, mut is_unchecked: bool) {
     let Ok(removals) = Removals::watch(run) else { return };
     // On Linux this concerns only the calling thread.
     #[cfg(target_os = "linux")]
@@ -40,6 +41,10 @@ pub fn run(run: &Run) {
     // Nodes that start together do not check together, and one that restarts often still checks.
     let mut passes = [PAGES, STRUCTURE].map(|pass| (pass, began, fastrand::f64()));
     while run.is_current() {
+        if is_unchecked {
+            is_unchecked = run.check_unread_pages().is_err();
+            passes[0].1 = Instant::now();
+        }
         let is_alarmed = alarm.wait(LOOK_EVERY);
         if let Err(error) = removals.check() {
             return run.shared.fail(run.origin, error);
@@ -76,6 +81,21 @@ impl Run {
     fn check_pages(&self) -> Result<(), Error> {
         let check = || Ok(Moment::take(self)?.pages.verify(|| self.is_current())?);
         self.fail_if_damaged(check())
+    }
+
+    /// Fails if it could not begin, as for lack of room.
+    fn check_unread_pages(&self) -> Result<(), Error> {
+        let (began, pages) = (Instant::now(), self.fail_if_damaged(Moment::take(self))?.pages);
+        match pages.verify(|| self.is_current()) {
+            _ if !self.is_current() => {}
+            Ok(()) => {
+                self.on_writer(|writer| Ok(writer.replica.db.note_checked()?))?;
+                tracing::info!(took = ?began.elapsed(), "checked every page of data.db");
+            }
+            // After any failure the whole file is read before it is used.
+            Err(error) => self.shared.fail(self.origin, error.into()),
+        }
+        Ok(())
     }
 
     /// Checks the file's B-trees, indexes and catalog, while writes go on. This blocks. A fault that

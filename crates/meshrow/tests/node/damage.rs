@@ -328,6 +328,37 @@ fn the_scrub_finds_a_flipped_value_that_only_other_programs_read() {
 }
 
 #[test]
+fn a_large_file_is_checked_after_the_start_and_nobody_is_shown_its_flipped_value() {
+    const VALUE: &str = "SELECT value FROM items WHERE id = 0";
+    let fleet = TestFleet::up(2, 1).without_images();
+    let (node, dir) = (fleet.n(1), dir_of(&fleet, "n1"));
+    node.write("INSERT INTO items VALUES (0, 'a sound value')").ok();
+    for id in 1..=15 {
+        node.write(&format!("INSERT INTO items VALUES ({id}, zeroblob(9000000))")).ok();
+    }
+    fleet.converge();
+    let checks = || {
+        let log = fs::read_to_string(fleet.node("n1").unwrap().log).unwrap();
+        log.matches("checked every page").count()
+    };
+    restart(&fleet, 1);
+    eventually("it checks the rest", || checks() == 1);
+    fleet.kill("n1").and_then(|_| fleet.start("n1")).unwrap();
+    eventually("other programs are let in", || stock_read(&fleet, "n1", VALUE).is_some());
+    eventually("it has checked the rest", || checks() == 2);
+
+    fleet.kill("n1").unwrap();
+    flip_in(&dir.join("data.db"), b"a sound value", 0, 2);
+    fleet.start("n1").unwrap();
+    eventually("it is put right", || {
+        let shown = stock_read(&fleet, "n1", VALUE);
+        shown.inspect(|it| assert_eq!(it, "a sound value")).is_some()
+    });
+    node.await_health();
+    assert_eq!(node.rows(VALUE), json!([["a sound value"]]));
+}
+
+#[test]
 fn verify_finds_a_wrong_index_and_the_node_builds_it_again() {
     let fleet = TestFleet::up(2, 1);
     fleet.n(0).migrate("CREATE INDEX by_value ON items (value + 1)").ok();

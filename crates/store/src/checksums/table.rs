@@ -18,6 +18,13 @@ impl Number {
     pub fn set(&self, value: u32) {
         self.0.store(value, Release);
     }
+
+    /// Memory that was never written takes no room, and this keeps it so.
+    pub fn clear(&self) {
+        if self.get() != 0 {
+            self.set(0);
+        }
+    }
 }
 
 #[derive(Default)]

@@ -6,12 +6,14 @@
 
 use std::io;
 use std::os::unix::fs::FileExt;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 use rusqlite::Connection;
 
 use super::commit::{RawCommit, check_fit};
 use super::hold::Hold;
+use super::journal::Folder;
+use super::saved_checksums;
 use super::second_names::PADDING_PAGES;
 use crate::copy::WriteBehind;
 use crate::mapped::Mapped;
@@ -33,6 +35,7 @@ pub struct DirectInstall {
     behind: WriteBehind,
     /// The file's length before, until the direct install has taken.
     found_len: Option<u64>,
+    saved_checksums: PathBuf,
 }
 
 impl DirectInstall {
@@ -56,6 +59,7 @@ impl DirectInstall {
             len: 0,
             partial: Vec::new(),
             behind: WriteBehind::default(),
+            saved_checksums: Folder::of(path).saved_checksums(),
         })
     }
 
@@ -94,7 +98,11 @@ impl DirectInstall {
 
     /// Waits for the disk, which is better done off the writer's thread.
     pub fn sync(&self) -> io::Result<()> {
-        self.main.sync()
+        self.main.sync()?;
+        // No journal will name these pages.
+        let pages = (self.len / self.hold.page_size as u64) as u32;
+        saved_checksums::save(&self.saved_checksums, &self.main.checksums().of_file(pages));
+        Ok(())
     }
 
     /// Why it cannot be committed, if it cannot. Nothing has been harmed.

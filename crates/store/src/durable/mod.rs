@@ -66,8 +66,8 @@ pub(crate) use self::publication::Pages;
 pub use self::publication::{Durability, Publication};
 pub(crate) use self::recorder::Recorder;
 pub use self::remnants::Blanked;
+pub use self::repair::{PageScan, consolidate, repair, unseal};
 pub(crate) use self::repair::{Purpose, Repaired, lock_and_repair};
-pub use self::repair::{consolidate, repair, unseal};
 pub use self::rescue::{Rescued, rescue};
 use self::second_names::Padding;
 pub(crate) use self::still::Stills;
@@ -108,6 +108,8 @@ pub struct Usage {
 pub(crate) struct Checkpointer {
     pub stills: Stills,
     pub fence: Fence,
+    /// Some pages have not been read since the file was opened.
+    pub is_unchecked: bool,
     main: Mapped,
     /// The one ordinary connection that commits.
     file: Arc<Mutex<Connection>>,
@@ -140,7 +142,7 @@ pub(crate) struct Checkpointer {
 
 impl Checkpointer {
     pub fn start(mut writer: Connection, path: &Path, repaired: Repaired) -> Result<Self> {
-        let Repaired { mut fence, unsynced } = repaired;
+        let Repaired { mut fence, unsynced, is_unchecked } = repaired;
         if !fence.is_up() {
             fence.admit()?;
             fence.raise()?;
@@ -166,6 +168,7 @@ impl Checkpointer {
         Ok(Self {
             stills,
             fence,
+            is_unchecked,
             main: Mapped::open(path)?,
             file: Arc::new(Mutex::new(writer)),
             journal_writer,

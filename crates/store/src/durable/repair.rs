@@ -4,6 +4,9 @@
 //! taken as it is or mended from the journals, and with its write-ahead log or without. Of those
 //! four states it takes the newest that its seal proves whole. If none is, it changes nothing.
 //! If readers have been shown a later one, it hides the file from them first.
+//!
+//! A power cut can tear only pages that the journals or the log name. So it may be asked to take the
+//! others' checksums as they were saved, and leave those pages to be checked as they are read.
 
 use std::fs::{self, File};
 use std::io;
@@ -18,7 +21,7 @@ use super::journal::{self, Folder, Mark, Patch, if_there};
 use super::state::{State, Verdict};
 use super::wal::{Frame, Wal, beside};
 use super::{patch, saved_checksums, second_names};
-use crate::checksums::{self, Found, checksum};
+use crate::checksums::{self, Checksum, Found, checksum};
 use crate::drain::Drain;
 use crate::mapped::Mapped;
 use crate::{Error, Result, file, seal};
@@ -34,6 +37,16 @@ pub(crate) struct Repaired {
     /// The pages that earlier runs' journals name, in order. A sync that such a run saw fail left
     /// them clean in the kernel's cache, so they must be written again before those journals go.
     pub unsynced: Vec<u32>,
+    /// Whether some pages were not read. Their checksums are still known.
+    pub is_unchecked: bool,
+}
+
+/// Which pages are read as a file is opened.
+#[derive(Clone, Copy, PartialEq)]
+pub enum PageScan {
+    All,
+    /// Those that were written lately, if the saved checksums account for all the rest.
+    Recent,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -57,7 +70,7 @@ pub fn repair(path: &Path) -> Result<()> {
     let main = if_there(Mapped::open(path))?;
     let is_sealed = header(main.as_ref())?.is_some_and(seal::is_sealed);
     if is_sealed || !Folder::of(path).list()?.is_empty() {
-        lock_and_repair(path, Purpose::Read)?;
+        lock_and_repair(path, Purpose::Read, PageScan::All)?;
     }
     Ok(())
 }
@@ -66,7 +79,9 @@ pub fn repair(path: &Path) -> Result<()> {
 /// whether reads and the disk allowed that. Opening the file would first need as much room again as
 /// that log takes.
 pub fn consolidate(path: &Path) -> Result<bool> {
-    let Some(Repaired { fence, unsynced }) = lock_and_repair(path, Purpose::Write)? else {
+    let Some(Repaired { fence, unsynced, .. }) =
+        lock_and_repair(path, Purpose::Write, PageScan::All)?
+    else {
         return Ok(true);
     };
     let (main, wal) = (Mapped::open(path)?, if_there(Mapped::open(&beside(path, "-wal")))?);
@@ -105,7 +120,11 @@ fn header(main: Option<&Mapped>) -> io::Result<Option<&[u8]>> {
 }
 
 /// Gives `None` if there is no file with a write-ahead log at `path` yet.
-pub(crate) fn lock_and_repair(path: &Path, purpose: Purpose) -> Result<Option<Repaired>> {
+pub(crate) fn lock_and_repair(
+    path: &Path,
+    purpose: Purpose,
+    mut scan: PageScan,
+) -> Result<Option<Repaired>> {
     let (main, folder) = (if_there(Mapped::open(path))?, Folder::of(path));
     let header = header(main.as_ref())?;
     let page_size = header.and_then(seal::page_size_in_wal_mode);
@@ -122,19 +141,23 @@ pub(crate) fn lock_and_repair(path: &Path, purpose: Purpose) -> Result<Option<Re
     } else if purpose == Purpose::Write {
         fence.provide_wal()?;
     }
-    match bring_back(path, main, &fence, page_size, purpose) {
-        Ok(unsynced) => Ok(Some(Repaired { fence, unsynced })),
+    match bring_back(path, main, &fence, page_size, purpose, &mut scan) {
+        Ok(unsynced) => {
+            Ok(Some(Repaired { fence, unsynced, is_unchecked: scan == PageScan::Recent }))
+        }
         Err(error @ Error::Damaged(_)) => fence.raise().map_err(Error::from).and(Err(error)),
         Err(error) => Err(error),
     }
 }
 
+/// Sets `scan` to what it has done.
 fn bring_back(
     path: &Path,
     main: &Mapped,
     fence: &Fence,
     size: Option<usize>,
     purpose: Purpose,
+    scan: &mut PageScan,
 ) -> Result<Vec<u32>> {
     let folder = Folder::of(path);
     let journals = folder.list()?.into_iter().map(|number| map(&folder.path(number)));
@@ -155,7 +178,11 @@ fn bring_back(
     let hashes = last_hashes(&records);
     // The database can also do without the pages that have left it.
     let is_spare = |page: usize| hashes.get(page).map_or(!records.is_empty(), Option::is_some);
-    let (mut found, lost) = State::scan(main, page_size, is_spare)?;
+    let assumed = match scan {
+        PageScan::All => Vec::new(),
+        PageScan::Recent => untouched(&folder, (!records.is_empty()).then_some(&hashes), &frames),
+    };
+    let (mut found, lost) = State::scan(main, page_size, &assumed, is_spare)?;
     let named: Vec<_> = (0..).zip(&hashes).filter_map(|(page, it)| Some((page, (*it)?))).collect();
     let mut journalled = found.clone();
     named.iter().for_each(|(page, hash)| journalled.set(*page, checksums::from_hash(*hash)));
@@ -169,6 +196,25 @@ fn bring_back(
     let unsealed = || unsealed_choice(wal.as_ref(), &frames, &records, &found, &journalled);
     let choice = newest_whole(|choice| state(choice).verdict())
         .or_else(|| unsealed().filter(|choice| state(*choice).verdict() == Verdict::Unsealed));
+    if let Some(last) = assumed.iter().rposition(|it| *it != 0) {
+        // Another state may be whole and newer, and only seem broken for what was assumed.
+        let in_wal = frames.iter().rfind(|frame| frame.page == 1).map(|frame| frame.bytes);
+        let firsts = [found.first.as_deref(), journalled.first.as_deref(), in_wal];
+        let is_proved = |state: State| {
+            let is_newest = |commits: u32| {
+                let is_later = |first| seal::commits(first).wrapping_sub(commits).cast_signed() > 0;
+                !firsts.into_iter().flatten().any(is_later)
+            };
+            matches!(state.verdict(), Verdict::Whole(commits) if is_newest(commits))
+                && state.first.is_some_and(|first| last <= seal::pages(&first) as usize)
+        };
+        if !lost.is_empty() || !choice.is_some_and(|it| it.mended && is_proved(state(it))) {
+            *scan = PageScan::All;
+            return bring_back(path, main, fence, size, purpose, scan);
+        }
+    } else {
+        *scan = PageScan::All;
+    }
     if let Some(page) = lost.first() {
         if !choice.is_some_and(|it| it.mended) || !blank(main, &lost, &records, &hashes, page_size)?
         {
@@ -182,7 +228,7 @@ fn bring_back(
                 main.file().write_all_at(&copy, at)?;
             }
         }
-        return bring_back(path, main, fence, size, purpose);
+        return bring_back(path, main, fence, size, purpose, scan);
     }
     let (mut choice, has_readers) = (choice.ok_or_else(broken)?, fence.has_readers()?);
     let as_it_is = Choice { mended: false, with_wal: true };
@@ -200,7 +246,7 @@ fn bring_back(
         if fence.stop_readers()? {
             commit_hidden(path, wal.as_ref().zip(frames[..kept].last()), kept, first, &latest)?;
             fence.forget_index()?;
-            return bring_back(path, main, fence, size, purpose);
+            return bring_back(path, main, fence, size, purpose, scan);
         }
         fence.forget_index()?;
     }
@@ -264,6 +310,23 @@ fn bring_back(
     write_again(main, 1..found.checksums.len() as u32)?;
     settle(&folder, main, wal_file.as_ref())?;
     Ok(Vec::new())
+}
+
+/// By page number, the saved checksums of the pages that no journal or frame names, and zero for the rest.
+fn untouched(
+    folder: &Folder,
+    hashes: Option<&[Option<u64>]>,
+    frames: &[Frame<'_>],
+) -> Vec<Checksum> {
+    let mut saved = saved_checksums::load(&folder.saved_checksums()).unwrap_or_default();
+    if let Some(hashes) = hashes {
+        saved.truncate(hashes.len());
+        saved.iter_mut().zip(hashes).filter(|(_, it)| it.is_some()).for_each(|(sum, _)| *sum = 0);
+    }
+    for page in frames.iter().map(|frame| frame.page).chain([1]) {
+        saved.get_mut(page as usize).into_iter().for_each(|sum| *sum = 0);
+    }
+    saved
 }
 
 /// Ends the log, after the `kept` frames that lead to `state`, with a commit that only hides the

@@ -78,7 +78,7 @@ fn rebuild(
     frames.retain(|frame| frame.bytes.len() == size);
     let in_wal: Vec<_> = frames.iter().map(|frame| checksum(frame.bytes)).collect();
 
-    let (found, hashes) = (State::scan(main, size, |_| false)?.0, last_hashes(&records));
+    let (found, hashes) = (State::scan(main, size, &[], |_| false)?.0, last_hashes(&records));
     let checksums = saved_checksums::load(&folder.saved_checksums())?;
     let saved = State::of_file(checksums, found.first.clone());
     let state = |base: &State, Choice { mended, with_wal }| {

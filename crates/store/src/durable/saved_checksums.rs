@@ -1,7 +1,8 @@
 //! The pages' checksums in a file of their own, laid out in `docs/formats.md`.
 //!
-//! The seal shows that some page is wrong, and these show which. Only a [rescue](super::rescue) reads
-//! them, and it believes them only if they add up to the seal.
+//! The seal shows that some page is wrong, and these show which. So a start need not read the pages
+//! that no journal names, and a [rescue](super::rescue) can leave out the wrong ones. Both believe
+//! them only if they add up to the seal.
 
 use std::io::Write;
 use std::path::Path;
@@ -11,7 +12,7 @@ use super::journal::{if_there, sync_parent};
 use super::wal::beside;
 use crate::checksums::Checksum;
 
-/// Takes them from the first page on. A failure costs only the rescue, so it stops nothing.
+/// Takes them from the first page on. A failure costs only the rescue and a quick start, so it stops nothing.
 pub(super) fn save(path: &Path, checksums: &[Checksum]) {
     let bytes: Vec<_> = checksums.iter().flat_map(|it| it.to_le_bytes()).collect();
     // The first page's changes with each commit, and the seal does without it.

@@ -2,6 +2,7 @@
 
 use std::io;
 use std::num::NonZero;
+use std::ops::Range;
 use std::os::unix::fs::FileExt;
 
 use parking_lot::Mutex;
@@ -37,10 +38,11 @@ pub(super) enum Verdict {
 
 impl State {
     /// The file's own pages, without its log. It also lists, in order, the pages that cannot be read
-    /// among those that `may_be_lost`.
+    /// among those that `may_be_lost`. It does not read a page whose checksum is `assumed`.
     pub fn scan(
         main: &Mapped,
         page_size: usize,
+        assumed: &[Checksum],
         may_be_lost: impl Fn(usize) -> bool + Sync,
     ) -> io::Result<(Self, Vec<u32>)> {
         let pages = main.file().metadata()?.len() as usize / page_size;
@@ -48,6 +50,7 @@ impl State {
         let cores = std::thread::available_parallelism().map_or(1, NonZero::get);
         let each = pages.div_ceil(cores.min(MAX_THREADS)).max(PAGES_PER_THREAD);
         let (mut checksums, lost) = (vec![0; pages + 1], Mutex::new(Vec::new()));
+        checksums.iter_mut().zip(assumed).for_each(|(sum, assumed)| *sum = *assumed);
         std::thread::scope(|scope| {
             for (sums, start) in
                 checksums[1..].chunks_mut(each).zip((0..).step_by(each * page_size))
@@ -56,10 +59,20 @@ impl State {
                 let (may_be_lost, lost) = (&may_be_lost, &lost);
                 let work = move || {
                     let (mut asked, mut copy) = (0, vec![0; page_size]);
-                    for (at, sum) in (0..).step_by(page_size).zip(sums) {
+                    for at in (0..part.len()).step_by(page_size) {
                         while asked < part.len().min(at + READ_AHEAD) {
-                            ask_for(main, start + asked);
+                            let lot = sums[asked / page_size..].iter().take(READ_BYTES / page_size);
+                            let mut wanted = (asked..).step_by(page_size).zip(lot);
+                            if let Some((first, _)) = wanted.find(|(_, sum)| **sum == 0) {
+                                let last = wanted.filter(|(_, sum)| **sum == 0).last();
+                                let end = last.map_or(first, |(last, _)| last) + page_size;
+                                ask_for(main, start + first..start + end);
+                            }
                             asked += READ_BYTES;
+                        }
+                        let sum = &mut sums[at / page_size];
+                        if *sum != 0 {
+                            continue;
                         }
                         let page = (start + at) / page_size + 1;
                         // The map would report a failure by a signal.
@@ -122,13 +135,17 @@ impl State {
 /// large units, count a whole unit as dirty when one page changes, and so write it back too often.
 #[cfg(target_os = "linux")]
 #[allow(unsafe_code)]
-fn ask_for(main: &Mapped, offset: usize) {
+pub(super) fn ask_for(main: &Mapped, bytes: Range<usize>) {
     use std::os::fd::AsRawFd;
 
     let (fd, advice) = (main.file().as_raw_fd(), libc::POSIX_FADV_WILLNEED);
-    // SAFETY: the call takes no pointers, and is only advice.
-    unsafe { libc::posix_fadvise(fd, offset as i64, READ_BYTES as i64, advice) };
+    for at in bytes.clone().step_by(READ_BYTES) {
+        // SAFETY: the call takes no pointers, and is only advice.
+        unsafe {
+            libc::posix_fadvise(fd, at as i64, READ_BYTES.min(bytes.end - at) as i64, advice)
+        };
+    }
 }
 
 #[cfg(not(target_os = "linux"))]
-fn ask_for(_: &Mapped, _: usize) {}
+pub(super) fn ask_for(_: &Mapped, _: Range<usize>) {}

@@ -16,11 +16,14 @@ use parking_lot::Mutex;
 use rusqlite::Connection;
 
 use super::hold::Hold;
+use super::state::ask_for;
 use crate::checksums::{Checksum, Checksums, checksum};
 use crate::mapped::Mapped;
 use crate::{Error, Result, alarm, seal};
 
 const WRITE_BYTES: usize = 256 << 10;
+/// Little, so that a check of a cold file keeps no lookup waiting for long at the disk.
+const READ_AHEAD: usize = 2 * WRITE_BYTES;
 /// The place of a page that holds nothing. It reads as zeros, which cost nothing to send.
 const FREE: u32 = u32::MAX;
 
@@ -128,8 +131,10 @@ impl PageSnapshot {
     /// Checks every page that is in use. `pause` is called after each part, and may end the check
     /// by giving false.
     pub fn verify(&self, mut pause: impl FnMut() -> bool) -> Result<()> {
-        let mut part = vec![0; WRITE_BYTES];
+        let (mut part, mut asked) = (vec![0; WRITE_BYTES], 0);
         for offset in (0..self.bytes()).step_by(WRITE_BYTES).take_while(|_| pause()) {
+            let until = offset as usize + READ_AHEAD;
+            ask_for(&self.main, std::mem::replace(&mut asked, until)..until);
             self.read(offset, &mut part).map_err(damage_or_failure)?;
         }
         Ok(())

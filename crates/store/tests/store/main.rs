@@ -19,6 +19,7 @@ mod power;
 mod power_install;
 mod prepare;
 mod property;
+mod quick_start;
 mod readers;
 mod sandbox;
 mod seal;

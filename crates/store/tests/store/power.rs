@@ -116,6 +116,15 @@ fn cut_the_power_again_and_again(seed: u64) {
 
 /// `work` adds to the history the contents after each of its commits but the last.
 pub fn cut_the_power_during(seed: u64, work: impl Fn(&mut Node, &mut Rng, &mut Vec<String>)) {
+    cut_the_power_and(seed, work, |_, cut, rng, history| reopen(cut, rng, history));
+}
+
+/// `reopen` also gets the directory that the cut one was copied from.
+pub fn cut_the_power_and(
+    seed: u64,
+    work: impl Fn(&mut Node, &mut Rng, &mut Vec<String>),
+    mut reopen: impl FnMut(&Path, &Path, &mut Rng, &[String]) -> usize,
+) {
     let (rng, [mut node]) = (&mut Rng::with_seed(seed), fleet(T));
     let dir = &node.path().with_file_name("");
     node.db.make_durable().unwrap();
@@ -150,7 +159,7 @@ pub fn cut_the_power_during(seed: u64, work: impl Fn(&mut Node, &mut Rng, &mut V
         let Some(cut) = after_cut(dir, &numbers, &disk).filter(|_| journals(dir) == numbers) else {
             continue;
         };
-        let shown = reopen(cut.path(), rng, &history);
+        let shown = reopen(dir, cut.path(), rng, &history);
         assert!(shown >= durable, "commit {durable} was durable, and the file is at {shown}");
         cuts += 1;
     }

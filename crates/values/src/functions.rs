@@ -13,7 +13,7 @@ use crate::cast::{mismatch, real};
 use crate::error::{BAD_ARGUMENT, MANY_ROWS, OUT_OF_RANGE, UNSUPPORTED};
 use crate::json::{self, Jsonb};
 use crate::{Error, Interval, Result, Type, Zone, cast, normalise, numeric, parse};
-use crate::{array, once, opaque, spellings, text, time};
+use crate::{array, documents, once, opaque, spellings, text, time};
 
 type Function = fn(&Arguments) -> Result<Value>;
 
@@ -128,6 +128,19 @@ const FUNCTIONS: &[(&str, i32, Function)] = &[
     ("pg_json_length", 1, |it| Ok((json::array_length(it.text(0)?)? as i64).into())),
     ("pg_json_equal", 2, |it| Ok((it.jsonb(0)? == it.jsonb(1)?).into())),
     ("pg_json_has", 2, |it| Ok(it.jsonb(0)?.has(it.text(1)?).into())),
+    ("pg_json_has_keys", 3, |it| {
+        let own: HashSet<_> = it.jsonb(0)?.into_keys().into_iter().collect();
+        let mut found = it.list(1)?.into_iter().flatten().map(|it| own.contains(&it));
+        Ok(if it.integer(2)? == 1 { found.all(|it| it) } else { found.any(|it| it) }.into())
+    }),
+    ("pg_json_of", 3, |it| {
+        documents::json_of(&it.0[0], it.kind(1)?, &it.zone(2)?).map(Value::Text)
+    }),
+    ("pg_json_merge", 2, |it| Ok(it.jsonb(0)?.merged(it.jsonb(1)?).print().into())),
+    ("pg_json_delete", 2, |it| Ok(it.jsonb(0)?.without(it.text(1)?)?.print().into())),
+    ("pg_json_set", 4, |it| {
+        Ok(it.jsonb(0)?.set(&it.list(1)?, it.jsonb(2)?, it.integer(3)? == 1)?.print().into())
+    }),
     ("pg_json_storable", 1, |it| storable_json(it.text(0)?)),
     ("pg_json_given", 2, |it| match &it.0[0] {
         Value::Blob(bytes) if !is_document(bytes) => Err(Error::new(BAD_ARGUMENT, NO_DOCUMENT)),

@@ -8,6 +8,7 @@
 mod array;
 mod cast;
 pub mod clock;
+mod documents;
 mod error;
 mod functions;
 mod interval;

@@ -46,6 +46,10 @@ pub fn run(script: &Path, database: &Path) -> Result<()> {
             let line = line + text.matches('\n').count();
             bail!("line {line} is not UTF-8. Save it as that, or import the database's own file");
         }
+        // SQLite would stop reading there, in silence.
+        if let Some(at) = text.find('\0') {
+            bail!("line {} has a NUL character", line + text[..at].matches('\n').count());
+        }
         if text.contains('\r') {
             text = lexer::with_line_feeds(&text);
         }

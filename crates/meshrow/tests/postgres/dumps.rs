@@ -219,6 +219,7 @@ fn a_dump_by_sqlite3_is_imported_whole_or_not_at_all() {
     for (bad, words) in [
         (dump.replace("COMMIT;", "").into_bytes(), "cut short"),
         (dump.as_bytes()[..dump.find("a;").unwrap()].to_vec(), "line 6: "),
+        (dump.replace("INSERT", "\0INSERT").into_bytes(), "has a NUL"),
         (dump.replace("COMMIT;", "ROLLBACK; -- due to errors").into_bytes(), "has failed"),
         ([b"BEGIN;\nSELECT '\xe9';", dump.as_bytes()].concat(), "line 2 is not UTF-8"),
         (format!("{dump}ATTACH '{}' AS o", outside.display()).into_bytes(), "attached"),

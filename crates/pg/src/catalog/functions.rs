@@ -207,6 +207,13 @@ impl Context {
             [schema, dot, name] if dot.is(".") && kind == RegClass => {
                 (Some(names::of_token(&schema)), names::of_token(&name))
             }
+            [database, _, schema, dot, name]
+                if dot.is(".")
+                    && kind == RegClass
+                    && names::of_token(&database) == *self.settings.database =>
+            {
+                (Some(names::of_token(&schema)), names::of_token(&name))
+            }
             _ => return Err(Error::unsupported(format_args!("the name '{written:.80}'"))),
         };
         if kind == RegNamespace {

@@ -89,6 +89,12 @@ pub(super) fn fill(conn: &Connection, table: &str, context: &Context) -> Result<
                 insert!(into, oid: oid, nspname: name);
             }
         }
+        "pg_opclass" => {
+            let used = columns.map(|(_, it)| types::operator_class(it.described.oid));
+            for (oid, name) in std::collections::BTreeSet::from_iter(used) {
+                insert!(into, oid: oid, opcname: name, opcmethod: BTREE, opcdefault: true);
+            }
+        }
         "pg_roles" => insert!(into, rolname: context.settings.user),
         "pg_tablespace" => insert!(into, oid: 1663, spcname: "pg_default"),
         "pg_type" => types::listed().try_for_each(|it| type_and_array(&into, &it))?,
@@ -136,7 +142,7 @@ fn index(into: &Target, relation: &Relation, it: &Index) -> Result<()> {
         into, indexrelid: relation.oid, indrelid: it.table, indnatts: count, indnkeyatts: count,
         indisunique: it.is_key, indisprimary: it.is_key, indpred: it.condition,
         indkey: joined(terms().map(|it| it.column), " "), indcollation: joined(collations, " "),
-        indclass: joined(terms().map(|_| 0), " "),
+        indclass: joined(relation.columns.iter().map(|it| types::operator_class(it.described.oid).0), " "),
         indoption: joined(terms().map(|it| if it.descends { 3 } else { 0 }), " "),
         indexprs: Some(expressions).filter(|it| !it.is_empty()),
     );

@@ -65,6 +65,7 @@ CREATE TABLE pg_roles (
 ) WITH (oid = 12000);
 
 CREATE TABLE pg_collation (oid oid, collname name, collnamespace oid DEFAULT 11) WITH (oid = 3456);
+CREATE TABLE pg_opclass (oid oid, opcmethod oid, opcname name, opcdefault bool) WITH (oid = 2616);
 CREATE TABLE pg_tablespace (oid oid, spcname name) WITH (oid = 1213);
 
 -- These have no rows.
@@ -78,7 +79,10 @@ CREATE TABLE pg_foreign_table (ftrelid oid, ftserver oid, ftoptions text[]) WITH
 CREATE TABLE pg_inherits (inhrelid oid, inhparent oid, inhseqno int, inhdetachpending bool) WITH (oid = 2611);
 CREATE TABLE pg_language (oid oid, lanname name) WITH (oid = 2612);
 CREATE TABLE pg_matviews (schemaname name, matviewname name, matviewowner name, definition text) WITH (oid = 12001);
-CREATE TABLE pg_opclass (oid oid, opcmethod oid, opcname name, opcdefault bool) WITH (oid = 2616);
+CREATE TABLE pg_policies (
+    schemaname name, tablename name, policyname name, permissive text, roles name[], cmd text, qual text,
+    with_check text
+) WITH (oid = 12003);
 CREATE TABLE pg_policy (
     oid oid, polname name, polrelid oid, polcmd "char", polpermissive bool, polroles oid[], polqual text,
     polwithcheck text
@@ -99,6 +103,10 @@ CREATE TABLE pg_sequence (
     seqrelid oid, seqtypid oid, seqstart int8, seqincrement int8, seqmax int8, seqmin int8, seqcache int8,
     seqcycle bool
 ) WITH (oid = 2224);
+CREATE TABLE pg_sequences (
+    schemaname name, sequencename name, sequenceowner name, start_value int8, min_value int8,
+    max_value int8, increment_by int8, cycle bool, cache_size int8, last_value int8
+) WITH (oid = 12004);
 CREATE TABLE pg_statistic_ext (
     oid oid, stxrelid oid, stxname name, stxnamespace oid, stxowner oid, stxstattarget int,
     stxkeys int2vector, stxkind "char"[]
@@ -116,6 +124,13 @@ FROM pg_class WHERE relkind = 'r';
 -- No statistics are kept.
 CREATE VIEW pg_catalog.pg_statio_all_tables AS
 SELECT oid AS relid, 'public'::name AS schemaname, relname FROM pg_class WHERE relkind = 'r';
+
+CREATE VIEW pg_catalog.pg_stat_user_indexes AS
+SELECT indrelid AS relid, indexrelid, 'public'::name AS schemaname, t.relname, i.relname AS indexrelname
+FROM pg_index JOIN pg_class t ON t.oid = indrelid JOIN pg_class i ON i.oid = indexrelid;
+
+CREATE VIEW pg_catalog.pg_user AS
+SELECT rolname AS usename, oid AS usesysid, rolcreatedb AS usecreatedb, rolsuper AS usesuper FROM pg_roles;
 
 CREATE VIEW pg_catalog.pg_views AS
 SELECT 'public'::name AS schemaname, relname AS viewname, current_user AS viewowner,

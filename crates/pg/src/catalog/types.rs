@@ -53,8 +53,30 @@ pub(super) fn collation(kind: Type) -> u32 {
     }
 }
 
+/// The number and the name of the class by which an index sorts values of the type with this OID.
+pub(super) fn operator_class(oid: u32) -> (u32, String) {
+    let name = match listed().find(|it| it.oid == oid) {
+        Some(it) if it.oid == VARCHAR_OID => return operator_class(Type::Text.oid()),
+        Some(it) if it.kind == Type::Cidr => return operator_class(Type::Inet.oid()),
+        Some(it) => it.short_name,
+        None => return (10_000, "array_ops".to_owned()),
+    };
+    (10_000 + oid, format!("{name}_ops"))
+}
+
 /// The OID of the type that is written so.
 pub(super) fn oid_of(written: &str) -> Option<u32> {
+    let short = written.strip_prefix("\"pg_catalog\".").or(written.strip_prefix("pg_catalog."));
+    let is_named = |it: &Listed| {
+        short.is_some_and(|short| short.trim_matches('"').trim_start_matches('_') == it.short_name)
+    };
+    if let Some(own) = listed().find(is_named) {
+        return Some(if short?.trim_matches('"').starts_with('_') {
+            own.array_oid
+        } else {
+            own.oid
+        });
+    }
     let lower = written.to_ascii_lowercase();
     match declared_as(written).map(|it| it.0) {
         Some(Type::Text) if lower.contains("char") => Some(VARCHAR_OID),

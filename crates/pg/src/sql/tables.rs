@@ -385,6 +385,13 @@ impl<'t> Reader<'t> {
                 let words = expression.split_off(expression.len() - 2..).unwrap_or_default();
                 self.rewrite.replace(self.place(words), "");
             }
+            // An ordinary index serves `LIKE` here.
+            if let [_, class] = expression
+                && class.is_any(&["text_pattern_ops", "varchar_pattern_ops"])
+            {
+                let words = expression.split_off(1..).unwrap_or_default();
+                self.rewrite.replace(self.place(words), "");
+            }
             self.definitions.check_indexed(match expression {
                 [term @ .., order] if order.is_any(&["ASC", "DESC"]) => term,
                 term => term,

@@ -14,7 +14,7 @@ use crate::types::Type;
 
 pub(super) fn is_listed(name: &str) -> bool {
     "count sum avg min max bool_and bool_or every array_agg string_agg row_number rank dense_rank lag lead \
-     first_value last_value"
+     first_value last_value json_agg jsonb_agg"
         .split(' ')
         .any(|listed| listed == name)
 }
@@ -76,6 +76,9 @@ impl Translator<'_> {
             }
             ("array_agg", [value]) if !is_distinct && value.kind != Kind::Unknown => {
                 self.array_agg(value.clone(), call)?
+            }
+            ("json_agg" | "jsonb_agg", [value]) if !is_distinct => {
+                self.json_agg(name, value, call)?
             }
             ("bool_and" | "every" | "bool_or", [value]) => {
                 let value = self.coerce(value.clone(), Type::Bool)?;

@@ -264,7 +264,17 @@ impl Translator<'_> {
                 return self.array(&[], None);
             }
             Expr::Value(_) if element_kind.is_reference() => {
-                return unsupported("an array of names as OIDs");
+                let Some(names) = self
+                    .term(array)?
+                    .text()
+                    .map(|it| text_list(it, Type::Text, &self.reading.zone))
+                else {
+                    return unsupported("an array of names as OIDs");
+                };
+                let names = names.map_err(super::Stop::Refused)?.into_iter();
+                names
+                    .map(|name| self.coerce(Term::constant(name, Kind::Unknown), element_kind))
+                    .collect::<Result<_>>()?
             }
             Expr::Array(ast::Array { elem, named: true }) => self.terms(elem)?,
             Expr::Value(value) => match &value.value {

@@ -127,7 +127,7 @@ impl Translator<'_> {
     }
 
     pub(super) fn call(&mut self, name: &str, mut arguments: Vec<Term>) -> Result<Term> {
-        for call in [Self::rarer_call, Self::array_call, Self::system_call] {
+        for call in [Self::rarer_call, Self::document_call, Self::array_call, Self::system_call] {
             if let Some(term) = call(self, name, &arguments)? {
                 return Ok(term);
             }

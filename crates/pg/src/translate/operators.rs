@@ -47,6 +47,8 @@ fn listed(operator: &BinaryOperator) -> Option<(&'static str, Binding)> {
         AtArrow => ("@>", Binding::Other),
         ArrowAt => ("<@", Binding::Other),
         Question => ("?", Binding::Other),
+        QuestionPipe => ("?|", Binding::Other),
+        QuestionAnd => ("?&", Binding::Other),
         HashArrow => ("#>", Binding::Other),
         HashLongArrow => ("#>>", Binding::Other),
         PGOverlap => ("&&", Binding::Other),
@@ -157,8 +159,8 @@ impl Translator<'_> {
         if ["@>", "<@", "&&"].contains(&sign) && (is_array(&left) || is_array(&right)) {
             return self.compare_elements(left, sign, right);
         }
-        if sign.starts_with('#') {
-            return self.json_path(left, sign, right);
+        if let Some(term) = self.on_document(&left, sign, &right)? {
+            return Ok(term);
         }
         if left.kind.is_opaque() || right.kind.is_opaque() {
             return opaque();
@@ -180,7 +182,9 @@ impl Translator<'_> {
                 let (left, right) = (self.coerce(left, Type::Jsonb)?, self.coerce(right, kind)?);
                 Ok(Term::new(format!("{function}({}, {})", left.sql, right.sql), Type::Bool))
             }
-            "@>" | "?" | "&&" => unsupported(format_args!("the operator {sign} on these types")),
+            "@>" | "?" | "?|" | "?&" | "&&" | "#>" | "#>>" => {
+                unsupported(format_args!("the operator {sign} on these types"))
+            }
             _ if left.is(Type::Jsonb) => unsupported(format_args!("the operator {sign} on jsonb")),
             _ => self.arithmetic(left, sign, right),
         }
@@ -310,18 +314,6 @@ impl Translator<'_> {
         }
         let sql = format!("({left} || {right})");
         Ok(Term::new(if kind == Type::Bytes { format!("CAST({sql} AS BLOB)") } else { sql }, kind))
-    }
-
-    fn json_path(&mut self, document: Term, sign: &str, path: Term) -> Result<Term> {
-        let Some(kind) = document.kind.known().filter(|it| it.is_json()) else {
-            return unsupported(format_args!("the operator {sign} on these types"));
-        };
-        let path = self.coerce(path, Type::Array(&Type::Text))?;
-        let member = format!("pg_json_path({}, {})", document.sql, self.list_of(&path, true)?.sql);
-        Ok(match sign {
-            "#>" => Term::new(member, kind),
-            _ => Term::new(format!("pg_json_text({member})"), Type::Text),
-        })
     }
 
     fn json_member(&mut self, document: Term, sign: &str, step: Term) -> Result<Term> {

@@ -44,6 +44,11 @@ impl Select {
         }
     }
 
+    /// One whose `tail` sorts its rows.
+    pub fn closed(columns: Vec<Column>, tail: String) -> Self {
+        Self { is_open: false, ..Self::new(columns, tail) }
+    }
+
     pub fn around(&self, list: &str) -> String {
         format!("{} {list}{}", self.head, self.tail)
     }
@@ -230,7 +235,7 @@ impl Translator<'_> {
         Ok(select)
     }
 
-    fn settled(&mut self, mut select: Select) -> Result<Select> {
+    pub(super) fn settled(&mut self, mut select: Select) -> Result<Select> {
         for column in &mut select.columns {
             column.term = self.settle(column.term.clone())?;
         }
@@ -257,7 +262,7 @@ impl Translator<'_> {
             _ => return unsupported("this form of GROUP BY"),
         };
         refuse_any(&[
-            (matches!(select.distinct, Some(Distinct::On(_))), "DISTINCT ON"),
+            (matches!(select.distinct, Some(Distinct::On(_))) && self.is_stored, "DISTINCT ON"),
             (select.into.is_some(), "SELECT INTO"),
             (!select.named_window.is_empty() && !self.is_stored, "a named window"),
             (select.projection.is_empty(), "a SELECT of no columns"),
@@ -311,7 +316,11 @@ impl Translator<'_> {
                 self.over(spec)?
             );
         }
-        tail += &self.order(keys, &columns)?;
+        let firsts = match &select.distinct {
+            Some(Distinct::On(on)) => Some(self.firsts(on, keys, &columns)?),
+            _ => None,
+        };
+        tail += &self.order(if firsts.is_some() { &[] } else { keys }, &columns)?;
         let is_distinct = select.distinct == Some(Distinct::Distinct);
         for key in keys.iter().filter(|_| is_distinct) {
             self.check_is_result(&key.expr, &select.projection, &columns)?;
@@ -324,7 +333,7 @@ impl Translator<'_> {
         // PostgreSQL makes the sets after the groups and the windows.
         let has_window =
             || columns.iter().map(|it| &it.term.sql).chain([&tail]).any(|it| it.contains(" OVER "));
-        if count > 0 && (is_whole || !groups.is_empty() || has_window()) {
+        if count > 0 && (is_whole || firsts.is_some() || !groups.is_empty() || has_window()) {
             return unsupported("a function that gives rows, beside groups or windows,");
         }
         if is_whole || !groups.is_empty() {
@@ -336,12 +345,16 @@ impl Translator<'_> {
         if is_distinct {
             columns.iter().try_for_each(|column| check_comparable(&column.term))?;
         }
-        Ok(Select {
+        let select = Select {
             head: if is_distinct { "SELECT DISTINCT" } else { "SELECT" }.to_owned(),
             is_open: !is_distinct && groups.is_empty(),
             is_single: select.from.is_empty() && count == 0 || is_aggregate && groups.is_empty(),
             ..Select::new(columns, tail)
-        })
+        };
+        match firsts {
+            Some(firsts) => self.keep_firsts(select, firsts),
+            None => Ok(select),
+        }
     }
 
     fn own_uses(&mut self) -> &mut Uses {
@@ -383,29 +396,43 @@ impl Translator<'_> {
         check_comparable(&term).map(|()| (sql, term))
     }
 
-    /// PostgreSQL sorts NULL as the greatest value, and SQLite as the least.
     pub(super) fn order(&mut self, keys: &[OrderByExpr], results: &[Column]) -> Result<String> {
         let mut sql = String::new();
         for key in keys {
-            let (text, term) = match place(&key.expr, results)? {
-                Some(at) => ((at + 1).to_string(), results[at].term.clone()),
-                None => self.term(&key.expr).map(|term| (as_key(&term), term))?,
-            };
-            check_sortable(&term)?;
-            self.audit_key(&key.expr, &term, results)?;
-            let descends = match key.options.sort {
-                Some(OrderBySort::Using(_)) => return unsupported("ORDER BY … USING"),
-                ref sort => *sort == Some(OrderBySort::Desc),
-            };
-            let nulls = match key.options.nulls_first.unwrap_or(descends) {
-                _ if term.not_null => "",
-                true => " NULLS FIRST",
-                false => " NULLS LAST",
-            };
+            let (text, term) = self.sort_key(&key.expr, results)?;
             sql += if sql.is_empty() { " ORDER BY " } else { ", " };
-            sql += &format!("{text}{}{nulls}", if descends { " DESC" } else { "" });
+            sql += &(text + &self.direction(key, &term, results)?);
         }
         Ok(sql)
+    }
+
+    /// Its text after `ORDER BY`, and its value.
+    pub(super) fn sort_key(&mut self, key: &Expr, results: &[Column]) -> Result<(String, Term)> {
+        match place(key, results)? {
+            Some(at) => Ok(((at + 1).to_string(), results[at].term.clone())),
+            None => self.term(key).map(|term| (as_key(&term), term)),
+        }
+    }
+
+    /// What follows a key. PostgreSQL sorts NULL as the greatest value, and SQLite as the least.
+    pub(super) fn direction(
+        &mut self,
+        key: &OrderByExpr,
+        term: &Term,
+        results: &[Column],
+    ) -> Result<String> {
+        check_sortable(term)?;
+        self.audit_key(&key.expr, term, results)?;
+        let descends = match key.options.sort {
+            Some(OrderBySort::Using(_)) => return unsupported("ORDER BY … USING"),
+            ref sort => *sort == Some(OrderBySort::Desc),
+        };
+        let nulls = match key.options.nulls_first.unwrap_or(descends) {
+            _ if term.not_null => "",
+            true => " NULLS FIRST",
+            false => " NULLS LAST",
+        };
+        Ok(format!("{}{nulls}", if descends { " DESC" } else { "" }))
     }
 
     fn limit(&mut self, query: &Query, select: &mut Select) -> Result<()> {

@@ -102,20 +102,12 @@ impl Translator<'_> {
         earlier: &[&Scope],
     ) -> Result<(String, Scope)> {
         let (name, random_values) = (unqualified(name, "pg_catalog")?, self.counts.random_values);
-        let seen = Scope {
-            tables: earlier.iter().flat_map(|it| it.tables.clone()).collect(),
-            ..Scope::of(earlier.iter().flat_map(|it| it.columns.clone()).collect())
-        };
-        self.charge_columns(&seen.columns)?;
-        self.scopes.push(seen);
         // Several arrays are read side by side.
-        let lists = match name == "unnest" && arguments.len() > 1 {
-            true => {
-                arguments.into_iter().map(|it| self.set(&name, vec![it])).collect::<Result<_>>()?
-            }
-            false => vec![self.set(&name, arguments)?],
-        };
-        let is_lateral = self.scopes.pop().is_some_and(|seen| seen.uses.count() > 0);
+        let (lists, is_lateral) =
+            self.seeing(earlier, |own| match name == "unnest" && arguments.len() > 1 {
+                true => arguments.into_iter().map(|it| own.set(&name, vec![it])).collect(),
+                false => Ok(vec![own.set(&name, arguments)?]),
+            })?;
         // SQLite may call it again for each row of a join.
         refuse_any(&[(random_values != self.counts.random_values, "a set from random values")])?;
         let (own, label) = (self.alias(), name.clone());

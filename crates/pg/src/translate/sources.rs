@@ -392,7 +392,7 @@ impl Translator<'_> {
             let seen = [earlier, &[&scope]].concat();
             let (source, mut right) = self.source(&join.relation, &seen)?;
             if pads_left && right.is_lateral {
-                let what = "a function after a RIGHT or FULL JOIN";
+                let what = "a function or a LATERAL query after a RIGHT or FULL JOIN";
                 return match earlier.iter().all(|it| it.columns.is_empty()) {
                     true => rejected("42703", format!("{what} cannot read the other side")),
                     false => unsupported(format_args!("{what} that reads an earlier table")),
@@ -485,9 +485,9 @@ impl Translator<'_> {
         Ok(format!(" ON {}", if tests.is_empty() { "1".to_owned() } else { tests.join(" AND ") }))
     }
 
-    /// Only a function sees the `earlier` items of its `FROM`.
+    /// Only a function or a `LATERAL` query sees the `earlier` items of its `FROM`.
     fn source(&mut self, source: &TableFactor, earlier: &[&Scope]) -> Result<(String, Scope)> {
-        let own = self.alias();
+        let (own, mut is_lateral) = (self.alias(), false);
         let (sql, mut relation, alias) = match source {
             TableFactor::NestedJoin { table_with_joins, alias: None } => {
                 return deeper(|| self.joined(table_with_joins, earlier))
@@ -498,6 +498,11 @@ impl Translator<'_> {
                 let columns = columns_of(&own, &select.columns);
                 let relation = Relation { columns, ..Relation::default() };
                 (format!("({})", select.render()), relation, alias)
+            }
+            TableFactor::Derived { lateral: true, subquery, alias, sample: None } => {
+                let (sql, columns);
+                (sql, columns, is_lateral) = self.lateral(subquery, &own, earlier)?;
+                (sql, Relation { columns, ..Relation::default() }, alias)
             }
             TableFactor::Table { name, alias, args, sample: None, with_hints, .. }
                 if with_hints.is_empty() && (args.is_none() || is_table_too(name)) =>
@@ -533,7 +538,7 @@ impl Translator<'_> {
             (relation.name, relation.schema) = (folded(&alias.name)?, None);
             relation.columns = renamed(relation.columns, alias)?;
         }
-        Ok((format!("{sql} AS {own}"), Scope::of_relation(relation)))
+        Ok((format!("{sql} AS {own}"), Scope { is_lateral, ..Scope::of_relation(relation) }))
     }
 
     /// A query of `WITH`, a table or a view.

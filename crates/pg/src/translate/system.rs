@@ -5,7 +5,6 @@ use std::mem::take;
 use meshrow_schema::quote;
 use sqlparser::ast::{Expr, ObjectName, Statement};
 
-use super::casts::Context;
 use super::expressions::deeper;
 use super::functions::{fits, signature};
 use super::sources::{Column, Relation, columns_of};
@@ -64,16 +63,10 @@ impl Translator<'_> {
 
     /// Nothing, if this is no function of the catalog's.
     pub(super) fn system_call(&mut self, name: &str, arguments: &[Term]) -> Result<Option<Term>> {
-        match (name, arguments) {
-            ("format", [form, values @ ..]) if self.in_catalog => {
-                let form = self.coerce(form.clone(), Type::Text)?;
-                let texts = self.printed([&[form], values].concat())?;
-                return Ok(Some(Term::new(format!("pg_format({texts})"), Type::Text)));
-            }
-            ("json_build_object", _) if self.in_catalog => {
-                return self.json_object(arguments).map(Some);
-            }
-            _ => {}
+        if let ("format", [form, values @ ..], true) = (name, arguments, self.in_catalog) {
+            let form = self.coerce(form.clone(), Type::Text)?;
+            let texts = self.printed([&[form], values].concat())?;
+            return Ok(Some(Term::new(format!("pg_format({texts})"), Type::Text)));
         }
         let mut forms = catalog::functions_called(name).peekable();
         if forms.peek().is_none() {
@@ -132,32 +125,5 @@ impl Translator<'_> {
             true => self.check_in_catalog("COLLATE").map(|()| term),
             false => unsupported(format_args!("COLLATE {collation} here")),
         }
-    }
-
-    fn json_object(&mut self, arguments: &[Term]) -> Result<Term> {
-        let (pairs, []) = arguments.as_chunks() else {
-            return unsupported(signature("json_build_object", arguments));
-        };
-        let member = |[key, value]: &[Term; 2]| {
-            let (key, value) =
-                (self.coerce(key.clone(), Type::Text)?.sql, self.settle(value.clone())?);
-            let value = match value.kind.known() {
-                Some(kind) if kind.is_text() || kind.is_integer() => {
-                    format!("json_quote({})", value.sql)
-                }
-                Some(Type::Bool | Type::Json) => {
-                    format!(
-                        "coalesce({}, 'null')",
-                        self.convert(value, Type::Text, Context::Explicit)?.sql
-                    )
-                }
-                _ => return unsupported(signature("json_build_object", arguments)),
-            };
-            Ok(format!(
-                "json_quote(coalesce({key}, pg_refuse('a key is NULL'))) || ' : ' || {value} || "
-            ))
-        };
-        let members = pairs.iter().map(member).collect::<Result<Vec<_>>>()?;
-        Ok(Term::new(format!("('{{' || {}'}}')", members.join("', ' || ")), Type::Json))
     }
 }

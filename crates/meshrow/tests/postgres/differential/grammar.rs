@@ -103,6 +103,8 @@ pub const TYPES: &[Type] = &[
             concat(<s>, [<i>|<b>|<f>|<d>|<z>|<j>], NULL)
             [<I>|<N>|<F>|<B>|<D>|<T>|<Z>|<U>|<J>|<K>|<V>|<Y>]::[text|varchar|varchar(3)]
             [<J>|<K>] ->> ['port'|'a'|'s'|'x'|0|-1]
+            [<J>|<K>] #>> ['{a,0}'|'{a,-1,x}'|'{port}'|'{1}'|'{}']
+            array_to_string([array_append|array_remove](ARRAY\u{2}<s>, 'a'\u{3}, <s>), ',')
             jsonb_typeof(<j>)
             json_typeof(<k>)
             [E'\\u00e9\\n'|E'a\\'b;'|$$a';b$$|$q$x$q$]::text",
@@ -134,6 +136,8 @@ pub const TYPES: &[Type] = &[
             (<I>, <B>) IN ((1, true), (<i>, <b>))
             <J> [=|<>|@>|<@] <J>
             <J> ? ['a'|'port'|'x']
+            <J> [?\u{1}|?&] ['{a,port}'|'{x,NULL}'|'{}'|ARRAY\u{2}<s>, 'a'\u{3}]
+            ARRAY\u{2}<s>, 'a'\u{3} [@>|<@|&&] [ARRAY\u{2}<s>\u{3}|'{a,abc}'|'{}']
             <J> ->> 'port' = '80'
             [NOT |]EXISTS (SELECT 1 FROM o q WHERE q.i = <I>)
             <I> [IN|NOT IN|= ANY] (SELECT q.i FROM v q WHERE q.b)
@@ -200,8 +204,32 @@ pub const TYPES: &[Type] = &[
                     {a0eebc99-9c0b-4ef8-bb6d-6bb9bd380a11};00000000-0000-0000-0000-000000000001",
         forms: "upper(<U>::text)::uuid",
     },
-    Type { letter: 'j', name: "jsonb", oid: 3802, constants: DOCUMENTS, forms: "<J> -> ['a'|'port'|0|1]\n<K>::jsonb" },
-    Type { letter: 'k', name: "json", oid: 114, constants: DOCUMENTS, forms: "<K> -> ['a'|'port'|0|-1]\n<J>::json" },
+    Type {
+        letter: 'j',
+        name: "jsonb",
+        oid: 3802,
+        constants: DOCUMENTS,
+        forms: "<J> -> ['a'|'port'|0|1]
+            <K>::jsonb
+            <J> #> ['{a,2}'|'{a,b}'|'{-1}']
+            <J> \u{1}\u{1} <J>
+            (<J> \u{1}\u{1} '{}') - ['a'|'port'|<S>]
+            jsonb_set(<J> \u{1}\u{1} '{}', ['{0}'|'{-9}'|'{5}'|'{2,0}'|'{1,7}'|'{}'], <J>[|, false])
+            jsonb_set(jsonb_build_object('d', <J>), ['{d,0}'|'{e}'|'{e,1}'|'{d,-1}'], <J>[|, false])
+            [to_jsonb|jsonb_build_array]([<i>|<n>|<s>|<z>|<j>])",
+    },
+    Type {
+        letter: 'k',
+        name: "json",
+        oid: 114,
+        constants: DOCUMENTS,
+        forms: "<K> -> ['a'|'port'|0|-1]
+            <J>::json
+            to_json([<i>|<n>|<f>|<s>|<b>|<d>|<t>|<z>|<v>|<u>|<j>|<k>|<y>|ARRAY\u{2}<t>, <t>\u{3}])
+            json_build_array([|<i>, <z>|<k>, NULL, 'a'])
+            json_build_object([|'a', <f>, 'port', <s>|'a', <j>])
+            (SELECT json_agg([q.z|q.s|q.j|q.f] ORDER BY q.id) FROM o q WHERE q.id < <I>)",
+    },
     Type { letter: 'y', name: "bytea", oid: 17, constants: "\\x00ff;abc;\\x;a\\\\b\\001", forms: "<Y> \u{1}\u{1} <Y>" },
 ];
 pub const DOCUMENTS: &str = r#"{"port": 80, "a": [1, 2.5, {"x": null}]};{"port":"80","s":"é\n\"","a":{"b":true}};[1,"a",[2]];"x";null;7;{};{"bb":1,"a":[1.50,1e2],"bb":false};{"a": [1]};[1];true"#;
@@ -226,6 +254,10 @@ pub const READS: &str = "SELECT <!>, <!>
     SELECT <*> AS w, id FROM #a ORDER BY [1|w] [DESC|], 2
     SELECT id FROM #a WHERE id % 2 = $ AND (<b>) ORDER BY id FOR [UPDATE|SHARE|NO KEY UPDATE] [SKIP LOCKED|NOWAIT|] LIMIT 1
     SELECT DISTINCT <=> FROM #a
+    SELECT DISTINCT ON (w) <=> AS w, id, <!> FROM #a ORDER BY 1 [DESC|NULLS FIRST|], [<*> DESC, |]id [LIMIT 2|]
+    SELECT DISTINCT ON (b, i % 2) id, count(*) OVER () FROM #a ORDER BY i % 2, b DESC, id DESC
+    SELECT x.id, w.* FROM #a [CROSS JOIN LATERAL|, LATERAL] (SELECT <!> AS p, q.* FROM o q WHERE q.i <= x.i ORDER BY q.id LIMIT 2) w
+    SELECT x.id, w.c + 1, w.m FROM #a LEFT JOIN LATERAL (SELECT count(*) AS c, max(q.z) AS m FROM o q WHERE q.s <> x.s GROUP BY q.b) w ON [true|w.c > 1]
     SELECT count(*), count([DISTINCT |]<*>), [sum|avg]([<i>|<n>]), [min|max]([<i>|<s>|<d>|<z>|round(<n>, 1)]) FROM #a [WHERE <b>|]
     SELECT <=> AS w, count(*) FILTER (WHERE <b>), [bool_and|bool_or](<b>), string_agg(<s>, ',' ORDER BY id DESC), sum(n / 4::float8) FROM #a GROUP BY [1|w] [HAVING count(*) > 1|]
     SELECT round(<n>, 1), count(*) FROM #a GROUP BY 1 ORDER BY 1

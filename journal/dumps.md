@@ -1,0 +1,47 @@
+# Dumps
+
+## The problem
+
+Data could leave only as a SQLite file or as one query's CSV, and the `.dump` of `sqlite3` could not come in: `exec` refuses a mix of DDL and rows, and one transaction
+holds 2 MiB of rows beside DDL.
+
+## One moment
+
+| Source | Verdict |
+|---|---|
+| A query for each table | Not one moment |
+| A new endpoint that holds a read open while the client takes rows | A slow reader, such as `psql` building an index, would grow the WAL until the node's writes stop |
+| A backup, read by the command | Chosen. The node's part is short, checked by a checksum, and works against the last release |
+
+The cost is room for one copy in `$TMPDIR`. Memory does not grow with the data.
+
+## One file or two
+
+We first meant to write one script that both databases load. A blob, an infinity and a boolean have no spelling that both read alike, so there are two formats.
+
+## Reals for SQLite
+
+SQLite 3.40 does not always round a decimal to the nearest real. The shortest digits can lie close to a tie, so we write 17, which never do. Past 10^±30 we multiply by powers of two,
+which is exact. REALS
+
+## What PostgreSQL gets
+
+SQLite lets any column hold any value, and HTTP does not enforce a `VARCHAR`'s length. So a first pass finds a type for each column that holds all its values. Refusing
+instead would let one NUL keep a whole database from leaving.
+
+Views, checks and generated columns are SQLite's text. `LIKE`, the order of NULL and `sum(n) / 2` would load without an error and answer differently. The port already has the
+opposite test: it accepts DDL only if SQLite reads it as PostgreSQL does. The dump runs that test against a model of the tables as PostgreSQL will have them, and leaves out what fails.
+The fleet's own schema would be the wrong model, since its `INTEGER` becomes a `bigint`, whose sum is a `numeric`.
+
+A translator from SQLite's dialect to PostgreSQL's would keep more views. It would be a second translator, and we did not build it.
+
+## Loading a script
+
+`import` runs the script in a private SQLite file, and then imports that. Parsing `INSERT`s ourselves would have needed `replace()`, `unistr()` and whatever a later `sqlite3` writes.
+This way nothing is sent before the whole script has run, and the checks of values apply. The script can attach no file, and its pragmas are ignored.
+
+Saving two dumps again in 23 ways each found one silent fault: SQLite stops at a NUL, so the statement after one was skipped, and the import succeeded without its rows. A NUL is now an error.
+
+## Times
+
+TIMES

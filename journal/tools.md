@@ -33,7 +33,7 @@ Advisory locks stay refused. One that held only on its own node would let two de
 ## Cursors
 
 A cursor that steps SQLite would hold a read open for as long as its client likes, and the WAL would grow. The port already spools large results to a file, so `DECLARE` runs the query and `FETCH` slices that file.
-The first row comes later than in PostgreSQL. CURSORS
+The first row comes later than in PostgreSQL.
 
 ## Kubernetes
 

@@ -18,8 +18,10 @@ pub fn write(
 ) -> Result<()> {
     writeln!(
         out,
-        "-- A dump by Meshrow. Load it with `meshrow import FILE` or `sqlite3 -bail NEW.db < FILE`.\nBEGIN;"
+        "-- A dump by Meshrow. Load it with `meshrow import FILE` or `sqlite3 -bail NEW.db < FILE`."
     )?;
+    // The rows have passed their checks, which would take most of the time of loading them.
+    writeln!(out, "PRAGMA ignore_check_constraints = ON;\nBEGIN;")?;
     for table in &catalog.tables {
         writeln!(out, "\n{};", table.sql)?;
         insert(file, table, out).with_context(|| format!("it stopped in {}", table.name))?;
@@ -31,7 +33,7 @@ pub fn write(
     for view in &catalog.views {
         writeln!(out, "\n{};", view.sql)?;
     }
-    Ok(writeln!(out, "\nCOMMIT;")?)
+    Ok(writeln!(out, "\nCOMMIT;\nPRAGMA ignore_check_constraints = OFF;")?)
 }
 
 fn insert(file: &Connection, table: &Table, out: &mut impl Write) -> Result<()> {

@@ -19,7 +19,7 @@ use meshrow_schema::{Catalog, quote};
 use meshrow_store::Rescued;
 
 use self::sender::Sender;
-use self::source::{Batch, Source, Table};
+use self::source::{Batch, Source, State, Table};
 use crate::schema::live_schema;
 use crate::target::{InputFile, Target, private_folder};
 use crate::terminal::{remark, say};
@@ -112,7 +112,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
 fn open(args: &Args, path: &Path, copy: &Path) -> anyhow::Result<Source> {
     if script::is_script(path)? {
         script::run(path, copy)?;
-        return Source::open(copy, &args.tables, false);
+        return Source::open(copy, &args.tables, State::JustMade);
     }
     let advice = "Pass --ignore-checksum to import what it holds all the same";
     let rescued = meshrow_store::rescue(path, copy, args.ignore_checksum)?;
@@ -130,7 +130,8 @@ fn open(args: &Args, path: &Path, copy: &Path) -> anyhow::Result<Source> {
         _ => {}
     }
     let has_gaps = matches!(rescued, Some(Rescued::Proved { skipped_pages: 1.. }));
-    let source = Source::open(if rescued.is_some() { copy } else { path }, &args.tables, has_gaps)?;
+    let state = if has_gaps { State::HasGaps } else { State::Unknown };
+    let source = Source::open(if rescued.is_some() { copy } else { path }, &args.tables, state)?;
     for table in source.tables.iter().filter(|_| !args.ignore_checksum) {
         if let Some(finding) = &table.findings.wrong_value {
             bail!(

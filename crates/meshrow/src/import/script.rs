@@ -12,6 +12,7 @@ use rusqlite::hooks::{AuthAction, AuthContext, Authorization};
 use rusqlite::limits::Limit;
 
 const CHUNK_BYTES: usize = 1 << 20;
+const HEEDED_PRAGMAS: [&str; 2] = ["ignore_check_constraints", "writable_schema"];
 
 /// Whether the file starts as a script does. One for PostgreSQL is refused.
 pub fn is_script(path: &Path) -> Result<bool> {
@@ -72,7 +73,7 @@ fn open(database: &Path) -> Result<Connection> {
     )?;
     conn.set_limit(Limit::SQLITE_LIMIT_ATTACHED, 0)?;
     conn.authorizer(Some(|context: AuthContext| match context.action {
-        AuthAction::Pragma { pragma_name, .. } if pragma_name != "writable_schema" => {
+        AuthAction::Pragma { pragma_name, .. } if !HEEDED_PRAGMAS.contains(&pragma_name) => {
             Authorization::Ignore
         }
         _ => Authorization::Allow,

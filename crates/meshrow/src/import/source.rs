@@ -28,6 +28,16 @@ const OBJECTS: &str = "
     FROM sqlite_schema WHERE sql IS NOT NULL AND name NOT GLOB 'sqlite_*'
     ORDER BY type != 'table', rowid";
 
+/// What is known of a file's pages.
+#[derive(Clone, Copy)]
+pub enum State {
+    Unknown,
+    /// A row with a `NULL` key stands wherever rows were lost.
+    HasGaps,
+    /// This command has made it from a script.
+    JustMade,
+}
+
 /// A file, with one read held open so that all tables are from the same moment.
 pub struct Source {
     conn: Connection,
@@ -71,9 +81,8 @@ pub struct Batch {
 }
 
 impl Source {
-    /// With `only` empty it takes everything. If the file `has_gaps`, a row with a `NULL` key stands
-    /// wherever rows were lost.
-    pub fn open(path: &Path, only: &[String], has_gaps: bool) -> Result<Self> {
+    /// With `only` empty it takes everything.
+    pub fn open(path: &Path, only: &[String], state: State) -> Result<Self> {
         let conn = Connection::open_with_flags(path, OpenFlags::SQLITE_OPEN_READ_ONLY)?;
         // Reading a table in key order may jump all over the file.
         conn.execute_batch("PRAGMA mmap_size = 2147418112; BEGIN")?;
@@ -93,7 +102,7 @@ impl Source {
             // A node may not have built an index yet.
             let sql = meshrow_schema::computed::resumed(&sql).unwrap_or(sql);
             if kind == "table" {
-                tables.push(Table::describe(&conn, &table, has_gaps)?);
+                tables.push(Table::describe(&conn, &table, state)?);
             }
             objects.push(Object { table, sql: meshrow_schema::without_guards(&sql) });
         }
@@ -212,7 +221,7 @@ impl Table {
         Ok(())
     }
 
-    fn describe(conn: &Connection, name: &str, has_gaps: bool) -> Result<Self> {
+    fn describe(conn: &Connection, name: &str, state: State) -> Result<Self> {
         let list = |what: &str, filter: &str| -> rusqlite::Result<Vec<String>> {
             let sql = format!("SELECT {what} FROM pragma_table_xinfo(?) WHERE {filter}");
             conn.prepare(&sql)?.query_map([name], |row| row.get(0))?.collect()
@@ -230,9 +239,10 @@ impl Table {
             findings: Findings::default(),
             from: format!("{} WHERE 1", quote(name)),
         };
-        match has_gaps {
-            true => table.skip_gaps(conn)?,
-            false => table.findings = Findings::of(conn, name),
+        match state {
+            State::HasGaps => table.skip_gaps(conn)?,
+            State::Unknown => table.findings = Findings::of(conn, name),
+            State::JustMade => {}
         }
         Ok(table)
     }

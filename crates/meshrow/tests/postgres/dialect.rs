@@ -81,10 +81,10 @@ async fn statements_on_which_the_dialects_differ_get_the_answer_of_postgresql() 
 async fn what_is_outside_the_list_is_refused_by_name_and_bad_values_are_errors() {
     let (_cluster, client) = start().await;
     for (sql, expected, words) in [
-        ("SELECT meta - 'a' FROM c", "0A000", "- on jsonb"),
+        ("SELECT meta - 1 FROM c", "0A000", "- on jsonb"),
         ("SELECT meta ->> '$.port' FROM c", "0A000", "one key"),
         ("SELECT md5(h) FROM c", "0A000", "md5(text)"),
-        ("SELECT DISTINCT ON (b) h FROM c", "0A000", "DISTINCT ON"),
+        ("SELECT h FROM c ORDER BY b FETCH FIRST 1 ROW WITH TIES", "0A000", "WITH TIES"),
         ("SELECT 'Jan 5 2027'::date", "0A000", "Jan 5 2027"),
         ("DELETE FROM c WHERE b = 1 AND t > CURRENT_DATE - 1", "42883", "boolean = integer"),
         ("DELETE FROM c WHERE ifnull(b, 0) AND t > CAST('2028-01-01' AS date)", "42883", "ifnull"),

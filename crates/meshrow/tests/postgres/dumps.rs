@@ -149,7 +149,7 @@ async fn postgresql_loads_every_value_and_only_the_expressions_that_it_reads_ali
         ("SELECT \"count(*)\" FROM heavy", "1\n1"),
         (
             "SELECT viewname FROM pg_views WHERE schemaname = 'public' ORDER BY 1",
-            "heavy\nheavy_names",
+            "heavy\nheavy_names\nof_any",
         ),
         (
             "SELECT indexname FROM pg_indexes WHERE tablename = 'Hosts' ORDER BY 1",
@@ -169,6 +169,8 @@ async fn postgresql_loads_every_value_and_only_the_expressions_that_it_reads_ali
         "xmin is named xmin_1",
         "Hosts.port has its values",
         "loses CHECK (json_valid(meta))",
+        "any loses its key",
+        "bans.ip is text",
         "by_hex",
         "by_alias",
         "alike_again",

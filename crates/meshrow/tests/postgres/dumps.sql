@@ -22,6 +22,9 @@ CREATE TABLE floats (k INTEGER PRIMARY KEY, r REAL);
 CREATE TABLE texts (k INTEGER PRIMARY KEY, plain TEXT, raw TEXT);
 CREATE TABLE pg_class (k INTEGER PRIMARY KEY);
 CREATE TABLE Hosts_pkey (k INTEGER PRIMARY KEY);
+CREATE TABLE any (k PRIMARY KEY, end INTEGER);
+CREATE TABLE bans (ip INET PRIMARY KEY);
+CREATE VIEW of_any AS SELECT only.end FROM any only;
 CREATE INDEX by_weight ON hosts (weight DESC, NAME) WHERE up;
 CREATE INDEX by_name ON hosts (lower(name));
 CREATE INDEX by_hex ON hosts (hex(name));
@@ -45,3 +48,5 @@ INSERT INTO texts VALUES
     (2, 'it''s' || char(10) || '\n', CAST(x'ff' AS TEXT)),
     (3, char(9, 13, 10, 27) || '\N', 'é'),
     (4, ';' || char(10) || '.quit' || char(10), NULL);
+INSERT INTO any VALUES (1, 2), ('1', 3);
+INSERT INTO bans VALUES ('10.0.0.1'), ('10.0.0.1/32');

@@ -9,7 +9,7 @@ use meshrow_schema::{Check, Column, Generated, RANDOM_UUID, Table, View, with_pl
 use super::types;
 use crate::names::{self, quote_if_needed};
 use crate::schema::Schema;
-use crate::translate::{Described, query_of};
+use crate::translate::{Described, STORED_NOW, query_of};
 use crate::types::{Type, parse_bool};
 
 /// PostgreSQL gives users' objects numbers from here. A table's follows from its id.
@@ -222,6 +222,7 @@ fn default(sql: &str, column: &Described) -> Option<String> {
     let (kind, name) = (Type::of_oid(column.oid)?, types::format(column.oid, Some(-1))?);
     Some(match tokenize(sql)[..] {
         _ if RANDOM_UUID[1..RANDOM_UUID.len() - 1] == *sql => "gen_random_uuid()".to_owned(),
+        _ if sql == STORED_NOW => "now()".to_owned(),
         [word] if word.is("NULL") => {
             return (column.modifier >= 0).then(|| format!("NULL::{name}"));
         }

@@ -21,6 +21,9 @@ pub(super) struct Survey {
     /// The type that it was declared with, while all values fit that.
     declared: Option<(Type, Described)>,
     was_declared: bool,
+    is_key: bool,
+    /// A constraint holds its values to that type.
+    is_held: bool,
     has_integer: bool,
     has_long_integer: bool,
     has_real: bool,
@@ -37,15 +40,18 @@ fn plain_text(bytes: &[u8]) -> Option<&str> {
 }
 
 impl Survey {
-    pub fn new(declared: Option<Described>) -> Self {
+    pub fn new(declared: Option<Described>, is_regular: bool, is_key: bool) -> Self {
         let was_declared = declared.is_some();
+        // The constraint allows more places than a `TIMESTAMP(3)` has.
+        let is_held = is_regular && declared.as_ref().is_some_and(|it| it.modifier < 0);
         let declared = declared.and_then(|it| Some((Type::of_oid(it.oid)?, it)));
-        Self { declared, was_declared, ..Self::default() }
+        Self { declared, was_declared, is_key, is_held, ..Self::default() }
     }
 
     pub fn note(&mut self, value: ValueRef) {
         match value {
             ValueRef::Null => return,
+            _ if self.is_held => return self.longest = 16,
             ValueRef::Integer(number) => {
                 self.has_integer = true;
                 self.has_long_integer |= number.unsigned_abs() > EXACT_IN_REAL;
@@ -58,7 +64,11 @@ impl Survey {
             ValueRef::Blob(_) => self.has_blob = true,
         }
         self.longest = self.longest.max(value.as_bytes().map_or(8, <[u8]>::len));
-        self.declared.take_if(|(kind, described)| !fits(value, *kind, described));
+        // PostgreSQL would take two spellings of an address, say, for one key.
+        let is_respelt = |kind| self.is_key && value.as_str().is_ok_and(|it| !is_regular(it, kind));
+        self.declared.take_if(|(kind, described)| {
+            !fits(value, *kind, described) || *kind != Type::Text && is_respelt(*kind)
+        });
     }
 
     pub fn kind(&self) -> Type {
@@ -82,7 +92,7 @@ impl Survey {
         self.declared.is_some()
     }
 
-    fn is_mixed(&self) -> bool {
+    pub fn is_mixed(&self) -> bool {
         [self.has_integer, self.has_real, self.has_text, self.has_blob]
             .iter()
             .filter(|it| **it)

@@ -158,13 +158,10 @@ impl ExportedView<'_> {
             .windows(2)
             .any(|it| it[1].is("*") && it[0].is_any(&["SELECT", "DISTINCT", "ALL", ",", "."]));
         let (read_tables, read_views) = catalog.named_in(query);
-        let mut add_relation = |old: &str, new: &str| {
-            spellings.add(old, Some(new).filter(|it| !it.starts_with("pg_")))
-        };
         let tables = Vec::from_iter(tables.iter().filter(|it| read_tables.contains(&it.table)));
         let views = Vec::from_iter(views.iter().filter(|it| read_views.contains(&it.view)));
-        tables.iter().for_each(|it| add_relation(&it.table.name, &it.name));
-        views.iter().for_each(|it| add_relation(&it.view.name, &it.name));
+        tables.iter().for_each(|it| spellings.add_relation(&it.table.name, &it.name));
+        views.iter().for_each(|it| spellings.add_relation(&it.view.name, &it.name));
         tables.iter().for_each(|it| it.spell(query, &mut spellings));
         views
             .iter()

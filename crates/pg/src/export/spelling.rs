@@ -7,6 +7,12 @@ use meshrow_schema::quote;
 
 use crate::names;
 
+/// Words that PostgreSQL reserves, and that are no keywords of SQLite's.
+const NAMES_TO_SQLITE: &str = "analyse any array asymmetric authorization both concurrently \
+    current_catalog current_role current_schema current_user fetch freeze grant ilike lateral leading \
+    localtime localtimestamp only overlaps placing session_user similar some symmetric tablesample \
+    trailing user variadic verbose";
+
 /// The names in one schema, or in one table.
 pub(super) struct Names(HashSet<String>);
 
@@ -37,28 +43,43 @@ impl Names {
 /// What each name stands for in an expression, by its lower case. SQLite ignores case, and PostgreSQL
 /// does not.
 #[derive(Default)]
-pub(super) struct Spellings(HashMap<String, Option<String>>);
+pub(super) struct Spellings {
+    known: HashMap<String, Option<String>>,
+    /// Those of tables and views.
+    relations: HashSet<String>,
+}
 
 impl Spellings {
     /// Without a `new` name, or with two, an expression that has this one cannot be written.
     pub fn add(&mut self, old: &str, new: Option<&str>) {
-        let known = self.0.entry(old.to_ascii_lowercase()).or_insert(new.map(str::to_owned));
+        let known = self.known.entry(old.to_ascii_lowercase()).or_insert(new.map(str::to_owned));
         known.take_if(|known| Some(known.as_str()) != new);
     }
 
+    /// PostgreSQL would look for a name like `pg_class` in its catalog first.
+    pub fn add_relation(&mut self, old: &str, new: &str) {
+        self.add(old, Some(new).filter(|it| !it.starts_with("pg_")));
+        self.relations.insert(old.to_ascii_lowercase());
+    }
+
     pub fn write(&self, tokens: &[Token]) -> Option<String> {
+        let qualifiers = tokens.windows(2).filter(|it| it[1].is("."));
+        let qualifiers: HashSet<_> = qualifiers.map(|it| it[0].text.to_ascii_lowercase()).collect();
         let mut replaced = HashMap::new();
         for (at, token) in tokens.iter().enumerate().filter(|(_, it)| it.is_name()) {
             let (is_word, lower) =
                 (token.kind == Kind::Word, token.unquoted().to_ascii_lowercase());
-            let name = match self.0.get(&lower) {
+            let name = match self.known.get(&lower) {
                 _ if is_word && starts_with(&tokens[at + 1..], &["("]) => continue,
                 Some(known) => known.as_ref()?,
                 None => &lower,
             };
             // A word may also be a keyword here, so it is left alone where that gives the same name.
-            let is_column = lower == "user" || tokens[..at].last().is_some_and(|it| it.is("."));
-            if !is_word || *name != lower || is_column {
+            let is_name = tokens[..at].last().is_some_and(|it| it.is("."))
+                || self.relations.contains(&lower)
+                || qualifiers.contains(&lower)
+                || NAMES_TO_SQLITE.split_whitespace().any(|it| it == lower);
+            if !is_word || *name != lower || is_name && names::is_reserved(&lower) {
                 replaced.insert(token.offset, quote(name));
             }
         }

@@ -99,6 +99,7 @@ impl<'t> Exported<'t> {
         );
         let mut names = Names::new(table.columns.iter().map(|it| &it.name));
         let texts = TableText::of(&table.sql).map(|it| it.columns).unwrap_or_default();
+        let regular = table.regular_columns();
         let field = |(at, (column, described)): (usize, (&'t Column, Described))| {
             // PostgreSQL cannot index `json`.
             let is_typed = |it: Type| it != Type::Json || !table.is_key(column.id);
@@ -107,7 +108,11 @@ impl<'t> Exported<'t> {
             Field {
                 column,
                 name: names.of(&column.name),
-                survey: Survey::new(declared.then_some(described)),
+                survey: Survey::new(
+                    declared.then_some(described),
+                    regular.iter().any(|it| it.0 == column),
+                    table.is_key(column.id),
+                ),
                 has_collation: collation.is_some_and(|it| !it.eq_ignore_ascii_case("BINARY")),
                 is_computed: false,
             }
@@ -258,6 +263,13 @@ impl<'t> Exported<'t> {
     }
 
     pub fn add_key(&self, names: &mut Names) -> Result<String, String> {
+        // There `1` and `'1'` would be one key.
+        if self.key().any(|it| it.survey.is_mixed() && !it.survey.kind().is_number()) {
+            return Err(format!(
+                "table {} loses its key, whose values are of several types",
+                self.table.name
+            ));
+        }
         if !fits_index(self.key()) {
             return Err(format!(
                 "table {} loses its key, which is too long for PostgreSQL",

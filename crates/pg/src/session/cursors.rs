@@ -9,7 +9,7 @@ use crate::error::{Error, Result, fail};
 use crate::prepared::Prepared;
 use crate::rows::{Layout, RowWriter, Rows, result_changed};
 use crate::sql::CursorCommand;
-use crate::types::Field;
+use crate::types::{Field, Type};
 
 const MAX_CURSORS: usize = 100;
 
@@ -28,6 +28,8 @@ struct Cursor {
     is_held: bool,
     /// Those that are left, as text.
     rows: Rows,
+    /// The time zone in which they are printed.
+    zone: String,
 }
 
 impl Cursors {
@@ -83,7 +85,9 @@ impl Session {
             }
             CursorCommand::Fetch { name, count, sends } => {
                 let cursor = self.all_cursors().find(|it| it.name == *name);
-                let left = &mut cursor.ok_or_else(|| no_cursor(name))?.rows;
+                let Cursor { rows: left, zone, .. } = cursor.ok_or_else(|| no_cursor(name))?;
+                let is_outdated = *zone != prepared.reading.zone_name
+                    && left.fields.iter().any(|it| it.kind == Some(Type::Timestamptz));
                 if *sends && layout.announced && layout.expected.as_deref() != Some(&left.fields) {
                     return Err(result_changed());
                 }
@@ -92,7 +96,7 @@ impl Session {
                     return Ok(Outcome::done(format!("MOVE {count}")));
                 }
                 let mut rows = Rows { fields: left.fields.clone(), messages, count };
-                if layout.formats.contains(&1) {
+                if layout.formats.contains(&1) || is_outdated {
                     let expected = Some(rows.fields.as_slice().into());
                     let layout = Layout { expected, announced: true, is_exact: true, ..layout };
                     let writer = RowWriter::new(layout, self.server.node.spool());
@@ -130,7 +134,13 @@ impl Session {
         let cursors = &mut self.begin().cursors;
         cursors.declared += 1;
         let (name, number) = (name.to_owned(), cursors.declared);
-        cursors.open.push(Cursor { name, number, is_held, rows });
+        cursors.open.push(Cursor {
+            name,
+            number,
+            is_held,
+            rows,
+            zone: query.reading.zone_name.to_string(),
+        });
         Ok(())
     }
 }

@@ -1,7 +1,8 @@
 //! DDL on the node, alone or as part of a transaction.
 
 use meshrow_node::Role;
-use meshrow_schema::lexer::{starts_with, tokenize};
+use meshrow_schema::lexer::{Token, starts_with, tokenize};
+use meshrow_schema::{Catalog, Index};
 use meshrow_store::SCHEMA_CHANGED;
 
 use super::Session;
@@ -46,9 +47,20 @@ impl Session {
             return Ok(());
         }
         let catalog = self.schema().await?.catalog.clone();
-        if catalog.named_in(&tokens) != prepared.made_for.catalog().named_in(&tokens) {
+        let old = prepared.made_for.catalog();
+        // Dropping a column drops its indexes.
+        let drops = tokens.iter().any(|it| it.is("DROP"));
+        if catalog.named_in(&tokens) != old.named_in(&tokens)
+            || drops && indexes_of(&catalog, &tokens) != indexes_of(old, &tokens)
+        {
             fail!(SERIALIZATION, "{SCHEMA_CHANGED}");
         }
         Ok(())
     }
+}
+
+/// The indexes of the tables that a statement names.
+fn indexes_of<'c>(catalog: &'c Catalog, tokens: &[Token]) -> Vec<&'c Index> {
+    let (tables, _) = catalog.named_in(tokens);
+    catalog.indexes.iter().filter(|it| tables.iter().any(|table| table.name == it.table)).collect()
 }

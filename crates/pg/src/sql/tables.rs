@@ -43,6 +43,8 @@ struct Reader<'t> {
     /// The table's columns, old and new.
     definitions: Definitions<'t>,
     stored: Option<&'t Table>,
+    /// Statements that must come first.
+    before: String,
 }
 
 /// The statement as the node takes it. Of a view, only the name is read.
@@ -50,8 +52,8 @@ pub(super) fn translated(request: Request) -> Result<String> {
     let Request { source, tokens, schema, reading, .. } = request;
     let definitions = Definitions::new(source, schema, reading);
     let rewrite = Rewrite::plain(source, tokens);
-    let mut reader = Reader { request, rewrite, definitions, stored: None };
-    reader.statement(tokens).map(|()| reader.rewrite.render())
+    let mut reader = Reader { request, rewrite, definitions, stored: None, before: String::new() };
+    reader.statement(tokens).map(|()| reader.before + &reader.rewrite.render())
 }
 
 fn eat(rest: &mut Tokens, words: &[&str]) -> bool {
@@ -113,7 +115,7 @@ impl<'t> Reader<'t> {
         is_there
     }
 
-    /// Nothing is ever dropped along with another thing, so the statement is refused where the word counts.
+    /// A view is never dropped along with what it reads, so the statement is refused where the word counts.
     fn omit_cascade(&mut self, rest: &mut Tokens<'t>) -> bool {
         !self.omit(rest, &["RESTRICT"]) && self.omit(rest, &["CASCADE"])
     }
@@ -310,6 +312,12 @@ impl<'t> Reader<'t> {
             self.new_column(rest)?;
         } else if verb == "DROP" {
             self.omit_cascade(rest);
+            // PostgreSQL drops them with the column.
+            for index in &self.request.schema.catalog.indexes {
+                if index.table == table.name && reads_column(&index.sql, column) {
+                    self.before += &format!("DROP INDEX IF EXISTS {}; ", quote(&index.name));
+                }
+            }
         }
         end(rest)
     }
@@ -535,6 +543,24 @@ fn is_plain_conversion(using: Tokens, table: &Table, column: &str, new_type: Tok
         }
         _ => false,
     }
+}
+
+/// Whether a `CREATE INDEX` is sure to read the column.
+fn reads_column(index: &str, column: &str) -> bool {
+    let tokens = tokenize(index);
+    let terms = &tokens[tokens.iter().position(|it| it.is("(")).unwrap_or_default()..];
+    let is_keyword = |it: &Token| {
+        names::is_reserved(&it.text.to_ascii_lowercase())
+            || it.is_any(&["BETWEEN", "ESCAPE", "GLOB", "MATCH", "REGEXP"])
+    };
+    (1..terms.len()).any(|at| {
+        let (it, next) = (&terms[at], terms.get(at + 1));
+        it.is_name()
+            && it.unquoted().eq_ignore_ascii_case(column)
+            && !is_keyword(it)
+            && !terms[at - 1].is_any(&["AS", "COLLATE"])
+            && !next.is_some_and(|next| next.is_any(&["(", "."]))
+    })
 }
 
 /// SQLite drops a check with the definition that it stands in, and PostgreSQL with a column that it names.

@@ -18,6 +18,9 @@ use crate::schema::Schema;
 use crate::settings::Reading;
 use crate::types::Type;
 
+/// How a default of `now()` is stored. Its case lets the catalog show it as it was written, which tools compare.
+pub(crate) const STORED_NOW: &str = "current_timestamp";
+
 /// The columns that those expressions can name.
 pub(crate) struct Definitions<'a> {
     pub table: String,
@@ -167,7 +170,8 @@ impl<'a> Definitions<'a> {
                     | "transaction_timestamp"
                     | "localtimestamp"),
                 ) if name != "localtimestamp" || !is(Type::Text) && !is(Type::Timestamptz) => {
-                    if is(Type::Date) { "CURRENT_DATE" } else { "CURRENT_TIMESTAMP" }.to_owned()
+                    let word = if name == "now" { STORED_NOW } else { "CURRENT_TIMESTAMP" };
+                    if is(Type::Date) { "CURRENT_DATE" } else { word }.to_owned()
                 }
                 _ if is_computed
                     || translator.heeds_zone

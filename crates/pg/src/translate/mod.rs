@@ -37,7 +37,7 @@ use meshrow_store::budget::{self, Reservation};
 use sqlparser::ast::{Ident, ObjectName, Statement};
 
 use self::arrays::ArrayUses;
-pub(crate) use self::definitions::{Definitions, NewDefault};
+pub(crate) use self::definitions::{Definitions, NewDefault, STORED_NOW};
 pub(crate) use self::described::{Described, MODIFIER_OFFSET};
 use self::sources::{Scope, WithQuery};
 use self::stored::{Audit, ViewKinds};

@@ -1,10 +1,11 @@
 //! Functions that give rows, after `FROM` or as results. SQLite reads each as a [`List`].
 
-use sqlparser::ast::{Expr, Function, ObjectName, TableAlias};
+use sqlparser::ast::{BinaryOperator, Expr, Function, ObjectName, TableAlias};
 
 use super::arrays::List;
 use super::expressions::bare;
 use super::functions::{arguments_of, has_clauses, signature};
+use super::operators::check_grouping;
 use super::sources::{Column, Scope, renamed};
 use super::term::{Kind, Term};
 use super::{Result, Translator, folded, refuse_any, unqualified, unsupported};
@@ -13,9 +14,13 @@ use crate::types::Type;
 const NAMES: [&str; 4] =
     ["generate_series", "generate_subscripts", "pg_partition_ancestors", "unnest"];
 
-/// The call, if a result is just one of such a function.
+/// The call, if a result is just one of such a function, or one with something added.
 pub(super) fn set_call(result: &Expr) -> Option<&Function> {
-    let Expr::Function(function) = bare(result) else { return None };
+    let call = match bare(result) {
+        Expr::BinaryOp { left, op: BinaryOperator::Plus, .. } => left,
+        other => other,
+    };
+    let Expr::Function(function) = bare(call) else { return None };
     let name = unqualified(&function.name, "pg_catalog").ok()?;
     (NAMES.contains(&&*name) && !has_clauses(function)).then_some(function)
 }
@@ -81,16 +86,24 @@ impl Translator<'_> {
         Ok(List { sql, element, first: 1 })
     }
 
-    pub(super) fn set_result(&mut self, function: &Function, sets: &mut Sets) -> Result<Term> {
+    pub(super) fn set_result(
+        &mut self,
+        result: &Expr,
+        function: &Function,
+        sets: &mut Sets,
+    ) -> Result<Term> {
         let (name, random_values) =
             (unqualified(&function.name, "pg_catalog")?, self.counts.random_values);
         let list = self.set(&name, arguments_of(function)?.unwrap_or_default())?;
         refuse_any(&[(random_values != self.counts.random_values, "a set from random values")])?;
         sets.lists.push(list.sql.clone());
-        Ok(list.read(&match sets.count {
+        let value = list.read(&match sets.count {
             1 => format!("{}.value", sets.alias),
             _ => format!("{} ->> {}.key", list.sql, sets.alias),
-        }))
+        });
+        let sum @ Expr::BinaryOp { right, .. } = bare(result) else { return Ok(value) };
+        let right = check_grouping(sum).and_then(|()| self.term(right))?;
+        self.operator(value, "+", right)
     }
 
     /// A call after `FROM`, which sees the `earlier` items there.

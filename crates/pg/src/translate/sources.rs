@@ -308,7 +308,7 @@ impl Translator<'_> {
             .as_mut()
             .and_then(|sets| Some((set_call(expr)?, sets)))
         {
-            Some((function, sets)) => own.set_result(function, sets),
+            Some((function, sets)) => own.set_result(expr, function, sets),
             None => own.term(expr),
         };
         for item in items {

@@ -137,7 +137,7 @@ pub const TYPES: &[Type] = &[
             <J> [=|<>|@>|<@] <J>
             <J> ? ['a'|'port'|'x']
             <J> [?\u{1}|?&] ['{a,port}'|'{x,NULL}'|'{}'|ARRAY\u{2}<s>, 'a'\u{3}]
-            ARRAY\u{2}<s>, 'a'\u{3} [@>|<@|&&] [ARRAY\u{2}<s>\u{3}|'{a,abc}'|'{}']
+            ARRAY\u{2}<S>::text, 'a'\u{3} [@>|<@|&&] [ARRAY\u{2}<S>::text\u{3}|'{a,abc}'|'{}']
             <J> ->> 'port' = '80'
             [NOT |]EXISTS (SELECT 1 FROM o q WHERE q.i = <I>)
             <I> [IN|NOT IN|= ANY] (SELECT q.i FROM v q WHERE q.b)

@@ -14,6 +14,9 @@ pub trait Pages {
     fn peek(&self, _page: u32) -> Option<&[u8]> {
         None
     }
+
+    /// A hint that the page will soon be peeked at.
+    fn expect(&self, _page: u32) {}
 }
 
 /// The database's length is the one in its first page.

@@ -7,7 +7,7 @@ mod table;
 
 use std::io;
 use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
-use std::sync::atomic::{AtomicBool, AtomicU32, AtomicUsize};
+use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64, AtomicUsize};
 
 pub(crate) use meshrow_pages::LOCK_BYTE;
 use parking_lot::Mutex;
@@ -101,6 +101,8 @@ pub(crate) struct Checksums {
     pub frame_limit: AtomicU32,
     /// Whether that has failed a write.
     pub has_met_limit: AtomicBool,
+    /// See [`Usage::pages_written`](crate::Usage::pages_written).
+    pub pages_written: AtomicU64,
     pub notes: Mutex<Notes>,
     /// Held while the file is written or cut.
     pub writing: Mutex<()>,
@@ -433,7 +435,9 @@ impl Checksums {
             self.pages.make(page).latest.set(self.frames.get(frame));
             self.page_in.set(frame, page);
         };
-        for (frame, &page) in (commits.frames..).zip(changed.ok_or_else(cannot_seal)?) {
+        let changed = changed.ok_or_else(cannot_seal)?;
+        for (at, (frame, &page)) in (commits.frames..).zip(changed).enumerate() {
+            changed.get(at + 8).inspect(|page| self.prefetch(**page));
             let old = share(page);
             commit(frame, page);
             if page <= commits.len {

@@ -8,7 +8,6 @@ use std::collections::BTreeMap;
 use std::fs::{File, Metadata};
 use std::io;
 use std::mem::ManuallyDrop;
-use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::{MetadataExt, OpenOptionsExt};
 use std::path::Path;
 use std::sync::atomic::{AtomicBool, AtomicPtr, AtomicUsize, Ordering};
@@ -36,8 +35,7 @@ struct Shared {
     start: AtomicPtr<u8>,
     /// The file and the map at `start` are at least this long.
     len: AtomicUsize,
-    /// Only a write-ahead log's map is, since each commit overwrites some of it.
-    is_writable: bool,
+    /// Only then is the map writable.
     overwrites_in_place: bool,
     sync_failed: AtomicBool,
     checksums: Checksums,
@@ -78,8 +76,6 @@ impl Mapped {
             maps: Mutex::default(),
             start: AtomicPtr::default(),
             len: AtomicUsize::new(0),
-            is_writable: path.as_os_str().as_bytes().ends_with(b"-wal")
-                && overwrites_in_place(path),
             overwrites_in_place: overwrites_in_place(path),
             sync_failed: AtomicBool::new(false),
             checksums: Checksums::default(),
@@ -159,9 +155,9 @@ impl Mapped {
     }
 
     /// Where bytes that the file already has can be replaced with no system call, if they can. Only
-    /// the holder of SQLite's write lock may use it.
+    /// the holder of SQLite's write lock may use it in a log, and only a checkpoint in a database.
     pub fn place(&self, offset: usize, len: usize) -> Option<*mut u8> {
-        let fits = self.0.is_writable && offset + len <= self.0.len.load(Ordering::Acquire);
+        let fits = self.0.overwrites_in_place && offset + len <= self.0.len.load(Ordering::Acquire);
         fits.then(|| self.0.start.load(Ordering::Acquire).wrapping_add(offset))
     }
 
@@ -178,7 +174,7 @@ impl Mapped {
         if maps.last().is_none_or(|map| map.len() < len) {
             let mut options = MmapOptions::new();
             options.len(SMALLEST_MAP.max(2 * len));
-            let map = match self.0.is_writable {
+            let map = match self.0.overwrites_in_place {
                 true => options.map_raw(self.file())?,
                 false => options.map_raw_read_only(self.file())?,
             };

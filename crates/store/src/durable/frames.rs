@@ -187,6 +187,10 @@ unsafe impl Base for Frames {
         self.locate(page).and_then(|(file, at, _)| file.bytes(at, self.page_size).ok()?)
     }
 
+    fn expect(&self, page: u32) {
+        self.main.checksums().prefetch(page);
+    }
+
     fn read(&self, page: u32, out: &mut [u8]) -> io::Result<()> {
         // A padded file lacks its last page, which is all zeros too.
         out.fill(0);
@@ -214,6 +218,7 @@ unsafe impl Base for Frames {
         let wal = Wal::open(&self.wal)?.ok_or_else(|| to_io(wal_changed()))?;
         let (checksums, mut out) = (self.main.checksums(), Output::to(&self.wal));
         let Batch { start, pages, frames, terms, notes, sum, stale_from, .. } = &mut self.batch;
+        checksums.pages_written.fetch_add(changed.len() as u64, Relaxed);
         for &Changed { page, bytes, lent } in changed {
             let end = *start + pages.len() as u32;
             self.wal.prefetch(wal.offset(end + 1), FRAME_HEADER + bytes.len());

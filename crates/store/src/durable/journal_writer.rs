@@ -2,6 +2,7 @@
 
 use std::path::Path;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU32, Ordering};
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
@@ -9,6 +10,7 @@ use rusqlite::Connection;
 
 use super::recorder::Recorder;
 use super::still::Stills;
+use crate::mapped::Mapped;
 use crate::{Error, Result, file};
 
 const PAUSE: Duration = Duration::from_micros(50);
@@ -20,6 +22,9 @@ pub(super) struct JournalWriter {
     /// Runs checkpoints, which a connection cannot do while it reads.
     conn: Connection,
     pub recorder: Arc<Mutex<Recorder>>,
+    main: Mapped,
+    /// The number of a commit that the journal has.
+    pub journalled: Arc<AtomicU32>,
     /// After a failure no read may be open to stop a checkpoint, so nothing more is tried.
     failure: Option<Error>,
 }
@@ -28,9 +33,10 @@ impl JournalWriter {
     pub fn start(path: &Path, stills: Stills, unsynced: Vec<u32>) -> Result<Self> {
         let pins = [file::connect_unsynced(path)?, file::connect_unsynced(path)?];
         pin(&pins[0])?;
-        let conn = file::connect_unsynced(path)?;
+        let (conn, main) = (file::connect_unsynced(path)?, Mapped::open(path)?);
+        let journalled = Arc::new(main.checksums().last_shown().into());
         let recorder = Arc::new(Mutex::new(Recorder::start(&conn, path, stills, unsynced)?));
-        Ok(Self { pins, conn, recorder, failure: None })
+        Ok(Self { pins, conn, recorder, main, journalled, failure: None })
     }
 
     /// Makes the next [`pass`](Self::pass) stop at the commit that is now the last.
@@ -73,8 +79,10 @@ impl JournalWriter {
 
     /// Journals all that has been committed.
     pub fn record(&self) -> Result<()> {
-        let mut recorder = self.recorder.lock();
-        recorder.record(committed_frames(&self.conn)?)
+        let (mut recorder, commit) = (self.recorder.lock(), self.main.checksums().last_shown());
+        recorder.record(committed_frames(&self.conn)?)?;
+        self.journalled.store(commit, Ordering::Release);
+        Ok(())
     }
 
     fn guarded<T>(&mut self, work: impl FnOnce(&mut Self) -> Result<T>) -> Result<T> {

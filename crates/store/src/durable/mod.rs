@@ -62,6 +62,7 @@ pub(crate) use self::journal::if_there;
 use self::journal_writer::{JournalWriter, Outcome};
 pub(crate) use self::notes::Notes;
 pub use self::orphans::disconnect_orphans;
+pub(crate) use self::patch::Mask;
 pub(crate) use self::publication::Pages;
 pub use self::publication::{Durability, Publication};
 pub(crate) use self::recorder::Recorder;
@@ -92,9 +93,17 @@ const PASSES_AFTER_LARGE: u32 = 6;
 /// The log's file is cut back to this length, a step at a time. A step takes a few milliseconds.
 const KEPT_WAL_BYTES: u64 = 128 << 20;
 const CUT_STEP_BYTES: u64 = 16 << 20;
+/// The log starts over only after this many times as long as that last held the writer up, which is
+/// mostly a sync of the journal. Passes go on meanwhile, and reads search only what those have left.
+const START_OVER_TIMES: u32 = 50;
+/// ...or after this time, or at this length.
+const START_OVER_WITHIN: Duration = Duration::from_secs(2);
+const START_OVER_BYTES: u64 = KEPT_WAL_BYTES / 4 * 3;
+/// How long to wait for a pass at a time, and how often.
+const AWAIT_PASS: (Duration, u32) = (Duration::from_millis(50), 60);
 const REPORT_AFTER: Duration = Duration::from_secs(60);
 
-/// What the file takes of the disk besides its own length, in bytes.
+/// What the file takes of the disk besides its own length, in bytes, and what it has written.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Usage {
     /// The length of the write-ahead log's file.
@@ -103,6 +112,8 @@ pub struct Usage {
     pub wal: u64,
     /// The room that checkpoints have yet to take for the file.
     pub growth: u64,
+    /// How many times batches have written a page to the log, also over its own uncommitted frame.
+    pub pages_written: u64,
 }
 
 pub(crate) struct Checkpointer {
@@ -115,6 +126,8 @@ pub(crate) struct Checkpointer {
     file: Arc<Mutex<Connection>>,
     journal_writer: Arc<Mutex<JournalWriter>>,
     recorder: Arc<Mutex<Recorder>>,
+    /// The number of a commit that the journal has.
+    journalled: Arc<AtomicU32>,
     wal: Mapped,
     /// Frames in the log after the last commit.
     frames: Arc<AtomicU32>,
@@ -122,6 +135,7 @@ pub(crate) struct Checkpointer {
     gaps: Gaps,
     growth: Growth,
     start_at: u32,
+    start_over_at: Instant,
     passes: u32,
     least_passes: u32,
     last_copied: Option<u32>,
@@ -160,6 +174,7 @@ impl Checkpointer {
         let journal_writer =
             Arc::new(Mutex::new(JournalWriter::start(path, stills.clone(), unsynced)?));
         let recorder = journal_writer.lock().recorder.clone();
+        let journalled = journal_writer.lock().journalled.clone();
         let ((requests, asked), (answers, copied)) = (mpsc::channel(), mpsc::channel());
         let shared = journal_writer.clone();
         let thread = std::thread::Builder::new().name("checkpoint".into()).spawn(move || {
@@ -173,12 +188,14 @@ impl Checkpointer {
             file: Arc::new(Mutex::new(writer)),
             journal_writer,
             recorder,
+            journalled,
             wal: Mapped::open(&beside(path, "-wal"))?,
             frames,
             frame_bytes: u64::from(page_size) + FRAME_HEADER as u64,
             gaps: Gaps::new(Drain::of(path)),
             growth: Growth::default(),
             start_at: START_FRAMES,
+            start_over_at: Instant::now(),
             passes: 0,
             least_passes: 0,
             last_copied: None,
@@ -218,9 +235,25 @@ impl Checkpointer {
     }
 
     /// The same, as work for another thread. Frames that are overwritten meanwhile have left the log.
+    ///
+    /// While commits keep coming it waits for the next pass to journal them, which writes nothing more.
     pub fn make_durable_later(&self) -> impl FnOnce() -> Result<()> + use<> {
-        let wal = self.wal.clone();
-        move || Ok(wal.sync_gently()?)
+        let (main, wal, journalled) =
+            (self.main.clone(), self.wal.clone(), self.journalled.clone());
+        let wanted = main.checksums().last_shown();
+        move || {
+            let mut seen = wanted;
+            for _ in 0..AWAIT_PASS.1 {
+                std::thread::sleep(AWAIT_PASS.0);
+                if journalled.load(Ordering::Acquire).wrapping_sub(wanted).cast_signed() >= 0 {
+                    return Ok(());
+                }
+                if std::mem::replace(&mut seen, main.checksums().last_shown()) == seen {
+                    break;
+                }
+            }
+            Ok(wal.sync_gently()?)
+        }
     }
 
     pub fn sync_commits(&mut self, syncs: bool) -> Result<()> {
@@ -330,6 +363,11 @@ impl Checkpointer {
             };
             self.running = false;
             let (copied, tail) = (copied?, MAX_TAIL_FRAMES.min(TAIL_FRAMES * self.passes));
+            if !self.is_due_to_start_over() {
+                self.start_at = frames + START_FRAMES;
+                (self.passes, self.last_copied) = (0, None);
+                return Ok(());
+            }
             let blocked = self.last_copied.replace(copied) == Some(copied);
             if blocked
                 || frames.saturating_sub(copied) <= tail
@@ -352,6 +390,14 @@ impl Checkpointer {
         self.passes += 1;
         self.running = self.requests.as_ref().is_some_and(|requests| requests.send(()).is_ok());
         Ok(())
+    }
+
+    fn is_due_to_start_over(&self) -> bool {
+        let is_long = self.wal_bytes() >= START_OVER_BYTES.min(self.gaps.drain.limit() / 2);
+        is_long
+            || self.least_passes > 0
+            || self.held_since.is_some()
+            || Instant::now() >= self.start_over_at
     }
 
     /// How much of the log's file must stay.
@@ -377,6 +423,7 @@ impl Checkpointer {
     /// Says whether the log will start over.
     fn finish(&mut self, writer: &Connection, frames: u32) -> Result<bool> {
         (self.passes, self.least_passes, self.last_copied) = (0, 0, None);
+        let began = Instant::now();
         let (mut journal_writer, patience) = (self.journal_writer.lock(), self.gaps.patience());
         let Outcome { held, copied, .. } = match &mut self.padding {
             Some(padding) => padding.around(writer, || journal_writer.finish(patience))?,
@@ -384,6 +431,7 @@ impl Checkpointer {
         };
         drop(journal_writer);
         if !held {
+            self.start_over_at = began + START_OVER_WITHIN.min(began.elapsed() * START_OVER_TIMES);
             self.frames.store(0, Ordering::Relaxed);
             self.started_over();
             return Ok(true);
@@ -415,7 +463,13 @@ impl Checkpointer {
             writer.prepare_cached("PRAGMA page_count")?.query_row([], |row| row.get(0))?;
         let bytes = u64::from(pages) * (self.frame_bytes - FRAME_HEADER as u64);
         let growth = bytes.saturating_sub(growth::allocated(&self.main)?);
-        Ok(Usage { wal_file: self.wal.file().metadata()?.len(), wal: self.wal_bytes(), growth })
+        let pages_written = self.checksums().pages_written.load(Ordering::Relaxed);
+        Ok(Usage {
+            wal_file: self.wal.file().metadata()?.len(),
+            wal: self.wal_bytes(),
+            growth,
+            pages_written,
+        })
     }
 
     /// Keeps the log and the journals to about this many bytes each, as far as reads allow.

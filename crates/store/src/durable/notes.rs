@@ -2,15 +2,16 @@
 //!
 //! By the time that those see a page it has left the processor's cache, and each pass over it costs as
 //! much as changing a row. With these notes the journal reads only the words that have changed, and
-//! the checkpoint writes only the part that has them. A frame without a note is compared and written whole.
+//! the checkpoint writes only those. A frame without a note is compared and written whole.
 
 use std::collections::VecDeque;
-use std::ops::Range;
 
 use super::patch::Mask;
 
 /// About 6 MB of notes.
 const MOST_NOTES: usize = 100_000;
+/// How many pages early a checkpoint asks for the memory of each.
+const PAGES_AHEAD: usize = 2;
 
 #[derive(Clone, Copy)]
 pub(super) struct Note {
@@ -24,8 +25,8 @@ pub(super) struct Note {
 pub(crate) struct Upcoming {
     pub page: u32,
     pub frame: u32,
-    /// Outside these bytes, that frame and the page's earlier ones are all just as the file has them.
-    pub changed: Range<u32>,
+    /// Outside these words, that frame and the page's earlier ones are all just as the file has them.
+    pub changed: Option<Mask>,
 }
 
 /// Of one generation of the write-ahead log.
@@ -50,9 +51,9 @@ impl Notes {
         std::mem::replace(&mut self.frames, later)
     }
 
-    /// What is known of the page that a checkpoint has reached, and of the next.
+    /// What is known of the page that a checkpoint has reached, and of one that it soon will.
     pub fn reach(&mut self, page: u32) -> [Option<Upcoming>; 2] {
         let passed = std::iter::from_fn(|| self.upcoming.pop_if(|it| it.page <= page)).last();
-        [passed.filter(|it| it.page == page), self.upcoming.last().cloned()]
+        [passed.filter(|it| it.page == page), self.upcoming.iter().nth_back(PAGES_AHEAD).cloned()]
     }
 }

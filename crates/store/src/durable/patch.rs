@@ -16,7 +16,7 @@ const MASK_BLOCKS: usize = 4;
 
 /// A bit for each word of a page.
 #[derive(Clone, Copy, Default)]
-pub(super) struct Mask([u64; MASK_BLOCKS]);
+pub(crate) struct Mask([u64; MASK_BLOCKS]);
 
 impl Mask {
     /// The words that differ, if a patch of just those would do.
@@ -27,12 +27,24 @@ impl Mask {
     }
 
     /// The bytes from its first word to its last.
-    pub fn span(self) -> Range<u32> {
+    pub fn span(self) -> Range<usize> {
         let blocks =
             || self.0.into_iter().zip(0..MASK_BLOCKS as u32).filter(|(bits, _)| *bits != 0);
         let start = blocks().next().map_or(0, |(bits, at)| 64 * at + bits.trailing_zeros());
         let end = blocks().next_back().map_or(0, |(bits, at)| 64 * (at + 1) - bits.leading_zeros());
-        start * WORD as u32..end * WORD as u32
+        start as usize * WORD..end as usize * WORD
+    }
+
+    /// The bytes of each run of its words.
+    pub fn runs(self) -> impl Iterator<Item = Range<usize>> {
+        (0..).step_by(BLOCK).zip(self.0).flat_map(|(start, mut bits)| {
+            std::iter::from_fn(move || {
+                let first = (bits != 0).then(|| bits.trailing_zeros())?;
+                let end = first + (bits >> first).trailing_ones();
+                bits &= u64::MAX.unbounded_shl(end);
+                Some(start + first as usize * WORD..start + end as usize * WORD)
+            })
+        })
     }
 
     /// Like [`diff`], for these words.

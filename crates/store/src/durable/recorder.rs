@@ -6,7 +6,6 @@
 //! enters the database is therefore journalled whole, whatever the file has in its place.
 
 use std::io;
-use std::ops::Range;
 use std::path::Path;
 use std::sync::Arc;
 use std::time::Instant;
@@ -43,8 +42,8 @@ pub(crate) struct Recorder {
     unsynced: Vec<u32>,
     mark: Mark,
     /// The last journalled frame of each page in this generation of the log, unless the page has
-    /// left the database since. With it are the bytes in which its frames may differ from the file.
-    frames: HashMap<u32, (u32, Range<u32>)>,
+    /// left the database since. With it are the words in which its frames may differ from the file.
+    frames: HashMap<u32, (u32, Option<Mask>)>,
     /// The fewest pages that the database has had since this generation began. Patches may build on
     /// the file's version of these, and of no others.
     fewest_pages: u32,
@@ -194,7 +193,7 @@ impl Recorder {
         let (page_size, mut pages, mut upcoming) = (self.mark.page_size, Vec::new(), Vec::new());
         for versions in changed.chunk_by(|a, b| a.page == b.page) {
             let Version { page, frame: last, .. } = versions[versions.len() - 1];
-            let earlier = self.frames.get(&page).cloned();
+            let earlier = self.frames.get(&page).copied();
             let old = match earlier {
                 Some((frame, _)) => self.wal.bytes(wal.offset(frame) + FRAME_HEADER, page_size)?,
                 // The file's header changes outside of commits: see `second_names`.
@@ -204,12 +203,9 @@ impl Recorder {
             let mask = old.and_then(|_| {
                 versions.iter().try_fold(Mask::default(), |all, it| Some(all | it.note?.changed?))
             });
-            let mut span = mask.map_or(0..page_size as u32, Mask::span);
-            if let Some((_, earlier)) = earlier {
-                span = span.start.min(earlier.start)..span.end.max(earlier.end);
-            }
-            self.frames.insert(page, (last, span.clone()));
-            upcoming.push(Upcoming { page, frame: last, changed: span });
+            let changed = earlier.map_or(mask, |(_, earlier)| Some(earlier? | mask?));
+            self.frames.insert(page, (last, changed));
+            upcoming.push(Upcoming { page, frame: last, changed });
             pages.push(History { old, versions, mask });
         }
         upcoming.reverse();
@@ -275,10 +271,8 @@ struct History<'a> {
 impl History<'_> {
     fn prefetch(&self) {
         let versions = self.versions.iter().rev().map(|it| it.bytes);
-        match self.mask.map(Mask::span) {
-            Some(span) => versions
-                .take(1)
-                .for_each(|it| prefetch(&it[span.start as usize..span.end as usize])),
+        match self.mask.zip(versions.clone().next()) {
+            Some((mask, last)) => mask.runs().for_each(|run| prefetch(&last[run])),
             None => self.old.into_iter().chain(versions.take(4)).for_each(prefetch),
         }
     }

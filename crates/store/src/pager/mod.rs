@@ -43,6 +43,8 @@ pub(crate) unsafe trait Base: Send {
     fn lend(&self, page: u32) -> io::Result<Option<&[u8]>>;
     /// The same with no check, as a hint of what to load.
     fn peek(&self, page: u32) -> Option<&[u8]>;
+    /// Starts to load what says where the page lies.
+    fn expect(&self, _page: u32) {}
     /// Includes what the open batch has written. A page that nobody has written is all zeros.
     fn read(&self, page: u32, out: &mut [u8]) -> io::Result<()>;
 
@@ -339,6 +341,10 @@ impl meshrow_pages::Pages for Pager {
             Some(place) => Some(unsafe { slice::from_raw_parts(place.bytes, self.size) }),
             None => self.base.peek(page),
         }
+    }
+
+    fn expect(&self, page: u32) {
+        self.base.expect(page);
     }
 }
 

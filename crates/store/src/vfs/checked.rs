@@ -10,7 +10,7 @@ use rusqlite::ffi::{
 use super::{OVERREAD, State, flush, state, writer};
 use crate::cache::IS_WIDE;
 use crate::checksums::checksum;
-use crate::durable::{FRAME_HEADER, WAL_HEADER, second_names};
+use crate::durable::{FRAME_HEADER, Mask, WAL_HEADER, second_names};
 use crate::mapped::prefetch;
 use crate::seal;
 
@@ -136,7 +136,7 @@ pub(super) unsafe extern "C" fn write_page(
     len: c_int,
     at: i64,
 ) -> c_int {
-    // SAFETY: SQLite gives `len` readable bytes.
+    // SAFETY: SQLite gives `len` readable bytes, and lets no read use the page that a checkpoint writes.
     unsafe {
         let state = state(file);
         if std::mem::take(&mut state.is_before_first_write)
@@ -150,25 +150,32 @@ pub(super) unsafe extern "C" fn write_page(
         let (number, copied) = ((at / i64::from(len)) as u32 + 1, checksum(page));
         let [this, next] = checksums.notes.lock().reach(number);
         if let Some(next) = next.filter(|_| !state.twin.is_null()) {
-            // The next page arrives from memory while the kernel takes this one.
+            // A later page arrives from memory while this one is written.
             let bytes = FRAME_HEADER + page.len();
             checksums.prefetch(next.page);
             checksums.prefetch_frame(next.frame);
-            let start = (next.page as usize - 1) * page.len() + next.changed.start as usize;
-            state.main.prefetch(start, next.changed.len());
+            for run in next.changed.into_iter().flat_map(Mask::runs) {
+                state.main.prefetch((next.page as usize - 1) * page.len() + run.start, run.len());
+            }
             super::state(state.twin)
                 .mapped
                 .prefetch(WAL_HEADER + next.frame as usize * bytes, bytes);
         }
-        let this = this.filter(|it| checksums.of_frame(it.frame) == copied);
         let changed =
-            this.map_or(0..page.len(), |it| it.changed.start as usize..it.changed.end as usize);
+            this.filter(|it| checksums.of_frame(it.frame) == copied).and_then(|it| it.changed);
         let guarded = (at == 0).then(|| second_names::guarded_copy(&state.main, page)).flatten();
-        let (from, part) =
-            (at + changed.start as i64, &guarded.as_deref().unwrap_or(page)[changed]);
-        let code = match part.is_empty() || state.main.guard().leaves_out(at as u64) {
-            true => SQLITE_OK,
-            false => real!(state, xWrite(file, part.as_ptr().cast(), part.len() as c_int, from)),
+        let span = changed.map_or(0..page.len(), Mask::span);
+        let code = if span.is_empty() || state.main.guard().leaves_out(at as u64) {
+            SQLITE_OK
+        } else if let Some((changed, to)) = changed.zip(state.main.place(at as usize, page.len())) {
+            // Only a page that is not all zeros has such a note, so the file has no hole here.
+            for run in changed.runs() {
+                to.add(run.start).copy_from_nonoverlapping(page[run.clone()].as_ptr(), run.len());
+            }
+            SQLITE_OK
+        } else {
+            let (from, part) = (at + span.start as i64, &guarded.as_deref().unwrap_or(page)[span]);
+            real!(state, xWrite(file, part.as_ptr().cast(), part.len() as c_int, from))
         };
         let size = checksums.page_size().or(checksums.staged_page_size());
         if code == SQLITE_OK && size == Some(len as usize) {

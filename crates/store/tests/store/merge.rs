@@ -247,31 +247,27 @@ fn a_value_may_take_only_its_columns_share_of_the_largest_row() {
     node.write(3, &["UPDATE t SET later = 1"]);
 }
 
-#[allow(unsafe_code)]
-fn pages_written(node: &Node) -> i64 {
-    let (kind, mut pages, mut unused) = (rusqlite::ffi::SQLITE_DBSTATUS_CACHE_WRITE, 0, 0);
-    // SAFETY: the connection is open, and both pointers outlive the call.
-    unsafe {
-        let handle = node.db.connection().handle();
-        rusqlite::ffi::sqlite3_db_status(handle, kind, &raw mut pages, &raw mut unused, 0);
-    }
-    pages.into()
-}
-
 /// Otherwise a peer takes longer over such a transaction than its origin may, and copies match too late.
 #[test]
 fn a_large_transaction_of_scattered_keys_writes_each_page_about_once() {
-    let [mut origin, mut peer] = fleet(T);
+    let [mut origin, direct, mut through_sql] = fleet(T);
+    through_sql.db.set_direct(false);
     let txn = origin.write(
         1,
         &["WITH RECURSIVE n(i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n WHERE i < 200000)
            INSERT INTO t SELECT hex(randomblob(12)), hex(randomblob(24)), i FROM n"],
     );
-    let before = pages_written(&peer);
-    peer.apply(&[&txn]);
-    let written = pages_written(&peer) - before;
-    let count = |row: &rusqlite::Row| row.get::<_, i64>(0);
-    let pages = peer.db.connection().pragma_query_value(None, "page_count", count).unwrap();
-    assert!(written < 2 * pages, "{written} writes of {pages} pages");
-    assert_eq!(peer.rows("t"), origin.rows("t"));
+    for mut peer in [direct, through_sql] {
+        let before = peer.db.usage().unwrap().pages_written;
+        peer.apply(&[&txn]);
+        let written = peer.db.usage().unwrap().pages_written - before;
+        let count = |row: &rusqlite::Row| row.get::<_, u32>(0).map(u64::from);
+        let pages = peer.db.connection().pragma_query_value(None, "page_count", count).unwrap();
+        // Nearly every page is new, so a lower count would be missing some.
+        assert!(
+            (pages * 9 / 10..2 * pages).contains(&written),
+            "{written} writes of {pages} pages"
+        );
+        assert_eq!(peer.rows("t"), origin.rows("t"));
+    }
 }

@@ -24,8 +24,8 @@ use crate::txn::Txn;
 const LONG_BYTES: usize = 16 << 10;
 /// Effects of this size, about 15,000 rows, take as long as making a copy to prepare them in.
 pub const LARGE_BYTES: usize = 512 << 10;
-/// Effects of fewer bytes, about 400 rows, gain nothing by being sorted.
-pub const SORTED_BYTES: usize = 16 << 10;
+/// Effects of fewer bytes, about 25 rows, gain nothing by being sorted and fetched together.
+pub const SORTED_BYTES: usize = 1 << 10;
 
 /// A client's transaction, as far as the schedule must know it.
 pub trait Write {

@@ -5,6 +5,7 @@ mod builder;
 mod clear;
 mod cursor;
 mod edit;
+mod lead;
 mod loose;
 mod overflow;
 mod page;

@@ -86,16 +86,25 @@ impl Format {
         (self.child_len() + body).max(LEAST_BLOCK)
     }
 
+    /// The least that stays in its cell of a record that overflows.
+    #[inline(always)]
+    pub fn least_local(self) -> usize {
+        (self.page_size - 12) * 32 / 255 - 23
+    }
+
     /// How much of a record this long stays in its cell.
     #[inline(always)]
     pub fn local_len(self, len: usize) -> usize {
-        let share = |of_255: usize| (self.page_size - 12) * of_255 / 255 - 23;
-        let most = if self.kind == Kind::Rowid { self.page_size - 35 } else { share(64) };
+        let most = match self.kind {
+            Kind::Rowid => self.page_size - 35,
+            Kind::Index => (self.page_size - 12) * 64 / 255 - 23,
+        };
         if len <= most {
             return len;
         }
-        let filling = share(32) + (len - share(32)) % (self.page_size - 4);
-        if filling <= most { filling } else { share(32) }
+        let least = self.least_local();
+        let filling = least + (len - least) % (self.page_size - 4);
+        if filling <= most { filling } else { least }
     }
 
     /// The body with which `bytes` begin.

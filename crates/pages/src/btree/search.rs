@@ -2,6 +2,7 @@
 
 use std::cmp::Ordering;
 
+use super::lead::Lead;
 use super::page::Page;
 use super::{Kind, Tree};
 use crate::error::Parsed;
@@ -15,7 +16,7 @@ pub(super) const UNKNOWN: u16 = u16::MAX;
 pub(super) enum Key<'a> {
     Rowid(i64),
     /// A prefix of an index's key comes before every entry that begins with it.
-    Values(&'a [Part], &'a [ValueRef<'a>]),
+    Values(&'a [Part], &'a [ValueRef<'a>], Lead),
 }
 
 /// The first cell that is not before a key, and whether it has that key.
@@ -29,7 +30,9 @@ impl<'a> Key<'a> {
     #[inline]
     pub fn new(tree: &'a Tree, values: &'a [ValueRef<'a>]) -> Result<Self> {
         match (tree.kind(), values) {
-            (Kind::Index, _) => Ok(Self::Values(&tree.parts, values)),
+            (Kind::Index, _) => {
+                Ok(Self::Values(&tree.parts, values, Lead::of(&tree.parts, values)))
+            }
             (Kind::Rowid, [ValueRef::Integer(rowid)]) => Ok(Self::Rowid(*rowid)),
             (Kind::Rowid, _) => Err(Error::Misuse("a rowid must be one integer")),
         }
@@ -44,7 +47,7 @@ impl<'a> Key<'a> {
     fn compare(self, rowid: i64, record: &[u8]) -> Option<Ordering> {
         match self {
             Self::Rowid(key) => Some(key.cmp(&rowid)),
-            Self::Values(parts, key) => match order::compare(parts, key, record)? {
+            Self::Values(parts, key, _) => match order::compare(parts, key, record)? {
                 Ordering::Equal if key.len() < parts.len() => Some(Ordering::Less),
                 order => Some(order),
             },
@@ -53,16 +56,46 @@ impl<'a> Key<'a> {
 
     /// Gives `None` if the page alone cannot tell, since a key overflows or the page is damaged.
     pub fn search(&self, page: &Page<&[u8]>, guess: u16) -> Option<Place> {
+        // Each kind of lead gets a loop of its own.
+        match *self {
+            Self::Values(.., lead @ Lead::String(..)) => self.search_by(lead, page, guess),
+            Self::Values(.., lead @ Lead::Integer(_)) => self.search_by(lead, page, guess),
+            _ => bisect(
+                page.cells,
+                guess,
+                #[inline(always)]
+                |at| self.compare_cell(page, at).ok_or(()),
+            )
+            .ok(),
+        }
+    }
+
+    #[inline(always)]
+    fn search_by(&self, lead: Lead, page: &Page<&[u8]>, guess: u16) -> Option<Place> {
+        #[inline(never)]
+        fn whole(key: &Key<'_>, page: &Page<&[u8]>, at: usize) -> Option<Ordering> {
+            key.compare_cell(page, at)
+        }
+        let (format, bytes) = (page.format, page.bytes());
         bisect(
             page.cells,
             guess,
             #[inline(always)]
             |at| {
-                let Some(cell) = page.cell(at) else { return Err(()) };
-                self.compare(cell.rowid, cell.local).ok_or(())
+                let body = page.body_at(at).and_then(|body| bytes.get(body..));
+                match body.and_then(|body| lead.compare(format, body)) {
+                    Some(order) => Ok(order),
+                    None => whole(self, page, at).ok_or(()),
+                }
             },
         )
         .ok()
+    }
+
+    #[inline(always)]
+    fn compare_cell(&self, page: &Page<&[u8]>, at: usize) -> Option<Ordering> {
+        let cell = page.cell(at)?;
+        self.compare(cell.rowid, cell.local)
     }
 
     /// The same, with the help of overflow pages.

@@ -14,6 +14,7 @@ pub(crate) const WINDOW: usize = 32;
 /// How many keys ahead a whole page is fetched.
 const AHEAD: usize = 3;
 const CACHE_LINE: usize = 64;
+const LEAST_PAGE: usize = 512;
 /// More of a large page would cost more than the misses that it saves.
 const MOST_FETCHED: usize = 4096;
 
@@ -72,15 +73,20 @@ impl Guesses {
         let mut found = [None; WINDOW];
         for depth in 0..self.warmed[0].len() {
             let found = &mut found[..std::mem::take(&mut count)];
+            let mut peeked = (0, None);
             for (bytes, (.., number)) in found.iter_mut().zip(&going) {
-                *bytes = pages.peek(*number).inspect(|bytes| prefetch(&bytes[..1]));
+                if std::mem::replace(&mut peeked.0, *number) != *number {
+                    peeked.1 = pages.peek(*number).inspect(|bytes| prefetch(&bytes[..1]));
+                }
+                *bytes = peeked.1;
             }
             let (mut fetched, mut last) = (0, (0, UNKNOWN));
             for turn in 0..found.len() + AHEAD {
                 if let Some(Some(bytes)) = found.get(turn)
                     && std::mem::replace(&mut fetched, going[turn].2) != fetched
                 {
-                    prefetch(&bytes[..bytes.len().min(MOST_FETCHED)]);
+                    let parts = bytes[..bytes.len().min(MOST_FETCHED)].as_chunks::<LEAST_PAGE>().0;
+                    parts.iter().for_each(|part| prefetch(part));
                 }
                 let Some(turn) = turn.checked_sub(AHEAD) else { continue };
                 let (at, key, number) = going[turn];
@@ -91,6 +97,7 @@ impl Guesses {
                 last = (number, place.cell as u16);
                 self.warmed[at][depth] = last.1;
                 if let Some(child @ 1..) = place.child(&page) {
+                    pages.expect(child);
                     going[count] = (at, key, child);
                     count += 1;
                 }
@@ -112,7 +119,7 @@ fn hash(tree: &Tree, key: &[ValueRef<'_>]) -> u32 {
     hasher.finish() as u32
 }
 
-#[inline]
+#[inline(always)]
 #[allow(unsafe_code)]
 fn prefetch(bytes: &[u8]) {
     for _line in bytes.chunks(CACHE_LINE) {

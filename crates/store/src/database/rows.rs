@@ -10,6 +10,8 @@ use crate::{Error, Result, file};
 
 /// About one and a half pages for each row.
 const CACHE_PER_EFFECT_BYTE: usize = 80;
+/// The usual cache is enough for fewer bytes of effects.
+const LEAST_BULK_BYTES: usize = 16 << 10;
 const MOST_CACHE_BYTES: usize = 32 << 20;
 
 impl Database {
@@ -55,6 +57,9 @@ impl Database {
     /// every page from the root down again.
     pub(super) fn widen_cache(&mut self, effect_bytes: usize) -> Result<()> {
         self.bulk_bytes += effect_bytes;
+        if self.bulk_bytes < LEAST_BULK_BYTES {
+            return Ok(());
+        }
         let extra = MOST_CACHE_BYTES.min(self.bulk_bytes.saturating_mul(CACHE_PER_EFFECT_BYTE));
         IS_WIDE.set(extra >= MOST_CACHE_BYTES / 4);
         file::set_extra_cache(&self.conn, extra)
@@ -77,7 +82,7 @@ impl Database {
         self.own_rows = 0;
         IS_WIDE.set(false);
         match std::mem::take(&mut self.bulk_bytes) {
-            0 => Ok(()),
+            ..LEAST_BULK_BYTES => Ok(()),
             _ => file::set_extra_cache(&self.conn, 0),
         }
     }

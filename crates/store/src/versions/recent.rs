@@ -29,6 +29,8 @@ pub(super) const SCHEMA: &str = "CREATE TABLE _meshrow_recent \
 const SHARDS: usize = 64;
 /// The most keys that are warmed together.
 const WARMED: usize = 32;
+/// What merging a smaller chunk has loaded is still in the processor's cache when the chunk is indexed.
+const WARMED_BYTES: usize = 8 << 10;
 /// With less of the disk free, the queue is read into memory, so that opening a file takes no room.
 const ROOM_TO_SPOOL: u64 = 256 << 20;
 /// Entries in key order lie all over memory, so each is fetched this many steps early.
@@ -83,6 +85,10 @@ impl Chunk {
 
     fn entry(&self, offset: u32) -> Option<(&[u8], &[u8], u32)> {
         entry(&self.bytes, offset)
+    }
+
+    fn keys_from(&self, offset: u32) -> impl Iterator<Item = &[u8]> {
+        std::iter::successors(self.entry(offset), |last| self.entry(last.2)).map(|it| it.0)
     }
 }
 
@@ -164,15 +170,20 @@ impl Recent {
     /// Starts to load what [`get`](Self::get) will need for these keys. No step waits for another key's, so
     /// their waits for memory overlap.
     pub fn warm<'a>(&self, keys: impl Iterator<Item = &'a [u8]>) {
+        for slot in self.warm_slots(keys).into_iter().flatten() {
+            crate::mapped::prefetch(&self.chunks.of(slot).bytes[slot.offset as usize..][..1]);
+        }
+    }
+
+    /// Gives each key's likely slot, which may be on its way from memory.
+    fn warm_slots<'a>(&self, keys: impl Iterator<Item = &'a [u8]>) -> [Option<&Slot>; WARMED] {
         let (mut places, mut slots) = ([None; WARMED], [None; WARMED]);
         places.iter_mut().zip(keys).for_each(|(place, key)| *place = Some(self.locate(key)));
         for (slot, (shard, hash)) in slots.iter_mut().zip(places.into_iter().flatten()) {
             *slot = self.shards[shard].iter_hash(widen(hash)).next();
             slot.inspect(|slot| crate::mapped::prefetch(std::slice::from_ref(*slot)));
         }
-        for slot in slots.into_iter().flatten() {
-            crate::mapped::prefetch(&self.chunks.of(slot).bytes[slot.offset as usize..][..1]);
-        }
+        slots
     }
 
     pub fn push(&mut self, chunk: Chunk) -> Result<()> {
@@ -189,7 +200,11 @@ impl Recent {
         self.chunks.bytes += len + size_of::<Chunk>();
         self.chunks.queue.push_back(chunk);
         let mut offset = 0;
+        let mut turns = (0..WARMED).cycle();
         while (offset as usize) < len {
+            if turns.next() == Some(0) && len > WARMED_BYTES {
+                self.warm(self.chunks.queue[at].keys_from(offset));
+            }
             let (key, versions, next) = self.chunks.queue[at].entry(offset).ok_or_else(damaged)?;
             let (shard, hash) = self.locate(key);
             let slot = Slot { hash, chunk: id as u32, offset };
@@ -234,7 +249,11 @@ impl Recent {
         let (id, mut offset) = (self.chunks.first_id, 0);
         self.chunks.first_id += 1;
         self.chunks.bytes -= chunk.bytes.len() + size_of::<Chunk>();
+        let mut turns = (0..WARMED).cycle();
         while let Some((key, versions, next)) = chunk.entry(offset) {
+            if turns.next() == Some(0) {
+                self.warm_slots(chunk.keys_from(offset));
+            }
             let (shard, hash) = self.locate(key);
             let is_it = |slot: &Slot| (slot.chunk, slot.offset) == (id as u32, offset);
             let latest = self.shards[shard].find_entry(widen(hash), is_it).map(|it| it.remove());

@@ -4,6 +4,7 @@
 //! [`Log::sync`] once. Any thread may serve peers from a [`Reader`], which sees only what has been
 //! synced. `docs/formats.md` gives the bytes.
 
+mod brake;
 mod cut;
 mod faults;
 mod files;

@@ -8,6 +8,7 @@ use std::{fs, io, mem, panic, thread};
 
 use meshrow_core::ids::TxnId;
 
+use crate::brake::Brake;
 use crate::format::{self, BLOCK, MAX_RECORD, RecordHeader, SEGMENT_HEADER};
 use crate::index::Part;
 use crate::mark::Mark;
@@ -58,6 +59,7 @@ pub struct Log {
     batch: Vec<(TxnId, u32, u32)>,
     abandoned: bool,
     stalls: Stalls,
+    brake: Brake,
 }
 
 impl Log {
@@ -113,6 +115,7 @@ impl Log {
             batch: Vec::new(),
             abandoned: false,
             stalls: Stalls::default(),
+            brake: Brake::default(),
         })
     }
 
@@ -240,6 +243,7 @@ impl Log {
         // A large batch takes its time on any disk.
         if bytes <= PADDING {
             self.stalls.note(began, took);
+            self.brake.note(took, &self.dir);
         }
         self.synced = self.written;
         self.write_mark();

@@ -95,9 +95,9 @@ const KEPT_WAL_BYTES: u64 = 128 << 20;
 const CUT_STEP_BYTES: u64 = 16 << 20;
 /// The log starts over only after this many times as long as that last held the writer up, which is
 /// mostly a sync of the journal. Passes go on meanwhile, and reads search only what those have left.
-const START_OVER_TIMES: u32 = 50;
+const START_OVER_TIMES: u32 = 100;
 /// ...or after this time, or at this length.
-const START_OVER_WITHIN: Duration = Duration::from_secs(2);
+const START_OVER_WITHIN: Duration = Duration::from_secs(4);
 const START_OVER_BYTES: u64 = KEPT_WAL_BYTES / 4 * 3;
 /// How long to wait for a pass at a time, and how often.
 const AWAIT_PASS: (Duration, u32) = (Duration::from_millis(50), 60);

@@ -1,0 +1,31 @@
+# A disk of 3,000 operations a second
+
+## The problem
+
+Linux writes all of a file's dirty pages once the file has been dirty for 30 s. At 6,000 rows a second that is 30,000 operations, or ten seconds of such a disk.
+[Earlier tries](writer.md#the-capped-disk-still-missed-by-default) found no call that postpones or paces this. They ran on disks whose cap was refilled ten times a second,
+where nothing but staying under the cap can help.
+
+This time the disk was ext4 on a loop device, over a FUSE file that serves one request at a time at an even rate. The kernel's pass was imitated with
+`sync_file_range` on every file each 30 s, since the machine's setting was not ours to change.
+
+## What a sync waits for
+
+A probe overwrote 8 KB and synced it every 2 ms, beside the writeback of 12,000 scattered blocks. One run each, in ms.
+
+| The probe | p50 | p99 |
+|---|---|---|
+| As the log does | 30 | 62 |
+| With `O_DIRECT` | 30 | 46 |
+| **With a direct read every 50 ms** | **2.9** | **14** |
+| With both | 7.2 | 24 |
+| Appending, so that ext4's journal must commit | 62 | 90 |
+| Appending, with the read | 7.5 | 31 |
+
+The kernel's writeback throttle keeps some dozens of background writes queued, and a sync waits behind them twice: for its write, and for its flush. The throttle halves
+that queue whenever reads take over 2 ms, and a node that has its file cached never reads. So while syncs are slow, [a thread](../crates/log/src/brake.rs) now reads.
+
+We had expected `O_DIRECT`, which the throttle lets pass, and a real-time I/O priority under `mq-deadline`. Neither gains much, since the queue is in the device.
+
+Our first such disk was `qemu-storage-daemon`'s FUSE export. With several requests in flight it stored blocks in the wrong places, which looked like a bug of ours for ten minutes.
+Compare a file with its source, past the cache, before you trust a rig.

@@ -138,6 +138,7 @@ impl Replica {
         self.db.sync_commits(members.next().is_some() && members.next().is_none())?;
         if self.fleet_state.has_format_4() {
             self.db.guard_second_names()?;
+            self.db.allow_packed_versions();
         }
         self.db.assume_pruned(self.fleet_state.prune_point())?;
         Ok(self.db.begin()?)

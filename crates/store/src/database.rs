@@ -491,6 +491,11 @@ impl Database {
         self.adopt(catalog)
     }
 
+    /// Lets a long absence's versions be kept in a shorter form, which earlier releases cannot read.
+    pub fn allow_packed_versions(&mut self) {
+        self.replica.versions.may_pack = true;
+    }
+
     /// Does what [`meshrow_schema::tidy`] says, as part of the batch.
     pub fn tidy_schema(&mut self) -> Result<()> {
         if !self.is_tidy {

@@ -175,7 +175,19 @@ fn a_fleet_that_goes_by_names_keeps_its_members_when_every_ip_address_changes() 
     await_reason(&nodes[2].http, "waiting");
     publish([3, 2, 5]);
     nodes.iter().for_each(|it| it.http.await_health());
-    assert_eq!(nodes.each_ref().map(|it| id_of(&it.http)), before.map(|it| it.0));
+
+    // So does each pod in turn, in a new container.
+    let (mut nodes, mut ips) = (Vec::from(nodes), [3, 2, 5]);
+    for (index, (_, mark)) in before.iter().enumerate() {
+        drop(nodes.remove(index));
+        fs::remove_file(mark).unwrap();
+        ips[index] = 6 + index as u8;
+        publish(ips);
+        nodes.insert(index, Process::of(command("node", index, ips[index])));
+        nodes[index].http.await_health();
+    }
+    assert_eq!(Vec::from_iter(nodes.iter().map(|it| id_of(&it.http))), before.map(|it| it.0));
+    assert_eq!(nodes[0].http.status()["warnings"], json!([]));
     nodes[1].http.write_with("strict=true&timeout=90", "INSERT INTO items VALUES (1, 0)").ok();
     await_decree(&nodes[2].http);
 }

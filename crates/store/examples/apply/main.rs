@@ -51,9 +51,14 @@ struct Args {
     /// Apply a batch's transactions in turn, however large it is.
     #[arg(long)]
     one_by_one: bool,
-    /// First make this many tombstones, and never prune.
+    /// First make this many tombstones, as while a member is away. It implies --never-prune.
     #[arg(long, default_value_t = 0)]
     tombstones: u64,
+    #[arg(long)]
+    never_prune: bool,
+    /// Keep versions as a fleet does before format 4.
+    #[arg(long)]
+    unpacked: bool,
     /// Time this schema change afterwards.
     #[arg(long)]
     ddl: Vec<String>,
@@ -106,9 +111,15 @@ fn load(db: &mut Database, data: &Dataset) -> Result<()> {
 }
 
 fn run(db: &mut Database, data: &Dataset, args: &Args) -> Result<()> {
-    for (rows, time) in traffic::deletes(args.tombstones).zip(2 * SECOND..) {
+    if !args.unpacked {
+        db.allow_packed_versions();
+    }
+    let mut deploys = traffic::deletes(args.tombstones).peekable();
+    while deploys.peek().is_some() {
         db.begin()?;
-        db.apply_rows(HlcTimestamp { time, origin: OriginId(0) }, &rows)?;
+        for (stamp, rows) in deploys.by_ref().take(1000) {
+            db.apply_rows(stamp, &rows)?;
+        }
         db.commit()?;
     }
     let writes = traffic::writes(data, args.seed, args.rate);
@@ -149,7 +160,7 @@ fn apply(
             let txns: Vec<_> = batch.iter().map(|txn| (txn.stamp, &txn.rows)).collect();
             rows += db.apply_together(&txns)?.iter().sum::<u64>();
         }
-        if args.tombstones == 0 {
+        if args.tombstones == 0 && !args.never_prune {
             // The point moves every ten seconds, as seals do.
             db.prune_step(
                 START + batch[0].due.as_secs() / 10 * 10 * SECOND - args.prune_lag * SECOND,

@@ -9,6 +9,9 @@ use meshrow_workload::{self as workload, ChangeKind, Dataset, Host, Table, Write
 
 /// Loading stamps its transactions before this, and traffic after.
 pub const START: u64 = 1_800_000_000_000_000;
+const WEEK: u64 = 7 * 86_400_000_000;
+/// Every author has last pruned a week before the traffic.
+const KNEW: Knew = Knew::Nothing { pruned: START - WEEK };
 
 pub struct Txn {
     pub due: Duration,
@@ -38,7 +41,7 @@ pub fn load(data: &Dataset) -> impl Iterator<Item = Bytes> {
 }
 
 pub fn writes(data: &Dataset, seed: u64, rate: f64) -> impl Iterator<Item = Txn> {
-    Writes::new(data, WriteConfig::new(seed, rate)).zip(0..).map(|(write, number)| {
+    Writes::new(data, WriteConfig::new(seed, rate)).map(|write| {
         let effects = write.changes(data).into_iter().map(|change| {
             let op = match change.kind {
                 ChangeKind::Insert => Op::Insert,
@@ -50,17 +53,34 @@ pub fn writes(data: &Dataset, seed: u64, rate: f64) -> impl Iterator<Item = Txn>
         let time = START + write.due.as_micros() as u64;
         Txn {
             due: write.due,
-            stamp: HlcTimestamp { time, origin: OriginId(number) },
+            stamp: HlcTimestamp { time, origin: origin(write.node) },
             rows: encode(effects).into(),
         }
     })
 }
 
-/// Deletes of `count` services that the dataset never had, 10,000 to a transaction.
-pub fn deletes(count: u64) -> impl Iterator<Item = Bytes> {
-    let key = || vec![format!("svc-{:016x}", fastrand::u64(..)).into()];
-    let delete = move |_| effect(Table::Services, Op::Delete, key(), Vec::new());
-    (0..count / 10_000).map(move |_| encode((0..10_000).map(delete)).into())
+/// Deploys of the week before, as far as they leave `count` tombstones: each deletes a service that the
+/// dataset never had, and its two health rows. A twentieth of the nodes make half of them.
+pub fn deletes(count: u64) -> impl Iterator<Item = (HlcTimestamp, Bytes)> {
+    let deploys = count / 9;
+    (0..deploys).map(move |number| {
+        let rows = (0..3).flat_map(|_| {
+            let id = Value::from(format!("svc-{:016x}", fastrand::u64(..)));
+            let checks = ["http", "tcp"].map(|it| (Table::Health, vec![id.clone(), it.into()]));
+            [(Table::Services, vec![id])].into_iter().chain(checks)
+        });
+        let delete = |(table, key): (Table, _)| Effect {
+            knew: KNEW,
+            ..Effect::new(table as u32 + 1, Op::Delete, key, Vec::new())
+        };
+        let node = fastrand::usize(..if fastrand::bool() { 45 } else { 900 });
+        let time = START - WEEK + 1 + WEEK / deploys * number + fastrand::u64(..WEEK / deploys);
+        (HlcTimestamp { time, origin: origin(node) }, encode(rows.map(delete)).into())
+    })
+}
+
+fn origin(node: usize) -> OriginId {
+    OriginId(fastrand::Rng::with_seed(node as u64).u64(..))
 }
 
 fn effect(
@@ -71,7 +91,7 @@ fn effect(
 ) -> Effect {
     let cells = cells.into_iter().map(|(column, cell)| (column as u32, value(cell))).collect();
     let effect = Effect::new(table as u32 + 1, op, key.into_iter().map(value).collect(), cells);
-    Effect { knew: Knew::Nothing { pruned: 0 }, ..effect }
+    Effect { knew: KNEW, ..effect }
 }
 
 fn value(value: workload::Value) -> Value {

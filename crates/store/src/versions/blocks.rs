@@ -5,6 +5,7 @@ use meshrow_core::rows::{RowVersions, ValueRef, put_varint, take_varint};
 use rusqlite::Connection;
 
 use super::damaged;
+use super::packing::Words;
 use super::undated::{self, Dater, UNDATED};
 use crate::prepared::Prepared;
 use crate::{Result, key};
@@ -14,6 +15,10 @@ pub(super) const SCHEMA: &str = "CREATE TABLE _meshrow_runs \
 
 /// About a hundred entries. A lookup copies and walks one block.
 const BLOCK_BYTES: usize = 4000;
+
+/// The first byte of a [packed](super::packing) block. Any other begins with zero, since its first key
+/// shares nothing.
+const PACKED: u8 = 1;
 
 pub(super) type RunId = i64;
 /// A run's id, and its newest time, which its [undated] entries have.
@@ -25,12 +30,14 @@ pub(super) struct Blocks {
     delete: Prepared,
     delete_through: Prepared,
     delete_some: Prepared,
+    pub words: Words,
 }
 
 impl Blocks {
     pub fn open(conn: &Connection) -> Result<Self> {
         let prepare = |sql| Prepared::new(conn, sql);
         Ok(Self {
+            words: Words::read(conn)?,
             insert: prepare("INSERT OR FAIL INTO _meshrow_runs VALUES (?, ?, ?)")?,
             find: prepare(
                 "SELECT last, entries FROM _meshrow_runs WHERE run = ? AND last >= ? ORDER BY last",
@@ -47,7 +54,7 @@ impl Blocks {
     /// Writes the cursor's block again from there on, with only the entries that it `keeps`. Call it at the
     /// block's first entry. The cursor ends in the next block.
     pub fn rewrite(&mut self, at: &mut Cursor, keeps: impl Fn(&[u8]) -> bool) -> Result<()> {
-        let (run, last, mut builder) = (at.run.0, at.last.clone(), Builder::default());
+        let (run, last, mut builder) = (at.run.0, at.last.clone(), Builder::new(false));
         self.delete.execute([ValueRef::Integer(run), ValueRef::Blob(&last)])?;
         while let Some((key, versions)) = at.entry().filter(|(key, _)| **key <= *last) {
             if keeps(key) {
@@ -70,13 +77,18 @@ impl Blocks {
 }
 
 /// Adds entries to the end of a run.
-#[derive(Default)]
 pub(super) struct Builder {
     block: Vec<u8>,
     key: Vec<u8>,
+    /// If it packs, the versions that were added last: as they came, and packed.
+    packed: Option<[Vec<u8>; 2]>,
 }
 
 impl Builder {
+    pub fn new(packs: bool) -> Self {
+        Self { block: Vec::new(), key: Vec::new(), packed: packs.then(Default::default) }
+    }
+
     /// The key that was added last.
     pub fn key(&self) -> &[u8] {
         &self.key
@@ -96,6 +108,17 @@ impl Builder {
         let start = self.block.len();
         let before = if start == 0 { &[][..] } else { &self.key };
         let shared = before.iter().zip(key).take_while(|(a, b)| a == b).count();
+        self.block.extend((start == 0 && self.packed.is_some()).then_some(PACKED));
+        let versions = match &mut self.packed {
+            None => versions,
+            // Rows that were deleted together are often neighbours.
+            Some([last, _]) if start > 0 && last == versions => &[],
+            Some([last, packed]) => {
+                versions.clone_into(last);
+                blocks.words.pack(versions, packed);
+                packed
+            }
+        };
         put_varint(&mut self.block, shared as u64);
         for part in [&key[shared..], versions] {
             put_varint(&mut self.block, part.len() as u64);
@@ -127,19 +150,50 @@ pub(super) struct Cursor {
     sought: Vec<u8>,
     key: Vec<u8>,
     prefix: u128,
-    /// In `block`. The next entry starts at its end.
+    /// In `block`.
     versions: std::ops::Range<usize>,
+    next_entry: usize,
+    /// In a packed block, what `versions` stand for once the cursor has come to rest.
+    unpacked: Vec<u8>,
 }
 
 impl Cursor {
     pub fn new(run: Named) -> Self {
-        let (block, last, sought, key) = Default::default();
-        Self { run, has_ended: false, block, last, sought, key, prefix: 0, versions: 0..0 }
+        let (block, last, sought, key, unpacked) = Default::default();
+        Self { run, has_ended: false, block, last, sought, key, prefix: 0, versions: 0..0, next_entry: 0, unpacked }
+    }
+
+    /// Every key and its encoded versions in one block.
+    pub fn entries(block: Vec<u8>, words: &mut Words) -> Result<Vec<(Vec<u8>, Vec<u8>)>> {
+        let (mut cursor, mut entries) = (Self { block, ..Self::new((0, 0)) }, Vec::new());
+        cursor.next_entry = cursor.is_packed().into();
+        while cursor.next_entry < cursor.block.len() {
+            cursor.step().ok_or_else(damaged)?;
+            cursor.rest(words)?;
+            entries.extend(cursor.entry().map(|(key, versions)| (key.into(), versions.into())));
+        }
+        Ok(entries)
+    }
+
+    fn is_packed(&self) -> bool {
+        self.block.first() == Some(&PACKED)
+    }
+
+    /// Only the entry at which it stops is unpacked.
+    fn rest(&mut self, words: &mut Words) -> Result<()> {
+        if self.is_packed() {
+            let packed = &self.block[self.versions.clone()];
+            words.unpack(packed, &mut self.unpacked).ok_or_else(damaged)?;
+        }
+        Ok(())
     }
 
     /// The key and encoded versions here, or `None` past the end.
     pub fn entry(&self) -> Option<(&[u8], &[u8])> {
-        (!self.block.is_empty()).then(|| (&self.key[..], &self.block[self.versions.clone()]))
+        match *self.block.first()? {
+            PACKED => Some((&self.key, &self.unpacked)),
+            _ => Some((&self.key, &self.block[self.versions.clone()])),
+        }
     }
 
     /// The key here, in a form that compares quickly.
@@ -150,13 +204,16 @@ impl Cursor {
     /// Moves on to the first entry at or after `place`, and reads no block that lies between.
     pub fn skip_to(&mut self, blocks: &mut Blocks, place: (u128, &[u8])) -> Result<()> {
         let is_behind = |cursor: &Self| cursor.place().is_some_and(|here| here < place);
-        if is_behind(self) && *self.last < *place.1 {
+        if !is_behind(self) {
+            return Ok(());
+        }
+        if *self.last < *place.1 {
             self.load(blocks, place.1)?;
         }
         while is_behind(self) {
             self.step().ok_or_else(damaged)?;
         }
-        Ok(())
+        self.rest(&mut blocks.words)
     }
 
     /// Whether `seek` would stay within this block, or past the end. The run must not have grown.
@@ -173,14 +230,15 @@ impl Cursor {
         while !self.block.is_empty() && *self.key < *key {
             self.step().ok_or_else(damaged)?;
         }
-        Ok(())
+        self.rest(&mut blocks.words)
     }
 
     pub fn advance(&mut self, blocks: &mut Blocks) -> Result<()> {
-        if self.versions.end < self.block.len() {
-            return self.step().ok_or_else(damaged);
+        if self.next_entry == self.block.len() {
+            return self.load(blocks, &after(&self.last));
         }
-        self.load(blocks, &after(&self.last))
+        self.step().ok_or_else(damaged)?;
+        self.rest(&mut blocks.words)
     }
 
     /// Moves to the start of the block in which the key would be.
@@ -191,14 +249,14 @@ impl Cursor {
         if !self.has_ended {
             found.get(0).identity().2.clone_into(&mut self.last);
             copy_dated(found.get(1).identity().2, self.run.1, &mut self.block)?;
-            self.versions = 0..0;
+            (self.versions, self.next_entry) = (0..0, self.is_packed().into());
             self.step().ok_or_else(damaged)?;
         }
-        Ok(())
+        self.rest(&mut blocks.words)
     }
 
     fn step(&mut self) -> Option<()> {
-        let mut rest = &self.block[self.versions.end..];
+        let mut rest = &self.block[self.next_entry..];
         self.key.truncate(take_varint(&mut rest)? as usize);
         let mut part = || {
             let len = take_varint(&mut rest)? as usize;
@@ -207,15 +265,18 @@ impl Cursor {
         self.key.extend_from_slice(part()?);
         self.prefix = key::prefix(&self.key);
         let len = part()?.len();
-        let end = self.block.len() - rest.len();
-        self.versions = end - len..end;
+        self.next_entry = self.block.len() - rest.len();
+        // No versions at all stand for those of the entry before.
+        if len > 0 {
+            self.versions = self.next_entry - len..self.next_entry;
+        }
         Some(())
     }
 }
 
 /// Copies a block of a run whose newest time is this.
 pub(super) fn copy_dated(mut block: &[u8], newest: Micros, out: &mut Vec<u8>) -> Result<()> {
-    if newest == UNDATED || !undated::may_be_in(block) {
+    if newest == UNDATED || block.first() == Some(&PACKED) || !undated::may_be_in(block) {
         out.extend_from_slice(block);
         return Ok(());
     }

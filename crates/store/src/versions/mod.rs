@@ -13,6 +13,7 @@ mod blocks;
 mod bulk;
 mod filter;
 mod open;
+mod packing;
 mod recent;
 mod sample;
 mod scan;
@@ -46,6 +47,9 @@ pub(crate) const RECENT_BYTES: usize = 48 << 20;
 const OPEN_BYTES: usize = 1 << 20;
 /// This part of a full queue spills at a time, which takes the writer 3 to 12 ms.
 const SPILL_DIVISOR: usize = 64;
+/// A join packs its run if that is this many times the queue's size. Packed entries take half the room,
+/// and longer to read, so an absence of a few hours makes none.
+const PACKED_QUEUES: usize = 5;
 /// For each byte that enters the queue, this many are joined if any wait. An entry is joined once
 /// each time that the runs treble.
 const JOIN_RATE: usize = 8;
@@ -63,6 +67,8 @@ pub(crate) struct Versions {
     save: Prepared,
     direct: Direct,
     pub recent_limit: usize,
+    /// Whether every node that may get this file can read packed runs.
+    pub may_pack: bool,
 }
 
 impl Versions {
@@ -82,13 +88,15 @@ impl Versions {
             pruned: read_pruned(conn)?,
             save: Prepared::new(conn, file::PUT_META)?,
             recent_limit: RECENT_BYTES,
+            may_pack: false,
         })
     }
 
     /// Reads them again from the file.
     pub fn reload(&mut self, conn: &Connection) -> Result<()> {
         self.recent.clear();
-        *self = Self { recent_limit: self.recent_limit, ..Self::sharing(conn, &self.direct)? };
+        let (recent_limit, may_pack) = (self.recent_limit, self.may_pack);
+        *self = Self { recent_limit, may_pack, ..Self::sharing(conn, &self.direct)? };
         Ok(())
     }
 
@@ -156,7 +164,8 @@ impl Versions {
         if self.spilled.is_joining() {
             self.direct.begin_own_sql()?;
         }
-        self.spilled.join_step(step)
+        self.spilled
+            .join_step(step, self.may_pack.then(|| self.recent_limit.saturating_mul(PACKED_QUEUES)))
     }
 
     /// Makes a run of the queue's oldest entries, leaving at most `bytes`.

@@ -4,7 +4,8 @@ use meshrow_core::rows::take_varint;
 use rusqlite::Connection;
 
 use super::UNDATED;
-use super::blocks::copy_dated;
+use super::blocks::{Cursor, copy_dated};
+use super::packing::Words;
 use super::spilled::read_runs;
 use crate::Result;
 
@@ -15,6 +16,7 @@ const ENTRIES: usize = 8;
 /// Gives keys and their encoded versions, each with the number of entries that it stands for. A key
 /// may have several entries, each with only a part of its versions.
 pub(crate) fn sample(conn: &Connection, mut visit: impl FnMut(&[u8], &[u8], u64)) -> Result<()> {
+    let mut words = Words::read(conn)?;
     let runs = Vec::from_iter(read_runs(conn)?.iter().map(|run| run.named()));
     for (table, run) in [("_meshrow_runs", "run"), ("_meshrow_recent", "NULL")] {
         let mut list = conn.prepare(&format!("SELECT rowid FROM {table}"))?;
@@ -27,23 +29,19 @@ pub(crate) fn sample(conn: &Connection, mut visit: impl FnMut(&[u8], &[u8], u64)
                 read.query_row([id], |row| row.try_into())?;
             let (named, mut bytes) = (runs.iter().find(|it| Some(it.0) == run), Vec::new());
             copy_dated(&stored, named.map_or(UNDATED, |it| it.1), &mut bytes)?;
-            let entries = entries(&bytes, run.is_some());
+            let entries = match run {
+Some(_) => Cursor::entries(bytes, &mut words)?,
+None => entries_of_chunk(&bytes),
+};
             for group in entries.chunks(entries.len().div_ceil(ENTRIES).max(1)) {
-                visit(&group[0].0, group[0].1, step * group.len() as u64);
+                visit(&group[0].0, &group[0].1, step * group.len() as u64);
             }
         }
     }
     Ok(())
 }
 
-/// A block's entries begin with how much of the key they share with the one before. A chunk's do not.
-fn entries(mut rest: &[u8], shares_keys: bool) -> Vec<(Vec<u8>, &[u8])> {
-    let mut key = Vec::new();
-    let next = || {
-        key.truncate(if shares_keys { take_varint(&mut rest)? as usize } else { 0 });
-        let mut part = || take_varint(&mut rest).and_then(|len| rest.split_off(..len as usize));
-        key.extend_from_slice(part()?);
-        Some((key.clone(), part()?))
-    };
-    std::iter::from_fn(next).collect()
+fn entries_of_chunk(mut rest: &[u8]) -> Vec<(Vec<u8>, Vec<u8>)> {
+    let mut part = || take_varint(&mut rest).and_then(|len| rest.split_off(..len as usize));
+    std::iter::from_fn(|| Some((part()?.into(), part()?.into()))).collect()
 }

@@ -125,9 +125,14 @@ impl Spilled {
     /// Neither may have an open run.
     pub fn swap(&mut self, other: &mut Self) {
         std::mem::swap(&mut self.runs, &mut other.runs);
+        std::mem::swap(&mut self.blocks.words, &mut other.blocks.words);
     }
 
     fn save(&mut self) -> Result<()> {
+        if self.runs.is_empty() {
+            self.blocks.words.clear();
+        }
+        self.blocks.words.save(&mut self.save)?;
         let runs = postcard::to_stdvec(&self.runs).expect("integers and bytes always encode");
         self.save.execute([ValueRef::Text(RUNS.as_bytes()), ValueRef::Blob(&runs)]).map(drop)
     }
@@ -197,7 +202,7 @@ impl Spilled {
     pub fn add(&mut self, key: &[u8], versions: &[u8]) -> Result<()> {
         let (run, builder) = match &mut self.open {
             Some(open) => open,
-            None => self.open.insert((self.new_run(), Builder::default())),
+            None => self.open.insert((self.new_run(), Builder::new(false))),
         };
         if key <= builder.key() {
             return Err(Error::Storage("versions came out of order".into()));
@@ -236,16 +241,21 @@ impl Spilled {
         self.runs.iter().any(|run| run.joining.is_some())
     }
 
-    /// Moves about `bytes` into the newest run that is being joined, which is the smallest.
-    pub fn join_step(&mut self, bytes: usize) -> Result<()> {
+    /// Moves about `bytes` into the newest run that is being joined, which is the smallest. They are
+    /// packed if its sources have `packed_from` bytes.
+    pub fn join_step(&mut self, bytes: usize, packed_from: Option<usize>) -> Result<()> {
         let Some(at) = self.runs.iter().rposition(|run| run.joining.is_some()) else {
             return Ok(());
         };
         let (older, [run, ..]) = self.runs.split_at_mut(at) else { return Ok(()) };
         let Some(Joining { sources, next }) = run.joining.take() else { return Ok(()) };
-        let layers = layers(older.iter().filter(|run| sources.contains(&run.id)));
+        let joins = || older.iter().filter(|run| sources.contains(&run.id));
+        let size: u64 = joins().map(|run| run.bytes).sum();
+        // Entries get their dates as they are read, which a packed block does not allow for.
+        let packs = run.newest != UNDATED && packed_from.is_some_and(|least| size >= least as u64);
+        let mut builder = Builder::new(packs);
         let blocks = &mut self.blocks;
-        let (mut joined, mut builder) = (Joined::open(blocks, layers, &next)?, Builder::default());
+        let mut joined = Joined::open(blocks, layers(joins()), &next)?;
         let (enough, mut is_done) = (run.bytes + bytes as u64, true);
         while let Some(entry) = joined.next(blocks)? {
             run.add(blocks, &mut builder, entry)?;

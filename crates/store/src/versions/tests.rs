@@ -52,14 +52,54 @@ fn change(
     versions.put(key, known).unwrap();
 }
 
+fn has_packed_blocks(conn: &Connection) -> bool {
+    let mut any = conn.prepare("SELECT 1 FROM _meshrow_runs WHERE entries >= x'01'").unwrap();
+    any.exists([]).unwrap()
+}
+
+#[test]
+fn any_versions_unpack_to_the_same_bytes_and_a_tombstone_takes_under_half_the_room() {
+    let (rng, mut words) = (&mut Rng::with_seed(1), packing::Words::default());
+    let (mut packed, mut unpacked) = (Vec::new(), Vec::new());
+    let (now, week) = (1_800_000_000_000_000, 604_800_000_000);
+    let mut sizes = |versions: &RowVersions| {
+        words.pack(&encoded(versions), &mut packed);
+        words.unpack(&packed, &mut unpacked).unwrap();
+        assert_eq!(unpacked, encoded(versions), "{versions:?}");
+        (packed.len(), unpacked.len())
+    };
+    let knew = Knew::Nothing { pruned: now };
+    // Far more origins than the list has room for.
+    for number in 0..100_000 {
+        let mut versions = RowVersions::forgotten(true);
+        let ops =
+            if number < 900 { vec![Op::Delete] } else { vec![Op::Insert, Op::Update, Op::Delete] };
+        for _ in 0..if number < 900 { 1 } else { rng.usize(1..5) } {
+            let time = if number > 900 && rng.bool() {
+                rng.u64(1..1 << 62)
+            } else {
+                now + rng.u64(week / 2..week)
+            };
+            let (op, cells) = (ops[rng.usize(..ops.len())], vec![(rng.u32(..3), Value::Null)]);
+            let stamp = HlcTimestamp { time, origin: OriginId(rng.u64(..)) };
+            let effect = Effect { op, cells, knew, ..Effect::default() };
+            versions.merge(stamp, &effect, 0, |_| Ok::<_, ()>(Some(Value::Null))).unwrap();
+        }
+        let (packed, plain) = sizes(&versions);
+        assert!(number >= 900 || 2 * packed < plain, "{packed} of {plain} bytes");
+    }
+}
+
 #[test]
 fn runs_give_what_a_map_would_through_joins_pruning_and_restarts() {
     for seed in 0..6 {
         let (dir, rng) = (tempfile::tempdir().unwrap(), &mut Rng::with_seed(seed));
         let conn = file::open(&dir.path().join("data.db")).unwrap().unwrap();
         conn.execute_batch("BEGIN").unwrap();
-        let mut versions = Versions { recent_limit: 6000, ..Versions::open(&conn).unwrap() };
-        let (mut model, mut point, mut joined) = (Model::new(), 0, false);
+        let may_pack = seed % 2 == 1;
+        let mut versions =
+            Versions { recent_limit: 6000, may_pack, ..Versions::open(&conn).unwrap() };
+        let (mut model, mut point, mut joined, mut packed) = (Model::new(), 0, false, false);
         let random_key = |rng: &mut Rng| format!("key-{}", rng.u32(..6000)).into_bytes();
         for now in 1..1500 {
             for origin in (0..rng.u64(..40)).map(|number| OriginId(now * 100 + number)) {
@@ -79,7 +119,9 @@ fn runs_give_what_a_map_would_through_joins_pruning_and_restarts() {
             assert_eq!(since(point, found), since(point, model.get(&key).cloned()), "seed {seed}");
             joined |= spilled::read_runs(&conn).unwrap().len() > 8;
             assert!(spilled::read_runs(&conn).unwrap().len() < 40);
+            packed = packed || now % 100 == 0 && has_packed_blocks(&conn);
         }
+        assert_eq!(packed, may_pack, "seed {seed}");
         let kept = |entries: Vec<(_, _)>| {
             let entries = entries.into_iter();
             entries.filter_map(|(key, it)| Some((key, since(point, Some(it))?))).collect::<Vec<_>>()

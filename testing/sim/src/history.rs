@@ -128,6 +128,7 @@ pub struct History {
     pub acceptances: Vec<Acceptance>,
     pub spread: crate::world::spread::Spread,
     pub leaves: crate::world::leaving::Leaves,
+    pub wellness: crate::world::silence::Wellness,
     pub tokens: crate::world::tokens::Tokens,
     pub writes: BTreeMap<HlcTimestamp, Write>,
     /// By the digest of the sequence that each one ends.

@@ -69,6 +69,31 @@ impl FleetState {
         writes
     }
 
+    /// The same without those that another of them follows. While a member is away no run is closed, and
+    /// a token would otherwise grow with every restart in the fleet.
+    fn telling_writes(&self) -> Vec<(OriginId, LastWrite)> {
+        let mut writes = self.last_writes();
+        // A few would not repay the search.
+        if self.origins.len() <= self.members.len() + self.members.len() / 8 {
+            return writes;
+        }
+        let mut runs = Vec::from_iter(self.origins.iter().map(|(id, run)| (*id, run)));
+        runs.sort_unstable_by_key(|(_, run)| (run.member, run.started));
+        let mut followed = Vec::new();
+        for line in runs.chunk_by(|a, b| a.1.member == b.1.member) {
+            // A start names the time that it follows, and that shows the run unless two overlap.
+            let is_whole = line.windows(2).all(|pair| {
+                let (run, next) = (pair[0].1, pair[1].1);
+                run.time < next.started && next.outset.is_some_and(|it| it.follows == run.time)
+            });
+            let last = line.iter().rposition(|(_, run)| run.wrote.time > self.prune_point());
+            followed.extend(line[..last.filter(|_| is_whole).unwrap_or(0)].iter().map(|it| it.0));
+        }
+        followed.sort_unstable();
+        writes.retain(|(id, _)| followed.binary_search(id).is_err());
+        writes
+    }
+
     /// For each origin that is remembered, a time after which it has changed no row.
     pub fn write_times(&self) -> impl Iterator<Item = (OriginId, Micros)> {
         let closed = self.decreed.closed.iter().map(|(id, end)| (*id, end.time));
@@ -83,12 +108,12 @@ impl FleetState {
 
     /// All the row changes that this node holds, and its schema.
     pub fn position(&self) -> Position {
-        self.position_of(self.last_writes())
+        self.position_of(self.telling_writes())
     }
 
     /// The same without one origin's, for a token that names that origin's latest write anyway.
     pub fn position_without(&self, origin: OriginId) -> Position {
-        let mut writes = self.last_writes();
+        let mut writes = self.telling_writes();
         writes.retain(|(id, _)| *id != origin);
         self.position_of(writes)
     }

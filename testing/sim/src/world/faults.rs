@@ -53,6 +53,7 @@ impl World {
         self.note_shown(host);
         self.cut_batch(host, kept);
         self.machines[host].run = None;
+        self.history.wellness.entry(self.disk(host).member).or_default().0 = None;
         if let Some(older) = self.machines[host].unsynced.take() {
             let disk = self.disk_mut(host);
             *disk = Disk { past: disk.past.clone(), ..older };
@@ -68,6 +69,9 @@ impl World {
 
     pub fn pause(&mut self, host: Host) {
         trace!(self, 1, host, "is paused");
+        if let Some(disk) = &self.machines[host].disk {
+            self.history.wellness.entry(disk.member).or_default().0 = None;
+        }
         self.machines[host].run.iter_mut().for_each(|run| run.startup.in_touch_since = None);
         if let Some(run) = &mut self.machines[host].run {
             run.frozen.get_or_insert_default();

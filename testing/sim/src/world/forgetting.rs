@@ -16,6 +16,14 @@ impl World {
         }
         let Some(decree) = vote.accepted().cloned() else { return };
         let (member, lineage) = (self.disk(host).member, self.disk(host).past.lineage);
+        if !self
+            .history
+            .acceptances
+            .iter()
+            .any(|it| it.number == vote.slot() && it.decree == decree)
+        {
+            self.check_silence(host, &decree);
+        }
         let acceptance = Acceptance { number: vote.slot(), decree, host, member, lineage };
         self.history.acceptances.push(acceptance);
     }

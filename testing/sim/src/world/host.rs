@@ -228,6 +228,7 @@ impl World {
         self.check_serves_alone(host);
         self.check_recovers(host);
         self.note_mended(host);
+        self.note_wellness(host);
         self.drain(host);
     }
 

@@ -12,6 +12,7 @@ mod install;
 pub(crate) mod leaving;
 mod model;
 mod moves;
+pub(crate) mod silence;
 pub(crate) mod spread;
 mod stopping;
 pub mod tokens;

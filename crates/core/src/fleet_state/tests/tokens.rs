@@ -90,3 +90,39 @@ fn a_fleet_that_has_forgotten_its_old_runs_does_not_take_a_forks_pruned_writes_f
         |it: &Node| nodes[0].fleet_state.holds_writes_of(&it.fleet_state, it.fleet_state.clock());
     assert!(holds(&lagging) && !holds(&forked));
 }
+
+#[test]
+fn a_token_does_not_grow_with_restarts_while_a_member_is_away_and_still_needs_every_write() {
+    let [mut a, mut b, _away] = fleet::<3>();
+    a.write(&[]);
+    let length = |node: &Node| Token::from(node.fleet_state.position()).to_string().len();
+    let at_first = length(&a);
+    for run in 1..50 {
+        a.restart(0x9e37_79b9_7f4a_7c15_u64.wrapping_mul(run));
+        if run % 7 != 0 {
+            a.write(&[]);
+        }
+    }
+    assert!(length(&a) <= at_first + 2, "{} against {at_first}", length(&a));
+    let token = Token::from(a.fleet_state.position());
+    let last_write = a.log.iter().rposition(|txn| txn.control().is_none()).unwrap();
+    b.learn(&a.log[..last_write]);
+    assert!(!b.fleet_state.covers(&token));
+    b.learn(&a.log);
+    assert!(b.fleet_state.covers(&token));
+}
+
+#[test]
+fn a_token_names_the_run_that_an_old_image_has_branched_off() {
+    let [mut a, mut b, mut c] = fleet::<3>();
+    let mut image = a.clone();
+    let lost = a.write(&[]);
+    // The branch begins after that write, by the clock, and without it.
+    image.learn(&[b.write(&[]), b.write(&[])]);
+    image.restart(101);
+    image.write(&[]);
+    c.learn(&image.log);
+    b.learn(&image.log);
+    b.learn(&[lost]);
+    assert!(!c.fleet_state.covers(&b.fleet_state.position().into()));
+}

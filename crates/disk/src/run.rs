@@ -98,13 +98,16 @@ impl Run {
                 self.enqueue(|queue| queue.tasks.push_back(Box::new(task)));
                 return Some(action);
             }
+            Action::Left => {
+                self.enqueue(|queue| queue.tasks.push_back(Box::new(hide_file)));
+                return Some(action);
+            }
             Action::Send { .. }
             | Action::KeepOpen(_)
             | Action::Hindered(_)
             | Action::Confirmed { .. }
             | Action::Reached { .. }
             | Action::Decided { .. }
-            | Action::Left
             | Action::Deliver { channel: Channel::Operator, .. }
             | Action::Rejected { .. } => return Some(action),
         }
@@ -201,6 +204,11 @@ fn go_on_as(writer: &mut Writer, member: MemberId) -> Result<(), Error> {
 /// A node that answers lets other programs read a file that it had hidden.
 fn show_file(writer: &mut Writer) -> Result<(), Error> {
     Ok(writer.replica.db.set_hidden(false)?)
+}
+
+/// The file of a node that has left gets no more writes, and a reader could not tell.
+fn hide_file(writer: &mut Writer) -> Result<(), Error> {
+    Ok(writer.replica.db.set_hidden(true)?)
 }
 
 impl fmt::Debug for Run {

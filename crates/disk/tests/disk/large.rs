@@ -247,6 +247,23 @@ fn forks_that_overlap_undo_neither_each_others_rows_nor_their_indexes() {
     let (host, peer) = filled(dir.path());
     let (all, is_over) = (Vec::from_iter(0..ROWS), AtomicBool::new(false));
     let (run, disk) = (host.opened.run.clone(), host.disk.clone());
+
+    // The peer's fork begins while the second index is being built, and ends long after it. An index
+    // that a fork undoes is built again, so only the count of builds shows that.
+    let slow = |name, depth| {
+        format!("CREATE INDEX {name} ON t (length({}v{}))", "hex(".repeat(depth), ")".repeat(depth))
+    };
+    host.change_schema(&slow("first", 6));
+    wait_until("it is built", || host.disk.stats().unbuilt.is_empty());
+    let (before, large) =
+        (host.disk.stats(), next(&host, (peer, 0), Op::Update, &all, &"v".repeat(30)));
+    host.change_schema(&slow("second", 4));
+    commit_peers(&host, large);
+    wait_until("it is built", || host.disk.stats().unbuilt.is_empty());
+    let after = host.disk.stats();
+    assert_eq!((after.prepared, after.rearranged), (before.prepared + 1, before.rearranged + 1));
+    host.change_schema("DROP INDEX first; DROP INDEX second");
+
     host.change_schema("ALTER TABLE t ADD n DEFAULT 0");
     std::thread::scope(|scope| {
         let raises = scope.spawn(|| {

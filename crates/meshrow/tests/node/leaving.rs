@@ -6,6 +6,7 @@ use meshrow_client::Client;
 use serde_json::{Value, json};
 
 use crate::harness::{BINARY, Http, TestFleet, eventually};
+use crate::joining::launch;
 use crate::members::await_voters;
 
 pub fn member_command(node: &Http, args: &[&str]) -> Output {
@@ -48,6 +49,9 @@ fn most_voters_leave_at_once_and_their_last_writes_stay() {
     let gone = fleet.n(0);
     gone.get("/v1/health").refused(503, "not_ready", "has left its fleet");
     gone.write("INSERT INTO items VALUES (9, 0)").refused(503, "not_ready", "has left");
+    let file = fleet.node("n0").unwrap().dir.join("data.db");
+    let read = || rusqlite::Connection::open(&file)?.execute_batch("SELECT count(*) FROM items");
+    eventually("its file is hidden", || read().is_err());
     let token = gone.post("/v1/leave", "").token();
     assert_eq!(fleet.stop("n0,n1,n2,n3,n4").unwrap().clean_stops, 5);
 
@@ -113,6 +117,24 @@ fn a_whole_fleet_that_stops_with_leave_on_stop_comes_back_by_itself() {
         eventually("it has every row", || node.count() == 5);
     }
     await_pruning(&fleet.n(0));
+}
+
+#[test]
+fn the_last_member_does_not_pass_for_one_that_has_left_however_early_it_is_stopped() {
+    let fleet = TestFleet::up_with(2, 1, &["--leave-on-stop"]);
+    await_voters(&fleet, 2);
+    assert_eq!(fleet.stop("n1").unwrap().clean_stops, 1);
+    let log = fleet.node("n0").unwrap().log;
+    let starts = || std::fs::read_to_string(&log).unwrap().matches("listening").count();
+    for _ in 0..5 {
+        fleet.kill("n0").unwrap();
+        let before = starts();
+        launch(&fleet, "n0");
+        while starts() == before {
+            assert!(fleet.node("n0").unwrap().pid.is_some());
+        }
+        assert_eq!(fleet.stop("n0").unwrap().clean_stops, 0);
+    }
 }
 
 #[test]

@@ -57,14 +57,12 @@ impl Node {
     /// all that this node does, and it has left if it was to. `hurried` cuts the wait short.
     pub(crate) async fn hand_over(&self, hurried: impl Future<Output = ()>) -> Result<()> {
         let mut progress = HandedOver::default();
-        let is_to_leave = self.0.config.leave_on_stop
-            && !self.has_left()
-            && !self.0.disk.with_fleet_state(FleetState::is_empty);
+        let is_to_leave = self.0.config.leave_on_stop && !self.has_left();
         let mut refusal = is_to_leave.then_some(Refusal::Undecided);
         let handing_over = async {
             self.announce_stop_during(self.end_writes()).await;
             if is_to_leave {
-                refusal = self.announce_stop_during(self.ask_to_leave()).await.err();
+                refusal = self.announce_stop_during(self.leave_at_stop()).await.err();
             }
             while !progress.is_over {
                 progress = self.hand_over_step().await;

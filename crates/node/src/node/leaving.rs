@@ -4,6 +4,7 @@ use std::time::{Duration, Instant};
 
 use meshrow_api::{ApiError, Code, Retired};
 use meshrow_core::consensus::Refusal;
+use meshrow_core::engine::State;
 use meshrow_core::fleet_state::FleetState;
 
 use super::Node;
@@ -26,15 +27,29 @@ impl Node {
         if let Some(what) = self.left_behind() {
             return Err(ApiError::new(Code::Conflict, format!("nothing changed: {what}")));
         }
-        self.ask_to_leave().await.map_err(|refusal| self.explain(refusal))?;
+        self.0.engine.leave(LEAVE_TIME).await.map_err(|refusal| self.explain(refusal))?;
         let has_left = |gate: &Gate| gate.left().is_some();
         let mut gate = self.0.gate.subscribe();
         let left = gate.wait_for(has_left).await.ok().and_then(|it| it.left().cloned());
         left.ok_or_else(|| self.not_ready())
     }
 
-    pub(super) async fn ask_to_leave(&self) -> Result<u64, Refusal> {
-        self.0.engine.leave(LEAVE_TIME).await
+    /// A node that is still starting may be a member, and even the last. So it first goes on starting.
+    pub(super) async fn leave_at_stop(&self) -> Result<(), Refusal> {
+        let standing = |Running { engine, member, .. }: &Running| {
+            (engine.fleet_state().member(*member).is_some(), engine.state())
+        };
+        let deadline = Instant::now() + LEAVE_TIME;
+        loop {
+            let left = deadline.saturating_duration_since(Instant::now());
+            match self.0.engine.inspect(standing).await {
+                _ if self.has_left() => return Ok(()),
+                Some((false, _)) => return Ok(()),
+                Some((_, State::Ready)) => return self.0.engine.leave(left).await.map(drop),
+                _ if left.is_zero() => return Err(Refusal::Busy),
+                _ => tokio::time::sleep(Duration::from_millis(20)).await,
+            }
+        }
     }
 
     pub(super) fn explain(&self, refusal: Refusal) -> ApiError {

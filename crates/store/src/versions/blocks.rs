@@ -160,7 +160,18 @@ pub(super) struct Cursor {
 impl Cursor {
     pub fn new(run: Named) -> Self {
         let (block, last, sought, key, unpacked) = Default::default();
-        Self { run, has_ended: false, block, last, sought, key, prefix: 0, versions: 0..0, next_entry: 0, unpacked }
+        Self {
+            run,
+            has_ended: false,
+            block,
+            last,
+            sought,
+            key,
+            prefix: 0,
+            versions: 0..0,
+            next_entry: 0,
+            unpacked,
+        }
     }
 
     /// Every key and its encoded versions in one block.

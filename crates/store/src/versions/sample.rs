@@ -30,9 +30,9 @@ pub(crate) fn sample(conn: &Connection, mut visit: impl FnMut(&[u8], &[u8], u64)
             let (named, mut bytes) = (runs.iter().find(|it| Some(it.0) == run), Vec::new());
             copy_dated(&stored, named.map_or(UNDATED, |it| it.1), &mut bytes)?;
             let entries = match run {
-Some(_) => Cursor::entries(bytes, &mut words)?,
-None => entries_of_chunk(&bytes),
-};
+                Some(_) => Cursor::entries(bytes, &mut words)?,
+                None => entries_of_chunk(&bytes),
+            };
             for group in entries.chunks(entries.len().div_ceil(ENTRIES).max(1)) {
                 visit(&group[0].0, &group[0].1, step * group.len() as u64);
             }

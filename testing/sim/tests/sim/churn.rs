@@ -120,6 +120,17 @@ fn when_all_ask_to_leave_some_are_told_that_they_cannot() {
 }
 
 #[test]
+fn a_node_whose_peers_leave_while_it_stops_does_not_say_that_its_directory_can_go() {
+    play(3, |world| {
+        world.commit(1, Upsert(1, 1))?;
+        [1, 2].into_iter().for_each(|host| _ = world.leave(host));
+        let spared = world.stop(&[(0, 3 * SECOND / 2)], |_, _| ())?;
+        assert_eq!((world.history.retired.len(), spared), (2, vec![]));
+        Ok(())
+    });
+}
+
+#[test]
 fn three_that_were_cut_off_together_keep_their_strict_write_however_long_they_are_silent() {
     play_with(9, &with_limit(), |world| {
         world.isolate(&[6, 7, 8]);

@@ -82,6 +82,8 @@ struct Stop {
     ask_at: Micros,
     /// What it held when it last told its peers, and when it may tell them again.
     told: (Option<Position>, Micros),
+    /// Whether the fleet had other members when the stop began.
+    had_peers: bool,
     stay_until: Micros,
     hope_until: Micros,
     safe_since: Option<Micros>,
@@ -151,6 +153,13 @@ impl Handover {
         }
         if self.schema.0 != fleet_state.schema_number() {
             self.schema = (fleet_state.schema_number(), fleet_state.version(own));
+        }
+    }
+
+    /// Members have left, perhaps on the word of this node's vote. So it owes their writes too.
+    pub fn on_leavers(&mut self) {
+        if let Some(stop) = &mut self.stop {
+            (stop.owed, stop.takers, stop.safe_since, stop.progress) = Default::default();
         }
     }
 
@@ -301,7 +310,13 @@ impl Engine {
         self.refresh_nearest(now);
         let mut stop = self.handover.stop.take().unwrap_or_else(|| {
             self.strict.forget_handovers();
-            Stop { stay_until: now + LINGER, ticket: self.rng.u64(..), ..Stop::default() }
+            let had_peers = self.durable.members().nth(1).is_some();
+            Stop {
+                had_peers,
+                stay_until: now + LINGER,
+                ticket: self.rng.u64(..),
+                ..Stop::default()
+            }
         });
         if !takes_writes && stop.owed.is_none() {
             stop.owed = Some(self.handover.owed(&self.durable));
@@ -374,7 +389,9 @@ impl Engine {
         let Some(owed) = &stop.owed else { return false };
         let (places, is_spread) = self.copies(stop, owed, |id| stop.present.contains(&id));
         let (_, was_shared) = self.copies(stop, owed, |_| true);
-        stop.progress.is_safe = is_spread || self.has_taker(stop);
+        // Those who have left meanwhile were told that their directories can go.
+        let is_last = stop.had_peers && self.durable.members().nth(1).is_none();
+        stop.progress.is_safe = !is_last && (is_spread || self.has_taker(stop));
         stop.progress.was_shared = was_shared;
         let has_prospects = self.circle.iter().any(|(peer, _)| !places.contains(peer));
         if has_prospects {

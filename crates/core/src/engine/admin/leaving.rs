@@ -80,6 +80,7 @@ impl Engine {
     }
 
     pub(in crate::engine) fn on_leavers(&mut self, batch: &[Leaver]) {
+        self.handover.on_leavers();
         if batch.iter().any(|it| it.notice.origin == self.origin) {
             self.depart();
         }

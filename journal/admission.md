@@ -29,7 +29,7 @@ These were compared by reasoning through histories, and the chosen ones were tes
 | A restarted voter with too few others left | Trusts its disk once each other voter has answered, or another directory has at its name and address | Dropping vote recovery: a rolled-back voter can then decide a slot twice |
 | Which fleet | All seeds that answer must agree, and silent ones get a second | The first to answer: after `restore --new-fleet` that is a race between two fleets |
 | A disk that finds it has a double | Starts again from a snapshot, unless it is only older | Keeping its data under a new id. Its cut-off inserts know of no delete whose marker has gone, so nodes would merge them differently |
-| `--retire-after-seconds` | Removed | No rule tells three dead members from three cut-off ones that confirm each other's writes |
+| `--retire-after-seconds` | Removed | No rule tells three dead members from three cut-off ones that confirm each other's writes. [A later setting](churn.md#silence) leaves such groups alone |
 
 Nothing on a disk tells a rollback beneath the file system from a reboot, but [a mark in memory](bugs/known_rolled_back_disk.md) tells both from
 a restarted process. `--wait-for-voters` is off by default because a region that is cut off must serve.

@@ -58,3 +58,9 @@ meant another survey, with the same stale result. Our first scripted history pas
 A large jump in the round would beat stale promises, but not a survivor that bids during the three round trips after it. So for 3 s after its survey a forced attempt
 that is outbid bids again at once, with the same acceptors. After that it surveys again, since a majority may have come back.
 The cost is that a majority which returns within those 3 s goes unnoticed, which slightly widens the risk of using force while the missing voters are only cut off.
+
+## Voters that outbid each other
+
+Taking turns keeps voters from proposing together, but only until a request has waited past all the turns. Seven proposers then [took 11 s and more for one decree](bugs/rare_starts_outlast_the_promise.md).
+
+A longer rest would slow every small contest. But each voter hears the others' questions, so it knows when an attempt is under way. It now starts none for 1 to 1.5 s after another's latest question. The first round of a slot gets no such way, or a node with a stream of schema changes would keep every slot. Members that are not voters hear no questions, and still only rest.

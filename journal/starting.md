@@ -79,3 +79,5 @@ grace stranded a confirmed strict write. Only an operator now retires a member t
 We meant to end with less code. The engine's files for starting had 1,517 lines, and have 2,039. The
 rule itself shrank from about 400 lines to 365. The rest is moves, and the judging of peers, which
 used to be part of anti-entropy.
+
+A later reading found nothing that can go without a change of behaviour. A move has three paths: `clone_detector` waits for the former address of a trusted disk, `moved` handles any other, and `heir` makes a move in two decrees before format 4. The last can go once no supported release lacks that format.

@@ -1,4 +1,4 @@
-//! Queries that follow each other on one connection of HTTP/1.1, which the node answers by a shortcut.
+//! Queries and writes that follow each other on one connection of HTTP/1.1, which the node answers by a shortcut.
 
 use std::fs;
 use std::io::{BufRead, BufReader, Read, Write};
@@ -106,6 +106,13 @@ fn a_later_request_gets_the_answer_that_a_first_one_does_however_it_is_sent() {
         request("/v1/queries", "Origin: http://elsewhere.example\r\n", &one),
         request("/v1/queries", &"X-Many: 1\r\n".repeat(40), &one),
         request("/v1/transactions", "", json!(["DELETE FROM items"])),
+        request("/v1/transactions", "", json!(["SELECT 1", "DELETE FROM nowhere"])),
+        request("/v1/transactions", "", json!([format!("{} SELECT i FROM n", numbers(100_000))])),
+        request("/v1/transactions", "", "[]"),
+        request("/v1/transactions", "", "[not JSON"),
+        request("/v1/transactions?strict", "", json!(["DELETE FROM items"])),
+        request("/v1/transactions?strcit", "", json!(["DELETE FROM items"])),
+        request("/v1/transactions/", "", json!(["DELETE FROM items"])),
         format!(
             "POST /v1/queries HTTP/1.1\r\nHost: localhost\r\nTransfer-Encoding: chunked\r\n\r\n{chunks}"
         ),
@@ -141,6 +148,27 @@ fn a_later_request_gets_the_answer_that_a_first_one_does_however_it_is_sent() {
 }
 
 #[test]
+fn each_write_of_a_run_is_made_once_and_by_its_own_key_and_parameters() {
+    let (node, _dir) = start(&[]);
+    node.http.migrate("CREATE TABLE counts (k INT PRIMARY KEY, n INT)").ok();
+    let raise = |target: &str, key: &str| {
+        let sql = "INSERT INTO counts VALUES (?, 1) ON CONFLICT DO UPDATE SET n = n + 1";
+        let header =
+            if key.is_empty() { key.into() } else { format!("Idempotency-Key: {key}\r\n") };
+        request(&format!("/v1/transactions{target}"), &header, json!([[sql, [1]]]))
+    };
+    let mut client = Client::warm(&node, &raise("", ""));
+    // It has only one node, so a strict write is refused.
+    let run = [("", "a"), ("", "b"), ("", "b"), ("?strict", ""), ("", "a"), ("", ""), ("", "")];
+    client.send(run.map(|(target, key)| raise(target, key)).concat().repeat(10));
+    for (target, _) in run.repeat(10) {
+        let status = if target.is_empty() { "200 OK" } else { "409 Conflict" };
+        assert_eq!(client.receive().head[0], format!("HTTP/1.1 {status}"));
+    }
+    assert!(client.ask(&query("SELECT n FROM counts")).body.contains("[24]"));
+}
+
+#[test]
 fn a_request_with_two_lengths_is_refused_and_one_that_asks_to_close_does() {
     let (node, _dir) = start(&[]);
     for (header, status) in [("Content-Length: 3\r\n", "400"), ("Connection: close\r\n", "200")] {
@@ -164,6 +192,14 @@ fn each_request_is_held_to_its_own_token_and_a_removed_one_is_refused() {
     {
         assert_eq!([status(&by("ops", certs)), status(&request)], ["200", expected]);
     }
+    let write = |name: &str| {
+        let header = format!("Authorization: Bearer {name}{TAIL}\r\n");
+        request("/v1/transactions", &header, json!(["DELETE FROM certs"]))
+    };
+    assert_eq!(
+        ["ops", "ops", "proxy", "who"].map(|it| status(&write(it))),
+        ["200", "200", "403", "401"]
+    );
     let allowed = by("proxy", "SELECT 1");
     (0..3).for_each(|_| assert_eq!(status(&allowed), "200"));
     let mut own = Client::warm(&node, &allowed);

@@ -46,18 +46,23 @@ pub(super) async fn statements(
     body: Body,
     limit: usize,
 ) -> Result<(Vec<Statement>, Reservation), ApiError> {
-    read_with(body, limit, |json| {
-        // The parser would check each string by itself.
-        let json =
-            str::from_utf8(json).map_err(|error| malformed("an array of statements", error))?;
-        let (mut parser, mut shortage) = (Deserializer::from_str(json), None);
-        let statements = parser.deserialize_seq(Statements(&mut shortage));
-        let statements = statements.and_then(|it| parser.end().map(|()| it));
-        let statements = statements
-            .map_err(|error| shortage.unwrap_or(malformed("an array of statements", error)))?;
-        room_for(&statements).map(|room| (statements, room))
-    })
-    .await
+    read_with(body, limit, parse_statements).await
+}
+
+/// The same for a small body that has arrived whole.
+pub(super) fn statements_in(bytes: &[u8]) -> Result<(Vec<Statement>, Reservation), ApiError> {
+    parse_within_budget(bytes, parse_statements)
+}
+
+fn parse_statements(json: &[u8]) -> Result<(Vec<Statement>, Reservation), ApiError> {
+    const EXPECTED: &str = "an array of statements";
+    // The parser would check each string by itself.
+    let json = str::from_utf8(json).map_err(|error| malformed(EXPECTED, error))?;
+    let (mut parser, mut shortage) = (Deserializer::from_str(json), None);
+    let statements = parser.deserialize_seq(Statements(&mut shortage));
+    let statements = statements.and_then(|it| parser.end().map(|()| it));
+    let statements = statements.map_err(|error| shortage.unwrap_or(malformed(EXPECTED, error)))?;
+    room_for(&statements).map(|room| (statements, room))
 }
 
 /// A short body that is not JSON.

@@ -145,7 +145,8 @@ impl Connection {
         .await
     }
 
-    /// Gives the wire back once it has sent the whole answer to a query, with no further request begun.
+    /// Gives the wire back once it has sent the whole answer to a request that suits the shortcut, with no
+    /// further one begun.
     async fn serve_http1<'a, S: Stream>(
         &self,
         wire: Wire<'a, S>,

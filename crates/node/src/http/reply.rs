@@ -10,6 +10,7 @@ use serde::Serialize;
 use crate::Caller;
 use crate::node::{aside_if, is_large};
 
+pub(super) const JSON: &str = "application/json";
 pub(super) const NDJSON: &str = "application/x-ndjson";
 /// Most replies to writes are shorter.
 const USUAL_BYTES: usize = 1 << 10;
@@ -39,10 +40,14 @@ pub(super) fn with_type(content_type: &'static str, body: impl Into<Body>) -> Re
 }
 
 pub(super) fn json(body: &impl Serialize) -> Response {
+    with_type(JSON, to_json(body))
+}
+
+fn to_json(body: &impl Serialize) -> Vec<u8> {
     let mut bytes = Vec::with_capacity(USUAL_BYTES);
     serde_json::to_writer(&mut bytes, body).expect("replies have only string keys");
     bytes.push(b'\n');
-    with_type("application/json", bytes)
+    bytes
 }
 
 /// Sends `body` with the status and headers that `error` calls for.
@@ -69,15 +74,17 @@ pub(super) fn of_write(outcome: Result<WriteReply, ApiError>) -> Response {
         time: f64,
     }
     match outcome {
-        Ok(reply) => {
-            let cells =
-                reply.results.iter().flat_map(|result| result.rows.iter().flatten().flatten());
-            let sizes = reply.results.iter().map(size_of_val).chain(cells.map(Value::size));
-            aside_if(is_large(sizes), move || json(&reply))
-        }
+        Ok(reply) => with_type(JSON, written(reply)),
         Err(error) => {
             let results = [serde_json::json!({ "error": error.error })];
             failure(&error, &Failed { error: &error, results, time: 0.0 })
         }
     }
+}
+
+/// The body of the reply to a write that has succeeded.
+pub(super) fn written(reply: WriteReply) -> Vec<u8> {
+    let cells = reply.results.iter().flat_map(|result| result.rows.iter().flatten().flatten());
+    let sizes = reply.results.iter().map(size_of_val).chain(cells.map(Value::size));
+    aside_if(is_large(sizes), move || to_json(&reply))
 }

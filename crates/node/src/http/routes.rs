@@ -84,9 +84,21 @@ async fn write(
 ) -> Result<WriteReply, ApiError> {
     let (head, body) = request.into_parts();
     let (statements, _room) = body::statements(body, MAX_TRANSACTION_BYTES).await?;
-    let params = Params::of(&head.uri, &["strict", "other_region", "after", "timeout"])?;
-    let options = write_options(caller, &params, &head.headers)?;
-    app.node.write(statements, options).await
+    let options = transaction_options(caller, &head.uri, &head.headers)?;
+    app.node.write(statements, &options).await
+}
+
+/// All that a transaction's request says besides its statements.
+pub(super) fn transaction_options(
+    caller: Caller,
+    uri: &Uri,
+    headers: &HeaderMap,
+) -> Result<WriteOptions, ApiError> {
+    write_options(
+        caller,
+        &Params::of(uri, &["strict", "other_region", "after", "timeout"])?,
+        headers,
+    )
 }
 
 fn write_options(

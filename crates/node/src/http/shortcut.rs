@@ -1,31 +1,30 @@
-//! Answers a run of small queries over HTTP/1.1, without hyper or the router.
+//! Answers a run of small queries and transactions over HTTP/1.1, without hyper or the router.
 //!
 //! Those cost about as much as a lookup does. But a proxy sends the same head each time, except for
 //! the body's length, so a head that has been let in once only needs comparing. A connection comes
-//! here after hyper has answered a query on it, and goes back at any other kind of request.
+//! here after hyper has answered one of those on it, and goes back at any other kind of request.
 //! `journal/quick-reads.md` has the gain.
 
 use std::cell::RefCell;
-use std::pin::pin;
+use std::pin::{Pin, pin};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use axum::http::header::{CONNECTION, CONTENT_LENGTH, EXPECT, TRANSFER_ENCODING, UPGRADE};
 use axum::http::{Method, Request, Version};
-use axum::response::IntoResponse;
+use axum::response::{IntoResponse, Response};
 use bytes::{Buf, Bytes};
 use http_body_util::BodyExt;
-use meshrow_api::ApiError;
 use tokio::io::AsyncWriteExt;
 use tokio::sync::watch;
 use tokio::time::timeout;
 
 use super::connection::Connection;
-use super::reply::{Failure, NDJSON};
-use super::routes::{Asking, QUERIES};
+use super::reply::{self, Failure, JSON, NDJSON};
+use super::routes::{Asking, QUERIES, TRANSACTIONS, transaction_options};
 use super::wire::{Stream, Wire};
 use super::{body, guard};
-use crate::{Access, RequestKind};
+use crate::{Access, RequestKind, WriteOptions};
 
 /// Of a request's head, of its body, and of a reply that is copied behind its own head.
 const MOST_BYTES: usize = 16 << 10;
@@ -37,7 +36,7 @@ const PATIENCE: Duration = Duration::from_millis(100);
 /// about what follows it, is left to hyper.
 pub(super) fn body_bytes<B>(request: &Request<B>) -> Option<usize> {
     let headers = request.headers();
-    let is_plain = request.uri().path() == QUERIES
+    let is_plain = [QUERIES, TRANSACTIONS].contains(&request.uri().path())
         && (request.method(), request.version()) == (&Method::POST, Version::HTTP_11)
         && ![TRANSFER_ENCODING, EXPECT, UPGRADE].iter().any(|name| headers.contains_key(name))
         && (headers.get_all(CONNECTION).iter())
@@ -65,13 +64,18 @@ pub(super) struct Shortcut<'a> {
 struct Known {
     before: Box<[u8]>,
     after: Box<[u8]>,
-    asking: Asking,
+    ask: Ask,
+}
+
+enum Ask {
+    Query(Asking),
+    Write(WriteOptions),
 }
 
 /// What the unread bytes begin with.
 enum Next {
-    /// A query with the known head, and these lengths.
-    Query {
+    /// A request with the known head, and these lengths.
+    Known {
         head: usize,
         body: usize,
     },
@@ -84,7 +88,7 @@ impl Known {
         let (body, rest) = take_length(bytes.strip_prefix(&*self.before)?)?;
         let rest = rest.strip_prefix(&*self.after)?;
         let head = bytes.len() - rest.len();
-        Some(if rest.len() < body { Next::Partial } else { Next::Query { head, body } })
+        Some(if rest.len() < body { Next::Partial } else { Next::Known { head, body } })
     }
 }
 
@@ -101,7 +105,7 @@ impl<'a> Shortcut<'a> {
                 connection.hear(wire).await?;
             }
             match self.next(&wire.unread) {
-                Next::Query { head, body } => {
+                Next::Known { head, body } => {
                     self.answer(wire, head, body).await?;
                     if !wire.unread.is_empty() {
                         // A client that sends many at once must not keep the thread.
@@ -130,7 +134,8 @@ impl<'a> Shortcut<'a> {
         let httparse::Status::Complete(end) = parsed.parse(bytes).ok()? else {
             return (bytes.len() < MOST_BYTES).then_some(Next::Partial);
         };
-        let target = parsed.path.filter(|it| it.starts_with(QUERIES) && end <= MOST_BYTES)?;
+        let may_suit = |it: &&str| it.starts_with(QUERIES) || it.starts_with(TRANSACTIONS);
+        let target = parsed.path.filter(|it| may_suit(it) && end <= MOST_BYTES)?;
         let version = (parsed.version? == 1).then_some(Version::HTTP_11)?;
         let begun = Request::builder().method(parsed.method?).uri(target).version(version);
         let request = parsed.headers.iter().fold(begun, |all, it| all.header(it.name, it.value));
@@ -143,8 +148,11 @@ impl<'a> Shortcut<'a> {
         let digits = parsed.headers.iter().find(|it| CONTENT_LENGTH == it.name)?.value;
         let at = digits.as_ptr().addr() - bytes.as_ptr().addr();
         let (before, after) = (bytes[..at].into(), bytes[at + digits.len()..end].into());
-        let asking = Asking::new(caller, request.uri()).ok()?;
-        self.known.insert(Known { before, after, asking }).find(bytes)
+        let ask = match request.uri().path() {
+            QUERIES => Asking::new(caller, request.uri()).map(Ask::Query),
+            _ => transaction_options(caller, request.uri(), request.headers()).map(Ask::Write),
+        };
+        self.known.insert(Known { before, after, ask: ask.ok()? }).find(bytes)
     }
 
     async fn answer(
@@ -153,33 +161,51 @@ impl<'a> Shortcut<'a> {
         head: usize,
         body: usize,
     ) -> Option<()> {
-        let (began, asking) = (Instant::now(), &self.known.as_ref()?.asking);
-        let parsed = body::statement_in(&wire.unread[head..][..body]);
-        wire.unread.advance(head + body);
-        let outcome = match parsed {
-            Ok((statement, _room)) => tokio::select! {
-                biased;
-                outcome = pin!(asking.answer(&self.connection.node, statement)) => outcome,
-                () = hang_up(wire) => return None,
-            },
-            Err(error) => Err(error),
+        let (began, node) = (Instant::now(), &self.connection.node);
+        let ask = &self.known.as_ref()?.ask;
+        let outcome = match ask {
+            Ask::Query(asking) => {
+                let parsed = body::statement_in(&wire.unread[head..][..body]);
+                let work = pin!(async {
+                    let (statement, _room) = parsed?;
+                    asking.answer(node, statement).await
+                });
+                attend(wire, head + body, work).await?
+            }
+            Ask::Write(options) => {
+                let parsed = body::statements_in(&wire.unread[head..][..body]);
+                let work = pin!(async {
+                    let (statements, _room) = parsed?;
+                    node.write(statements, options).await.map(|it| reply::written(it).into())
+                });
+                attend(wire, head + body, work).await?
+            }
+        };
+        let (kind, content_type, failure): (_, _, fn(_) -> _) = match ask {
+            Ask::Query(_) => (RequestKind::HttpQuery, NDJSON, |it| Failure(it).into_response()),
+            Ask::Write(_) => (RequestKind::HttpWrite, JSON, |it| reply::of_write(Err(it))),
         };
         self.out.clear();
         let body = match outcome {
-            Ok(lines) => {
-                RequestKind::HttpQuery.count(began, None);
-                self.put(&["HTTP/1.1 200 OK\r\ncontent-type: ", NDJSON, "\r\n"]);
-                lines
+            Ok(body) => {
+                kind.count(began, None);
+                self.put(&["HTTP/1.1 200 OK\r\ncontent-type: ", content_type, "\r\n"]);
+                body
             }
-            Err(error) => Box::pin(self.begin_failure(error, began)).await?,
+            Err(error) => Box::pin(self.begin_failure(failure(error), kind, began)).await?,
         };
         self.send(&mut wire.stream, body).await
     }
 
     /// Gives the body.
-    async fn begin_failure(&mut self, error: ApiError, began: Instant) -> Option<Bytes> {
-        let (head, body) = Failure(error).into_response().into_parts();
-        RequestKind::HttpQuery.count(began, Some(head.status.as_str()));
+    async fn begin_failure(
+        &mut self,
+        failure: Response,
+        kind: RequestKind,
+        began: Instant,
+    ) -> Option<Bytes> {
+        let (head, body) = failure.into_parts();
+        kind.count(began, Some(head.status.as_str()));
         self.put(&["HTTP/1.1 ", &head.status.to_string(), "\r\n"]);
         for (name, value) in &head.headers {
             self.put(&[name.as_str(), ": ", value.to_str().ok()?, "\r\n"]);
@@ -212,10 +238,22 @@ impl<'a> Shortcut<'a> {
     }
 }
 
-/// Resolves if the client leaves, so that its query is stopped.
-async fn hang_up(wire: &mut Wire<'_, impl Stream>) {
-    if !wire.unread.is_empty() || wire.read_more().await {
-        std::future::pending().await
+/// Passes over a request of this length, and waits for its `work`. That is given up if the client leaves.
+async fn attend<T>(
+    wire: &mut Wire<'_, impl Stream>,
+    length: usize,
+    work: Pin<&mut impl Future<Output = T>>,
+) -> Option<T> {
+    wire.unread.advance(length);
+    let hang_up = async {
+        if !wire.unread.is_empty() || wire.read_more().await {
+            std::future::pending().await
+        }
+    };
+    tokio::select! {
+        biased;
+        outcome = work => Some(outcome),
+        () = hang_up => None,
     }
 }
 

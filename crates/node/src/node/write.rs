@@ -59,7 +59,7 @@ impl Node {
     pub async fn write(
         &self,
         statements: Vec<Statement>,
-        options: WriteOptions,
+        options: &WriteOptions,
     ) -> Result<WriteReply, ApiError> {
         if statements.is_empty() {
             let mistake = "a transaction needs at least one statement";
@@ -77,7 +77,7 @@ impl Node {
                 self.0.disk.write_within(statements, key, run_time, options.after.clone())
             })
         };
-        self.save(&options, &mut Cancel::default(), submit).await
+        self.save(options, &mut Cancel::default(), submit).await
     }
 
     /// Like [`write`](Self::write), for a script. It takes no idempotency key. Waking the waiters

@@ -30,7 +30,9 @@ impl Array {
             false => Error::invalid("array", text),
         })?;
         for element in &mut elements {
-            if let Value::Text(text) = element {
+            if let Value::Text(text) = element
+                && kind != Type::Text
+            {
                 *element = parse(text, kind, zone)?;
             }
         }
@@ -102,6 +104,18 @@ pub(crate) fn from_list(list: List, element: Type) -> Result<Value> {
         text.map_or(Ok(Value::Null), |it| parse(&it, element, &Zone::default()))
     };
     Array::flat(list.into_iter().map(value).collect::<Result<_>>()?).print(element).map(Value::Text)
+}
+
+/// Whether all elements of `part`, or any, are in `whole`. NULL equals no element.
+pub(crate) fn among(whole: &str, part: &str, kind: Type, needs_all: bool) -> Result<bool> {
+    fn key(element: &Value) -> (Option<i64>, Option<&str>) {
+        (element.as_i64(), element.as_str())
+    }
+    let (mut whole, part) = (Array::of(whole, kind)?.elements, Array::of(part, kind)?.elements);
+    whole.sort_unstable_by(|a, b| key(a).cmp(&key(b)));
+    let is_in =
+        |it: &Value| *it != Value::Null && whole.binary_search_by_key(&key(it), key).is_ok();
+    Ok(if needs_all { part.iter().all(is_in) } else { part.iter().any(is_in) })
 }
 
 /// A list of rows, each with one element of every list. Shorter lists are filled with NULL.

@@ -199,11 +199,8 @@ const FUNCTIONS: &[(&str, i32, Function)] = &[
             .position(|it| *it == wanted)
             .map_or(Value::Null, |at| (at as i64).into()))
     }),
-    // NULL equals no element.
-    ("pg_json_among", 3, |it| {
-        let whole: HashSet<_> = it.list(0)?.into_iter().flatten().collect();
-        let mut found = it.list(1)?.into_iter().map(|it| it.is_some_and(|it| whole.contains(&it)));
-        Ok(if it.integer(2)? == 1 { found.all(|it| it) } else { found.any(|it| it) }.into())
+    ("pg_json_among", 4, |it| {
+        Ok(array::among(it.text(0)?, it.text(1)?, it.kind(2)?, it.integer(3)? == 1)?.into())
     }),
     ("pg_json_zip", -1, |it| {
         array::zip((0..it.0.len()).map(|at| it.list(at)).collect::<Result<_>>()?)
@@ -415,6 +412,9 @@ fn math(name: &str, value: &Value) -> Result<Value> {
         "round" => number.round_ties_even(),
         "sign" if number == 0.0 => 0.0,
         "sign" => number.signum(),
+        "exp" if number.exp() == 0.0 && number.is_finite() => {
+            return Err(Error::out_of_range(Type::Float8.name()));
+        }
         "exp" => return numeric::float(number.exp(), Type::Float8, number.is_finite()),
         "ln" | "log" | "log10" if number <= 0.0 => {
             return Err(Error::new(

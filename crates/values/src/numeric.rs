@@ -100,7 +100,12 @@ pub(crate) fn on_floats(operator: &str, left: f64, right: f64, kind: Type) -> Re
         _ if right == 0.0 => return Err(Error::division_by_zero()),
         _ => left / right,
     };
-    float(result, kind, left.is_finite() && right.is_finite())
+    let are_finite = left.is_finite() && right.is_finite();
+    let scales = !matches!(operator, "+" | "-") && left != 0.0 && right != 0.0;
+    if result == 0.0 && scales && are_finite {
+        return Err(Error::out_of_range(kind.name()));
+    }
+    float(result, kind, are_finite)
 }
 
 pub(crate) fn on_numerics(operator: &str, left: &BigDecimal, right: &BigDecimal) -> Result<Value> {

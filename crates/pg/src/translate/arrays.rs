@@ -10,7 +10,7 @@ use sqlparser::ast::{AccessExpr, Expr, Query, Subscript};
 use super::casts::Context;
 use super::comparisons::check_comparable;
 use super::functions::signature;
-use super::term::{Kind, Term};
+use super::term::{Kind, Origin, Term};
 use super::{Result, Translator, rejected, unsupported};
 use crate::error::state;
 use crate::parameter::Parameter;
@@ -67,6 +67,11 @@ fn array_from(list: &str, kind: Type) -> Term {
     Term::new(format!("pg_json_to_array({list}, {})", kind.oid()), kind)
 }
 
+/// For a function that parses the array, and so needs no stored form.
+fn any_spelling(array: &Term) -> &str {
+    if let Origin::Irregular { stored, .. } = &array.origin { stored } else { &array.sql }
+}
+
 pub(super) fn is_array(term: &Term) -> bool {
     term.kind.known().and_then(Type::element).is_some()
 }
@@ -84,8 +89,12 @@ impl Translator<'_> {
         let Some((kind, element)) = kind.zip(kind.and_then(Type::element)) else {
             return unsupported(format_args!("a value of type {} as an array", array.kind.name()));
         };
-        let sql =
-            format!("pg_json_of_array({}, {}, {})", array.sql, kind.oid(), u8::from(is_flattened));
+        let sql = format!(
+            "pg_json_of_array({}, {}, {})",
+            any_spelling(array),
+            kind.oid(),
+            u8::from(is_flattened)
+        );
         Ok(List { sql, element, first: matches!(kind, Type::Array(_)).into() })
     }
 
@@ -190,10 +199,10 @@ impl Translator<'_> {
         if sign == "<@" {
             sides.reverse();
         }
-        let (whole, part) =
-            (self.list_of(&sides[0], true)?.sql, self.list_of(&sides[1], true)?.sql);
-        let needs_all = u8::from(sign != "&&");
-        Ok(Term::new(format!("pg_json_among({whole}, {part}, {needs_all})"), Type::Bool))
+        self.check_not_stored()?;
+        let (whole, part) = (any_spelling(&sides[0]), any_spelling(&sides[1]));
+        let (oid, needs_all) = (sides[0].kind.known().map_or(0, Type::oid), u8::from(sign != "&&"));
+        Ok(Term::new(format!("pg_json_among({whole}, {part}, {oid}, {needs_all})"), Type::Bool))
     }
 
     /// An array of just this value, to be joined to `other`.

@@ -21,6 +21,11 @@ Writes carry every column's value, so a default matters in only two places after
 We rejected leaving the first default in the file and applying the new one in the node. It needs no rewrite, but every kind of insert would have to be
 edited, and the file's schema would mislead the programs that read it.
 
+## In the simulator
+
+Its tables have no types or defaults, and a model of those would test only the model. So one of the store's tests gives each simulated node a real store, which takes real DDL and rows in the order of that node's log.
+One or two of five nodes write while they are cut off through each change. Snapshots are left to the tests on processes.
+
 ## Not done
 
 A `CHECK` cannot be replaced by a weaker one, since that needs a proof that the old one implies the new.

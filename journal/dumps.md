@@ -41,3 +41,18 @@ A translator from SQLite's dialect to PostgreSQL's would keep more views. It wou
 This way nothing is sent before the whole script has run, and the checks of values apply. The script can attach no file, and its pragmas are ignored.
 
 Saving two dumps again in 23 ways each found one silent fault: SQLite stops at a NUL, so the statement after one was skipped, and the import succeeded without its rows. A NUL is now an error.
+
+## Times
+
+A million rows of nine columns, with a time, a UUID, JSON and an index: 249 MB as a file. One run each, on twelve cores of a busy machine, in seconds of the command's own CPU. Ten rows take 10 to 30 ms in all.
+
+| | First version | Now | Beside it |
+|---|---|---|---|
+| `dump` | 1.8 | 1.4, and 3.0 s in all, in 24 MB | `sqlite3`'s `.dump` of the backup: 3.3 |
+| `dump --format postgres` | 5.2 | 2.7, and 4.2 s in all | `pg_dump` of those rows: 2.2 s in all |
+| `sqlite3` loads our dump | 13.7 | 7.2 | It loads its own in 58.7 |
+| `import` of our dump | 17.6 | 11.5, and 21 s in all | `import` of the file: 8.6, and 17 s in all |
+| `import` of `sqlite3`'s dump | 23.4 | 26.5 | |
+
+The first pass no longer parses a column that a constraint holds to its type. Our dump has 200 rows in each `INSERT`, and turns off the checks that its rows have already passed. A dump by `sqlite3` has one row in each,
+so SQLite compiles the table's checks a million times. We left those on, since a script may be written by hand. Skipping the integrity check of the private file gained nothing that these runs can show.

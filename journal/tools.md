@@ -11,6 +11,8 @@ We ran each tool against PostgreSQL 15 and against a node, and compared what it 
 | Knex, Alembic | Both write their own table between migrations, and `ALTER` could not follow a write | It can, if it leaves alone what the transaction has used |
 | SQLAlchemy, Django | No cursors | [Below](#cursors) |
 | Knex, Django, Sequelize | Several changes in one `ALTER TABLE`, `CASCADE`, `USING`, `varchar_pattern_ops` | Translated |
+| Django | A dropped column did not take its indexes with it | It does |
+| TypeORM, Drizzle | A default of `now()` came back as `CURRENT_TIMESTAMP`, so each run found a difference | The stored word's case keeps the spelling |
 | Drizzle | `LATERAL`, `DISTINCT ON`, `json_agg` | Translated |
 
 We had guessed that only columns made on the port needed PostgreSQL's types. But a schema file is the usual way to make a table. Nothing in the mark protected an address anyway, since HTTP stores any text
@@ -35,6 +37,29 @@ Advisory locks stay refused. One that held only on its own node would let two de
 A cursor that steps SQLite would hold a read open for as long as its client likes, and the WAL would grow. The port already spools large results to a file, so `DECLARE` runs the query and `FETCH` slices that file.
 The first row comes later than in PostgreSQL.
 
+## Times
+
+Medians of three, in ms, with psycopg and 500,000 rows, on twelve cores of a busy machine:
+
+| | PostgreSQL 15 | A node |
+|---|---|---|
+| A cursor of ten rows | 0.8 | 0.5 |
+| A cursor of all rows: the first thousand; all; all in binary | 1.4; 388; 379 | 261; 390; 528 |
+| `LATERAL` with `json_agg`, for 1,000 outer rows | 591 | 46 |
+| `DISTINCT ON` | 290 | 679 |
+| `unnest` of two arrays of 100,000 | 341 | 665 |
+| A scan with `tags @> '{3}'` | 92 | 2,455 |
+| SQLAlchemy reflects one table; 301 | 22; 580 | 22; 1,207 |
+| 600 statements of DDL in one transaction, one run | 510 | 4,750 |
+
+The scan was the worst. Each row's array was normalised, turned into JSON and parsed again. Parsing it once took three alternate runs from 2,090 to 2,220 ms to 710 to 776.
+The DDL is now the worst. Each statement looks at the whole schema in several places, and no one of them took over a quarter.
+
+## The differential test
+
+It now has the new operators, `LATERAL` and `DISTINCT ON`. In 50,000 queries and writes (seeds 21 and 22) none got other rows than PostgreSQL's, and nine were answered where PostgreSQL fails. Eight compared a `varchar[]` with a `text[]`,
+which are one type here, and the manual says so. One was a float too small to hold, which is now an error.
+
 ## Kubernetes
 
 An init container that founds the fleet on pod 0 would found a second fleet when that pod loses its volume. So founding is a job that runs once, and pods only join.
@@ -44,6 +69,9 @@ namespaces, with a new address and an empty `/dev/shm` at each start, and a host
 
 ## Not done
 
+The next thing to build is `BIGSERIAL`, at which several tools' own tables stop.
+
 - Debian and conda-forge have no Grafana, so the dashboard has not been opened in one.
 - Regular expressions on users' tables, the order of `jsonb` and `statement_timestamp()` are refused. Django uses them for `__regex`, `distinct()` beside a JSON field and `Now()`.
+- Prisma and sqlx were not tried. Both take an advisory lock to migrate, which each can be told not to.
 - `pg_dump` reads much of the catalog that we lack. `meshrow dump` does its job.

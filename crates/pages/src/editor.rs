@@ -97,6 +97,20 @@ impl Editor {
         self.later.bytes()
     }
 
+    /// Does `work`, during which only this editor may change the pages. A key that is near the one
+    /// before it is then found without a search from the root.
+    pub fn alone<T>(&mut self, work: impl FnOnce(&mut Self) -> T) -> T {
+        self.position.set_alone(true);
+        let outcome = work(self);
+        self.position.set_alone(false);
+        outcome
+    }
+
+    /// The same across calls. Call it again whenever anything else may have changed the pages.
+    pub fn set_alone(&mut self, is_alone: bool) {
+        self.position.set_alone(is_alone);
+    }
+
     /// Brings the pages of up to 32 keys into the processor's cache, and remembers the way to each.
     pub fn warm<'t, 'k, K: IntoIterator<Item = ValueRef<'k>>>(
         &mut self,

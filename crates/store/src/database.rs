@@ -63,6 +63,8 @@ pub struct Local {
     pub locks: Vec<String>,
     /// The count of effects at the end of each statement, if they ran in a workspace.
     pub ends: Vec<u64>,
+    /// How many of those ran as queries, and changed no page there.
+    pub queried: usize,
     /// What its statements saw, if they ran in a workspace.
     pub view: Option<View>,
     /// Its rows were made under another schema, so this one's constraints have yet to see them.

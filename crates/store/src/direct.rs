@@ -76,6 +76,7 @@ struct State {
     rollback: Prepared,
     is_on: bool,
     editor: Editor,
+    is_bulk: bool,
     /// Where index changes may wait that outgrow their memory.
     scratch: Option<PathBuf>,
     /// Whether they are being left for later.
@@ -169,6 +170,7 @@ impl Direct {
             rollback: rollback?,
             is_on,
             editor,
+            is_bulk: false,
             scratch: None,
             are_indexes_last: false,
             own,
@@ -254,9 +256,12 @@ impl Direct {
         done
     }
 
-    /// Lets such work keep any number of changes in this folder, or no longer.
-    pub fn let_indexes_wait_in(&self, scratch: Option<&Path>) {
-        self.0.lock().scratch = scratch.map(Into::into);
+    /// Says whether such work has mostly neighbouring keys, and in which folder, if any, it may keep more
+    /// changes than memory takes.
+    pub fn set_bulk(&self, is_bulk: bool, scratch: Option<&Path>) {
+        let state = &mut *self.0.lock();
+        (state.is_bulk, state.scratch) = (is_bulk, scratch.map(Into::into));
+        state.editor.set_alone(is_bulk);
     }
 
     /// Call it now and then during such work.
@@ -283,6 +288,7 @@ impl Direct {
     /// The same, for statements that use no index of a user's table.
     pub fn begin_own_sql(&self) -> Result<()> {
         let state = &mut *self.0.lock();
+        state.editor.set_alone(state.is_bulk);
         if !state.begin.is_in_transaction() && state.is_in_batch() {
             run(&mut state.begin)?;
             state.pager.iter().for_each(|it| it.lock().expect_commit());

@@ -39,6 +39,7 @@ mod pin;
 mod pitfalls;
 mod policy;
 mod prepared;
+mod queried;
 mod range;
 mod readers;
 mod replica;

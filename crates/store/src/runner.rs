@@ -10,12 +10,14 @@ use rusqlite::Connection;
 
 use crate::capture::Capture;
 use crate::passing::Access;
+use crate::prepared::Run;
+use crate::queried::Queries;
 use crate::sandbox::{Facts, Interrupt, Sandbox, Visit};
 use crate::script::{Witness, conflict};
 use crate::turn::{Rivals, Turn};
 use crate::{
-    Caller, Collected, Error, Limits, Line, Result, RowSink, Schema, Script, Seen, Statements,
-    Step, pitfalls,
+    Caller, Collected, Error, Input, Limits, Line, Result, RowSink, Schema, Script, Seen,
+    Statements, Step, pitfalls,
 };
 
 /// A client's transaction.
@@ -101,6 +103,8 @@ pub(crate) struct Runner<'a> {
     pub ends: Option<Vec<u64>>,
     /// If present, it gets what the statements may have read and written.
     pub accesses: Option<Vec<Arc<Access>>>,
+    /// They need `ends`.
+    pub queries: Queries,
 }
 
 impl<'a> Runner<'a> {
@@ -128,7 +132,15 @@ impl<'a> Runner<'a> {
             );
         }
         let result_bytes = limits.result_bytes;
-        Ok(Self { visit, schema, capture, result_bytes, ends: None, accesses: None })
+        Ok(Self {
+            visit,
+            schema,
+            capture,
+            result_bytes,
+            ends: None,
+            accesses: None,
+            queries: Queries::default(),
+        })
     }
 
     pub fn request(&mut self, request: &Request) -> Result<Vec<StatementResult>> {
@@ -136,9 +148,10 @@ impl<'a> Runner<'a> {
         let results = match request {
             Request::Statements(statements) => {
                 self.each(0..statements.given().len(), |runner, at, sink| {
-                    let statement = statements.fit(at, runner.schema);
-                    runner
-                        .run(&*statement.map_err(Error::Client)?, sink)
+                    let statement = statements.fit(at, runner.schema).map_err(Error::Client)?;
+                    let queried = runner.run_as_query(&statement, None, sink);
+                    queried
+                        .unwrap_or_else(|| runner.run(&statement, sink))
                         .inspect(|_| runner.note_end())
                 })
             }
@@ -241,6 +254,9 @@ impl<'a> Runner<'a> {
         let statement = self.schema.fit(&line.statement, line.made_for.as_deref(), &line.caller);
         let statement = statement.map_err(Error::Client)?;
         line.pin.during(|| {
+            if let Some(outcome) = self.run_as_query(&statement, line.input.as_deref(), sink) {
+                return outcome;
+            }
             let Some(input) = &line.input else { return self.run(&statement, sink) };
             let (mut statement, mut changed) = (statement.into_owned(), 0);
             let shared = match &line.statement.params {
@@ -260,6 +276,23 @@ impl<'a> Runner<'a> {
             }
             Ok(changed)
         })
+    }
+
+    /// Records the next statement's effects and changes nothing, if it has a query.
+    fn run_as_query(
+        &mut self,
+        statement: &Statement,
+        input: Option<&dyn Input>,
+        sink: &mut dyn RowSink,
+    ) -> Option<Result<u64>> {
+        let (query, capture) = (self.queries.of(self.ends.as_ref()?.len())?, self.capture);
+        let statement = Statement { sql: query.sql.clone(), params: statement.params.clone() };
+        let take = |row: &Run| capture.record(|recorder| query.record(row, recorder));
+        Some(
+            sink.columns(&[])
+                .map_err(Error::Client)
+                .and_then(|()| self.visit.scan(&statement, input, take)),
+        )
     }
 
     fn run(&mut self, statement: &Statement, sink: &mut dyn RowSink) -> Result<u64> {

@@ -23,8 +23,8 @@ use crate::passing::Access;
 use crate::prepared::{Prepared, Run};
 use crate::turn::{self, Turn};
 use crate::{
-    Column, Description, Error, MAX_ROW_BYTES, MAX_STATEMENT_BYTES, Result, RowSink, pitfalls,
-    policy,
+    Column, Description, Error, Input, MAX_ROW_BYTES, MAX_STATEMENT_BYTES, Result, RowSink,
+    pitfalls, policy,
 };
 
 /// Statements in each of the cache's two generations.
@@ -240,7 +240,42 @@ impl Visit<'_> {
         starting: impl FnOnce(&Facts),
         sink: &mut dyn RowSink,
     ) -> Result<u64> {
-        let result = budget::confine(|| self.compile_and_run(statement, starting, sink));
+        let run = |it: &mut _, facts: &_| execute(it, facts, &statement.params, sink);
+        let result = budget::confine(|| self.compile_and_run(statement, starting, run));
+        result.map_err(Error::Client)?.map_err(|error| self.explain(error))
+    }
+
+    /// Runs a query, or else runs it for each record of `input`, whose values come before its own parameters.
+    /// Gives `take` each row as SQLite has it, and counts them.
+    pub fn scan(
+        &mut self,
+        statement: &Statement,
+        input: Option<&dyn Input>,
+        mut take: impl FnMut(&Run) -> Result<()>,
+    ) -> Result<u64> {
+        let scan = |prepared: &mut Prepared, facts: &Facts| {
+            let mut count = 0;
+            let mut once = |params: &Params| {
+                let values = bindings(prepared, params)?;
+                pitfalls::check_json(&facts.json_parameters, &values)?;
+                let mut run = prepared.run(values.into_iter().map(parameter))?;
+                while run.step()? {
+                    take(&run)?;
+                    count += 1;
+                }
+                Ok(count)
+            };
+            let Some(input) = input else { return once(&statement.params) };
+            input.records().try_fold(0, |_, record| {
+                let (_, mut values) = record.map_err(Error::Client)?;
+                if let Params::Positional(shared) = &statement.params {
+                    values.extend_from_slice(shared);
+                }
+                once(&Params::Positional(values))
+            })
+        };
+        // After a refused allocation this fails, so a cell that read as empty is never kept.
+        let result = budget::confine(|| self.compile_and_run(statement, |_| {}, scan));
         result.map_err(Error::Client)?.map_err(|error| self.explain(error))
     }
 
@@ -248,7 +283,7 @@ impl Visit<'_> {
         &mut self,
         statement: &Statement,
         starting: impl FnOnce(&Facts),
-        sink: &mut dyn RowSink,
+        execute: impl FnOnce(&mut Prepared, &Facts) -> Result<u64>,
     ) -> Result<u64> {
         let size = self.sandbox.watch.lock().admit(statement);
         let mut fresh = None;
@@ -277,7 +312,7 @@ impl Visit<'_> {
             starting(facts);
             careful.store(facts.quadratic > 0, Relaxed);
             self.conn.set_limit(Limit::SQLITE_LIMIT_LENGTH, limit as i32)?;
-            let changed = execute(prepared, facts, &statement.params, sink)?;
+            let changed = execute(prepared, facts)?;
             if !prepared.is_read_only() {
                 watch.lock().changes = Some(changed);
             }

@@ -122,7 +122,8 @@ impl Forker for Own {
         self.fork = fork.ok().map(|staged| (Fork::Behind(staged), began));
         let forked = since.elapsed();
         self.take_in(&[], local);
-        tracing::debug!("forked in {forked:.1?}, and merged for {:.1?}", since.elapsed() - forked);
+        let (merged, queried) = (since.elapsed() - forked, local.queried);
+        tracing::debug!(queried, "forked in {forked:.1?}, and merged for {merged:.1?}");
     }
 
     fn redo(&mut self, local: &mut Local, keys: &[(TableId, Vec<Value>)], new: &mut Local) {

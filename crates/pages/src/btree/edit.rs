@@ -15,6 +15,10 @@ pub(crate) struct Position {
     /// The pages above it, each with the child that was taken.
     ancestors: Vec<Step>,
     here: Step,
+    /// Whether nothing else changes the pages between its finds.
+    is_alone: bool,
+    /// If so, the root of the tree in which the path still leads to a leaf.
+    root: Option<u32>,
     body: Vec<u8>,
     balancer: Balancer,
 }
@@ -22,7 +26,8 @@ pub(crate) struct Position {
 impl Default for Position {
     fn default() -> Self {
         let (guesses, ancestors, here, body, balancer) = Default::default();
-        Self { guesses, kind: Kind::Index, ancestors, here, body, balancer }
+        let (kind, is_alone, root) = (Kind::Index, false, None);
+        Self { guesses, kind, ancestors, here, is_alone, root, body, balancer }
     }
 }
 
@@ -31,6 +36,19 @@ pub(super) fn too_deep(page: u32) -> Error {
 }
 
 impl Position {
+    /// While it is alone with the pages, each find begins at the leaf where the last one ended.
+    pub fn set_alone(&mut self, is_alone: bool) {
+        (self.is_alone, self.root) = (is_alone, None);
+    }
+
+    /// Gives `None` unless the key's place is plainly in this leaf.
+    fn find_here(&mut self, pages: &mut impl Pages, key: Key) -> Result<Option<bool>> {
+        let page = self.page(pages)?;
+        let place = key.search(&page, self.here.cell as u16 + 1);
+        let place = place.filter(|it| it.is_exact || (1..page.cells).contains(&it.cell));
+        Ok(place.inspect(|it| self.here.cell = it.cell).map(|it| it.is_exact))
+    }
+
     /// Goes to the entry with this key, or to where it would be. Says whether there is one.
     pub fn find(
         &mut self,
@@ -38,13 +56,20 @@ impl Position {
         tree: &Tree,
         key: &[ValueRef<'_>],
     ) -> Result<bool> {
+        if self.root == Some(tree.root)
+            && let Some(is_exact) = self.find_here(pages, Key::new(tree, key)?)?
+        {
+            return Ok(is_exact);
+        }
+        self.root = None;
         let (guesses, key) = (self.guesses.of(tree, key), Key::new(tree, key)?);
         let (kind, mut number) = (tree.kind(), tree.root);
         self.kind = kind;
         self.ancestors.clear();
         for depth in 0..MOST_LEVELS {
             let page = Page::new(pages.read(number)?, kind, number)?;
-            let guess = guesses.get(depth).copied().unwrap_or(UNKNOWN);
+            let (guess, is_leaf) =
+                (guesses.get(depth).copied().unwrap_or(UNKNOWN), page.format.is_leaf);
             let (place, child) = match key.search(&page, guess) {
                 Some(place) => (place, place.child(&page)),
                 None => {
@@ -58,6 +83,7 @@ impl Position {
             self.here = Step { page: number, cell: place.cell };
             number = child.in_page(number)?;
             if number == 0 {
+                self.root = (self.is_alone && is_leaf).then_some(tree.root);
                 return Ok(place.is_exact);
             }
             self.ancestors.push(self.here);
@@ -67,6 +93,7 @@ impl Position {
 
     /// Goes on to the last entry under this page, and says whether there is one.
     fn go_to_last(&mut self, pages: &mut impl Pages, mut number: u32) -> Result<bool> {
+        self.root = None;
         while self.ancestors.len() < MOST_LEVELS {
             let page = Page::new(pages.read(number)?, self.kind, number)?;
             if page.format.is_leaf {
@@ -166,6 +193,7 @@ impl Position {
             let used = page.used().and_then(|it| (it + after).checked_sub(before));
             let (used, is_root) = (used.in_page(number)?, self.ancestors.is_empty());
             if used > format.capacity() || after < before && is_sparse(format, used) && !is_root {
+                self.root = None;
                 let path = (&mut self.ancestors, self.here);
                 return self.balancer.change(pages, self.kind, path, change, body);
             }

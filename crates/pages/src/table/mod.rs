@@ -89,6 +89,11 @@ impl Table {
         self.index_named(name).map(|index| &index.tree)
     }
 
+    /// Whether SQLite must work out anything for an entry of the index with this name.
+    pub fn computes_for(&self, index: &str) -> bool {
+        self.index_named(index).is_some_and(|index| !index.groups.is_empty())
+    }
+
     pub(crate) fn index_named(&self, name: &str) -> Option<&Index> {
         self.indexes.iter().find(|index| index.name.eq_ignore_ascii_case(name))
     }

@@ -146,6 +146,11 @@ impl Capture {
         self.0.lock().running.as_mut().map(work)
     }
 
+    /// For a change that no trigger reports.
+    pub fn record(&self, change: impl FnOnce(&mut Recorder) -> Result<()>) -> Result<()> {
+        self.with(|it| change(&mut it.recorder)).ok_or_else(stop)?
+    }
+
     /// Stops the transaction as soon as it has changed more rows than this caller may.
     pub fn hold_to(&self, caller: &Caller) {
         self.with(|it| it.recorder.caller = caller.clone());

@@ -3,7 +3,7 @@
 use std::io;
 use std::path::Path;
 
-use meshrow_pages::{Pages, PagesMut, Sorting, build_index};
+use meshrow_pages::{Outcome, Pages, PagesMut, Sorting, build_index};
 use meshrow_schema::computed;
 
 use super::Database;
@@ -33,6 +33,10 @@ impl Database {
         let mut is_short = false;
         let built =
             self.direct.edit((&self.conn, &table), &mut Plan::default(), |_, pager, table| {
+                if table.computes_for(name) {
+                    // The editor would run a statement for each row, which takes longer in all.
+                    return Ok(Outcome::Declined);
+                }
                 let sorting =
                     Sorting { memory: file::run_bytes(SORTED_BYTES, &dir), dir: dir.to_path_buf() };
                 build_index(

@@ -17,7 +17,7 @@ use meshrow_api::Statement;
 use meshrow_core::rows::TableId;
 
 use self::parse::Plan;
-use self::rules::Rules;
+pub(crate) use self::rules::{Rules, literal, stored};
 use crate::capture::Spare;
 use crate::{Request, Schema};
 

@@ -23,7 +23,7 @@ const REMEMBERED: (usize, usize) = (64, 64);
 /// Up to here every integer is a real too.
 const EXACT: u64 = 1 << 47;
 
-pub(super) struct Rules {
+pub(crate) struct Rules {
     pub layout: Arc<Layout>,
     /// Whether `=` finds the same keys equal as the table does.
     pub has_plain_key: bool,
@@ -73,6 +73,15 @@ impl Rules {
             passed: vec![None; REMEMBERED.0],
             layout,
         })
+    }
+
+    pub fn takes_null(&self, column: usize) -> bool {
+        !self.not_null.contains(&column)
+    }
+
+    /// Whether any other rule bears on this column.
+    pub fn judges(&self, column: usize) -> bool {
+        self.judged.contains(&column)
     }
 
     /// Whether SQLite would surely store this row.
@@ -138,7 +147,7 @@ fn collates_key(table: &Table, tokens: &[Token]) -> Option<bool> {
 }
 
 /// The value as a column with this affinity stores it, if that is plain to see.
-pub(super) fn stored(value: ValueRef<'_>, affinity: Affinity) -> Option<ValueRef<'_>> {
+pub(crate) fn stored(value: ValueRef<'_>, affinity: Affinity) -> Option<ValueRef<'_>> {
     let is_kept = match (&value, affinity) {
         (ValueRef::Integer(number), Affinity::Real) => {
             return (number.unsigned_abs() < EXACT).then_some(ValueRef::Real(*number as f64));
@@ -162,7 +171,7 @@ pub(super) fn is_no_number(text: &[u8]) -> bool {
 }
 
 /// The value of a literal, unless SQLite's own reading of it could differ from Rust's.
-pub(super) fn literal(token: &Token) -> Option<Value> {
+pub(crate) fn literal(token: &Token) -> Option<Value> {
     match token.kind {
         Kind::String => Some(Value::Text(token.unquoted().into_bytes())),
         Kind::Number => token.text.parse().ok().map(Value::Integer),

@@ -95,6 +95,11 @@ pub(crate) enum Manner {
 }
 
 impl Access {
+    /// Whether it is an update or delete that treats each row without regard to its table's others.
+    pub fn is_row_wise(&self) -> bool {
+        self.target.is_some_and(|it| it.manner == Manner::RowWise)
+    }
+
     pub fn of(catalog: &Catalog, sql: &str, facts: &Facts) -> Self {
         let written = facts.written.as_deref().and_then(|name| catalog.table(name));
         let text = Text::read(catalog, sql, written);

@@ -15,7 +15,6 @@ mod plan;
 mod replaced;
 mod restrict;
 mod slow;
-mod sorted;
 mod splice;
 
 use std::collections::BTreeMap;
@@ -30,6 +29,7 @@ use self::access::{Columns, Manner};
 use self::plan::Plan;
 use self::replaced::Replaced;
 pub use self::slow::{Forker, SlowWrite};
+pub(crate) use self::splice::key_hashes;
 use crate::{Error, Feed, Result};
 
 /// Past this many rows to do again, which take about 30 MB, passers wait.

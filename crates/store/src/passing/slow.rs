@@ -14,10 +14,10 @@ use super::access::Columns;
 use super::later::News;
 use super::plan::{Part, plan};
 use super::restrict::{can_be_restricted, restrict};
-use super::sorted::sort;
 use super::splice::{Splice, join, key_hashes};
 use super::{Inserted, Judge, Keys, Passing, Place};
 use crate::layout::Layout;
+use crate::queried::{Planner, Queries};
 use crate::runner::Runner;
 use crate::script::conflict;
 use crate::{
@@ -67,12 +67,20 @@ struct Redone {
     time: Option<SystemTime>,
 }
 
+/// What is known before the view is opened.
+struct Announced {
+    schema: Arc<Schema>,
+    redone: Vec<Redone>,
+    /// Present if any row may have to be done again.
+    news: Option<News>,
+    queries: Queries,
+}
+
 /// What the first run has left.
 struct Outcome {
     local: Local,
     schema: Arc<Schema>,
     splice: Splice,
-    /// Present if any row may have to be done again.
     news: Option<News>,
     /// How many statements ran before the first that has a result.
     confirmed: usize,
@@ -95,21 +103,27 @@ impl SlowWrite<'_> {
     }
 
     pub fn run_with(&self, forker: &mut dyn Forker) -> Result<Local> {
-        let mut is_first = true;
+        let (mut is_first, mut may_query) = (true, !self.request.has_savepoints());
         loop {
-            let (schema, redone, news) = self.announce(is_first)?;
-            let workspace = (self.open)()?;
-            if **workspace.schema() == *schema {
-                match self.run_in(workspace, news, &redone, forker)? {
+            let mut announced = self.announce(is_first, may_query)?;
+            let (workspace, queries) = ((self.open)()?, std::mem::take(&mut announced.queries));
+            if **workspace.schema() != *announced.schema {
+                continue;
+            }
+            let (_one_time, layouts) =
+                (clock::stop(Some(SystemTime::now())), workspace.layouts().to_vec());
+            match workspace.run_once_with(self.request, &self.limits, self.cancel, &queries) {
+                Err(error) if queries.are_in_doubt(&error) => may_query = false,
+                local => match self.go_on(local?, layouts, announced, forker)? {
                     Some(local) => return Ok(local),
                     None => is_first = false,
-                }
+                },
             }
         }
     }
 
     /// Tells the writer what may pass. Unless this run `is_first`, nothing may that could spoil it.
-    fn announce(&self, is_first: bool) -> Result<(Arc<Schema>, Vec<Redone>, Option<News>)> {
+    fn announce(&self, is_first: bool, may_query: bool) -> Result<Announced> {
         let mut workspace = Workspace::open(self.path)?;
         let (schema, mut parts) = (workspace.schema().clone(), None);
         workspace.attempt(&self.limits, self.cancel, |runner| {
@@ -123,6 +137,11 @@ impl SlowWrite<'_> {
             let time = lines.get(at).map(|(line, _)| line.pin.time());
             redone.push(Redone { at, statement, layout: table.layout.clone(), time });
         }
+        let mut queries = Planner::new(schema.catalog());
+        for (at, part) in parts.iter().flatten().enumerate().filter(|_| may_query) {
+            queries.add(&self.statement(&lines, at, &schema)?.sql, &part.access);
+        }
+        let queries = queries.finish();
         let feed = self.passing.1.get().filter(|_| is_first && !redone.is_empty());
         let news = feed.map(|feed| News::new(feed.follow(), plan.clone()));
         self.passing.begin(Judge {
@@ -133,7 +152,7 @@ impl SlowWrite<'_> {
             to_redo: is_first.then(Keys::new),
             inserted: if is_first { Inserted::Unknown(Vec::new()) } else { Inserted::Any },
         });
-        Ok((schema, redone, news))
+        Ok(Announced { schema, redone, news, queries })
     }
 
     /// Whether it may count as earlier than writes that readers see before it.
@@ -188,18 +207,14 @@ impl SlowWrite<'_> {
         (0..count).map(part).collect()
     }
 
-    /// Gives nothing if it must start again.
-    fn run_in(
+    /// Takes the first run. Gives nothing if it must start again.
+    fn go_on(
         &self,
-        workspace: Workspace,
-        mut news: Option<News>,
-        redone: &[Redone],
+        mut local: Local,
+        layouts: Vec<Arc<Layout>>,
+        Announced { schema, redone, mut news, .. }: Announced,
         forker: &mut dyn Forker,
     ) -> Result<Option<Local>> {
-        let _one_time = clock::stop(Some(SystemTime::now()));
-        let (schema, layouts) = (workspace.schema().clone(), workspace.layouts().to_vec());
-        let mut local = workspace.run_once(self.request, &self.limits, self.cancel)?;
-        sort(&mut local, &layouts, &self.path.with_file_name(""))?;
         let keyed: Vec<_> = self.judge(|judge| {
             let keyed = judge.plan.values().filter(|table| table.read_by_key != Columns::NONE);
             keyed.map(|table| table.layout.clone()).collect()
@@ -214,7 +229,7 @@ impl SlowWrite<'_> {
         forker.begin(&mut local);
         let confirmed = local.ends.len() - local.results.len();
         let outcome = Outcome { local, schema, splice: Splice::new(layouts), news, confirmed };
-        match self.follow_passers(outcome, redone, forker) {
+        match self.follow_passers(outcome, &redone, forker) {
             Err(Error::Client(error)) if error.error == SCHEMA_CHANGED => {}
             Err(Error::Blocked) => {}
             local => return local.map(Some),

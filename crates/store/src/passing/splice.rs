@@ -137,7 +137,7 @@ impl Splice {
 }
 
 /// The sorted hashes of the keys that these effects have in some tables.
-pub(super) fn key_hashes(rows: &[u8], tables: &[Arc<Layout>]) -> Result<Vec<u64>> {
+pub(crate) fn key_hashes(rows: &[u8], tables: &[Arc<Layout>]) -> Result<Vec<u64>> {
     let (mut effects, mut key, mut hashes) = (EffectReader::new(rows), Vec::new(), Vec::new());
     while let Some(effect) = effects.read()? {
         if let Some(layout) = tables.iter().find(|it| it.id == effect.table) {

@@ -9,6 +9,7 @@ mod overlay;
 mod paged;
 mod rehearsal;
 mod snapshot;
+mod sorted;
 mod view;
 
 use std::path::Path;
@@ -29,6 +30,7 @@ pub use self::view::View;
 use crate::cache::Cache;
 use crate::capture::Capture;
 use crate::layout::Layout;
+use crate::queried::Queries;
 use crate::runner::{Request, Runner};
 use crate::sandbox::Sandbox;
 use crate::{Error, Limits, Local, Result, Schema};
@@ -100,10 +102,20 @@ impl Workspace {
         limits: &Limits,
         cancel: &Arc<AtomicBool>,
     ) -> Result<Local> {
+        self.run_with(request, limits, cancel, &Queries::default())
+    }
+
+    fn run_with(
+        &mut self,
+        request: &Request,
+        limits: &Limits,
+        cancel: &Arc<AtomicBool>,
+        queries: &Queries,
+    ) -> Result<Local> {
         Cache::of(&self.conn).widen();
         let mut ends = None;
         let local = self.attempt(limits, cancel, |runner| {
-            runner.ends = Some(Vec::new());
+            (runner.ends, runner.queries) = (Some(Vec::new()), queries.clone());
             runner.request(request).inspect(|_| ends = runner.ends.take())
         })?;
         let (alone_since, locks) = (request.alone_since(), request.locks().to_vec());
@@ -112,18 +124,31 @@ impl Workspace {
 
     /// Runs a client's transaction, for [`Database::adopt_local`](crate::Database::adopt_local).
     pub fn run_once(
+        self,
+        request: &Request,
+        limits: &Limits,
+        cancel: &Arc<AtomicBool>,
+    ) -> Result<Local> {
+        self.run_once_with(request, limits, cancel, &Queries::default())
+    }
+
+    pub(crate) fn run_once_with(
         mut self,
         request: &Request,
         limits: &Limits,
         cancel: &Arc<AtomicBool>,
+        queries: &Queries,
     ) -> Result<Local> {
         if !request.has_savepoints() {
             // After an error all of this is dropped, so no page need be kept for a rollback.
             self.conn.execute_batch("PRAGMA main.journal_mode = OFF")?;
         }
-        let local = self.run(request, limits, cancel)?;
+        let mut local = self.run_with(request, limits, cancel, queries)?;
+        sorted::sort(&mut local, &self.layouts, &self.dir)?;
+        self.own("BEGIN")?;
+        queries.check_inserts(&self.conn, &local.rows)?;
         let view = |seen| View::new(seen, self.dir, Arc::new(Fork(self.overlay)));
-        Ok(Local { view: self.seen.map(view), ..local })
+        Ok(Local { view: self.seen.map(view), queried: queries.count(), ..local })
     }
 
     /// Makes a schema change, and then runs a client's transaction.

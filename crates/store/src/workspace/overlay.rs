@@ -21,6 +21,7 @@ pub(super) struct Overlay {
     /// In place of `base`.
     pub still: Option<Arc<dyn Pages>>,
     pub len: u64,
+    block_bytes: u64,
     /// For each block that has been written, its number in `written`.
     places: HashMap<u64, u32>,
     /// The pages that have been written since [`take_fresh`](Self::take_fresh), once that is called.
@@ -37,6 +38,7 @@ impl Overlay {
             base: None,
             still: None,
             len: 0,
+            block_bytes: JOURNAL_BLOCK_BYTES,
             places,
             fresh: None,
             written,
@@ -62,6 +64,7 @@ impl Overlay {
         self.clear()?;
         let Some(base) = &mut self.base else { return Ok(0) };
         let (schema, pages) = (base.begin()?, base.pages);
+        self.block_bytes = base.page_bytes;
         self.start(pages).map(|()| schema)
     }
 
@@ -73,7 +76,7 @@ impl Overlay {
     /// Becomes a copy of a still for good.
     pub fn lay_over(&mut self, still: Arc<dyn Pages>) -> Result<()> {
         let pages = (still.bytes() / still.page_bytes()) as u32;
-        self.still = Some(still);
+        (self.block_bytes, self.still) = (still.page_bytes(), Some(still));
         self.start(pages)
     }
 
@@ -179,17 +182,17 @@ impl Overlay {
     }
 
     pub fn block_bytes(&self) -> u64 {
-        let of_still = self.still.as_ref().map(|still| still.page_bytes());
-        self.base.as_ref().map(|base| base.page_bytes).or(of_still).unwrap_or(JOURNAL_BLOCK_BYTES)
+        self.block_bytes
     }
 }
 
-/// Cuts `len` bytes from `at` where blocks end. Gives each piece's block, its offset there, and
+/// Cuts `len` bytes from `at` where blocks end, whose size is a power of two. Gives each piece's block, its offset there, and
 /// its range in the bytes.
 fn fragments(at: u64, len: usize, size: u64) -> impl Iterator<Item = (u64, u64, Range<usize>)> {
     let end = at + len as u64;
-    (at / size..end.div_ceil(size)).map(move |block| {
+    let bits = size.ilog2();
+    (at >> bits..(end + size - 1) >> bits).map(move |block| {
         let (from, to) = (at.max(block * size), end.min((block + 1) * size));
-        (block, from % size, (from - at) as usize..(to - at) as usize)
+        (block, from - block * size, (from - at) as usize..(to - at) as usize)
     })
 }

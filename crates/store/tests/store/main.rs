@@ -20,6 +20,7 @@ mod power_install;
 mod prepare;
 mod property;
 mod quick_start;
+mod queried;
 mod readers;
 mod sandbox;
 mod seal;

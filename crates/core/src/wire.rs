@@ -122,6 +122,11 @@ pub enum Message {
     },
     /// The sender could not restore the summary that asked it. Since format 4.
     AskInFull,
+    /// Whether some nodes have prepared a large transaction. Since format 4.
+    Preparing {
+        id: TxnId,
+        sample: Vec<(OriginId, bool)>,
+    },
 }
 
 /// A consensus's message on its way through a third member, with the addresses that its sender

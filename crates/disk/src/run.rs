@@ -85,6 +85,7 @@ impl Run {
             Action::Deliver { from, channel: Channel::Audit, payload } => {
                 let _ = self.audits.try_send(audit::Input::Frame(from, payload));
             }
+            Action::KeepBack(txns) => self.enqueue(|queue| queue.schedule.keep_back(txns)),
             Action::Publish => self.shared.may_publish.store(true, Relaxed),
             Action::CatchingUp(is_so) => self.shared.is_catching_up.store(is_so, Relaxed),
             Action::State(state) => {

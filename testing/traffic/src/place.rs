@@ -146,7 +146,13 @@ impl Place {
                 // A write that is refused is never made, and so is owed to nobody.
                 let _ = node.writer.schedule.push_write(Write { index, due: now });
             }
-            Happening::Prepared => node.writer.schedule.on_prepared(),
+            Happening::Prepared => match node.writer.schedule.preparing() {
+                Some(id) if node.writer.schedule.is_kept_back() => {
+                    node.tell(Event::Prepared(id));
+                    node.writer.prepared_at = Some(now + 5 * MILLI);
+                }
+                _ => node.writer.schedule.on_prepared(),
+            },
             Happening::Committed => {
                 node.tally.commits += u64::from(script.measured().contains(&now));
                 for index in node.commit(now, world) {
@@ -227,6 +233,10 @@ impl Place {
                 Action::Snapshot { donors, expelled, site } => {
                     let held = node.engine.fleet_state();
                     node.snapshots.transfer.start(now, donors, site, expelled, held);
+                    None
+                }
+                Action::KeepBack(txns) => {
+                    node.writer.schedule.keep_back(txns);
                     None
                 }
                 Action::Publish => {

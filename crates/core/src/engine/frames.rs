@@ -100,6 +100,7 @@ impl Engine {
                 }
             }
             Message::Merging(mergers) => self.on_merging(steady, mergers),
+            Message::Preparing { id, sample } => self.together.on_preparing(steady, id, sample),
             Message::Swap(swap) => self.on_swap(steady, from, swap),
             Message::Swapped(fragment) => self.on_swapped(steady, from, &fragment),
             Message::Offers(offers) => self.on_offers(steady, offers),

@@ -89,6 +89,8 @@ pub enum Event {
     Committed(Vec<Txn>),
     /// A snapshot is merged into a draft, which follows the log until [`Action::Publish`].
     Drafted,
+    /// A peer's large transaction could be shown now.
+    Prepared(TxnId),
     /// A snapshot was merged, and this is the writer's fleet state now. It must keep its place
     /// among the `Committed` events. After `Install::Replace` the host starts a new engine instead.
     Installed(Box<FleetState>),
@@ -220,6 +222,8 @@ pub enum Action {
     },
     /// Install the draft of [`Event::Drafted`]. It comes within a few seconds of that.
     Publish,
+    /// Pass it to the writer's `Schedule::keep_back`.
+    KeepBack(Vec<TxnId>),
     /// Give the directory a new member id, keep its data, and start another engine from it.
     JoinAnew,
     /// The same with this id, which is that of the member's successor.

@@ -11,7 +11,7 @@ use std::time::Duration;
 use super::{Replication, Schedule, Storage, Write};
 use crate::control::{Control, Decree, Seal};
 use crate::fleet_state::Verdict;
-use crate::ids::OriginId;
+use crate::ids::{OriginId, TxnId};
 use crate::txn::Txn;
 
 /// A copy costs more in all. It is worth that only if another origin has written this lately.
@@ -26,6 +26,7 @@ pub(super) struct Large {
     is_own: bool,
     /// In the order in which they came.
     waiting: Vec<Replication>,
+    kept_back: Vec<TxnId>,
     /// The origins of the last two small transactions that had different ones, each with its time.
     small: [Option<(OriginId, Duration)>; 2],
 }
@@ -81,6 +82,31 @@ impl Large {
 }
 
 impl<W: Write> Schedule<W> {
+    /// Takes the engine's list of the transactions for which other nodes are not ready yet.
+    pub fn keep_back(&mut self, txns: Vec<TxnId>) {
+        self.large.kept_back = txns;
+    }
+
+    /// The transaction that is being prepared.
+    pub fn preparing(&self) -> Option<TxnId> {
+        self.large.txn.as_ref().map(|(txn, _)| txn.id())
+    }
+
+    /// Whether [`on_prepared`](Self::on_prepared) should wait. It should not once that would hold up another
+    /// origin's rows, or another large transaction.
+    pub fn is_kept_back(&self) -> bool {
+        let Some(id) = self.preparing().filter(|id| self.large.kept_back.contains(id)) else {
+            return false;
+        };
+        !self.large.waiting.iter().any(|job| match job {
+            Replication::Apply(txn) if txn.id().origin == id.origin => {
+                txn.rows().len() >= HUGE_BYTES
+            }
+            Replication::Apply(txn) => txn.control().is_none(),
+            Replication::Author(_) => job.is_long(),
+        })
+    }
+
     /// Call it when the work that [`Storage::prepare`] began is over, however it went.
     pub fn on_prepared(&mut self) {
         if let Some((_, phase @ Phase::Preparing)) = &mut self.large.txn {

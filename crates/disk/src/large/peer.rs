@@ -1,7 +1,9 @@
 //! A peer's large transaction, or a heavy schema change. [`meshrow_core::writer`] decides what may pass it.
 
 use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::time::Instant;
 
+use meshrow_core::engine::Event;
 use meshrow_core::txn::Txn;
 use meshrow_store::budget::free_disk;
 use meshrow_store::{Commit, Durability};
@@ -62,12 +64,19 @@ fn prepare(link: &Link, txn: &Txn) -> Result<Prepared, Error> {
     let _no_rearranging = link.shared.rearranging.read_recursive();
     let _no_trimming = link.shared.trimming.read();
     for _ in 0..TRIES {
+        let since = Instant::now();
         let (began, mut staged) = (Unlogged::so_far(&link.shared), link.fork()?);
         staged.db.begin()?;
         let row_count = carry_out(&mut staged.db, &staged.donor, txn)?;
         let news = staged.db.news();
         staged.db.commit()?;
-        let ready = staged.approach(link, Durability::Repeatable, || true)?;
+        tracing::debug!("forked, and merged {row_count} rows, in {:.1?}", since.elapsed());
+        let mut event = Some(Event::Prepared(txn.id()));
+        let is_due = || {
+            event.take().into_iter().for_each(|event| link.shared.emit(link.origin, event));
+            !link.shared.queue.lock().schedule.is_kept_back()
+        };
+        let ready = staged.approach(link, Durability::Repeatable, is_due)?;
         if began == Unlogged::so_far(&link.shared) {
             return Ok(Prepared { ready, news, row_count, began });
         }

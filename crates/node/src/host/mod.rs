@@ -495,6 +495,7 @@ impl Host {
                     | Action::GoOnAs(_)
                     | Action::Snapshot { .. }
                     | Action::Publish
+                    | Action::KeepBack(_)
                     | Action::Deliver {
                         channel: Channel::Transfer | Channel::Audit, ..
                     }

@@ -295,6 +295,7 @@ impl World {
             Action::Snapshot { donors, expelled, site } => {
                 self.begin_transfer(host, donors, expelled, site)
             }
+            Action::KeepBack(txns) => self.run_mut(host).jobs.keep_back(txns),
             Action::Publish => self.later(host, HANDOFF, Step::Snapshots(Chore::Publish)),
             Action::Left => self.later(host, 0, Step::Left),
             Action::JoinAnew => self.later(host, HANDOFF, Step::JoinAnew(None)),

@@ -6,7 +6,7 @@ use meshrow_core::consensus::Vote;
 use meshrow_core::control::{Control, Decree};
 use meshrow_core::engine::Event;
 use meshrow_core::fleet_state::{FleetState, Verdict};
-use meshrow_core::ids::{MILLI, Micros, SECOND};
+use meshrow_core::ids::{MILLI, Micros, SECOND, TxnId};
 use meshrow_core::rows::{self, Op, Tables};
 use meshrow_core::txn::{FRAGMENT_BYTES, Txn};
 use meshrow_core::wire::{Envelope, Message};
@@ -44,6 +44,10 @@ pub struct Jobs {
 impl Jobs {
     pub fn count(&self) -> usize {
         self.schedule.jobs() + self.votes.len()
+    }
+
+    pub fn keep_back(&mut self, txns: Vec<TxnId>) {
+        self.schedule.keep_back(txns);
     }
 
     fn is_idle(&self) -> bool {
@@ -217,6 +221,12 @@ impl World {
     }
 
     pub(super) fn on_prepared(&mut self, host: Host) {
+        let schedule = &self.run_mut(host).jobs.schedule;
+        if let Some(id) = schedule.preparing().filter(|_| schedule.is_kept_back()) {
+            self.count("batch: kept a large transaction back");
+            self.notify(host, Event::Prepared(id));
+            return self.later(host, 10 * MILLI, Step::Prepared);
+        }
         let jobs = &mut self.run_mut(host).jobs;
         let was_idle = jobs.is_idle();
         jobs.schedule.on_prepared();

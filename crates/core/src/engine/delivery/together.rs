@@ -1,0 +1,133 @@
+//! Lets nodes show a large transaction together.
+//!
+//! An update waits for the insert of its row. So a node that showed the transaction early, and built on what its
+//! origin wrote next, would have its own writes held up on every peer that is still at work. Instead each keeps
+//! it back until nine in ten have prepared it. Neighbours pass on how far the few nodes with the lowest origins
+//! are. Those are random, so all see the same fair sample.
+
+use std::collections::BTreeMap;
+
+use crate::engine::{Action, Engine};
+use crate::ids::{MILLI, Micros, OriginId, SECOND, TxnId};
+use crate::txn::Fragment;
+use crate::wire::Message;
+
+/// Nodes have a shorter one within about the time that they would take to agree.
+const LEAST_BYTES: u32 = 4 << 20;
+const MAX_WATCHED: usize = 4;
+const SAMPLE: usize = 16;
+/// Neighbours are told this often, or sooner when there is news.
+const PERIOD: Micros = 250 * MILLI;
+const NEWS_DELAY: Micros = 5 * MILLI;
+/// A node waits for twice as long as it took itself, within these bounds.
+const PATIENCE: (Micros, Micros) = (SECOND, 3 * SECOND);
+/// It passes news on for this long after it has stopped waiting.
+const LINGER: Micros = SECOND;
+/// One that has not come in this time has met trouble, and nobody waits for it.
+const LONGEST: Micros = 60 * SECOND;
+
+#[derive(Debug, Default)]
+pub struct Together(BTreeMap<TxnId, Watched>);
+
+#[derive(Debug)]
+struct Watched {
+    /// Whether each node has prepared it.
+    sample: BTreeMap<OriginId, bool>,
+    began: Micros,
+    is_prepared: bool,
+    is_kept_back: bool,
+    /// When it is no longer kept back, or else forgotten.
+    until: Micros,
+    tell_at: Micros,
+}
+
+impl Watched {
+    fn note(&mut self, now: Micros, news: impl IntoIterator<Item = (OriginId, bool)>) {
+        let before = self.sample.clone();
+        for (node, is_prepared) in news {
+            *self.sample.entry(node).or_default() |= is_prepared;
+        }
+        while self.sample.len() > SAMPLE {
+            self.sample.pop_last();
+        }
+        if self.sample != before {
+            self.tell_at = self.tell_at.min(now + NEWS_DELAY);
+        }
+    }
+
+    fn are_most_prepared(&self) -> bool {
+        self.sample.values().filter(|is_prepared| !**is_prepared).count() <= self.sample.len() / 10
+    }
+}
+
+impl Together {
+    pub fn deadline(&self) -> Option<Micros> {
+        self.0.values().map(|it| it.tell_at.min(it.until)).min()
+    }
+
+    pub fn on_preparing(&mut self, now: Micros, id: TxnId, sample: Vec<(OriginId, bool)>) {
+        self.0.entry(id).and_modify(|it| it.note(now, sample.into_iter().take(SAMPLE)));
+    }
+
+    /// `own` is this node's origin.
+    pub fn on_prepared(&mut self, now: Micros, id: TxnId, own: OriginId) {
+        let Some(watched) = self.0.get_mut(&id).filter(|it| !it.is_prepared) else { return };
+        watched.note(now, [(own, true)]);
+        watched.is_prepared = true;
+        watched.until = now + (2 * (now - watched.began)).clamp(PATIENCE.0, PATIENCE.1);
+    }
+}
+
+impl Engine {
+    /// Takes a fragment that was just pushed. One that has to be pulled may have reached all others long ago.
+    pub(in crate::engine) fn watch_together(&mut self, now: Micros, fragment: &Fragment) {
+        if fragment.total >= LEAST_BYTES
+            && self.together.0.len() < MAX_WATCHED
+            && !self.together.0.contains_key(&fragment.id)
+            && self.is_ready()
+            && self.durable.has_format_4()
+        {
+            let (sample, until) = ([(self.origin, false)].into(), now + LONGEST);
+            let watched = Watched {
+                sample,
+                began: now,
+                is_prepared: false,
+                is_kept_back: true,
+                until,
+                tell_at: now,
+            };
+            self.together.0.insert(fragment.id, watched);
+            self.keep_back();
+        }
+    }
+
+    fn keep_back(&mut self) {
+        let kept = self.together.0.iter().filter(|(_, it)| it.is_kept_back).map(|(id, _)| *id);
+        self.out.act(Action::KeepBack(kept.collect()));
+    }
+
+    pub(in crate::engine) fn attend_together(&mut self, now: Micros) {
+        for id in Vec::from_iter(self.together.0.keys().copied()) {
+            let is_shown = self.durable.contains(id);
+            if is_shown {
+                self.together.on_prepared(now, id, self.origin);
+            }
+            let Some(watched) = self.together.0.get_mut(&id) else { continue };
+            if now >= watched.tell_at {
+                watched.tell_at = now + PERIOD;
+                let sample = Vec::from_iter(watched.sample.clone());
+                for neighbour in self.overlay.neighbours() {
+                    self.out.send(neighbour, Message::Preparing { id, sample: sample.clone() });
+                }
+            }
+            let is_due =
+                is_shown || watched.are_most_prepared() || !self.inbox.has_live_writes(now);
+            if watched.is_kept_back && (watched.is_prepared && is_due || now >= watched.until) {
+                (watched.is_kept_back, watched.until) = (false, now + LINGER);
+                self.keep_back();
+            } else if now >= watched.until {
+                self.together.0.remove(&id);
+            }
+        }
+    }
+}

@@ -1,6 +1,7 @@
 //! Reads a SQLite file's own tables, leaving out the bookkeeping of Corrosion and Meshrow.
 
 use std::path::Path;
+use std::sync::{Mutex, PoisonError};
 
 use anyhow::{Context, Result, ensure};
 use meshrow_client::api::Value;
@@ -15,6 +16,7 @@ const BATCH_BYTES: usize = 1 << 20;
 const BATCH_VALUES: usize = 30_000;
 /// A node remembers what it has made of a short statement's text.
 const BATCH_ROWS: u64 = 100;
+const CHECKERS: usize = 4;
 
 /// The last column says whether the object is bookkeeping. Only a file that cr-sqlite has set up
 /// has that extension's or Corrosion's.
@@ -83,9 +85,7 @@ pub struct Batch {
 impl Source {
     /// With `only` empty it takes everything.
     pub fn open(path: &Path, only: &[String], state: State) -> Result<Self> {
-        let conn = Connection::open_with_flags(path, OpenFlags::SQLITE_OPEN_READ_ONLY)?;
-        // Reading a table in key order may jump all over the file.
-        conn.execute_batch("PRAGMA mmap_size = 2147418112; BEGIN")?;
+        let conn = connect(path)?;
         let found: Vec<(String, String, String, bool)> = conn
             .prepare(OBJECTS)?
             .query_map([], |row| row.try_into())?
@@ -111,6 +111,9 @@ impl Source {
             ensure!(found, "it has no table called {name}");
         }
         ensure!(!tables.is_empty(), "it has no tables");
+        if matches!(state, State::Unknown) {
+            check(path, &mut tables)?;
+        }
         Ok(Self { conn, objects, tables, left_out })
     }
 
@@ -169,6 +172,27 @@ impl Source {
         }
         Ok(damage)
     }
+}
+
+fn connect(path: &Path) -> rusqlite::Result<Connection> {
+    let flags = OpenFlags::SQLITE_OPEN_READ_ONLY | OpenFlags::SQLITE_OPEN_NO_MUTEX;
+    let conn = Connection::open_with_flags(path, flags)?;
+    // Reading a table in key order may jump all over the file.
+    conn.execute_batch("PRAGMA mmap_size = 2147418112; BEGIN").map(|()| conn)
+}
+
+/// Has SQLite check several tables at once.
+fn check(path: &Path, tables: &mut [Table]) -> Result<()> {
+    let (count, tables) = (tables.len().min(CHECKERS), Mutex::new(tables.iter_mut()));
+    let next = || tables.lock().unwrap_or_else(PoisonError::into_inner).next();
+    let conns = (0..count).map(|_| connect(path)).collect::<rusqlite::Result<Vec<_>>>()?;
+    std::thread::scope(|scope| {
+        for conn in conns {
+            let tables = std::iter::from_fn(next);
+            scope.spawn(move || tables.for_each(|it| it.findings = Findings::of(&conn, &it.name)));
+        }
+    });
+    Ok(())
 }
 
 pub fn is_damage(error: &rusqlite::Error) -> bool {
@@ -239,10 +263,8 @@ impl Table {
             findings: Findings::default(),
             from: format!("{} WHERE 1", quote(name)),
         };
-        match state {
-            State::HasGaps => table.skip_gaps(conn)?,
-            State::Unknown => table.findings = Findings::of(conn, name),
-            State::JustMade => {}
+        if matches!(state, State::HasGaps) {
+            table.skip_gaps(conn)?;
         }
         Ok(table)
     }
@@ -250,9 +272,11 @@ impl Table {
 
 impl Batch {
     fn push<'a>(&mut self, cells: impl Iterator<Item = ValueRef<'a>>) {
-        let marks: Vec<_> = cells.map(|cell| self.bind(cell)).collect();
         self.tuples += if self.rows == 0 { "(" } else { ",(" };
-        self.tuples += &marks.join(",");
+        for (at, cell) in cells.enumerate() {
+            let mark = self.bind(cell);
+            self.tuples.extend([if at == 0 { "" } else { "," }, mark]);
+        }
         self.tuples += ")";
         self.rows += 1;
     }

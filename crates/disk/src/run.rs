@@ -86,6 +86,12 @@ impl Run {
                 let _ = self.audits.try_send(audit::Input::Frame(from, payload));
             }
             Action::KeepBack(txns) => self.enqueue(|queue| queue.schedule.keep_back(txns)),
+            Action::MayPrune(may) => self.enqueue(|queue| {
+                queue.tasks.push_back(Box::new(move |writer| {
+                    writer.may_prune = may;
+                    Ok(())
+                }))
+            }),
             Action::Publish => self.shared.may_publish.store(true, Relaxed),
             Action::CatchingUp(is_so) => self.shared.is_catching_up.store(is_so, Relaxed),
             Action::State(state) => {

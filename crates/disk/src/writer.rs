@@ -52,6 +52,7 @@ pub struct Writer<'a> {
     held_read_look_at: Option<Instant>,
     /// The furthest that the fleet state has allowed pruning to go.
     prunable: Micros,
+    pub may_prune: bool,
     prune_at: Instant,
     /// When it may next look how far that is, and whether it has put a look off until then.
     look_at: Instant,
@@ -83,6 +84,7 @@ impl<'a> Writer<'a> {
             save_at: None,
             held_read_look_at: None,
             prunable: 0,
+            may_prune: true,
             prune_at: Instant::now(),
             look_at: Instant::now(),
             owes_look: false,
@@ -165,7 +167,7 @@ impl<'a> Writer<'a> {
     }
 
     fn next_pruning(&self) -> Option<Instant> {
-        self.replica.db.needs_pruning(self.prunable).then_some(self.prune_at)
+        (self.may_prune && self.replica.db.needs_pruning(self.prunable)).then_some(self.prune_at)
     }
 
     fn do_chores(&mut self) -> Result<(), Error> {

@@ -252,6 +252,7 @@ impl Place {
                 | Action::JoinAnew
                 | Action::GoOnAs(_)
                 | Action::CatchingUp(_)
+                | Action::MayPrune(_)
                 | Action::Hindered(_)
                 | Action::SetClock(_)
                 | Action::Confirmed { .. }

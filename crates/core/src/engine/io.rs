@@ -224,6 +224,8 @@ pub enum Action {
     Publish,
     /// Pass it to the writer's `Schedule::keep_back`.
     KeepBack(Vec<TxnId>),
+    /// Whether the writer may prune. It starts true.
+    MayPrune(bool),
     /// Give the directory a new member id, keep its data, and start another engine from it.
     JoinAnew,
     /// The same with this id, which is that of the member's successor.

@@ -85,6 +85,7 @@ impl Engine {
             self.read_clock(now);
             self.inbox.expire(steady, self.anti_entropy.is_gaining(steady), &mut self.out);
             self.review_state(now);
+            self.review_pruning(steady);
             if self.is_ready() {
                 self.do_chores(steady);
                 self.tick_leaving(steady);

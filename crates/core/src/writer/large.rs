@@ -3,12 +3,17 @@
 //! Row changes commute, so the outcome is as if the large one had arrived later. What depends on it
 //! waits for it. So does all that could change whether the engine would have taken it.
 //!
+//! All that has waited then returns to the queue a *slice* at a time, and small ones go on passing it. Its origin may
+//! have written for seconds meanwhile.
+//!
 //! A schema change that rewrites or drops many rows is treated alike, whoever publishes it. A write that
 //! crosses such a change has the same result before it as after it.
 
+use std::collections::VecDeque;
+use std::ops::Range;
 use std::time::Duration;
 
-use super::{Replication, Schedule, Storage, Write};
+use super::{Replication, SORTED_BYTES, Schedule, Storage, Write};
 use crate::control::{Control, Decree, Seal};
 use crate::fleet_state::Verdict;
 use crate::ids::{OriginId, TxnId};
@@ -25,7 +30,11 @@ pub(super) struct Large {
     /// Whether that is this node's, and so gets its version and its stamp only at the end.
     is_own: bool,
     /// In the order in which they came.
-    waiting: Vec<Replication>,
+    waiting: VecDeque<Replication>,
+    /// The places in the queue of those that have left `waiting`.
+    slice: Range<usize>,
+    /// Whether the job at hand was one of those.
+    has_waited: bool,
     kept_back: Vec<TxnId>,
     /// The origins of the last two small transactions that had different ones, each with its time.
     small: [Option<(OriginId, Duration)>; 2],
@@ -42,6 +51,29 @@ enum Phase {
 impl Large {
     pub fn is_under_way(&self) -> bool {
         self.txn.is_some()
+    }
+
+    /// Whether the job at hand has come after others that are yet to be done.
+    fn is_ahead_of_its_turn(&self) -> bool {
+        self.is_under_way()
+            || !(self.has_waited || self.waiting.is_empty() && self.slice.is_empty())
+    }
+
+    /// How many of the queue's next jobs may be done together with the one at hand. Of those that come ahead
+    /// of their turn, too many would turn out not to be ready.
+    pub fn most_companions(&self) -> usize {
+        match self.is_ahead_of_its_turn() {
+            true => 0,
+            false if self.has_waited => self.slice.end,
+            false => usize::MAX,
+        }
+    }
+
+    /// So many jobs have left the front of the queue, to be done together.
+    pub fn on_taken(&mut self, count: usize) {
+        let Range { start, end } = self.slice;
+        self.has_waited = start == 0 && end > 0;
+        self.slice = start.saturating_sub(count)..end.saturating_sub(count);
     }
 
     pub fn is_prepared(&self) -> bool {
@@ -76,6 +108,7 @@ impl Large {
             Replication::Apply(txn) if commutes(txn) => Some(txn.id().origin),
             _ => None,
         };
+        self.slice.is_empty().then_some(())?;
         let first = self.txn.iter().map(|(txn, _)| Some(txn.id().origin));
         first.chain(self.waiting.iter().map(origin)).collect()
     }
@@ -114,10 +147,33 @@ impl<W: Write> Schedule<W> {
         }
     }
 
-    /// The jobs that waited for it become the next.
+    /// Adds the next slice to the queue if it is due, with about as much work as that has already.
+    pub(super) fn queue_slice(&mut self) {
+        let Self { large, replication: queue, .. } = self;
+        if large.is_under_way() || !large.slice.is_empty() || large.waiting.is_empty() {
+            return;
+        }
+        let bytes =
+            |job: &Replication| if let Replication::Apply(it) = job { it.encoded_len() } else { 0 };
+        let (start, mut room) =
+            (queue.len(), queue.iter().map(bytes).sum::<usize>().max(2 * SORTED_BYTES));
+        while let Some(job) = large.waiting.pop_front_if(|_| room > 0) {
+            room = room.saturating_sub(bytes(&job));
+            queue.push_back(job);
+        }
+        large.slice = start..queue.len();
+    }
+
+    fn choose(&mut self, txn: Txn, is_own: bool) {
+        let Self { large, replication: queue, .. } = self;
+        (large.txn, large.is_own) = (Some((txn, Phase::Chosen)), is_own);
+        let slice = std::mem::take(&mut large.slice);
+        queue.drain(slice).rev().for_each(|job| large.waiting.push_front(job));
+    }
+
     pub(super) fn take_prepared(&mut self) -> Option<Replication> {
         let (txn, _) = self.large.txn.take_if(|it| it.1 == Phase::Prepared)?;
-        self.large.waiting.drain(..).rev().for_each(|job| self.replication.push_front(job));
+        self.queue_slice();
         let draft = txn.control().filter(|_| self.large.is_own).cloned();
         Some(draft.map_or(Replication::Apply(txn), Replication::Author))
     }
@@ -125,11 +181,11 @@ impl<W: Write> Schedule<W> {
 
 /// Gives the job back if it is to be done now. Otherwise the schedule keeps it.
 pub(super) fn admit<S: Storage>(storage: &mut S, job: Replication) -> Option<Replication> {
-    if storage.schedule(|schedule| schedule.large.is_under_way()) {
+    if storage.schedule(|schedule| schedule.large.is_ahead_of_its_turn()) {
         if matches!(&job, Replication::Apply(txn) if may_pass(storage, txn)) {
             return Some(job);
         }
-        storage.schedule(|schedule| schedule.large.waiting.push(job));
+        storage.schedule(|schedule| schedule.large.waiting.push_back(job));
         return None;
     }
     let (txn, is_own) = match &job {
@@ -140,7 +196,7 @@ pub(super) fn admit<S: Storage>(storage: &mut S, job: Replication) -> Option<Rep
         _ => (None, false),
     };
     let Some(txn) = txn else { return Some(job) };
-    storage.schedule(|it| (it.large.txn, it.large.is_own) = (Some((txn, Phase::Chosen)), is_own));
+    storage.schedule(|schedule| schedule.choose(txn, is_own));
     None
 }
 

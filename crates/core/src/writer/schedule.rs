@@ -215,7 +215,10 @@ impl<W: Write> Schedule<W> {
             return Some(Job::Write(write));
         }
         let is_wanted = |job: &mut Replication| long_too || !job.is_long();
-        self.replication.pop_front_if(is_wanted).map(Job::Replication)
+        self.replication
+            .pop_front_if(is_wanted)
+            .inspect(|_| self.large.on_taken(1))
+            .map(Job::Replication)
     }
 
     fn is_clients_turn(&mut self, claim: Option<Claim>) -> bool {
@@ -238,8 +241,7 @@ impl<W: Write> Schedule<W> {
     /// `deadline`, and within the patience of a waiting write.
     pub(super) fn widen(&mut self, job: Job<W>, now: Duration, deadline: Duration) -> Job<W> {
         let first = match job {
-            // Behind a large transaction too many would turn out not to be ready.
-            Job::Replication(first) if !self.large.is_under_way() => first,
+            Job::Replication(first) if self.large.most_companions() > 0 => first,
             job => return job,
         };
         let patience = if self.clients.len() > 0 { self.patience() } else { LONGEST_TOGETHER };
@@ -252,10 +254,12 @@ impl<W: Write> Schedule<W> {
             }
             _ => false,
         };
-        let count = [&first].into_iter().chain(&self.replication).take_while(|it| fits(it)).count();
+        let companions = self.replication.iter().take(self.large.most_companions());
+        let count = [&first].into_iter().chain(companions).take_while(|it| fits(it)).count();
         if count < 2 || most - room < SORTED_BYTES {
             return Job::Replication(first);
         }
+        self.large.on_taken(count - 1);
         let txn = |job| if let Replication::Apply(txn) = job { Some(txn) } else { None };
         let jobs = [first].into_iter().chain(self.replication.drain(..count - 1));
         Job::Together(jobs.filter_map(txn).collect())
@@ -263,6 +267,7 @@ impl<W: Write> Schedule<W> {
 
     /// Counts what the job that has just ended cost.
     pub(super) fn charge(&mut self, now: Duration, was_client: bool, cost: Duration) {
+        self.queue_slice();
         if was_client {
             self.clients.charge(self.now, cost);
             self.pace.charge(cost);

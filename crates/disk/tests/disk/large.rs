@@ -68,6 +68,32 @@ fn small_transactions_pass_a_large_one_unless_they_follow_it_and_a_crash_loses_n
     check(&Host::open(dir.path(), Options::default()));
 }
 
+#[test]
+fn small_transactions_pass_the_backlog_that_has_built_up_behind_a_large_one() {
+    let dir = tempdir().unwrap();
+    let a = Host::found(dir.path(), Options::default()).opened.origin;
+    let b = Host::start(dir.path(), Options::default()).opened.origin;
+    let host = Host::start(dir.path(), Options::default());
+    let mut txns = vec![next(&host, (a, 0), Op::Insert, &Vec::from_iter(0..3 * ROWS), "large")];
+    let keys = |first| Vec::from_iter((0..100).map(|at| first + at * 2999));
+    txns.extend(
+        (1..2000).map(|skip| next(&host, (a, skip), Op::Update, &keys(skip as i64), "late")),
+    );
+    host.opened.run.apply(txns.clone());
+    let holds = |txn: &Txn| host.disk.with_fleet_state(|it| it.contains(txn.id()));
+    host.expect(|event| matches!(event, Event::Committed(_)).then_some(()));
+    let small = next(&host, (b, 0), Op::Insert, &[-1], "passes");
+    host.opened.run.apply([small.clone()]);
+    let is_last_ahead = host.expect(|event| {
+        let Event::Committed(done) = event else { return None };
+        done.into_iter()
+            .find(|it| [small.id(), txns[1999].id()].contains(&it.id()))
+            .map(|it| it != small)
+    });
+    wait_until("all is applied", || holds(&txns[1999]));
+    assert!(!is_last_ahead && host.rows() == 3 * ROWS + 1);
+}
+
 /// A node with a large `t`, and the origin of an earlier run, which stands in for a peer.
 fn filled(dir: &std::path::Path) -> (Host, OriginId) {
     let peer = Host::found(dir, Options::default()).opened.origin;

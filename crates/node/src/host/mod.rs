@@ -496,6 +496,7 @@ impl Host {
                     | Action::Snapshot { .. }
                     | Action::Publish
                     | Action::KeepBack(_)
+                    | Action::MayPrune(_)
                     | Action::Deliver {
                         channel: Channel::Transfer | Channel::Audit, ..
                     }

@@ -11,7 +11,7 @@ use crate::node::{Node, client_error, fleet, seeds};
 
 const TABLES: [&str; 5] = [
     "(k INTEGER PRIMARY KEY, a, b TEXT DEFAULT 'none', c REAL DEFAULT 2)",
-    "(k TEXT COLLATE NOCASE PRIMARY KEY, a INTEGER NOT NULL DEFAULT 1, b NUMERIC, c BLOB)",
+    "(k TEXT COLLATE NOCASE PRIMARY KEY, a INTEGER NOT NULL DEFAULT 1, b BIGINT, c BLOB)",
     "(a INTEGER CHECK (a < 50), k, b TEXT CHECK (b <> 'x'), c DEFAULT -1, PRIMARY KEY (k))",
     "(k INTEGER PRIMARY KEY, a INTEGER, g INTEGER AS (abs(a)) NOT NULL, b REAL, c DEFAULT (1 + 1))",
     "(k INTEGER PRIMARY KEY, a INTEGER, b TEXT, c ANY) STRICT",

@@ -296,6 +296,10 @@ impl World {
                 self.begin_transfer(host, donors, expelled, site)
             }
             Action::KeepBack(txns) => self.run_mut(host).jobs.keep_back(txns),
+            Action::MayPrune(may) => {
+                self.run_mut(host).jobs.puts_off_pruning = !may;
+                self.later(host, HANDOFF, Step::Prune);
+            }
             Action::Publish => self.later(host, HANDOFF, Step::Snapshots(Chore::Publish)),
             Action::Left => self.later(host, 0, Step::Left),
             Action::JoinAnew => self.later(host, HANDOFF, Step::JoinAnew(None)),

@@ -39,6 +39,7 @@ pub struct Jobs {
     free_at: Micros,
     /// Whether the run's start has been among them.
     has_start: bool,
+    pub puts_off_pruning: bool,
 }
 
 impl Jobs {
@@ -400,7 +401,7 @@ impl World {
     }
 
     pub(super) fn prune(&mut self, host: Host) {
-        if self.has_bug(Bug::NeverPrune) {
+        if self.has_bug(Bug::NeverPrune) || self.run_mut(host).jobs.puts_off_pruning {
             return;
         }
         let disk = self.disk_mut(host);

@@ -15,7 +15,9 @@ const MB: usize = 1_000_000;
 fn play((nodes, regions): (usize, usize), uplink: u64, history: impl Fn(&mut World) -> Outcome) {
     for seed in 0..2 {
         let places = meshrow_geo::regions()[..regions].iter().cycle().take(nodes);
-        let mut world = World::new(seed, Settings { seeds: 3, ..Settings::default() }, places);
+        let trace = std::env::var("MESHROW_SIM_TRACE").map_or(0, |level| level.parse().unwrap());
+        let mut world =
+            World::new(seed, Settings { seeds: 3, trace, ..Settings::default() }, places);
         let mut all = || {
             world.until("answering", |world| world.hosts().all(|host| world.answers(host)))?;
             world.run(10 * SECOND)?;
@@ -62,15 +64,12 @@ fn a_transaction_too_large_to_push_is_passed_on_before_it_is_whole() {
     });
 }
 
-/// When each of two nodes shows a large write, the second behind a thin link, while a third goes on writing.
+/// When each of two nodes shows a large write, the second behind a thin link.
 fn shown_at(world: &mut World, late_dies: bool) -> Outcome<[Micros; 2]> {
-    let ([origin, late, early, light], mut shown) = ([0, 1, 2, 4], [0; 2]);
+    let ([origin, late, early], mut shown) = ([0, 1, 2], [0; 2]);
     world.network.narrow(late, 8 * MB as u64);
-    world.commit(light, Upsert(2, 1))?;
     let (large, began) = (write(world, origin, 1, 5 * MB, MILLI)?, world.now());
     while world.now() < began + 3 * SECOND {
-        world.history.tokens.forget_issued();
-        world.write(light, vec![Upsert(2, 1)], Mode::Local);
         world.run(20 * MILLI)?;
         if late_dies && world.answers(late) && world.now() > began + 300 * MILLI {
             world.crash(late);

@@ -6,7 +6,7 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use crate::control::Decree;
-use crate::engine::Engine;
+use crate::engine::{Action, Engine};
 use crate::ids::{Micros, OriginId, SECOND, TxnId};
 use crate::txn::{FRAGMENT_BYTES, Txn};
 
@@ -26,6 +26,8 @@ pub struct Spreading {
     awaited: Option<TxnId>,
     /// The number of the latest seal that this node left to others to publish.
     left: u64,
+    /// A long transaction that a decree lies behind, while a neighbour lacks it.
+    before_decree: Option<TxnId>,
 }
 
 /// Since when a chore has had a reason to wait.
@@ -59,6 +61,26 @@ impl Engine {
             *lacked.entry(id.origin).or_default() += bytes;
         }
         lacked.into_iter().filter(|(_, bytes)| *bytes >= MUCH_BYTES).map(|it| it.0).collect()
+    }
+
+    /// A write after pruning depends on the latest decree. Its publisher may have had no way round a long
+    /// transaction of its own, or have forgotten that in a restart. Then nobody prunes until that has spread.
+    pub(in crate::engine) fn put_off_pruning(&mut self, now: Micros, decree: TxnId) {
+        let member = |id: &TxnId| self.durable.origins().get(&id.origin).map(|it| it.member);
+        let is_before =
+            |id: &TxnId| member(id) == member(&decree) && self.anti_entropy.is_lacked(now, *id);
+        let Spreading { recent, before_decree, .. } = &mut self.spreading;
+        if before_decree.is_none() {
+            *before_decree = recent.iter().map(|it| it.1).rfind(is_before);
+            before_decree.inspect(|_| self.out.act(Action::MayPrune(false)));
+        }
+    }
+
+    pub(in crate::engine) fn review_pruning(&mut self, now: Micros) {
+        let has_spread = |id: &mut TxnId| !self.anti_entropy.is_lacked(now, *id);
+        if self.spreading.before_decree.take_if(has_spread).is_some() {
+            self.out.act(Action::MayPrune(true));
+        }
     }
 
     /// Whether to leave the next seal to another voter.

@@ -21,6 +21,8 @@ const PERIOD: Micros = 250 * MILLI;
 const NEWS_DELAY: Micros = 5 * MILLI;
 /// A node waits for twice as long as it took itself, within these bounds.
 const PATIENCE: (Micros, Micros) = (SECOND, 3 * SECOND);
+/// By then it has heard of the other nodes, unless they are down.
+const ROLL_CALL: Micros = 500 * MILLI;
 /// It passes news on for this long after it has stopped waiting.
 const LINGER: Micros = SECOND;
 /// One that has not come in this time has met trouble, and nobody waits for it.
@@ -33,6 +35,8 @@ pub struct Together(BTreeMap<TxnId, Watched>);
 struct Watched {
     /// Whether each node has prepared it.
     sample: BTreeMap<OriginId, bool>,
+    /// How many the sample has if all are up.
+    expected: usize,
     began: Micros,
     is_prepared: bool,
     is_kept_back: bool,
@@ -55,8 +59,10 @@ impl Watched {
         }
     }
 
-    fn are_most_prepared(&self) -> bool {
-        self.sample.values().filter(|is_prepared| !**is_prepared).count() <= self.sample.len() / 10
+    fn are_most_prepared(&self, now: Micros) -> bool {
+        (self.sample.len() >= self.expected || now >= self.began + ROLL_CALL)
+            && self.sample.values().filter(|is_prepared| !**is_prepared).count()
+                <= self.sample.len() / 10
     }
 }
 
@@ -90,6 +96,7 @@ impl Engine {
             let (sample, until) = ([(self.origin, false)].into(), now + LONGEST);
             let watched = Watched {
                 sample,
+                expected: self.durable.members().skip(1).take(SAMPLE).count(),
                 began: now,
                 is_prepared: false,
                 is_kept_back: true,
@@ -120,8 +127,7 @@ impl Engine {
                     self.out.send(neighbour, Message::Preparing { id, sample: sample.clone() });
                 }
             }
-            let is_due =
-                is_shown || watched.are_most_prepared() || !self.inbox.has_live_writes(now);
+            let is_due = is_shown || watched.are_most_prepared(now);
             if watched.is_kept_back && (watched.is_prepared && is_due || now >= watched.until) {
                 (watched.is_kept_back, watched.until) = (false, now + LINGER);
                 self.keep_back();

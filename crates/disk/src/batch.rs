@@ -295,6 +295,7 @@ impl<'a> Batch<'a> {
         if !work.may_pass() && self.shared.queue.lock().aside.is_some() {
             return Ok(Done::Later(work));
         }
+        terms.fence.iter().for_each(|it| self.shared.queue.lock().fences.raise(it));
         let key = terms.key.as_ref();
         let earlier = key.map(|key| key.earlier_reply(work.statements(), db, fleet_state));
         if let Some(earlier) = earlier.transpose()?.flatten() {

@@ -38,7 +38,7 @@ struct Wait {
 }
 
 #[derive(Default)]
-struct State {
+pub struct State {
     /// `None` until its migration is made.
     wait: Mutex<Option<Wait>>,
     /// Once it may have been offered to the voters: the number of the schema that it changes.
@@ -60,6 +60,12 @@ pub struct Fences {
 }
 
 impl Fences {
+    pub(crate) fn raise(&mut self, state: &Arc<State>) {
+        if !self.up.iter().any(|it| Arc::ptr_eq(it, state)) {
+            self.up.push(state.clone());
+        }
+    }
+
     /// Those that still hold writes on the schema of this number.
     fn open(&self, schema_number: u64) -> impl Iterator<Item = &Arc<State>> {
         self.up.iter().filter(move |state| !state.is_passed_by(schema_number))
@@ -104,14 +110,14 @@ pub struct Fence {
 }
 
 impl Fence {
-    /// It blocks until every write that has begun is committed.
+    /// It blocks until every write that has begun is committed. Small ones pass a slow one until then.
     pub(crate) fn raise(shared: &Arc<Shared>) -> Result<Self, ApiError> {
         let state = Arc::<State>::default();
-        shared.queue.lock().fences.up.push(state.clone());
+        let terms = Terms { fence: Some(state.clone()), ..Terms::default() };
         let fence = Self { shared: shared.clone(), state };
-        // An empty write does not pass a slow one, so its answer comes after that.
+        // An empty write does not pass a slow one, so its turn comes after that.
         let empty = Work::Client(Arc::new(Request::Statements(Vec::new().into())), Duration::MAX);
-        let answer = shared.submit(empty, Terms::default())?.blocking_recv();
+        let answer = shared.submit(empty, terms)?.blocking_recv();
         answer.map_err(|_| shared.queue.lock().refusal())?.map(|_| fence)
     }
 

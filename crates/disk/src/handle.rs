@@ -137,6 +137,13 @@ impl Disk {
         migration::draft(&self.shared, change, &Request::Script(script), run_time)
     }
 
+    /// Resolves when the slow write that runs now, if any, is over.
+    pub async fn after_slow_write(&self) {
+        if self.shared.queue.lock().aside.is_some() {
+            drop(self.write(Vec::new(), None).await);
+        }
+    }
+
     /// Holds this node's writes for a migration that has no rows. This blocks.
     pub fn fence(&self) -> Result<Fence, ApiError> {
         Fence::raise(&self.shared).inspect(Fence::note_drafted)
@@ -177,8 +184,8 @@ impl Disk {
         let as_work = if aside::is_too_large(&request) { Work::Slow } else { Work::Client };
         let work = as_work(request.clone(), run_time);
         let (is_blind, source) = (blind::is_blind(&request), self.shared.source_of(&request));
-        let queued =
-            key.and_then(|key| self.shared.submit(work, Terms { key, after, is_blind, source }));
+        let terms = key.map(|key| Terms { key, after, is_blind, source, fence: None });
+        let queued = terms.and_then(|terms| self.shared.submit(work, terms));
         async move {
             let (answer, _request) = (queued?, request);
             let lost = "the writer failed during this write, which may or may not take effect";

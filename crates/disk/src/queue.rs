@@ -78,6 +78,8 @@ pub struct Terms {
     /// Its outcome says nothing about other writes.
     pub is_blind: bool,
     pub source: meshrow_history::Source,
+    /// It goes up when the write's turn comes.
+    pub fence: Option<Arc<crate::fence::State>>,
 }
 
 /// A client's transaction.

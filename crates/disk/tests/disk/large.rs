@@ -250,6 +250,24 @@ fn own_large_writes_lose_no_update_to_their_passers_and_leave_what_a_peer_gets()
 }
 
 #[test]
+fn small_writes_pass_a_fence_that_waits_for_a_slow_write() {
+    let dir = tempdir().unwrap();
+    let host = Host::found(dir.path(), Options::default());
+    let endless =
+        "WITH RECURSIVE s(i) AS (SELECT 1 UNION ALL SELECT i FROM s) SELECT max(i) FROM s";
+    let slow = host.disk.write(slowly(endless), None);
+    host.write("INSERT INTO t (k) VALUES (-1)").unwrap();
+    std::thread::scope(|scope| {
+        let fence = scope.spawn(|| host.disk.fence().unwrap());
+        for key in 0..50 {
+            host.write(&format!("INSERT INTO t (k) VALUES ({key})")).unwrap();
+        }
+        assert!(!fence.is_finished());
+        drop(slow);
+    });
+}
+
+#[test]
 fn a_large_write_keeps_its_fork_while_its_node_publishes_decrees_and_builds_indexes() {
     let dir = tempdir().unwrap();
     let (host, _) = filled(dir.path());

@@ -153,6 +153,7 @@ impl Node {
                 return Ok(WriteReply { notes, ..self.run_script(script, options, cancel).await? });
             }
             // A vote cannot be cancelled, and writes wait for it. So the voters must be ready for one.
+            order.deadline += cancel.unless(self.await_slow_write(options)).await??;
             let causes = self.causes(&change, follows_all).await?;
             cancel.unless(self.await_voters(&causes, order.deadline)).await??;
             if self.schema_number() != base {
@@ -231,6 +232,13 @@ impl Node {
                 ));
             }
         }
+    }
+
+    /// Gives how long that took.
+    async fn await_slow_write(&self, options: &WriteOptions) -> Result<Duration, ApiError> {
+        let (began, most) = (Instant::now(), options.timeout.unwrap_or(Duration::MAX));
+        timeout(most, self.0.disk.after_slow_write()).await.map_err(|_| timed_out())?;
+        Ok(began.elapsed())
     }
 
     /// Raises a fence, and finds what the script does after the change.

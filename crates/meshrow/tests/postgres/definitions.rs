@@ -166,9 +166,14 @@ fn the_checks_of_generated_values_do_not_count_as_returned_rows() {
     let cluster = Cluster::empty(1, &[]);
     let mut client = cluster.raw("n0");
     let table = "CREATE TABLE q (k bigint PRIMARY KEY, n bigint GENERATED ALWAYS AS (k) STORED)";
-    client.simple(&format!("SET statement_timeout = '10min'; {table}")).unwrap();
-    let fill = "INSERT INTO q SELECT a * 1000 + b FROM generate_series(1, 1400) a, generate_series(1, 1000) b";
-    assert_eq!(client.simple(fill).unwrap().tag, "INSERT 0 1400000");
+    client.simple(table).unwrap();
+    // The statements of one transaction share the limit of 64 MiB, and the first leaves under one.
+    let pad = "x".repeat(1 << 20);
+    let first = format!("INSERT INTO q SELECT -a FROM generate_series(1, 63) a RETURNING '{pad}'");
+    let both = format!("{first}; INSERT INTO q SELECT generate_series(1, 40000)");
+    let refusal = client.simple(&format!("{both} RETURNING NULL")).map(drop).unwrap_err();
+    assert!(refusal.message.contains("returned rows are over the limit"), "{refusal:?}");
+    assert_eq!(client.simple(&both).unwrap().tag, "INSERT 0 40000");
 }
 
 /// Columns whose `NOT NULL` follows what could be an operand.

@@ -87,6 +87,10 @@ pub struct Setup {
     pub seconds: u64,
     #[arg(long, default_value_t = 1)]
     pub seed: u64,
+    /// Row changes a second from a second before the fault, so that it comes at a peak
+    #[arg(long)]
+    #[serde(default)]
+    pub peak: Option<u32>,
     /// The percentage of packets between regions that are lost
     #[arg(long, default_value_t = 0.0)]
     #[serde(default)]
@@ -333,6 +337,10 @@ impl Script {
             let during = trouble..trouble + Duration::from_secs(10);
             config.bursts.push(Burst { during, rows_per_sec: f64::from(rate) * 10.0 });
         }
+        config.bursts.extend(self.setup.peak.map(|peak| Burst {
+            during: trouble - Duration::from_secs(1)..Duration::from_micros(self.measured().end),
+            rows_per_sec: peak.into(),
+        }));
         config.extra_bulk_edits.extend((scenario == Scenario::Bulk).then_some(trouble));
         let write = |write: workload::Write| Write {
             due: FIRST_WRITE + write.due.as_micros() as Micros,

@@ -12,6 +12,7 @@ fn setup(scenario: Scenario) -> Setup {
         rows: 40_000,
         seconds: 12,
         seed: 1,
+        peak: None,
         loss: 0.0,
         local_loss: 0.0,
         waits: 0,

@@ -19,7 +19,7 @@ const COLOURS: [RGBColor; 5] = [
 type Points = Vec<(f64, f64)>;
 type Line = (String, Points);
 
-/// Writes three plots into `dir`. Each design has a name and its reports.
+/// Writes four plots into `dir`. Each design has a name and its reports.
 pub fn draw(designs: &[(String, Vec<Report>)], dir: &Path) -> Result<()> {
     let lines = |points: &dyn Fn(&[Report]) -> Points| -> Vec<Line> {
         designs.iter().map(|(name, reports)| (name.clone(), points(reports))).collect()
@@ -32,6 +32,10 @@ pub fn draw(designs: &[(String, Vec<Report>)], dir: &Path) -> Result<()> {
     let bytes = lines(&|reports| by_size(reports, |report| Some(report.bytes_per_row)));
     let labels = ["Bytes that a node receives for each row change (simulated)", "nodes", "bytes"];
     chart(&dir.join("bytes-by-size.svg"), labels, &bytes, &[])?;
+
+    let cpu = lines(&|reports| by_size(reports, |it| Some(it.network_micros_per_row_by_node[1])));
+    let labels = ["The busiest relay's CPU for each row change (simulated)", "nodes", "µs"];
+    chart(&dir.join("cpu-by-size.svg"), labels, &cpu, &[])?;
 
     let failure = lines(&|reports| {
         let frozen = reports.iter().find(|report| report.setup.scenario == Scenario::Freeze);

@@ -18,7 +18,6 @@ use crate::large::Link;
 use crate::large::own::{Own, Undated};
 use crate::replica::Replica;
 use crate::shared::Shared;
-use crate::snapshot::load::give_way;
 use crate::view;
 
 /// How long a client's statements may hold the writer without changing rows.
@@ -79,7 +78,6 @@ impl Aside {
         replica.db.heed(aside.state.passing.clone());
         let state = aside.state.clone();
         let run = move || {
-            give_way();
             let local = state.run(&shared, &request, run_time, own);
             drop(request);
             THREADS.fetch_sub(1, Relaxed);

@@ -215,6 +215,16 @@ impl Checksums {
         self.frames.get(frame)
     }
 
+    /// A frame's page once it is committed, and zero before.
+    pub fn page_in(&self, frame: u32) -> u32 {
+        self.page_in.get(frame)
+    }
+
+    /// Whether the file itself has this frame's version of its page.
+    pub fn is_in_file(&self, page: u32, frame: u32) -> bool {
+        self.pages.at(page).in_file.get() == self.frames.get(frame)
+    }
+
     /// The number of the last commit that was not empty.
     pub fn last_change(&self) -> u32 {
         self.commits.lock().last_change

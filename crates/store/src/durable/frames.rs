@@ -230,13 +230,13 @@ unsafe impl Base for Frames {
                 checksums.on_frame_header(frame, page, 0)?;
                 pages.push(page);
                 terms.push(term);
-                notes.push(Note { hash, changed: lent.and_then(|old| Mask::between(old, bytes)) });
+                notes.push(Note::of(bytes, hash, lent.and_then(|old| Mask::between(old, bytes))));
                 out.put(wal.offset(frame), &wal.frame_header(sum, page, 0, term))?;
             } else {
                 let (at, before) = ((frame - *start) as usize, self.wal.bytes(place, bytes.len())?);
                 let changed =
                     notes[at].changed.and_then(|it| Some(it | Mask::between(before?, bytes)?));
-                (terms[at], notes[at]) = (term, Note { hash, changed });
+                (terms[at], notes[at]) = (term, Note::of(bytes, hash, changed));
                 *stale_from = Some(stale_from.map_or(frame, |it| it.min(frame)));
             }
             checksums.on_checked_frame(frame, from_hash(hash));

@@ -72,6 +72,11 @@ impl Gaps {
         self.is_open()
     }
 
+    /// The log is left to grow for now, which is no reason for a gap.
+    pub fn put_off(&mut self) {
+        self.next_at = (self.seen + FIRST_GAP_BYTES).min(self.drain.limit());
+    }
+
     pub fn give_up(&mut self) {
         let (later, limit) = (self.seen + self.seen / 4, self.drain.limit());
         (self.tries, self.next_at) = (0, if self.seen < limit { later.min(limit) } else { later });

@@ -80,7 +80,7 @@ impl JournalWriter {
     /// Journals all that has been committed.
     pub fn record(&self) -> Result<()> {
         let (mut recorder, commit) = (self.recorder.lock(), self.main.checksums().last_shown());
-        recorder.record(committed_frames(&self.conn)?)?;
+        recorder.record_between_checkpoints(committed_frames(&self.conn)?)?;
         self.journalled.store(commit, Ordering::Release);
         Ok(())
     }

@@ -60,7 +60,7 @@ use self::growth::Growth;
 pub(crate) use self::hold::commit_nothing;
 pub(crate) use self::journal::if_there;
 use self::journal_writer::{JournalWriter, Outcome};
-pub(crate) use self::notes::Notes;
+pub(crate) use self::notes::{Notes, Upcoming};
 pub use self::orphans::disconnect_orphans;
 pub(crate) use self::patch::Mask;
 pub(crate) use self::publication::Pages;
@@ -364,6 +364,7 @@ impl Checkpointer {
             self.running = false;
             let (copied, tail) = (copied?, MAX_TAIL_FRAMES.min(TAIL_FRAMES * self.passes));
             if !self.is_due_to_start_over() {
+                self.gaps.put_off();
                 self.start_at = frames + START_FRAMES;
                 (self.passes, self.last_copied) = (0, None);
                 return Ok(());

@@ -8,25 +8,35 @@ use std::collections::VecDeque;
 
 use super::patch::Mask;
 
-/// About 6 MB of notes.
+/// About 7 MB of notes.
 const MOST_NOTES: usize = 100_000;
 /// How many pages early a checkpoint asks for the memory of each.
-const PAGES_AHEAD: usize = 2;
+const PAGES_AHEAD: usize = 4;
 
 #[derive(Clone, Copy)]
 pub(super) struct Note {
     pub hash: u64,
     /// At least the words in which the frame differs from its page's last commit, if they are known.
     pub changed: Option<Mask>,
+    /// The [`Mask::hash`] of those.
+    pub words_hash: u64,
+}
+
+impl Note {
+    pub fn of(page: &[u8], hash: u64, changed: Option<Mask>) -> Self {
+        Self { hash, changed, words_hash: changed.map_or(0, |it| it.hash(page)) }
+    }
 }
 
 /// A page that the next checkpoint should copy.
-#[derive(Clone)]
+#[derive(Clone, Copy)]
 pub(crate) struct Upcoming {
     pub page: u32,
     pub frame: u32,
     /// Outside these words, that frame and the page's earlier ones are all just as the file has them.
     pub changed: Option<Mask>,
+    /// Those words have just been found to be as the writer left them.
+    pub is_checked: bool,
 }
 
 /// Of one generation of the write-ahead log.
@@ -54,6 +64,6 @@ impl Notes {
     /// What is known of the page that a checkpoint has reached, and of one that it soon will.
     pub fn reach(&mut self, page: u32) -> [Option<Upcoming>; 2] {
         let passed = std::iter::from_fn(|| self.upcoming.pop_if(|it| it.page <= page)).last();
-        [passed.filter(|it| it.page == page), self.upcoming.iter().nth_back(PAGES_AHEAD).cloned()]
+        [passed.filter(|it| it.page == page), self.upcoming.iter().nth_back(PAGES_AHEAD).copied()]
     }
 }

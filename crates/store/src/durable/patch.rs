@@ -47,6 +47,14 @@ impl Mask {
         })
     }
 
+    /// A hash of these words of a page. It differs whenever just one of them does.
+    pub fn hash(self, page: &[u8]) -> u64 {
+        let mix = |hash: u64, word: &[u8; WORD]| {
+            (hash ^ u64::from_ne_bytes(*word)).wrapping_mul(0x9e37_79b9_7f4a_7c15).rotate_left(29)
+        };
+        self.runs().fold(1, |hash, run| page[run].as_chunks().0.iter().fold(hash, mix))
+    }
+
     /// Like [`diff`], for these words.
     pub fn patch(self, new: &[u8], out: &mut Vec<u8>) {
         put_runs(self.0.into_iter(), new, out);

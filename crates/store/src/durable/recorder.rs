@@ -47,6 +47,8 @@ pub(crate) struct Recorder {
     /// The fewest pages that the database has had since this generation began. Patches may build on
     /// the file's version of these, and of no others.
     fewest_pages: u32,
+    /// A checkpoint may be under way, and may yet give the file an older frame.
+    may_be_copying: bool,
     flush: Option<Flush>,
     /// Of the journals that it will remove.
     flushing_bytes: u64,
@@ -86,6 +88,7 @@ impl Recorder {
             unsynced,
             frames: HashMap::default(),
             fewest_pages: pages,
+            may_be_copying: true,
             flush: None,
             flushing_bytes: 0,
             journal_began: Instant::now(),
@@ -101,6 +104,14 @@ impl Recorder {
     pub fn record(&mut self, end: u32) -> Result<()> {
         self.failure.clone().map_or(Ok(()), Err)?;
         self.write_record(end, false).inspect_err(|error| self.failure = Some(error.clone()))
+    }
+
+    /// The same, while no checkpoint runs.
+    pub(super) fn record_between_checkpoints(&mut self, end: u32) -> Result<()> {
+        self.may_be_copying = false;
+        let recorded = self.record(end);
+        self.may_be_copying = true;
+        recorded
     }
 
     /// Leaves the file as any SQLite would, with no journals.
@@ -203,15 +214,18 @@ impl Recorder {
             let mask = old.and_then(|_| {
                 versions.iter().try_fold(Mask::default(), |all, it| Some(all | it.note?.changed?))
             });
+            let is_copied =
+                |frame| !self.may_be_copying && self.main.checksums().is_in_file(page, frame);
+            let earlier = earlier.filter(|it| !is_copied(it.0));
             let changed = earlier.map_or(mask, |(_, earlier)| Some(earlier? | mask?));
             self.frames.insert(page, (last, changed));
-            upcoming.push(Upcoming { page, frame: last, changed });
+            upcoming.push(Upcoming { page, frame: last, changed, is_checked: earlier.is_none() });
             pages.push(History { old, versions, mask });
         }
+        self.journal.start_record(self.mark);
+        add_patches(&mut self.journal, &pages, &mut upcoming)?;
         upcoming.reverse();
         self.main.checksums().notes.lock().upcoming = upcoming;
-        self.journal.start_record(self.mark);
-        add_patches(&mut self.journal, &pages)?;
         Ok(self.journal.finish_record()?)
     }
 
@@ -278,11 +292,18 @@ impl History<'_> {
     }
 }
 
-fn add_patches(journal: &mut Journal, pages: &[History<'_>]) -> io::Result<()> {
+/// It also checks the changed words of each page that has only one new version, while they are at hand.
+fn add_patches(
+    journal: &mut Journal,
+    pages: &[History<'_>],
+    upcoming: &mut [Upcoming],
+) -> io::Result<()> {
     let mut older = Vec::new();
     for (at, History { old, versions, mask }) in pages.iter().enumerate() {
         pages.get(at + 4).inspect(|it| it.prefetch());
         let Some((last, between)) = versions.split_last() else { continue };
+        let is_sound = |(mask, note): (Mask, &Note)| mask.hash(last.bytes) == note.words_hash;
+        upcoming[at].is_checked &= between.is_empty() && mask.zip(last.note).is_some_and(is_sound);
         if let Some((mask, note)) = mask.zip(last.note) {
             journal.add_runs(last.page, note.hash, |out| mask.patch(last.bytes, out))?;
             continue;

@@ -9,8 +9,7 @@ use rusqlite::ffi::{
 
 use super::{OVERREAD, State, flush, state, writer};
 use crate::cache::IS_WIDE;
-use crate::checksums::checksum;
-use crate::durable::{FRAME_HEADER, Mask, WAL_HEADER, second_names};
+use crate::durable::{FRAME_HEADER, WAL_HEADER};
 use crate::mapped::prefetch;
 use crate::seal;
 
@@ -83,6 +82,14 @@ pub(super) unsafe extern "C" fn read(
         }
         let (state, is_page) = (&*state(file), len >= 512 && len.count_ones() == 1);
         let (start, count) = (at as usize, len as usize);
+        if state.is_wal
+            && let Some(size) = state.main.checksums().page_size().filter(|size| *size == count)
+            && let Some((frame, FRAME_HEADER)) = frame_at(start, size)
+            && super::state(state.twin).in_checkpoint
+            && super::state(state.twin).begin_copying(&state.mapped, frame, size)
+        {
+            return SQLITE_OK;
+        }
         let mapped = || is_page.then(|| state.mapped.bytes(start, count).ok()?).flatten();
         let code = match state.checked(start, count).map(|bytes| bytes.or_else(mapped)) {
             Err(code) => return code,
@@ -127,62 +134,6 @@ pub(super) unsafe extern "C" fn fetch(
         *out = bytes.map_or(ptr::null_mut(), |bytes| bytes.as_ptr().cast_mut().cast());
     }
     SQLITE_OK
-}
-
-/// Only checkpoints write to a live file.
-pub(super) unsafe extern "C" fn write_page(
-    file: *mut sqlite3_file,
-    bytes: *const c_void,
-    len: c_int,
-    at: i64,
-) -> c_int {
-    // SAFETY: SQLite gives `len` readable bytes, and lets no read use the page that a checkpoint writes.
-    unsafe {
-        let state = state(file);
-        if std::mem::take(&mut state.is_before_first_write)
-            && second_names::set_needs_wal(&state.main, true).is_err()
-        {
-            return SQLITE_IOERR_WRITE;
-        }
-        let checksums = state.main.checksums();
-        let _writing = checksums.writing.lock();
-        let page = slice::from_raw_parts(bytes.cast(), len as usize);
-        let (number, copied) = ((at / i64::from(len)) as u32 + 1, checksum(page));
-        let [this, next] = checksums.notes.lock().reach(number);
-        if let Some(next) = next.filter(|_| !state.twin.is_null()) {
-            // A later page arrives from memory while this one is written.
-            let bytes = FRAME_HEADER + page.len();
-            checksums.prefetch(next.page);
-            checksums.prefetch_frame(next.frame);
-            for run in next.changed.into_iter().flat_map(Mask::runs) {
-                state.main.prefetch((next.page as usize - 1) * page.len() + run.start, run.len());
-            }
-            super::state(state.twin)
-                .mapped
-                .prefetch(WAL_HEADER + next.frame as usize * bytes, bytes);
-        }
-        let changed =
-            this.filter(|it| checksums.of_frame(it.frame) == copied).and_then(|it| it.changed);
-        let guarded = (at == 0).then(|| second_names::guarded_copy(&state.main, page)).flatten();
-        let span = changed.map_or(0..page.len(), Mask::span);
-        let code = if span.is_empty() || state.main.guard().leaves_out(at as u64) {
-            SQLITE_OK
-        } else if let Some((changed, to)) = changed.zip(state.main.place(at as usize, page.len())) {
-            // Only a page that is not all zeros has such a note, so the file has no hole here.
-            for run in changed.runs() {
-                to.add(run.start).copy_from_nonoverlapping(page[run.clone()].as_ptr(), run.len());
-            }
-            SQLITE_OK
-        } else {
-            let (from, part) = (at + span.start as i64, &guarded.as_deref().unwrap_or(page)[span]);
-            real!(state, xWrite(file, part.as_ptr().cast(), part.len() as c_int, from))
-        };
-        let size = checksums.page_size().or(checksums.staged_page_size());
-        if code == SQLITE_OK && size == Some(len as usize) {
-            checksums.on_checkpoint(number, copied);
-        }
-        code
-    }
 }
 
 pub(super) unsafe extern "C" fn write_frames(

@@ -15,6 +15,7 @@ macro_rules! real {
     };
 }
 
+mod backfill;
 mod checked;
 mod pending;
 mod read_locks;
@@ -34,7 +35,7 @@ use rusqlite::{Connection, OpenFlags};
 use self::pending::Pending;
 pub(crate) use self::read_locks::ReadLocks;
 use crate::Result;
-use crate::durable::second_names;
+use crate::durable::{Upcoming, second_names};
 use crate::mapped::Mapped;
 
 const NAME: &CStr = c"meshrow";
@@ -101,6 +102,8 @@ struct State {
     in_checkpoint: bool,
     /// Whether that checkpoint has yet to write a page.
     is_before_first_write: bool,
+    /// What is known of the frame that it has read, and is about to write.
+    copying: Option<Upcoming>,
     /// The last commit that was shown when the connection's open read began.
     began: Option<u32>,
     /// The commit of the first page that the connection last read.
@@ -180,7 +183,7 @@ unsafe extern "C" fn open(
             twin = ffi::sqlite3_database_file_object(name);
             state(twin).twin = file;
         } else {
-            methods.xWrite = Some(checked::write_page);
+            methods.xWrite = Some(backfill::write_page);
             methods.xFetch = Some(checked::fetch);
             methods.xUnfetch = Some(unfetch);
             methods.xFileControl = Some(control);
@@ -201,6 +204,7 @@ unsafe extern "C" fn open(
             first_page: Vec::new(),
             in_checkpoint: false,
             is_before_first_write: false,
+            copying: None,
             began: None,
             first_page_read: 0,
             has_borrowed: [false; 2],
@@ -257,6 +261,7 @@ unsafe extern "C" fn control(file: *mut sqlite3_file, op: c_int, argument: *mut 
         if matches!(op, ffi::SQLITE_FCNTL_CKPT_START | ffi::SQLITE_FCNTL_CKPT_DONE) {
             state(file).in_checkpoint = op == ffi::SQLITE_FCNTL_CKPT_START;
             state(file).is_before_first_write = state(file).in_checkpoint;
+            state(file).copying = None;
         }
         real!(state(file), xFileControl(file, op, argument))
     }

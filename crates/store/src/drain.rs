@@ -179,6 +179,10 @@ impl Drain {
         self.changed.notify_all();
     }
 
+    pub fn has_leases(&self) -> bool {
+        !self.state.lock().leases.is_empty()
+    }
+
     pub fn is_closed(&self) -> bool {
         self.state.lock().closed_until.is_some()
     }

@@ -98,7 +98,7 @@ const CUT_STEP_BYTES: u64 = 16 << 20;
 const START_OVER_TIMES: u32 = 100;
 /// ...or after this time, or at this length.
 const START_OVER_WITHIN: Duration = Duration::from_secs(4);
-const START_OVER_BYTES: u64 = KEPT_WAL_BYTES / 4 * 3;
+const START_OVER_BYTES: u64 = KEPT_WAL_BYTES / 2;
 /// How long to wait for a pass at a time, and how often.
 const AWAIT_PASS: (Duration, u32) = (Duration::from_millis(50), 60);
 const REPORT_AFTER: Duration = Duration::from_secs(60);
@@ -398,6 +398,8 @@ impl Checkpointer {
         is_long
             || self.least_passes > 0
             || self.held_since.is_some()
+            // Long reads may need several tries, and the log grows meanwhile.
+            || self.gaps.drain.has_leases()
             || Instant::now() >= self.start_over_at
     }
 

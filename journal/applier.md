@@ -50,7 +50,7 @@ copied twice more. Three later changes were not timed by themselves: reusing the
 | Not loading the WAL's next frame ahead | 9.1 → 9.4 |
 | Keeping 16 MB of changed pages, not 192 KB | 9.1 → 9.6 |
 
-Checkpoints through a writable map were rejected on reasoning: each page would fault after each writeback, and a full disk would end the process.
+Checkpoints through a writable map were rejected on reasoning: each page would fault after each writeback, and a full disk would end the process. [They were later measured, and built](burst.md).
 
 [Whole nodes](../docs/performance.md#six-nodes) gain about a fifth flat out, and nothing in calm. There a node of four took 47 µs a row: 23 on the writer, for 775 wake-ups a second,
 and 21 on the engine, for 1,700. The log's sync was 16% of the writer and its mark under 2%, so the marks, the tail and the copies of the fleet state were left alone.
@@ -59,4 +59,4 @@ Disk writes rose from 2.5 to 2.8 KB a row in runs of 5 s, and we have not found 
 ## A disk of 3,000 operations a second
 
 We found no way beyond [those tried before](writer.md) to keep the kernel from writing the file back all at once. So the unit sets `vm.dirty_expire_centisecs`,
-and status names it when commits keep stalling. Neither has been run on a capped disk.
+and status names it when commits keep stalling. Neither had been run on a capped disk. [A later try](capped-disk.md) got further.

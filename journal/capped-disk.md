@@ -3,8 +3,8 @@
 ## The problem
 
 Linux writes all of a file's dirty pages once the file has been dirty for 30 s. At 6,000 rows a second that is 30,000 operations, or ten seconds of such a disk.
-[Earlier tries](writer.md#the-capped-disk-still-missed-by-default) found no call that postpones or paces this. They ran on disks whose cap was refilled ten times a second,
-where nothing but staying under the cap can help.
+[Earlier tries](writer.md#the-capped-disk-still-missed-by-default) found no call that postpones or paces this. They ran on disks whose cap seemed to be refilled ten times a second,
+where only staying under the cap can help. One of them was the read that is described here.
 
 This time the disk was ext4 on a loop device, over a FUSE file that serves one request at a time at an even rate. The kernel's pass was imitated with
 `sync_file_range` on every file each 30 s, since the machine's setting was not ours to change.
@@ -29,3 +29,19 @@ We had expected `O_DIRECT`, which the throttle lets pass, and a real-time I/O pr
 
 Our first such disk was `qemu-storage-daemon`'s FUSE export. With several requests in flight it stored blocks in the wrong places, which looked like a bug of ours for ten minutes.
 Compare a file with its source, past the cache, before you trust a rig.
+
+## A data directory
+
+`drive` took 6,000 rows a second on 4M rows, and 100 writes of its own, for 56 s. Each ran once, on a busy machine.
+
+| | Acknowledged p50, ms | p99 | Longest |
+|---|---|---|---|
+| No reads | 1.3 | 94 | 228 |
+| Another program reads every 20 ms | 3.4 | 37 | 78 |
+
+So an evenly capped disk never stalled for seconds, and the target of 25 ms is still missed. **The node's own thread has not been timed on a quiet machine.** Its one run, by
+[`experiments/writer/capped`](../experiments/writer/README.md), came while the host took over half of the cores, and the disk's server starved too: p99 was 964 ms with it, and without it the node refused writes as overloaded.
+
+The throttle must be on for this to work, and aims at 75 ms on a disk that calls itself rotational, as some virtual ones do. So the unit keeps its setting, which also halves the writes.
+
+What is left: the throttle takes a few tenths of a second to close, and the log's zeros and the page journal are appends, which wait for ext4's journal.

@@ -43,9 +43,16 @@ A seeded test compares its results, effects, old values and errors with SQLite's
 
 One-row writes on the PostgreSQL port were not worked on. `crates/pg/bench/writes.sh` gave 0.41, 0.74 and 0.43 times PostgreSQL's rate with 1, 16 and 128 clients, once, on a busy machine.
 
+## More forms
+
+Almost every statement of the PostgreSQL port went through SQL, since arithmetic and casts are translated into calls, and conditions get parentheses. Those functions are our own and pure, so the plan now calls
+the same Rust code as SQLite does. It also takes named parameters, `OR REPLACE`, `OR IGNORE`, and tests of other columns, which a compare-and-set needs. It decides a test only between two integers,
+or between two texts that are no numbers in a table with no collation.
+
+The seeded test has these forms, and passed on 500 further seeds. [The figures](commit-cost.md#changes) are with those of other changes.
+
+An independent comparison of the two paths then found a fault that both shared. An integer column keeps the real `-0.0`, so a key of `0` has two spellings, and a write that respelt it told peers nothing.
+
 ## What is left
 
-On a busy machine the writer now has 44% of an origin, the client threads 36%, the engine 12% and checkpoints 5%. The writer's top entries are finding, copying and checking pages.
-The client threads' cost is spread over HTTP, JSON, allocation and the kernel.
-
-Statements that call a function still go through SQL. Those of the PostgreSQL port often do, since arithmetic and casts are translated into calls. So do all statements while a slow write runs.
+SQLite's own functions, `RETURNING` and the statements of an open transaction still go through SQL. So do all statements while a slow write runs.

@@ -27,18 +27,18 @@ A calm commit makes seven system calls on the writer, and the engine about three
 
 ## Changes
 
-No change but the first could be timed by itself, since the host took up to three quarters of our CPU. The others give shares of a profile, before and after.
+No change could be timed by itself, since the host took up to three quarters of our CPU. These are shares of a profile, before and after.
 
 | Change | By itself |
 |---|---|
-| [Statements by key](by-key.md#more-forms) call PostgreSQL's functions | Most of the gain on the PostgreSQL port, below. The other changes there are small |
+| [Statements by key](by-key.md#more-forms) call PostgreSQL's functions | Probably most of the gain on the PostgreSQL port, below |
 | Rows are read into an arena, and recorded from borrowed values into reused effects | Recording fell from 10% of the writer to 7%. An own row cost 2.2 times a peer's on the writer, and had cost 2.5 |
 | A read by key remembers its way down the tree for the write | The second search fell from 5.2% of the writer to 2.6% |
 | JSON values are borrowed, and UTF-8 is checked once | Parsing fell from 20% of the client threads to 16% |
 | Transactions take [the shortcut](quick-reads.md) past hyper | With the last, the client threads fell from 1.7 times a peer's writer to 1.2 |
 | Small commits share an entry of the tail | One page fewer of about six in a one-row commit. Not timed |
 
-Three runs each, in turns, on a quiet 32-core EPYC: c88c60dd against the same with these changes. Four nodes hold 1M rows, and one takes all the writes.
+Three runs each, in turns, on a quiet 32-core EPYC: c88c60dd against the same with these changes and the first of those for [quick reads](quick-reads.md). Four nodes hold 1M rows, and one takes all the writes.
 
 | | Before | After | Target |
 |---|---|---|---|
@@ -76,7 +76,7 @@ A token is still made once for each commit that has a client, and the fleet stat
 
 | Option | Why not |
 |---|---|
-| **Gather a quick stream of writes into a commit every 2 ms** (`experiments/client-writes/gather.patch`) | Promising, and unproven. In the only quiet minute, in memory, an own row took 36 and 43 µs with it and 50 without. The writer woke 600 to 700 times a second and not 2,100. The median acknowledgement rose from 0.5 ms to 1.6 and 1.9, and the median excess was 3.1 and 3.8 against 3.3. In eight other pairs the machine or its disk was so slow that batches were long anyway, and nothing differed. Unlike [the waiting batch](origin.md#gathering-writers-and-the-cache), it leaves alone clients that wait for each reply, but only a model has shown that |
+| **Gather a quick stream of writes into a commit every 2 ms** (`experiments/client-writes/gather.patch`) | Promising, and unproven. In the only quiet minute, in memory, an own row took 36 and 43 µs with it and 50 without. The writer woke 600 to 700 times a second and not 2,100. The median acknowledgement rose from 0.5 ms to 1.6 and 1.9, and the median excess was 3.1 and 3.8 against 3.3. In ten other pairs the machine or its disk was so slow that batches were long anyway, and nothing differed. Unlike [the waiting batch](origin.md#gathering-writers-and-the-cache), it leaves alone clients that wait for each reply, but only a model has shown that, and the tests of whole nodes have not all run on it |
 | Run statements on other cores, and validate them at the commit | It adds CPU, which is what a node of two cores lacks in a burst |
 | Fetch the pages of queued transactions ahead | By the profile it could hide a tenth of the writer, and working keys out twice would cost over half of that |
 | A second, quicker parser of JSON that gives up on objects | About 2% of a row, and slower for those who send objects |

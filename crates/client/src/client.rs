@@ -321,11 +321,12 @@ impl Client {
         self.call(self.http.post(url), SLOW).await
     }
 
-    /// Retires a member whose disk is gone for good, even if a strict write may have gone with it.
-    /// Unlike force, this needs a majority of the voters, and is refused while the member runs.
-    pub async fn retire_lost(&self, member: &str) -> Result<Retired, Error> {
-        let url = self.url(&["members", member, "retire"], &[flag("disk_lost", true)]);
-        self.call(self.http.post(url), SLOW).await
+    /// Retires a member and any `others` whose disks are gone for good, even if a strict write may have
+    /// gone with them. Unlike force, this needs a majority of the voters, and is refused while one runs.
+    pub async fn retire_lost(&self, member: &str, others: &[String]) -> Result<Retired, Error> {
+        let gone = (!others.is_empty()).then(|| others.join(","));
+        let settings = [flag("disk_lost", true), ("gone", gone)];
+        self.call(self.http.post(self.url(&["members", member, "retire"], &settings)), SLOW).await
     }
 
     /// Has this node hand its writes and its seat to the others, and leave the fleet for good.

@@ -151,6 +151,11 @@ pub enum Decree {
     Suspend(Vec<MemberId>),
     /// Ends that. Since format 4.
     Resume(Vec<MemberId>),
+    /// Like `Retire` for each of these, whose disks are lost. Since format 4.
+    Lost {
+        members: Vec<MemberId>,
+        heir: MemberId,
+    },
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -263,6 +268,7 @@ impl Decree {
     pub fn retirees(&self) -> Vec<MemberId> {
         match self {
             Self::Leave(batch) => batch.iter().map(|it| it.member).collect(),
+            Self::Lost { members, .. } => members.clone(),
             _ => self.retirement().into_iter().map(|(member, _)| member).collect(),
         }
     }

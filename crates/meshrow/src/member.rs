@@ -1,15 +1,12 @@
 //! `meshrow member`
 
+use meshrow_client::Value;
 use meshrow_client::api::words::ago;
 use meshrow_client::api::{Evicted, Member, Retired};
-use meshrow_client::{Client, Value};
 
 use crate::output::{Format, Printer, print_json};
 use crate::target::Target;
 use crate::terminal::say;
-
-/// Their decrees pass one after another, and all must do so within a request's time.
-const LOST_AT_ONCE: usize = 10;
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -35,7 +32,7 @@ enum Verb {
         #[arg(required = true, value_name = "MEMBER")]
         members: Vec<String>,
         /// These members' disks are gone for good, so give up any strict write that only they held.
-        /// It needs a majority of the voters, and retires all that are not running
+        /// It needs a majority of the voters, and retires them together
         #[arg(long, conflicts_with = "force")]
         disk_lost: bool,
         /// Go ahead even if it is running, or most voters are gone for good. That may lose writes, and
@@ -85,7 +82,11 @@ pub fn run(args: Args) -> anyhow::Result<()> {
             ))?)
         }
         Verb::Retire { members, disk_lost: true, .. } => {
-            retire_lost(&client, &members, args.json).await
+            let retired = client.retire_lost(&members[0], &members[1..]).await?;
+            if args.json || members.len() == 1 {
+                return report_retired(&retired, args.json);
+            }
+            Ok(say(format!("retired {}", members.join(", ")))?)
         }
         Verb::Retire { members, force, .. } => {
             // A retirement may admit a waiting node under one of the later names.
@@ -118,26 +119,6 @@ pub fn run(args: Args) -> anyhow::Result<()> {
             if args.json { print_json(&issued) } else { Ok(say(issued.ticket)?) }
         }
     })
-}
-
-/// One that is refused holds up none of the others.
-async fn retire_lost(client: &Client, members: &[String], json: bool) -> anyhow::Result<()> {
-    let mut refusals = Vec::new();
-    for some in members.chunks(LOST_AT_ONCE) {
-        let ask = |who: &String| {
-            let (client, who) = (client.clone(), who.clone());
-            tokio::spawn(async move { client.retire_lost(&who).await })
-        };
-        for (who, reply) in some.iter().zip(Vec::from_iter(some.iter().map(ask))) {
-            match reply.await? {
-                Ok(retired) => report_retired(&retired, json)?,
-                Err(error) => refusals.push((who, error)),
-            }
-        }
-    }
-    let names = Vec::from_iter(refusals.iter().map(|(who, _)| who.as_str())).join(", ");
-    let first = refusals.into_iter().next().map(|(_, error)| anyhow::Error::from(error));
-    first.map_or(Ok(()), |error| Err(error.context(format!("cannot retire {names}"))))
 }
 
 fn report_retired(retired: &Retired, json: bool) -> anyhow::Result<()> {

@@ -82,7 +82,9 @@ fn note(before: &FleetState, decree: u64, what: &Decree) {
             batch.iter().for_each(|it| admitted(it.candidate.member, &it.candidate.member_info));
         }
         Decree::Move(batch) => batch.iter().for_each(|it| admitted(it.member, &it.member_info)),
-        Decree::Retire { member, .. } => of_member(member, "retired a member"),
+        Decree::Retire { .. } | Decree::Lost { .. } => {
+            what.retirees().iter().for_each(|it| of_member(it, "retired a member"));
+        }
         Decree::Evict { member, .. } => of_member(member, "evicted a member"),
         Decree::Leave(batch) => batch.iter().for_each(|it| of_member(&it.member, "a member left")),
         Decree::Suspend(silent) => silent.iter().for_each(|it| of_member(it, "suspended a member")),

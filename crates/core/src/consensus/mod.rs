@@ -200,6 +200,7 @@ impl Consensus {
                     Decree::Voters(_)
                     | Decree::Retire { .. }
                     | Decree::Evict { .. }
+                    | Decree::Lost { .. }
                     | Decree::Move(_),
                 ) => true,
                 Some(Decree::Admit(batch)) => batch.iter().any(|it| !it.replaces.is_empty()),

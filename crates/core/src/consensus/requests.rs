@@ -161,7 +161,7 @@ impl Consensus {
                 Refusal::NoMajority { silent: which(None), recovering: which(Some(false)) }
             } else if blocked {
                 Refusal::Blocked
-            } else if lacks_successors && decree.retirement().is_some() {
+            } else if lacks_successors && !decree.retirees().is_empty() {
                 Refusal::TooFewLeft
             } else {
                 Refusal::Busy

@@ -140,7 +140,7 @@ pub enum Event {
     /// it might strand a strict write. Calling for the member takes up to 8 s before `timeout` begins.
     Retire {
         request: u64,
-        member: MemberId,
+        decree: Decree,
         /// An operator's word that its disk is gone for good, and with it any such write.
         is_disk_lost: bool,
         timeout: Micros,

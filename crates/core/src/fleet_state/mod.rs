@@ -494,10 +494,12 @@ impl FleetState {
             }
             Decree::Migration(migration) => self.migrate(number, migration, stamp),
             Decree::Voters(seated) => decreed.note_unseated(seated),
-            Decree::Retire { member, .. } | Decree::Evict { member, .. } => {
+            Decree::Retire { .. } | Decree::Evict { .. } | Decree::Lost { .. } => {
                 decreed.epoch = number;
-                decreed.retired.entry(*member).or_insert(number);
-                if matches!(decree, Decree::Evict { .. }) {
+                for member in decree.retirees() {
+                    decreed.retired.entry(member).or_insert(number);
+                }
+                if let Decree::Evict { member, .. } = decree {
                     self.evict(*member);
                 }
             }
@@ -537,6 +539,11 @@ impl FleetState {
                 member != heir && self.member(*member).is_some() && self.member(*heir).is_some()
             }
             Decree::Seal(seal) => self.seal_at(seal.point).as_ref() == Some(seal),
+            Decree::Lost { members, heir } => {
+                let may_go =
+                    |&member: &MemberId| self.allows(&Decree::Retire { member, heir: *heir });
+                self.has_format_4() && members.iter().all(may_go)
+            }
             Decree::Leave(batch) => batch.iter().all(|it| self.may_leave(it)),
             Decree::Stay { after } => self.has_format_4() && !self.is_called_off(*after),
             Decree::Suspend(silent) => self.allows_suspension(silent),

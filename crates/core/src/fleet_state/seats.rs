@@ -46,14 +46,17 @@ impl FleetState {
         let mut voters = self.voters().to_vec();
         match decree {
             Decree::Voters(seated) => voters.clone_from(seated),
-            // The heir may have been replaced since it was named, and its disk be gone.
-            Decree::Retire { member, heir } | Decree::Evict { member, heir }
-                if self.decreed.replaced.contains_key(heir) && voters != [*member] =>
-            {
-                voters.retain(|voter| voter != member);
-            }
-            Decree::Retire { member, heir } | Decree::Evict { member, heir } => {
-                hand_seat(&mut voters, *member, *heir)
+            Decree::Retire { heir, .. }
+            | Decree::Evict { heir, .. }
+            | Decree::Lost { heir, .. } => {
+                for member in decree.retirees() {
+                    // The heir may have been replaced since it was named, and its disk be gone.
+                    if self.decreed.replaced.contains_key(heir) && voters != [member] {
+                        voters.retain(|voter| *voter != member);
+                    } else {
+                        hand_seat(&mut voters, member, *heir);
+                    }
+                }
             }
             Decree::Admit(batch) => {
                 for admission in batch {

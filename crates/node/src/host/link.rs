@@ -131,12 +131,12 @@ impl Link {
     /// Retires a member, unless that might strand a strict write that is on a disk which still exists.
     pub async fn retire(
         &self,
-        member: MemberId,
+        decree: Decree,
         is_disk_lost: bool,
         timeout: Duration,
     ) -> Result<u64, Refusal> {
         let event =
-            move |request, timeout| Event::Retire { request, member, is_disk_lost, timeout };
+            move |request, timeout| Event::Retire { request, decree, is_disk_lost, timeout };
         self.decide(timeout, event).await
     }
 

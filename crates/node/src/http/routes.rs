@@ -261,7 +261,9 @@ async fn retire(
     let params = Params::of(&uri, REMOVAL)?;
     let gone = Vec::from_iter(params.list("gone"));
     let (word, how) = word_of(&params, &gone)?;
-    record::asked(&caller, &format!("retirement{how}"), Some(&who));
+    let others = gone.iter().filter(|_| matches!(word, Word::DiskLost(_)));
+    let subject = Vec::from_iter([&*who].into_iter().chain(others.copied())).join(",");
+    record::asked(&caller, &format!("retirement{how}"), Some(&subject));
     Ok(json(&app.node.retire(&who, word).await?))
 }
 
@@ -287,7 +289,7 @@ fn word_of<'a>(params: &Params, gone: &'a [&str]) -> Result<(Word<'a>, &'static 
             Err(ApiError::new(Code::BadRequest, "give `force` or `disk_lost`, not both"))
         }
         (Some(true), _) => Ok((Word::Force(gone), " by force")),
-        (_, Some(true)) => Ok((Word::DiskLost, " of a lost disk")),
+        (_, Some(true)) => Ok((Word::DiskLost(gone), " of a lost disk")),
         _ => Ok((Word::None, "")),
     }
 }

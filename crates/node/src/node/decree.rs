@@ -6,6 +6,7 @@ use std::time::{Duration, Instant};
 use meshrow_api::{ApiError, Code, Retired};
 use meshrow_core::consensus::{FORCE_TIMEOUT, Refusal};
 use meshrow_core::control::Decree;
+use meshrow_core::engine::MAX_CALLED;
 use meshrow_core::fleet_state::{FleetState, Member};
 use meshrow_core::ids::{Address, MemberId};
 
@@ -21,8 +22,9 @@ const SILENCE_TIME: Duration = Duration::from_secs(6);
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Word<'a> {
     None,
-    /// Its disk is gone for good, with any strict write that only lost disks held.
-    DiskLost,
+    /// Its disk is gone for good, with any strict write that only lost disks held. So are those
+    /// of the members with these names or ids, which a retirement takes with it.
+    DiskLost(&'a [&'a str]),
     /// It is to go even if that loses writes. If no majority answers, this node first becomes the only
     /// voter. For that, every other silent member must have its name or id in this list.
     Force(&'a [&'a str]),
@@ -44,7 +46,14 @@ impl Node {
             .0
             .disk
             .with_fleet_state(|fleet_state| find_member(fleet_state, who, word != Word::None))?;
-        if id == me {
+        let mut members = BTreeMap::from([(id, name.clone())]);
+        if let Word::DiskLost(others) = word {
+            for other in others {
+                members
+                    .extend([self.0.disk.with_fleet_state(|it| find_member(it, other, true))?]);
+            }
+        }
+        if members.contains_key(&me) {
             let message = "a node cannot retire itself: use `meshrow member leave`, or stop it and ask another node";
             return Err(ApiError::new(Code::Conflict, message));
         }
@@ -55,8 +64,10 @@ impl Node {
             let address = self.other_side().await.get(&id).copied().or(home);
             address.into_iter().for_each(|address| self.0.engine.overrule(id, address));
         } else {
-            self.await_silence(id, &name).await?;
-            self.retire_with_care(id, &name, word == Word::DiskLost).await?;
+            for (id, name) in &members {
+                self.await_silence(*id, name).await?;
+            }
+            self.retire_with_care(&members, me, word != Word::None).await?;
         }
         let token = self.0.disk.with_fleet_state(FleetState::decree_stamp).to_string();
         Ok(Retired { id: id.to_string(), name, token })
@@ -175,35 +186,61 @@ impl Node {
         self.decided(self.0.engine.propose(decree, DECREE_TIME).await).map(drop)
     }
 
+    /// Retires silent members in as few decrees as it can, since each takes three round trips and has
+    /// every member report. Only lost disks come several at a time.
     async fn retire_with_care(
         &self,
-        member: MemberId,
-        name: &str,
+        members: &BTreeMap<MemberId, String>,
+        heir: MemberId,
         is_disk_lost: bool,
     ) -> Result<(), ApiError> {
-        // Lost disks come in dozens, and each roll call takes seconds, so those are held side by side.
-        let _turn = match is_disk_lost {
-            true => None,
-            false => Some(self.turn_to_propose(Instant::now() + DECREE_TIME).await?),
+        let _turn = self.turn_to_propose(Instant::now() + DECREE_TIME).await?;
+        // The first voter of a pair can retire the second alone, but only by a decree of its own.
+        let is_batched =
+            self.0.disk.with_fleet_state(|it| it.has_format_4() && it.voters().len() > 2);
+        let (all, size) = (Vec::from_iter(members), if is_batched { MAX_CALLED } else { 1 });
+        for (done, some) in (0..).step_by(size).zip(all.chunks(size)) {
+            let some = some.iter().map(|(id, name)| (**id, name.as_str())).collect();
+            self.retire_at_once(some, heir, is_disk_lost).await.map_err(|mut refusal| {
+                if done > 0 {
+                    let names =
+                        Vec::from_iter(all[..done].iter().map(|it| it.1.as_str())).join(", ");
+                    refusal.error = format!("retired {names}; for the rest, {}", refusal.error);
+                }
+                refusal
+            })?;
+        }
+        Ok(())
+    }
+
+    async fn retire_at_once(
+        &self,
+        members: BTreeMap<MemberId, &str>,
+        heir: MemberId,
+        is_disk_lost: bool,
+    ) -> Result<(), ApiError> {
+        let decree = match &Vec::from_iter(members.keys().copied())[..] {
+            &[member] => Decree::Retire { member, heir },
+            several => Decree::Lost { members: several.into(), heir },
         };
-        let outcome = self.0.engine.retire(member, is_disk_lost, DECREE_TIME).await;
-        if let Err(Refusal::Running(_)) = outcome {
-            return Err(still_running(name));
-        }
-        // It is also stale if another decree has retired that member, or this one.
-        let is_risky =
-            self.0.disk.with_fleet_state(|it| !it.is_retired(member) && !it.can_spare(member));
-        if outcome != Err(Refusal::Stale) || !is_risky {
-            return self.decided(outcome).map(drop);
-        }
-        if self.0.disk.with_fleet_state(|it| it.is_in_transit(member)) {
-            let message = format!(
-                "nothing changed: the disk of {name} is in the middle of a move. If it has been lost since, \
-                 first retire the member that it was to become"
-            );
-            return Err(ApiError::new(Code::Conflict, message));
-        }
-        if is_disk_lost { self.decided(outcome).map(drop) } else { Err(may_hold_last_copy(name)) }
+        let outcome = self.0.engine.retire(decree, is_disk_lost, DECREE_TIME).await;
+        let find = |is_it: fn(&FleetState, MemberId) -> bool| {
+            let found = |held: &FleetState| {
+                members.iter().find(|(id, _)| !held.is_retired(**id) && is_it(held, **id))
+            };
+            self.0.disk.with_fleet_state(found).map(|(_, name)| *name)
+        };
+        let cause = match &outcome {
+            Err(Refusal::Running(member)) => Some(still_running(members[member])),
+            // It is also stale if another decree has retired one of them, or this member.
+            Err(Refusal::Stale) => find(FleetState::is_in_transit).map(in_transit).or_else(|| {
+                find(|held, id| !held.can_spare(id))
+                    .filter(|_| !is_disk_lost)
+                    .map(may_hold_last_copy)
+            }),
+            _ => None,
+        };
+        cause.map_or_else(|| self.decided(outcome).map(drop), Err)
     }
 
     /// Waits until this node holds every decree that has been agreed by now.
@@ -271,6 +308,14 @@ pub(super) fn may_hold_last_copy(name: &str) -> ApiError {
          or with one while a third booted. They may be the only holders of an acknowledged \
          strict write. Start {name} again from its directory. \
          If that is gone for good, use --disk-lost"
+    );
+    ApiError::new(Code::Conflict, message)
+}
+
+fn in_transit(name: &str) -> ApiError {
+    let message = format!(
+        "nothing changed: the disk of {name} is in the middle of a move. If it has been lost since, first \
+         retire the member that it was to become"
     );
     ApiError::new(Code::Conflict, message)
 }

@@ -79,8 +79,8 @@ impl Scenario {
         hosts.truncate(present.saturating_sub(majority(held.voters().len())));
         let members: Vec<_> = hosts.iter().map(|host| self.world.disk(*host).member).collect();
         hosts.iter().for_each(|host| self.replace(*host));
-        for member in members.into_iter().filter(|_| self.rng.bool()) {
-            self.world.retire_lost(self.anchor, member);
+        if self.rng.bool() {
+            self.world.retire_lost(self.anchor, &members);
         }
         Ok(!hosts.is_empty())
     }

@@ -322,6 +322,9 @@ impl World {
                 }
             }
         }
+        if let Decree::Lost { members, .. } = decree {
+            self.history.retired.extend(members);
+        }
         if let Decree::Leave(batch) = decree {
             self.note_leavers(batch);
         }
@@ -329,6 +332,7 @@ impl World {
         self.count(match decree {
             Decree::Evict { .. } => "decree: eviction",
             Decree::Leave(_) => "decree: members leave",
+            Decree::Lost { .. } => "decree: several disks are lost",
             Decree::Stay { .. } => "decree: notices called off",
             Decree::Suspend(_) => "decree: suspension",
             Decree::Resume(_) => "decree: resumption",

@@ -241,27 +241,34 @@ impl World {
 
     /// Asks as an operator does who gives no `--force`.
     pub fn retire_with_care(&mut self, host: Host, member: MemberId) -> Option<u64> {
-        self.retire_if_silent(host, member, false)
+        self.retire_if_silent(host, &[member], false)
     }
 
     /// Asks as one does who gives `--disk-lost`.
-    pub fn retire_lost(&mut self, host: Host, member: MemberId) -> Option<u64> {
-        self.retire_if_silent(host, member, true)
+    pub fn retire_lost(&mut self, host: Host, members: &[MemberId]) -> Option<u64> {
+        self.retire_if_silent(host, members, true)
     }
 
     fn retire_if_silent(
         &mut self,
         host: Host,
-        member: MemberId,
+        members: &[MemberId],
         is_disk_lost: bool,
     ) -> Option<u64> {
-        let heir = self.answers(host).then(|| self.disk(host).member).filter(|it| *it != member)?;
-        trace!(self, 1, host, "is asked to retire {member}, without force");
-        self.history.dismissed.insert(member);
-        let request = self.next_serial();
-        self.run_mut(host).proposals.insert(request, Decree::Retire { member, heir });
-        let timeout = self.settings.decree_timeout;
-        self.notify(host, Event::Retire { request, member, is_disk_lost, timeout });
+        let heir = self
+            .answers(host)
+            .then(|| self.disk(host).member)
+            .filter(|it| !members.contains(it))?;
+        trace!(self, 1, host, "is asked to retire {members:?}, without force");
+        let decree = match *members {
+            [] => return None,
+            [member] => Decree::Retire { member, heir },
+            _ => Decree::Lost { members: members.into(), heir },
+        };
+        self.history.dismissed.extend(members);
+        let (request, timeout) = (self.next_serial(), self.settings.decree_timeout);
+        self.run_mut(host).proposals.insert(request, decree.clone());
+        self.notify(host, Event::Retire { request, decree, is_disk_lost, timeout });
         Some(request)
     }
 

@@ -131,6 +131,27 @@ fn a_node_whose_peers_leave_while_it_stops_does_not_say_that_its_directory_can_g
 }
 
 #[test]
+fn one_decree_retires_all_whose_disks_are_lost_unless_one_of_them_runs() {
+    play(16, |world| {
+        let mut hosts = hosts_that_vote(world, true)[..3].to_vec();
+        let others = hosts_that_vote(world, false);
+        hosts.extend(&others[1..]);
+        let members: Vec<_> = hosts.iter().map(|host| world.disk(*host).member).collect();
+        let (last, asked) = (hosts.pop().unwrap(), others[0]);
+        hosts.iter().for_each(|host| drop(world.destroy(*host)));
+        world.network.cut([asked].into(), [last].into(), true);
+        let request = world.retire_lost(asked, &members);
+        assert_eq!(world.reply_to(request)?, Some(Err(Refusal::Running(members[hosts.len()]))));
+        world.destroy(last);
+        world.run(SECOND)?;
+        let request = world.retire_lost(asked, &members);
+        assert!(matches!(world.reply_to(request)?, Some(Ok(_))));
+        assert_eq!(world.history.retired.len(), members.len());
+        Ok(())
+    });
+}
+
+#[test]
 fn three_that_were_cut_off_together_keep_their_strict_write_however_long_they_are_silent() {
     play_with(9, &with_limit(), |world| {
         world.isolate(&[6, 7, 8]);

@@ -3,14 +3,13 @@
 use std::collections::BTreeMap;
 
 use crate::control::Decree;
+use crate::engine::MAX_CALLED;
 use crate::fleet_state::FleetState;
 use crate::ids::{MemberId, Micros, SECOND};
 
 /// A restart takes less. Members that fall silent within about this long of each other may share a
 /// strict write that no other has, so a longer wait would leave more of them to an operator.
 const SUSPEND_AFTER: Micros = 10 * SECOND;
-/// As many as one roll call asks for.
-const MAX_BATCH: usize = 64;
 
 #[derive(Debug)]
 pub struct Silence {
@@ -45,7 +44,7 @@ impl Silence {
 
     pub fn suspension(&self, now: Micros, held: &FleetState) -> Option<Decree> {
         let due = self.silent_for(now, SUSPEND_AFTER.min(self.limit? / 2));
-        let due: Vec<_> = due.filter(|id| !held.is_suspended(*id)).take(MAX_BATCH).collect();
+        let due: Vec<_> = due.filter(|id| !held.is_suspended(*id)).take(MAX_CALLED).collect();
         let is_due =
             !due.is_empty() && held.keeps_most_without(&Vec::from_iter(self.silent_for(now, 0)));
         Some(Decree::Suspend(due)).filter(|it| is_due && held.allows(it))

@@ -12,6 +12,7 @@ mod witnesses;
 use std::collections::{BTreeMap, BTreeSet};
 
 use self::liveness::Liveness;
+pub use self::roll_call::MAX_CALLED;
 use self::roll_call::RollCall;
 use crate::engine::{Action, Engine};
 use crate::fleet_state::Awaited;

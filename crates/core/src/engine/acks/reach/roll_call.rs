@@ -18,6 +18,8 @@ use crate::wire::reach::Subject;
 
 const ROUND: Micros = 250 * MILLI;
 const LIMIT: Micros = 8 * SECOND;
+/// The most members that one roll call can be for, since a witness passes its question to no more.
+pub const MAX_CALLED: usize = super::routing::GROUP;
 /// How many peers are asked besides the voters: of the member's region, and as many of this node's nearest.
 const PEERS: usize = 16;
 
@@ -78,7 +80,7 @@ impl Engine {
         &mut self,
         now: Micros,
         request: u64,
-        member: MemberId,
+        decree: Decree,
         is_disk_lost: bool,
         timeout: Micros,
     ) {
@@ -86,8 +88,8 @@ impl Engine {
         let is_at_rest: Condition =
             |held, decree| !decree.retirees().into_iter().any(|it| held.is_in_transit(it));
         let condition = if is_disk_lost { is_at_rest } else { strands_none };
-        let decree = Decree::Retire { member, heir: self.member };
-        self.propose_if_silent(now, request, (decree, vec![member]), condition, timeout);
+        let called = decree.retirees();
+        self.propose_if_silent(now, request, (decree, called), condition, timeout);
     }
 
     /// Proposes a decree once the `called` members have proved silent.
@@ -147,7 +149,11 @@ impl Engine {
             let called: Vec<_> = call.called.keys().copied().collect();
             call.asked.extend(self.durable.voters());
             call.asked.remove(&self.member);
-            call.asked.iter().for_each(|witness| self.ask_through(*witness, &subject, &called));
+            for witness in &call.asked {
+                // Each of the called is only asked for itself.
+                let others = if call.called.contains_key(witness) { &[][..] } else { &called };
+                self.ask_through(*witness, &subject, others);
+            }
             call.ask_at = now + ROUND;
             self.reach.roll_calls.insert(ticket, call);
         }

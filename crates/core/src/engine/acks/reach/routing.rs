@@ -12,7 +12,7 @@ use crate::ids::{Address, MemberId};
 use crate::wire;
 
 /// The most members that one gatherer asks.
-const GROUP: usize = 32;
+pub(super) const GROUP: usize = 32;
 /// So few members are asked without a gatherer.
 const FEW: usize = 3;
 

@@ -3,8 +3,9 @@
 pub mod mark;
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed, Ordering::SeqCst};
 
+use arc_swap::ArcSwapOption;
 use meshrow_api::{ApiError, Code};
 use meshrow_core::fleet_state::FleetState;
 use meshrow_core::token::Token;
@@ -21,6 +22,10 @@ pub struct Reading(u64);
 #[derive(Default)]
 pub struct Shown {
     latest: Mutex<Latest>,
+    /// That one's token, if it has been printed. It changes only under that lock, and reads take none.
+    token: ArcSwapOption<Arc<str>>,
+    /// Whether a read has asked for a token since the last commit.
+    is_wanted: AtomicBool,
     /// The mark of the member that is running, or ran last.
     pub mark: Mutex<MarkFile>,
     /// How often the fleet state has given way to one that lacked some of it.
@@ -32,8 +37,13 @@ struct Latest {
     fleet_state: FleetState,
     /// Recovery may show readers more than the fleet state has.
     is_recovering: bool,
-    /// The fleet state's token, once someone has asked for that.
-    token: Option<Arc<str>>,
+}
+
+impl Latest {
+    fn print(&self) -> Option<Arc<Arc<str>>> {
+        let has_token = !self.is_recovering && !self.fleet_state.is_empty();
+        has_token.then(|| Arc::new(Token::from(self.fleet_state.position()).to_string().into()))
+    }
 }
 
 impl Shown {
@@ -42,7 +52,8 @@ impl Shown {
         self.mark.lock().advance_by(fleet_state, txns);
         let latest = &mut *self.latest.lock();
         txns.iter().for_each(|txn| _ = latest.fleet_state.apply(txn));
-        latest.token = None;
+        // If a read printed it, all others would wait whenever that one lost its core.
+        self.token.store(self.is_wanted.swap(false, Relaxed).then(|| latest.print()).flatten());
     }
 
     pub fn set(&self, fleet_state: &FleetState) {
@@ -53,12 +64,15 @@ impl Shown {
             self.setbacks.fetch_add(1, SeqCst);
         }
         *latest = Latest { fleet_state: fleet_state.clone(), ..Latest::default() };
+        self.token.store(None);
         self.mark.lock().advance(fleet_state);
     }
 
     /// There are no tokens until the next [`set`](Self::set).
     pub fn begin_recovery(&self) {
-        self.latest.lock().is_recovering = true;
+        let latest = &mut *self.latest.lock();
+        latest.is_recovering = true;
+        self.token.store(None);
     }
 
     pub fn begin_reading(&self) -> Reading {
@@ -66,14 +80,21 @@ impl Shown {
     }
 
     pub fn token(&self, since: Reading) -> Result<Option<Arc<str>>, ApiError> {
-        let Latest { fleet_state, is_recovering, token } = &mut *self.latest.lock();
+        if !self.is_wanted.load(Relaxed) {
+            self.is_wanted.store(true, Relaxed);
+        }
+        let token = self.token.load_full().or_else(|| {
+            let latest = self.latest.lock();
+            let token = self.token.load_full().or_else(|| latest.print());
+            self.token.store(token.clone());
+            token
+        });
+        // After that, since a setback is counted before its token can be had.
         if since.0 != self.setbacks.load(SeqCst) {
             let message = "this node has started again from a peer's copy, so no token covers \
                            what was read before that: read again";
             return Err(ApiError::new(Code::NotReady, message));
         }
-        let print = || Token::from(fleet_state.position()).to_string().into();
-        Ok((!*is_recovering && !fleet_state.is_empty())
-            .then(|| token.get_or_insert_with(print).clone()))
+        Ok(token.as_deref().cloned())
     }
 }

@@ -332,6 +332,28 @@ impl Checksums {
         (1..=len).map(of).collect()
     }
 
+    /// The same for the commit with this number, at which the database had `len` pages and the log so
+    /// many `frames`. Any thread may call it, while a read keeps checkpoints from passing that commit.
+    pub fn of_commit(&self, commit: u32, len: u32, frames: u32) -> Box<[Checksum]> {
+        let size = self.page_size.load(Relaxed);
+        let of = |page| {
+            let Page { in_file, latest, changed_in, .. } = self.pages.at(page);
+            // In this order, since a commit sets them in the other.
+            let (latest, changed_in) = (latest.get(), changed_in.get());
+            match changed_in.wrapping_sub(commit).cast_signed() > 0 {
+                _ if is_lock_page(page, size) => 0,
+                true => in_file.get(),
+                false => latest,
+            }
+        };
+        let mut all: Box<[_]> = (1..=len).map(of).collect();
+        for frame in 0..frames {
+            let at = self.page_in.get(frame).wrapping_sub(1) as usize;
+            all.get_mut(at).into_iter().for_each(|it| *it = self.frames.get(frame));
+        }
+        all
+    }
+
     /// Like [`of_last_commit`](Self::of_last_commit), for a staged file of `len` pages.
     pub fn of_staged(&self, len: u32) -> Option<Box<[Checksum]>> {
         self.staged_page_size().map(|_| self.of_file(len))
@@ -525,5 +547,16 @@ mod tests {
         checksums.on_checkpoint(2, checksum(&[1; SIZE]));
         assert!(checksums.is_page_sound(2, Some(&[1; SIZE]), Some(11)));
         assert!(!checksums.is_page_sound(2, Some(&[1; SIZE]), Some(12)));
+    }
+
+    #[test]
+    fn a_commits_checksums_can_still_be_had_after_later_ones() {
+        for logged in [&[][..], &[1, 2]] {
+            let checksums = opened(logged);
+            let then = checksums.of_last_commit();
+            [3, 4].into_iter().for_each(|version| commit(&checksums, version));
+            assert_ne!(checksums.of_last_commit(), then);
+            assert_eq!(checksums.of_commit(10, 2, logged.len() as u32), then);
+        }
     }
 }

@@ -9,7 +9,7 @@ use meshrow_store::{Caller, ReadKind, Readers};
 use parking_lot::Mutex;
 use tokio::time::timeout;
 
-use super::{Node, unblock};
+use super::{Node, Urgency, unblock};
 
 /// The rate of row changes is taken over the time that this many samples span.
 const SAMPLES: usize = 4;
@@ -67,7 +67,7 @@ impl Node {
             figures.sizes.lock().as_ref().is_none_or(|it| it.at.elapsed() > it.took * SIZES_SERVE);
         if is_due && let Ok(turn) = figures.measuring.clone().try_lock_owned() {
             let node = self.clone();
-            let measuring = unblock(move || {
+            let measuring = self.unblock_as(Urgency::Bulk, move || {
                 let _turn = turn;
                 let sizes = measure(&readers)?;
                 Ok(node.0.figures.sizes.lock().replace(sizes))

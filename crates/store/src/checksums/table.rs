@@ -4,8 +4,11 @@ use std::sync::OnceLock;
 use std::sync::atomic::AtomicU32;
 use std::sync::atomic::Ordering::{Acquire, Release};
 
-/// The first part has this power of two of entries, and each further part is twice as long as the last.
+/// The first parts have this power of two of entries.
 const FIRST_BITS: u32 = 12;
+/// After this many parts, they become twice as long. So little of a large table is unused.
+const ALIKE: usize = 8;
+const PARTS: usize = 18 * ALIKE;
 
 #[derive(Default)]
 pub(super) struct Number(AtomicU32);
@@ -27,16 +30,26 @@ impl Number {
     }
 }
 
-#[derive(Default)]
 pub(super) struct Table<T = Number> {
-    parts: [OnceLock<Box<[T]>>; 21],
+    parts: [OnceLock<Box<[T]>>; PARTS],
     /// Stands for the entries that nobody has asked to change.
     blank: T,
 }
 
+impl<T: Default> Default for Table<T> {
+    fn default() -> Self {
+        Self { parts: [const { OnceLock::new() }; PARTS], blank: T::default() }
+    }
+}
+
 fn place(index: u32) -> (usize, usize) {
-    let at = index as usize + (1 << FIRST_BITS);
-    ((at.ilog2() - FIRST_BITS) as usize, at - (1 << at.ilog2()))
+    let at = index as usize + (ALIKE << FIRST_BITS);
+    let bits = at.ilog2() - ALIKE.ilog2();
+    ((bits - FIRST_BITS) as usize * ALIKE + (at >> bits) % ALIKE, at % (1 << bits))
+}
+
+fn len_of(part: usize) -> usize {
+    1 << FIRST_BITS << (part / ALIKE)
 }
 
 impl<T: Default> Table<T> {
@@ -49,7 +62,7 @@ impl<T: Default> Table<T> {
     /// An entry to change.
     pub fn make(&self, index: u32) -> &T {
         let (part, at) = place(index);
-        let blanks = || (0..1u64 << FIRST_BITS << part).map(|_| T::default()).collect();
+        let blanks = || (0..len_of(part)).map(|_| T::default()).collect();
         &self.parts[part].get_or_init(blanks)[at]
     }
 
@@ -68,5 +81,21 @@ impl Table {
 
     pub fn set(&self, index: u32, value: u32) {
         self.make(index).set(value);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_parts_follow_each_other_up_to_the_last_index() {
+        let mut start = 0;
+        for part in 0..place(u32::MAX).0 {
+            assert_eq!(place(start), (part, 0));
+            start += len_of(part) as u32;
+            assert_eq!(place(start - 1), (part, len_of(part) - 1));
+        }
+        assert!(place(u32::MAX).0 < PARTS);
     }
 }

@@ -36,7 +36,7 @@ pub struct PageSnapshot {
     /// For each page, its place in `aside` from 1, or 0 while the file itself has it.
     places: Box<[AtomicU32]>,
     /// For each page. A scratch file has none.
-    checksums: Box<[Checksum]>,
+    checksums: OnceLock<Box<[Checksum]>>,
     aside: File,
     /// The pages in `aside`.
     count: AtomicU32,
@@ -47,13 +47,12 @@ impl PageSnapshot {
     fn new(conn: &Connection, path: &Path, scratch: &Path) -> Result<Self> {
         let number = |pragma| conn.pragma_query_value(None, pragma, |row| row.get::<_, u32>(0));
         let main = Mapped::open(path)?;
-        let staged = main.checksums().of_staged(number("page_count")?);
         Ok(Self {
-            checksums: staged.unwrap_or_else(|| main.checksums().of_last_commit()),
+            checksums: OnceLock::new(),
             commit: main.checksums().last_shown(),
             main,
             page_size: number("page_size")? as usize,
-            places: (0..number("page_count")?).map(|_| AtomicU32::new(0)).collect(),
+            places: zeros(number("page_count")? as usize),
             aside: tempfile::tempfile_in(scratch)?,
             count: AtomicU32::new(0),
             spoiled: OnceLock::new(),
@@ -63,6 +62,9 @@ impl PageSnapshot {
     /// For a file that has no write-ahead log, and that nobody changes meanwhile.
     pub(crate) fn of_scratch(conn: &Connection, path: &Path, scratch: &Path) -> Result<Arc<Self>> {
         let still = Self::new(conn, path, scratch)?;
+        let checksums = still.main.checksums();
+        let staged = checksums.of_staged(still.places.len() as u32);
+        still.checksums.get_or_init(|| staged.unwrap_or_else(|| checksums.of_last_commit()));
         still.blank_free_pages()?;
         Ok(Arc::new(still))
     }
@@ -115,7 +117,8 @@ impl PageSnapshot {
         self.spoiled.get().map_or(Ok(()), |why| Err(io::Error::other(why.clone())))?;
         let first = (offset / self.page_size as u64) as u32 + 1;
         for (page, bytes) in (first..).zip(out.chunks_exact_mut(self.page_size)) {
-            let expected = self.checksums.get(page as usize - 1).filter(|it| **it != 0);
+            let expected = self.checksums.get().and_then(|all| all.get(page as usize - 1));
+            let expected = expected.filter(|it| **it != 0);
             if !self.is_free(page) && expected.is_some_and(|it| *it != checksum(bytes)) {
                 alarm::raise();
                 let message = format!("page {page} does not match its checksum");
@@ -178,6 +181,13 @@ impl PageSnapshot {
     }
 }
 
+/// It takes no time that grows with `len`, since the memory is not touched.
+#[allow(unsafe_code)]
+fn zeros(len: usize) -> Box<[AtomicU32]> {
+    // SAFETY: zero bytes are a valid number.
+    unsafe { Box::new_zeroed_slice(len).assume_init() }
+}
+
 /// Pages on their way aside.
 #[derive(Default)]
 struct Lot {
@@ -215,8 +225,11 @@ pub struct Exposure {
 }
 
 impl Exposure {
-    /// Copies those pages, which is better done off the writer's thread.
+    /// Copies those pages, and all pages' checksums, which is better done off the writer's thread.
     pub fn finish(self) -> Result<Arc<PageSnapshot>> {
+        let PageSnapshot { main, commit, checksums, .. } = &*self.still;
+        checksums
+            .get_or_init(|| main.checksums().of_commit(*commit, self.hold.pages, self.hold.frames));
         let mut lot = Lot { overrides: true, ..Lot::default() };
         let (mut seen, mut frames) = (foldhash::HashSet::default(), Vec::new());
         for frame in self.hold.latest()? {

@@ -187,7 +187,9 @@ impl Database {
     /// After a crash, lets other programs connect again. Call it once the file has all that it had.
     /// They check nothing that they read, so they also wait for [`note_checked`](Self::note_checked).
     pub fn admit_readers(&mut self) -> Result<()> {
-        self.checkpointer.as_mut().map_or(Ok(()), |it| it.fence.declare_fit(!it.is_unchecked))
+        let Some(live) = &mut self.checkpointer else { return Ok(()) };
+        live.is_recovered = true;
+        live.admit_if_fit()
     }
 
     /// Whether opening the file left some pages unread. This process checks each page that it uses.
@@ -199,7 +201,7 @@ impl Database {
     pub fn note_checked(&mut self) -> Result<()> {
         let Some(live) = &mut self.checkpointer else { return Ok(()) };
         live.is_unchecked = false;
-        if live.fence.is_fit() { live.fence.admit() } else { Ok(()) }
+        live.admit_if_fit()
     }
 
     /// Syncs the file, and leaves it as any SQLite would. Dropping it does the same, but cannot tell

@@ -44,7 +44,7 @@ pub(crate) struct Fence {
     pub(super) index: Option<Arc<File>>,
     path: PathBuf,
     dir: PathBuf,
-    is_fit: bool,
+    admits: bool,
 }
 
 impl Fence {
@@ -55,7 +55,7 @@ impl Fence {
             return Err(Error::Storage(format!("{} is open already", path.display())));
         }
         let dir = beside(path, "-journal");
-        let mut fence = Self { main, index: None, path: path.to_owned(), dir, is_fit: false };
+        let mut fence = Self { main, index: None, path: path.to_owned(), dir, admits: false };
         // The last connection to close would checkpoint, and delete the log and its index.
         wait_for(fence.main.file(), libc::F_RDLCK, SHARED)?;
         fence.remove_foreign_files()?;
@@ -149,26 +149,13 @@ impl Fence {
     /// Lets new connections in, for as long as this lives.
     pub fn admit(&mut self) -> Result<()> {
         wait_for(self.main.file(), libc::F_WRLCK, RESERVED)?;
-        self.is_fit = true;
+        self.admits = true;
         Ok(())
-    }
-
-    /// The file has all that it had, so a clean stop lowers the fence.
-    pub fn declare_fit(&mut self, admits: bool) -> Result<()> {
-        if admits {
-            return self.admit();
-        }
-        self.is_fit = true;
-        Ok(())
-    }
-
-    pub fn is_fit(&self) -> bool {
-        self.is_fit
     }
 
     /// Call it when the file is synced. The fence stays unless the file was fit to be read.
     pub fn lower(&self) -> io::Result<()> {
-        if !self.is_fit {
+        if !self.admits {
             return Ok(());
         }
         if_there(fs::remove_dir_all(&self.dir))?;

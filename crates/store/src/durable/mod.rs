@@ -121,6 +121,8 @@ pub(crate) struct Checkpointer {
     pub fence: Fence,
     /// Some pages have not been read since the file was opened.
     pub is_unchecked: bool,
+    /// The file has all that it had.
+    pub is_recovered: bool,
     main: Mapped,
     /// The one ordinary connection that commits.
     file: Arc<Mutex<Connection>>,
@@ -184,6 +186,7 @@ impl Checkpointer {
             stills,
             fence,
             is_unchecked,
+            is_recovered: false,
             main: Mapped::open(path)?,
             file: Arc::new(Mutex::new(writer)),
             journal_writer,
@@ -210,6 +213,11 @@ impl Checkpointer {
             copied,
             thread: Some(thread),
         })
+    }
+
+    /// Until then the fence also stays up through a close, which may be for damage that the check found.
+    pub fn admit_if_fit(&mut self) -> Result<()> {
+        if self.is_recovered && !self.is_unchecked { self.fence.admit() } else { Ok(()) }
     }
 
     /// What the writer's pager reads from, and commits to.

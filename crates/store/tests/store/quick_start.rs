@@ -83,22 +83,23 @@ fn a_damaged_page_that_was_left_unread_is_shown_to_nobody() {
     db.admit_readers().unwrap();
     assert!(db.is_unchecked() && stock_read(dir).is_err());
     assert!(matches!(verify(&mut db, dir), Err(Error::Damaged(_))));
+    db.close().unwrap();
+    assert!(stock_read(dir).is_err());
+    let db = open_quickly(dir).unwrap();
+    assert!(db.is_unchecked() && stock_read(dir).is_err());
     assert!(open_to_read(&path).unwrap().query_row(STILL, [], |_| Ok(())).is_err());
 }
 
 #[test]
-fn other_programs_are_let_in_once_the_rest_is_checked_or_the_node_has_stopped() {
-    for stops in [false, true] {
-        let dir = crashed();
-        let mut db = open_quickly(dir.path()).unwrap();
-        db.admit_readers().unwrap();
-        assert!(stock_read(dir.path()).is_err());
-        let _open = match stops {
-            true => db.close().map(|()| None).unwrap(),
-            false => db.note_checked().map(|()| Some(db)).unwrap(),
-        };
-        assert!(stock_read(dir.path()).unwrap().starts_with("sound"));
-    }
+fn other_programs_are_let_in_once_the_rest_is_checked() {
+    let dir = crashed();
+    let mut db = open_quickly(dir.path()).unwrap();
+    db.admit_readers().unwrap();
+    assert!(stock_read(dir.path()).is_err());
+    db.note_checked().unwrap();
+    assert!(stock_read(dir.path()).unwrap().starts_with("sound"));
+    db.close().unwrap();
+    assert!(stock_read(dir.path()).unwrap().starts_with("sound"));
 }
 
 #[test]

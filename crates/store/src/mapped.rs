@@ -37,6 +37,7 @@ struct Shared {
     len: AtomicUsize,
     /// Only then is the map writable.
     overwrites_in_place: bool,
+    is_wal: bool,
     sync_failed: AtomicBool,
     checksums: Checksums,
     locks: Locks,
@@ -77,6 +78,7 @@ impl Mapped {
             start: AtomicPtr::default(),
             len: AtomicUsize::new(0),
             overwrites_in_place: overwrites_in_place(path),
+            is_wal: path.as_os_str().as_encoded_bytes().ends_with(b"-wal"),
             sync_failed: AtomicBool::new(false),
             checksums: Checksums::default(),
             locks: Locks::default(),
@@ -178,6 +180,11 @@ impl Mapped {
                 true => options.map_raw(self.file())?,
                 false => options.map_raw_read_only(self.file())?,
             };
+            if !self.0.is_wal {
+                // The kernel would read up to megabytes around each page that its cache lacks. If the
+                // file is larger than memory, that pushes out the pages in use. Scans ask for theirs.
+                let _ = map.advise(memmap2::Advice::Random);
+            }
             self.0.start.store(map.as_ptr().cast_mut(), Ordering::Release);
             maps.push(map);
         }

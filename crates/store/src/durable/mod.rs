@@ -71,6 +71,7 @@ pub use self::repair::{PageScan, consolidate, repair, unseal};
 pub(crate) use self::repair::{Purpose, Repaired, lock_and_repair};
 pub use self::rescue::{Rescued, rescue};
 use self::second_names::Padding;
+pub(crate) use self::state::ask_for;
 pub(crate) use self::still::Stills;
 pub use self::still::{Exposure, PageSnapshot};
 pub(crate) use self::wal::{FRAME_HEADER, WAL_HEADER, beside};

@@ -135,7 +135,7 @@ impl State {
 /// large units, count a whole unit as dirty when one page changes, and so write it back too often.
 #[cfg(target_os = "linux")]
 #[allow(unsafe_code)]
-pub(super) fn ask_for(main: &Mapped, bytes: Range<usize>) {
+pub(crate) fn ask_for(main: &Mapped, bytes: Range<usize>) {
     use std::os::fd::AsRawFd;
 
     let (fd, advice) = (main.file().as_raw_fd(), libc::POSIX_FADV_WILLNEED);
@@ -148,4 +148,4 @@ pub(super) fn ask_for(main: &Mapped, bytes: Range<usize>) {
 }
 
 #[cfg(not(target_os = "linux"))]
-pub(super) fn ask_for(_: &Mapped, _: Range<usize>) {}
+pub(crate) fn ask_for(_: &Mapped, _: Range<usize>) {}

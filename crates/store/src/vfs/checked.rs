@@ -9,7 +9,7 @@ use rusqlite::ffi::{
 
 use super::{OVERREAD, State, flush, state, writer};
 use crate::cache::IS_WIDE;
-use crate::durable::{FRAME_HEADER, WAL_HEADER};
+use crate::durable::{FRAME_HEADER, WAL_HEADER, ask_for};
 use crate::mapped::prefetch;
 use crate::seal;
 
@@ -122,6 +122,9 @@ pub(super) unsafe extern "C" fn fetch(
     // SAFETY: SQLite only reads the page, and lets go of it before it closes the file. A null
     // pointer makes it call `read` instead, as it always does for the first page.
     unsafe {
+        if let Some(bytes) = state(file).read_ahead.after(at as usize) {
+            ask_for(&state(file).mapped, bytes);
+        }
         let (state, at, len) = (&*state(file), at as usize, len as usize);
         let bytes =
             state.mapped.bytes(at, len + OVERREAD).ok().flatten().filter(|_| !IS_WIDE.get());

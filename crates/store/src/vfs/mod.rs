@@ -18,6 +18,7 @@ macro_rules! real {
 mod backfill;
 mod checked;
 mod pending;
+mod read_ahead;
 mod read_locks;
 mod savepoints;
 
@@ -33,6 +34,7 @@ use rusqlite::ffi::{self, SQLITE_OK, sqlite3_file, sqlite3_io_methods, sqlite3_v
 use rusqlite::{Connection, OpenFlags};
 
 use self::pending::Pending;
+use self::read_ahead::ReadAhead;
 pub(crate) use self::read_locks::ReadLocks;
 use crate::Result;
 use crate::durable::{Upcoming, second_names};
@@ -97,6 +99,7 @@ struct State {
     /// The same connection's log, for a database, and the other way round. Null while it has none.
     twin: *mut sqlite3_file,
     pending: Pending,
+    read_ahead: ReadAhead,
     /// Where the first page is sealed.
     first_page: Vec<u8>,
     in_checkpoint: bool,
@@ -201,6 +204,7 @@ unsafe extern "C" fn open(
             is_wal,
             twin,
             pending: Pending::default(),
+            read_ahead: ReadAhead::default(),
             first_page: Vec::new(),
             in_checkpoint: false,
             is_before_first_write: false,

@@ -114,3 +114,25 @@ fn saved_checksums_that_are_wrong_or_missing_cost_only_a_whole_scan() {
         verify(&mut db, dir.path()).unwrap();
     }
 }
+
+#[test]
+fn lookups_in_a_cold_file_read_only_their_own_pages_from_the_disk() {
+    let [mut node] = fleet(T);
+    let keys = "WITH n(i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n LIMIT 40000)";
+    node.write(1, &[&format!("{keys} INSERT INTO t SELECT i, 0, zeroblob(300) FROM n")]);
+    let (path, Node { db, dir, .. }) = (node.path(), node);
+    db.close().unwrap();
+    let file = fs::File::open(&path).unwrap();
+    rustix::fs::fadvise(file, 0, None, rustix::fs::Advice::DontNeed).unwrap();
+    let read_bytes = || {
+        let counts = fs::read_to_string("/proc/thread-self/io").unwrap();
+        counts.lines().find_map(|it| it.strip_prefix("read_bytes: ")?.parse::<u64>().ok()).unwrap()
+    };
+    let (before, _db) = (read_bytes(), open_quickly(dir.path()).unwrap());
+    let conn = open_to_read(&path).unwrap();
+    for key in (1..40_000).step_by(1000) {
+        conn.query_row("SELECT b FROM t WHERE k = ?", [key], |_| Ok(())).unwrap();
+    }
+    let read = read_bytes() - before;
+    assert!(read < 4 << 20, "40 lookups read {read} bytes");
+}

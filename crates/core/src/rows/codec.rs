@@ -7,7 +7,9 @@
 use std::ops::Range;
 
 use super::stored::{put_stamp, take_stamp};
-use super::{Effect, Knew, Op, Value, put_varint, take_varint};
+use super::{
+    ColumnId, Effect, EffectRef, Knew, Op, TableId, Value, ValueRef, put_varint, take_varint,
+};
 
 const SAME_SHAPE: u64 = 0;
 // No shape starts with one of these. Each holds for all inserts and deletes up to the next.
@@ -119,19 +121,48 @@ impl EffectWriter {
     }
 }
 
+/// Encodes effects that have no key, and keeps none of their values.
+#[derive(Default)]
+pub struct KeylessWriter {
+    previous: Option<(TableId, Op)>,
+    columns: Vec<ColumnId>,
+    knew: Knew,
+}
+
+impl KeylessWriter {
+    pub fn write(&mut self, table: TableId, effect: EffectRef, out: &mut Vec<u8>) {
+        let (EffectRef { op, knew, cells }, columns) = (effect, effect.cells.iter().map(|it| it.0));
+        if op != Op::Update && knew != self.knew {
+            self.knew = knew;
+            put_knew(out, knew);
+        }
+        if self.previous == Some((table, op)) && columns.clone().eq(self.columns.iter().copied()) {
+            put_varint(out, SAME_SHAPE);
+        } else {
+            self.previous = Some((table, op));
+            self.columns.clear();
+            self.columns.extend(columns.clone());
+            put_shape_of(out, (table, op), 0, columns);
+        }
+        cells.iter().for_each(|(_, value)| put_value_ref(out, *value));
+    }
+}
+
 /// Decodes one transaction's effects, one at a time, reusing its buffers.
 pub struct EffectReader<'a> {
     input: &'a [u8],
     len: usize,
-    effect: Effect,
+    /// One for each op, since those of one op are much alike and so can reuse each other's memory.
+    effects: [Effect; 3],
+    op: Op,
     knew: Knew,
     started: bool,
 }
 
 impl<'a> EffectReader<'a> {
     pub fn new(input: &'a [u8]) -> Self {
-        let (effect, knew) = Default::default();
-        Self { input, len: input.len(), effect, knew, started: false }
+        let (effects, op, knew) = Default::default();
+        Self { input, len: input.len(), effects, op, knew, started: false }
     }
 
     /// Goes on with another transaction, in the same buffers.
@@ -152,18 +183,19 @@ impl<'a> EffectReader<'a> {
         }
         let start = self.len - self.input.len();
         self.advance().ok_or(DecodeError)?;
-        self.effect.knew = if self.effect.op == Op::Update { Knew::Own } else { self.knew };
-        Ok(Some((&mut self.effect, start..self.len - self.input.len())))
+        let effect = &mut self.effects[self.op as usize];
+        effect.knew = if self.op == Op::Update { Knew::Own } else { self.knew };
+        Ok(Some((effect, start..self.len - self.input.len())))
     }
 
     fn advance(&mut self) -> Option<()> {
         let head = take_varint(&mut self.input)?;
         let repeats = head == SAME_SHAPE && self.started;
         if !repeats {
-            take_shape(&mut self.input, head, &mut self.effect)?;
+            self.op = take_shape(&mut self.input, head, &mut self.effects)?;
         }
         self.started = true;
-        let Effect { key, cells, .. } = &mut self.effect;
+        let Effect { key, cells, .. } = &mut self.effects[self.op as usize];
         for value in key.iter_mut().chain(cells.iter_mut().map(|(_, value)| value)) {
             if repeats && self.input.first() == Some(&REPEAT) && may_repeat(value) {
                 self.input = &self.input[1..];
@@ -225,24 +257,37 @@ fn same_shape(a: &Effect, b: &Effect) -> bool {
 }
 
 fn put_shape(out: &mut Vec<u8>, effect: &Effect) {
-    let op = match effect.op {
+    let columns = effect.cells.iter().map(|cell| cell.0);
+    put_shape_of(out, (effect.table, effect.op), effect.key.len(), columns);
+}
+
+fn put_shape_of(
+    out: &mut Vec<u8>,
+    (table, op): (TableId, Op),
+    key_len: usize,
+    columns: impl ExactSizeIterator<Item = ColumnId>,
+) {
+    let op = match op {
         Op::Insert => 1,
         Op::Update => 2,
         Op::Delete => 3,
     };
-    put_varint(out, u64::from(effect.table) << 2 | op);
-    put_varint(out, effect.key.len() as u64);
-    put_varint(out, effect.cells.len() as u64);
-    effect.cells.iter().for_each(|(column, _)| put_varint(out, u64::from(*column)));
+    put_varint(out, u64::from(table) << 2 | op);
+    put_varint(out, key_len as u64);
+    put_varint(out, columns.len() as u64);
+    columns.for_each(|column| put_varint(out, u64::from(column)));
 }
 
-fn take_shape(input: &mut &[u8], head: u64, effect: &mut Effect) -> Option<()> {
-    effect.op = match head & 3 {
+/// Gives the shape to the effect for its op, and says which that is.
+fn take_shape(input: &mut &[u8], head: u64, effects: &mut [Effect; 3]) -> Option<Op> {
+    let op = match head & 3 {
         1 => Op::Insert,
         2 => Op::Update,
         3 => Op::Delete,
         _ => return None,
     };
+    let effect = &mut effects[op as usize];
+    effect.op = op;
     effect.table = (head >> 2).try_into().ok()?;
     let mut count = || take_varint(input).filter(|count| *count <= MAX_COLUMNS);
     effect.key.resize(count()? as usize, Value::Null);
@@ -250,7 +295,7 @@ fn take_shape(input: &mut &[u8], head: u64, effect: &mut Effect) -> Option<()> {
     for (column, _) in &mut effect.cells {
         *column = take_varint(input)?.try_into().ok()?;
     }
-    Some(())
+    Some(op)
 }
 
 fn zigzag(number: i64) -> u64 {
@@ -266,16 +311,21 @@ fn from_cents(cents: i64) -> f64 {
 }
 
 pub(super) fn put_value(out: &mut Vec<u8>, value: &Value) {
+    put_value_ref(out, value.as_ref());
+}
+
+#[inline]
+fn put_value_ref(out: &mut Vec<u8>, value: ValueRef) {
     match value {
-        Value::Null => out.push(NULL),
-        Value::Integer(number @ 0..112) => out.push(SMALL_INTEGER + *number as u8),
-        Value::Integer(number) => {
-            let bits = zigzag(*number);
+        ValueRef::Null => out.push(NULL),
+        ValueRef::Integer(number @ 0..112) => out.push(SMALL_INTEGER + number as u8),
+        ValueRef::Integer(number) => {
+            let bits = zigzag(number);
             let len = 8 - bits.leading_zeros() as usize / 8;
             out.push(INTEGER + len as u8 - 1);
             out.extend_from_slice(&bits.to_le_bytes()[..len]);
         }
-        Value::Real(number) => {
+        ValueRef::Real(number) => {
             let cents = (number * 100.0).round() as i64;
             if cents.unsigned_abs() < 1 << 48 && from_cents(cents).to_bits() == number.to_bits() {
                 out.push(CENTS);
@@ -285,8 +335,8 @@ pub(super) fn put_value(out: &mut Vec<u8>, value: &Value) {
                 out.extend_from_slice(&number.to_le_bytes());
             }
         }
-        Value::Text(text) => put_text(out, text),
-        Value::Blob(bytes) => put_bytes(out, BLOB, bytes),
+        ValueRef::Text(text) => put_text(out, text),
+        ValueRef::Blob(bytes) => put_bytes(out, BLOB, bytes),
     }
 }
 
@@ -340,8 +390,11 @@ pub(super) fn take_value(input: &mut &[u8], value: &mut Value) -> Option<()> {
             let mut text = refill(value, take_bytes(input)?);
             let digit = |nibble: u8| b"0123456789abcdef"[usize::from(nibble)];
             let packed = take_bytes(input)?;
-            text.reserve(2 * packed.len());
-            text.extend(packed.iter().flat_map(|byte| [digit(byte >> 4), digit(byte & 15)]));
+            let prefix = text.len();
+            text.resize(prefix + 2 * packed.len(), 0);
+            for (pair, byte) in text[prefix..].as_chunks_mut().0.iter_mut().zip(packed) {
+                *pair = [digit(byte >> 4), digit(byte & 15)];
+            }
             Value::Text(text)
         }
         tag @ INTEGER..SMALL_INTEGER => {

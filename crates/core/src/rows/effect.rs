@@ -1,6 +1,6 @@
 //! What one statement did to one row.
 
-use super::Value;
+use super::{Value, ValueRef};
 use crate::ids::{HlcTimestamp, Micros};
 
 /// A table's permanent id, which outlives renames and is never reused.
@@ -9,6 +9,7 @@ pub type TableId = u32;
 pub type ColumnId = u32;
 /// A column and the value assigned to it.
 pub type Cell = (ColumnId, Value);
+pub type CellRef<'a> = (ColumnId, ValueRef<'a>);
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
 pub enum Op {
@@ -47,6 +48,14 @@ pub struct Effect {
     pub cells: Vec<Cell>,
     /// It means nothing in an update.
     pub knew: Knew,
+}
+
+/// An effect that borrows its cells, and whose table and key are known already.
+#[derive(Clone, Copy, Debug)]
+pub struct EffectRef<'a> {
+    pub op: Op,
+    pub knew: Knew,
+    pub cells: &'a [CellRef<'a>],
 }
 
 impl Effect {

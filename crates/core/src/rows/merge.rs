@@ -18,7 +18,9 @@
 //! [`Author`]: crate::author::Author
 //! [`FleetState::prunable`]: crate::fleet state::Fleet state::prunable
 
-use super::{Cell, ColumnId, Effect, Knew, Op, TableId, Value};
+use smallvec::SmallVec;
+
+use super::{Cell, CellRef, ColumnId, Effect, EffectRef, Knew, Op, TableId, Value};
 use crate::ids::{HlcTimestamp, Micros, OriginId};
 
 /// What a key's inserts and deletes have come to. A default stamp means none, or a forgotten one.
@@ -275,32 +277,49 @@ impl RowVersions {
         &self,
         table: TableId,
         key: &[Value],
-        row: Vec<Cell>,
+        row: &[CellRef],
         pruned: Micros,
     ) -> Vec<(HlcTimestamp, Effect)> {
-        let effect = |op, cells, knew| Effect { table, op, key: key.to_vec(), cells, knew };
+        let mut effects = Vec::new();
+        self.for_each_effect(row, pruned, |stamp, EffectRef { op, knew, cells }| {
+            let cells = cells.iter().map(|(column, value)| (*column, value.to_value())).collect();
+            effects.push((stamp, Effect { table, op, key: key.to_vec(), cells, knew }));
+        });
+        effects
+    }
+
+    /// The same, with nothing copied. Inserts and deletes come first.
+    pub fn for_each_effect(
+        &self,
+        row: &[CellRef],
+        pruned: Micros,
+        mut visit: impl FnMut(HlcTimestamp, EffectRef),
+    ) {
         let Life { since, era, deleted, live, .. } = self.life;
-        let mut effects: Vec<(HlcTimestamp, Effect)> = Vec::new();
-        for (column, stamp) in &self.assigned {
-            let values = if self.life.shows(*stamp) { &row } else { &self.hidden };
-            let Some(cell) = values.iter().find(|cell| cell.0 == *column).cloned() else {
-                continue;
-            };
-            match effects.iter_mut().find(|(at, _)| at == stamp) {
-                Some((_, update)) => update.cells.push(cell),
-                None => effects.push((*stamp, effect(Op::Update, vec![cell], Knew::Own))),
-            }
-        }
-        if since != HlcTimestamp::default() {
-            let op = if live { Op::Insert } else { Op::Delete };
-            effects.insert(0, (since, effect(op, row, self.life.knew_at_since(pruned))));
-        }
         if deleted != if live { era } else { since } {
             // It did not win, so the least era that a delete can have serves for its own.
             let knew = Knew::Nothing { pruned: 0 };
-            effects.insert(0, (deleted, effect(Op::Delete, Vec::new(), knew)));
+            visit(deleted, EffectRef { op: Op::Delete, knew, cells: &[] });
         }
-        effects
+        if since != HlcTimestamp::default() {
+            let op = if live { Op::Insert } else { Op::Delete };
+            visit(since, EffectRef { op, knew: self.life.knew_at_since(pruned), cells: row });
+        }
+        let cell = |&(column, stamp): &(ColumnId, HlcTimestamp)| match self.life.shows(stamp) {
+            true => Some((column, *find(row, column)?)),
+            false => Some((column, find(&self.hidden, column)?.as_ref())),
+        };
+        let mut stamps = SmallVec::<[HlcTimestamp; 8]>::new();
+        for (first, (_, stamp)) in self.assigned.iter().enumerate() {
+            if !stamps.contains(stamp) {
+                stamps.push(*stamp);
+                let together = self.assigned[first..].iter().filter(|it| it.1 == *stamp);
+                let cells = &SmallVec::<[_; 16]>::from_iter(together.filter_map(cell));
+                if !cells.is_empty() {
+                    visit(*stamp, EffectRef { op: Op::Update, knew: Knew::Own, cells });
+                }
+            }
+        }
     }
 }
 

@@ -14,8 +14,10 @@ mod tables;
 mod value;
 mod varint;
 
-pub use codec::{DecodeError, EffectReader, EffectWriter, decode, encode, put_alone, put_knew};
-pub use effect::{Cell, ColumnId, Effect, Knew, Op, TableId};
+pub use codec::{
+    DecodeError, EffectReader, EffectWriter, KeylessWriter, decode, encode, put_alone, put_knew,
+};
+pub use effect::{Cell, CellRef, ColumnId, Effect, EffectRef, Knew, Op, TableId};
 pub use merge::{Life, RowVersions, Write};
 pub use tables::{Row, RowKey, Tables};
 pub use value::{Value, ValueRef};

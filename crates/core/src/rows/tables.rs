@@ -71,8 +71,9 @@ impl Tables {
     /// its own changes when it takes a snapshot.
     pub fn absorb(&mut self, other: &Self, mut held: impl FnMut(HlcTimestamp) -> bool) {
         for (key, versions) in &other.versions {
-            let row = || other.rows.get(key).cloned().unwrap_or_default().into_iter().collect();
-            for (stamp, effect) in versions.effects(key.0, &key.1, row(), other.pruned) {
+            let cells = other.rows.get(key).into_iter().flatten();
+            let row = Vec::from_iter(cells.map(|(column, value)| (*column, value.as_ref())));
+            for (stamp, effect) in versions.effects(key.0, &key.1, &row, other.pruned) {
                 if !held(stamp) {
                     self.merge(stamp, &effect);
                 }

@@ -15,24 +15,18 @@ use crate::{Directory, Error};
 /// How many parts' verdicts may wait to be written. Each has about 1 MB.
 const VERDICTS_AHEAD: usize = 8;
 
-/// Merges the changes into a file that holds `held`. `original` is a read of the file of which it
-/// is a copy, if there is one. That lets another thread judge while this one writes.
+/// Merges the changes into a file that holds `held`, and gives a fork of it that has them. One thread
+/// judges them against the file as it was, while this one writes.
 pub fn merge(
     mut changes: impl Read + Send,
-    db: &mut Database,
+    mut file: Database,
     held: &FleetState,
-    original: Option<Frozen>,
-) -> Result<(), Error> {
+) -> Result<Database, Error> {
+    file.make_room_to_merge()?;
+    let (original, mut db) = file.freeze()?;
+    super::memory::give_back();
     let held = held.times();
-    let (lacks, mut merge) = (|stamp| !held.holds(stamp), Merge::begin(db)?);
-    let Some(original) = original else {
-        let mut judge = Judge::new(db.connection())?;
-        while let Some(verdicts) = judge.next(db.connection(), &mut changes, lacks)? {
-            merge.carry_out(db, &verdicts)?;
-        }
-        drop(judge);
-        return Ok(merge.finish(db)?);
-    };
+    let (lacks, mut merge) = (|stamp| !held.holds(stamp), Merge::begin(&mut db)?);
     thread::scope(|scope| {
         let (out, settled) = mpsc::sync_channel(VERDICTS_AHEAD);
         let judging = spawn(scope, "snapshot-judge", move || {
@@ -42,11 +36,12 @@ pub fn merge(
             {}
             Ok(())
         })?;
-        settled.into_iter().try_for_each(|verdicts| merge.carry_out(db, &verdicts))?;
+        settled.into_iter().try_for_each(|verdicts| merge.carry_out(&mut db, &verdicts))?;
         join(judging)
     })?;
     super::memory::give_back();
-    Ok(merge.finish(db)?)
+    merge.finish(&mut db)?;
+    Ok(db)
 }
 
 /// Reads what `file` has and `other` lacks on a thread of its own, which goes on to the end

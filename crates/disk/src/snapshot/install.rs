@@ -20,7 +20,7 @@ use super::changes::{self, ChunkReader};
 use super::difference::{self, with_changes_of};
 use super::moment::Moment;
 use super::receive::Received;
-use super::{Context, chunk_spool, memory};
+use super::{Context, chunk_spool};
 use crate::identity::Identity;
 use crate::large::{Ready, Staged};
 use crate::replies::used::UsedKeys;
@@ -98,7 +98,7 @@ fn merge_into_image(
         let mut db = Database::open_scratch(staged.path())?;
         if let Some((schema, changes)) = ours {
             db.follow_schema(&schema)?;
-            difference::merge(changes, &mut db, donor, None)?;
+            db = difference::merge(changes, db, donor)?;
         }
         // Replies that come later are in the log, and repeating some does no harm.
         let live = context.run.on_writer(|writer| writer.replica.freeze())?;
@@ -129,10 +129,7 @@ fn merge_into_local(
     install::merged_fleet_state(&fleet_state, image, context.run.member).map_err(refused)?;
     let mut db = Database::fork(pages, &scratch)?;
     db.follow_schema(&schema)?;
-    db.make_room_to_merge()?;
-    let (original, mut db) = db.freeze()?;
-    memory::give_back();
-    difference::merge(changes, &mut db, &fleet_state, Some(original))?;
+    let db = difference::merge(changes, db, &fleet_state)?;
     tracing::info!("merged a snapshot into this node's rows in {:.1?}", began.elapsed());
     let keys = keys.without(&UsedKeys::of(db.connection())?);
     Ok(Staged { db, _file: None, donor: image.fleet_state.clone(), position, keys })

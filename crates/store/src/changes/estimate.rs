@@ -4,7 +4,7 @@ use meshrow_core::ids::HlcTimestamp;
 use meshrow_core::rows::RowVersions;
 
 use super::rows::Rows;
-use super::{Frozen, Keys, effects};
+use super::{Frozen, effects};
 use crate::{Result, versions};
 
 /// In the time that it takes to read out and merge one key, so many bytes of pages reach a peer. The
@@ -20,7 +20,7 @@ impl Frozen {
         versions::sample(self, |key, encoded, weight| {
             if versions.decode_from(encoded).is_some() && versions.stamps().any(&wanted) {
                 // A later entry may have deleted the row, and then only its key counts.
-                let found = effects(&mut rows, self, (key, Keys::Encoded), &versions, &wanted, 0);
+                let found = effects(&mut rows, self, (key, &versions), &wanted, 0);
                 let cells = found.iter().flatten().flat_map(|(_, effect)| &effect.cells);
                 let bytes: usize = cells.map(|cell| cell.1.as_ref().identity().2.len()).sum();
                 cost += weight * (KEY_COST + BYTE_COST * bytes as u64);

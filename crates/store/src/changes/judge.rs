@@ -20,6 +20,8 @@ pub struct Judge {
     known: Scan,
     /// Those of the key that is being settled.
     versions: RowVersions,
+    /// For the next part.
+    verdicts: Verdicts,
 }
 
 impl Judge {
@@ -33,6 +35,7 @@ impl Judge {
             pruned,
             known: Scan::open(conn)?,
             versions: RowVersions::default(),
+            verdicts: Verdicts::default(),
         })
     }
 
@@ -45,11 +48,12 @@ impl Judge {
         lacks: impl Fn(HlcTimestamp) -> bool,
     ) -> Result<Option<Verdicts>> {
         let Some(part) = Part::read(stream)? else { return Ok(None) };
-        let (mut reader, mut verdicts) = (part.reader(), Verdicts::default());
+        let (mut reader, mut verdicts) = (part.reader(), std::mem::take(&mut self.verdicts));
         let mut key = Vec::new();
         while reader.next_key(&mut key)? {
             self.settle(conn, &key, &mut reader, &lacks, &mut verdicts)?;
         }
+        self.verdicts = verdicts.like();
         Ok(Some(verdicts))
     }
 

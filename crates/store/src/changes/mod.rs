@@ -19,13 +19,14 @@ mod verdicts;
 use std::io::Write;
 
 use meshrow_core::ids::{HlcTimestamp, Micros};
-use meshrow_core::rows::{Effect, Op, RowVersions};
+use meshrow_core::rows::{CellRef, Effect, EffectRef, Knew, Op, RowVersions};
 use rusqlite::Connection;
 
 pub use self::judge::Judge;
-use self::rows::Rows;
+use self::rows::{RowAt, Rows};
 pub use self::source::{Frozen, Source};
 use self::stream::PartWriter;
+pub(crate) use self::verdicts::RowWrite;
 pub use self::verdicts::Verdicts;
 use crate::versions::{self, Scan};
 use crate::{Error, Result};
@@ -37,16 +38,28 @@ use crate::{Error, Result};
 /// had merged it. An update with no cells gives that time.
 pub fn write_changes<'a>(
     file: impl Into<Source<'a>>,
-    wanted: impl FnMut(HlcTimestamp) -> bool,
+    mut wanted: impl FnMut(HlcTimestamp) -> bool,
     out: &mut impl Write,
 ) -> Result<()> {
-    let mut part = PartWriter::default();
-    for_each_changed(file.into(), wanted, Keys::Encoded, Err, |key, mut effects, displaced| {
-        if displaced > 0 {
-            let mark = Effect::new(0, Op::Update, Vec::new(), Vec::new());
-            effects.push((HlcTimestamp { time: displaced, ..HlcTimestamp::default() }, mark));
+    let (file, mut part) = (file.into(), PartWriter::default());
+    for_each_key(&file, Err, |rows, key, versions, pruned| {
+        if versions.stamps().any(&mut wanted)
+            && let Some(mut row) = rows.at(key, mismatch)?
+        {
+            let table = row.layout().id;
+            with_cells(&mut row, file.conn, versions, |cells| {
+                versions.for_each_effect(cells, pruned, |stamp, effect| {
+                    if wanted(stamp) {
+                        part.add_effect(table, stamp, effect);
+                    }
+                });
+            })?;
         }
-        part.add(key, effects);
+        if let time @ 1.. = versions.life.displaced {
+            let mark = EffectRef { op: Op::Update, knew: Knew::Own, cells: &[] };
+            part.add_effect(0, HlcTimestamp { time, ..HlcTimestamp::default() }, mark);
+        }
+        part.end_key(key);
         if part.is_full() { part.send(out) } else { Ok(()) }
     })?;
     part.finish(out)
@@ -55,10 +68,11 @@ pub fn write_changes<'a>(
 /// Gives the same as effects, one at a time.
 pub fn for_each_remembered(
     conn: &Connection,
-    wanted: impl FnMut(HlcTimestamp) -> bool,
+    mut wanted: impl FnMut(HlcTimestamp) -> bool,
     mut visit: impl FnMut(HlcTimestamp, &Effect) -> Result<()>,
 ) -> Result<()> {
-    for_each_changed(conn.into(), wanted, Keys::InEffects, Err, |_, effects, _| {
+    for_each_key(&conn.into(), Err, |rows, key, versions, pruned| {
+        let effects = effects(rows, conn, (key, versions), &mut wanted, pruned)?;
         effects.iter().try_for_each(|(stamp, effect)| visit(*stamp, effect))
     })
 }
@@ -66,86 +80,78 @@ pub fn for_each_remembered(
 /// The same for a damaged file. It passes over what cannot be read, and fails only if `visit` does.
 pub fn for_each_readable(
     conn: &Connection,
-    wanted: impl FnMut(HlcTimestamp) -> bool,
+    mut wanted: impl FnMut(HlcTimestamp) -> bool,
     mut visit: impl FnMut(HlcTimestamp, &Effect) -> Result<()>,
 ) -> Result<()> {
     let mut visited = Ok(());
-    let _ = for_each_changed(
-        conn.into(),
-        wanted,
-        Keys::InEffects,
+    let _ = for_each_key(
+        &conn.into(),
         |_| Ok(()),
-        |_, effects, _| {
-            visited = effects.iter().try_for_each(|(stamp, effect)| visit(*stamp, effect));
+        |rows, key, versions, pruned| {
+            let effects = effects(rows, conn, (key, versions), &mut wanted, pruned);
+            visited = effects.iter().flatten().try_for_each(|(stamp, it)| visit(*stamp, it));
             visited.clone()
         },
     );
     visited
 }
 
-/// Where a visitor looks for a row's key.
-#[derive(Clone, Copy, PartialEq)]
-enum Keys {
-    Encoded,
-    InEffects,
+fn mismatch() -> Error {
+    Error::Damaged("a row does not match its versions".into())
 }
 
-/// Gives each key that may have `wanted` changes, in order, with effects that stand for those and
-/// the time of an insert or delete that lost to them.
-fn for_each_changed(
-    file @ Source { conn, .. }: Source,
-    mut wanted: impl FnMut(HlcTimestamp) -> bool,
-    keys: Keys,
-    on_bad_key: fn(Error) -> Result<()>,
-    mut visit: impl FnMut(&[u8], Vec<(HlcTimestamp, Effect)>, Micros) -> Result<()>,
+/// Gives each encoded key that has versions, in order, and the time up to which the file has pruned.
+fn for_each_key(
+    file: &Source,
+    on_bad_versions: fn(Error) -> Result<()>,
+    mut visit: impl FnMut(&mut Rows, &[u8], &RowVersions, Micros) -> Result<()>,
 ) -> Result<()> {
-    let (mut rows, mut scan) = (Rows::open(&file)?, Scan::open(conn)?);
-    let pruned = versions::read_pruned(conn)?.unwrap_or(0);
+    let (mut rows, mut scan) = (Rows::open(file)?, Scan::open(file.conn)?);
+    let pruned = versions::read_pruned(file.conn)?.unwrap_or(0);
     let mut versions = RowVersions::default();
     while let Some((key, encoded)) = scan.next()? {
-        let read = versions.decode_from(encoded).ok_or_else(versions::damaged).and_then(|()| {
-            let mut changes = Vec::new();
-            if versions.stamps().any(&mut wanted) {
-                changes = effects(&mut rows, conn, (key, keys), &versions, &mut wanted, pruned)?;
-            }
-            Ok((changes, versions.life.displaced))
-        });
-        match read {
-            Ok((changes, 0)) if changes.is_empty() => {}
-            Ok((changes, displaced)) => visit(key, changes, displaced)?,
-            Err(error) => on_bad_key(error)?,
+        match versions.decode_from(encoded) {
+            Some(()) => visit(&mut rows, key, &versions, pruned)?,
+            None => on_bad_versions(versions::damaged())?,
         }
     }
     Ok(())
 }
 
-/// A live row's insert has all of its cells, the key's included.
+/// Lends all the cells of a live row, the key's included, and none for a dead one.
+fn with_cells<T>(
+    row: &mut RowAt,
+    conn: &Connection,
+    versions: &RowVersions,
+    take: impl FnOnce(&[CellRef]) -> T,
+) -> Result<T> {
+    match versions.is_tombstone() {
+        true => Ok(take(&[])),
+        false => row.with_cells(conn, take)?.ok_or_else(mismatch),
+    }
+}
+
+/// The `wanted` effects that stand for a key's versions, each with the key as its row spells it.
 fn effects(
     rows: &mut Rows,
     conn: &Connection,
-    (encoded, keys): (&[u8], Keys),
-    versions: &RowVersions,
+    (key, versions): (&[u8], &RowVersions),
     mut wanted: impl FnMut(HlcTimestamp) -> bool,
     pruned: Micros,
 ) -> Result<Vec<(HlcTimestamp, Effect)>> {
-    let damaged = || Error::Damaged("a row does not match its versions".into());
-    let Some(mut row) = rows.at(encoded, damaged)? else { return Ok(Vec::new()) };
-    let since = versions.life.since;
-    let is_whole = keys == Keys::InEffects || since.time > 0 && wanted(since);
-    let is_wanted = |column| is_whole || versions.assigned.iter().any(|it| it.0 == column);
-    let cells = if versions.is_tombstone() {
-        Vec::new()
-    } else {
-        row.cells(conn, is_wanted)?.ok_or_else(damaged)?
-    };
-    let key = match keys {
-        Keys::Encoded => Vec::new(),
-        Keys::InEffects if cells.is_empty() => row.key()?.1.to_vec(),
-        Keys::InEffects => {
-            row.layout().key.iter().map(|part| cells[part.position].1.clone()).collect()
+    if !versions.stamps().any(&mut wanted) {
+        return Ok(Vec::new());
+    }
+    let Some(mut row) = rows.at(key, mismatch)? else { return Ok(Vec::new()) };
+    let (layout, key) = row.key()?;
+    let (table, mut key) = (layout.id, key.to_vec());
+    let positions = Vec::from_iter(layout.key.iter().map(|part| part.position));
+    let mut effects = with_cells(&mut row, conn, versions, |cells| {
+        if !cells.is_empty() {
+            key = positions.iter().map(|at| cells[*at].1.to_value()).collect();
         }
-    };
-    let mut effects = versions.effects(row.layout().id, &key, cells, pruned);
+        versions.effects(table, &key, cells, pruned)
+    })?;
     effects.retain(|(stamp, _)| wanted(*stamp));
     Ok(effects)
 }

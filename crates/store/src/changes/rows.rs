@@ -4,17 +4,18 @@ use std::io::ErrorKind;
 use std::sync::Arc;
 
 use foldhash::HashMap;
-use meshrow_core::rows::{Cell, ColumnId, TableId, Value};
+use meshrow_core::rows::{CellRef, ColumnId, TableId, Value, ValueRef};
 use meshrow_pages::Cursor;
 use meshrow_schema::Catalog;
 use rusqlite::Connection;
 use smallvec::SmallVec;
 
 use super::Source;
+use crate::cells::borrowed;
 use crate::durable::Pages;
 use crate::layout::Layout;
 use crate::table::Table;
-use crate::{Error, Result, bound, direct, key, owned};
+use crate::{Error, Result, bound, direct, key};
 
 /// Holds statements of the connection that it was made for, so it must be dropped before that.
 pub(super) struct Rows {
@@ -92,24 +93,35 @@ impl RowAt<'_> {
         }
     }
 
-    /// The row's stored columns that are `wanted`, in the layout's order.
-    pub fn cells(
+    /// Lends the row's stored columns, in the layout's order, if there is a row.
+    pub fn with_cells<T>(
         &mut self,
         conn: &Connection,
-        wanted: impl Fn(ColumnId) -> bool,
-    ) -> Result<Option<Vec<Cell>>> {
+        take: impl FnOnce(&[CellRef]) -> T,
+    ) -> Result<Option<T>> {
         self.key()?;
         let Some(walk) = &mut self.walk else {
             let row = self.table.read(conn, self.key)?;
-            let ids = self.layout().columns.iter().map(|it| it.id);
-            return Ok(row.map(|row| ids.zip(row).filter(|cell| wanted(cell.0)).collect()));
+            return Ok(row.map(|row| lend(self.layout(), row.iter().map(Value::as_ref), take)));
         };
-        walk.cells(self.key, &self.table.layout, wanted).map_err(unreadable)
+        let row = walk.row(self.key).map_err(unreadable)?;
+        Ok(row.map(|row| lend(&self.table.layout, row.values().map(borrowed), take)))
     }
 
     pub fn cell(&mut self, conn: &Connection, column: ColumnId) -> Result<Option<Value>> {
-        Ok(self.cells(conn, |it| it == column)?.and_then(|mut it| it.pop()).map(|cell| cell.1))
+        let find = |cells: &[CellRef]| Some(cells.iter().find(|it| it.0 == column)?.1.to_value());
+        Ok(self.with_cells(conn, find)?.flatten())
     }
+}
+
+fn lend<'a, T>(
+    layout: &Layout,
+    values: impl Iterator<Item = ValueRef<'a>>,
+    take: impl FnOnce(&[CellRef]) -> T,
+) -> T {
+    let mut cells = SmallVec::<[_; 32]>::new();
+    cells.extend(layout.columns.iter().map(|it| it.id).zip(values));
+    take(&cells)
 }
 
 impl Walk {
@@ -123,18 +135,9 @@ impl Walk {
         self.cursor.seek(&mut self.pages, &SmallVec::<[_; 4]>::from_iter(key.iter().map(bound)))
     }
 
-    fn cells(
-        &mut self,
-        key: &[Value],
-        layout: &Layout,
-        wanted: impl Fn(ColumnId) -> bool,
-    ) -> meshrow_pages::Result<Option<Vec<Cell>>> {
+    fn row(&mut self, key: &[Value]) -> meshrow_pages::Result<Option<meshrow_pages::Row<'_>>> {
         let entry = if self.seek(key)? { self.cursor.entry(&mut self.pages)? } else { None };
-        let Some(entry) = entry else { return Ok(None) };
-        let (row, mut cells) = (self.table.row(entry)?, Vec::with_capacity(layout.columns.len()));
-        let all = layout.columns.iter().map(|it| it.id).zip(row.values());
-        cells.extend(all.filter(|cell| wanted(cell.0)).map(|(id, value)| (id, owned(value))));
-        Ok(Some(cells))
+        entry.map(|entry| self.table.row(entry)).transpose()
     }
 }
 

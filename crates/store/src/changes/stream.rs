@@ -3,7 +3,9 @@
 use std::io::{Read, Write};
 
 use meshrow_core::ids::{HlcTimestamp, OriginId};
-use meshrow_core::rows::{Effect, EffectReader, EffectWriter, put_varint, take_varint};
+use meshrow_core::rows::{
+    Effect, EffectReader, EffectRef, KeylessWriter, TableId, put_varint, take_varint,
+};
 
 use crate::{Error, Result};
 
@@ -29,22 +31,30 @@ pub(super) struct PartWriter {
     /// Keys and stamps. They compress better apart from the values.
     heads: Vec<u8>,
     effects: Vec<u8>,
-    writer: EffectWriter,
+    writer: KeylessWriter,
+    /// Those of the effects that await their key.
+    stamps: Vec<HlcTimestamp>,
 }
 
 impl PartWriter {
-    pub fn add(&mut self, key: &[u8], effects: Vec<(HlcTimestamp, Effect)>) {
-        let shared = key.iter().zip(&self.context.key).take_while(|(a, b)| a == b).count();
-        for count in [shared, key.len() - shared, effects.len()] {
+    pub fn add_effect(&mut self, table: TableId, stamp: HlcTimestamp, effect: EffectRef) {
+        self.stamps.push(stamp);
+        self.writer.write(table, effect, &mut self.effects);
+    }
+
+    /// Names the key of the effects that were just added, if there were any.
+    pub fn end_key(&mut self, key: &[u8]) {
+        if self.stamps.is_empty() {
+            return;
+        }
+        let shared = crate::key::shared_len(key, &self.context.key);
+        for count in [shared, key.len() - shared, self.stamps.len()] {
             put_varint(&mut self.heads, count as u64);
         }
         self.heads.extend_from_slice(&key[shared..]);
         key.clone_into(&mut self.context.key);
-        for (stamp, mut effect) in effects {
-            self.put_stamp(stamp);
-            effect.key.clear();
-            self.writer.write(effect, &mut self.effects);
-        }
+        (0..self.stamps.len()).for_each(|at| self.put_stamp(self.stamps[at]));
+        self.stamps.clear();
     }
 
     fn put_stamp(&mut self, stamp: HlcTimestamp) {

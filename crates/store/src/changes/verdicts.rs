@@ -3,8 +3,10 @@
 use std::ops::Range;
 
 use meshrow_core::rows::{Cell, ColumnId, Effect, Op, RowVersions, TableId, Value, Write};
+use meshrow_pages::ValueRef;
 
 use crate::layout::Layout;
+use crate::owned;
 
 /// What to write for some keys.
 #[derive(Default)]
@@ -39,7 +41,7 @@ struct Row {
 /// All that a key's effects do to its row, as one effect.
 #[derive(Clone, Copy)]
 pub(crate) struct RowWrite<'a> {
-    table: TableId,
+    pub table: TableId,
     pub op: Op,
     key: &'a [(ColumnId, Flat)],
     cells: &'a [(ColumnId, Flat)],
@@ -47,6 +49,18 @@ pub(crate) struct RowWrite<'a> {
 }
 
 impl Verdicts {
+    /// Empty ones, with room for about as much as these have.
+    pub(super) fn like(&self) -> Self {
+        let room = |len: usize| (len + len / 8).min(1 << 19);
+        Self {
+            bytes: Vec::with_capacity(room(self.bytes.len())),
+            values: Vec::with_capacity(room(self.values.len())),
+            rows: Vec::with_capacity(room(self.rows.len())),
+            versions: Vec::with_capacity(room(self.versions.len())),
+            ..Self::default()
+        }
+    }
+
     fn keep(&mut self, bytes: &[u8]) -> Range<usize> {
         self.bytes.extend_from_slice(bytes);
         self.bytes.len() - bytes.len()..self.bytes.len()
@@ -71,6 +85,10 @@ impl Verdicts {
         let open = self.open();
         for (column, value) in cells {
             let cell = (*column, self.flatten(value));
+            if self.values[open..].last().is_none_or(|last| last.0 < *column) {
+                self.values.push(cell);
+                continue;
+            }
             match self.values[open..].binary_search_by_key(column, |cell| cell.0) {
                 Ok(at) => self.values[open + at] = cell,
                 Err(at) => self.values.insert(open + at, cell),
@@ -136,31 +154,28 @@ impl Verdicts {
     }
 }
 
-impl RowWrite<'_> {
-    fn copy(self, flat: &Flat, value: &mut Value) {
-        let mut filled = |range: &Range<usize>| {
-            let mut buffer = value.take_buffer();
-            buffer.extend_from_slice(&self.bytes[range.clone()]);
-            buffer
-        };
-        *value = match flat {
-            Flat::Null => Value::Null,
-            Flat::Integer(number) => Value::Integer(*number),
-            Flat::Real(number) => Value::Real(*number),
-            Flat::Text(range) => Value::Text(filled(range)),
-            Flat::Blob(range) => Value::Blob(filled(range)),
-        };
+impl<'a> RowWrite<'a> {
+    fn lend(self, flat: &Flat) -> ValueRef<'a> {
+        match flat {
+            Flat::Null => ValueRef::Null,
+            Flat::Integer(number) => ValueRef::Integer(*number),
+            Flat::Real(number) => ValueRef::Real(*number),
+            Flat::Text(range) => ValueRef::Text(&self.bytes[range.clone()]),
+            Flat::Blob(range) => ValueRef::Blob(&self.bytes[range.clone()]),
+        }
     }
 
-    /// Reuses the effect's memory. An insert's cells include those of its key.
-    pub fn fill(self, effect: &mut Effect) {
-        (effect.table, effect.op) = (self.table, self.op);
-        effect.key.resize(self.key.len(), Value::Null);
-        effect.cells.resize(self.cells.len(), (0, Value::Null));
-        self.key.iter().zip(&mut effect.key).for_each(|((_, flat), value)| self.copy(flat, value));
-        for ((column, flat), cell) in self.cells.iter().zip(&mut effect.cells) {
-            cell.0 = *column;
-            self.copy(flat, &mut cell.1);
-        }
+    pub fn key(self) -> impl Iterator<Item = ValueRef<'a>> {
+        self.key.iter().map(move |(_, flat)| self.lend(flat))
+    }
+
+    /// An insert's include those of its key.
+    pub fn cells(self) -> impl Iterator<Item = (ColumnId, ValueRef<'a>)> {
+        self.cells.iter().map(move |(column, flat)| (*column, self.lend(flat)))
+    }
+
+    pub fn to_effect(self) -> Effect {
+        let cells = self.cells().map(|(column, value)| (column, owned(value)));
+        Effect::new(self.table, self.op, self.key().map(owned).collect(), cells.collect())
     }
 }

@@ -6,12 +6,15 @@
 
 use std::collections::HashMap;
 
-use meshrow_core::rows::{Effect, TableId};
+use meshrow_core::rows::{Op, TableId};
+use meshrow_pages::{Editor, Outcome};
 use rusqlite::config::DbConfig::SQLITE_DBCONFIG_DEFENSIVE;
 use rusqlite::types::Value;
 
 use super::{Database, Step};
+use crate::changes::RowWrite;
 use crate::layout::Layout;
+use crate::pager::Pager;
 use crate::{Error, Result, Verdicts};
 
 /// An index is kept up until its table has taken a row for every this many pages of the file.
@@ -23,7 +26,9 @@ const MEMORY: &str = "PRAGMA cache_size = -4096; PRAGMA cache_spill = -4096; PRA
 pub struct Merge {
     /// How many more rows each table takes with its indexes.
     allowances: HashMap<TableId, u64>,
-    /// Rows taken out of `sqlite_schema`, each with its rowid first.
+    /// The table that is being written.
+    table: Option<TableId>,
+    /// Its indexes' rows, taken out of `sqlite_schema`, each with its rowid first.
     hidden: Vec<[Value; 6]>,
 }
 
@@ -37,6 +42,7 @@ impl Merge {
             |table: &meshrow_schema::Table| (table.id, u64::from(pages) / PAGES_PER_ROW);
         Ok(Self {
             allowances: db.catalog.tables.iter().map(allowance).collect(),
+            table: None,
             hidden: Vec::new(),
         })
     }
@@ -49,25 +55,22 @@ impl Merge {
     }
 
     fn write_all(&mut self, db: &mut Database, verdicts: &Verdicts) -> Result<()> {
-        let (direct, mut effects) = (db.direct.clone(), <[Effect; 3]>::default());
-        direct.with_indexes_last(|| {
-            verdicts.rows().try_for_each(|row| {
-                let effect = &mut effects[row.op as usize];
-                row.fill(effect);
-                self.write(db, effect)
-            })
-        })?;
+        let (direct, rows) = (db.direct.clone(), Vec::from_iter(verdicts.rows()));
+        for rows in rows.chunk_by(|a, b| a.table == b.table) {
+            let table = rows[0].table;
+            if self.table.replace(table) != Some(table) {
+                // The last table is finished, and what is still on its way need not wait for this.
+                self.restore_indexes(db)?;
+            }
+            match self.allowances.get_mut(&table) {
+                Some(left) if *left < rows.len() as u64 => self.hide_indexes(db, table)?,
+                Some(left) => *left -= rows.len() as u64,
+                None => {}
+            }
+            direct.with_indexes_last(|| write_rows(db, rows))?;
+        }
         direct.begin_sql()?;
         verdicts.versions().try_for_each(|[key, it]| db.replica.versions.append(key, it))
-    }
-
-    fn write(&mut self, db: &mut Database, effect: &Effect) -> Result<()> {
-        match self.allowances.get_mut(&effect.table) {
-            Some(0) => self.hide_indexes(db, effect.table)?,
-            Some(allowance) => *allowance -= 1,
-            None => {}
-        }
-        db.replica.write(&db.conn, effect)
     }
 
     /// Dropping them and creating them again would change their order in the schema, by which the
@@ -87,19 +90,64 @@ impl Merge {
         })
     }
 
-    /// Builds the indexes that were left out, and commits.
-    pub fn finish(self, db: &mut Database) -> Result<()> {
+    /// Builds the indexes that were left out.
+    fn restore_indexes(&mut self, db: &mut Database) -> Result<()> {
+        if self.hidden.is_empty() {
+            return Ok(());
+        }
         let put = "INSERT INTO main.sqlite_schema (rowid, type, name, tbl_name, rootpage, sql)
                    VALUES (?, ?, ?, ?, ?, ?)";
         db.edit_schema(|conn| {
             let put = |row| conn.execute(put, rusqlite::params_from_iter(row)).map(drop);
             self.hidden.iter().try_for_each(put)
         })?;
-        for row in &self.hidden {
+        for row in std::mem::take(&mut self.hidden) {
             let Value::Text(name) = &row[2] else { continue };
             db.rebuild_index(name)?;
         }
+        Ok(())
+    }
+
+    /// Commits it.
+    pub fn finish(mut self, db: &mut Database) -> Result<()> {
+        self.restore_indexes(db)?;
         db.commit()
+    }
+}
+
+/// Writes rows of one table. Those that the page editor declines go the usual way, one at a time.
+fn write_rows(db: &mut Database, mut rows: &[RowWrite]) -> Result<()> {
+    while let Some(table) = rows.first().and_then(|row| db.replica.table(row.table)) {
+        let layout = &*table.layout;
+        db.direct.edit((&db.conn, &layout.name), &mut table.plan, |editor, pages, plan| {
+            editor.alone(|editor| {
+                while let Some(row) = rows.first()
+                    && edit((editor, pages), (plan, layout), *row)? != Outcome::Declined
+                {
+                    rows = &rows[1..];
+                    pages.keep_small()?;
+                }
+                Ok(Outcome::Done)
+            })
+        })?;
+        let Some(declined) = rows.split_off_first() else { break };
+        db.replica.write(&db.conn, &declined.to_effect())?;
+    }
+    rows.is_empty().then_some(()).ok_or_else(|| Error::Unappliable("a key fits no table".into()))
+}
+
+fn edit(
+    (editor, pages): (&mut Editor, &mut Pager),
+    (plan, layout): (&meshrow_pages::Table, &Layout),
+    row: RowWrite,
+) -> meshrow_pages::Result<Outcome> {
+    let cells = || row.cells().filter_map(|(id, value)| Some((layout.position(id)?, value)));
+    match row.op {
+        // A column that it lacks may have had another default.
+        Op::Insert if cells().count() < layout.columns.len() => Ok(Outcome::Declined),
+        Op::Insert => editor.upsert(pages, plan, row.key(), cells()),
+        Op::Update => editor.update(pages, plan, row.key(), cells()),
+        Op::Delete => editor.delete(pages, plan, row.key()),
     }
 }
 

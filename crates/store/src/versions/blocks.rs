@@ -107,7 +107,7 @@ impl Builder {
         }
         let start = self.block.len();
         let before = if start == 0 { &[][..] } else { &self.key };
-        let shared = before.iter().zip(key).take_while(|(a, b)| a == b).count();
+        let shared = key::shared_len(before, key);
         self.block.extend((start == 0 && self.packed.is_some()).then_some(PACKED));
         let versions = match &mut self.packed {
             None => versions,

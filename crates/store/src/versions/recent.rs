@@ -340,11 +340,25 @@ impl Sorted {
             (((prefix >> 64) as u64, prefix as u64), place)
         };
         let mut all: Vec<_> = places.into_iter().map(prefixed).collect();
-        all.sort_unstable_by(|a, b| {
-            b.0.cmp(&a.0).then_with(|| (key(b.1), b.1).cmp(&(key(a.1), a.1)))
-        });
-        all.dedup_by(|a, b| a.0 == b.0 && key(a.1) == key(b.1));
-        let places = all.iter().map(|(_, place)| *place).collect();
+        all.sort_unstable_by(|a, b| b.cmp(a));
+        let (mut places, mut fetched, mut done) = (Vec::new(), 0, 0);
+        let mut ties = Vec::new();
+        for group in all.chunk_by(|a, b| a.0 == b.0) {
+            done += group.len();
+            if let [(_, only)] = group {
+                places.push(*only);
+                continue;
+            }
+            let ahead = fetched.max(done - group.len())..all.len().min(done + 4 * READ_AHEAD);
+            fetched = ahead.end;
+            all[ahead].iter().for_each(|(_, place)| prefetch(&chunks, *place));
+            ties.clear();
+            ties.extend(group.iter().map(|(_, place)| (key(*place), *place)));
+            // The sort is stable, so each key's latest entry stays first.
+            ties.sort_by(|a, b| b.0.cmp(a.0));
+            ties.dedup_by_key(|tie| tie.0);
+            places.extend(ties.iter().map(|tie| tie.1));
+        }
         Self { chunks, places }
     }
 
@@ -356,8 +370,12 @@ impl Sorted {
 
     pub fn advance(&mut self) {
         self.places.pop();
-        if let Some(&(chunk, offset)) = self.places.iter().nth_back(READ_AHEAD) {
-            mapped::prefetch_at(self.chunks[chunk as usize].bytes[offset as usize..].as_ptr(), 64);
+        if let Some(place) = self.places.iter().nth_back(READ_AHEAD) {
+            prefetch(&self.chunks, *place);
         }
     }
+}
+
+fn prefetch(chunks: &[Chunk], (chunk, offset): (u32, u32)) {
+    mapped::prefetch_at(chunks[chunk as usize].bytes[offset as usize..].as_ptr(), 64);
 }

@@ -11,12 +11,20 @@ use crate::{Result, key};
 
 /// Some runs, joined.
 pub(super) struct Joined {
-    /// Newest first, each with the time up to which its entries have expired.
-    cursors: Vec<(Cursor, Micros)>,
+    layers: Vec<Layer>,
+    /// The layers that have entries left, by their next key and then newest first. The least is last.
+    /// A few large runs have most of the keys, so a layer seldom moves far.
+    order: Vec<usize>,
     key: Vec<u8>,
     versions: Vec<u8>,
     /// Room for joining two layers.
     decoded: [RowVersions; 2],
+}
+
+struct Layer {
+    cursor: Cursor,
+    /// Entries with nothing later than this count as gone.
+    expired: Micros,
 }
 
 impl Joined {
@@ -26,17 +34,16 @@ impl Joined {
         runs: impl Iterator<Item = (Named, Micros)>,
         from: &[u8],
     ) -> Result<Self> {
-        let open = |(run, expired)| {
+        let (layers, order, key, versions, decoded) = Default::default();
+        let mut joined = Self { layers, order, key, versions, decoded };
+        for (run, expired) in runs {
             let mut cursor = Cursor::new(run);
             cursor.seek(blocks, from)?;
-            Ok((cursor, expired))
-        };
-        let cursors = runs.map(open).collect::<Result<_>>()?;
-        Ok(Self { cursors, key: Vec::new(), versions: Vec::new(), decoded: Default::default() })
-    }
-
-    fn least(cursors: &[(Cursor, Micros)]) -> Option<(u128, &[u8])> {
-        cursors.iter().filter_map(|(cursor, _)| cursor.place()).min()
+            joined.order.push(joined.layers.len());
+            joined.layers.push(Layer { cursor, expired });
+            reorder(&mut joined.order, &joined.layers);
+        }
+        Ok(joined)
     }
 
     /// The next key and its encoded versions.
@@ -52,9 +59,8 @@ impl Joined {
     ) -> Result<Option<(&[u8], &[u8])>> {
         loop {
             let of_top = top.entry().map(|(key, _)| (key::prefix(key), key));
-            let Some((_, key)) = Self::least(&self.cursors).into_iter().chain(of_top).min() else {
-                return Ok(None);
-            };
+            let of_runs = self.order.last().and_then(|at| self.layers[*at].cursor.place());
+            let Some((_, key)) = of_runs.into_iter().chain(of_top).min() else { return Ok(None) };
             key.clone_into(&mut self.key);
             self.gather(blocks, top)?;
             if !self.versions.is_empty() {
@@ -72,7 +78,10 @@ impl Joined {
             top.advance();
         }
         let mut is_joined = false;
-        for (cursor, expired) in self.cursors.iter_mut().filter(|it| it.0.place() == Some(place)) {
+        while let Some(Layer { cursor, expired }) =
+            self.order.last().map(|at| &mut self.layers[*at])
+            && cursor.place() == Some(place)
+        {
             match cursor.entry().filter(|(_, versions)| !is_expired(versions, *expired)) {
                 Some((_, only)) if self.versions.is_empty() => {
                     self.versions.extend_from_slice(only)
@@ -87,12 +96,25 @@ impl Joined {
                 None => {}
             }
             cursor.advance(blocks)?;
+            reorder(&mut self.order, &self.layers);
         }
         if is_joined {
             self.versions.clear();
             whole.encode(&mut self.versions);
         }
         Ok(())
+    }
+}
+
+/// Puts the last layer in its place, now that it has moved on.
+fn reorder(order: &mut Vec<usize>, layers: &[Layer]) {
+    let Some(moved) = order.pop() else { return };
+    let Some(place) = layers[moved].cursor.place() else { return };
+    let mut at = order.len();
+    order.push(moved);
+    while at > 0 && (layers[order[at - 1]].cursor.place(), order[at - 1]) < (Some(place), moved) {
+        order.swap(at - 1, at);
+        at -= 1;
     }
 }
 
@@ -124,8 +146,12 @@ impl Scan {
         while self.recent.entry().is_some_and(|(here, _)| here < key) {
             self.recent.advance();
         }
-        for (cursor, _) in &mut self.runs.cursors {
+        let Joined { layers, order, .. } = &mut self.runs;
+        while let Some(Layer { cursor, .. }) = order.last().map(|at| &mut layers[*at])
+            && cursor.place() < Some(place)
+        {
             cursor.skip_to(&mut self.blocks, place)?;
+            reorder(order, layers);
         }
         key.clone_into(&mut self.runs.key);
         self.runs.gather(&mut self.blocks, &mut self.recent)?;

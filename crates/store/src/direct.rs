@@ -243,17 +243,28 @@ impl Direct {
     /// Does `work`, whose direct edits then reach the indexes together, in order. Any SQL in it that uses
     /// an index must follow [`begin_sql`](Self::begin_sql).
     pub fn with_indexes_last<T>(&self, work: impl FnOnce() -> Result<T>) -> Result<T> {
-        if std::mem::replace(&mut self.0.lock().are_indexes_last, true) {
+        if !self.leave_indexes_for_later() {
             return work();
         }
-        self.0.lock().editor.set_indexes(Indexes::Later);
         let done = work();
+        self.end_leaving_indexes(done.is_ok()).and(done)
+    }
+
+    /// Begins such work, or says `false` if it has begun already.
+    pub fn leave_indexes_for_later(&self) -> bool {
         let state = &mut *self.0.lock();
-        let done = done.and_then(|done| state.flush_indexes().map(|()| done));
+        state.editor.set_indexes(Indexes::Later);
+        !std::mem::replace(&mut state.are_indexes_last, true)
+    }
+
+    /// Ends it. Unless it `applies` the changes that wait, their indexes must be rolled back or built again.
+    pub fn end_leaving_indexes(&self, applies: bool) -> Result<()> {
+        let state = &mut *self.0.lock();
+        let flushed = if applies { state.flush_indexes() } else { Ok(()) };
         state.editor.discard();
         state.editor.set_indexes(Indexes::Now);
         state.are_indexes_last = false;
-        done
+        flushed
     }
 
     /// Says whether such work has mostly neighbouring keys, and in which folder, if any, it may keep more

@@ -2,7 +2,7 @@
 
 use meshrow_core::engine::Event;
 use meshrow_core::fleet_state::{Base, FleetState};
-use meshrow_core::ids::{Address, MILLI, Micros};
+use meshrow_core::ids::{Address, MILLI, Micros, SECOND};
 use meshrow_core::replica::install::merged_fleet_state;
 use meshrow_core::transfer::{Budget, CHUNK_BYTES, ImageId, Manifest, Message, Output, Transfer};
 
@@ -14,8 +14,6 @@ use super::{World, gap, history};
 const MOMENT: Micros = 100 * MILLI;
 /// The hundredths that compression leaves of pages, and of changes.
 const PACKED: [usize; 2] = [43, 61];
-/// A byte of changes takes about as long as this many of pages.
-const DEARER: u64 = 8;
 /// Chunks borrow their length from this, so that none is ever copied.
 static ZEROS: [u8; CHUNK_BYTES] = [0; CHUNK_BYTES];
 /// About what the engine's envelope and a chunk's fields add.
@@ -156,7 +154,9 @@ impl Place {
                 let held = node.engine.fleet_state();
                 let changes =
                     gap::changes_bytes(world.history.rows_beyond(held, &base, &world.script));
-                match or_pages && changes * DEARER > file_bytes(held, world) {
+                let packed = file_bytes(held, world) * PACKED[0] as u64 / 100;
+                let merging = time_for(changes, speeds.merge_mb);
+                match or_pages.is_some_and(|rate| merging > packed * SECOND / rate) {
                     true => node.snapshots.transfer.make_pages(image),
                     false => self.make(node, image, Some(base), world),
                 }

@@ -80,11 +80,12 @@ pub enum Output {
     /// The same for an image of this node's changes, less the base. Call [`Transfer::on_last`]
     /// before its last chunk is stored, as must a node that fetches it.
     ///
-    /// With `or_pages`, call [`Transfer::make_pages`] instead if those would be quicker.
+    /// With `or_pages`, which is the bytes a second that could go to the asker, call
+    /// [`Transfer::make_pages`] instead if those would be quicker.
     MakeChanges {
         image: ImageId,
         base: Base,
-        or_pages: bool,
+        or_pages: Option<u64>,
     },
     /// Get ready to store this image's chunks, or call [`Transfer::on_broken`]. If it `replaces`
     /// the node's state, nothing is to be merged.
@@ -331,7 +332,9 @@ impl Transfer {
         let own = self.own.get_or_insert_with(|| {
             let id = self.rng.u64(..);
             let base = ask.held.as_ref().and_then(|asker| held.base_for(asker));
-            let or_pages = ask.held.as_ref().is_some_and(|asker| held.is_far_ahead_of(asker));
+            let detours = ask.far.then(|| helpers.len().min(ask.helpers.len()));
+            let is_far_behind = ask.held.as_ref().is_some_and(|asker| held.is_far_ahead_of(asker));
+            let or_pages = is_far_behind.then(|| self.pacer.rate(detours));
             let changes = |base| Output::MakeChanges { image: id, base, or_pages };
             self.out.push_back(base.clone().map_or(Output::Make(id), changes));
             Source::new(now, id, base)

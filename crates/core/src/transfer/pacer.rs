@@ -32,6 +32,14 @@ impl Pacer {
         Self { budget, free_at: 0, far_free_at: 0, waiting: Default::default(), waiting_bytes: 0 }
     }
 
+    /// The bytes a second that one client could get. One abroad has so many `detours`.
+    pub fn rate(&self, detours: Option<usize>) -> u64 {
+        let or_usual = |set: u64, usual: u64| if set == 0 { usual } else { set };
+        let total = or_usual(self.budget.total, Budget::default().total);
+        let far = or_usual(self.budget.far, total);
+        detours.map_or(total, |count| total.min(far.saturating_mul(1 + count as u64)))
+    }
+
     pub fn free_at(&self, far: bool) -> Micros {
         self.free_at.max(if far { self.far_free_at } else { 0 })
     }

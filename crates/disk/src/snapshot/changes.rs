@@ -24,14 +24,16 @@ use crate::replies::used::UsedKeys;
 pub fn make(
     context: &Context,
     id: ImageId,
-    (base, or_pages): (Base, bool),
+    (base, or_pages): (Base, Option<u64>),
     chunk_spool: &ChunkSpool,
     cancel: &AtomicBool,
 ) -> Result<(), Error> {
     let (run, began) = (context.run, Instant::now());
     let Moment { pages, fleet_state, .. } = Moment::take(context.run)?;
     let (file, held) = (Frozen::of(pages, &context.dir.scratch())?, base.times());
-    if or_pages && file.is_mostly_changes(|stamp| !held.holds(stamp))? {
+    if let Some(rate) = or_pages
+        && file.are_pages_quicker(|stamp| !held.holds(stamp), rate)?
+    {
         run.tell_snapshots(Input::TooMany(id));
         return Ok(());
     }

@@ -294,7 +294,12 @@ impl<'scope, 'env> Snapshots<'scope, 'env> {
         });
     }
 
-    fn make_changes(&mut self, id: ImageId, base: Base, or_pages: bool) -> Result<(), Error> {
+    fn make_changes(
+        &mut self,
+        id: ImageId,
+        base: Base,
+        or_pages: Option<u64>,
+    ) -> Result<(), Error> {
         let (context, image) =
             (self.context, self.add_image(id, ChunkSpool::new(&self.context.dir.scratch())?));
         self.spawn("snapshot-make", move || {

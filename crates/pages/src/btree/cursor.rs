@@ -52,7 +52,7 @@ impl Cursor {
             self.enter(pages, self.tree.root)?;
         }
         let mut place = loop {
-            let place = self.search(pages, key, self.levels[self.depth - 1].cell as u16 + 1)?;
+            let place = self.search(pages, key, self.levels[self.depth - 1].cell as u16)?;
             if self.depth == 1 || place.is_exact || (1..self.page()?.cells).contains(&place.cell) {
                 break place;
             }

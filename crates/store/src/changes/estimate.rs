@@ -7,14 +7,21 @@ use super::rows::Rows;
 use super::{Frozen, effects};
 use crate::{Result, versions};
 
-/// In the time that it takes to read out and merge one key, so many bytes of pages reach a peer. The
-/// second is for each byte of its values.
-const KEY_COST: u64 = 350;
-const BYTE_COST: u64 = 2;
+/// The nanoseconds that it takes to read out and merge one entry of versions, and each byte of its values.
+/// Installing the pages that change takes about as long as installing all, so it is left out.
+const KEY_NANOS: u64 = 650;
+const BYTE_NANOS: u64 = 9;
+/// The hundredths that compression leaves of pages.
+const PACKED: u64 = 43;
 
 impl Frozen {
-    /// It goes by a sample of the versions, and takes some milliseconds for each gigabyte.
-    pub fn is_mostly_changes(&self, wanted: impl Fn(HlcTimestamp) -> bool) -> Result<bool> {
+    /// `rate` is the link's, in bytes a second. It goes by a sample of the versions, and takes some
+    /// milliseconds for each gigabyte.
+    pub fn are_pages_quicker(
+        &self,
+        wanted: impl Fn(HlcTimestamp) -> bool,
+        rate: u64,
+    ) -> Result<bool> {
         let (mut rows, mut versions, mut cost) =
             (Rows::open(&self.into())?, RowVersions::default(), 0);
         versions::sample(self, |key, encoded, weight| {
@@ -23,9 +30,12 @@ impl Frozen {
                 let found = effects(&mut rows, self, (key, &versions), &wanted, 0);
                 let cells = found.iter().flatten().flat_map(|(_, effect)| &effect.cells);
                 let bytes: usize = cells.map(|cell| cell.1.as_ref().identity().2.len()).sum();
-                cost += weight * (KEY_COST + BYTE_COST * bytes as u64);
+                cost += weight * (KEY_NANOS + BYTE_NANOS * bytes as u64);
             }
         })?;
-        Ok(cost > self.bytes())
+        let packed = self.bytes() / 100 * PACKED;
+        let sent = u128::from(cost) * u128::from(rate) / 1_000_000_000;
+        tracing::debug!("{packed} bytes of pages, or changes for {} ms", cost / 1_000_000);
+        Ok(sent > packed.into())
     }
 }

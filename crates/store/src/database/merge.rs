@@ -1,8 +1,8 @@
 //! Writing a merge's verdicts into the file.
 //!
 //! Rows come in key order, so a table is written from end to end. Its indexes are not, and each
-//! entry would cost a page. So a table that takes many rows goes without its indexes, which are
-//! built again from a sort.
+//! entry would cost a page. So their changes are sorted, and made when the table is finished. A table
+//! that takes very many rows goes without its indexes, which are built again.
 
 use std::collections::HashMap;
 
@@ -17,14 +17,12 @@ use crate::layout::Layout;
 use crate::pager::Pager;
 use crate::{Error, Result, Verdicts};
 
-/// An index is kept up until its table has taken a row for every this many pages of the file.
-const PAGES_PER_ROW: u64 = 6;
 /// Each page is passed once, so a cache is of little use. Each sorting thread takes as much again.
 const MEMORY: &str = "PRAGMA cache_size = -4096; PRAGMA cache_spill = -4096; PRAGMA threads = 3";
 
 /// One batch that merges another file. After any failure the database must be thrown away.
 pub struct Merge {
-    /// How many more rows each table takes with its indexes.
+    /// How many more rows each table takes with its indexes: at first one for each page of the file.
     allowances: HashMap<TableId, u64>,
     /// The table that is being written.
     table: Option<TableId>,
@@ -38,8 +36,8 @@ impl Merge {
         db.begin()?;
         db.batch.push(Step::Unrepeatable);
         let pages: u32 = db.conn.pragma_query_value(None, "page_count", |row| row.get(0))?;
-        let allowance =
-            |table: &meshrow_schema::Table| (table.id, u64::from(pages) / PAGES_PER_ROW);
+        let allowance = |table: &meshrow_schema::Table| (table.id, u64::from(pages));
+        db.direct.let_indexes_wait_in(Some(&db.dir));
         Ok(Self {
             allowances: db.catalog.tables.iter().map(allowance).collect(),
             table: None,
@@ -60,16 +58,18 @@ impl Merge {
             let table = rows[0].table;
             if self.table.replace(table) != Some(table) {
                 // The last table is finished, and what is still on its way need not wait for this.
-                self.restore_indexes(db)?;
+                self.finish_indexes(db)?;
+                direct.leave_indexes_for_later();
             }
             match self.allowances.get_mut(&table) {
                 Some(left) if *left < rows.len() as u64 => self.hide_indexes(db, table)?,
                 Some(left) => *left -= rows.len() as u64,
                 None => {}
             }
-            direct.with_indexes_last(|| write_rows(db, rows))?;
+            write_rows(db, rows)?;
+            direct.bound_indexes()?;
         }
-        direct.begin_sql()?;
+        direct.begin_own_sql()?;
         verdicts.versions().try_for_each(|[key, it]| db.replica.versions.append(key, it))
     }
 
@@ -78,6 +78,11 @@ impl Merge {
     fn hide_indexes(&mut self, db: &mut Database, table: TableId) -> Result<()> {
         self.allowances.remove(&table);
         let name = db.catalog.table_by_id(table).map(|table| table.name.clone());
+        // The index of a constraint stays, and so needs the changes that wait.
+        let kept = "SELECT 1 FROM main.sqlite_schema WHERE tbl_name = ? AND sql IS NULL";
+        db.direct.begin_own_sql()?;
+        let keeps_one = db.conn.prepare(kept)?.exists([&name])?;
+        db.direct.end_leaving_indexes(keeps_one)?;
         let take = "DELETE FROM main.sqlite_schema WHERE type = 'index' AND sql NOT NULL
                     AND tbl_name = ? RETURNING rowid, type, name, tbl_name, rootpage, sql";
         db.edit_schema(|conn| {
@@ -90,8 +95,9 @@ impl Merge {
         })
     }
 
-    /// Builds the indexes that were left out.
-    fn restore_indexes(&mut self, db: &mut Database) -> Result<()> {
+    /// Brings the last table's indexes up to date.
+    fn finish_indexes(&mut self, db: &mut Database) -> Result<()> {
+        db.direct.end_leaving_indexes(true)?;
         if self.hidden.is_empty() {
             return Ok(());
         }
@@ -110,7 +116,8 @@ impl Merge {
 
     /// Commits it.
     pub fn finish(mut self, db: &mut Database) -> Result<()> {
-        self.restore_indexes(db)?;
+        self.finish_indexes(db).map_err(Error::blame_storage)?;
+        db.direct.let_indexes_wait_in(None);
         db.commit()
     }
 }

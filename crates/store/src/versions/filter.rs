@@ -3,6 +3,7 @@
 //! Most nodes seldom look anything up. So a filter is kept only in memory, and is built by the
 //! lookups themselves, each of which reads a little more of the run into it.
 
+use smallvec::SmallVec;
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::blocks::{Blocks, Cursor, Named};
@@ -12,7 +13,7 @@ use crate::Result;
 const KEYS_PER_WORD: u64 = 8;
 /// Larger runs are few, and their filters would take too much memory.
 const MOST_KEYS: u64 = 12 << 20;
-const KEYS_PER_STEP: usize = 100;
+const KEYS_PER_STEP: usize = 96;
 
 pub(super) struct Filter {
     words: Vec<u64>,
@@ -32,13 +33,17 @@ impl Filter {
     }
 
     pub fn grow(&mut self, blocks: &mut Blocks) -> Result<()> {
-        for _ in 0..KEYS_PER_STEP {
-            let Some((key, _)) = self.cursor.entry() else { break };
-            let (word, bits) = self.place(key);
-            self.words[word] |= bits;
-            self.cursor.advance(blocks)?;
+        // Each word misses the processor's cache. Set together, they wait for memory together.
+        let (mut places, mut outcome) = (SmallVec::<[_; KEYS_PER_STEP]>::new(), Ok(()));
+        while let Some((key, _)) = self.cursor.entry()
+            && places.len() < KEYS_PER_STEP
+            && outcome.is_ok()
+        {
+            places.push(self.place(key));
+            outcome = self.cursor.advance(blocks);
         }
-        Ok(())
+        places.into_iter().for_each(|(word, bits)| self.words[word] |= bits);
+        outcome
     }
 
     pub fn rules_out(&self, key: &[u8]) -> bool {

@@ -105,10 +105,10 @@ fn pages_and_sql_give_the_same_merge_across_a_missed_schema_change() {
         let (donor, mut stream) = (theirs.still().and_then(Exposure::finish).unwrap(), Vec::new());
         let donor = Frozen::of(donor, &dir).unwrap();
         write_changes(&donor, |stamp| stamp.time > 1, &mut stream).unwrap();
-        assert!(
-            donor.is_mostly_changes(|_| true).unwrap()
-                && !donor.is_mostly_changes(|it| it.time == 3).unwrap()
-        );
+        let (fast, slow) = (200_000_000, 10_000_000);
+        assert!(donor.are_pages_quicker(|_| true, fast).unwrap());
+        assert!(!donor.are_pages_quicker(|_| true, slow).unwrap());
+        assert!(!donor.are_pages_quicker(|it| it.time == 3, fast).unwrap());
 
         let mut db =
             Database::fork(ours.still().and_then(Exposure::finish).unwrap(), &dir).unwrap();
@@ -129,4 +129,34 @@ fn pages_and_sql_give_the_same_merge_across_a_missed_schema_change() {
         streams.push(stream);
     }
     assert!(streams[0] == streams[1]);
+}
+
+#[test]
+fn every_index_is_right_after_a_merge_of_few_rows_or_of_most() {
+    let ddl = "CREATE TABLE t (k PRIMARY KEY, a, b); CREATE INDEX by_a ON t (a);
+               CREATE TABLE u (k PRIMARY KEY, a, b); CREATE INDEX by_b ON u (b, a)";
+    let fill = "INSERT INTO u SELECT * FROM t";
+    // The last hides the indexes, and only after several parts' changes have been left for later.
+    for one_in in [3000, 10, 1] {
+        let [mut ours, mut theirs] = fleet(ddl);
+        theirs.apply(&[&ours.write(1, &[FILL, fill])]);
+        let changes = ["t", "u"].map(|table| {
+            [
+                format!(
+                    "UPDATE {table} SET a = random(), b = randomblob(150) WHERE k % {one_in} = 0"
+                ),
+                format!("DELETE FROM {table} WHERE k % {} = 0", 3 * one_in),
+                format!(
+                    "INSERT INTO {table} SELECT k + 0.5, -a, b FROM {table} WHERE k % {} = 0",
+                    2 * one_in
+                ),
+            ]
+        });
+        theirs.write(2, &Vec::from_iter(changes.as_flattened().iter().map(String::as_str)));
+        let db = merged(&mut ours, &changes_after(&theirs, 1), |_| ()).unwrap();
+        for table in ["t", "u"] {
+            assert!(rows(db.connection(), table) == theirs.rows(table), "one in {one_in}");
+        }
+        assert_eq!(rows(db.connection(), "pragma_integrity_check"), ["'ok'"]);
+    }
 }

@@ -125,7 +125,7 @@ impl World {
                 self.carry(host, to, &Message::Chunk { image, index, data, route });
             }
             Output::Make(image) => self.make_image(host, image, None),
-            Output::MakeChanges { image, or_pages: true, .. } if image % 2 == 0 => {
+            Output::MakeChanges { image, or_pages: Some(_), .. } if image % 2 == 0 => {
                 self.run_mut(host).snapshots.transfer.make_pages(image)
             }
             Output::MakeChanges { image, base, .. } => self.make_image(host, image, Some(base)),

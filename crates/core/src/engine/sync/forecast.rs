@@ -267,6 +267,20 @@ mod tests {
     }
 
     #[test]
+    fn a_node_that_answers_nobody_turns_sooner() {
+        let (few_seconds, starting) =
+            (forecast(100 * MB, &[20 * MB], 850 * MB), Standpoint { is_serving: false, ..NODE });
+        assert!(!turns(&few_seconds, [5 * MB, 0], NODE));
+        assert!(turns(&few_seconds, [5 * MB, 0], starting));
+    }
+
+    #[test]
+    fn a_log_that_may_be_cut_meanwhile_is_not_replayed_however_quick_that_is() {
+        assert!(turns(&forecast(100 * MB, &[70 * MB], 200 * MB), [99 * MB, 0], NODE));
+        assert!(!turns(&forecast(100 * MB, &[70 * MB], 400 * MB), [99 * MB, 0], NODE));
+    }
+
+    #[test]
     fn what_several_sides_have_left_adds_up() {
         assert!(!turns(&forecast(100 * MB, &[20 * MB], 180 * MB), [4 * MB, 0], NODE));
         assert!(turns(&forecast(100 * MB, &[20 * MB; 2], 180 * MB), [4 * MB, 0], NODE));
@@ -300,5 +314,10 @@ mod tests {
             passed.on_committed(now, 1000, false);
             assert!(paced.time_for(8 * MB) <= SECOND && passed.time_for(8 * MB) <= SECOND);
         }
+        // A meter that had timed nothing would have come this far too.
+        assert_eq!(paced.time_for(10 * MB), SECOND);
+        passed.set_loaded(10 * SECOND, true);
+        passed.on_committed(10 * SECOND, 10 * MB - 100_000, true);
+        assert_eq!(passed.time_for(10 * MB), 10 * SECOND);
     }
 }

@@ -106,6 +106,13 @@ impl Inbox {
         self.queues.get(&origin)?.versions(0).next_back()
     }
 
+    /// How many versions of an origin, up to `until`, must come before any that waits here.
+    pub fn first_gap(&self, origin: OriginId, until: u64) -> u64 {
+        let (held, queue) = (self.admitted.version(origin), self.queues.get(&origin));
+        let waiting = queue.and_then(|queue| queue.versions(held).next());
+        waiting.map_or(until, |version| until.min(version - 1)).saturating_sub(held)
+    }
+
     /// Every range of an origin, up to version `until`, that is neither here nor on its way.
     pub fn wants(&self, now: Micros, origin: OriginId, until: u64, needs: &Needs) -> Vec<Want> {
         let (held, queue) = (self.admitted.version(origin), self.queues.get(&origin));

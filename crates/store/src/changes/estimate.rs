@@ -22,20 +22,22 @@ impl Frozen {
         wanted: impl Fn(HlcTimestamp) -> bool,
         rate: u64,
     ) -> Result<bool> {
-        let (mut rows, mut versions, mut cost) =
-            (Rows::open(&self.into())?, RowVersions::default(), 0);
+        let (mut rows, mut versions) = (Rows::open(&self.into())?, RowVersions::default());
+        let (mut cost, mut changed) = (0, 0);
         versions::sample(self, |key, encoded, weight| {
             if versions.decode_from(encoded).is_some() && versions.stamps().any(&wanted) {
                 // A later entry may have deleted the row, and then only its key counts.
                 let found = effects(&mut rows, self, (key, &versions), &wanted, 0);
                 let cells = found.iter().flatten().flat_map(|(_, effect)| &effect.cells);
                 let bytes: usize = cells.map(|cell| cell.1.as_ref().identity().2.len()).sum();
+                changed += weight * bytes as u64;
                 cost += weight * (KEY_NANOS + BYTE_NANOS * bytes as u64);
             }
         })?;
         let packed = self.bytes() / 100 * PACKED;
         let sent = u128::from(cost) * u128::from(rate) / 1_000_000_000;
         tracing::debug!("{packed} bytes of pages, or changes for {} ms", cost / 1_000_000);
-        Ok(sent > packed.into())
+        // Changes that are most of the file save little of any link, and cannot be resumed.
+        Ok(sent > packed.into() || changed > self.bytes() / 4 * 3)
     }
 }

@@ -37,7 +37,7 @@ impl Merge {
         db.batch.push(Step::Unrepeatable);
         let pages: u32 = db.conn.pragma_query_value(None, "page_count", |row| row.get(0))?;
         let allowance = |table: &meshrow_schema::Table| (table.id, u64::from(pages));
-        db.direct.let_indexes_wait_in(Some(&db.dir));
+        db.direct.set_bulk(false, Some(&db.dir));
         Ok(Self {
             allowances: db.catalog.tables.iter().map(allowance).collect(),
             table: None,
@@ -117,7 +117,7 @@ impl Merge {
     /// Commits it.
     pub fn finish(mut self, db: &mut Database) -> Result<()> {
         self.finish_indexes(db).map_err(Error::blame_storage)?;
-        db.direct.let_indexes_wait_in(None);
+        db.direct.set_bulk(false, None);
         db.commit()
     }
 }

@@ -107,7 +107,8 @@ fn pages_and_sql_give_the_same_merge_across_a_missed_schema_change() {
         write_changes(&donor, |stamp| stamp.time > 1, &mut stream).unwrap();
         let (fast, slow) = (200_000_000, 10_000_000);
         assert!(donor.are_pages_quicker(|_| true, fast).unwrap());
-        assert!(!donor.are_pages_quicker(|_| true, slow).unwrap());
+        assert!(donor.are_pages_quicker(|it| it.time > 1, 10 * fast).unwrap());
+        assert!(!donor.are_pages_quicker(|it| it.time == 4, slow).unwrap());
         assert!(!donor.are_pages_quicker(|it| it.time == 3, fast).unwrap());
 
         let mut db =

@@ -284,7 +284,13 @@ impl AntiEntropy {
         } else if !around.inbox.is_writer_busy() {
             let needs = around.inbox.needs();
             for (id, holder) in std::mem::take(&mut self.urgent) {
-                let wants = self.wants(now, (id.origin, id.version), around.inbox, &needs);
+                // Listing gaps takes as long as the queue is, and only the snapshot will move this one.
+                if self.is_snapshot_running()
+                    && around.inbox.first_gap(id.origin, id.version) > SHORT_GAP
+                {
+                    continue;
+                }
+                let wants = around.inbox.wants(now, id.origin, id.version, &needs);
                 self.pull(now, holder, [wants], around, out);
             }
             if self.is_snapshot_running() {
@@ -333,8 +339,7 @@ impl AntiEntropy {
                 && summary.held.iter().any(is_put_off)
                 && was_cut_off(inbox.admitted(), summary);
             let held = self.views[&peer].summary.held.iter().filter(is_due);
-            let wants =
-                held.map(|(origin, until)| self.wants(now, (*origin, *until), inbox, needs));
+            let wants = held.map(|(origin, until)| inbox.wants(now, *origin, *until, needs));
             self.pull(now, peer, wants.collect::<Vec<_>>(), around, out);
             self.views.entry(peer).and_modify(|view| view.pull_at = waits.then_some(now));
         }
@@ -413,7 +418,7 @@ impl AntiEntropy {
                 gap.tries += 1;
                 gap.pull_at = now + backoff.clamp(GAP_GRACE, MAX_GAP_BACKOFF);
                 let until = inbox.newest_waiting(origin).unwrap_or(u64::MAX);
-                asks.entry(peer).or_default().push(self.wants(now, (origin, until), inbox, needs));
+                asks.entry(peer).or_default().push(inbox.wants(now, origin, until, needs));
             }
         }
         for (peer, wants) in asks {
@@ -427,22 +432,6 @@ impl AntiEntropy {
             let goes_on = view.pull_at.is_some() || self.pulls.awaits(*peer);
             view.feeding && goes_on && view.summary.version(origin) >= version
         })
-    }
-
-    /// Listing an origin's gaps takes as long as its queue is, and behind a long gap that grows by
-    /// thousands a second. So nothing is listed that would not be pulled.
-    fn wants(
-        &self,
-        now: Micros,
-        (origin, until): (OriginId, u64),
-        inbox: &Inbox,
-        needs: &Needs,
-    ) -> Vec<Want> {
-        let is_left = self.is_snapshot_running() && inbox.first_gap(origin, until) > SHORT_GAP;
-        match is_left || self.pulls.asks_for(origin) {
-            true => Vec::new(),
-            false => inbox.wants(now, origin, until, needs),
-        }
     }
 
     /// Asks for the ranges of each origin that is in no other pull.

@@ -49,25 +49,45 @@ A column cannot be dropped lazily, since other programs' `SELECT *` would show i
 
 ## A node's own large write
 
-Its statements run on a private view, and the writer used to apply their rows a second time. Now the view's pages become the base of a fork, which only notes the versions.
+Rows should go through the B-trees once, and in the order of their keys.
 
-The difficulty is the stamp. Versions contain it, so it is needed a second or more before the commit. But it must be later than those of the node's writes that pass meanwhile.
+| Design | Outcome |
+|---|---|
+| Run the statements on a private view, and apply their rows again on the writer | The first. Every write waited. |
+| Make the view's pages the base of a fork, which only notes the versions | The second. The statement ran in its own order, under triggers, and each row that a passer changed had to be copied back. |
+| Run them on a view, throw its pages away, and merge the sorted effects into a fork as a peer does | Kept for any statement. It is one route for origin and peers, but the rows go through twice: 7.3 µs and 3.3 µs a row. |
+| **Turn the statement into a query that gives its effects** | Chosen for a plain `INSERT`, a `COPY` and a row-wise `UPDATE` or `DELETE`. The first part fell to 2.3 µs. At any doubt or error the transaction runs again as it was written. |
+
+Views remain only to run statements on. A joining node's direct install remains too, since it writes each page once and has no writes to make way for.
+
+### The stamp
+
+Versions contain the stamp, so it is needed seconds before the commit. But it must be later than those of the node's writes that pass meanwhile.
 
 | Design | Outcome |
 |---|---|
 | Stamp it at once, and hold the node's other writes | They would wait for seconds. |
 | Give its rows an earlier stamp than their transaction, as a migration's have | Rejected on reasoning. Catching up asks whether a node holds a stamp, and would take the passers for proof of it. |
-| Store a placeholder, and keep its meaning in the file | Rejected on reasoning. It changes the format, and every reader of versions. |
-| Guess how long the rest will take, use that time, and commit when it comes | Built first. On a busy machine the guess was too short in three of five large writes, once twice in a row, and each miss cost 4 to 5 s. |
-| **Use a far stamp, and when all else is ready, rewrite the versions for a near one** | Chosen. That step needs a guess too, but a miss repeats only the rewriting. If no other write has come, it takes the present time at once. |
+| Guess how long the rest will take, and commit when that time comes | Built first. On a busy machine the guess was too short in three of five large writes, and each miss cost 4 to 5 s. |
+| Use a far stamp, and at the end rewrite the versions for a near one | Built second. It needed a guess too, and a reservation that held up the node's decrees, and small writes behind those. |
+| **Store a placeholder, which in a run of versions means the run's newest time** | Chosen. The versions go straight into runs of their own, so dating them changes one row for each run. Before format 4 their blocks are rewritten. |
 
-Committing before the stamp's time would let it beat a write that another node made after its acknowledgement.
+## Other origins' lag
 
-A passer may change a row that the large write has read. That row is then done again, so the fork must forget its first version. A newer entry of the recent queue replaces an older one
-whole, while sorted runs are joined. So such a fork spills nothing, and copies the row and its versions from the live file.
+The pauses were not all on the writer.
+
+| Cause | Remedy |
+|---|---|
+| A node that had shown the transaction built on its origin's next writes, so its own waited on every node that had not | Nodes tell each other how far a sample of 16 is, and show it when nine in ten are ready, or after 1 to 3 s |
+| Seconds of the origin's writes had queued behind it, and all went ahead of everyone else's | They return a slice at a time |
+| A seal lay behind it, and every write after pruning depends on the last seal | [Nobody prunes](bugs/large_write_of_sealer_stalls_other_origins.md) until it has spread |
+| A schema change on its node raised its fence and then waited for it | The change waits first, and the writer raises the fence |
 
 ## What went wrong
 
+- **`own_large_writes_lose_no_update…` failed once on a count.** Its output was not kept, and about 180 runs under load did not repeat it. With the clock slowed to 0.35, as if the processor were quicker, it failed four
+  times in four: a statement ended within its turn on the writer, so there were two forks and not three. Every row was right in every run. The test now makes its statements slow on any machine.
+- **A slow write ran at a lower priority for a while,** and on a crowded machine statements then ran into their time limit. Only peers' forks and chores give way now. The figures below are from before that.
 - **Large writes that overlapped kept the WAL from starting over,** and at half the disk the writer then waited for its own fork, which waited for the writer. An independent check, run by a model, found it.
   A new view or publication now waits for the checkpoint of the last, and a writer that waits for room ends its own large work.
 - **An index build filled a small disk,** because a sorter writes a whole run between two looks at the disk. Runs now shrink with the free room. The node also stayed healthy without its index, and no longer does.
@@ -75,23 +95,37 @@ whole, while sorted runs are joined. So such a fork spills nothing, and copies t
 
 ## Results
 
-These are single runs of the fleet above, on a busy machine, with the direct applier off. A range spans runs on different commits of this work. None was made on the quiet box.
+These are single runs on a busy machine, of three nodes with two cores each and 4M rows (`meshrow bench bad-hour --beside-sqlite`). They were made before the last three remedies above.
+**No run alternated with the old code,** so they show no gain by themselves. The ranges are those of the earlier design, with 3M rows and statements of 750,000.
 
-| Beside | Longest acknowledgement | Longest lag from other origins | Readable everywhere |
-|---|---|---|---|
-| The update | 195 to 368 ms | 1.0 to 1.8 s | 18 to 28 s |
-| The delete | 303 to 635 ms, and 961 at a load average of 468 | 1.2 to 3.3 s | 30 to 59 s |
-| The index | 16 ms alone, 171 after those two | 135 ms alone, 895 after those two | |
-| Target | 150 ms | 150 ms | Twice bare SQLite |
+| Beside | Longest acknowledgement, ms | Longest excess, ms | Readable everywhere, s | Bare SQLite, s |
+|---|---|---|---|---|
+| An update of 1M rows | 90 (195 to 368) | 566 (1,000 to 1,800) | 11.8 (18 to 28) | 1.2 |
+| A delete of 1M rows | 63 (303 to 961) | 567 (1,200 to 3,300) | 17.5 (30 to 59) | 4.0 |
+| An index on 1.2M rows | 21 (16 to 171) | 30 (135 to 895) | 3.4 | |
+| Target | 150 | 150 | Twice bare SQLite, and the link's time | |
 
-So the pauses are far shorter, but only the index by itself met the target, and large writes arrive no sooner. Memory rose from about 280 MB to 360, and the target is 256.
-The last step took 6 to 66 ms. Appending the transaction to the log took another 40 to 65 ms on the writer.
+Memory was 137 to 182 MB (about 360). Of the update's time, the query took 2.3 s, the origin's fork 3.5, the links 2.4 and a peer's fork 3.5.
 
-On one node, 3M rows in random order took 33 s through `import` (91 before) and 51 s through `COPY` (72 before). The target is 15 s for 4M. `bench --load-sorted` has never been run.
+One node with four cores and its files in memory, 4M rows in random order. 9c001b5 and this work ran in turn, three times each, without link-time optimisation, on a virtual machine that ran the four loads at once.
+Its host was busy during the first pair, which gave nearly all the highest figures. The target is 15 s.
+
+| Seconds: median (range) | Before | After |
+|---|---|---|
+| `meshrow import` | 32.9 (29.9 to 50.8) | 26.5 (26.2 to 34.3) |
+| `COPY` | 54.3 (49.7 to 79.4) | 33.3 (32.0 to 44.1) |
+| `meshrow bench load` | 85 (80 to 122) | 81 (78 to 98), no clear gain |
+| The same with `--load-sorted` | 30.9 (26.6 to 48.0) | 26.7 (26.2 to 33.8), no clear gain |
+
+A node writes 3.6 GB for the import and 6.7 GB for `COPY`, as it did before.
 
 ## What is left
 
-- We think that the lag comes from nodes finishing at different times: a write from one that has finished waits on one that has not. Showing the transaction together would then end it.
-- The log's append should leave the writer, and peers should get the rows before the commit.
-- A fleet of one journals a commit before showing it, so it still pauses in proportion to the size.
-- The simulator does not model the stamp of a node's own large write.
+Measure the statements against 9c001b5 first. We think that slices remove most of the excess, and have not seen it.
+
+1. The steps of a large statement run one after another: the query, the origin's merge, the link, and the peer's merge. Each takes up to three times as long as bare SQLite.
+   Only overlapping them can reach the target, so peers must get the rows before the commit. They cannot yet start while it arrives, because its parts come in random order.
+2. The benchmark's load is many small transactions with scattered keys, so none of this helps it. Sorted keys are three times as quick.
+3. The log's append of a large transaction is still on the writer.
+4. A fleet of one journals a commit before showing it, so it pauses in proportion to the size: 190 to 400 ms for a million rows.
+5. Nothing here was measured at 40M rows or on more than three nodes. The simulator does not model a node's own large write.

@@ -47,7 +47,7 @@ results. We did not time those three apart, nor on the wide shape itself.
 | 20,000 | 3.7/3.8/3.6 | 3.7/3.1 | 5.8/5.1 |
 | Building an expression index | 2.2/2.3/1.8 | 2.0/1.7 | **1.1/1.1** |
 
-That gain is within the noise. SQLite still builds an expression index faster, since we run a statement for each row.
+That gain is within the noise. SQLite still builds an expression index faster, since we ran a statement for each row. So it now builds those, and partial ones.
 
 ### Rows of 0.5 to 1 KB
 

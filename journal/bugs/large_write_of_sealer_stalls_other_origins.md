@@ -17,8 +17,10 @@ If the large write commits during the vote, the proposer does not publish the ag
 
 **Cost.** Pruning can come up to 30 s later. A seal that is left to another voter holds other decrees up for 2 to 4 s.
 
-**What may be left.** By reading, a seal still lies behind a large write that is in the writer's hands when the vote ends, and any other decree of that node does too.
-We tried to stage each in the simulator, the second with a retirement, and small writes stayed under 3 s.
+**It came back** when nodes began to show a large write together, which changed the timing: a small write took 13 s after a restart of the sealer. We think that the sealer had forgotten
+its large write, but did not trace it. So there is a second guard, whatever put the decree there: a node does not prune while a neighbour lacks a long transaction that a decree lies behind.
+
+**What is left,** by reading. Every write depends on a schema change at once. One that lies behind its publisher's large write holds up the nodes that get both first.
 
 **Tests.** `a_large_write_holds_up_no_other_node_through_a_seal_or_a_restart` and `a_large_write_during_its_nodes_vote_on_a_seal_holds_up_no_other_node` in
 `testing/sim/tests/sim/relays.rs`. Before the second fix, a small write took 26 s in the latter.

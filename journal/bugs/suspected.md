@@ -10,5 +10,5 @@ These come from reading the code, or were seen once. None has been staged on rea
 | Hang | A key of 60 MB made a node drop its peers' frames. | |
 | Hang | A write of 20 MB took 32 s over a chain of six hops at 40 Mbit/s. | |
 | Hang | On a link that works one way, a push that is lost, as on a link of under 30 Mbit/s, holds up its origin's later writes until the fault ends. | [one-way links](one_way_link_loses_pushes.md) |
-| Hang | A decree that a node publishes just behind its own large write may hold up other nodes' small writes until that has spread. | [seals](large_write_of_sealer_stalls_other_origins.md) |
+| Hang | A schema change that a node publishes just behind its own large write may hold up other nodes' small writes until that has spread. | [seals](large_write_of_sealer_stalls_other_origins.md) |
 | Hang | A node keeps a staged copy of a transaction of over 16 MiB while partners ask for it, so its checkpoint may fill a small disk. | [swarm](../swarm.md) |

@@ -26,5 +26,5 @@ and under such a stream health fails for a moment, about once a second.
 It now does so for any write of over 64 KiB that a neighbour lacks. In a stream of such writes only the first counts, or no voter would ever be free to seal.
 `a_write_that_a_node_has_no_room_for_holds_up_no_other_origin_through_a_seal` stages that in the simulator.
 
-**What is left,** by reading. The seal still lies behind the write if the node that is short of disk is no neighbour of the voter, or the write is shorter. So do that voter's other decrees. That node fails health
-meanwhile, and says why. To end this, a decree would have to travel outside its publisher's order.
+**What is left,** by reading. The seal still lies behind the write if the node that is short of disk is no neighbour of the voter, or the write is shorter. So do that voter's other decrees.
+The node's own neighbours now put off pruning, but others do not. That node fails health meanwhile, and says why. To end this, a decree would have to travel outside its publisher's order.

@@ -39,6 +39,7 @@ mod state;
 mod still;
 mod wal;
 
+use std::ops::Range;
 use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU32, Ordering};
@@ -141,6 +142,8 @@ pub(crate) struct Checkpointer {
     start_over_at: Instant,
     passes: u32,
     least_passes: u32,
+    /// The frames that the last ordinary commit added.
+    last_commit: Range<u32>,
     last_copied: Option<u32>,
     running: bool,
     /// Whether the log's file may be over [`KEPT_WAL_BYTES`].
@@ -202,6 +205,7 @@ impl Checkpointer {
             start_over_at: Instant::now(),
             passes: 0,
             least_passes: 0,
+            last_commit: 0..0,
             last_copied: None,
             running: false,
             is_wal_long: true,
@@ -322,7 +326,7 @@ impl Checkpointer {
         if self.least_passes == 0 {
             (self.passes, self.least_passes) = (0, PASSES_AFTER_LARGE);
         }
-        self.last_copied = None;
+        (self.last_copied, self.last_commit) = (None, frames..frames);
         self.reserve_growth();
         self.frames.store(frames, Ordering::Relaxed);
     }
@@ -352,12 +356,15 @@ impl Checkpointer {
             return Err(Error::Storage("a commit to data.db-wal could not be written".into()));
         }
         self.shorten_wal()?;
+        let frames = self.frames.load(Ordering::Relaxed);
+        if frames != self.last_commit.end {
+            self.last_commit = self.last_commit.end..frames;
+        }
         if self.checksums().ahead.is_taken() {
             // The log cannot start over until that publication ends.
             self.gaps.give_up();
             return Ok(());
         }
-        let frames = self.frames.load(Ordering::Relaxed);
         if self.gaps.is_waiting(self.wal_bytes()) {
             self.start_at = self.start_at.max(frames);
             return Ok(());
@@ -379,7 +386,10 @@ impl Checkpointer {
                 return Ok(());
             }
             let blocked = self.last_copied.replace(copied) == Some(copied);
+            // No pass comes closer than one commit, and large work waits for the log to start over.
+            let is_urgent = self.least_passes > 0 || self.held_since.is_some();
             if blocked
+                || is_urgent && copied >= self.last_commit.start
                 || frames.saturating_sub(copied) <= tail
                 || frames > self.start_at + SLACK_FRAMES && self.passes >= self.least_passes
             {

@@ -215,10 +215,9 @@ impl<W: Write> Schedule<W> {
             return Some(Job::Write(write));
         }
         let is_wanted = |job: &mut Replication| long_too || !job.is_long();
-        self.replication
-            .pop_front_if(is_wanted)
-            .inspect(|_| self.large.on_taken(1))
-            .map(Job::Replication)
+        let job = self.replication.pop_front_if(is_wanted)?;
+        self.large.on_taken(1);
+        Some(Job::Replication(job))
     }
 
     fn is_clients_turn(&mut self, claim: Option<Claim>) -> bool {

@@ -34,3 +34,23 @@ So a decree now suspends a member after 10 s of silence, and the rule counts fro
 Using the state of a *replaced* member would have needed no new decree. But such a member leaves the roster, and `meshrow wait` stops waiting for it while it still serves.
 
 **What is left.** Each retirement voids all reports, and a seal needs two more from every member. So a fleet in which some member is always silent, and another is retired meanwhile, never seals. With a crash every 16 minutes and a limit of 10, nobody is silent about half of the time. With a limit of an hour, that is 2%. To remove this, a suspension would have to freeze the member's origin, so that its retirement changes nothing that a report rests on.
+
+## Lost disks
+
+`--disk-lost` first took one decree for each member. On far links that is most of a second each, and on a starved machine the tenth ran out of time. One decree now retires up to 32, which is as many as a roll call can ask for.
+
+## A hundred processes
+
+`churn::measure_a_hundred_nodes_…` runs 100 nodes in ten regions, with data in memory and eight clients that make strict writes. This is one run of a test build, on a machine that others shared. The run before it failed as above. A crash takes at most three voters and two nodes of a region, so that a copy of each strict write survives.
+
+| Step | Seconds |
+|---|---|
+| Ten leave at once, five times | 1.5, 2.2, 1.9, 2.2, 4.7 |
+| Ten crash, and are retired with `--disk-lost`, five times | 3.6, 3.4, 4.8, 3.6, 5.0 |
+| Their ten successors are healthy | 4.7 to 13.1 |
+| From their start until a seal has passed it | 16 to 32 |
+| 33 more join at once; the seal after that | 12.6; 35 |
+
+## Sweeps
+
+At 819a0325, 4,000 new ordinary seeds from 61000000 were clean. So were 250 with moves from 7161000000, 250 with images from 5161000000, and 500 with churn from 10000000000. We meant to run 20,000 and 5,000, and the machine had no time for them. Run those next, on the present code.

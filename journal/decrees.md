@@ -64,3 +64,5 @@ The cost is that a majority which returns within those 3 s goes unnoticed, which
 Taking turns keeps voters from proposing together, but only until a request has waited past all the turns. Seven proposers then [took 11 s and more for one decree](bugs/rare_starts_outlast_the_promise.md).
 
 A longer rest would slow every small contest. But each voter hears the others' questions, so it knows when an attempt is under way. It now starts none for 1 to 1.5 s after another's latest question. The first round of a slot gets no such way, or a node with a stream of schema changes would keep every slot. Members that are not voters hear no questions, and still only rest.
+
+Seven simulated voters on far links each asked for a decree at once, on eight seeds. With syncs of up to 80, 200 and 400 ms, all seven passed in 5, 7 and 9 to 10 s. Without giving way that took 10 to 13, 16 to 19 and 18 to 25 s. Our first test timed only the first of those decrees, and passed without the fix.

@@ -1,7 +1,7 @@
 //! Members that leave of their own accord, and members that the fleet retires for their silence.
 
 use meshrow_core::consensus::Refusal;
-use meshrow_core::ids::{MILLI, MemberId, Micros, SECOND};
+use meshrow_core::ids::{HlcTimestamp, MILLI, MemberId, Micros, SECOND};
 use meshrow_sim::network::Host;
 use meshrow_sim::verdict::Check;
 use meshrow_sim::world::Statement::Upsert;
@@ -242,15 +242,21 @@ fn voters_that_all_propose_over_slow_links_soon_let_one_win() {
     let regions = meshrow_geo::regions();
     for seed in 0..8 {
         let settings =
-            Settings { sync: 80 * MILLI, decree_timeout: 60 * SECOND, ..Settings::default() };
+            Settings { sync: 200 * MILLI, decree_timeout: 600 * SECOND, ..Settings::default() };
         let far = (0..7).map(|at| &regions[at * regions.len() / 7]);
         let mut world = World::new(seed, settings, far);
-        world.run(30 * SECOND).unwrap();
-        let before = world.disk(0).fleet_state.schema_number();
-        world.hosts().for_each(|host| _ = world.change_schema(host));
-        let undecided =
-            |it: &World| (it.disk(0).fleet_state.schema_number() == before).then(String::new);
-        let outcome = world.await_that(Check::Decrees, 4 * SECOND, undecided);
+        world.run(60 * SECOND).unwrap();
+        // None of these makes another stale, so each of seven slots is contested.
+        let ask = |host| {
+            let write = HlcTimestamp { time: 1 + host as u64, ..HlcTimestamp::default() };
+            world.discard(host, write).unwrap()
+        };
+        let requests: Vec<_> = (0..7).map(ask).collect();
+        let waiting = |world: &World| {
+            let is_passed = |request: &&u64| matches!(world.outcomes.get(request), Some(Ok(_)));
+            requests.iter().find(|it| !is_passed(it)).map(|it| format!("request {it} waits"))
+        };
+        let outcome = world.await_that(Check::Decrees, 11 * SECOND, waiting);
         outcome.unwrap_or_else(|violation| panic!("seed {seed}: {violation}"));
     }
 }

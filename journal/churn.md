@@ -53,4 +53,6 @@ Using the state of a *replaced* member would have needed no new decree. But such
 
 ## Sweeps
 
-At 819a0325, 4,000 new ordinary seeds from 61000000 were clean. So were 250 with moves from 7161000000, 250 with images from 5161000000, and 500 with churn from 10000000000. We meant to run 20,000 and 5,000, and the machine had no time for them. Run those next, on the present code.
+At 819a0325, 5,000 new ordinary seeds from 61000000 were clean. So were 250 with moves from 7161000000, 250 with images from 5161000000, and 500 with churn from 10000000000. We meant to run 20,000 and 5,000, and the machine had no time for them. Run those next, on the present code.
+
+`forks_that_overlap_…` now counts index builds, which should show a fork that undoes one. It has yet to be seen to fail without the count of `layout` in `Unlogged`.

@@ -348,7 +348,7 @@ fn the_wal_starts_over_between_large_writes_that_always_overlap() {
     let (disk, wal) = (host.disk.clone(), dir.path().join("data.db-wal"));
     let write = || {
         let sql = "UPDATE t SET pad = randomblob(300) WHERE k < 10000";
-        (0..10).for_each(|_| drop(block_on(disk.write(vec![sql.into()], None)).unwrap()));
+        (0..10).for_each(|_| drop(block_on(disk.write(slowly(sql), None)).unwrap()));
     };
     let both = || std::thread::scope(|scope| drop([scope.spawn(write), scope.spawn(write)]));
     let (keys, mut longest) = (Vec::from_iter(ROWS - 10_000..ROWS), 0);

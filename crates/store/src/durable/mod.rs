@@ -551,6 +551,7 @@ impl Checkpointer {
         // Its reads would be in the way.
         drop(self.journal_writer);
         self.padding.take().map_or(Ok(()), |mut it| it.remove(writer))?;
+        self.recorder.lock().save_checksums();
         self.fence.lower()?;
         crate::file::empty_wal(&self.file.lock())?;
         Ok(self.fence.keep_wal()?)

@@ -128,6 +128,12 @@ impl Recorder {
         settle(&self.folder, &self.main, Some(&self.wal))
     }
 
+    /// Saves the checksums again, for a commit that has followed [`close`](Self::close).
+    pub(super) fn save_checksums(&self) {
+        let checksums = self.main.checksums().of_last_commit();
+        super::saved_checksums::save(&self.folder.saved_checksums(), &checksums);
+    }
+
     pub(super) fn has_lost_journal(&self) -> bool {
         self.journal.is_missing_from(&self.folder)
     }

@@ -136,3 +136,14 @@ fn lookups_in_a_cold_file_read_only_their_own_pages_from_the_disk() {
     let read = read_bytes() - before;
     assert!(read < 4 << 20, "40 lookups read {read} bytes");
 }
+
+#[test]
+fn a_stop_just_after_a_checkpoint_leaves_the_next_start_quick() {
+    let [mut node] = fleet(T);
+    add_rows_that_never_change(&mut node);
+    assert!(node.db.cut_wal().unwrap());
+    node.db.close().unwrap();
+    let mut db = open_quickly(node.dir.path()).unwrap();
+    assert!(db.is_unchecked());
+    verify(&mut db, node.dir.path()).unwrap();
+}

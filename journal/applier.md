@@ -52,7 +52,7 @@ copied twice more. Three later changes were not timed by themselves: reusing the
 
 Checkpoints through a writable map were rejected on reasoning: each page would fault after each writeback, and a full disk would end the process. [They were later measured, and built](burst.md).
 
-[Whole nodes](../docs/performance.md#six-nodes) gain about a fifth flat out, and nothing in calm. There a node of four took 47 µs a row: 23 on the writer, for 775 wake-ups a second,
+[Whole nodes](past-runs.md#six-nodes) gain about a fifth flat out, and nothing in calm. There a node of four took 47 µs a row: 23 on the writer, for 775 wake-ups a second,
 and 21 on the engine, for 1,700. The log's sync was 16% of the writer and its mark under 2%, so the marks, the tail and the copies of the fleet state were left alone.
 Disk writes rose from 2.5 to 2.8 KB a row in runs of 5 s, and we have not found why.
 

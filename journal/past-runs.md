@@ -4,6 +4,48 @@ These are the detailed tables of earlier runs, with their hardware and commands.
 Here "now" means a commit between 0.1.0 and 84830e1, and a target is the one that held when the run was made.
 Delays between regions are modelled, except on [real links](#real-links).
 
+## Six nodes
+
+Commit e90f72d and the third release ran alternately, three times each, on an idle machine with 32 AMD EPYC cores and one disk. Six nodes in three regions had two
+cores each and 1M rows. That is a quarter of the data that the targets are set for, and the runs are short. Ranges cover all three runs.
+
+In [the bad hour](../docs/bench.md#the-bad-hour), one node has a third core and answers 20,000 reads a second. The targets are a p99 lag of 250 ms, except in the split, and a p99 of 2 ms for reads.
+
+```sh
+meshrow bench bad-hour --nodes 6 --regions 3 --rows 1M --node-cores 2,3,2 --large-rows 250k --gap 200k --phase-secs 4 \
+  --beside-sqlite --observe fra,iad,sin --read-nodes 1 --read-rate 20k --digests --settle 100 --seed 8841   # and 8842, 8843
+```
+
+| Phase | Small writes' p99 lag | Third release | Longest acknowledgement | Third release | Reads' p99 | Third release |
+|---|---|---|---|---|---|---|
+| Calm | 119 to 121 | 120 to 122 | 27 to 29 | 22 to 59 | **6 to 10** | 4 to 5 |
+| Burst | **1,925 to 2,490** | 2,126 to 3,737 | 147 to 313 | 1,154 to 1,844 | **153 to 400** | 45 to 79 |
+| Backfill | 123 to 132 | 721 to 834 | 23 to 83 | 2,014 to 2,152 | **18 to 92** | 15 to 24 |
+| Mass delete | 122 to 165 | 964 to 1,517 | 30 to 61 | 2,533 to 3,119 | **43 to 147** | 35 to 143 |
+| New index | 150 to 166 | 835 to 1,762 | 57 to 105 | 754 to 974 | **46 to 289** | 9 to 13 |
+| Retry loop | 135 to 138 | 1,329 to 3,437 | 18 to 67 | 59 to 235 | **9 to 77** | 7 to 13 |
+| A node dies in a burst | **661 to 1,831** | 1,353 to 2,688 | 82 to 195 | 850 to 1,262 | **79 to 297** | 18 to 25 |
+| Split | 4,520 to 7,429 | 9,739 to 12,341 | 67 to 117 | 414 to 1,562 | **59 to 147** | 18 to 25 |
+
+Bold figures miss their targets. Reads are slower than in the third release, and the cause was [traced later](quick-reads.md#why-20000-reads-a-second-waited). With 600,000 rows in memory and few reads, a burst's lag
+[was 184 to 274](fair-by-cost.md#figures).
+
+The other runs are those of [`meshrow bench targets`](../docs/bench.md#the-targets), cut to 2 to 5 s.
+
+| Measure | Target | Third release | e90f72d |
+|---|---|---|---|
+| Excess in the calm phase, p50; p99 | 6; 15 | 4.4 to 4.6; 19 to 40 | 4.1 to 4.2; **20 to 26** |
+| Longest excess beside a large statement or an index | 150 | 919 to 2,700 | **90 to 398** |
+| A large statement is everywhere, against bare SQLite | 2× | 12 to 18× | **8 to 17×** |
+| p99 lag in 100,000 rows/s for 5 s. The driver was late in half of the runs | 250 | 4,102 to 5,753 | **2,802 to 3,285** |
+| p99 lag in 30,000 wide rows/s for 3 s, on four cores and 20,000 rows | 1,000 at 50,000 | 2,528 to 3,204 | **2,450 to 3,436** |
+| CPU for a peer's row, µs: at 6,000 rows/s; flat out | 35; 8 | 43 to 57; 12.8 to 15.7 | **52 to 57; 9.8 to 11.4** |
+| CPU for a node's own row, µs | 25 | 65 to 67 | **64 to 68** |
+| Rows merged through SQL, in the burst and with wide rows | | All | Under 0.05% |
+| Loading 400,000 rows on three nodes, s | 15 for 4M | 8.1 to 10.5 | **8.8 to 10.0** |
+| Disk writes for a row change, KB | 2 | 2.4 to 2.6 | **2.8 to 2.9** |
+| Memory in the burst, MB | 256 | 133 to 141 | 139 to 160 |
+
 ## The full-size run
 
 This run is of version 0.1.0: 900 nodes in 60 regions, with 4M rows each and 6,000 row changes a second, for 320 s at commit cc20027. **They ran on 620 virtual machines**, as many as

@@ -59,3 +59,9 @@ A test shows that 40 cold lookups read under 4 MiB. The run under the limit has 
 3. The table of checksums takes 1% of the file, and counts towards the memory budget. Three of its five numbers matter only for pages that have changed lately.
 4. `verify` and backups check every B-tree on one thread, and the digest holds a read open while it runs.
 5. After two indexes were built on 50M rows, the journals briefly took 2.8 GB.
+
+## A stop just after a checkpoint
+
+The test of the quick start failed now and then, since the node had read the whole file after a clean stop. The
+file of checksums had been written again at the start, which showed that the saved ones were wrong. A stop saved them
+and then removed the two pages of padding that a checkpoint leaves. It now saves them again after that.

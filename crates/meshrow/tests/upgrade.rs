@@ -366,11 +366,15 @@ fn a_node_that_goes_back_to_the_previous_release_stays_its_member_and_takes_toke
     nodes[0].migrate("ALTER TABLE items ADD COLUMN note").ok();
     point(&program, previous.as_ref());
     fleet.run(Verb::Start { names: "n4".into(), wait: Duration::ZERO }).unwrap();
-    let data = fleet.node("n4").unwrap().dir.join("data.db");
-    eventually("the previous release has applied the change", || {
+    let n4 = fleet.node("n4").unwrap();
+    // Within half a second of the new format, n0 publishes its key. The previous release cannot read
+    // that, so it gets the change only if the change came first. Otherwise it goes on refusing.
+    eventually("the previous release has applied the change, or has stopped short of it", || {
         let flags = rusqlite::OpenFlags::SQLITE_OPEN_READ_ONLY;
-        let file = rusqlite::Connection::open_with_flags(&data, flags);
+        let file = rusqlite::Connection::open_with_flags(n4.dir.join("data.db"), flags);
+        let log = std::fs::read_to_string(&n4.log).unwrap();
         file.is_ok_and(|it| it.prepare("SELECT note FROM items").is_ok())
+            || log.matches("dropped a peer's frame").count() >= 4
     });
     fleet.kill("n4").unwrap();
     point(&program, BINARY.as_ref());

@@ -342,13 +342,23 @@ fn commit_peers(host: &Host, txn: Txn) {
 
 #[test]
 fn the_wal_starts_over_between_large_writes_that_always_overlap() {
+    check_wal_beside_a_peer(slowly, 64 << 20);
+}
+
+/// A quick machine finishes these on the writer, whose commits may fill what is kept of the WAL.
+#[test]
+fn the_wal_starts_over_between_long_commits_that_always_overlap() {
+    check_wal_beside_a_peer(|sql| vec![sql.into()], 128 << 20);
+}
+
+fn check_wal_beside_a_peer(statements: fn(&str) -> Vec<Statement>, most_bytes: u64) {
     let dir = tempdir().unwrap();
     let (host, peer) = filled(dir.path());
     host.change_schema("ALTER TABLE t ADD pad");
     let (disk, wal) = (host.disk.clone(), dir.path().join("data.db-wal"));
     let write = || {
         let sql = "UPDATE t SET pad = randomblob(300) WHERE k < 10000";
-        (0..10).for_each(|_| drop(block_on(disk.write(slowly(sql), None)).unwrap()));
+        (0..10).for_each(|_| drop(block_on(disk.write(statements(sql), None)).unwrap()));
     };
     let both = || std::thread::scope(|scope| drop([scope.spawn(write), scope.spawn(write)]));
     let (keys, mut longest) = (Vec::from_iter(ROWS - 10_000..ROWS), 0);
@@ -357,7 +367,7 @@ fn the_wal_starts_over_between_large_writes_that_always_overlap() {
         longest = wal.metadata().unwrap().len().max(longest);
     });
     assert!(
-        host.disk.stats().prepared > 0 && longest < 64 << 20,
+        host.disk.stats().prepared > 0 && longest < most_bytes,
         "it grew to {} MiB",
         longest >> 20
     );

@@ -320,6 +320,17 @@ fn force_is_refused_for_a_silent_voter_that_was_not_named() {
     shell.run(&["exec", NOTES]).ok();
 }
 
+/// Waits until the retired n2 has set its write aside, and shows a later one. It may show that one
+/// for a moment before, since it can get it in the same batch as its retirement.
+fn await_return(shell: &Shell, later: &Value) {
+    converges("n2 has set its write aside", || {
+        let status = shell.on("n2", &["status", "--json"]).out.parse::<Value>();
+        status.is_ok_and(|it| it["stranded"] == 1)
+    });
+    let after = ["query", "--after", later["token"].as_str().unwrap(), "SELECT 1"];
+    converges("n2 is back", || shell.on("n2", &after).code == 0);
+}
+
 #[test]
 fn a_retired_nodes_unsent_write_is_listed_and_replayed() {
     let shell = Shell::with_nodes(3);
@@ -335,8 +346,7 @@ fn a_retired_nodes_unsent_write_is_listed_and_replayed() {
         shell.run(&["exec", "-f", "json", "INSERT INTO notes VALUES ('b', 'later', 2)"]).json();
     shell.fleet.heal().unwrap();
 
-    let after = ["query", "--after", retired["token"].as_str().unwrap(), "SELECT 1"];
-    converges("n2 is back", || shell.on("n2", &after).code == 0);
+    await_return(&shell, &retired);
     assert!(shell.on("n2", &["stranded", "list"]).ok().contains(write["token"].as_str().unwrap()));
     assert_eq!(shell.on("n2", &["stranded", "replay"]).ok(), "replayed 1 transaction\n");
     assert_eq!(shell.on("n2", &["stranded", "discard"]).ok(), "discarded 0 transactions\n");
@@ -354,8 +364,7 @@ fn a_replay_that_leaves_writes_behind_fails() {
     let newer =
         shell.run(&["exec", "-f", "json", "INSERT INTO notes VALUES ('a', 'newer', 2)"]).json();
     shell.fleet.heal().unwrap();
-    let after = ["query", "--after", newer["token"].as_str().unwrap(), "SELECT 1"];
-    converges("n2 is back", || shell.on("n2", &after).code == 0);
+    await_return(&shell, &newer);
 
     let replay = |flags: &[&str]| shell.on("n2", &[&["stranded", "replay"], flags].concat());
     assert!(replay(&[]).fails_with("1 transaction left").contains("skipped"));

@@ -15,4 +15,3 @@ These come from reading the code, or were seen once. None has been staged on rea
 | Hang | In a simulated burst of 100,000 rows a second, lag stayed over 2 s once a cut between two regions had left a hole in the stream. | [fleet size](../fleet-size.md#what-is-left) |
 | Hang | A member that merges its own writes into an image of pages takes scratch disk that its check for room does not count, so that install may fail on a tight disk. | [merging](../merging-in-step.md) |
 | Hang | If some member is always silent while others are being retired, pruning never advances. | [churn](../churn.md) |
-| Dump | A `-0.0` in a `REAL` column came back from a dump as `0.0` when the `sqlite3` program loaded it. It is not known which of the two drops the sign. | [tools](../tools.md) |

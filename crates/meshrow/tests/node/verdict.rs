@@ -87,9 +87,10 @@ fn a_node_whose_writer_hangs_is_stalled_and_its_peers_say_how_far_behind() {
     let behind = || [0, 1].map(|at| peer.status()["peers"][at]["behind"].as_u64().unwrap());
     let write = || peer.write("INSERT OR REPLACE INTO items VALUES (1, random())").ok();
     let hung = Hung::writer(&node, || drop(write()));
+    // Its last report may itself have said that it was a few behind.
     eventually("its report is overdue", || {
         write();
-        behind()[1] > 0
+        behind()[1] > 20
     });
     (0..500).for_each(|_| drop(write()));
     eventually("only it is behind", || matches!(behind(), [..100, (500..)]));

@@ -49,6 +49,15 @@ impl Message {
         if let Self::Push(message) = self { message.fragments() } else { &[] }
     }
 
+    /// What a push asks of its receiver, as a word for a log.
+    pub fn duty_name(&self) -> Option<&'static str> {
+        if let Self::Push(push::Message::Work { duty, .. }) = self {
+            Some(duty.name())
+        } else {
+            None
+        }
+    }
+
     pub fn lane(&self) -> Lane {
         if let Self::Push(message) = self { message.lane() } else { Lane::Live }
     }

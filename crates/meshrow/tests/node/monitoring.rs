@@ -1,6 +1,7 @@
 //! Metrics and the status page.
 
 mod alerts;
+mod hops;
 mod page;
 
 use std::process::Command;

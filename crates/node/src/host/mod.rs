@@ -1,5 +1,6 @@
 //! Runs the protocol engine: feeds it frames, the disk's news and the time, and does what it asks.
 
+mod hops;
 mod link;
 mod mail;
 
@@ -20,6 +21,7 @@ use meshrow_net::shaping::FineTimer;
 use meshrow_net::{Events, Transport};
 use tokio::sync::oneshot;
 
+use self::hops::Hops;
 pub(crate) use self::link::{Input, Link};
 use self::mail::Mailbox;
 use crate::backlogs::Backlogs;
@@ -71,6 +73,7 @@ pub(crate) struct Running {
     pub report_lag: LagMeter,
     pub backlogs: Backlogs,
     pub run: Run,
+    hops: Hops,
     clock: Clock,
     next_clock_warning: Micros,
     next_sweep: Micros,
@@ -121,6 +124,7 @@ impl Running {
     /// Handles what happened a while ago.
     fn handle_late(&mut self, event: Event, age: Micros) {
         let now = self.clock.now();
+        self.hops.on_event(&event, age);
         if let Event::Committed(txns) = &event {
             crate::record::decreed(self.engine.fleet_state(), txns);
             let at = now.steady.saturating_sub(age);
@@ -389,6 +393,7 @@ impl Host {
             report_lag: LagMeter::of_reports(),
             backlogs: Backlogs::default(),
             run,
+            hops: Hops::default(),
             clock: self.clock.clone(),
             next_clock_warning: 0,
             next_sweep: 0,
@@ -423,7 +428,8 @@ impl Host {
             self.node.show_members(Sighting::of(running));
         }
         let mut has_left = false;
-        let mut actions = std::iter::from_fn(|| running.engine.poll()).peekable();
+        let actions = std::iter::from_fn(|| running.engine.poll());
+        let mut actions = actions.inspect(|action| running.hops.on_action(action)).peekable();
         while let Some(action) = actions.next() {
             if let Action::Apply(first) = action {
                 let more = std::iter::from_fn(|| {

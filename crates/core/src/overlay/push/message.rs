@@ -84,6 +84,17 @@ pub struct Beat {
 }
 
 impl Duty {
+    pub fn name(&self) -> &'static str {
+        match self {
+            Self::Spread(plane) => ["exit1", "exit2", "exit3"][*plane as usize],
+            Self::Enter(plane) => ["entry1", "entry2", "entry3"][*plane as usize],
+            Self::Share(_) => "share",
+            Self::Detour(..) => "detour",
+            Self::Down { .. } => "apply",
+            Self::Probe => "probe",
+        }
+    }
+
     /// Whether the first plane brings the same batch to the same regions.
     pub fn is_spare(&self, batch: &[Fragment]) -> bool {
         matches!(self, Self::Enter(plane) | Self::Detour(plane, _) if *plane != Plane::First)

@@ -14,7 +14,8 @@
 //! get `40001`. On a node that is cut off alone, where a wait for a peer would show, all the tries still count
 //! as one request, as they do for the medians.
 //!
-//! When somebody else makes the faults, a silent node cannot be told from a stopped one, and nothing is judged.
+//! When somebody else makes the faults, a silent node cannot be told from a stopped one. Nothing is judged then,
+//! unless `--fault` lists them.
 
 use super::Finding;
 use crate::{
@@ -120,7 +121,7 @@ fn judge<'a>(
     finding: &mut Finding,
 ) -> usize {
     let (mut alone, mut others, mut split) = (Vec::new(), Vec::new(), 0);
-    for request in requests.filter(|request| model.sees_faults && was_serving(model, request)) {
+    for request in requests.filter(|request| model.knows_faults && was_serving(model, request)) {
         let Request { node, sent, done, failure, .. } = request;
         let is_cut =
             [sent, done].iter().any(|&at| model.timeline.confined(node, at, at) == Some(1));

@@ -3,6 +3,7 @@
 pub mod contest;
 mod cover;
 mod live;
+mod outside;
 mod timeline;
 mod txn;
 mod view;
@@ -11,6 +12,7 @@ use std::{collections::HashMap, sync::Arc};
 
 use anyhow::{Context, Result, bail, ensure};
 
+pub use outside::Outside;
 pub use timeline::{Life, Loss, Timeline};
 pub use txn::{Fate, Stamp, Txn};
 pub use view::{Ending, Holder, View};
@@ -20,21 +22,12 @@ use crate::history::{
     Schema, Settle, Staleness, Time, Via, Wait,
 };
 
-/// What somebody else did to the fleet for good, which the recorder could not see.
-#[derive(Debug, Clone, Default, clap::Args)]
-pub struct Outside {
-    /// Nodes that were destroyed and did not come back
-    #[arg(long, value_delimiter = ',', value_name = "NAMES")]
-    pub destroyed: Vec<String>,
-    /// Nodes that lost their disk or were retired, and came back as new members
-    #[arg(long, value_delimiter = ',', value_name = "NAMES")]
-    pub replaced: Vec<String>,
-}
-
 #[derive(Default)]
 pub struct Model {
     pub seed: u64,
     pub sees_faults: bool,
+    /// The timeline has every fault, whoever made them.
+    pub knows_faults: bool,
     pub names: Vec<String>,
     pub regions: Vec<Option<String>>,
     txns: Vec<Option<Txn>>,
@@ -61,7 +54,7 @@ pub struct Model {
 impl Model {
     pub fn new(events: Vec<Event>, outside: &Outside) -> Result<Model> {
         let mut model = Model::default();
-        let Some(&Event::Start { format, seed, sees_faults, .. }) = events.first() else {
+        let Some(&Event::Start { format, seed, unix_ms, sees_faults }) = events.first() else {
             bail!("the history has no start");
         };
         ensure!(
@@ -80,6 +73,9 @@ impl Model {
                 _ => {}
             }
         }
+        model.knows_faults = sees_faults || !outside.fault.is_empty();
+        let told = outside.fault.iter().map(|fault| fault.in_history(unix_ms, &model.names));
+        model.timeline.faults.extend(told);
         let (destroyed, replaced) =
             (model.find(&outside.destroyed)?, model.find(&outside.replaced)?);
         model.timeline.index(model.names.len(), destroyed, &replaced);

@@ -403,6 +403,25 @@ fn a_running_node_must_go_on_answering_and_a_killed_one_need_not() {
 }
 
 #[test]
+fn faults_that_others_made_are_judged_once_they_are_listed() {
+    for (faults, broken) in [
+        (&[][..], &NONE[..]),
+        (&["5:kill:n0,unrecorded"], &NONE),
+        (&["5:kill:n1"], &[Local]),
+        (&["5:partition:n0"], &[Local]),
+        (&["11:kill:n0"], &[Local]),
+    ] {
+        let mut script = Script::new();
+        script.leave_faults_to_others();
+        script.outside.fault = faults.iter().map(|it| it.parse().unwrap()).collect();
+        script.read(0, &[]);
+        script.now += 10 * SECOND;
+        script.ask(0, None, Err(error("not_ready")));
+        assert_eq!(script.end(&[]), broken, "{faults:?}");
+    }
+}
+
+#[test]
 fn writes_that_slow_down_when_cut_off_are_not_local() {
     let mut script = Script::new();
     script.read(0, &[]);

@@ -45,6 +45,10 @@ impl Script {
         script
     }
 
+    pub fn leave_faults_to_others(&mut self) {
+        self.events[0] = Event::Start { format: FORMAT, seed: 0, unix_ms: 0, sees_faults: false };
+    }
+
     pub fn span(&mut self) -> (Time, Time) {
         self.now += 1000;
         (self.now - 900, self.now)

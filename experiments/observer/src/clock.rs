@@ -11,6 +11,8 @@ use anyhow::{Context, Result};
 const READINGS: usize = 50;
 pub const READING_GAP: Duration = Duration::from_millis(20);
 
+pub const SECOND: i64 = 1_000_000;
+
 static OFFSET: AtomicI64 = AtomicI64::new(0);
 
 fn own() -> i64 {
@@ -20,6 +22,11 @@ fn own() -> i64 {
 /// Unix microseconds on the machine that serves the time.
 pub fn now() -> i64 {
     own() + OFFSET.load(Relaxed)
+}
+
+/// By how much this machine's own clock is ahead.
+pub fn error() -> i64 {
+    -OFFSET.load(Relaxed)
 }
 
 pub fn sleep_until(time: i64) {

@@ -4,6 +4,7 @@
 //! also ask their node for the others' marks. `../machines/lag` runs them beside the load.
 
 mod clock;
+mod probe;
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BinaryHeap};
@@ -32,6 +33,8 @@ enum Command {
     },
     /// Writes one node's marks, and prints what it saw as JSON
     Run(Run),
+    /// Sends bare datagrams along a write's way, and watches the machine
+    Probe(probe::Probe),
     /// Prints the figures of one run, from what every copy printed
     Summary {
         /// Nodes that a fault hit. Marks then count from `--from` on
@@ -78,7 +81,7 @@ struct Run {
 }
 
 /// Times are microseconds.
-#[derive(Clone, Copy, Serialize, Deserialize)]
+#[derive(Clone, Copy)]
 struct Mark {
     /// Its Unix time, which is also its id.
     due: i64,
@@ -91,8 +94,13 @@ struct Mark {
 #[derive(Serialize, Deserialize)]
 struct Record {
     node: usize,
-    start: i64,
-    marks: Vec<Mark>,
+    /// Each mark's second and origin, and its floor and excess in tenths of a millisecond.
+    marks: Vec<(i64, usize, i64, Option<i64>)>,
+}
+
+/// Microseconds until the next of so many events a second.
+fn poisson_gap(rng: &mut fastrand::Rng, rate: f64) -> i64 {
+    1 + (-(1.0 - rng.f64()).ln() * 1e6 / rate) as i64
 }
 
 fn main() -> Result<()> {
@@ -102,6 +110,7 @@ fn main() -> Result<()> {
             clock::serve(&address)
         }
         Command::Run(run) => Ok(println!("{}", serde_json::to_string(&run.play()?)?)),
+        Command::Probe(probe) => probe.run(),
         Command::Summary { without, from, until, long, files } => {
             summarise(&without, from..until, long, &files)
         }
@@ -115,7 +124,7 @@ impl Run {
             self.draw()?.into_iter().partition(|it| it.origin == self.me);
         let agent = ureq::Agent::config_builder().max_idle_connections_per_host(10).build().into();
         self.post(&agent, "queries", r#""SELECT 1""#)?;
-        let marks = std::thread::scope(|scope| {
+        let marks: Vec<_> = std::thread::scope(|scope| {
             let watcher = scope.spawn(|| if self.watch { self.watch(others) } else { Vec::new() });
             let start = |mark: Mark| {
                 // Starting a thread takes time, so each is started early.
@@ -127,7 +136,11 @@ impl Run {
             let written = writers.into_iter().filter_map(|writer| writer.join().ok());
             written.chain(watcher.join().expect("the watcher does not panic")).collect()
         });
-        Ok(Record { node: self.me, start: self.start * 1_000_000, marks })
+        let short = |Mark { due, origin, floor, took }| {
+            let (second, floor) = (due / 1_000_000 - self.start, (floor + 50) / 100);
+            (second, origin, floor, took.map(|took| (took + 50) / 100 - floor))
+        };
+        Ok(Record { node: self.me, marks: marks.into_iter().map(short).collect() })
     }
 
     fn draw(&self) -> Result<Vec<Mark>> {
@@ -141,7 +154,7 @@ impl Run {
             let floor = meshrow_geo::delay(&self.regions[node], &self.regions[self.me - 1]);
             let floor = floor.context("no such region")?.as_micros() as i64;
             marks.push(Mark { due, origin: node + 1, floor, took: None });
-            due += 1 + (-(1.0 - rng.f64()).ln() * 1e6 / MARKS_A_SECOND) as i64;
+            due += poisson_gap(&mut rng, MARKS_A_SECOND);
         }
         marks.retain(|mark| !self.without.contains(&mark.origin));
         Ok(marks)
@@ -197,17 +210,16 @@ fn summarise(without: &[usize], during: Range<i64>, long: bool, files: &[PathBuf
     let mut times = BTreeMap::<&str, Vec<f64>>::new();
     for file in files {
         let record = serde_json::from_slice(&std::fs::read(file)?);
-        let Record { node, start, marks } = record.with_context(|| file.display().to_string())?;
-        let counts = |mark: &&Mark| {
-            ![node, mark.origin].iter().any(|it| without.contains(it))
-                && during.contains(&((mark.due - start) / 1_000_000))
-        };
+        let Record { node, marks } = record.with_context(|| file.display().to_string())?;
         let earlier = times.get("lag").map_or(0, Vec::len);
-        for mark in marks.iter().filter(counts) {
-            let took = mark.took.map_or(f64::INFINITY, |took| took as f64 / 1e3);
+        for (second, origin, floor, excess) in marks {
+            if [node, origin].iter().any(|it| without.contains(it)) || !during.contains(&second) {
+                continue;
+            }
+            let took = excess.map_or(f64::INFINITY, |excess| (floor + excess) as f64 / 10.0);
             let (floor, mut add) =
-                (mark.floor as f64 / 1e3, |name, time| times.entry(name).or_default().push(time));
-            if mark.origin == node {
+                (floor as f64 / 10.0, |name, time| times.entry(name).or_default().push(time));
+            if origin == node {
                 add("write", took);
             } else {
                 add("excess", took - floor);

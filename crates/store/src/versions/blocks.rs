@@ -35,15 +35,16 @@ pub(super) struct Blocks {
 
 impl Blocks {
     pub fn open(conn: &Connection) -> Result<Self> {
+        // Without its plus sign, a run of 1 would make SQLite compile the statement again at each use.
         let prepare = |sql| Prepared::new(conn, sql);
         Ok(Self {
             words: Words::read(conn)?,
             insert: prepare("INSERT OR FAIL INTO _meshrow_runs VALUES (?, ?, ?)")?,
             find: prepare(
-                "SELECT last, entries FROM _meshrow_runs WHERE run = ? AND last >= ? ORDER BY last",
+                "SELECT last, entries FROM _meshrow_runs WHERE run = +? AND last >= ? ORDER BY last",
             )?,
-            delete: prepare("DELETE FROM _meshrow_runs WHERE run = ? AND last = ?")?,
-            delete_through: prepare("DELETE FROM _meshrow_runs WHERE run = ? AND last <= ?")?,
+            delete: prepare("DELETE FROM _meshrow_runs WHERE run = +? AND last = ?")?,
+            delete_through: prepare("DELETE FROM _meshrow_runs WHERE run = +? AND last <= ?")?,
             delete_some: prepare(
                 "DELETE FROM _meshrow_runs \
                  WHERE rowid IN (SELECT rowid FROM _meshrow_runs WHERE run = ? LIMIT ?)",
@@ -153,7 +154,9 @@ pub(super) struct Cursor {
     /// In `block`.
     versions: std::ops::Range<usize>,
     next_entry: usize,
-    /// In a packed block, what `versions` stand for once the cursor has come to rest.
+    /// Present if the block has undated entries.
+    dater: Option<Dater>,
+    /// In such a block or a packed one, what `versions` stand for once the cursor has come to rest.
     unpacked: Vec<u8>,
 }
 
@@ -170,6 +173,7 @@ impl Cursor {
             prefix: 0,
             versions: 0..0,
             next_entry: 0,
+            dater: None,
             unpacked,
         }
     }
@@ -190,20 +194,22 @@ impl Cursor {
         self.block.first() == Some(&PACKED)
     }
 
-    /// Only the entry at which it stops is unpacked.
+    /// Only the entry at which it stops is unpacked, or dated.
     fn rest(&mut self, words: &mut Words) -> Result<()> {
         if self.is_packed() {
             let packed = &self.block[self.versions.clone()];
             words.unpack(packed, &mut self.unpacked).ok_or_else(damaged)?;
+        } else if let Some(dater) = &mut self.dater {
+            dater.date(&self.block[self.versions.clone()])?.clone_into(&mut self.unpacked);
         }
         Ok(())
     }
 
     /// The key and encoded versions here, or `None` past the end.
     pub fn entry(&self) -> Option<(&[u8], &[u8])> {
-        match *self.block.first()? {
-            PACKED => Some((&self.key, &self.unpacked)),
-            _ => Some((&self.key, &self.block[self.versions.clone()])),
+        match *self.block.first()? == PACKED || self.dater.is_some() {
+            true => Some((&self.key, &self.unpacked)),
+            false => Some((&self.key, &self.block[self.versions.clone()])),
         }
     }
 
@@ -255,11 +261,14 @@ impl Cursor {
     /// Moves to the start of the block in which the key would be.
     pub fn load(&mut self, blocks: &mut Blocks, key: &[u8]) -> Result<()> {
         self.block.clear();
+        let (dater, newest) = (self.dater.take(), self.run.1);
         let mut found = blocks.find.run([ValueRef::Integer(self.run.0), ValueRef::Blob(key)])?;
         self.has_ended = !found.step()?;
         if !self.has_ended {
             found.get(0).identity().2.clone_into(&mut self.last);
-            copy_dated(found.get(1).identity().2, self.run.1, &mut self.block)?;
+            self.block.extend_from_slice(found.get(1).identity().2);
+            self.dater = needs_dates(&self.block, newest)
+                .then(|| dater.unwrap_or_else(|| Dater::new(newest)));
             (self.versions, self.next_entry) = (0..0, self.is_packed().into());
             self.step().ok_or_else(damaged)?;
         }
@@ -285,9 +294,13 @@ impl Cursor {
     }
 }
 
+fn needs_dates(block: &[u8], newest: Micros) -> bool {
+    newest != UNDATED && block.first() != Some(&PACKED) && undated::may_be_in(block)
+}
+
 /// Copies a block of a run whose newest time is this.
 pub(super) fn copy_dated(mut block: &[u8], newest: Micros, out: &mut Vec<u8>) -> Result<()> {
-    if newest == UNDATED || block.first() == Some(&PACKED) || !undated::may_be_in(block) {
+    if !needs_dates(block, newest) {
         out.extend_from_slice(block);
         return Ok(());
     }

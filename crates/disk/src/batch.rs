@@ -297,8 +297,10 @@ impl<'a> Batch<'a> {
         }
         terms.fence.iter().for_each(|it| self.shared.queue.lock().fences.raise(it));
         let key = terms.key.as_ref();
-        let earlier = key.map(|key| key.earlier_reply(work.statements(), db, fleet_state));
-        if let Some(earlier) = earlier.transpose()?.flatten() {
+        if let Some(key) = key
+            && key.may_be_used(db)?
+            && let Some(earlier) = key.earlier_reply(work.statements(), db, fleet_state)?
+        {
             return Ok(earlier.map_or_else(Done::Refused, |it| Done::Written(it, None)));
         }
         let causes_of = |token| fleet_state.causes(token, |dep| self.author.follows(dep));

@@ -17,7 +17,7 @@ use meshrow_core::ids::{HlcTimestamp, MemberId, Micros, TxnId};
 use meshrow_core::rows::Value;
 use meshrow_core::token::Position;
 use meshrow_core::txn::Txn;
-use meshrow_store::{Database, Statements};
+use meshrow_store::{Database, OwnQueue, Statements};
 use rusqlite::{Connection, OptionalExtension, types};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_128};
@@ -41,6 +41,14 @@ const TABLES: &str = "
         number INTEGER PRIMARY KEY, key TEXT NOT NULL UNIQUE, note BLOB NOT NULL);
     CREATE TABLE IF NOT EXISTS _meshrow_large_replies (
         total INTEGER PRIMARY KEY, number INTEGER NOT NULL, cut BLOB NOT NULL)";
+
+const REPLIES: OwnQueue = OwnQueue {
+    table: "_meshrow_replies",
+    add: "INSERT OR REPLACE INTO _meshrow_replies (key, note) VALUES (?2, ?3)",
+    trim: "DELETE FROM _meshrow_replies
+           WHERE number <= (SELECT max(number) FROM _meshrow_replies) - ?",
+    kept: REPLIES_KEPT,
+};
 
 /// An idempotency key, with a hash of the statements that it was sent with.
 #[derive(Debug, Serialize, Deserialize)]
@@ -127,6 +135,12 @@ impl Key {
             }
         }
         Ok(keys)
+    }
+
+    /// Says `false` only if there is no [earlier reply](Self::earlier_reply), which is quicker to tell.
+    pub fn may_be_used(&self, db: &mut Database) -> Result<bool, Error> {
+        let regained = Self::of_regained(self.tag());
+        Ok(db.may_have(&REPLIES, &self.text)? || db.may_have(&REPLIES, &regained.text)?)
     }
 
     /// The answer for a request with this key, and these `statements`, if the key was used before.
@@ -275,15 +289,7 @@ pub fn save(db: &mut Database, note: &[u8]) -> Result<(), Error> {
         return Ok(());
     }
     let key = postcard::take_from_bytes::<Key>(note)?.0.text;
-    db.execute(
-        "INSERT OR REPLACE INTO _meshrow_replies (key, note) VALUES (?, ?)",
-        vec![key.into(), Value::Blob(note.to_vec())],
-    )?;
-    db.execute(
-        "DELETE FROM _meshrow_replies
-         WHERE number <= (SELECT max(number) FROM _meshrow_replies) - ?",
-        vec![REPLIES_KEPT.into()],
-    )?;
+    db.push(&REPLIES, 1, vec![key.into(), Value::Blob(note.to_vec())])?;
     if note.len() > SMALL_BYTES { make_room_for(db, note) } else { Ok(()) }
 }
 

@@ -1,5 +1,7 @@
 //! Changes rows, and their entries in indexes.
 
+mod ends;
+
 use std::io;
 
 use crate::btree::{Position, WINDOW};
@@ -183,20 +185,30 @@ impl Editor {
         table: &Table,
         key: &[ValueRef<'_>],
     ) -> Result<Option<i64>> {
-        let Self { position, records: [record, _], .. } = self;
-        if !position.find(pages, table.key_tree(), key)? {
+        if !self.position.find(pages, table.key_tree(), key)? {
             return Ok(None);
         }
+        self.read_found(pages, table, key).map(Some)
+    }
+
+    /// The same, from the entry in the tree of keys at which it is.
+    fn read_found(
+        &mut self,
+        pages: &mut impl Pages,
+        table: &Table,
+        key: &[ValueRef<'_>],
+    ) -> Result<i64> {
+        let Self { position, records: [record, _], .. } = self;
         position.read(pages, record)?;
         if table.key_index.is_none() {
-            return Ok(Some(rowid_in(&table.tree, key)));
+            return Ok(rowid_in(&table.tree, key));
         }
         let page = position.page_number();
         match record::values(record).nth(key.len()) {
             Some(key @ ValueRef::Integer(rowid))
                 if position.find(pages, &table.tree, &[key])? =>
             {
-                position.read(pages, record).map(|()| Some(rowid))
+                position.read(pages, record).map(|()| rowid)
             }
             _ => Err(damaged(page, "an index disagrees with its table")),
         }

@@ -4,6 +4,7 @@ mod keyed;
 mod merge;
 mod own;
 mod pages;
+mod queues;
 mod reindex;
 mod room;
 mod rows;
@@ -27,9 +28,10 @@ use rusqlite::Connection;
 
 pub use self::merge::Merge;
 pub use self::own::Original;
+pub use self::queues::OwnQueue;
 pub use self::schema_history::SchemaHistory;
 use crate::capture::Capture;
-use crate::direct::{Direct, Own};
+use crate::direct::{Direct, Own, Plan};
 use crate::durable::{self, Checkpointer, Purpose};
 use crate::feed::{Commit, Feed};
 use crate::keyed::Keyed;
@@ -105,6 +107,7 @@ pub struct Database {
     keyed: Keyed,
     run_by_key: u64,
     statements: HashMap<&'static str, Prepared>,
+    queues: HashMap<&'static str, Plan>,
     review: Review,
     direct: Direct,
     /// A scratch file has none.
@@ -236,6 +239,7 @@ impl Database {
             capture: Capture::install(&mut conn)?,
             replica: Replica::new(Versions::sharing(&conn, &direct)?, &direct),
             statements: HashMap::default(),
+            queues: HashMap::default(),
             review: Review::default(),
             direct,
             checkpointer,

@@ -47,22 +47,29 @@ pub(crate) struct Plan {
     made_at: Option<u64>,
     /// Absent if the editor cannot write the table.
     table: Option<Table>,
+    is_queue: bool,
 }
 
 impl Plan {
+    /// See [`Table::load_queue`].
+    pub fn of_queue() -> Self {
+        Self { is_queue: true, ..Self::default() }
+    }
+
     fn at(&self, schema_changes: u64) -> Option<&Table> {
         self.table.as_ref().filter(|_| self.made_at == Some(schema_changes))
     }
 }
 
-/// The node's own tables that every commit writes to.
+/// The node's own tables that most commits use.
 #[derive(Clone, Copy)]
 pub(crate) enum Own {
     Meta,
     Recent,
+    Runs,
 }
 
-const OWN_NAMES: [&str; 2] = ["_meshrow_meta", "_meshrow_recent"];
+const OWN_NAMES: [&str; 3] = ["_meshrow_meta", "_meshrow_recent", "_meshrow_runs"];
 
 /// One database's batches. It holds statements, so every copy must go before the connection does.
 #[derive(Clone)]
@@ -81,7 +88,7 @@ struct State {
     scratch: Option<PathBuf>,
     /// Whether they are being left for later.
     are_indexes_last: bool,
-    own: [Plan; 2],
+    own: [Plan; 3],
 }
 
 fn run(statement: &mut Prepared) -> Result<()> {
@@ -108,10 +115,10 @@ impl State {
     fn renew(&mut self, plan: &mut Plan, conn: &Connection, name: &str) -> Result<()> {
         if self.schema_changes() != plan.made_at {
             self.end_sql()?;
-            let table = Table::load(conn, name);
+            let table = if plan.is_queue { Table::load_queue } else { Table::load }(conn, name);
             let table =
                 table.inspect_err(|why| tracing::debug!("{name} is written through SQL: {why}"));
-            *plan = Plan { made_at: self.schema_changes(), table: table.ok() };
+            (plan.made_at, plan.table) = (self.schema_changes(), table.ok());
         }
         Ok(())
     }
@@ -182,6 +189,12 @@ impl Direct {
         self.0.lock().is_in_batch()
     }
 
+    /// Whether the editor can work without ending a transaction of SQLite's.
+    pub fn has_pages(&self) -> bool {
+        let state = self.0.lock();
+        state.is_in_batch() && !state.begin.is_in_transaction()
+    }
+
     pub fn set_on(&self, is_on: bool) {
         self.0.lock().is_on = is_on;
     }
@@ -209,12 +222,23 @@ impl Direct {
         state.edit(plan, work)
     }
 
+    /// The same for one of the node's own tables.
+    pub fn edit_own(
+        &self,
+        own: Own,
+        work: impl FnOnce(&mut Editor, &mut Pager, &Table) -> meshrow_pages::Result<Outcome>,
+    ) -> Result<Option<bool>> {
+        let state = &mut *self.0.lock();
+        let plan = std::mem::take(&mut state.own[own as usize]);
+        let done = state.edit(&plan, work);
+        state.own[own as usize] = plan;
+        done
+    }
+
     /// Stores a row whose first column is its key, or deletes it if it has no other. Says `false` if SQL
     /// must do it.
     pub fn set(&self, own: Own, row: &[ValueRef<'_>]) -> Result<bool> {
-        let mut state = self.0.lock();
-        let plan = std::mem::take(&mut state.own[own as usize]);
-        let done = state.edit(&plan, |editor, pager, table| match *row {
+        let done = self.edit_own(own, |editor, pager, table| match *row {
             [key] => editor.delete(pager, table, [key]),
             _ => {
                 let cells = || row.iter().copied().enumerate().skip(1);
@@ -224,8 +248,6 @@ impl Direct {
                 }
             }
         });
-        state.own[own as usize] = plan;
-        drop(state);
         if done?.is_some() { Ok(true) } else { self.begin_sql().map(|()| false) }
     }
 

@@ -70,7 +70,7 @@ pub use changes::{
     Frozen, Judge, Source, Verdicts, for_each_readable, for_each_remembered, write_changes,
 };
 pub use copy::WriteBehind;
-pub use database::{Database, Local, Merge, Original, SchemaHistory};
+pub use database::{Database, Local, Merge, Original, OwnQueue, SchemaHistory};
 pub use describe::{Describer, Description};
 pub use digest::digest;
 pub use direct::{rows_through_sql, set_direct_apply};

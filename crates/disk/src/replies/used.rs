@@ -10,7 +10,7 @@ use meshrow_core::fleet_state::FleetState;
 use meshrow_core::ids::MemberId;
 use meshrow_core::rows::Value;
 use meshrow_core::txn::Txn;
-use meshrow_store::Database;
+use meshrow_store::{Database, OwnQueue};
 use rusqlite::Connection;
 
 use super::Key;
@@ -22,6 +22,13 @@ const ROW: usize = 1024;
 /// Each row has some entries, under the count of all so far.
 pub(super) const TABLE: &str =
     "CREATE TABLE IF NOT EXISTS _meshrow_keys (total INTEGER PRIMARY KEY, entries BLOB NOT NULL)";
+const KEYS: OwnQueue = OwnQueue {
+    table: "_meshrow_keys",
+    add: "INSERT INTO _meshrow_keys
+          VALUES (coalesce((SELECT max(total) FROM _meshrow_keys), 0) + ?, ?)",
+    trim: "DELETE FROM _meshrow_keys WHERE total <= (SELECT max(total) FROM _meshrow_keys) - ?",
+    kept: KEPT,
+};
 
 /// The low half of a member's id, and the [tag](Key::tag) of a key that it used.
 type Entry = [u8; 12];
@@ -50,15 +57,7 @@ impl UsedKeys {
     /// Moves them to the end of the file's list, in the open batch.
     pub fn save(&mut self, db: &mut Database) -> meshrow_store::Result<()> {
         for row in std::mem::take(&mut self.0).chunks(ROW) {
-            db.execute(
-                "INSERT INTO _meshrow_keys
-                 VALUES (coalesce((SELECT max(total) FROM _meshrow_keys), 0) + ?, ?)",
-                vec![(row.len() as i64).into(), Value::Blob(row.concat())],
-            )?;
-            db.execute(
-                "DELETE FROM _meshrow_keys WHERE total <= (SELECT max(total) FROM _meshrow_keys) - ?",
-                vec![KEPT.into()],
-            )?;
+            db.push(&KEYS, row.len() as i64, vec![Value::Blob(row.concat())])?;
         }
         Ok(())
     }

@@ -35,10 +35,24 @@ impl Table {
         Self::load_with(conn, name, |_| Ok(()))
     }
 
+    /// The same for a table whose `INTEGER PRIMARY KEY` only numbers its rows, and must get no cell. It is
+    /// keyed as if it had none.
+    pub fn load_queue(conn: &Connection, name: &str) -> Result<Self> {
+        Self::load_as(conn, (name, true), |_| Ok(()))
+    }
+
     /// `set_up` gives functions and limits to the connection on which the plan computes expressions.
     pub fn load_with(
         conn: &Connection,
         name: &str,
+        set_up: impl FnOnce(&mut Connection) -> rusqlite::Result<()>,
+    ) -> Result<Self> {
+        Self::load_as(conn, (name, false), set_up)
+    }
+
+    fn load_as(
+        conn: &Connection,
+        (name, is_queue): (&str, bool),
         set_up: impl FnOnce(&mut Connection) -> rusqlite::Result<()>,
     ) -> Result<Self> {
         let select = "SELECT rootpage, sql FROM main.sqlite_schema
@@ -48,6 +62,9 @@ impl Table {
         refuse_hidden_work(conn, name, &sql)?;
         let mut loader = Loader::new(conn, root)?;
         loader.add_columns(name, &text)?;
+        if is_queue {
+            loader.table.key.clear();
+        }
         loader.add_indexes(name, text.has_rowid)?;
 
         let Loader { mut table, declared, expressions, .. } = loader;

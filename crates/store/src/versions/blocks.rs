@@ -2,11 +2,13 @@
 
 use meshrow_core::ids::Micros;
 use meshrow_core::rows::{RowVersions, ValueRef, put_varint, take_varint};
+use meshrow_pages::{Found, Outcome, ValueRef as Sql};
 use rusqlite::Connection;
 
 use super::damaged;
 use super::packing::Words;
 use super::undated::{self, Dater, UNDATED};
+use crate::direct::{Direct, Own};
 use crate::prepared::Prepared;
 use crate::{Result, key};
 
@@ -31,6 +33,8 @@ pub(super) struct Blocks {
     delete_through: Prepared,
     delete_some: Prepared,
     pub words: Words,
+    /// The batches in which the table is written, if it is.
+    pub direct: Option<Direct>,
 }
 
 impl Blocks {
@@ -39,6 +43,7 @@ impl Blocks {
         let prepare = |sql| Prepared::new(conn, sql);
         Ok(Self {
             words: Words::read(conn)?,
+            direct: None,
             insert: prepare("INSERT OR FAIL INTO _meshrow_runs VALUES (?, ?, ?)")?,
             find: prepare(
                 "SELECT last, entries FROM _meshrow_runs WHERE run = +? AND last >= ? ORDER BY last",
@@ -50,6 +55,32 @@ impl Blocks {
                  WHERE rowid IN (SELECT rowid FROM _meshrow_runs WHERE run = ? LIMIT ?)",
             )?,
         })
+    }
+
+    /// Copies the last key and the entries of the block in which `key` would be. Says whether there is one.
+    fn read(&mut self, run: RunId, key: &[u8], mut out: [&mut Vec<u8>; 2]) -> Result<bool> {
+        if let Some(direct) = self.direct.as_ref().filter(|it| it.has_pages())
+            && let Some(is_found) = direct.edit_own(Own::Runs, |editor, pages, table| {
+                let found = editor.get_from(pages, table, &[Sql::Integer(run), Sql::Blob(key)])?;
+                let row = match &found {
+                    Found::Row(row) if row.get(0) == Some(Sql::Integer(run)) => row,
+                    Found::Row(_) | Found::Missing => return Ok(Outcome::Missing),
+                    Found::Declined => return Ok(Outcome::Declined),
+                };
+                for (out, value) in out.iter_mut().zip(row.values().skip(1)) {
+                    value.as_bytes().unwrap_or_default().clone_into(out);
+                }
+                Ok(Outcome::Done)
+            })?
+        {
+            return Ok(is_found);
+        }
+        let mut found = self.find.run([ValueRef::Integer(run), ValueRef::Blob(key)])?;
+        let is_found = found.step()?;
+        for (at, out) in out.into_iter().enumerate().filter(|_| is_found) {
+            found.get(at).identity().2.clone_into(out);
+        }
+        Ok(is_found)
     }
 
     /// Writes the cursor's block again from there on, with only the entries that it `keeps`. Call it at the
@@ -262,11 +293,8 @@ impl Cursor {
     pub fn load(&mut self, blocks: &mut Blocks, key: &[u8]) -> Result<()> {
         self.block.clear();
         let (dater, newest) = (self.dater.take(), self.run.1);
-        let mut found = blocks.find.run([ValueRef::Integer(self.run.0), ValueRef::Blob(key)])?;
-        self.has_ended = !found.step()?;
+        self.has_ended = !blocks.read(self.run.0, key, [&mut self.last, &mut self.block])?;
         if !self.has_ended {
-            found.get(0).identity().2.clone_into(&mut self.last);
-            self.block.extend_from_slice(found.get(1).identity().2);
             self.dater = needs_dates(&self.block, newest)
                 .then(|| dater.unwrap_or_else(|| Dater::new(newest)));
             (self.versions, self.next_entry) = (0..0, self.is_packed().into());

@@ -83,7 +83,7 @@ impl Versions {
             flushed: false,
             recent: Recent::open(conn, direct)?,
             direct: direct.clone(),
-            spilled: Spilled::open(conn)?,
+            spilled: Spilled::open(conn)?.sharing(direct),
             bulk: None,
             pruned: read_pruned(conn)?,
             save: Prepared::new(conn, file::PUT_META)?,

@@ -12,6 +12,7 @@ use super::blocks::{Blocks, Builder, Cursor, Named, RunId, after, is_expired};
 use super::filter::Filter;
 use super::scan::Joined;
 use super::{UNDATED, damaged, decode, join};
+use crate::direct::Direct;
 use crate::prepared::Prepared;
 use crate::{Error, Result, file};
 
@@ -120,6 +121,12 @@ impl Spilled {
     pub fn open(conn: &Connection) -> Result<Self> {
         let (blocks, save) = (Blocks::open(conn)?, Prepared::new(conn, file::PUT_META)?);
         Ok(Self { runs: read_runs(conn)?, open: None, blocks, save })
+    }
+
+    /// For runs that are written in these batches.
+    pub fn sharing(mut self, direct: &Direct) -> Self {
+        self.blocks.direct = Some(direct.clone());
+        self
     }
 
     /// Neither may have an open run.

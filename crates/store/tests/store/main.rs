@@ -20,6 +20,7 @@ mod power_install;
 mod prepare;
 mod property;
 mod queried;
+mod queues;
 mod quick_start;
 mod readers;
 mod sandbox;

@@ -15,7 +15,14 @@ from functools import cache
 from itertools import pairwise
 from pathlib import Path
 
-PROBE_LEGS = ["origin's sync", "to the exit", "to the entry", "at the entry", "to the node", "sync"]
+PROBE_LEGS = [
+    "origin's sync",
+    "to the exit",
+    "to the entry",
+    "at the entry",
+    "to the node",
+    "sync",
+]
 NODE_LEGS = [
     "at the origin",
     "to the exit",
@@ -59,14 +66,21 @@ class Step:
 @cache
 def floor(one: str, other: str) -> float:
     """The model of `meshrow-geo`."""
-    (a, x), (b, y) = ([math.radians(float(it)) for it in PLACES[name]] for name in (one, other))
-    h = math.sin((b - a) / 2) ** 2 + math.cos(a) * math.cos(b) * math.sin((y - x) / 2) ** 2
+    (a, x), (b, y) = (
+        [math.radians(float(it)) for it in PLACES[name]] for name in (one, other)
+    )
+    h = (
+        math.sin((b - a) / 2) ** 2
+        + math.cos(a) * math.cos(b) * math.sin((y - x) / 2) ** 2
+    )
     return 0.25 if one == other else 1 + 2 * 6371 * math.asin(math.sqrt(h)) / 140
 
 
 def percentiles(values: Iterable[float], *shares: float) -> str:
     ordered = sorted(values)
-    return " ".join(f"{ordered[math.ceil(len(ordered) * it) - 1]:7.1f}" for it in shares)
+    return " ".join(
+        f"{ordered[math.ceil(len(ordered) * it) - 1]:7.1f}" for it in shares
+    )
 
 
 class Run:
@@ -90,10 +104,14 @@ class Run:
             if kind == "wrote":
                 self.probes_written.append(second)
             elif kind == "host":
-                self.seconds[here, second] = Second(rest[0] / 1e3, rest[1] / 1e3, *rest[2:])
+                self.seconds[here, second] = Second(
+                    rest[0] / 1e3, rest[1] / 1e3, *rest[2:]
+                )
             else:
                 legs = [it / 10 for it in rest[2:]]
-                self.probed.append(Way(second, rest[1] + 1, [machines[rest[0]], here], legs))
+                self.probed.append(
+                    Way(second, rest[1] + 1, [machines[rest[0]], here], legs)
+                )
 
     def read_hops(self, node: int, lines: list[str]) -> None:
         self.node_at[lines[0]], tenths = node, 0
@@ -115,12 +133,16 @@ class Run:
                 delay = floor(self.region[origin], self.region[node])
                 try:
                     plane, nodes, times = self.follow(steps, origin, node)
-                    legs = [after - before for before, after in pairwise([began, *times])]
+                    legs = [
+                        after - before for before, after in pairwise([began, *times])
+                    ]
                     legs[NODE_LEGS.index("to the entry")] -= delay
                 except (KeyError, ValueError):
                     plane, nodes = 0, [origin, node]
                     legs = [steps[node, "committed"].time - began - delay]
-                yield Way(int(began // 1000), plane, [self.machine[it] for it in nodes], legs)
+                yield Way(
+                    int(began // 1000), plane, [self.machine[it] for it in nodes], legs
+                )
 
     def follow(
         self, steps: dict[tuple[int, str], Step], origin: int, node: int
@@ -133,14 +155,19 @@ class Run:
             passed.add(entry)
             entry = self.node_at[got.sender]
         served = steps[entry, "sent-apply"]
-        copies = ((steps.get((entry, f"got-entry{plane}")), plane) for plane in (1, 2, 3))
+        copies = (
+            (steps.get((entry, f"got-entry{plane}")), plane) for plane in (1, 2, 3)
+        )
         _, plane = min((got.time, plane) for got, plane in copies if got)
         entered = steps[entry, f"got-entry{plane}"]
         leaver = self.node_at[entered.sender]
         left = steps[leaver, f"sent-entry{plane}"]
         way = [left, left]
         if leaver != origin:
-            way = [steps[origin, f"sent-exit{plane}"], steps[leaver, f"got-exit{plane}"]]
+            way = [
+                steps[origin, f"sent-exit{plane}"],
+                steps[leaver, f"got-exit{plane}"],
+            ]
         arrived = served if entry == node else steps[node, "got-apply"]
         way += [left, entered, served, arrived, ready, steps[node, "committed"]]
         return plane, [origin, leaver, entry, node], [step.time for step in way]
@@ -152,15 +179,21 @@ class Run:
     def report(self, title: str, names: list[str], ways: list[Way]) -> None:
         excess = percentiles((sum(way.legs) for way in ways), 0.5, 0.99, 0.999)
         planes = [sum(way.plane == plane for way in ways) for plane in (1, 2, 3, 0)]
-        print(f"{title}: excess p50, p99, p99.9 {excess}; by each plane and otherwise {planes}")
-        usual = sorted((way for way in ways if way.plane), key=lambda way: -sum(way.legs))
+        print(
+            f"{title}: excess p50, p99, p99.9 {excess}; by each plane and otherwise {planes}"
+        )
+        usual = sorted(
+            (way for way in ways if way.plane), key=lambda way: -sum(way.legs)
+        )
         slowest = usual[: len(usual) // 50 + 1]
         for place, name in enumerate(names):
             times = percentiles((way.legs[place] for way in usual), 0.5, 0.99)
             mean = sum(way.legs[place] for way in slowest) / len(slowest)
             print(f"  {name:<34}{times}; mean in the slowest 2% {mean:7.1f}")
         for least, most in ((0, 2), (3, 9), (10, 100)):
-            if some := [sum(it.legs) for it in ways if least <= self.most_stolen(it) <= most]:
+            if some := [
+                sum(it.legs) for it in ways if least <= self.most_stolen(it) <= most
+            ]:
                 name = f"its worst host took {least} to {most}%"
                 print(f"  {name:<34}{percentiles(some, 0.5, 0.99)}; {len(some)} ways")
 
@@ -172,11 +205,21 @@ def main() -> None:
     run, during = Run(Path(fleet), name, Path(folder)), range(int(first), int(until))
     seconds = [it for (_, second), it in run.seconds.items() if second in during]
     print(f"== {name}, {first} to {until} s. Machines' seconds, p50, p90 and p99:")
-    print("  busy, %          ", percentiles((it.busy for it in seconds), 0.5, 0.9, 0.99))
-    print("  stolen, %        ", percentiles((it.stolen for it in seconds), 0.5, 0.9, 0.99))
-    print("  longest oversleep", percentiles((it.overslept for it in seconds), 0.5, 0.9, 0.99))
+    print(
+        "  busy, %          ", percentiles((it.busy for it in seconds), 0.5, 0.9, 0.99)
+    )
+    print(
+        "  stolen, %        ",
+        percentiles((it.stolen for it in seconds), 0.5, 0.9, 0.99),
+    )
+    print(
+        "  longest oversleep",
+        percentiles((it.overslept for it in seconds), 0.5, 0.9, 0.99),
+    )
     probed = [way for way in run.probed if way.second in during]
-    due = sum(it in during for it in run.probes_written) * len(set(run.machine.values()))
+    due = sum(it in during for it in run.probes_written) * len(
+        set(run.machine.values())
+    )
     run.report(f"Probe, {len(probed)} of {due}", PROBE_LEGS, probed)
     traced = [way for way in run.traced() if way.second in during]
     run.report("Nodes, from the origin's commit", NODE_LEGS, traced)

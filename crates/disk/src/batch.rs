@@ -337,14 +337,17 @@ impl<'a> Batch<'a> {
                     local => local,
                 }
             }
-            Work::Slow(request, run_time) => {
+            Work::Slow(request, run_time) | Work::Long(request, run_time) => {
                 return Ok(self.set_aside(request, run_time, causes.concat()));
             }
             Work::Aside(aside) => {
-                let outcome;
-                (outcome, self.cost_aside) = aside.finish();
-                let outcome = outcome.map_err(meshrow_store::Error::Client);
-                outcome.and_then(|(local, forked)| self.take_in(local, forked, stamp))
+                let (again, outcome);
+                (again, (outcome, self.cost_aside)) = (aside.again(Work::Long), aside.finish());
+                let local = outcome.and_then(|(local, forked)| self.take_in(local, forked, stamp));
+                if let (Err(meshrow_store::Error::Blocked), Some(work)) = (&local, again) {
+                    return Ok(Done::Later(work));
+                }
+                local
             }
             Work::Replay(replay) => replay.run(db, stamp)?,
         };
@@ -423,7 +426,7 @@ impl<'a> Batch<'a> {
         Ok(local)
     }
 
-    /// One slow write runs at a time.
+    /// At most two slow writes run at a time.
     fn set_aside(
         &mut self,
         request: Arc<Request>,
@@ -434,12 +437,14 @@ impl<'a> Batch<'a> {
         let is_undo = matches!(&*request, Request::Script(script) if script.undoes.is_some());
         let run_time =
             run_time.min(self.shared.options.limits.run_time * if is_undo { 10 } else { 1 });
-        Done::Later(match self.shared.queue.lock().aside.is_some() {
-            true => Work::Slow(request, run_time),
-            false => {
-                Work::Aside(Aside::start(self.link(), self.replica, request, run_time, causes))
-            }
-        })
+        let queue = self.shared.queue.lock();
+        if queue.second.is_some() {
+            return Done::Later(Work::Slow(request, run_time));
+        }
+        let (link, is_second) = (self.link(), queue.aside.is_some());
+        drop(queue);
+        let aside = Aside::start(link, self.replica, request, run_time, causes, is_second);
+        Done::Later(Work::Aside(aside))
     }
 
     fn publish(&mut self, Committed { txns, replies, has_skipped }: Committed<Answer>) {

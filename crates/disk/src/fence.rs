@@ -221,7 +221,7 @@ pub fn admit(shared: &Shared, schema_number: u64, write: Write) -> Option<Write>
         return Some(write);
     }
     let timeout = match &write.work {
-        Work::Client(request, limit) | Work::Slow(request, limit)
+        Work::Client(request, limit) | Work::Slow(request, limit) | Work::Long(request, limit)
             if request.sql().any(may_write) =>
         {
             *limit

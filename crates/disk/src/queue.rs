@@ -40,6 +40,8 @@ pub enum Work {
     Client(Arc<Request>, Duration),
     /// The same, once it is known to be too slow for the writer.
     Slow(Arc<Request>, Duration),
+    /// The same, once it is known that it cannot pass another slow write.
+    Long(Arc<Request>, Duration),
     Aside(Aside),
     Replay(Replay),
 }
@@ -48,7 +50,9 @@ impl Work {
     /// Present if it has yet to run, with the longest that it may.
     pub fn request(&self) -> Option<(&Request, Duration)> {
         match self {
-            Self::Client(request, limit) | Self::Slow(request, limit) => Some((request, *limit)),
+            Self::Client(request, limit)
+            | Self::Slow(request, limit)
+            | Self::Long(request, limit) => Some((request, *limit)),
             Self::Aside(_) | Self::Replay(_) => None,
         }
     }
@@ -65,7 +69,11 @@ impl Work {
 
     /// Whether it may be tried while a slow write runs. An empty request asks when those have ended.
     pub fn may_pass(&self) -> bool {
-        matches!(self, Self::Client(request, _) if request.sql().next().is_some())
+        match self {
+            Self::Client(request, _) | Self::Slow(request, _) => request.sql().next().is_some(),
+            Self::Aside(aside) => aside.is_second(),
+            Self::Long(..) | Self::Replay(_) => false,
+        }
     }
 }
 
@@ -151,8 +159,9 @@ pub struct Queue {
     /// Dropped when no client's write is waiting or running any more.
     last_writes: Option<oneshot::Sender<()>>,
     pub schedule: Schedule<Write>,
-    /// The one slow write that runs on another thread.
+    /// The slow write that runs on another thread, and the second that may run beside it.
     pub aside: Option<Write>,
+    pub second: Option<Write>,
     pub fences: Fences,
 }
 
@@ -160,20 +169,29 @@ impl Queue {
     /// Keeps a write that runs on another thread, or else one that waits for that to end.
     pub fn keep(&mut self, write: Write) {
         match (&self.status, &write.work) {
+            (Status::Running(_), Work::Aside(it)) if it.is_second() => self.second = Some(write),
             (Status::Running(_), Work::Aside(_)) => self.aside = Some(write),
             (Status::Running(_), _) => self.schedule.hold(write),
             _ => _ = write.reply.send(Err(self.refusal())),
         }
     }
 
-    /// If the slow write is over, makes it the next job, and the oldest other slow one the job after.
+    /// If a slow write is over, makes it the next job, and the oldest other slow one the job after.
     pub fn look_at_aside(&mut self) {
         let is_over = |write: &mut Write| {
             write.reply.is_closed() || matches!(&write.work, Work::Aside(it) if it.is_over())
         };
-        if let Some(write) = self.aside.take_if(is_over) {
+        if let Some(write) = self.second.take_if(is_over).or_else(|| self.aside.take_if(is_over)) {
+            // The first does not pass the second, so that starts again.
+            if let Some(second) = self.second.take()
+                && let Work::Aside(aside) = &second.work
+                && let Some(work) = aside.again(Work::Slow)
+            {
+                self.schedule.hold(Write { work, ..second });
+            }
             self.schedule.push_first(write);
-            self.schedule.release_first(|write| matches!(write.work, Work::Slow(..)));
+            self.schedule
+                .release_first(|write| matches!(write.work, Work::Slow(..) | Work::Long(..)));
             self.schedule.release();
         }
     }
@@ -215,7 +233,12 @@ impl Queue {
 
     /// No batch may be open, unless the disk is being stopped.
     fn refuse_all(&mut self, refusal: &ApiError) {
-        let writes = self.aside.take().into_iter().chain(self.schedule.take_writes());
+        let writes = self
+            .aside
+            .take()
+            .into_iter()
+            .chain(self.second.take())
+            .chain(self.schedule.take_writes());
         writes.for_each(|write| drop(write.reply.send(Err(refusal.clone()))));
         self.last_writes = None;
     }

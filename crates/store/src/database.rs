@@ -38,6 +38,7 @@ use crate::keyed::Keyed;
 use crate::layout::Layout;
 use crate::mapped::Mapped;
 use crate::pager::{self, Pager};
+use crate::passing::{Passings, Ran};
 use crate::prepared::Prepared;
 use crate::replica::{Recorded, Replica};
 use crate::runner::{Request, Runner};
@@ -67,6 +68,8 @@ pub struct Local {
     pub ends: Vec<u64>,
     /// How many of those ran as queries, and changed no page there.
     pub queried: usize,
+    /// What they may have read and written, if it is a slow write.
+    pub ran: Vec<Ran>,
     /// What its statements saw, if they ran in a workspace.
     pub view: Option<View>,
     /// Its rows were made under another schema, so this one's constraints have yet to see them.
@@ -132,8 +135,7 @@ pub struct Database {
     /// The row changes that clients have made or tried in this batch.
     own_rows: u64,
     rivals: Option<Arc<dyn Rivals>>,
-    /// Of the slow write that is running.
-    passing: Option<Arc<Passing>>,
+    passing: Passings,
     feed: Feed,
     lost_inserts: u64,
     /// What each workspace holds whose rows are yet to be taken in.
@@ -256,7 +258,7 @@ impl Database {
             bulk_bytes: 0,
             own_rows: 0,
             rivals: None,
-            passing: None,
+            passing: Passings::default(),
             keyed: Keyed::default(),
             run_by_key: 0,
             feed: Feed::default(),
@@ -366,8 +368,7 @@ impl Database {
 
     /// Makes clients' transactions fail with [`Error::Blocked`] if they may not pass this slow write.
     pub fn heed(&mut self, passing: Arc<Passing>) {
-        passing.listen_to(&self.feed);
-        self.passing = Some(passing);
+        self.passing.add(passing, &self.feed);
     }
 
     /// Like [`run_local`](Self::run_local), for either kind of request.
@@ -389,6 +390,7 @@ impl Database {
     pub fn adopt_local(&mut self, mut local: Local, stamp: HlcTimestamp) -> Result<Local> {
         self.replica.check_alone(&local.rows, local.alone_since)?;
         self.check_view(&local)?;
+        self.passing.admit(&local.ran, &local.rows)?;
         let (rows, mut view) = (&local.rows, local.view.take());
         if rows.len() >= SORTED_BYTES {
             self.widen_cache(rows.len())?;
@@ -430,11 +432,10 @@ impl Database {
         let (conn, rivals) = ((&self.conn, &*self.schema), self.rivals.take());
         let runner =
             Runner::new(&mut self.sandbox, conn, &self.capture, limits, cancel, None, rivals);
-        self.passing.take_if(|it| it.is_over());
-        let mut accesses = None;
+        let mut ran = None;
         let results = runner.and_then(|mut runner| {
-            runner.accesses = self.passing.as_ref().map(|_| Vec::new());
-            run(&mut runner).inspect(|_| accesses = runner.accesses.take())
+            runner.ran = (!self.passing.is_empty()).then(Vec::new);
+            run(&mut runner).inspect(|_| ran = runner.ran.take())
         });
         self.count_own_rows(self.capture.rows());
         let captured = self.capture.finish();
@@ -442,10 +443,7 @@ impl Database {
             Ok(Local { rows, .. }) => self
                 .replica
                 .check_alone(rows, request.and_then(Request::alone_since))
-                .and_then(|()| {
-                    let passing = self.passing.as_ref().zip(accesses);
-                    passing.map_or(Ok(()), |(slow, accesses)| slow.admit(&accesses, rows))
-                })
+                .and_then(|()| ran.map_or(Ok(()), |ran| self.passing.admit(&ran, rows)))
                 .map(|()| results),
             Err(_) => Ok(results),
         });

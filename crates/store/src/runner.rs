@@ -9,7 +9,7 @@ use meshrow_core::ids::Micros;
 use rusqlite::Connection;
 
 use crate::capture::Capture;
-use crate::passing::Access;
+use crate::passing::{Access, Ran};
 use crate::prepared::Run;
 use crate::queried::Queries;
 use crate::sandbox::{Facts, Interrupt, Sandbox, Visit};
@@ -102,7 +102,7 @@ pub(crate) struct Runner<'a> {
     /// If present, it gets the count of row changes at the end of each of a request's statements.
     pub ends: Option<Vec<u64>>,
     /// If present, it gets what the statements may have read and written.
-    pub accesses: Option<Vec<Arc<Access>>>,
+    pub ran: Option<Vec<Ran>>,
     /// They need `ends`.
     pub queries: Queries,
 }
@@ -138,7 +138,7 @@ impl<'a> Runner<'a> {
             capture,
             result_bytes,
             ends: None,
-            accesses: None,
+            ran: None,
             queries: Queries::default(),
         })
     }
@@ -301,13 +301,20 @@ impl<'a> Runner<'a> {
         if let Some(guard) = ignoring.and_then(|table| capture.guard(&table)) {
             self.visit.step_out(&guard)?;
         }
+        let before = self.ran.as_ref().map(|_| capture.rows());
         let starting = |facts: &Facts| {
             capture.start_statement(facts);
-            if let Some(accesses) = &mut self.accesses {
-                accesses.push(facts.access(self.schema.catalog(), &statement.sql));
+            if let Some(ran) = &mut self.ran {
+                let access = facts.access(self.schema.catalog(), &statement.sql);
+                ran.push(Ran { access, changed: None });
             }
         };
         let outcome = self.visit.run(statement, starting, sink);
+        if let Some((last, before)) = self.ran.iter_mut().flatten().next_back().zip(before) {
+            // What a savepoint will undo is not captured.
+            last.changed =
+                outcome.as_ref().ok().copied().filter(|it| *it <= capture.rows() - before);
+        }
         outcome.map_err(|error| capture.failure().unwrap_or(error))
     }
 }

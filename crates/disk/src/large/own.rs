@@ -19,7 +19,7 @@ use crate::replica::Replica;
 use crate::shared::Shared;
 
 /// The writer takes in fewer rows than this, and fewer bytes, sooner than a fork could be made.
-const LARGE: (u64, usize) = (8000, 8 << 20);
+pub const LARGE: (u64, usize) = (8000, 8 << 20);
 /// The writer looks up this many rows at a time.
 const LOT_ROWS: usize = 1000;
 

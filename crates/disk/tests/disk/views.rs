@@ -183,15 +183,18 @@ fn writes_pass_a_slow_one_unless_no_order_fits_and_each_runs_once_and_whole() {
     let medium = format!("UPDATE t SET v = v + (({LARGE}) > 0) WHERE k BETWEEN 0 AND 1500");
     let meanwhile = || {
         host.write("INSERT INTO t VALUES (0, 0), (-1, 1000)").unwrap();
-        let sql = [&medium, &medium, "DELETE FROM t WHERE k = -1"];
-        waiting.extend(sql.map(|sql| host.disk.write(vec![sql.into()], None)));
+        // No delete can come before the long one, and no update of rows that it inserts after it.
+        let medium = [&medium, "INSERT INTO t VALUES (-9, 0)", "DELETE FROM t WHERE k = -9"];
+        let sql = [&medium[..], &medium, &["DELETE FROM t WHERE v = 1000"]];
+        let statements = |sql: &[&str]| sql.iter().map(|it| (*it).into()).collect();
+        waiting.extend(sql.map(|sql| host.disk.write(statements(sql), None)));
         host.write("INSERT INTO t VALUES (-2, 0)").unwrap();
         assert_eq!(host.rows(), 3);
     };
     let run = |disk: &Disk, script| block_on(disk.run_script(script, Duration::MAX, Vec::new()));
     let long = racing(&host.disk, &[long], run, meanwhile).unwrap().token;
     let later = Vec::from_iter(waiting.into_iter().map(|write| block_on(write).unwrap().token));
-    assert!([long, later[0], later[1]].is_sorted() && long < later[2]);
+    assert!(later.iter().all(|it| long < *it));
     assert_eq!(host.number("SELECT sum(v) FROM t"), 403_002);
 }
 
@@ -237,4 +240,25 @@ fn a_fence_holds_no_write_once_its_migration_is_applied() {
     let migration = Migration { base, change: change.encode().into(), key: None, rows: None };
     here.author(Control::Decree { number, decree: Decree::Migration(Box::new(migration)) });
     write().unwrap();
+}
+
+#[test]
+fn a_second_slow_write_passes_the_first_unless_no_serial_order_allows_it() {
+    let dir = tempdir().unwrap();
+    let host = Host::found(dir.path(), Options::default());
+    host.write("INSERT INTO t VALUES (1, 'a'), (2, 'b')").unwrap();
+    let slowly = |sql: &str| host.disk.write(vec![LARGE.into(), sql.into()], None);
+    let run = |disk: &Disk, script| block_on(disk.run_script(script, Duration::MAX, Vec::new()));
+    let first = format!("UPDATE t SET v = v || (SELECT max(v) FROM t) WHERE k = 1 AND ({LARGE})");
+    let mut held = None;
+    let meanwhile = || {
+        held = Some(slowly("INSERT INTO t SELECT 3, min(v) FROM t"));
+        block_on(slowly("UPDATE t SET v = v || '+' WHERE k = 2")).unwrap();
+    };
+    racing(&host.disk, &[&first], run, meanwhile).unwrap();
+    block_on(held.unwrap()).unwrap();
+    let sql = "SELECT group_concat(k || v, ' ') FROM t";
+    let rows =
+        host.readers().with(|conn| Ok(conn.query_row(sql, [], |it| it.get::<_, String>(0))?));
+    assert_eq!(rows.unwrap(), "1ab 2b+ 3ab");
 }

@@ -15,7 +15,7 @@ impl Database {
     ) -> Result<Option<Local>> {
         self.assert_in_batch();
         // Passers are judged by what SQLite says that they read.
-        let is_passing = self.passing.as_ref().is_some_and(|it| !it.is_over());
+        let is_passing = !self.passing.is_empty();
         let Some(planned) = self.keyed.plan(request, &self.schema).filter(|_| !is_passing) else {
             return Ok(None);
         };

@@ -6,6 +6,7 @@ use meshrow_core::rows::{ColumnId, Effect, Op, TableId};
 use meshrow_schema::lexer::{Kind, Token, tokens};
 use meshrow_schema::{Catalog, Table};
 
+use super::selection::Selection;
 use crate::sandbox::Facts;
 
 /// Some of a table's columns, and whether rows come or go. Columns may share a bit, which only
@@ -16,7 +17,7 @@ pub(crate) struct Columns(u128);
 impl Columns {
     pub const NONE: Self = Self(0);
     pub const ALL: Self = Self(!0);
-    const INSERTS: Self = Self(1);
+    pub(super) const INSERTS: Self = Self(1);
     const DELETES: Self = Self(2);
     /// Which rows there are. Every read depends on that.
     pub const ROWS: Self = Self(3);
@@ -26,7 +27,7 @@ impl Columns {
     }
 
     /// What reading or assigning the column of this name involves. No name stands for counting rows.
-    fn named(table: &Table, name: &str) -> Self {
+    pub(super) fn named(table: &Table, name: &str) -> Self {
         match table.column(name) {
             Some(column) if column.generated.is_none() => Self::one(column.id),
             None if name.is_empty() => Self::NONE,
@@ -82,6 +83,7 @@ pub(crate) struct Target {
     pub reads: Columns,
     pub writes: Columns,
     pub manner: Manner,
+    pub selection: Selection,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -100,6 +102,11 @@ impl Access {
         self.target.is_some_and(|it| it.manner == Manner::RowWise)
     }
 
+    /// Those that it may read or write.
+    pub(super) fn tables(&self) -> impl Iterator<Item = TableId> {
+        self.scans.iter().map(|it| it.0).chain(self.target.map(|it| it.table))
+    }
+
     pub fn of(catalog: &Catalog, sql: &str, facts: &Facts) -> Self {
         let written = facts.written.as_deref().and_then(|name| catalog.table(name));
         let text = Text::read(catalog, sql, written);
@@ -114,7 +121,7 @@ impl Access {
         let target = written.map(|table| {
             let own = scans.extract_if(.., |(id, _)| *id == table.id);
             let reads = own.fold(Columns::ROWS, |all, (_, columns)| all | columns);
-            let target = Target::of(table, reads, facts, &text);
+            let target = Target::of(table, sql, reads, facts, &text);
             scans.extend(match target.manner {
                 Manner::Scanning => Some((table.id, target.reads)),
                 // It has read the rows that it left alone. One that was missing it would have written.
@@ -130,7 +137,7 @@ impl Access {
 }
 
 impl Target {
-    fn of(table: &Table, reads: Columns, facts: &Facts, text: &Text) -> Self {
+    fn of(table: &Table, sql: &str, reads: Columns, facts: &Facts, text: &Text) -> Self {
         let is_key = |name: &String| table.column(name).is_none_or(|it| table.is_key(it.id));
         // A row that moves is deleted, and inserted with all of its values.
         let moves = facts.assigns.iter().any(is_key);
@@ -150,7 +157,10 @@ impl Target {
             false if is_whole => Manner::Scanning,
             false => Manner::RowWise,
         };
-        Self { table: table.id, reads: if moves { Columns::ALL } else { reads }, writes, manner }
+        let is_plain = manner == Manner::RowWise && !text.may_skip;
+        let selection = if is_plain { Selection::of(table, sql) } else { Selection::ANY };
+        let reads = if moves { Columns::ALL } else { reads };
+        Self { table: table.id, reads, writes, manner, selection }
     }
 }
 

@@ -9,24 +9,23 @@ use meshrow_core::rows::EffectReader;
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::access::Columns;
-use super::plan::Plan;
+use super::judge::Scope;
 use super::{Keys, MAX_TO_REDO};
-use crate::{Error, Follower, Result, Workspace};
+use crate::{Commit, Error, Follower, Result, Workspace};
 
 /// The commits since a slow write's first view.
 pub(super) struct News {
     follower: Follower,
-    plan: Arc<Plan>,
-    /// The sorted hashes of the keys that it has inserted or upserted.
-    pub own: Arc<[u64]>,
+    /// Those that it has yet to deal with.
+    commits: Vec<Arc<Commit>>,
     /// Rows whose changes the last view may have missed.
     unsure: Keys,
 }
 
 impl News {
     /// `follower` must be older than the first view.
-    pub fn new(follower: Follower, plan: Arc<Plan>) -> Self {
-        Self { follower, plan, own: Arc::default(), unsure: Keys::new() }
+    pub fn new(follower: Follower) -> Self {
+        Self { follower, commits: Vec::new(), unsure: Keys::new() }
     }
 
     /// Opens a view, and adds to `keys` all rows that the slow write could treat otherwise there. It
@@ -34,18 +33,20 @@ impl News {
     pub fn open(
         &mut self,
         open: &dyn Fn() -> Result<Workspace>,
+        scope: &Scope,
         keys: &mut Keys,
     ) -> Result<Workspace> {
         keys.append(&mut self.unsure);
-        keys.append(&mut self.take()?);
+        keys.append(&mut self.take(scope)?);
         let workspace = open()?;
-        self.unsure = self.take()?;
+        self.unsure = self.take(scope)?;
         keys.extend(self.unsure.clone());
         Ok(workspace)
     }
 
-    fn take(&self) -> Result<Keys> {
-        let commits = self.follower.between_commits(|| Ok::<_, Error>(()))?;
+    fn take(&mut self, Scope { plan, own }: &Scope) -> Result<Keys> {
+        let commits = &mut self.commits;
+        commits.extend(self.follower.between_commits(|| Ok::<_, Error>(()))?);
         if commits.iter().any(|commit| commit.anything) {
             return Err(Error::Blocked);
         }
@@ -53,10 +54,10 @@ impl News {
         for rows in commits.iter().flat_map(|commit| &commit.effects) {
             let mut effects = EffectReader::new(rows);
             while let Some(effect) = effects.read()? {
-                let Some(table) = self.plan.get(&effect.table) else { continue };
+                let Some(table) = plan.get(&effect.table) else { continue };
                 let changed = Columns::changed_by(effect);
                 table.layout.encode_key(&effect.key, &mut key);
-                let is_own = || self.own.binary_search(&xxh3_64(&key)).is_ok();
+                let is_own = || own.has(&xxh3_64(&key));
                 if changed.meets(table.scanned)
                     || changed.meets(table.read_by_key) && is_own()
                     || keys.len() > 2 * MAX_TO_REDO
@@ -68,6 +69,7 @@ impl News {
                 }
             }
         }
+        commits.clear();
         Ok(keys)
     }
 }

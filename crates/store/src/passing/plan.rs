@@ -12,10 +12,13 @@ use crate::layout::Layout;
 const MAX_REDONE_STATEMENTS: usize = 16;
 
 /// One statement of the slow write.
+#[derive(Clone, Default)]
 pub(super) struct Part {
     pub access: Arc<Access>,
     /// Whether it can be run for some rows alone, if its SQL allows.
     pub may_be_redone: bool,
+    /// Whether it can be run as a whole in each round.
+    pub may_run_again: bool,
     /// Its client has been told which rows it changed.
     pub is_confirmed: bool,
 }
@@ -29,6 +32,8 @@ pub(super) struct TablePlan {
     pub read_by_key: Columns,
     /// It writes in no other way.
     pub is_only_keyed: bool,
+    /// Passers are compared with the keys that it writes. Listing those takes time, so not every table is.
+    pub is_judged_by_key: bool,
     /// If these change in a row, the statements in `redone` run again for that row.
     pub read_by_row: Columns,
     pub redone: Vec<usize>,
@@ -36,8 +41,9 @@ pub(super) struct TablePlan {
 
 pub(super) type Plan = HashMap<TableId, TablePlan>;
 
-/// Without `parts` it must be taken to do anything.
-pub(super) fn plan(layouts: &[Arc<Layout>], parts: Option<&[Part]>) -> Plan {
+/// Without `parts` it must be taken to do anything. Unless it `redoes` rows, passers that change them
+/// can only come after it.
+pub(super) fn plan(layouts: &[Arc<Layout>], parts: Option<&[Part]>, redoes: bool) -> Plan {
     let all = if parts.is_some() { Columns::NONE } else { Columns::ALL };
     let blank = |layout: &Arc<Layout>| TablePlan {
         layout: layout.clone(),
@@ -45,6 +51,7 @@ pub(super) fn plan(layouts: &[Arc<Layout>], parts: Option<&[Part]>) -> Plan {
         written: all,
         read_by_key: Columns::NONE,
         is_only_keyed: parts.is_some(),
+        is_judged_by_key: false,
         read_by_row: Columns::NONE,
         redone: Vec::new(),
     };
@@ -69,6 +76,11 @@ pub(super) fn plan(layouts: &[Arc<Layout>], parts: Option<&[Part]>) -> Plan {
     }
     plan.retain(|_, table| table.scanned | table.written != Columns::NONE);
     settle_redone(&mut plan, parts);
+    let bars_some = !redoes || plan.values().any(|it| it.scanned != Columns::NONE);
+    for table in plan.values_mut() {
+        table.is_judged_by_key =
+            table.read_by_key != Columns::NONE || bars_some && table.written != Columns::NONE;
+    }
     plan
 }
 

@@ -49,6 +49,10 @@ impl Replaced {
         }
     }
 
+    pub fn forget(&mut self, table: TableId) {
+        self.rows.retain(|_, row| row.0 != table);
+    }
+
     /// In the form of [`Local::before`](crate::Local::before).
     pub fn encode(self, dir: Arc<Path>, limit: usize) -> Option<Bytes> {
         let mut before = Before::new(dir, limit);

@@ -1,8 +1,9 @@
-//! Rewrites an `UPDATE` or `DELETE` so that it looks only at the rows with some keys.
+//! Rewrites an `UPDATE` or `DELETE` so that it looks only at the rows with some keys, and turns
+//! effects back into statements.
 
 use meshrow_api::{self as api, Params, Statement};
-use meshrow_core::rows::Value;
-use meshrow_schema::lexer::{outermost, tokenize};
+use meshrow_core::rows::{Effect, Op, Value};
+use meshrow_schema::lexer::{all_of, outermost, tokenize};
 use meshrow_schema::{RESERVED_PREFIX, quote};
 
 use crate::layout::Layout;
@@ -56,6 +57,28 @@ pub(super) fn restrict(
     };
     let most = (MAX_PARAMETERS - MAX_OWN_PARAMETERS) / layout.key.len();
     keys.chunks(most).map(for_keys).collect()
+}
+
+/// The statement that has this effect, on a table in which that can be had.
+pub(super) fn replay(effect: &Effect, layout: &Layout) -> Statement {
+    let (table, mut params) = (quote(&layout.name), Params::Positional(Vec::new()));
+    let column = |id| &layout.columns[layout.position(id).expect("it was captured")];
+    let cells = effect.cells.iter().map(|(id, value)| (column(*id), value));
+    let (names, values): (Vec<_>, Vec<_>) = (cells.chain(layout.key_columns().zip(&effect.key)))
+        .map(|(column, value)| (quote(&column.name), bind(&mut params, value)))
+        .unzip();
+    let mut pairs = names.iter().zip(&values).map(|(name, value)| format!("{name} = ({value})"));
+    let set = Vec::from_iter(pairs.by_ref().take(effect.cells.len())).join(", ");
+    let key = pairs.zip(&layout.key).map(|(it, part)| it + " COLLATE " + part.collation.name());
+    let key = all_of(&Vec::from_iter(key));
+    let sql = match effect.op {
+        Op::Insert => {
+            format!("INSERT INTO {table} ({}) VALUES ({})", names.join(","), values.join(","))
+        }
+        Op::Update => format!("UPDATE {table} SET {set} WHERE {key}"),
+        Op::Delete => format!("DELETE FROM {table} WHERE {key}"),
+    };
+    Statement { sql, params }
 }
 
 /// Adds a parameter after all others, and gives the SQL for its value.

@@ -4,30 +4,29 @@ use std::borrow::Cow;
 use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
-use std::time::{Duration, Instant, SystemTime};
+use std::time::SystemTime;
 
 use meshrow_api::Statement;
 use meshrow_core::rows::{TableId, Value};
 use meshrow_values::clock;
 
-use super::access::Columns;
+use super::judge::{Judge, Own, Place, Scope};
 use super::later::News;
-use super::plan::{Part, plan};
-use super::restrict::{can_be_restricted, restrict};
-use super::splice::{Splice, join, key_hashes};
-use super::{Inserted, Judge, Keys, Passing, Place};
+use super::plan::{Part, Plan, plan};
+use super::quick::{Quick, try_out};
+use super::restrict::can_be_restricted;
+use super::rounds::Rounds;
+use super::splice::{Splice, key_hashes_of};
+use super::{Passing, Ran};
 use crate::layout::Layout;
 use crate::queried::{Planner, Queries};
 use crate::runner::Runner;
-use crate::script::conflict;
 use crate::{
-    Caller, Error, Limits, Line, Local, Pin, Request, Result, SCHEMA_CHANGED, Schema, Script, Step,
-    Workspace, timed_out,
+    Error, Limits, Line, Local, Request, Result, SCHEMA_CHANGED, Schema, Step, Workspace, timed_out,
 };
 
-/// Passers wait during the last round, which follows one that took less than this, or so many.
-const QUICK_ROUND: Duration = Duration::from_millis(25);
-const MAX_ROUNDS: usize = 4;
+/// After it has started again this often, nothing passes that could make it do so once more.
+const MAX_SETBACKS: u32 = 2;
 
 /// A client's transaction that is to run in workspaces.
 pub struct SlowWrite<'a> {
@@ -41,6 +40,8 @@ pub struct SlowWrite<'a> {
     /// Gives a workspace that the writer has [shown](crate::Database::show) the latest commit. It is
     /// called just before each run.
     pub open: &'a dyn Fn() -> Result<Workspace>,
+    /// It is itself to pass another slow write, so all that pass it must come before it.
+    pub is_passer: bool,
 }
 
 /// Takes a large outcome into a fork of the file, and keeps that up to date.
@@ -58,41 +59,26 @@ pub trait Forker {
 /// It takes nothing.
 impl Forker for () {}
 
-/// A statement that is run again for the rows that passers change.
-struct Redone {
-    /// Its number among those that run.
-    at: usize,
-    statement: Statement,
-    layout: Arc<Layout>,
-    time: Option<SystemTime>,
+/// What its earlier runs have taught.
+#[derive(Default)]
+struct Lessons {
+    setbacks: u32,
+    /// The keys that the last wrote.
+    own: Arc<[u64]>,
+    /// Peers' writes have kept it from moving to a later view.
+    cannot_redo: bool,
+    cannot_query: bool,
 }
 
 /// What is known before the view is opened.
 struct Announced {
     schema: Arc<Schema>,
-    redone: Vec<Redone>,
-    /// Present if any row may have to be done again.
+    plan: Arc<Plan>,
+    ran: Vec<Ran>,
+    quick: Option<Quick>,
+    /// Present if anything may have to be done again.
     news: Option<News>,
     queries: Queries,
-}
-
-/// What the first run has left.
-struct Outcome {
-    local: Local,
-    schema: Arc<Schema>,
-    splice: Splice,
-    news: Option<News>,
-    /// How many statements ran before the first that has a result.
-    confirmed: usize,
-}
-
-impl Outcome {
-    fn splice(&mut self) -> Result<&mut Splice> {
-        if !self.local.ends.is_empty() {
-            self.splice.append(&self.local.rows, self.local.ends.drain(..).enumerate())?;
-        }
-        Ok(&mut self.splice)
-    }
 }
 
 impl SlowWrite<'_> {
@@ -103,9 +89,10 @@ impl SlowWrite<'_> {
     }
 
     pub fn run_with(&self, forker: &mut dyn Forker) -> Result<Local> {
-        let (mut is_first, mut may_query) = (true, !self.request.has_savepoints());
+        let mut lessons =
+            Lessons { cannot_query: self.request.has_savepoints(), ..Lessons::default() };
         loop {
-            let mut announced = self.announce(is_first, may_query)?;
+            let mut announced = self.announce(&lessons)?;
             let (workspace, queries) = ((self.open)()?, std::mem::take(&mut announced.queries));
             if **workspace.schema() != *announced.schema {
                 continue;
@@ -113,56 +100,67 @@ impl SlowWrite<'_> {
             let (_one_time, layouts) =
                 (clock::stop(Some(SystemTime::now())), workspace.layouts().to_vec());
             match workspace.run_once_with(self.request, &self.limits, self.cancel, &queries) {
-                Err(error) if queries.are_in_doubt(&error) => may_query = false,
-                local => match self.go_on(local?, layouts, announced, forker)? {
+                Err(error) if queries.are_in_doubt(&error) => lessons.cannot_query = true,
+                local => match self.go_on(local?, layouts, announced, forker, &mut lessons)? {
                     Some(local) => return Ok(local),
-                    None => is_first = false,
+                    None => lessons.setbacks += 1,
                 },
             }
         }
     }
 
-    /// Tells the writer what may pass. Unless this run `is_first`, nothing may that could spoil it.
-    fn announce(&self, is_first: bool, may_query: bool) -> Result<Announced> {
+    /// Tells the writer what may pass.
+    fn announce(&self, lessons: &Lessons) -> Result<Announced> {
         let mut workspace = Workspace::open(self.path)?;
         let (schema, mut parts) = (workspace.schema().clone(), None);
         workspace.attempt(&self.limits, self.cancel, |runner| {
             parts = self.parts(runner, &schema).ok();
             Ok(Vec::new())
         })?;
-        let plan = Arc::new(plan(workspace.layouts(), parts.as_deref()));
-        let (lines, mut redone) = (self.lines(), Vec::new());
-        for (table, &at) in plan.values().flat_map(|it| it.redone.iter().map(move |at| (it, at))) {
-            let statement = self.statement(&lines, at, &schema)?.into_owned();
-            let time = lines.get(at).map(|(line, _)| line.pin.time());
-            redone.push(Redone { at, statement, layout: table.layout.clone(), time });
+        if self.is_passer && parts.is_none() {
+            return Err(Error::Blocked);
         }
-        let mut queries = Planner::new(schema.catalog());
-        for (at, part) in parts.iter().flatten().enumerate().filter(|_| may_query) {
+        let (lines, is_last_try) = (self.lines(), lessons.setbacks >= MAX_SETBACKS);
+        let redoes = !is_last_try && !lessons.cannot_redo;
+        let own = if is_last_try { Own::Any } else { Own::Guessed(lessons.own.clone()) };
+        let whole = Arc::new(plan(workspace.layouts(), parts.as_deref(), redoes));
+        let (mut parts, mut queries) = (parts.unwrap_or_default(), Planner::new(schema.catalog()));
+        for (at, part) in parts.iter().enumerate().filter(|_| !lessons.cannot_query) {
             queries.add(&self.statement(&lines, at, &schema)?.sql, &part.access);
         }
-        let queries = queries.finish();
-        let feed = self.passing.1.get().filter(|_| is_first && !redone.is_empty());
-        let news = feed.map(|feed| News::new(feed.follow(), plan.clone()));
-        self.passing.begin(Judge {
-            plan,
-            place: if self.may_come_early() { Place::Open } else { Place::Last },
-            keeps_old: self.limits.before_bytes > 0,
-            replaced: Some(Default::default()),
-            to_redo: is_first.then(Keys::new),
-            inserted: if is_first { Inserted::Unknown(Vec::new()) } else { Inserted::Any },
-        });
-        Ok(Announced { schema, redone, news, queries })
+        let changed = (!self.request.has_savepoints()).then_some(0);
+        let ran = parts.iter().map(|it| Ran { access: it.access.clone(), changed }).collect();
+        let quick = Quick::find(if redoes { &parts } else { &[] }, |at| {
+            let statement = self.statement(&lines, at, &schema)?;
+            try_out(&mut workspace, &statement, &self.limits, self.cancel)
+        })?;
+
+        let place = if self.may_come_early() { Place::Open } else { Place::Last };
+        let scope = Scope { plan: whole.clone(), own: own.clone() };
+        let mut judge = Judge::new(scope, place, redoes, self.limits.before_bytes > 0);
+        if let Some(quick) = &quick {
+            (0..parts.len()).filter(|at| quick.has(*at)).for_each(|at| parts[at] = Part::default());
+            let plan = Arc::new(plan(workspace.layouts(), Some(&parts), redoes));
+            judge.may_narrow(Scope { plan, own }, quick.tables.clone());
+        }
+        let has_rounds =
+            quick.is_some() || redoes && whole.values().any(|it| !it.redone.is_empty());
+        let news = self.passing.1.get().filter(|_| has_rounds).map(|it| News::new(it.follow()));
+        self.passing.begin(judge);
+        Ok(Announced { queries: queries.finish(), schema, plan: whole, ran, quick, news })
     }
 
     /// Whether it may count as earlier than writes that readers see before it.
     fn may_come_early(&self) -> bool {
-        let Request::Script(script) = self.request else { return true };
-        !script.is_serializable && script.steps.is_empty() && script.locks.is_empty()
+        let Request::Script(script) = self.request else { return !self.is_passer };
+        !self.is_passer
+            && !script.is_serializable
+            && script.steps.is_empty()
+            && script.locks.is_empty()
     }
 
     /// A script's statements that run, and whether each has been rehearsed.
-    fn lines(&self) -> Vec<(&Line, bool)> {
+    pub(super) fn lines(&self) -> Vec<(&Line, bool)> {
         let Request::Script(script) = self.request else { return Vec::new() };
         let rehearsed = Step::last_stage(&script.steps).iter().filter_map(|step| match step {
             Step::Line(line, _) => Some((&**line, true)),
@@ -171,7 +169,7 @@ impl SlowWrite<'_> {
         rehearsed.chain(script.new.iter().map(|line| (&**line, false))).collect()
     }
 
-    fn statement<'a>(
+    pub(super) fn statement<'a>(
         &'a self,
         lines: &[(&'a Line, bool)],
         at: usize,
@@ -197,11 +195,15 @@ impl SlowWrite<'_> {
         };
         let part = |at| {
             let (statement, line) = (self.statement(&lines, at, schema)?, lines.get(at));
-            let is_plain = line.is_none_or(|(line, _)| line.input.is_none() && !line.copies);
+            let is_confirmed = line.is_some_and(|(_, is_rehearsed)| *is_rehearsed);
+            let is_plain = line.is_none_or(|(line, _)| line.input.is_none())
+                && !has_undone
+                && can_be_restricted(&statement);
             Ok(Part {
                 access: runner.access(&statement.sql)?,
-                may_be_redone: is_plain && !has_undone && can_be_restricted(&statement),
-                is_confirmed: line.is_some_and(|(_, is_rehearsed)| *is_rehearsed),
+                may_be_redone: is_plain && line.is_none_or(|(line, _)| !line.copies),
+                may_run_again: is_plain && !is_confirmed,
+                is_confirmed,
             })
         };
         (0..count).map(part).collect()
@@ -212,140 +214,36 @@ impl SlowWrite<'_> {
         &self,
         mut local: Local,
         layouts: Vec<Arc<Layout>>,
-        Announced { schema, redone, mut news, .. }: Announced,
+        Announced { schema, plan, ran, quick, news, .. }: Announced,
         forker: &mut dyn Forker,
+        lessons: &mut Lessons,
     ) -> Result<Option<Local>> {
-        let keyed: Vec<_> = self.judge(|judge| {
-            let keyed = judge.plan.values().filter(|table| table.read_by_key != Columns::NONE);
-            keyed.map(|table| table.layout.clone()).collect()
-        })?;
-        if !keyed.is_empty() {
-            let own: Arc<[_]> = key_hashes(&local.rows, &keyed)?.into();
-            news.iter_mut().for_each(|news| news.own = own.clone());
-            if !self.judge(|judge| judge.settle_inserted(own))? {
-                return Ok(None);
-            }
+        let keyed = plan.values().filter(|it| it.is_judged_by_key).map(|it| it.layout.clone());
+        let (keyed, Local { rows, ends, .. }) = (Vec::from_iter(keyed), &local);
+        let effects_of = |at: usize| ends[at] - at.checked_sub(1).map_or(0, |it| ends[it]);
+        let without = |quick: &Quick| {
+            key_hashes_of(rows, &keyed, |it| !quick.has(ends.partition_point(|end| *end <= it)))
+        };
+        let narrow =
+            quick.as_ref().filter(|it| it.is_short(effects_of)).map(without).transpose()?;
+        lessons.own = key_hashes_of(rows, &keyed, |_| true)?.into();
+        if !self.judge(|judge| judge.settle(lessons.own.clone(), narrow.map(Arc::from)))? {
+            return Ok(None);
         }
+        local.ran = ran;
         forker.begin(&mut local);
-        let confirmed = local.ends.len() - local.results.len();
-        let outcome = Outcome { local, schema, splice: Splice::new(layouts), news, confirmed };
-        match self.follow_passers(outcome, &redone, forker) {
+        let (confirmed, splice) = (local.ends.len() - local.results.len(), Splice::new(layouts));
+        match (Rounds { write: self, forker, local, confirmed, schema, splice, news, quick }).run()
+        {
             Err(Error::Client(error)) if error.error == SCHEMA_CHANGED => {}
-            Err(Error::Blocked) => {}
+            Err(Error::Blocked) => lessons.cannot_redo = true,
             local => return local.map(Some),
         }
         forker.forget();
         Ok(None)
     }
 
-    fn follow_passers(
-        &self,
-        mut outcome: Outcome,
-        redone: &[Redone],
-        forker: &mut dyn Forker,
-    ) -> Result<Local> {
-        let (mut befores, mut was_quick) = (Vec::new(), false);
-        for number in 1.. {
-            // The first round is the longest, so it comes before the fork draws level.
-            let mut keys = self.judge(|judge| match number {
-                1 => judge.take_some_to_redo(),
-                _ => judge.take_to_redo(was_quick || number > MAX_ROUNDS),
-            })?;
-            let started = Instant::now();
-            if !keys.is_empty() {
-                let Local { before, view, .. } =
-                    self.redo(&mut outcome, redone, &mut keys, forker)?;
-                if let Some((first, later)) = outcome.local.view.as_mut().zip(view) {
-                    first.supersede(keys.into_keys().collect(), later);
-                }
-                befores.insert(0, before);
-            } else if number > 1 {
-                break;
-            }
-            if number == 1 {
-                forker.approach();
-            }
-            was_quick = started.elapsed() < QUICK_ROUND;
-        }
-        let Outcome { mut local, splice, confirmed, .. } = outcome;
-        let (has_redone, dir) = (!befores.is_empty(), Arc::from(self.path.with_file_name("")));
-        let replaced = self.judge(|judge| judge.replaced.take())?.filter(|it| !it.is_empty());
-        if has_redone || replaced.is_some() {
-            // Of two old values for one cell, the first counts.
-            let replaced = replaced.map(|it| it.encode(Arc::clone(&dir), self.limits.before_bytes));
-            let parts = replaced.into_iter().chain(befores).chain([local.before.take()]);
-            local.before =
-                parts.collect::<Option<Vec<_>>>().and_then(|it| join(it.iter(), &dir).ok());
-        }
-        if !has_redone {
-            return Ok(local);
-        }
-        for Redone { at, .. } in redone.iter().filter(|it| it.at >= confirmed) {
-            local.results[at - confirmed].rows_affected = splice.tally(*at).0;
-        }
-        let (rows, row_count) = splice.finish(&dir)?;
-        self.request.caller().check_size(row_count).map_err(Error::Client)?;
-        self.limits.check(row_count, rows.len())?;
-        Ok(Local { rows, row_count, ..local })
-    }
-
-    /// Replaces the effects on these rows by those that the latest commit gives.
-    fn redo(
-        &self,
-        outcome: &mut Outcome,
-        redone: &[Redone],
-        keys: &mut Keys,
-        forker: &mut dyn Forker,
-    ) -> Result<Local> {
-        let workspace = outcome.news.as_mut().ok_or(Error::Blocked)?.open(self.open, keys)?;
-        let (mut numbers, mut new) = (Vec::new(), Vec::new());
-        for Redone { at, statement, layout, time } in redone {
-            let own = keys.values().filter(|(table, _)| *table == layout.id);
-            for statement in restrict(statement, layout, &Vec::from_iter(own.map(|it| &it.1[..]))) {
-                // A fresh seed, or these rows would get the random values of the first ones.
-                let pin = Pin::at(time.unwrap_or_else(clock::now));
-                let (made_for, caller) = (Some(outcome.schema.clone()), Caller::default());
-                new.push(Arc::new(Line {
-                    statement,
-                    made_for,
-                    caller,
-                    pin,
-                    input: None,
-                    copies: false,
-                }));
-                numbers.push(*at);
-            }
-        }
-        let (request, confirmed) =
-            (Request::Script(Script { new, ..Script::default() }), outcome.confirmed);
-        outcome.splice()?;
-        let ran = workspace.run_once(&request, &self.limits, self.cancel);
-        let mut local = ran.map_err(|mut error| {
-            if let Error::Client(error) = &mut error {
-                let number =
-                    |line: usize| numbers[line].checked_sub(confirmed).unwrap_or(numbers[line]);
-                error.statement = error.statement.map(number);
-            }
-            error
-        })?;
-        forker.redo(&mut outcome.local, &Vec::from_iter(keys.values().cloned()), &mut local);
-        let splice = &mut outcome.splice;
-        let told = |splice: &Splice| {
-            Vec::from_iter(
-                redone.iter().filter(|it| it.at < confirmed).map(|it| splice.tally(it.at)),
-            )
-        };
-        let was_told = told(splice);
-        splice.remove(keys)?;
-        splice.append(&local.rows, numbers.iter().copied().zip(local.ends.drain(..)))?;
-        if told(splice) == was_told {
-            Ok(local)
-        } else {
-            Err(Error::Client(conflict()).in_statement(0))
-        }
-    }
-
-    fn judge<T>(&self, look: impl FnOnce(&mut Judge) -> T) -> Result<T> {
+    pub(super) fn judge<T>(&self, look: impl FnOnce(&mut Judge) -> T) -> Result<T> {
         self.passing.with(look).ok_or_else(|| Error::Client(timed_out()))
     }
 }

@@ -7,7 +7,9 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use foldhash::HashSet;
-use meshrow_core::rows::{Effect, EffectReader, EffectWriter, Knew, Op, put_alone, put_knew};
+use meshrow_core::rows::{
+    Effect, EffectReader, EffectWriter, Knew, Op, TableId, put_alone, put_knew,
+};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::Keys;
@@ -31,6 +33,21 @@ struct Chunk {
     knew: Option<(Knew, Knew)>,
     /// Of each effect's key.
     hashes: Vec<u64>,
+}
+
+impl Chunk {
+    fn effects(&self) -> Result<Vec<Effect>> {
+        let first = self.knew.map(|(first, _)| saying(first)).unwrap_or_default();
+        let whole = [&self.lead[..], &first, &self.bytes].concat();
+        let (mut reader, mut effects) = (EffectReader::new(&whole), Vec::new());
+        if !self.lead.is_empty() {
+            reader.read()?;
+        }
+        while let Some(effect) = reader.read()? {
+            effects.push(effect.clone());
+        }
+        Ok(effects)
+    }
 }
 
 pub(super) struct Splice {
@@ -87,20 +104,15 @@ impl Splice {
 
     /// Makes a chunk stand alone, without its effects on these rows.
     fn rewrite(&mut self, at: usize, keys: &Keys) -> Result<()> {
-        let lead = std::mem::take(&mut self.chunks[at].lead);
-        let first = self.chunks[at].knew.take().map(|(first, _)| saying(first)).unwrap_or_default();
-        let whole = [&lead[..], &first, &self.chunks[at].bytes].concat();
-        let (mut effects, mut writer) = (EffectReader::new(&whole), EffectWriter::default());
+        let (effects, mut writer) = (self.chunks[at].effects()?, EffectWriter::default());
         let (mut bytes, mut hashes) = (Vec::new(), Vec::new());
-        if !lead.is_empty() {
-            effects.read()?;
-        }
-        while let Some(effect) = effects.read()? {
-            let key = self.key_of(effect);
+        (self.chunks[at].lead, self.chunks[at].knew) = (Vec::new(), None);
+        for effect in effects {
+            let key = self.key_of(&effect);
             if !keys.contains_key(key) {
                 hashes.push(xxh3_64(key));
-                note_knew(&mut self.chunks[at].knew, effect);
-                writer.write(effect.clone(), &mut bytes);
+                note_knew(&mut self.chunks[at].knew, &effect);
+                writer.write(effect, &mut bytes);
             }
         }
         let start = EffectReader::new(&bytes).read_with_body()?.map_or(0, |(_, body)| body.start);
@@ -109,9 +121,21 @@ impl Splice {
         Ok(())
     }
 
-    fn key_of(&mut self, effect: &Effect) -> &[u8] {
-        let at = self.layouts.binary_search_by_key(&effect.table, |layout| layout.id);
-        self.layouts[at.expect("it was captured")].encode_key(&effect.key, &mut self.key);
+    /// All that one statement has.
+    pub fn effects(&self, statement: usize) -> Result<Vec<Effect>> {
+        let chunks = self.chunks.iter().filter(|chunk| chunk.statement == statement);
+        Ok(chunks.map(Chunk::effects).collect::<Result<Vec<_>>>()?.concat())
+    }
+
+    pub fn layout(&self, table: TableId) -> &Layout {
+        let at = self.layouts.binary_search_by_key(&table, |layout| layout.id);
+        &self.layouts[at.expect("it was captured")]
+    }
+
+    pub fn key_of(&mut self, effect: &Effect) -> &[u8] {
+        let mut key = std::mem::take(&mut self.key);
+        self.layout(effect.table).encode_key(&effect.key, &mut key);
+        self.key = key;
         &self.key
     }
 
@@ -138,12 +162,23 @@ impl Splice {
 
 /// The sorted hashes of the keys that these effects have in some tables.
 pub(crate) fn key_hashes(rows: &[u8], tables: &[Arc<Layout>]) -> Result<Vec<u64>> {
-    let (mut effects, mut key, mut hashes) = (EffectReader::new(rows), Vec::new(), Vec::new());
+    key_hashes_of(rows, tables, |_| true)
+}
+
+/// The same, for the effects whose numbers are wanted.
+pub(super) fn key_hashes_of(
+    rows: &[u8],
+    tables: &[Arc<Layout>],
+    is_wanted: impl Fn(u64) -> bool,
+) -> Result<Vec<u64>> {
+    let mut effects = EffectReader::new(if tables.is_empty() { &[] } else { rows });
+    let (mut key, mut hashes, mut number) = (Vec::new(), Vec::new(), 0);
     while let Some(effect) = effects.read()? {
-        if let Some(layout) = tables.iter().find(|it| it.id == effect.table) {
+        if let Some(layout) = tables.iter().find(|it| it.id == effect.table && is_wanted(number)) {
             layout.encode_key(&effect.key, &mut key);
             hashes.push(xxh3_64(&key));
         }
+        number += 1;
     }
     hashes.sort_unstable();
     Ok(hashes)

@@ -141,8 +141,16 @@ impl Origin {
         };
         let (limits, cancel) =
             (Limits { before_bytes: 1 << 20, ..Limits::default() }, &Arc::default());
-        let local =
-            SlowWrite { request, limits, cancel, passing: &passing, path, open: &open }.run();
+        let local = SlowWrite {
+            request,
+            limits,
+            cancel,
+            passing: &passing,
+            path,
+            open: &open,
+            is_passer: false,
+        }
+        .run();
         let (origin, mut meanwhile) = shared.into_inner();
         meanwhile(origin);
         passing.end();
@@ -195,13 +203,43 @@ fn draw(rng: &mut Rng) -> Vec<String> {
     all
 }
 
+/// The same statement, but too slow for the writer on any machine.
+fn slowed(sql: &str) -> String {
+    let large = "length(zeroblob(2000000))";
+    match sql.split_once("WHERE ").filter(|_| !sql.contains("VALUES")) {
+        Some((start, rest)) => format!("{start}WHERE {large} AND {rest}"),
+        None => sql
+            .replacen(
+                "SET b = ",
+                &format!("SET b = 0 * {large} + "),
+                usize::from(sql.starts_with("UP")),
+            )
+            .replacen("SET a = a *", &format!("SET a = 0 * {large} + a *"), 1)
+            .replacen("t VALUES (", &format!("t VALUES (0 * {large} + "), 1),
+    }
+}
+
 #[test]
 fn a_slow_write_and_those_that_pass_it_give_the_answers_and_tables_of_some_serial_order() {
+    fit_some_serial_order(draw);
+}
+
+#[test]
+fn so_does_one_that_has_both_slow_and_quick_statements() {
+    fit_some_serial_order(|rng| {
+        let mut all = [draw(rng), draw(rng)].concat();
+        let at = rng.usize(..all.len());
+        all[at] = slowed(&all[at]);
+        all
+    });
+}
+
+fn fit_some_serial_order(draw_slow: fn(&mut Rng) -> Vec<String>) {
     let (mut origin, mut passed, mut waited, mut came_early) = (Origin::new(), 0, 0, 0);
     for seed in seeds(0..1500) {
         let (mut rng, mut passers) = (Rng::with_seed(seed), Vec::new());
         origin.write(&FILL).unwrap().unwrap();
-        let slow = draw(&mut rng);
+        let slow = draw_slow(&mut rng);
         let answer = origin.write_slowly(&request(&slow), |origin| {
             for sql in Vec::from_iter((0..rng.usize(..5)).map(|_| draw(&mut rng))) {
                 let answer = origin.write(&sql);
@@ -250,6 +288,72 @@ fn the_usual_small_writes_pass_the_usual_large_ones_even_on_the_same_rows() {
         origin.tables();
         assert_eq!(origin.node.rows("t").is_empty(), slow == "DELETE FROM t");
     }
+}
+
+/// Each of `small` must pass the slow write's first run. Gives how many views that took, and whether the slow
+/// write came last.
+fn pass_first_run(slow: &[String], small: &[&[&str]]) -> (u32, bool) {
+    let (mut origin, mut views, mut history) = (Origin::new(), 0, Vec::new());
+    origin.write(&FILL).unwrap().unwrap();
+    let answer = origin.write_slowly(&request(slow), |origin| {
+        for sql in small.iter().filter(|_| views == 0) {
+            let answer = origin.write(sql).unwrap_or_else(|| panic!("{sql:?} waits for {slow:?}"));
+            history.push((sql.iter().map(|it| it.to_string()).collect(), answer));
+        }
+        views += 1;
+    });
+    let (slow, found) = ([(slow.to_vec(), answer)], Some(origin.tables()));
+    let came_last = in_series(&[&history[..], &slow].concat()) == found;
+    assert!(slow[0].1.is_some());
+    assert!(came_last || in_series(&[&slow, &history[..]].concat()) == found, "{slow:?}");
+    (views - 1, came_last)
+}
+
+#[test]
+fn writes_pass_a_slow_one_whose_quick_statements_use_the_same_rows() {
+    let (note, count) = (
+        "INSERT INTO u SELECT 'log', max(k) + 1, count(*) FROM u",
+        "INSERT INTO t VALUES (4, 0, 0) ON CONFLICT DO UPDATE SET b = b + 1",
+    );
+    for slow in ["DELETE FROM t WHERE a < 0", "DELETE FROM t WHERE a < 3", "UPDATE t SET a = a * 2"]
+    {
+        let slow = [note.into(), slowed(slow), count.into(), "SELECT sum(a + b) FROM t".into()];
+        assert_eq!(pass_first_run(&slow, &[&[note, count], &[count]]), (2, true));
+    }
+}
+
+#[test]
+fn writes_to_other_rows_pass_a_slow_one_that_scans_their_table() {
+    let small: [&[&str]; 5] = [
+        &["UPDATE t SET a = a + 1 WHERE k = 4"],
+        &["INSERT INTO t VALUES (9, 0, 1)"],
+        &["DELETE FROM t WHERE k = 5"],
+        &["INSERT INTO t VALUES (1, 0, 1) ON CONFLICT DO UPDATE SET a = excluded.a"],
+        &["UPDATE t SET b = b + a WHERE k = 9"],
+    ];
+    for slow in [
+        &["DELETE FROM t WHERE k IN (SELECT k FROM t ORDER BY a LIMIT 2)"][..],
+        &["UPDATE t SET a = (SELECT sum(a) FROM t) WHERE a < 2"],
+        &["UPDATE t SET b = u.a + t.a FROM u WHERE u.k = t.k AND x = 'q'"],
+        &["UPDATE t SET k = k + 100 WHERE a < 2"],
+        &["DELETE FROM t WHERE a < 2", "INSERT INTO t SELECT 20 + k, a, b FROM t"],
+    ] {
+        let slow = Vec::from_iter(
+            slow.iter().map(|it| slowed(it).replace("20 + k", "k + length(zeroblob(2000000))")),
+        );
+        assert_eq!(pass_first_run(&slow, &small).0, 1, "{slow:?}");
+    }
+}
+
+#[test]
+fn a_slow_write_that_starts_again_holds_up_only_writes_to_its_own_rows() {
+    let (mut origin, mut passed) = (Origin::new(), Vec::new());
+    origin.write(&FILL).unwrap().unwrap();
+    let upsert =
+        |k| [format!("INSERT INTO t VALUES ({k}, 0, 0) ON CONFLICT DO UPDATE SET a = a + 1")];
+    let both = |it: &mut Origin| passed.push([3, 4].map(|k| it.write(&upsert(k)).is_some()));
+    origin.write_slowly(&request(&upsert(3)), both).unwrap();
+    assert_eq!(passed, [[true, true], [false, true], [false, true]]);
 }
 
 #[test]

@@ -98,7 +98,15 @@ fn outcome(ran: &meshrow_store::Result<Local>) -> Result<[Vec<String>; 3], ApiEr
 fn both_ways(node: &Node, statements: Vec<Statement>) -> [meshrow_store::Result<Local>; 2] {
     let (request, path) = (&Request::Statements(statements.into()), &node.path());
     let (limits, cancel, open) = (Limits::default(), &Arc::default(), &|| Workspace::open(path));
-    let slow = SlowWrite { request, limits, cancel, passing: &Passing::default(), path, open };
+    let slow = SlowWrite {
+        request,
+        limits,
+        cancel,
+        passing: &Passing::default(),
+        path,
+        open,
+        is_passer: false,
+    };
     [slow.run(), open().unwrap().run(request, &limits, cancel)]
 }
 

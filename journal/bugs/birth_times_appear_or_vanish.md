@@ -9,4 +9,4 @@
 **Fix.** Both are recorded where the system gives them, and each is compared only if both sides have it. If neither can be, the inode number decides.
 A copy that passes that way is no worse than a disk image, which [the mark](known_rolled_back_disk.md) makes safe.
 
-**Test.** `a_file_stays_the_same_when_its_birth_time_appears_or_vanishes`, in `crates/disk/src/identity.rs`.
+**Test.** `a_file_stays_the_same_when_its_birth_time_appears_or_vanishes`, in `crates/disk/src/directory/identity.rs`.

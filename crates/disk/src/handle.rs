@@ -16,17 +16,16 @@ use meshrow_schema::Change;
 use meshrow_store::{Rehearsals, Request, Script, Statements};
 use parking_lot::Mutex;
 
-use crate::audit::undo;
-use crate::fence::{self, Fence};
-use crate::queue::{Status, Terms, Work};
-use crate::replies::Key;
-use crate::shared::Shared;
-use crate::shown::Reading;
+use crate::client::fence::{self, Fence};
+use crate::client::replies::Key;
+use crate::client::shown::Reading;
+use crate::client::{aside, blind, migration};
+use crate::integrity::audit::undo;
 use crate::stranded::Stranded;
-use crate::{
-    Directory, Draft, Error, Notice, Options, Stats, Written, aside, blind, migration, recovery,
-    supervisor,
-};
+use crate::threads::shared::Shared;
+use crate::threads::supervisor;
+use crate::writer::queue::{Status, Terms, Work};
+use crate::{Directory, Draft, Error, Notice, Options, Stats, Written, recovery};
 
 type WriterThread = JoinHandle<Result<(), Error>>;
 
@@ -170,7 +169,7 @@ impl Disk {
     pub fn fenced_for(&self) -> Duration {
         let schema_number = self.with_fleet_state(FleetState::schema_number);
         let since = self.shared.queue.lock().fences.stalled_since(schema_number);
-        since.map_or(Duration::ZERO, |since| crate::queue::now().saturating_sub(since))
+        since.map_or(Duration::ZERO, |since| crate::writer::queue::now().saturating_sub(since))
     }
 
     fn submit(
@@ -251,7 +250,7 @@ impl Disk {
     /// as is convenient.
     pub fn note_backlog(&self, (found_at, backlog): (Micros, Backlog)) {
         if self.shared.backlog_at.swap(found_at, Relaxed) != found_at {
-            self.shared.queue.lock().schedule.on_backlog(crate::queue::now(), backlog);
+            self.shared.queue.lock().schedule.on_backlog(crate::writer::queue::now(), backlog);
         }
     }
 

@@ -6,43 +6,19 @@
 //! the engine. After a storage error it announces [`Notice::Failed`] and recovers again until that
 //! works.
 
-mod aside;
-mod audit;
-mod backup;
-mod batch;
-mod blind;
+mod client;
 mod directory;
 mod error;
-mod fence;
-mod fleet_state_tail;
-mod founding;
-mod full;
 mod handle;
-mod identity;
+mod integrity;
 mod large;
-mod migration;
-mod queue;
-mod rebuild;
 mod recovery;
-mod replica;
-mod replies;
-mod room;
 mod run;
-mod saved_fleet_state;
-mod scrub;
-mod server;
-mod set_aside;
-mod shared;
-mod shown;
 mod snapshot;
 mod staging;
 mod stranded;
-mod supervisor;
-mod trim;
-mod view;
-mod vote;
+mod threads;
 mod writer;
-mod written;
 
 use std::sync::Arc;
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
@@ -54,17 +30,17 @@ use meshrow_core::ids::{FleetId, MemberId, Micros, OriginId};
 use meshrow_core::transfer::Budget;
 use meshrow_store::{Limits, Readers};
 
-pub use backup::check_backup;
+pub use client::fence::Fence;
+pub use client::migration::Draft;
+pub use client::replies::{MAX_KEY_BYTES, REPLIES_KEPT, migration_key};
+pub use client::shown::Reading;
+pub use client::written::{Found, Written};
 pub use directory::Directory;
+pub use directory::backup::check_backup;
 pub use error::Error;
-pub use fence::Fence;
 pub use handle::Disk;
-pub use migration::Draft;
-pub use replies::{MAX_KEY_BYTES, REPLIES_KEPT, migration_key};
 pub use run::Run;
-pub use shown::Reading;
 pub use snapshot::{CatchUp, give_way};
-pub use written::{Found, Written};
 
 #[derive(Clone)]
 pub struct Options {

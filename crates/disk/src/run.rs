@@ -14,12 +14,14 @@ use meshrow_core::writer::Replication;
 use parking_lot::RwLock;
 use serde::Serialize;
 
+use crate::integrity::audit;
 use crate::large::Link;
-use crate::queue::Queue;
-use crate::server::Errand;
-use crate::shared::Shared;
+use crate::recovery::set_aside;
+use crate::threads::server::Errand;
+use crate::threads::shared::Shared;
 use crate::writer::Writer;
-use crate::{Error, audit, random_id, set_aside, snapshot};
+use crate::writer::queue::Queue;
+use crate::{Error, random_id, snapshot};
 
 /// Hands a frame to the transport's bulk lane, from any thread.
 pub type SendBulk = Box<dyn Fn(Address, Bytes) + Send + Sync>;

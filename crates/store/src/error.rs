@@ -6,7 +6,7 @@ use meshrow_api::{ApiError, Code};
 use meshrow_core::rows::DecodeError;
 use rusqlite::ffi;
 
-use crate::limits::MAX_ROW_BYTES;
+use crate::sql::limits::MAX_ROW_BYTES;
 
 pub type Result<T, E = Error> = std::result::Result<T, E>;
 
@@ -57,7 +57,7 @@ impl Error {
                 format!("a value or row is over the limit of {} MiB", MAX_ROW_BYTES >> 20),
             ),
             ffi::SQLITE_CORRUPT | ffi::SQLITE_NOTADB => {
-                crate::alarm::raise();
+                crate::integrity::alarm::raise();
                 Self::Damaged(message)
             }
             _ => Self::Storage(message),

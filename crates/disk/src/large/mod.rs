@@ -18,9 +18,9 @@ use meshrow_store::{Commit, Database};
 
 pub use self::staged::{Ready, Staged};
 use crate::Error;
-use crate::shared::Shared;
 use crate::snapshot::Moment;
 use crate::snapshot::load::give_way;
+use crate::threads::shared::Shared;
 use crate::writer::Writer;
 
 /// How another thread reaches the writer of one run.

@@ -15,8 +15,8 @@ use meshrow_store::{Commit, Database, Durability, Forker, Local};
 use super::peer::{Prepared, has_room, note_loss};
 use super::{Link, Ready, Staged, Unlogged};
 use crate::Error;
-use crate::replica::Replica;
-use crate::shared::Shared;
+use crate::threads::shared::Shared;
+use crate::writer::replica::Replica;
 
 /// The writer takes in fewer rows than this, and fewer bytes, sooner than a fork could be made.
 pub const LARGE: (u64, usize) = (8000, 8 << 20);

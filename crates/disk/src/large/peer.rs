@@ -10,8 +10,8 @@ use meshrow_store::{Commit, Durability};
 
 use super::{Link, Ready, Unlogged};
 use crate::Error;
-use crate::replica::{Replica, carry_out};
-use crate::shared::Shared;
+use crate::threads::shared::Shared;
+use crate::writer::replica::{Replica, carry_out};
 
 /// How often it starts again because of a change that its fork has missed.
 const TRIES: usize = 3;

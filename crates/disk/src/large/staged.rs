@@ -11,9 +11,10 @@ use meshrow_log::{Position, Reader};
 use meshrow_store::{Commit, Database, Durability, Publication, StagedFile};
 
 use super::Link;
-use crate::replica::{Replica, carry_out_decree};
-use crate::replies::used::UsedKeys;
-use crate::{Error, replies};
+use crate::Error;
+use crate::client::replies;
+use crate::client::replies::used::UsedKeys;
+use crate::writer::replica::{Replica, carry_out_decree};
 
 /// The writer takes over once the staged file is within this much log of the live one.
 const HANDOVER: u64 = 32 << 10;

@@ -18,7 +18,7 @@ use super::chunk_spool::{ChunkSpool, Packer, Unpacker};
 use super::moment::Moment;
 use super::{Context, Input, make, receive};
 use crate::Error;
-use crate::replies::used::UsedKeys;
+use crate::client::replies::used::UsedKeys;
 
 /// Makes an image of this node's changes, less `base`, and puts its chunks on the chunk spool.
 pub fn make(

@@ -21,11 +21,12 @@ use super::difference::{self, with_changes_of};
 use super::moment::Moment;
 use super::receive::Received;
 use super::{Context, chunk_spool};
-use crate::identity::Identity;
+use crate::client::replies;
+use crate::client::replies::used::UsedKeys;
+use crate::directory::identity::Identity;
 use crate::large::{Ready, Staged};
-use crate::replies::used::UsedKeys;
 use crate::writer::Writer;
-use crate::{Error, random_id, replies, stranded};
+use crate::{Error, random_id, stranded};
 
 /// An image of pages that is still on its way.
 pub struct Awaited<'a> {
@@ -208,7 +209,7 @@ impl Handover for Files<'_, '_> {
         {
             replies::save(db, &note)?;
         }
-        crate::audit::copy::mark(db)?;
+        crate::integrity::audit::copy::mark(db)?;
         db.commit()?;
         replica.prepare(db, fleet_state)?;
         ready.write_ahead()

@@ -6,8 +6,9 @@ use meshrow_core::ids::MemberId;
 use meshrow_log::{Cut, Record};
 
 use super::{Basis, keep_logged};
-use crate::replica::Replica;
-use crate::{Directory, Error, replies};
+use crate::client::replies;
+use crate::writer::replica::Replica;
+use crate::{Directory, Error};
 
 /// Call it once the log has been replayed. Unless the disk `is_latest`, the batch may have been
 /// acknowledged: the member's writes that are whole in it are stranded, and the file stays.

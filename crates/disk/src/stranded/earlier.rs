@@ -8,7 +8,7 @@ use meshrow_schema::Catalog;
 
 use super::basis::{Basis, Fitter, Source};
 use super::{FILE, bases, is_sound, open, plain};
-use crate::replica::Replica;
+use crate::writer::replica::Replica;
 use crate::{Directory, Error};
 
 /// Notes, before a new fleet is founded, that they are of another fleet.

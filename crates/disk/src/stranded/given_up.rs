@@ -10,7 +10,7 @@ use meshrow_core::txn::Txn;
 use meshrow_log::{Log, Options, Position};
 
 use super::{FILE, columns, is_sound, open, plain};
-use crate::identity::Identity;
+use crate::directory::identity::Identity;
 use crate::{Directory, Error};
 
 /// The transactions that can be read, each with the position after it.

@@ -33,9 +33,10 @@ use rusqlite::{Connection, ErrorCode, Row};
 pub use self::basis::Basis;
 pub use self::earlier::{disown, infer_basis};
 pub use self::replay::Replay;
-use crate::shared::Shared;
+use crate::recovery::set_aside;
 use crate::snapshot::Context;
-use crate::{Directory, Error, random_id, set_aside};
+use crate::threads::shared::Shared;
+use crate::{Directory, Error, random_id};
 
 const FILE: &str = "stranded.db";
 /// Begins the name of such a file that was found damaged when more was to be kept.

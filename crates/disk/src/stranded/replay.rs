@@ -19,8 +19,8 @@ use super::basis::{Fitter, Source};
 use super::earlier::before_renames;
 use super::rivals::Rivals;
 use super::{Fate, LISTED, Stranded, columns, give_up, plain, stamp_of, stamps};
-use crate::queue::{Terms, Work};
-use crate::replies::{self, Key};
+use crate::client::replies::{self, Key};
+use crate::writer::queue::{Terms, Work};
 use crate::{Error, Written};
 
 /// How many transactions, and about how many bytes, may wait for the writer together.

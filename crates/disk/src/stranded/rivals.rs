@@ -18,7 +18,8 @@ use meshrow_schema::Catalog;
 use meshrow_store::{Database, key_bytes};
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::{Error, replies};
+use crate::Error;
+use crate::client::replies;
 
 const OVERWRITES: &str = "the fleet has changed one of its rows since";
 const REVIVES: &str = "the fleet has deleted a row that it inserts";

@@ -12,7 +12,7 @@ use rustix::fs::StatVfs;
 
 use super::descriptors;
 use super::statement::{Refusal, is_confined, refuse};
-use crate::sums::Sums;
+use crate::memory::sums::Sums;
 
 const MAX_BYTES: u64 = 16 << 30;
 /// Room is claimed in steps of this size. That also bounds how many replies are mapped at once.
@@ -196,7 +196,7 @@ mod tests {
     use std::io::Write;
 
     use super::*;
-    use crate::spool::Spool;
+    use crate::memory::spool::Spool;
 
     #[test]
     fn a_flipped_bit_in_a_scratch_file_is_neither_read_nor_mapped() {

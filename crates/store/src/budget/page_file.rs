@@ -12,7 +12,7 @@ use memmap2::{MmapOptions, MmapRaw};
 use super::descriptors;
 use super::disk::{Claim, check_growth};
 use super::statement::{Refusal, is_confined, refuse};
-use crate::mapped::overwrites_in_place;
+use crate::file::mapped::overwrites_in_place;
 
 /// New blocks go to the file when they take this much.
 const TAIL_BYTES: usize = 1 << 20;
@@ -92,7 +92,7 @@ impl PageFile {
         };
         // SAFETY: the block is inside the file and one map. The file has no name, and only `set` changes it.
         let block = unsafe { slice::from_raw_parts(self.address(number as usize * size), size) };
-        (sum(block) == *expected).then_some(block).ok_or_else(crate::sums::damaged)
+        (sum(block) == *expected).then_some(block).ok_or_else(crate::memory::sums::damaged)
     }
 
     pub fn set(&mut self, number: u32, block: &[u8]) -> io::Result<()> {

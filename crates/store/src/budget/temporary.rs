@@ -14,7 +14,7 @@ use rusqlite::ffi::{self, SQLITE_OK, sqlite3_file, sqlite3_io_methods, sqlite3_v
 use super::descriptors;
 use super::disk::Claim;
 use super::statement::{Refusal, is_confined, refuse};
-use crate::sums::{self, Sums};
+use crate::memory::sums::{self, Sums};
 
 const NAME: &CStr = c"meshrow-temporary";
 

@@ -11,11 +11,12 @@ use rusqlite::Connection;
 use smallvec::SmallVec;
 
 use super::Source;
-use crate::cells::borrowed;
 use crate::durable::Pages;
-use crate::layout::Layout;
-use crate::table::Table;
-use crate::{Error, Result, bound, direct, key};
+use crate::rows::cells::borrowed;
+use crate::rows::layout::Layout;
+use crate::rows::table::Table;
+use crate::rows::{direct, key};
+use crate::{Error, Result, bound};
 
 /// Holds statements of the connection that it was made for, so it must be dropped before that.
 pub(super) struct Rows {

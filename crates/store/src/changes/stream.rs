@@ -47,7 +47,7 @@ impl PartWriter {
         if self.stamps.is_empty() {
             return;
         }
-        let shared = crate::key::shared_len(key, &self.context.key);
+        let shared = crate::rows::key::shared_len(key, &self.context.key);
         for count in [shared, key.len() - shared, self.stamps.len()] {
             put_varint(&mut self.heads, count as u64);
         }

@@ -5,8 +5,8 @@ use std::ops::Range;
 use meshrow_core::rows::{Cell, ColumnId, Effect, Op, RowVersions, TableId, Value, Write};
 use meshrow_pages::ValueRef;
 
-use crate::layout::Layout;
 use crate::owned;
+use crate::rows::layout::Layout;
 
 /// What to write for some keys.
 #[derive(Default)]

@@ -1,4 +1,4 @@
-//! Clients' transactions that [need no engine](crate::keyed).
+//! Clients' transactions that [need no engine](crate::sql::keyed).
 
 use meshrow_core::ids::HlcTimestamp;
 

@@ -13,8 +13,8 @@ use rusqlite::types::Value;
 
 use super::{Database, Step};
 use crate::changes::RowWrite;
-use crate::layout::Layout;
 use crate::pager::Pager;
+use crate::rows::layout::Layout;
 use crate::{Error, Result, Verdicts};
 
 /// Each page is passed once, so a cache is of little use. Each sorting thread takes as much again.

@@ -4,7 +4,7 @@ use meshrow_core::ids::{HlcTimestamp, OriginId};
 use meshrow_core::rows::{RowVersions, TableId, Value};
 
 use super::{Database, Local};
-use crate::replica::Recorded;
+use crate::rows::replica::Recorded;
 use crate::versions::UNDATED;
 use crate::{Result, View};
 

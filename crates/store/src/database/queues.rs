@@ -4,8 +4,8 @@ use meshrow_core::rows::Value;
 use meshrow_pages::{Editor, Found, Outcome, Table, ValueRef};
 
 use super::{Database, Step};
-use crate::direct::Plan;
 use crate::pager::Pager;
+use crate::rows::direct::Plan;
 use crate::{Result, bound};
 
 /// A table whose first column is an `INTEGER PRIMARY KEY`, which grows by each new row's weight. Its second

@@ -8,8 +8,8 @@ use meshrow_schema::computed;
 
 use super::Database;
 use crate::budget::free_disk;
-use crate::direct::Plan;
 use crate::pager::Pager;
+use crate::rows::direct::Plan;
 use crate::{Error, Result, file};
 
 const SORTED_BYTES: usize = 32 << 20;

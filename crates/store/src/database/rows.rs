@@ -5,7 +5,7 @@ use meshrow_core::ids::HlcTimestamp;
 use meshrow_core::writer::{LARGE_BYTES, SORTED_BYTES};
 
 use super::{Database, Step};
-use crate::cache::{IS_WIDE, ROWS_TO_WIDEN};
+use crate::file::cache::{IS_WIDE, ROWS_TO_WIDEN};
 use crate::{Error, Result, file};
 
 /// About one and a half pages for each row.

@@ -12,7 +12,7 @@ use rusqlite::{Connection, Transaction, TransactionBehavior};
 use super::hold::{Hold, wal_changed};
 use super::index::Index;
 use super::wal::Wal;
-use crate::mapped::Mapped;
+use crate::file::mapped::Mapped;
 use crate::{Error, Result};
 
 const LOT_BYTES: usize = 256 << 10;

@@ -9,7 +9,7 @@ use parking_lot::Mutex;
 use super::fence::{has_lost_name, spoil_index};
 use super::recorder::Recorder;
 use super::wal::beside;
-use crate::unreadable;
+use crate::integrity::unreadable;
 
 /// The files beside an open database, for any thread to look at.
 pub struct Companions {

@@ -15,8 +15,8 @@ use super::hold::Hold;
 use super::journal::Folder;
 use super::saved_checksums;
 use super::second_names::PADDING_PAGES;
-use crate::copy::WriteBehind;
-use crate::mapped::Mapped;
+use crate::file::copy::WriteBehind;
+use crate::file::mapped::Mapped;
 use crate::{Error, Result};
 
 /// The kernel caches a file in units as large as the writes that made it, and from then on counts

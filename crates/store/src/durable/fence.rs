@@ -22,9 +22,9 @@ use rustix::io::Errno;
 use super::index;
 use super::journal::{if_there, sync_parent};
 use super::wal::beside;
-use crate::checksums::LOCK_BYTE;
 use crate::file::BUSY_WAIT;
-use crate::mapped::Mapped;
+use crate::file::mapped::Mapped;
+use crate::integrity::checksums::LOCK_BYTE;
 use crate::{Error, Result};
 
 /// The bytes that stand for SQLite's locks, as a start and a length. The last three are in the log's index.

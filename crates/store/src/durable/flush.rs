@@ -10,7 +10,7 @@ use std::time::{Duration, Instant};
 
 use super::journal::Folder;
 use super::repair::write_again;
-use crate::mapped::Mapped;
+use crate::file::mapped::Mapped;
 
 const STEP: u64 = 512 << 10;
 /// It takes this part of the time in which the journals filled, and a minute at most.
@@ -76,7 +76,7 @@ impl Job {
             }
             let is_in_step = |page: &u32| u64::from(*page) * self.page_size <= offset + STEP;
             main.synced(write_again(main, std::iter::from_fn(|| unsynced.next_if(is_in_step))))?;
-            main.synced(crate::copy::write_out(main.file(), offset, STEP, true))?;
+            main.synced(crate::file::copy::write_out(main.file(), offset, STEP, true))?;
         }
         // A whole sync would write, all at once, every page that has changed again since its step.
         main.sync_written_out()?;

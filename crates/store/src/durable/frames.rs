@@ -20,11 +20,12 @@ use super::index::{Index, WriteLock};
 use super::notes::Note;
 use super::patch::Mask;
 use super::wal::{FRAME_HEADER, Wal};
-use crate::checksums::{checksum, from_hash, hash};
-use crate::mapped::{Mapped, prefetch};
+use crate::file::mapped::{Mapped, prefetch};
+use crate::file::vfs::OVERREAD;
+use crate::integrity::checksums::{checksum, from_hash, hash};
+use crate::integrity::seal;
 use crate::pager::{Base, Changed};
-use crate::vfs::OVERREAD;
-use crate::{Error, Result, seal};
+use crate::{Error, Result};
 
 /// Frames that cannot go through the map are gathered into writes of this size.
 const WRITE_BYTES: usize = 60 << 10;

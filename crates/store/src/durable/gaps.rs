@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use crate::drain::{Drain, Progress};
+use crate::read::drain::{Drain, Progress};
 
 /// A log that reads have kept from starting over gets a gap at this length.
 const FIRST_GAP_BYTES: u64 = 32 << 20;

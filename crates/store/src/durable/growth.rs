@@ -6,7 +6,7 @@ use std::os::unix::fs::MetadataExt;
 
 use rustix::fs::{FallocateFlags, fallocate};
 
-use crate::mapped::Mapped;
+use crate::file::mapped::Mapped;
 
 /// Room is taken this far ahead, so that few commits have to ask for it.
 const AHEAD_BYTES: u64 = 256 << 10;

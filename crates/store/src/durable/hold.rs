@@ -6,7 +6,7 @@ use rusqlite::Connection;
 
 use super::journal_writer::pin;
 use super::wal::{Frame, Wal, beside};
-use crate::mapped::Mapped;
+use crate::file::mapped::Mapped;
 use crate::{Error, Result, file};
 
 /// While it lives no checkpoint reaches the log's end. So the log does not start over, and the

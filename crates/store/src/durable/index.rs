@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 pub(super) use meshrow_pages::wal::index::{HEADER_BYTES, Index, frames_shown, unusable_header};
 
 use crate::file::BUSY_WAIT;
-use crate::mapped::Mapped;
+use crate::file::mapped::Mapped;
 use crate::{Error, Result};
 
 /// SQLite's write lock, borrowed from the [fence](super::Fence). A reader that finds the index's header

@@ -9,7 +9,8 @@ use xxhash_rust::xxh3::{Xxh3Default, xxh3_64};
 
 use super::patch;
 use super::wal::{Generation, beside};
-use crate::{Error, Result, checksums};
+use crate::integrity::checksums;
+use crate::{Error, Result};
 
 const FORMAT: u64 = 1;
 const WRITE_BYTES: usize = 256 << 10;

@@ -10,7 +10,7 @@ use rusqlite::Connection;
 
 use super::recorder::Recorder;
 use super::still::Stills;
-use crate::mapped::Mapped;
+use crate::file::mapped::Mapped;
 use crate::{Error, Result, file};
 
 const PAUSE: Duration = Duration::from_micros(50);

@@ -76,10 +76,11 @@ pub(crate) use self::state::ask_for;
 pub(crate) use self::still::Stills;
 pub use self::still::{Exposure, PageSnapshot};
 pub(crate) use self::wal::{FRAME_HEADER, WAL_HEADER, beside};
-use crate::checksums::Checksums;
-use crate::drain::Drain;
-use crate::mapped::Mapped;
-use crate::{Error, Result, seal};
+use crate::file::mapped::Mapped;
+use crate::integrity::checksums::Checksums;
+use crate::integrity::seal;
+use crate::read::drain::Drain;
+use crate::{Error, Result};
 
 /// Frames in the log at which copying starts. Each lookup of a page searches one hash table for
 /// every 4,096 frames.

@@ -13,7 +13,8 @@ use std::path::{Path, PathBuf};
 use super::fence::{disconnect_readers, spoil_index};
 use super::places::{Mounts, Place};
 use super::wal::WAL_HEADER;
-use crate::{file, seal};
+use crate::file;
+use crate::integrity::seal;
 
 /// Makes every read fail on connections to files that once were at `path`, by whatever path and mounts
 /// they were opened. The file that is there now, if any, must be closed.

@@ -22,8 +22,8 @@ use super::commit::{RawCommit, check_fit};
 use super::growth;
 use super::hold::{Hold, commit_nothing, wal_changed};
 use super::still::PageSnapshot;
-use crate::checksums::Checksums;
-use crate::copy::WriteBehind;
+use crate::file::copy::WriteBehind;
+use crate::integrity::checksums::Checksums;
 use crate::{Error, Result, budget, file};
 
 const LOT_BYTES: usize = 256 << 10;

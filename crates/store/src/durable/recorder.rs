@@ -21,8 +21,8 @@ use super::patch::{Mask, can_build_on};
 use super::repair::{settle, write_again};
 use super::still::Stills;
 use super::wal::{FRAME_HEADER, Wal, beside};
-use crate::drain::Drain;
-use crate::mapped::{Mapped, prefetch};
+use crate::file::mapped::{Mapped, prefetch};
+use crate::read::drain::Drain;
 use crate::{Error, Result};
 
 /// The file is synced, and the journals go, when they reach half its size, within these bounds.

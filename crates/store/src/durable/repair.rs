@@ -21,10 +21,11 @@ use super::journal::{self, Folder, Mark, Patch, if_there};
 use super::state::{State, Verdict};
 use super::wal::{Frame, Wal, beside};
 use super::{patch, saved_checksums, second_names};
-use crate::checksums::{self, Checksum, Found, checksum};
-use crate::drain::Drain;
-use crate::mapped::Mapped;
-use crate::{Error, Result, file, seal};
+use crate::file::mapped::Mapped;
+use crate::integrity::checksums::{self, Checksum, Found, checksum};
+use crate::integrity::seal;
+use crate::read::drain::Drain;
+use crate::{Error, Result, file};
 
 /// Pages are mended this many bytes at a time, each lot with one scan of the journals.
 const MEND_BYTES: usize = 64 << 20;

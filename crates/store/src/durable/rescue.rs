@@ -18,9 +18,10 @@ use super::repair::{Choice, last_hashes, newest_whole, patches};
 use super::state::{State, Verdict};
 use super::wal::{Wal, beside};
 use super::{fence, patch, saved_checksums};
-use crate::checksums::{LOCK_BYTE, checksum, from_hash};
-use crate::mapped::Mapped;
-use crate::{Error, Result, seal};
+use crate::file::mapped::Mapped;
+use crate::integrity::checksums::{LOCK_BYTE, checksum, from_hash};
+use crate::integrity::seal;
+use crate::{Error, Result};
 
 const INDEX_LEAF: u8 = 10;
 /// The length of a record of `NULL`s. It fits into the place of any cell that overflows.

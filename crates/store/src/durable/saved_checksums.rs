@@ -10,7 +10,7 @@ use std::{fs, io};
 
 use super::journal::{if_there, sync_parent};
 use super::wal::beside;
-use crate::checksums::Checksum;
+use crate::integrity::checksums::Checksum;
 
 /// Takes them from the first page on. A failure costs only the rescue and a quick start, so it stops nothing.
 pub(super) fn save(path: &Path, checksums: &[Checksum]) {

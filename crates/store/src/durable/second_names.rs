@@ -22,9 +22,10 @@ use rusqlite::Connection;
 
 use super::commit::RawCommit;
 use super::hold::commit_nothing;
-use crate::checksums::LOCK_BYTE;
-use crate::mapped::Mapped;
-use crate::{Result, seal};
+use crate::Result;
+use crate::file::mapped::Mapped;
+use crate::integrity::checksums::LOCK_BYTE;
+use crate::integrity::seal;
 
 pub(super) const PADDING_PAGES: u32 = 2;
 

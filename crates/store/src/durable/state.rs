@@ -8,9 +8,9 @@ use std::os::unix::fs::FileExt;
 use parking_lot::Mutex;
 
 use super::wal::Frame;
-use crate::checksums::{self, Checksum, checksum};
-use crate::mapped::Mapped;
-use crate::seal;
+use crate::file::mapped::Mapped;
+use crate::integrity::checksums::{self, Checksum, checksum};
+use crate::integrity::seal;
 
 /// A scan of a smaller file is not worth a thread.
 const PAGES_PER_THREAD: usize = 16_384;

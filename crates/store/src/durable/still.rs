@@ -17,9 +17,10 @@ use rusqlite::Connection;
 
 use super::hold::Hold;
 use super::state::ask_for;
-use crate::checksums::{Checksum, Checksums, checksum};
-use crate::mapped::Mapped;
-use crate::{Error, Result, alarm, seal};
+use crate::file::mapped::Mapped;
+use crate::integrity::checksums::{Checksum, Checksums, checksum};
+use crate::integrity::{alarm, seal};
+use crate::{Error, Result};
 
 const WRITE_BYTES: usize = 256 << 10;
 /// Little, so that a check of a cold file keeps no lookup waiting for long at the disk.

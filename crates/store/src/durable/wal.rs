@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 
 pub(crate) use meshrow_pages::wal::{FRAME_HEADER, Frame, Generation, WAL_HEADER};
 
-use crate::mapped::Mapped;
+use crate::file::mapped::Mapped;
 
 pub(super) type Wal<'a> = meshrow_pages::wal::Wal<'a, Mapped>;
 

@@ -6,6 +6,8 @@
 #![allow(unsafe_code)]
 
 mod recent;
+pub(crate) mod spool;
+pub(crate) mod sums;
 
 use std::alloc::{GlobalAlloc, Layout};
 use std::ffi::{c_int, c_long, c_void};
@@ -29,7 +31,7 @@ const PURGE_MILLIS: c_long = 200;
 
 /// Sets SQLite up for this process. Call it first in `main`; it does nothing once SQLite is in use.
 pub fn configure() {
-    crate::unreadable::explain_bus_errors();
+    crate::integrity::unreadable::explain_bus_errors();
     let methods = ffi::sqlite3_mem_methods {
         xMalloc: Some(malloc),
         xFree: Some(free),

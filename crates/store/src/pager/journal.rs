@@ -9,7 +9,7 @@ use std::sync::Arc;
 
 use super::Shared;
 use crate::budget::ScratchFile;
-use crate::virtual_file::VirtualFile;
+use crate::file::virtual_file::VirtualFile;
 
 const MEMORY_BYTES: usize = 16 << 20;
 const KEPT_BYTES: usize = 1 << 20;

@@ -19,8 +19,9 @@ use meshrow_pages::header::{SCHEMA_COOKIE, VERSIONS};
 pub(crate) use self::joint::Joint;
 use self::slots::Slots;
 pub(crate) use self::sql::connect;
-use crate::checksums::is_lock_page;
-use crate::{Error, seal};
+use crate::Error;
+use crate::integrity::checksums::is_lock_page;
+use crate::integrity::seal;
 
 /// Unchanged pages are forgotten, and so checked again, after this many.
 const MOST_PLACES: usize = 1 << 14;

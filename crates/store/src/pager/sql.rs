@@ -11,8 +11,9 @@ use rusqlite::Connection;
 
 use super::journal::Journal;
 use super::{Kind, Pager, Shared, State};
-use crate::virtual_file::{self, Event, Lent, VirtualFile};
-use crate::{Result, seal};
+use crate::Result;
+use crate::file::virtual_file::{self, Event, Lent, VirtualFile};
+use crate::integrity::seal;
 
 /// What the pager knows of its connection.
 #[derive(Default)]

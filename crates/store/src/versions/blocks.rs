@@ -8,9 +8,10 @@ use rusqlite::Connection;
 use super::damaged;
 use super::packing::Words;
 use super::undated::{self, Dater, UNDATED};
-use crate::direct::{Direct, Own};
-use crate::prepared::Prepared;
-use crate::{Result, key};
+use crate::Result;
+use crate::rows::direct::{Direct, Own};
+use crate::rows::key;
+use crate::rows::prepared::Prepared;
 
 pub(super) const SCHEMA: &str = "CREATE TABLE _meshrow_runs \
     (run INTEGER NOT NULL, last BLOB NOT NULL, entries BLOB NOT NULL, UNIQUE (run, last))";

@@ -1,4 +1,4 @@
-//! Where versions and tombstones are kept, under the keys of [`crate::key`].
+//! Where versions and tombstones are kept, under the keys of [`crate::rows::key`].
 //!
 //! Most are pruned within minutes of being written, so filing each in a B-tree would be wasted
 //! work. They are appended to a [`recent`] queue, which is indexed in memory. Only when pruning is
@@ -33,8 +33,8 @@ pub(crate) use self::scan::Scan;
 use self::spilled::Spilled;
 pub(crate) use self::undated::UNDATED;
 pub(crate) use self::upgrade::from_format_2;
-use crate::direct::Direct;
-use crate::prepared::Prepared;
+use crate::rows::direct::Direct;
+use crate::rows::prepared::Prepared;
 use crate::{Error, Result, file};
 
 pub(crate) const SCHEMA: [&str; 2] = [recent::SCHEMA, blocks::SCHEMA];

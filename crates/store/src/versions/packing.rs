@@ -10,7 +10,7 @@ use meshrow_core::rows::{Life, RowVersions, ValueRef, put_varint, take_varint};
 use rusqlite::Connection;
 
 use super::damaged;
-use crate::prepared::Prepared;
+use crate::rows::prepared::Prepared;
 use crate::{Result, file};
 
 /// The key in `_meshrow_meta`.

@@ -18,9 +18,11 @@ use rusqlite::types::ValueRef::{Blob, Integer};
 
 use super::damaged;
 use crate::budget::free_disk;
-use crate::direct::{Direct, Own};
-use crate::prepared::Prepared;
-use crate::{Result, Spool, key, mapped};
+use crate::file::mapped;
+use crate::rows::direct::{Direct, Own};
+use crate::rows::key;
+use crate::rows::prepared::Prepared;
+use crate::{Result, Spool};
 
 pub(super) const SCHEMA: &str = "CREATE TABLE _meshrow_recent \
     (id INTEGER PRIMARY KEY, newest INTEGER NOT NULL, entries BLOB NOT NULL)";
@@ -171,7 +173,7 @@ impl Recent {
     /// their waits for memory overlap.
     pub fn warm<'a>(&self, keys: impl Iterator<Item = &'a [u8]>) {
         for slot in self.warm_slots(keys).into_iter().flatten() {
-            crate::mapped::prefetch(&self.chunks.of(slot).bytes[slot.offset as usize..][..1]);
+            crate::file::mapped::prefetch(&self.chunks.of(slot).bytes[slot.offset as usize..][..1]);
         }
     }
 
@@ -181,7 +183,7 @@ impl Recent {
         places.iter_mut().zip(keys).for_each(|(place, key)| *place = Some(self.locate(key)));
         for (slot, (shard, hash)) in slots.iter_mut().zip(places.into_iter().flatten()) {
             *slot = self.shards[shard].iter_hash(widen(hash)).next();
-            slot.inspect(|slot| crate::mapped::prefetch(std::slice::from_ref(*slot)));
+            slot.inspect(|slot| crate::file::mapped::prefetch(std::slice::from_ref(*slot)));
         }
         slots
     }

@@ -7,7 +7,8 @@ use rusqlite::Connection;
 use super::blocks::{Blocks, Cursor, Named, is_expired};
 use super::recent::Sorted;
 use super::{damaged, spilled};
-use crate::{Result, key};
+use crate::Result;
+use crate::rows::key;
 
 /// Some runs, joined.
 pub(super) struct Joined {

@@ -12,8 +12,8 @@ use super::blocks::{Blocks, Builder, Cursor, Named, RunId, after, is_expired};
 use super::filter::Filter;
 use super::scan::Joined;
 use super::{UNDATED, damaged, decode, join};
-use crate::direct::Direct;
-use crate::prepared::Prepared;
+use crate::rows::direct::Direct;
+use crate::rows::prepared::Prepared;
 use crate::{Error, Result, file};
 
 const RUNS: &str = "runs";

@@ -6,7 +6,7 @@ use rusqlite::Connection;
 use super::blocks::{self, is_expired};
 use super::damaged;
 use super::spilled::Spilled;
-use crate::prepared::Prepared;
+use crate::rows::prepared::Prepared;
 use crate::{Result, file};
 
 /// Makes a run of that table, in the open transaction.

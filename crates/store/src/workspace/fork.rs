@@ -7,8 +7,8 @@ use std::sync::Arc;
 use rusqlite::Connection;
 
 use super::layer;
-use crate::checksums::Checksums;
 use crate::durable::Pages;
+use crate::integrity::checksums::Checksums;
 use crate::{PageSnapshot, Result};
 
 /// A connection to the still's pages. It copies nothing and holds no read open on the file. What it

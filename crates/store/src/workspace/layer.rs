@@ -9,7 +9,7 @@ use rusqlite::Connection;
 
 use super::overlay::Overlay;
 use crate::Result;
-use crate::virtual_file::{self, VirtualFile};
+use crate::file::virtual_file::{self, VirtualFile};
 
 pub(super) type Shared = Arc<Mutex<Overlay>>;
 

@@ -7,6 +7,8 @@ mod fork;
 mod layer;
 mod overlay;
 mod paged;
+pub(crate) mod passing;
+pub(crate) mod queried;
 mod rehearsal;
 mod snapshot;
 mod sorted;
@@ -27,12 +29,12 @@ pub(crate) use self::paged::fork_with_pager;
 pub use self::rehearsal::{Rehearsal, Rehearsals};
 use self::snapshot::Snapshot;
 pub use self::view::View;
-use crate::cache::Cache;
-use crate::capture::Capture;
-use crate::layout::Layout;
-use crate::queried::Queries;
-use crate::runner::{Request, Runner};
-use crate::sandbox::Sandbox;
+use crate::file::cache::Cache;
+use crate::rows::layout::Layout;
+use crate::sql::capture::Capture;
+use crate::sql::runner::{Request, Runner};
+use crate::sql::sandbox::Sandbox;
+use crate::workspace::queried::Queries;
 use crate::{Error, Limits, Local, Result, Schema};
 
 pub struct Workspace {

@@ -9,9 +9,10 @@ use parking_lot::Mutex;
 
 use super::Fork;
 use super::overlay::Overlay;
+use crate::Result;
 use crate::durable::Pages;
+use crate::integrity::seal;
 use crate::pager::{self, Base, Changed, Pager};
-use crate::{Result, seal};
 
 /// A batch that has changed more cannot be rolled back.
 const MOST_UNWRITTEN: usize = 16 << 20;

@@ -14,10 +14,11 @@ use rusqlite::{Connection, OpenFlags};
 
 use super::Workspace;
 use crate::budget::Idle;
-use crate::runner::Runner;
-use crate::script::conflict;
-use crate::table::Table;
-use crate::{Commit, Error, Feed, Follower, Limits, Line, Result, Seen, Step, vfs};
+use crate::file::vfs;
+use crate::rows::table::Table;
+use crate::sql::runner::Runner;
+use crate::sql::script::conflict;
+use crate::{Commit, Error, Feed, Follower, Limits, Line, Result, Seen, Step};
 
 const IDLE_WORKSPACES: usize = 4;
 /// Rehearsals that may be kept between statements. Each takes a few megabytes.

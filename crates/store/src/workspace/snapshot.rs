@@ -15,8 +15,9 @@ use std::sync::atomic::{AtomicU16, AtomicU32};
 use rusqlite::ffi::{self, sqlite3_file};
 use rusqlite::{Connection, OpenFlags};
 
-use crate::drain::{Drain, Lease, ReadKind};
-use crate::{Result, vfs};
+use crate::Result;
+use crate::file::vfs;
+use crate::read::drain::{Drain, Lease, ReadKind};
 
 const LOG_HEADER: u64 = 32;
 const FRAME_HEADER: u64 = 24;

@@ -9,7 +9,7 @@ use std::sync::Arc;
 use meshrow_core::rows::{Effect, EffectReader, EffectWriter, Op, put_alone};
 use meshrow_pages::{Sorter, Sorting};
 
-use crate::layout::Layout;
+use crate::rows::layout::Layout;
 use crate::{Local, Result, Spool, file};
 
 /// Fewer effects gain little.

@@ -1,0 +1,196 @@
+//! A client's write that is too slow for the writer, and runs on a thread of its own.
+//!
+//! This node's other writes [pass it](meshrow_store::Passing). Peers' writes go on too, and merge
+//! with it like any concurrent write.
+//!
+//! Beside the first, a *second* may run, and then pass it like any other. So one that is only a little too slow for
+//! the writer does not wait for one that takes seconds.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
+use std::thread;
+use std::time::{Duration, Instant};
+
+use meshrow_api::{ApiError, Code};
+use meshrow_core::ids::HlcTimestamp;
+use meshrow_store::budget::{STACK_BYTES, cpu_time};
+use meshrow_store::{Error, Limits, Local, Passing, Request, SlowWrite, timed_out};
+use parking_lot::Mutex;
+
+use crate::client::view;
+use crate::large::Link;
+use crate::large::own::{LARGE, Own, Undated};
+use crate::threads::shared::Shared;
+use crate::writer::queue::Work;
+use crate::writer::replica::Replica;
+
+/// How long a client's statements may hold the writer without changing rows.
+pub const TURN: Duration = Duration::from_millis(20);
+/// How often the writer looks whether a write has run out of time, or lost its client.
+pub const LOOK_EVERY: Duration = Duration::from_millis(50);
+/// A thread that was given up on runs until its function call returns.
+const MAX_THREADS: usize = 4;
+/// A second slow write that takes longer than this, or has more effects, gives way to the next.
+const SECOND_TIME: Duration = Duration::from_secs(1);
+/// Compiling more SQL than this, or copying a larger request, takes several turns and cannot be cut short.
+const TURN_BYTES: (usize, usize) = (1 << 20, 8 << 20);
+
+static THREADS: AtomicUsize = AtomicUsize::new(0);
+
+/// Whether it should not even be tried on the writer.
+pub fn is_too_large(request: &Request) -> bool {
+    let size = request.size();
+    size > TURN_BYTES.1 || size > TURN_BYTES.0 && request.sql().any(|sql| sql.len() > TURN_BYTES.0)
+}
+
+/// A large write also has a fork that holds it.
+type Outcome = meshrow_store::Result<(Local, Option<Undated>)>;
+
+pub struct Aside {
+    state: Arc<State>,
+    /// The writes that its client has named. Found again at its commit, they could be later than its stamp.
+    pub causes: Vec<HlcTimestamp>,
+    /// Present if it is the second, with the longest that it may run as the first.
+    second: Option<(Arc<Request>, Duration)>,
+}
+
+struct State {
+    cancel: Arc<AtomicBool>,
+    passing: Arc<Passing>,
+    /// Passers must not make it time out, so each run has the whole time.
+    deadline: Mutex<Instant>,
+    is_forked: Arc<AtomicBool>,
+    /// With the CPU time that it took.
+    outcome: Mutex<Option<(Outcome, Duration)>>,
+}
+
+impl Aside {
+    /// Unless it `is_second`, no other may be running.
+    pub fn start(
+        link: Link,
+        replica: &mut Replica,
+        request: Arc<Request>,
+        run_time: Duration,
+        causes: Vec<HlcTimestamp>,
+        is_second: bool,
+    ) -> Self {
+        let second = is_second.then(|| (request.clone(), run_time));
+        let run_time = if is_second { run_time.min(SECOND_TIME) } else { run_time };
+        // Giving up a second's run must not cancel its request.
+        let cancel = request.cancel().filter(|_| !is_second).cloned().unwrap_or_default();
+        let shared = link.shared.clone();
+        let own = Own::new(link, replica.log.reader().clone(), cancel.clone());
+        let state = Arc::new(State {
+            cancel,
+            is_forked: own.has_begun.clone(),
+            passing: Arc::default(),
+            deadline: Mutex::new(Instant::now() + run_time),
+            outcome: Mutex::default(),
+        });
+        let aside = Self { state, causes, second };
+        replica.db.heed(aside.state.passing.clone());
+        let state = aside.state.clone();
+        let run = move || {
+            let own = (!is_second).then_some(own);
+            let local = state.run(&shared, &request, run_time, own).map_err(|error| match error {
+                Error::Blocked => error,
+                // A failure in a workspace is none of the writer's.
+                error => Error::Client(error.into()),
+            });
+            drop(request);
+            THREADS.fetch_sub(1, Relaxed);
+            *state.outcome.lock() = Some((local, cpu_time()));
+            // The writer holds this from its last look until it sleeps.
+            drop(shared.queue.lock());
+            shared.wake.notify_one();
+        };
+        let has_room = THREADS.fetch_add(1, Relaxed) < MAX_THREADS;
+        let thread = thread::Builder::new().name("slow write".into()).stack_size(STACK_BYTES);
+        if !has_room || thread.spawn(run).is_err() {
+            THREADS.fetch_sub(1, Relaxed);
+            let error = "too many slow statements are still running; nothing was written";
+            let error = Error::Client(ApiError::new(Code::Overloaded, error));
+            *aside.state.outcome.lock() = Some((Err(error), Duration::ZERO));
+        }
+        aside
+    }
+
+    pub fn is_over(&self) -> bool {
+        let State { cancel, deadline, is_forked, outcome, .. } = &*self.state;
+        outcome.lock().is_some()
+            || cancel.load(Relaxed)
+            || Instant::now() > *deadline.lock() && !is_forked.load(Relaxed)
+    }
+
+    pub fn is_second(&self) -> bool {
+        self.second.is_some()
+    }
+
+    /// A second's work as `kind`, so that it starts again.
+    pub fn again(&self, kind: fn(Arc<Request>, Duration) -> Work) -> Option<Work> {
+        self.second.clone().map(|(request, run_time)| kind(request, run_time))
+    }
+
+    /// What it did and what that cost, once it [is over](Self::is_over). No other of this node's
+    /// writes may come before it from now on. A second fails with [`Error::Blocked`] if it must wait to be the first.
+    pub fn finish(self) -> (Outcome, Duration) {
+        let cancelled = || ApiError::new(Code::Timeout, "the statement was cancelled");
+        let unfinished = if self.state.cancel.load(Relaxed) { cancelled() } else { timed_out() };
+        let unfinished = (Err(Error::Client(unfinished)), Duration::ZERO);
+        let (outcome, cost) = self.state.outcome.lock().take().unwrap_or(unfinished);
+        let needs_more = |code| {
+            self.second.as_ref().is_some_and(|(_, run_time)| {
+                matches!(code, Code::TooLarge | Code::Overloaded)
+                    || code == Code::Timeout && *run_time > SECOND_TIME
+            })
+        };
+        match outcome {
+            Err(Error::Client(error)) if needs_more(error.code) => (Err(Error::Blocked), cost),
+            outcome => (outcome, cost),
+        }
+    }
+}
+
+impl State {
+    /// A second has no fork.
+    fn run(
+        &self,
+        shared: &Shared,
+        request: &Request,
+        run_time: Duration,
+        own: Option<Own>,
+    ) -> Outcome {
+        let open = || {
+            *self.deadline.lock() = Instant::now() + run_time;
+            view::open(shared).map_err(Error::Client)
+        };
+        let (limits, path) = (Limits { run_time, ..shared.options.limits }, &shared.db_path);
+        let Self { cancel, passing, .. } = self;
+        let write = SlowWrite {
+            request,
+            limits,
+            cancel,
+            passing,
+            path,
+            open: &open,
+            is_passer: own.is_none(),
+        };
+        let Some(mut own) = own else {
+            let (rows, bytes) = (limits.rows.min(LARGE.0), limits.bytes.min(LARGE.1));
+            let write = SlowWrite { limits: Limits { rows, bytes, ..limits }, ..write };
+            return Ok((write.run()?, None));
+        };
+        let _no_rearranging = shared.rearranging.read();
+        let _no_trimming = shared.trimming.read();
+        let mut local = write.run_with(&mut own)?;
+        let forked = own.finish(&mut local);
+        Ok((local, forked))
+    }
+}
+
+impl Drop for Aside {
+    fn drop(&mut self) {
+        self.state.cancel.store(true, Relaxed);
+        self.state.passing.end();
+    }
+}

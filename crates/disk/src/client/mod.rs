@@ -1,0 +1,10 @@
+//! What clients' writes and reads need besides the writer: their order, replies and tokens.
+
+pub(crate) mod aside;
+pub(crate) mod blind;
+pub(crate) mod fence;
+pub(crate) mod migration;
+pub(crate) mod replies;
+pub(crate) mod shown;
+pub(crate) mod view;
+pub(crate) mod written;

@@ -1,0 +1,188 @@
+//! The data directory's lock and layout.
+
+pub(crate) mod backup;
+pub(crate) mod fleet_state_tail;
+pub(crate) mod identity;
+pub(crate) mod saved_fleet_state;
+pub(crate) mod vote;
+
+use std::fs::{self, DirBuilder, File, TryLockError};
+use std::io;
+use std::os::unix::fs::{DirBuilderExt, MetadataExt, PermissionsExt};
+use std::path::{Path, PathBuf};
+
+use meshrow_core::control::MemberInfo;
+use meshrow_store::StagedFile;
+use meshrow_store::budget::free_disk;
+use tempfile::TempDir;
+
+use crate::directory::identity::Identity;
+use crate::recovery::set_aside;
+use crate::{Error, recovery};
+
+pub(crate) const DB: &str = "data.db";
+const LOCK: &str = "lock";
+const SCRATCH: &str = "tmp";
+/// The start of the name of a [`Directory::scratch_folder`].
+const SCRATCH_FOLDER: &str = ".meshrow-";
+pub(crate) const LOG: &str = "log";
+/// In the order in which they are moved. The SQLite file goes after its WAL, which is thus never
+/// left beside another one, and before its fence.
+pub(crate) const DB_FILES: [&str; 5] =
+    ["data.db-patches", "data.db-checksums", "data.db-wal", DB, "data.db-journal"];
+
+/// A data directory that only this process may use.
+#[derive(Debug)]
+pub struct Directory {
+    path: PathBuf,
+    lock: File,
+    /// The node that runs on it now, which may not be the one that last did.
+    pub(crate) node: Option<MemberInfo>,
+    /// The thread that last began to write the identity file anew.
+    pub(crate) identity_refresh: parking_lot::Mutex<Option<std::thread::JoinHandle<()>>>,
+}
+
+impl Drop for Directory {
+    /// Closing the file is not enough while a child process that was just forked shares it.
+    fn drop(&mut self) {
+        self.identity_refresh.get_mut().take().map(std::thread::JoinHandle::join);
+        let _ = self.lock.unlock();
+    }
+}
+
+impl Directory {
+    /// Locks the directory, creating it if need be.
+    pub fn lock(path: impl AsRef<Path>) -> Result<Self, Error> {
+        let unusable = |source| Error::Unusable { path: path.as_ref().to_owned(), source };
+        create_private(path.as_ref()).map_err(unusable)?;
+        let path = fs::canonicalize(&path).map_err(unusable)?;
+        let lock =
+            File::options().create(true).append(true).open(path.join(LOCK)).map_err(unusable)?;
+        match lock.try_lock() {
+            Ok(()) => {}
+            Err(TryLockError::WouldBlock) => return Err(Error::Locked(path)),
+            Err(TryLockError::Error(source)) => return Err(unusable(source)),
+        }
+        let dir = Self { path, lock, node: None, identity_refresh: Default::default() };
+        Identity::load(&dir)?;
+        remove_leftovers(&dir.scratch()).map_err(unusable)?;
+        dir.path.parent().map(meshrow_log::sync_dir);
+        meshrow_store::disconnect_orphans(&dir.db_path());
+        Ok(dir)
+    }
+
+    /// Says which node is about to run on it, so that it is held to all that this node has shown.
+    pub fn assign_to(&mut self, node: MemberInfo) {
+        self.node = Some(node);
+    }
+
+    /// Fails if the directory at the path is no longer the one that was locked.
+    pub(crate) fn check_in_place(&self) -> Result<(), Error> {
+        let why = "the data directory was removed, moved or replaced while the node ran, so start the \
+                   node again";
+        match meshrow_store::has_lost_name(&self.lock, &self.path.join(LOCK)) {
+            true => Err(Error::Storage(why.into())),
+            false => Ok(()),
+        }
+    }
+
+    /// Whoever copied the directory here may not have synced it, and new writes build on all of it.
+    pub(crate) fn sync_files(&self) -> io::Result<()> {
+        for folder in [self.log_path(), self.path.join(DB_FILES[0]), self.path.clone()] {
+            let Some(entries) = if_there(folder.read_dir())? else { continue };
+            for entry in entries {
+                let path = entry?.path();
+                // Closing one of these would drop SQLite's locks. Opening the database syncs it.
+                let is_locked = [DB, "data.db-shm"].iter().any(|name| path.ends_with(name));
+                // What cannot be opened is not the node's, or fails where it is needed.
+                if !is_locked
+                    && path.is_file()
+                    && let Ok(file) = File::open(path)
+                {
+                    file.sync_all()?;
+                }
+            }
+            meshrow_log::sync_dir(&folder)?;
+        }
+        Ok(())
+    }
+
+    pub fn path(&self) -> &Path {
+        &self.path
+    }
+
+    /// The SQLite file.
+    pub fn db_path(&self) -> PathBuf {
+        self.path.join(DB)
+    }
+
+    pub(crate) fn log_path(&self) -> PathBuf {
+        self.path.join(LOG)
+    }
+
+    /// The free bytes of the log's disk, if that is not the one that has the tables.
+    pub(crate) fn free_on_log_disk(&self) -> Option<u64> {
+        let (device, log) =
+            (|path: &Path| path.metadata().ok().map(|it| it.dev()), self.log_path());
+        (device(&log)? != device(&self.path)?).then(|| free_disk(&log))
+    }
+
+    /// For files that no restart needs.
+    pub fn scratch(&self) -> PathBuf {
+        scratch_in(&self.path)
+    }
+
+    /// A folder in [`scratch`](Self::scratch), which goes when it is dropped, or after a crash.
+    pub(crate) fn scratch_folder(&self) -> io::Result<TempDir> {
+        tempfile::Builder::new().prefix(SCRATCH_FOLDER).tempdir_in(self.scratch())
+    }
+
+    /// Whether the directory has never held any of a fleet's data.
+    pub fn is_empty(&self) -> Result<bool, Error> {
+        Ok(set_aside::folders(self)?.is_empty() && recovery::holds_nothing(self)?)
+    }
+}
+
+/// A new directory is closed to all but its owner and its group, since its files hold every row.
+fn create_private(path: &Path) -> io::Result<()> {
+    path.parent().map(fs::create_dir_all).transpose()?;
+    DirBuilder::new().recursive(true).mode(0o750).create(path)?;
+    if path.metadata()?.permissions().mode() & 0o001 != 0 {
+        let path = path.display();
+        tracing::warn!("any user of this machine can read every row: run `chmod o= {path}`");
+    }
+    Ok(())
+}
+
+/// Makes the folder again if it was removed. If that fails, so does whatever uses it.
+pub(crate) fn scratch_in(dir: &Path) -> PathBuf {
+    let scratch = dir.join(SCRATCH);
+    let _ = fs::create_dir(&scratch);
+    scratch
+}
+
+/// Removes what a crashed node left, and nothing else: the directory may yet turn out to be another
+/// program's, and an operator may keep a backup there.
+fn remove_leftovers(dir: &Path) -> io::Result<()> {
+    fs::create_dir_all(dir)?;
+    for entry in dir.read_dir()? {
+        let path = entry?.path();
+        let name = path.file_name().unwrap_or_default().to_string_lossy();
+        if name.starts_with(SCRATCH_FOLDER) || StagedFile::has_made(&name) {
+            if path.is_dir() { fs::remove_dir_all(path) } else { fs::remove_file(path) }?;
+        }
+    }
+    Ok(())
+}
+
+/// Turns "not found" into `None`.
+pub(crate) fn if_there<T>(result: io::Result<T>) -> io::Result<Option<T>> {
+    match result {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
+        other => other.map(Some),
+    }
+}
+
+pub(crate) fn remove_if_there(dir: &Path) -> io::Result<()> {
+    if_there(fs::remove_dir_all(dir)).map(drop)
+}

@@ -1,0 +1,157 @@
+//! Opening the directory on a full disk. The node first gives back what it can of its own files.
+//! Recovery has to write. Until it can, a fleet's only member answers reads from the file as it was found.
+
+use std::io::{self, Write};
+use std::path::Path;
+use std::time::{Duration, Instant};
+
+use meshrow_core::control::{Control, Decree};
+use meshrow_core::replica::mark::Assurance;
+use meshrow_core::txn::Txn;
+use meshrow_log::{Log, Record, Replay};
+use meshrow_store::budget::free_disk;
+use meshrow_store::{Readers, consolidate, read_meta};
+
+use crate::client::shown::mark;
+use crate::directory::identity::Identity;
+use crate::threads::shared::Shared;
+use crate::threads::supervisor;
+use crate::writer::replica::Bookmarks;
+use crate::{Directory, Error, Notice};
+
+const RETRY: Duration = Duration::from_secs(1);
+/// With less than this free, the log gives up all that the file has.
+const LEAST_FREE: u64 = 16 << 20;
+/// A read that kept the WAL from being emptied may have ended after this long. Reads pause during
+/// each new try, so the tries get rarer.
+const RECLAIM_AFTER: (Duration, Duration) = (Duration::from_secs(2), Duration::from_secs(60));
+
+pub fn wal_bytes(dir: &Directory) -> u64 {
+    dir.path().join("data.db-wal").metadata().map_or(0, |wal| wal.len())
+}
+
+/// If the disk is too full for recovery, gives back the room of the WAL, the page journal and the
+/// log. The file must be closed. A failure is left for recovery to meet and report.
+pub fn reclaim(dir: &Directory, shared: &Shared) {
+    let is_log_short = free_disk(&dir.log_path()) < LEAST_FREE;
+    // Recovery journals the WAL's pages, and the file may grow by as many.
+    if !is_log_short && free_disk(dir.path()) >= LEAST_FREE + 2 * wal_bytes(dir) {
+        return;
+    }
+    // Whatever it cannot remove only leaves less room.
+    let _ = shared.history.tend();
+    let work = || {
+        let is_empty = consolidate(&dir.db_path())?;
+        let is_short = !is_empty || free_disk(&dir.log_path()) < LEAST_FREE;
+        if is_short && trim_log(dir, shared)? && !is_empty {
+            // The file may have lacked just that room to take the WAL's pages.
+            consolidate(&dir.db_path())?;
+        }
+        Ok::<_, Error>(())
+    };
+    work().unwrap_or_else(|error| tracing::debug!("cannot make room on the disk: {error}"));
+}
+
+/// Removes the segments that the file, which must be synced, has. Says whether there were any.
+fn trim_log(dir: &Directory, shared: &Shared) -> Result<bool, Error> {
+    let readers = Readers::as_found(&dir.db_path())?;
+    let bookmarks = readers.with(|conn| Ok(Bookmarks::from_meta(|key| read_meta(conn, key))))??;
+    let log = Log::open(&dir.log_path(), shared.options.log.clone())?;
+    let (Some(Bookmarks { saved, .. }), Some((mut log, _))) = (bookmarks, log) else {
+        return Ok(false);
+    };
+    if saved.log_id != log.id() || saved.position > log.end() {
+        return Ok(false);
+    }
+    let start = log.reader().start();
+    log.trim(saved.position)?;
+    if saved.position == log.end() && log.end() - log.reader().start() > LEAST_FREE / 16 {
+        let end = log.seal()?;
+        log.trim(end)?;
+    }
+    Ok(log.reader().start() > start)
+}
+
+/// Returns once the disk would take `bytes` more, or is stopped.
+pub fn await_room(dir: &Directory, shared: &Shared, bytes: impl Fn() -> u64) {
+    let mut patience = RECLAIM_AFTER.0;
+    while !serve_until_room(dir, shared, bytes(), Instant::now() + patience) {
+        reclaim(dir, shared);
+        patience = RECLAIM_AFTER.1.min(2 * patience);
+    }
+}
+
+/// Gives `false` at `give_up`, if the WAL still takes room that another try might give back.
+fn serve_until_room(dir: &Directory, shared: &Shared, bytes: u64, give_up: Instant) -> bool {
+    let Err(error) = probe(dir, bytes) else { return true };
+    let mut reason = format!("the disk does not take {} MiB more: {error}", bytes >> 20);
+    let readers = as_found(dir).inspect_err(|why| reason += &format!("; {why}")).ok();
+    supervisor::announce_failure(shared, reason);
+    if let Some(readers) = &readers {
+        shared.announce(None, Notice::AsFound(readers.clone()));
+    }
+    let may_reclaim = wal_bytes(dir) > 1 && free_disk(dir.path()) < bytes;
+    let is_over = loop {
+        let is_over = shared.is_stopping() || probe(dir, bytes).is_ok();
+        if is_over || may_reclaim && Instant::now() > give_up {
+            break is_over;
+        }
+        supervisor::pause(shared, RETRY);
+    };
+    readers.inspect(Readers::withdraw);
+    is_over
+}
+
+/// The log and the scratch folder may each be on another disk than the tables.
+fn probe(dir: &Directory, bytes: u64) -> io::Result<()> {
+    let write = |folder: &Path, bytes: u64| {
+        let (mut file, block) = (tempfile::tempfile_in(folder)?, vec![0; 1 << 20]);
+        (0..bytes >> 20).try_for_each(|_| file.write_all(&block))
+    };
+    write(dir.path(), bytes)?;
+    let in_log = |error: io::Error| io::Error::new(error.kind(), format!("{error}, in log/"));
+    match dir.free_on_log_disk() {
+        Some(_) => write(&dir.log_path(), supervisor::ROOM as u64).map_err(in_log),
+        None => Ok(()),
+    }
+}
+
+/// Readers of the file, if it is an intact member's, and no write of the fleet can be missing from it.
+fn as_found(dir: &Directory) -> Result<Readers, Error> {
+    let refuse = |why| Error::Storage(format!("reads must wait too, since {why}"));
+    let no_member = || refuse("this directory has yet to join the fleet");
+    let identity = Identity::load(dir)?.ok_or_else(no_member)?;
+    let (log_id, log) = Log::peek(&dir.log_path())?.ok_or_else(no_member)?;
+    let readers = Readers::as_found(&dir.db_path())?;
+    let bookmarks = readers.with(|conn| Ok(Bookmarks::from_meta(|key| read_meta(conn, key))))??;
+    let Bookmarks { applied, saved } = bookmarks.ok_or_else(no_member)?;
+    saved.fleet_state.member(identity.member).and_then(|me| me.started).ok_or_else(no_member)?;
+    if let Some(why) = identity.mismatch(dir.path(), log_id, &saved.fleet_state)? {
+        return Err(refuse(why));
+    }
+    if saved.fleet_state.members().nth(1).is_some() {
+        return Err(refuse("this node must first catch up with its peers"));
+    }
+    if matches!(mark::peek(dir, identity.member, &saved.fleet_state), Assurance::Mark(it) if !it.has_members_of(&saved.fleet_state))
+    {
+        return Err(refuse("this disk is from before other members joined"));
+    }
+    // A node makes these at any time, so a kill may fall between one's record and its commit.
+    let is_maintenance = |(_, record): (_, Record)| {
+        Txn::decode(record.payload).is_ok_and(|txn| {
+            matches!(
+                txn.control(),
+                Some(
+                    Control::Start { .. }
+                        | Control::Report(_)
+                        | Control::Decree { decree: Decree::Seal(_), .. }
+                )
+            )
+        })
+    };
+    let has_all = |mut rest: Replay| rest.all(|record| record.is_ok_and(is_maintenance));
+    if saved.log_id != log_id || !log.history(applied).is_ok_and(has_all) {
+        return Err(refuse("the log has writes that data.db lacks"));
+    }
+    Ok(readers)
+}

@@ -1,0 +1,105 @@
+//! The thread for the engine's disk work that need not wait for the writer.
+
+use std::sync::mpsc::{Receiver, RecvTimeoutError};
+use std::time::{Duration, Instant};
+
+use meshrow_core::consensus::Vote;
+use meshrow_core::engine::{Event, Found, Want};
+use meshrow_core::ids::{MemberId, TxnId};
+use meshrow_core::txn::{Fragment, Txn};
+use meshrow_log::Reader;
+
+use crate::directory::vote;
+use crate::snapshot::Context;
+use crate::staging::{COPIES, Staging};
+use crate::threads::shared::Shared;
+
+const LOOK_EVERY: Duration = Duration::from_millis(500);
+
+pub enum Errand {
+    Serve { request: u64, wants: Vec<Want>, budget_bytes: usize },
+    Stage(Fragment),
+    ServeStaged { request: u64, id: TxnId, indexes: Vec<u32> },
+    Assemble(TxnId),
+    Discard(TxnId),
+    SaveVote(MemberId, Vote),
+    Stop,
+}
+
+pub fn run(context: &Context, errands: Receiver<Errand>) {
+    let Context { dir, run, log } = context;
+    let (shared, origin) = (&*run.shared, run.origin);
+    let mut staging = Staging::new(dir.scratch());
+    let (mut waiting, mut next_look) = (Vec::new(), Instant::now());
+    loop {
+        if Instant::now() >= next_look {
+            next_look = Instant::now() + LOOK_EVERY;
+            shared.shown.mark.lock().tend();
+            look_for_room(context, &mut staging, &mut waiting);
+        }
+        let errand = match errands.recv_timeout(LOOK_EVERY) {
+            Err(RecvTimeoutError::Timeout) => continue,
+            errand => errand.unwrap_or(Errand::Stop),
+        };
+        match errand {
+            Errand::Serve { request, wants, budget_bytes } => {
+                let found = serve(shared, log, &wants, budget_bytes).unwrap_or(Found::Gone);
+                shared.emit(origin, Event::Served { request, found });
+            }
+            Errand::Stage(fragment) => {
+                shared.stats.lock().piece_bytes_in += fragment.data.len() as u64;
+                staging.stage(&fragment);
+            }
+            Errand::ServeStaged { request, id, indexes } => {
+                let fragments = indexes.into_iter().filter_map(|index| staging.fragment(id, index));
+                shared.emit(
+                    origin,
+                    Event::Served { request, found: Found::Fragments(fragments.collect()) },
+                );
+            }
+            Errand::Assemble(id) if staging.too_large(id).is_some() => waiting.push(id),
+            Errand::Assemble(id) => {
+                shared.emit(origin, Event::Assembled { id, txn: staging.assemble(id) });
+            }
+            Errand::Discard(id) => staging.discard(id),
+            Errand::SaveVote(member, vote) => match vote::save(dir, member, &vote) {
+                Ok(()) => {
+                    shared.shown.mark.lock().note_vote(&vote);
+                    shared.emit(origin, Event::VoteSaved);
+                }
+                Err(error) => shared.fail(origin, error),
+            },
+            Errand::Stop => return shared.stats.lock().unstaged = None,
+        }
+    }
+}
+
+/// The engine fetches a transaction again as soon as it hears that its fragments were lost. So for
+/// one that the disk had no room for, it hears that only once there is.
+fn look_for_room(context: &Context, staging: &mut Staging, waiting: &mut Vec<TxnId>) {
+    let (shared, mut cause) = (&*context.run.shared, None);
+    waiting.retain(|&id| {
+        let is_held = shared.committed.lock().fleet_state.contains(id);
+        let Some(bytes) = staging.too_large(id).filter(|_| !is_held) else {
+            shared.emit(context.run.origin, Event::Assembled { id, txn: staging.assemble(id) });
+            return false;
+        };
+        cause = Some(format!(
+            "a peer's transaction of {} MiB waits until the disk has {} MiB free",
+            bytes >> 20,
+            (COPIES * bytes).div_ceil(1 << 20)
+        ));
+        true
+    });
+    shared.stats.lock().unstaged = cause;
+}
+
+fn serve(shared: &Shared, log: &Reader, wants: &[Want], budget_bytes: usize) -> Option<Found> {
+    let pulled = log.pull(wants, budget_bytes.max(1) as u64)?;
+    let txns = pulled.records.into_iter().map(|record| Txn::decode(record.payload).ok());
+    Some(Found::Txns {
+        txns: txns.collect::<Option<_>>()?,
+        remaining_bytes: pulled.remaining,
+        snapshot_bytes: shared.stats.lock().db_bytes,
+    })
+}

@@ -1,0 +1,229 @@
+//! What the writer shares with other threads.
+
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
+use std::time::Instant;
+
+use meshrow_api::ApiError;
+use meshrow_core::engine::Event;
+use meshrow_core::fleet_state::{Awaited, FleetState};
+use meshrow_core::ids::{HlcTimestamp, Micros, OriginId};
+use meshrow_core::timeline::Timeline;
+use meshrow_history::{Held, History, Source};
+use meshrow_store::Request;
+use parking_lot::{Condvar, Mutex, RwLock};
+use tokio::sync::{Notify, oneshot};
+
+use crate::client::fence::Undecided;
+use crate::client::shown::Shown;
+use crate::directory::scratch_in;
+use crate::writer::queue::{Queue, Status, Terms, Work, Write};
+use crate::writer::trim::OnPeers;
+use crate::{Error, Notice, Options, Stats, Written};
+
+pub struct Shared {
+    pub db_path: PathBuf,
+    pub options: Options,
+    pub feed: meshrow_store::Feed,
+    pub history: Arc<History>,
+    /// Present while the directory is open.
+    pub log: Mutex<Option<meshrow_log::Reader>>,
+    pub queue: Mutex<Queue>,
+    /// Signalled when the queue changes.
+    pub wake: Condvar,
+    /// When the engine found the backlog that the schedule last heard of.
+    pub backlog_at: AtomicU64,
+    pub undecided: Undecided,
+    pub committed: Mutex<Committed>,
+    /// Signalled when that changes.
+    pub advanced: Notify,
+    /// It is ahead of `committed` during a commit.
+    pub shown: Shown,
+    pub stats: Mutex<Stats>,
+    /// When the writer began its present work; `None` while it waits for some.
+    pub busy_since: Mutex<Option<Instant>>,
+    pub timeline: Mutex<Timeline>,
+    /// Whether the engine has said that the node answers clients.
+    pub is_ready: AtomicBool,
+    /// Whether it has said that the node is fetching what it has missed.
+    pub is_catching_up: AtomicBool,
+    /// Set by the engine when a snapshot's draft is to go live.
+    pub may_publish: AtomicBool,
+    /// Held while the stranded transactions are listed, replayed or discarded.
+    pub stranded: Mutex<()>,
+    /// Read-locked by work that needs the log to keep all that it gets.
+    pub trimming: RwLock<()>,
+    /// Read-locked by large transactions, whose forks would miss a new index or a compaction.
+    pub rearranging: RwLock<()>,
+    pub on_peers: Mutex<OnPeers>,
+    host: Mutex<Host>,
+}
+
+struct Host {
+    notify: Box<dyn Fn(Notice) + Send>,
+    /// The origin of the engine that the host is running.
+    origin: Option<OriginId>,
+}
+
+/// What readers of the SQLite file can see, and who waits to see more.
+#[derive(Default)]
+pub struct Committed {
+    pub fleet_state: FleetState,
+    waiters: Vec<(Awaited, oneshot::Sender<()>)>,
+    /// The last peer's transaction that could not be applied, and why.
+    unappliable: Option<(HlcTimestamp, String)>,
+}
+
+impl Shared {
+    pub fn new(db_path: PathBuf, mut options: Options, notify: Box<dyn Fn(Notice) + Send>) -> Self {
+        options.limits.before_bytes = options.history.before_bytes();
+        Self {
+            history: History::open(db_path.with_file_name("history"), options.history),
+            log: Mutex::default(),
+            advanced: Notify::new(),
+            db_path,
+            options,
+            feed: Default::default(),
+            queue: Mutex::default(),
+            wake: Condvar::new(),
+            backlog_at: AtomicU64::new(0),
+            undecided: Undecided::default(),
+            committed: Mutex::default(),
+            shown: Shown::default(),
+            stats: Mutex::default(),
+            busy_since: Mutex::default(),
+            timeline: Mutex::default(),
+            is_ready: AtomicBool::new(false),
+            may_publish: AtomicBool::new(false),
+            is_catching_up: AtomicBool::new(false),
+            stranded: Mutex::default(),
+            trimming: RwLock::default(),
+            rearranging: RwLock::default(),
+            on_peers: Mutex::default(),
+            host: Mutex::new(Host { notify, origin: None }),
+        }
+    }
+
+    /// Queues a client's transaction.
+    pub fn submit(
+        &self,
+        work: Work,
+        terms: Terms,
+    ) -> Result<oneshot::Receiver<Result<Written, ApiError>>, ApiError> {
+        let (reply, answer) = oneshot::channel();
+        let write = Write::new(work, terms, reply);
+        self.queue.lock().push_write(write)?;
+        self.wake.notify_one();
+        Ok(answer)
+    }
+
+    /// What history keeps of a request. Call it before the request runs.
+    pub fn source_of(&self, request: &Request) -> Source {
+        let held = self.history.held(|| Held::of(&self.committed.lock().fleet_state));
+        let undoes = if let Request::Script(script) = request { script.undoes } else { None };
+        Source { client: request.caller().name().into(), held, undoes }
+    }
+
+    /// As [`Directory::scratch`](crate::Directory::scratch).
+    pub fn scratch(&self) -> PathBuf {
+        scratch_in(&self.db_path.with_file_name(""))
+    }
+
+    /// The time for a new stamp.
+    pub fn wall(&self) -> Micros {
+        self.timeline.lock().stamp_time((self.options.clock)())
+    }
+
+    /// Tells the host that the engine with `origin`, or none, is to run from now on.
+    pub fn announce(&self, origin: Option<OriginId>, notice: Notice) {
+        if origin.is_none() {
+            self.shown.begin_recovery();
+        }
+        let mut host = self.host.lock();
+        host.origin = origin;
+        self.is_ready.store(false, Relaxed);
+        self.is_catching_up.store(false, Relaxed);
+        (host.notify)(notice);
+    }
+
+    /// Passes an event to the engine with `origin`, if it still runs.
+    pub fn emit(&self, origin: OriginId, event: Event) {
+        let host = self.host.lock();
+        if host.origin == Some(origin) {
+            (host.notify)(Notice::Event(event));
+        }
+    }
+
+    /// Makes the writer treat another thread's storage error as its own.
+    pub fn fail(&self, origin: OriginId, error: Error) {
+        let mut queue = self.queue.lock();
+        if queue.is_running(origin) {
+            queue.failure = Some(error);
+            self.wake.notify_one();
+        }
+    }
+
+    pub fn is_stopping(&self) -> bool {
+        matches!(self.queue.lock().status, Status::Stopping)
+    }
+
+    /// Changes the committed fleet state, and wakes those who waited for what it now holds.
+    pub fn advance(&self, change: impl FnOnce(&mut FleetState)) {
+        let Committed { fleet_state, waiters, .. } = &mut *self.committed.lock();
+        change(fleet_state);
+        self.advanced.notify_waiters();
+        let done =
+            waiters.extract_if(.., |(token, tx)| tx.is_closed() || token.is_held_by(fleet_state));
+        for (_, waiter) in done {
+            let _ = waiter.send(());
+        }
+    }
+
+    /// Call it after a commit and before anyone is told of that, so that a client's next status has it.
+    pub fn count_tombstones(&self, db: &mut meshrow_store::Database) {
+        let mut stats = self.stats.lock();
+        stats.tombstones = db.tombstones();
+        stats.lost_inserts += db.take_lost_inserts();
+    }
+}
+
+impl meshrow_store::Rivals for Shared {
+    fn are_waiting(&self) -> bool {
+        let queue = self.queue.lock();
+        queue.schedule.has_pressing_job()
+            || !queue.tasks.is_empty()
+            || queue.failure.is_some()
+            || !matches!(queue.status, Status::Running(_))
+    }
+}
+
+impl Committed {
+    pub fn note_unappliable(&mut self, stamp: HlcTimestamp, why: &str) {
+        let complaint = format!("transaction {stamp} cannot be applied: {why}");
+        if self.unappliable.as_ref().is_none_or(|(earlier, _)| *earlier != stamp) {
+            tracing::error!("{complaint}");
+        }
+        self.unappliable = Some((stamp, complaint));
+    }
+
+    /// Names a transaction that could not be applied, for as long as it is still missing.
+    pub fn unappliable(&self) -> Option<String> {
+        let missing =
+            self.unappliable.as_ref().filter(|(stamp, _)| !self.fleet_state.holds(*stamp));
+        missing.map(|(_, complaint)| complaint.clone())
+    }
+
+    /// Gives a receiver that fires once the token is held, or `None` if it is held already.
+    pub fn wait_for(&mut self, mut token: Awaited) -> Option<oneshot::Receiver<()>> {
+        if token.is_held_by(&self.fleet_state) {
+            return None;
+        }
+        if self.waiters.len() == self.waiters.capacity() {
+            self.waiters.retain(|(_, waiter)| !waiter.is_closed());
+        }
+        let (waiter, receiver) = oneshot::channel();
+        self.waiters.push((token, waiter));
+        Some(receiver)
+    }
+}

@@ -1,0 +1,178 @@
+//! Opens the directory, runs one origin's threads, and does so again after each failure.
+
+use std::sync::{Arc, mpsc};
+use std::thread;
+use std::time::{Duration, Instant};
+
+use meshrow_core::ids::OriginId;
+use meshrow_store::Readers;
+use meshrow_store::budget::STACK_BYTES;
+
+use crate::directory::vote;
+use crate::integrity::{audit, scrub};
+use crate::recovery::{self, Recovered};
+use crate::recovery::{full, rebuild};
+use crate::snapshot::{self, Context};
+use crate::threads::server;
+use crate::threads::shared::Shared;
+use crate::writer::Writer;
+use crate::writer::queue::{Queue, Status};
+use crate::{Directory, Error, Notice, Opened, Run, random_id, stranded};
+
+const FIRST_RETRY: Duration = Duration::from_millis(100);
+const SLOWEST_RETRY: Duration = Duration::from_secs(2);
+/// After a failure the disk must have this much room. Each reopening starts an origin that the
+/// whole fleet must track, so it should not fail again at once.
+pub const ROOM: usize = 4 << 20;
+
+/// Runs on the writer's thread until the disk is stopped. Fails if it was not left in order.
+pub fn run(dir: &Directory, shared: &Arc<Shared>) -> Result<(), Error> {
+    let (mut failure, mut retry) = (None, FIRST_RETRY);
+    let (mut readers, mut has_opened) = (Readers::open(&shared.db_path), false);
+    loop {
+        if !matches!(failure, Some(Error::Damaged(_))) && dir.check_in_place().is_ok() {
+            full::reclaim(dir, shared);
+        }
+        if !has_opened {
+            full::await_room(dir, shared, || room_to_start(dir, failure.is_some()));
+        }
+        if shared.is_stopping() {
+            std::mem::take(&mut *shared.shown.mark.lock()).tend();
+            return failure.map_or(Ok(()), Err);
+        }
+        let began = Instant::now();
+        let opened = open(dir, shared, failure.as_ref(), &mut readers);
+        if opened.is_ok() && !std::mem::replace(&mut has_opened, true) {
+            meshrow_store::allow_restart(true);
+        }
+        let Err(error) = opened.and_then(|it| serve(dir, shared, it, readers.renewed())) else {
+            failure = None;
+            continue;
+        };
+        if matches!(error, Error::Damaged(_)) {
+            // A wrong index gives wrong answers, and recovery may go back before it goes on.
+            std::mem::replace(&mut readers, Readers::open(&shared.db_path)).withdraw();
+        }
+        announce_failure(shared, error.to_string());
+        failure = Some(error);
+        retry = if began.elapsed() > SLOWEST_RETRY { FIRST_RETRY } else { retry };
+        pause(shared, retry);
+        retry = SLOWEST_RETRY.min(retry * 2);
+    }
+}
+
+pub fn announce_failure(shared: &Shared, reason: String) {
+    shared.queue.lock().close(Status::Failed(reason.clone()));
+    shared.announce(None, Notice::Failed(reason));
+}
+
+/// Waits after a failure, unless the disk is stopped.
+pub fn pause(shared: &Shared, time: Duration) {
+    let failed = |queue: &mut Queue| matches!(queue.status, Status::Failed(_));
+    shared.wake.wait_while_for(&mut shared.queue.lock(), failed, time);
+}
+
+/// Recovery journals the pages in the WAL. Most of that file is usually stale, so it counts only
+/// once a recovery has failed.
+fn room_to_start(dir: &Directory, has_failed: bool) -> u64 {
+    ROOM as u64 + if has_failed { full::wal_bytes(dir) } else { 0 }
+}
+
+fn open(
+    dir: &Directory,
+    shared: &Shared,
+    failure: Option<&Error>,
+    readers: &mut Readers,
+) -> Result<Recovered, Error> {
+    dir.check_in_place()?;
+    let options = &shared.options.log;
+    let in_place = match failure {
+        Some(Error::Damaged(reason)) => rebuild::recheck(dir, options, reason),
+        None if !meshrow_store::has_restarted() => recovery::recover_quickly(dir, options),
+        _ => recovery::recover_in_place(dir, options),
+    };
+    if let Err(Error::Damaged(reason)) = in_place {
+        std::mem::replace(readers, Readers::open(&shared.db_path)).withdraw();
+        return rebuild::rebuild(dir, options, &reason);
+    }
+    let mut recovered = in_place?;
+    if failure.is_some() {
+        recovered.replica.log.probe(ROOM)?;
+    }
+    Ok(recovered)
+}
+
+/// Runs one origin, until the disk stops, fails, or takes a new identity.
+fn serve(
+    dir: &Directory,
+    shared: &Arc<Shared>,
+    recovered: Recovered,
+    readers: Readers,
+) -> Result<(), Error> {
+    let Recovered { mut replica, member, new_member, warning, rebuilding } = recovered;
+    replica.db.report_to(shared.feed.clone());
+    let (origin, vote) = (OriginId(random_id()?), vote::load(dir, member)?);
+    let assurance = shared.shown.mark.lock().begin(dir, member, origin, &replica.fleet_state);
+    let ((errands, for_server), (snapshots, for_snapshots)) = (mpsc::channel(), mpsc::channel());
+    let (audits, for_audit) = mpsc::sync_channel(audit::BACKLOG);
+    let (is_over, direct) = Default::default();
+    let run = Run {
+        shared: shared.clone(),
+        member,
+        origin,
+        assurance,
+        is_over,
+        direct,
+        errands,
+        snapshots,
+        audits,
+    };
+    let (log, fleet_state) = (replica.log.reader().clone(), replica.fleet_state.clone());
+    let context = Context { dir, run: &run, log: &log };
+    shared.history.begin_run(member, origin, &fleet_state);
+    *shared.log.lock() = Some(log.clone());
+    stranded::infer_basis(dir, &replica);
+    let is_unchecked = replica.db.is_unchecked();
+    let mut writer = Writer::new(dir, shared, member, origin, replica, &run.assurance);
+    writer.publish_state();
+    stranded::count(dir, shared);
+
+    thread::scope(|scope| {
+        let work = || {
+            let named =
+                |name: &str| thread::Builder::new().name(name.into()).stack_size(STACK_BYTES);
+            named("log-server").spawn_scoped(scope, || server::run(&context, for_server))?;
+            named("snapshots").spawn_scoped(scope, || snapshot::run(&context, for_snapshots))?;
+            named("audit").spawn_scoped(scope, || audit::run(&run, for_audit))?;
+            let mut queue = shared.queue.lock();
+            queue.close(Status::Running(origin));
+            queue.failure = None;
+            drop(queue);
+            let for_scrub = &run;
+            named("scrub").spawn_scoped(scope, move || scrub::run(for_scrub, is_unchecked))?;
+            let run = run.clone();
+            let opened = Opened {
+                run,
+                readers,
+                member,
+                new_member,
+                origin,
+                fleet_state,
+                vote,
+                warning,
+                rebuilding,
+            };
+            shared.announce(Some(origin), Notice::Opened(Box::new(opened)));
+            writer.work()
+        };
+        // A panic must not leave the other threads, and every client, waiting for ever.
+        let outcome = std::panic::catch_unwind(std::panic::AssertUnwindSafe(work))
+            .unwrap_or_else(|_| Err(Error::Storage("the writer met a bug".into())));
+        let failed = outcome.as_ref().err().map(|error| Status::Failed(error.to_string()));
+        shared.queue.lock().close(failed.unwrap_or(Status::Opening));
+        run.stop();
+        *shared.log.lock() = None;
+        outcome
+    })?;
+    Ok(writer.replica.db.close()?)
+}

@@ -1,0 +1,502 @@
+//! Carries out the writer's batches on the SQLite file and the log.
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering::SeqCst;
+use std::time::{Duration, Instant};
+
+use meshrow_api::{ApiError, Code};
+use meshrow_core::author::Author;
+use meshrow_core::control::Control;
+use meshrow_core::engine::Event;
+use meshrow_core::fleet_state::FleetState;
+use meshrow_core::ids::{HlcTimestamp, MemberId, OriginId};
+use meshrow_core::txn::Txn;
+use meshrow_core::writer::{Committed, Failed, LARGE_BYTES, Schedule, Storage, run_batch};
+use meshrow_history::Entry;
+use meshrow_store::budget::cpu_time;
+use meshrow_store::{Database, Limits, Local, Request};
+
+use crate::client::aside::{self, Aside};
+use crate::client::fence;
+use crate::client::replies;
+use crate::large::Link;
+use crate::large::own::Undated;
+use crate::large::peer::{self, Prepared};
+use crate::threads::shared::Shared;
+use crate::writer::queue::{self, Reply, Terms, Work, Write};
+use crate::writer::replica::{Replica, carry_out, note_locks};
+use crate::writer::room::Room;
+use crate::{Error, Found, Written};
+
+/// A job that takes longer may have lost its core meanwhile.
+const SURELY_WORKING: Duration = Duration::from_micros(500);
+
+type Answer = (Reply, Result<Written, ApiError>);
+
+/// What became of a client's write, unless the disk failed.
+enum Done {
+    Refused(ApiError),
+    /// With the transaction that it made, if any.
+    Written(Written, Option<Txn>),
+    /// It is [kept](crate::writer::queue::Queue::keep) as this.
+    Later(Work),
+}
+
+pub struct Batch<'a> {
+    shared: &'a Arc<Shared>,
+    member: MemberId,
+    origin: OriginId,
+    replica: &'a mut Replica,
+    author: &'a mut Author,
+    room: &'a mut Room,
+    /// Whether a peer's transaction has found no room in it. Each further try would do it all again.
+    is_full: bool,
+    rows: u64,
+    /// The row changes of each transaction that was last applied together.
+    together: Vec<u64>,
+    /// What clients' writes have found of other origins since the last that came from one. Making
+    /// it takes time in proportion to the fleet.
+    found: Option<Arc<Found>>,
+    prepared: Option<Prepared>,
+    /// Whether it has a transaction that no client of this node made.
+    has_recorded: bool,
+    /// The writer's CPU time, as far as jobs have been charged with it.
+    charged: Duration,
+    /// What the last job cost on another thread.
+    cost_aside: Duration,
+    /// For the history of its clients' writes.
+    entries: Vec<Entry>,
+}
+
+impl Storage for Batch<'_> {
+    type Write = Write;
+    type Reply = Answer;
+    type Error = Error;
+
+    fn now(&self) -> Duration {
+        queue::now()
+    }
+
+    fn schedule<T>(&mut self, with: impl FnOnce(&mut Schedule<Write>) -> T) -> T {
+        with(&mut self.shared.queue.lock().schedule)
+    }
+
+    fn fleet_state(&self) -> &FleetState {
+        &self.replica.fleet_state
+    }
+
+    fn begin(&mut self) -> Result<(), Error> {
+        self.replica.begin()
+    }
+
+    fn apply(&mut self, txn: &Txn) -> Result<bool, Error> {
+        match self.carry_out(txn) {
+            Err(meshrow_store::Error::Unappliable(why)) => {
+                self.shared.committed.lock().note_unappliable(txn.stamp(), &why);
+                return Ok(false);
+            }
+            count => self.rows += count?,
+        }
+        Ok(true)
+    }
+
+    fn apply_together(&mut self, txns: &[Txn]) -> Result<bool, Error> {
+        let rows: Vec<_> = txns.iter().map(|txn| (txn.stamp(), txn.rows())).collect();
+        // Nothing could be retracted from under a note.
+        let is_apart =
+            |txn: &Txn| self.room.postpones(txn.stamp()) || self.note_of_regained(txn).is_some();
+        if self.is_full || txns.iter().any(is_apart) {
+            return Ok(false);
+        }
+        match self.room.fit_peers(&mut self.replica.db, txns, |db| db.apply_together(&rows)) {
+            Ok(Some(counts)) => self.together = counts,
+            Ok(None) | Err(meshrow_store::Error::Unappliable(_)) => return Ok(false),
+            Err(error) => return Err(error.into()),
+        }
+        self.rows += self.together.iter().sum::<u64>();
+        Ok(true)
+    }
+
+    fn retract(&mut self, count: usize) -> Result<(), Error> {
+        self.rows -= self.together.iter().rev().take(count).sum::<u64>();
+        Ok(self.replica.db.retract(count)?)
+    }
+
+    fn record(&mut self, txn: &Txn) -> Result<(), Error> {
+        (self.found, self.has_recorded) = (None, true);
+        if self.prepared.is_some() {
+            note_locks(&mut self.replica.db, &self.replica.fleet_state, txn);
+        }
+        let note = self.note_of_regained(txn).unwrap_or_default();
+        replies::save(&mut self.replica.db, &note)?;
+        self.replica.record(txn, &note)
+    }
+
+    fn author(&mut self, mut draft: Control) -> Option<Txn> {
+        let Replica { db, fleet_state, .. } = &*self.replica;
+        if let Control::Report(report) = &mut draft {
+            // Peers prune by this, on the word that no later write lacked anything as old.
+            let seen = db.views().map(|view| fleet_state.counts_as_settled(view.report()));
+            report.settled = seen.fold(report.settled, u64::min);
+        }
+        self.author.control(fleet_state, self.shared.wall(), draft)
+    }
+
+    fn write(&mut self, write: Write, replies: &mut Vec<Answer>) -> Result<Option<Txn>, Error> {
+        let Some(write) = self.admit(write) else { return Ok(None) };
+        let Write { work, terms, reply, .. } = write;
+        // A batch that holds nothing yet makes nobody wait for its end.
+        let is_alone = !self.has_recorded && replies.is_empty();
+        self.replica.db.set_rivals(is_alone.then(|| self.shared.clone() as _));
+        match self.run_write(work, &terms) {
+            Ok(Done::Written(written, txn)) => {
+                replies.push((reply, Ok(written)));
+                return Ok(txn);
+            }
+            Ok(Done::Refused(error)) => replies.push((reply, Err(error))),
+            Ok(Done::Later(work)) => {
+                work.is_taken().inspect(|it| it.store(false, SeqCst));
+                self.shared.queue.lock().keep(Write { work, terms, reply, ..write });
+            }
+            Err(error) => {
+                replies.push((reply, Err(ApiError::new(Code::Internal, &error))));
+                return Err(error);
+            }
+        }
+        Ok(None)
+    }
+
+    fn cost(&mut self, mut time: Duration) -> Duration {
+        if time > SURELY_WORKING {
+            let before = std::mem::replace(&mut self.charged, cpu_time());
+            time = self.charged.saturating_sub(before).clamp(SURELY_WORKING, time);
+        } else {
+            self.charged += time;
+        }
+        time + std::mem::take(&mut self.cost_aside)
+    }
+
+    fn is_large(&self, txn: &Txn) -> bool {
+        match txn.control() {
+            Some(Control::Decree { number, decree }) => {
+                *number > self.replica.fleet_state.decree_number()
+                    && decree
+                        .schema_change()
+                        .is_some_and(|it| self.replica.db.is_heavy_change(it.0))
+            }
+            _ => txn.rows().len() >= LARGE_BYTES && self.note_of_regained(txn).is_none(),
+        }
+    }
+
+    fn prepare(&mut self, txn: &Txn) {
+        if !(self.room.can_log(txn.encoded_len()) && peer::start(self.link(), txn.clone())) {
+            self.schedule(Schedule::on_prepared);
+        }
+    }
+
+    fn begin_prepared(&mut self, is_wanted: bool) -> bool {
+        let prepared = self.replica.prepared.take().filter(|_| is_wanted);
+        self.prepared = prepared.and_then(|it| it.level(self.shared, self.replica));
+        self.prepared.as_ref().map(|prepared| self.rows = prepared.row_count).is_some()
+    }
+
+    fn is_prepared(&self) -> bool {
+        self.prepared.is_some()
+    }
+
+    fn sync(&mut self) -> Result<(), Error> {
+        match self.prepared {
+            Some(_) => Ok(self.replica.log.sync()?),
+            None => self.replica.sync(),
+        }
+    }
+
+    fn abandon(&mut self) -> bool {
+        self.replica.log.abandon()
+    }
+
+    fn commit(&mut self, txns: &[Txn]) -> Result<(), Error> {
+        self.shared.shown.add(txns, &self.replica.fleet_state);
+        match self.prepared.take().inspect(|_| self.shared.stats.lock().prepared += 1) {
+            Some(Prepared { ready, news, .. }) => self.replica.commit_prepared(ready, news),
+            None => self.replica.commit(),
+        }
+    }
+}
+
+impl<'a> Batch<'a> {
+    pub fn new(
+        shared: &'a Arc<Shared>,
+        (member, origin): (MemberId, OriginId),
+        replica: &'a mut Replica,
+        author: &'a mut Author,
+        room: &'a mut Room,
+    ) -> Self {
+        Self {
+            shared,
+            member,
+            origin,
+            replica,
+            author,
+            room,
+            is_full: false,
+            rows: 0,
+            together: Vec::new(),
+            found: None,
+            prepared: None,
+            has_recorded: false,
+            charged: cpu_time(),
+            cost_aside: Duration::ZERO,
+            entries: Vec::new(),
+        }
+    }
+
+    /// Does waiting jobs. After an error the replica must be dropped.
+    pub fn run(mut self) -> Result<(), Error> {
+        run_batch(&mut self).map(|batch| self.publish(batch)).map_err(refuse)
+    }
+
+    fn link(&self) -> Link {
+        Link::new(self.shared, self.origin)
+    }
+
+    fn note_of_regained(&self, txn: &Txn) -> Option<Vec<u8>> {
+        replies::note_of_regained(&self.replica.fleet_state, self.member, txn)
+    }
+
+    fn carry_out(&mut self, txn: &Txn) -> Result<u64, meshrow_store::Error> {
+        if txn.id().origin == self.origin {
+            return self.replica.carry_out(txn);
+        }
+        let Replica { db, fleet_state, .. } = &mut *self.replica;
+        if !self.is_full && !self.room.postpones(txn.stamp()) {
+            if let Some(rows) = self
+                .room
+                .fit_peers(db, std::slice::from_ref(txn), |db| carry_out(db, fleet_state, txn))?
+            {
+                return Ok(rows);
+            }
+            self.room.postpone(txn.stamp(), db);
+            self.is_full = true;
+        }
+        Err(meshrow_store::Error::Unappliable(self.room.shortage()))
+    }
+
+    /// Gives the write back, unless its client has gone or withdrawn it, or it must wait for a fence.
+    fn admit(&self, write: Write) -> Option<Write> {
+        if write.reply.is_closed() {
+            return None;
+        }
+        let write = fence::admit(self.shared, self.replica.fleet_state.schema_number(), write)?;
+        write.work.is_taken().is_none_or(|it| !it.swap(true, SeqCst)).then_some(write)
+    }
+
+    fn run_write(&mut self, work: Work, terms: &Terms) -> Result<Done, Error> {
+        let Replica { db, fleet_state, .. } = &mut *self.replica;
+        if !work.may_pass() && self.shared.queue.lock().aside.is_some() {
+            return Ok(Done::Later(work));
+        }
+        terms.fence.iter().for_each(|it| self.shared.queue.lock().fences.raise(it));
+        let key = terms.key.as_ref();
+        if let Some(key) = key
+            && key.may_be_used(db)?
+            && let Some(earlier) = key.earlier_reply(work.statements(), db, fleet_state)?
+        {
+            return Ok(earlier.map_or_else(Done::Refused, |it| Done::Written(it, None)));
+        }
+        let causes_of = |token| fleet_state.causes(token, |dep| self.author.follows(dep));
+        let causes: Option<Vec<_>> = match &work {
+            Work::Aside(aside) => Some(vec![aside.causes.clone()]),
+            _ => terms.after.iter().map(causes_of).collect(),
+        };
+        let Some(causes) = causes else {
+            let error =
+                "this node started again, and lacks what `after` names; nothing was written";
+            return Ok(Done::Refused(ApiError::new(Code::NotReady, error)));
+        };
+        let stamp = match self.author.next_stamp(fleet_state, self.shared.wall()) {
+            Ok(stamp) => stamp,
+            Err(error) => return Ok(Done::Refused(ApiError::new(Code::NotReady, error))),
+        };
+        let limits = self.shared.options.limits;
+        db.set_causal_deletes(fleet_state.has_causal_deletes());
+        let local = match work {
+            Work::Client(request, timeout) => {
+                let (run_time, began) = (limits.run_time.min(timeout), Instant::now());
+                let limits = Limits { run_time, turn: Some(aside::TURN), ..limits };
+                match run_own(self.room, db, |db| db.run_request(&request, stamp, &limits)) {
+                    Err(meshrow_store::Error::Slow) => {
+                        return Ok(self.set_aside(
+                            request,
+                            run_time.saturating_sub(began.elapsed()),
+                            causes.concat(),
+                        ));
+                    }
+                    Err(meshrow_store::Error::Blocked) => {
+                        return Ok(Done::Later(Work::Client(request, timeout)));
+                    }
+                    local => local,
+                }
+            }
+            Work::Slow(request, run_time) | Work::Long(request, run_time) => {
+                return Ok(self.set_aside(request, run_time, causes.concat()));
+            }
+            Work::Aside(aside) => {
+                let (again, outcome);
+                (again, (outcome, self.cost_aside)) = (aside.again(Work::Long), aside.finish());
+                let local = outcome.and_then(|(local, forked)| self.take_in(local, forked, stamp));
+                if let (Err(meshrow_store::Error::Blocked), Some(work)) = (&local, again) {
+                    return Ok(Done::Later(work));
+                }
+                local
+            }
+            Work::Replay(replay) => replay.run(db, stamp)?,
+        };
+        let mut local = match local {
+            Err(error @ meshrow_store::Error::Unappliable(_)) => {
+                return Ok(Done::Refused(error.into()));
+            }
+            Err(meshrow_store::Error::Client(error)) => return Ok(Done::Refused(error)),
+            other => other?,
+        };
+        let Replica { db, fleet_state, .. } = &mut *self.replica;
+        let changed = !local.rows.is_empty();
+        let found = match changed {
+            true if terms.is_blind => None,
+            true => {
+                let make = || Found::new(fleet_state.position_without(self.origin));
+                let found = self.found.get_or_insert_with(make);
+                (!found.position.is_sealed()).then(|| found.clone())
+            }
+            false => Some(Found::new(fleet_state.position())),
+        };
+        let results = local.results;
+        let mut written =
+            Written { results, txn: None, token: stamp, changed, bytes: 0, found, repeated: false };
+        if !changed && key.is_none() {
+            let time = fleet_state.origins().get(&self.origin).map_or(0, |origin| origin.time);
+            let token = HlcTimestamp { time, origin: self.origin };
+            return Ok(Done::Written(Written { token, ..written }, None));
+        }
+        if changed {
+            let previous = fleet_state.origins().get(&self.origin).map_or(0, |it| it.wrote.time);
+            let (source, rows, before) = (terms.source.clone(), local.rows.clone(), local.before);
+            self.entries.push(Entry { stamp, previous, source, rows, before });
+            if terms.source.undoes.is_some() {
+                self.shared.history.add_ahead(std::mem::take(&mut self.entries));
+            }
+        }
+        local.deps.extend(self.author.seal_for(fleet_state, db.pruned()));
+        local.deps.extend(causes.into_iter().flatten());
+        let mut txn = self.author.rows(fleet_state, stamp, &local.deps, local.rows);
+        if let Some(key) = key {
+            txn = txn.with_tag(key.tag());
+        }
+        (written.txn, written.bytes) = (Some(txn.id()), txn.encoded_len());
+        let note = key.map(|key| key.note(&written)).transpose()?.unwrap_or_default();
+        if let Some(fork) = self.prepared.as_mut().map(|it| &mut it.ready.staged.db) {
+            fork.begin()?;
+            replies::save(fork, &note)?;
+            fork.commit()?;
+        } else {
+            replies::save(db, &note)?;
+        }
+        self.replica.record(&txn, &note)?;
+        self.rows += local.row_count;
+        Ok(Done::Written(written, Some(txn)))
+    }
+
+    /// Makes a slow write part of the batch.
+    fn take_in(
+        &mut self,
+        mut local: Local,
+        forked: Option<Undated>,
+        stamp: HlcTimestamp,
+    ) -> meshrow_store::Result<Local> {
+        let Replica { log, .. } = &*self.replica;
+        let fits = log.end() == log.reader().end() && self.room.can_log(local.rows.len());
+        let forked =
+            forked.filter(|_| fits).and_then(|it| it.level(self.shared, self.replica, stamp));
+        let db = &mut self.replica.db;
+        let Some(forked) = forked else {
+            return run_own(self.room, db, |db| db.adopt_local(local, stamp));
+        };
+        db.admit_forked(&local, stamp)?;
+        db.rollback()?;
+        (self.prepared, local.view) = (Some(forked), None);
+        Ok(local)
+    }
+
+    /// At most two slow writes run at a time.
+    fn set_aside(
+        &mut self,
+        request: Arc<Request>,
+        run_time: Duration,
+        causes: Vec<HlcTimestamp>,
+    ) -> Done {
+        // An undo goes row by row, and its client cannot split it up.
+        let is_undo = matches!(&*request, Request::Script(script) if script.undoes.is_some());
+        let run_time =
+            run_time.min(self.shared.options.limits.run_time * if is_undo { 10 } else { 1 });
+        let queue = self.shared.queue.lock();
+        if queue.second.is_some() {
+            return Done::Later(Work::Slow(request, run_time));
+        }
+        let (link, is_second) = (self.link(), queue.aside.is_some());
+        drop(queue);
+        let aside = Aside::start(link, self.replica, request, run_time, causes, is_second);
+        Done::Later(Work::Aside(aside))
+    }
+
+    fn publish(&mut self, Committed { txns, replies, has_skipped }: Committed<Answer>) {
+        self.shared.stats.lock().rows_applied += self.rows;
+        self.shared.stats.lock().note_unbuilt(&self.replica.db);
+        self.shared.count_tombstones(&mut self.replica.db);
+        if !txns.is_empty() {
+            self.shared.history.add(std::mem::take(&mut self.entries), &txns, self.origin);
+            self.shared.advance(|fleet_state| {
+                txns.iter().for_each(|txn| _ = fleet_state.apply(txn));
+                let mark =
+                    |fleet_state: &FleetState| (fleet_state.clock(), fleet_state.decree_number());
+                assert_eq!(
+                    mark(fleet_state),
+                    mark(&self.replica.fleet_state),
+                    "readers' ledger is the file's"
+                );
+            });
+            self.shared.emit(self.origin, Event::Committed(txns));
+        }
+        if has_skipped {
+            self.shared.emit(self.origin, Event::Skipped);
+        }
+        for (reply, outcome) in replies {
+            let _ = reply.send(outcome);
+        }
+    }
+}
+
+/// Refuses a client's write whose pages the disk has no room for.
+fn run_own(
+    room: &mut Room,
+    db: &mut Database,
+    work: impl FnOnce(&mut Database) -> meshrow_store::Result<Local>,
+) -> meshrow_store::Result<Local> {
+    room.fit(db, |local: &Local| local.rows.len(), work)?.ok_or_else(|| {
+        let error = format!("the transaction was refused, since {}: split it up", room.shortage());
+        meshrow_store::Error::Client(ApiError::new(Code::TooLarge, error))
+    })
+}
+
+/// Answers the clients of a batch that failed.
+fn refuse(Failed { error, replies, is_gone }: Failed<Answer, Error>) -> Error {
+    let (code, outcome) = if is_gone {
+        (Code::NotReady, "nothing was written")
+    } else {
+        (Code::UnknownOutcome, "the write may or may not take effect")
+    };
+    let refusal = ApiError::new(code, format!("this node's disk failed ({error}); {outcome}"));
+    for (reply, _) in replies {
+        let _ = reply.send(Err(refusal.clone()));
+    }
+    error
+}

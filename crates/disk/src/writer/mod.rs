@@ -1,0 +1,246 @@
+//! The writer's loop: batches, and the tasks and chores between them.
+
+pub(crate) mod batch;
+pub(crate) mod queue;
+pub(crate) mod replica;
+pub(crate) mod room;
+pub(crate) mod trim;
+
+use std::fs;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use meshrow_core::author::Author;
+use meshrow_core::ids::{MemberId, Micros, OriginId};
+use meshrow_core::replica::mark::Assurance;
+
+use crate::client::aside;
+use crate::directory::identity::Identity;
+use crate::large::indexes::Builder;
+use crate::threads::shared::Shared;
+use crate::writer::batch::Batch;
+use crate::writer::queue::now;
+use crate::writer::replica::Replica;
+use crate::writer::room::Room;
+use crate::writer::trim::Trim;
+use crate::{Directory, Error};
+
+/// The fleet state and the identity are saved, and the log is trimmed, this long after a change.
+const SAVE_AFTER: Duration = Duration::from_secs(2);
+/// A snapshot or a digest holds a read open for a few seconds, which is no news.
+const REPORT_HELD_READ: Duration = Duration::from_secs(10);
+/// While one is held, the writer looks this often whether it has ended.
+const LOOK_AT_HELD_READ: Duration = Duration::from_secs(2);
+/// While reads wait for a checkpoint, it is taken a step further this often.
+const TEND_EVERY: Duration = Duration::from_millis(2);
+/// How many version entries one pruning step looks at.
+const PRUNE_STEP: usize = 1000;
+/// After a pruning step the writer leaves this many times as long to other work.
+const PRUNE_REST: u32 = 7;
+/// The first write after pruning depends on the seal. By this time peers have that, so they do not
+/// hold the write up.
+const PRUNE_AFTER: Duration = Duration::from_secs(1);
+/// Finding how far to prune takes a look at every member, so a large fleet does it less often.
+const LOOK_GAP_FOR_ORIGIN: Duration = Duration::from_micros(50);
+
+pub struct Writer<'a> {
+    pub dir: &'a Directory,
+    pub shared: &'a Arc<Shared>,
+    pub member: MemberId,
+    pub origin: OriginId,
+    pub replica: Replica,
+    /// Set by a task to end this origin and open the directory again.
+    pub restart: bool,
+    pub room: Room,
+    pub trim: Trim,
+    pub builder: Builder,
+    author: Author,
+    save_at: Option<Instant>,
+    held_read_look_at: Option<Instant>,
+    /// The furthest that the fleet state has allowed pruning to go.
+    prunable: Micros,
+    pub may_prune: bool,
+    prune_at: Instant,
+    /// When it may next look how far that is, and whether it has put a look off until then.
+    look_at: Instant,
+    owes_look: bool,
+}
+
+impl<'a> Writer<'a> {
+    pub fn new(
+        dir: &'a Directory,
+        shared: &'a Arc<Shared>,
+        member: MemberId,
+        origin: OriginId,
+        replica: Replica,
+        assurance: &Assurance,
+    ) -> Self {
+        shared.stats.lock().stuck = None;
+        let author = Author::new(origin).after(assurance.whole_run(&replica.fleet_state));
+        Self {
+            dir,
+            shared,
+            member,
+            origin,
+            replica,
+            restart: false,
+            room: Room::default(),
+            trim: Trim::default(),
+            builder: Builder::Idle(Instant::now()),
+            author,
+            save_at: None,
+            held_read_look_at: None,
+            prunable: 0,
+            may_prune: true,
+            prune_at: Instant::now(),
+            look_at: Instant::now(),
+            owes_look: false,
+        }
+    }
+
+    pub fn work(&mut self) -> Result<(), Error> {
+        while !self.restart && !self.shared.is_stopping() {
+            if !self.keep_room()? {
+                self.wait_for_room()?;
+                continue;
+            }
+            self.do_chores()?;
+            *self.shared.busy_since.lock() = None;
+            let has_jobs = self.wait()? && self.keep_room()?;
+            *self.shared.busy_since.lock() = Some(Instant::now());
+            if has_jobs {
+                let Self { shared, member, origin, replica, author, room, .. } = self;
+                let format = replica.fleet_state.format();
+                Batch::new(shared, (*member, *origin), replica, author, room).run()?;
+                if replica.fleet_state.format() != format {
+                    // An earlier release must refuse the directory now, or it would drop what it cannot read.
+                    Identity::save(self.dir, *member, replica)?;
+                }
+                self.save_at.get_or_insert_with(|| Instant::now() + SAVE_AFTER);
+            }
+            let task = self.shared.queue.lock().tasks.pop_front();
+            task.map(|task| task(self)).transpose()?;
+        }
+        Identity::save(self.dir, self.member, &mut self.replica)
+    }
+
+    fn wait_for_room(&mut self) -> Result<(), Error> {
+        // The read may be that of the node's own large work, which can end only through the writer.
+        self.replica.db.end_publication();
+        self.replica.prepared = None;
+        let tasks = std::mem::take(&mut self.shared.queue.lock().tasks);
+        tasks.into_iter().try_for_each(|task| task(self))?;
+        *self.shared.busy_since.lock() = None;
+        std::thread::sleep(2 * room::LOOK_EVERY);
+        self.shared.queue.lock().failure.take().map_or(Ok(()), Err)
+    }
+
+    /// Sleeps until there is something to do, and says whether jobs are waiting.
+    fn wait(&self) -> Result<bool, Error> {
+        let tend = self.replica.db.is_awaited().then(|| Instant::now() + TEND_EVERY);
+        let chore = [
+            self.save_at,
+            self.next_pruning(),
+            self.owes_look.then_some(self.look_at),
+            self.next_index_build(),
+            tend,
+            self.held_read_look_at,
+        ]
+        .into_iter()
+        .flatten()
+        .min();
+        let mut queue = self.shared.queue.lock();
+        queue.look_at_aside();
+        let look = queue.aside.as_ref().map(|_| Instant::now() + aside::LOOK_EVERY);
+        if queue.fences.look_at.take_if(|due| *due <= Instant::now()).is_some() {
+            queue.schedule.release();
+        }
+        let is_idle =
+            !queue.schedule.has_next(now()) && queue.tasks.is_empty() && queue.failure.is_none();
+        if is_idle && queue.is_running(self.origin) {
+            match chore
+                .into_iter()
+                .chain(look)
+                .chain(queue.fences.look_at)
+                .chain(queue.schedule.rest().map(|rest| Instant::now() + rest))
+                .min()
+            {
+                Some(due) => drop(self.shared.wake.wait_until(&mut queue, due)),
+                None => self.shared.wake.wait(&mut queue),
+            }
+            queue.look_at_aside();
+        }
+        queue.failure.take().map_or(Ok(queue.schedule.has_next(now())), Err)
+    }
+
+    fn next_pruning(&self) -> Option<Instant> {
+        (self.may_prune && self.replica.db.needs_pruning(self.prunable)).then_some(self.prune_at)
+    }
+
+    fn do_chores(&mut self) -> Result<(), Error> {
+        if self.replica.db.is_awaited() {
+            self.replica.db.tend()?;
+        }
+        let (now, fleet_state) = (Instant::now(), &self.replica.fleet_state);
+        self.owes_look = self.prunable < fleet_state.prune_point() && now < self.look_at;
+        if self.prunable < fleet_state.prune_point() && !self.owes_look {
+            let prunable = fleet_state.prunable();
+            self.look_at = now + LOOK_GAP_FOR_ORIGIN * fleet_state.origins().len() as u32;
+            if self.prunable < prunable {
+                (self.prunable, self.prune_at) = (prunable, now + PRUNE_AFTER);
+            }
+        }
+        if self.next_pruning().is_some_and(|due| due <= now) {
+            self.replica.begin()?;
+            self.replica.db.prune_step(self.prunable, PRUNE_STEP)?;
+            self.replica.commit()?;
+            self.prune_at = Instant::now() + now.elapsed() * PRUNE_REST;
+            self.shared.count_tombstones(&mut self.replica.db);
+        }
+        if self.next_index_build().is_some_and(|due| due <= now) {
+            self.begin_index_build()?;
+        }
+        if self.save_at.take_if(|due| *due <= now).is_some() {
+            self.replica.save_fleet_state()?;
+            Identity::refresh(self.dir, self.member, &self.replica)?;
+            self.trim_later()?;
+            self.measure();
+        }
+        if self.held_read_look_at.take_if(|due| *due <= now).is_some() {
+            self.replica.db.look_at_held_read()?;
+            self.measure();
+        }
+        if self.replica.db.wal_held_for().is_some() {
+            self.held_read_look_at.get_or_insert(now + LOOK_AT_HELD_READ);
+        }
+        Ok(())
+    }
+
+    /// Shows other threads a state that did not come batch by batch.
+    pub fn publish_state(&self) {
+        self.shared.shown.set(&self.replica.fleet_state);
+        self.shared.advance(|committed| committed.clone_from(&self.replica.fleet_state));
+        self.measure();
+    }
+
+    fn measure(&self) {
+        let pages = "SELECT page_count * page_size FROM pragma_page_count, pragma_page_size";
+        let db_bytes =
+            self.replica.db.connection().query_row(pages, [], |row| row.get::<_, i64>(0));
+        let on_disk = || fs::metadata(self.dir.db_path()).map_or(0, |file| file.len());
+        let mut stats = self.shared.stats.lock();
+        stats.db_bytes = db_bytes.map_or_else(|_| on_disk(), i64::cast_unsigned);
+        stats.log_bytes = self.replica.log.end() - self.replica.log.reader().start();
+        stats.note_unbuilt(&self.replica.db);
+        stats.uncomputable = self.replica.db.uncomputable().to_vec();
+        stats.stalls = self.replica.log.stall_warning();
+        let held = self.replica.db.wal_held_for().filter(|held| *held >= REPORT_HELD_READ);
+        stats.held_read = held.map(|held| {
+            format!(
+                "a read of data.db has been open for over {} s, so data.db-wal is growing",
+                held.as_secs()
+            )
+        });
+        stats.tombstones = self.replica.db.tombstones();
+    }
+}

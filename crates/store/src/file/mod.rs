@@ -1,0 +1,231 @@
+//! Opening and laying out the file. `docs/formats.md` describes it.
+
+pub(crate) mod cache;
+pub(crate) mod copy;
+pub(crate) mod mapped;
+pub(crate) mod staged;
+pub(crate) mod vfs;
+pub(crate) mod virtual_file;
+
+use std::ffi::CString;
+use std::fs;
+use std::os::unix::ffi::OsStrExt;
+use std::path::Path;
+use std::sync::atomic::{AtomicPtr, Ordering};
+use std::time::Duration;
+
+use rusqlite::config::DbConfig;
+use rusqlite::{Connection, OpenFlags, OptionalExtension, ffi};
+
+use crate::durable::if_there;
+use crate::integrity::seal;
+use crate::{Error, Result, durable, versions};
+
+/// "MROW".
+const APPLICATION_ID: u32 = 0x4d52_4f57;
+const FORMAT: u32 = 4;
+/// The oldest that [`upgrade`] takes.
+const OLDEST_FORMAT: u32 = 2;
+/// A `WITHOUT ROWID` row of over a quarter of a page takes a further whole page, and a changed page
+/// is copied several times. Both favour small pages, until ordinary rows no longer fit.
+const PAGE_BYTES: u32 = 2048;
+
+/// The cache is small on purpose, though changed pages may swell it. A miss only copies from the
+/// kernel's, and SQLite scans all of its own at each commit that has split a page.
+const CACHE_KIB: usize = 512;
+
+pub(crate) const BUSY_WAIT: Duration = Duration::from_secs(5);
+
+/// Replacing the row would change its index as well.
+pub(crate) const PUT_META: &str =
+    "INSERT INTO _meshrow_meta VALUES (?, ?) ON CONFLICT DO UPDATE SET value = excluded.value";
+
+/// Where the whole process's SQLite puts what overflows its memory, such as a large sort. Call it
+/// before any other thread uses SQLite.
+#[allow(unsafe_code)]
+pub fn keep_temporary_files_in(dir: &Path) -> std::io::Result<()> {
+    let dir = CString::new(dir.as_os_str().as_bytes())?;
+    // SAFETY: the format takes one string, SQLite owns the copy, and nobody else is reading it yet.
+    unsafe { ffi::sqlite3_temp_directory = ffi::sqlite3_mprintf(c"%s".as_ptr(), dir.as_ptr()) };
+    Ok(())
+}
+
+/// Has `fill` make an empty file into a sealed database, and only then puts that at `path`. Until its
+/// first seal, another program could write to it.
+pub(crate) fn create(path: &Path, fill: impl FnOnce(&Path) -> Result<()>) -> Result<()> {
+    let folder = durable::beside(path, "-new");
+    let draft = folder.join("data.db");
+    // A crash may have left the folder. SQLite would take an old log for the new file's.
+    if_there(fs::remove_dir_all(&folder))?;
+    if_there(fs::remove_file(durable::beside(path, "-wal")))?;
+    durable::disconnect_readers(path)?;
+    fs::create_dir(&folder).and_then(|()| fs::write(&draft, ""))?;
+    fill(&draft)?;
+    match fs::hard_link(&draft, path) {
+        Err(error) if error.kind() != std::io::ErrorKind::AlreadyExists => Err(error.into()),
+        _ => Ok(fs::remove_dir_all(&folder)?),
+    }
+}
+
+/// Whether a SQLite file with this header is some other program's. A new file of Meshrow's has one blank
+/// page until its first checkpoint.
+pub(crate) fn is_foreign(header: &[u8]) -> bool {
+    let is_new = seal::page_size_in_wal_mode(header) == Some(PAGE_BYTES as usize)
+        && seal::pages(header) <= 1;
+    !is_new && header[68..72] != APPLICATION_ID.to_be_bytes()
+}
+
+/// Opens the writer's connection, and creates the file if there is none. Repair it first.
+/// Gives `None`, having removed it, for a blank file that another program began with other pages.
+pub(crate) fn open(path: &Path) -> Result<Option<Connection>> {
+    let mut conn = connect_unsynced(path)?;
+    end_commits_with_first_page(&mut conn)?;
+    let number = |pragma| conn.pragma_query_value(None, pragma, |row| row.get::<_, u32>(0));
+    let (id, format, file) = (number("application_id")?, number("user_version")?, path.display());
+    // A program that came first may have created the file, and analysed it.
+    let is_blank = "SELECT NOT total(name NOT GLOB 'sqlite_stat*') FROM sqlite_schema";
+    let fresh = id != APPLICATION_ID && conn.query_row(is_blank, [], |row| row.get(0))?;
+    if !fresh && id != APPLICATION_ID {
+        return Err(Error::Storage(format!("{file} is a SQLite file, but not Meshrow's")));
+    }
+    if !fresh && !(OLDEST_FORMAT..=FORMAT).contains(&format) {
+        let message = format!("{file} has format {format}, and this Meshrow reads format {FORMAT}");
+        return Err(Error::Storage(message));
+    }
+    set_up_for_batches(&conn)?;
+    // A restored backup may be in another mode. The page size counts only for a new file.
+    conn.execute_batch(&format!(
+        "PRAGMA synchronous = FULL; PRAGMA page_size = {PAGE_BYTES}; PRAGMA journal_mode = WAL"
+    ))?;
+    if fresh && number("page_size")? != PAGE_BYTES {
+        drop(conn);
+        durable::disconnect_readers(path)?;
+        if_there(fs::remove_file(durable::beside(path, "-wal")))?;
+        return Ok(fs::remove_file(path).map(|()| None)?);
+    }
+    if fresh {
+        conn.execute_batch(&format!(
+            "BEGIN IMMEDIATE;
+             PRAGMA application_id = {APPLICATION_ID};
+             PRAGMA user_version = {FORMAT};
+             CREATE TABLE _meshrow_meta (key TEXT NOT NULL PRIMARY KEY, value BLOB NOT NULL);
+             {};
+             COMMIT",
+            versions::SCHEMA.join(";")
+        ))?;
+    }
+    leave_unsynced(&conn)?;
+    Ok(Some(conn))
+}
+
+pub(crate) fn set_up_for_batches(conn: &Connection) -> Result<()> {
+    set_extra_cache(conn, 0)?;
+    Ok(conn.execute_batch("PRAGMA cache_spill = -32768; PRAGMA foreign_keys = OFF")?)
+}
+
+/// The seal can be made only once a commit's other pages are written. When none is left to write,
+/// SQLite ends the commit with the first page.
+#[allow(unsafe_code)]
+fn end_commits_with_first_page(conn: &mut Connection) -> Result<()> {
+    // SAFETY: the pointer is only kept.
+    let handle = AtomicPtr::new(unsafe { conn.handle() });
+    Ok(conn.commit_hook(Some(move || {
+        // SAFETY: the connection is the one that calls, and this changes none of its contents.
+        // After a failure the commit fails too, with the same error.
+        unsafe { ffi::sqlite3_db_cacheflush(handle.load(Ordering::Relaxed)) };
+        false
+    }))?)
+}
+
+/// Drops what another program's `ANALYZE` left in a file that had no seal. With it this node would
+/// plan queries in its own way, and give some rows in another order.
+pub(crate) fn forget_statistics(conn: &Connection) -> Result<()> {
+    let list = "SELECT group_concat('DROP TABLE ' || name, ';') FROM sqlite_schema
+                WHERE name GLOB 'sqlite_stat[1-4]'";
+    let Some(drops) = conn.query_row(list, [], |row| row.get::<_, Option<String>>(0))? else {
+        return Ok(());
+    };
+    Ok(conn.execute_batch(&format!("{drops}; PRAGMA writable_schema = RESET"))?)
+}
+
+/// A read-only connection to one of the node's files. It checks the pages of a file that is open, and
+/// passes the fence of one that has only been repaired.
+pub fn open_to_read(path: &Path) -> Result<Connection> {
+    vfs::connect(path, OpenFlags::SQLITE_OPEN_READ_ONLY)
+}
+
+/// The same for a file that could not be repaired, and so may be shorter than its header says.
+pub fn open_to_salvage(path: &Path) -> Result<Connection> {
+    let conn = open_to_read(path)?;
+    conn.set_db_config(DbConfig::SQLITE_DBCONFIG_WRITABLE_SCHEMA, true)?;
+    Ok(conn)
+}
+
+/// Brings a file of an older format up to date, in one transaction.
+pub(crate) fn upgrade(conn: &Connection) -> Result<()> {
+    let format = conn.pragma_query_value(None, "user_version", |row| row.get::<_, u32>(0))?;
+    if format == FORMAT {
+        return Ok(());
+    }
+    conn.execute_batch("BEGIN IMMEDIATE")?;
+    if format == 2 {
+        versions::from_format_2(conn)?;
+    }
+    // Versions of format 3 are read as they are.
+    Ok(conn.execute_batch(&format!("PRAGMA user_version = {FORMAT}; COMMIT"))?)
+}
+
+/// Makes the cache this much larger than usual.
+pub(crate) fn set_extra_cache(conn: &Connection, bytes: usize) -> Result<()> {
+    Ok(conn.execute_batch(&format!("PRAGMA cache_size = -{}", CACHE_KIB + (bytes >> 10)))?)
+}
+
+/// How much to sort at a time. Each such run is written whole, between two looks at the disk.
+pub(crate) fn run_bytes(wanted: usize, dir: &Path) -> usize {
+    (crate::budget::free_disk(dir) / 32).clamp(512 << 10, wanted as u64) as usize
+}
+
+/// For building an index. Each of the sorter's threads takes
+/// as much memory as the cache may.
+pub(crate) fn with_room_to_sort<T>(conn: &Connection, work: impl FnOnce() -> T) -> Result<T> {
+    let dir = conn.path().and_then(|path| Path::new(path).parent()).unwrap_or(Path::new("."));
+    let kibibytes = run_bytes(16 << 20, dir) >> 10;
+    conn.execute_batch(&format!("PRAGMA cache_size = -{kibibytes}; PRAGMA threads = 3"))?;
+    let result = work();
+    conn.execute_batch("PRAGMA threads = 0")?;
+    set_extra_cache(conn, 0)?;
+    Ok(result)
+}
+
+/// A connection that neither syncs nor checkpoints by itself: [`durable`] does both.
+pub(crate) fn connect_unsynced(path: &Path) -> Result<Connection> {
+    let conn =
+        vfs::connect(path, OpenFlags::SQLITE_OPEN_READ_WRITE | OpenFlags::SQLITE_OPEN_CREATE)?;
+    conn.busy_timeout(BUSY_WAIT)?;
+    leave_unsynced(&conn)?;
+    Ok(conn)
+}
+
+/// Turns off SQLite's own syncs, and its checkpoint at the last close. That would also delete the log
+/// and its index, which a program that may not write to the directory cannot make again.
+fn leave_unsynced(conn: &Connection) -> Result<()> {
+    conn.set_db_config(DbConfig::SQLITE_DBCONFIG_NO_CKPT_ON_CLOSE, true)?;
+    Ok(conn.pragma_update(None, "synchronous", "OFF")?)
+}
+
+/// Moves the WAL into a file that has no journals, unless a read is in the way. A stopped node's
+/// file can then be copied or replaced by itself.
+pub(crate) fn empty_wal(conn: &Connection) -> Result<()> {
+    if !conn.is_autocommit() {
+        conn.execute_batch("ROLLBACK")?;
+    }
+    conn.pragma_update(None, "synchronous", "NORMAL")?;
+    conn.busy_timeout(Duration::from_millis(100))?;
+    Ok(conn.query_row("PRAGMA main.wal_checkpoint(TRUNCATE)", [], |_| Ok(()))?)
+}
+
+/// What [`Database::put_meta`](crate::Database::put_meta) stored, through any connection.
+pub fn read_meta(conn: &Connection, key: &str) -> Result<Option<Vec<u8>>> {
+    let mut select = conn.prepare_cached("SELECT value FROM _meshrow_meta WHERE key = ?")?;
+    Ok(select.query_row([key], |row| row.get(0)).optional()?)
+}

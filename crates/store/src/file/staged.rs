@@ -1,0 +1,71 @@
+//! A database that waits on the disk to take the live one's place.
+
+use std::fs::{self, File};
+use std::io;
+use std::os::unix::fs::FileExt;
+use std::path::{Path, PathBuf};
+
+use rusqlite::{Connection, OpenFlags};
+
+use crate::Result;
+use crate::file::mapped::Mapped;
+use crate::file::vfs;
+use crate::integrity::seal;
+
+/// For as long as this lives, each page that is read from the file is checked against what was
+/// written there. The file goes when this is dropped.
+pub struct StagedFile {
+    path: PathBuf,
+    main: Mapped,
+    len: u64,
+}
+
+impl StagedFile {
+    /// An empty file in `dir`.
+    pub fn create(dir: &Path) -> io::Result<Self> {
+        let path = dir.join(format!("{:016x}.db", fastrand::u64(..)));
+        File::create_new(&path)?;
+        Ok(Self { main: Mapped::open(&path)?, path, len: 0 })
+    }
+
+    /// Whether this is the name of such a file, or of one that SQLite keeps beside it.
+    pub fn has_made(name: &str) -> bool {
+        let is_id = |id: &str| id.len() == 16 && id.bytes().all(|it| it.is_ascii_hexdigit());
+        name.split_once(".db").is_some_and(|(id, _)| is_id(id))
+    }
+
+    pub fn path(&self) -> &Path {
+        &self.path
+    }
+
+    /// A connection that checks each page that it reads.
+    pub fn connect(&self) -> Result<Connection> {
+        vfs::connect(&self.path, OpenFlags::SQLITE_OPEN_READ_WRITE)
+    }
+
+    /// For a file that SQLite fills, through the store's own file layer.
+    pub fn expect_pages_of(&self, size: usize) {
+        self.main.checksums().stage(size);
+    }
+
+    /// Takes the database's next pages.
+    pub fn push(&mut self, pages: &[u8]) -> io::Result<()> {
+        let checksums = self.main.checksums();
+        let in_header = || seal::page_size_in_wal_mode(pages.get(..seal::HEADER_BYTES)?);
+        let size = checksums.staged_page_size().or_else(in_header);
+        let size = size.ok_or_else(|| io::Error::other("the image is not a node's database"))?;
+        checksums.stage(size);
+        for (page, bytes) in (self.len / size as u64 + 1..).zip(pages.chunks_exact(size)) {
+            checksums.on_checkpoint(page as u32, crate::integrity::checksums::checksum(bytes));
+        }
+        self.main.file().write_all_at(pages, self.len)?;
+        self.len += pages.len() as u64;
+        Ok(())
+    }
+}
+
+impl Drop for StagedFile {
+    fn drop(&mut self) {
+        let _ = fs::remove_file(&self.path);
+    }
+}

@@ -1,0 +1,140 @@
+//! A table as effects see it: its stored columns and its key.
+
+use std::borrow::Cow;
+use std::sync::{Arc, OnceLock};
+
+use meshrow_core::rows::{Cell, ColumnId, TableId, Value};
+use meshrow_schema::Affinity;
+use rusqlite::types::ValueRef;
+
+use crate::rows::key::{self, Collation};
+use crate::sql::limits::SHARED_ROW_BYTES;
+use crate::sql::pitfalls;
+use crate::{Error, Result};
+
+pub(crate) struct Layout {
+    pub id: TableId,
+    pub name: String,
+    /// In order of id. Each node computes generated columns itself, so they are left out.
+    pub columns: Vec<Column>,
+    pub has_generated: bool,
+    /// Each column's share of [`SHARED_ROW_BYTES`].
+    pub max_value_bytes: u64,
+    pub key: Vec<KeyPart>,
+    /// See [`pitfalls::guard`].
+    pub guard: String,
+    /// The value of each [first default](meshrow_schema::Column::first_default), once it is needed.
+    first_defaults: Vec<(ColumnId, String, OnceLock<Value>)>,
+}
+
+pub(crate) struct Column {
+    pub id: ColumnId,
+    pub name: String,
+    pub in_key: bool,
+    pub affinity: Affinity,
+    /// See [`meshrow_schema::Column::is_declared_numeric`].
+    pub declared_numeric: bool,
+}
+
+pub(crate) struct KeyPart {
+    /// In `Layout::columns`.
+    pub position: usize,
+    pub collation: Collation,
+}
+
+impl Layout {
+    pub fn all(catalog: &meshrow_schema::Catalog) -> Result<Vec<Arc<Self>>> {
+        catalog.tables.iter().map(|table| Self::of(table).map(Arc::new)).collect()
+    }
+
+    pub fn of(table: &meshrow_schema::Table) -> Result<Self> {
+        let stored = table.columns.iter().filter(|column| column.generated.is_none());
+        let columns = stored.map(|c| Column {
+            id: c.id,
+            name: c.name.clone(),
+            in_key: table.is_key(c.id),
+            affinity: table.affinity(c),
+            declared_numeric: c.is_declared_numeric(),
+        });
+        let (name, columns) = (table.name.clone(), columns.collect());
+        let has_generated = table.columns.iter().any(|column| column.generated.is_some());
+        let mut layout = Self {
+            id: table.id,
+            name,
+            columns,
+            has_generated,
+            max_value_bytes: SHARED_ROW_BYTES / table.row_growth().max(1),
+            key: Vec::new(),
+            guard: pitfalls::guard(table),
+            first_defaults: (table.columns.iter())
+                .filter_map(|it| Some((it.id, it.first_default.clone()?, OnceLock::new())))
+                .collect(),
+        };
+        let part = |part: &meshrow_schema::KeyPart| {
+            let collation = Collation::named(&part.collation)?;
+            Some(KeyPart { position: layout.position(part.column)?, collation })
+        };
+        layout.key = (table.key.iter().map(part).collect::<Option<_>>())
+            .ok_or_else(|| Error::Storage(format!("the key of {} is unreadable", table.name)))?;
+        Ok(layout)
+    }
+
+    /// The cells of an insert that may be older than a column whose default has changed since. Nodes
+    /// that had the row before that change gave it the first default, so all must.
+    pub fn completed<'c>(&self, cells: &'c [Cell]) -> Result<Cow<'c, [Cell]>> {
+        let mut cells = Cow::Borrowed(cells);
+        for (id, sql, known) in &self.first_defaults {
+            if cells.iter().all(|cell| cell.0 != *id) {
+                if known.get().is_none() {
+                    let read = |row: &rusqlite::Row| row.get_ref(0).map(crate::owned);
+                    let empty = rusqlite::Connection::open_in_memory()?;
+                    let _ = known.set(empty.query_row(&format!("SELECT {sql}"), [], read)?);
+                }
+                cells.to_mut().extend(known.get().map(|value| (*id, value.clone())));
+            }
+        }
+        Ok(cells)
+    }
+
+    /// Where a column is in `columns`, unless it was dropped.
+    pub fn position(&self, column: ColumnId) -> Option<usize> {
+        self.columns.binary_search_by_key(&column, |column| column.id).ok()
+    }
+
+    pub fn key_columns(&self) -> impl Iterator<Item = &Column> {
+        self.key.iter().map(|part| &self.columns[part.position])
+    }
+
+    /// The key of a row that has a value for each of `columns`.
+    pub fn key_of(&self, row: &[Value]) -> Vec<Value> {
+        self.key.iter().map(|part| row[part.position].clone()).collect()
+    }
+
+    pub fn encode_key(&self, key: &[Value], out: &mut Vec<u8>) {
+        key::encode(self.id, key.iter().zip(self.key.iter().map(|part| part.collation)), out);
+    }
+
+    /// Whether the column at `position` is part of the key, and can hold no other value that equals
+    /// this one.
+    pub fn is_key_with_one_spelling(&self, position: usize, value: ValueRef<'_>) -> bool {
+        let part = self.key.iter().find(|part| part.position == position);
+        part.is_some_and(|part| match value {
+            ValueRef::Null | ValueRef::Blob(_) => true,
+            ValueRef::Text(_) => part.collation == Collation::Binary,
+            // A numeric column keeps the reals -0.0 and -2^63 as they are.
+            ValueRef::Integer(number) => {
+                self.columns[position].affinity == Affinity::Numeric
+                    && ![0, i64::MIN].contains(&number)
+            }
+            ValueRef::Real(_) => false,
+        })
+    }
+
+    /// Whether SQLite takes the two for one key.
+    pub fn same_key(&self, a: &[Value], b: &[Value]) -> bool {
+        let (mut left, mut right) = (Vec::new(), Vec::new());
+        self.encode_key(a, &mut left);
+        self.encode_key(b, &mut right);
+        left == right
+    }
+}

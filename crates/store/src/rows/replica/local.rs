@@ -1,0 +1,129 @@
+//! This node's own transactions, whose inserts and deletes must say which delete they knew of.
+
+use std::collections::BTreeMap;
+use std::io::Write;
+use std::path::Path;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use meshrow_core::ids::{HlcTimestamp, Micros};
+use meshrow_core::rows::{EffectReader, Knew, Op, RowVersions, put_knew};
+use meshrow_core::writer::SORTED_BYTES;
+use rusqlite::Connection;
+
+use super::Replica;
+use crate::sql::script::conflict;
+use crate::{Error, Result, Spool, View};
+
+/// A spool takes a long value in parts of this size, so that it never holds much.
+const COPY_BYTES: usize = 1 << 20;
+
+/// A transaction of this node, as peers must get it.
+pub(crate) struct Recorded {
+    pub rows: Bytes,
+    pub row_count: u64,
+    /// The inserts of the rows that it updates: of each origin's, only the last.
+    pub deps: Vec<HlcTimestamp>,
+}
+
+impl Replica {
+    /// Fails with a conflict if a row that these effects write may have been written
+    /// or locked after `since`.
+    pub fn check_alone(&mut self, rows: &[u8], since: Option<Micros>) -> Result<()> {
+        let Some(since) = since else { return Ok(()) };
+        let (mut effects, mut is_alone) =
+            (EffectReader::new(rows), since >= self.versions.pruned());
+        while is_alone && let Some(effect) = effects.read()? {
+            // An insert may be an upsert whose row has been deleted since it was first tried.
+            if self.encode_key(effect)? {
+                let known = self.versions.get(&self.key, HlcTimestamp::default(), Op::Update)?;
+                let is_locked = self.locked.get(&effect.table).is_some_and(|time| *time > since);
+                is_alone = known.is_none_or(|versions| versions.newest() <= since)
+                    && (effect.op == Op::Insert || !is_locked);
+            }
+        }
+        if is_alone { Ok(()) } else { Err(Error::Client(conflict()).in_statement(0)) }
+    }
+
+    /// Like [`record`](Self::record), in a fork.
+    pub fn record_large(
+        &mut self,
+        conn: &Connection,
+        view: Option<&mut View>,
+        stamp: HlcTimestamp,
+        rows: &Bytes,
+        dir: &Arc<Path>,
+    ) -> Result<Recorded> {
+        let record = |replica: &mut Self| replica.record(Some(conn), view, stamp, rows, dir);
+        if rows.len() < SORTED_BYTES { record(self) } else { self.in_bulk(Some(dir), record) }
+    }
+
+    /// Notes the versions of a transaction of this node. If it has yet to change the tables, pass
+    /// their connection as `unchanged`. If it ran in a workspace, pass its `view`. A long result is
+    /// kept in `dir`.
+    pub fn record(
+        &mut self,
+        unchanged: Option<&Connection>,
+        mut view: Option<&mut View>,
+        stamp: HlcTimestamp,
+        rows: &Bytes,
+        dir: &Arc<Path>,
+    ) -> Result<Recorded> {
+        let (mut effects, mut deps) = (EffectReader::new(rows), BTreeMap::new());
+        let (mut read, mut said, pruned) = (0, Knew::Own, self.versions.pruned());
+        let mut row_count = 0;
+        // The bytes are copied only once they must change, so updates alone cost nothing.
+        let mut copy: Option<Spool> = None;
+        while let Some((effect, body)) = effects.read_with_body()? {
+            let captured = effect.knew;
+            if self.encode_key(effect)? {
+                // An update needs the row's insert, however old.
+                let back_to = if effect.op == Op::Update { HlcTimestamp::default() } else { stamp };
+                let known = self.versions.get(&self.key, back_to, effect.op)?;
+                let mut versions = known.unwrap_or_else(|| RowVersions::forgotten(true));
+                if versions.stamps().any(|other| other > stamp) {
+                    // Peers would let the write lose, so it must not stand here.
+                    return Err(Error::Unappliable("its stamp is older than a row's".into()));
+                }
+                let since = versions.life.since;
+                if effect.op == Op::Update && since != stamp && since != HlcTimestamp::default() {
+                    let last = deps.entry(since.origin).or_insert(since);
+                    *last = since.max(*last);
+                }
+                let view = view.as_mut().map(|view| view.of_row(&self.key));
+                effect.knew = match (versions.life.knew(stamp, pruned), view) {
+                    _ if effect.op == Op::Update || !self.has_causal_deletes => Knew::Own,
+                    (Knew::Delete(newest), Some(view)) if !view.fleet_state().holds(newest) => {
+                        view.knew(&self.key, stamp, captured)?
+                    }
+                    (knew, _) => knew,
+                };
+                if let Some(conn) = unchanged {
+                    self.merge_into(conn, stamp, effect, versions)?;
+                    self.direct.bound_indexes()?;
+                } else {
+                    versions.merge(stamp, effect, pruned, |_| Ok::<_, Error>(None))?;
+                    self.versions.put(&self.key, versions)?;
+                }
+            }
+            if effect.knew != captured && copy.is_none() {
+                append(copy.insert(Spool::new(dir.clone())), &rows[..read])?;
+            }
+            let differs =
+                effect.op != Op::Update && std::mem::replace(&mut said, effect.knew) != effect.knew;
+            if let Some(copy) = &mut copy {
+                if differs {
+                    copy.append(|out| put_knew(out, said))?;
+                }
+                append(copy, &rows[body.clone()])?;
+            }
+            (read, row_count) = (body.end, row_count + 1);
+        }
+        let rows = copy.map_or_else(|| Ok(rows.clone()), Spool::finish)?;
+        Ok(Recorded { rows, row_count, deps: deps.into_values().collect() })
+    }
+}
+
+fn append(spool: &mut Spool, bytes: &[u8]) -> Result<()> {
+    Ok(bytes.chunks(COPY_BYTES).try_for_each(|part| spool.write_all(part))?)
+}

@@ -1,0 +1,59 @@
+//! What a client's statement would read, write and return, found without running it.
+
+use std::time::{Duration, Instant};
+
+use meshrow_schema::Catalog;
+use rusqlite::Connection;
+use rusqlite::hooks::AuthAction;
+
+use crate::Result;
+use crate::sql::sandbox::Sandbox;
+
+const COMPILE_TIME: Duration = Duration::from_secs(30);
+
+/// What compiling a statement shows.
+#[derive(Clone, Debug, Default)]
+pub struct Description {
+    pub parameters: usize,
+    /// The result's columns, each with its declared type unless it is an expression.
+    pub columns: Vec<(String, Option<String>)>,
+    /// The tables and columns that it reads or assigns, through views too, sorted. A column's name
+    /// is empty where only the table's rows are counted.
+    pub columns_used: Vec<(String, String)>,
+    /// The table that it changes.
+    pub written: Option<String>,
+    pub is_pragma: bool,
+}
+
+impl Description {
+    pub(crate) fn note(&mut self, action: AuthAction) {
+        use AuthAction::{Delete, Insert, Pragma, Read, Update};
+        self.is_pragma |= matches!(action, Pragma { .. });
+        if let Read { table_name, column_name } | Update { table_name, column_name } = action {
+            self.columns_used.push((table_name.into(), column_name.into()));
+        }
+        if let Insert { table_name } | Update { table_name, .. } | Delete { table_name } = action
+            && !table_name.starts_with("sqlite_")
+        {
+            self.written = Some(table_name.into());
+        }
+    }
+}
+
+/// An empty copy of a schema, in the same sandbox that statements run in.
+pub struct Describer {
+    sandbox: Sandbox,
+    conn: Connection,
+}
+
+impl Describer {
+    pub fn new(catalog: &Catalog) -> Result<Self> {
+        let mut conn = Connection::open_in_memory()?;
+        catalog.statements().try_for_each(|sql| conn.execute_batch(sql))?;
+        Ok(Self { sandbox: Sandbox::install(&mut conn, false)?, conn })
+    }
+
+    pub fn describe(&mut self, sql: &str) -> Result<Description> {
+        self.sandbox.enter(&self.conn, Instant::now() + COMPILE_TIME, None)?.describe(sql)
+    }
+}

@@ -1,0 +1,351 @@
+//! Reads the few forms of statement that need no engine. SQLite has accepted the text already.
+//!
+//! ```text
+//! INSERT [OR REPLACE | OR IGNORE] INTO t [(c, …)] VALUES (x, …), …
+//!     [ON CONFLICT [(c, …)] DO NOTHING | DO UPDATE SET c = x, … [WHERE test AND …]]
+//! UPDATE t SET c = x, … WHERE k = x AND … [AND test …]
+//! DELETE FROM t WHERE k = x AND … [AND test …]
+//! test: a column or excluded.c, then one of = <> < <= > >=, and then x
+//! x: a parameter, a literal, a column, excluded.c, x + x, x - x, (x), CAST(x AS BLOB), a call of one of
+//!    PostgreSQL's functions, or (SELECT c FROM u WHERE k = x AND …)
+//! ```
+
+use std::cmp::Ordering::{self, Equal, Greater, Less};
+use std::collections::hash_map::Entry;
+use std::sync::Arc;
+
+use foldhash::HashMap;
+use meshrow_core::rows::{TableId, Value};
+use meshrow_schema::Catalog;
+use meshrow_schema::lexer::{Kind, Token, starts_with, tokenize};
+use meshrow_values::Scalar;
+
+use super::rules::{Rules, literal};
+use crate::rows::layout::Layout;
+
+/// Bare, these are not names, or not always.
+const WORDS: &[&str] =
+    &["NULL", "TRUE", "FALSE", "CURRENT_DATE", "CURRENT_TIME", "CURRENT_TIMESTAMP"];
+
+const SIGNS: &[(&str, &[Ordering])] = &[
+    ("=", &[Equal]),
+    ("==", &[Equal]),
+    ("<>", &[Less, Greater]),
+    ("!=", &[Less, Greater]),
+    ("<", &[Less]),
+    ("<=", &[Less, Equal]),
+    (">", &[Greater]),
+    (">=", &[Greater, Equal]),
+];
+/// No statement with more is planned, which bounds the depth of its terms.
+const MAX_NESTING: usize = 32;
+
+/// Columns are given by their positions in their table's layout.
+pub(crate) struct Plan {
+    pub(super) table: Arc<Layout>,
+    /// The name of each, unless it is a question mark.
+    pub(super) parameters: Vec<Option<String>>,
+    pub(super) verb: Verb,
+    /// What a row that it finds must pass, and what that row then gets.
+    pub(super) tests: Vec<Test>,
+    pub(super) sets: Vec<(usize, Term)>,
+    /// For each column, whether it is among those.
+    pub(super) assigned: Vec<bool>,
+}
+
+pub(super) enum Verb {
+    /// Whole rows.
+    Insert(Vec<Vec<Term>>, OnConflict),
+    /// Both have the first parts of a key.
+    Update(Vec<Term>),
+    Delete(Vec<Term>),
+}
+
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum OnConflict {
+    Fail,
+    Replace,
+    /// With no assignments, it does nothing.
+    Update,
+}
+
+#[derive(Clone)]
+pub(super) enum Term {
+    Parameter(usize),
+    Literal(Value),
+    Column(usize),
+    Excluded(usize),
+    /// With the sign of the second.
+    Sum(Box<[Term; 2]>, i64),
+    AsBlob(Box<Term>),
+    Call(Scalar, Vec<Term>),
+    /// A column of the row with a whole key.
+    Lookup(Arc<Layout>, Vec<Term>, usize),
+}
+
+pub(super) struct Test {
+    pub sides: [Term; 2],
+    /// It holds if the first side compares with the second in one of these ways.
+    pub orders: &'static [Ordering],
+}
+
+impl Term {
+    /// Whether it or a part of it is as `is_wanted` asks.
+    pub fn has(&self, is_wanted: fn(&Self) -> bool) -> bool {
+        let parts = match self {
+            Self::Sum(parts, _) => &parts[..],
+            Self::AsBlob(part) => std::slice::from_ref(&**part),
+            Self::Call(_, parts) | Self::Lookup(_, parts, _) => parts,
+            _ => &[],
+        };
+        is_wanted(self) || parts.iter().any(|part| part.has(is_wanted))
+    }
+}
+
+struct Parser<'a> {
+    catalog: &'a Catalog,
+    tables: &'a mut HashMap<TableId, Rules>,
+    rest: &'a [Token<'a>],
+    parameters: Vec<Option<String>>,
+    target: Option<TableId>,
+    nesting: usize,
+}
+
+pub(super) fn plan(
+    catalog: &Catalog,
+    tables: &mut HashMap<TableId, Rules>,
+    sql: &str,
+) -> Option<Plan> {
+    let (tokens, parameters) = (tokenize(sql), Vec::new());
+    let mut parser =
+        Parser { catalog, tables, rest: &tokens, parameters, target: None, nesting: 0 };
+    let (table, verb, sets, tests) = parser.statement()?;
+    let assigned = (0..table.columns.len()).map(|at| sets.iter().any(|it| it.0 == at)).collect();
+    let is_all = parser.rest.iter().all(|token| token.is(";"));
+    is_all.then_some(Plan { table, parameters: parser.parameters, verb, tests, sets, assigned })
+}
+
+type Sets = Vec<(usize, Term)>;
+type Parts = (Arc<Layout>, Verb, Sets, Vec<Test>);
+
+impl Parser<'_> {
+    fn statement(&mut self) -> Option<Parts> {
+        for (words, on_conflict) in [
+            (&["INSERT", "INTO"][..], OnConflict::Fail),
+            (&["INSERT", "OR", "IGNORE", "INTO"], OnConflict::Update),
+            (&["INSERT", "OR", "REPLACE", "INTO"], OnConflict::Replace),
+            (&["REPLACE", "INTO"], OnConflict::Replace),
+        ] {
+            if self.take(words).is_some() {
+                return self.insert(on_conflict);
+            }
+        }
+        let deletes = self.take(&["DELETE", "FROM"]).is_some();
+        let table = if deletes { self.table()? } else { self.take(&["UPDATE"])?.table()? };
+        let sets = if deletes { Vec::new() } else { self.sets(&table)? };
+        let (key, tests) = self.key(&table)?;
+        Some((table, if deletes { Verb::Delete(key) } else { Verb::Update(key) }, sets, tests))
+    }
+
+    fn insert(&mut self, mut on_conflict: OnConflict) -> Option<Parts> {
+        let table = self.table()?;
+        let listed = match self.rest.first()?.is("(") {
+            true => self.enclosed(|it| it.column(&table))?,
+            false => (0..table.columns.len()).collect(),
+        };
+        let default = |at: usize| {
+            let column = self.catalog.table_by_id(table.id)?.column_by_id(table.columns[at].id)?;
+            match column
+                .default
+                .as_deref()
+                .filter(|_| !listed.contains(&at))
+                .map(tokenize)
+                .as_deref()
+            {
+                None => Some(Term::Literal(Value::Null)),
+                Some([token]) => literal(token).map(Term::Literal),
+                Some(_) => None,
+            }
+        };
+        let defaults = (0..table.columns.len()).map(default).collect::<Option<Vec<_>>>()?;
+        let rows = self.take(&["VALUES"])?.list(",", |it| {
+            let mut row = defaults.clone();
+            // Of a column that is listed twice, the first value counts.
+            let given = listed.iter().zip(it.enclosed(|it| it.term(None))?).rev();
+            given.for_each(|(at, term)| row[*at] = term);
+            Some(row)
+        })?;
+        let (mut sets, mut tests) = Default::default();
+        if on_conflict == OnConflict::Fail && self.take(&["ON", "CONFLICT"]).is_some() {
+            on_conflict = OnConflict::Update;
+            // The key is the only constraint that it could name.
+            if self.rest.first()?.is("(") {
+                self.enclosed(|it| it.column(&table))?;
+            }
+            if self.take(&["DO", "NOTHING"]).is_none() {
+                sets = self.take(&["DO", "UPDATE"])?.sets(&table)?;
+                tests = self.take(&["WHERE"]).map_or(Some(Vec::new()), |it| it.tests(&table))?;
+            }
+        }
+        Some((table, Verb::Insert(rows, on_conflict), sets, tests))
+    }
+
+    fn sets(&mut self, table: &Layout) -> Option<Sets> {
+        self.take(&["SET"])?.list(",", |it| {
+            let at = it.column(table).filter(|at| !table.columns[*at].in_key)?;
+            Some((at, it.take(&["="])?.term(Some(table))?))
+        })
+    }
+
+    /// A `WHERE` clause that gives the first parts of the key, and its tests of other columns.
+    fn key(&mut self, table: &Layout) -> Option<(Vec<Term>, Vec<Test>)> {
+        let (mut given, mut others) = (Vec::new(), Vec::new());
+        for test in self.take(&["WHERE"])?.tests(table)? {
+            match test.sides {
+                [Term::Column(at), term] if table.columns[at].in_key => {
+                    // Otherwise SQLite might convert the key, and not the value.
+                    let is_alike = !matches!(&term, Term::Lookup(other, _, column)
+                        if other.columns[*column].affinity != table.columns[at].affinity);
+                    let reads_row = term.has(|it| matches!(it, Term::Column(_)));
+                    (test.orders == [Equal] && is_alike && !reads_row).then_some(())?;
+                    given.push((at, term));
+                }
+                sides => others.push(Test { sides, orders: test.orders }),
+            }
+        }
+        let term_for = |position| given.iter().find(|it| it.0 == position).map(|it| it.1.clone());
+        let parts = table.key.get(..given.len()).filter(|parts| !parts.is_empty())?;
+        Some((parts.iter().map(|part| term_for(part.position)).collect::<Option<_>>()?, others))
+    }
+
+    fn tests(&mut self, table: &Layout) -> Option<Vec<Test>> {
+        let lists = self.list("AND", |it| {
+            if it.rest.first()?.is("(") {
+                return it.within(|it| it.tests(table));
+            }
+            let left = it.column_of_either_row(table)?;
+            let sign = it.rest.split_off_first()?;
+            let (_, orders) = SIGNS.iter().find(|(text, _)| sign.is(text))?;
+            Some(vec![Test { sides: [left, it.term(Some(table))?], orders }])
+        })?;
+        Some(lists.into_iter().flatten().collect())
+    }
+
+    /// It may read the columns of `row`'s table.
+    fn term(&mut self, row: Option<&Layout>) -> Option<Term> {
+        let mut term = self.operand(row)?;
+        while let Some(sign) = self.rest.first().filter(|it| it.is_any(&["+", "-"])) {
+            let second = self.take(&[sign.text])?.operand(row)?;
+            term = Term::Sum(Box::new([term, second]), if sign.is("+") { 1 } else { -1 });
+        }
+        Some(term)
+    }
+
+    fn operand(&mut self, row: Option<&Layout>) -> Option<Term> {
+        let token = *self.rest.first()?;
+        if token.kind == Kind::Parameter {
+            return self.take(&[token.text])?.parameter(token.text).map(Term::Parameter);
+        }
+        if let Some(value) = literal(&token) {
+            return self.take(&[token.text]).map(|_| Term::Literal(value));
+        }
+        if token.is("(") {
+            return self.within(|it| match it.take(&["SELECT"]) {
+                Some(it) => it.lookup(),
+                None => it.term(row),
+            });
+        }
+        if token.kind != Kind::Word || !self.rest.get(1).is_some_and(|next| next.is("(")) {
+            return self.column_of_either_row(row?);
+        }
+        self.take(&[token.text])?.within(|it| {
+            let mut arguments = it.list(",", |it| it.term(row))?;
+            if token.is("CAST") && it.take(&["AS", "BLOB"]).is_some() {
+                return arguments.pop().map(|it| Term::AsBlob(it.into()));
+            }
+            Scalar::named(token.text, arguments.len()).map(|it| Term::Call(it, arguments))
+        })
+    }
+
+    /// Numbers it as SQLite does, but from 0.
+    fn parameter(&mut self, text: &str) -> Option<usize> {
+        let (count, name) = (self.parameters.len(), Some(text.to_owned()));
+        let at = match text.strip_prefix('?') {
+            Some("") => count,
+            Some(digits) => digits.parse::<u16>().ok()?.checked_sub(1)?.into(),
+            None => self.parameters.iter().position(|it| *it == name).unwrap_or(count),
+        };
+        self.parameters.resize(count.max(at + 1), name.filter(|_| !text.starts_with('?')));
+        Some(at)
+    }
+
+    fn lookup(&mut self) -> Option<Term> {
+        let (name, table) = (self.name()?, self.take(&["FROM"])?.table()?);
+        let column = table.columns.iter().position(|it| it.name.eq_ignore_ascii_case(&name))?;
+        let (key, tests) = self.key(&table)?;
+        let reads_outer_row = key.iter().any(|it| it.has(|it| matches!(it, Term::Excluded(_))));
+        (key.len() == table.key.len() && tests.is_empty() && !reads_outer_row)
+            .then_some(Term::Lookup(table, key, column))
+    }
+
+    fn column_of_either_row(&mut self, table: &Layout) -> Option<Term> {
+        match self.take(&["excluded", "."]) {
+            Some(it) => it.column(table).map(Term::Excluded),
+            None => self.column(table).map(Term::Column),
+        }
+    }
+
+    fn table(&mut self) -> Option<Arc<Layout>> {
+        let name = self.name().filter(|name| !name.eq_ignore_ascii_case("excluded"))?;
+        let table = self.catalog.table(&name)?;
+        // A subquery on the statement's own table may or may not see its earlier rows.
+        if self.target == Some(table.id) {
+            return None;
+        }
+        self.target.get_or_insert(table.id);
+        let rules = match self.tables.entry(table.id) {
+            Entry::Occupied(entry) => entry.into_mut(),
+            Entry::Vacant(entry) => entry.insert(Rules::of(self.catalog, table)?),
+        };
+        rules.has_plain_key.then(|| rules.layout.clone())
+    }
+
+    fn column(&mut self, table: &Layout) -> Option<usize> {
+        let mut name = self.name()?;
+        if name.eq_ignore_ascii_case(&table.name) && self.take(&["."]).is_some() {
+            name = self.name()?;
+        }
+        table.columns.iter().position(|it| it.name.eq_ignore_ascii_case(&name))
+    }
+
+    fn name(&mut self) -> Option<String> {
+        let token = self.rest.split_off_first()?;
+        (token.is_name() && !token.is_any(WORDS)).then(|| token.unquoted())
+    }
+
+    fn enclosed<T>(&mut self, item: impl Fn(&mut Self) -> Option<T>) -> Option<Vec<T>> {
+        self.within(|it| it.list(",", item))
+    }
+
+    /// Reads what is in parentheses.
+    fn within<T>(&mut self, read: impl FnOnce(&mut Self) -> Option<T>) -> Option<T> {
+        self.nesting = Some(self.nesting + 1).filter(|it| *it <= MAX_NESTING)?;
+        let inner = read(self.take(&["("])?)?;
+        self.nesting -= 1;
+        self.take(&[")"]).map(|_| inner)
+    }
+
+    fn list<T>(&mut self, between: &str, item: impl Fn(&mut Self) -> Option<T>) -> Option<Vec<T>> {
+        let mut items = vec![item(self)?];
+        while self.take(&[between]).is_some() {
+            items.push(item(self)?);
+        }
+        Some(items)
+    }
+
+    /// Passes over these words, if they are next.
+    fn take(&mut self, words: &[&str]) -> Option<&mut Self> {
+        self.rest = starts_with(self.rest, words).then(|| &self.rest[words.len()..])?;
+        Some(self)
+    }
+}

@@ -1,0 +1,335 @@
+//! Works out what planned statements do. Each function gives nothing where SQLite must decide.
+
+use std::path::Path;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use bumpalo::Bump;
+use foldhash::HashMap;
+use meshrow_api::{Params, StatementResult, Value};
+use meshrow_core::rows::{Op, TableId};
+use rusqlite::Connection;
+use rusqlite::types::ValueRef;
+use smallvec::SmallVec;
+
+use super::parse::{OnConflict, Plan, Term, Test, Verb};
+use super::rules::{Rules, is_no_number, stored};
+use super::{Keyed, Planned};
+use crate::rows::layout::Layout;
+use crate::rows::replica::Replica;
+use crate::sql::capture::{Change, Recorder};
+use crate::{Caller, Error, Limits, Local, Result, bound};
+
+/// A transaction may change this many rows, and a part of a key may find this many.
+const MAX_ROWS: (u64, usize) = (256, 16);
+/// Its calls of functions may go on for this long. SQLite's are watched more closely.
+const CALL_TIME: Duration = Duration::from_millis(2);
+/// The memory that it may take, and how much of that is kept for the next.
+const ARENA_BYTES: (usize, usize) = (2 << 20, 256 << 10);
+
+/// A value for each column of a layout.
+type Row<'a> = &'a [ValueRef<'a>];
+type Rows<'a> = SmallVec<[Row<'a>; 4]>;
+
+struct Run<'a> {
+    arena: &'a Bump,
+    rules: &'a mut HashMap<TableId, Rules>,
+    replica: &'a mut Replica,
+    conn: &'a Connection,
+    recorder: Recorder,
+    /// Each row that the transaction has changed, and whether it is still there.
+    changed: SmallVec<[(TableId, Row<'a>, bool); 16]>,
+    /// The last row that a subquery found, until its table changes. Statements often share one.
+    looked_up: Option<(TableId, Row<'a>)>,
+    began: Instant,
+    /// Of the storage.
+    failure: Option<Error>,
+}
+
+/// What a term may read.
+#[derive(Clone, Copy, Default)]
+struct Scope<'a> {
+    parameters: Row<'a>,
+    row: Row<'a>,
+    excluded: Row<'a>,
+}
+
+impl Keyed {
+    /// Gives the statements' effects and results, and changes nothing. Long effects are kept in `dir`.
+    pub fn run(
+        &mut self,
+        planned: &[Planned],
+        (replica, conn): (&mut Replica, &Connection),
+        (limits, caller): (&Limits, &Caller),
+        dir: &Arc<Path>,
+    ) -> Result<Option<Local>> {
+        match self.arena.allocated_bytes() > ARENA_BYTES.1 {
+            true => self.arena = Bump::new(),
+            false => self.arena.reset(),
+        }
+        let mut recorder = Recorder::new(*limits, dir.clone(), std::mem::take(&mut self.spare));
+        recorder.caller = caller.clone();
+        let mut run = Run {
+            arena: &self.arena,
+            rules: &mut self.tables,
+            replica,
+            conn,
+            recorder,
+            changed: SmallVec::new(),
+            looked_up: None,
+            began: Instant::now(),
+            failure: None,
+        };
+        let results = run.statements(planned);
+        let Run { recorder, failure, .. } = run;
+        let ran = results.zip(recorder.finish(&mut self.spare).ok());
+        failure.map_or(Ok(ran.map(|(results, local)| Local { results, ..local })), Err)
+    }
+}
+
+impl<'a> Run<'a> {
+    fn statements(&mut self, planned: &'a [Planned]) -> Option<Vec<StatementResult>> {
+        let mut results = Vec::with_capacity(planned.len());
+        let mut since = self.began;
+        for (plan, statement) in planned {
+            let rows_affected = self.statement(plan, &statement.params)?;
+            let began = std::mem::replace(&mut since, Instant::now());
+            let time = (since - began).as_secs_f64();
+            results.push(StatementResult { rows_affected, time, ..StatementResult::default() });
+        }
+        Some(results)
+    }
+
+    fn statement(&mut self, plan: &'a Plan, params: &'a Params) -> Option<u64> {
+        let scope = Scope { parameters: self.bind(plan, params)?, ..Scope::default() };
+        let mut count = 0;
+        match &plan.verb {
+            Verb::Insert(rows, on_conflict) => {
+                for terms in rows {
+                    count += u64::from(self.insert(plan, terms, *on_conflict, scope)?);
+                }
+            }
+            Verb::Update(key) | Verb::Delete(key) => {
+                let rows = self.find(&plan.table, key, scope)?;
+                // SQLite may search by a test first, and meet an error there.
+                let may_fail = |it: &Test| it.sides[1].has(|it| matches!(it, Term::Call(..)));
+                if rows.is_empty() && plan.tests.iter().any(may_fail) {
+                    return None;
+                }
+                for row in rows {
+                    let scope = Scope { row, ..scope };
+                    match plan.verb {
+                        _ if !self.passes(plan, scope)? => continue,
+                        Verb::Update(_) => self.update(plan, scope)?,
+                        _ => self.change(plan, Op::Delete, &[], row)?,
+                    }
+                    count += 1;
+                }
+            }
+        }
+        Some(count)
+    }
+
+    fn bind(&self, plan: &Plan, params: &'a Params) -> Option<Row<'a>> {
+        let values = self.arena.alloc_slice_fill_copy(plan.parameters.len(), ValueRef::Null);
+        for (at, (value, name)) in values.iter_mut().zip(&plan.parameters).enumerate() {
+            *value = as_sql(match params {
+                Params::Positional(given) if given.len() == plan.parameters.len() => &given[at],
+                Params::Positional(_) => return None,
+                Params::Named(given) => {
+                    let name = name.as_deref()?;
+                    given.get(name).or_else(|| given.get(&name[1..]))?
+                }
+            })?;
+        }
+        (!values.is_empty()).then_some(values)
+    }
+
+    /// Says whether it changed a row.
+    fn insert(
+        &mut self,
+        plan: &'a Plan,
+        terms: &'a [Term],
+        on_conflict: OnConflict,
+        scope: Scope<'a>,
+    ) -> Option<bool> {
+        let table = &*plan.table;
+        let new = self.arena.alloc_slice_fill_copy(terms.len(), ValueRef::Null);
+        for ((value, term), column) in new.iter_mut().zip(terms).zip(&table.columns) {
+            *value = stored(self.value(term, scope)?, column.affinity)?;
+        }
+        let new: Row = new;
+        let key = self.arena.alloc_slice_fill_iter(table.key.iter().map(|it| new[it.position]));
+        match (self.rows(table, key)?.pop(), on_conflict) {
+            (None, _) => self.change(plan, Op::Insert, new, &[])?,
+            (Some(_), OnConflict::Fail) => return None,
+            (Some(old), OnConflict::Replace) => self.change(plan, Op::Insert, new, old)?,
+            (Some(row), OnConflict::Update) => {
+                // SQLite judges the new row before it looks for the old.
+                self.rules.get_mut(&table.id)?.allow(new).then_some(())?;
+                let scope = Scope { row, excluded: new, ..scope };
+                if plan.sets.is_empty() || !self.passes(plan, scope)? {
+                    return Some(false);
+                }
+                self.update(plan, scope)?;
+            }
+        }
+        Some(true)
+    }
+
+    /// It works out every test, since SQLite may take them in any order.
+    fn passes(&mut self, plan: &'a Plan, scope: Scope<'a>) -> Option<bool> {
+        plan.tests.iter().try_fold(true, |passes, Test { sides, orders }| {
+            let order = match (self.value(&sides[0], scope)?, self.value(&sides[1], scope)?) {
+                (ValueRef::Null, _) | (_, ValueRef::Null) => return Some(false),
+                (ValueRef::Integer(a), ValueRef::Integer(b)) => a.cmp(&b),
+                (ValueRef::Text(a), ValueRef::Text(b))
+                    if is_no_number(a)
+                        && is_no_number(b)
+                        && !self.rules.get(&plan.table.id)?.collates
+                        && !matches!(sides[1], Term::Lookup(..)) =>
+                {
+                    a.cmp(b)
+                }
+                _ => return None,
+            };
+            Some(passes && orders.contains(&order))
+        })
+    }
+
+    fn update(&mut self, plan: &'a Plan, scope: Scope<'a>) -> Option<()> {
+        let new = self.arena.alloc_slice_copy(scope.row);
+        for (at, term) in &plan.sets {
+            new[*at] = stored(self.value(term, scope)?, plan.table.columns[*at].affinity)?;
+        }
+        self.change(plan, Op::Update, new, scope.row)
+    }
+
+    /// Either row is empty if there is none.
+    fn change(&mut self, plan: &Plan, op: Op, new: Row<'a>, old: Row<'a>) -> Option<()> {
+        let (id, is_there) = (plan.table.id, op != Op::Delete);
+        let is_allowed = !is_there || self.rules.get_mut(&id)?.allow(new);
+        (is_allowed && self.recorder.rows() < MAX_ROWS.0).then_some(())?;
+        let change = Change::new(&plan.table, op, &plan.assigned);
+        old.iter().enumerate().for_each(|(at, value)| self.recorder.keep_old(change, at, *value));
+        self.recorder.add(change, new, old).ok()?;
+        self.changed.push((id, if is_there { new } else { old }, is_there));
+        self.looked_up.take_if(|(table, _)| *table == id);
+        Some(())
+    }
+
+    #[inline]
+    fn value(&mut self, term: &'a Term, scope: Scope<'a>) -> Option<ValueRef<'a>> {
+        match term {
+            Term::Parameter(at) => Some(scope.parameters[*at]),
+            Term::Literal(value) => Some(bound(value)),
+            Term::Column(at) => scope.row.get(*at).copied(),
+            Term::Excluded(at) => scope.excluded.get(*at).copied(),
+            Term::Sum(terms, sign) => self.sum(terms, *sign, scope),
+            Term::AsBlob(term) => self.as_blob(term, scope),
+            Term::Call(function, terms) => self.call(*function, terms, scope),
+            Term::Lookup(table, key, at) => {
+                Some(self.look_up(table, key, scope)?.map_or(ValueRef::Null, |row| row[*at]))
+            }
+        }
+    }
+
+    fn sum(&mut self, terms: &'a [Term; 2], sign: i64, scope: Scope<'a>) -> Option<ValueRef<'a>> {
+        let [a, b] = terms.each_ref().map(|it| self.value(it, scope)?.as_i64().ok());
+        a?.checked_add(b?.checked_mul(sign)?).map(ValueRef::Integer)
+    }
+
+    fn as_blob(&mut self, term: &'a Term, scope: Scope<'a>) -> Option<ValueRef<'a>> {
+        self.value(term, scope).filter(|it| matches!(it, ValueRef::Blob(_) | ValueRef::Null))
+    }
+
+    fn call(
+        &mut self,
+        function: meshrow_values::Scalar,
+        terms: &'a [Term],
+        scope: Scope<'a>,
+    ) -> Option<ValueRef<'a>> {
+        let arguments = terms.iter().map(|it| self.value(it, scope));
+        let arguments = arguments.collect::<Option<SmallVec<[_; 4]>>>()?;
+        let result = function.call(&arguments).filter(|_| self.began.elapsed() < CALL_TIME)?;
+        as_sql(&result).map(|value| keep(self.arena, value))
+    }
+
+    fn look_up(
+        &mut self,
+        table: &Layout,
+        terms: &'a [Term],
+        scope: Scope<'a>,
+    ) -> Option<Option<Row<'a>>> {
+        let key = self.key(table, terms, scope)?;
+        if self.looked_up.is_none_or(|(id, row)| id != table.id || !begins_with(table, row, key)) {
+            self.looked_up = self.rows(table, key)?.pop().map(|row| (table.id, row));
+        }
+        Some(self.looked_up.map(|(_, row)| row))
+    }
+
+    fn find(&mut self, table: &Layout, terms: &'a [Term], scope: Scope<'a>) -> Option<Rows<'a>> {
+        let key = self.key(table, terms, scope)?;
+        self.rows(table, key)
+    }
+
+    fn key(&mut self, table: &Layout, terms: &'a [Term], scope: Scope<'a>) -> Option<Row<'a>> {
+        let key = self.arena.alloc_slice_fill_copy(terms.len(), ValueRef::Null);
+        for ((part, term), column) in key.iter_mut().zip(terms).zip(table.key_columns()) {
+            *part = stored(self.value(term, scope)?, column.affinity)?;
+        }
+        Some(key)
+    }
+
+    /// The rows whose keys begin with these parts, as the transaction has left them.
+    fn rows(&mut self, table: &Layout, key: Row<'a>) -> Option<Rows<'a>> {
+        // Keys of other types are equal only if they are spelt alike.
+        let is_plain = |value: &ValueRef| !matches!(value, ValueRef::Null | ValueRef::Real(_));
+        let (arena, mut rows) = (self.arena, Rows::new());
+        (key.iter().all(is_plain) && arena.allocated_bytes() <= ARENA_BYTES.0).then_some(())?;
+        let parts = || table.key.iter().map(|part| part.position);
+        let found = self.replica.table(table.id)?.rows_by_key(self.conn, key, |found| {
+            let row = arena.alloc_slice_fill_copy(table.columns.len(), ValueRef::Null);
+            row.iter_mut().zip(found.values()).for_each(|(to, value)| *to = keep(arena, value));
+            let is_usable = rows.len() < MAX_ROWS.1 && parts().all(|at| is_plain(&row[at]));
+            rows.push(row);
+            is_usable
+        });
+        found.map_err(|error| self.failure = Some(error)).ok()?.then_some(())?;
+        for (id, changed, is_there) in &self.changed {
+            if *id == table.id && begins_with(table, changed, key) {
+                rows.retain(|row| parts().any(|at| row[at] != changed[at]));
+                rows.extend(is_there.then_some(*changed));
+            }
+        }
+        Some(rows)
+    }
+}
+
+fn begins_with(table: &Layout, row: Row<'_>, key: Row<'_>) -> bool {
+    table.key.iter().zip(key).all(|(part, value)| row[part.position] == *value)
+}
+
+#[inline]
+fn keep<'a>(arena: &'a Bump, value: ValueRef<'_>) -> ValueRef<'a> {
+    match value {
+        ValueRef::Null => ValueRef::Null,
+        ValueRef::Integer(number) => ValueRef::Integer(number),
+        ValueRef::Real(number) => ValueRef::Real(number),
+        ValueRef::Text(bytes) => ValueRef::Text(arena.alloc_slice_copy(bytes)),
+        ValueRef::Blob(bytes) => ValueRef::Blob(arena.alloc_slice_copy(bytes)),
+    }
+}
+
+/// SQLite has no NaN.
+#[inline]
+fn as_sql(value: &Value) -> Option<ValueRef<'_>> {
+    Some(match value {
+        Value::Null => ValueRef::Null,
+        Value::Integer(number) => ValueRef::Integer(*number),
+        Value::Real(number) if number.is_nan() => return None,
+        Value::Real(number) => ValueRef::Real(*number),
+        Value::Text(text) => ValueRef::Text(text.as_bytes()),
+        Value::Blob(bytes) => ValueRef::Blob(bytes),
+    })
+}

@@ -1,0 +1,321 @@
+//! Runs a client's transaction in the sandbox, on the writer's connection or in a workspace.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
+use std::time::Instant;
+
+use meshrow_api::{ApiError, Code, Params, Statement, StatementResult};
+use meshrow_core::ids::Micros;
+use rusqlite::Connection;
+
+use crate::rows::prepared::Run;
+use crate::sql::capture::Capture;
+use crate::sql::pitfalls;
+use crate::sql::sandbox::{Facts, Interrupt, Sandbox, Visit};
+use crate::sql::script::{Witness, conflict};
+use crate::sql::turn::{Rivals, Turn};
+use crate::workspace::passing::{Access, Ran};
+use crate::workspace::queried::Queries;
+use crate::{
+    Caller, Collected, Error, Input, Limits, Line, Result, RowSink, Schema, Script, Seen,
+    Statements, Step,
+};
+
+/// A client's transaction.
+#[derive(Debug)]
+pub enum Request {
+    Statements(Statements),
+    Script(Script),
+}
+
+impl Request {
+    pub(crate) fn has_savepoints(&self) -> bool {
+        matches!(self, Self::Script(it) if it.steps.iter().any(|step| matches!(step, Step::Mark)))
+    }
+
+    /// About how much memory it takes that its client does not hold anyway.
+    pub fn size(&self) -> usize {
+        match self {
+            Self::Statements(statements) => statements.size(),
+            Self::Script(script) => script.new.iter().map(|it| it.statement.size()).sum(),
+        }
+    }
+
+    /// The text of each of its statements.
+    pub fn sql(&self) -> Box<dyn Iterator<Item = &str> + '_> {
+        match self {
+            Self::Statements(statements) => {
+                Box::new(statements.given().iter().map(|it| it.sql.as_str()))
+            }
+            Self::Script(script) => Box::new(script.lines().map(|it| it.statement.sql.as_str())),
+        }
+    }
+
+    /// Who sent it.
+    pub fn caller(&self) -> &Caller {
+        match self {
+            Self::Statements(statements) => &statements.caller,
+            Self::Script(script) => {
+                script.lines().next().map_or(Caller::unlimited(), |it| &it.caller)
+            }
+        }
+    }
+
+    /// See [`Script::paid`].
+    pub(crate) fn paid(&self) -> &AtomicU64 {
+        match self {
+            Self::Statements(statements) => &statements.paid,
+            Self::Script(script) => &script.paid,
+        }
+    }
+
+    /// See [`Script::alone_since`].
+    pub(crate) fn alone_since(&self) -> Option<Micros> {
+        match self {
+            Self::Statements(_) => None,
+            Self::Script(script) => script.alone_since,
+        }
+    }
+
+    /// See [`Script::locks`].
+    pub(crate) fn locks(&self) -> &[String] {
+        match self {
+            Self::Statements(_) => &[],
+            Self::Script(script) => &script.locks,
+        }
+    }
+
+    /// The flag by which its client can stop it, if it has one.
+    pub fn cancel(&self) -> Option<&Arc<AtomicBool>> {
+        match self {
+            Self::Statements(_) => None,
+            Self::Script(script) => Some(&script.cancel),
+        }
+    }
+}
+
+pub(crate) struct Runner<'a> {
+    visit: Visit<'a>,
+    /// The one that the connection sees.
+    schema: &'a Schema,
+    capture: &'a Capture,
+    result_bytes: usize,
+    /// If present, it gets the count of row changes at the end of each of a request's statements.
+    pub ends: Option<Vec<u64>>,
+    /// If present, it gets what the statements may have read and written.
+    pub ran: Option<Vec<Ran>>,
+    /// They need `ends`.
+    pub queries: Queries,
+}
+
+impl<'a> Runner<'a> {
+    pub fn new(
+        sandbox: &'a mut Sandbox,
+        (conn, schema): (&'a Connection, &'a Schema),
+        capture: &'a Capture,
+        limits: &Limits,
+        cancel: Option<&Arc<AtomicBool>>,
+        progress: Option<Arc<AtomicU64>>,
+        rivals: Option<Arc<dyn Rivals>>,
+    ) -> Result<Self> {
+        let interrupt = cancel.cloned().map(|cancel| {
+            let cancelled = || ApiError::new(Code::Timeout, "the statement was cancelled");
+            Box::new(move || {
+                progress.iter().for_each(|polls| _ = polls.fetch_add(1, Relaxed));
+                cancel.load(Relaxed).then(cancelled)
+            }) as Interrupt
+        });
+        let mut visit = sandbox.enter(conn, Instant::now() + limits.run_time, interrupt)?;
+        if let Some(length) = limits.turn {
+            let capture = capture.clone();
+            visit.take_turn(
+                Turn::new(length, Box::new(move || capture.rows())).unless_alone(rivals),
+            );
+        }
+        let result_bytes = limits.result_bytes;
+        Ok(Self {
+            visit,
+            schema,
+            capture,
+            result_bytes,
+            ends: None,
+            ran: None,
+            queries: Queries::default(),
+        })
+    }
+
+    pub fn request(&mut self, request: &Request) -> Result<Vec<StatementResult>> {
+        self.capture.hold_to(request.caller());
+        let results = match request {
+            Request::Statements(statements) => {
+                self.each(0..statements.given().len(), |runner, at, sink| {
+                    let statement = statements.fit(at, runner.schema).map_err(Error::Client)?;
+                    let queried = runner.run_as_query(&statement, None, sink);
+                    queried
+                        .unwrap_or_else(|| runner.run(&statement, sink))
+                        .inspect(|_| runner.note_end())
+                })
+            }
+            Request::Script(script) => {
+                self.repeat(&script.steps)?;
+                self.each(&script.new, |runner, line, sink| runner.run_line(line, sink))
+            }
+        }?;
+        request.caller().charge(self.capture.rows(), request.paid()).map_err(Error::Client)?;
+        Ok(results)
+    }
+
+    /// What a statement would read and write.
+    pub fn access(&mut self, sql: &str) -> Result<Arc<Access>> {
+        self.visit.access(self.schema.catalog(), sql)
+    }
+
+    fn note_end(&mut self) {
+        self.ends.iter_mut().for_each(|ends| ends.push(self.capture.rows()));
+    }
+
+    /// Runs them as they are, with no values converted.
+    pub fn statements(&mut self, statements: &[Statement]) -> Result<Vec<StatementResult>> {
+        self.each(statements, Self::run)
+    }
+
+    pub fn line(&mut self, line: &Line) -> Result<(StatementResult, Seen)> {
+        self.capture.hold_to(&line.caller);
+        let (results, touched) = (self.capture)
+            .watching(line, || self.each([line], |runner, line, sink| runner.run_line(line, sink)));
+        let result = results?.pop().unwrap_or_default();
+        let seen = Seen::of(&result).with(touched);
+        Ok((result, seen))
+    }
+
+    /// Fails with [`Code::Conflict`] unless every statement of the last stage gives what it gave before.
+    pub fn repeat(&mut self, steps: &[Step]) -> Result<()> {
+        let mut marks = 0_usize;
+        for (index, step) in Step::last_stage(steps).iter().enumerate() {
+            let (sql, change) = match step {
+                Step::Line(line, seen) => {
+                    self.confirm(line, *seen, marks > 0)
+                        .map_err(|error| error.in_statement(index))?;
+                    continue;
+                }
+                Step::Mark => (&["SAVEPOINT mark"][..], 1),
+                Step::Undo => (&["ROLLBACK TO mark", "RELEASE mark"][..], -1),
+                Step::Stage(_) => continue,
+            };
+            sql.iter().try_for_each(|sql| self.visit.step_out(sql))?;
+            marks = marks.saturating_add_signed(change);
+            self.capture.pause(marks > 0);
+        }
+        Ok(())
+    }
+
+    fn confirm(&mut self, line: &Line, seen: Seen, undone: bool) -> Result<()> {
+        let mut witness = Witness::new(None);
+        let (outcome, touched) = self.capture.watching(line, || self.run_line(line, &mut witness));
+        match outcome {
+            Ok(changed) if witness.finish(changed).with(touched) == seen => Ok(()),
+            Err(Error::Client(error)) if Seen::of_failure(&error) == Some(seen) => {
+                // Otherwise the tables and the captured effects would part ways here.
+                let is_contained = undone && !self.visit.is_rolled_back();
+                if is_contained { Ok(()) } else { Err(Error::Client(error)) }
+            }
+            // The client has rolled this statement back, so its failure would make no sense to it.
+            Err(Error::Client(error)) if undone && Seen::of_failure(&error).is_some() => {
+                Err(Error::Client(conflict()))
+            }
+            Ok(_) => Err(Error::Client(conflict())),
+            Err(error) => Err(error),
+        }
+    }
+
+    fn each<T>(
+        &mut self,
+        items: impl IntoIterator<Item = T>,
+        run: impl Fn(&mut Self, T, &mut dyn RowSink) -> Result<u64>,
+    ) -> Result<Vec<StatementResult>> {
+        let mut sink = Collected::with_limit(self.result_bytes);
+        let result = |(index, item)| {
+            let started = Instant::now();
+            let rows_affected = run(self, item, &mut sink).map_err(|it| it.in_statement(index))?;
+            let columns = std::mem::take(&mut sink.columns);
+            let rows = (!columns.is_empty()).then(|| std::mem::take(&mut sink.rows));
+            let time = started.elapsed().as_secs_f64();
+            Ok(StatementResult { rows_affected, time, columns, rows })
+        };
+        items.into_iter().enumerate().map(result).collect()
+    }
+
+    fn run_line(&mut self, line: &Line, sink: &mut dyn RowSink) -> Result<u64> {
+        let outcome = self.run_records(line, sink);
+        self.note_end();
+        outcome
+    }
+
+    fn run_records(&mut self, line: &Line, sink: &mut dyn RowSink) -> Result<u64> {
+        let statement = self.schema.fit(&line.statement, line.made_for.as_deref(), &line.caller);
+        let statement = statement.map_err(Error::Client)?;
+        line.pin.during(|| {
+            if let Some(outcome) = self.run_as_query(&statement, line.input.as_deref(), sink) {
+                return outcome;
+            }
+            let Some(input) = &line.input else { return self.run(&statement, sink) };
+            let (mut statement, mut changed) = (statement.into_owned(), 0);
+            let shared = match &line.statement.params {
+                Params::Positional(values) => &values[..],
+                _ => &[],
+            };
+            for record in input.records() {
+                let (place, mut values) = record.map_err(Error::Client)?;
+                values.extend_from_slice(shared);
+                statement.params = Params::Positional(values);
+                changed += self.run(&statement, sink).map_err(|error| match error {
+                    Error::Client(error) if error.code == Code::Constraint => {
+                        Error::client(error.code, format!("{error}, in line {place}"))
+                    }
+                    error => error,
+                })?;
+            }
+            Ok(changed)
+        })
+    }
+
+    /// Records the next statement's effects and changes nothing, if it has a query.
+    fn run_as_query(
+        &mut self,
+        statement: &Statement,
+        input: Option<&dyn Input>,
+        sink: &mut dyn RowSink,
+    ) -> Option<Result<u64>> {
+        let (query, capture) = (self.queries.of(self.ends.as_ref()?.len())?, self.capture);
+        let statement = Statement { sql: query.sql.clone(), params: statement.params.clone() };
+        let take = |row: &Run| capture.record(|recorder| query.record(row, recorder));
+        Some(
+            sink.columns(&[])
+                .map_err(Error::Client)
+                .and_then(|()| self.visit.scan(&statement, input, take)),
+        )
+    }
+
+    fn run(&mut self, statement: &Statement, sink: &mut dyn RowSink) -> Result<u64> {
+        let capture = self.capture;
+        let ignoring = pitfalls::ignoring_insert(&statement.sql);
+        if let Some(guard) = ignoring.and_then(|table| capture.guard(&table)) {
+            self.visit.step_out(&guard)?;
+        }
+        let before = self.ran.as_ref().map(|_| capture.rows());
+        let starting = |facts: &Facts| {
+            capture.start_statement(facts);
+            if let Some(ran) = &mut self.ran {
+                let access = facts.access(self.schema.catalog(), &statement.sql);
+                ran.push(Ran { access, changed: None });
+            }
+        };
+        let outcome = self.visit.run(statement, starting, sink);
+        if let Some((last, before)) = self.ran.iter_mut().flatten().next_back().zip(before) {
+            // What a savepoint will undo is not captured.
+            last.changed =
+                outcome.as_ref().ok().copied().filter(|it| *it <= capture.rows() - before);
+        }
+        outcome.map_err(|error| capture.failure().unwrap_or(error))
+    }
+}

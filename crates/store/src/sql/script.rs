@@ -1,0 +1,228 @@
+//! A transaction whose client sees each statement's result before it sends the next.
+//!
+//! The writer never waits for such a client. Its statements are rehearsed in a workspace, and at
+//! the end the writer runs them all for good, provided that they still give what the client saw.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicU64};
+
+use meshrow_api::{ApiError, Code, Statement, StatementResult, Value, ValueRef};
+use meshrow_core::ids::{HlcTimestamp, Micros};
+use meshrow_core::rows::{self, Op};
+use meshrow_schema::Change;
+use xxhash_rust::xxh3::{Xxh3Default, xxh3_128};
+
+use crate::rows::layout::Layout;
+use crate::{CHECK_ONLY, Caller, Column, Pin, RowSink, Schema};
+
+/// A statement that gives the same result whenever it meets the same rows.
+#[derive(Debug)]
+pub struct Line {
+    pub statement: Statement,
+    /// The schema that it was translated for. Without one it is as its client wrote it.
+    pub made_for: Option<Arc<Schema>>,
+    pub caller: Caller,
+    pub pin: Pin,
+    /// With this, the statement runs once for each record. Its own parameters follow the record's.
+    pub input: Option<Box<dyn Input>>,
+    /// It stores values from other rows than those that it writes, so it must store the same again.
+    pub copies: bool,
+}
+
+/// Parameters, after the number of the line that they were read from.
+pub type Record = (u64, Vec<Value>);
+
+/// Records that can be read any number of times, and are too many to keep as values.
+pub trait Input: std::fmt::Debug + Send + Sync {
+    fn records(&self) -> Box<dyn Iterator<Item = Result<Record, ApiError>> + '_>;
+}
+
+/// What a transaction has done so far.
+#[derive(Clone, Debug)]
+pub enum Step {
+    Line(Arc<Line>, Seen),
+    /// The start of statements that were rolled back, and whose results must still hold.
+    Mark,
+    /// Their end.
+    Undo,
+    /// The end of a *stage*: steps that left no row changed, and were followed by DDL. They ran on
+    /// the schema that this change gave, and may make no sense on a later one.
+    Stage(Option<Arc<Change>>),
+}
+
+/// A hash of a statement's result, and of which rows it changed.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Seen(u128);
+
+/// A hash of the keys that a statement deleted, and of those that it wrote. Unless the statement
+/// [copies](Line::copies), it leaves out the values, so that concurrent increments do not conflict.
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct Touched {
+    hash: u128,
+    with_values: bool,
+}
+
+impl Touched {
+    pub fn by(line: &Line) -> Self {
+        Self { hash: 0, with_values: line.copies }
+    }
+
+    pub fn add(&mut self, layout: &Layout, op: Op, key: &[rows::Value], cells: &[rows::Cell]) {
+        let mut bytes = Vec::new();
+        layout.encode_key(key, &mut bytes);
+        bytes.extend(layout.id.to_le_bytes().into_iter().chain([u8::from(op == Op::Delete)]));
+        let mut hash = xxh3_128(&bytes);
+        if self.with_values {
+            let mut witness = Witness::new(None);
+            witness.hasher.update(&bytes);
+            for (_, value) in cells {
+                witness.add(match value {
+                    rows::Value::Null => ValueRef::Null,
+                    rows::Value::Integer(number) => ValueRef::Integer(*number),
+                    rows::Value::Real(number) => ValueRef::Real(*number),
+                    rows::Value::Text(bytes) | rows::Value::Blob(bytes) => ValueRef::Blob(bytes),
+                });
+            }
+            hash = witness.hasher.digest128();
+        }
+        self.hash = self.hash.wrapping_add(hash);
+    }
+}
+
+/// Statements for the writer to run as one transaction.
+#[derive(Clone, Debug, Default)]
+pub struct Script {
+    /// Those of the [last stage](Step::last_stage) run first. If one gives another result, the
+    /// script fails with [`Code::Conflict`].
+    pub steps: Arc<Vec<Step>>,
+    /// These run next, and their results are returned.
+    pub new: Vec<Arc<Line>>,
+    /// Once set, it stops the statement that is running.
+    pub cancel: Arc<AtomicBool>,
+    /// Set by the writer as it takes the script up, or by its client to withdraw it, whichever is
+    /// first. The writer clears it if the script must wait again.
+    pub is_taken: Arc<AtomicBool>,
+    /// The script also fails with [`Code::Conflict`] if another transaction has written, after this
+    /// time, a row that it writes, or has locked rows of a table in which it updates or deletes.
+    pub alone_since: Option<Micros>,
+    /// The names of the tables in which it locks rows without writing them.
+    pub locks: Vec<String>,
+    /// Its client has seen results besides those of the steps, which its token must cover too.
+    pub has_looked: bool,
+    /// Not even a reader may see it out of the serial order.
+    pub is_serializable: bool,
+    /// The transaction whose inverse it is.
+    pub undoes: Option<HlcTimestamp>,
+    /// The rows that its runs so far have counted against its caller's rate.
+    pub paid: Arc<AtomicU64>,
+}
+
+impl Script {
+    /// All its statements, in order.
+    pub fn lines(&self) -> impl Iterator<Item = &Arc<Line>> {
+        let rehearsed = self.steps.iter().filter_map(|step| match step {
+            Step::Line(line, _) => Some(line),
+            Step::Mark | Step::Undo | Step::Stage(_) => None,
+        });
+        rehearsed.chain(&self.new)
+    }
+}
+
+impl Step {
+    /// About how much memory it takes.
+    pub fn size(&self) -> usize {
+        match self {
+            Self::Line(line, _) => line.statement.size(),
+            Self::Mark | Self::Undo | Self::Stage(_) => 0,
+        }
+    }
+
+    /// The stages that DDL has followed, each with the change that it ran after.
+    pub fn earlier_stages(steps: &[Self]) -> impl Iterator<Item = (Option<&Change>, &[Self])> {
+        steps.split_inclusive(Self::ends_stage).filter_map(|stage| match stage {
+            [steps @ .., Self::Stage(change)] => Some((change.as_deref(), steps)),
+            _ => None,
+        })
+    }
+
+    /// The steps that run once all of the transaction's DDL is made.
+    pub fn last_stage(steps: &[Self]) -> &[Self] {
+        steps.rsplit(Self::ends_stage).next().unwrap_or_default()
+    }
+
+    fn ends_stage(&self) -> bool {
+        matches!(self, Self::Stage(_))
+    }
+}
+
+impl Seen {
+    pub fn of(result: &StatementResult) -> Self {
+        let mut witness = Witness::new(None);
+        for row in result.rows.iter().flatten() {
+            row.iter().map(Value::as_ref).for_each(|cell| witness.add(cell));
+        }
+        witness.finish(result.rows_affected)
+    }
+
+    pub(crate) fn with(self, touched: Touched) -> Self {
+        Self(self.0.wrapping_add(touched.hash))
+    }
+
+    /// A broken constraint, or a value that a function refuses, tells a client about the rows too.
+    pub fn of_failure(error: &ApiError) -> Option<Self> {
+        matches!(error.code, Code::Constraint | Code::BadSql)
+            .then(|| Self(xxh3_128(error.error.as_bytes())))
+    }
+}
+
+pub(crate) fn conflict() -> ApiError {
+    let message = "could not serialize access: another write changed what this transaction has \
+                   seen, so run it again";
+    ApiError::new(Code::Conflict, message)
+}
+
+/// Hashes rows on their way to a sink, or to nowhere.
+pub(crate) struct Witness<'a> {
+    hasher: Xxh3Default,
+    sink: Option<&'a mut dyn RowSink>,
+    /// The rows are [`CHECK_ONLY`], which no result keeps.
+    skips_rows: bool,
+}
+
+impl<'a> Witness<'a> {
+    pub fn new(sink: Option<&'a mut dyn RowSink>) -> Self {
+        Self { hasher: Xxh3Default::new(), sink, skips_rows: false }
+    }
+
+    pub fn finish(mut self, rows_affected: u64) -> Seen {
+        self.hasher.update(&rows_affected.to_le_bytes());
+        Seen(self.hasher.digest128())
+    }
+
+    fn add(&mut self, cell: ValueRef) {
+        let (kind, word, bytes) = match cell {
+            ValueRef::Null => (0, 0, &[][..]),
+            ValueRef::Integer(number) => (1, number as u64, &[][..]),
+            ValueRef::Real(number) => (2, number.to_bits(), &[][..]),
+            ValueRef::Text(text) => (3, text.len() as u64, text.as_bytes()),
+            ValueRef::Blob(bytes) => (4, bytes.len() as u64, bytes),
+        };
+        for part in [&[kind], &word.to_le_bytes()[..], bytes] {
+            self.hasher.update(part);
+        }
+    }
+}
+
+impl RowSink for Witness<'_> {
+    fn columns(&mut self, columns: &[Column<'_>]) -> Result<(), ApiError> {
+        self.skips_rows = matches!(columns, [only] if only.name == CHECK_ONLY);
+        self.sink.as_mut().map_or(Ok(()), |sink| sink.columns(columns))
+    }
+
+    fn row(&mut self, cells: &[ValueRef<'_>]) -> Result<(), ApiError> {
+        if !self.skips_rows {
+            cells.iter().for_each(|&cell| self.add(cell));
+        }
+        self.sink.as_mut().map_or(Ok(()), |sink| sink.row(cells))
+    }
+}

@@ -1,0 +1,249 @@
+//! Runs a slow write while others pass it.
+
+use std::borrow::Cow;
+use std::path::Path;
+use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+use std::time::SystemTime;
+
+use meshrow_api::Statement;
+use meshrow_core::rows::{TableId, Value};
+use meshrow_values::clock;
+
+use super::judge::{Judge, Own, Place, Scope};
+use super::later::News;
+use super::plan::{Part, Plan, plan};
+use super::quick::{Quick, try_out};
+use super::restrict::can_be_restricted;
+use super::rounds::Rounds;
+use super::splice::{Splice, key_hashes_of};
+use super::{Passing, Ran};
+use crate::rows::layout::Layout;
+use crate::sql::runner::Runner;
+use crate::workspace::queried::{Planner, Queries};
+use crate::{
+    Error, Limits, Line, Local, Request, Result, SCHEMA_CHANGED, Schema, Step, Workspace, timed_out,
+};
+
+/// After it has started again this often, nothing passes that could make it do so once more.
+const MAX_SETBACKS: u32 = 2;
+
+/// A client's transaction that is to run in workspaces.
+pub struct SlowWrite<'a> {
+    pub request: &'a Request,
+    /// They hold for each run.
+    pub limits: Limits,
+    pub cancel: &'a Arc<AtomicBool>,
+    /// The writer must [heed](crate::Database::heed) it already.
+    pub passing: &'a Passing,
+    pub path: &'a Path,
+    /// Gives a workspace that the writer has [shown](crate::Database::show) the latest commit. It is
+    /// called just before each run.
+    pub open: &'a dyn Fn() -> Result<Workspace>,
+    /// It is itself to pass another slow write, so all that pass it must come before it.
+    pub is_passer: bool,
+}
+
+/// Takes a large outcome into a fork of the file, and keeps that up to date.
+pub trait Forker {
+    /// Gets the first run. If it takes that, its rows then say what they knew.
+    fn begin(&mut self, _local: &mut Local) {}
+    /// The effects on the rows with these keys are now those of `new`, which it may change alike.
+    fn redo(&mut self, _local: &mut Local, _keys: &[(TableId, Vec<Value>)], _new: &mut Local) {}
+    /// Does all that it can before the last round, during which some writes wait.
+    fn approach(&mut self) {}
+    /// The write is about to run again from its start.
+    fn forget(&mut self) {}
+}
+
+/// It takes nothing.
+impl Forker for () {}
+
+/// What its earlier runs have taught.
+#[derive(Default)]
+struct Lessons {
+    setbacks: u32,
+    /// The keys that the last wrote.
+    own: Arc<[u64]>,
+    /// Peers' writes have kept it from moving to a later view.
+    cannot_redo: bool,
+    cannot_query: bool,
+}
+
+/// What is known before the view is opened.
+struct Announced {
+    schema: Arc<Schema>,
+    plan: Arc<Plan>,
+    ran: Vec<Ran>,
+    quick: Option<Quick>,
+    /// Present if anything may have to be done again.
+    news: Option<News>,
+    queries: Queries,
+}
+
+impl SlowWrite<'_> {
+    /// Gives what [`Database::adopt_local`](crate::Database::adopt_local) needs. From then on only
+    /// writes pass that leave it as it is.
+    pub fn run(&self) -> Result<Local> {
+        self.run_with(&mut ())
+    }
+
+    pub fn run_with(&self, forker: &mut dyn Forker) -> Result<Local> {
+        let mut lessons =
+            Lessons { cannot_query: self.request.has_savepoints(), ..Lessons::default() };
+        loop {
+            let mut announced = self.announce(&lessons)?;
+            let (workspace, queries) = ((self.open)()?, std::mem::take(&mut announced.queries));
+            if **workspace.schema() != *announced.schema {
+                continue;
+            }
+            let (_one_time, layouts) =
+                (clock::stop(Some(SystemTime::now())), workspace.layouts().to_vec());
+            match workspace.run_once_with(self.request, &self.limits, self.cancel, &queries) {
+                Err(error) if queries.are_in_doubt(&error) => lessons.cannot_query = true,
+                local => match self.go_on(local?, layouts, announced, forker, &mut lessons)? {
+                    Some(local) => return Ok(local),
+                    None => lessons.setbacks += 1,
+                },
+            }
+        }
+    }
+
+    /// Tells the writer what may pass.
+    fn announce(&self, lessons: &Lessons) -> Result<Announced> {
+        let mut workspace = Workspace::open(self.path)?;
+        let (schema, mut parts) = (workspace.schema().clone(), None);
+        workspace.attempt(&self.limits, self.cancel, |runner| {
+            parts = self.parts(runner, &schema).ok();
+            Ok(Vec::new())
+        })?;
+        if self.is_passer && parts.is_none() {
+            return Err(Error::Blocked);
+        }
+        let (lines, is_last_try) = (self.lines(), lessons.setbacks >= MAX_SETBACKS);
+        let redoes = !is_last_try && !lessons.cannot_redo;
+        let own = if is_last_try { Own::Any } else { Own::Guessed(lessons.own.clone()) };
+        let whole = Arc::new(plan(workspace.layouts(), parts.as_deref(), redoes));
+        let (mut parts, mut queries) = (parts.unwrap_or_default(), Planner::new(schema.catalog()));
+        for (at, part) in parts.iter().enumerate().filter(|_| !lessons.cannot_query) {
+            queries.add(&self.statement(&lines, at, &schema)?.sql, &part.access);
+        }
+        let changed = (!self.request.has_savepoints()).then_some(0);
+        let ran = parts.iter().map(|it| Ran { access: it.access.clone(), changed }).collect();
+        let quick = Quick::find(if redoes { &parts } else { &[] }, |at| {
+            let statement = self.statement(&lines, at, &schema)?;
+            try_out(&mut workspace, &statement, &self.limits, self.cancel)
+        })?;
+
+        let place = if self.may_come_early() { Place::Open } else { Place::Last };
+        let scope = Scope { plan: whole.clone(), own: own.clone() };
+        let mut judge = Judge::new(scope, place, redoes, self.limits.before_bytes > 0);
+        if let Some(quick) = &quick {
+            (0..parts.len()).filter(|at| quick.has(*at)).for_each(|at| parts[at] = Part::default());
+            let plan = Arc::new(plan(workspace.layouts(), Some(&parts), redoes));
+            judge.may_narrow(Scope { plan, own }, quick.tables.clone());
+        }
+        let has_rounds =
+            quick.is_some() || redoes && whole.values().any(|it| !it.redone.is_empty());
+        let news = self.passing.1.get().filter(|_| has_rounds).map(|it| News::new(it.follow()));
+        self.passing.begin(judge);
+        Ok(Announced { queries: queries.finish(), schema, plan: whole, ran, quick, news })
+    }
+
+    /// Whether it may count as earlier than writes that readers see before it.
+    fn may_come_early(&self) -> bool {
+        let Request::Script(script) = self.request else { return !self.is_passer };
+        !self.is_passer
+            && !script.is_serializable
+            && script.steps.is_empty()
+            && script.locks.is_empty()
+    }
+
+    /// A script's statements that run, and whether each has been rehearsed.
+    pub(super) fn lines(&self) -> Vec<(&Line, bool)> {
+        let Request::Script(script) = self.request else { return Vec::new() };
+        let rehearsed = Step::last_stage(&script.steps).iter().filter_map(|step| match step {
+            Step::Line(line, _) => Some((&**line, true)),
+            Step::Mark | Step::Undo | Step::Stage(_) => None,
+        });
+        rehearsed.chain(script.new.iter().map(|line| (&**line, false))).collect()
+    }
+
+    pub(super) fn statement<'a>(
+        &'a self,
+        lines: &[(&'a Line, bool)],
+        at: usize,
+        schema: &Schema,
+    ) -> Result<Cow<'a, Statement>> {
+        let fitted = match self.request {
+            Request::Statements(statements) => statements.fit(at, schema),
+            Request::Script(_) => {
+                let (line, _) = lines[at];
+                schema.fit(&line.statement, line.made_for.as_deref(), &line.caller)
+            }
+        };
+        fitted.map_err(Error::Client)
+    }
+
+    fn parts(&self, runner: &mut Runner, schema: &Schema) -> Result<Vec<Part>> {
+        let lines = self.lines();
+        let (count, has_undone) = match self.request {
+            Request::Statements(statements) => (statements.given().len(), false),
+            Request::Script(it) => {
+                (lines.len(), it.steps.iter().any(|it| matches!(it, Step::Mark)))
+            }
+        };
+        let part = |at| {
+            let (statement, line) = (self.statement(&lines, at, schema)?, lines.get(at));
+            let is_confirmed = line.is_some_and(|(_, is_rehearsed)| *is_rehearsed);
+            let is_plain = line.is_none_or(|(line, _)| line.input.is_none())
+                && !has_undone
+                && can_be_restricted(&statement);
+            Ok(Part {
+                access: runner.access(&statement.sql)?,
+                may_be_redone: is_plain && line.is_none_or(|(line, _)| !line.copies),
+                may_run_again: is_plain && !is_confirmed,
+                is_confirmed,
+            })
+        };
+        (0..count).map(part).collect()
+    }
+
+    /// Takes the first run. Gives nothing if it must start again.
+    fn go_on(
+        &self,
+        mut local: Local,
+        layouts: Vec<Arc<Layout>>,
+        Announced { schema, plan, ran, quick, news, .. }: Announced,
+        forker: &mut dyn Forker,
+        lessons: &mut Lessons,
+    ) -> Result<Option<Local>> {
+        let keyed = plan.values().filter(|it| it.is_judged_by_key).map(|it| it.layout.clone());
+        let (keyed, Local { rows, ends, .. }) = (Vec::from_iter(keyed), &local);
+        let effects_of = |at: usize| ends[at] - at.checked_sub(1).map_or(0, |it| ends[it]);
+        let without = |quick: &Quick| {
+            key_hashes_of(rows, &keyed, |it| !quick.has(ends.partition_point(|end| *end <= it)))
+        };
+        let narrow =
+            quick.as_ref().filter(|it| it.is_short(effects_of)).map(without).transpose()?;
+        lessons.own = key_hashes_of(rows, &keyed, |_| true)?.into();
+        if !self.judge(|judge| judge.settle(lessons.own.clone(), narrow.map(Arc::from)))? {
+            return Ok(None);
+        }
+        local.ran = ran;
+        forker.begin(&mut local);
+        let (confirmed, splice) = (local.ends.len() - local.results.len(), Splice::new(layouts));
+        match (Rounds { write: self, forker, local, confirmed, schema, splice, news, quick }).run()
+        {
+            Err(Error::Client(error)) if error.error == SCHEMA_CHANGED => {}
+            Err(Error::Blocked) => lessons.cannot_redo = true,
+            local => return local.map(Some),
+        }
+        forker.forget();
+        Ok(None)
+    }
+
+    pub(super) fn judge<T>(&self, look: impl FnOnce(&mut Judge) -> T) -> Result<T> {
+        self.passing.with(look).ok_or_else(|| Error::Client(timed_out()))
+    }
+}

@@ -16,7 +16,7 @@ pub(super) fn split<'t>(tokens: &[Token<'t>]) -> Result<Vec<Vec<Token<'t>>>> {
     if is_alter {
         start += if starts_with(from(tokens, start + 1), &["."]) { 3 } else { 1 };
     }
-    let changes = items(from(tokens, start));
+    let mut changes = items(from(tokens, start));
     if changes.len() == 1 || !is_alter && !tokens[0].is("DROP") {
         return Ok(Vec::new());
     }
@@ -26,6 +26,7 @@ pub(super) fn split<'t>(tokens: &[Token<'t>]) -> Result<Vec<Vec<Token<'t>>>> {
         ),
         false => (!are_plain_names(&changes)).then_some("this form of DROP"),
     };
+    changes.sort_by_key(|change| !is_drop(change));
     match refusal {
         Some(what) => Err(Error::unsupported(what)),
         None => Ok(changes.iter().map(|change| [&tokens[..start], change].concat()).collect()),
@@ -34,6 +35,16 @@ pub(super) fn split<'t>(tokens: &[Token<'t>]) -> Result<Vec<Vec<Token<'t>>>> {
 
 fn from<'t, 'a>(tokens: &'t [Token<'a>], start: usize) -> &'t [Token<'a>] {
     &tokens[start.min(tokens.len())..]
+}
+
+/// PostgreSQL makes these changes of an `ALTER TABLE` before the others.
+fn is_drop(change: &[Token]) -> bool {
+    let verb = match () {
+        () if starts_with(change, &["ALTER", "COLUMN"]) => 3,
+        () if starts_with(change, &["ALTER"]) => 2,
+        () => 0,
+    };
+    starts_with(from(change, verb), &["DROP"])
 }
 
 /// Only the last may have `CASCADE` after it.

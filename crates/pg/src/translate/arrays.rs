@@ -274,8 +274,11 @@ impl Translator<'_> {
             ("array_position", [wanted]) => {
                 check_comparable(array)?;
                 let wanted = self.coerce(wanted.clone(), list.element)?;
-                let (text, _) = self.as_element(wanted)?;
-                format!("(pg_json_position({}, json_array({text})) + {})", list.sql, list.first)
+                // An array spells some values otherwise than their text, such as `t` for `true`.
+                let (text, kind) = self.as_element(wanted)?;
+                let wanted =
+                    self.list_of(&array_from(&format!("json_array({text})"), kind), false)?;
+                format!("(pg_json_position({}, {}) + {})", list.sql, wanted.sql, list.first)
             }
             ("array_to_string", [separator]) => {
                 let separator = self.coerce(separator.clone(), Type::Text)?.sql;

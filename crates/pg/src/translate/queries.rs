@@ -71,6 +71,14 @@ fn as_key(term: &Term) -> String {
     }
 }
 
+/// SQLite would name a column of `VALUES` after a bare column in it, and not by its place.
+fn nameless(term: &Term) -> String {
+    match term.origin {
+        Origin::Constant(_) => term.collated(),
+        _ => format!("+({})", term.collated()),
+    }
+}
+
 /// Which of the results a number or a bare name stands for.
 fn place(key: &Expr, results: &[Column]) -> Result<Option<usize>> {
     if let Some(digits) = written_number(key).filter(|_| !results.is_empty()) {
@@ -147,7 +155,7 @@ impl Translator<'_> {
                     Column::new(name.clone(), Term::new(format!("{alias}.{name}"), term.kind))
                 };
                 let columns = rows[0].iter().enumerate().map(column).collect();
-                let rows: Vec<_> = rows.iter().map(|row| list(row, Term::collated)).collect();
+                let rows: Vec<_> = rows.iter().map(|row| list(row, nameless)).collect();
                 Ok(Select::new(
                     columns,
                     format!(" FROM (VALUES ({})) AS {alias}", rows.join("), (")),

@@ -113,7 +113,7 @@ impl Editor {
         self.position.set_alone(is_alone);
     }
 
-    /// Brings the pages of up to 32 keys into the processor's cache, and remembers the way to each.
+    /// Brings the pages of up to 32 keys into the processor's cache.
     pub fn warm<'t, 'k, K: IntoIterator<Item = ValueRef<'k>>>(
         &mut self,
         pages: &impl Pages,
@@ -127,7 +127,7 @@ impl Editor {
             trees.push((table.key_tree(), start..values.len()));
         }
         let keys = trees.iter().map(|(tree, key)| (*tree, &values[key.clone()]));
-        self.position.guesses.warm(pages, keys);
+        self.position.warm(pages, keys);
     }
 
     pub fn get<'a, 'k>(
@@ -140,11 +140,6 @@ impl Editor {
         let Some(()) = table.admit_key(key, &mut admitted) else { return Ok(Found::Declined) };
         let Some(rowid) = self.read(pages, table, &admitted)? else { return Ok(Found::Missing) };
         table.row(Entry { rowid, record: &self.records[0] }).map(Found::Row)
-    }
-
-    /// Remembers the way to the row of the last [`get`](Self::get), which may soon be changed.
-    pub fn remember_way(&mut self) {
-        self.position.guesses.keep_latest();
     }
 
     /// `INSERT OR REPLACE`, except that a row keeps its rowid. A column that has no cell takes its

@@ -132,7 +132,7 @@ impl IndexChanges {
         window.iter().for_each(|change| values.extend(record::values(record(change))));
         let keys =
             || window.iter().scan(&values[..], |rest, it| rest.split_off(..it.tree.parts.len()));
-        position.guesses.warm(pages, window.iter().map(|change| &change.tree).zip(keys()));
+        position.warm(pages, window.iter().map(|change| &change.tree).zip(keys()));
         for (change, key) in window.iter().zip(keys()) {
             match (change.adds, position.find(pages, &change.tree, key)?) {
                 (true, false) => {

@@ -5,7 +5,8 @@
 //! just as SQL would, or declines and changes nothing. A [`Cursor`] reads a tree in order.
 //!
 //! The first page is the only record of which pages are free, and an editor trusts nothing that it
-//! remembers. So SQLite may write to the same pages between any two calls.
+//! remembers. So SQLite may write to the same pages between any two calls. Only [`Signposts`] outlast a call,
+//! and they belong to the pages.
 
 mod btree;
 mod editor;
@@ -24,12 +25,13 @@ pub mod wal;
 pub use rusqlite::types::ValueRef;
 
 pub use self::btree::{
-    Builder, Cursor, Entry, Kind, LoosePage, Tree, clear_tree, create_tree, drop_tree,
+    Builder, Cursor, Entry, Kind, LoosePage, Signposts, Tree, clear_tree, create_tree, drop_tree,
 };
 pub use self::editor::{Editor, Found, Indexes, Outcome};
 pub use self::error::{Error, Result};
 pub use self::free::{LOCK_BYTE, Trunk};
 pub use self::index_build::build_index;
+pub use self::order::has_zero;
 pub use self::sort::{Sorted, Sorter, Sorting};
 pub use self::source::{Memory, Pages, PagesMut};
 pub use self::table::{Row, Table, Unsupported};

@@ -42,7 +42,18 @@ impl Part {
     }
 
     /// Appends bytes that sort as the value does, and that begin no other value's.
+    #[inline(always)]
     pub fn put_sort_key(self, value: ValueRef<'_>, out: &mut Vec<u8>) {
+        match (value, self) {
+            (Text(text), Self { collation: Collation::Binary, descends: false }) => {
+                out.push(class(value));
+                put_string(text, out);
+            }
+            _ => self.put_any_sort_key(value, out),
+        }
+    }
+
+    fn put_any_sort_key(self, value: ValueRef<'_>, out: &mut Vec<u8>) {
         let start = out.len();
         out.push(class(value));
         match (value, self.collation) {
@@ -78,9 +89,11 @@ pub(crate) fn compare(parts: &[Part], key: &[ValueRef<'_>], record: &[u8]) -> Op
 
 /// Most keys differ within a few words, which costs less to find here than in a call of `memcmp`.
 #[inline(always)]
-fn compare_bytes(a: &[u8], b: &[u8]) -> Ordering {
+pub(crate) fn compare_bytes(a: &[u8], b: &[u8]) -> Ordering {
     let len = a.len().min(b.len());
-    if !(8..=64).contains(&len) {
+    if len < 8 {
+        return a.iter().cmp(b);
+    } else if len > 64 {
         return a.cmp(b);
     }
     let word = |bytes: &[u8], at: usize| u64::from_be_bytes(bytes[at..at + 8].as_chunks().0[0]);
@@ -134,10 +147,27 @@ fn trimmed(text: &[u8]) -> &[u8] {
     &text[..text.iter().rposition(|byte| *byte != b' ').map_or(0, |last| last + 1)]
 }
 
+#[inline(always)]
 fn put_string(bytes: &[u8], out: &mut Vec<u8>) {
-    let (plain, rest) = bytes.split_at(if bytes.contains(&0) { 0 } else { bytes.len() });
-    out.extend_from_slice(plain);
-    put_escaped(rest.iter().copied(), out);
+    if has_zero(bytes) {
+        return put_escaped(bytes.iter().copied(), out);
+    }
+    out.extend_from_slice(bytes);
+    out.extend_from_slice(&[0, 0]);
+}
+
+/// The standard search goes through a short string a byte at a time.
+#[inline(always)]
+pub fn has_zero(bytes: &[u8]) -> bool {
+    const ONES: u64 = u64::MAX / 0xff;
+    let zeros = |word: &[u8; 8]| {
+        let word = u64::from_ne_bytes(*word);
+        word.wrapping_sub(ONES) & !word & ONES << 7
+    };
+    match bytes.last_chunk() {
+        Some(last) => bytes.as_chunks().0.iter().fold(zeros(last), |all, it| all | zeros(it)) != 0,
+        None => bytes.contains(&0),
+    }
 }
 
 /// Two zeros end a string, and a zero within it is followed by a one.

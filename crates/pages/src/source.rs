@@ -1,7 +1,7 @@
 //! Where pages come from and go.
 
 use crate::error::damaged;
-use crate::{Error, Result};
+use crate::{Error, Result, Signposts};
 
 /// A database's pages, numbered from 1. Only one is borrowed at a time, so a cache may evict any.
 pub trait Pages {
@@ -17,21 +17,43 @@ pub trait Pages {
 
     /// A hint that the page will soon be peeked at.
     fn expect(&self, _page: u32) {}
+
+    /// None of them may be older than its page's last change.
+    fn signposts(&self) -> Option<&Signposts> {
+        None
+    }
+
+    /// The same, if it is worth adding one for this page.
+    fn signposts_for(&mut self, _page: u32) -> Option<&mut Signposts> {
+        None
+    }
 }
 
 /// The database's length is the one in its first page.
 pub trait PagesMut: Pages {
     fn write(&mut self, page: u32) -> Result<&mut [u8]>;
 
+    /// The same for a page that keeps its keys and its children, and so may keep its signpost.
+    fn write_values(&mut self, page: u32) -> Result<&mut [u8]> {
+        self.write(page)
+    }
+
     /// The same for a page whose every byte will be set. It may lie past the old end.
     fn fresh(&mut self, page: u32) -> Result<&mut [u8]>;
 }
 
 /// A whole database in memory.
-#[derive(Clone, PartialEq, Eq)]
+#[derive(Clone)]
 pub struct Memory {
     bytes: Vec<u8>,
     page_size: usize,
+    signposts: Signposts,
+}
+
+impl PartialEq for Memory {
+    fn eq(&self, other: &Self) -> bool {
+        self.bytes == other.bytes
+    }
 }
 
 impl Memory {
@@ -41,7 +63,7 @@ impl Memory {
             Some(&[high @ 2..=128, 0]) if high.is_power_of_two() => usize::from(high) << 8,
             _ => return Err(damaged(1, "it gives no page size")),
         };
-        Ok(Self { bytes: file, page_size })
+        Ok(Self { bytes: file, page_size, signposts: Signposts::default() })
     }
 
     pub fn bytes(&self) -> &[u8] {
@@ -69,11 +91,25 @@ impl Pages for Memory {
         let end = page as usize * self.page_size;
         self.bytes.get(end.wrapping_sub(self.page_size)..end)
     }
+
+    fn signposts(&self) -> Option<&Signposts> {
+        Some(&self.signposts)
+    }
+
+    fn signposts_for(&mut self, _: u32) -> Option<&mut Signposts> {
+        Some(&mut self.signposts)
+    }
 }
 
 impl PagesMut for Memory {
     #[inline]
     fn write(&mut self, page: u32) -> Result<&mut [u8]> {
+        self.signposts.forget(page);
+        self.write_values(page)
+    }
+
+    #[inline]
+    fn write_values(&mut self, page: u32) -> Result<&mut [u8]> {
         let end = page as usize * self.page_size;
         self.bytes.get_mut(end.wrapping_sub(self.page_size)..end).ok_or_else(|| outside(page))
     }

@@ -15,7 +15,8 @@ mod value;
 mod varint;
 
 pub use codec::{
-    DecodeError, EffectReader, EffectWriter, KeylessWriter, decode, encode, put_alone, put_knew,
+    DecodeError, EffectReader, EffectWriter, KeylessWriter, decode, encode, put_alone,
+    put_alone_plainly, put_knew,
 };
 pub use effect::{Cell, CellRef, ColumnId, Effect, EffectRef, Knew, Op, TableId};
 pub use merge::{Life, RowVersions, Write};

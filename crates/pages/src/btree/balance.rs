@@ -20,6 +20,8 @@ pub(super) struct Step {
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum Change {
     Insert,
+    /// By an entry with an equal key.
+    Update,
     Replace,
     Remove,
 }
@@ -106,7 +108,7 @@ impl Balancer {
         let appends = here.cell == node.cells.len() && are_last(pages, kind, ancestors)?;
         match change {
             Change::Insert => node.cells.insert(here.cell, Cell { child: 0, body: 0..body.len() }),
-            Change::Replace => node.cells[here.cell].body = 0..body.len(),
+            Change::Update | Change::Replace => node.cells[here.cell].body = 0..body.len(),
             Change::Remove => drop(node.cells.remove(here.cell)),
         }
         loop {

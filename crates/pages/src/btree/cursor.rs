@@ -3,6 +3,7 @@
 use super::edit::too_deep;
 use super::page::Page;
 use super::search::{Key, Place, UNKNOWN};
+use super::signpost::{Turn, follow, put_sort_key, signpost};
 use super::{Entry, Kind, MOST_LEVELS, Tree};
 use crate::error::{Parsed, damaged};
 use crate::{Pages, Result, ValueRef, order};
@@ -14,13 +15,14 @@ pub struct Cursor {
     levels: Vec<Level>,
     /// Zero if it is at no entry.
     depth: usize,
-    /// A record that has overflow pages.
+    /// A record that has overflow pages, or the sort key of a seek.
     joined: Vec<u8>,
 }
 
 #[derive(Default)]
 struct Level {
     number: u32,
+    /// Empty while it has only been passed by its signpost.
     bytes: Vec<u8>,
     /// The entry, or the child that was taken.
     cell: usize,
@@ -28,7 +30,12 @@ struct Level {
 
 impl Cursor {
     pub fn new(tree: &Tree) -> Self {
-        Self { tree: tree.clone(), levels: Vec::new(), depth: 0, joined: Vec::new() }
+        Self {
+            tree: tree.clone(),
+            levels: Vec::with_capacity(8),
+            depth: 0,
+            joined: Vec::with_capacity(128),
+        }
     }
 
     /// Goes to the first entry, and says whether there is one.
@@ -48,15 +55,16 @@ impl Cursor {
     /// Goes to the first entry that is not before `key`, and says whether it begins with that. The key is
     /// a rowid, or an index's first values, to which no affinity is applied. Near keys cost least.
     pub fn seek(&mut self, pages: &mut impl Pages, key: &[ValueRef<'_>]) -> Result<bool> {
-        if self.depth == 0 {
-            self.enter(pages, self.tree.root)?;
-        }
         let mut place = loop {
+            if self.depth == 0 {
+                self.follow_signposts(pages, key)?;
+                break self.search(pages, key, UNKNOWN)?;
+            }
             let place = self.search(pages, key, self.levels[self.depth - 1].cell as u16)?;
             if self.depth == 1 || place.is_exact || (1..self.page()?.cells).contains(&place.cell) {
                 break place;
             }
-            self.depth -= 1;
+            self.leave(pages)?;
         };
         while let child @ 1.. = place.child(&self.page()?).in_page(self.number())? {
             self.enter(pages, child)?;
@@ -103,18 +111,52 @@ impl Cursor {
         Ok(place)
     }
 
-    /// Adds a page to the path, at its start.
-    fn enter(&mut self, pages: &mut impl Pages, number: u32) -> Result<()> {
+    /// Goes from the root to the first page on the key's way that must be read.
+    fn follow_signposts(&mut self, pages: &mut impl Pages, key: &[ValueRef]) -> Result<()> {
+        self.joined.clear();
+        put_sort_key(&Key::new(&self.tree, key)?, &mut self.joined);
+        let mut number = self.tree.root;
+        while let Turn::Down(cell, child) = follow(signpost(pages, number), &self.joined) {
+            self.pass(std::mem::replace(&mut number, child), cell.into())?;
+        }
+        self.enter(pages, number)
+    }
+
+    /// Adds a page to the path, without reading it.
+    fn pass(&mut self, number: u32, cell: usize) -> Result<()> {
         if self.depth == MOST_LEVELS {
+            self.depth = 0;
             return Err(too_deep(number));
         }
         self.levels.resize_with(self.levels.len().max(self.depth + 1), Level::default);
         let level = &mut self.levels[self.depth];
-        if level.number != number || level.bytes.is_empty() {
-            pages.read(number)?.clone_into(&mut level.bytes);
+        if level.number != number {
+            level.bytes.clear();
         }
-        (level.number, level.cell) = (number, 0);
+        (level.number, level.cell) = (number, cell);
         self.depth += 1;
+        Ok(())
+    }
+
+    /// Makes sure of the bytes of the path's lowest page, if it has any pages.
+    #[inline]
+    fn load(&mut self, pages: &mut impl Pages) -> Result<()> {
+        if let Some(level) = self.levels[..self.depth].last_mut().filter(|it| it.bytes.is_empty()) {
+            pages.read(level.number).inspect_err(|_| self.depth = 0)?.clone_into(&mut level.bytes);
+        }
+        Ok(())
+    }
+
+    /// Takes the lowest page off the path.
+    fn leave(&mut self, pages: &mut impl Pages) -> Result<()> {
+        self.depth -= 1;
+        self.load(pages)
+    }
+
+    /// Adds a page to the path, at its start.
+    fn enter(&mut self, pages: &mut impl Pages, number: u32) -> Result<()> {
+        self.pass(number, 0)?;
+        self.load(pages)?;
         match self.page()?.cells == 0 && self.depth > 1 {
             true => Err(damaged(number, "it is empty, and not a root")),
             false => Ok(()),
@@ -130,7 +172,7 @@ impl Cursor {
             }
             let leaf = self.depth;
             while self.depth > 0 && cell(self) >= self.page()?.cells {
-                self.depth -= 1;
+                self.leave(pages)?;
             }
             if self.depth == 0 || self.depth == leaf || self.tree.kind() == Kind::Index {
                 return Ok(self.depth > 0);

@@ -4,13 +4,14 @@ use super::balance::{Balancer, Change, Step, is_sparse};
 use super::overflow::make_body;
 use super::page::{Chain, Page};
 use super::search::{Key, UNKNOWN};
-use super::{Entry, Guesses, Kind, MOST_LEVELS, Tree};
+use super::signpost::{self, Turn, follow, put_sort_key, signpost};
+use super::{Entry, Kind, MOST_LEVELS, Tree};
 use crate::error::{Parsed, damaged};
 use crate::{Error, Pages, PagesMut, Result, ValueRef};
 
 /// A place in a tree. It is good from a [`find`](Self::find) until the next edit.
 pub(crate) struct Position {
-    pub guesses: Guesses,
+    sort_key: Vec<u8>,
     kind: Kind,
     /// The pages above it, each with the child that was taken.
     ancestors: Vec<Step>,
@@ -25,9 +26,9 @@ pub(crate) struct Position {
 
 impl Default for Position {
     fn default() -> Self {
-        let (guesses, ancestors, here, body, balancer) = Default::default();
+        let (sort_key, ancestors, here, body, balancer) = Default::default();
         let (kind, is_alone, root) = (Kind::Index, false, None);
-        Self { guesses, kind, ancestors, here, is_alone, root, body, balancer }
+        Self { sort_key, kind, ancestors, here, is_alone, root, body, balancer }
     }
 }
 
@@ -39,6 +40,15 @@ impl Position {
     /// While it is alone with the pages, each find begins at the leaf where the last one ended.
     pub fn set_alone(&mut self, is_alone: bool) {
         (self.is_alone, self.root) = (is_alone, None);
+    }
+
+    /// Starts to load the pages of a window of keys.
+    pub fn warm<'a>(
+        &mut self,
+        pages: &impl Pages,
+        keys: impl Iterator<Item = (&'a Tree, &'a [ValueRef<'a>])>,
+    ) {
+        super::warm::warm(pages, keys, &mut self.sort_key);
     }
 
     /// Gives `None` unless the key's place is plainly in this leaf.
@@ -62,14 +72,26 @@ impl Position {
             return Ok(is_exact);
         }
         self.root = None;
-        let (guesses, key) = (self.guesses.of(tree, key), Key::new(tree, key)?);
-        let (kind, mut number) = (tree.kind(), tree.root);
+        let (key, kind, mut number) = (Key::new(tree, key)?, tree.kind(), tree.root);
+        let last = self.here;
         self.kind = kind;
         self.ancestors.clear();
-        for depth in 0..MOST_LEVELS {
+        self.sort_key.clear();
+        put_sort_key(&key, &mut self.sort_key);
+        for _ in 0..MOST_LEVELS {
+            let turn = follow(signpost(pages, number), &self.sort_key);
+            let guess = match turn {
+                Turn::Down(cell, child) => {
+                    self.ancestors.push(Step { page: number, cell: cell.into() });
+                    number = child;
+                    continue;
+                }
+                Turn::Near(cell) => cell,
+                Turn::Unknown if number == last.page => last.cell as u16,
+                Turn::Unknown => UNKNOWN,
+            };
             let page = Page::new(pages.read(number)?, kind, number)?;
-            let (guess, is_leaf) =
-                (guesses.get(depth).copied().unwrap_or(UNKNOWN), page.format.is_leaf);
+            let is_leaf = page.format.is_leaf;
             let (place, child) = match key.search(&page, guess) {
                 Some(place) => (place, place.child(&page)),
                 None => {
@@ -77,8 +99,8 @@ impl Position {
                     (place, place.child(&Page::new(pages.read(number)?, kind, number)?))
                 }
             };
-            if let Some(guess) = guesses.get_mut(depth) {
-                *guess = place.cell as u16;
+            if !is_leaf && turn == Turn::Unknown {
+                signpost::put_up(pages, tree, number)?;
             }
             self.here = Step { page: number, cell: place.cell };
             number = child.in_page(number)?;
@@ -167,7 +189,7 @@ impl Position {
     pub fn replace(&mut self, pages: &mut impl PagesMut, entry: Entry<'_>) -> Result<()> {
         let old = self.chain(pages)?;
         make_body(pages, self.kind, entry, old, &mut self.body)?;
-        self.change(pages, Change::Replace)
+        self.change(pages, Change::Update)
     }
 
     /// Removes the entry that was found by this key.
@@ -201,7 +223,7 @@ impl Position {
         let page = self.page(pages)?;
         let (format, has_old) = (page.format, change != Change::Insert);
         let old = if has_old { page.cell(cell).in_page(number)?.body } else { &[] };
-        if change == Change::Replace && old == body {
+        if change == Change::Update && old == body {
             return Ok(());
         }
         let before = if has_old { format.cost(old.len()) } else { 0 };
@@ -215,10 +237,12 @@ impl Position {
                 return self.balancer.change(pages, self.kind, path, change, body);
             }
         }
-        let mut page = Page::new(pages.write(number)?, self.kind, number)?;
+        let bytes =
+            if change == Change::Update { pages.write_values(number) } else { pages.write(number) };
+        let mut page = Page::new(bytes?, self.kind, number)?;
         match change {
             Change::Insert => page.insert(cell, 0, body),
-            Change::Replace => page.replace(cell, body),
+            Change::Update | Change::Replace => page.replace(cell, body),
             Change::Remove => page.remove(cell),
         }
         .in_page(number)

@@ -10,6 +10,7 @@ mod loose;
 mod overflow;
 mod page;
 mod search;
+mod signpost;
 mod warm;
 
 use std::cmp::Ordering;
@@ -20,7 +21,8 @@ pub use self::clear::{clear_tree, create_tree, drop_tree};
 pub use self::cursor::Cursor;
 pub(crate) use self::edit::Position;
 pub use self::loose::LoosePage;
-pub(crate) use self::warm::{Guesses, WINDOW};
+pub use self::signpost::Signposts;
+pub(crate) use self::warm::WINDOW;
 use crate::order::Part;
 use crate::record;
 

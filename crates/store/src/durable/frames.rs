@@ -173,6 +173,14 @@ unsafe impl Base for Frames {
         self.main.checksums().last_shown()
     }
 
+    fn last_change(&self) -> Option<u32> {
+        Some(self.main.checksums().last_change())
+    }
+
+    fn has_changed(&self, page: u32, since: u32) -> bool {
+        self.main.checksums().has_changed(page, since)
+    }
+
     fn lend(&self, page: u32) -> io::Result<Option<&[u8]>> {
         let Some((file, at, expected)) = self.locate(page).filter(|_| !self.has_written(page))
         else {

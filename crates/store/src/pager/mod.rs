@@ -14,6 +14,7 @@ use std::collections::hash_map::Entry;
 use std::{io, slice};
 
 use foldhash::HashMap;
+use meshrow_pages::Signposts;
 use meshrow_pages::header::{SCHEMA_COOKIE, VERSIONS};
 
 pub(crate) use self::joint::Joint;
@@ -40,6 +41,14 @@ pub(crate) unsafe trait Base: Send {
     fn most_unwritten(&self) -> usize;
     /// Changes with each commit, whoever makes it.
     fn version(&self) -> u32;
+    /// The last version that changed any page but the first. `None` if there is no telling, between batches.
+    fn last_change(&self) -> Option<u32> {
+        None
+    }
+    /// Whether a commit after this version may have written the page.
+    fn has_changed(&self, _page: u32, _since: u32) -> bool {
+        true
+    }
     /// The page where it lies, if that is in memory.
     fn lend(&self, page: u32) -> io::Result<Option<&[u8]>>;
     /// The same with no check, as a hint of what to load.
@@ -100,6 +109,13 @@ pub(crate) struct Pager {
     /// The database's length before the batch.
     old_len: u32,
     places: HashMap<u32, Place>,
+    /// The one that was last asked for. An edit asks for its leaf several times.
+    latest: Option<(u32, Place)>,
+    signposts: Signposts,
+    /// The base's last change, and the count of schema changes, that they are known to agree with.
+    signposted: (Option<u32>, u64),
+    /// The pages that may have got one since the batch first changed anything.
+    newly_signposted: Vec<u32>,
     slots: Slots,
     most_bytes: usize,
     /// In the order of their first change since the last flush, each with its slot and its place before.
@@ -131,6 +147,10 @@ impl Pager {
             first: vec![0; size].into(),
             old_len: 0,
             places: HashMap::default(),
+            latest: None,
+            signposts: Signposts::default(),
+            signposted: (None, 0),
+            newly_signposted: Vec::new(),
             slots: Slots::new(size),
             changed: Vec::new(),
             copied: Vec::new(),
@@ -169,9 +189,23 @@ impl Pager {
         self.refresh()?;
         self.forget_places();
         self.base.begin()?;
+        self.review_signposts();
         (self.state, self.version) = (state, Some(self.base.version()));
         (self.old_len, self.old_schema_changes) = (seal::pages(&self.first), self.schema_changes);
         Ok(())
+    }
+
+    /// Drops those of the pages that commits have changed past the pager.
+    fn review_signposts(&mut self) {
+        let (now, len) = ((self.base.last_change(), self.schema_changes), seal::pages(&self.first));
+        match std::mem::replace(&mut self.signposted, now) {
+            then @ (Some(_), _) if then == now => {}
+            // An install may put pages straight into the file, but it counts as a change of schema.
+            (Some(since), schema_changes) if schema_changes == now.1 => {
+                self.signposts.retain(|page| page <= len && !self.base.has_changed(page, since));
+            }
+            _ => self.signposts.clear(),
+        }
     }
 
     /// Catches up with commits that went past the pager, and with a rollback.
@@ -196,7 +230,15 @@ impl Pager {
     }
 
     /// Any page but the first.
+    #[inline]
     fn place(&mut self, page: u32) -> io::Result<Place> {
+        match self.latest {
+            Some((latest, place)) if latest == page => Ok(place),
+            _ => self.look_up(page).inspect(|place| self.latest = Some((page, *place))),
+        }
+    }
+
+    fn look_up(&mut self, page: u32) -> io::Result<Place> {
         let vacant = match self.places.entry(page) {
             Entry::Occupied(place) => return Ok(*place.get()),
             Entry::Vacant(vacant) => vacant,
@@ -215,6 +257,7 @@ impl Pager {
         }))
     }
 
+    #[inline]
     pub fn page(&mut self, page: u32) -> io::Result<&[u8]> {
         if page == 1 {
             return Ok(&self.first);
@@ -225,6 +268,11 @@ impl Pager {
 
     /// Unless it `keeps` the page's bytes, the caller must set them all.
     pub fn page_mut(&mut self, page: u32, keeps: bool) -> io::Result<&mut [u8]> {
+        self.signposts.forget(page);
+        self.page_mut_under_signpost(page, keeps)
+    }
+
+    fn page_mut_under_signpost(&mut self, page: u32, keeps: bool) -> io::Result<&mut [u8]> {
         assert!(self.state != State::Idle, "pages change only inside a batch");
         self.has_changes = true;
         if page == 1 {
@@ -245,6 +293,7 @@ impl Pager {
             _ => self.slots.take(),
         };
         if old.is_none_or(|it| it.kind != Kind::Changed) {
+            self.latest = None;
             self.places.insert(page, Place { bytes, kind: Kind::Changed });
             self.changed.push((page, bytes, old));
         }
@@ -272,6 +321,7 @@ impl Pager {
         if !changed.is_empty() {
             self.base.write(&changed).inspect_err(|_| self.is_torn = true)?;
         }
+        self.latest = None;
         for page in self.changed.drain(..).map(|it| it.0).chain(self.copied.drain(..)) {
             self.places.remove(&page);
         }
@@ -285,6 +335,7 @@ impl Pager {
             self.places.clear();
             self.places.shrink_to(KEPT_PLACES.max(2 * needed));
         }
+        self.latest = None;
         self.changed.clear();
         self.copied.clear();
         self.slots.clear();
@@ -311,6 +362,7 @@ impl Pager {
         self.base.commit(&self.first)?;
         (self.state, self.has_changes) = (State::Idle, false);
         self.version = Some(self.base.version());
+        self.signposted = (self.base.last_change(), self.schema_changes);
         Ok(())
     }
 
@@ -321,7 +373,12 @@ impl Pager {
         }
         if std::mem::take(&mut self.has_changes) | std::mem::take(&mut self.is_torn) {
             self.version = None;
+            self.newly_signposted.iter().for_each(|page| self.signposts.forget(*page));
+            if self.newly_signposted.len() == MOST_PLACES {
+                self.signposts.clear();
+            }
         }
+        self.newly_signposted.clear();
         self.forget_places();
         self.slots.shrink();
     }
@@ -332,6 +389,7 @@ impl meshrow_pages::Pages for Pager {
         self.size
     }
 
+    #[inline]
     fn read(&mut self, page: u32) -> meshrow_pages::Result<&[u8]> {
         Ok(self.page(page)?)
     }
@@ -347,11 +405,33 @@ impl meshrow_pages::Pages for Pager {
     fn expect(&self, page: u32) {
         self.base.expect(page);
     }
+
+    /// Between batches, commits may have gone past the pager.
+    #[inline]
+    fn signposts(&self) -> Option<&Signposts> {
+        (self.state != State::Idle).then_some(&self.signposts)
+    }
+
+    /// A page that has just changed is likely to change again.
+    fn signposts_for(&mut self, page: u32) -> Option<&mut Signposts> {
+        let is_changed = self.places.get(&page).is_some_and(|it| it.kind == Kind::Changed);
+        if is_changed || self.state == State::Idle {
+            return None;
+        }
+        if self.has_changes && self.newly_signposted.len() < MOST_PLACES {
+            self.newly_signposted.push(page);
+        }
+        Some(&mut self.signposts)
+    }
 }
 
 impl meshrow_pages::PagesMut for Pager {
     fn write(&mut self, page: u32) -> meshrow_pages::Result<&mut [u8]> {
         Ok(self.page_mut(page, true)?)
+    }
+
+    fn write_values(&mut self, page: u32) -> meshrow_pages::Result<&mut [u8]> {
+        Ok(self.page_mut_under_signpost(page, true)?)
     }
 
     fn fresh(&mut self, page: u32) -> meshrow_pages::Result<&mut [u8]> {

@@ -108,7 +108,7 @@ fn put_text(out: &mut Vec<u8>, text: &[u8], collation: Collation) {
 
 fn put_string(out: &mut Vec<u8>, tag: u8, bytes: &[u8]) {
     out.push(tag);
-    if !bytes.contains(&0) {
+    if !meshrow_pages::has_zero(bytes) {
         out.extend_from_slice(bytes);
         return out.push(0);
     }

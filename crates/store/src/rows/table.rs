@@ -209,13 +209,11 @@ impl Table {
         };
         let read = direct.edit((conn, &layout.name), &mut self.plan, |editor, pages, table| {
             if key.len() == layout.key.len() {
-                let outcome = match &editor.get(pages, table, key.iter().copied())? {
+                return Ok(match &editor.get(pages, table, key.iter().copied())? {
                     Found::Row(row) => keep(row),
                     Found::Missing => Outcome::Missing,
                     Found::Declined => Outcome::Declined,
-                };
-                editor.remember_way();
-                return Ok(outcome);
+                });
             }
             let mut cursor = Cursor::new(table.tree());
             let mut has_more = cursor.seek(pages, key)?;

@@ -121,3 +121,25 @@ fn a_refused_statement_that_changed_more_than_memory_holds_leaves_the_rest_of_it
     assert_eq!(node.rows("(SELECT sum(a), sum(length(b)) FROM t)"), ["3 24000000"]);
     assert_eq!(node.rows("pragma_integrity_check"), ["'ok'"]);
 }
+
+#[test]
+fn rows_find_their_places_after_a_long_batch_is_rolled_back() {
+    let [mut peer, mut node] = fleet(SCHEMA);
+    let txns = [0, 1, 2, 3].map(|part| {
+        let fill = format!(
+            "WITH RECURSIVE n(k) AS (SELECT 1 UNION ALL SELECT k + 1 FROM n WHERE k < 2000)
+             INSERT INTO t SELECT 4 * k + {part}, k % 50, zeroblob(300) FROM n"
+        );
+        peer.write(part + 1, &[&fill])
+    });
+    node.apply(&[&txns[0]]);
+    node.db.begin().unwrap();
+    // The update goes through the inner pages as the inserts have left them, and changes none.
+    for txn in [&txns[1], &txns[2], &peer.write(5, &["UPDATE t SET a = a + 1"])] {
+        node.db.apply_rows(txn.stamp, &txn.rows).unwrap();
+    }
+    node.db.rollback().unwrap();
+    node.apply(&[&txns[3]]);
+    assert_eq!(node.rows("(SELECT k % 4, count(*) FROM t GROUP BY 1)"), ["0 2000", "3 2000"]);
+    assert_eq!(node.rows("pragma_integrity_check"), ["'ok'"]);
+}

@@ -2,7 +2,7 @@
 
 use std::io;
 
-use meshrow_pages::{Memory, Pages, PagesMut, Result};
+use meshrow_pages::{Memory, Pages, PagesMut, Result, Signposts};
 
 #[derive(Clone)]
 pub struct Store {
@@ -38,12 +38,26 @@ impl Pages for Store {
     fn peek(&self, page: u32) -> Option<&[u8]> {
         self.memory.peek(page ^ u32::from(self.writes.is_multiple_of(7)))
     }
+
+    fn signposts(&self) -> Option<&Signposts> {
+        self.memory.signposts()
+    }
+
+    /// Now and then it keeps none.
+    fn signposts_for(&mut self, page: u32) -> Option<&mut Signposts> {
+        self.memory.signposts_for(page).filter(|_| !self.writes.is_multiple_of(5))
+    }
 }
 
 impl PagesMut for Store {
     fn write(&mut self, page: u32) -> Result<&mut [u8]> {
         self.count_write()?;
         self.memory.write(page)
+    }
+
+    fn write_values(&mut self, page: u32) -> Result<&mut [u8]> {
+        self.count_write()?;
+        self.memory.write_values(page)
     }
 
     fn fresh(&mut self, page: u32) -> Result<&mut [u8]> {

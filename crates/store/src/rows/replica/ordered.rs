@@ -4,7 +4,7 @@
 //! way down the tree, and an update that the next one overwrites need not be run at all.
 
 use meshrow_core::ids::HlcTimestamp;
-use meshrow_core::rows::{Effect, EffectReader, Op, Value, put_alone};
+use meshrow_core::rows::{Effect, EffectReader, Op, Value, put_alone_plainly};
 use rusqlite::Connection;
 
 use super::Replica;
@@ -43,7 +43,7 @@ impl Window {
         let (start, mut prefix) = (self.bytes.len(), [0; size_of::<u128>()]);
         prefix.iter_mut().zip(key).for_each(|(to, byte)| *to = *byte);
         self.bytes.extend_from_slice(key);
-        let head = put_alone(&mut self.bytes, effect);
+        let head = put_alone_plainly(&mut self.bytes, effect);
         let marks = [start, start + key.len(), start + key.len() + head, self.bytes.len()];
         self.changes.push(Change {
             prefix: u128::from_be_bytes(prefix),

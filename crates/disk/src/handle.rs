@@ -21,6 +21,8 @@ use crate::client::replies::Key;
 use crate::client::shown::Reading;
 use crate::client::{aside, blind, migration};
 use crate::integrity::audit::undo;
+use crate::large::Link;
+use crate::large::early::EarlyChange;
 use crate::stranded::Stranded;
 use crate::threads::shared::Shared;
 use crate::threads::supervisor;
@@ -134,6 +136,13 @@ impl Disk {
         run_time: Duration,
     ) -> Result<Draft, ApiError> {
         migration::draft(&self.shared, change, &Request::Script(script), run_time)
+    }
+
+    /// Does the work of a heavy schema change, which the node uses if that is decreed while the result lives. This
+    /// blocks.
+    pub fn begin_early(&self, change: &Change) -> Option<Arc<EarlyChange>> {
+        let Status::Running(origin) = self.shared.queue.lock().status else { return None };
+        EarlyChange::make(Link::new(&self.shared, origin), change.encode())
     }
 
     /// Resolves when the slow write that runs now, if any, is over.

@@ -159,6 +159,8 @@ pub struct Stats {
     pub rearranged: u64,
     /// How many transactions were prepared on a fork, and shown from there.
     pub prepared: u64,
+    /// The forks among those that were made before their transactions came.
+    pub begun_early: u64,
     /// A row that differs from a peer's, when no third node can say which is right.
     pub divergence: Option<String>,
     /// Where mended rows' earlier contents wait for an operator.

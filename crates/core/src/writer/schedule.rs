@@ -128,6 +128,10 @@ impl<W: Write> Schedule<W> {
         self.first.push_back(write);
     }
 
+    pub fn has_first(&self) -> bool {
+        !self.first.is_empty()
+    }
+
     /// Keeps a write out of the order until [`release`](Self::release).
     pub fn hold(&mut self, write: W) {
         self.write_bytes += counted_bytes(&write);

@@ -3,7 +3,9 @@
 use meshrow_api::ApiError;
 use meshrow_store::Workspace;
 
+use crate::large::peer::has_room;
 use crate::threads::shared::Shared;
+use crate::writer::replica::Replica;
 
 /// A workspace on the latest commit that knows which transactions it holds, so that its inserts
 /// get no credit for deletes that come later. This blocks.
@@ -13,10 +15,18 @@ pub fn open(shared: &Shared) -> Result<Workspace, ApiError> {
         workspace.stand_by()?;
         // Only between the writer's batches are the file and the fleet state surely in step.
         let shown = shared.on_writer(move |writer| {
-            let is_current = writer.replica.db.show(&mut workspace, &writer.replica.fleet_state);
-            Ok(is_current.map(|is_current| is_current.then_some(workspace)))
+            let has_room = has_room(writer.shared, 0);
+            let Replica { db, fleet_state, .. } = &mut writer.replica;
+            let exposure = has_room.then(|| db.still(&writer.shared.scratch()));
+            if matches!(exposure, Some(Err(_))) {
+                // If it was the file that failed, the writer must stop too.
+                db.tend()?;
+            }
+            let is_current = db.show(&mut workspace, fleet_state);
+            Ok(is_current.map(|is_current| is_current.then_some((workspace, exposure))))
         });
-        if let Some(workspace) = shown?? {
+        if let Some((mut workspace, exposure)) = shown?? {
+            exposure.into_iter().flatten().for_each(|it| workspace.detach_when_in_the_way(it));
             return Ok(workspace);
         }
     }

@@ -4,6 +4,7 @@
 //! 2. It lets the fork follow the log, and writes its pages ahead, until both are [level](Staged::approach).
 //! 3. The writer [shows](Ready::show) it.
 
+pub mod early;
 pub mod indexes;
 pub mod own;
 pub mod peer;

@@ -4,11 +4,15 @@ use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::time::Instant;
 
 use meshrow_core::engine::Event;
+use meshrow_core::rows::EffectReader;
 use meshrow_core::txn::Txn;
+use meshrow_core::writer::LARGE_BYTES;
 use meshrow_store::budget::free_disk;
 use meshrow_store::{Commit, Durability};
 
-use super::{Link, Ready, Unlogged};
+use super::early::EarlyChange;
+use super::own::LARGE;
+use super::{Link, Ready, Staged, Unlogged};
 use crate::Error;
 use crate::threads::shared::Shared;
 use crate::writer::replica::{Replica, carry_out};
@@ -37,8 +41,16 @@ pub(super) fn note_loss(error: &Error) {
     tracing::info!("a large transaction cannot be applied beside other writes: {error}");
 }
 
+/// Whether the writer would take too long over these effects. Each may be as short as three bytes.
+pub fn are_many(rows: &[u8]) -> bool {
+    let mut effects = EffectReader::new(rows);
+    rows.len() >= LARGE_BYTES
+        || rows.len() as u64 >= 3 * LARGE.0
+            && (0..LARGE.0).all(|_| matches!(effects.read(), Ok(Some(_))))
+}
+
 /// At the worst each page is set aside, changed in the fork, and then written to the WAL.
-pub(super) fn has_room(shared: &Shared, effect_bytes: usize) -> bool {
+pub fn has_room(shared: &Shared, effect_bytes: usize) -> bool {
     let free = free_disk(&shared.scratch()).min(free_disk(&shared.db_path));
     free / 4 >= shared.stats.lock().db_bytes + 4 * effect_bytes as u64
 }
@@ -59,17 +71,34 @@ pub fn start(link: Link, txn: Txn) -> bool {
     has_room && link.spawn(work).is_ok()
 }
 
+/// A fork that has the transaction, and has yet to follow the log.
+pub(super) struct Applied {
+    pub staged: Staged,
+    pub news: Commit,
+    pub row_count: u64,
+    pub began: Unlogged,
+}
+
+fn apply(link: &Link, txn: &Txn) -> Result<Applied, Error> {
+    if let Ok(Some(applied)) = EarlyChange::take(link, txn).inspect_err(note_loss) {
+        link.shared.stats.lock().begun_early += 1;
+        return Ok(applied);
+    }
+    let (began, mut staged) = (Unlogged::so_far(&link.shared), link.fork()?);
+    staged.db.begin()?;
+    let row_count = carry_out(&mut staged.db, &staged.donor, txn)?;
+    let news = staged.db.news();
+    staged.db.commit()?;
+    Ok(Applied { staged, news, row_count, began })
+}
+
 fn prepare(link: &Link, txn: &Txn) -> Result<Prepared, Error> {
     // It must not queue behind an index that waits for a slow write.
     let _no_rearranging = link.shared.rearranging.read_recursive();
     let _no_trimming = link.shared.trimming.read();
     for _ in 0..TRIES {
         let since = Instant::now();
-        let (began, mut staged) = (Unlogged::so_far(&link.shared), link.fork()?);
-        staged.db.begin()?;
-        let row_count = carry_out(&mut staged.db, &staged.donor, txn)?;
-        let news = staged.db.news();
-        staged.db.commit()?;
+        let Applied { staged, news, row_count, began } = apply(link, txn)?;
         tracing::debug!("forked, and merged {row_count} rows, in {:.1?}", since.elapsed());
         let mut event = Some(Event::Prepared(txn.id()));
         let is_due = || {

@@ -131,7 +131,7 @@ impl Staged {
     }
 
     /// Applies what the node has logged since.
-    fn follow(&mut self, log: &Reader) -> Result<(), Error> {
+    pub(super) fn follow(&mut self, log: &Reader) -> Result<(), Error> {
         let mut records = log.replay(self.position)?.peekable();
         while records.peek().is_some() {
             let until = self.position + BATCH_BYTES;

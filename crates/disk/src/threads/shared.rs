@@ -1,8 +1,8 @@
 //! What the writer shares with other threads.
 
 use std::path::PathBuf;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
+use std::sync::{Arc, Weak};
 use std::time::Instant;
 
 use meshrow_api::ApiError;
@@ -18,6 +18,7 @@ use tokio::sync::{Notify, oneshot};
 use crate::client::fence::Undecided;
 use crate::client::shown::Shown;
 use crate::directory::scratch_in;
+use crate::large::early::EarlyChange;
 use crate::writer::queue::{Queue, Status, Terms, Work, Write};
 use crate::writer::trim::OnPeers;
 use crate::{Error, Notice, Options, Stats, Written};
@@ -56,6 +57,7 @@ pub struct Shared {
     pub trimming: RwLock<()>,
     /// Read-locked by large transactions, whose forks would miss a new index or a compaction.
     pub rearranging: RwLock<()>,
+    pub early_change: Mutex<Weak<EarlyChange>>,
     pub on_peers: Mutex<OnPeers>,
     host: Mutex<Host>,
 }
@@ -100,6 +102,7 @@ impl Shared {
             stranded: Mutex::default(),
             trimming: RwLock::default(),
             rearranging: RwLock::default(),
+            early_change: Mutex::default(),
             on_peers: Mutex::default(),
             host: Mutex::new(Host { notify, origin: None }),
         }

@@ -11,7 +11,7 @@ use meshrow_core::engine::Event;
 use meshrow_core::fleet_state::FleetState;
 use meshrow_core::ids::{HlcTimestamp, MemberId, OriginId};
 use meshrow_core::txn::Txn;
-use meshrow_core::writer::{Committed, Failed, LARGE_BYTES, Schedule, Storage, run_batch};
+use meshrow_core::writer::{Committed, Failed, Schedule, Storage, run_batch};
 use meshrow_history::Entry;
 use meshrow_store::budget::cpu_time;
 use meshrow_store::{Database, Limits, Local, Request};
@@ -184,7 +184,7 @@ impl Storage for Batch<'_> {
                         .schema_change()
                         .is_some_and(|it| self.replica.db.is_heavy_change(it.0))
             }
-            _ => txn.rows().len() >= LARGE_BYTES && self.note_of_regained(txn).is_none(),
+            _ => peer::are_many(txn.rows()) && self.note_of_regained(txn).is_none(),
         }
     }
 

@@ -178,6 +178,10 @@ impl Queue {
 
     /// If a slow write is over, makes it the next job, and the oldest other slow one the job after.
     pub fn look_at_aside(&mut self) {
+        if self.schedule.has_first() {
+            // The first could not pass a second that is over, and must have its batch to itself.
+            return;
+        }
         let is_over = |write: &mut Write| {
             write.reply.is_closed() || matches!(&write.work, Work::Aside(it) if it.is_over())
         };

@@ -372,3 +372,32 @@ fn check_wal_beside_a_peer(statements: fn(&str) -> Vec<Statement>, most_bytes: u
         longest >> 20
     );
 }
+
+#[test]
+fn a_peers_transaction_of_many_rows_is_large_however_few_its_bytes() {
+    let dir = tempdir().unwrap();
+    let other = Host::found(dir.path(), Options::default()).opened.origin;
+    let third = Host::start(dir.path(), Options::default()).opened.origin;
+    let host = Host::start(dir.path(), Options::default());
+    let many = next(&host, (other, 0), Op::Insert, &Vec::from_iter(0..20_000), "");
+    assert!(many.rows().len() < meshrow_core::writer::LARGE_BYTES / 2);
+    commit_order(&host, &[next(&host, (third, 0), Op::Insert, &[-1], ""), many]);
+    assert_eq!(host.disk.stats().prepared, 1);
+}
+
+#[test]
+fn a_heavy_change_that_was_begun_before_its_vote_keeps_the_writes_since() {
+    let (dir, other) = (tempdir().unwrap(), tempdir().unwrap());
+    let ((host, peer), empty) = (filled(dir.path()), Host::found(other.path(), Options::default()));
+    let (first, ddl) = ("CREATE INDEX i ON t (k)", "DROP INDEX i; CREATE INDEX i ON t (v)");
+    [&empty, &host].into_iter().for_each(|it| it.change_schema(first));
+    wait_until("it is built", || host.disk.stats().unbuilt.is_empty());
+    let catalog = host.readers().schema().unwrap();
+    let change = meshrow_schema::plan(catalog.catalog(), &[ddl.to_owned()]).unwrap();
+    let _fork = host.disk.begin_early(&change).unwrap();
+    host.write("UPDATE t SET v = 'passes' WHERE k = 1").unwrap();
+    commit_order(&host, &[next(&host, (peer, 0), Op::Update, &[2], "passes")]);
+    [&empty, &host].into_iter().for_each(|it| it.change_schema(ddl));
+    assert_eq!(host.number("SELECT sum(k) FROM t INDEXED BY i WHERE v >= 'passes'"), 3);
+    assert_eq!((host.disk.stats().begun_early, checked_schema(&host)), (1, checked_schema(&empty)));
+}

@@ -1,5 +1,6 @@
 //! Writes that run on a private view, while peers' deletes arrive.
 
+use std::os::unix::fs::FileExt;
 use std::sync::Arc;
 use std::sync::mpsc::{self, Receiver, Sender};
 use std::time::{Duration, SystemTime};
@@ -261,4 +262,52 @@ fn a_second_slow_write_passes_the_first_unless_no_serial_order_allows_it() {
     let rows =
         host.readers().with(|conn| Ok(conn.query_row(sql, [], |it| it.get::<_, String>(0))?));
     assert_eq!(rows.unwrap(), "1ab 2b+ 3ab");
+}
+
+#[test]
+fn a_slow_write_lets_the_wal_start_over_and_still_sees_its_own_commit() {
+    let pair = Pair::new();
+    let (host, mut written) = (&pair.here, 10..);
+    host.change_schema("CREATE TABLE blobs (k INTEGER PRIMARY KEY, v)");
+    host.write("INSERT INTO blobs VALUES (1, zeroblob(100000))").unwrap();
+    // SQLite counts in the WAL's header how often it has started over.
+    let salt = || {
+        let (mut salt, wal) = ([0; 4], host.disk.db_path().with_extension("db-wal"));
+        std::fs::File::open(wal).unwrap().read_exact_at(&mut salt, 16).map(|()| salt).unwrap()
+    };
+    let meanwhile = || {
+        let before = salt();
+        host.write("DELETE FROM blobs").unwrap();
+        wait_until("the WAL has started over", || {
+            let key = written.next().filter(|it| *it < 400).expect("the WAL has passed 400 MB");
+            host.write(&format!("REPLACE INTO blobs VALUES ({key} % 4, randomblob(1e6))")).unwrap();
+            salt() != before
+        });
+    };
+    let run = |disk: &Disk, mut script: Script| {
+        let sql =
+            format!("INSERT INTO t SELECT k, v = zeroblob(100000) FROM blobs WHERE ({LARGE})");
+        script.new.push(line(&sql, None));
+        block_on(disk.run_script(script, Duration::MAX, Vec::new()))
+    };
+    racing(&host.disk, &[], run, meanwhile).unwrap();
+    assert_eq!((host.rows(), host.number("SELECT sum(v) FROM t")), (1, 1));
+}
+
+#[test]
+fn a_migration_builds_no_index_behind_its_fence_that_its_statements_cannot_use() {
+    let dir = tempdir().unwrap();
+    let host = Host::found(dir.path(), Options::default());
+    let rows = "WITH RECURSIVE n (k) AS (SELECT 1 UNION ALL SELECT k + 1 FROM n LIMIT 100000)";
+    host.write(&format!("{rows} INSERT INTO t SELECT k, hex(randomblob(20)) FROM n")).unwrap();
+    let schema = host.readers().schema().unwrap();
+    let change = meshrow_schema::plan(schema.catalog(), &["CREATE INDEX i ON t (v)"]).unwrap();
+    let is_built = |more: &str| {
+        let sql =
+            format!("SELECT sql NOT LIKE '%WHERE%' {more} FROM sqlite_schema WHERE name = 'i'");
+        let script = Script { new: vec![line(&sql, None)], ..Script::default() };
+        let mut draft = host.disk.draft(&change, script, Duration::MAX).unwrap();
+        draft.results.remove(0).rows.unwrap()[0][0] == 1.into()
+    };
+    assert!(!is_built("") && is_built(", (SELECT min(v) FROM t INDEXED BY i)"));
 }

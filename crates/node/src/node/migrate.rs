@@ -152,6 +152,8 @@ impl Node {
                 let script = cancel.unless(self.without_stages(script, options)).await??;
                 return Ok(WriteReply { notes, ..self.run_script(script, options, cancel).await? });
             }
+            let (_fork, took) = cancel.unless(self.begin_early(&change, options)).await?;
+            order.deadline += took;
             // A vote cannot be cancelled, and writes wait for it. So the voters must be ready for one.
             order.deadline += cancel.unless(self.await_slow_write(options)).await??;
             let causes = self.causes(&change, follows_all).await?;
@@ -232,6 +234,17 @@ impl Node {
                 ));
             }
         }
+    }
+
+    /// Gives what must be kept until the change shows, and how long that took to make.
+    async fn begin_early(
+        &self,
+        change: &Change,
+        options: &WriteOptions,
+    ) -> (impl Send + use<>, Duration) {
+        let (disk, change, began) = (self.0.disk.clone(), change.clone(), Instant::now());
+        let work = unblock(move || Ok(disk.begin_early(&change)));
+        (timeout(options.timeout.unwrap_or(Duration::MAX), work).await, began.elapsed())
     }
 
     /// Gives how long that took.

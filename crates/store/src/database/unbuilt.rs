@@ -2,6 +2,7 @@
 //!
 //! Such an index is [suspended](meshrow_schema::computed), and has a mark in `_meshrow_meta`.
 
+use meshrow_schema::lexer::tokenize;
 use meshrow_schema::{Catalog, Change, Index, computed};
 use rusqlite::Connection;
 
@@ -36,6 +37,23 @@ pub(super) fn apply(conn: &Connection, change: &Change) -> Result<Catalog> {
     let apply = || meshrow_schema::apply_lazily(conn, change, Some(&mut unbuilt));
     let catalog = file::with_room_to_sort(conn, apply)??;
     mark_only(conn, &unbuilt).map(|()| catalog)
+}
+
+/// The same, but it builds those of the tables that these statements name.
+pub(crate) fn apply_for<'a>(
+    conn: &Connection,
+    change: &Change,
+    statements: impl Iterator<Item = &'a str>,
+) -> Result<Catalog> {
+    let (older, catalog) = (names(conn)?, apply(conn, change)?);
+    let mut new = Vec::from_iter(list(conn)?.into_iter().filter(|it| !older.contains(&it.name)));
+    for sql in statements.take(if new.is_empty() { 0 } else { usize::MAX }) {
+        let (tables, _) = catalog.named_in(&tokenize(sql));
+        let is_named =
+            |it: &mut Index| catalog.table(&it.table).is_some_and(|it| tables.contains(&it));
+        new.extract_if(.., is_named).try_for_each(|it| computed::rebuild(conn, &it.name))?;
+    }
+    Ok(catalog)
 }
 
 impl Database {

@@ -226,6 +226,11 @@ pub struct Exposure {
 }
 
 impl Exposure {
+    /// How many frames the log has got since.
+    pub(crate) fn newer_frames(&self) -> u32 {
+        self.hold.main.checksums().committed_frames().saturating_sub(self.hold.frames)
+    }
+
     /// Copies those pages, and all pages' checksums, which is better done off the writer's thread.
     pub fn finish(self) -> Result<Arc<PageSnapshot>> {
         let PageSnapshot { main, commit, checksums, .. } = &*self.still;

@@ -3,6 +3,7 @@
 //! Opening one copies nothing. It reads the pages of one commit, and keeps those that it changes
 //! to itself. Meanwhile the write-ahead log cannot start over, as with any open read.
 
+mod detach;
 mod fork;
 mod layer;
 mod overlay;
@@ -29,6 +30,7 @@ pub(crate) use self::paged::fork_with_pager;
 pub use self::rehearsal::{Rehearsal, Rehearsals};
 use self::snapshot::Snapshot;
 pub use self::view::View;
+use crate::database::unbuilt;
 use crate::file::cache::Cache;
 use crate::rows::layout::Layout;
 use crate::sql::capture::Capture;
@@ -160,7 +162,7 @@ impl Workspace {
         request: &Request,
         limits: &Limits,
     ) -> Result<Local> {
-        self.change_schema(change)?;
+        self.change_schema(change, Some(request))?;
         self.run_once(request, limits, &request.cancel().cloned().unwrap_or_default())
     }
 
@@ -203,11 +205,15 @@ impl Workspace {
         Ok(Some(self.overlay.lock().renew()?) == self.schema)
     }
 
-    fn change_schema(&mut self, change: &Change) -> Result<()> {
+    /// If it is told all that `follows`, it builds no large index that is of no use to that.
+    fn change_schema(&mut self, change: &Change, follows: Option<&Request>) -> Result<()> {
         self.schema = None;
         self.capture.detach_from(&self.conn, change.altered_tables())?;
         self.own("BEGIN")?;
-        let catalog = meshrow_schema::apply(&self.conn, change)?;
+        let catalog = match follows {
+            Some(request) => unbuilt::apply_for(&self.conn, change, request.sql())?,
+            None => meshrow_schema::apply(&self.conn, change)?,
+        };
         self.own("COMMIT")?;
         self.adopt(catalog)
     }

@@ -4,7 +4,7 @@ use std::collections::hash_map::Entry;
 use std::io;
 use std::ops::Range;
 use std::path::PathBuf;
-use std::sync::Arc;
+use std::sync::{Arc, mpsc};
 
 use foldhash::{HashMap, HashSet};
 use meshrow_pages::header::{CHANGES, CHANGES_COPY, PAGE_COUNT, VERSIONS};
@@ -20,6 +20,8 @@ pub(super) struct Overlay {
     pub base: Option<Snapshot>,
     /// In place of `base`.
     pub still: Option<Arc<dyn Pages>>,
+    /// Present while a still of the same commit may take the place of `base`.
+    pub may_detach: Option<mpsc::Sender<()>>,
     pub len: u64,
     block_bytes: u64,
     /// For each block that has been written, its number in `written`.
@@ -37,6 +39,7 @@ impl Overlay {
         Self {
             base: None,
             still: None,
+            may_detach: None,
             len: 0,
             block_bytes: JOURNAL_BLOCK_BYTES,
             places,
@@ -54,7 +57,7 @@ impl Overlay {
             self.read(CHANGES.start as u64, &mut count)?;
             self.change_count = u32::from_be_bytes(count);
         }
-        (self.len, self.places) = (0, HashMap::default());
+        (self.len, self.places, self.may_detach) = (0, HashMap::default(), None);
         self.written.clear();
         self.base.as_mut().map_or(Ok(()), Snapshot::end)
     }
@@ -71,6 +74,13 @@ impl Overlay {
     /// Lets go of the snapshot, and makes every further read fail.
     pub fn spoil(&mut self) {
         (self.base, self.is_spoiled) = (None, true);
+    }
+
+    /// Lets go of the snapshot, whose pages the still has too.
+    pub fn detach(&mut self, still: Arc<dyn Pages>) {
+        if self.may_detach.take().is_some() {
+            (self.base, self.still) = (None, Some(still));
+        }
     }
 
     /// Becomes a copy of a still for good.

@@ -91,7 +91,7 @@ impl Rehearsals {
         let mut workspace = renewed.map_or_else(|| Workspace::open(&pool.path), Ok)?;
         let mut spent = Duration::ZERO;
         if let Some(change) = change {
-            workspace.change_schema(change).map_err(|error| match error {
+            workspace.change_schema(change, None).map_err(|error| match error {
                 // It was planned for a schema that another change has since replaced.
                 Error::Unappliable(_) => Error::Client(conflict()).in_statement(0),
                 error => error,

@@ -158,7 +158,7 @@ impl Target {
             false => Manner::RowWise,
         };
         let is_plain = manner == Manner::RowWise && !text.may_skip;
-        let selection = if is_plain { Selection::of(table, sql) } else { Selection::ANY };
+        let selection = Selection::of(table, sql, is_plain);
         let reads = if moves { Columns::ALL } else { reads };
         Self { table: table.id, reads, writes, manner, selection }
     }

@@ -77,9 +77,12 @@ pub(super) fn plan(layouts: &[Arc<Layout>], parts: Option<&[Part]>, redoes: bool
     plan.retain(|_, table| table.scanned | table.written != Columns::NONE);
     settle_redone(&mut plan, parts);
     let bars_some = !redoes || plan.values().any(|it| it.scanned != Columns::NONE);
-    for table in plan.values_mut() {
-        table.is_judged_by_key =
-            table.read_by_key != Columns::NONE || bars_some && table.written != Columns::NONE;
+    for (id, table) in &mut plan {
+        // Nearly every passer would then make it start again.
+        let mut targets = parts.iter().filter_map(|it| it.access.target);
+        let spares_rows = !targets.any(|it| it.table == *id && it.selection.is_every_row);
+        table.is_judged_by_key = table.read_by_key != Columns::NONE
+            || bars_some && spares_rows && table.written != Columns::NONE;
     }
     plan
 }

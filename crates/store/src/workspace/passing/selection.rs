@@ -14,22 +14,29 @@ pub(crate) struct Selection {
     pub columns: Columns,
     /// It names a whole key.
     pub is_one_row: bool,
+    /// It has no condition.
+    pub is_every_row: bool,
 }
 
 impl Selection {
-    pub const ANY: Self = Self { columns: Columns::ALL, is_one_row: false };
+    const ANY: Self = Self { columns: Columns::ALL, is_one_row: false, is_every_row: false };
 
-    /// The statement must be row-wise, and change every row that it selects.
-    pub fn of(table: &Table, sql: &str) -> Self {
+    /// Its condition counts only if it `is_plain`: row-wise, and sure to change each row that it selects.
+    pub fn of(table: &Table, sql: &str, is_plain: bool) -> Self {
         if sql.len() > MAX_SQL_BYTES {
             return Self::ANY;
         }
         let tokens = tokenize(sql);
         let start = outermost(&tokens).find(|(_, it)| it.is("WHERE")).map(|(at, _)| at + 1);
+        let is_every_row =
+            start.is_none() && tokens.first().is_some_and(|it| it.is_any(&["UPDATE", "DELETE"]));
+        if !is_plain {
+            return Self { is_every_row, ..Self::ANY };
+        }
         let condition = &tokens[start.unwrap_or(tokens.len())..];
         let names = condition.iter().map(Token::unquoted).filter(|it| table.column(it).is_some());
         let columns = names.fold(Columns::INSERTS, |all, it| all | Columns::named(table, &it));
-        Self { columns, is_one_row: names_key(table, condition) }
+        Self { columns, is_one_row: names_key(table, condition), is_every_row }
     }
 }
 

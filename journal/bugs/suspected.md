@@ -13,5 +13,4 @@ These come from reading the code, or were seen once. None has been staged on rea
 | Hang | A schema change that a node publishes just behind its own large write may hold up other nodes' small writes until that has spread. | [seals](large_write_of_sealer_stalls_other_origins.md) |
 | Hang | A node keeps a staged copy of a transaction of over 16 MiB while partners ask for it, so its checkpoint may fill a small disk. | [swarm](../swarm.md) |
 | Hang | In a simulated burst of 100,000 rows a second, lag stayed over 2 s once a cut between two regions had left a hole in the stream. | [fleet size](../fleet-size.md#what-is-left) |
-| Hang | A member that merges its own writes into an image of pages takes scratch disk that its check for room does not count, so that install may fail on a tight disk. | [merging](../merging-in-step.md) |
 | Hang | If some member is always silent while others are being retired, pruning never advances. | [churn](../churn.md) |

@@ -100,6 +100,8 @@ fn merge_into_image(
         if let Some((schema, changes)) = ours {
             db.follow_schema(&schema)?;
             db = difference::merge(changes, db, donor)?;
+            // Until now the pages that changed have had the room that was counted for the WAL.
+            staged.yield_to(&db)?;
         }
         // Replies that come later are in the log, and repeating some does no harm.
         let live = context.run.on_writer(|writer| writer.replica.freeze())?;

@@ -138,7 +138,7 @@ impl Database {
         self.publish(publication, &mut fork, Commit::of_anything())
     }
 
-    fn pages(&self) -> Result<Arc<dyn Pages>> {
+    pub(crate) fn pages(&self) -> Result<Arc<dyn Pages>> {
         Ok(match (&self.fork, &self.checkpointer) {
             (Some(fork), _) => fork.clone(),
             (_, Some(live)) => live.stills.take(&self.conn, &self.path, &self.dir)?.finish()?,

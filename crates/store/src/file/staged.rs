@@ -6,11 +6,13 @@ use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 
 use rusqlite::{Connection, OpenFlags};
+use rustix::fs::{FallocateFlags, fallocate};
+use rustix::io::Errno;
 
-use crate::Result;
 use crate::file::mapped::Mapped;
 use crate::file::vfs;
 use crate::integrity::seal;
+use crate::{Database, Result};
 
 /// For as long as this lives, each page that is read from the file is checked against what was
 /// written there. The file goes when this is dropped.
@@ -60,6 +62,25 @@ impl StagedFile {
         }
         self.main.file().write_all_at(pages, self.len)?;
         self.len += pages.len() as u64;
+        Ok(())
+    }
+
+    /// Frees the disk of the pages that `fork` has replaced, so that the two take the room of one
+    /// file. From now on this one may be read only through that fork.
+    pub fn yield_to(&self, fork: &Database) -> Result<()> {
+        let pages = fork.pages()?;
+        let (mut replaced, size) = (pages.written(), pages.page_bytes());
+        replaced.retain(|page| *page > 1);
+        replaced.sort_unstable();
+        for run in replaced.chunk_by(|a, b| a + 1 == *b) {
+            let hole = FallocateFlags::PUNCH_HOLE | FallocateFlags::KEEP_SIZE;
+            let (at, len) = (u64::from(run[0] - 1) * size, run.len() as u64 * size);
+            match fallocate(self.main.file(), hole, at, len) {
+                // The install checks for room again before it writes.
+                Err(Errno::OPNOTSUPP) => break,
+                outcome => outcome.map_err(io::Error::from)?,
+            }
+        }
         Ok(())
     }
 }

@@ -1,8 +1,10 @@
 //! Streams of changes, and the forks that they are merged into. `property` checks the rule itself.
 
+use std::os::unix::fs::MetadataExt;
+
 use meshrow_store::{
-    Database, Exposure, Frozen, Judge, Merge, Result, SchemaHistory, fork, rows_through_sql,
-    write_changes,
+    Database, Exposure, Frozen, Judge, Merge, Result, SchemaHistory, StagedFile, fork,
+    rows_through_sql, write_changes,
 };
 
 use crate::node::{Node, fleet, rows};
@@ -54,6 +56,36 @@ fn a_fork_takes_a_merge_while_its_file_moves_on_and_then_replaces_it() {
     // The tombstones came along: an older insert does not bring a row back.
     ours.apply(&[&filled]);
     assert_eq!(rows(ours.db.connection(), "t"), replay.rows("t"));
+}
+
+#[test]
+fn an_image_and_what_is_merged_into_it_take_the_disk_of_one_file() {
+    let [mut ours, mut theirs] = fleet(T);
+    theirs.apply(&[&ours.write(1, &[FILL])]);
+    let ours_alone = ours.write(2, &["UPDATE t SET a = k, b = randomblob(200) WHERE k > 1000"]);
+    theirs.write(3, &["DELETE FROM t WHERE k % 5 = 0"]);
+    let dir = ours.path().with_file_name("");
+    let still = theirs.db.still(&dir).and_then(Exposure::finish).unwrap();
+    let (mut pages, mut image) =
+        (vec![0; still.bytes() as usize], StagedFile::create(&dir).unwrap());
+    still.read(0, &mut pages).and_then(|()| image.push(&pages)).unwrap();
+
+    let (original, mut db) = Database::open_scratch(image.path()).unwrap().freeze().unwrap();
+    let (mut merge, mut judge) = (Merge::begin(&mut db).unwrap(), Judge::new(&original).unwrap());
+    let mut stream = &changes_after(&ours, 1)[..];
+    while let Some(verdicts) = judge.next(&original, &mut stream, |_| true).unwrap() {
+        merge.carry_out(&mut db, &verdicts).unwrap();
+    }
+    merge.finish(&mut db).unwrap();
+    image.yield_to(&db).unwrap();
+
+    let kept = image.path().metadata().unwrap().blocks() * 512;
+    assert!(kept < still.bytes() / 3, "{kept} of {} bytes", still.bytes());
+    ours.db.replace_with(&db).unwrap();
+    ours.reopen();
+    theirs.apply(&[&ours_alone]);
+    assert_eq!(ours.rows("t"), theirs.rows("t"));
+    assert_eq!(ours.rows("pragma_integrity_check"), ["'ok'"]);
 }
 
 #[test]

@@ -1,4 +1,4 @@
-# docs/containers.md says how to run it.
+# docs/operating/containers.md says how to run it.
 FROM rust:1.95-bookworm AS build
 WORKDIR /source
 COPY . .

@@ -1,4 +1,4 @@
-# Prometheus alert rules. docs/monitoring.md says what each means.
+# Prometheus alert rules. docs/operating/monitor.md says what each means.
 groups:
   - name: meshrow
     rules:

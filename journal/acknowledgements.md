@@ -90,3 +90,57 @@ made again, so the write wins. The other way out, a majority for every strict wr
 By the time that a retired node returns, the fleet has usually pruned the versions that would show a conflict. Skipping everything older than the prune
 point is safe, and would replay nothing. A table of pruned keys would cost on every node, always. So the node reads its own log, which a
 snapshot fills with the donor's last 4 MiB, and skips only what neither that nor the versions can vouch for. In a busy fleet that is still most of it.
+
+## Appendix: the rules in detail
+
+The manual gives the ordinary case. These are the exact rules and limits, as of commit 93108e8.
+
+### Tokens
+
+A *token* lets a client read its own writes on another node. The reply to a write or a query has one. Pass it to any node as `?after=TOKEN`, and that node first waits until it holds all that the token covers.
+
+| The token of a transaction that | Covers |
+|---|---|
+| Only inserted rows that it spelt out | That write |
+| Changed rows in any other way | That write, and every row change that its node had applied, since it may have read any of them |
+| Changed nothing | Every row change that its node had applied, and its schema |
+| Changed only the schema | That schema |
+| Was a query | Every row change that its node had applied when it ended, and its schema |
+
+A write can be made with `after=TOKEN` too. No node then shows it before the token's write. If the token is not a write's, no node shows it before all that the token covers.
+
+A token names writes, and not the node that gave it. So it still works once that node is gone, as long as those writes survive. It expires after 16,384 further restarts in the fleet, and is then refused with `token_expired`.
+A node whose storage has failed still answers queries, but gives no token. HTTP has the sizes and costs.
+
+### The size of a token
+
+Treat a token as opaque text, safe in a URL. One for plain inserts has 30 characters. Any other also lists each node that has written
+since the last seal, in about 4 characters each:
+
+| Nodes that write | Characters | To make and print | To read and check |
+|---|---|---|---|
+| 3 | 51 | 0.3 µs | 0.2 µs |
+| 50 | 215 | 1.2 µs | 1.7 µs |
+| 900 | 3,635 | 16 µs | 31 µs |
+| 2,000 | 7,671 | 35 µs | 75 µs |
+
+While an absent member holds seals back, that includes the members that have left since, and a node's earlier runs if its disk was rolled back.
+These are the least of 2,000 tries on a simulated fleet state, with 1,500 transactions a second spread over all nodes, from
+`cargo test --release -p meshrow-core measure_positions -- --ignored --nocapture`. A write that changes nothing writes nothing to disk and
+sends nothing, unless it is strict or has a key. A strict write sends the list, at three quarters of that size, to each peer that it asks.
+A write made after a token that names no write carries about 11 bytes for each listed node to the whole fleet.
+
+### Retries
+
+Send an `Idempotency-Key` header to make a retry on the same node safe, across a restart too. A repeat of a committed write
+does not run again: it gets the first reply's results and token, and if it is strict it waits for peers again. The same key
+with other statements gets 409. A write that was refused does not use up its key. The repeat of a write that has since been
+stranded gets 409 until that is replayed. One that was read from a damaged file gets 409 even then, since a part of it may be missing.
+
+A node remembers its latest 200,000 keys, of 1 to 255 bytes each, through snapshots and rebuilds too. Other nodes do not know them, nor does one that starts from its backup. A
+reply is in the same log record as its transaction, so the two survive or fail together. Of the replies over 512 bytes it keeps
+only the latest 32 MiB. A repeat of an older one still does not run, and its token may cover more than the first. If the results
+themselves were that large, it gets 409, which says that it was committed, with its `token`.
+
+If a node's disk is rolled back and it stays the member, it learns its later keys with the writes that it fetches from peers. A repeat
+then gets 409, which says that it was committed. If their logs no longer reach back to its image, it takes a snapshot, and learns those of its keys that are among the whole fleet's latest 1,000,000. A cloned directory knows the keys that it was cloned with.

@@ -92,3 +92,40 @@ any order, which is what the checks rest on. Mock fleets that lose, withhold and
   was stopped at 2.6M rows after 180 s.
 - That a bulk edit at a set time always happens. It was skipped when its node had been killed, so the 30-node test could
   fail by chance. It now moves to a live node.
+
+## Appendix: the rules in detail
+
+The manual gives the ordinary case. These are the exact rules and limits, as of commit 93108e8.
+
+### Checks
+
+| Check | Passes when |
+|---|---|
+| `writes` | Every write to a live node was committed and changed the number of rows that it should |
+| `reads` | Every read on a live node got a plausible answer of the right size. Part of a deploy gives a wrong size |
+| `settled` | A last write from each node reached every node within `--settle` |
+| `arrived` | Every committed write in the sample reached every observed node |
+| `identical` | Every node returns the same bytes for a scan of each table (Meshrow: without `ORDER BY`) |
+| `accounted` | Row counts are right, sampled writes are all there, and every cell written holds the value of a write that no committed write certainly followed |
+| `indexed` | On every node, each index has as many entries as it should, and finds every row that the run wrote |
+| `whole` | In the bad hour, no read showed part of a large statement, or took it back |
+| `large` | Each large statement changed all of its rows and no others, on every node |
+| `merged` | After a reunion, a sample of rows keeps what each side wrote while they were apart |
+
+A write certainly follows one that was acknowledged before it was due on the same node. On Meshrow it also follows one
+acknowledged a second earlier on any node, so the nodes' clocks must agree that closely. A lost write whose cells were
+all overwritten is noticed only if it was sampled; `--sample-every 1` samples all.
+
+### What is modelled
+
+The sender holds encrypted bytes back until they would have arrived, then writes them to the real socket. Live frames between regions are the exception: they are written at once, and the receiver holds them for the delay, counted from when its kernel got them. So every node needs the links file.
+
+| | Model |
+|---|---|
+| Delay | 0.25 ms one way inside a region, and 1 ms + great-circle km / 140 between regions. Never early, and in order on a connection. A new connection takes two round trips |
+| Datagrams | Really lost, and overtaken under jitter. A cut loses them at once, and so does a cap whose queue is 200 ms long |
+| Loss | As TCP's user feels it: no bytes vanish, and the stream stalls for two round trips (at least 10 ms), twice as long for each repeated loss. TCP's slowing down after a loss is not modelled, so bulk transfers on lossy links are too fast |
+| Caps | Shared by all of a node's connections. Live traffic goes first, and catch-up gets what is left. Only the payload of TCP and UDP counts |
+| Cuts | Silent. A cut shorter than 4 s only delays frames; a longer one times the connection out and loses them. A one-way cut lets the other direction's frames through, which a real one-way fault under TCP would not |
+
+Live frames that are on their way between regions still arrive after a cut or a kill. Other bytes in flight are inside the sender, so killing it loses them and pausing it holds them. `kill` is a crash of the process and not a power cut: unsynced writes survive it.

@@ -157,3 +157,79 @@ At first two agreeing peers were enough. But a snapshot copies its donor's fault
 which is where such copies are. Counting a donor and its copies as one vote does not work: every node descends from the founder, and
 once versions are pruned nobody knows whether a row is older than a copy. So the panel is now wider and spread over regions, and since
 no vote can tell two copies of a fault from the truth in a fleet of three, the overwritten row is synced to `mended.sql` first.
+
+## Appendix: the rules in detail
+
+The manual gives the ordinary case. These are the exact rules and limits, as of commit 93108e8.
+
+### Pulls
+
+A pull asks one peer for every range of versions that the node lacks, and the peer answers in its log's order, in parts of 64 KiB.
+Each pull is sized to take about 2 s at the rate of the one before it, from 128 KiB to 4 MiB. A slow answer is never given up. A
+silent one is, after 0.8 s if nothing has come, and after 3 to 12 s once it has begun. A peer or a link that proved slower in one
+pull is given more time in the next, up to 4 s to begin and 12 s to go on. After two silences in a row, a pull asks for only 16 KiB.
+
+A node feeds two peers at a time with more than 256 KiB. It turns others away, and they pull from whoever is ahead of them, so a backlog
+spreads through a tree. While others are asking, a peer that is
+far slower than the other loses its place after 2 s, and otherwise the slower one does after 8 s.
+
+Transactions that cannot be applied yet wait in memory. Once 12 MiB of pushed ones are waiting the node drops further pushes, and pulls them
+later. An origin that is nearly up to date keeps 64 KiB of room all the same. The node keeps what it has pulled, up to 32 MiB in all, and past that it drops the newest. One transaction is always applied as it is, however long that takes.
+
+### A snapshot
+
+A snapshot is one of two kinds of *image* of a peer, its *donor*.
+
+| Image | Holds | Goes to |
+|---|---|---|
+| Changes | The cells, versions and tombstones that the node lacks, once for each row however often it changed, and any schema changes that it missed | A member, as a rule |
+| Pages | The donor's whole SQLite file | An empty, copied or expelled node, or one that lacks what the donor has pruned or over 256 schema changes. Also a member that has little of its own, if so many rows differ that pages would be quicker on its links |
+
+1. **Image.** It shows the donor at one moment, and has its last 4 MiB of log. The donor reads and compresses it in chunks of 256 KiB, and sets aside only
+   the pages that change meanwhile. One image serves all who ask within a minute.
+2. **Transfer.** The receiver checks each chunk, gets a bad or lost one again, and passes the chunks on to other nodes
+   as they come.
+3. **Merge.** The receiver merges changes while they arrive, in key order, into a private copy of its file. Into an image of pages it merges
+   what only it holds. Then it adds the transactions that it has taken meanwhile.
+4. **Install.** It writes the pages that differ from those of `data.db` as one synced commit. Readers, other programs included, see
+   the old state or the new. Writes wait during this step only.
+
+An empty node has nothing to merge. It writes the pages straight into `data.db`, past the end that SQLite knows of, and its
+install takes no longer for more data.
+
+After a partition of many sides, a node takes one image straight after another, each from the peer that has the most to give. Sixty sides need about ten rounds.
+
+| If this dies | Then |
+|---|---|
+| A connection | The transfer resumes at the next chunk. |
+| A neighbour on a detour | After about a second its chunks go by the other paths. |
+| A node that was passing chunks on | After 3 s the receiver resumes from the node before it. |
+| The donor | After 3 s the receiver starts again from another. |
+| The receiver | It restarts with its old state, or the new if the install had committed. Back within about 45 s, it fetches only the chunks of pages that it lacks. |
+
+Those 3 s grow by an eighth of the time that the transfer has taken, up to a minute, so that a short outage does not waste a long transfer.
+A slow link only makes a transfer slow, as long as it carries the donor's fleet state in two minutes and a chunk in ten. That takes 30 kbit/s at most.
+A donor that packs at under a quarter of the usual speed, and has over 10 s to go, says so after 1.5 s. Its receiver then starts again from another
+that is as near, but only once.
+
+A receiver needs free disk of 2.5 times the donor's file, plus its own file's growth and any pages that its own writes change in an image of pages. An empty one needs 1.5 times in all, and a
+donor a quarter of its file, or half for changes. A node without it declines, and says so under `warnings` in `status`.
+
+### Sparing healthy nodes
+
+A source feeds one node in each region and sends later askers to that node, so a region's nodes form a chain and finish
+together. Nodes ask their own region first, and an empty one takes the least busy of the neighbours that it knows. If all there need an image, one of them fetches it from outside. A source
+feeds four nodes at most, two of them in other regions.
+
+| Setting | Default | Limits |
+|---|---|---|
+| `--snapshot-mbit` | 800 | All that a node sends of snapshots |
+| `--snapshot-wan-mbit` | 240 | The part that goes to other regions |
+
+Set these to about four fifths of your links. Chunks travel on a connection of their own, behind live changes, and only a few
+round trips' worth are on their way. A donor compresses on two threads, in time that no other thread wants. If that leaves it under half a
+core, it goes on at slightly lower priority than the node's other work. A machine of one core gives only an eighth, and also leaves some time idle.
+
+A running node gives live changes a turn after every 96 KiB of a long pull. While other nodes write, all replay what a returning region wrote in
+stamp order and at one pace, for the same reason as they show a merge together. The pace begins at 50,000 row changes a second, and then follows what nine nodes in ten can take, between 15,000
+and 100,000. A slower node sees such writes late, and holds up nobody. When writes pause, each node goes as fast as it can.

@@ -4,7 +4,7 @@
 
 The simulator runs the node's own code and shares its authors' beliefs. We wanted a second opinion on real processes, from
 a checker written against the manual alone. Its checks were committed before the node's code was read; it was read
-afterwards to plant bugs, and the later additions below came after that. [The manual](../docs/checking.md) says how to run it.
+afterwards to plant bugs, and the later additions below came after that. [The manual](../docs/internals/checker.md) says how to run it.
 
 ## Options
 
@@ -280,3 +280,57 @@ An independent audit, written by a model, ran with real power cuts on five new s
 
 A plain write that waits for the vote on its own node's change of its table, full or failing disks, power loss, `/v1/updates`, and whether a peer had *synced* a strict write when it confirmed. It never destroys a
 whole region after an `other_region` write. A stale vote shows only if it forks the schema, and the nemesis does not aim for that.
+
+## Appendix: the rules in detail
+
+The manual gives the ordinary case. These are the exact rules and limits, as of commit 93108e8.
+
+### The clients
+
+Each node gets writers and a reader, on tables named `check_…`. One query shows exactly which transactions the node holds,
+so each answer has one right value. Reads go through HTTP, the PostgreSQL wire (plain, by `COPY`, or twice in one
+transaction) and `data.db`, and twelve nodes also have a live query, which is broken off and resumed now and then. Two more
+clients race to change the schema of the tables in use, over both interfaces. Some of those changes insert a row too, some are
+repeated on another node under their key, and some do nothing.
+
+Some reads run inside a write that changes nothing, plain or strict, which shows what its token must cover. Other reads, and 8% of the
+writes, are made after the newest token of a write, a query over either interface or a live query's boundary, on any node. Three clients ask `/v1/wait` about such tokens, and about the
+last ones of origins that are gone. Each node's `stale_seconds` is recorded three times a second.
+
+Seven writes in ten go through HTTP, and one in doubt is repeated under its `Idempotency-Key`. The rest use the PostgreSQL
+wire: `BEGIN … COMMIT` at either level, with savepoints or with `COPY`, one query string, or one prepared statement. About a third of those are in SQLite's dialect. On that wire, `08007` counts as written,
+`40003` and a connection that breaks during the commit as unknown, and any other failure as refused. A transaction that gets
+`40001` runs again, from the fourth time as one query string. So does one at
+`READ COMMITTED` whose insert meets a row that came after its own delete.
+One write in fifty is slow enough to leave the node's writer, and three strict writes in ten ask for `other_region`.
+
+| Flag | Default | Meaning |
+|---|---|---|
+| `--rate`, `--read-rate` | 200, 200 | Transactions and reads a second across the fleet, at most: each client waits for its reply |
+| `--strict-share` | 0.1 | The share of transactions that are strict |
+| `--more-tokens` | 1 | How many times as often as usual a read or a write is made after a token |
+| `--large-rows` | 20,000 | Rows in the occasional large transaction; 0 for none |
+| `--schema-rate` | 0.5 | Schema changes a second; 0 for none |
+| `--seed` | a new one | Fixes the choices, and not the timing |
+
+### The checks
+
+Each file in `testing/check/src/check/` gives its reasoning. A write whose outcome is unknown may be present or absent.
+
+| Promise | Broken when | Vacuous without |
+|---|---|---|
+| `saved` | A write is missing though its node kept its disk, got it back within the grace, or had stopped and exited with 0; a retired node does not count it as stranded; a refused write shows; a retry runs again | A restart after a write |
+| `strict` | A confirmed write, an earlier one of its origin, or anything that it found is missing, retirements notwithstanding; a node with fewer than two peers in reach confirms, or confirms `other_region` with none in reach | A lost origin |
+| `whole` | An answer or a boundary has some of a transaction's rows, or only one of a schema change and its row | Reads during writes |
+| `forward` | An answer lacks what the node showed or acknowledged before, or anything that its `after` token covers, or that a `wait` said it held | Reads around a restart |
+| `ordered` | An answer has a node's later transaction and not an earlier one, restarts included; or a write without the one that it was made after | Reads on a node that is behind |
+| `converges` | Scans differ, or a running node is silent, 30 s after healing; a live query ends with other rows; a node had to mend a row | A pause in writes |
+| `same-winner` | A contested row is none that the conflict rule allows, or differs between reads of the same edits; a stamp is below one that its node had seen; a transaction misses an earlier edit on its own node | Concurrent edits |
+| `stays-deleted` | An answer has a row and also its delete; a row returns to a live query; a row shows from an insert whose node had missed its delete | Pruning past a delete |
+| `one-schema` | Two orders of changes fork; a change does not match its reply; a node cut off alone acknowledges one, or is behind after it, even if it does nothing; a repeat gets another token | A schema change |
+| `local` | A running node refuses a read or plain write other than with 429 or, after a fault, for its own undecided migration, or takes 5 s; the median is 100 ms worse when cut off | Requests on a cut-off node |
+| `no-stale-answers` | A node's first answer lacks what all of its peers had shown before it started. An intact node is excused after 4 s. A new member's lacks what every majority of the voters had, or comes with no majority in reach. The same holds for the moment that `stale_seconds` names | An old or empty disk |
+
+`local` times each try of a block that got `40001` by itself, since that is an answer. On a node that is cut off alone, where a wait for a
+peer would show, and for the medians, it adds the tries up. `local` and `converges` measure time, so a badly overloaded machine can fail them. A finding of `local` says how short of CPU the recorder was meanwhile. A stale vote cannot be seen from outside,
+except by the fork that it causes.

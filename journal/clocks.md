@@ -48,3 +48,23 @@ only the engine looks at the wall clock. That removed the guard, and the moment 
 
 A node that is cut off when a stamp from the future arrives, or that restarts cut off during a lead after its newest stamp has
 fallen behind the time of day, stamps earlier than the rest until it returns. Its concurrent edits lose, as a slow clock's would.
+
+## Appendix: the rules in detail
+
+The manual gives the ordinary case. These are the exact rules and limits, as of commit 93108e8.
+
+### Clocks
+
+A wrong clock can do one kind of harm: if its node is cut off, it can decide which of two concurrent edits wins. It cannot make an edit lose to one that its node had already seen, and it cannot bring a deleted row back. On the other nodes, ordering, pruning and lag figures stay right.
+
+| If the node's clock | The node goes by | Status and the log |
+|---|---|---|
+| Is within half a second of the median of its peers' clocks | Its own clock | |
+| Is further off, and two or more peers are in reach | The median | Warn past 2 s, on that node and on its neighbours |
+| Differs from that of its only peer in reach | The earlier of the two, unless that is behind its newest stamp | Warn on both |
+| Has jumped or started with no peer in reach, within **48 hours** of the last time that the node knew | Its own clock | |
+| Has jumped or started further off than that | The last time that it knew, counting on from there | Warn |
+
+After a start, the last time that a node knew is its newest stamp, plus its machine's uptime since. Even an idle fleet makes a stamp every hour. After a boot, a node gets the time from the peers that it waits for. One that boots cut off with `trust_disk`, after over 48 hours, cannot tell that from a wrong clock. Its edits lose to concurrent ones until it reaches a peer. A fleet of one always trusts its clock.
+
+If a cut-off clock was ahead by less than 48 hours, its writes move every node's stamps ahead when they arrive. Stamps then run at half speed, alike on all nodes, until the time of day has caught up. They still order edits and measure lag. Every node warns of this for an hour.

@@ -150,3 +150,50 @@ Seeds 22,000 to 23,659 passed on commit 01ebac2, with the new write path. All 1,
 The sweep does not reach `stranded.db`, a staged snapshot, `incoming` or backups, which have tests of their own. Nor does it cut the power.
 
 It also missed [damage to `data.db-shm` during a read](bugs/index_damage_during_read_gives_older_page.md).
+
+## Appendix: the rules in detail
+
+The manual gives the ordinary case. These are the exact rules and limits, as of commit 93108e8.
+
+### What the node does
+
+Health gives 503 with the cause, and reads get 503 `not_ready`. The node opens its directory again and checks all of it, so a file
+that reads soundly the second time is kept. Otherwise:
+
+| What is damaged | Result |
+|---|---|
+| Only an index | It is built again from its table. |
+| `data.db`, while the log still reaches back to the fleet's start | The file is built again from the log, with no peer. |
+| `data.db` otherwise | Both go to `set-aside/`. The node takes a peer's tables, applies what only its old log has, and is the same member. Its first answer has its unsent writes, and it still knows its idempotency keys. |
+| `data.db-wal` | The file goes back to its last whole commit, and the log brings it forward again. Meanwhile other programs get errors, and subscriptions start over. |
+| One block of the log's last batch | It is made again from that batch's parity. |
+| More of that batch, after a power cut | It cannot be told from a batch that was never finished, and is cut off. The node's own writes that are whole in it are stranded. Its bytes stay in `log/`, in a file that ends in `.lost`, and `status` warns until you delete that and restart the node. |
+| A part of the log that `data.db` has applied | A warning. Peers that need that part get it elsewhere, or take a snapshot. |
+| A part of the log that `data.db` has yet to apply | The log goes to `set-aside/`. The node keeps its tables, and joins as a new member. |
+| A mapped file of a running node is cut short or cannot be read | The node starts again in the same process, as after a crash. |
+| An overflow file | The request fails. A peer's transaction is fetched again. |
+| `identity` | Its spare is used. If that is damaged too, the node joins as a new member. |
+| `vote` | The voter recovers its votes from the others. |
+| `stranded.db` | `meshrow stranded` refuses it. If more writes are stranded, it is renamed to `stranded-damaged-*.db`. Read its column `sql` with SQLite. `status` warns, and a stop exits with 1, until you delete it and restart the node. |
+
+When the log is damaged, unsent writes that can no longer be applied in order are stranded. A fleet's
+only voter, or the first of two, stays the same member even then, since nobody else could admit it.
+
+A folder in `set-aside/` is removed once all that it holds is in the fleet or stranded. One with a damaged file stays, with a warning in
+`status`, until you delete it. So does one that may be newer than a backup which was restored in its place. Its file `reason` says what was found.
+If `log/` is a link or a mount point, the old log stays on that disk, in `log/set-aside-*`, and the folder has a link to it. Delete both.
+
+The log keeps every write that no peer is known to hold, until it has taken its share of the disk. If unsent
+writes had left it before `data.db` was damaged, the node strands what it can still read of them. A value in those may be wrong, so check
+`meshrow stranded list`: only `--force` replays them.
+
+### No peer takes a damaged node's word
+
+A donor checks each page that it sends. A node refuses a snapshot whose fleet state contradicts decrees that both have applied.
+
+A node gives up its own state only if the voters retired it, or a seal left out writes that it holds. If it knows of that only from
+a donor's offer, it waits for a second donor to agree. One donor is never enough against a member whose disk has all that it wrote, since no seal can leave that out.
+A node that was retired, rolled back or copied also believes a lone donor, once no other member has answered for 10 s.
+
+It then takes no snapshot that lacks writes which it holds and which their author will yet send. If the author has lost them, or is silent
+for 10 s, they are stranded. It checks the structure of the snapshot before it replaces anything.

@@ -66,3 +66,26 @@ Taking turns keeps voters from proposing together, but only until a request has 
 A longer rest would slow every small contest. But each voter hears the others' questions, so it knows when an attempt is under way. It now starts none for 1 to 1.5 s after another's latest question. The first round of a slot gets no such way, or a node with a stream of schema changes would keep every slot. Members that are not voters hear no questions, and still only rest.
 
 Seven simulated voters on far links each asked for a decree at once, on eight seeds. With syncs of up to 80, 200 and 400 ms, all seven passed in 5, 7 and 9 to 10 s. Without giving way that took 10 to 13, 16 to 19 and 18 to 25 s. Our first test timed only the first of those decrees, and passed without the fix.
+
+## Appendix: the rules in detail
+
+The manual gives the ordinary case. These are the exact rules and limits, as of commit 93108e8.
+
+### Schema changes
+
+The reply to a schema change speaks for the agreed schema. So a node that cannot reach a majority refuses even a change that would do nothing.
+
+A write that was made under an older schema still applies. Its dropped columns and tables are skipped, and columns that were added since take their defaults.
+
+A large schema change goes to each voter once, and again only if that copy was lost. Seals wait meanwhile. On a slow link it can outlast its request's timeout, and still pass.
+If its node dies during the vote, the voters finish it. At 2 MiB, that holds other decrees up for 10 to 20 s, plus the time to send each voter three more copies.
+
+### Writes during a schema change
+
+Every node shows a schema change at the same place among its origin's writes. For that, the change first waits until a majority of the voters answers, and holds the node's earlier writes. If its time runs out first, nothing changes. It gets `no_majority` if too many voters were down, silent for 0.7 s or recovering, and otherwise `overloaded`.
+
+Once the voters are ready, and until that node knows the outcome, every write there waits. That usually takes a few round trips to the voters, and longer if several nodes change the schema at once. Other nodes' writes do not wait.
+
+While all the voters answer, a write waits for up to its `timeout`, and for at least 2 s. If a voter has been silent for 2 s, the vote counts as *stalled*. A write then waits for only 2 s. One that has waited its time gets `no_majority`, and may be sent again. After a stall of 10 s the node fails health, though reads go on.
+
+The wait for the outcome lasts through the request's timeout, and through a restart. So a node that is cut off just as the voters are offered its change takes no writes until it reaches them. A node that cannot reach them in the first place starts no vote.

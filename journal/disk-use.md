@@ -68,3 +68,70 @@ It is a command and not automatic, since 900 nodes would all decide to pause at 
 `secure_delete` makes every freed page a write, which a nearly full disk can least afford, and does nothing for existing files.
 Blanking pages on their way out costs writes nothing. Its price is one more read of the file before a donor's first chunk, because
 only a long value's owner says where in its last page it ends. At 4M rows that is [0.2 s](parallel-transfer.md#what-a-join-costs-now).
+
+## Appendix: the rules in detail
+
+The manual gives the ordinary case. These are the exact rules and limits, as of commit 93108e8.
+
+### The node's own files
+
+The log, `data.db-wal` and `data.db-patches/` each keep to a sixth of the room that the tables leave on the disk, where
+that is less than their usual size. A log on a disk of its own keeps to a sixth of that disk. On ext4, XFS and tmpfs each commit also takes the room by which `data.db` will grow, so a full
+disk never keeps the WAL from being emptied.
+
+The WAL can start over only at a moment when no read uses it. Quick reads leave such moments by themselves. For queries of over
+1 ms, subscriptions and open transactions, the node makes one:
+
+| The WAL has | The node |
+|---|---|
+| 32 MiB, or up to 96 in a burst | Holds new long reads back until the open ones end, if those began recently. That is 250 ms ago at first, and 2 s at 256 MiB. |
+| 1 GiB, or its sixth | Lets open transactions' statements end, stops the other long reads, and runs them again after the checkpoint. |
+
+No write is refused for this, and a read is held back for 6 s at most. A query or subscription gets `timeout` if it held back most
+of the limit by itself, or was stopped five times in a row. A serializable transaction whose read has run for over 6 s gets `40001`.
+
+| When | The node | Until |
+|---|---|---|
+| Other programs' reads always overlap | Makes writes wait for them, up to 0.5 s at a time, or 4 s once the WAL has 1 GiB or its sixth | The WAL starts over |
+| Another program's read has stayed open on `data.db` for 10 s of writes | Warns in `status` | That read ends |
+| That read has grown the WAL to half of the room | Applies nothing, refuses writes with 503 and fails health. It still answers reads | That read ends, or there is more room |
+| A peer's transaction of over 1 MiB finds less than four times its size free | Fails health, and goes on with other origins | There is room |
+| A peer's transaction lacks the room for its log record, its pages twice over and the file's growth | Undoes it, fails health, and goes on with other origins. Such a write of its own gets 413 | There is room |
+| A snapshot outgrows the disk, while it arrives or when it is to be installed | Drops it, warns in `status`, and asks again later | There is room |
+| The disk fills anyway | Empties its WAL and cuts its log, and opens its directory again | That works |
+
+### Giving space back
+
+New rows use the space of deleted ones, but `data.db` does not shrink by itself. `meshrow compact`, or `POST /v1/compact`, rewrites one
+node's file without that space, while the node runs. It needs free disk of three times the new size. Writes wait while the new pages
+are copied in, about as long as for a snapshot, and streams of a table's updates start over. A joiner's file is as
+large as its donor's.
+
+A delete does not erase every trace at once. The row's key stays until its tombstone is pruned. Its values stay in the recent log, of which
+a joiner gets 4 MiB, and in any saved reply that returned them. They also stay in the unused parts of `data.db`'s pages.
+Backups and snapshots blank those parts, unless the file is over 64 GiB.
+
+### When the disk fails
+
+If its files cannot be synced when it stops, the node exits with 1. The next start recovers as from a crash, and writes the pages again.
+
+After a failed write or sync, the node acknowledges and spreads nothing more. It goes on answering reads, and
+`/v1/health` gives 503 with the cause. It reopens its directory every 2 s at most, and takes writes again once 4 MiB
+can be written and synced.
+
+| Reply to a write caught by the failure | Meaning |
+|---|---|
+| 503 `not_ready` | Nothing was written. |
+| 500 `unknown_outcome` | It may take effect after recovery. Retry with the same `Idempotency-Key`. |
+
+A node that starts with less than 4 MiB free cannot catch up, so it answers nothing until there is room. A fleet's only member
+answers reads meanwhile, with the state `read_only`, unless the directory is a copy or its log has writes that `data.db` lacks.
+
+If `data.db` is removed under a running node, it is rebuilt. If files of `log/` or `data.db-patches/`
+are removed, the node notices within a second, syncs its tables and starts new ones. If `data.db-shm` is removed, it starts again in the
+same process, and programs that had `data.db` open must open it again. If the directory is removed or moved, the node
+takes no more writes after a second at most, and must be started again.
+
+At a sector that cannot be read, the node logs the file and the offset, and starts again in the same process. If its recovery meets
+such a sector too, it rewrites the pages that its journals hold whole. At any other it reports the failure, or ends with exit status 74.
+If that happens again, move the directory away and start the node empty.

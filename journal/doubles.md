@@ -170,3 +170,75 @@ The real draft applies a change only to the schema that it was made for, so the 
 
 Its seeds 30007816 and 30009710 were one deadlock. With `--wait-for-voters`, a sole voter restarted just after admitting its only other member, and each waited for the other.
 The voter now goes on once every other member answers that it never started. The next 20,000 seeds had one failure, 2031002544, which is not traced.
+
+## Appendix: the rules in detail
+
+The manual gives the ordinary case. These are the exact rules and limits, as of commit 93108e8.
+
+### A voter that nobody can vouch for
+
+A voter that has booted recovers its votes from the others. That is impossible if it is the only voter, or if it makes a majority together with voters that have lost their disks. Such a voter looks for two signs of a rollback:
+
+- A peer holds one of its transactions that its disk lacks.
+- It did not stop cleanly, and a peer that it needs was stopped or restarted meanwhile. An image looks just like that.
+
+If it sees either, it does not vote until you start it with `--trust-disk`. Status warns of that, and reads and writes go on.
+
+An image that shows neither sign cannot be told from a power cut, and can fork the fleet.
+
+### Stranded writes
+
+A retired disk may come back. It then joins as a new member, in one of two ways:
+
+- If two others that were running with it are still silent, it may have the last copy of a strict write. So it keeps its tables, and spreads what it holds.
+- Otherwise its peers first take what it holds of the remaining members' writes. It then replaces its tables with a peer's. If they cannot take those from its log or from their author, it keeps its tables as above.
+
+A backup or a copy of that disk joins by the same rules.
+
+When it replaces its tables, the transactions that it held and the fleet lacks are *stranded*. They stay on that node, and its status counts them. You can list, replay or discard them with `meshrow stranded`.
+
+### Stranded writes
+
+When a retired node comes back, the transactions that it holds and the fleet lacks go to `stranded.db` before its tables are
+replaced. Its status warns of them, and they stay until you act:
+
+```sh
+meshrow stranded list             # each transaction, with its first changes as SQL
+meshrow stranded replay           # write the harmless ones again, oldest first
+meshrow stranded replay --force   # and the rest
+meshrow stranded discard
+```
+
+A discard is final. Until the fleet has sealed its history past a write, a member may hold it too, and it would then take effect. So the command waits up to 40 s for that seal,
+and otherwise refuses with `conflict`. It names any member that you must first start or retire, which may be this node's own former member.
+
+The discard is then a decree, which names each origin's first and last discarded write. Any other node drops those and the ones between, when it next starts or opens its list. The fleet remembers 1,024 such ranges.
+
+A replayed transaction is one new write, so it wins over what was written since. Without `--force`, the node first waits up to 10 s to hold
+all that a majority of the voters do, and refuses with `no_majority` otherwise. It then skips and lists these:
+
+| Skipped if | Because it might |
+|---|---|
+| The fleet changed one of its rows later | Overwrite a newer value |
+| It inserts a key that the fleet deleted without its knowing | Revive a row |
+| The node no longer knows all that the fleet did meanwhile | Do either. The node knows what is not yet pruned and what its log has, and a snapshot brings 4 MiB of log |
+| A later one on one of its rows has been replayed | Undo that one |
+| It was written before a new fleet was founded from this directory | Do either, since a new fleet has none of the old one's history |
+| It was read from a damaged file | Have a wrong value |
+| Its table or column may have been created anew, as after a fork or a restore | Mean another one. With `--force` it goes to the one of that name |
+
+Even `--force` skips a transaction whose table or column the fleet does not have, or has with another type or key, and one that the fleet's
+constraints refuse. It also skips any that changes a row of an earlier one that was skipped. Create what is missing, and replay again. A replay follows a rename for 256 decrees after the node last heard from the fleet, and treats a later one as a missing name.
+If either side has used force since, or a new fleet was founded, it may treat a dropped table or column as missing too.
+Writes that the first two releases stranded follow a rename from before their node's upgrade only if you name it, and only `--force` leaves out what was dropped before it:
+
+```sh
+meshrow stranded replay --renamed items=things --renamed things.value=amount
+```
+
+An update of a row that is gone does nothing, and changes to dropped tables and columns are left out. A transaction that reaches the
+fleet some other way leaves the list. If the node's log no longer had them all, it keeps only the cells that it had not overwritten itself,
+and replays everything as one transaction. The list shows the oldest 10,000; `stranded.db` is an ordinary SQLite file with all of them.
+
+One side of a fork may have pruned its own writes, and then cannot tell which rows they changed. Such a node keeps a copy of its old tables in
+`set-aside/`, and its status warns until you delete that. Read the copy with SQLite, or give it to `meshrow import`.

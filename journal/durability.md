@@ -70,7 +70,7 @@ a disk's file is dirty in that file, so the kernel writes it. We found no design
 | The live file on tmpfs, with a copy on disk | About 850 | The whole file becomes memory that cannot be reclaimed. Containers get 64 MB of it, and do not share it. |
 | Hold pages back until another program opens the file, which a lease reports | About 850 | Nothing is gained while one has it open, and after a crash the file is malformed until the node starts. |
 
-So the target is missed by default, and [the setting](../docs/operating.md#starting-a-fleet) is the remedy.
+So the target is missed by default, and [the setting](../docs/operating/deploy.md#the-disk) is the remedy.
 
 ## What a checkpoint costs
 

@@ -135,3 +135,34 @@ through that header, so the node could let it finish only by showing no commit m
 - After a kill, a connection from before it can still checkpoint. If it has set `synchronous = OFF`, and the power fails before the node restarts or the kernel
   has written those pages, the file is torn beyond the journal. The seal shows it, and the node rebuilds from a peer. A fleet of one [journals every commit](bugs/outside_checkpoint_then_power_cut.md), so it is safe.
 - Another user's connection cannot be made to fail when the directory is deleted while the node is down: see above.
+
+## Appendix: the rules in detail
+
+The manual gives the ordinary case. These are the exact rules and limits, as of commit 93108e8.
+
+### Reading the file directly
+
+`data.db` in a node's directory is a SQLite file, and your tables in it are as you declared them, plus `WITHOUT ROWID`. An older SQLite gets an error where it would compute another value for a view or a column.
+Any program on the machine that has SQLite 3.40 or later can read it. The program gets either an error or whole transactions,
+and never a state older than one that the node has shown. The one exception is a program that keeps a deleted file open.
+
+| The node | A connection that is open | A new connection |
+|---|---|---|
+| Runs, or was stopped cleanly | Reads, without waiting | Reads |
+| Is starting, and checking every page | Reads | May wait, or get an error |
+| Crashed or lost power, and has yet to recover | Reads | Gets `disk I/O error`. Try again. |
+| Has set the file aside as damaged | Gets `unable to open database file`. Open it again. | Opens the new file |
+| Ran while the file or its directory was removed, or has started since | Gets an error within a second, or from that start on. Open it again. | Opens the new file, if any |
+| Is joining, has been restored, or has started from a disk that may be old, as after a boot | Gets `file is not a database`, until the node answers | The same |
+| Is repairing or rebuilding the file, or replacing its tables with a peer's | Gets `file is not a database`, until it is whole | The same |
+
+- One connection stays current through schema changes, snapshot installs and the node's restarts. Give it a busy timeout.
+- While the node is down, or catching up on a disk that is known to be intact, the file shows what the node last held.
+- Keep read transactions short. An open one makes `data.db-wal` grow, and in the end stops the node's writes.
+- It is safe to open the file read-write. Any write, `ANALYZE` and `VACUUM` included, fails with `attempt to write a readonly database`.
+  Beside a running node a checkpoint reports that it is busy, and does nothing.
+- Do not set `journal_mode`. Beside a stopped node that can count as a write.
+- Do not open it with `immutable=1` or `nolock=1`, which turn off the locks that all this relies on.
+- To copy the tables into an ordinary, writable file, run `VACUUM INTO 'copy.db'`. For a backup, use `meshrow backup`.
+  An old SQLite, such as 3.40, fails at `VACUUM INTO` if a table has both a generated column and a `CHECK` or a typed column. Use `meshrow dump` then, or run it on a backup.
+  SQLite's `.backup` starts again after every commit that it sees, so run it inside a read: `BEGIN; SELECT count(*) FROM sqlite_schema;` comes first.

@@ -3,7 +3,7 @@
 ## The problem
 
 The broadcast, the writer and joining had all been rebuilt, and measured on at most 65 real nodes. [The released run](past-runs.md#the-full-size-run) had one core a node,
-and its lag included the driver's round trip. [The manual](../docs/performance.md#the-full-size-run) has the new figures, and `experiments/machines/results/` every phase.
+and its lag included the driver's round trip. [The manual](../journal/earlier-figures.md#the-full-size-run) has the new figures, and `experiments/machines/results/` every phase.
 
 ## How we ran it
 

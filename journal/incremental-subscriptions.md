@@ -95,3 +95,45 @@ After these changes, 300 more seeds (25,500 queries, 179,000 boundaries) found n
 - A condition on the clock runs the query every second. An index on the compared column could give just the rows that crossed it.
 - `ORDER BY … LIMIT` over many rows could keep the plain query under it, as totals do.
 - A new listener to an ordered subscription runs the query, and the other listeners wait.
+
+## Appendix: the rules in detail
+
+The manual gives the ordinary case. These are the exact rules and limits, as of commit 93108e8.
+
+### What a subscription costs
+
+The result is right in every case. A subscription is *incremental* if a write costs only the work on the rows that it reaches. The reply's
+header `meshrow-incremental` is `true` or `false`. With `incremental=true`, a stream also ends if it ceases to be so, as when an index is dropped.
+
+| Query | After a write |
+|---|---|
+| `=` or `IN` pins each table to at most 256 rows, such as `WHERE hostname = ?` and joins from there. Any aggregate, `DISTINCT` and `LIMIT` are fine. | It runs again only if one of those rows changed, or another row came to match |
+| Inner and left joins, `[NOT] EXISTS`, `[NOT] IN (SELECT …)` and other subqueries that equalities link to their row; views, `WITH` and `UNION ALL` of those | Only the rows that the write reaches are computed again. The columns on both sides of each equality need an index, or the start of a key. |
+| `count`, `sum`, `total`, `avg`, `min`, `max` or `DISTINCT` over such a query, with or without `GROUP BY`, `HAVING` and `FILTER`, up to about 40,000 groups | The totals are adjusted by the rows that changed |
+| Other aggregates, or more groups, with `GROUP BY` on indexed columns, if their order is certain (see below) | The groups that the write reaches are computed again |
+| Anything else: `LIMIT` or windows over many rows, right and full joins, `UNION`, `INTERSECT`, `EXCEPT`, recursion | Not incremental. It runs again whenever one of its tables changes. |
+| One that reads the clock or `random()` | Not incremental. It also runs again every second. |
+
+- An equality counts if SQLite compares its two sides without converting either, under one collation. `NOT IN` also needs `NOT NULL` on both.
+  The arms of a `UNION ALL` in a view or in `FROM` must agree in their columns' affinities.
+- Totals are adjusted only if they group and compare under `BINARY`, and sum only numbers. A sum of reals must not depend on the order of its rows,
+  as it can if they lie some fifteen powers of ten apart. A grouped column may stand in any term of `HAVING`, or any result column, that has no aggregate in it.
+- Some values depend on the order in which SQLite meets rows: `group_concat`, `json_group_array`, a sum that is computed again, a bare column beside an aggregate, and the choice among equal values such as
+  `'a'` and `'A'` under `NOCASE`. A query with those is incremental only if SQLite reads one group by the same indexes as it reads them all. Otherwise it runs as it was written.
+- A query is not incremental if SQLite would seek a constant, as in `status = 'up'`, and not the column that links a table. An index on both columns mends that.
+- If an expression fails on a row that the whole query never reads, the subscription goes on, runs the query as it was written, and ceases to be incremental.
+- A query runs again in full after a snapshot install, and after a change to the schema of its own tables, views or indexes.
+- An update that assigns only columns which the query does not name costs it almost nothing. Columns in an index count as named, and `*` names them all.
+- `meshrow_members` is followed like any table, so the column that joins it needs an index.
+
+Light subscriptions share two threads, on which those that have taken least of late go first. One whose full run takes over 5 ms of CPU is
+*heavy*, as is one that handles a value of over 1 MiB, or less if its text is over 1 KiB. It gets a thread of its own, and after a full run it rests for twice as long as that took. A result over 2 MiB is kept in a
+temporary file in the data directory. So are the rows under a total (twice, for `min` or `max` in many groups), and the values by which a table is joined outside its key.
+
+| Limit | Value | Past it |
+|---|---|---|
+| Subscriptions on a node | 10,000 | 429 |
+| Heavy subscriptions, and the memory and disk of all | The node's budgets | 429, which closes an HTTP/1 connection, or the stream ends |
+| A stream's statements with their parameters | 256 KiB | 413 |
+| One run of the query | 60 s of CPU | 408 |
+| A result, or the changes between two boundaries | 4 GiB | 413 |

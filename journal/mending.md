@@ -128,3 +128,37 @@ Three runs at 69919bb on 32 cores, with modelled links. The host took 37%, 22% a
 
 After eight members of a fleet of four are replaced, its idle frames average 76 to 77 bytes, against 63 before. At 84830e1 they went from 60 to 62. The check allows a quarter more,
 and passed in eleven runs of eleven. Full-size probes were one cause, and are gone from idle paths. [A later look](hidden-failures.md#tests-that-failed-now-and-then) did not see the growth again.
+
+## Appendix: the rules in detail
+
+The manual gives the ordinary case. These are the exact rules and limits, as of commit 93108e8.
+
+### Relays
+
+Entries and exits are a region's *relays*. For each plane, every node ranks a region's members by the same hash and uses the first that answers it. There is no election. A plane's hash changes every 15 minutes, one plane at a time, except in regions of up to three nodes. From twelve nodes on, the second and third planes each have two entries, one for each half of the fleet's regions. `meshrow status` says whether a node is an entry, and `/v1/status` has `"relay": "main"` for the first, `"spare"` for the others, or `null`.
+
+Each message names its receiver's duty, and any member carries out any duty. Nodes that disagree about the relays lose some batching and nothing else.
+
+No write waits for a failure to be noticed while one of its planes works. Noticing only restores the redundancy. A message asks for an answer every 0.5 s on the first plane and every second on the others, or more often on the way to an exit and down a large region. After three unanswered asks, each given a round trip and 50 ms, the sender doubts the receiver, moves down the ranking, and probes the doubted node until it answers. On the first plane, and on the way to any exit, it also sends again what the silent node was given in the last 3 s, up to 128 KiB for another region. A refused or reset connection is doubted at once.
+
+The links that the next write would take are kept open, as are those of each exit's successor. Those of the next term are opened ahead, so an idle fleet is as quick as a busy one.
+
+### When things go wrong
+
+| Case | What happens |
+|---|---|
+| A packet between regions is lost, or a relay dies or freezes | The next plane's copy serves, 5 to 9 ms later. An entry that hears nothing from those ahead of it stops waiting for them |
+| A path loses over 1.8% of its frames | The transport sends each twice. A frame of four datagrams reaches that at 0.45% loss |
+| A packet inside a region is lost, or every copy of a write | Batches are numbered on each hop, and the receiver asks for one that was skipped. Inside a region an empty batch follows the last of a run, after 4 ms if any was lost in the last ten minutes and otherwise after 40 |
+| A relay of every plane is dead | One is replaced and the write is sent again: after about 0.2 s if it is an exit, and 1 to 2 s if all three are entries |
+| A first entry has too little CPU | Once its own writer has been over 150 ms late for about 1.5 s, it steps down for 15 minutes, provided that the next in the ranking keeps up and the region has over three nodes. A node that is starting or catching up is passed over too |
+| A first entry's uplink is too thin | Once most of its region has answered over 30 ms late for a second, it steps down in the same way. Its own writes, and those that depend on them, stay late until its queues have drained |
+| Two regions cannot reach each other | After two entries of a plane have failed, the exit asks the nearest third region that can. Longer chains are left to repair |
+| A node can send but not hear | Others route around it. It doubts everyone, and sends its own writes to each region itself |
+| An origin would make one exit send over 28 Mbit/s | It shares the copying among more nodes of its region. It also sends at most one batch in 30 µs for each other region, which is 550 a second with 60 |
+| An exit's uplink is full all the same | A first exit hands batches to the nearest entries abroad, which do the copying, and the others drop theirs. It assumes uplinks of 240 Mbit/s |
+| A link to another region is silent, or answers over 250 ms late | It gets 64 KiB more, and then 16 KiB a second until it answers promptly. Repair brings the rest. If it neither answers nor breaks for 6 s, it works one way. It then gets every new push, and what it missed at up to 30 Mbit/s. If a push is lost there, later writes wait until the link works both ways |
+| A transaction of 64 to 256 KiB | Each fragment takes one plane in datagrams, which wait for no slow start. An exit spaces the fragments to fit its uplink, so small writes pass them. With 300 ms of copying queued, it shares them out abroad |
+| A transaction over 256 KiB | Each fragment takes one plane, over TCP, and is shared out abroad in the same way. Over 512 KiB they take the bulk lane, behind live changes |
+| A transaction over 15 MiB | Only its first fragment is pushed. Nodes swap the rest with each other |
+| No node has a region | The fleet is one region, and each level of its tree may cross the world. Lag is about three times the network's delay |

@@ -84,3 +84,37 @@ So the limit costs the peak rate 15% at most, and the two small limits are in th
   others' writes with them.
 - What the shorter queue costs a saturated writer in sorting is not measured. Neither is a fleet of hundreds in which every origin floods.
 - The simulator runs the shares and the questions, but its clients do not heed the answer.
+
+## Appendix: the rules in detail
+
+The manual gives the ordinary case. These are the exact rules and limits, as of commit 93108e8.
+
+### Overload
+
+Each node shares its writer equally among the origins that want more of it than there is. An origin that writes little passes those that
+write much, unless it updates a row whose insert is still queued.
+
+A node's own writes count for the writer's time that they take, so a row with five indexes counts for more than one with none. Writes are of one *kind* if they
+have the same token, begin with the same SQL, literals aside, and are of about the same size. Each kind has an allowance of a thirty-second of the writer's time, which is
+about 2,000 simple rows a second. A write within its allowance waits only for the job that is running.
+
+Kinds that want more are *heavy*. They get equal shares of the time that is left, and wait in two cases:
+
+- Peers' writes are waiting for this node's writer.
+- The fleet is behind this node's writes. A node that writes much asks seven members how much of that they hold. If most of them, and at least two, are over about 50 ms
+  later than the network explains, it slows to their rate. That keeps the lag of its small writes short, although they show only after its earlier ones.
+  One slow member slows nobody. A member that is cut off, frozen or stuck stops counting 5 s after it last applied anything.
+
+After 2 s, or half of its `timeout` if that is less, a write runs whatever other nodes do.
+
+So `psql`, `pgbench` and `meshrow import` slow down and do not fail. A write gets `overloaded` only when 256 of its kind are already waiting for nearly the whole 2 s.
+If that does not slow a flood enough, the flood waits in its origin's log, and peers that fall far behind take a snapshot.
+
+### The writer's queue
+
+Clients' writes and peers' transactions get equal shares of the writer's time while both are waiting. A write gets 429
+when the queue is at its limits. A write whose client has hung up before its turn is not run.
+
+Peers' transactions wait for a client's write only until that counts as slow.
+After a write that held the writer for over half a second, the next waits until
+they have caught up and left the writer idle for an eighth of that write's time, or until they have had as long as it took.

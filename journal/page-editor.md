@@ -65,7 +65,7 @@ needs equal sizes on both nodes. Why our file is 15% larger than SQLite's at 4 K
 
 | Check | Amount | Found in the editor |
 |---|---|---|
-| [Against SQLite](../docs/testing.md#the-page-editor-against-sqlite) | 2,000 new seeds and 2.9M changes, half of them before the groups. It declined 6% of the valid changes, whose values are hostile | Nothing |
+| [Against SQLite](../docs/internals/testing.md#searching-further) | 2,000 new seeds and 2.9M changes, half of them before the groups. It declined 6% of the valid changes, whose values are hostile | Nothing |
 | The fuzz target `pages`, with assertions and no sanitizer | 124 minutes of CPU in 8 processes, over 29 by the clock: 86,000 runs, of which 16,000 loaded the corpus. Before the groups, 31 minutes and 25,000 runs | Nothing |
 | Planted bugs | 19, all caught | |
 

@@ -9,7 +9,7 @@ Delays between regions are modelled, except on [real links](#real-links).
 Commit e90f72d and the third release ran alternately, three times each, on an idle machine with 32 AMD EPYC cores and one disk. Six nodes in three regions had two
 cores each and 1M rows. That is a quarter of the data that the targets are set for, and the runs are short. Ranges cover all three runs.
 
-In [the bad hour](../docs/bench.md#the-bad-hour), one node has a third core and answers 20,000 reads a second. The targets are a p99 lag of 250 ms, except in the split, and a p99 of 2 ms for reads.
+In [the bad hour](../docs/internals/benchmark.md#the-bad-hour), one node has a third core and answers 20,000 reads a second. The targets are a p99 lag of 250 ms, except in the split, and a p99 of 2 ms for reads.
 
 ```sh
 meshrow bench bad-hour --nodes 6 --regions 3 --rows 1M --node-cores 2,3,2 --large-rows 250k --gap 200k --phase-secs 4 \
@@ -30,7 +30,7 @@ meshrow bench bad-hour --nodes 6 --regions 3 --rows 1M --node-cores 2,3,2 --larg
 Bold figures miss their targets. Reads are slower than in the third release, and the cause was [traced later](quick-reads.md#why-20000-reads-a-second-waited). With 600,000 rows in memory and few reads, a burst's lag
 [was 184 to 274](fair-by-cost.md#figures).
 
-The other runs are those of [`meshrow bench targets`](../docs/bench.md#the-targets), cut to 2 to 5 s.
+The other runs are those of [`meshrow bench targets`](../docs/internals/benchmark.md), cut to 2 to 5 s.
 
 | Measure | Target | Third release | e90f72d |
 |---|---|---|---|
@@ -95,11 +95,11 @@ observed node had drained it 24 s after its end. The median node took 17 µs a r
 
 ## Broadcast
 
-Lag runs from when a write was due until another node can read it. *Excess* is lag less the network's delay for that pair, and the floor is that delay at p99, 122 to 135 ms. [How it works](../docs/broadcast.md), and [where the milliseconds go](three-planes.md#where-the-milliseconds-go).
+Lag runs from when a write was due until another node can read it. *Excess* is lag less the network's delay for that pair, and the floor is that delay at p99, 122 to 135 ms. [How it works](../docs/internals/broadcast.md), and [where the milliseconds go](three-planes.md#where-the-milliseconds-go).
 
 ### Simulated
 
-Real engines and encoded bytes in [`meshrow-traffic`](../docs/broadcast.md#the-traffic-simulator): 60 regions, 6,000 row changes a second, one run of 2 to 12 s each. Bytes count all traffic, with IP's headers. CPU is the model's cost for packets and wake-ups alone. Real processes [add about 1.5 ms at p50 and 4 at p99](three-planes.md#the-simulator-against-real-runs).
+Real engines and encoded bytes in [`meshrow-traffic`](../docs/internals/simulators.md#the-traffic-simulator): 60 regions, 6,000 row changes a second, one run of 2 to 12 s each. Bytes count all traffic, with IP's headers. CPU is the model's cost for packets and wake-ups alone. Real processes [add about 1.5 ms at p50 and 4 at p99](three-planes.md#the-simulator-against-real-runs).
 
 | Nodes | Excess p50 / p99 / p99.9, ms | Lag p99 over the floor, ms | Bytes a row: median, worst node | CPU a row, µs: the same | Frames a second into a node | Busiest sender, Mbit/s |
 |---|---|---|---|---|---|---|
@@ -307,7 +307,7 @@ compare the columns and do not trust the times. Both versions ran at once, on th
 Unlike 0.1.0, the node now checks every page that it reads. The update's own origin still pauses for all of its rows.
 
 On a disk capped at 3,000 operations a second, with Linux's default writeback, writes were acknowledged in 1.5 and 2.6 ms at the median and in **239 and 255 ms at
-p99**, against a target of 25. On ext4 with no journal, under `mq-deadline`, p99 was **10 s**. Use [the kernel setting](../docs/operating.md#starting-a-fleet) on such disks.
+p99**, against a target of 25. On ext4 with no journal, under `mq-deadline`, p99 was **10 s**. Use [the kernel setting](../docs/operating/deploy.md#the-disk) on such disks.
 [The journal](writer.md#the-capped-disk-still-missed-by-default) has the cause.
 
 The driver is the `drive` example of `meshrow-disk`, and `experiments/writer/run` runs these cases.
@@ -444,7 +444,7 @@ default of 30 s was imitated, by starting the writeback of one node's `data.db` 
 
 The default misses the target of 1,500. In 30 s the workload changes 65,400 blocks of the file, nearly all in its own tables, which is 1,490
 bytes a row before any log. [The journal](durability.md#the-floor-that-remains) has the designs that we considered, and
-[Operating](../docs/operating.md#starting-a-fleet) the setting.
+[Operating](../docs/operating/deploy.md#the-disk) the setting.
 
 ## Beside Corrosion
 
@@ -600,9 +600,9 @@ meshrow bench --skip-load --duration 24 --warmup 1 --sample-every 5
 
 ## Simulator and fuzzers
 
-These figures are simulated. [The manual](../docs/simulator.md) describes a run. The commands were `cargo run --release -p meshrow-sim -- --from N --seeds M`, on a shared 32-core machine, where one core runs about 11 seeds a second.
+These figures are simulated. [The manual](../docs/internals/simulators.md) describes a run. The commands were `cargo run --release -p meshrow-sim -- --from N --seeds M`, on a shared 32-core machine, where one core runs about 11 seeds a second.
 
-| | From 2000000 | From 1002000000, with [late writes](../docs/architecture.md#late-writes) |
+| | From 2000000 | From 1002000000, with [late writes](../docs/internals/pruning.md#late-writes) |
 |---|---|---|
 | Seeds with a violation | 4 of 16,000 | 0 of 4,000 |
 | Simulated time; acknowledged writes | 478 hours; 3.4 million | 168 hours; 0.9 million |

@@ -76,3 +76,20 @@ made `OR IGNORE` drop a row for a UUID without dashes. Such a one-row commit tak
 
 Correcting 20 of 5,000 bad rows, one at a time, in a table of 300,000 took 6.6 s and held other writes for up to 1.5 s, since each
 correction searched from the first row. Going on from the corrected row takes 0.16 s (one run each, on a busy machine).
+
+## Appendix: the rules in detail
+
+The manual gives the ordinary case. These are the exact rules and limits, as of commit 93108e8.
+
+### If an expression fails all the same
+
+A schema from version 0.1.0 can have an expression that fails on some row. Every node stores that row, replication and
+schema changes go on, and `meshrow status` names the index or column, the row's key and the error.
+
+| What fails | Meanwhile |
+|---|---|
+| An index | It is empty and no query uses it. Results stay right, and `INDEXED BY` it is an error. |
+| A virtual column | Reading it in that row is an error. |
+| A stored column | It is NULL in that row. |
+
+Correct or delete such rows on any node, and every node builds the index again by itself. Or drop the index or the column.

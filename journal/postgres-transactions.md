@@ -93,3 +93,47 @@ So a header like that is now refused. The other four have another delimiter or o
 The session loop is ours and only the encoding is pgwire's, because one message of look-ahead tells whether a
 write stands alone, and lets values decide a portal's types. In the simple protocol, turning `WHERE id = 7` into a
 parameter cut the node's CPU for a read from 67–79 µs to 45–46 µs, since every key had been a new compilation.
+
+## Appendix: the rules in detail
+
+The manual gives the ordinary case. These are the exact rules and limits, as of commit 93108e8.
+
+### Transactions
+
+`BEGIN … COMMIT`, savepoints and `READ ONLY` work. Statements that are sent together outside `BEGIN` are one
+transaction too, with their reads and their `SET`s. An open transaction holds no lock, so an idle or dead client delays nobody.
+
+Your statements see your own writes, and others see nothing before the commit. At `COMMIT` the node runs the
+statements again, as one write, and checks that they still give the results that you relied on. If one does
+not, nothing is written and you get `40001`: run the transaction again.
+
+| Level | Reads see | Checked at the commit |
+|---|---|---|
+| `READ COMMITTED`, the default | What is committed when each starts | Which rows each write changed, any values that it took from other rows, and its `RETURNING` rows; `SELECT … FOR UPDATE` and every read after it; reads of a table that you have updated |
+| `REPEATABLE READ`, `SERIALIZABLE`, `BEGIN IMMEDIATE` | One moment | Every result |
+
+These levels hold among the clients of **one node**. Writes on different nodes merge as always.
+
+- Concurrent `SET n = n + 1` loses nothing and does not conflict.
+- Writing a row works as a lock on it. If another transaction writes that row, or commits after a `FOR UPDATE` on its table, all that you read afterwards is checked too.
+- A locking read is checked even if the transaction changes nothing. An upsert counts as one if its `WHERE` may have left a row alone.
+- A transaction in one query string, with only `SELECT` between its writes, gets no `40001` for a conflict. The node runs it again by itself.
+- A serializable transaction keeps its snapshot for 5 s, or until it writes. After that it goes on while what it has read stays unchanged.
+- What you saw in a savepoint that you rolled back, errors included, is still checked if the transaction is serializable or held a lock before.
+- `now()` is the transaction's start. Random values that you were shown, such as a generated key, are the ones committed.
+- A slow statement ends with `40001` as soon as its transaction can no longer commit.
+
+Until the commit, statements run on a private view of the database. The node runs them all again when another commit changes one of your rows, after a `ROLLBACK TO` that undoes
+a write, and every 5 s or so. It keeps 16 such views, and further transactions run again for each statement.
+
+### With schema changes
+
+DDL takes effect at the commit, together with up to 2 MiB of rows. More gives `54000`.
+
+| Case | Error |
+|---|---|
+| A transaction that has written goes on to `ALTER` or `DROP` what it has used | `0A000` |
+| A serializable transaction rolls back to before DDL that any statement has followed. So does one with a lock, if it has since read anything and used what the DDL changed | `0A000` |
+| Another client renames, drops or replaces what your writes, DDL or checked reads named, or moves the columns of an insert that listed none | `40001` |
+| You write to a table or view that was replaced after you read it. A plain read sees the new one | `40001` |
+| A prepared statement's types have changed | `0A000`, on which drivers prepare it again |

@@ -77,3 +77,33 @@ Each now has a directed test. A planted bug that only random faults catch means 
 ## The sweep at 50f4c39
 
 20,000 new seeds passed in a release build: 11,000 plain ones, and 3,000 of each of the first three staged kinds. Of 1,000 that roll several disks back together, 4 failed.
+
+## Appendix: the rules in detail
+
+The manual gives the ordinary case. These are the exact rules and limits, as of commit 93108e8.
+
+### The checks
+
+Each transaction begins and ends by writing its serial number to two witness rows. The tables alone then say which transactions a node holds, so the checks do not rely on the fleet state.
+
+| Check | It fails when | Planted with `--bug` |
+|---|---|---|
+| Saved | A disk lacks a write that it acknowledged, drops one without stranding it, or stops or leaves as if a peer had one that none has | `acknowledge-before-sync` |
+| Strict | A write is confirmed with fewer than two other machines holding it, or is lost while one of them lives | `confirm-at-once` |
+| Whole | An origin's two witness rows differ | `torn-transaction` |
+| Forward | A disk holds less than it has shown | `show-before-sync` |
+| Ordered | A write is applied out of its origin's order | `apply-on-arrival` |
+| Converges | Nodes differ, or one does not answer, 30 s after healing | `no-repair` |
+| Same winner | A row differs from a replay of the held transactions by the conflict rule | `last-arrival-wins` |
+| Stays deleted | A row exists that the replay does not have | `prune-by-age` |
+| One schema | Two decrees get one number without force, unless every disk that accepted the first was rolled back unseen or replaced, some of each, and no voter's disk still has it; or equal decrees give different schemas | `decide-alone` |
+| Local | A node that its mark covers and that hears from nobody does not answer within 8 s, unless its clone has started in its name and a peer that holds that start has spoken to it | `wait-for-peers` |
+| No stale answers | A member that no mark covers answers before a proven member or a majority of the voters holds its start. Or a node starts answering without something that all its running peers held, unless a seal that it has applied leaves that out. Or a new one answers unadmitted, or without what a majority of the voters and its region's peers held at its admission | `answer-early` |
+| Pruning | Something is left after step 5 | `never-prune` |
+| Tokens | The fleet state and the tables disagree about holding a write or a position, or a write shows before the token that it was made after | |
+| Decrees | A reply was untrue, a node took itself for up to date without an agreed decree, a decree left voters of whom half had never started, a voter that has heard all the others for 5 s does not vote, or a healed fleet cannot pass a decree | |
+| Stranding | A disk that nobody vouches for starts as its member at another address. Or a member is expelled, unless it was retired or rolled back unseen, or its clone has started in its name | |
+| Shut out | An evicted node answers 30 s after healing, a later write crosses between it and the fleet, or a node joins without a ticket | |
+| Health | An engine panics, spins, or rejects a sound frame | |
+
+Those bugs are planted in the model host. Others are planted in the protocol's own source.

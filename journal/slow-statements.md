@@ -64,3 +64,20 @@ gets time for the rows that it lists.
 The turn was first plain wall time. A busy machine, or a paused process, would then send ordinary writes aside and so add
 work when there was least time. CPU time would miss a scan that waits for the disk. Now no one gap between looks at the clock
 counts for more than a quarter of the turn.
+
+## Appendix: the rules in detail
+
+The manual gives the ordinary case. These are the exact rules and limits, as of commit 93108e8.
+
+### When a write counts as slow
+
+| It moves once it | Unless |
+|---|---|
+| Has gone 20 ms without changing a row, or for that long after its 6,000th row. A statement of 16 KiB or more, which usually lists rows, gets a further millisecond for each kilobyte | No other write is waiting. It then has 100 ms more |
+| Has run for 100 ms in all | The same |
+| Reads or makes a value 1 MiB larger than its statement | |
+| Has a value over 8 KiB and calls `LIKE`, `GLOB`, `instr`, `replace`, `unhex`, `json_patch` or a `trim` function | |
+| Calls `json_extract`, `json_set` or the like on a value over 128 MiB divided by the length of its text, from 8 KiB to 1 MiB | |
+| Has a statement of over 1 MiB, or over 8 MiB in all | |
+
+A node runs one slow write at a time. Other slow writes, and its schema changes, wait for it in order.

@@ -50,3 +50,20 @@ With 300 tables and 299 views of two tables, in a test build on a busy machine, 
 | `schema apply` with nothing to do | 0.23 s | 0.32 s |
 | 100 added columns | 1.07 s | 1.07 s. It was 5.2 s while each view's tables were looked for apart |
 | 30 renames | 0.88 s | 1.63 s |
+
+## Appendix: the rules in detail
+
+The manual gives the ordinary case. These are the exact rules and limits, as of commit 93108e8.
+
+### Views
+
+A view's names are bound when you create it. Where it reads several tables, each column gets its table's name, and `NATURAL` becomes `USING`. `schema show` prints the result.
+So a later column or table cannot take the place of one that the view reads. A change that would still do so is refused: drop the view first, and create it again afterwards.
+Do the same to rename a column that a view joins on by `USING`.
+
+| A view that is created | Its `*` | A result without an alias |
+|---|---|---|
+| Over HTTP, from a file or in SQLite's dialect | Takes in later columns | Has SQLite's name, which follows a rename |
+| In PostgreSQL's dialect | Stands for the columns of that time | Has PostgreSQL's name, for good |
+
+If a rename would break a view that reads another, that other view keeps its columns and their names from then on. The reply says so.

@@ -166,7 +166,7 @@ Installing snapshots and the audit are still imitated, and no simulated write is
 
 ## Against 0.1.0
 
-Three runs each, in turns, on a quiet machine, with a new seed for each. [The manual](../docs/performance.md#one-node) has the methods. Unlike 0.1.0, a node now checks every page that
+Three runs each, in turns, on a quiet machine, with a new seed for each. [The manual](../journal/earlier-figures.md#one-node) has the methods. Unlike 0.1.0, a node now checks every page that
 it reads, and writes a block of parity with each batch. In CPU it is no cheaper than 0.1.0, despite the gains above.
 
 | | 0.1.0 | Now | Limit |

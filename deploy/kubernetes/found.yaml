@@ -1,4 +1,4 @@
-# Founds the fleet on the first pod's volume. Run it once, before meshrow.yaml: see docs/containers.md.
+# Founds the fleet on the first pod's volume. Run it once, before meshrow.yaml: see docs/operating/containers.md.
 #
 # The pods themselves only ever join, so one that loses its volume cannot start a second fleet.
 apiVersion: v1

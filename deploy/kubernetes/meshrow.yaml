@@ -1,4 +1,4 @@
-# A fleet of three. It needs the secret `meshrow`, and found.yaml first: see docs/containers.md.
+# A fleet of three. It needs the secret `meshrow`, and found.yaml first: see docs/operating/containers.md.
 apiVersion: v1
 kind: Service
 metadata:

@@ -4,7 +4,7 @@
 //! what it has applied. `deploy` points a site at a new backend, and returns once every proxy has
 //! applied that. The old backend then gets no new request, and may be drained.
 //!
-//! `docs/proxies.md` has the commands.
+//! `docs/using/proxies.md` has the commands.
 
 use std::collections::HashMap;
 use std::net::SocketAddrV4;

@@ -15,4 +15,4 @@ the text as it is. `COPY … TO` on the PostgreSQL port gives PostgreSQL's exact
 **Test.** `text_in_csv_is_no_formula_to_a_spreadsheet` in `crates/meshrow/tests/cli.rs`.
 
 The same test noted that a joining node gets deleted values in the last 4 MiB of its donor's log. That stays: every member is trusted with every
-write, it may need those transactions to serve its peers, and [the manual says so](../../docs/budgets.md).
+write, it may need those transactions to serve its peers, and [the manual says so](../../docs/reference/limits.md).

@@ -8,7 +8,7 @@
 
 **A first fix** kept the disk's id until the voters could admit it, so that `--trust-disk` helped. The operator still had to give that word.
 
-**Fix.** The moved disk votes on its own move, in [a round that every voter joins](../moves.md). That can fork a fleet only if the disk is a clone and another voter is an image, which is beyond the fault model.
+**Fix.** The moved disk votes on its own move, in [a round that every voter joins](../starting.md). That can fork a fleet only if the disk is a clone and another voter is an image, which is beyond the fault model.
 
 **Tests.** `moves::half_of_the_voters_may_return_from_a_power_cut_at_new_addresses` in the simulator, and
 `moves::a_voter_that_returns_from_a_power_cut_at_a_new_address_needs_no_operator` on real processes.

@@ -23,6 +23,6 @@ are ones on which versions differ. So an old program still reads ordinary rows. 
 lack would break readers whose values were all right. A list of known differences would miss the unknown ones, so an operation that we have not compared always fails.
 
 **What comparing found.** Random expressions, read by SQLite 3.40.1, showed that our first list was too long. `replace` with an empty pattern, `substr`, and a `CASE` that compares text with a fraction
-also differ. Once the first two were out, 3 of 24 runs of 400 failed: one for the third, and two for a negated real in an integer column. SQLite [does not convert -2^63 consistently](../../docs/sql.md#limits), so the test now compares only its value.
+also differ. Once the first two were out, 3 of 24 runs of 400 failed: one for the third, and two for a negated real in an integer column. SQLite [does not convert -2^63 consistently](../../docs/reference/limits.md), so the test now compares only its value.
 
 **Tests.** Those of `readers` and `guards` in the schema suite. One has SQLite 3.40.1 read 300 random expressions on 74 rows each, and allows only the node's value or an error.

@@ -8,7 +8,7 @@
 
 **Fix.** If only one other voter would be left, the new member hands both seats back, and the pair has the voter that it had before.
 
-From format 4 on, [the decree that admits the disk](../moves.md) replaces the former member, so it cannot be seated.
+From format 4 on, [the decree that admits the disk](../starting.md) replaces the former member, so it cannot be seated.
 
 **A second cause.** When two voters of five swapped addresses at a boot, both former members kept their seats. Each seemed to be up, since the other's disk answered at its address.
 A member now counts as down once another has started there.

@@ -28,6 +28,6 @@ puts it in place of SQLite's wherever that meets a timestamp column. A stored vi
 view missed none of 2,000 fresh rows, where `CURRENT_TIMESTAMP` missed all. A later check of every interface found that `DEFAULT (datetime('now'))` still had whole seconds in PostgreSQL's dialect.
 
 **Limits.** Other programs' own queries keep their coarse clock. So do old views in the file, until they are created again. Nodes do not rewrite those by themselves, since the new text
-depends on the tables' types at that moment, and nodes could differ. [The manual](../../docs/schema.md#the-current-time) lists the other places with whole seconds.
+depends on the tables' types at that moment, and nodes could differ. [The manual](../../docs/reference/types.md#the-current-time) lists the other places with whole seconds.
 
 **Tests.** Those of `clock`, in the schema and PostgreSQL suites.

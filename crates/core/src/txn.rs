@@ -1,4 +1,21 @@
 //! The transaction, which is the unit of logging, sending and applying, and its encoding.
+//!
+//! A transaction has the same bytes in the log, on the wire and in a snapshot, and no format number
+//! of its own. It is a postcard head, then row effects to the end.
+//!
+//! The head has these fields:
+//!
+//! - Id: The origin, and the version, from 1.
+//! - Time: With the origin, its stamp.
+//! - Dependencies: A count, then for each how much older its time is, and its origin. A write with
+//!   an idempotency key ends them with one on time zero, whose origin is the key's XXH3. A `Start`
+//!   begins them with one on time zero if the mark shows that the disk has lost nothing of that
+//!   origin.
+//! - Control: 0 in a transaction of rows. Otherwise 1 and a `Control`, and there are no effects.
+//!
+//! Transactions travel as *fragments*. One of up to 64 KiB is variant 0 and its bytes. A longer one
+//! is cut into parts of 4,700 bytes, or of 64 KiB if it is over 256 KiB, each variant 1, the
+//! transaction's id, the part's index, the whole length and the part's bytes.
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};

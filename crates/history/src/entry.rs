@@ -1,4 +1,15 @@
-//! One transaction in a node's history, and its bytes, which `docs/formats.md` lays out.
+//! One transaction in a node's history, and its bytes.
+//!
+//! The files are laid out as follows:
+//!
+//! - `history/NUMBER.history`: Records, each after its length and its CRC-32 as little-endian
+//!   32-bit words. A record has a head in postcard (`entry::Head` in `crates/history`), the row
+//!   effects, and the old values. Those have, for each update and delete, the table's id, then each
+//!   cell, then a zero. A cell is its column's id plus one, its length times four plus its kind
+//!   (integer, real, text, blob), and its bytes. These numbers are LEB128, and a real of no bytes
+//!   is NULL.
+//! - `history/runs`: A CRC-32, and then in postcard each origin that has run here, with the times
+//!   of its last write and its last transaction.
 
 use std::collections::BTreeMap;
 use std::io::{self, Write};

@@ -1,4 +1,50 @@
 //! The bytes of a segment's header and of a record's header. All numbers are little-endian.
+//!
+//! `log/` holds segments of about 8 MiB, each named by its *position*: the count of log bytes
+//! before it, in hexadecimal. Checksums are CRC-32.
+//!
+//! | Segment header | Bytes |
+//! |---|---|
+//! | `MESHLOG\n` | 8 |
+//! | Format, 1. A node refuses a higher one. | 4 |
+//! | The log's random id, which `data.db` also records | 8 |
+//! | The segment's position | 8 |
+//! | Checksum of the above | 4 |
+//!
+//! | Record | Bytes |
+//! |---|---|
+//! | Checksum of the log's id, the record's position and the next six fields | 4 |
+//! | Length of the payload, and of the note | 4 + 4 |
+//! | Checksum of payload and note | 4 |
+//! | The offset up to which the segment was synced when this was written | 4 |
+//! | Origin and version | 8 + 8 |
+//! | Payload: the transaction, as peers get it | |
+//! | Note: the reply to an `Idempotency-Key`, which peers never get | |
+//!
+//! Zeros follow the last batch up to a multiple of 4,096 bytes. Then comes its *parity*, which the
+//! next batch writes over, and up to 1 MiB of zeros.
+//!
+//! The parity has these fields, each with its bytes:
+//!
+//! - Checksum of `parity`, the log's id, this position and the next three fields: 4.
+//! - The offsets at which the batch starts and ends: 4 + 4.
+//! - The sum, over its parts of 4 KiB blocks, of the XXH3-64 of each part's checksum, seeded with
+//!   the block's number: 8.
+//! - The XOR of the batch's consecutive runs of 4,096 bytes: Up to 4,096.
+//!
+//! A last batch with one wrong block is mended from that. Any other bad record is a torn write, and
+//! is cut off with all after it, unless the parity, a later record or `log/synced` says that the
+//! log was synced past it, or one flipped bit explains it and lost bytes do not. Then it is damage:
+//! it is reported and never served. `log/synced` has the log's id, the synced position and their
+//! checksum, in 8 + 8 + 4 bytes. It is written after each sync, and is not synced itself.
+//!
+//! What is cut off goes into `log/START-OFFSET.cut`, which is laid out like its segment, with a
+//! hole in place of the records that stay. Recovery removes it if the member's mark proves that it
+//! was never acknowledged, and otherwise changes its ending to `.lost`. Recovery also drops a start
+//! at the log's end that has lost the report of the same batch.
+//!
+//! An empty file `log/given-up-ID-POSITION` says that the node gave up its state for the fleet's at
+//! that position of that log. No repair applies an earlier record.
 
 use bytes::{Buf, BufMut};
 use meshrow_core::ids::{OriginId, TxnId};

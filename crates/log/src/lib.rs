@@ -2,7 +2,7 @@
 //!
 //! One thread owns the [`Log`]: it calls [`Log::append`] for each record of a batch and
 //! [`Log::sync`] once. Any thread may serve peers from a [`Reader`], which sees only what has been
-//! synced. `docs/formats.md` gives the bytes.
+//! synced. `format.rs` gives the bytes.
 
 mod brake;
 mod cut;

@@ -1,5 +1,52 @@
 //! Opens a connection: a versioned preamble, then a Noise handshake under the fleet secret, in which
 //! each side proves its own key.
+//!
+//! Peers talk over TCP, and send datagrams to the same port number. A connection carries frames one
+//! way, in one of two lanes (live or bulk). It is dialled when the first frame waits, or in advance
+//! if the broadcast may need it. Lengths marked `u16` are big-endian.
+//!
+//! The steps, each with its sender, are:
+//!
+//! - 1, dialler: `MROW`, wire version (6), `u16` length, first Noise message.
+//! - 2, listener: `MROW`, its wire version, `u16` length, second Noise message with its name and
+//!   region. A length of 0 is a refusal.
+//! - 3, dialler: `u16` length, third Noise message with its advertised address, the lane, a stream
+//!   id, its name and region, and on the live lane a key and a prefix for datagrams (postcard).
+//! - 4, listener: On the live lane only: a `u16` session id for those datagrams.
+//! - 5…, dialler: Records.
+//!
+//! The handshake is `Noise_XXpsk0_25519_AESGCM_SHA256`, with the five opening bytes as its
+//! prologue. Each side proves the key in its directory, and any such key is accepted until the
+//! fleet has evicted a member. The pre-shared key is PBKDF2-HMAC-SHA256 of the trimmed secret
+//! (50,000 rounds, salt `meshrow fleet secret 1`). A node with several secrets accepts any, and
+//! dials with each in turn. Another wire version or secret is refused, and both sides log why, at
+//! most once in 10 s.
+//!
+//! From format 4 on, the third message goes on with a random challenge of 16 bytes. It and the
+//! second end with *credentials*, which are empty unless the node knows of an eviction or holds a
+//! ticket: its ticket's Ed25519 signature of its own key, if it has a ticket, and for each ticket
+//! that it knows of, 16 bytes of the HMAC-SHA256 of its own key under that ticket's public key. A
+//! dialler that does not trust the listener stops after step 2. A listener that does not trust the
+//! dialler sends in step 4, on either lane, `ff ff`, 16 bytes and its reason (postcard). Those
+//! bytes are the challenge if the reason is a retirement or an eviction, and otherwise zeros. A
+//! ticket is `ticket-FLEET-DECREE-SEED`, with its private key's seed in hexadecimal.
+//!
+//! A **record** is a `u16` length and a Noise message (text and a 16-byte tag). The records' text
+//! is a run of **frames**, each a LEB128 length and its bytes. A frame's bytes may span records;
+//! its length may not. A connection replaces any earlier one with its stream id, which keeps a lane
+//! in order.
+//!
+//! The limits are:
+//!
+//! - Frame: 8 MiB.
+//! - Waiting to be sent, in each lane: 16 MiB for a peer, 64 MiB for all; past that 96 KiB for each
+//!   peer. Further frames are dropped.
+//! - Received and not yet handled, in each lane: 16 MiB; then reading stops.
+//! - Handshake: 5 s; 1,024 incoming at once, the oldest giving way.
+//! - Connecting; a peer taking no bytes: 2 s; 4 s. The connection's queue is then discarded.
+//! - Wait before dialling again: 0.5 s at most; 2 s if no frame waits.
+//! - Unused connection: Closed after 120 s. One that the broadcast or its datagrams need gets an
+//!   empty record instead.
 
 use std::io;
 

@@ -368,7 +368,7 @@ mod tests {
         }
     }
 
-    /// Prints the figures in `docs/http.md`. Run it with `--release -- --ignored --nocapture`.
+    /// Prints the figures in `journal/acknowledgements.md`. Run it with `--release -- --ignored --nocapture`.
     #[test]
     #[ignore = "a measurement"]
     fn measure_positions() {

@@ -1,8 +1,37 @@
-//! The bytes of a transaction's effects, laid out in `docs/formats.md`.
+//! The bytes of a transaction's effects.
 //!
 //! Every node receives every effect, so they are small: an effect names its table and columns
 //! only when they differ from the previous effect's, and a value may refer to the previous
 //! effect's value in the same place.
+//!
+//! A transaction's rows are a run of effects. Counts, ids and lengths are LEB128.
+//!
+//! An effect starts with `table id × 4 + kind` (1 insert, 2 update, 3 delete), the number of key
+//! values, the number of cells and each cell's column id. A single 0 stands for all of that when it
+//! equals the previous effect's. The key's values follow, then the cells'. Each value starts with a
+//! tag byte:
+//!
+//! - 0: `NULL`.
+//! - 1: the previous effect's value in this place: only after a 0, and for values of up to 256
+//!   bytes.
+//! - 2: a real: 8 bytes, little-endian.
+//! - 3: a real that is a whole number of hundredths: that number, zigzag LEB128.
+//! - 4, 5: text, a blob: length and bytes.
+//! - 6: text ending in lower-case hex digits: the rest as in 4, then the digits as in 5, two to a
+//!   byte.
+//! - 8 to 15: an integer: zigzag, in 1 to 8 little-endian bytes.
+//! - 16 to 127: the integers 0 to 111.
+//! - 128 to 255: text of 0 to 127 bytes, which follow.
+//!
+//! One of these may come before an effect. It says which delete of their key the inserts and
+//! deletes from there on knew of, until the next. The first holds at the start, and always in a
+//! fleet of format 1.
+//!
+//! | First byte | Then | The newest delete that they knew of |
+//! |---|---|---|
+//! | 4 | | One in their own transaction |
+//! | 8 | A stamp: time and origin, 8 little-endian bytes each | That one |
+//! | 12 | A time, LEB128 | None after that time, up to which their node had pruned |
 
 use std::ops::Range;
 

@@ -1,4 +1,21 @@
-//! The bytes in which a key's versions are kept on disk, laid out in `docs/formats.md`.
+//! The bytes in which a key's versions are kept on disk.
+//!
+//! They are `assigned columns × 2 + live`, then an entry for the insert or delete that won,
+//! and one for each assigned column. An entry is `column id × 2 + fresh`, and if fresh a stamp
+//! (time and origin, 8 little-endian bytes each). Otherwise it shares the previous entry's stamp.
+//! The values of assigned columns that the table does not show come last, each a column id and a
+//! value.
+//!
+//! The first entry has flags in place of a column id, and what they announce follows it. Without
+//! flags, the key's *era* (the delete that the winner knew of, or just after it for a delete) and
+//! its newest delete are both the winner's stamp. Format 3 had no flags.
+//!
+//! | Flag | Meaning |
+//! |---|---|
+//! | 1 | Set with any other. Alone, there is no era and no delete |
+//! | 2 | The era follows: `how much older it is × 2 + has origin`, and that origin |
+//! | 4, 8 | The newest delete is the winner, or its stamp follows. With neither it is the era |
+//! | 16 | A time follows, in 8 bytes, until which the entry must be kept |
 
 use super::codec::{put_value, take_value};
 use super::{ColumnId, Life, RowVersions, Value, put_varint, take_varint};

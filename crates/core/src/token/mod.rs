@@ -2,6 +2,21 @@
 //! that reply.
 //!
 //! A token names transactions and not the node that issued it, so it outlives that node.
+//!
+//! A token is `ORIGIN-TIME`, `ORIGIN-TIME.POSITION` or `at.POSITION`. The first part is a write's
+//! stamp in hexadecimal, and is all that 0.1.0 gave. A *position* is a compressed version vector,
+//! in URL-safe base64. Its fields are packed lowest bit first, the numbers in exponential Golomb
+//! codes:
+//!
+//! - Check: The fleet's id and the entries' whole origin ids, combined by exclusive or. So is the
+//!   first digest of the schema's landmark, if it has one among the last 8,192 decrees.
+//! - Schema, decree, lineage: The schema's decree number; how much later the latest seal's is; 32
+//!   bits of the digest of the latest forced decree, or zero.
+//! - Floor, top: The prune point, which stands for all before it; the latest entry's time.
+//! - Shift, count: How many low bits each id has lost; the number of entries.
+//! - Entries: For each origin with rows after the floor: the gap from the last shortened id, and an
+//!   age from the top, as a power of two and an odd number. The age is any that falls between that
+//!   origin's last write and its transaction before.
 
 mod bits;
 

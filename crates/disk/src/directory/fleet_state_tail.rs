@@ -4,6 +4,16 @@
 //! The log says the same, so this is read only if that part of the log is damaged. Without it, sound
 //! tables would be of no use, since nothing would say which transactions they hold.
 //! `journal/damage.md` has the costs.
+//!
+//! Each commit since the fleet state was saved, or each run of small ones, has an entry
+//! `tail/ID/POSITION` in `_meshrow_meta`, named for the log and the position before it. The entry
+//! has the position after it (8 bytes), and each transaction after its length (4), with its rows
+//! cut to one byte.
+//!
+//! 0.2.0 kept these entries in the file `ledger-tail`, which a repair reads if `data.db` has none.
+//! The file has a frame for each commit, and then stale bytes. A frame has a CRC-32 (4 bytes), the
+//! length of its transactions (4), and the entry. The CRC covers the log's id, the position before
+//! the commit and the rest of the frame.
 
 use std::fs;
 use std::ops::Range;

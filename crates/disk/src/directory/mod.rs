@@ -1,4 +1,39 @@
 //! The data directory's lock and layout.
+//!
+//! The files are laid out as follows:
+//!
+//! - `identity`: JSON: the directory's `format` (its fleet's, and at least 2; a node refuses one
+//!   that it does not understand), the member, fleet and log ids, how many decrees and open
+//!   origins' transactions the member held, the last version of each such origin, the file's own
+//!   inode number, any birth time and generation, and last `crc`, the CRC-32 of the text before
+//!   that field. Format 1 has no counts, versions or `crc`.
+//! - `identity.spare`: The same bytes. It is read only if `identity` is there and damaged.
+//! - `key`: The 32 bytes of the node's private X25519 key, then its name and its peer address on
+//!   two lines. A node makes a new key unless one of those is its own.
+//! - `vote`: The member id and its vote on the next decree in postcard; how far a boot has put its
+//!   votes in doubt, whether its last run stopped cleanly, and whether it was behind its mark;
+//!   whether its runs are proven, unproven or from a known image; then a CRC-32. Earlier releases
+//!   wrote only the id and the vote.
+//! - `undecided`: For each of this node's migrations whose outcome it has yet to learn, the number
+//!   of the schema that it changes, in postcard, then a CRC-32. A file that fails that check stands
+//!   for one on any schema.
+//! - `replies.db`: SQLite. Table `replies` has the latest idempotency keys in order, each with its
+//!   reply, shortened if that is over 512 bytes, and an XXH3-64 of both that is seeded with the
+//!   fleet's id.
+//! - `stranded.db`: SQLite. Table `effects` has a row for each stranded row change: its stamp, the
+//!   change as SQL, the encoded effect, and the CRC-32 of stamp and effect. Table `basis_of` gives
+//!   each stamp the XXH3-64 of a row in `basis_texts`. That row is JSON, with the fleet, the schema
+//!   and the latest decree under which the change was kept, and whether it came from a damaged
+//!   file. 0.3.0 had a table `bases` and a column `basis` of `effects`, which a start converts.
+//!   0.1.0 and 0.2.0 kept no basis, so a start gives one that is marked as inferred to each
+//!   transaction that fits its schema. Table `whole` has the stamps of the transactions that came
+//!   whole from the log, and table `settled` those that were replayed or discarded. There, a time
+//!   of 0 names an origin whose writes were kept, and an origin of 0 a time up to which no replay
+//!   covers unlisted writes.
+//!
+//! A backup is the pages of a `data.db` with no seal, marked as having no WAL. Then come the 16
+//! bytes `Meshrow backup\n\0`, and the XXH3-128 of the pages, little-endian. Backups of formats 2
+//! and 3 have neither.
 
 pub(crate) mod backup;
 pub(crate) mod fleet_state_tail;

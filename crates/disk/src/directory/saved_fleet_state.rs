@@ -1,5 +1,10 @@
 //! The bytes of the fleet state that is saved in the SQLite file: a tag, the fleet state, and a
 //! checksum.
+//!
+//! In `_meshrow_meta`, `applied` is the log position that the tables have reached, and `ledger` is
+//! the log's id, a position and the fleet state at that position. Both are postcard. `ledger` has a
+//! tag before it (`80 00`, then `ledger 2`) and a CRC-32 after it. Version 0.1.0 wrote neither, and
+//! its layout is in core's `fleet_state/released.rs`. A snapshot's offer carries a fleet state too.
 
 use meshrow_core::fleet_state::{FleetState, ReleasedFleetState};
 use meshrow_log::Position;

@@ -1,4 +1,13 @@
-//! Decides what an undo does to one row. `docs/history.md` states the rules.
+//! Decides what an undo does to one row.
+//!
+//! An undo keeps what others have written, even if they wrote the same value:
+//!
+//! - A deleted row is inserted again, with any update that was made before its node saw the delete.
+//!   The key is left alone if another transaction also deleted it, or has inserted it since.
+//! - An updated cell gets its old value, or that of an unseen write that lost to this one. It is
+//!   left alone if another transaction has written it since, or deleted the row.
+//! - An inserted row is deleted, unless another transaction has written or deleted it since, or
+//!   also inserted it.
 
 use std::collections::BTreeMap;
 use std::collections::hash_map::Entry::{Occupied, Vacant};

@@ -32,6 +32,7 @@ mod leaving;
 mod limits;
 mod live;
 mod liveness;
+mod manual;
 mod marks;
 mod members;
 mod monitoring;

@@ -10,7 +10,7 @@ use meshrow_node::StoppedLast;
 use crate::harness::{BINARY, ITEMS};
 use crate::process::Process;
 
-/// Installs the files as `docs/operating.md` says, and gives the unit's path.
+/// Installs the files as `docs/operating/deploy.md` says, and gives the unit's path.
 fn install(root: &Path) -> PathBuf {
     let moved = |text: &str| {
         let folders = ["/usr/local/bin", "/etc/meshrow", "/var/lib/meshrow"];

@@ -198,8 +198,8 @@ fn alembic_finds_no_difference_after_each_of_its_migrations() {
 async fn knex_migrates_and_queries_once_it_has_the_manuals_tables() {
     let cluster = Cluster::empty(3, &[]);
     let refusal = run("node", &["with-knex.js", &cluster.url("n0")]).unwrap_err();
-    assert!(refusal.contains("create it first as docs/tools.md shows"), "{refusal}");
-    let manual = include_str!("../../../../docs/tools.md");
+    assert!(refusal.contains("create it first as docs/using/tools.md shows"), "{refusal}");
+    let manual = include_str!("../../../../docs/using/tools.md");
     let tables = manual.split("```").find_map(|it| it.strip_prefix("sql\n")).unwrap();
     cluster.connect("n0").await.batch_execute(tables).await.unwrap();
     succeed("node", &["with-knex.js", &cluster.url("n0")]);

@@ -3,6 +3,25 @@
 //! A session belongs to a live connection: its key is sent in that handshake, and it ends with that
 //! connection. So a peer's death or restart is noticed as it always is, and there is always a way
 //! round for what the session cannot take.
+//!
+//! The transport never repeats a lost datagram, but sends a frame's datagrams twice if their count
+//! times the path's usual loss is over 1.8%. The report counts both copies. A frame takes the live
+//! connection instead in these cases, and is dropped if 2 MiB already wait there:
+//!
+//! - New path: Until a probe is answered.
+//! - Blocked path: After four probes in a row go unanswered. Probes go on, with gaps that double
+//!   from 0.2 to 25 s.
+//! - Full window: At most 128 KiB may be unreported. The window halves, down to 8 KiB, when a round
+//!   trip is 100 ms over the usual or more than an eighth of 64 datagrams are lost. A report
+//!   without either adds 2 KiB.
+//!
+//! A frame goes both ways while a report is overdue, which it is after 1.5 round trips and 100 ms,
+//! or while more than an eighth of the datagrams are lost.
+//!
+//! A sender asks for a report after a quarter of its window, after 32 datagrams and 0.5 s, and with
+//! its first frame after 3 s. It sends a probe when a report is overdue, and otherwise every 25 s,
+//! so that firewalls remember the flow. That last kind has no padding, unless a frame of over 500
+//! bytes has gone since the probe before.
 
 mod packet;
 mod parts;

@@ -1,4 +1,27 @@
 //! One datagram: a header of five bytes, then its text, encrypted with AES-GCM, and a tag.
+//!
+//! A live connection sets up one *session*, which carries datagrams from the dialler and ends with
+//! the connection. A datagram is a header of five bytes, its text under AES-256-GCM with the header
+//! as associated data, and a 16-byte tag. It has at most 1,232 bytes, so it fits an MTU of 1,280.
+//!
+//! The header's fields, each after its count of bits, are:
+//!
+//! - 1: It comes from another region or is a report, so it need not wake the receiver at once.
+//! - 1: The frame starts with the session's prefix, which is left out. That is the envelope's fleet
+//!   and member.
+//! - 2: 0 a frame, 1 a frame and a request for a report, 2 a request alone (a *probe*), 3 a report.
+//! - 1: It holds one part of a frame.
+//! - 19: The low bits of its number. Numbers count up from 0, and a report has that of its request.
+//! - 16: The receiver's id for the session.
+//!
+//! The nonce is 1 for a report or else 0, three zero bytes, and the whole number as a big-endian
+//! `u64`. A number that came before, or is over about 1,000 behind, is refused. After 2²⁷ datagrams
+//! the connection is replaced, and with it the key.
+//!
+//! A request's text starts with the dialler's own `u16` id for the session. A part then has one
+//! byte: its index times 16, plus the count of parts. A frame has at most four parts of 1,200
+//! bytes, with consecutive numbers. A probe is usually padded to the largest size. A report holds a
+//! `u32`: the count of datagrams received.
 
 use ring::aead::{AES_256_GCM, Aad, LessSafeKey, Nonce, UnboundKey};
 

@@ -587,7 +587,7 @@ fn numbers_rows(what: &str) -> Error {
     let message = format!(
         "{what} is not supported in either dialect, since two nodes would give the same number to \
          different rows. Supply values from the client, or use UUID DEFAULT gen_random_uuid(). If \
-         this is a migration tool's own table, create it first as docs/tools.md shows"
+         this is a migration tool's own table, create it first as docs/using/tools.md shows"
     );
     Error::new(state::NOT_SUPPORTED, message)
 }

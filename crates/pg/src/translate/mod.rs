@@ -1,7 +1,7 @@
 //! Turns a read or a write in PostgreSQL's dialect into one in SQLite's that gives the same answer.
 //!
 //! Every name is resolved and every expression is given a type, as PostgreSQL would do it. Only the
-//! constructs listed in `docs/postgres-sql.md` are translated, and any other is refused.
+//! constructs listed in `docs/reference/postgres-sql.md` are translated, and any other is refused.
 
 mod aggregates;
 mod arrays;

@@ -1,4 +1,30 @@
-//! The bytes of a stream of changes, laid out in `docs/formats.md`.
+//! The bytes of a stream of changes.
+//!
+//! A snapshot of pages is the pages of a `data.db`, with zeros for the free ones, then up to 4 MiB
+//! of its newest transactions, each after a 4-byte length. It is cut into chunks of 256 KiB. A
+//! chunk on the wire is a zstd frame, then the XXH3-64 of the plain bytes, seeded with the
+//! snapshot's id plus the chunk's number.
+//!
+//! A snapshot of *changes* has no length in its offer, and ends with its first short chunk. It is
+//! those newest transactions, after their total length, from format 4 on the entries of
+//! `_meshrow_keys` after their 4-byte count and the schema's history after its 4-byte length, and
+//! then parts of about 128 KiB. That history is postcard: the schema's version, and the changes
+//! that led to it, newest first. A part is its heads and then its effects, each after a 4-byte
+//! length, and an empty part is the last. The effects are row effects with no key, and an insert
+//! has the key's columns among its cells. An update with no cells gives the time of an insert or
+//! delete that lost, until which the key's versions must be kept.
+//!
+//! A head has these parts:
+//!
+//! - Counts: How many bytes the key shares with the one before, how many follow, and how many
+//!   effects it has.
+//! - Key: Those bytes. Keys ascend.
+//! - Each effect's stamp: `place × 2 + earlier`, where the place is the origin's among those that
+//!   the part has named; the origin, if it is new; the distance from the previous stamp's time.
+//!
+//! The file `incoming` is a run of records, each after a 4-byte length. The first is postcard: the
+//! format (1), the snapshot's id and its source's address. The others are chunks as they came. A
+//! file of another format is ignored.
 
 use std::io::{Read, Write};
 

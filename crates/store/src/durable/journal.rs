@@ -1,4 +1,18 @@
-//! The files of page patches, laid out in `docs/formats.md`.
+//! The files of page patches.
+//!
+//! `data.db-patches/` exists while a node runs and after it crashes. It holds journals named 1, 2,
+//! 3… A journal is a run of records, and one that does not match its hash ends it. Whether anything
+//! is missing then shows in the seal. Numbers are LEB128 and hashes are XXH3-64, little-endian. The
+//! folder also has `wal`, a hard link to `data.db-wal`, which is used if another program deletes
+//! that after a crash.
+//!
+//! A record has these parts:
+//!
+//! - Head: The format (1); the WAL's two salts as one number, and how many of its frames the record
+//!   reaches; the page size; the database's length in pages.
+//! - Each patch: The page number; the hash of the patched page; the length of its runs; the runs.
+//! - Each run: How many 8-byte words to skip, how many follow, and those words.
+//! - End: 0, and the hash of the record so far.
 
 use std::fs::{self, File};
 use std::io::{self, Write};

@@ -1,8 +1,10 @@
-//! The pages' checksums in a file of their own, laid out in `docs/formats.md`.
+//! The pages' checksums in a file of their own.
 //!
 //! The seal shows that some page is wrong, and these show which. So a start need not read the pages
 //! that no journal names, and a [rescue](super::rescue) can leave out the wrong ones. Both believe
 //! them only if they add up to the seal.
+//!
+//! The file has each page's checksum, little-endian, from page 1 on.
 
 use std::io::Write;
 use std::path::Path;

@@ -1,4 +1,47 @@
-//! Opening and laying out the file. `docs/formats.md` describes it.
+//! Opening and laying out the file.
+//!
+//! `data.db` has `application_id` 0x4D524F57 and its format, 4, in `user_version`. A node upgrades
+//! formats 2 and 3 when it opens the file, and refuses any other. Its pages have 2,048 bytes.
+//! `_meshrow_meta` holds named blobs, such as the fleet state, and `_meshrow_schema` holds the
+//! catalog as JSON. There a column whose default has changed also has its `first_default`. Once the
+//! fleet writes format 4, `sqlite_schema` lists the node's own objects, then tables, indexes and
+//! views, each in order of creation. A default that SQLite 3.40 would misread is then spelt as a
+//! plain literal. A view or virtual column that the catalog marks `/* guarded */` has extra text in
+//! `sqlite_schema`, each piece between `/* guard */` and `/* end */`, which fails in an older
+//! SQLite. An index that fails on some row has the false condition `'_meshrow_suspended'` in
+//! `sqlite_schema`, but not in the catalog. `uncomputable/ID` in `_meshrow_meta` says that a
+//! generated column of that table has failed. `unbuilt/NAME` says that an index has that condition
+//! only until the node has built it.
+//!
+//! Keys that changed after the prune point have versions. `_meshrow_recent` is a queue with a row
+//! for each commit: its newest time, and a blob of keys and versions, each after its length. A
+//! key's last entry counts. Past 48 MiB the oldest entries are sorted into a *run*, as a large
+//! transaction's are at once, and runs of about one size are joined. An entry may lack stamps that
+//! are older than all of its own, and then an older run supplies them.
+//!
+//! **Runs:** `runs` in `_meshrow_meta` lists them, oldest first. `_meshrow_runs` has their blocks
+//! of about 4 KB, under the run's id and the block's last key. An entry is the count of bytes that
+//! its key shares with the one before, then the rest of the key and the versions, each after its
+//! length. Since fleet format 4, the time 2⁶³ in a run stands for that run's newest time.
+//!
+//! **Key:** the table id, then each key value as a tag and its bytes. Tag 2 is an integer or a
+//! whole real (8 bytes, big-endian, sign bit flipped), and 3 is any other real. Tag 4 is text,
+//! folded by its collation, and 5 is a blob. Both end with 0x00, and write a zero inside as 0x00
+//! 0xFF.
+//!
+//! `pruned` in `_meshrow_meta` is the time up to which versions may have been forgotten, in 8
+//! little-endian bytes. `schema/N` there is one of the last 256 schema changes, as in its decree. N
+//! is the version that it changed, modulo 256. `unchecked` there is 8 random bytes from a
+//! snapshot's install until the audit has checked its rows, and then empty.
+//!
+//! A note is postcard: the key, the XXH3-128 of the statements' JSON, the transaction's id if it
+//! has one, its stamp, the results as JSON, and, except in notes of 0.1.0, whether it changed rows
+//! and its token's position. `_meshrow_replies` in `data.db` holds the latest notes by key, and
+//! `_meshrow_large_replies` lists the large ones, each with the shorter note that will take its
+//! place.
+//!
+//! `_meshrow_keys` lists the whole fleet's latest 1,000,000 keys. Each is 12 bytes: the low 4 of
+//! its member's id, and its XXH3-64. A row has up to 1,024, under the count of all so far.
 
 pub(crate) mod cache;
 pub(crate) mod copy;

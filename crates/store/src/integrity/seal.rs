@@ -1,8 +1,40 @@
-//! The seal in the first page's header, laid out in `docs/formats.md`.
+//! The seal in the first page's header.
 //!
 //! Each commit ends with the first page, whose seal sums up every page. So the file proves by itself
 //! that it is exactly one commit, whoever checkpointed it. The seal also marks the file read-only for
 //! any other SQLite, or unreadable while it is hidden. The node's own connections are shown the page without it.
+//!
+//! The seal uses these bytes of the header:
+//!
+//! - 18: 3, which makes SQLite treat the file as read-only.
+//! - 19: 3 while the node rebuilds the file or replaces its tables, which makes SQLite refuse it.
+//!   Otherwise 1, or 2 before the fleet's format 4.
+//! - 72 to 79: The digest, big-endian.
+//! - 80 to 83: A count of commits, big-endian, which wraps.
+//! - 84 to 91: Filler that leaves the page's checksum in the WAL as it would be with no seal.
+//!
+//! A page's checksum is the low 32 bits of its XXH3-64, or 1 if those are 0. The digest is a sum,
+//! modulo 2^64, of XXH3-64 hashes:
+//!
+//! - For each page from 2 to the header's page count, SQLite's lock-byte page aside: that of its
+//!   little-endian checksum, seeded with its number.
+//! - That of page 1 after its first 100 bytes.
+//! - That of those 100, with zeros for the digest, the filler, and bytes 24 to 27, 40 to 43 and 92
+//!   to 99, which SQLite's backup call changes.
+//!
+//! From the fleet's format 4 on, an open file cannot be read without its WAL. Its own copy of page
+//! 1 has 4 in byte 19, and the complement of byte 92 in byte 24. After a checkpoint of the whole
+//! WAL it has neither, and the file lacks the database's last page, which is free and all zeros.
+//! Every hash takes a 1 or 4 in byte 19 for 2, and undoes that complement. A closed file's WAL has
+//! one byte.
+//!
+//! `data.db-checksums` has each page's checksum, little-endian, from page 1 on. It is written
+//! whenever a page journal is removed, and believed only if it adds up to the seal with the
+//! remaining journals' hashes.
+//!
+//! A file with zeros in bytes 72 to 83 has no seal. Such are backups, snapshots and the files of
+//! version 0.1.0. A node seals one when it opens it, and drops any statistics that `ANALYZE` has
+//! left in it.
 
 use std::ops::Range;
 

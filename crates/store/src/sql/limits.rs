@@ -1,4 +1,4 @@
-//! How much one client may ask for. `docs/sql.md` states these.
+//! How much one client may ask for. `docs/reference/limits.md` states these.
 
 use std::time::Duration;
 

@@ -2,7 +2,15 @@
 //!
 //! Most of a tombstone is three numbers that repeat all over a run: the high bytes of its time, its
 //! origin, and its era, which follows from the prune point. So a file keeps a list of such *words*,
-//! and a packed entry names them by their places in it. `docs/formats.md` has the bytes.
+//! and a packed entry names them by their places in it.
+//!
+//! **Packed blocks:** from fleet format 4 on, a join of over 240 MiB writes these. They begin with
+//! the byte 1, and empty versions stand for those of the entry before. `run_words` in
+//! `_meshrow_meta` lists origins and eras, in 8 little-endian bytes each, and a packed entry gives
+//! their places. A stamp is its time less the first word, in zigzag, and its origin's place.
+//! Versions are `assigned columns × 4 + kind`, a stamp for kinds 2 (inserted) and 3 (deleted), the
+//! era's place for kind 3, and the columns as in `rows::stored`. Kind 1 has only updates. After a
+//! 0, they follow unpacked.
 
 use foldhash::HashMap;
 use meshrow_core::ids::{HlcTimestamp, Micros, OriginId};

@@ -1,4 +1,52 @@
 //! The result of a run. Figures are compared across versions, so fields are added and never changed.
+//!
+//! `T` below is `{count, p50, p99, p999, max}` in milliseconds, where `null` is infinite. `S` is
+//! `{median, max}` across the nodes that stayed up. A part that the run could not measure is
+//! `null`.
+//!
+//! The JSON has these fields:
+//!
+//! - `format`, `scenario`, `system`, `nodes`, `regions`, `rows`, `shape`, `seed`, `options`: What
+//!   was run.
+//! - `valid`, `checks`: The verdict, and `{name, passed, problems, examples}` for each check.
+//! - `figures`: The fields below. In a failed run it is `null`, and `invalid_figures` has them for
+//!   diagnosis.
+//! - `.load`: `acknowledged_secs`, `everywhere_secs`.
+//! - `.writes`: Counts `acknowledged`, `unconfirmed` (strict, committed, too few peers in time),
+//!   `refused`, `unknown`, `skipped`, `bulk_edits`, `row_changes`; `rows_per_sec`; `plain_ack_ms`,
+//!   `strict_ack_ms`: T.
+//! - `.reads`, `.point_reads`: `per_sec`; `ms`: T; `p99_by_ten_secs`.
+//! - `.lag`: `ms`, `floor_ms`, `above_floor_ms`, `bulk_ms`: T; `never_arrived`; `nodes`: `{name,
+//!   region, ms}`, worst p99 first; `seconds`: a T for each second.
+//! - `.lag.bursts`: `{at, secs, rate, ms, drained_secs}`.
+//! - `.lag.above_floor_by_distance`: `{distance, ms}`: the excess of pairs in one region, and under
+//!   20, 20 to 80 and over 80 ms apart.
+//! - `.lag.faults`: `{at, action, nodes, relays, ms, above_floor_ms}`, where the times cover the
+//!   writes due in the next 10 s.
+//! - `.resources`: `cpu_us_per_row`, `cpu_cores` (unobserved nodes, if any),
+//!   `observed_cpu_us_per_row`, `cpu_us_per_read`, `memory_mb`, `peer_bytes_in_per_row`,
+//!   `peer_mbit_out`, `peer_frames_out_per_sec`, `disk_bytes_per_row`, `share_through_sql`,
+//!   `file_mb`: S; `driver_cpu_cores`.
+//! - `.catch_up`: `away`, `gap_secs`; `away_secs`, `home_secs` (until caught up), `away_memory_mb`,
+//!   `home_memory_mb`: S; `under_load`; `snapshots_made`, `snapshots_installed`, `snapshot_mb`;
+//!   `usual` and `during`: `{lag_ms, above_floor_ms, read_ms}` among the nodes that stayed;
+//!   `longest_ack_ms`.
+//! - `.untouched`: Among nodes that no fault names: `seconds`, a T of lag for each; `phases`, one
+//!   until the first fault or schema change and one after each, for 10 s or until it is over:
+//!   `event`, `at`, `secs`; `took_secs` (until caught up): S; `lag_ms`, `floor_ms`,
+//!   `above_floor_ms`, `read_ms`, `plain_ack_ms`, `strict_ack_ms`: T; `worst_node_p99_ms`;
+//!   `resources`.
+//! - `.bad_hour`: By phase: `at`, `secs`, `rows`, `work_secs`, `converge_secs`, `sqlite_secs`,
+//!   `times_sqlite`; `small` and `excused`: `{lag_ms, above_floor_ms, ack_ms}`; `other_lag_ms`,
+//!   `read_ms`: T; `bottlenecks`.
+//! - `.bottlenecks`: `{what, detail}`, where `what` is `driver`, `disk` or `cores`.
+//! - `.settle_secs`: From the run's end until the scan that found the nodes identical began.
+//! - `.driver_lateness_ms`: T: how late the driver turned to requests. Every other time includes
+//!   it.
+//!
+//! Resources come from `/v1/status`, from the end of the warm-up until the fleet has settled, so a
+//! node that falls behind is charged for all of its work. Memory is the highest of samples taken
+//! every 5 s.
 
 mod bad_hour;
 mod bottlenecks;

@@ -1,0 +1,65 @@
+# The journal
+
+Each entry records one design decision: the problem, the options with their numbers, what failed, and why one option won. Read the entry on a part before you change that part.
+
+An entry describes the code of its day, while [the manual](../docs/README.md) describes today's. In each row below, later entries build on earlier ones or replace them, so **read the last one first**.
+
+Older entries use older words. A *marker* is a tombstone, the *ledger* is the fleet state, a *summary* is a version vector, and an *image* is often a snapshot. [Names](names.md) has the rest. The second and third releases are 0.2.0 and 0.3.0.
+
+## Replication
+
+| Question | Entries |
+|---|---|
+| What do we take from other systems? | [Prior art](prior-art.md) |
+| Which write wins? | [Merge rule](merge-rule.md), [Clocks](clocks.md), [Deletes](deletes.md) |
+| When may a tombstone go? | [Sealing](sealing.md), [Absence](absence.md) |
+| How does a write reach every node? | [Broadcast](broadcast.md), [Three planes](three-planes.md), [Mending](mending.md) |
+| TCP, QUIC or UDP? | [Transport](transport.md), [Datagrams](datagrams.md) |
+| How does a node catch up? | [Catch-up](catch-up.md), [Jams](jams.md), [Slow replay](slow-replay.md) |
+| How does much data cross regions? | [Parallel transfer](parallel-transfer.md), [Swarm](swarm.md) |
+| How do the sides of a partition merge? | [Merging](merging.md), [Backlog](backlog.md), [Reunions](reunions.md), [Merging in step](merging-in-step.md) |
+| What does a token prove? | [Acknowledgements](acknowledgements.md), [Positions](positions.md) |
+
+## Members
+
+| Question | Entries |
+|---|---|
+| How do voters agree? | [Decrees](decrees.md) |
+| How do members come and go? | [Admission](admission.md), [Eviction](eviction.md), [Churn](churn.md) |
+| What if a disk was rolled back or cloned? | [Doubles](doubles.md), [Starting](starting.md) |
+
+## Storage
+
+| Question | Entries |
+|---|---|
+| What survives a power cut? | [Durability](durability.md), [Log](log.md) |
+| How can other programs read the file? | [File safety](file-safety.md), [Second names](second-names.md) |
+| What if the disk is damaged, full or slow? | [Damage](damage.md), [Disk use](disk-use.md), [Capped disk](capped-disk.md) |
+| What does a peer's row cost? | [Versions](versions.md), [Write path](write-path.md), [Writer](writer.md), [Page editor](page-editor.md), [Applier](applier.md), [Burst](burst.md) |
+| What does a node's own row cost? | [Origin](origin.md), [By key](by-key.md), [Commit cost](commit-cost.md) |
+| How do small writes pass large ones? | [Slow statements](slow-statements.md), [Passing](passing.md), [Large work](large-work.md) |
+
+## Clients
+
+| Question | Entries |
+|---|---|
+| Which schemas can replicate? | [Schema rules](schema-rules.md), [Poison](poison.md), [Views](views.md), [Changing columns](changing-columns.md) |
+| How do reads stay quick? | [Client threads](client-threads.md), [Quick reads](quick-reads.md) |
+| What stops one client from hurting the rest? | [Budgets](budgets.md), [Grants](grants.md), [Overload](overload.md), [Fair by cost](fair-by-cost.md) |
+| How do PostgreSQL clients work? | [Transactions](postgres-transactions.md), [Dialect](postgres-dialect.md), [One translator](one-translator.md), [Tools](tools.md) |
+| How do live queries work? | [Live queries](live-queries.md), [Incremental subscriptions](incremental-subscriptions.md) |
+| How do undo and dumps work? | [History](history.md), [Dumps](dumps.md) |
+| How does an operator see trouble? | [Verdict](verdict.md), [Monitoring](monitoring.md) |
+
+## Testing and measuring
+
+| Question | Entries |
+|---|---|
+| How do we find bugs? | [Simulator](simulator.md), [Replica](replica.md), [Checker](checker.md), [CI](ci.md) |
+| What did reviews find? | [Assumptions](assumptions.md), [Hidden failures](hidden-failures.md), [Exceptions](exceptions.md), [Refused in 0.3.0](refused-in-0.3.0.md) |
+| How do we measure? | [Baseline](baseline.md), [Bad hour](bad-hour.md) |
+| What happened on real machines? | [Separate machines](separate-machines.md), [Full size](full-size.md), [The bad hour at 900](bad-hour-at-900.md) |
+| How far does it scale? | [Fleet size](fleet-size.md), [File size](file-size.md) |
+| What were the figures before? | [Past runs](past-runs.md), [Earlier figures](earlier-figures.md) |
+
+[`bugs/`](bugs) has an account of each bug, with its cause, its fix and its test, and a list of [suspected faults](bugs/suspected.md). [`experiments/`](../experiments/README.md) has the code of the designs that lost.

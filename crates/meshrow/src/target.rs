@@ -10,6 +10,7 @@ use anyhow::Context;
 use meshrow_client::api::DEFAULT_URL;
 use meshrow_client::{Client, Params, Statement};
 use tempfile::TempDir;
+use tokio::runtime::Builder;
 
 #[derive(clap::Args)]
 pub struct Target {
@@ -24,7 +25,16 @@ pub struct Target {
 impl Target {
     /// Runs `work` with a client of the node.
     pub fn run(&self, work: impl AsyncFnOnce(Client) -> anyhow::Result<()>) -> anyhow::Result<()> {
-        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+        self.run_on(&mut Builder::new_current_thread(), work)
+    }
+
+    /// The same, with these threads for its tasks.
+    pub fn run_on(
+        &self,
+        threads: &mut Builder,
+        work: impl AsyncFnOnce(Client) -> anyhow::Result<()>,
+    ) -> anyhow::Result<()> {
+        let runtime = threads.enable_all().build()?;
         let client = Client::new(&self.url)?;
         let client = match &self.access_token {
             Some(token) => client.with_access_token(token)?,

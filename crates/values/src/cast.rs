@@ -80,6 +80,10 @@ fn bytea(text: &str) -> Option<Vec<u8>> {
         u8::try_from(digits.iter().try_fold(0, value)?).ok()
     };
     if let Some(hex) = text.strip_prefix("\\x") {
+        let mut bytes = vec![0; hex.len() / 2];
+        if const_hex::decode_to_slice(hex, &mut bytes).is_ok() {
+            return Some(bytes);
+        }
         let pairs = hex.split_ascii_whitespace().flat_map(|run| run.as_bytes().chunks(2));
         return pairs.map(|pair| digits(pair, 16).filter(|_| pair.len() == 2)).collect();
     }

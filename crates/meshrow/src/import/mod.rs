@@ -17,6 +17,7 @@ use meshrow_client::{Client, Statement};
 use meshrow_schema::lexer::{calls, tokenize};
 use meshrow_schema::{Catalog, quote};
 use meshrow_store::Rescued;
+use tokio::runtime::Builder;
 
 use self::sender::Sender;
 use self::source::{Batch, Source, State, Table};
@@ -52,7 +53,8 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     let (input, scratch) = (InputFile::named(&args.file)?, private_folder()?);
     let source = open(&args, &input.path, &scratch.path().join("rescued.db"));
     let mut source = source.with_context(|| format!("cannot read {}", args.file.display()))?;
-    args.target.run(async |client| {
+    // One thread reads the file, while another encodes and sends its rows.
+    args.target.run_on(Builder::new_multi_thread().worker_threads(1), async |client| {
         let live = live_schema(&client).await?;
         source.fit_to(&live);
         check_empty(&client, &source, &live, args.replace).await?;

@@ -305,6 +305,7 @@ impl Batch {
 }
 
 fn hex(bytes: &[u8]) -> String {
-    let digits = bytes.iter().flat_map(|byte| [byte >> 4, byte & 15]);
-    digits.map(|digit| char::from(b"0123456789abcdef"[usize::from(digit)])).collect()
+    let mut digits = vec![0; 2 * bytes.len()];
+    const_hex::encode_to_slice(bytes, &mut digits).expect("a byte has two digits");
+    String::from_utf8(digits).expect("digits are text")
 }

@@ -226,7 +226,7 @@ impl Balancer {
 }
 
 /// Whether each step took its page's last child.
-fn are_last(pages: &mut impl Pages, kind: Kind, steps: &[Step]) -> Result<bool> {
+pub(super) fn are_last(pages: &mut impl Pages, kind: Kind, steps: &[Step]) -> Result<bool> {
     for step in steps {
         if step.cell < Page::new(pages.read(step.page)?, kind, step.page)?.cells {
             return Ok(false);

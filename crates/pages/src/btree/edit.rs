@@ -1,6 +1,6 @@
 //! Finds one entry of a tree, and reads, adds, replaces or removes it.
 
-use super::balance::{Balancer, Change, Step, is_sparse};
+use super::balance::{Balancer, Change, Step, are_last, is_sparse};
 use super::overflow::make_body;
 use super::page::{Chain, Page};
 use super::search::{Key, UNKNOWN};
@@ -20,6 +20,8 @@ pub(crate) struct Position {
     is_alone: bool,
     /// If so, the root of the tree in which the path still leads to a leaf.
     root: Option<u32>,
+    /// That leaf is known to be its tree's last.
+    is_in_last_leaf: bool,
     body: Vec<u8>,
     balancer: Balancer,
 }
@@ -28,7 +30,17 @@ impl Default for Position {
     fn default() -> Self {
         let (sort_key, ancestors, here, body, balancer) = Default::default();
         let (kind, is_alone, root) = (Kind::Index, false, None);
-        Self { sort_key, kind, ancestors, here, is_alone, root, body, balancer }
+        Self {
+            sort_key,
+            kind,
+            ancestors,
+            here,
+            is_alone,
+            root,
+            is_in_last_leaf: false,
+            body,
+            balancer,
+        }
     }
 }
 
@@ -54,9 +66,17 @@ impl Position {
     /// Gives `None` unless the key's place is plainly in this leaf.
     fn find_here(&mut self, pages: &mut impl Pages, key: Key) -> Result<Option<bool>> {
         let page = self.page(pages)?;
-        let place = key.search(&page, self.here.cell as u16 + 1);
-        let place = place.filter(|it| it.is_exact || (1..page.cells).contains(&it.cell));
-        Ok(place.inspect(|it| self.here.cell = it.cell).map(|it| it.is_exact))
+        let place =
+            key.search(&page, (self.here.cell + 1).min(page.cells.saturating_sub(1)) as u16);
+        let Some(place) = place.filter(|it| it.is_exact || it.cell > 0) else { return Ok(None) };
+        if place.cell == page.cells && !self.is_in_last_leaf {
+            self.is_in_last_leaf = are_last(pages, self.kind, &self.ancestors)?;
+            if !self.is_in_last_leaf {
+                return Ok(None);
+            }
+        }
+        self.here.cell = place.cell;
+        Ok(Some(place.is_exact))
     }
 
     /// Goes to the entry with this key, or to where it would be. Says whether there is one.
@@ -105,6 +125,7 @@ impl Position {
             self.here = Step { page: number, cell: place.cell };
             number = child.in_page(number)?;
             if number == 0 {
+                self.is_in_last_leaf = false;
                 self.root = (self.is_alone && is_leaf).then_some(tree.root);
                 return Ok(place.is_exact);
             }

@@ -2,7 +2,7 @@
 
 use meshrow_core::ids::HlcTimestamp;
 
-use super::{Database, Local};
+use super::{Database, Local, MANY_ROWS};
 use crate::{Error, Limits, Request, Result};
 
 impl Database {
@@ -19,8 +19,10 @@ impl Database {
         let Some(planned) = self.keyed.plan(request, &self.schema).filter(|_| !is_passing) else {
             return Ok(None);
         };
-        let tables = (&mut self.replica, &self.conn);
-        let ran = self.keyed.run(&planned, tables, (limits, request.caller()), &self.dir)?;
+        let (direct, tables) = (self.direct.clone(), (&mut self.replica, &self.conn));
+        let is_long = planned.iter().map(|(plan, _)| plan.rows()).sum::<usize>() >= MANY_ROWS;
+        let run = || self.keyed.run(&planned, tables, (limits, request.caller()), &self.dir);
+        let ran = if is_long { direct.in_bulk(None, run) } else { run() }?;
         let Some(local) = ran else { return Ok(None) };
         request.caller().charge(local.row_count, request.paid()).map_err(Error::Client)?;
         self.run_by_key += 1;

@@ -51,6 +51,9 @@ use crate::workspace::Fork;
 use crate::workspace::passing::{Passings, Ran};
 use crate::{Error, Limits, Passing, Result, Schema, View, file};
 
+/// A transaction of this many rows may have neighbouring keys, and gains by sorting its changes to indexes.
+const MANY_ROWS: usize = 64;
+
 /// What a client's transaction did.
 #[derive(Debug, Default)]
 pub struct Local {
@@ -398,7 +401,10 @@ impl Database {
             self.widen_cache(rows.len())?;
         }
         self.replica.set_checked(local.is_unchecked);
-        let recorded = self.replica.record(Some(&self.conn), view.as_mut(), stamp, rows, &self.dir);
+        let mut record =
+            || self.replica.record(Some(&self.conn), view.as_mut(), stamp, rows, &self.dir);
+        let is_long = local.row_count >= MANY_ROWS as u64;
+        let recorded = if is_long { self.direct.in_bulk(None, record) } else { record() };
         self.replica.set_checked(false);
         let Recorded { rows, row_count, deps } =
             recorded.map_err(|error| self.undo(error.blame_peer()))?;

@@ -272,6 +272,18 @@ impl Direct {
         self.end_leaving_indexes(done.is_ok()).and(done)
     }
 
+    /// The same, with the settings of [`set_bulk`](Self::set_bulk).
+    pub fn in_bulk<T>(
+        &self,
+        scratch: Option<&Path>,
+        work: impl FnOnce() -> Result<T>,
+    ) -> Result<T> {
+        self.set_bulk(true, scratch);
+        let done = self.with_indexes_last(work);
+        self.set_bulk(false, None);
+        done
+    }
+
     /// Begins such work, or says `false` if it has begun already.
     pub fn leave_indexes_for_later(&self) -> bool {
         let state = &mut *self.0.lock();

@@ -77,6 +77,7 @@ impl Before {
         self.spool?.finish().ok()
     }
 
+    #[inline]
     fn put(&mut self, numbers: &[u64], bytes: &[u8]) {
         let Some(spool) = &mut self.spool else { return };
         let len = spool.len() + bytes.len();
@@ -85,7 +86,7 @@ impl Before {
         }
         let (short, long) = bytes.split_at(bytes.len().min(SHORT_BYTES));
         let head = |out: &mut Vec<u8>| {
-            out.reserve(SHORT_BYTES);
+            out.reserve(SHORT_BYTES.saturating_sub(out.len()));
             numbers.iter().for_each(|number| put_varint(out, *number));
             out.extend_from_slice(short);
         };

@@ -62,6 +62,9 @@ const STATEMENTS: &[&str] = &[
     "UPDATE T SET a = pg_arithmetic(T.a, '+', ?, 20) WHERE (T.j = ?)",
     "UPDATE T SET a = pg_arithmetic(?, '/', ?, 23), b = (?) WHERE j = pg_lower(?) AND k = ?",
     "UPDATE T SET b = pg_cast_any(?, 701, 'UTC') WHERE j = ? AND k = (? - (1 - ?))",
+    "REPLACE INTO T VALUES (?, ?, unhex('0aFf'), unhex(''))",
+    "UPDATE T SET a = unhex(?) WHERE j = ?",
+    "UPDATE T SET a = unhex('0x1f') WHERE j = ?",
     "UPDATE T SET a = :a, b = @b WHERE j = :j AND k = :a",
     "UPDATE T SET a = ?2, b = :b WHERE j = :j AND k = ?3",
 ];
@@ -99,6 +102,32 @@ fn value(rng: &mut Rng) -> Value {
     .unwrap()
 }
 
+fn literal(rng: &mut Rng) -> &'static str {
+    let odd = [
+        "'a",
+        "'a''",
+        "''''",
+        "'1\0'",
+        "'1'",
+        "01",
+        "1_0",
+        "0x1",
+        "1.0",
+        "-1",
+        "1a",
+        "'a'1",
+        "x'31'",
+        "?",
+        "9223372036854775807",
+        "9223372036854775808",
+        "NULL",
+        "1 -- '\n",
+        "/* 2 */ 1",
+    ];
+    let all = if rng.u8(..8) == 0 { &odd[..] } else { &["0", "1", "2", "'a'"] };
+    rng.choice(all).unwrap()
+}
+
 fn statement(rng: &mut Rng) -> Statement {
     let (sql, [t, u]) =
         (rng.choice(STATEMENTS).unwrap(), [(); 2].map(|()| ["t", "u"][rng.usize(..2)]));
@@ -110,6 +139,10 @@ fn statement(rng: &mut Rng) -> Statement {
         let names = [":a", "b", "j"].into_iter().skip(usize::from(rng.u8(..32) == 0));
         let params = Params::Named(names.map(|name| (name.into(), value(rng))).collect());
         return Statement { sql, params };
+    }
+    if !sql.contains(':') && rng.u8(..5) == 0 {
+        let spelt = sql.split_inclusive('?').map(|part| part.replace('?', literal(rng)));
+        return String::from_iter(spelt).into();
     }
     let count = sql.matches(['?', ':']).count() + usize::from(rng.u8(..) == 0);
     Statement::new(sql, Vec::from_iter((0..count).map(|_| value(rng))))
@@ -155,4 +188,60 @@ fn statements_by_key_have_the_results_effects_and_errors_that_sqlite_gives_them(
         by_key += node.db.count_run_by_key();
     }
     assert!(by_key > all / 20, "{by_key} of {all}");
+}
+
+/// Inserts of many rows, in order or scattered, among changes to the rows that they have just made.
+fn long_transaction(rng: &mut Rng, next: &mut i64) -> Vec<Statement> {
+    let key = |n: i64| [Value::from(n / 5), format!("key {}", n % 5).into()];
+    let statement = |_| {
+        let near = *next - rng.i64(0..300);
+        let (verb, is_in_order) = match rng.u8(..40) {
+            0..8 => return Statement::new("DELETE FROM t WHERE j = ? AND k = ?", key(near)),
+            8..16 => {
+                return Statement::new("UPDATE t SET a = a + 1 WHERE j = ?", [(near / 5).into()]);
+            }
+            16 => ("INSERT", false),
+            17..22 => ("INSERT OR IGNORE", false),
+            22..27 => ("REPLACE", false),
+            _ => ("INSERT", true),
+        };
+        let mut values = Vec::new();
+        for _ in 0..80 {
+            *next += i64::from(is_in_order);
+            values.extend(key(*next - if is_in_order { 0 } else { rng.i64(0..3000) }));
+            values.extend([
+                rng.i64(0..900).into(),
+                "b".repeat(rng.usize(..900) >> rng.u8(..6)).into(),
+            ]);
+        }
+        Statement::new(format!("{verb} INTO t VALUES {}", ["(?, ?, ?, ?)"; 80].join(",")), values)
+    };
+    (0..14).map(statement).collect()
+}
+
+#[test]
+fn so_do_transactions_of_hundreds_of_rows() {
+    let limits = Limits { before_bytes: 1 << 20, ..Limits::default() };
+    for seed in seeds(0..4) {
+        let (mut rng, mut next) = (Rng::with_seed(seed), 0);
+        let [node, twin] = &mut fleet(&format!(
+            "CREATE TABLE t (j INT, k TEXT, a INT, b, PRIMARY KEY (j {}, k)); CREATE INDEX i ON t (a)",
+            ["ASC", "DESC"][seed as usize % 2]
+        ));
+        node.db.set_direct(true);
+        for time in 1..=40 {
+            node.db.begin().and(twin.db.begin()).unwrap();
+            let (given, stamp) = (long_transaction(&mut rng, &mut next), node.stamp(time));
+            let expected = summary(twin.db.run_local(&given, stamp, &limits));
+            let request = Request::Statements(given.into());
+            assert!(
+                summary(node.db.run_request(&request, stamp, &limits)) == expected,
+                "seed {seed}"
+            );
+            node.db.commit().and(twin.db.commit()).unwrap();
+        }
+        let check = node.db.connection().query_row("PRAGMA integrity_check", [], |row| row.get(0));
+        assert_eq!(check, Ok("ok".to_owned()), "seed {seed}");
+        assert!(node.rows("t") == twin.rows("t") && node.db.count_run_by_key() > 15, "seed {seed}");
+    }
 }

@@ -22,9 +22,7 @@ impl Replica {
         work: impl FnOnce(&mut Self) -> Result<T>,
     ) -> Result<T> {
         self.versions.begin_bulk(scratch.is_some())?;
-        self.direct.set_bulk(true, scratch);
-        let done = self.direct.clone().with_indexes_last(|| work(self));
-        self.direct.set_bulk(false, None);
+        let done = self.direct.clone().in_bulk(scratch, || work(self));
         let ended = self.versions.end_bulk();
         done.and_then(|done| ended.map(|()| done))
     }

@@ -95,6 +95,11 @@ impl Recorder {
         self.rows
     }
 
+    /// The size of their effects.
+    pub fn bytes(&self) -> usize {
+        self.out.len()
+    }
+
     /// The encoded effects, how many they are, and what they replaced.
     pub fn finish(self, spare: &mut Spare) -> Result<Local> {
         // An effect that failed or was paused may be of any size, so only the writer's are known.

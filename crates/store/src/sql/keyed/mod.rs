@@ -2,8 +2,10 @@
 //!
 //! It only reads rows, and works out the effects. Those are then applied as a peer's are. So at the
 //! least doubt, and at every error, it can decline with nothing to take back, and SQLite runs the
-//! transaction. A statement comes here only once SQLite has run its text.
+//! transaction. A statement comes here only once SQLite has run its text, literals aside.
 
+mod changed;
+mod lift;
 mod parse;
 mod rules;
 mod run;
@@ -16,17 +18,21 @@ use foldhash::HashMap;
 use meshrow_api::Statement;
 use meshrow_core::rows::TableId;
 
+use self::lift::lift;
 use self::parse::Plan;
 pub(crate) use self::rules::{Rules, literal, stored};
 use crate::sql::capture::Spare;
 use crate::{Request, Schema};
 
-/// A larger transaction gains little, and needs SQLite's limits on time and memory.
-const MAX_STATEMENTS: usize = 256;
-const MAX_REQUEST_BYTES: usize = 64 << 10;
+/// A larger transaction needs SQLite's limits on time and memory.
+const MAX_STATEMENTS: usize = 4096;
+const MAX_REQUEST_BYTES: usize = 2 << 20;
+const MAX_SQL_BYTES: usize = 64 << 10;
 /// Past this many bytes of SQL, or this many tables, all is forgotten.
 const MAX_KNOWN_BYTES: usize = 128 << 10;
 const MAX_TABLES: usize = 64;
+/// The new texts that one request may bring.
+const MAX_LEARNT: usize = 8;
 
 /// What is known of clients' statements under one schema.
 #[derive(Default)]
@@ -57,20 +63,22 @@ impl Keyed {
         let (mut planned, mut room) =
             (Vec::with_capacity(count.min(MAX_STATEMENTS)), MAX_REQUEST_BYTES);
         for at in 0..Some(count).filter(|count| *count <= MAX_STATEMENTS)? {
-            let statement = match request {
+            let mut statement = match request {
                 Request::Statements(statements) => statements.fit(at, schema).ok()?,
                 Request::Script(script) => {
                     let line = Some(&script.new[at]).filter(|line| line.input.is_none())?;
                     schema.fit(&line.statement, line.made_for.as_deref(), &line.caller).ok()?
                 }
             };
-            // One without parameters carries its data inline, and does not come again.
             if statement.params.is_empty() {
-                return None;
+                statement = Cow::Owned(lift(&statement.sql)?);
             }
+            (statement.sql.len() <= MAX_SQL_BYTES).then_some(())?;
             room = room.checked_sub(statement.size())?;
             match self.plans.get(&statement.sql) {
                 Some(plan) => planned.push((plan.clone()?, statement)),
+                None if self.unknown.last() == Some(&statement.sql) => {}
+                None if self.unknown.len() == MAX_LEARNT => return None,
                 None => self.unknown.push(statement.sql.clone()),
             }
         }

@@ -6,8 +6,8 @@
 //! UPDATE t SET c = x, … WHERE k = x AND … [AND test …]
 //! DELETE FROM t WHERE k = x AND … [AND test …]
 //! test: a column or excluded.c, then one of = <> < <= > >=, and then x
-//! x: a parameter, a literal, a column, excluded.c, x + x, x - x, (x), CAST(x AS BLOB), a call of one of
-//!    PostgreSQL's functions, or (SELECT c FROM u WHERE k = x AND …)
+//! x: a parameter, a literal, a column, excluded.c, x + x, x - x, (x), CAST(x AS BLOB), unhex(x), a call of
+//!    one of PostgreSQL's functions, or (SELECT c FROM u WHERE k = x AND …)
 //! ```
 
 use std::cmp::Ordering::{self, Equal, Greater, Less};
@@ -78,6 +78,7 @@ pub(super) enum Term {
     /// With the sign of the second.
     Sum(Box<[Term; 2]>, i64),
     AsBlob(Box<Term>),
+    Unhex(Box<Term>),
     Call(Scalar, Vec<Term>),
     /// A column of the row with a whole key.
     Lookup(Arc<Layout>, Vec<Term>, usize),
@@ -89,12 +90,19 @@ pub(super) struct Test {
     pub orders: &'static [Ordering],
 }
 
+impl Plan {
+    /// How many rows it names.
+    pub fn rows(&self) -> usize {
+        if let Verb::Insert(rows, _) = &self.verb { rows.len() } else { 1 }
+    }
+}
+
 impl Term {
     /// Whether it or a part of it is as `is_wanted` asks.
     pub fn has(&self, is_wanted: fn(&Self) -> bool) -> bool {
         let parts = match self {
             Self::Sum(parts, _) => &parts[..],
-            Self::AsBlob(part) => std::slice::from_ref(&**part),
+            Self::AsBlob(part) | Self::Unhex(part) => std::slice::from_ref(&**part),
             Self::Call(_, parts) | Self::Lookup(_, parts, _) => parts,
             _ => &[],
         };
@@ -262,6 +270,9 @@ impl Parser<'_> {
             let mut arguments = it.list(",", |it| it.term(row))?;
             if token.is("CAST") && it.take(&["AS", "BLOB"]).is_some() {
                 return arguments.pop().map(|it| Term::AsBlob(it.into()));
+            }
+            if token.is("unhex") && arguments.len() == 1 {
+                return arguments.pop().map(|it| Term::Unhex(it.into()));
             }
             Scalar::named(token.text, arguments.len()).map(|it| Term::Call(it, arguments))
         })

@@ -12,6 +12,7 @@ use rusqlite::Connection;
 use rusqlite::types::ValueRef;
 use smallvec::SmallVec;
 
+use super::changed::{Changed, Row, Rows, begins_with};
 use super::parse::{OnConflict, Plan, Term, Test, Verb};
 use super::rules::{Rules, is_no_number, stored};
 use super::{Keyed, Planned};
@@ -21,24 +22,23 @@ use crate::sql::capture::{Change, Recorder};
 use crate::{Caller, Error, Limits, Local, Result, bound};
 
 /// A transaction may change this many rows, and a part of a key may find this many.
-const MAX_ROWS: (u64, usize) = (256, 16);
-/// Its calls of functions may go on for this long. SQLite's are watched more closely.
-const CALL_TIME: Duration = Duration::from_millis(2);
+const MAX_ROWS: (u64, usize) = (4096, 16);
+/// No parameter may be longer, since nothing can stop a function's work on it.
+const MAX_VALUE_BYTES: usize = 64 << 10;
+const MAX_EFFECT_BYTES: usize = 4 << 20;
+/// Its calls of functions may go on for this long, and this much longer for each changed row. SQLite's
+/// are watched more closely.
+const CALL_TIME: (Duration, Duration) = (Duration::from_millis(2), Duration::from_micros(10));
 /// The memory that it may take, and how much of that is kept for the next.
-const ARENA_BYTES: (usize, usize) = (2 << 20, 256 << 10);
-
-/// A value for each column of a layout.
-type Row<'a> = &'a [ValueRef<'a>];
-type Rows<'a> = SmallVec<[Row<'a>; 4]>;
+const ARENA_BYTES: (usize, usize) = (8 << 20, 256 << 10);
 
 struct Run<'a> {
     arena: &'a Bump,
     rules: &'a mut HashMap<TableId, Rules>,
     replica: &'a mut Replica,
     conn: &'a Connection,
-    recorder: Recorder,
-    /// Each row that the transaction has changed, and whether it is still there.
-    changed: SmallVec<[(TableId, Row<'a>, bool); 16]>,
+    recorder: &'a mut Recorder,
+    changed: Changed<'a>,
     /// The last row that a subquery found, until its table changes. Statements often share one.
     looked_up: Option<(TableId, Row<'a>)>,
     began: Instant,
@@ -74,14 +74,14 @@ impl Keyed {
             rules: &mut self.tables,
             replica,
             conn,
-            recorder,
-            changed: SmallVec::new(),
+            recorder: &mut recorder,
+            changed: Changed::default(),
             looked_up: None,
             began: Instant::now(),
             failure: None,
         };
         let results = run.statements(planned);
-        let Run { recorder, failure, .. } = run;
+        let failure = run.failure;
         let ran = results.zip(recorder.finish(&mut self.spare).ok());
         failure.map_or(Ok(ran.map(|(results, local)| Local { results, ..local })), Err)
     }
@@ -142,7 +142,8 @@ impl<'a> Run<'a> {
                 }
             })?;
         }
-        (!values.is_empty()).then_some(values)
+        let is_short = |it: &ValueRef| it.as_bytes().unwrap_or_default().len() <= MAX_VALUE_BYTES;
+        (!values.is_empty() && values.iter().all(is_short)).then_some(values)
     }
 
     /// Says whether it changed a row.
@@ -206,14 +207,16 @@ impl<'a> Run<'a> {
     }
 
     /// Either row is empty if there is none.
-    fn change(&mut self, plan: &Plan, op: Op, new: Row<'a>, old: Row<'a>) -> Option<()> {
+    fn change(&mut self, plan: &'a Plan, op: Op, new: Row<'a>, old: Row<'a>) -> Option<()> {
         let (id, is_there) = (plan.table.id, op != Op::Delete);
         let is_allowed = !is_there || self.rules.get_mut(&id)?.allow(new);
-        (is_allowed && self.recorder.rows() < MAX_ROWS.0).then_some(())?;
+        let has_room =
+            self.recorder.rows() < MAX_ROWS.0 && self.recorder.bytes() < MAX_EFFECT_BYTES;
+        (is_allowed && has_room).then_some(())?;
         let change = Change::new(&plan.table, op, &plan.assigned);
         old.iter().enumerate().for_each(|(at, value)| self.recorder.keep_old(change, at, *value));
         self.recorder.add(change, new, old).ok()?;
-        self.changed.push((id, if is_there { new } else { old }, is_there));
+        self.changed.add(&plan.table, if is_there { new } else { old }, is_there);
         self.looked_up.take_if(|(table, _)| *table == id);
         Some(())
     }
@@ -227,6 +230,7 @@ impl<'a> Run<'a> {
             Term::Excluded(at) => scope.excluded.get(*at).copied(),
             Term::Sum(terms, sign) => self.sum(terms, *sign, scope),
             Term::AsBlob(term) => self.as_blob(term, scope),
+            Term::Unhex(term) => self.unhex(term, scope),
             Term::Call(function, terms) => self.call(*function, terms, scope),
             Term::Lookup(table, key, at) => {
                 Some(self.look_up(table, key, scope)?.map_or(ValueRef::Null, |row| row[*at]))
@@ -243,6 +247,13 @@ impl<'a> Run<'a> {
         self.value(term, scope).filter(|it| matches!(it, ValueRef::Blob(_) | ValueRef::Null))
     }
 
+    fn unhex(&mut self, term: &'a Term, scope: Scope<'a>) -> Option<ValueRef<'a>> {
+        let ValueRef::Text(digits) = self.value(term, scope)? else { return None };
+        (self.arena.allocated_bytes() <= ARENA_BYTES.0).then_some(())?;
+        let bytes = self.arena.alloc_slice_fill_copy(digits.len() / 2, 0);
+        const_hex::decode_to_slice(digits, bytes).ok().map(|()| ValueRef::Blob(bytes))
+    }
+
     fn call(
         &mut self,
         function: meshrow_values::Scalar,
@@ -251,7 +262,8 @@ impl<'a> Run<'a> {
     ) -> Option<ValueRef<'a>> {
         let arguments = terms.iter().map(|it| self.value(it, scope));
         let arguments = arguments.collect::<Option<SmallVec<[_; 4]>>>()?;
-        let result = function.call(&arguments).filter(|_| self.began.elapsed() < CALL_TIME)?;
+        let allowed = CALL_TIME.0 + CALL_TIME.1 * self.recorder.rows() as u32;
+        let result = function.call(&arguments).filter(|_| self.began.elapsed() < allowed)?;
         as_sql(&result).map(|value| keep(self.arena, value))
     }
 
@@ -296,18 +308,8 @@ impl<'a> Run<'a> {
             is_usable
         });
         found.map_err(|error| self.failure = Some(error)).ok()?.then_some(())?;
-        for (id, changed, is_there) in &self.changed {
-            if *id == table.id && begins_with(table, changed, key) {
-                rows.retain(|row| parts().any(|at| row[at] != changed[at]));
-                rows.extend(is_there.then_some(*changed));
-            }
-        }
-        Some(rows)
+        self.changed.correct(table, key, &mut rows).map(|()| rows)
     }
-}
-
-fn begins_with(table: &Layout, row: Row<'_>, key: Row<'_>) -> bool {
-    table.key.iter().zip(key).all(|(part, value)| row[part.position] == *value)
 }
 
 #[inline]

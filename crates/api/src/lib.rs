@@ -15,7 +15,7 @@ pub use admin::*;
 pub use error::{ApiError, Code};
 pub use history::*;
 pub use query::{ChangeKind, QueryEvent, StreamPosition};
-pub use statement::{Params, Statement, StatementInText};
+pub use statement::{Params, PlainStatement, Statement};
 pub use value::{Value, ValueRef};
 pub use write::{MigrationReply, SchemaReply, StatementResult, WriteReply};
 

@@ -9,7 +9,7 @@ use serde::de::{self, IgnoredAny, MapAccess, SeqAccess, Visitor};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use crate::Value;
-use crate::value::InText;
+use crate::value::Plain;
 
 /// SQLite's own limit.
 const MAX_PARAMETERS: usize = 32_766;
@@ -88,12 +88,18 @@ impl<'de> Deserialize<'de> for Statement {
     }
 }
 
-/// Reads a statement more quickly, but only from a string or a slice of JSON.
-pub struct StatementInText(pub Statement);
+/// Reads a statement more quickly, but fails on a few values, such as objects. Then read a [`Statement`].
+pub struct PlainStatement(Statement);
 
-impl<'de> Deserialize<'de> for StatementInText {
+impl From<PlainStatement> for Statement {
+    fn from(statement: PlainStatement) -> Self {
+        statement.0
+    }
+}
+
+impl<'de> Deserialize<'de> for PlainStatement {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
-        deserializer.deserialize_any(StatementVisitor::<InText>(PhantomData)).map(Self)
+        deserializer.deserialize_any(StatementVisitor::<Plain>(PhantomData)).map(Self)
     }
 }
 
@@ -200,7 +206,7 @@ mod tests {
 
     fn read(json: &str) -> Result<Statement, String> {
         let statement = serde_json::from_str(json).map_err(|error| error.to_string());
-        let quick = serde_json::from_str::<StatementInText>(json);
+        let quick = serde_json::from_str::<PlainStatement>(json);
         assert_eq!(quick.map(|it| it.0).map_err(|error| error.to_string()), statement);
         statement
     }

@@ -2,7 +2,8 @@
 
 use std::fmt;
 
-use serde::de::Error as _;
+use serde::de::value::SeqAccessDeserializer;
+use serde::de::{self, Error as _, SeqAccess, Visitor};
 use serde::ser::Error as _;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use serde_json::value::RawValue;
@@ -169,19 +170,59 @@ impl<'de> Deserialize<'de> for Value {
     }
 }
 
-/// Reads a value with no copy of its JSON, which takes a parser that has the whole text.
-pub(crate) struct InText(Value);
+/// Reads a value in one pass. It fails on those that depend on how their JSON is spelt: an object, an array that
+/// is no blob, and a real that may have been an integer.
+pub(crate) struct Plain(Value);
 
-impl From<InText> for Value {
-    fn from(value: InText) -> Self {
+impl From<Plain> for Value {
+    fn from(value: Plain) -> Self {
         value.0
     }
 }
 
-impl<'de> Deserialize<'de> for InText {
+impl<'de> Deserialize<'de> for Plain {
+    #[inline]
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
-        let json = <&RawValue>::deserialize(deserializer)?;
-        Value::from_json(json.get()).map(Self).map_err(D::Error::custom)
+        deserializer.deserialize_any(PlainVisitor).map(Self)
+    }
+}
+
+struct PlainVisitor;
+
+impl<'de> Visitor<'de> for PlainVisitor {
+    type Value = Value;
+
+    fn expecting(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str("a plain value")
+    }
+
+    fn visit_unit<E>(self) -> Result<Value, E> {
+        Ok(Value::Null)
+    }
+
+    fn visit_bool<E>(self, truth: bool) -> Result<Value, E> {
+        Ok(truth.into())
+    }
+
+    fn visit_i64<E>(self, integer: i64) -> Result<Value, E> {
+        Ok(integer.into())
+    }
+
+    fn visit_u64<E: de::Error>(self, integer: u64) -> Result<Value, E> {
+        integer.try_into().map(Value::Integer).map_err(E::custom)
+    }
+
+    fn visit_f64<E: de::Error>(self, real: f64) -> Result<Value, E> {
+        let is_sure = real.abs() < i64::MAX as f64 && real.to_bits() != (-0.0_f64).to_bits();
+        is_sure.then_some(real.into()).ok_or_else(|| E::custom("it may be an integer"))
+    }
+
+    fn visit_str<E>(self, text: &str) -> Result<Value, E> {
+        Ok(text.into())
+    }
+
+    fn visit_seq<A: SeqAccess<'de>>(self, bytes: A) -> Result<Value, A::Error> {
+        Vec::deserialize(SeqAccessDeserializer::new(bytes)).map(Value::Blob)
     }
 }
 
@@ -209,6 +250,19 @@ mod tests {
             let back = read(&serde_json::to_string(&value).unwrap());
             assert_eq!(format!("{back:?}"), format!("{value:?}"));
         }
+    }
+
+    #[test]
+    fn a_value_that_is_read_in_one_pass_is_the_same() {
+        let plain = r#"null true false 0 -7 0.0 1e2 0.1 5e-324 1e-999 9223372036854775807
+                       -9223372036854775808 "" "a\"\u00e9\ud83d\ude00" [] [0,255]"#;
+        let others = r#"-0 -0.0 9223372036854775808 -9223372036854775809 100000000000000000000
+                        9e999 "\ud83d" [256] [1.0] [-0] ["1"] {} {"a":1}"#;
+        let quickly = |json| serde_json::from_str::<Plain>(json).map(|it| format!("{:?}", it.0));
+        for json in plain.split_whitespace() {
+            assert_eq!(quickly(json).unwrap(), format!("{:?}", read(json)));
+        }
+        others.split_whitespace().for_each(|json| assert!(quickly(json).is_err(), "{json}"));
     }
 
     #[test]

@@ -1,7 +1,7 @@
 //! Tells the writes whose outcome says nothing about other writes, so that a stamp is all that
 //! their token needs.
 
-use meshrow_schema::lexer::tokens;
+use meshrow_schema::lexer::{Kind, tokens};
 use meshrow_store::{Request, Step};
 
 /// Longer SQL is not worth reading for this.
@@ -16,7 +16,12 @@ pub fn is_blind(request: &Request) -> bool {
         room.checked_sub(sql.len()).map(|left| room = left).is_some() && is_plain_insert(sql)
     };
     match request {
-        Request::Statements(statements) => statements.given().iter().all(|it| inserts(&it.sql)),
+        Request::Statements(statements) => {
+            let given = statements.given();
+            given.iter().all(|it| is_insert(&it.sql))
+                && given.iter().map(|it| it.sql.len()).sum::<usize>() <= MAX_SQL_BYTES
+                && given.chunk_by(|a, b| a.sql == b.sql).all(|same| inserts(&same[0].sql))
+        }
         Request::Script(script) => {
             let is_insert =
                 |step: &Step| matches!(step, Step::Line(line, _) if inserts(&line.statement.sql));
@@ -27,10 +32,14 @@ pub fn is_blind(request: &Request) -> bool {
     }
 }
 
+fn is_insert(sql: &str) -> bool {
+    sql.trim_start().get(..6).is_some_and(|verb| verb.eq_ignore_ascii_case("INSERT"))
+}
+
 fn is_plain_insert(sql: &str) -> bool {
-    let verb = sql.trim_start().get(..6);
-    verb.is_some_and(|verb| verb.eq_ignore_ascii_case("INSERT"))
-        && !tokens(sql).any(|token| token.is_any(READING) || token.is("REPLACE"))
+    let mut words = tokens(sql).filter(|token| token.kind == Kind::Word);
+    is_insert(sql)
+        && !words.any(|token| token.is_any(READING) || token.is("REPLACE"))
         && !sql.trim_end().trim_end_matches(';').contains(';')
 }
 

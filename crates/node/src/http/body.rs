@@ -1,14 +1,15 @@
 //! Reads a request's JSON within the limits on size and memory.
 
 use std::fmt;
+use std::marker::PhantomData;
 use std::time::Duration;
 
 use axum::body::{Body, HttpBody};
 use bytes::Bytes;
 use http_body_util::BodyExt;
-use meshrow_api::{ApiError, Code, Statement, StatementInText};
+use meshrow_api::{ApiError, Code, PlainStatement, Statement};
 use meshrow_store::budget::{self, Reservation};
-use serde::de::{self, Deserialize, Deserializer as _, SeqAccess, Visitor};
+use serde::de::{self, Deserialize, DeserializeOwned, Deserializer as _, SeqAccess, Visitor};
 use serde_json::Deserializer;
 use tokio::time::timeout;
 
@@ -58,9 +59,11 @@ fn parse_statements(json: &[u8]) -> Result<(Vec<Statement>, Reservation), ApiErr
     const EXPECTED: &str = "an array of statements";
     // The parser would check each string by itself.
     let json = str::from_utf8(json).map_err(|error| malformed(EXPECTED, error))?;
-    let (mut parser, mut shortage) = (Deserializer::from_str(json), None);
-    let statements = parser.deserialize_seq(Statements(&mut shortage));
-    let statements = statements.and_then(|it| parser.end().map(|()| it));
+    let mut shortage = None;
+    let statements = match Statements::<PlainStatement>::parse(json, &mut shortage) {
+        Err(_) if shortage.is_none() => Statements::<Statement>::parse(json, &mut shortage),
+        outcome => outcome,
+    };
     let statements = statements.map_err(|error| shortage.unwrap_or(malformed(EXPECTED, error)))?;
     room_for(&statements).map(|room| (statements, room))
 }
@@ -119,10 +122,18 @@ async fn read(body: &mut Body, limit: usize) -> Result<Bytes, ApiError> {
     }
 }
 
-/// Parses statements for as long as there is memory for them, and otherwise notes why not.
-struct Statements<'a>(&'a mut Option<ApiError>);
+/// Parses statements for as long as there is memory for them, and otherwise notes why not. Each is read
+/// as an `S`.
+struct Statements<'a, S>(&'a mut Option<ApiError>, PhantomData<S>);
 
-impl<'de> Visitor<'de> for Statements<'_> {
+impl<'a, S: DeserializeOwned + Into<Statement>> Statements<'a, S> {
+    fn parse(json: &str, shortage: &'a mut Option<ApiError>) -> serde_json::Result<Vec<Statement>> {
+        let mut parser = Deserializer::from_str(json);
+        parser.deserialize_seq(Self(shortage, PhantomData)).and_then(|it| parser.end().map(|()| it))
+    }
+}
+
+impl<'de, S: DeserializeOwned + Into<Statement>> Visitor<'de> for Statements<'_, S> {
     type Value = Vec<Statement>;
 
     fn expecting(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
@@ -131,7 +142,7 @@ impl<'de> Visitor<'de> for Statements<'_> {
 
     fn visit_seq<A: SeqAccess<'de>>(self, mut seq: A) -> Result<Self::Value, A::Error> {
         let (mut statements, mut size) = (Vec::new(), 0);
-        while let Some(StatementInText(statement)) = seq.next_element()? {
+        while let Some(statement) = seq.next_element::<S>()?.map(S::into) {
             size += statement.size();
             statements.push(statement);
             if let Err(error) = budget::check_rest(size + RESULT_BYTES * statements.len(), size) {

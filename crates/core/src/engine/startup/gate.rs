@@ -61,7 +61,7 @@ pub struct Gate {
     admitted_at: Option<Micros>,
     /// What the disk held when the run began.
     brought: Vec<(OriginId, u64)>,
-    /// How much of this disk its peers lack, and since when that has not changed.
+    /// How much of this disk its peers lack, and since when they have taken none of it.
     unshared: Option<(u64, Micros)>,
 }
 
@@ -234,7 +234,7 @@ impl Gate {
         let may_be_late = is_new && (self.me.has_data || held.has_ended_origins());
         // Some of the peers may be rolled-back disks, which take what nobody else does.
         let takers = if is_rolled_back { usize::MAX } else { 2 * usize::from(may_be_late) };
-        self.review_unshared(now, takers, held);
+        self.review_unshared(now, takers, held, inbox);
         if self.unshared.is_some_and(|(_, since)| since + HANDOVER <= now) {
             return Passage::Expelled;
         }

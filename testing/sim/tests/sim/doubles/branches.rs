@@ -5,7 +5,7 @@ use meshrow_core::token::Token;
 use meshrow_sim::disk::Disk;
 use meshrow_sim::network::{CutId, Host};
 use meshrow_sim::world::Statement::{Delete, Upsert};
-use meshrow_sim::world::{Restore, Settings, World};
+use meshrow_sim::world::{Mode, Restore, Settings, World};
 
 use crate::stage::{Outcome, Stage, play_with};
 
@@ -414,6 +414,32 @@ fn images_for_which_only_one_member_has_vouched_confirm_no_strict_write() {
         let member = world.disk(origin).member;
         world.destroy(origin);
         world.must_retire(0, member)
+    });
+}
+
+/// The retirement is among the image's own lost writes, so it cannot learn to refuse that member.
+#[test]
+fn an_image_starts_although_a_retired_member_that_only_it_knows_keeps_writing() {
+    play_with(6, &Settings { reboots: 0, ..boots() }, |world| {
+        let (old, retired) = (0, 1);
+        world.run(30 * SECOND)?;
+        let image = world.disk(old).clone();
+        world.kill(retired);
+        world.must_retire(old, world.disk(retired).member)?;
+        world.run(SECOND / 10)?;
+        world.network.cut([retired].into(), (2..6).collect(), true);
+        let cut = world.isolate(&[old, retired]);
+        world.restore(old, image, Restore::Undetected);
+        world.boot(old);
+        world.start(retired)?;
+        world.run(5 * SECOND)?;
+        world.network.heal(cut);
+        for key in 0..60 {
+            world.write(retired, vec![Upsert(1, key)], Mode::Local);
+            world.run(SECOND / 2)?;
+        }
+        assert!(world.answers(old), "it is still {:?}", world.state(old));
+        Ok(())
     });
 }
 

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 
 use super::{Gate, Target};
 use crate::engine::Engine;
+use crate::engine::delivery::inbox::Inbox;
 use crate::fleet_state::{FleetState, Hindrance, Origin};
 use crate::ids::{MemberId, Micros, OriginId};
 use crate::wire::VersionVector;
@@ -20,7 +21,13 @@ impl Gate {
     }
 
     /// Notes how much is lacked by the last of the `takers` peers that lack the least.
-    pub(super) fn review_unshared(&mut self, now: Micros, takers: usize, held: &FleetState) {
+    pub(super) fn review_unshared(
+        &mut self,
+        now: Micros,
+        takers: usize,
+        held: &FleetState,
+        inbox: &Inbox,
+    ) {
         let asks_all = takers == usize::MAX;
         // Copies of one disk count as one.
         let (mut by_member, mut awaits_count) = (BTreeMap::new(), false);
@@ -40,8 +47,14 @@ impl Gate {
         }
         let lacked = lacks.into_iter().take(takers).next_back().max(of_voters).filter(|it| *it > 0);
         let lacked = lacked.or(awaits_count.then_some(u64::MAX));
-        let unchanged = self.unshared.filter(|(then, _)| Some(*then) == lacked && *then < u64::MAX);
-        self.unshared = unchanged.or(lacked.map(|lacked| (lacked, now)));
+        // This node may be taking a run that such a peer knows to be over. Growth is then no progress.
+        let is_mutual =
+            self.targets.values().any(|it| it.lacks > Some(0) && !it.is_reached(held, inbox));
+        let is_stalled =
+            |then| lacked.is_some_and(|it| it < u64::MAX && (it == then || is_mutual && it > then));
+        let stalled = self.unshared.filter(|(then, _)| is_stalled(*then));
+        let since = stalled.map_or(now, |(_, since)| since);
+        self.unshared = lacked.map(|lacked| (lacked, since));
     }
 
     /// How much is lacked by the last of the majority of the voters that lack the least, once so many

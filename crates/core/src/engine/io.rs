@@ -11,6 +11,7 @@ use crate::ids::{Address, MemberId, Micros, NodeKey, OriginId, TxnId};
 use crate::lane::Lane;
 use crate::overlay::{Peer, Relay};
 use crate::replica::mark::{Assurance, Mark};
+use crate::replica::trust::DiskTrust;
 use crate::state::State;
 use crate::timeline::Timeline;
 use crate::token::Position;
@@ -45,6 +46,13 @@ pub struct Boot {
     pub former_member: Option<MemberId>,
     /// Seeds the engine's random choices.
     pub seed: u64,
+}
+
+impl Boot {
+    /// How far the disk was trusted when it last ran.
+    pub(super) fn saved_trust(&self) -> DiskTrust {
+        self.vote.as_ref().map(|vote| vote.trust).unwrap_or_default()
+    }
 }
 
 /// The host's clocks.

@@ -2,8 +2,8 @@
 
 use crate::engine::startup::PeerVerdict;
 use crate::engine::{Action, Engine, FORKED, Now, State, surroundings};
+use crate::fleet_state::Line;
 use crate::ids::{Address, MemberId, Micros};
-use crate::wire::abridged::WORTH_ABRIDGING;
 use crate::wire::{Message, Purpose, Reply, Standing, Tag, VersionVector};
 
 /// How many of the nearest peers are asked whether they could give a snapshot.
@@ -21,16 +21,22 @@ impl Engine {
         if !self.may_exchange(now, from, sender, &summary) {
             return;
         }
-        self.answer_summary((from, sender), &summary, ask, reply.is_some());
-        let reply = reply.filter(|reply| reply.tag.is_of(self.origin));
-        match self.judge_peer(now.steady, (from, sender), &summary, reply) {
-            PeerVerdict::Rejected => {
-                return self.pull_from_retired(now.steady, (from, sender), summary);
-            }
-            PeerVerdict::TooEarly => return,
-            PeerVerdict::Accepted => {}
+        self.starter().answer_summary((from, sender), &summary, ask, reply.is_some());
+        let reply = reply.filter(|reply| reply.tag.is_of(self.node.origin));
+        let forked = self.fork.is_forked_from(&self.node, (from, sender), &summary);
+        let verdict =
+            self.starter().judge_peer(now.steady, (from, sender), &summary, reply, forked);
+        if verdict == PeerVerdict::Rejected {
+            return self.pull_from_retired(now.steady, (from, sender), summary);
         }
-        let around = surroundings(&self.inbox, &self.nearest, self.state, &self.startup);
+        self.handover.on_summary((from, sender), &summary, &self.node.durable);
+        self.handover.note_reach_of_writes(&self.node, now.steady, |id| {
+            self.admissions.is_up(&self.node, id)
+        });
+        if verdict == PeerVerdict::TooEarly {
+            return;
+        }
+        let around = surroundings(&self.inbox, &self.node.nearest, &self.node, &self.startup);
         if self.anti_entropy.on_summary(now.steady, from, summary, &around) {
             self.look_for_donors(now.steady, from);
         }
@@ -45,14 +51,14 @@ impl Engine {
         (from, sender): (Address, MemberId),
         mut summary: VersionVector,
     ) {
-        let held = &self.durable;
-        if self.is_ready()
+        let held = &self.node.durable;
+        if self.node.is_ready()
             && held.is_retired(sender)
             && !held.holdings_of(sender).is_empty()
             && held.decree_digest(summary.decree) == Some(summary.decree_digest)
         {
             summary.standing = Standing::Outsider;
-            let around = surroundings(&self.inbox, &self.nearest, self.state, &self.startup);
+            let around = surroundings(&self.inbox, &self.node.nearest, &self.node, &self.startup);
             self.anti_entropy.on_summary(now, from, summary, &around);
         }
     }
@@ -66,10 +72,10 @@ impl Engine {
         sender: MemberId,
         summary: &VersionVector,
     ) -> bool {
-        let forked = self.is_forked_from((from, sender), summary);
-        let retired = self.durable.is_retired(sender);
-        if (forked || retired) && self.is_ready() {
-            self.out.send(from, Message::Disowned { member: sender, retired });
+        let forked = self.fork.is_forked_from(&self.node, (from, sender), summary);
+        let retired = self.node.durable.is_retired(sender);
+        if (forked || retired) && self.node.is_ready() {
+            self.node.out.send(from, Message::Disowned { member: sender, retired });
         }
         if forked && !retired && summary.standing == Standing::Ready {
             self.on_disowned(now, from, false);
@@ -77,13 +83,13 @@ impl Engine {
         // Whoever is to start again needs the other side's summary, to ask for its snapshot.
         !forked
             || retired
-            || self.state == State::Expelled
+            || self.node.state == State::Expelled
             || summary.standing == Standing::Outsider
     }
 
     pub(super) fn on_disowned(&mut self, now: Now, from: Address, retired: bool) {
         // A copied disk is on no side. If nobody shares its decrees, it goes with those who answer.
-        let adrift = !self.durable.has_started(self.member)
+        let adrift = !self.node.durable.has_started(self.node.member)
             && self.startup.gate.as_ref().is_some_and(|gate| gate.is_friendless(now.steady));
         if retired && self.leaving.expects_retirement() {
             // It pulls the decree, which says whether the fleet has all that it held.
@@ -93,76 +99,50 @@ impl Engine {
             // The snapshot's fleet state will show that this node's state cannot be kept.
             return self.anti_entropy.demand_snapshot(now.steady, from);
         }
-        self.shun(now.steady, from);
-        self.out.act(Action::Rejected { from, reason: FORKED });
+        self.starter().shun(now.steady, from);
+        self.node.out.act(Action::Rejected { from, reason: FORKED });
     }
 
     pub(super) fn look_for_donors(&mut self, now: Micros, ahead: Address) {
-        self.refresh_nearest(now);
-        let near = self.nearest.iter().copied().filter(|peer| *peer != ahead).take(DONORS_ASKED);
+        self.node.refresh_nearest(now);
+        let near =
+            self.node.nearest.iter().copied().filter(|peer| *peer != ahead).take(DONORS_ASKED);
         for peer in near.chain([ahead]).collect::<Vec<_>>() {
-            self.send_summary(peer, Some(Purpose::Exchange), None);
+            self.node.send_summary(peer, Some(Purpose::Exchange), None);
         }
     }
 
     /// Near peers have mostly merged with the same sides as this node, so it asks any.
     pub(super) fn look_for_other_sides(&mut self, now: Micros) {
-        self.refresh_nearest(now);
-        for peer in self.rng.choose_multiple(self.nearest.iter().copied(), DONORS_ASKED) {
-            self.send_summary(peer, Some(Purpose::Exchange), None);
+        self.node.refresh_nearest(now);
+        for peer in self.node.rng.choose_multiple(self.node.nearest.iter().copied(), DONORS_ASKED) {
+            self.node.send_summary(peer, Some(Purpose::Exchange), None);
         }
     }
 
-    pub(super) fn send_summary(&mut self, to: Address, ask: Option<Purpose>, reply: Option<Reply>) {
-        self.send_summary_as(self.runs_as_member(), to, ask, reply);
-    }
-
-    pub(super) fn send_summary_as(
-        &mut self,
-        is_ready: bool,
-        to: Address,
-        ask: Option<Purpose>,
-        reply: Option<Reply>,
-    ) {
-        let is_routine = ask.or(reply.as_ref().map(|it| it.tag.purpose)) == Some(Purpose::Routine);
-        let ask = ask.map(|purpose| Tag::new(self.origin, purpose));
-        let summary = self.summary(is_ready);
-        let message = match is_routine {
-            true => Message::Abridged { summary: summary.into(), ask, reply },
-            false => Message::VersionVector { summary, ask, reply },
-        };
-        self.out.send(to, message);
-    }
-
-    /// How a running node that has no doubts asks a neighbour.
-    pub(super) fn usual_purpose(&self) -> Purpose {
-        let is_long = self.durable.origins().len() >= WORTH_ABRIDGING;
-        if is_long && self.durable.has_format_4() { Purpose::Routine } else { Purpose::Exchange }
-    }
-
-    pub(super) fn summary(&self, is_ready: bool) -> VersionVector {
-        let standing = match self.state {
-            State::Expelled => Standing::Outsider,
-            _ if !self.durable.has_history(self.member) => Standing::Outsider,
-            _ if is_ready => Standing::Ready,
-            _ => Standing::Starting,
-        };
-        let mut summary = VersionVector::of(&self.durable, standing);
-        // A retired node may be the only one that holds the decree that retired it. Any expelled
-        // may be the only one that holds some writes of another member.
-        let retired = self.durable.is_retired(self.member) && !self.durable.is_closed_out();
-        if self.state == State::Expelled && !retired {
-            let is_another_s = |origin| self.durable.origins()[&origin].member != self.member;
-            summary
-                .held
-                .retain(|(origin, _)| is_another_s(*origin) && !self.durable.is_ended(*origin));
-        } else if self.may_be_clone() {
-            let ran_here = |origin| {
-                let held = &self.durable.origins()[&origin];
-                held.member == self.member && held.address == Some(self.member_info.address)
-            };
-            summary.held.retain(|(origin, _)| !ran_here(*origin));
+    /// A peer says that this node's member is retired, or else has passed other decrees.
+    pub(super) fn on_rejection(&mut self, now: Now, peer: (Address, MemberId), retired: bool) {
+        let (from, sender) = peer;
+        if !self.node.durable.is_retired(sender) || self.fork.gives_way_to(from) {
+            self.on_disowned(now, from, retired);
         }
-        summary
+        // In one line of decrees, whoever knows of the later retirement knows of the earlier.
+        if !retired
+            || self.node.durable.is_retired(sender)
+                && self.node.durable.member(self.node.member).is_some()
+        {
+            self.fork.note_other_side(&mut self.node, now.steady, peer);
+        }
+    }
+
+    /// A peer that is far ahead leaves it to this node to tell whether they have forked.
+    pub(super) fn on_line(&mut self, now: Now, (from, sender): (Address, MemberId), line: Line) {
+        if !self.node.durable.has_left_line(line) {
+            return;
+        }
+        if self.node.durable.has_started(self.node.member) {
+            self.node.out.send(from, Message::Disowned { member: sender, retired: false });
+        }
+        self.on_rejection(now, (from, sender), false);
     }
 }

@@ -11,7 +11,8 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use crate::consensus::majority;
-use crate::engine::{Engine, STRICT_COPIES};
+use crate::engine::STRICT_COPIES;
+use crate::engine::node::Node;
 use crate::fleet_state::FleetState;
 use crate::ids::{Address, MILLI, MemberId, Micros, OriginId, SECOND, TxnId};
 use crate::token::Position;
@@ -271,99 +272,91 @@ impl Handover {
         };
         owed.versions.iter().map(writes).chain([schema])
     }
-}
 
-impl Engine {
-    /// As of the latest [`Event::Stopping`](crate::engine::Event::Stopping).
     pub fn handed_over(&self) -> HandedOver {
-        self.handover.stop.as_ref().map(|stop| stop.progress).unwrap_or_default()
+        self.stop.as_ref().map(|stop| stop.progress).unwrap_or_default()
     }
 
-    /// For each origin, the latest version that a peer has lately said that it holds.
-    pub fn held_by_peers(&self) -> BTreeMap<OriginId, u64> {
-        let seen = &self.handover.seen;
+    pub fn held_by_peers(&self, node: &Node) -> BTreeMap<OriginId, u64> {
+        let seen = &self.seen;
         let latest = |origin| seen.iter().map(|(_, known)| known.version(origin)).max();
-        self.durable.origins().keys().filter_map(|it| Some((*it, latest(*it)?))).collect()
+        node.durable.origins().keys().filter_map(|it| Some((*it, latest(*it)?))).collect()
     }
 
     /// Notes whether most voters are in reach. Once it stops, they may be stopping with it.
-    pub(in crate::engine) fn note_reach_of_writes(&mut self, now: Micros) {
-        if self.handover.stop.is_some() {
+    pub fn note_reach_of_writes(
+        &mut self,
+        node: &Node,
+        now: Micros,
+        is_up: impl Fn(MemberId) -> bool,
+    ) {
+        if self.stop.is_some() {
             return;
         }
-        let voters = self.durable.voters();
-        let in_reach =
-            voters.iter().filter(|id| self.is_up(**id)).count() >= majority(voters.len());
-        let Handover { in_touch_until, nearly_in_touch, .. } = &mut self.handover;
+        let voters = node.durable.voters();
+        let in_reach = voters.iter().filter(|id| is_up(**id)).count() >= majority(voters.len());
+        let Handover { in_touch_until, nearly_in_touch, .. } = self;
         if in_reach {
             if let Some((time, _)) = nearly_in_touch.take_if(|(_, due)| *due <= now) {
                 *in_touch_until = time;
             }
-            nearly_in_touch.get_or_insert((newest_rows(&self.durable), now + UNNOTICED));
+            nearly_in_touch.get_or_insert((newest_rows(&node.durable), now + UNNOTICED));
         } else {
             *nearly_in_touch = None;
         }
     }
 
-    pub(in crate::engine) fn on_stopping(&mut self, now: Micros, takes_writes: bool) {
-        self.consensus.on_stopping();
-        self.refresh_nearest(now);
-        let mut stop = self.handover.stop.take().unwrap_or_else(|| {
-            self.strict.forget_handovers();
-            let had_peers = self.durable.members().nth(1).is_some();
+    pub fn on_stopping(&mut self, node: &mut Node, now: Micros, takes_writes: bool) {
+        node.refresh_nearest(now);
+        let mut stop = self.stop.take().unwrap_or_else(|| {
+            let had_peers = node.durable.members().nth(1).is_some();
             Stop {
                 had_peers,
                 stay_until: now + LINGER,
-                ticket: self.rng.u64(..),
+                ticket: node.rng.u64(..),
                 ..Stop::default()
             }
         });
         if !takes_writes && stop.owed.is_none() {
-            stop.owed = Some(self.handover.owed(&self.durable));
-            (stop.ticket, stop.ask_at, stop.hope_until) = (self.rng.u64(..), now, now + HOPE);
+            stop.owed = Some(self.owed(&node.durable));
+            (stop.ticket, stop.ask_at, stop.hope_until) = (node.rng.u64(..), now, now + HOPE);
             // An empty directory answers too, if one has taken the place of a copy.
-            let copies = self.handover.seen.iter().filter_map(|it| self.durable.member(it.0));
+            let copies = self.seen.iter().filter_map(|it| node.durable.member(it.0));
             for peer in Vec::from_iter(copies.map(|it| it.member_info.address)) {
                 stop.stay_until = stop.stay_until.max(now + LINGER);
-                self.call_on(peer);
+                call_on(node, peer);
             }
         }
         if stop.owed.is_some() {
-            self.tell_holdings(now, &mut stop);
+            self.tell_holdings(node, now, &mut stop);
         }
-        let is_done = self.review_handover(now, &mut stop);
-        let is_alone = self.circle.is_empty() && self.handover.seen.is_empty();
+        let is_done = self.review_handover(node, now, &mut stop);
+        let is_alone = node.circle.is_empty() && self.seen.is_empty();
         stop.progress.is_over = is_done && (is_alone || now >= stop.stay_until);
         if !is_done && now >= stop.ask_at {
             stop.ask_at = now + ROUND;
             let found = stop.owed.as_ref().map(|owed| owed.position.clone());
-            let txn = Some(TxnId { origin: self.origin, version: 0 });
-            let (near, far) = self.circle.split_at(ASKED.0.min(self.circle.len()));
-            let mut asked = self.voters_to_ask(&stop);
-            asked.extend(near.iter().chain(self.rng.choose_multiple(far, ASKED.1)).map(|it| it.0));
+            let txn = Some(TxnId { origin: node.origin, version: 0 });
+            let (near, far) = node.circle.split_at(ASKED.0.min(node.circle.len()));
+            let mut asked = self.voters_to_ask(node, &stop);
+            asked.extend(near.iter().chain(node.rng.choose_multiple(far, ASKED.1)).map(|it| it.0));
             for peer in asked {
                 let hold = Hold { ticket: stop.ticket, txn, found: found.clone() };
-                self.out.send(peer, Message::Hold(hold));
-                self.call_on(peer);
+                node.out.send(peer, Message::Hold(hold));
+                call_on(node, peer);
             }
         }
-        self.handover.stop = Some(stop);
-    }
-
-    /// Tells a peer what this node holds, and asks it to show that it is still there.
-    fn call_on(&mut self, peer: Address) {
-        let (summary, ask) = (self.summary(self.has_voice()), Some(stop_tag(self.origin)));
-        self.out.send(peer, Message::VersionVector { summary, ask, reply: None });
+        self.stop = Some(stop);
     }
 
     /// The voters whose copies it may need, and has yet to see. They stay for as long as it asks.
-    fn voters_to_ask(&self, stop: &Stop) -> BTreeSet<Address> {
-        let fleet_state = &self.durable;
+    fn voters_to_ask(&self, node: &Node, stop: &Stop) -> BTreeSet<Address> {
+        let fleet_state = &node.durable;
         let mut voters = fleet_state.voters().to_vec();
         let is_large = fleet_state.members().count() / 2 > MANY_COPIES;
-        voters.retain(|id| is_large && *id != self.member && stop.takers.is_empty());
+        voters.retain(|id| is_large && *id != node.member && stop.takers.is_empty());
         if let Some(owed) = &stop.owed {
-            let holders = Vec::from_iter(self.handover.holders(owed, fleet_state));
+            let holders = Vec::from_iter(self.holders(owed, fleet_state));
             voters.retain(|id| owed.may_be_apart && !holders.iter().all(|it| it.contains(id)));
         }
         voters
@@ -374,26 +367,26 @@ impl Engine {
 
     /// Peers that stop later cannot ask this node what it holds, so it says so now, and again as
     /// their last writes come in.
-    fn tell_holdings(&mut self, now: Micros, stop: &mut Stop) {
-        let position = Some(self.durable.position());
+    fn tell_holdings(&mut self, node: &mut Node, now: Micros, stop: &mut Stop) {
+        let position = Some(node.durable.position());
         if now >= stop.told.1 && position != stop.told.0 {
             stop.told = (position, now + ROUND);
-            for (peer, _) in self.circle.iter().take(TOLD).copied().collect::<Vec<_>>() {
-                self.call_on(peer);
+            for (peer, _) in node.circle.iter().take(TOLD).copied().collect::<Vec<_>>() {
+                call_on(node, peer);
             }
         }
     }
 
     /// Says whether the node has got all that it can from its peers.
-    fn review_handover(&self, now: Micros, stop: &mut Stop) -> bool {
+    fn review_handover(&self, node: &Node, now: Micros, stop: &mut Stop) -> bool {
         let Some(owed) = &stop.owed else { return false };
-        let (places, is_spread) = self.copies(stop, owed, |id| stop.present.contains(&id));
-        let (_, was_shared) = self.copies(stop, owed, |_| true);
+        let (places, is_spread) = self.copies(node, stop, owed, |id| stop.present.contains(&id));
+        let (_, was_shared) = self.copies(node, stop, owed, |_| true);
         // Those who have left meanwhile were told that their directories can go.
-        let is_last = stop.had_peers && self.durable.members().nth(1).is_none();
-        stop.progress.is_safe = !is_last && (is_spread || self.has_taker(stop));
+        let is_last = stop.had_peers && node.durable.members().nth(1).is_none();
+        stop.progress.is_safe = !is_last && (is_spread || has_taker(node, stop));
         stop.progress.was_shared = was_shared;
-        let has_prospects = self.circle.iter().any(|(peer, _)| !places.contains(peer));
+        let has_prospects = node.circle.iter().any(|(peer, _)| !places.contains(peer));
         if has_prospects {
             stop.hope_until = now + HOPE;
         }
@@ -404,22 +397,19 @@ impl Engine {
         }
     }
 
-    fn has_taker(&self, stop: &Stop) -> bool {
-        self.durable.members().any(|(id, _)| id != self.member && stop.takers.contains(&id))
-    }
-
     /// Where the rarest part of what is owed has copies, and whether those are enough without a taker.
     /// A summary is believed only if its member `counts`.
     fn copies(
         &self,
+        node: &Node,
         stop: &Stop,
         owed: &Owed,
         counts: impl Fn(MemberId) -> bool,
     ) -> (BTreeSet<Address>, bool) {
-        let fleet_state = &self.durable;
+        let fleet_state = &node.durable;
         let others: BTreeMap<_, _> =
-            fleet_state.members().filter(|it| it.0 != self.member).collect();
-        let mut holders = Vec::from_iter(self.handover.holders(owed, fleet_state));
+            fleet_state.members().filter(|it| it.0 != node.member).collect();
+        let mut holders = Vec::from_iter(self.holders(owed, fleet_state));
         let counts = |id| counts(id) && !fleet_state.is_leaving(id);
         holders.iter_mut().for_each(|it| it.retain(|id| counts(*id)));
         // Two members at one address are two directories of one node.
@@ -430,35 +420,35 @@ impl Engine {
         let places = holders.iter().map(places_of).min_by_key(BTreeSet::len).unwrap_or_default();
         let voters = fleet_state.voters();
         let has_most_voters = |holders: &Vec<MemberId>| {
-            let holding = voters.iter().filter(|id| **id == self.member || holders.contains(id));
+            let holding = voters.iter().filter(|id| **id == node.member || holders.contains(id));
             holding.count() >= majority(voters.len())
         };
         let most_needed = match () {
-            () if self.has_taker(stop) => 0,
+            () if has_taker(node, stop) => 0,
             () if !owed.may_be_apart || holders.iter().all(has_most_voters) => MANY_COPIES,
             () => usize::MAX,
         };
         let needed = others.len().div_ceil(2).min(most_needed).max(STRICT_COPIES.min(others.len()));
-        let is_intact = |id| id == self.member || self.handover.intact.contains(&id) && counts(id);
+        let is_intact = |id| id == node.member || self.intact.contains(&id) && counts(id);
         let is_spread = places.len() >= needed || owes_nothing(fleet_state, is_intact);
         (places, is_spread)
     }
 
     /// Takes a stopping peer's question, if this node is stopping too.
-    pub(in crate::engine) fn answers_as_stopping(&mut self, now: Micros, peer: Address) -> bool {
-        let Some(stop) = &mut self.handover.stop else { return false };
+    pub fn answers_as_stopping(&mut self, node: &mut Node, now: Micros, peer: Address) -> bool {
+        let Some(stop) = &mut self.stop else { return false };
         stop.stay_until = now + 2 * LINGER;
-        self.call_on(peer);
+        call_on(node, peer);
         true
     }
+}
 
-    /// Whether a member seems to be running. Of those at one address, only the last to start can be.
-    pub fn is_running(&self, id: MemberId) -> bool {
-        self.durable.member(id).is_some_and(|member| {
-            let address = member.member_info.address;
-            let mut sharing =
-                self.durable.members().filter(|(_, it)| it.member_info.address == address);
-            self.overlay.is_alive(address) && sharing.all(|(_, it)| it.started <= member.started)
-        })
-    }
+fn has_taker(node: &Node, stop: &Stop) -> bool {
+    node.durable.members().any(|(id, _)| id != node.member && stop.takers.contains(&id))
+}
+
+/// Tells a peer what this node holds, and asks it to show that it is still there.
+fn call_on(node: &mut Node, peer: Address) {
+    let (summary, ask) = (node.summary(node.has_voice()), Some(stop_tag(node.origin)));
+    node.out.send(peer, Message::VersionVector { summary, ask, reply: None });
 }

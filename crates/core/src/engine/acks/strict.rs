@@ -6,8 +6,11 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use crate::control::Decree;
-use crate::engine::outbox::Outbox;
-use crate::engine::{Action, Engine};
+use crate::engine::Action;
+use crate::engine::acks::handover::Handover;
+use crate::engine::node::Node;
+use crate::engine::node::{Circle, Outbox};
+use crate::engine::sync::anti_entropy::AntiEntropy;
 use crate::fleet_state::{Awaited, FleetState, STRICT_COPIES};
 use crate::ids::{Address, MILLI, MemberId, Micros, SECOND, TxnId};
 use crate::replica::trust::DiskTrust;
@@ -32,9 +35,6 @@ pub fn strands_none(fleet_state: &FleetState, decree: &Decree) -> bool {
 fn takes_part(fleet_state: &FleetState, member: MemberId) -> bool {
     !fleet_state.has_left(member) && !fleet_state.is_suspended(member)
 }
-
-/// Live members, nearest first, and whether each is in another region.
-pub type Circle<'a> = &'a [(Address, bool)];
 
 #[derive(Debug, Default)]
 pub struct Strict {
@@ -85,9 +85,10 @@ impl Watch {
     }
 }
 
-impl Engine {
-    pub(in crate::engine) fn confirm(
+impl Strict {
+    pub fn confirm(
         &mut self,
+        node: &Node,
         request: u64,
         hold: Hold,
         other_region: bool,
@@ -96,37 +97,38 @@ impl Engine {
         let confirmation = Confirmation {
             request,
             hold,
-            decree: self.durable.decree_number(),
+            decree: node.durable.decree_number(),
             holders: Vec::new(),
             needs_other_region: other_region,
             rounds: 0,
             ask_at: 0,
             expires,
         };
-        self.strict.confirming.insert(confirmation.hold.ticket, confirmation);
+        self.confirming.insert(confirmation.hold.ticket, confirmation);
     }
 
-    /// Stops asking peers about the strict writes whose requests nobody waits for any more.
     pub fn stop_confirming(&mut self, is_abandoned: impl Fn(u64) -> bool) {
-        self.strict.confirming.retain(|_, waiting| !is_abandoned(waiting.request));
+        self.confirming.retain(|_, waiting| !is_abandoned(waiting.request));
     }
 
-    pub(in crate::engine) fn on_hold(
+    pub fn on_hold(
         &mut self,
+        node: &mut Node,
+        anti_entropy: &mut AntiEntropy,
+        handover: &mut Handover,
         now: Micros,
-        from: Address,
-        asker: MemberId,
+        (from, asker): (Address, MemberId),
         hold: Hold,
     ) {
         let is_handover = hold.is_handover();
-        if is_handover && self.answers_as_stopping(now, from) {
+        if is_handover && handover.answers_as_stopping(node, now, from) {
             return;
         }
         // A replaced disk must be vouched for before it can ask for its place.
         let seeks_voucher = hold.txn.is_none_or(|id| id.version == 1) && hold.found.is_none();
         let is_out =
-            !takes_part(&self.durable, asker) && (!seeks_voucher || self.durable.is_retired(asker));
-        if !self.is_ready() || is_out || self.durable.is_leaving(self.member) {
+            !takes_part(&node.durable, asker) && (!seeks_voucher || node.durable.is_retired(asker));
+        if !node.is_ready() || is_out || node.durable.is_leaving(node.member) {
             return;
         }
         let Hold { ticket, txn, found } = hold;
@@ -134,59 +136,59 @@ impl Engine {
         let found = Awaited::new(Token { write: None, found });
         let asker = Some(asker).filter(|_| !seeks_voucher);
         let mut watch = Watch { asker, txn, found, is_handover, expires: now + WATCH_LIFE };
-        if watch.is_held_by(&self.durable, self.disk_trust()) {
-            return self.out.send(from, Message::Holding(ticket));
+        if watch.is_held_by(&node.durable, node.trust) {
+            return node.out.send(from, Message::Holding(ticket));
         }
-        if let Some(id) = txn.filter(|id| !self.durable.contains(*id)) {
-            self.anti_entropy.hurry(now, id, from);
+        if let Some(id) = txn.filter(|id| !node.durable.contains(*id)) {
+            anti_entropy.hurry(now, id, from);
         }
-        let is_repeated = self.strict.watched.contains_key(&(ticket, from));
-        if is_repeated && has_position && self.strict.may_ask_for_summary(now) {
+        let is_repeated = self.watched.contains_key(&(ticket, from));
+        if is_repeated && has_position && self.may_ask_for_summary(now) {
             // Pushes have not brought the rest. The asker's summary says what to pull from it.
-            self.send_summary(from, Some(Purpose::Exchange), None);
+            node.send_summary(from, Some(Purpose::Exchange), None);
         }
-        if is_repeated || self.strict.watched.len() < MAX_WATCHED {
-            self.strict.watched.insert((ticket, from), watch);
+        if is_repeated || self.watched.len() < MAX_WATCHED {
+            self.watched.insert((ticket, from), watch);
         }
     }
 
     /// Tells the askers whose transactions are now synced.
-    pub(in crate::engine) fn answer_holds(&mut self, now: Micros) {
-        let (trust, is_leaving) = (self.disk_trust(), self.durable.is_leaving(self.member));
-        self.strict.watched.retain(|&(ticket, asker), watch| {
-            if is_leaving || watch.asker.is_some_and(|it| !takes_part(&self.durable, it)) {
+    pub fn answer_holds(&mut self, node: &mut Node, now: Micros) {
+        let (trust, is_leaving) = (node.trust, node.durable.is_leaving(node.member));
+        self.watched.retain(|&(ticket, asker), watch| {
+            if is_leaving || watch.asker.is_some_and(|it| !takes_part(&node.durable, it)) {
                 return false;
             }
-            let held = watch.is_held_by(&self.durable, trust);
+            let held = watch.is_held_by(&node.durable, trust);
             if held {
-                self.out.send(asker, Message::Holding(ticket));
+                node.out.send(asker, Message::Holding(ticket));
             }
             !held && now < watch.expires
         });
     }
 
-    pub(in crate::engine) fn on_holding(&mut self, from: Address, member: MemberId, ticket: u64) {
-        let counts = member != self.member && !self.durable.has_left(member);
-        let Some(record) = self.durable.member(member).filter(|_| counts) else {
+    pub fn on_holding(
+        &mut self,
+        node: &mut Node,
+        handover: &mut Handover,
+        from: Address,
+        member: MemberId,
+        ticket: u64,
+    ) {
+        let Some(record) = node.durable.member(member) else { return };
+        let Some(waiting) = self.confirming.get_mut(&ticket) else { return };
+        waiting.hold.txn.into_iter().for_each(|id| handover.on_held(member, id, node.origin));
+        if !takes_part(&node.durable, member) {
             return;
-        };
-        self.handover.on_holding(member, ticket);
-        if ticket == self.voucher_ticket() {
-            return self.on_proven_peer(from, member);
         }
-        let Some(waiting) = self.strict.confirming.get_mut(&ticket) else { return };
-        waiting.hold.txn.into_iter().for_each(|id| self.handover.on_held(member, id, self.origin));
-        if !takes_part(&self.durable, member) {
-            return;
-        }
-        if self.durable.is_admitted_after(member, waiting.decree) {
+        if node.durable.is_admitted_after(member, waiting.decree) {
             // Its disk may also have answered as the member that it was. So all are asked again,
             // under a ticket that no answer from before its admission can have.
-            let mut waiting = self.strict.confirming.remove(&ticket).expect("it was just found");
+            let mut waiting = self.confirming.remove(&ticket).expect("it was just found");
             (waiting.hold.ticket, waiting.decree) =
-                (self.rng.u64(..), self.durable.decree_number());
+                (node.rng.u64(..), node.durable.decree_number());
             (waiting.holders, waiting.ask_at) = (Vec::new(), 0);
-            self.strict.confirming.insert(waiting.hold.ticket, waiting);
+            self.confirming.insert(waiting.hold.ticket, waiting);
             return;
         }
         // A member that has moved, or a machine that has come back as a new member, is one copy.
@@ -194,21 +196,19 @@ impl Engine {
         waiting.holders.retain(|earlier| {
             earlier.member != member
                 && earlier.address != from
-                && takes_part(&self.durable, earlier.member)
+                && takes_part(&node.durable, earlier.member)
         });
-        let elsewhere = self.member_info.is_in_other_region(&record.member_info);
+        let elsewhere = node.member_info.is_in_other_region(&record.member_info);
         waiting.holders.push(Holder { member, address: from, elsewhere });
         let (request, holders) = (waiting.request, waiting.holders.len());
         let is_spread =
             !waiting.needs_other_region || waiting.holders.iter().any(|it| it.elsewhere);
         if holders >= STRICT_COPIES && is_spread {
-            self.strict.confirming.remove(&ticket);
-            self.out.act(Action::Confirmed { request, confirmed: true, holders });
+            self.confirming.remove(&ticket);
+            node.out.act(Action::Confirmed { request, confirmed: true, holders });
         }
     }
-}
 
-impl Strict {
     pub fn deadline(&self) -> Option<Micros> {
         self.confirming.values().map(|waiting| waiting.ask_at.min(waiting.expires)).min()
     }

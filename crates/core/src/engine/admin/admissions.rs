@@ -3,9 +3,11 @@
 
 use std::collections::BTreeMap;
 
+use super::move_requests::MoveRequests;
+use crate::consensus::Consensus;
 use crate::control::{Admission, Candidate, Decree};
-use crate::engine::startup::MAX_NEIGHBOURS;
-use crate::engine::{ADMISSION, Engine};
+use crate::engine::ADMISSION;
+use crate::engine::node::{MAX_NEIGHBOURS, Node};
 use crate::fleet_state::Member;
 use crate::ids::{Address, MemberId, Micros, SECOND};
 use crate::wire::{Message, Purpose, Reply, Tag};
@@ -22,6 +24,7 @@ pub const MAX_BATCH: usize = 256;
 pub struct Admissions {
     /// One node runs at an address, so a later request from there takes an earlier one's place.
     waiting: BTreeMap<Address, Request<Candidate>>,
+    pub(super) moves: MoveRequests,
     pub is_proposing: bool,
     /// The latest eviction that this node knew of when it took those requests.
     eviction: u64,
@@ -34,65 +37,67 @@ pub struct Request<T> {
     pub latest_at: Micros,
 }
 
-impl Engine {
+impl Admissions {
     /// `sender` is the candidate itself, or a member that passes its request on.
-    pub(in crate::engine) fn on_join(
+    pub fn on_join(
         &mut self,
+        node: &mut Node,
+        consensus: &mut Consensus,
         now: Micros,
         sender: MemberId,
         candidate: Candidate,
     ) {
-        if !self.has_voice() || self.durable.admission(&candidate).is_none() {
+        if !node.has_voice() || node.durable.admission(&candidate).is_none() {
             return;
         }
         if sender == candidate.member {
-            let others = self.durable.voters().iter().filter(|voter| **voter != self.member);
-            let join = |candidate| match self.durable.latest_eviction() {
+            let others = node.durable.voters().iter().filter(|voter| **voter != node.member);
+            let join = |candidate| match node.durable.latest_eviction() {
                 0 => Message::Join(candidate),
                 eviction => Message::CheckedJoin { candidate, eviction },
             };
-            for voter in others.filter_map(|voter| self.durable.member(*voter)) {
-                self.out.send(voter.member_info.address, join(candidate.clone()));
+            for voter in others.filter_map(|voter| node.durable.member(*voter)) {
+                node.out.send(voter.member_info.address, join(candidate.clone()));
             }
         }
-        let (waiting, address) = (&mut self.admissions.waiting, candidate.member_info.address);
+        let (waiting, address) = (&mut self.waiting, candidate.member_info.address);
         let first_at = waiting.get(&address).map_or(now, |known| known.first_at);
         if waiting.len() < MAX_WAITING || first_at < now {
             waiting.insert(address, Request { wish: candidate, first_at, latest_at: now });
         }
-        if self.voters_ahead() == Some(0) {
-            self.propose_admissions(now);
+        if self.voters_ahead(node) == Some(0) {
+            self.propose(node, consensus, now);
         }
     }
 
-    pub(in crate::engine) fn propose_admissions(&mut self, now: Micros) {
+    pub fn propose(&mut self, node: &Node, consensus: &mut Consensus, now: Micros) {
         // A move may bring back the majority that admissions need.
-        let moves = self.waiting_moves(now);
-        if !self.admissions.is_proposing
-            && self.has_voice()
-            && let Some((decree, since)) = moves.or_else(|| self.waiting_admissions(now))
-            && self.voters_ahead().is_some_and(|ahead| since + ahead as Micros * TURN <= now)
+        let moves = self.waiting_moves(node, now);
+        if !self.is_proposing
+            && node.has_voice()
+            && let Some((decree, since)) = moves.or_else(|| self.waiting_admissions(node, now))
+            && self.voters_ahead(node).is_some_and(|ahead| since + ahead as Micros * TURN <= now)
         {
-            self.admissions.is_proposing = true;
-            self.consensus.propose(now, ADMISSION, decree, TIMEOUT);
+            self.is_proposing = true;
+            consensus.propose(now, ADMISSION, decree, TIMEOUT);
         }
     }
 
     /// A request from before an eviction may be the evicted machine's. Any other is soon repeated.
-    pub(in crate::engine) fn drop_requests_before_eviction(&mut self) {
-        let latest = self.durable.latest_eviction();
-        if std::mem::replace(&mut self.admissions.eviction, latest) != latest {
-            self.admissions.waiting.clear();
-            self.consensus.set_condition(ADMISSION, |_, _| false);
+    pub fn drop_requests_before_eviction(&mut self, node: &Node, consensus: &mut Consensus) {
+        let latest = node.durable.latest_eviction();
+        if std::mem::replace(&mut self.eviction, latest) != latest {
+            self.waiting.clear();
+            consensus.set_condition(ADMISSION, |_, _| false);
         }
     }
 
     /// The decree for the candidates that still wait, and since when the first has.
-    fn waiting_admissions(&mut self, now: Micros) -> Option<(Decree, Micros)> {
+    fn waiting_admissions(&mut self, node: &Node, now: Micros) -> Option<(Decree, Micros)> {
         let (mut batch, mut since) = (BTreeMap::new(), now);
-        self.admissions.waiting.retain(|_, request| {
+        self.waiting.retain(|_, request| {
             let is_live = now < request.latest_at + REQUEST_LIFE;
-            let Some(admission) = self.durable.admission(&request.wish).filter(|_| is_live) else {
+            let Some(admission) = node.durable.admission(&request.wish).filter(|_| is_live) else {
                 return false;
             };
             since = since.min(request.first_at);
@@ -104,44 +109,44 @@ impl Engine {
     }
 
     /// How many voters that are up come before this node, if it is one.
-    fn voters_ahead(&self) -> Option<usize> {
-        let voters = self.durable.voters();
-        let seat = voters.iter().position(|voter| *voter == self.member)?;
-        Some(voters[..seat].iter().filter(|voter| self.is_up(**voter)).count())
+    fn voters_ahead(&self, node: &Node) -> Option<usize> {
+        let voters = node.durable.voters();
+        let seat = voters.iter().position(|voter| *voter == node.member)?;
+        Some(voters[..seat].iter().filter(|voter| self.is_up(node, **voter)).count())
     }
 
     /// Whether a member seems to be running. An address that answers may be a candidate's by now.
-    pub(in crate::engine) fn is_up(&self, id: MemberId) -> bool {
-        let Some(member) = self.durable.member(id).filter(|it| it.started.is_some()) else {
+    pub fn is_up(&self, node: &Node, id: MemberId) -> bool {
+        let Some(member) = node.durable.member(id).filter(|it| it.started.is_some()) else {
             return false;
         };
-        let tenant = self.admissions.waiting.get(&member.member_info.address);
+        let tenant = self.waiting.get(&member.member_info.address);
         // Whoever answers at an address is the member that started there last.
         let is_successor = |it: &Member| {
             it.member_info.address == member.member_info.address && it.started > member.started
         };
-        id == self.member
-            || self.overlay.is_alive(member.member_info.address)
-                && member.member_info.address != self.member_info.address
+        id == node.member
+            || node.overlay.is_alive(member.member_info.address)
+                && member.member_info.address != node.member_info.address
                 && self.moves.address_of(id).is_none()
                 && tenant.is_none_or(|request| request.wish.member == id)
-                && !self.durable.members().any(|(_, it)| is_successor(it))
+                && !node.durable.members().any(|(_, it)| is_successor(it))
     }
+}
 
-    /// Tells newcomers what this node holds, if it is their witness, to save them the round trip.
-    pub(in crate::engine) fn welcome(&mut self, batch: &[Admission]) {
-        let is_voter = self.durable.voters().contains(&self.member);
-        let near =
-            self.durable.members().filter(|it| it.1.member_info.region == self.member_info.region);
-        let is_small_region = near.filter(|it| it.1.started.is_some()).count() <= MAX_NEIGHBOURS;
-        for Admission { candidate, .. } in batch {
-            let is_witness = is_voter
-                || is_small_region && candidate.member_info.region == self.member_info.region;
-            if is_witness && self.is_ready() && !self.durable.has_started(candidate.member) {
-                let tag = Tag::new(candidate.origin, Purpose::Witness);
-                let reply = Reply::bare(tag);
-                self.send_summary(candidate.member_info.address, None, Some(reply));
-            }
+/// Tells newcomers what this node holds, if it is their witness, to save them the round trip.
+pub fn welcome(node: &mut Node, batch: &[Admission]) {
+    let is_voter = node.durable.voters().contains(&node.member);
+    let near =
+        node.durable.members().filter(|it| it.1.member_info.region == node.member_info.region);
+    let is_small_region = near.filter(|it| it.1.started.is_some()).count() <= MAX_NEIGHBOURS;
+    for Admission { candidate, .. } in batch {
+        let is_witness =
+            is_voter || is_small_region && candidate.member_info.region == node.member_info.region;
+        if is_witness && node.is_ready() && !node.durable.has_started(candidate.member) {
+            let tag = Tag::new(candidate.origin, Purpose::Witness);
+            let reply = Reply::bare(tag);
+            node.send_summary(candidate.member_info.address, None, Some(reply));
         }
     }
 }

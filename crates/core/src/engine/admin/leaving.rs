@@ -1,8 +1,11 @@
 //! A node's own way out of its fleet: giving [notice](crate::fleet_state), and taking it back.
 
+use crate::consensus::Consensus;
 use crate::consensus::Refusal;
 use crate::control::{Control, Decree, Leaver};
-use crate::engine::{Action, Engine, LEAVE, STAY, State};
+use crate::engine::acks::handover::Handover;
+use crate::engine::node::Node;
+use crate::engine::{Action, LEAVE, STAY, State};
 use crate::ids::{MILLI, Micros, SECOND};
 use crate::wire::Purpose;
 
@@ -47,122 +50,143 @@ impl Leaving {
     pub fn expects_retirement(&self) -> bool {
         self.has_left || self.wish.is_some() && self.notice.is_some()
     }
-}
 
-impl Engine {
-    pub(in crate::engine) fn leave(&mut self, now: Micros, request: u64, timeout: Micros) {
+    pub fn leave(
+        &mut self,
+        node: &mut Node,
+        consensus: &mut Consensus,
+        now: Micros,
+        request: u64,
+        timeout: Micros,
+    ) {
         let refusal = match () {
-            () if !self.has_voice() || self.leaving.wish.is_some() => Refusal::Busy,
-            () if !self.durable.has_format_4() => Refusal::Stale,
-            () if self.durable.members().nth(1).is_none() => Refusal::NobodyStays,
+            () if !node.has_voice() || self.wish.is_some() => Refusal::Busy,
+            () if !node.durable.has_format_4() => Refusal::Stale,
+            () if node.durable.members().nth(1).is_none() => Refusal::NobodyStays,
             () => {
                 let expires = now.saturating_add(timeout);
-                self.leaving.wish = Some(Wish { request, step: Step::CallingVoters, expires });
-                return self.consensus.catch_up(now, LEAVE, VOTE_TIME.min(timeout));
+                self.wish = Some(Wish { request, step: Step::CallingVoters, expires });
+                return consensus.catch_up(now, LEAVE, VOTE_TIME.min(timeout));
             }
         };
-        self.out.act(Action::Decided { request, result: Err(refusal) });
+        node.out.act(Action::Decided { request, result: Err(refusal) });
     }
 
     /// One of the two requests that it makes of consensus has ended.
-    pub(in crate::engine) fn on_leaving_outcome(
+    pub fn on_outcome(
         &mut self,
+        node: &mut Node,
         now: Micros,
         request: u64,
         result: Result<u64, Refusal>,
     ) {
-        match (request, result, &mut self.leaving.wish) {
-            (STAY, ..) => self.leaving.is_calling_off = false,
-            (_, Ok(_), Some(wish)) => (wish.step, self.leaving.step_at) = (Step::Waiting(now), now),
-            (_, Err(refusal), _) => self.end_wish(Err(refusal)),
+        match (request, result, &mut self.wish) {
+            (STAY, ..) => self.is_calling_off = false,
+            (_, Ok(_), Some(wish)) => (wish.step, self.step_at) = (Step::Waiting(now), now),
+            (_, Err(refusal), _) => self.end_wish(node, Err(refusal)),
             _ => {}
         }
     }
 
-    pub(in crate::engine) fn on_leavers(&mut self, batch: &[Leaver]) {
-        self.handover.on_leavers();
-        if batch.iter().any(|it| it.notice.origin == self.origin) {
-            self.depart();
+    pub fn on_leavers(&mut self, node: &mut Node, batch: &[Leaver]) {
+        if batch.iter().any(|it| it.notice.origin == node.origin) {
+            self.depart(node);
         }
     }
 
-    fn depart(&mut self) {
-        self.leaving.has_left = true;
-        self.end_wish(Ok(self.durable.decree_number()));
-        self.out.act(Action::Left);
+    fn depart(&mut self, node: &mut Node) {
+        self.has_left = true;
+        self.end_wish(node, Ok(node.durable.decree_number()));
+        node.out.act(Action::Left);
     }
 
-    fn end_wish(&mut self, result: Result<u64, Refusal>) {
-        if let Some(Wish { request, .. }) = self.leaving.wish.take() {
-            self.out.act(Action::Decided { request, result });
+    fn end_wish(&mut self, node: &mut Node, result: Result<u64, Refusal>) {
+        if let Some(Wish { request, .. }) = self.wish.take() {
+            node.out.act(Action::Decided { request, result });
         }
     }
 
-    pub(in crate::engine) fn tick_leaving(&mut self, now: Micros) {
-        self.leaving.step_at = now + STEP;
-        if self.state == State::Expelled && self.leaving.wish.is_some() {
+    pub fn tick(
+        &mut self,
+        node: &mut Node,
+        consensus: &mut Consensus,
+        handover: &Handover,
+        now: Micros,
+    ) {
+        self.step_at = now + STEP;
+        if node.state == State::Expelled && self.wish.is_some() {
             // After an eviction, peers talk to no retired member, so it may never see the decree.
-            let is_taken = |(_, version)| self.held_by_peers().get(&self.origin) > Some(&version);
-            return match self.leaving.notice {
-                Some(it) if is_taken(it) && self.durable.is_leaving(self.member) => self.depart(),
-                _ => self.end_wish(Err(Refusal::Undecided)),
+            let is_taken =
+                |(_, version)| handover.held_by_peers(node).get(&node.origin) > Some(&version);
+            return match self.notice {
+                Some(it) if is_taken(it) && node.durable.is_leaving(node.member) => {
+                    self.depart(node)
+                }
+                _ => self.end_wish(node, Err(Refusal::Undecided)),
             };
         }
-        let Some(mut wish) = self.leaving.wish.take() else {
-            return self.call_off(now, self.durable.stay(self.member));
+        let Some(mut wish) = self.wish.take() else {
+            return self.call_off(node, consensus, now, node.durable.stay(node.member));
         };
-        let standing = self.leaving.notice.filter(|it| !self.durable.is_called_off(it.0));
+        let standing = self.notice.filter(|it| !node.durable.is_called_off(it.0));
         let mut refusal = None;
         match &mut wish.step {
             Step::CallingVoters => {}
             Step::Waiting(since) => {
-                if self.may_hand_over() {
+                if may_hand_over(node) {
                     *since = now;
                 }
                 if now >= wish.expires.min(*since + NOBODY_STAYS) {
                     let why = if *since < now { Refusal::NobodyStays } else { Refusal::Busy };
                     (wish.step, wish.expires) = (Step::CallingOff(why), now + VOTE_TIME);
                 } else if standing.is_none() {
-                    self.give_notice();
+                    self.give_notice(node);
                 } else {
-                    self.ask_a_voter();
+                    ask_a_voter(node);
                 }
             }
             Step::CallingOff(why) => match standing {
                 None => refusal = Some(why.clone()),
                 Some(_) if now >= wish.expires => refusal = Some(Refusal::Undecided),
-                Some((after, _)) => self.call_off(now, Some(Decree::Stay { after })),
+                Some((after, _)) => {
+                    self.call_off(node, consensus, now, Some(Decree::Stay { after }))
+                }
             },
         }
-        self.leaving.wish = Some(wish);
-        refusal.into_iter().for_each(|refusal| self.end_wish(Err(refusal)));
+        self.wish = Some(wish);
+        refusal.into_iter().for_each(|refusal| self.end_wish(node, Err(refusal)));
     }
 
-    /// Whether it has no seat, or some member that is up could take that.
-    fn may_hand_over(&self) -> bool {
-        let stays = |id| id != self.member && !self.durable.is_leaving(id) && self.is_running(id);
-        !self.durable.voters().contains(&self.member)
-            || self.durable.members().any(|it| stays(it.0))
+    fn give_notice(&mut self, node: &mut Node) {
+        let decree = node.durable.decree_number();
+        self.notice = Some((decree, node.durable.version(node.origin)));
+        node.out.act(Action::Author(Control::Notice { decree }));
     }
 
-    fn give_notice(&mut self) {
-        let decree = self.durable.decree_number();
-        self.leaving.notice = Some((decree, self.durable.version(self.origin)));
-        self.out.act(Action::Author(Control::Notice { decree }));
-    }
-
-    /// Pushes stop at a retirement, so it may have to pull its own.
-    fn ask_a_voter(&mut self) {
-        let voter = self.rng.choice(self.durable.voters()).filter(|id| **id != self.member);
-        if let Some(voter) = voter.and_then(|id| self.durable.member(*id)) {
-            self.send_summary(voter.member_info.address, Some(Purpose::Exchange), None);
+    fn call_off(
+        &mut self,
+        node: &Node,
+        consensus: &mut Consensus,
+        now: Micros,
+        stay: Option<Decree>,
+    ) {
+        if let Some(stay) = stay.filter(|_| node.has_voice() && !self.is_calling_off) {
+            self.is_calling_off = true;
+            consensus.propose(now, STAY, stay, VOTE_TIME);
         }
     }
+}
 
-    fn call_off(&mut self, now: Micros, stay: Option<Decree>) {
-        if let Some(stay) = stay.filter(|_| self.has_voice() && !self.leaving.is_calling_off) {
-            self.leaving.is_calling_off = true;
-            self.consensus.propose(now, STAY, stay, VOTE_TIME);
-        }
+/// Pushes stop at a retirement, so it may have to pull its own.
+fn ask_a_voter(node: &mut Node) {
+    let voter = node.rng.choice(node.durable.voters()).filter(|id| **id != node.member);
+    if let Some(voter) = voter.and_then(|id| node.durable.member(*id)) {
+        node.send_summary(voter.member_info.address, Some(Purpose::Exchange), None);
     }
+}
+
+/// Whether it has no seat, or some member that is up could take that.
+fn may_hand_over(node: &Node) -> bool {
+    let stays = |id| id != node.member && !node.durable.is_leaving(id) && node.is_running(id);
+    !node.durable.voters().contains(&node.member) || node.durable.members().any(|it| stays(it.0))
 }

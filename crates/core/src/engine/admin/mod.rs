@@ -6,5 +6,6 @@ pub(super) mod fork;
 pub(super) mod leaving;
 pub(super) mod maintenance;
 pub(super) mod move_requests;
+pub(super) mod roll_call;
 mod silence;
 pub(super) mod voter_links;

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 
 use crate::engine::delivery::inbox::Way;
-use crate::engine::outbox::Outbox;
+use crate::engine::node::Outbox;
 use crate::engine::{Action, MAX_PUSHED_TXN_BYTES, Want};
 use crate::fleet_state::FleetState;
 use crate::ids::{Address, MILLI, Micros, OriginId, SECOND, TxnId};

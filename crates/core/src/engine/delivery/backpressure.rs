@@ -9,8 +9,8 @@ use std::collections::{BTreeMap, VecDeque};
 use std::hash::{DefaultHasher, Hash, Hasher};
 use std::time::Duration;
 
-use crate::engine::Engine;
-use crate::engine::outbox::Outbox;
+use crate::engine::node::Node;
+use crate::engine::node::Outbox;
 use crate::ids::{Address, MILLI, Micros, OriginId, SECOND, TxnId};
 use crate::wire::Message;
 use crate::writer::{Backlog, LARGE_BYTES, TARGET_EXCESS};
@@ -144,34 +144,32 @@ impl Backpressure {
     }
 }
 
-impl Engine {
-    /// How far most peers are behind this node's writes, after the time at which that was found.
-    /// The writer's [schedule](crate::writer::Schedule::on_backlog) should hear of each new finding.
+/// A node that is still joining or starting is behind for reasons of its own.
+pub fn on_ask_behind(node: &mut Node, from: Address, due: TxnId) {
+    let is_behind = node.is_ready() && !node.durable.contains(due);
+    node.out.send(from, Message::Behind(is_behind.then(|| node.durable.version(due.origin))));
+}
+
+impl Backpressure {
     pub fn backlog(&self) -> (Micros, Backlog) {
-        self.backpressure.backlog
+        self.backlog
     }
 
-    pub(in crate::engine) fn tick_backpressure(&mut self, now: Micros) {
-        if now >= self.backpressure.next_draw {
-            self.refresh_nearest(now);
-            let peers = self.overlay.peers();
+    pub fn tick(&mut self, node: &mut Node, now: Micros) {
+        if now >= self.next_draw {
+            node.refresh_nearest(now);
+            let peers = node.overlay.peers();
             // The least in its region, since a busy member answers pings late too.
             let round_trip = |member| {
                 let region = peers.iter().find(|it| it.addr == member).map(|it| &it.region);
                 let there = peers.iter().filter(|it| Some(&it.region) == region);
                 there.filter_map(|it| it.round_trip).min().unwrap_or(LONGEST_ROUND_TRIP)
             };
-            let members = self.circle.iter().map(|(member, _)| *member).collect();
-            self.backpressure.draw(self.origin, members, round_trip);
-            self.backpressure.next_draw = now + DRAW_LIFE;
+            let members = node.circle.iter().map(|(member, _)| *member).collect();
+            self.draw(node.origin, members, round_trip);
+            self.next_draw = now + DRAW_LIFE;
         }
-        self.backpressure.ask(now, self.origin, &mut self.out);
-    }
-
-    /// A node that is still joining or starting is behind for reasons of its own.
-    pub(in crate::engine) fn on_ask_behind(&mut self, from: Address, due: TxnId) {
-        let is_behind = self.is_ready() && !self.durable.contains(due);
-        self.out.send(from, Message::Behind(is_behind.then(|| self.durable.version(due.origin))));
+        self.ask(now, node.origin, &mut node.out);
     }
 }
 

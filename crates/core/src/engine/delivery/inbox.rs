@@ -25,7 +25,7 @@ use self::waits::{Class, Wait, Waits};
 use crate::control::{Control, Decree};
 use crate::engine::Action;
 use crate::engine::delivery::assembly::Assembly;
-use crate::engine::outbox::Outbox;
+use crate::engine::node::Outbox;
 use crate::fleet_state::{FleetState, Verdict};
 use crate::ids::{Address, HlcTimestamp, Micros, OriginId, SECOND, TxnId};
 use crate::txn::{Fragment, Txn};

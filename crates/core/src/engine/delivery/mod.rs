@@ -4,5 +4,4 @@ pub(super) mod apply_lag;
 pub(super) mod assembly;
 pub(super) mod backpressure;
 pub(super) mod inbox;
-pub(super) mod spreading;
 pub(super) mod together;

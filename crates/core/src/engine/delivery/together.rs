@@ -7,7 +7,8 @@
 
 use std::collections::BTreeMap;
 
-use crate::engine::{Action, Engine};
+use crate::engine::Action;
+use crate::engine::node::Node;
 use crate::ids::{MILLI, Micros, OriginId, SECOND, TxnId};
 use crate::txn::Fragment;
 use crate::wire::Message;
@@ -82,57 +83,55 @@ impl Together {
         watched.is_prepared = true;
         watched.until = now + (2 * (now - watched.began)).clamp(PATIENCE.0, PATIENCE.1);
     }
-}
 
-impl Engine {
     /// Takes a fragment that was just pushed. One that has to be pulled may have reached all others long ago.
-    pub(in crate::engine) fn watch_together(&mut self, now: Micros, fragment: &Fragment) {
+    pub fn watch(&mut self, node: &mut Node, now: Micros, fragment: &Fragment) {
         if fragment.total >= LEAST_BYTES
-            && self.together.0.len() < MAX_WATCHED
-            && !self.together.0.contains_key(&fragment.id)
-            && self.is_ready()
-            && self.durable.has_format_4()
+            && self.0.len() < MAX_WATCHED
+            && !self.0.contains_key(&fragment.id)
+            && node.is_ready()
+            && node.durable.has_format_4()
         {
-            let (sample, until) = ([(self.origin, false)].into(), now + LONGEST);
+            let (sample, until) = ([(node.origin, false)].into(), now + LONGEST);
             let watched = Watched {
                 sample,
-                expected: self.durable.members().skip(1).take(SAMPLE).count(),
+                expected: node.durable.members().skip(1).take(SAMPLE).count(),
                 began: now,
                 is_prepared: false,
                 is_kept_back: true,
                 until,
                 tell_at: now,
             };
-            self.together.0.insert(fragment.id, watched);
-            self.keep_back();
+            self.0.insert(fragment.id, watched);
+            self.keep_back(node);
         }
     }
 
-    fn keep_back(&mut self) {
-        let kept = self.together.0.iter().filter(|(_, it)| it.is_kept_back).map(|(id, _)| *id);
-        self.out.act(Action::KeepBack(kept.collect()));
+    fn keep_back(&self, node: &mut Node) {
+        let kept = self.0.iter().filter(|(_, it)| it.is_kept_back).map(|(id, _)| *id);
+        node.out.act(Action::KeepBack(kept.collect()));
     }
 
-    pub(in crate::engine) fn attend_together(&mut self, now: Micros) {
-        for id in Vec::from_iter(self.together.0.keys().copied()) {
-            let is_shown = self.durable.contains(id);
+    pub fn attend(&mut self, node: &mut Node, now: Micros) {
+        for id in Vec::from_iter(self.0.keys().copied()) {
+            let is_shown = node.durable.contains(id);
             if is_shown {
-                self.together.on_prepared(now, id, self.origin);
+                self.on_prepared(now, id, node.origin);
             }
-            let Some(watched) = self.together.0.get_mut(&id) else { continue };
+            let Some(watched) = self.0.get_mut(&id) else { continue };
             if now >= watched.tell_at {
                 watched.tell_at = now + PERIOD;
                 let sample = Vec::from_iter(watched.sample.clone());
-                for neighbour in self.overlay.neighbours() {
-                    self.out.send(neighbour, Message::Preparing { id, sample: sample.clone() });
+                for neighbour in node.overlay.neighbours() {
+                    node.out.send(neighbour, Message::Preparing { id, sample: sample.clone() });
                 }
             }
             let is_due = is_shown || watched.are_most_prepared(now);
             if watched.is_kept_back && (watched.is_prepared && is_due || now >= watched.until) {
                 (watched.is_kept_back, watched.until) = (false, now + LINGER);
-                self.keep_back();
+                self.keep_back(node);
             } else if now >= watched.until {
-                self.together.0.remove(&id);
+                self.0.remove(&id);
             }
         }
     }

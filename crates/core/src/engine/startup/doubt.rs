@@ -3,11 +3,10 @@
 //! Besides its [vouchers](super::vouchers), that is whatever shows that it lacks something. A voucher
 //! may itself be behind, so a disk that is known to be old goes by a majority of the voters.
 
-use super::Obstacle;
 use super::gate::ALONE;
 use super::vouchers::Group;
+use super::{Obstacle, Starter};
 use crate::consensus::majority;
-use crate::engine::Engine;
 use crate::ids::{Address, Micros, SECOND};
 use crate::replica::mark::Mark;
 use crate::replica::trust::DiskTrust;
@@ -15,10 +14,10 @@ use crate::replica::trust::DiskTrust;
 /// How long the rest of its region and of the voters have to show that they hold more.
 const PATIENCE: Micros = 3 * SECOND;
 
-impl Engine {
+impl Starter<'_> {
     /// `waited` is how long it has been listening for peers.
     pub(super) fn obstacle_of_doubt(&self, waited: Micros) -> Option<Obstacle> {
-        let (held, startup, voters) = (&self.durable, &self.startup, self.other_voters());
+        let (held, startup, voters) = (&self.node.durable, &self.startup, self.other_voters());
         // Its own seat does not count, since its own disk is the one in doubt.
         let heard = voters.iter().filter(|it| self.has_heard(it.0)).count();
         let is_short = heard < majority(held.voters().len()).min(voters.len());
@@ -28,7 +27,7 @@ impl Engine {
         let awaits = |mark: &Mark| {
             // Then no disk has more, and what this one has lost is lost for good.
             let has_heard_all = mark.has_members_of(held)
-                && held.members().all(|(id, _)| id == self.member || self.has_heard(id));
+                && held.members().all(|(id, _)| id == self.node.member || self.has_heard(id));
             !mark.is_reached_by(held)
                 && !has_heard_all
                 && (is_short || held.decree_number() < mark.decree())
@@ -36,11 +35,11 @@ impl Engine {
         if startup.shown_elsewhere.as_ref().is_some_and(awaits) {
             return Some(Obstacle::ShownElsewhere);
         }
-        if startup.mark.as_ref().map_or(startup.trust == DiskTrust::Image && is_short, awaits) {
+        if startup.mark.as_ref().map_or(self.node.trust == DiskTrust::Image && is_short, awaits) {
             return Some(Obstacle::RolledBack);
         }
         let lack = self.lack_of_vouchers();
-        if lack.is_some() || startup.trust.is_vouched() {
+        if lack.is_some() || self.node.trust.is_vouched() {
             return lack;
         }
         let slow = self.silent([self.region(), voters].concat());
@@ -48,18 +47,21 @@ impl Engine {
             return Some(Obstacle::Unvouched(slow));
         }
         // A sole voter would decide at once, and members that joined after its image may yet call.
-        (held.voters() == [self.member] && waited < ALONE).then_some(Obstacle::Listening)
+        (held.voters() == [self.node.member] && waited < ALONE).then_some(Obstacle::Listening)
     }
 
     /// The members that it may have to wait for, and that have yet to answer.
     pub(super) fn unheard_by_member(&self) -> Vec<Address> {
-        let (startup, is_vouched) = (&self.startup, self.disk_trust().is_vouched());
+        let (startup, is_vouched) = (&self.startup, self.node.trust.is_vouched());
         let Some(gate) = &startup.gate else { return Vec::new() };
         if is_vouched && !startup.waits_for_voters && startup.shown_elsewhere.is_none() {
             return Vec::new();
         }
-        let awaits_start =
-            |id| self.is_moving() && self.durable.voters().contains(&id) && !gate.is_running(id);
+        let awaits_start = |id| {
+            self.startup.is_moving(self.node)
+                && self.node.durable.voters().contains(&id)
+                && !gate.is_running(id)
+        };
         let asked = self.region().into_iter().chain(self.other_voters());
         let unheard = asked.filter(|(id, _)| !self.has_heard(*id) || awaits_start(*id));
         let mut addresses: Vec<_> = unheard.map(|(_, member)| member.member_info.address).collect();
@@ -69,6 +71,8 @@ impl Engine {
     }
 
     fn region(&self) -> Group<'_> {
-        self.group(|_, it| it.started.is_some() && it.member_info.region == self.member_info.region)
+        self.group(|_, it| {
+            it.started.is_some() && it.member_info.region == self.node.member_info.region
+        })
     }
 }

@@ -28,8 +28,6 @@ const ENOUGH_OPINIONS: usize = 3;
 const STALL: Micros = SECOND;
 /// How long peers may take none of what only this disk holds, before it counts as refused.
 const HANDOVER: Micros = 8 * SECOND;
-/// A newcomer asks no more peers of its region than this.
-pub const MAX_NEIGHBOURS: usize = 64;
 
 #[derive(Debug, PartialEq, Eq)]
 pub enum Passage {

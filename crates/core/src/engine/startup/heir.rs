@@ -4,8 +4,11 @@
 //! That member stays one, since its original may return with writes that nobody else holds. But if
 //! it kept its seat, voters that move one after another would soon leave no majority.
 
+use super::{Starter, Startup};
 use crate::control::Decree;
-use crate::engine::{CHORE, Engine};
+use crate::engine::CHORE;
+use crate::engine::node::Node;
+use crate::engine::timers::Timers;
 use crate::fleet_state::FleetState;
 use crate::ids::{MemberId, Micros, SECOND};
 
@@ -14,31 +17,37 @@ const TIMEOUT: Micros = 5 * SECOND;
 /// gives it a seat again.
 const NOTICED: Micros = 15 * SECOND;
 
-impl Engine {
-    /// Whether it is about to take over a seat, so that no other voter should stop yet.
-    pub fn awaits_seat(&self) -> bool {
-        !self.durable.has_format_4()
-            && self.is_ready()
-            && self.timers.chores_at < self.timers.start_at + NOTICED
-            && self.startup.former_member.is_some_and(|it| self.durable.voters().contains(&it))
+impl Startup {
+    pub fn awaits_seat(&self, node: &Node, timers: &Timers) -> bool {
+        !node.durable.has_format_4()
+            && node.is_ready()
+            && timers.chores_at < self.start_at + NOTICED
+            && self.former_member.is_some_and(|it| node.durable.voters().contains(&it))
     }
+}
 
-    pub(in crate::engine) fn take_over_seat(&mut self, now: Micros) {
-        let is_due = !self.durable.has_format_4() && self.has_voice() && self.consensus.is_idle();
-        let Some(former) = self.startup.former_member.filter(|it| is_due && !self.is_up(*it))
+impl Starter<'_> {
+    pub fn take_over_seat(&mut self, now: Micros) {
+        let is_due =
+            !self.node.durable.has_format_4() && self.node.has_voice() && self.consensus.is_idle();
+        let Some(former) = self
+            .startup
+            .former_member
+            .filter(|it| is_due && !self.admissions.is_up(self.node, *it))
         else {
             return;
         };
-        let voters = self.durable.voters().iter().copied();
-        let mut seated: Vec<_> = voters.filter(|id| ![former, self.member].contains(id)).collect();
+        let voters = self.node.durable.voters().iter().copied();
+        let mut seated: Vec<_> =
+            voters.filter(|id| ![former, self.node.member].contains(id)).collect();
         // A pair has one voter, though its three members may all have been seated for a moment.
         if seated.len() > 1 {
-            seated.push(self.member);
+            seated.push(self.node.member);
         }
         let decree = Decree::Voters(seated);
-        if now >= self.timers.start_at + NOTICED {
+        if now >= self.startup.start_at + NOTICED {
             self.startup.former_member = None;
-        } else if is_handover(&self.durable, &decree) {
+        } else if is_handover(&self.node.durable, &decree) {
             self.consensus.propose_if(now, CHORE, decree, TIMEOUT, is_handover);
         }
     }

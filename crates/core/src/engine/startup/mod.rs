@@ -1,33 +1,38 @@
 //! Decides when a starting node may serve, and how far its disk is trusted.
 
-mod clone_detector;
 mod doubt;
 mod entry;
 mod gate;
-pub(super) mod heir;
+mod heir;
 mod moved;
 mod obstacle;
 mod peers;
-pub(super) mod seeds;
+mod seeds;
 mod vacancies;
 mod vouchers;
 
-use self::clone_detector::CloneDetector;
 use self::gate::Gate;
-pub use self::gate::MAX_NEIGHBOURS;
 use self::moved::MovedDisk;
 pub use self::obstacle::Obstacle;
 pub use self::peers::PeerVerdict;
+use self::seeds::Seeds;
 use self::vacancies::Tenants;
 use self::vouchers::Vouchers;
+use crate::consensus::Consensus;
 use crate::control::Candidate;
 use crate::engine::Boot;
-use crate::ids::{MemberId, Micros};
+use crate::engine::acks::strict::Strict;
+use crate::engine::admin::admissions::Admissions;
+use crate::engine::admin::maintenance::Maintenance;
+use crate::engine::delivery::inbox::Inbox;
+use crate::engine::node::Node;
+use crate::engine::sync::serve::Server;
+use crate::engine::timers::Timers;
+use crate::ids::{Address, MemberId, Micros};
 use crate::replica::mark::{Assurance, Mark};
 use crate::replica::trust::DiskTrust;
 
 pub struct Startup {
-    trust: DiskTrust,
     /// Whether an earlier start found the disk to be an image. An operator's word does not undo that.
     came_as_image: bool,
     /// The member's mark, unless an operator vouches for the disk.
@@ -46,9 +51,26 @@ pub struct Startup {
     pub alone: bool,
     /// Present until the run has written its start.
     pub gate: Option<Gate>,
-    pub clone_detector: CloneDetector,
+    pub seeds: Seeds,
+    /// When it may next ask to be admitted.
+    join_at: Micros,
+    /// When it may next ask the writer for its start.
+    start_at: Micros,
     moved: MovedDisk,
     obstacle: Option<Obstacle>,
+}
+
+/// Start-up's state, with the other parts that its steps borrow.
+pub struct Starter<'a> {
+    pub startup: &'a mut Startup,
+    pub node: &'a mut Node,
+    pub timers: &'a mut Timers,
+    pub consensus: &'a mut Consensus,
+    pub inbox: &'a Inbox,
+    pub server: &'a Server,
+    pub strict: &'a mut Strict,
+    pub admissions: &'a mut Admissions,
+    pub maintenance: &'a mut Maintenance,
 }
 
 impl Startup {
@@ -64,16 +86,9 @@ impl Startup {
         let has_seeds = boot.seeds.iter().any(|seed| *seed != member_info.address);
         let moved = MovedDisk::new(boot);
         let is_member = fleet_state.has_started(member);
-        let saved = boot.vote.as_ref().map(|vote| vote.trust).unwrap_or_default();
         let elsewhere = boot.shown_elsewhere.clone();
         Self {
-            // A newcomer's admission proves it, since no seal passes without it from then on.
-            trust: if is_member {
-                saved.after_start(assurance, fleet_state)
-            } else {
-                DiskTrust::Proven
-            },
-            came_as_image: saved == DiskTrust::Image,
+            came_as_image: boot.saved_trust() == DiskTrust::Image,
             mark: if let Assurance::Mark(mark) = assurance { Some(mark.clone()) } else { None },
             shown_elsewhere: elsewhere.filter(|it| is_member && !it.is_reached_by(fleet_state)),
             waits_for_voters: boot.waits_for_voters && !matches!(assurance, Assurance::Operator(_)),
@@ -84,10 +99,17 @@ impl Startup {
             former_member: boot.former_member,
             alone: false,
             gate: Some(Gate::new(now, me, fleet_state, has_seeds, is_member || moved.is_assured)),
-            clone_detector: CloneDetector::new(member, origin, member_info.address, fleet_state),
+            seeds: Seeds::default(),
+            join_at: 0,
+            start_at: 0,
             moved,
             obstacle: None,
         }
+    }
+
+    /// The members that have lately answered it, while it has yet to write its start.
+    pub fn answering(&self) -> Vec<Address> {
+        self.gate.iter().flat_map(Gate::answering).collect()
     }
 
     /// Whether its member had run before this start.
@@ -96,7 +118,7 @@ impl Startup {
     }
 
     /// Whether the disk may lack writes that it once acknowledged, and hold some that are late.
-    pub fn is_rolled_back(&self) -> bool {
-        self.came_as_image || self.trust == DiskTrust::Image || self.clone_detector.is_doubted()
+    pub fn is_rolled_back(&self, node: &Node) -> bool {
+        self.came_as_image || node.trust == DiskTrust::Image || node.clone_detector.is_doubted()
     }
 }

@@ -6,8 +6,10 @@
 //! record of the move, and a restart or a second move goes on from whatever the fleet state says.
 
 use super::gate::Passage;
+use super::{Starter, Startup};
 use crate::control::{Move, digest};
-use crate::engine::{Action, Boot, Engine, Obstacle, State};
+use crate::engine::node::Node;
+use crate::engine::{Action, Boot, Obstacle, State};
 use crate::ids::{Address, MILLI, MemberId, Micros, SECOND};
 use crate::wire::Purpose;
 
@@ -36,22 +38,26 @@ impl MovedDisk {
     }
 }
 
-impl Engine {
+impl Startup {
     /// Whether its disk is at another address than its member, with nothing to show that it is no
     /// clone. A fleet of one has nobody to ask.
-    pub(in crate::engine) fn is_moving(&self) -> bool {
-        let held = &self.durable;
-        self.startup.gate.is_some()
-            && !self.startup.moved.is_assured
+    pub fn is_moving(&self, node: &Node) -> bool {
+        let held = &node.durable;
+        self.gate.is_some()
+            && !self.moved.is_assured
             && held
-                .member(self.member)
-                .is_some_and(|me| me.member_info.address != self.member_info.address)
-            && held.members().any(|(id, _)| id != self.member)
+                .member(node.member)
+                .is_some_and(|me| me.member_info.address != node.member_info.address)
+            && held.members().any(|(id, _)| id != node.member)
     }
+}
 
+impl Starter<'_> {
     /// Another copy of this disk runs as this member.
-    pub(in crate::engine) fn on_original_running(&mut self) {
-        if self.is_moving() || self.startup.moved.was_new && self.startup.gate.is_some() {
+    pub fn on_original_running(&mut self) {
+        if self.startup.is_moving(self.node)
+            || self.startup.moved.was_new && self.startup.gate.is_some()
+        {
             self.startup.moved.is_clone = true;
         } else {
             self.move_to(State::Expelled);
@@ -62,24 +68,24 @@ impl Engine {
     /// may start under the id that it has.
     pub(super) fn advance_move(&mut self, now: Micros, passage: &Passage) -> Option<Obstacle> {
         let (held, moved, clone_detector) =
-            (&self.durable, &self.startup.moved, &self.startup.clone_detector);
+            (&self.node.durable, &self.startup.moved, &self.node.clone_detector);
         let has_other_copy =
-            clone_detector.is_doubted() || moved.was_new && held.has_started(self.member);
-        let is_overtaken = has_other_copy && (moved.was_new || self.is_moving());
+            clone_detector.is_doubted() || moved.was_new && held.has_started(self.node.member);
+        let is_overtaken = has_other_copy && (moved.was_new || self.startup.is_moving(self.node));
         if moved.has_given_up_id || moved.is_clone || is_overtaken {
             return Some(self.give_up_id(Action::JoinAnew));
         }
-        let successor = held.next_id_of(self.member).filter(|_| !moved.is_assured);
-        if successor.is_none() && !self.is_moving() {
+        let successor = held.next_id_of(self.node.member).filter(|_| !moved.is_assured);
+        if successor.is_none() && !self.startup.is_moving(self.node) {
             return None;
         }
-        let home = held.member(self.member)?.member_info.address;
+        let home = held.member(self.node.member)?.member_info.address;
         Some(match (passage, successor) {
             (_, Some(successor)) => self.give_up_id(Action::GoOnAs(successor)),
             (Passage::Closed(Obstacle::Behind), _) => Obstacle::Behind,
-            _ if !held.has_history(self.member) => self.give_up_id(Action::JoinAnew),
-            _ if !self.has_peer() => Obstacle::MayBeClone(home),
-            _ if held.has_format_4() && !held.is_replaced(self.member) => {
+            _ if !held.has_history(self.node.member) => self.give_up_id(Action::JoinAnew),
+            _ if self.startup.answering().is_empty() => Obstacle::MayBeClone(home),
+            _ if held.has_format_4() && !held.is_replaced(self.node.member) => {
                 self.ask_to_move(now, home);
                 Obstacle::MayBeClone(home)
             }
@@ -90,28 +96,31 @@ impl Engine {
         })
     }
 
-    fn has_peer(&self) -> bool {
-        self.startup.gate.as_ref().is_some_and(|gate| gate.answering().next().is_some())
-    }
-
     fn give_up_id(&mut self, action: Action) -> Obstacle {
         if !std::mem::replace(&mut self.startup.moved.has_given_up_id, true) {
-            self.out.act(action);
+            self.node.out.act(action);
         }
         Obstacle::Unadmitted
     }
 
     fn ask_to_move(&mut self, now: Micros, home: Address) {
         if self.startup.moved.ask_at.is_none_or(|at| at <= now) {
-            self.send_summary(home, Some(Purpose::Exchange), None);
+            self.node.send_summary(home, Some(Purpose::Exchange), None);
         }
         let ask_at = self.startup.moved.ask_at.get_or_insert(now + LISTEN);
         if *ask_at <= now {
             *ask_at = now + REPEAT;
-            let (from, member_info) = (self.member, self.member_info.clone());
-            let member = MemberId(digest(&(from, self.origin)));
-            let after = self.durable.member(from).and_then(|it| it.started);
-            self.on_move(now, from, Move { from, after, member, member_info });
+            let (from, member_info) = (self.node.member, self.node.member_info.clone());
+            let member = MemberId(digest(&(from, self.node.origin)));
+            let after = self.node.durable.member(from).and_then(|it| it.started);
+            self.admissions.on_move(
+                self.node,
+                self.consensus,
+                now,
+                from,
+                Move { from, after, member, member_info },
+                self.startup.answering(),
+            );
         }
     }
 }

@@ -1,11 +1,13 @@
 //! What a peer's summary shows about this disk, and whether catch-up may use that summary.
 
-use crate::engine::{Engine, State};
+use super::Starter;
+use crate::engine::State;
 use crate::ids::{Address, MemberId, Micros};
 use crate::replica::trust::DiskTrust;
 use crate::wire::{Message, Purpose, Reply, Rival, Standing, Tag, VersionVector};
 
 /// What catch-up may do with a peer's summary.
+#[derive(PartialEq, Eq)]
 pub enum PeerVerdict {
     /// Fetch whatever it shows.
     Accepted,
@@ -15,103 +17,109 @@ pub enum PeerVerdict {
     Rejected,
 }
 
-impl Engine {
+impl Starter<'_> {
     /// Tells the asker what this node holds of its member. A starting node asks the same back.
-    pub(in crate::engine) fn answer_summary(
+    pub fn answer_summary(
         &mut self,
         (from, sender): (Address, MemberId),
         summary: &VersionVector,
         ask: Option<Tag>,
         is_reply: bool,
     ) {
-        let home = self.durable.member(sender).map(|it| it.member_info.address);
-        let is_starting = sender != self.member && summary.standing == Standing::Starting;
+        let home = self.node.durable.member(sender).map(|it| it.member_info.address);
+        let is_starting = sender != self.node.member && summary.standing == Standing::Starting;
         let former_home = home.filter(|home| *home != from && is_starting);
         if let Some((home, tag)) = former_home.zip(ask) {
             // It may be a clone that cannot reach its original.
             let rival = Rival { member: sender, address: from, tag, is_running: false };
-            self.out.send(home, Message::Rival(rival));
+            self.node.out.send(home, Message::Rival(rival));
         }
         // A starting node asks a witness that has moved at its old address, and so in vain.
-        let is_witness = (former_home.is_some() || self.durable.idle_twin(sender).is_some())
-            && (self.durable.has_started(self.member)
-                || self.durable.admits_run(self.member, self.origin));
+        let is_witness = (former_home.is_some() || self.node.durable.idle_twin(sender).is_some())
+            && (self.node.durable.has_started(self.node.member)
+                || self.node.durable.admits_run(self.node.member, self.node.origin));
         let purpose = if is_witness { Purpose::Witness } else { Purpose::Exchange };
         let ask_back = (self.startup.gate.is_some() && !is_reply).then_some(purpose);
         if ask.is_some() || ask_back.is_some() {
             let reply = ask.map(|tag| Reply {
                 tag,
-                yours: self.durable.holdings_of(sender),
-                newest: self.durable.member(sender).and_then(|it| Some(it.started?.origin)),
-                lacks: (!summary.held.is_empty() && !self.startup.clone_detector.has_refusers())
+                yours: self.node.durable.holdings_of(sender),
+                newest: self.node.durable.member(sender).and_then(|it| Some(it.started?.origin)),
+                lacks: (!summary.held.is_empty() && !self.node.clone_detector.has_refusers())
                     .then(|| self.judge_holdings(sender, summary))
                     .flatten(),
             });
-            if self.durable.has_format_4()
+            if self.node.durable.has_format_4()
                 && ask.is_some()
-                && self.runs_as_member()
-                && self.durable.has_started(sender)
-                && summary.held.iter().any(|(origin, _)| self.durable.version(*origin) == 0)
+                && self.node.runs_as_member()
+                && self.node.durable.has_started(sender)
+                && summary.held.iter().any(|(origin, _)| self.node.durable.version(*origin) == 0)
             {
-                self.out.send(from, Message::Sealable(self.durable.sealable()));
+                self.node.out.send(from, Message::Sealable(self.node.durable.sealable()));
             }
             // Before format 4, a moved disk gives up its id once most voters are ready to admit another.
             // A voter that has yet to recover its votes is not, and may be waiting for that member.
-            let is_voter = self.durable.voters().contains(&self.member);
+            let is_voter = self.node.durable.voters().contains(&self.node.member);
             let is_unable = former_home.is_some()
                 && is_voter
                 && !self.consensus.recovered()
-                && !self.durable.has_format_4();
-            self.send_summary_as(self.runs_as_member() && !is_unable, from, ask_back, reply);
+                && !self.node.durable.has_format_4();
+            self.node.send_summary_as(
+                self.node.runs_as_member() && !is_unable,
+                from,
+                ask_back,
+                reply,
+            );
         }
     }
 
-    pub(in crate::engine) fn on_sealable(&mut self, peer: MemberId, point: Micros) {
-        self.startup.clone_detector.on_sealable(peer, point);
-    }
-
     /// `reply` is the peer's answer to a question of this run.
-    pub(in crate::engine) fn judge_peer(
+    pub fn judge_peer(
         &mut self,
         now: Micros,
         (from, sender): (Address, MemberId),
         summary: &VersionVector,
         reply: Option<Reply>,
+        forked: bool,
     ) -> PeerVerdict {
         let is_original = summary.standing == Standing::Ready && self.startup.gate.is_some()
-            || self.startup.clone_detector.former_address() == Some(from)
-            || self.is_moving()
-                && self.durable.member(sender).is_some_and(|it| it.member_info.address == from);
-        if sender == self.member && reply.is_some() && is_original {
+            || self.node.clone_detector.former_address() == Some(from)
+            || self.startup.is_moving(self.node)
+                && self
+                    .node
+                    .durable
+                    .member(sender)
+                    .is_some_and(|it| it.member_info.address == from);
+        if sender == self.node.member && reply.is_some() && is_original {
             self.on_original_running();
         }
-        let seeks_vouchers = !self.is_ready() || !self.disk_trust().is_proven();
+        let seeks_vouchers = !self.node.is_ready() || !self.node.trust.is_proven();
         if let Some(reply) = reply.as_ref().filter(|_| seeks_vouchers) {
             self.note_tenant((from, sender), summary, reply);
         }
-        let forked = self.is_forked_from((from, sender), summary);
-        let is_ignored = (forked || sender == self.member) && self.state != State::Expelled;
-        if self.durable.is_retired(sender) || is_ignored {
+
+        let is_ignored =
+            (forked || sender == self.node.member) && self.node.state != State::Expelled;
+        if self.node.durable.is_retired(sender) || is_ignored {
             self.startup.gate.iter_mut().for_each(|gate| gate.forget(from));
             return PeerVerdict::Rejected;
         }
-        self.handover.on_summary((from, sender), summary, &self.durable);
-        self.note_reach_of_writes(now);
+
         self.startup.alone &= summary.standing == Standing::Outsider;
         if reply.is_some() && summary.standing != Standing::Outsider {
             self.timers.on_members_answer(now);
         }
         if seeks_vouchers {
-            self.startup.vouchers.on_summary(sender, summary, self.origin);
+            self.startup.vouchers.on_summary(sender, summary, self.node.origin);
         }
         if self.is_sealed_off(summary, reply.as_ref()) {
             self.set_trust(DiskTrust::Image);
             self.move_to(State::Expelled);
         }
-        let (own, is_safe) = ((&self.durable, self.disk_trust()), self.is_start_safe());
+        let (own, is_safe) = ((&self.node.durable, self.node.trust), self.is_start_safe());
         let peer = (sender, summary);
-        if self.startup.clone_detector.on_summary(now, peer, reply.as_ref(), own, is_safe)
-            && !self.is_moving()
+        if self.node.clone_detector.on_summary(now, peer, reply.as_ref(), own, is_safe)
+            && !self.startup.is_moving(self.node)
         {
             self.move_to(State::Expelled);
         }
@@ -124,7 +132,7 @@ impl Engine {
             // What only another newcomer holds may be what every member refuses.
             if summary.standing == Standing::Outsider
                 && !gate.is_friendless(now)
-                && !self.durable.has_started(self.member)
+                && !self.node.durable.has_started(self.node.member)
             {
                 return PeerVerdict::TooEarly;
             }

@@ -8,10 +8,11 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use super::{MAX_NEIGHBOURS, Obstacle};
+use super::{Obstacle, Starter, Startup};
 use crate::consensus::majority;
 use crate::control::Control;
-use crate::engine::{Action, Engine};
+use crate::engine::Action;
+use crate::engine::node::{MAX_NEIGHBOURS, Node};
 use crate::fleet_state::Member;
 use crate::ids::{Address, MILLI, MemberId, Micros, OriginId, SECOND, TxnId};
 use crate::replica::trust::DiskTrust;
@@ -49,21 +50,23 @@ impl Vouchers {
     }
 }
 
-impl Engine {
-    pub fn disk_trust(&self) -> DiskTrust {
-        self.startup.trust
+impl Startup {
+    pub fn awaits_proof(&self, node: &Node) -> bool {
+        let asked = self.vouchers.asked.filter(|_| !node.trust.is_proven());
+        node.is_ready() && asked.is_some_and(|(first, last)| first + USUAL_WAIT <= last)
     }
 
-    /// Whether it has long answered clients, and still counts as no copy of a strict write.
-    pub fn awaits_proof(&self) -> bool {
-        let asked = self.startup.vouchers.asked.filter(|_| !self.disk_trust().is_proven());
-        self.is_ready() && asked.is_some_and(|(first, last)| first + USUAL_WAIT <= last)
+    /// It changes with the start. The tickets of strict writes count up from the origin.
+    pub fn voucher_ticket(&self, node: &Node) -> u64 {
+        node.origin.0.wrapping_sub(1 + u64::from(self.gate.is_some()))
     }
+}
 
+impl Starter<'_> {
     /// Whether it has caught up with a member, which also holds this run's start if there is one.
     pub(super) fn has_heard(&self, id: MemberId) -> bool {
         self.has_heard_as(id)
-            || self.durable.stand_in_for(id).is_some_and(|it| self.has_heard_as(it))
+            || self.node.durable.stand_in_for(id).is_some_and(|it| self.has_heard_as(it))
     }
 
     fn has_heard_as(&self, id: MemberId) -> bool {
@@ -72,12 +75,16 @@ impl Engine {
         }
         // The rest of an ended origin comes only with a report, and that peer may be waiting too.
         let goal = self.startup.vouchers.takers.get(&id);
-        goal.is_some_and(|it| it.is_reached_by(&self.durable, |run| self.inbox.is_ended(run)))
+        goal.is_some_and(|it| it.is_reached_by(&self.node.durable, |run| self.inbox.is_ended(run)))
     }
 
     /// The other members that `is_in` picks, less those whose place is vacant.
     pub(super) fn group(&self, is_in: impl Fn(MemberId, &Member) -> bool) -> Group<'_> {
-        let others = self.durable.members().filter(|(id, it)| *id != self.member && is_in(*id, it));
+        let others = self
+            .node
+            .durable
+            .members()
+            .filter(|(id, it)| *id != self.node.member && is_in(*id, it));
         others
             .filter(|(id, it)| self.has_heard(*id) || !self.is_vacant(it))
             .take(MAX_NEIGHBOURS)
@@ -86,7 +93,7 @@ impl Engine {
 
     /// The other voters that may answer. If there is none, any member may know what they did.
     pub(super) fn other_voters(&self) -> Group<'_> {
-        let (held, twin) = (&self.durable, self.durable.idle_twin(self.member));
+        let (held, twin) = (&self.node.durable, self.node.durable.idle_twin(self.node.member));
         let voters = self
             .group(|id, _| held.voters().contains(&id) && held.has_history(id) && twin != Some(id));
         if voters.is_empty() { self.group(|_, _| true) } else { voters }
@@ -105,19 +112,19 @@ impl Engine {
     /// Whether a sound member holds this run's start. To catch up with that member, an image may first
     /// need the writes that it has lost.
     pub(super) fn is_start_safe(&self) -> bool {
-        self.disk_trust().is_vouched()
+        self.node.trust.is_vouched()
             || self.worth_of(|id| self.startup.vouchers.takers.contains_key(&id)).is_vouched()
     }
 
     fn worth_of(&self, counts: impl Fn(MemberId) -> bool) -> DiskTrust {
         let proven = self.startup.vouchers.proven.iter().filter(|id| counts(**id)).count();
-        let voters = self.durable.voters();
+        let voters = self.node.durable.voters();
         // A sole voter has only the other members to go by.
-        let (heard, seats) = if voters == [self.member] {
+        let (heard, seats) = if voters == [self.node.member] {
             let others = self.other_voters();
             (1 + others.iter().filter(|it| counts(it.0)).count(), 1 + others.len())
         } else {
-            let heard = voters.iter().filter(|id| **id == self.member || counts(**id));
+            let heard = voters.iter().filter(|id| **id == self.node.member || counts(**id));
             (heard.count(), voters.len())
         };
         if proven >= 2 || self.other_voters().iter().all(|it| counts(it.0)) {
@@ -133,7 +140,7 @@ impl Engine {
     pub(super) fn lack_of_vouchers(&self) -> Option<Obstacle> {
         let needed =
             if self.startup.waits_for_voters { DiskTrust::Proven } else { DiskTrust::Vouched };
-        (self.disk_trust() < needed && self.earned_trust() < needed)
+        (self.node.trust < needed && self.earned_trust() < needed)
             .then(|| Obstacle::Unvouched(self.silent(self.other_voters())))
     }
 
@@ -145,26 +152,27 @@ impl Engine {
     }
 
     pub(super) fn review_trust(&mut self) {
-        if self.disk_trust().is_proven() {
+        if self.node.trust.is_proven() {
             return;
         }
         if let Some(me) =
-            self.durable.member(self.member).filter(|_| self.disk_trust().is_vouched())
+            self.node.durable.member(self.node.member).filter(|_| self.node.trust.is_vouched())
         {
             let sealable =
-                self.startup.vouchers.sealable.get_or_insert_with(|| self.durable.heard());
+                self.startup.vouchers.sealable.get_or_insert_with(|| self.node.durable.heard());
             *sealable = me.report().settled.max(*sealable);
         }
         if self.startup.gate.is_some() {
             return;
         }
         // A sole voter has recovered once it has heard from every member, or by force.
-        let decides_alone = self.durable.voters() == [self.member] && self.consensus.recovered();
+        let decides_alone =
+            self.node.durable.voters() == [self.node.member] && self.consensus.recovered();
         let earned = if decides_alone { DiskTrust::Proven } else { self.earned_trust() };
-        if earned.is_vouched() && !self.startup.clone_detector.has_refusers() {
-            if !self.disk_trust().is_vouched() {
+        if earned.is_vouched() && !self.node.clone_detector.has_refusers() {
+            if !self.node.trust.is_vouched() {
                 // With this, others can take the run even while its vouchers are down.
-                self.out.act(Action::Author(Control::Report(self.durable.report())));
+                self.node.out.act(Action::Author(Control::Report(self.node.durable.report())));
             }
             self.set_trust(earned);
         }
@@ -174,22 +182,22 @@ impl Engine {
     /// retired or unsound, and its rows may undo pruned deletes. With that peer's history they would pass.
     pub(super) fn is_sealed_off(&self, summary: &VersionVector, reply: Option<&Reply>) -> bool {
         let is_shared = |(origin, _): &(OriginId, u64)| summary.version(*origin) > 0;
-        !self.disk_trust().is_proven()
+        !self.node.trust.is_proven()
             && self.startup.vouchers.sealable.is_some_and(|it| it < summary.prune_point)
             // The seals of a fleet that has retired it need none of its reports.
             && (reply.is_some_and(|it| !it.yours.is_empty())
-                || self.durable.holdings_of(self.member).iter().any(is_shared))
+                || self.node.durable.holdings_of(self.node.member).iter().any(is_shared))
     }
 
     pub(super) fn set_trust(&mut self, trust: DiskTrust) {
-        if std::mem::replace(&mut self.startup.trust, trust) != trust {
+        if std::mem::replace(&mut self.node.trust, trust) != trust {
             self.consensus.save_trust(trust);
-            self.answer_holds(self.timers.chores_at);
+            self.strict.answer_holds(self.node, self.timers.chores_at);
         }
     }
 
     pub(super) fn seek_vouchers(&mut self, now: Micros) {
-        let (trust, asked) = (self.disk_trust(), self.startup.vouchers.asked);
+        let (trust, asked) = (self.node.trust, self.startup.vouchers.asked);
         if trust.is_proven() || asked.is_some_and(|(_, last)| now < last + ASK) {
             return;
         }
@@ -198,39 +206,35 @@ impl Engine {
         // Its neighbours may all have booted too, and one far member be the only proven one.
         let more = if trust.is_vouched() || now < since + SECOND { 1 } else { ASKED_IN_TURN };
         self.startup.vouchers.turn += more;
-        self.refresh_nearest(now);
-        let all: Vec<_> = self.durable.members().map(|(_, it)| it.member_info.address).collect();
-        let turn = self.startup.vouchers.turn.wrapping_add(self.origin.0 as usize);
+        self.node.refresh_nearest(now);
+        let all: Vec<_> =
+            self.node.durable.members().map(|(_, it)| it.member_info.address).collect();
+        let turn = self.startup.vouchers.turn.wrapping_add(self.node.origin.0 as usize);
         let in_turn = all.iter().cycle().skip(turn % all.len().max(1)).take(more).copied();
-        let near = self.circle.iter().take(NEAREST_ASKED).map(|peer| peer.0);
+        let near = self.node.circle.iter().take(NEAREST_ASKED).map(|peer| peer.0);
         let running = self.startup.gate.iter().flat_map(|gate| gate.sponsors());
         self.ask_if_proven(in_turn.chain(near).chain(running).collect());
         if self.startup.gate.is_none() {
             let unheard = self.other_voters().into_iter().filter(|it| !self.has_heard(it.0));
             for voter in unheard.map(|it| it.1.member_info.address).collect::<Vec<_>>() {
-                self.send_summary(voter, Some(Purpose::Exchange), None);
+                self.node.send_summary(voter, Some(Purpose::Exchange), None);
             }
         }
     }
 
     /// Only a proven member answers a `Hold`.
     fn ask_if_proven(&mut self, mut peers: BTreeSet<Address>) {
-        let start = TxnId { origin: self.origin, version: 1 };
+        let start = TxnId { origin: self.node.origin, version: 1 };
         let txn = self.startup.gate.is_none().then_some(start);
-        let hold = Hold { ticket: self.voucher_ticket(), txn, found: None };
-        peers.remove(&self.member_info.address);
-        peers.into_iter().for_each(|peer| self.out.send(peer, Message::Hold(hold.clone())));
+        let hold = Hold { ticket: self.startup.voucher_ticket(self.node), txn, found: None };
+        peers.remove(&self.node.member_info.address);
+        peers.into_iter().for_each(|peer| self.node.out.send(peer, Message::Hold(hold.clone())));
     }
 
-    /// It changes with the start. The tickets of strict writes count up from the origin.
-    pub(in crate::engine) fn voucher_ticket(&self) -> u64 {
-        self.origin.0.wrapping_sub(1 + u64::from(self.startup.gate.is_some()))
-    }
-
-    pub(in crate::engine) fn on_proven_peer(&mut self, from: Address, member: MemberId) {
+    pub fn on_proven_peer(&mut self, from: Address, member: MemberId) {
         self.startup.vouchers.proven.insert(member);
-        if !self.disk_trust().is_proven() && !self.has_heard(member) {
-            self.send_summary(from, Some(Purpose::Witness), None);
+        if !self.node.trust.is_proven() && !self.has_heard(member) {
+            self.node.send_summary(from, Some(Purpose::Witness), None);
         }
     }
 }

@@ -7,9 +7,9 @@
 use std::collections::BTreeMap;
 
 use crate::engine::Want;
-use crate::engine::acks::strict::Circle;
 use crate::engine::delivery::inbox::{Inbox, Needs};
-use crate::engine::outbox::Outbox;
+use crate::engine::node::Circle;
+use crate::engine::node::Outbox;
 use crate::engine::sync::planner::{Answer, Planner};
 use crate::engine::sync::pulls::Pulls;
 use crate::engine::sync::views::{MAX_VIEWS, VIEW_LIFE, View, Views, by_distance};

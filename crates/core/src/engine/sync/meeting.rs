@@ -9,7 +9,10 @@
 
 use std::collections::BTreeMap;
 
-use crate::engine::{Action, Engine};
+use crate::engine::Action;
+use crate::engine::delivery::inbox::Inbox;
+use crate::engine::node::Node;
+use crate::engine::sync::anti_entropy::AntiEntropy;
 use crate::ids::{Address, MILLI, Micros, OriginId, SECOND, TxnId};
 use crate::wire::{Merger, Message, Purpose};
 
@@ -80,59 +83,61 @@ impl Meeting {
             self.list(now).filter(|it| it.step < own.step && it.last.origin != own.last.origin);
         behind.count() <= self.list(now).count() / 10
     }
-}
 
-impl Engine {
-    pub(in crate::engine) fn join_meeting(&mut self, now: Micros, donor: Address) {
+    pub fn join(&mut self, node: &Node, now: Micros, donor: Address) {
         // After a split of many sides, one snapshot follows another.
-        let step = self.meeting.own.take().map_or(0, |(own, _)| own.step.next_multiple_of(2));
-        if self.is_ready() && self.durable.has_format_4() {
-            let last = TxnId { origin: self.origin, version: self.durable.version(self.origin) };
-            self.meeting.own =
-                Some((Merger { last, step, donor, beat: 0, age_millis: 0 }, Micros::MAX));
-            self.meeting.tell_at = Some(now);
+        let step = self.own.take().map_or(0, |(own, _)| own.step.next_multiple_of(2));
+        if node.is_ready() && node.durable.has_format_4() {
+            let last = TxnId { origin: node.origin, version: node.durable.version(node.origin) };
+            self.own = Some((Merger { last, step, donor, beat: 0, age_millis: 0 }, Micros::MAX));
+            self.tell_at = Some(now);
         }
     }
 
     /// A node of another side is no reason to wait, since it shows none of this node's writes yet.
-    pub(in crate::engine) fn on_merging(&mut self, now: Micros, mut mergers: Vec<Merger>) {
+    pub fn on_merging(
+        &mut self,
+        node: &mut Node,
+        anti_entropy: &AntiEntropy,
+        now: Micros,
+        mut mergers: Vec<Merger>,
+    ) {
         mergers.truncate(SAMPLE);
-        mergers.retain(|it| self.durable.contains(it.last));
-        if mergers.iter().filter(|it| self.meeting.add(now, **it)).count() > 0 {
-            self.meeting.tell_at =
-                Some(self.meeting.tell_at.unwrap_or(Micros::MAX).min(now + NEWS_DELAY));
+        mergers.retain(|it| node.durable.contains(it.last));
+        if mergers.iter().filter(|it| self.add(now, **it)).count() > 0 {
+            self.tell_at = Some(self.tell_at.unwrap_or(Micros::MAX).min(now + NEWS_DELAY));
         }
-        mergers.retain(|it| it.step % 2 == 0 && it.donor != self.member_info.address);
-        if self.is_ready()
-            && !self.anti_entropy.is_snapshot_running()
-            && now >= self.meeting.look_at
-            && let Some(merger) = self.rng.choice(mergers)
+        mergers.retain(|it| it.step % 2 == 0 && it.donor != node.member_info.address);
+        if node.is_ready()
+            && !anti_entropy.is_snapshot_running()
+            && now >= self.look_at
+            && let Some(merger) = node.rng.choice(mergers)
         {
-            self.meeting.look_at = now + LOOK;
-            self.send_summary(merger.donor, Some(Purpose::Exchange), None);
+            self.look_at = now + LOOK;
+            node.send_summary(merger.donor, Some(Purpose::Exchange), None);
         }
     }
 
-    pub(in crate::engine) fn attend_meeting(&mut self, now: Micros) {
-        let meeting = &mut self.meeting;
+    pub fn attend(&mut self, node: &mut Node, inbox: &Inbox, now: Micros) {
+        let meeting = self;
         if meeting.tell_at.is_some_and(|at| at <= now) {
             meeting.own.take_if(|(_, until)| *until <= now);
             meeting.beat += 1;
             meeting.own.map(|(own, _)| meeting.add(now, Merger { beat: meeting.beat, ..own }));
             let list = Vec::from_iter(meeting.list(now));
             meeting.tell_at = (meeting.own.is_some() || !list.is_empty()).then_some(now + PERIOD);
-            for neighbour in self.overlay.neighbours().into_iter().filter(|_| !list.is_empty()) {
-                self.out.send(neighbour, Message::Merging(list.clone()));
+            for neighbour in node.overlay.neighbours().into_iter().filter(|_| !list.is_empty()) {
+                node.out.send(neighbour, Message::Merging(list.clone()));
             }
         }
         let Some(since) = meeting.drafted_at else { return };
         if meeting.are_most_level(now)
             || now >= since + PATIENCE
-            || !self.inbox.has_live_writes(now)
-            || self.inbox.held_up().next().is_some()
+            || !inbox.has_live_writes(now)
+            || inbox.held_up().next().is_some()
         {
             meeting.drafted_at = None;
-            self.out.act(Action::Publish);
+            node.out.act(Action::Publish);
         }
     }
 }

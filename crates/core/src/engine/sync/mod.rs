@@ -10,5 +10,6 @@ pub(super) mod offers;
 mod planner;
 mod pulls;
 pub(super) mod serve;
+pub(super) mod spreading;
 pub(super) mod swarm;
 mod views;

@@ -7,7 +7,9 @@
 
 use std::collections::BTreeMap;
 
-use crate::engine::Engine;
+use crate::engine::delivery::inbox::Inbox;
+use crate::engine::node::Node;
+use crate::engine::sync::anti_entropy::AntiEntropy;
 use crate::ids::{MILLI, MemberId, Micros, SECOND};
 use crate::wire::{Message, Offer};
 
@@ -51,26 +53,29 @@ impl Offers {
         rates.sort_unstable();
         Some((*rates.get(rates.len() / 10)?).clamp(FLOOR, CEILING))
     }
-}
 
-impl Engine {
-    pub(in crate::engine) fn on_offers(&mut self, now: Micros, offers: Vec<Offer>) {
-        offers.into_iter().take(SAMPLE).for_each(|offer| self.offers.add(now, offer));
-        self.inbox.set_pace(self.offers.pace());
+    pub fn on_offers(&mut self, inbox: &mut Inbox, now: Micros, offers: Vec<Offer>) {
+        offers.into_iter().take(SAMPLE).for_each(|offer| self.add(now, offer));
+        inbox.set_pace(self.pace());
     }
 
     /// It needs no timer, since a pace is kept only while live writes keep coming.
-    pub(in crate::engine) fn make_offer(&mut self, now: Micros) {
+    pub fn make_offer(
+        &mut self,
+        node: &mut Node,
+        inbox: &mut Inbox,
+        anti_entropy: &AntiEntropy,
+        now: Micros,
+    ) {
         // A node that waits for a snapshot is behind for another reason.
-        if now < self.offers.tell_at || !self.is_ready() || self.anti_entropy.is_snapshot_running()
-        {
+        if now < self.tell_at || !node.is_ready() || anti_entropy.is_snapshot_running() {
             return;
         }
-        let Some(rate) = self.inbox.offer_pace(now) else { return };
-        self.offers.tell_at = now + PERIOD;
-        self.on_offers(now, vec![Offer { member: self.member, rate, age_millis: 0 }]);
-        for neighbour in self.overlay.neighbours() {
-            self.out.send(neighbour, Message::Offers(self.offers.list(now)));
+        let Some(rate) = inbox.offer_pace(now) else { return };
+        self.tell_at = now + PERIOD;
+        self.on_offers(inbox, now, vec![Offer { member: node.member, rate, age_millis: 0 }]);
+        for neighbour in node.overlay.neighbours() {
+            node.out.send(neighbour, Message::Offers(self.list(now)));
         }
     }
 }

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 
 use crate::engine::delivery::inbox::{Inbox, MAX_ARREARS_BYTES};
-use crate::engine::outbox::Outbox;
+use crate::engine::node::Outbox;
 use crate::engine::sync::feeds::Feeds;
 use crate::engine::{Action, Found, Lane, Want};
 use crate::fleet_state::FleetState;

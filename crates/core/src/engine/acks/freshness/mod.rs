@@ -12,7 +12,9 @@ mod elapsed;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use self::elapsed::Elapsed;
-use crate::engine::{Engine, Now};
+use crate::consensus::Consensus;
+use crate::engine::Now;
+use crate::engine::node::Node;
 use crate::fleet_state::{Awaited, FleetState};
 use crate::ids::{MILLI, MemberId, Micros, SECOND};
 use crate::wire::Message;
@@ -23,8 +25,7 @@ const PERIOD: Micros = SECOND;
 const LOOK: Micros = 100 * MILLI;
 /// A node that is staler than this no longer relies on its group alone.
 const RELIES_WITHIN: Micros = 2500 * MILLI;
-/// A region with more members has several groups.
-const GROUP: usize = 32;
+
 /// The most positions of one peer that are kept until they are reached.
 const MAX_AHEAD: usize = 16;
 
@@ -113,76 +114,69 @@ struct Me {
     is_witness: bool,
 }
 
-impl Engine {
-    /// How long ago it last held all that a majority of the voters did. `None` if it has not since
-    /// it started.
-    pub fn staleness(&self, now: Now) -> Option<Micros> {
-        let time = self.freshness.clock.at(now);
-        let by_voters = self.freshness.by_voters(time, self.me(), &self.durable);
-        let fresh_at = self.freshness.fresh_at.max(by_voters).filter(|_| self.is_ready())?;
+impl Freshness {
+    pub fn staleness(&self, node: &Node, consensus: &Consensus, now: Now) -> Option<Micros> {
+        let time = self.clock.at(now);
+        let by_voters = self.by_voters(time, as_witness(node, consensus), &node.durable);
+        let fresh_at = self.fresh_at.max(by_voters).filter(|_| node.is_ready())?;
         Some(time.saturating_sub(fresh_at))
     }
 
-    pub(in crate::engine) fn doubted_voters(&self) -> Vec<MemberId> {
-        self.freshness.doubted(self.member, &self.durable).collect()
+    pub fn doubted_voters(&self, node: &Node) -> Vec<MemberId> {
+        self.doubted(node.member, &node.durable).collect()
     }
 
-    fn me(&self) -> Me {
-        let is_witness = !self.consensus.may_change_voters(&self.durable)
-            && !self.may_be_clone()
-            && self.disk_trust().is_proven();
-        Me { id: self.member, is_witness }
-    }
-
-    pub(in crate::engine) fn tick_freshness(&mut self, now: Now) {
-        self.freshness.look(now, self.me(), &self.durable);
-        if now.steady < self.freshness.ask_at {
+    pub fn tick(&mut self, node: &mut Node, consensus: &Consensus, now: Now) {
+        self.look(now, as_witness(node, consensus), &node.durable);
+        if now.steady < self.ask_at {
             return;
         }
-        self.freshness.ask_at = now.steady + if self.is_ready() { PERIOD } else { LOOK };
-        if !self.is_ready() {
+        self.ask_at = now.steady + if node.is_ready() { PERIOD } else { LOOK };
+        if !node.is_ready() {
             return;
         }
-        let head = self.head_of_group().filter(|head| *head != self.member);
-        let relies = head.is_some() && self.staleness(now).is_some_and(|it| it < RELIES_WITHIN);
-        let mut asked = BTreeSet::from_iter(head.into_iter().chain(self.doubted_voters()));
-        asked.extend(self.durable.voters().iter().filter(|it| !relies && **it != self.member));
-        let asked_at = self.freshness.clock.at(now);
-        let question = Question { run: self.origin.0 as u32, asked_at };
-        for member in asked.into_iter().filter_map(|id| self.durable.member(id)) {
-            self.out.send(member.member_info.address, Message::AskPosition(question));
+        let head = node.head_of_group().filter(|head| *head != node.member);
+        let relies = head.is_some()
+            && self.staleness(node, consensus, now).is_some_and(|it| it < RELIES_WITHIN);
+        let mut asked = BTreeSet::from_iter(head.into_iter().chain(self.doubted_voters(node)));
+        asked.extend(node.durable.voters().iter().filter(|it| !relies && **it != node.member));
+        let asked_at = self.clock.at(now);
+        let question = Question { run: node.origin.0 as u32, asked_at };
+        for member in asked.into_iter().filter_map(|id| node.durable.member(id)) {
+            node.out.send(member.member_info.address, Message::AskPosition(question));
         }
     }
 
-    /// The first live member of this node's group.
-    pub(in crate::engine) fn head_of_group(&self) -> Option<MemberId> {
-        let region = self
-            .durable
-            .members()
-            .filter(|(_, it)| it.member_info.region == self.member_info.region);
-        let region: Vec<_> = region.map(|(id, member)| (id, member.member_info.address)).collect();
-        let group = region.chunks(GROUP).find(|it| it.iter().any(|it| it.0 == self.member))?;
-        let head = group.iter().find(|(id, at)| *id == self.member || self.overlay.is_alive(*at));
-        head.map(|(id, _)| *id)
-    }
-
-    pub(in crate::engine) fn position_for(&self, now: Now, question: Question) -> Option<Message> {
-        (self.is_ready() && self.me().is_witness).then(|| {
+    pub fn position_for(
+        &self,
+        node: &Node,
+        consensus: &Consensus,
+        now: Now,
+        question: Question,
+    ) -> Option<Message> {
+        (node.is_ready() && as_witness(node, consensus).is_witness).then(|| {
             Message::Position(Answer {
                 question,
-                position: self.durable.position(),
-                decree: (self.durable.decree_number(), self.durable.latest_digest()),
-                stale: self.staleness(now),
-                time: PeerTime { run: self.origin.0 as u32, steady: now.steady },
+                position: node.durable.position(),
+                decree: (node.durable.decree_number(), node.durable.latest_digest()),
+                stale: self.staleness(node, consensus, now),
+                time: PeerTime { run: node.origin.0 as u32, steady: now.steady },
             })
         })
     }
 
-    pub(in crate::engine) fn on_position(&mut self, now: Now, peer: MemberId, answer: Answer) {
+    pub fn on_position(
+        &mut self,
+        node: &Node,
+        consensus: &Consensus,
+        now: Now,
+        peer: MemberId,
+        answer: Answer,
+    ) {
         let Answer { question: Question { run, asked_at }, position, decree, stale, time } = answer;
-        let (me, freshness) = (self.me(), &mut self.freshness);
+        let (me, freshness) = (as_witness(node, consensus), self);
         let heard_at = freshness.clock.read(now);
-        if run != self.origin.0 as u32 || asked_at > heard_at || self.durable.member(peer).is_none()
+        if run != node.origin.0 as u32 || asked_at > heard_at || node.durable.member(peer).is_none()
         {
             return;
         }
@@ -200,6 +194,13 @@ impl Engine {
             (1..MAX_AHEAD - 1).min_by_key(gap).and_then(|at| answers.remove(at));
         }
         answers.push_back((Said { asked_at, decree, stale }, Awaited::new(position.into())));
-        freshness.look(now, me, &self.durable);
+        freshness.look(now, me, &node.durable);
     }
+}
+
+fn as_witness(node: &Node, consensus: &Consensus) -> Me {
+    let is_witness = !consensus.may_change_voters(&node.durable)
+        && !node.may_be_clone()
+        && node.trust.is_proven();
+    Me { id: node.member, is_witness }
 }

@@ -8,8 +8,9 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use super::routing::ask_through;
 use super::witnesses::Witnesses;
-use crate::engine::{Engine, Now};
+use crate::engine::node::Node;
 use crate::ids::{MILLI, MemberId, Micros, SECOND};
 use crate::token::Token;
 use crate::wire::reach::Subject;
@@ -79,90 +80,71 @@ fn can_tell(staleness: Option<Micros>) -> bool {
     staleness.is_some_and(|stale| stale <= KNOWS_WITHIN)
 }
 
-impl Engine {
-    /// Whether each member is alive, given this node's [`staleness`](Self::staleness). One of which
-    /// it cannot tell is left out.
-    pub fn liveness(&self, staleness: Option<Micros>) -> BTreeMap<MemberId, bool> {
+impl Liveness {
+    pub fn verdicts(&self, node: &Node, staleness: Option<Micros>) -> BTreeMap<MemberId, bool> {
         if !can_tell(staleness) {
             return BTreeMap::new();
         }
-        let Liveness { running, suspects, .. } = &self.reach.liveness;
+        let Liveness { running, suspects, .. } = self;
         let judged = suspects.iter().filter_map(|(id, it)| Some((*id, it.is_alive?)));
-        let running = running.iter().copied().chain(self.running_members());
+        let running = running.iter().copied().chain(node.running_members());
         judged.chain(running.map(|id| (id, true))).collect()
     }
 
-    /// The members that the overlay takes to be running. Of those that have had one address, only
-    /// the last to start can be.
-    pub fn running_members(&self) -> BTreeSet<MemberId> {
-        let mut tenants = foldhash::HashMap::default();
-        for (_, member) in self.durable.members() {
-            let started = tenants.entry(member.member_info.address).or_insert(member.started);
-            *started = member.started.max(*started);
-        }
-        let running = self.durable.members().filter(|(id, member)| {
-            let address = member.member_info.address;
-            *id == self.member
-                || address != self.member_info.address
-                    && tenants[&address] == member.started
-                    && self.overlay.is_alive(address)
-        });
-        running.map(|(id, _)| id).collect()
-    }
-
-    pub(in crate::engine) fn tick_liveness(&mut self, now: Now) {
-        if now.steady < self.reach.liveness.round_at {
+    pub fn tick(&mut self, node: &mut Node, now: Micros, staleness: Option<Micros>) {
+        if now < self.round_at {
             return;
         }
-        let mut liveness = std::mem::take(&mut self.reach.liveness);
-        if can_tell(self.staleness(now)) {
-            self.name_suspects(now.steady, &mut liveness);
-            self.inquire(now.steady, &mut liveness);
-            self.reach.liveness = Liveness { round_at: now.steady + ROUND, ..liveness };
+        if can_tell(staleness) {
+            self.name_suspects(node, now);
+            self.inquire(node, now);
+            self.round_at = now + ROUND;
+        } else {
+            *self = Self::default();
         }
     }
 
-    fn name_suspects(&mut self, now: Micros, liveness: &mut Liveness) {
-        let was_running = std::mem::replace(&mut liveness.running, self.running_members());
-        let mut known = std::mem::take(&mut liveness.suspects);
-        for (id, member) in self.durable.members().filter(|it| !liveness.running.contains(&it.0)) {
+    fn name_suspects(&mut self, node: &mut Node, now: Micros) {
+        let was_running = std::mem::replace(&mut self.running, node.running_members());
+        let mut known = std::mem::take(&mut self.suspects);
+        for (id, member) in node.durable.members().filter(|it| !self.running.contains(&it.0)) {
             let is_alive = was_running.contains(&id).then_some(true);
             let mut suspect =
                 known.remove(&id).unwrap_or(Suspect { is_alive, step: Step::Due(now) });
-            let denials = self.overlay.denials(member.member_info.address);
+            let denials = node.overlay.denials(member.member_info.address);
             if matches!(suspect.step, Step::Closed(then) if then != denials) {
                 suspect.step = Step::Due(now);
             }
-            liveness.suspects.insert(id, suspect);
+            self.suspects.insert(id, suspect);
         }
-        let mut due: Vec<_> = (liveness.suspects.values_mut())
+        let mut due: Vec<_> = (self.suspects.values_mut())
             .filter_map(|it| match it.step {
                 Step::Due(at) if at <= now => Some((at, it)),
                 _ => None,
             })
             .collect();
         if !due.is_empty() {
-            let ticket = self.rng.u64(..);
+            let ticket = node.rng.u64(..);
             due.sort_by_key(|(at, _)| *at);
             due.into_iter().take(BATCH).for_each(|(_, it)| it.step = Step::Asked(ticket));
             let inquiry =
                 Inquiry { began: now, is_relayed: false, witnesses: Witnesses::default() };
-            liveness.inquiries.insert(ticket, inquiry);
+            self.inquiries.insert(ticket, inquiry);
         }
     }
 
-    fn inquire(&mut self, now: Micros, liveness: &mut Liveness) {
-        let Liveness { running, suspects, inquiries, .. } = liveness;
+    fn inquire(&mut self, node: &mut Node, now: Micros) {
+        let Liveness { running, suspects, inquiries, .. } = self;
         inquiries.retain(|&ticket, inquiry| {
             let asked = suspects.iter_mut().filter(|(_, it)| it.step == Step::Asked(ticket));
             let asked = asked.filter_map(|(id, it)| {
-                Some((*id, self.durable.member(*id)?.member_info.address, it))
+                Some((*id, node.durable.member(*id)?.member_info.address, it))
             });
             let asked: Vec<_> = asked.collect();
-            let is_proved = inquiry.witnesses.prove_silence(now, self.durable.voters()).is_ok();
+            let is_proved = inquiry.witnesses.prove_silence(now, node.durable.voters()).is_ok();
             if is_proved || asked.is_empty() {
                 for (_, address, suspect) in asked {
-                    let step = Step::Closed(self.overlay.denials(address));
+                    let step = Step::Closed(node.overlay.denials(address));
                     *suspect = Suspect { is_alive: Some(false), step };
                 }
                 return false;
@@ -170,54 +152,54 @@ impl Engine {
             let mut may_answer = false;
             asked
                 .iter()
-                .for_each(|(_, address, _)| may_answer |= self.overlay.probe(now, *address));
+                .for_each(|(_, address, _)| may_answer |= node.overlay.probe(now, *address));
             if !may_answer || now >= inquiry.began + PING_TIME {
                 let subject = Subject::new(ticket, &Token { write: None, found: None });
                 let called: Vec<_> = asked.iter().map(|(id, ..)| *id).collect();
-                self.ask_their_regions(&subject, running, &called);
-                self.ask_voters(now, &subject, inquiry, called);
+                ask_their_regions(node, &subject, running, &called);
+                ask_voters(node, now, &subject, inquiry, called);
             }
             true
         });
     }
+}
 
-    /// A member that has lost its far links still answers its own region.
-    fn ask_their_regions(
-        &mut self,
-        subject: &Subject,
-        running: &BTreeSet<MemberId>,
-        called: &[MemberId],
-    ) {
-        for &suspect in called {
-            let region = self.durable.member(suspect).map(|it| &it.member_info.region);
-            let peers = self.durable.members().filter(|(id, it)| {
-                Some(&it.member_info.region) == region && *id != self.member && running.contains(id)
-            });
-            let mut rng = fastrand::Rng::with_seed(subject.ticket);
-            for peer in rng.choose_multiple(peers.map(|(id, _)| id), NEIGHBOURS) {
-                self.ask_through(peer, subject, &[suspect]);
-            }
+/// A member that has lost its far links still answers its own region.
+fn ask_their_regions(
+    node: &mut Node,
+    subject: &Subject,
+    running: &BTreeSet<MemberId>,
+    called: &[MemberId],
+) {
+    for &suspect in called {
+        let region = node.durable.member(suspect).map(|it| &it.member_info.region);
+        let peers = node.durable.members().filter(|(id, it)| {
+            Some(&it.member_info.region) == region && *id != node.member && running.contains(id)
+        });
+        let mut rng = fastrand::Rng::with_seed(subject.ticket);
+        for peer in rng.choose_multiple(peers.map(|(id, _)| id), NEIGHBOURS) {
+            ask_through(node, peer, subject, &[suspect]);
         }
     }
+}
 
-    /// A node that reaches too few voters itself is kept fresh by one of them, or by the head of its
-    /// group. So those are then asked to call the other voters as well.
-    fn ask_voters(
-        &mut self,
-        now: Micros,
-        subject: &Subject,
-        inquiry: &mut Inquiry,
-        mut called: Vec<MemberId>,
-    ) {
-        let mut asked = BTreeSet::from_iter(self.durable.voters().iter().copied());
-        inquiry.witnesses.note(now, self.member);
-        inquiry.is_relayed |= now >= inquiry.began + DIRECT_TIME
-            && !inquiry.witnesses.hears_majority(now, self.durable.voters());
-        if inquiry.is_relayed {
-            called.extend(asked.iter().filter(|it| **it != self.member));
-            asked.extend(self.head_of_group());
-        }
-        asked.remove(&self.member);
-        asked.into_iter().for_each(|witness| self.ask_through(witness, subject, &called));
+/// A node that reaches too few voters itself is kept fresh by one of them, or by the head of its
+/// group. So those are then asked to call the other voters as well.
+fn ask_voters(
+    node: &mut Node,
+    now: Micros,
+    subject: &Subject,
+    inquiry: &mut Inquiry,
+    mut called: Vec<MemberId>,
+) {
+    let mut asked = BTreeSet::from_iter(node.durable.voters().iter().copied());
+    inquiry.witnesses.note(now, node.member);
+    inquiry.is_relayed |= now >= inquiry.began + DIRECT_TIME
+        && !inquiry.witnesses.hears_majority(now, node.durable.voters());
+    if inquiry.is_relayed {
+        called.extend(asked.iter().filter(|it| **it != node.member));
+        asked.extend(node.head_of_group());
     }
+    asked.remove(&node.member);
+    asked.into_iter().for_each(|witness| ask_through(node, witness, subject, &called));
 }

@@ -4,17 +4,15 @@
 //! A member answers once it holds the token, so nobody polls. The asker repeats the question for those
 //! that it has not heard of.
 
-mod liveness;
-mod roll_call;
-mod routing;
-mod witnesses;
+pub mod liveness;
+pub mod routing;
+pub mod witnesses;
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use self::liveness::Liveness;
-pub use self::roll_call::MAX_CALLED;
-use self::roll_call::RollCall;
-use crate::engine::{Action, Engine};
+use self::routing::{pass_on, send_round};
+use crate::engine::Action;
+use crate::engine::node::Node;
 use crate::fleet_state::Awaited;
 use crate::ids::{Address, MILLI, MemberId, Micros, SECOND};
 use crate::token::Token;
@@ -63,9 +61,6 @@ pub struct Reach {
     waits: BTreeMap<u64, Wait>,
     /// By ticket and asker, who is `None` if that is this node.
     questions: BTreeMap<(u64, Option<Address>), Question>,
-    /// By ticket.
-    roll_calls: BTreeMap<u64, RollCall>,
-    liveness: Liveness,
 }
 
 #[derive(Debug)]
@@ -104,7 +99,7 @@ impl Reach {
 
     pub fn deadline(&self) -> Option<Micros> {
         let waits = self.waits.values().map(|wait| wait.ask_at.min(wait.expires));
-        let waits = waits.chain(self.roll_calls.values().map(|call| call.ask_at));
+
         waits.chain(self.questions.values().map(|it| it.send_at.unwrap_or(it.expires))).min()
     }
 }
@@ -124,27 +119,18 @@ impl Question {
     }
 }
 
-impl Engine {
-    pub(in crate::engine) fn await_reach(
+impl Reach {
+    pub fn begin_wait(
         &mut self,
+        node: &Node,
         now: Micros,
         request: u64,
         goal: Goal,
+        counts_only_voters: bool,
         timeout: Micros,
     ) {
-        self.begin_wait(now, request, (goal, false), timeout);
-    }
-
-    /// Learns when a majority of the voters holds `token`; answered by [`Action::Reached`].
-    pub fn await_voters(&mut self, now: Micros, request: u64, token: Token, timeout: Micros) {
-        let goal = Goal { token, millionths: 500_001, except: BTreeSet::new() };
-        self.begin_wait(now, request, (goal, true), timeout);
-    }
-
-    fn begin_wait(&mut self, now: Micros, request: u64, goal: (Goal, bool), timeout: Micros) {
-        let (goal, counts_only_voters) = goal;
         let (held, missing) = Default::default();
-        let (ticket, expires) = (self.origin.0.wrapping_add(request), now.saturating_add(timeout));
+        let (ticket, expires) = (node.origin.0.wrapping_add(request), now.saturating_add(timeout));
         let wait = Wait {
             request,
             subject: Subject::new(ticket, &goal.token),
@@ -158,69 +144,60 @@ impl Engine {
             ask_at: now,
             expires,
         };
-        self.reach.waits.insert(ticket, wait);
-        self.tick_reach(now);
+        self.waits.insert(ticket, wait);
     }
 
-    pub(in crate::engine) fn forget_reach(&mut self, request: u64) {
-        self.reach.waits.remove(&self.origin.0.wrapping_add(request));
+    pub fn forget(&mut self, node: &Node, request: u64) {
+        self.waits.remove(&node.origin.0.wrapping_add(request));
     }
 
-    pub(in crate::engine) fn tick_reach(&mut self, now: Micros) {
-        let due = self.reach.waits.iter().filter(|(_, it)| it.ask_at.min(it.expires) <= now);
+    pub fn ask_rounds(&mut self, node: &mut Node, now: Micros) {
+        let due = self.waits.iter().filter(|(_, it)| it.ask_at.min(it.expires) <= now);
         for ticket in due.map(|(ticket, _)| *ticket).collect::<Vec<_>>() {
-            self.ask_round(now, ticket);
+            self.ask_round(node, now, ticket);
         }
-        self.tick_roll_calls(now);
-        self.answer_reach(now);
     }
 
-    fn ask_round(&mut self, now: Micros, ticket: u64) {
-        let Some(mut wait) = self.reach.waits.remove(&ticket) else { return };
-        let counted = self
+    fn ask_round(&mut self, node: &mut Node, now: Micros, ticket: u64) {
+        let Some(mut wait) = self.waits.remove(&ticket) else { return };
+        let counted = node
             .durable
             .answerable()
             .filter(|(id, it)| !wait.goal.leaves_out(*id, &it.member_info.name));
-        let counts = |id: &_| !wait.counts_only_voters || self.durable.voters().contains(id);
+        let counts = |id: &_| !wait.counts_only_voters || node.durable.voters().contains(id);
         let counted: Vec<_> = counted.map(|(id, _)| id).filter(counts).collect();
         wait.members = counted.len();
         wait.missing = counted.into_iter().filter(|id| !wait.held.contains(id)).collect();
-        let is_enough = wait.is_enough() && wait.admission <= self.durable.decree_number();
+        let is_enough = wait.is_enough() && wait.admission <= node.durable.decree_number();
         if is_enough || wait.expires <= now {
-            return self.end_wait(wait, is_enough);
+            return end_wait(node, wait, is_enough);
         }
         if wait.is_enough() {
-            self.reach.waits.insert(ticket, Wait { ask_at: now + LINGER, ..wait });
+            self.waits.insert(ticket, Wait { ask_at: now + LINGER, ..wait });
             return;
         }
-        self.send_round(&wait);
-        if wait.missing.contains(&self.member) {
+        send_round(node, &wait);
+        if wait.missing.contains(&node.member) {
             self.take_question(now, (ticket, None), wait.goal.token.clone(), &[]);
         }
         wait.ask_at = now + if wait.rounds < 4 { RETRY } else { LONGEST_RETRY };
         wait.rounds += 1;
-        self.reach.waits.insert(ticket, wait);
+        self.waits.insert(ticket, wait);
     }
 
-    fn end_wait(&mut self, wait: Wait, is_enough: bool) {
-        let missing = wait.missing.into_iter().collect();
-        let reached = Reached { is_enough, members: wait.members, missing };
-        self.out.act(Action::Reached { request: wait.request, reached });
-    }
-
-    pub(in crate::engine) fn on_reach(&mut self, now: Micros, from: Address, message: Message) {
+    pub fn on_reach(&mut self, node: &mut Node, now: Micros, from: Address, message: Message) {
         match message {
             Message::Ask { subject, duty, mut others } => {
-                others.retain(|id| *id != self.member);
+                others.retain(|id| *id != node.member);
                 if let Some(token) =
-                    subject.token().filter(|_| self.reach.questions.len() < MAX_QUESTIONS)
+                    subject.token().filter(|_| self.questions.len() < MAX_QUESTIONS)
                 {
-                    self.pass_on(&subject, duty, &others);
+                    pass_on(node, &subject, duty, &others);
                     self.take_question(now, (subject.ticket, Some(from)), token, &others);
                 }
             }
             Message::Held { ticket, by, admission } => {
-                let same_ticket = self.reach.questions.range_mut((ticket, None)..);
+                let same_ticket = self.questions.range_mut((ticket, None)..);
                 for (_, question) in same_ticket.take_while(|(key, _)| key.0 == ticket) {
                     question.admission = question.admission.max(admission);
                     for member in &by {
@@ -229,12 +206,11 @@ impl Engine {
                         }
                     }
                 }
-                self.on_present(now, ticket, &by);
-                self.reach.liveness.on_present(now, ticket, &by);
+
                 self.count_holders(ticket, by, admission);
             }
         }
-        self.answer_reach(now);
+        self.answer(node, now);
     }
 
     fn take_question(
@@ -244,7 +220,7 @@ impl Engine {
         token: Token,
         others: &[MemberId],
     ) {
-        let question = self.reach.questions.entry(key).or_insert_with(|| Question {
+        let question = self.questions.entry(key).or_insert_with(|| Question {
             token: None,
             awaited: BTreeSet::new(),
             unsent: Vec::new(),
@@ -257,7 +233,7 @@ impl Engine {
     }
 
     fn count_holders(&mut self, ticket: u64, holders: Vec<MemberId>, admission: u64) {
-        let Some(wait) = self.reach.waits.get_mut(&ticket) else { return };
+        let Some(wait) = self.waits.get_mut(&ticket) else { return };
         wait.admission = wait.admission.max(admission);
         for member in holders {
             wait.held.extend(wait.missing.take(&member));
@@ -269,14 +245,14 @@ impl Engine {
     }
 
     /// Sends the answers that are due. It costs nothing while nobody waits.
-    pub(in crate::engine) fn answer_reach(&mut self, now: Micros) {
-        let (has_voice, mut answers) = (self.has_voice(), Vec::new());
-        self.reach.questions.retain(|key, question| {
-            if question.token.take_if(|it| has_voice && it.is_held_by(&self.durable)).is_some() {
-                question.add(now, self.member);
+    pub fn answer(&mut self, node: &mut Node, now: Micros) {
+        let (has_voice, mut answers) = (node.has_voice(), Vec::new());
+        self.questions.retain(|key, question| {
+            if question.token.take_if(|it| has_voice && it.is_held_by(&node.durable)).is_some() {
+                question.add(now, node.member);
             }
             if question.send_at.take_if(|at| *at <= now).is_some() {
-                let admission = question.admission.max(self.durable.last_admission());
+                let admission = question.admission.max(node.durable.last_admission());
                 answers.push((*key, std::mem::take(&mut question.unsent), admission));
             }
             let is_open = question.token.is_some() || !question.awaited.is_empty();
@@ -285,10 +261,16 @@ impl Engine {
         for ((ticket, asker), by, admission) in answers {
             match asker {
                 Some(to) => {
-                    self.out.send(to, wire::Message::Reach(Message::Held { ticket, by, admission }))
+                    node.out.send(to, wire::Message::Reach(Message::Held { ticket, by, admission }))
                 }
                 None => self.count_holders(ticket, by, admission),
             }
         }
     }
+}
+
+fn end_wait(node: &mut Node, wait: Wait, is_enough: bool) {
+    let missing = wait.missing.into_iter().collect();
+    let reached = Reached { is_enough, members: wait.members, missing };
+    node.out.act(Action::Reached { request: wait.request, reached });
 }

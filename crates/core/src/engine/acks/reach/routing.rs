@@ -7,117 +7,102 @@
 use std::collections::BTreeMap;
 
 use super::{Duty, Message, Subject, Wait};
-use crate::engine::Engine;
+use crate::engine::node::Node;
 use crate::ids::{Address, MemberId};
 use crate::wire;
 
 /// The most members that one gatherer asks.
-pub(super) const GROUP: usize = 32;
+pub const GROUP: usize = 32;
 /// So few members are asked without a gatherer.
 const FEW: usize = 3;
 
-impl Engine {
-    /// Asks the members that a wait still misses.
-    pub(super) fn send_round(&mut self, wait: &Wait) {
-        let others = wait.missing.iter().copied().filter(|id| *id != self.member);
-        if wait.rounds > 0 {
-            for region in self.by_region(others).into_values() {
-                region.chunks(GROUP).for_each(|group| self.ask_again(wait, group));
-            }
-            return;
+/// Asks the members that a wait still misses.
+pub(super) fn send_round(node: &mut Node, wait: &Wait) {
+    let others = wait.missing.iter().copied().filter(|id| *id != node.member);
+    if wait.rounds > 0 {
+        for region in by_region(node, others).into_values() {
+            region.chunks(GROUP).for_each(|group| ask_again(node, wait, group));
         }
-        let is_home = |id: &_| {
-            self.durable
-                .member(*id)
-                .is_some_and(|it| it.member_info.region == self.member_info.region)
-        };
-        let (home, abroad): (Vec<_>, Vec<_>) = others.partition(is_home);
-        match self.overlay.spare_exit().filter(|exit| *exit != self.member_info.address) {
-            _ if abroad.is_empty() => {}
-            Some(exit) => self.ask(exit, &wait.subject, Duty::Exit, abroad),
-            None => self.pass_on(&wait.subject, Duty::Exit, &abroad),
-        }
-        self.pass_on(&wait.subject, Duty::Entry, &home);
+        return;
     }
+    let is_home = |id: &_| {
+        node.durable.member(*id).is_some_and(|it| it.member_info.region == node.member_info.region)
+    };
+    let (home, abroad): (Vec<_>, Vec<_>) = others.partition(is_home);
+    match node.overlay.spare_exit().filter(|exit| *exit != node.member_info.address) {
+        _ if abroad.is_empty() => {}
+        Some(exit) => ask(node, exit, &wait.subject, Duty::Exit, abroad),
+        None => pass_on(node, &wait.subject, Duty::Exit, &abroad),
+    }
+    pass_on(node, &wait.subject, Duty::Entry, &home);
+}
 
-    /// `others` must not include this node.
-    pub(super) fn pass_on(&mut self, subject: &Subject, duty: Duty, others: &[MemberId]) {
-        match duty {
-            Duty::Exit => {
-                for (region, members) in self.by_region(others.iter().copied()) {
-                    match self.overlay.spare_entry(&region) {
-                        Some(entry) => self.ask(entry, subject, Duty::Entry, members),
-                        None => self.pass_on(subject, Duty::Entry, &members),
-                    }
+/// `others` must not include this node.
+pub fn pass_on(node: &mut Node, subject: &Subject, duty: Duty, others: &[MemberId]) {
+    match duty {
+        Duty::Exit => {
+            for (region, members) in by_region(node, others.iter().copied()) {
+                match node.overlay.spare_entry(&region) {
+                    Some(entry) => ask(node, entry, subject, Duty::Entry, members),
+                    None => pass_on(node, subject, Duty::Entry, &members),
                 }
             }
-            Duty::Entry if others.len() > FEW => {
-                for group in others.chunks(GROUP) {
-                    let alive = self.alive(group);
-                    let choices = if alive.is_empty() { group } else { &alive };
-                    self.ask_through(
-                        choices[subject.ticket as usize % choices.len()],
-                        subject,
-                        group,
-                    );
-                }
-            }
-            Duty::Entry | Duty::Gatherer => {
-                others.iter().take(GROUP).for_each(|other| self.ask_through(*other, subject, &[]));
-            }
         }
-    }
-
-    fn ask_again(&mut self, wait: &Wait, group: &[MemberId]) {
-        // Each way counts its own turns, or it would skip the choices that fall on the other's rounds.
-        let turn = |rounds: usize| (self.member.0 as usize).wrapping_add(rounds);
-        let detours = (wait.rounds + 1) / 3;
-        // A member that has answered may reach those that this node cannot. Links fail by region.
-        let answered = wait.held.iter().copied().filter(|id| *id != self.member);
-        let regions = if wait.rounds % 3 == 2 { self.by_region(answered) } else { BTreeMap::new() };
-        let gatherer = match regions.values().nth(turn(detours) % regions.len().max(1)) {
-            Some(members) => members[turn(detours) / regions.len() % members.len()],
-            None => {
-                let alive = self.alive(group);
+        Duty::Entry if others.len() > FEW => {
+            for group in others.chunks(GROUP) {
+                let alive = alive(node, group);
                 let choices = if alive.is_empty() { group } else { &alive };
-                let is_only_way = wait.held.iter().all(|id| *id == self.member);
-                choices[turn(wait.rounds - if is_only_way { 0 } else { detours }) % choices.len()]
+                ask_through(node, choices[subject.ticket as usize % choices.len()], subject, group);
             }
-        };
-        self.ask_through(gatherer, &wait.subject, group);
-    }
-
-    pub(super) fn ask_through(
-        &mut self,
-        gatherer: MemberId,
-        subject: &Subject,
-        group: &[MemberId],
-    ) {
-        if let Some(member) = self.durable.member(gatherer) {
-            let others = group.iter().copied().filter(|id| *id != gatherer).collect();
-            self.ask(member.member_info.address, subject, Duty::Gatherer, others);
+        }
+        Duty::Entry | Duty::Gatherer => {
+            others.iter().take(GROUP).for_each(|other| ask_through(node, *other, subject, &[]));
         }
     }
+}
 
-    fn ask(&mut self, to: Address, subject: &Subject, duty: Duty, others: Vec<MemberId>) {
-        self.out.send(
-            to,
-            wire::Message::Reach(Message::Ask { subject: subject.clone(), duty, others }),
-        );
-    }
-
-    fn alive(&self, group: &[MemberId]) -> Vec<MemberId> {
-        let is_alive = |id: &MemberId| {
-            self.durable.member(*id).is_some_and(|it| self.overlay.is_alive(it.member_info.address))
-        };
-        group.iter().copied().filter(is_alive).collect()
-    }
-
-    fn by_region(&self, ids: impl Iterator<Item = MemberId>) -> BTreeMap<String, Vec<MemberId>> {
-        let mut regions = BTreeMap::<&str, Vec<_>>::new();
-        for (id, member) in ids.filter_map(|id| Some((id, self.durable.member(id)?))) {
-            regions.entry(&member.member_info.region).or_default().push(id);
+fn ask_again(node: &mut Node, wait: &Wait, group: &[MemberId]) {
+    // Each way counts its own turns, or it would skip the choices that fall on the other's rounds.
+    let turn = |rounds: usize| (node.member.0 as usize).wrapping_add(rounds);
+    let detours = (wait.rounds + 1) / 3;
+    // A member that has answered may reach those that this node cannot. Links fail by region.
+    let answered = wait.held.iter().copied().filter(|id| *id != node.member);
+    let regions = if wait.rounds % 3 == 2 { by_region(node, answered) } else { BTreeMap::new() };
+    let gatherer = match regions.values().nth(turn(detours) % regions.len().max(1)) {
+        Some(members) => members[turn(detours) / regions.len() % members.len()],
+        None => {
+            let alive = alive(node, group);
+            let choices = if alive.is_empty() { group } else { &alive };
+            let is_only_way = wait.held.iter().all(|id| *id == node.member);
+            choices[turn(wait.rounds - if is_only_way { 0 } else { detours }) % choices.len()]
         }
-        regions.into_iter().map(|(region, members)| (region.to_owned(), members)).collect()
+    };
+    ask_through(node, gatherer, &wait.subject, group);
+}
+
+pub fn ask_through(node: &mut Node, gatherer: MemberId, subject: &Subject, group: &[MemberId]) {
+    if let Some(member) = node.durable.member(gatherer) {
+        let others = group.iter().copied().filter(|id| *id != gatherer).collect();
+        ask(node, member.member_info.address, subject, Duty::Gatherer, others);
     }
+}
+
+fn ask(node: &mut Node, to: Address, subject: &Subject, duty: Duty, others: Vec<MemberId>) {
+    node.out
+        .send(to, wire::Message::Reach(Message::Ask { subject: subject.clone(), duty, others }));
+}
+
+fn alive(node: &Node, group: &[MemberId]) -> Vec<MemberId> {
+    let is_alive = |id: &MemberId| {
+        node.durable.member(*id).is_some_and(|it| node.overlay.is_alive(it.member_info.address))
+    };
+    group.iter().copied().filter(is_alive).collect()
+}
+
+fn by_region(node: &Node, ids: impl Iterator<Item = MemberId>) -> BTreeMap<String, Vec<MemberId>> {
+    let mut regions = BTreeMap::<&str, Vec<_>>::new();
+    for (id, member) in ids.filter_map(|id| Some((id, node.durable.member(id)?))) {
+        regions.entry(&member.member_info.region).or_default().push(id);
+    }
+    regions.into_iter().map(|(region, members)| (region.to_owned(), members)).collect()
 }

@@ -3,8 +3,9 @@
 //! It may lack what its machine once showed, so it must be admitted, and then goes by its
 //! *witnesses*: a majority of the voters, and the peers of its region.
 
-use super::{Gate, MAX_NEIGHBOURS, Obstacle, Passage};
+use super::{Gate, Obstacle, Passage};
 use crate::consensus::majority;
+use crate::engine::node::MAX_NEIGHBOURS;
 use crate::fleet_state::{FleetState, Member};
 use crate::ids::{Address, MemberId, Micros, SECOND};
 

@@ -3,8 +3,8 @@
 use std::collections::BTreeMap;
 
 use super::{Gate, Target};
-use crate::engine::Engine;
 use crate::engine::delivery::inbox::Inbox;
+use crate::engine::startup::Starter;
 use crate::fleet_state::{FleetState, Hindrance, Origin};
 use crate::ids::{MemberId, Micros, OriginId};
 use crate::wire::VersionVector;
@@ -91,29 +91,25 @@ impl Target {
     }
 }
 
-impl Engine {
+impl Starter<'_> {
     /// How much this node lacks of what a starting peer could bring in late. It gives no count while
     /// its writer holds that up.
-    pub(in crate::engine::startup) fn judge_holdings(
-        &self,
-        peer: MemberId,
-        summary: &VersionVector,
-    ) -> Option<u64> {
-        let lacks = self.durable.lacks_late(peer, &summary.held);
+    pub fn judge_holdings(&self, peer: MemberId, summary: &VersionVector) -> Option<u64> {
+        let lacks = self.node.durable.lacks_late(peer, &summary.held);
         let untaken = || self.inbox.admitted().lacks_late(peer, &summary.held);
         (lacks == 0 || untaken() >= lacks && !self.inbox.is_writer_busy()).then_some(lacks)
     }
 
     /// Makes a peer's count of what it lacks of a new member's directory into a count of what it may be
     /// refusing. Gives `None` while it is still fetching, which may take any time.
-    pub(in crate::engine::startup) fn refused_by(
+    pub fn refused_by(
         &self,
         peer: MemberId,
         summary: &VersionVector,
         lacks: Option<u64>,
     ) -> Option<u64> {
-        let held = &self.durable;
-        if lacks.is_none_or(|it| it == 0) || held.has_started(self.member) {
+        let held = &self.node.durable;
+        if lacks.is_none_or(|it| it == 0) || held.has_started(self.node.member) {
             return lacks;
         }
         let may_be_closed = summary.prune_point > held.prune_point();
@@ -126,7 +122,7 @@ impl Engine {
         // Once it has been admitted with that, a later report does not make it give up its place.
         let is_anyones = self.startup.came_with_data
             && self.startup.former_member.is_none()
-            && !held.admits_run(self.member, self.origin);
+            && !held.admits_run(self.node.member, self.node.origin);
         let may_be_discarded =
             is_anyones && !has_backlog && held.has_spare_of_retired(peer, |it| summary.version(it));
         match held.hindrance(theirs) {

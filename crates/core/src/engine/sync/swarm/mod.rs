@@ -12,8 +12,11 @@ use std::collections::BTreeMap;
 
 use self::session::{MAX_WINDOW, Session};
 use self::set::FragmentSet;
+use crate::engine::delivery::inbox::Inbox;
 use crate::engine::delivery::inbox::Way;
-use crate::engine::{Engine, Lane, MAX_PUSHED_TXN_BYTES};
+use crate::engine::node::Node;
+use crate::engine::sync::serve::Server;
+use crate::engine::{Lane, MAX_PUSHED_TXN_BYTES};
 use crate::ids::{Address, MILLI, Micros, SECOND, TxnId};
 use crate::txn::{Fragment, Txn};
 use crate::wire::{Message, Swap};
@@ -78,26 +81,31 @@ impl Swarms {
             swarm.whole = Some(txn.clone());
         }
     }
-}
 
-impl Engine {
     /// Joins the swarm of a transaction of which a fragment has just come, if it needs one.
-    pub(in crate::engine) fn join_swarm(&mut self, now: Micros, fragment: &Fragment, way: Way) {
-        let swarms = &self.swarms.by_txn;
+    pub fn join(
+        &mut self,
+        node: &mut Node,
+        inbox: &mut Inbox,
+        now: Micros,
+        fragment: &Fragment,
+        way: Way,
+    ) {
+        let swarms = &self.by_txn;
         if fragment.total as usize <= MAX_PUSHED_TXN_BYTES
-            || !(self.is_ready() && self.durable.has_format_4())
+            || !(node.is_ready() && node.durable.has_format_4())
             || swarms.len() >= MAX_SWARMS
             || swarms.contains_key(&fragment.id)
         {
             return;
         }
-        self.refresh_nearest(now);
-        let peers = |is_far| self.circle.iter().filter(move |it| it.1 == is_far).map(|it| it.0);
-        let rank = peers(false).filter(|peer| *peer < self.member_info.address).count();
+        node.refresh_nearest(now);
+        let peers = |is_far| node.circle.iter().filter(move |it| it.1 == is_far).map(|it| it.0);
+        let rank = peers(false).filter(|peer| *peer < node.member_info.address).count();
         let mut session =
             Session::new(now, fragment.count(), (rank as u32, peers(false).count() as u32 + 1));
         for is_far in [false, true] {
-            for peer in self.rng.choose_multiple(peers(is_far), PARTNERS[usize::from(is_far)]) {
+            for peer in node.rng.choose_multiple(peers(is_far), PARTNERS[usize::from(is_far)]) {
                 session.add_partner(peer, is_far);
             }
         }
@@ -112,79 +120,89 @@ impl Engine {
             wanted_until: 0,
             is_in_the_way: false,
         };
-        self.swarms.by_txn.insert(fragment.id, swarm);
+        self.by_txn.insert(fragment.id, swarm);
         // One that had to be pulled may have reached everyone else long ago.
         if way == Way::Pushed {
-            self.inbox.expect(fragment.id, now + FLOWING);
+            inbox.expect(fragment.id, now + FLOWING);
         }
     }
 
-    pub(in crate::engine) fn on_swap(&mut self, now: Micros, from: Address, mut swap: Swap) {
-        let Some(swarm) = self.swarms.by_txn.get_mut(&swap.id) else { return };
-        let is_far = !self.circle.iter().take_while(|it| !it.1).any(|it| it.0 == from);
+    pub fn on_swap(
+        &mut self,
+        node: &mut Node,
+        inbox: &Inbox,
+        server: &mut Server,
+        now: Micros,
+        from: Address,
+        mut swap: Swap,
+    ) {
+        let Some(swarm) = self.by_txn.get_mut(&swap.id) else { return };
+        let is_far = !node.circle.iter().take_while(|it| !it.1).any(|it| it.0 == from);
         if swarm.session.add_partner(from, is_far) {
             swarm.session.on_listed(from, &swap.has);
             swap.asks.truncate(MAX_WINDOW);
             if !swap.asks.is_empty() {
                 swarm.orders.push((from, swap.asks));
                 (swarm.active_at, swarm.wanted_until) = (now, now + UNWANTED);
-                self.fill_orders(swap.id);
+                self.fill_orders(node, inbox, server, swap.id);
             }
         }
     }
 
-    pub(in crate::engine) fn on_swapped(
+    pub fn on_swapped(
         &mut self,
+        node: &mut Node,
+        inbox: &mut Inbox,
         now: Micros,
         from: Address,
         fragment: &Fragment,
     ) {
-        let is_staging = self.takes(fragment) && self.inbox.staged(fragment.id).is_some();
-        let Some(swarm) = self.swarms.by_txn.get_mut(&fragment.id).filter(|_| is_staging) else {
+        let is_staging = node.takes(inbox, fragment) && inbox.staged(fragment.id).is_some();
+        let Some(swarm) = self.by_txn.get_mut(&fragment.id).filter(|_| is_staging) else {
             return;
         };
         swarm.session.on_fragment(now, from, fragment.index);
         swarm.active_at = now;
-        self.inbox.offer(now, from, fragment, Way::Pushed, &mut self.out);
-        self.inbox.expect(fragment.id, now + FLOWING);
+        inbox.offer(now, from, fragment, Way::Pushed, &mut node.out);
+        inbox.expect(fragment.id, now + FLOWING);
     }
 
-    fn fill_orders(&mut self, id: TxnId) {
-        let Some(Swarm { whole, orders, .. }) = self.swarms.by_txn.get_mut(&id) else { return };
+    fn fill_orders(&mut self, node: &mut Node, inbox: &Inbox, server: &mut Server, id: TxnId) {
+        let Some(Swarm { whole, orders, .. }) = self.by_txn.get_mut(&id) else { return };
         if let Some(txn) = whole {
             for (to, asks) in orders.drain(..) {
                 for fragment in asks.into_iter().filter_map(|index| txn.fragments(index).next()) {
-                    self.out.send_on(Lane::Bulk, to, Message::Swapped(fragment));
+                    node.out.send_on(Lane::Bulk, to, Message::Swapped(fragment));
                 }
             }
         // The host gives none back while it joins them.
-        } else if self.inbox.staged(id).is_some_and(|(staged, _)| staged.contains(&false)) {
-            orders.drain(..).for_each(|(to, asks)| self.server.swap(to, id, asks, &mut self.out));
+        } else if inbox.staged(id).is_some_and(|(staged, _)| staged.contains(&false)) {
+            orders.drain(..).for_each(|(to, asks)| server.swap(to, id, asks, &mut node.out));
         }
     }
 
-    pub(in crate::engine) fn tick_swarms(&mut self, now: Micros) {
-        self.swarms.turn_at = now + TURN;
-        let is_kept = |id, swarm: &Swarm| swarm.whole.is_some() || self.inbox.staged(id).is_some();
-        self.swarms.by_txn.retain(|id, swarm| !swarm.is_over(now) && is_kept(*id, swarm));
-        for (&id, swarm) in &mut self.swarms.by_txn {
+    pub fn tick(&mut self, node: &mut Node, inbox: &Inbox, server: &mut Server, now: Micros) {
+        self.turn_at = now + TURN;
+        let is_kept = |id, swarm: &Swarm| swarm.whole.is_some() || inbox.staged(id).is_some();
+        self.by_txn.retain(|id, swarm| !swarm.is_over(now) && is_kept(*id, swarm));
+        for (&id, swarm) in &mut self.by_txn {
             if now >= swarm.repeat_at {
                 swarm.repeat_at = now + REPEAT;
                 swarm.session.tell_again();
                 // Pulls may have brought some too.
-                if let Some((staged, _)) = self.inbox.staged(id).filter(|_| swarm.whole.is_none()) {
+                if let Some((staged, _)) = inbox.staged(id).filter(|_| swarm.whole.is_none()) {
                     swarm.session.set_has(FragmentSet::of(swarm.count, |it| {
                         staged.get(it as usize) == Some(&true)
                     }));
                 }
             }
-            for (to, asks) in swarm.session.turn(now, &mut self.rng) {
+            for (to, asks) in swarm.session.turn(now, &mut node.rng) {
                 let has = swarm.session.has().to_bytes().into();
-                self.out.send(to, Message::Swap(Swap { id, has, asks }));
+                node.out.send(to, Message::Swap(Swap { id, has, asks }));
             }
         }
-        Vec::from_iter(self.swarms.by_txn.keys().copied())
+        Vec::from_iter(self.by_txn.keys().copied())
             .into_iter()
-            .for_each(|id| self.fill_orders(id));
+            .for_each(|id| self.fill_orders(node, inbox, server, id));
     }
 }

@@ -1,23 +1,24 @@
 //! Tells the writer which time to stamp by.
 
 use crate::control::Control;
-use crate::engine::{Action, Engine, Now};
+use crate::engine::node::Node;
+use crate::engine::{Action, Now};
 use crate::ids::Micros;
 use crate::overlay::Clocks;
 use crate::timeline::AGREEMENT;
 
-impl Engine {
+impl Node {
     pub fn clocks(&self) -> &Clocks {
         self.overlay.clocks()
     }
 
-    pub(super) fn read_clock(&mut self, now: Now) {
+    pub fn read_clock(&mut self, now: Now) {
         self.overlay.clocks_mut().read_own(now.steady, now.wall);
         self.set_clock(now.steady);
     }
 
     /// Keeps the fleet state's level the fleet's, for nodes that restart with no peer to ask.
-    pub(super) fn record_level(&mut self, now: Micros) {
+    pub fn record_level(&mut self, now: Micros) {
         let Some(level_at) = self.clocks().confirmed_level(now) else { return };
         let time = self.clocks().wall(now);
         let differs = level_at.max(time).abs_diff(self.durable.level_at().max(time)) > AGREEMENT;
@@ -28,7 +29,7 @@ impl Engine {
     }
 
     /// The writer goes by the steady clock, so no jump of the wall clock reaches a stamp unjudged.
-    pub(super) fn set_clock(&mut self, now: Micros) {
+    pub fn set_clock(&mut self, now: Micros) {
         let (clocks, fleet_state) = (self.overlay.clocks_mut(), &self.durable);
         let has_peers = fleet_state.members().any(|it| it.0 != self.member);
         clocks.follow(now, (fleet_state.clock(), fleet_state.level_at()), has_peers);

@@ -6,7 +6,10 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use crate::control::Decree;
-use crate::engine::{Action, Engine};
+use crate::engine::Action;
+use crate::engine::delivery::inbox::Inbox;
+use crate::engine::node::Node;
+use crate::engine::sync::anti_entropy::AntiEntropy;
 use crate::ids::{Micros, OriginId, SECOND, TxnId};
 use crate::txn::{FRAGMENT_BYTES, Txn};
 
@@ -49,15 +52,13 @@ impl Spreading {
             self.recent.push_back((now, txn.id(), txn.encoded_len()));
         }
     }
-}
 
-impl Engine {
     /// The origins of which some neighbour lacks much.
-    fn unspread(&mut self, now: Micros) -> Vec<OriginId> {
-        let recent = &mut self.spreading.recent;
+    fn unspread(&mut self, anti_entropy: &AntiEntropy, now: Micros) -> Vec<OriginId> {
+        let recent = &mut self.recent;
         while recent.pop_front_if(|(at, ..)| *at + LONGEST < now).is_some() {}
         let mut lacked = BTreeMap::<_, usize>::new();
-        for (_, id, bytes) in recent.iter().filter(|it| self.anti_entropy.is_lacked(now, it.1)) {
+        for (_, id, bytes) in recent.iter().filter(|it| anti_entropy.is_lacked(now, it.1)) {
             *lacked.entry(id.origin).or_default() += bytes;
         }
         lacked.into_iter().filter(|(_, bytes)| *bytes >= MUCH_BYTES).map(|it| it.0).collect()
@@ -65,63 +66,78 @@ impl Engine {
 
     /// A write after pruning depends on the latest decree. Its publisher may have had no way round a long
     /// transaction of its own, or have forgotten that in a restart. Then nobody prunes until that has spread.
-    pub(in crate::engine) fn put_off_pruning(&mut self, now: Micros, decree: TxnId) {
-        let member = |id: &TxnId| self.durable.origins().get(&id.origin).map(|it| it.member);
+    pub fn put_off_pruning(
+        &mut self,
+        node: &mut Node,
+        anti_entropy: &AntiEntropy,
+        now: Micros,
+        decree: TxnId,
+    ) {
+        let member = |id: &TxnId| node.durable.origins().get(&id.origin).map(|it| it.member);
         let is_before =
-            |id: &TxnId| member(id) == member(&decree) && self.anti_entropy.is_lacked(now, *id);
-        let Spreading { recent, before_decree, .. } = &mut self.spreading;
+            |id: &TxnId| member(id) == member(&decree) && anti_entropy.is_lacked(now, *id);
+        let Spreading { recent, before_decree, .. } = self;
         if before_decree.is_none() {
             *before_decree = recent.iter().map(|it| it.1).rfind(is_before);
-            before_decree.inspect(|_| self.out.act(Action::MayPrune(false)));
+            before_decree.inspect(|_| node.out.act(Action::MayPrune(false)));
         }
     }
 
-    pub(in crate::engine) fn review_pruning(&mut self, now: Micros) {
-        let has_spread = |id: &mut TxnId| !self.anti_entropy.is_lacked(now, *id);
-        if self.spreading.before_decree.take_if(has_spread).is_some() {
-            self.out.act(Action::MayPrune(true));
+    pub fn review_pruning(&mut self, node: &mut Node, anti_entropy: &AntiEntropy, now: Micros) {
+        let has_spread = |id: &mut TxnId| !anti_entropy.is_lacked(now, *id);
+        if self.before_decree.take_if(has_spread).is_some() {
+            node.out.act(Action::MayPrune(true));
         }
     }
 
     /// Whether to leave the next seal to another voter.
-    pub(in crate::engine) fn puts_off_seal(&mut self, now: Micros) -> bool {
-        let reasons = [self.unspread(now).contains(&self.origin), self.may_be_stuck(now)];
-        self.spreading.seal.goes_on(now, reasons.contains(&true))
+    pub fn puts_off_seal(&mut self, node: &Node, anti_entropy: &AntiEntropy, now: Micros) -> bool {
+        let reasons = [
+            self.unspread(anti_entropy, now).contains(&node.origin),
+            self.may_be_stuck(node, anti_entropy, now),
+        ];
+        self.seal.goes_on(now, reasons.contains(&true))
     }
 
     /// Whether a neighbour may lack the disk for a write of this node's, which can change many pages with
     /// few bytes. A stream of long writes that do arrive is a reason only at its start.
-    fn may_be_stuck(&mut self, now: Micros) -> bool {
-        let is_lacked =
-            |id: &TxnId| id.origin == self.origin && self.anti_entropy.is_lacked(now, *id);
-        let latest = self.spreading.recent.iter().map(|it| it.1).rfind(is_lacked);
-        self.spreading.awaited = latest.map(|id| self.spreading.awaited.unwrap_or(id));
-        self.spreading.awaited.as_ref().is_some_and(is_lacked)
+    fn may_be_stuck(&mut self, node: &Node, anti_entropy: &AntiEntropy, now: Micros) -> bool {
+        let is_lacked = |id: &TxnId| id.origin == node.origin && anti_entropy.is_lacked(now, *id);
+        let latest = self.recent.iter().map(|it| it.1).rfind(is_lacked);
+        self.awaited = latest.map(|id| self.awaited.unwrap_or(id));
+        self.awaited.as_ref().is_some_and(is_lacked)
     }
 
     /// Whether another voter should publish an agreed seal, since a large write has committed here
     /// during the vote. If none does, this node does so the next time.
-    pub(in crate::engine) fn leaves_to_others(
+    pub fn leaves_to_others(
         &mut self,
+        node: &Node,
+        anti_entropy: &AntiEntropy,
         now: Micros,
         number: u64,
         decree: &Decree,
     ) -> bool {
         matches!(decree, Decree::Seal(_))
-            && self.durable.voters().len() > 1
-            && self.puts_off_seal(now)
-            && std::mem::replace(&mut self.spreading.left, number) != number
+            && node.durable.voters().len() > 1
+            && self.puts_off_seal(node, anti_entropy, now)
+            && std::mem::replace(&mut self.left, number) != number
     }
 
     /// An unclaimed origin spreads only through a report, so that one does not wait. Nor does it if
     /// the claim may be among later transactions that are unclaimed themselves.
-    pub(in crate::engine) fn puts_off_report(&mut self, now: Micros) -> bool {
-        let (unspread, held) = (self.unspread(now), self.inbox.admitted());
+    pub fn puts_off_report(
+        &mut self,
+        inbox: &Inbox,
+        anti_entropy: &AntiEntropy,
+        now: Micros,
+    ) -> bool {
+        let (unspread, held) = (self.unspread(anti_entropy, now), inbox.admitted());
         let is_named = |origin: &OriginId| {
             let end = held.origins().get(origin).map_or(0, |it| it.time);
             let mut from_there_on = held.origins().iter().filter(|(_, it)| it.time >= end);
             held.is_ended(*origin) && !from_there_on.any(|(id, _)| held.is_unclaimed(*id))
         };
-        self.spreading.report.goes_on(now, unspread.iter().any(is_named))
+        self.report.goes_on(now, unspread.iter().any(is_named))
     }
 }

@@ -1,0 +1,184 @@
+//! What the host may ask of the engine at any time, besides giving it events.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use crate::engine::{Engine, Goal, HandedOver, Now, State, Status, report_period};
+use crate::fleet_state::FleetState;
+use crate::ids::{Address, FleetId, MemberId, Micros, OriginId};
+use crate::overlay::Clocks;
+use crate::replica::trust::DiskTrust;
+use crate::token::Token;
+use crate::writer::Backlog;
+
+impl Engine {
+    /// What this node has synced and committed.
+    pub fn fleet_state(&self) -> &FleetState {
+        &self.node.durable
+    }
+
+    pub fn state(&self) -> State {
+        self.node.state
+    }
+
+    /// Bytes of peers' transactions that are here and not yet committed.
+    pub fn backlog_bytes(&self) -> usize {
+        self.inbox.backlog_bytes()
+    }
+
+    /// Whether it answers although no peer has been heard since it started.
+    pub fn is_alone(&self) -> bool {
+        self.startup.alone
+    }
+
+    /// It takes time in proportion to the fleet.
+    pub fn status(&self) -> Status {
+        Status {
+            state: self.node.state,
+            alone: self.startup.alone,
+            behind: self.anti_entropy.behind(&self.inbox),
+            backlog_bytes: self.backlog_bytes(),
+            snapshot_running: self.anti_entropy.is_snapshot_running(),
+            pushes: self.pushes,
+            duplicate_pushes: self.duplicate_pushes,
+            holding_back: self.node.durable.holding_back(3 * report_period(&self.node.durable)),
+            replaced: self.maintenance.graces(self.timers.chores_at).collect(),
+            missing_voters: self.missing_voters(),
+            doubted_voters: self.freshness.doubted_voters(&self.node),
+            relay: self.node.overlay.relay(),
+            peers: self.node.overlay.peers(),
+        }
+    }
+
+    /// Whether its votes count. After a start, they do not until it has recovered them.
+    pub fn has_recovered_votes(&self) -> bool {
+        self.consensus.recovered()
+    }
+
+    /// Until then, frames from other regions may lie unread, and are cheaper to read together.
+    /// The host must give the engine all that have come before it ticks.
+    pub fn rests_until(&self, now: Micros) -> Option<Micros> {
+        self.node.overlay.rests_until(now)
+    }
+
+    /// Whether anything waits for news that peers' rows are committed. If not, that news may be late.
+    pub fn awaits_commits(&self) -> bool {
+        let is_asked = self.strict.is_watching() || self.reach.is_asked();
+        is_asked || !self.node.is_ready() || !self.inbox.is_empty() || self.inbox.is_writer_busy()
+    }
+
+    /// Whom this node's envelopes name.
+    pub fn sender(&self) -> (FleetId, MemberId) {
+        (self.node.out.fleet, self.node.member)
+    }
+
+    /// Whether it is a voter whose votes do not count yet.
+    pub fn is_recovering_votes(&self) -> bool {
+        self.node.durable.voters().contains(&self.node.member) && !self.consensus.recovered()
+    }
+
+    /// Whether it is a voter that will not vote until an operator vouches for its disk.
+    pub fn needs_operator(&self) -> bool {
+        self.consensus.needs_operator()
+    }
+
+    /// How long ago the voters had last all answered this node's questions about decrees.
+    pub fn voters_heard_ago(&self, now: Micros) -> Option<Micros> {
+        self.consensus.all_heard_at(&self.node.durable).map(|at| now.saturating_sub(at))
+    }
+
+    /// How long ago it last held all that a majority of the voters did. `None` if it has not since
+    /// it started.
+    pub fn staleness(&self, now: Now) -> Option<Micros> {
+        self.freshness.staleness(&self.node, &self.consensus, now)
+    }
+
+    /// As of the latest [`Event::Stopping`](crate::engine::Event::Stopping).
+    pub fn handed_over(&self) -> HandedOver {
+        self.handover.handed_over()
+    }
+
+    /// For each origin, the latest version that a peer has lately said that it holds.
+    pub fn held_by_peers(&self) -> BTreeMap<OriginId, u64> {
+        self.handover.held_by_peers(&self.node)
+    }
+
+    /// Whether each member is alive, given this node's staleness. One of which
+    /// it cannot tell is left out.
+    pub fn liveness(&self, staleness: Option<Micros>) -> BTreeMap<MemberId, bool> {
+        self.liveness.verdicts(&self.node, staleness)
+    }
+
+    /// The members that are known to run on the other side of a fork.
+    pub fn other_side(&self) -> impl Iterator<Item = (MemberId, Address)> {
+        self.fork.other_side()
+    }
+
+    /// How far most peers are behind this node's writes, after the time at which that was found.
+    /// The writer's [schedule](crate::writer::Schedule::on_backlog) should hear of each new finding.
+    pub fn backlog(&self) -> (Micros, Backlog) {
+        self.backpressure.backlog()
+    }
+
+    pub fn clocks(&self) -> &Clocks {
+        self.node.clocks()
+    }
+
+    /// Whether a member seems to be running. Of those at one address, only the last to start can be.
+    pub fn is_running(&self, id: MemberId) -> bool {
+        self.node.is_running(id)
+    }
+
+    /// The members that the overlay takes to be running. Of those that have had one address, only
+    /// the last to start can be.
+    pub fn running_members(&self) -> BTreeSet<MemberId> {
+        self.node.running_members()
+    }
+
+    /// Whether it is about to take over a seat, so that no other voter should stop yet.
+    pub fn awaits_seat(&self) -> bool {
+        self.startup.awaits_seat(&self.node, &self.timers)
+    }
+
+    /// Whether it has long answered clients, and still counts as no copy of a strict write.
+    pub fn awaits_proof(&self) -> bool {
+        self.startup.awaits_proof(&self.node)
+    }
+
+    pub fn disk_trust(&self) -> DiskTrust {
+        self.node.trust
+    }
+
+    /// Learns when a majority of the voters holds `token`; answered by `Action::Reached`.
+    pub fn await_voters(&mut self, now: Micros, request: u64, token: Token, timeout: Micros) {
+        let goal = Goal { token, millionths: 500_001, except: BTreeSet::new() };
+        self.reach.begin_wait(&self.node, now, request, goal, true, timeout);
+        self.tick_reach(now);
+    }
+
+    /// Gives up on a proposal at `deadline`, unless the voters may already have accepted it.
+    pub fn offer_by(&mut self, request: u64, deadline: Micros) {
+        self.consensus.offer_by(request, deadline);
+    }
+
+    /// Stops asking peers about the strict writes whose requests nobody waits for any more.
+    pub fn stop_confirming(&mut self, is_abandoned: impl Fn(u64) -> bool) {
+        self.strict.stop_confirming(is_abandoned);
+    }
+
+    /// An operator has retired a member by force. It is to give way even if it has retired this one.
+    pub fn overrule(&mut self, now: Now, member: MemberId, address: Address) {
+        self.fork.overrule(&mut self.node, now, member, address);
+    }
+
+    /// Makes a node that is not a member catch up as far as [`State::Joining`], and never ask to join.
+    /// If it knows its `fleet`, it needs no seed to name that.
+    pub fn postpone_joining(&mut self, fleet: Option<FleetId>) {
+        self.startup.postpone_joining(fleet);
+    }
+
+    /// A peer runs version 0.1.0, which cannot talk to this one. If the fleet is being upgraded from
+    /// that, its first nodes could hear from nobody, so they start as 0.1.0 did.
+    pub fn on_older_peer(&mut self) {
+        self.starter().on_older_peer();
+    }
+}

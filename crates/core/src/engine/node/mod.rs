@@ -1,0 +1,109 @@
+//! What every part of the engine shares: who this node is, what it holds, and how it reaches its peers.
+
+mod clock;
+mod clone_detector;
+mod outbox;
+mod peers;
+mod summary;
+
+use self::clone_detector::CloneDetector;
+pub use self::outbox::Outbox;
+pub use self::peers::{Circle, MAX_NEIGHBOURS};
+use crate::control::MemberInfo;
+use crate::engine::delivery::inbox::Inbox;
+use crate::engine::{Boot, State};
+use crate::fleet_state::FleetState;
+use crate::ids::{Address, FleetId, MemberId, Micros, OriginId};
+use crate::overlay::Overlay;
+use crate::replica::trust::DiskTrust;
+use crate::timeline::Timeline;
+use crate::txn::Fragment;
+
+pub struct Node {
+    pub member: MemberId,
+    pub origin: OriginId,
+    pub member_info: MemberInfo,
+    /// What the writer has synced and committed.
+    pub durable: FleetState,
+    /// Only start-up changes this.
+    pub state: State,
+    /// Only start-up changes this.
+    pub trust: DiskTrust,
+    pub clone_detector: CloneDetector,
+    pub overlay: Overlay,
+    /// Live peers, nearest first.
+    pub nearest: Vec<Address>,
+    /// The members among them, and whether each is in another region.
+    pub circle: Vec<(Address, bool)>,
+    /// When those two lists must be made again.
+    pub nearest_until: Micros,
+    /// What the writer was last told to stamp by.
+    timeline: Timeline,
+    /// The [`Timeline::level_at`] that this run last checked against the fleet state's.
+    level_at: Micros,
+    pub rng: fastrand::Rng,
+    pub out: Outbox,
+}
+
+impl Node {
+    pub fn new(boot: &Boot, now: Micros) -> Self {
+        let Boot { member, origin, ref member_info, ref fleet_state, .. } = *boot;
+        let mut rng = fastrand::Rng::with_seed(boot.seed);
+        Self {
+            member,
+            origin,
+            member_info: member_info.clone(),
+            durable: fleet_state.clone(),
+            state: State::Waiting,
+            // A newcomer's admission proves it, since no seal passes without it from then on.
+            trust: if fleet_state.has_started(member) {
+                boot.saved_trust().after_start(&boot.assurance, fleet_state)
+            } else {
+                DiskTrust::Proven
+            },
+            clone_detector: CloneDetector::new(member, origin, member_info.address, fleet_state),
+            overlay: Overlay::new(member_info.address, &member_info.region, rng.u64(..), now),
+            nearest: Vec::new(),
+            circle: Vec::new(),
+            nearest_until: 0,
+            timeline: Timeline::default(),
+            level_at: 0,
+            rng,
+            out: Outbox::new(fleet_state.fleet(), member),
+        }
+    }
+
+    pub fn is_ready(&self) -> bool {
+        self.state == State::Ready
+    }
+
+    /// Whether it speaks for its member, in decrees and in waits.
+    pub fn has_voice(&self) -> bool {
+        self.is_ready() && self.runs_as_member()
+    }
+
+    /// Whether it has written its start, and nothing shows that the fleet may refuse that.
+    pub fn runs_as_member(&self) -> bool {
+        let is_refused = !self.trust.is_proven() && self.clone_detector.has_refusers();
+        matches!(self.state, State::Announcing | State::Ready)
+            && !self.may_be_clone()
+            && !is_refused
+    }
+
+    /// Whether its member may still be running at another address.
+    pub fn may_be_clone(&self) -> bool {
+        self.clone_detector.former_address().is_some()
+    }
+
+    /// Whether it must soon find out if another copy of its disk is the member.
+    pub fn is_in_doubt(&self, now: Micros) -> bool {
+        self.may_be_clone() || self.clone_detector.is_refused(now)
+    }
+
+    /// Whether a fragment may go to the inbox.
+    pub fn takes(&self, inbox: &Inbox, fragment: &Fragment) -> bool {
+        self.state != State::Expelled
+            && self.out.fleet != FleetId::default()
+            && !self.clone_detector.bars(fragment, inbox.admitted())
+    }
+}

@@ -7,8 +7,6 @@ use std::str::FromStr;
 pub use meshrow_address::Address;
 use serde::{Deserialize, Serialize};
 
-use crate::token::BadToken;
-
 /// Microseconds: since the Unix epoch in stamps, since any fixed moment in timers.
 pub type Micros = u64;
 
@@ -92,6 +90,17 @@ pub struct TxnId {
 impl fmt::Display for HlcTimestamp {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(f, "{}-{:x}", self.origin, self.time)
+    }
+}
+
+/// Text that is not a token.
+#[derive(Debug, thiserror::Error)]
+#[error("{0:?} is not a token: pass the `token` of a reply as it is")]
+pub struct BadToken(String);
+
+impl BadToken {
+    pub(crate) fn new(text: &str) -> Self {
+        Self(text.chars().take(80).collect())
     }
 }
 

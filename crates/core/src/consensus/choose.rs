@@ -2,10 +2,8 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use crate::fleet_state::MAX_VOTERS;
 use crate::ids::MemberId;
-
-/// More voters make decrees slower and add little.
-pub const MAX_VOTERS: usize = 7;
 
 /// How a member looks from the node that chooses.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]

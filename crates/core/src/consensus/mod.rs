@@ -27,7 +27,7 @@ mod voter;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
-pub use choose::{Candidate, MAX_VOTERS, Presence, desired_voters};
+pub use choose::{Candidate, Presence, desired_voters};
 pub use doubt::Doubt;
 pub use force::FORCE_TIMEOUT;
 pub use message::{Message, Vote};
@@ -36,6 +36,7 @@ pub use requests::Condition;
 
 use crate::control::Decree;
 use crate::fleet_state::FleetState;
+pub use crate::fleet_state::majority;
 use crate::ids::{MILLI, MemberId, Micros, OriginId, SECOND};
 use crate::lane::Lane;
 use crate::replica::mark::Assurance;
@@ -486,8 +487,4 @@ impl Consensus {
         }
         self.attempt = None;
     }
-}
-
-pub fn majority(voters: usize) -> usize {
-    voters / 2 + 1
 }

@@ -108,7 +108,7 @@ impl Engine {
                 let is_long = part.is_long || matches!(part.rest, Some(Rest::More(_)));
                 let way = if is_long && self.node.is_ready() { Way::Arrears } else { Way::Pulled };
                 for fragment in &part.fragments {
-                    if self.node.takes(&self.inbox, fragment)
+                    if self.node.takes(self.inbox.admitted(), fragment)
                         && self.inbox.offer(steady, from, fragment, way, &mut self.node.out)
                     {
                         self.swarms.join(&mut self.node, &mut self.inbox, steady, fragment, way);

@@ -45,6 +45,7 @@ use self::outset::Outset;
 pub use self::position::{Awaited, LastWrite};
 pub use self::released::ReleasedFleetState;
 pub use self::retirement::STRICT_COPIES;
+pub use self::seats::{MAX_VOTERS, majority};
 pub use self::succession::Hindrance;
 use crate::control::{Control, Decree, MemberInfo, MigrationKey, Report, Span};
 use crate::ids::{Address, FleetId, HlcTimestamp, MemberId, Micros, OriginId, TxnId};

@@ -1,9 +1,15 @@
 //! How decrees move the seats among the voters.
 
 use super::FleetState;
-use crate::consensus::MAX_VOTERS;
 use crate::control::Decree;
 use crate::ids::MemberId;
+
+/// More voters make decrees slower and add little.
+pub const MAX_VOTERS: usize = 7;
+
+pub fn majority(voters: usize) -> usize {
+    voters / 2 + 1
+}
 
 impl FleetState {
     /// Whether the fleet has members for more voters than it has.

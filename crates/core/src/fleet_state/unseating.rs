@@ -1,7 +1,7 @@
 //! What force leaves behind: voters that may still run, and perhaps another line of decrees.
 
+use super::seats::majority;
 use super::{Decreed, FleetState};
-use crate::consensus::majority;
 use crate::ids::MemberId;
 
 impl Decreed {

@@ -5,7 +5,6 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::consensus::Vote;
 use crate::fleet_state::FleetState;
 use crate::ids::{HlcTimestamp, Micros, OriginId, TxnId};
 use crate::txn::Txn;
@@ -93,9 +92,9 @@ impl Mark {
         Self { older: writes.len(), writes, ..recent }
     }
 
-    /// Call it once the vote is synced, and before the engine is told.
-    pub fn note_vote(&mut self, vote: &Vote) {
-        self.vote = vote.for_mark();
+    /// Takes `Vote::for_mark`. Call it once the vote is synced, and before the engine is told.
+    pub fn note_vote(&mut self, digest: Option<u64>) {
+        self.vote = digest;
     }
 
     pub(crate) fn has_vote(&self, digest: u64) -> bool {

@@ -16,7 +16,7 @@
 //!    [`FleetState::prunable`].
 //!
 //! [`Author`]: crate::author::Author
-//! [`FleetState::prunable`]: crate::fleet state::Fleet state::prunable
+//! [`FleetState::prunable`]: crate::fleet_state::FleetState::prunable
 
 use smallvec::SmallVec;
 

@@ -29,6 +29,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use self::bits::{BitReader, BitWriter};
+pub use crate::ids::BadToken;
 use crate::ids::{HlcTimestamp, Micros};
 
 /// Stands for the stamp in a token that names no write.
@@ -47,7 +48,7 @@ pub struct Token {
 }
 
 /// A compressed version vector: all the row changes and the schema that a node had applied at one
-/// moment. A [`FleetState`](crate::fleet state::Fleet state) makes one, and tells whether it has
+/// moment. A [`FleetState`](crate::fleet_state::FleetState) makes one, and tells whether it has
 /// reached one.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(try_from = "Bytes", into = "Bytes")]
@@ -69,17 +70,6 @@ pub struct Position {
     /// For each origin with rows after `floor`, its shortened id and a time that only a holder of
     /// those rows has reached. They are in the order of their ids.
     pub(crate) entries: Vec<(u64, Micros)>,
-}
-
-/// Text that is not a token.
-#[derive(Debug, thiserror::Error)]
-#[error("{0:?} is not a token: pass the `token` of a reply as it is")]
-pub struct BadToken(String);
-
-impl BadToken {
-    pub(crate) fn new(text: &str) -> Self {
-        Self(text.chars().take(80).collect())
-    }
 }
 
 impl Position {

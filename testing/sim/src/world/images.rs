@@ -66,7 +66,7 @@ impl World {
     pub(super) fn mark_vote(&mut self, host: Host, vote: &Vote) {
         let member = self.disk(host).member;
         if let Some(marked) = self.machines[host].marks.get_mut(&member) {
-            marked.mark.note_vote(vote);
+            marked.mark.note_vote(vote.for_mark());
         }
     }
 

@@ -10,7 +10,6 @@ use self::clone_detector::CloneDetector;
 pub use self::outbox::Outbox;
 pub use self::peers::{Circle, MAX_NEIGHBOURS};
 use crate::control::MemberInfo;
-use crate::engine::delivery::inbox::Inbox;
 use crate::engine::{Boot, State};
 use crate::fleet_state::FleetState;
 use crate::ids::{Address, FleetId, MemberId, Micros, OriginId};
@@ -100,10 +99,10 @@ impl Node {
         self.may_be_clone() || self.clone_detector.is_refused(now)
     }
 
-    /// Whether a fragment may go to the inbox.
-    pub fn takes(&self, inbox: &Inbox, fragment: &Fragment) -> bool {
+    /// Whether a fragment may go to the inbox, which has `admitted` this much.
+    pub fn takes(&self, admitted: &FleetState, fragment: &Fragment) -> bool {
         self.state != State::Expelled
             && self.out.fleet != FleetId::default()
-            && !self.clone_detector.bars(fragment, inbox.admitted())
+            && !self.clone_detector.bars(fragment, admitted)
     }
 }

@@ -176,7 +176,7 @@ impl MarkFile {
     /// The disk has synced this vote.
     pub fn note_vote(&mut self, vote: &Vote) {
         let Some(mark) = &mut self.mark else { return };
-        mark.note_vote(vote);
+        mark.note_vote(vote.for_mark());
         self.write();
     }
 

@@ -157,7 +157,8 @@ impl Swarms {
         from: Address,
         fragment: &Fragment,
     ) {
-        let is_staging = node.takes(inbox, fragment) && inbox.staged(fragment.id).is_some();
+        let is_staging =
+            node.takes(inbox.admitted(), fragment) && inbox.staged(fragment.id).is_some();
         let Some(swarm) = self.by_txn.get_mut(&fragment.id).filter(|_| is_staging) else {
             return;
         };

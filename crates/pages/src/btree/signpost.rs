@@ -2,7 +2,7 @@
 //!
 //! An inner page of a table holds whole rows, so fetching and checking one costs as much as a leaf does. Its
 //! signpost has twelve bytes for each cell: the child, and the eight bytes of the sort key that follow what all
-//! the cells have in common.
+//! the cells have in common. `journal/signposts.md` has the figures.
 
 use std::cmp::Ordering;
 

@@ -372,7 +372,7 @@ mod tests {
     #[test]
     #[ignore = "a measurement"]
     fn measure_positions() {
-        for count in [3, 50, 900, 2000] {
+        for count in [3, 50, 900, 3000] {
             let (fleet_state, _) = busy(count, &mut fastrand::Rng::with_seed(1));
             let least = |work: &dyn Fn() -> bool| {
                 let once =
@@ -387,6 +387,8 @@ mod tests {
                 "{count}: {} bytes; make {make:?}, and print {print:?}; read and check {check:?}",
                 text.len()
             );
+            let saved = || postcard::to_stdvec(&fleet_state).unwrap().len();
+            println!("  a save has {} bytes, and takes {:?}", saved(), least(&|| saved() > 0));
             assert!(text.len() < 80 + 4 * count);
         }
     }

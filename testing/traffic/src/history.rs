@@ -174,17 +174,6 @@ impl History {
         self.log(id.origin)[id.version as usize - 1].1
     }
 
-    /// The script's writes that were made: a node that is down makes none.
-    pub fn writes(&self) -> Vec<usize> {
-        let of = |origin| {
-            self.log(OriginId(SCATTER.wrapping_mul(origin)))
-                .iter()
-                .filter_map(|e| e.1)
-                .collect::<Vec<_>>()
-        };
-        (0..self.origins.len() as u64).flat_map(of).collect()
-    }
-
     /// The encoded size of the transactions that were made during a span of the run.
     pub fn bytes_between(&self, span: Range<Micros>) -> usize {
         let within = |txn: &&Txn| span.contains(&txn.stamp().time.wrapping_sub(EPOCH));

@@ -110,6 +110,7 @@ impl Node {
             self.engine.time_commit(now, &txns);
             self.engine.handle(clocks(now), Event::Committed(txns));
         }
+        self.tally.acknowledged.extend(replies.iter().map(|(index, _)| index));
         replies.iter().for_each(|(index, txn)| self.answer(now, *index, txn, &world.script));
         visible
     }

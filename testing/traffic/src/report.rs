@@ -66,6 +66,8 @@ impl Histogram {
 #[derive(Default)]
 pub struct Tally {
     pub lag: Histogram,
+    /// The script's writes that it made. One whose commit a kill cut short is owed to nobody.
+    pub acknowledged: Vec<usize>,
     pub frames_in: u64,
     pub bytes_in: u64,
     pub header_bytes_in: u64,
@@ -197,8 +199,9 @@ pub struct Report {
 impl Report {
     pub(super) fn new(world: &World, places: &[Place]) -> Self {
         let script = &world.script;
-        let made: Vec<_> = world.history.writes().iter().map(|at| &script.writes[*at]).collect();
         let nodes: Vec<_> = places.iter().flat_map(|place| place.nodes.values()).collect();
+        let made = nodes.iter().flat_map(|node| &node.tally.acknowledged);
+        let made: Vec<_> = made.map(|at| &script.writes[*at]).collect();
         let (mut floor, mut lags) = (Histogram::default(), Vec::new());
         for node in &nodes {
             let before = floor.total();

@@ -59,6 +59,13 @@ fn failed_nodes_and_lost_packets_hardly_show_in_the_lag() {
 }
 
 #[test]
+fn a_write_whose_commit_a_kill_cut_short_is_not_missed() {
+    let rolling = setup(Scenario::Rolling);
+    let report = run(&Setup { commit_micros: 50_000, rate: 3000, seconds: 4, ..rolling });
+    assert_eq!(report.missing, 0, "{report:?}");
+}
+
+#[test]
 fn a_seed_decides_the_whole_run() {
     assert_eq!(
         format!("{:?}", small(Scenario::Rolling)),

@@ -15,6 +15,8 @@ use meshrow_core::txn::Txn;
 pub(crate) struct Backlogs {
     /// Transactions of rows that this node has committed, its own and peers'.
     committed: u64,
+    /// The same at the last review.
+    reviewed: u64,
     members: BTreeMap<MemberId, Silence>,
     next_review: Micros,
 }
@@ -23,6 +25,8 @@ pub(crate) struct Backlogs {
 #[derive(Clone, Copy)]
 struct Silence {
     last_heard: Micros,
+    /// The counts at the reviews before and after that transaction came.
+    committed_before: u64,
     committed_then: u64,
     /// Since when there has been something to report. An idle fleet writes no reports.
     owed_since: Option<Micros>,
@@ -51,8 +55,15 @@ impl Backlogs {
         heard: impl IntoIterator<Item = (MemberId, Micros)>,
     ) {
         let committed_then = self.committed;
+        let committed_before = std::mem::replace(&mut self.reviewed, committed_then);
         let update = |(id, last_heard)| {
-            let fresh = Silence { last_heard, committed_then, owed_since: None, is_overdue: false };
+            let fresh = Silence {
+                last_heard,
+                committed_before,
+                committed_then,
+                owed_since: None,
+                is_overdue: false,
+            };
             let known = self.members.get(&id).filter(|it| it.last_heard == last_heard);
             let mut silence = known.copied().unwrap_or(fresh);
             if silence.committed_then < self.committed {
@@ -66,7 +77,7 @@ impl Backlogs {
     /// The transactions that a member with an overdue report is not known to hold.
     pub fn unreported(&self, member: MemberId) -> u64 {
         let overdue = self.members.get(&member).filter(|silence| silence.is_overdue);
-        overdue.map_or(0, |silence| self.committed - silence.committed_then)
+        overdue.map_or(0, |silence| self.committed - silence.committed_before)
     }
 }
 
@@ -85,7 +96,11 @@ mod tests {
         assert_eq!(at(0, 10, [0, 0]), [0, 0]);
         // A burst after a long calm finds both silent, and neither late.
         assert_eq!(at(1000, 5010, [0, 0]), [0, 0]);
-        assert_eq!(at(1007, 9010, [1006, 0]), [0, 9000]);
+        assert_eq!(at(1007, 9010, [1006, 0]), [0, 9010]);
         assert_eq!(at(1008, 9010, [1006, 1008]), [0, 0]);
+        // What came between a last report and the review after it counts too.
+        assert_eq!(at(1009, 9510, [1009, 1009]), [0, 0]);
+        assert_eq!(at(1010, 9511, [1009, 1009]), [0, 0]);
+        assert_eq!(at(1017, 9511, [1016, 1009]), [0, 501]);
     }
 }

@@ -67,6 +67,9 @@ An init container that founds the fleet on pod 0 would found a second fleet when
 No container engine was at hand. Kubernetes 1.34's API server and controllers made pods from the manifests, under the `restricted` policy. We ran those pods' arguments and variables as user 7480, each in its own network and mount
 namespaces, with a new address and an empty `/dev/shm` at each start, and a hosts file for DNS. Beside a writer we restarted them in turn, killed all three, emptied pod 0, and grew to five and shrank again. No acknowledged row was lost.
 
+Later, Buildah 1.28 built the Dockerfile's last stage with `--isolation chroot`. No registry was in reach, so a minimal Debian 12 from `mmdebstrap` stood in for the base image, and a program built outside for the first stage.
+In that image a node ran as user 7480, founded a fleet in the volume's folder, stopped with status 0 and started again. We sent it no SQL.
+
 ## Not done
 
 The next thing to build is `BIGSERIAL`, at which several tools' own tables stop.

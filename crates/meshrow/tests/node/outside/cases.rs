@@ -357,6 +357,8 @@ fn outlives_a_failed_sync<T>(settle_cache: impl Fn(&fs::File) -> T) {
     early.ask("BEGIN; SELECT count(*) FROM more");
     node.http.write(&format!("{} {grow}", numbers(20_000))).ok();
     assert_eq!(late.ask("BEGIN; SELECT count(*) FROM more"), "20000");
+    // The kernel writes a file back by itself once it has been dirty for 30 s.
+    run(Command::new("sync").arg(dir.join("data.db")));
     drop(early);
     let file_len = || dir.join("data.db").metadata().unwrap().len();
     eventually("a checkpoint makes the file grow", || {
@@ -368,15 +370,16 @@ fn outlives_a_failed_sync<T>(settle_cache: impl Fn(&fs::File) -> T) {
     let others =
         ["-ignore_readdir_race", "-type", "f", "!", "-name", "data.db", "-exec", "sync", "{}", ";"];
     run(Command::new("find").arg(dir).args(others));
-    let ballast = pool.path().join("ballast");
-    let room = rustix::fs::statvfs(pool.path()).map(|it| it.f_bavail * it.f_frsize).unwrap();
-    let flags = rustix::fs::FallocateFlags::empty();
-    rustix::fs::fallocate(fs::File::create(&ballast).unwrap(), flags, 0, room - (2 << 20)).unwrap();
+    let resize = |bytes: u64| {
+        run(Command::new("mount").arg(format!("-oremount,size={bytes}")).arg(pool.path()));
+    };
+    let space = rustix::fs::statvfs(pool.path()).unwrap();
+    resize((space.f_blocks - space.f_bavail) * space.f_frsize + (2 << 20));
     assert!(!node.terminate().success());
     assert!(node.log.take().unwrap().join().unwrap().contains("could not be synced"));
     drop(late);
 
-    fs::remove_file(ballast).unwrap();
+    resize(space.f_blocks * space.f_frsize);
     let cache = settle_cache(&fs::File::open(dir.join("data.db")).unwrap());
     assert!(start(dir).terminate().success());
     drop(cache);

@@ -1,7 +1,6 @@
-//! Upgrades a fleet from each earlier release, one node at a time and under load.
+//! Upgrades a fleet of the third release, one node at a time and under load.
 //!
-//! `MESHROW_RELEASED` must name the `meshrow` program of 0.1.0, `MESHROW_PREVIOUS` that of the
-//! second release, and `MESHROW_THIRD` that of the third. `.ci/run` builds them.
+//! `MESHROW_THIRD` must name that release's `meshrow` program. `.ci/run` builds it.
 
 #[allow(dead_code)]
 #[path = "node/harness.rs"]
@@ -55,35 +54,23 @@ fn assert_holds(node: &Http, expected: &Expected) {
     }
 }
 
+fn third_release() -> std::ffi::OsString {
+    std::env::var_os("MESHROW_THIRD").expect("MESHROW_THIRD is not set")
+}
+
 fn point(link: &Path, program: &Path) {
     let _ = std::fs::remove_file(link);
     std::os::unix::fs::symlink(program.canonicalize().unwrap(), link).unwrap();
 }
 
-#[test]
-#[ignore = "needs the first release's program"]
-fn a_fleet_of_the_first_release_that_is_upgraded_loses_no_write_and_converges() {
-    upgrade_under_load("MESHROW_RELEASED", |_, _| {});
-}
-
-#[test]
-#[ignore = "needs the previous release's program"]
-fn a_fleet_of_the_previous_release_stays_one_fleet_throughout_its_upgrade() {
-    upgrade_as_one_fleet("MESHROW_PREVIOUS", 2);
-}
-
+/// After each node's upgrade, it changes the schema, and every node makes a strict write.
 #[test]
 #[ignore = "needs the third release's program"]
 fn a_fleet_of_the_third_release_stays_one_fleet_throughout_its_upgrade() {
-    upgrade_as_one_fleet("MESHROW_THIRD", 3);
-}
-
-/// After each node's upgrade, it changes the schema, and every node makes a strict write.
-fn upgrade_as_one_fleet(variable: &str, old_format: u32) {
     let done = std::cell::Cell::new(0);
-    upgrade_under_load(variable, |nodes, upgraded| {
+    upgrade_under_load(|nodes, upgraded| {
         if done.replace(done.get() + 1) + 1 < NODES {
-            assert!(nodes.iter().all(|node| node.status()["format"] == old_format));
+            assert!(nodes.iter().all(|node| node.status()["format"] == 3));
             let (node, other) = (&nodes[upgraded], (upgraded + 1) % NODES);
             for early in [
                 node.migrate("ALTER TABLE items ALTER value SET DEFAULT 1"),
@@ -107,9 +94,9 @@ fn upgrade_as_one_fleet(variable: &str, old_format: u32) {
 }
 
 #[test]
-#[ignore = "needs the previous release's program"]
+#[ignore = "needs the third release's program"]
 fn a_killed_node_of_the_previous_release_keeps_unsent_writes_whose_log_record_is_damaged() {
-    let previous = std::env::var_os("MESHROW_PREVIOUS").expect("MESHROW_PREVIOUS is not set");
+    let previous = third_release();
     let dir = tempfile::tempdir().unwrap();
     let program = dir.path().join("meshrow");
     point(&program, previous.as_ref());
@@ -135,9 +122,9 @@ fn a_killed_node_of_the_previous_release_keeps_unsent_writes_whose_log_record_is
     converges("the writes spread", || nodes.iter().all(|node| node.count() == 3));
 }
 
-/// Upgrades from the program that `variable` names, and calls `check` after each node.
-fn upgrade_under_load(variable: &str, check: impl Fn(&[Http], usize)) {
-    let released = std::env::var_os(variable).unwrap_or_else(|| panic!("{variable} is not set"));
+/// Upgrades a fleet, and calls `check` after each node.
+fn upgrade_under_load(check: impl Fn(&[Http], usize)) {
+    let released = third_release();
     let dir = tempfile::tempdir().unwrap();
     let program = dir.path().join("meshrow");
     point(&program, released.as_ref());
@@ -186,160 +173,10 @@ fn upgrade_under_load(variable: &str, check: impl Fn(&[Http], usize)) {
     nodes[0].migrate("ALTER TABLE items ADD COLUMN note").ok();
 }
 
-fn await_seven_voters(node: &Http) {
-    eventually("seven vote", || {
-        node.members().iter().filter(|it| it["voter"] == true).count() == 7
-    });
-}
-
-/// Creates a table with one row, if the node's side of the fleet can agree on it.
-fn try_table(node: &Http, name: &'static str) -> Option<&'static str> {
-    let ddl = format!("CREATE TABLE {name} (id INTEGER PRIMARY KEY)");
-    let created = node.post("/v1/migrations?timeout=5", json!([ddl])).status == 200;
-    println!("{name}: {created}");
-    created.then(|| node.write(&format!("INSERT INTO {name} VALUES (1)")).ok()).map(|_| name)
-}
-
 #[test]
-#[ignore = "needs the first release's program"]
-fn schema_changes_retirements_and_wipes_on_either_side_survive_the_upgrade() {
-    let released = std::env::var_os("MESHROW_RELEASED").expect("MESHROW_RELEASED is not set");
-    let dir = tempfile::tempdir().unwrap();
-    let program = dir.path().join("meshrow");
-    point(&program, released.as_ref());
-    let options = Options::new(&program, dir.path().join("fleet")).size(9, 3);
-    let fleet = Fleet::up(options).unwrap();
-    let nodes: Vec<_> = fleet.nodes().unwrap().iter().map(|node| Http::new(&node.http)).collect();
-    let token = nodes[0].migrate(ITEMS).token();
-    nodes.iter().for_each(|node| drop(node.rows_after(&token, "SELECT * FROM items")));
-    let upgrade = |indices: &[usize]| {
-        point(&program, BINARY.as_ref());
-        for index in indices {
-            let names = format!("n{index}");
-            fleet
-                .kill(&names)
-                .and_then(|_| fleet.run(Verb::Start { names, wait: Duration::ZERO }))
-                .unwrap();
-        }
-    };
-    let wipe = |index: usize, binary: &Path| {
-        point(&program, binary);
-        fleet.run(Verb::Wipe { names: format!("n{index}"), wait: Some(Duration::ZERO) }).unwrap();
-    };
-    let keyed = || nodes[3].write_keyed("once", "", "INSERT INTO items VALUES (-1, 0)").token();
-
-    let (stop, mut tables) = (&AtomicBool::new(false), Vec::new());
-    let expected: Expected = std::thread::scope(|scope| {
-        let stopper = StopOnDrop(stop);
-        // These keep their disks.
-        let clients = [0, 2, 3, 4, 5].map(|at| {
-            let node = &nodes[at];
-            scope.spawn(move || write_until(stop, node, at as u64))
-        });
-        let first = keyed();
-        await_seven_voters(&nodes[0]);
-
-        // The old side has the majority.
-        upgrade(&[0, 1]);
-        nodes[..2].iter().for_each(Http::await_health);
-        assert_eq!(try_table(&nodes[0], "new_minority"), None);
-        tables.push(try_table(&nodes[2], "old_majority").unwrap());
-        nodes[2].write("DELETE FROM old_majority").ok();
-        nodes[2].write("INSERT INTO old_majority VALUES (1)").ok();
-        fleet.stop("n8").unwrap();
-        nodes[2].post("/v1/members/n8/retire", "").ok();
-        // With n0, n1 and n7 lost, six voters would have no majority.
-        await_seven_voters(&nodes[2]);
-        wipe(7, released.as_ref());
-        nodes[7].await_health();
-        eventually("the old side has retired the old disk", || nodes[7].members().len() == 8);
-        await_seven_voters(&nodes[2]);
-        wipe(1, BINARY.as_ref());
-
-        // The new side has most nodes. The old side takes a member that no voter agrees to.
-        upgrade(&[2, 3, 4]);
-        nodes[2..5].iter().for_each(Http::await_health);
-        wipe(6, released.as_ref());
-        nodes[6].await_health();
-        nodes[6].write("INSERT INTO items VALUES (-2, 0)").ok();
-        tables.extend(try_table(&nodes[3], "new_half"));
-        tables.extend(try_table(&nodes[5], "old_half"));
-        assert_eq!(keyed(), first);
-
-        upgrade(&[6, 5, 7]);
-        nodes[..8].iter().for_each(Http::await_health);
-        drop(stopper);
-        clients.into_iter().flat_map(|client| client.join().unwrap()).collect()
-    });
-
-    nodes[0].await_identical();
-    for node in &nodes[..8] {
-        assert_eq!(node.rows("SELECT id FROM items WHERE id < 0"), json!([[-2], [-1]]));
-        assert_holds(node, &expected);
-        for table in &tables {
-            assert_eq!(node.rows(&format!("SELECT id FROM {table}")), json!([[1]]));
-        }
-        eventually("the old members are replaced", || node.members().len() == 8);
-    }
-    // As status advises.
-    let warnings = nodes[0].status()["warnings"].to_string();
-    println!("{warnings}");
-    for id in warnings
-        .split([' ', '`'])
-        .filter(|word| word.len() == 16 && u64::from_str_radix(word, 16).is_ok())
-    {
-        nodes[0].post(&format!("/v1/members/{id}/retire?force=true"), "").ok();
-    }
-    for node in &nodes[..8] {
-        eventually("the fleet writes the new format", || node.status()["format"] == FORMAT);
-        eventually("the markers go", || node.status()["markers"] == 0);
-        assert_holds(node, &expected);
-    }
-    try_table(&nodes[6], "upgraded").unwrap();
-}
-
-#[test]
-#[ignore = "needs the previous release's program"]
-fn an_order_to_give_way_is_refused_until_the_fleet_is_upgraded() {
-    let previous = std::env::var_os("MESHROW_PREVIOUS").expect("MESHROW_PREVIOUS is not set");
-    let dir = tempfile::tempdir().unwrap();
-    let program = dir.path().join("meshrow");
-    point(&program, previous.as_ref());
-    let fleet = Fleet::up(Options::new(&program, dir.path().join("fleet")).size(3, 1)).unwrap();
-    let nodes: Vec<_> = fleet.nodes().unwrap().iter().map(|node| Http::new(&node.http)).collect();
-    eventually("all vote", || {
-        nodes[2].members().iter().filter(|it| it["voter"] == true).count() == 3
-    });
-    let loser = nodes[2].status()["member"].as_str().unwrap().to_owned();
-    let retire =
-        |node: &Http, who: &str| node.post(&format!("/v1/members/{who}/retire?force=true"), "");
-    fleet.partition("n2").unwrap();
-    for (node, who) in [(2, "n0"), (2, "n1"), (0, "n2")] {
-        retire(&nodes[node], who).ok();
-    }
-    // A node that has yet to retire n2 would believe it, and go over to its side.
-    eventually("n1 has retired it too", || nodes[1].members().len() == 2);
-    let upgrade = |names| fleet.stop(names).and_then(|_| fleet.start(names)).unwrap();
-    point(&program, BINARY.as_ref());
-    fleet.heal().unwrap();
-    upgrade("n0");
-    upgrade("n2");
-    eventually("it knows of the fork", || {
-        let reply = retire(&Http::new(&nodes[0].url), &loser);
-        let knows = ![404, 503].contains(&reply.status);
-        knows.then(|| reply.refused(409, "conflict", "format 3")).is_some()
-    });
-    upgrade("n1");
-    eventually("the other side has given way", || {
-        retire(&nodes[0], &loser);
-        nodes[0].members().len() == 3
-    });
-}
-
-#[test]
-#[ignore = "needs the previous release's program"]
+#[ignore = "needs the third release's program"]
 fn a_node_that_goes_back_to_the_previous_release_stays_its_member_and_takes_tokens_afterwards() {
-    let previous = std::env::var_os("MESHROW_PREVIOUS").expect("MESHROW_PREVIOUS is not set");
+    let previous = third_release();
     let dir = tempfile::tempdir().unwrap();
     let program = dir.path().join("meshrow");
     point(&program, previous.as_ref());
@@ -385,7 +222,7 @@ fn a_node_that_goes_back_to_the_previous_release_stays_its_member_and_takes_toke
 
 /// Takes a node with one stranded write to this release and back, and has it strand again.
 fn go_back_and_strand(discards: bool) {
-    let previous = std::env::var_os("MESHROW_PREVIOUS").expect("MESHROW_PREVIOUS is not set");
+    let previous = third_release();
     let dir = tempfile::tempdir().unwrap();
     let program = dir.path().join("meshrow");
     point(&program, previous.as_ref());
@@ -409,50 +246,26 @@ fn go_back_and_strand(discards: bool) {
     }
     restart(previous.as_ref());
 
-    let file = rusqlite::Connection::open(fleet.node("n3").unwrap().dir.join("stranded.db"));
-    let insert = file.unwrap().prepare("INSERT INTO effects VALUES (?, ?, ?, ?, ?)").map(drop);
-    assert!(insert.is_ok(), "the previous release cannot strand");
     let member = node.status()["member"].clone();
     fleet.partition("n3").unwrap();
+    node.write("INSERT INTO items VALUES (2, 0)").ok();
     eventually("n3 is retired", || peer.post("/v1/members/n3/retire", "").status == 200);
     fleet.heal().unwrap();
     eventually("it is a new member", || node.status()["member"] != member);
     node.await_health();
+    assert_eq!(node.status()["stranded"], if discards { 1 } else { 2 });
 }
 
 #[test]
-#[ignore = "needs the previous release's program"]
+#[ignore = "needs the third release's program"]
 fn a_node_that_goes_back_with_no_stranded_write_left_can_join_anew() {
     go_back_and_strand(true);
 }
 
 #[test]
-#[ignore = "needs the previous release's program"]
+#[ignore = "needs the third release's program"]
 fn a_node_that_goes_back_with_stranded_writes_can_join_anew() {
     go_back_and_strand(false);
-}
-
-#[test]
-#[ignore = "needs the previous release's program"]
-fn a_file_that_the_previous_release_compacted_lists_its_schema_as_its_peers_do() {
-    let previous = std::env::var_os("MESHROW_PREVIOUS").expect("MESHROW_PREVIOUS is not set");
-    let dir = tempfile::tempdir().unwrap();
-    let program = dir.path().join("meshrow");
-    point(&program, previous.as_ref());
-    let fleet = Fleet::up(Options::new(&program, dir.path().join("fleet")).size(3, 1)).unwrap();
-    let nodes: Vec<_> = fleet.nodes().unwrap().iter().map(|node| Http::new(&node.http)).collect();
-    nodes[0].migrate(ITEMS).ok();
-    nodes[0].migrate("CREATE INDEX by_value ON items (value)").ok();
-    let token = nodes[0].migrate("CREATE TABLE later (id INTEGER PRIMARY KEY)").token();
-    nodes[0].post("/v1/compact", "").ok();
-    point(&program, BINARY.as_ref());
-    for name in ["n0", "n1", "n2"] {
-        fleet.stop(name).and_then(|_| fleet.start(name)).unwrap();
-    }
-    eventually("the fleet writes the new format", || nodes[0].status()["format"] == FORMAT);
-    let [one, other] =
-        [0, 1].map(|at| nodes[at].rows_after(&token, "SELECT name FROM sqlite_schema"));
-    assert_eq!(one, other, "the orders differ");
 }
 
 #[test]
@@ -461,7 +274,7 @@ fn every_node_stores_one_schema_at_each_step_of_the_upgrade_from_the_third_relea
     const STORED: &str = "SELECT sql FROM sqlite_schema WHERE tbl_name NOT GLOB '_meshrow_*'";
     let dir = tempfile::tempdir().unwrap();
     let program = dir.path().join("meshrow");
-    point(&program, std::env::var_os("MESHROW_THIRD").expect("MESHROW_THIRD is not set").as_ref());
+    point(&program, third_release().as_ref());
     let fleet = Fleet::up(Options::new(&program, dir.path().join("fleet")).size(3, 1)).unwrap();
     let nodes: Vec<_> = fleet.nodes().unwrap().iter().map(|node| Http::new(&node.http)).collect();
     let change = |at: usize, ddl: &str| {

@@ -150,7 +150,6 @@ struct Shared {
     stream_ids: RandomState,
     lookups: Semaphore,
     refusal: Mutex<Option<(Address, String)>>,
-    has_met_older_peer: Mutex<bool>,
     /// The latest word of a peer's judge, until it is taken.
     verdict: Mutex<Option<Refusal>>,
 }
@@ -233,7 +232,6 @@ impl Transport {
             stream_ids: RandomState::new(),
             lookups: Semaphore::new(MAX_LOOKUPS),
             refusal: Mutex::default(),
-            has_met_older_peer: Mutex::default(),
             verdict: Mutex::default(),
         });
         tasks.spawn(inbound::accept_forever(listener, shared.clone()));
@@ -350,11 +348,6 @@ impl Transport {
     /// The key that the peer with this advertised address proved, while it has a connection to this node.
     pub fn key_of(&self, peer: Address) -> Option<PublicKey> {
         lock(&self.shared.peer_keys).values().find(|it| it.0 == peer).map(|it| it.1)
-    }
-
-    /// Whether any peer that it dialled spoke an earlier wire version.
-    pub fn has_met_older_peer(&self) -> bool {
-        *lock(&self.shared.has_met_older_peer)
     }
 
     /// The latest refusal by a peer (another secret or wire version, or its judge), until that peer accepts this node.

@@ -275,8 +275,6 @@ impl Sender<'_> {
             }
             None => shared.log_limit.warn("cannot reach a peer", peer, error),
         }
-        *lock(&shared.has_met_older_peer) |=
-            matches!(error, HandshakeError::Version(version) if *version < crate::WIRE_VERSION);
         if let HandshakeError::Refused(refusal) = error {
             *lock(&shared.verdict) = Some(*refusal);
         }

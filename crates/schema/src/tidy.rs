@@ -73,3 +73,24 @@ fn sort(conn: &Connection) -> Result<(), Error> {
         conn.execute_batch("UPDATE main.sqlite_schema SET rowid = -rowid WHERE rowid < 0")
     })
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_file_that_the_second_release_compacted_lists_its_schema_as_its_peers_do() {
+        let [table, index, later] =
+            ["CREATE TABLE t (v)", "CREATE INDEX i ON t (v)", "CREATE TABLE later (v)"];
+        // That release's compaction made every table before any index.
+        for order in [[table, index, later], [table, later, index]] {
+            let conn = Connection::open_in_memory().unwrap();
+            conn.execute_batch(&order.join(";")).unwrap();
+            sort(&conn).unwrap();
+            let names = conn.query_row("SELECT group_concat(name) FROM sqlite_schema", [], |row| {
+                row.get::<_, String>(0)
+            });
+            assert_eq!(names.unwrap(), "t,later,i");
+        }
+    }
+}

@@ -175,10 +175,4 @@ impl Engine {
     pub fn postpone_joining(&mut self, fleet: Option<FleetId>) {
         self.startup.postpone_joining(fleet);
     }
-
-    /// A peer runs version 0.1.0, which cannot talk to this one. If the fleet is being upgraded from
-    /// that, its first nodes could hear from nobody, so they start as 0.1.0 did.
-    pub fn on_older_peer(&mut self) {
-        self.starter().on_older_peer();
-    }
 }

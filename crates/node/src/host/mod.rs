@@ -280,9 +280,6 @@ impl Host {
             return;
         }
         if let (meshrow_net::Event::Unreachable(_), Some(running)) = (&event, &mut self.running) {
-            if self.transport.has_met_older_peer() {
-                running.engine.on_older_peer();
-            }
             // Such a peer sends no frame that could tell the engine.
             let verdict = self.transport.take_verdict();
             let is_evicted = verdict == Some(meshrow_net::Refusal::Evicted);

@@ -140,14 +140,6 @@ impl Starter<'_> {
         }
     }
 
-    pub fn on_older_peer(&mut self) {
-        let is_behind =
-            self.startup.mark.as_ref().is_some_and(|it| !it.is_reached_by(&self.node.durable));
-        if self.node.durable.format() == 1 && !is_behind {
-            self.set_trust(DiskTrust::Proven);
-        }
-    }
-
     /// The state of a run whose start is synced.
     fn await_vouchers(&mut self) -> State {
         if self.startup.gate.take().is_some() {

@@ -1,8 +1,8 @@
 //! What a node tells operators: health, status, members, contents and stranded writes.
 
-use std::collections::BTreeMap;
-
 use serde::{Deserialize, Serialize};
+
+use crate::{Digest, StrandedTransaction};
 
 /// The reply to `GET /v1/health` from a node that answers.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -293,21 +293,6 @@ pub struct IssuedTicket {
     pub ticket: String,
 }
 
-/// The reply to `GET /v1/digest`: a scan of one node's contents at one moment.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Digest {
-    /// A hash of the schema.
-    pub schema: String,
-    pub tables: BTreeMap<String, TableDigest>,
-}
-
-/// One table's contents.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct TableDigest {
-    pub rows: u64,
-    pub hash: String,
-}
-
 /// The reply to `GET /v1/verify`.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Verify {
@@ -331,50 +316,6 @@ pub struct VerifiedNode {
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Stranded {
     pub transactions: Vec<StrandedTransaction>,
-}
-
-/// A write that this node held and the fleet closed out.
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-#[serde(default)]
-pub struct StrandedTransaction {
-    pub token: String,
-    /// When it was written, in microseconds since the Unix epoch.
-    pub time: u64,
-    pub bytes: u64,
-    /// How many row changes it has.
-    pub rows: u64,
-    /// The first of them, as SQL with long values cut short.
-    pub changes: Vec<String>,
-}
-
-/// The reply to `POST /v1/compact`: the sizes of the node's file.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub struct Compacted {
-    pub before_bytes: u64,
-    pub after_bytes: u64,
-}
-
-/// The reply to `POST /v1/stranded/replay` and `POST /v1/stranded/discard`.
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub struct StrandedOutcome {
-    /// How many transactions were replayed or discarded.
-    pub transactions: u64,
-    /// How many a replay left in the list, because they might undo what the fleet has done.
-    #[serde(default)]
-    pub skipped: u64,
-    /// The oldest 10,000 of those.
-    #[serde(default, skip_serializing_if = "Vec::is_empty")]
-    pub reasons: Vec<SkippedTransaction>,
-    /// How many discarded ones may still take effect. Only a node of the third release discards any such.
-    #[serde(default)]
-    pub may_arrive: u64,
-}
-
-/// A stranded transaction that was not replayed.
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub struct SkippedTransaction {
-    pub token: String,
-    pub reason: String,
 }
 
 /// How far a write has spread.

@@ -3,21 +3,16 @@
 //! Statements, query events and write replies have Corrosion's shapes, with fields added.
 
 mod admin;
-mod error;
 mod history;
 mod query;
-mod statement;
-mod value;
 pub mod words;
 mod write;
 
 pub use admin::*;
-pub use error::{ApiError, Code};
 pub use history::*;
+pub use meshrow_model::*;
 pub use query::{ChangeKind, QueryEvent, StreamPosition};
-pub use statement::{Params, PlainStatement, Statement};
-pub use value::{Value, ValueRef};
-pub use write::{MigrationReply, SchemaReply, StatementResult, WriteReply};
+pub use write::{MigrationReply, SchemaReply, WriteReply};
 
 /// Where a node listens for HTTP unless told otherwise.
 pub const DEFAULT_URL: &str = "http://127.0.0.1:7480";
@@ -31,3 +26,20 @@ pub const INCREMENTAL_HEADER: &str = "meshrow-incremental";
 
 /// The request header that makes a retried write safe.
 pub const IDEMPOTENCY_KEY_HEADER: &str = "idempotency-key";
+
+/// The HTTP status that carries a code.
+pub fn http_status(code: Code) -> u16 {
+    match code {
+        Code::BadRequest | Code::BadSql | Code::Forbidden => 400,
+        Code::Unauthorized => 401,
+        Code::NotFound => 404,
+        Code::Timeout => 408,
+        Code::Constraint | Code::Conflict => 409,
+        Code::StartOver | Code::TokenExpired => 410,
+        Code::TooLarge => 413,
+        Code::Overloaded => 429,
+        Code::UnknownOutcome | Code::Internal => 500,
+        Code::NotReady | Code::NoMajority => 503,
+        Code::Unconfirmed | Code::TokenTimeout => 504,
+    }
+}

@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::Value;
+use crate::StatementResult;
 
 /// The reply to `POST /v1/transactions`.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -21,18 +21,6 @@ pub struct WriteReply {
     /// What to know about how a migration's DDL will behave.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub notes: Vec<String>,
-}
-
-/// What one statement of a transaction did.
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub struct StatementResult {
-    pub rows_affected: u64,
-    pub time: f64,
-    /// Empty unless the statement returns rows.
-    #[serde(default, skip_serializing_if = "Vec::is_empty")]
-    pub columns: Vec<String>,
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub rows: Option<Vec<Vec<Value>>>,
 }
 
 /// The reply to `POST /v1/migrations`, with one result for each DDL statement.

@@ -3,7 +3,7 @@
 use std::io;
 use std::path::PathBuf;
 
-use meshrow_api::{ApiError, Code};
+use meshrow_model::{ApiError, Code};
 
 #[derive(Debug, thiserror::Error)]
 pub enum Error {

@@ -7,11 +7,11 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::thread::{self, JoinHandle};
 use std::time::Duration;
 
-use meshrow_api::{ApiError, Code, Statement, StrandedOutcome, StrandedTransaction};
 use meshrow_core::fleet_state::{Awaited, FleetState};
 use meshrow_core::ids::{HlcTimestamp, Micros, OriginId};
 use meshrow_core::token::Token;
 use meshrow_core::writer::Backlog;
+use meshrow_model::{ApiError, Code, Statement, StrandedOutcome, StrandedTransaction};
 use meshrow_schema::Change;
 use meshrow_store::{Rehearsals, Request, Script, Statements};
 use parking_lot::Mutex;

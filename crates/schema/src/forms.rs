@@ -3,7 +3,7 @@
 //! SQLite has no such types. So a new column of one gets a `CHECK` that any SQLite can run, under a
 //! name by which the column is known to be regular. Older columns have none, and may hold anything.
 
-use meshrow_api::Value;
+use meshrow_model::Value;
 use meshrow_values::Type;
 use rusqlite::Connection;
 

@@ -7,8 +7,8 @@ use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
-use meshrow_api::Statement;
 use meshrow_core::ids::{HlcTimestamp, OriginId};
+use meshrow_model::Statement;
 use meshrow_store::{Database, Limits, digest};
 use rusqlite::Connection;
 

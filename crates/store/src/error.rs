@@ -2,8 +2,8 @@
 
 use std::fmt::Display;
 
-use meshrow_api::{ApiError, Code};
 use meshrow_core::rows::DecodeError;
+use meshrow_model::{ApiError, Code};
 use rusqlite::ffi;
 
 use crate::sql::limits::MAX_ROW_BYTES;

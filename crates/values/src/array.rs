@@ -1,6 +1,6 @@
 //! Arrays, which SQLite holds as the text that PostgreSQL prints.
 
-use meshrow_api::Value;
+use meshrow_model::Value;
 
 use crate::{Error, Result, Type, Zone, cast, parse};
 

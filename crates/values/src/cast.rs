@@ -4,7 +4,7 @@ use std::borrow::Cow;
 use std::num::IntErrorKind;
 
 use bigdecimal::BigDecimal;
-use meshrow_api::Value;
+use meshrow_model::Value;
 
 use crate::error::{BAD_ARGUMENT, MISMATCH};
 use crate::json::{self, Jsonb};

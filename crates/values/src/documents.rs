@@ -1,6 +1,6 @@
 //! Makes JSON of other values, and changes a `jsonb`.
 
-use meshrow_api::Value;
+use meshrow_model::Value;
 
 use crate::error::BAD_ARGUMENT;
 use crate::json::Jsonb;

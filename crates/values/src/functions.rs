@@ -4,7 +4,7 @@ use std::collections::HashSet;
 
 use bigdecimal::{BigDecimal, RoundingMode, Signed};
 use jiff::civil::DateTime;
-use meshrow_api::Value;
+use meshrow_model::Value;
 use rusqlite::Connection;
 use rusqlite::functions::{Aggregate, Context, FunctionFlags};
 use rusqlite::types::{Value as SqlValue, ValueRef};

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use bigdecimal::BigDecimal;
-use meshrow_api::Value;
+use meshrow_model::Value;
 use serde_json::value::RawValue;
 
 use crate::{Error, Result, numeric};

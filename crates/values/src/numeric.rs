@@ -4,7 +4,7 @@ use std::cmp::Ordering;
 
 use bigdecimal::num_bigint::BigInt;
 use bigdecimal::{BigDecimal, RoundingMode, Signed, ToPrimitive, Zero};
-use meshrow_api::Value;
+use meshrow_model::Value;
 
 use crate::{Error, Result, Type};
 

@@ -9,7 +9,7 @@ use bigdecimal::BigDecimal;
 use jiff::civil::{Date, DateTime, Time, date};
 use jiff::tz::{AmbiguousOffset, Offset, TimeZone};
 use jiff::{SignedDuration, Span, Timestamp};
-use meshrow_api::Value;
+use meshrow_model::Value;
 
 use crate::error::{BAD_TIME, TIME_OUT_OF_RANGE};
 use crate::interval::DAY;

@@ -1,6 +1,6 @@
 //! The PostgreSQL types that are supported.
 
-use meshrow_api::ValueRef;
+use meshrow_model::ValueRef;
 
 /// Numbers come in the order in which PostgreSQL widens them, and so do times.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]

@@ -11,8 +11,8 @@ use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 use std::thread;
 use std::time::{Duration, Instant};
 
-use meshrow_api::{ApiError, Code};
 use meshrow_core::ids::HlcTimestamp;
+use meshrow_model::{ApiError, Code};
 use meshrow_store::budget::{STACK_BYTES, cpu_time};
 use meshrow_store::{Error, Limits, Local, Passing, Request, SlowWrite, timed_out};
 use parking_lot::Mutex;

@@ -11,7 +11,7 @@ use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 use std::{fs, io};
 
-use meshrow_api::{ApiError, Code};
+use meshrow_model::{ApiError, Code};
 use meshrow_schema::lexer::tokens;
 use meshrow_store::Request;
 use parking_lot::Mutex;

@@ -3,10 +3,10 @@
 use std::sync::{Arc, mpsc};
 use std::time::Duration;
 
-use meshrow_api::{ApiError, Code, StatementResult};
 use meshrow_core::control::{MAX_MIGRATION_ROWS_BYTES, MigrationRows};
 use meshrow_core::ids::{HlcTimestamp, OriginId};
 use meshrow_history::Entry;
+use meshrow_model::{ApiError, Code, StatementResult};
 use meshrow_schema::Change;
 use meshrow_store::Error::{Client, Unappliable};
 use meshrow_store::{Limits, Local, Request, View};

@@ -1,6 +1,6 @@
 //! Private views of the database, for writes whose statements run away from the writer.
 
-use meshrow_api::ApiError;
+use meshrow_model::ApiError;
 use meshrow_store::Workspace;
 
 use crate::large::peer::has_room;

@@ -2,9 +2,9 @@
 
 use std::sync::{Arc, OnceLock};
 
-use meshrow_api::StatementResult;
 use meshrow_core::ids::{HlcTimestamp, TxnId};
 use meshrow_core::token::{Position, Token};
+use meshrow_model::StatementResult;
 
 /// A client's transaction that is synced and committed.
 #[derive(Clone, Debug, PartialEq)]

@@ -5,7 +5,7 @@ use std::os::unix::ffi::OsStrExt;
 use std::path::Path;
 use std::time::{Duration, Instant};
 
-use meshrow_api::Compacted;
+use meshrow_model::Compacted;
 use meshrow_store::budget::free_disk;
 use meshrow_store::{Commit, Database, Durability, StagedFile};
 use rusqlite::Connection;

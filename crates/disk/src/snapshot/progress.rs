@@ -30,18 +30,6 @@ impl CatchUp {
     }
 }
 
-impl From<CatchUp> for meshrow_api::Snapshot {
-    fn from(catch_up: CatchUp) -> Self {
-        let (done_bytes, total_bytes) = match catch_up.progress {
-            Progress::Looking => (0, 0),
-            Progress::Fetching { done, total, .. } => (done, total),
-            Progress::Installing { total } => (total, total),
-        };
-        let seconds_left = catch_up.time_left().map(|left| left.as_secs_f64());
-        Self { progress: catch_up.to_string(), done_bytes, total_bytes, seconds_left }
-    }
-}
-
 impl fmt::Display for CatchUp {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let megabytes = |bytes: u64| bytes.div_ceil(1_000_000);

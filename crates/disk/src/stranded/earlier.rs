@@ -2,8 +2,8 @@
 
 use std::collections::BTreeMap;
 
-use meshrow_api::{ApiError, Code};
 use meshrow_core::rows;
+use meshrow_model::{ApiError, Code};
 use meshrow_schema::Catalog;
 
 use super::basis::{Basis, Fitter, Source};

@@ -21,12 +21,12 @@ use std::path::{Path, PathBuf};
 use std::sync::atomic::Ordering::SeqCst;
 use std::time::SystemTime;
 
-use meshrow_api::StrandedTransaction;
 use meshrow_core::fleet_state::FleetState;
 use meshrow_core::ids::{HlcTimestamp, Micros, OriginId};
 use meshrow_core::rows::{self, Effect, EffectReader};
 use meshrow_core::txn::Txn;
 use meshrow_log::{Cut, Log, Reader, Record};
+use meshrow_model::StrandedTransaction;
 use meshrow_schema::Catalog;
 use rusqlite::{Connection, ErrorCode, Row};
 

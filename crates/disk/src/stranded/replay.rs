@@ -5,10 +5,10 @@ use std::io::{self, Write as _};
 use std::sync::Arc;
 
 use bytes::Bytes;
-use meshrow_api::{ApiError, Code, SkippedTransaction, StrandedOutcome};
 use meshrow_core::ids::{HlcTimestamp, Micros};
 use meshrow_core::rows::{self, EffectWriter};
 use meshrow_core::txn::MAX_ROWS_BYTES;
+use meshrow_model::{ApiError, Code, SkippedTransaction, StrandedOutcome};
 use meshrow_schema::Catalog;
 use meshrow_store::{Database, Local, Spool};
 use parking_lot::Mutex;

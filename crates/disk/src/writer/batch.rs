@@ -4,7 +4,6 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
 use std::time::{Duration, Instant};
 
-use meshrow_api::{ApiError, Code};
 use meshrow_core::author::Author;
 use meshrow_core::control::Control;
 use meshrow_core::engine::Event;
@@ -13,6 +12,7 @@ use meshrow_core::ids::{HlcTimestamp, MemberId, OriginId};
 use meshrow_core::txn::Txn;
 use meshrow_core::writer::{Committed, Failed, Schedule, Storage, run_batch};
 use meshrow_history::Entry;
+use meshrow_model::{ApiError, Code};
 use meshrow_store::budget::cpu_time;
 use meshrow_store::{Database, Limits, Local, Request};
 

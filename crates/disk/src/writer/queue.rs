@@ -5,10 +5,10 @@ use std::sync::atomic::AtomicBool;
 use std::sync::{Arc, LazyLock};
 use std::time::{Duration, Instant};
 
-use meshrow_api::{ApiError, Code};
 use meshrow_core::ids::OriginId;
 use meshrow_core::token::Token;
 use meshrow_core::writer::{self, Schedule};
+use meshrow_model::{ApiError, Code};
 use meshrow_schema::lexer::without_literals;
 use meshrow_store::{Request, Statements};
 use tokio::sync::oneshot;

@@ -7,9 +7,9 @@
 use std::collections::HashMap;
 use std::time::{Duration, Instant};
 
-use meshrow_api::{ApiError, Code};
 use meshrow_core::ids::HlcTimestamp;
 use meshrow_core::txn::Txn;
+use meshrow_model::{ApiError, Code};
 use meshrow_store::Database;
 use meshrow_store::budget::free_disk;
 

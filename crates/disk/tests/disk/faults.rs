@@ -2,11 +2,11 @@ use std::fs;
 use std::sync::{Arc, Mutex, mpsc};
 use std::time::Duration;
 
-use meshrow_api::Code;
 use meshrow_core::engine::{Action, Event};
 use meshrow_core::ids::TxnId;
 use meshrow_core::txn::Txn;
 use meshrow_disk::{Notice, Options};
+use meshrow_model::Code;
 use tempfile::tempdir;
 
 use crate::host::{Host, PATIENCE, block_on, copy, crash_into, wait_until};

@@ -5,11 +5,11 @@ use std::path::Path;
 use std::sync::mpsc::{self, Receiver};
 use std::time::{Duration, Instant};
 
-use meshrow_api::ApiError;
 use meshrow_core::control::{Control, Decree, MemberInfo};
 use meshrow_core::engine::{Action, Event};
 use meshrow_core::txn::Txn;
 use meshrow_disk::{Directory, Disk, Notice, Opened, Options, Written};
+use meshrow_model::ApiError;
 use meshrow_schema::Catalog;
 use meshrow_store::Readers;
 

@@ -2,12 +2,12 @@
 
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
-use meshrow_api::Statement;
 use meshrow_core::engine::{Action, Event};
 use meshrow_core::ids::{OriginId, TxnId};
 use meshrow_core::rows::{Effect, Knew, Op, Value, encode};
 use meshrow_core::txn::Txn;
 use meshrow_disk::{Notice, Options};
+use meshrow_model::Statement;
 use meshrow_store::Database;
 use tempfile::tempdir;
 

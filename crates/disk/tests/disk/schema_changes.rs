@@ -3,8 +3,8 @@
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
-use meshrow_api::{ApiError, Code};
 use meshrow_disk::{Options, Written};
+use meshrow_model::{ApiError, Code};
 use meshrow_store::{Line, Pin, Schema, Script, Statements};
 use tempfile::tempdir;
 

@@ -5,11 +5,11 @@ use std::sync::Arc;
 use std::sync::mpsc::{self, Receiver, Sender};
 use std::time::{Duration, SystemTime};
 
-use meshrow_api::ApiError;
 use meshrow_core::control::{Control, Decree, Migration};
 use meshrow_core::engine::{Action, Event};
 use meshrow_core::fleet_state::FleetState;
 use meshrow_disk::{Disk, Options};
+use meshrow_model::ApiError;
 use meshrow_schema::Catalog;
 use meshrow_store::{Input, Line, Pin, Record, Script};
 use parking_lot::Mutex;
@@ -237,7 +237,7 @@ fn a_fence_holds_no_write_once_its_migration_is_applied() {
         here.disk.with_fleet_state(|it| (it.decree_number() + 1, it.schema_number()));
     let _fence = here.disk.fence().unwrap().offer(base).unwrap();
     let write = || here.write("INSERT INTO t VALUES (1, 1)");
-    assert_eq!(write().unwrap_err().code, meshrow_api::Code::NoMajority);
+    assert_eq!(write().unwrap_err().code, meshrow_model::Code::NoMajority);
     let migration = Migration { base, change: change.encode().into(), key: None, rows: None };
     here.author(Control::Decree { number, decree: Decree::Migration(Box::new(migration)) });
     write().unwrap();

@@ -1,9 +1,9 @@
-use meshrow_api::Code;
 use meshrow_core::control::Control;
 use meshrow_core::engine::{Action, Event, Found, Want};
 use meshrow_core::ids::{HlcTimestamp, TxnId};
 use meshrow_core::txn::Txn;
 use meshrow_disk::Options;
+use meshrow_model::Code;
 use tempfile::tempdir;
 
 use crate::host::{Host, block_on, copy, member_info, wait_until};

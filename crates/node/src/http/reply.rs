@@ -53,8 +53,8 @@ fn to_json(body: &impl Serialize) -> Vec<u8> {
 /// Sends `body` with the status and headers that `error` calls for.
 pub(super) fn failure(error: &ApiError, body: &impl Serialize) -> Response {
     let mut response = json(body);
-    *response.status_mut() =
-        StatusCode::from_u16(error.code.status()).unwrap_or(StatusCode::INTERNAL_SERVER_ERROR);
+    *response.status_mut() = StatusCode::from_u16(meshrow_api::http_status(error.code))
+        .unwrap_or(StatusCode::INTERNAL_SERVER_ERROR);
     if Caller::is_refusal(error) {
         *response.status_mut() = StatusCode::FORBIDDEN;
     }

@@ -7,6 +7,7 @@ use std::time::{Duration, Instant};
 use meshrow_api::{ApiError, Counters, Member, Members, Peer, Region, Relay, Status};
 use meshrow_core::fleet_state::FleetState;
 use meshrow_core::overlay;
+use meshrow_core::transfer::Progress;
 
 use super::Node;
 use super::member_warnings::{self, Limits};
@@ -46,7 +47,7 @@ impl Node {
             lost_inserts: disk.lost_inserts,
             stranded: disk.stranded,
             subscriptions: self.0.live.count() as u64,
-            snapshot: disk.catch_up.map(Into::into),
+            snapshot: disk.catch_up.map(snapshot_status),
             diverged: disk.divergence.is_some() || disk.mended.is_some(),
             warnings: (self.estranged_warning().into_iter())
                 .chain(self.stalled_vote())
@@ -124,6 +125,16 @@ impl Node {
         members.sort_by(|a, b| by_name(&a.name).cmp(&by_name(&b.name)));
         Ok(Members { members })
     }
+}
+
+fn snapshot_status(catch_up: meshrow_disk::CatchUp) -> meshrow_api::Snapshot {
+    let (done_bytes, total_bytes) = match catch_up.progress {
+        Progress::Looking => (0, 0),
+        Progress::Fetching { done, total, .. } => (done, total),
+        Progress::Installing { total } => (total, total),
+    };
+    let seconds_left = catch_up.time_left().map(|left| left.as_secs_f64());
+    meshrow_api::Snapshot { progress: catch_up.to_string(), done_bytes, total_bytes, seconds_left }
 }
 
 /// Sorts `n9` before `n10`.

@@ -3,7 +3,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use meshrow_api::Params;
+use meshrow_model::Params;
 use meshrow_values::Type;
 
 use super::reader::{Read, Reader};

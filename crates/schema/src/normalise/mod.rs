@@ -22,7 +22,7 @@ mod trace;
 use std::borrow::Cow;
 use std::collections::{HashMap, HashSet};
 
-use meshrow_api::{Params, Statement, Value};
+use meshrow_model::{Params, Statement, Value};
 use meshrow_values::{Type, is_inexact_key};
 use rusqlite::Connection;
 use rusqlite::hooks::{AuthContext, Authorization};

@@ -3,7 +3,7 @@
 use std::borrow::Cow;
 
 use foldhash::HashMap;
-use meshrow_api::{Params, Statement};
+use meshrow_model::{Params, Statement};
 use parking_lot::RwLock;
 
 use super::rewrite::Conversions;

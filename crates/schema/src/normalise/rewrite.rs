@@ -5,7 +5,7 @@ use std::cmp::Reverse;
 use std::collections::{BTreeMap, HashMap};
 use std::ops::Range;
 
-use meshrow_api::Params;
+use meshrow_model::Params;
 use meshrow_values::{Type, is_inexact_key, normalise, time_bound};
 
 use super::clock::{Clock, Wording, sharpen};
@@ -60,7 +60,7 @@ impl Step {
     }
 
     /// What it makes of a value that is known, unless that is left for the statement to refuse.
-    fn of(self, value: &meshrow_api::Value) -> Option<meshrow_api::Value> {
+    fn of(self, value: &meshrow_model::Value) -> Option<meshrow_model::Value> {
         match self {
             Self::Lenient(kind) => Some(normalise(value, kind).unwrap_or_else(|_| value.clone())),
             Self::Strict(kind) => normalise(value, kind).ok(),
@@ -410,7 +410,7 @@ fn excerpt(text: Tokens) -> String {
     render(&text[..text.len().min(20)]).chars().take(100).collect()
 }
 
-pub(super) fn constant(token: &Token) -> Option<meshrow_api::Value> {
+pub(super) fn constant(token: &Token) -> Option<meshrow_model::Value> {
     match token.kind {
         Kind::String => Some(token.unquoted().into()),
         Kind::Number => {
@@ -422,7 +422,7 @@ pub(super) fn constant(token: &Token) -> Option<meshrow_api::Value> {
     }
 }
 
-fn literal(value: &meshrow_api::Value) -> String {
+fn literal(value: &meshrow_model::Value) -> String {
     match value.as_str() {
         Some(text) => format!(" '{}' ", text.replace('\'', "''")),
         None => format!(" {value} "),

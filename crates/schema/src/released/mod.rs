@@ -7,7 +7,7 @@ mod compared;
 
 use std::collections::{HashMap, HashSet};
 
-use meshrow_api::{Params, Statement, Value};
+use meshrow_model::{Params, Statement, Value};
 use meshrow_values::Type;
 
 use self::compared::Shapes;

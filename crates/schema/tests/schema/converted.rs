@@ -1,6 +1,6 @@
 //! Times, UUIDs, booleans, keys and JSON in statements and in DDL.
 
-use meshrow_api::{Params, Statement, Value};
+use meshrow_model::{Params, Statement, Value};
 use meshrow_schema::{Normaliser, diff, plan_unjudged};
 use rusqlite::types::Value as Cell;
 

@@ -1,6 +1,6 @@
 //! A conversion serves the use that needs it, and changes nothing for the value's other uses.
 
-use meshrow_api::{Statement, Value};
+use meshrow_model::{Statement, Value};
 use meshrow_schema::{diff, plan_unjudged};
 
 use crate::Node;

@@ -2,7 +2,7 @@
 //! those values in their stored form.
 
 use fastrand::Rng;
-use meshrow_api::{Params, Statement, Value};
+use meshrow_model::{Params, Statement, Value};
 use meshrow_schema::Normaliser;
 use meshrow_schema::lexer::tokenize;
 

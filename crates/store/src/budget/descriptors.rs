@@ -5,7 +5,7 @@
 
 use std::os::fd::{AsFd, AsRawFd};
 
-use meshrow_api::ApiError;
+use meshrow_model::ApiError;
 use rustix::process::{Resource, getrlimit};
 
 use super::heap;

@@ -7,7 +7,7 @@ use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
-use meshrow_api::{ApiError, Code};
+use meshrow_model::{ApiError, Code};
 use rustix::fs::StatVfs;
 
 use super::descriptors;

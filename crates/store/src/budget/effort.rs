@@ -8,7 +8,7 @@ use std::cell::{Cell, RefCell};
 use std::ffi::{CStr, c_int};
 use std::ptr;
 
-use meshrow_api::{ApiError, Code};
+use meshrow_model::{ApiError, Code};
 use rusqlite::types::ValueRef;
 use rusqlite::{Connection, ffi};
 

@@ -2,7 +2,7 @@
 
 use std::sync::atomic::{AtomicIsize, AtomicUsize, Ordering::Relaxed};
 
-use meshrow_api::{ApiError, Code};
+use meshrow_model::{ApiError, Code};
 use meshrow_schema::lexer::{Token, tokens};
 use rusqlite::Row;
 

@@ -7,7 +7,7 @@
 use std::cell::Cell;
 use std::io;
 
-use meshrow_api::{ApiError, Code};
+use meshrow_model::{ApiError, Code};
 
 use super::{disk, heap};
 

@@ -18,11 +18,11 @@ use std::sync::{Arc, Weak};
 
 use bytes::Bytes;
 use foldhash::HashMap;
-use meshrow_api::{Code, Statement, StatementResult};
 use meshrow_core::fleet_state::FleetState;
 use meshrow_core::ids::{HlcTimestamp, Micros};
 use meshrow_core::rows::{RowVersions, TableId, Value};
 use meshrow_core::writer::SORTED_BYTES;
+use meshrow_model::{Code, Statement, StatementResult};
 use meshrow_schema::{Catalog, Change};
 use rusqlite::Connection;
 

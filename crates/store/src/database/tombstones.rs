@@ -3,10 +3,10 @@
 use std::sync::{Arc, Weak};
 
 use bytes::Bytes;
-use meshrow_api::Code;
 use meshrow_core::fleet_state::FleetState;
 use meshrow_core::ids::{HlcTimestamp, Micros};
 use meshrow_core::rows::{EffectReader, Op};
+use meshrow_model::Code;
 
 use super::Database;
 use crate::{Error, Local, Result, Workspace};

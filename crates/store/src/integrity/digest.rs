@@ -2,8 +2,8 @@
 
 use std::collections::BTreeMap;
 
-use meshrow_api::{Digest, TableDigest};
 use meshrow_core::rows::ValueRef;
+use meshrow_model::{Digest, TableDigest};
 use meshrow_schema::{Index, quote};
 use rusqlite::Connection;
 use xxhash_rust::xxh3::xxh3_128;

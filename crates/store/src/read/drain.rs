@@ -10,7 +10,7 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed, Ordering::SeqC
 use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
 
-use meshrow_api::{ApiError, Code};
+use meshrow_model::{ApiError, Code};
 use parking_lot::{Condvar, Mutex};
 
 /// The log's limit, on a disk with room.

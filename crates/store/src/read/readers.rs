@@ -5,8 +5,8 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
-use meshrow_api::{ApiError, Code, Digest, Statement};
 use meshrow_core::rows::ValueRef;
+use meshrow_model::{ApiError, Code, Digest, Statement};
 use meshrow_schema::Catalog;
 use parking_lot::Mutex;
 use rusqlite::hooks::{AuthAction, AuthContext, Authorization};

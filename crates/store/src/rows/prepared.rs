@@ -8,8 +8,8 @@
 use std::ffi::{CStr, c_char, c_int};
 use std::ptr::{self, NonNull};
 
-use meshrow_api::Code;
 use meshrow_core::rows::ValueRef;
+use meshrow_model::Code;
 use rusqlite::{Connection, ffi};
 
 use crate::{Error, Result};

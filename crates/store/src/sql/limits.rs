@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use meshrow_api::Code;
+use meshrow_model::Code;
 
 use crate::{Error, Result};
 

@@ -2,7 +2,7 @@
 
 use std::collections::HashMap;
 
-use meshrow_api::{Code, Value};
+use meshrow_model::{Code, Value};
 use meshrow_schema::lexer::{Kind, Token, tokens};
 use meshrow_schema::{Column, Table, all_of, quote};
 

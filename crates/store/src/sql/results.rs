@@ -1,6 +1,6 @@
 //! Where a statement's rows go.
 
-use meshrow_api::{ApiError, Code, Value, ValueRef};
+use meshrow_model::{ApiError, Code, Value, ValueRef};
 
 use crate::budget;
 

@@ -4,8 +4,8 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::time::Instant;
 
-use meshrow_api::{ApiError, Code, Params, Statement, StatementResult};
 use meshrow_core::ids::Micros;
+use meshrow_model::{ApiError, Code, Params, Statement, StatementResult};
 use rusqlite::Connection;
 
 use crate::rows::prepared::Run;

@@ -6,8 +6,8 @@ use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
 use foldhash::HashMap;
-use meshrow_api::{self as api, ApiError, Code, Params, Statement};
 use meshrow_core::rows::ValueRef;
+use meshrow_model::{self as model, ApiError, Code, Params, Statement};
 use meshrow_schema::{Catalog, RESERVED_PREFIX, lexer};
 use meshrow_values::clock;
 use parking_lot::Mutex;
@@ -554,16 +554,16 @@ fn send_row(run: &Run<'_>, sink: &mut dyn RowSink) -> Result<(), ApiError> {
     let (mut cells, mut mended) = (Few::new(), Vec::new());
     for index in 0..run.column_count() {
         cells.push(match run.get(index) {
-            ValueRef::Null => api::ValueRef::Null,
-            ValueRef::Integer(number) => api::ValueRef::Integer(number),
-            ValueRef::Real(number) => api::ValueRef::Real(number),
+            ValueRef::Null => model::ValueRef::Null,
+            ValueRef::Integer(number) => model::ValueRef::Integer(number),
+            ValueRef::Real(number) => model::ValueRef::Real(number),
             ValueRef::Text(bytes) => {
-                api::ValueRef::Text(str::from_utf8(bytes).unwrap_or_else(|_| {
+                model::ValueRef::Text(str::from_utf8(bytes).unwrap_or_else(|_| {
                     mended.push((index, String::from_utf8_lossy(bytes).into_owned()));
                     ""
                 }))
             }
-            ValueRef::Blob(bytes) => api::ValueRef::Blob(bytes),
+            ValueRef::Blob(bytes) => model::ValueRef::Blob(bytes),
         });
     }
     // A cell that SQLite was denied the memory for reads as empty.
@@ -572,22 +572,22 @@ fn send_row(run: &Run<'_>, sink: &mut dyn RowSink) -> Result<(), ApiError> {
         return sink.row(&cells);
     }
     let mut cells = cells.to_vec();
-    mended.iter().for_each(|(index, text)| cells[*index] = api::ValueRef::Text(text));
+    mended.iter().for_each(|(index, text)| cells[*index] = model::ValueRef::Text(text));
     sink.row(&cells)
 }
 
-fn parameter(value: &api::Value) -> ValueRef<'_> {
+fn parameter(value: &model::Value) -> ValueRef<'_> {
     match value {
-        api::Value::Null => ValueRef::Null,
-        api::Value::Integer(number) => ValueRef::Integer(*number),
-        api::Value::Real(number) => ValueRef::Real(*number),
-        api::Value::Text(text) => ValueRef::Text(text.as_bytes()),
-        api::Value::Blob(bytes) => ValueRef::Blob(bytes),
+        model::Value::Null => ValueRef::Null,
+        model::Value::Integer(number) => ValueRef::Integer(*number),
+        model::Value::Real(number) => ValueRef::Real(*number),
+        model::Value::Text(text) => ValueRef::Text(text.as_bytes()),
+        model::Value::Blob(bytes) => ValueRef::Blob(bytes),
     }
 }
 
 /// A value for each parameter, in order. SQLite would take a missing one as NULL.
-fn bindings<'a>(prepared: &Prepared, params: &'a Params) -> Result<Few<&'a api::Value>> {
+fn bindings<'a>(prepared: &Prepared, params: &'a Params) -> Result<Few<&'a model::Value>> {
     let count = prepared.parameter_count();
     let mistake = |message| Err(Error::client(Code::BadRequest, message));
     let named = match params {

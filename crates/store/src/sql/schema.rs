@@ -10,7 +10,7 @@ use std::collections::HashSet;
 use std::sync::atomic::AtomicU64;
 use std::sync::{Arc, OnceLock};
 
-use meshrow_api::{ApiError, Code, Statement};
+use meshrow_model::{ApiError, Code, Statement};
 use meshrow_schema::lexer::{self, Kind, Token};
 use meshrow_schema::{Catalog, Column, Normaliser, ReleasedSpelling, Table, View};
 use xxhash_rust::xxh3::xxh3_128;

@@ -6,9 +6,9 @@
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64};
 
-use meshrow_api::{ApiError, Code, Statement, StatementResult, Value, ValueRef};
 use meshrow_core::ids::{HlcTimestamp, Micros};
 use meshrow_core::rows::{self, Op};
+use meshrow_model::{ApiError, Code, Statement, StatementResult, Value, ValueRef};
 use meshrow_schema::Change;
 use xxhash_rust::xxh3::{Xxh3Default, xxh3_128};
 

@@ -4,7 +4,7 @@ use std::mem::replace;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use meshrow_api::Statement;
+use meshrow_model::Statement;
 
 /// Every node spends time on a changed row, so the origin may too, for this many.
 const TIME_FOR_ROW: Duration = Duration::from_micros(25);

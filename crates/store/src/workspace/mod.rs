@@ -19,8 +19,8 @@ use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64};
 
-use meshrow_api::StatementResult;
 use meshrow_core::fleet_state::FleetState;
+use meshrow_model::StatementResult;
 use meshrow_schema::{Catalog, Change};
 use rusqlite::Connection;
 

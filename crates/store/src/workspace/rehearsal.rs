@@ -7,8 +7,8 @@ use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::time::{Duration, Instant};
 
 use foldhash::{HashMap, HashSet};
-use meshrow_api::{Code, StatementResult};
 use meshrow_core::rows::{Effect, EffectReader, TableId};
+use meshrow_model::{Code, StatementResult};
 use meshrow_schema::Change;
 use rusqlite::{Connection, OpenFlags};
 

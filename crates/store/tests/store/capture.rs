@@ -2,8 +2,8 @@
 
 use std::time::Duration;
 
-use meshrow_api::{Code, Statement, Value};
 use meshrow_core::rows::Op::{self, Delete, Insert, Update};
+use meshrow_model::{Code, Statement, Value};
 use meshrow_store::{Error, Limits};
 
 use crate::node::{Txn, client_error, fleet, statements};

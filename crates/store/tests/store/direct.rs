@@ -116,7 +116,7 @@ fn a_refused_statement_that_changed_more_than_memory_holds_leaves_the_rest_of_it
         let refused = statements(&["UPDATE t SET a = iif(k < 400, 1000, 'no')"]);
         let error =
             crate::node::client_error(db.run_local(&refused, stamps[1], &limits).unwrap_err());
-        assert_eq!(error.code, meshrow_api::Code::Constraint);
+        assert_eq!(error.code, meshrow_model::Code::Constraint);
     });
     assert_eq!(node.rows("(SELECT sum(a), sum(length(b)) FROM t)"), ["3 24000000"]);
     assert_eq!(node.rows("pragma_integrity_check"), ["'ok'"]);

@@ -1,8 +1,8 @@
 //! Statements by key must do just what SQLite does with them.
 
 use fastrand::Rng;
-use meshrow_api::{Params, Statement, Value};
 use meshrow_core::rows::decode;
+use meshrow_model::{Params, Statement, Value};
 use meshrow_store::{Limits, Local, OldRows, Request, Result};
 
 use crate::node::{client_error, fleet, seeds};

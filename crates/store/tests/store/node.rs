@@ -3,9 +3,9 @@
 use std::path::PathBuf;
 
 use bytes::Bytes;
-use meshrow_api::{ApiError, Statement};
 use meshrow_core::ids::{HlcTimestamp, OriginId};
 use meshrow_core::rows::{Effect, decode};
+use meshrow_model::{ApiError, Statement};
 pub use meshrow_seeds::seeds;
 use meshrow_store::{Database, Error, Judge, Limits, Local, Merge};
 use rusqlite::Connection;

@@ -4,10 +4,10 @@ use std::cell::RefCell;
 use std::sync::Arc;
 
 use fastrand::Rng;
-use meshrow_api::{Params, Statement};
 use meshrow_core::fleet_state::FleetState;
 use meshrow_core::ids::{FleetId, MemberId};
 use meshrow_core::{author::Author, control::MemberInfo};
+use meshrow_model::{Params, Statement};
 use meshrow_store::{Error, Limits, Local, OldRows, Passing, Request, SlowWrite, Workspace};
 use rusqlite::Connection;
 
@@ -101,8 +101,8 @@ impl Origin {
         };
         self.fleet_state.apply(&self.author.rows(&self.fleet_state, stamp, &[], rows.clone()));
         self.twin.apply(&[&Txn { stamp, rows, deps: Vec::new() }]);
-        let number = |result: meshrow_api::StatementResult| match result.rows {
-            Some(rows) if let meshrow_api::Value::Integer(number) = rows[0][0] => Some(number),
+        let number = |result: meshrow_model::StatementResult| match result.rows {
+            Some(rows) if let meshrow_model::Value::Integer(number) = rows[0][0] => Some(number),
             Some(_) => None,
             None => Some(result.rows_affected as i64),
         };

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::SystemTime;
 
-use meshrow_api::{ApiError, Code, Params, Statement, Value};
+use meshrow_model::{ApiError, Code, Params, Statement, Value};
 use meshrow_store::{Bound, Limits, Line, Pin, Ranges, Readers};
 use meshrow_store::{Request, Script, Seen, Step, Workspace};
 

@@ -3,8 +3,8 @@
 use std::sync::Arc;
 
 use fastrand::Rng;
-use meshrow_api::{ApiError, Statement};
 use meshrow_core::rows::{Op, decode};
+use meshrow_model::{ApiError, Statement};
 use meshrow_store::{Limits, Local, OldRows, Passing, Request, SlowWrite, Workspace};
 
 use crate::node::{Node, client_error, fleet, seeds};

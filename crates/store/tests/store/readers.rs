@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
-use meshrow_api::{Code, Value};
+use meshrow_model::{Code, Value};
 use meshrow_store::{Collected, Database, Error, Readers};
 use rusqlite::Connection;
 

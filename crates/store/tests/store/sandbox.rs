@@ -2,7 +2,7 @@
 
 use std::time::{Duration, Instant};
 
-use meshrow_api::{ApiError, Code, Params, Statement};
+use meshrow_model::{ApiError, Code, Params, Statement};
 use meshrow_store::{Collected, Limits, MAX_STATEMENT_BYTES, Readers};
 
 use crate::node::{Node, fleet};
@@ -73,7 +73,12 @@ fn a_client_cannot_forge_effects_or_edit_the_catalog() {
         "UPDATE sqlite_schema SET sql = ''",
         "DELETE FROM sqlite_schema",
     ] {
-        assert!(errors(&mut a, sql.into()).iter().all(|error| error.code.status() == 400));
+        assert!(
+            errors(&mut a, sql.into()).iter().all(|error| matches!(
+                error.code,
+                Code::BadRequest | Code::BadSql | Code::Forbidden
+            ))
+        );
     }
     let explain = a.run(1, &["EXPLAIN DELETE FROM t".into()], Limits::default()).unwrap_err();
     assert!(explain.error.contains("/v1/queries"));

@@ -4,8 +4,8 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::{Duration, Instant, SystemTime};
 
-use meshrow_api::{Code, Value};
 use meshrow_core::fleet_state::FleetState;
+use meshrow_model::{Code, Value};
 use meshrow_store::{Error, Feed, Limits, Line, Local, Pin, Rehearsal, Rehearsals};
 use meshrow_store::{Request, Workspace};
 

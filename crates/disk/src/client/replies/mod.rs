@@ -10,13 +10,13 @@ pub mod used;
 
 use std::io;
 
-use meshrow_api::{ApiError, Code};
 use meshrow_core::control::MigrationKey;
 use meshrow_core::fleet_state::FleetState;
 use meshrow_core::ids::{HlcTimestamp, MemberId, Micros, TxnId};
 use meshrow_core::rows::Value;
 use meshrow_core::token::Position;
 use meshrow_core::txn::Txn;
+use meshrow_model::{ApiError, Code};
 use meshrow_store::{Database, OwnQueue, Statements};
 use rusqlite::{Connection, OptionalExtension, types};
 use serde::{Deserialize, Serialize};

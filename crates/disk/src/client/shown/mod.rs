@@ -6,10 +6,10 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed, Ordering::SeqCst};
 
 use arc_swap::ArcSwapOption;
-use meshrow_api::{ApiError, Code};
 use meshrow_core::fleet_state::FleetState;
 use meshrow_core::token::Token;
 use meshrow_core::txn::Txn;
+use meshrow_model::{ApiError, Code};
 use parking_lot::Mutex;
 
 use self::mark::MarkFile;

@@ -9,7 +9,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Instant;
 
-use meshrow_api::{ApiError, Code};
+use meshrow_model::{ApiError, Code};
 use parking_lot::RwLock;
 use serde::{Deserialize, Serialize};
 

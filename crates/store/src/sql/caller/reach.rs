@@ -7,7 +7,7 @@
 use std::sync::{Arc, OnceLock};
 
 use foldhash::HashSet;
-use meshrow_api::{ApiError, Code};
+use meshrow_model::{ApiError, Code};
 use meshrow_schema::{Catalog, RESERVED_PREFIX, quote};
 use parking_lot::{Mutex, RwLock};
 

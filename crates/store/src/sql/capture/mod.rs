@@ -9,8 +9,8 @@ use std::path::Path;
 use std::sync::Arc;
 
 use foldhash::{HashMap, HashSet};
-use meshrow_api::Code;
 use meshrow_core::rows::{Op, TableId, Value};
+use meshrow_model::Code;
 use meshrow_schema::quote;
 use parking_lot::Mutex;
 use rusqlite::Connection;

@@ -3,8 +3,8 @@
 use std::path::Path;
 use std::sync::Arc;
 
-use meshrow_api::Code;
 use meshrow_core::rows::{Cell, Effect, EffectWriter, Op, Value};
+use meshrow_model::Code;
 use meshrow_schema::Affinity;
 use rusqlite::types::ValueRef;
 

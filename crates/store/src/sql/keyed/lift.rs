@@ -1,6 +1,6 @@
 //! Lets statements that spell their values out share a plan.
 
-use meshrow_api::{Params, Statement, Value};
+use meshrow_model::{Params, Statement, Value};
 use meshrow_schema::lexer::{Kind, tokens};
 
 /// A longer one seldom comes again with as many values.

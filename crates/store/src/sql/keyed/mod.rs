@@ -15,8 +15,8 @@ use std::sync::Arc;
 
 use bumpalo::Bump;
 use foldhash::HashMap;
-use meshrow_api::Statement;
 use meshrow_core::rows::TableId;
+use meshrow_model::Statement;
 
 use self::lift::lift;
 use self::parse::Plan;

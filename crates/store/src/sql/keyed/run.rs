@@ -6,8 +6,8 @@ use std::time::{Duration, Instant};
 
 use bumpalo::Bump;
 use foldhash::HashMap;
-use meshrow_api::{Params, StatementResult, Value};
 use meshrow_core::rows::{Op, TableId};
+use meshrow_model::{Params, StatementResult, Value};
 use rusqlite::Connection;
 use rusqlite::types::ValueRef;
 use smallvec::SmallVec;

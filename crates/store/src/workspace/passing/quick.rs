@@ -7,8 +7,8 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::time::Duration;
 
-use meshrow_api::Statement;
 use meshrow_core::rows::TableId;
+use meshrow_model::Statement;
 
 use super::plan::Part;
 use crate::{Error, Limits, Result, Workspace};
@@ -87,7 +87,7 @@ pub(super) fn try_out(
         Ok(_) => Ok(true),
         Err(Error::Slow) => Ok(false),
         // It may need the statements before it.
-        Err(Error::Client(error)) => Ok(error.code == meshrow_api::Code::Constraint),
+        Err(Error::Client(error)) => Ok(error.code == meshrow_model::Code::Constraint),
         Err(error) => Err(error),
     }
 }

@@ -1,8 +1,8 @@
 //! Rewrites an `UPDATE` or `DELETE` so that it looks only at the rows with some keys, and turns
 //! effects back into statements.
 
-use meshrow_api::{self as api, Params, Statement};
 use meshrow_core::rows::{Effect, Op, Value};
+use meshrow_model::{self as model, Params, Statement};
 use meshrow_schema::lexer::{all_of, outermost, tokenize};
 use meshrow_schema::{RESERVED_PREFIX, quote};
 
@@ -84,12 +84,12 @@ pub(super) fn replay(effect: &Effect, layout: &Layout) -> Statement {
 /// Adds a parameter after all others, and gives the SQL for its value.
 fn bind(params: &mut Params, value: &Value) -> String {
     let (value, after) = match value {
-        Value::Null => (api::Value::Null, ""),
-        Value::Integer(number) => (api::Value::Integer(*number), ""),
-        Value::Real(number) => (api::Value::Real(*number), ""),
+        Value::Null => (model::Value::Null, ""),
+        Value::Integer(number) => (model::Value::Integer(*number), ""),
+        Value::Real(number) => (model::Value::Real(*number), ""),
         // It need not be UTF-8, and a cast would give the whole column an affinity.
-        Value::Text(bytes) => (api::Value::Blob(bytes.clone()), "||''"),
-        Value::Blob(bytes) => (api::Value::Blob(bytes.clone()), ""),
+        Value::Text(bytes) => (model::Value::Blob(bytes.clone()), "||''"),
+        Value::Blob(bytes) => (model::Value::Blob(bytes.clone()), ""),
     };
     match params {
         Params::Positional(values) => {

@@ -3,8 +3,8 @@
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use meshrow_api::Statement;
 use meshrow_core::rows::{Effect, EffectReader};
+use meshrow_model::Statement;
 use meshrow_values::clock;
 
 use super::Keys;

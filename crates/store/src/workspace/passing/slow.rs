@@ -6,8 +6,8 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::time::SystemTime;
 
-use meshrow_api::Statement;
 use meshrow_core::rows::{TableId, Value};
+use meshrow_model::Statement;
 use meshrow_values::clock;
 
 use super::judge::{Judge, Own, Place, Scope};

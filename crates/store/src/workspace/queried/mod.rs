@@ -12,8 +12,8 @@ use std::rc::Rc;
 use std::sync::Arc;
 
 use foldhash::{HashMap, HashSet};
-use meshrow_api::Code;
 use meshrow_core::rows::{EffectReader, Op, TableId};
+use meshrow_model::Code;
 use meshrow_schema::{Catalog, quote};
 use rusqlite::Connection;
 

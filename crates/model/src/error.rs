@@ -1,4 +1,4 @@
-//! The body of every failed request.
+//! Why a request failed, on any interface.
 
 use std::fmt;
 
@@ -56,23 +56,6 @@ pub enum Code {
 }
 
 impl Code {
-    /// The HTTP status that carries this code.
-    pub fn status(self) -> u16 {
-        match self {
-            Self::BadRequest | Self::BadSql | Self::Forbidden => 400,
-            Self::Unauthorized => 401,
-            Self::NotFound => 404,
-            Self::Timeout => 408,
-            Self::Constraint | Self::Conflict => 409,
-            Self::StartOver | Self::TokenExpired => 410,
-            Self::TooLarge => 413,
-            Self::Overloaded => 429,
-            Self::UnknownOutcome | Self::Internal => 500,
-            Self::NotReady | Self::NoMajority => 503,
-            Self::Unconfirmed | Self::TokenTimeout => 504,
-        }
-    }
-
     /// Whether nothing was written and the same request may succeed shortly.
     pub fn is_retryable(self) -> bool {
         matches!(self, Self::Overloaded | Self::NotReady | Self::NoMajority)

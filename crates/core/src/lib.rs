@@ -9,6 +9,7 @@ pub mod fleet_state;
 pub mod ids;
 pub mod lane;
 pub mod overlay;
+pub mod preview;
 pub mod replica;
 pub mod rows;
 pub mod sorted_map;

@@ -4,7 +4,7 @@ use std::fs;
 use std::path::{Path, PathBuf};
 
 const CORE: &str = "ids lane state sorted_map timeline token control rows txn overlay fleet_state \
-                    author writer transfer replica consensus wire engine";
+                    author preview writer transfer replica consensus wire engine";
 const ENGINE: &str =
     "io node timers delivery sync acks admin startup summaries frames lifecycle calls";
 

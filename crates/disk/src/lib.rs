@@ -161,6 +161,8 @@ pub struct Stats {
     pub prepared: u64,
     /// The forks among those that were made before their transactions came.
     pub begun_early: u64,
+    /// Peers' previews that have got a fork.
+    pub previews: u64,
     /// A row that differs from a peer's, when no third node can say which is right.
     pub divergence: Option<String>,
     /// Where mended rows' earlier contents wait for an operator.

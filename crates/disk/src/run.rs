@@ -70,6 +70,7 @@ impl Run {
             }
             Action::Assemble(id) => self.send(Errand::Assemble(id)),
             Action::Discard(id) => self.send(Errand::Discard(id)),
+            Action::Preview { from, txn } => self.send(Errand::Preview(from, txn)),
             Action::SaveVote(vote) => self.send(Errand::SaveVote(self.member, vote)),
             Action::JoinAnew => self.enqueue(|queue| {
                 queue.tasks.push_back(Box::new(|writer| go_on_as(writer, MemberId(random_id()?))))

@@ -25,7 +25,7 @@ mod workspace;
 pub use changes::{
     Frozen, Judge, Source, Verdicts, for_each_readable, for_each_remembered, write_changes,
 };
-pub use database::{Database, Local, Merge, Original, OwnQueue, SchemaHistory};
+pub use database::{Amendments, Database, Local, Merge, Original, OwnQueue, SchemaHistory};
 pub use durable::{
     Blanked, Companions, DirectInstall, Durability, Exposure, PageScan, PageSnapshot, Publication,
     Rescued, Usage, consolidate, disconnect_orphans, disconnect_readers, has_lost_name, repair,

@@ -249,6 +249,7 @@ impl Place {
                 }
                 Action::Stage(_)
                 | Action::Discard(_)
+                | Action::Preview { .. }
                 | Action::JoinAnew
                 | Action::GoOnAs(_)
                 | Action::CatchingUp(_)

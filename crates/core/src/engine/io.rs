@@ -99,6 +99,13 @@ pub enum Event {
     Drafted,
     /// A peer's large transaction could be shown now.
     Prepared(TxnId),
+    /// A [preview](crate::preview) of one of this node's transactions, or just before `Committed` its recipe.
+    Preview(Txn),
+    /// A peer's transaction, made from what two [`Action::Preview`] gave. `from` is that of the second.
+    Rebuilt {
+        from: Address,
+        txn: Txn,
+    },
     /// A snapshot was merged, and this is the writer's fleet state now. It must keep its place
     /// among the `Committed` events. After `Install::Replace` the host starts a new engine instead.
     Installed(Box<FleetState>),
@@ -219,6 +226,11 @@ pub enum Action {
     Assemble(TxnId),
     /// Forget the staged fragments.
     Discard(TxnId),
+    /// Put a peer's preview or recipe on a [`Shelf`](crate::preview::Shelf), or drop it.
+    Preview {
+        from: Address,
+        txn: Txn,
+    },
     /// Sync the vote, then send [`Event::VoteSaved`].
     SaveVote(Vote),
     /// Fetch and install a snapshot from one of the donors, nearest first. Pass `expelled` to

@@ -93,7 +93,7 @@ impl EarlyChange {
         let Some((mut staged, began)) = early.and_then(|it| it.finish(link)) else {
             return Ok(None);
         };
-        staged.follow(&link.on_writer(|it| Ok(it.replica.log.reader().clone()))?)?;
+        staged.follow(&link.log()?)?;
         staged.db.begin()?;
         let row_count = rows.map_or(Ok(0), |it| staged.db.apply_rows(it.stamp, &it.effects))?;
         let news = Commit { schema: true, ..staged.db.news() };

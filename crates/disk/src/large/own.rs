@@ -3,16 +3,21 @@
 //! A fork merges its effects as a peer's would. They have no stamp until the writer shows the fork, so
 //! the node's other transactions never wait for one.
 
+use std::io::{self, Write};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Instant;
 
+use meshrow_core::engine::Event;
 use meshrow_core::ids::HlcTimestamp;
-use meshrow_core::rows::{TableId, Value};
+use meshrow_core::preview::{self, Recipe};
+use meshrow_core::rows::{Knew, TableId, Value, put_knew};
+use meshrow_core::txn::Txn;
 use meshrow_log::Reader;
-use meshrow_store::{Commit, Database, Durability, Forker, Local};
+use meshrow_store::{Commit, Durability, Forker, Local, Spool};
 
 use super::peer::{Prepared, has_room, note_loss};
+use super::preview::{PART_BYTES, pack};
 use super::{Link, Ready, Staged, Unlogged};
 use crate::Error;
 use crate::threads::shared::Shared;
@@ -20,8 +25,6 @@ use crate::writer::replica::Replica;
 
 /// The writer takes in fewer rows than this, and fewer bytes, sooner than a fork could be made.
 pub const LARGE: (u64, usize) = (8000, 8 << 20);
-/// The writer looks up this many rows at a time.
-const LOT_ROWS: usize = 1000;
 
 #[allow(clippy::large_enum_variant, reason = "both are mostly one database")]
 enum Fork {
@@ -37,6 +40,7 @@ pub struct Own {
     pub has_begun: Arc<AtomicBool>,
     /// With what was so when it was made.
     fork: Option<(Fork, Unlogged)>,
+    preview: Option<Txn>,
 }
 
 impl Fork {
@@ -61,20 +65,22 @@ impl Undated {
 
 impl Own {
     pub fn new(link: Link, log: Reader, cancel: Arc<AtomicBool>) -> Self {
-        Self { link, log, cancel, has_begun: Arc::default(), fork: None }
+        Self { link, log, cancel, has_begun: Arc::default(), fork: None, preview: None }
     }
 
     /// The fork that holds the finished transaction, if there is one.
     pub fn finish(mut self, local: &mut Local) -> Option<Undated> {
         if self.fork.take_if(|(_, began)| *began != Unlogged::so_far(&self.link.shared)).is_some() {
-            self.begin(local);
+            // Peers need no second preview.
+            self.begin(local, true);
         }
         self.approach();
         let Some((Fork::Level(ready), began)) = self.fork.filter(|_| !local.rows.is_empty()) else {
             return None;
         };
         let news = Commit { effects: vec![local.rows.clone()], ..Commit::default() };
-        Some(Undated(Prepared { ready, news, row_count: local.row_count, began }))
+        let recipe = self.preview.and_then(|it| Recipe::new(&it, &local.rows));
+        Some(Undated(Prepared { ready, news, row_count: local.row_count, recipe, began }))
     }
 
     /// Takes the fork a step further. After a failure there is none.
@@ -90,27 +96,34 @@ impl Own {
             let Staged { db, donor, .. } = fork.staged();
             db.set_causal_deletes(donor.has_causal_deletes());
             db.begin()?;
-            own.restore(db, keys)?;
+            own.link.restore(db, keys)?;
             db.take_in(local, own.link.origin)?;
             db.commit()?;
             Ok(fork)
         });
     }
 
-    fn restore(&self, fork: &mut Database, keys: &[(TableId, Vec<Value>)]) -> Result<(), Error> {
-        for lot in keys.chunks(LOT_ROWS).map(<[_]>::to_vec) {
-            let originals = self.link.on_writer(|writer| {
-                let each = lot.into_iter().map(|(id, key)| writer.replica.db.original(id, key));
-                Ok(each.collect::<Result<Vec<_>, _>>())
-            })?;
-            originals?.into_iter().try_for_each(|original| fork.restore(original))?;
+    /// Lets peers merge the effects while this node does. They get the most likely word on what each knew.
+    fn send_preview(&mut self, rows: &[u8]) -> io::Result<()> {
+        let Some((Fork::Behind(Staged { db, donor, .. }), _)) = &self.fork else { return Ok(()) };
+        let Link { shared, origin } = &self.link;
+        if rows.len() >= preview::LEAST_BYTES
+            && donor.has_format_4()
+            && donor.members().nth(1).is_some()
+        {
+            let mut spool = Spool::new(shared.scratch());
+            spool.append(|out| put_knew(out, Knew::Nothing { pruned: db.pruned() }))?;
+            rows.chunks(PART_BYTES).try_for_each(|part| spool.write_all(part))?;
+            let preview = preview::of_rows(*origin, donor, shared.wall(), spool.finish()?);
+            let packed = pack(self.preview.insert(preview), Spool::new(shared.scratch()))?;
+            shared.emit(*origin, Event::Preview(packed));
         }
         Ok(())
     }
 }
 
 impl Forker for Own {
-    fn begin(&mut self, local: &mut Local) {
+    fn begin(&mut self, local: &mut Local, repeats_keys: bool) {
         let (shared, since) = (&self.link.shared, Instant::now());
         if local.row_count < LARGE.0 && local.rows.len() < LARGE.1
             || !has_room(shared, local.rows.len())
@@ -120,6 +133,10 @@ impl Forker for Own {
         self.has_begun.store(true, Relaxed);
         let (began, fork) = (Unlogged::so_far(shared), self.link.fork().inspect_err(note_loss));
         self.fork = fork.ok().map(|staged| (Fork::Behind(staged), began));
+        // An insert that follows a delete of its key knew of that, which peers would have to put right.
+        if !repeats_keys && let Err(error) = self.send_preview(&local.rows) {
+            tracing::debug!("peers get no preview of a large transaction: {error}");
+        }
         let forked = since.elapsed();
         self.take_in(&[], local);
         let (merged, queried) = (since.elapsed() - forked, local.queried);

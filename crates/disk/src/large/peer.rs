@@ -4,6 +4,7 @@ use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::time::Instant;
 
 use meshrow_core::engine::Event;
+use meshrow_core::preview::Recipe;
 use meshrow_core::rows::EffectReader;
 use meshrow_core::txn::Txn;
 use meshrow_core::writer::LARGE_BYTES;
@@ -12,6 +13,7 @@ use meshrow_store::{Commit, Durability};
 
 use super::early::EarlyChange;
 use super::own::LARGE;
+use super::preview::Merged;
 use super::{Link, Ready, Staged, Unlogged};
 use crate::Error;
 use crate::threads::shared::Shared;
@@ -25,6 +27,8 @@ pub struct Prepared {
     pub ready: Ready,
     pub news: Commit,
     pub row_count: u64,
+    /// Present if it is this node's, and peers have its preview.
+    pub recipe: Option<Recipe>,
     pub(super) began: Unlogged,
 }
 
@@ -49,10 +53,12 @@ pub fn are_many(rows: &[u8]) -> bool {
             && (0..LARGE.0).all(|_| matches!(effects.read(), Ok(Some(_))))
 }
 
-/// At the worst each page is set aside, changed in the fork, and then written to the WAL.
+/// At the worst each page is set aside, changed in the fork, and then written to the WAL. Of a very
+/// large file that seldom comes near all, and a fork that does run out of room only fails.
 pub fn has_room(shared: &Shared, effect_bytes: usize) -> bool {
     let free = free_disk(&shared.scratch()).min(free_disk(&shared.db_path));
-    free / 4 >= shared.stats.lock().db_bytes + 4 * effect_bytes as u64
+    let touched = shared.stats.lock().db_bytes.min((1 << 30) + 16 * effect_bytes as u64);
+    free / 4 >= touched + 4 * effect_bytes as u64
 }
 
 /// Begins to apply it to a fork, and says whether it did. The outcome then becomes
@@ -80,7 +86,8 @@ pub(super) struct Applied {
 }
 
 fn apply(link: &Link, txn: &Txn) -> Result<Applied, Error> {
-    if let Ok(Some(applied)) = EarlyChange::take(link, txn).inspect_err(note_loss) {
+    let take_early = if txn.control().is_some() { EarlyChange::take } else { Merged::take };
+    if let Ok(Some(applied)) = take_early(link, txn).inspect_err(note_loss) {
         link.shared.stats.lock().begun_early += 1;
         return Ok(applied);
     }
@@ -107,7 +114,7 @@ fn prepare(link: &Link, txn: &Txn) -> Result<Prepared, Error> {
         };
         let ready = staged.approach(link, Durability::Repeatable, is_due)?;
         if began == Unlogged::so_far(&link.shared) {
-            return Ok(Prepared { ready, news, row_count, began });
+            return Ok(Prepared { ready, news, row_count, recipe: None, began });
         }
     }
     Err(Error::Storage("the file kept changing in ways that the log does not have".into()))

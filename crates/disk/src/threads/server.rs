@@ -5,11 +5,12 @@ use std::time::{Duration, Instant};
 
 use meshrow_core::consensus::Vote;
 use meshrow_core::engine::{Event, Found, Want};
-use meshrow_core::ids::{MemberId, TxnId};
+use meshrow_core::ids::{Address, MemberId, TxnId};
 use meshrow_core::txn::{Fragment, Txn};
 use meshrow_log::Reader;
 
 use crate::directory::vote;
+use crate::large::preview::Previews;
 use crate::snapshot::Context;
 use crate::staging::{COPIES, Staging};
 use crate::threads::shared::Shared;
@@ -22,6 +23,7 @@ pub enum Errand {
     ServeStaged { request: u64, id: TxnId, indexes: Vec<u32> },
     Assemble(TxnId),
     Discard(TxnId),
+    Preview(Address, Txn),
     SaveVote(MemberId, Vote),
     Stop,
 }
@@ -30,11 +32,13 @@ pub fn run(context: &Context, errands: Receiver<Errand>) {
     let Context { dir, run, log } = context;
     let (shared, origin) = (&*run.shared, run.origin);
     let mut staging = Staging::new(dir.scratch());
+    let mut previews = Previews::new(run.link());
     let (mut waiting, mut next_look) = (Vec::new(), Instant::now());
     loop {
         if Instant::now() >= next_look {
             next_look = Instant::now() + LOOK_EVERY;
             shared.shown.mark.lock().tend();
+            previews.tend();
             look_for_room(context, &mut staging, &mut waiting);
         }
         let errand = match errands.recv_timeout(LOOK_EVERY) {
@@ -57,11 +61,14 @@ pub fn run(context: &Context, errands: Receiver<Errand>) {
                     Event::Served { request, found: Found::Fragments(fragments.collect()) },
                 );
             }
-            Errand::Assemble(id) if staging.too_large(id).is_some() => waiting.push(id),
+            Errand::Assemble(id) if !id.is_provisional() && staging.too_large(id).is_some() => {
+                waiting.push(id)
+            }
             Errand::Assemble(id) => {
                 shared.emit(origin, Event::Assembled { id, txn: staging.assemble(id) });
             }
             Errand::Discard(id) => staging.discard(id),
+            Errand::Preview(from, txn) => previews.add(from, txn),
             Errand::SaveVote(member, vote) => match vote::save(dir, member, &vote) {
                 Ok(()) => {
                     shared.shown.mark.lock().note_vote(&vote);

@@ -19,6 +19,7 @@ use crate::client::fence::Undecided;
 use crate::client::shown::Shown;
 use crate::directory::scratch_in;
 use crate::large::early::EarlyChange;
+use crate::large::preview::Merged;
 use crate::writer::queue::{Queue, Status, Terms, Work, Write};
 use crate::writer::trim::OnPeers;
 use crate::{Error, Notice, Options, Stats, Written};
@@ -58,6 +59,7 @@ pub struct Shared {
     /// Read-locked by large transactions, whose forks would miss a new index or a compaction.
     pub rearranging: RwLock<()>,
     pub early_change: Mutex<Weak<EarlyChange>>,
+    pub merged: Mutex<Option<Merged>>,
     pub on_peers: Mutex<OnPeers>,
     host: Mutex<Host>,
 }
@@ -103,6 +105,7 @@ impl Shared {
             trimming: RwLock::default(),
             rearranging: RwLock::default(),
             early_change: Mutex::default(),
+            merged: Mutex::default(),
             on_peers: Mutex::default(),
             host: Mutex::new(Host { notify, origin: None }),
         }

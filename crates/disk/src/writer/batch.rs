@@ -218,7 +218,11 @@ impl Storage for Batch<'_> {
     fn commit(&mut self, txns: &[Txn]) -> Result<(), Error> {
         self.shared.shown.add(txns, &self.replica.fleet_state);
         match self.prepared.take().inspect(|_| self.shared.stats.lock().prepared += 1) {
-            Some(Prepared { ready, news, .. }) => self.replica.commit_prepared(ready, news),
+            Some(Prepared { ready, news, recipe, .. }) => {
+                let recipe = recipe.zip(txns.last()).map(|(recipe, txn)| recipe.for_txn(txn));
+                recipe.into_iter().for_each(|it| self.shared.emit(self.origin, Event::Preview(it)));
+                self.replica.commit_prepared(ready, news)
+            }
             None => self.replica.commit(),
         }
     }

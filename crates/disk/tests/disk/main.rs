@@ -5,6 +5,7 @@ mod faults;
 mod host;
 mod identity;
 mod large;
+mod previews;
 mod racing;
 mod released;
 mod schema_changes;

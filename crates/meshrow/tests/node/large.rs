@@ -62,3 +62,23 @@ fn a_node_that_is_killed_among_large_and_small_transactions_shows_each_whole_and
     fleet.converge();
     assert_eq!(progress(&node), written);
 }
+
+#[test]
+fn peers_that_merge_a_preview_end_with_the_rows_that_passed_it() {
+    const MANY: u64 = 60_000;
+    let fleet = TestFleet::up(3, 1);
+    let (origin, peer) = (fleet.n(0), fleet.n(1));
+    let fill = format!("{} INSERT INTO items SELECT i, 0 FROM n", numbers(MANY));
+    peer.rows_after(&origin.write(&fill).token(), "SELECT 1");
+    let large = "UPDATE items SET value = (value + 1) || printf('%.*c', 100, ' ') || 'x'
+                 WHERE length(zeroblob(2000000))";
+    let passed = std::thread::scope(|scope| {
+        let large = scope.spawn(|| fleet.n(0).write(large).ok());
+        let pass =
+            |id| origin.write(&format!("UPDATE items SET value = value + 1 WHERE id = {id}"));
+        (1..MANY).take_while(|_| !large.is_finished()).inspect(|id| _ = pass(*id).ok()).count()
+            as u64
+    });
+    fleet.converge();
+    assert_eq!(peer.rows("SELECT sum(value + 0) FROM items")[0][0], MANY + passed);
+}

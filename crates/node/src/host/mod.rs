@@ -493,6 +493,7 @@ impl Host {
                     | Action::ServeStaged { .. }
                     | Action::Assemble(_)
                     | Action::Discard(_)
+                    | Action::Preview { .. }
                     | Action::SaveVote(_)
                     | Action::JoinAnew
                     | Action::GoOnAs(_)

@@ -4,6 +4,7 @@ mod keyed;
 mod merge;
 mod own;
 mod pages;
+mod preview;
 mod queues;
 mod reindex;
 mod room;
@@ -28,6 +29,7 @@ use rusqlite::Connection;
 
 pub use self::merge::Merge;
 pub use self::own::Original;
+pub use self::preview::Amendments;
 pub use self::queues::OwnQueue;
 pub use self::schema_history::SchemaHistory;
 use crate::durable::{self, Checkpointer, Purpose};

@@ -110,6 +110,11 @@ const OLD_DISKS: [Fault; 7] = [
     Fault::Clone,
 ];
 
+/// Whether long transactions are sent ahead. That is so in a part of each of the ranges below.
+pub fn has_previews(seed: u64) -> bool {
+    (900_000_000..950_000_000).contains(&(seed % 1_000_000_000))
+}
+
 /// Seeds from here on also stage late writes, which chance alone brings to one seed in 500.
 pub const LATE_WRITES_FROM: u64 = 1_000_000_000;
 /// Seeds from here on stage trouble among the voters instead, which chance brings to one in 10,000.

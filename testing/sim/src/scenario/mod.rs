@@ -96,6 +96,7 @@ impl Scenario {
             log_travels_with_snapshot: rng.u8(..4) > 0,
             named_regions: rng.u8(..5) > 0,
             has_keys: true,
+            previews: faults::has_previews(seed),
             bug,
             trace,
             ..Settings::default()

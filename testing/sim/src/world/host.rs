@@ -7,6 +7,7 @@ use meshrow_core::author::Author;
 use meshrow_core::control::{Control, Decree};
 use meshrow_core::engine::{Action, Boot, Channel, Engine, Event, FORKED, Found, Lane, Now, State};
 use meshrow_core::ids::{Address, HlcTimestamp, MILLI, Micros, OriginId, TxnId};
+use meshrow_core::preview::Shelf;
 use meshrow_core::timeline::{AGREEMENT, Timeline};
 use meshrow_core::txn::{Fragment, Txn};
 use meshrow_core::wire::{Envelope, Message, Standing};
@@ -32,6 +33,7 @@ pub struct Run {
     pub timeline: Timeline,
     pub jobs: Jobs,
     pub staged: BTreeMap<TxnId, BTreeMap<u32, Fragment>>,
+    pub previews: Shelf,
     /// What has come due while the process is paused.
     pub frozen: Option<Vec<Happening>>,
     pub strict: BTreeMap<u64, (HlcTimestamp, bool)>,
@@ -95,6 +97,7 @@ impl World {
             timeline: Timeline::default(),
             jobs: Jobs::default(),
             staged: BTreeMap::new(),
+            previews: Shelf::default(),
             frozen: None,
             strict: BTreeMap::new(),
             proposals: BTreeMap::new(),
@@ -288,6 +291,7 @@ impl World {
                 self.notify(host, Event::Served { request, found });
             }
             Action::Assemble(id) => self.assemble(host, id),
+            Action::Preview { from, txn } => self.on_preview(host, from, txn),
             Action::Discard(id) => {
                 self.count("pieces: discarded");
                 self.run_mut(host).staged.remove(&id);

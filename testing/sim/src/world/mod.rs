@@ -12,6 +12,7 @@ mod install;
 pub(crate) mod leaving;
 mod model;
 mod moves;
+mod previews;
 pub(crate) mod silence;
 pub(crate) mod spread;
 mod stopping;
@@ -64,6 +65,8 @@ pub struct Settings {
     /// The first so many transactions in fragments are lost where they are staged. Otherwise one in
     /// fifty is.
     pub staging_failures: Option<u64>,
+    /// Whether transactions in fragments are sent ahead as previews.
+    pub previews: bool,
     /// Whether nodes know their regions. The delays apply either way.
     pub named_regions: bool,
     /// How many of the first hosts are seeds.
@@ -96,6 +99,7 @@ impl Default for Settings {
             decree_timeout: 6 * SECOND,
             log_travels_with_snapshot: true,
             staging_failures: None,
+            previews: false,
             named_regions: true,
             seeds: usize::MAX,
             replaced_grace: REPLACED_GRACE,

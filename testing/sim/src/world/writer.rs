@@ -312,6 +312,7 @@ impl World {
             Trip::DestroyAfterStrict => false,
         };
         let tripped = self.machines[host].trip.take_if(trips).is_some();
+        committed.iter().filter(|it| it.id().origin == own).for_each(|it| self.preview(host, it));
         if !committed.is_empty() {
             self.notify(host, Event::Committed(committed));
         }

@@ -21,6 +21,7 @@ mod many_sides;
 mod migrations;
 mod moves;
 mod pairs;
+mod previews;
 mod relays;
 mod seats;
 mod seeds;

@@ -138,7 +138,10 @@ impl Assembly {
     pub fn unpushed(&self) -> impl Iterator<Item = (OriginId, Address)> {
         let is_unpushed =
             |it: &Partial| it.way != Way::Pushed || it.total as usize > MAX_PUSHED_TXN_BYTES;
-        self.0.iter().filter(move |(_, it)| is_unpushed(it)).map(|(id, it)| (id.origin, it.source))
+        self.0
+            .iter()
+            .filter(move |(id, it)| is_unpushed(it) && !id.is_provisional())
+            .map(|(id, it)| (id.origin, it.source))
     }
 
     /// The partly staged transactions in a range, each with the fragments that it lacks.
@@ -148,7 +151,7 @@ impl Assembly {
 
     fn within(&self, want: Want) -> impl Iterator<Item = (&TxnId, &Partial)> {
         let id = |version| TxnId { origin: want.origin, version };
-        self.0.range(id(want.after + 1)..=id(want.until))
+        self.0.range(id(want.after + 1)..=id(want.until)).filter(|(id, _)| !id.is_provisional())
     }
 
     /// While `is_gaining`, pulls are still working their way towards what is staged.
@@ -162,6 +165,10 @@ impl Assembly {
         self.drop_where(out, |id, partial| {
             fleet_state.contains(id) || !is_gaining && partial.grew_at + ABANDONED < now
         });
+    }
+
+    pub fn forget(&mut self, id: TxnId, out: &mut Outbox) {
+        self.drop_where(out, |other, _| other == id);
     }
 
     fn drop_where(&mut self, out: &mut Outbox, unwanted: impl Fn(TxnId, &Partial) -> bool) {

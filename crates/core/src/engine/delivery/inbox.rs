@@ -214,8 +214,17 @@ impl Inbox {
         }
     }
 
+    /// Takes a transaction that needs no more fragments.
+    pub fn on_rebuilt(&mut self, now: Micros, from: Address, txn: Txn, out: &mut Outbox) {
+        self.assembly.forget(txn.id(), out);
+        self.enqueue(now, from, txn, Way::Pushed, out);
+    }
+
     fn enqueue(&mut self, now: Micros, source: Address, txn: Txn, way: Way, out: &mut Outbox) {
         let id = txn.id();
+        if id.is_provisional() {
+            return out.act(Action::Preview { from: source, txn });
+        }
         let queue = self.queues.entry(id.origin).or_insert_with(|| Queue::new(now, source));
         if queue.has(id) {
             return;

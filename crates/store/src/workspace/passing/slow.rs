@@ -46,8 +46,9 @@ pub struct SlowWrite<'a> {
 
 /// Takes a large outcome into a fork of the file, and keeps that up to date.
 pub trait Forker {
-    /// Gets the first run. If it takes that, its rows then say what they knew.
-    fn begin(&mut self, _local: &mut Local) {}
+    /// Gets the first run. If it takes that, its rows then say what they knew. It is told whether the run is known
+    /// to change many rows twice.
+    fn begin(&mut self, _local: &mut Local, _repeats_keys: bool) {}
     /// The effects on the rows with these keys are now those of `new`, which it may change alike.
     fn redo(&mut self, _local: &mut Local, _keys: &[(TableId, Vec<Value>)], _new: &mut Local) {}
     /// Does all that it can before the last round, during which some writes wait.
@@ -231,7 +232,8 @@ impl SlowWrite<'_> {
             return Ok(None);
         }
         local.ran = ran;
-        forker.begin(&mut local);
+        let repeats = lessons.own.windows(2).filter(|it| it[0] == it[1]).count();
+        forker.begin(&mut local, repeats > lessons.own.len() / 16);
         let (confirmed, splice) = (local.ends.len() - local.results.len(), Splice::new(layouts));
         match (Rounds { write: self, forker, local, confirmed, schema, splice, news, quick }).run()
         {

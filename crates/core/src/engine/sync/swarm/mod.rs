@@ -5,11 +5,13 @@
 //! uplink works. Each node of a region brings one stripe of the fragments from abroad, so each crosses
 //! into the region about once. It is best effort, like a push: when it brings nothing, pulls take over.
 
+mod previews;
 mod session;
 mod set;
 
 use std::collections::BTreeMap;
 
+use self::previews::Previews;
 use self::session::{MAX_WINDOW, Session};
 use self::set::FragmentSet;
 use crate::engine::delivery::inbox::Inbox;
@@ -40,6 +42,7 @@ const UNWANTED: Micros = SECOND;
 pub struct Swarms {
     by_txn: BTreeMap<TxnId, Swarm>,
     turn_at: Micros,
+    previews: Previews,
 }
 
 #[derive(Debug)]
@@ -92,7 +95,9 @@ impl Swarms {
         way: Way,
     ) {
         let swarms = &self.by_txn;
-        if fragment.total as usize <= MAX_PUSHED_TXN_BYTES
+        if fragment.id.origin != node.origin && self.previews.expects_recipe(inbox, now, fragment)
+            || fragment.count() == 1
+            || fragment.total as usize <= MAX_PUSHED_TXN_BYTES && !fragment.id.is_preview()
             || !(node.is_ready() && node.durable.has_format_4())
             || swarms.len() >= MAX_SWARMS
             || swarms.contains_key(&fragment.id)
@@ -165,6 +170,7 @@ impl Swarms {
         swarm.session.on_fragment(now, from, fragment.index);
         swarm.active_at = now;
         inbox.offer(now, from, fragment, Way::Pushed, &mut node.out);
+        self.previews.expects_recipe(inbox, now, fragment);
         inbox.expect(fragment.id, now + FLOWING);
     }
 

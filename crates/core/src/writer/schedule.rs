@@ -100,6 +100,11 @@ impl<W: Write> Schedule<W> {
         self.jobs() > self.replication.len() || self.replication.iter().any(is_pressing)
     }
 
+    /// Whether no job could run but clients' writes that have yet to have a turn.
+    pub fn has_only_new_writes(&self) -> bool {
+        self.first.is_empty() && self.replication.is_empty() && !self.large.is_prepared()
+    }
+
     /// Whether all jobs wait for a large transaction that is being prepared.
     pub fn is_idle(&self) -> bool {
         self.jobs() == self.large.jobs() && !self.large.is_prepared()

@@ -119,8 +119,13 @@ impl Shared {
     ) -> Result<oneshot::Receiver<Result<Written, ApiError>>, ApiError> {
         let (reply, answer) = oneshot::channel();
         let write = Write::new(work, terms, reply);
-        self.queue.lock().push_write(write)?;
-        self.wake.notify_one();
+        let mut queue = self.queue.lock();
+        queue.push_write(write)?;
+        queue.gathering.on_write();
+        if !queue.gathering.is_waiting {
+            drop(queue);
+            self.wake.notify_one();
+        }
         Ok(answer)
     }
 

@@ -1,6 +1,7 @@
 //! The writer's loop: batches, and the tasks and chores between them.
 
 pub(crate) mod batch;
+mod gathering;
 pub(crate) mod queue;
 pub(crate) mod replica;
 pub(crate) mod room;
@@ -111,7 +112,9 @@ impl<'a> Writer<'a> {
             if has_jobs {
                 let Self { shared, member, origin, replica, author, room, .. } = self;
                 let format = replica.fleet_state.format();
+                shared.queue.lock().gathering.before_batch(now());
                 Batch::new(shared, (*member, *origin), replica, author, room).run()?;
+                shared.queue.lock().gathering.after_batch(now());
                 if replica.fleet_state.format() != format {
                     // An earlier release must refuse the directory now, or it would drop what it cannot read.
                     Identity::save(self.dir, *member, replica)?;
@@ -155,19 +158,25 @@ impl<'a> Writer<'a> {
         if queue.fences.look_at.take_if(|due| *due <= Instant::now()).is_some() {
             queue.schedule.release();
         }
-        let is_idle =
-            !queue.schedule.has_next(now()) && queue.tasks.is_empty() && queue.failure.is_none();
-        if is_idle && queue.is_running(self.origin) {
+        let pause = queue.gathering.pause(now()).filter(|_| queue.schedule.has_only_new_writes());
+        let may_wait = pause.is_some() || !queue.schedule.has_next(now());
+        if may_wait
+            && queue.tasks.is_empty()
+            && queue.failure.is_none()
+            && queue.is_running(self.origin)
+        {
+            queue.gathering.is_waiting = pause.is_some();
             match chore
                 .into_iter()
                 .chain(look)
                 .chain(queue.fences.look_at)
-                .chain(queue.schedule.rest().map(|rest| Instant::now() + rest))
+                .chain(pause.or(queue.schedule.rest()).map(|rest| Instant::now() + rest))
                 .min()
             {
                 Some(due) => drop(self.shared.wake.wait_until(&mut queue, due)),
                 None => self.shared.wake.wait(&mut queue),
             }
+            queue.gathering.is_waiting = false;
             queue.look_at_aside();
         }
         queue.failure.take().map_or(Ok(queue.schedule.has_next(now())), Err)

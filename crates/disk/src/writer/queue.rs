@@ -18,6 +18,7 @@ use crate::client::fence::Fences;
 use crate::client::replies::Key;
 use crate::stranded::Replay;
 use crate::writer::Writer;
+use crate::writer::gathering::Gathering;
 use crate::{Error, Written};
 
 /// How much of a statement tells its kind.
@@ -163,6 +164,7 @@ pub struct Queue {
     pub aside: Option<Write>,
     pub second: Option<Write>,
     pub fences: Fences,
+    pub gathering: Gathering,
 }
 
 impl Queue {

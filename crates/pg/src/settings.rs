@@ -122,6 +122,7 @@ impl PartialEq for Reading {
     }
 }
 
+/// Each transaction takes two copies.
 #[derive(Clone, Debug, Default)]
 pub(crate) struct Settings {
     pub reading: Arc<Reading>,
@@ -139,9 +140,9 @@ pub(crate) struct Settings {
     pub idle_timeout: Option<Duration>,
     pub isolation: Isolation,
     pub read_only: bool,
-    pub user: String,
-    pub database: String,
-    inert: BTreeMap<&'static str, String>,
+    pub user: Arc<str>,
+    pub database: Arc<str>,
+    inert: Arc<BTreeMap<&'static str, String>>,
 }
 
 impl Settings {
@@ -152,6 +153,7 @@ impl Settings {
             fail!(NOT_AUTHORIZED, "no user name is specified in the start-up message");
         };
         let database = given("database").unwrap_or_else(|| user.clone());
+        let (user, database) = (user.into(), database.into());
         let mut settings = Self { node_is_strict: node.strict, user, database, ..Self::default() };
         settings.set_options(&given("options").unwrap_or_default())?;
         for (name, value) in parameters {
@@ -329,7 +331,7 @@ impl Settings {
                         "DateStyle" => reading.prints_times = value.starts_with("ISO"),
                         _ => {}
                     }
-                    self.inert.insert(name, value);
+                    Arc::make_mut(&mut self.inert).insert(name, value);
                 }
                 (None, None) => return Err(unknown(name)),
             },

@@ -59,7 +59,7 @@ pub use sql::results::{CHECK_ONLY, Collected, Column, RowSink};
 pub use sql::runner::Request;
 pub use sql::sandbox::timed_out;
 pub use sql::schema::{SCHEMA_CHANGED, Schema, Statements};
-pub use sql::script::{Input, Line, Record, Script, Seen, Step};
+pub use sql::script::{Borrower, Input, Line, Record, Script, Seen, Step};
 pub use sql::turn::Rivals;
 pub use versions::pruned_in;
 pub use workspace::passing::{Forker, Passing, SlowWrite};

@@ -5,6 +5,9 @@ use std::borrow::Cow;
 use super::{Format, Options, SIGNATURE};
 use crate::error::{Result, fail};
 
+/// Most quoted fields are shorter.
+const USUAL_BYTES: usize = 256;
+
 pub(super) struct Field<'a> {
     pub bytes: Cow<'a, [u8]>,
     /// It is written just as `NULL` is.
@@ -17,11 +20,27 @@ pub(super) struct Fields<'a> {
     /// Where the last row began, from 1. Binary data has a line for each row.
     pub line: u64,
     lines_passed: u64,
+    /// For each byte, whether it ends a field's plain text.
+    stops: [bool; 256],
+    /// The fields in the last row.
+    width: usize,
+}
+
+/// The byte that begins a quotation or an escape.
+fn special(options: &Options) -> u8 {
+    if options.format == Format::Csv { options.quote } else { b'\\' }
 }
 
 impl<'a> Fields<'a> {
     pub fn new(data: &'a [u8], options: &'a Options) -> Self {
-        Self { rest: data, options, line: 0, lines_passed: 0 }
+        let ends = [options.delimiter, special(options), b'\r', b'\n'];
+        let stops = std::array::from_fn(|byte| ends.contains(&(byte as u8)));
+        Self { rest: data, options, line: 0, lines_passed: 0, stops, width: 0 }
+    }
+
+    /// The bytes that are yet to be read.
+    pub fn left(&self) -> usize {
+        self.rest.len()
     }
 
     pub fn next_row(&mut self) -> Result<Option<Vec<Field<'a>>>> {
@@ -36,7 +55,7 @@ impl<'a> Fields<'a> {
             }
             return Ok(None);
         }
-        let mut row = Vec::new();
+        let mut row = Vec::with_capacity(self.width);
         loop {
             row.push(self.field()?);
             let ending = match self.rest {
@@ -49,45 +68,52 @@ impl<'a> Fields<'a> {
                 }
             };
             (self.rest, self.lines_passed) = (&self.rest[ending..], self.lines_passed + 1);
+            self.width = row.len();
             return Ok(Some(row));
         }
     }
 
     /// Reads up to a delimiter or the end of a line.
     fn field(&mut self) -> Result<Field<'a>> {
-        let Options { format, delimiter, quote, ref null, .. } = *self.options;
-        let special = if format == Format::Csv { quote } else { b'\\' };
-        let stops = |byte: &u8| [delimiter, special, b'\r', b'\n'].contains(byte);
-        let plain = |rest: &[u8]| rest.iter().position(stops).unwrap_or(rest.len());
+        let Options { format, ref null, .. } = *self.options;
         let start = self.rest;
-        let mut bytes = Cow::Borrowed(self.take(plain(self.rest))?);
-        while self.rest.first() == Some(&special) {
+        let mut bytes = Cow::Borrowed(self.plain());
+        while self.rest.first() == Some(&special(self.options)) {
             self.take(1)?;
             match format {
                 Format::Csv => self.quoted(bytes.to_mut())?,
                 _ => bytes.to_mut().push(self.escaped()?),
             }
-            bytes.to_mut().extend(self.take(plain(self.rest))?);
+            bytes.to_mut().extend(self.plain());
         }
-        Ok(Field { bytes, is_null: start[..start.len() - self.rest.len()] == *null.as_bytes() })
+        let spelt = &start[..start.len() - self.rest.len()];
+        Ok(Field { bytes, is_null: spelt.len() == null.len() && spelt.iter().eq(null.as_bytes()) })
+    }
+
+    fn plain(&mut self) -> &'a [u8] {
+        let length = self.rest.iter().position(|byte| self.stops[usize::from(*byte)]);
+        self.rest.split_off(..length.unwrap_or(self.rest.len())).unwrap_or_default()
     }
 
     /// Reads past the closing quote.
     fn quoted(&mut self, out: &mut Vec<u8>) -> Result<()> {
         let Options { quote, escape, .. } = *self.options;
-        loop {
-            let (byte, length) = match *self.rest {
-                [first, next, ..] if first == escape && [quote, escape].contains(&next) => {
-                    (next, 2)
+        let (mut rest, start) = (self.rest, out.len());
+        out.reserve(USUAL_BYTES);
+        self.rest = loop {
+            let byte;
+            (byte, rest) = match rest {
+                [first, next, rest @ ..] if *first == escape && [quote, escape].contains(next) => {
+                    (next, rest)
                 }
-                [first, ..] if first == quote => return self.take(1).map(drop),
-                [first, ..] => (first, 1),
+                [first, rest @ ..] if *first == quote => break rest,
+                [first, rest @ ..] => (first, rest),
                 [] => fail!(BAD_COPY, "unterminated CSV quoted field"),
             };
-            self.lines_passed += u64::from(byte == b'\n');
-            out.push(byte);
-            self.take(length)?;
-        }
+            out.push(*byte);
+        };
+        self.lines_passed += memchr::memchr_iter(b'\n', &out[start..]).count() as u64;
+        Ok(())
     }
 
     /// Reads what follows a backslash.

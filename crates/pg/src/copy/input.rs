@@ -1,6 +1,7 @@
 //! Keeps the data of `COPY … FROM STDIN`, and reads it as parameters each time its `INSERT` runs.
 
 use std::io::Write;
+use std::ops::RangeInclusive;
 
 use bytes::Bytes;
 use encoding_rs::{Decoder, DecoderResult};
@@ -18,6 +19,8 @@ use crate::rows::spool_failed;
 const MAX_BYTES: usize = 1 << 30;
 /// The pages for fewer bytes than this stay in memory, whatever their order.
 const SORTED_BYTES: usize = 4 << 20;
+/// A thread for each core but one reads such data, up to this many.
+const MOST_THREADS: usize = 4;
 
 /// A column that is filled.
 #[derive(Debug)]
@@ -66,8 +69,8 @@ impl Receiver {
             codes::check_pairs(bytes, self.options.encoding, &mut self.first_byte)?;
             text = codes::corrected(text, &self.options);
         }
-        self.lines += text.bytes().filter(|&byte| byte == b'\n').count();
-        if outcome != DecoderResult::InputEmpty || text.contains('\0') {
+        self.lines += memchr::memchr_iter(b'\n', text.as_bytes()).count();
+        if outcome != DecoderResult::InputEmpty || memchr::memchr(0, text.as_bytes()).is_some() {
             fail!(
                 BAD_ENCODING,
                 "invalid byte sequence for encoding \"{}\" near line {}: save the file as UTF-8, \
@@ -84,25 +87,31 @@ impl Receiver {
         mut self,
         targets: Vec<Target>,
         key: &[usize],
-        spools: [Spool; 2],
+        spool: impl Fn() -> Spool,
     ) -> Result<Box<dyn Input>> {
         self.push(&[], true)?;
         let bytes = self.spool.finish().map_err(spool_failed)?;
         let data = Data { bytes, options: self.options, targets };
         if data.bytes.len() >= SORTED_BYTES {
-            return Ok(Box::new(Sorted::new(data.read(), key, spools)?));
+            let cores = std::thread::available_parallelism().map_or(1, usize::from);
+            let count = (cores - 1).clamp(1, MOST_THREADS);
+            let parts = (0..count).map(|part| data.read_part(part, count));
+            return Ok(Box::new(Sorted::new(parts, key, data.targets.len(), spool)?));
         }
-        data.read().try_for_each(|record| record.map(drop))?;
+        data.read_part(0, 1).try_for_each(|record| record.map(drop))?;
         Ok(Box::new(data))
     }
 }
 
 impl Data {
-    fn read(&self) -> impl Iterator<Item = Result<Record>> {
+    /// The rows that begin in one of `count` equal parts of the data.
+    fn read_part(&self, part: usize, count: usize) -> impl Iterator<Item = Result<Record>> + Send {
         let mut fields = Fields::new(&self.bytes, &self.options);
         let mut header = self.options.header;
+        let left_at = |part| self.bytes.len() - self.bytes.len() * part / count;
+        let left = left_at(part + 1) + usize::from(part + 1 < count)..=left_at(part);
         std::iter::from_fn(move || {
-            let values = self.next_values(&mut fields, &mut header).transpose()?;
+            let values = self.next_values(&mut fields, &mut header, &left).transpose()?;
             let place = |error: Error| Error {
                 message: format!("{}, in line {}", error.message, fields.line),
                 ..error
@@ -111,9 +120,17 @@ impl Data {
         })
     }
 
-    fn next_values(&self, fields: &mut Fields, header: &mut Header) -> Result<Option<Vec<Value>>> {
+    /// It takes only a row at whose start a `wanted` number of bytes is left.
+    fn next_values(
+        &self,
+        fields: &mut Fields,
+        header: &mut Header,
+        wanted: &RangeInclusive<usize>,
+    ) -> Result<Option<Vec<Value>>> {
         let mut follows_blank = false;
-        while let Some(row) = fields.next_row()? {
+        while let Some(left) = Some(fields.left()).filter(|left| left >= wanted.start())
+            && let Some(row) = fields.next_row()?
+        {
             // In a table of one column, an empty line is a value.
             let is_blank = row.len() == 1 && row[0].bytes.trim_ascii().is_empty();
             if is_blank && self.targets.len() > 1 && !self.options.is_binary() {
@@ -125,6 +142,7 @@ impl Data {
                 *header = Header::Absent;
             }
             match std::mem::take(header) {
+                Header::Absent if left > *wanted.end() => {}
                 Header::Absent => {
                     let values = self.values(row)?;
                     if !self.is_filler(&values) {
@@ -235,6 +253,46 @@ fn is(field: &Field, target: &Target) -> bool {
 impl Input for Data {
     fn records(&self) -> Box<dyn Iterator<Item = Result<Record, ApiError>> + '_> {
         // It has been read once without an error.
-        Box::new(self.read().map(|it| it.map_err(|it| ApiError::new(Code::Internal, it.message))))
+        Box::new(
+            self.read_part(0, 1)
+                .map(|it| it.map_err(|it| ApiError::new(Code::Internal, it.message))),
+        )
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn parts_give_the_rows_and_the_first_error_of_the_whole_wherever_they_are_cut() {
+        let rows = "\n\na,b\r\n1,\"x\n2,\"\"y\n\"\r\n\n3,\n,\n4,\"\\.\n\"\n5,z";
+        for (end, outcome) in [
+            ("", Ok(5)),
+            ("\n\\.\n\n", Ok(5)),
+            ("\n\\.\n6,w", Err("line 13")),
+            ("\n6\n7,w\n8,\"", Err("line 13")),
+        ] {
+            let target = |name: &str| Target {
+                name: name.into(),
+                parameter: Parameter::Unknown,
+                not_null: false,
+                zone: Default::default(),
+            };
+            let data = Data {
+                bytes: [rows, end].concat().into(),
+                options: Options { header: Header::Present, ..Options::of(Format::Csv) },
+                targets: ["a", "b"].map(target).into(),
+            };
+            let read = |count| {
+                let records = (0..count).flat_map(|part| data.read_part(part, count));
+                records.collect::<Result<Vec<_>>>().map_err(|error| error.message)
+            };
+            let whole = read(1);
+            let summary = whole.as_ref().map(Vec::len).map_err(|it| &it[it.len() - 7..]);
+            assert_eq!(summary, outcome);
+            (2..=data.bytes.len())
+                .for_each(|count| assert_eq!(read(count), whole, "{count} parts"));
+        }
     }
 }

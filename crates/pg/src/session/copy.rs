@@ -92,9 +92,8 @@ impl Session {
         let key = schema.catalog.table(table).into_iter().flat_map(|table| table.key_columns());
         let place = |name: &str| columns.iter().position(|it| it.eq_ignore_ascii_case(name));
         let key: Vec<_> = key.map_while(|column| place(&column.name)).collect();
-        let spools = [(); 2].map(|()| self.server.node.spool());
         let targets = columns.into_iter().zip(&insert.parameters).map(target).collect();
-        let data = block_in_place(|| receiver.finish(targets, &key, spools))?;
+        let data = block_in_place(|| receiver.finish(targets, &key, || self.server.node.spool()))?;
 
         let line = Line { input: Some(data), ..self.line(&insert, Vec::new()) };
         let result = self.write_line(&insert, Arc::new(line), last).await?;

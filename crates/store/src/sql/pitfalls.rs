@@ -2,7 +2,7 @@
 
 use std::collections::HashMap;
 
-use meshrow_model::{Code, Value};
+use meshrow_model::{Code, ValueRef};
 use meshrow_schema::lexer::{Kind, Token, tokens};
 use meshrow_schema::{Column, Table, all_of, quote};
 
@@ -99,8 +99,8 @@ pub(crate) fn json_parameters(sql: &str) -> Vec<usize> {
 }
 
 /// Over HTTP the array `[19, 49]` is a blob, and those two bytes are SQLite's binary JSON for 1.
-pub(crate) fn check_json(json_parameters: &[usize], values: &[&Value]) -> Result<()> {
-    let is_blob = |at: &&usize| matches!(values.get(**at), Some(Value::Blob(_)));
+pub(crate) fn check_json(json_parameters: &[usize], values: &[ValueRef<'_>]) -> Result<()> {
+    let is_blob = |at: &&usize| matches!(values.get(**at), Some(ValueRef::Blob(_)));
     let Some(at) = json_parameters.iter().find(is_blob) else { return Ok(()) };
     let message = format!(
         "parameter {} is a blob, as is any array of numbers from 0 to 255, and the statement reads \

@@ -255,24 +255,27 @@ impl Visit<'_> {
     ) -> Result<u64> {
         let scan = |prepared: &mut Prepared, facts: &Facts| {
             let mut count = 0;
-            let mut once = |params: &Params| {
-                let values = bindings(prepared, params)?;
-                pitfalls::check_json(&facts.json_parameters, &values)?;
-                let mut run = prepared.run(values.into_iter().map(parameter))?;
+            let mut once = |prepared: &mut Prepared, values: &[model::ValueRef]| {
+                pitfalls::check_json(&facts.json_parameters, values)?;
+                let mut run = prepared.run(values.iter().copied().map(parameter))?;
                 while run.step()? {
                     take(&run)?;
                     count += 1;
                 }
-                Ok(count)
+                Ok(())
             };
-            let Some(input) = input else { return once(&statement.params) };
-            input.records().try_fold(0, |_, record| {
-                let (_, mut values) = record.map_err(Error::Client)?;
+            let Some(input) = input else {
+                let values = bindings(prepared, &statement.params)?;
+                return once(prepared, &values).map(|()| count);
+            };
+            input.lend(&mut |record| {
+                let mut values = Few::from_slice(record);
                 if let Params::Positional(shared) = &statement.params {
-                    values.extend_from_slice(shared);
+                    values.extend(shared.iter().map(model::Value::as_ref));
                 }
-                once(&Params::Positional(values))
-            })
+                check_count(prepared, values.len()).and_then(|()| once(prepared, &values))
+            })?;
+            Ok(count)
         };
         // After a refused allocation this fails, so a cell that read as empty is never kept.
         let result = budget::confine(|| self.compile_and_run(statement, |_| {}, scan));
@@ -576,25 +579,30 @@ fn send_row(run: &Run<'_>, sink: &mut dyn RowSink) -> Result<(), ApiError> {
     sink.row(&cells)
 }
 
-fn parameter(value: &model::Value) -> ValueRef<'_> {
+fn parameter(value: model::ValueRef<'_>) -> ValueRef<'_> {
     match value {
-        model::Value::Null => ValueRef::Null,
-        model::Value::Integer(number) => ValueRef::Integer(*number),
-        model::Value::Real(number) => ValueRef::Real(*number),
-        model::Value::Text(text) => ValueRef::Text(text.as_bytes()),
-        model::Value::Blob(bytes) => ValueRef::Blob(bytes),
+        model::ValueRef::Null => ValueRef::Null,
+        model::ValueRef::Integer(number) => ValueRef::Integer(number),
+        model::ValueRef::Real(number) => ValueRef::Real(number),
+        model::ValueRef::Text(text) => ValueRef::Text(text.as_bytes()),
+        model::ValueRef::Blob(bytes) => ValueRef::Blob(bytes),
     }
 }
 
+fn check_count(prepared: &Prepared, given: usize) -> Result<()> {
+    let count = prepared.parameter_count();
+    let mistake = || format!("the statement takes {count} parameters, and got {given}");
+    (given == count).then_some(()).ok_or_else(|| Error::client(Code::BadRequest, mistake()))
+}
+
 /// A value for each parameter, in order. SQLite would take a missing one as NULL.
-fn bindings<'a>(prepared: &Prepared, params: &'a Params) -> Result<Few<&'a model::Value>> {
+fn bindings<'a>(prepared: &Prepared, params: &'a Params) -> Result<Few<model::ValueRef<'a>>> {
     let count = prepared.parameter_count();
     let mistake = |message| Err(Error::client(Code::BadRequest, message));
     let named = match params {
-        Params::Positional(values) if values.len() == count => return Ok(values.iter().collect()),
         Params::Positional(values) => {
-            let given = values.len();
-            return mistake(format!("the statement takes {count} parameters, and got {given}"));
+            check_count(prepared, values.len())?;
+            return Ok(values.iter().map(model::Value::as_ref).collect());
         }
         Params::Named(named) => named,
     };
@@ -604,7 +612,7 @@ fn bindings<'a>(prepared: &Prepared, params: &'a Params) -> Result<Few<&'a model
             return mistake(format!("parameter {} has no name: pass an array", index + 1));
         };
         match named.get(name).or_else(|| named.get(&name[1..])) {
-            Some(value) => values.push(value),
+            Some(value) => values.push(value.as_ref()),
             None => return mistake(format!("no value was given for the parameter {name}")),
         }
     }

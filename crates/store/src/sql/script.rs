@@ -35,7 +35,16 @@ pub type Record = (u64, Vec<Value>);
 /// Records that can be read any number of times, and are too many to keep as values.
 pub trait Input: std::fmt::Debug + Send + Sync {
     fn records(&self) -> Box<dyn Iterator<Item = Result<Record, ApiError>> + '_>;
+
+    /// Gives `take` each record's values, which can be done without copying them.
+    fn lend(&self, take: &mut Borrower<'_>) -> crate::Result<()> {
+        self.records().try_for_each(|record| {
+            take(&Vec::from_iter(record.map_err(crate::Error::Client)?.1.iter().map(Value::as_ref)))
+        })
+    }
 }
+
+pub type Borrower<'a> = dyn FnMut(&[meshrow_model::ValueRef<'_>]) -> crate::Result<()> + 'a;
 
 /// What a transaction has done so far.
 #[derive(Clone, Debug)]

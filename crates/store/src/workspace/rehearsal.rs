@@ -20,7 +20,8 @@ use crate::sql::runner::Runner;
 use crate::sql::script::conflict;
 use crate::{Commit, Error, Feed, Follower, Limits, Line, Result, Seen, Step};
 
-const IDLE_WORKSPACES: usize = 4;
+/// Opening a workspace costs far more than a statement.
+const IDLE_WORKSPACES: usize = 16;
 /// Rehearsals that may be kept between statements. Each takes a few megabytes.
 const MAX_RESERVED: usize = 16;
 /// With fewer steps than this, and a lower cost, beginning again is as quick as following.
@@ -32,7 +33,7 @@ struct Pool {
     path: PathBuf,
     feed: Feed,
     limits: Limits,
-    idle: Arc<Idle<Workspace>>,
+    idle: Arc<Idle<Box<Workspace>>>,
     /// Each reserved rehearsal holds a clone.
     seats: Arc<()>,
 }
@@ -45,8 +46,8 @@ pub struct Rehearsals(Arc<Pool>);
 pub struct Rehearsal {
     /// Dropped before the workspace, on whose connection it has statements.
     copier: Option<Copier>,
-    /// Present until the drop.
-    workspace: Option<Workspace>,
+    /// Present until the drop. It takes kilobytes, and each statement moves its rehearsal many times.
+    workspace: Option<Box<Workspace>>,
     pool: Arc<Pool>,
     follower: Follower,
     /// Hashes of the keys that the transaction has changed.
@@ -88,7 +89,8 @@ impl Rehearsals {
         let follower = pool.feed.follow();
         let idle = pool.idle.take();
         let renewed = idle.and_then(|mut idle| idle.renew().ok()?.then_some(idle));
-        let mut workspace = renewed.map_or_else(|| Workspace::open(&pool.path), Ok)?;
+        let mut workspace =
+            renewed.map_or_else(|| Workspace::open(&pool.path).map(Box::new), Ok)?;
         let mut spent = Duration::ZERO;
         if let Some(change) = change {
             workspace.change_schema(change, None).map_err(|error| match error {

@@ -1,9 +1,7 @@
 use std::time::Duration;
 
 use meshrow_api::{
-    ApiError, Compacted, Digest, Evicted, Health, IDEMPOTENCY_KEY_HEADER, IssuedTicket, Members,
-    MigrationReply, Retired, SchemaReply, Statement, Status, Stranded, StrandedOutcome, Verify,
-    Waited, WriteReply,
+    ApiError, IDEMPOTENCY_KEY_HEADER, MigrationReply, SchemaReply, Statement, Waited, WriteReply,
 };
 use reqwest::header::HeaderValue;
 use reqwest::{RequestBuilder, Response, StatusCode, Url, header};
@@ -11,7 +9,7 @@ use serde::de::DeserializeOwned;
 
 use crate::lines::Lines;
 use crate::subscription::Queries;
-use crate::{Backup, Error, Rows, Subscription, tls};
+use crate::{Error, Rows, Subscription, tls};
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(10);
 /// How long to wait for what a node answers from memory, and beyond the node's own time limit.
@@ -263,21 +261,6 @@ impl Client {
         self.call(self.http.get(self.url(&["schema"], &[flag("agreed", true)])), SLOW).await
     }
 
-    /// Succeeds once the node answers queries.
-    pub async fn health(&self) -> Result<Health, Error> {
-        self.get("health", PROMPT).await
-    }
-
-    /// The node's state, peers and counters.
-    pub async fn status(&self) -> Result<Status, Error> {
-        self.get("status", PROMPT).await
-    }
-
-    /// Scans this node's contents.
-    pub async fn digest(&self) -> Result<Digest, Error> {
-        self.get("digest", SLOW).await
-    }
-
     /// Waits until every member can read the write with this token, and fails if one cannot in time.
     pub async fn wait(&self, token: &str) -> Result<(), Error> {
         let waited = self.wait_with(token, &WaitOptions::default()).await?;
@@ -300,104 +283,6 @@ impl Client {
         self.json(self.send_for(is_answer, request.timeout(patience), patience).await?).await
     }
 
-    /// Scans and compares every member's contents.
-    pub async fn verify(&self) -> Result<Verify, Error> {
-        self.get("verify", SLOW).await
-    }
-
-    /// Makes a backup of the node, and starts to download it.
-    pub async fn backup(&self) -> Result<Backup, Error> {
-        Backup::new(self.send(self.http.get(self.url(&["backup"], &[])), SLOW).await?)
-    }
-
-    /// The fleet's members, as this node knows them.
-    pub async fn members(&self) -> Result<Members, Error> {
-        self.get("members", PROMPT).await
-    }
-
-    /// Retires a member, by name or id. `force` is for when most voters are gone for good.
-    pub async fn retire(&self, member: &str, force: bool) -> Result<Retired, Error> {
-        let url = self.url(&["members", member, "retire"], &[flag("force", force)]);
-        self.call(self.http.post(url), SLOW).await
-    }
-
-    /// Retires a member and any `others` whose disks are gone for good, even if a strict write may have
-    /// gone with them. Unlike force, this needs a majority of the voters, and is refused while one runs.
-    pub async fn retire_lost(&self, member: &str, others: &[String]) -> Result<Retired, Error> {
-        let gone = (!others.is_empty()).then(|| others.join(","));
-        let settings = [flag("disk_lost", true), ("gone", gone)];
-        self.call(self.http.post(self.url(&["members", member, "retire"], &settings)), SLOW).await
-    }
-
-    /// Has this node hand its writes and its seat to the others, and leave the fleet for good.
-    pub async fn leave(&self) -> Result<Retired, Error> {
-        self.call(self.http.post(self.url(&["leave"], &[])), SLOW).await
-    }
-
-    /// Retires a member with force, and says which others are gone for good too. Without a majority,
-    /// force is refused while any member is silent that is neither a voter nor one of those.
-    pub async fn retire_among(&self, member: &str, gone: &[String]) -> Result<Retired, Error> {
-        let settings = [flag("force", true), ("gone", Some(gone.join(",")))];
-        self.call(self.http.post(self.url(&["members", member, "retire"], &settings)), SLOW).await
-    }
-
-    /// Retires a member, running or not, and revokes its key. With `gone` it uses force, as
-    /// [`retire_among`](Self::retire_among) does.
-    pub async fn evict(&self, member: &str, gone: Option<&[String]>) -> Result<Evicted, Error> {
-        let settings = [flag("force", gone.is_some()), ("gone", gone.map(|it| it.join(",")))];
-        self.call(self.http.post(self.url(&["members", member, "evict"], &settings)), SLOW).await
-    }
-
-    /// Evicts a member whose disk is gone for good, as [`retire_lost`](Self::retire_lost) retires one.
-    pub async fn evict_lost(&self, member: &str) -> Result<Evicted, Error> {
-        let url = self.url(&["members", member, "evict"], &[flag("disk_lost", true)]);
-        self.call(self.http.post(url), SLOW).await
-    }
-
-    /// Makes a ticket, with which nodes can join a fleet that has evicted a member.
-    pub async fn issue_ticket(&self, revoke_others: bool) -> Result<IssuedTicket, Error> {
-        let url = self.url(&["tickets"], &[flag("revoke_others", revoke_others)]);
-        self.call(self.http.post(url), SLOW).await
-    }
-
-    /// The writes that this node held and the fleet closed out.
-    pub async fn stranded(&self) -> Result<Stranded, Error> {
-        self.get("stranded", SLOW).await
-    }
-
-    /// Writes the stranded transactions again, as new ones. It skips those that might overwrite a
-    /// newer value or revive a row.
-    pub async fn replay_stranded(&self) -> Result<StrandedOutcome, Error> {
-        self.replay_stranded_with(false, &[]).await
-    }
-
-    /// Writes all the stranded transactions again, whatever the fleet has done since.
-    pub async fn force_stranded(&self) -> Result<StrandedOutcome, Error> {
-        self.replay_stranded_with(true, &[]).await
-    }
-
-    /// Replays them after `renames`, which those that an earlier release stranded cannot follow
-    /// unaided. Each is `OLD=NEW` for a table, or `TABLE.OLD=NEW` for a column.
-    pub async fn replay_stranded_with(
-        &self,
-        force: bool,
-        renames: &[String],
-    ) -> Result<StrandedOutcome, Error> {
-        let renamed = (!renames.is_empty()).then(|| renames.join(","));
-        let url = self.url(&["stranded", "replay"], &[flag("force", force), ("renamed", renamed)]);
-        self.call(self.http.post(url), SLOW).await
-    }
-
-    /// Gives back the space of deleted rows in the node's file.
-    pub async fn compact(&self) -> Result<Compacted, Error> {
-        self.call(self.http.post(self.url(&["compact"], &[])), SLOW).await
-    }
-
-    /// Forgets the stranded transactions for good.
-    pub async fn discard_stranded(&self) -> Result<StrandedOutcome, Error> {
-        self.call(self.http.post(self.url(&["stranded", "discard"], &[])), SLOW).await
-    }
-
     pub(crate) fn url(&self, path: &[&str], settings: &[(&str, Option<String>)]) -> Url {
         let mut url = self.base.clone();
         if let Ok(mut segments) = url.path_segments_mut() {
@@ -411,7 +296,11 @@ impl Client {
         url
     }
 
-    async fn get<T: DeserializeOwned>(&self, path: &str, patience: Duration) -> Result<T, Error> {
+    pub(crate) async fn get<T: DeserializeOwned>(
+        &self,
+        path: &str,
+        patience: Duration,
+    ) -> Result<T, Error> {
         self.call(self.http.get(self.url(&[path], &[])), patience).await
     }
 
@@ -478,12 +367,12 @@ pub(crate) fn flag(name: &str, set: bool) -> (&str, Option<String>) {
     (name, set.then(|| "true".to_owned()))
 }
 
-fn timeout_setting(timeout: Option<Duration>) -> (&'static str, Option<String>) {
+pub(crate) fn timeout_setting(timeout: Option<Duration>) -> (&'static str, Option<String>) {
     ("timeout", timeout.map(|timeout| timeout.as_secs_f64().to_string()))
 }
 
 /// A node's limit applies to each of two phases: running, and waiting for a token or for peers.
-fn patience(timeout: Option<Duration>) -> Duration {
+pub(crate) fn patience(timeout: Option<Duration>) -> Duration {
     let limit = timeout.filter(|timeout| !timeout.is_zero());
     limit.map_or(SLOW, |limit| limit.saturating_mul(2).saturating_add(PROMPT))
 }

@@ -18,6 +18,7 @@
 //! # }
 //! ```
 
+mod admin;
 mod backup;
 mod changes;
 mod client;

@@ -4,7 +4,7 @@
 use sqlparser::ast::{Expr, UnaryOperator};
 
 use super::expressions::{bare, written_number};
-use super::sources::{Column, Scope};
+use super::scope::{Column, Scope};
 use super::term::Term;
 use super::{Result, Translator, folded};
 

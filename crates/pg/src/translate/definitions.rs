@@ -8,7 +8,8 @@ use sqlparser::ast::Expr;
 
 use super::comparisons::check_comparable;
 use super::expressions::bare;
-use super::sources::{Column, Scope, marked, marked_kind, needs_mark, stored};
+use super::scope::{Column, Scope};
+use super::sources::{marked, marked_kind, needs_mark, stored};
 use super::stored::Audit;
 use super::targets::Target;
 use super::term::{Kind, string};

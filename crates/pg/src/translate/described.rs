@@ -5,7 +5,7 @@ use sqlparser::ast::Ident;
 
 use super::Translator;
 use super::padding::Padding;
-use super::sources::Column;
+use super::scope::Column;
 use super::targets::Targets;
 use super::term::Kind;
 use crate::schema::Schema;

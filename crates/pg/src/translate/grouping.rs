@@ -6,7 +6,7 @@ use std::ops::Range;
 
 use sqlparser::ast::Expr;
 
-use super::sources::{Column, Scope};
+use super::scope::{Column, Scope};
 use super::term::Term;
 use super::{Result, rejected};
 

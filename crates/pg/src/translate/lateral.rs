@@ -4,7 +4,7 @@ use sqlparser::ast::{Expr, OrderByExpr, Query};
 
 use super::comparisons::check_comparable;
 use super::queries::Select;
-use super::sources::{Column, Scope, columns_of};
+use super::scope::{Column, Scope, columns_of};
 use super::term::{Origin, Term, list};
 use super::{Result, Translator, refuse_any, rejected, unsupported};
 

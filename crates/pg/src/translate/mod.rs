@@ -20,6 +20,7 @@ mod padding;
 mod parser;
 mod queries;
 mod rarer;
+mod scope;
 mod sets;
 mod sources;
 mod spellings;
@@ -39,7 +40,7 @@ use sqlparser::ast::{Ident, ObjectName, Statement};
 use self::arrays::ArrayUses;
 pub(crate) use self::definitions::{Definitions, NewDefault, STORED_NOW};
 pub(crate) use self::described::{Described, MODIFIER_OFFSET};
-use self::sources::{Scope, WithQuery};
+use self::scope::{Scope, WithQuery};
 use self::stored::{Audit, ViewKinds};
 pub(crate) use self::stored::{difference_in_query, view_reading};
 use self::term::{Kind, Term};
@@ -243,9 +244,9 @@ impl<'a> Translator<'a> {
     }
 
     /// The list of what goes to the client, and its description.
-    fn results(&mut self, columns: Vec<sources::Column>) -> Result<(String, Vec<Field>)> {
+    fn results(&mut self, columns: Vec<scope::Column>) -> Result<(String, Vec<Field>)> {
         let (mut list, mut fields) = (Vec::new(), Vec::new());
-        for sources::Column { name, term, .. } in columns {
+        for scope::Column { name, term, .. } in columns {
             let term = self.settle(term)?.into_result();
             let term = self.sent_from_view(term)?;
             let kind = if let Kind::Known(kind) = term.kind { Some(kind) } else { None };

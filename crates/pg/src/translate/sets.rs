@@ -6,7 +6,7 @@ use super::arrays::List;
 use super::expressions::bare;
 use super::functions::{arguments_of, has_clauses, signature};
 use super::operators::check_grouping;
-use super::sources::{Column, Scope, renamed};
+use super::scope::{Column, Scope, renamed};
 use super::term::{Kind, Term};
 use super::{Result, Translator, folded, refuse_any, unqualified, unsupported};
 use crate::types::Type;

@@ -7,7 +7,7 @@ use sqlparser::ast::{Expr, ObjectName, Statement};
 
 use super::expressions::deeper;
 use super::functions::{fits, signature};
-use super::sources::{Column, Relation, columns_of};
+use super::scope::{Column, Relation, columns_of};
 use super::term::{Kind, Origin, Term};
 use super::{Result, Translator, folded, parser, unqualified, unsupported};
 use crate::catalog::{self, Definition};

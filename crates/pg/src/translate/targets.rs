@@ -9,7 +9,8 @@ use sqlparser::ast::{Expr, ObjectName};
 
 use super::casts::{Context, as_sqlite_value, rounded};
 use super::padding::Padding;
-use super::sources::{Scope, column_kind, marked_kind};
+use super::scope::Scope;
+use super::sources::{column_kind, marked_kind};
 use super::term::{Kind, Term, string};
 use super::{Result, Stop, Translator, parser, rejected, unqualified, unsupported};
 use crate::names;

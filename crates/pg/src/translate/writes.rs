@@ -8,7 +8,7 @@ use sqlparser::ast::{
     TableFactor, TableObject, TableWithJoins, Update, UpdateTableFromKind,
 };
 
-use super::sources::{Relation, Scope};
+use super::scope::{Relation, Scope};
 use super::spellings::OldKey;
 use super::targets::{Target, Targets, check_distinct, is_default};
 use super::term::{Kind, Term};

@@ -1,5 +1,24 @@
-//! Meshrow's replication protocol and merge rule. Nothing here touches a socket, a clock or a
-//! disk, so the node and the simulator run the same code.
+//! Meshrow's replication protocol and merge rule. Nothing here touches a socket, a clock or a disk,
+//! so the node and the simulator run the same code.
+//!
+//! Read `docs/internals/architecture.md` first. The comments use its words, and these:
+//!
+//! - A *run*, or *origin*, is one member's process from a start to a stop. Its first transaction is
+//!   its *start*.
+//! - A run has *ended* once its member has started again or been retired. It is *closed* once a
+//!   seal has fixed where it stopped.
+//! - A member's *line* is its runs in order. A *branch* is a run that does not follow all of the
+//!   run before it, because its disk was rolled back or cloned.
+//! - A node *holds* a transaction once it has synced and applied it. A *summary* is a version
+//!   vector of what it holds.
+//! - A *late* write is one of an ended run or of a branch, which peers may refuse.
+//! - An *image* is an older copy of a disk. In the code for snapshots, it is the data that a
+//!   snapshot sends.
+//! - The *mark* is a high-water mark in the machine's memory. It shows whether the disk still has
+//!   all that it had.
+//! - A *seat* is a member's place among the voters.
+//! - An *expelled* node must give up its tables, take a snapshot and join as a new member.
+//! - The *host* is the program around the engine: the real node, or a simulator.
 
 pub mod author;
 pub mod consensus;

@@ -1,8 +1,9 @@
-//! How far a voter's disk can be taken to hold all of that voter's votes.
+//! Whether a voter's disk can be trusted to hold every vote that it has cast.
 //!
-//! After a boot it may be an old image. Other voters usually make up for that. They cannot if it is
-//! the only voter, or if it makes a majority with those that have lost their disks. It then goes on
-//! only while all that it sees fits a plain reboot or power cut, and otherwise waits for an operator.
+//! After a boot, the disk may be an old image. Usually the voter recovers its votes from the
+//! others. That fails if it is the only voter, or if it makes a majority together with voters that
+//! have lost their disks. It then goes on only while all that it sees fits a plain reboot or power
+//! cut. Otherwise it waits for an operator.
 
 use serde::{Deserialize, Serialize};
 

@@ -1,9 +1,10 @@
-//! The votes of disks that have moved.
+//! When the vote of a disk that has moved may count.
 //!
-//! Such a disk may be a clone, whose original goes on voting. So its vote counts only in a round that
-//! every voter joins, and in which at least half have not moved. Any majority then shares one of
-//! those with the round. Nobody needs to have recovered its votes for it, since every voter's record
-//! is in it.
+//! Such a disk may be a clone, whose original goes on voting. So its vote counts only in a round in
+//! which every voter takes part, and at least half of them have not moved. Any other majority then
+//! includes one of those unmoved voters.
+//!
+//! Such a round sees every voter's record, so nobody needs to have recovered its votes for it.
 
 use std::collections::BTreeSet;
 

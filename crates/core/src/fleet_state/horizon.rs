@@ -1,10 +1,14 @@
-//! When history may be sealed, and what a seal does.
+//! When history may be sealed, and what a seal does. `docs/internals/pruning.md` has an example.
 //!
-//! Three rounds of reports lead to a seal at time P. After the first, a member has *heard* from
-//! everyone up to P. After the second it is *settled*: it holds all that anyone holds up to P,
-//! ended origins included. After the third, someone knows that all are settled and proposes the
-//! seal. So no member waits for a seal's contents, and none holds anything that it leaves out,
-//! unless its own disk was rolled back or retired. Such a node finds itself closed out.
+//! Three rounds of reports lead to a seal at time T:
+//!
+//! 1. Every member writes something after T. A member that holds all of those has *heard* up to T.
+//! 2. Every member reports that it has heard. A member that holds all of those reports is
+//!    *settled*: it holds all that anyone holds up to T, ended origins included.
+//! 3. Every member reports that it is settled. A voter then proposes the seal.
+//!
+//! So every member already holds what a seal covers, and nothing older that it leaves out. Only a
+//! disk that was rolled back or retired can hold such a write, and its node is then *closed out*.
 
 use std::collections::BTreeMap;
 

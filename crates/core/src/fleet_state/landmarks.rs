@@ -1,7 +1,8 @@
-//! A long memory of the decrees other than seals, from format 3 on.
+//! Remembers the decrees other than seals for a long time, from format 3 on. Those are *landmarks*.
 //!
-//! Seals soon push a decree out of the latest digests. But two lines of decrees part at a change of
-//! voters, members or schema, and tokens name schemas, so those are remembered for far longer.
+//! A node keeps the digests of only its latest decrees, and frequent seals soon push the others
+//! out. But it needs old changes of voters, members and schema for two things: to see that a peer
+//! has forked from it, and to check the schema that a token names.
 
 use std::collections::BTreeMap;
 

@@ -1,5 +1,8 @@
-//! What each run knew when it began. That tells a branch from a restart, and a harmless branch from
-//! one that could undo a pruned delete, even in a snapshot, which has no single transactions.
+//! Records what each run knew when it began: its *outset*.
+//!
+//! That shows whether the run is a plain restart or a branch, and whether a branch's writes could
+//! bring back a row whose tombstone is pruned. It is kept in the fleet state because a snapshot
+//! carries no transactions from which to work it out.
 
 use serde::{Deserialize, Serialize};
 

@@ -1,9 +1,12 @@
-//! Keeps late writes away from members, so that no seal leaves out anything that one of them holds.
+//! Keeps late writes out, so that a seal never leaves out something that a member holds.
 //!
-//! A member's runs form a line, and each start depends on the last transaction before it. A disk
-//! that was rolled back or cloned branches off that line. Its start is *frozen*, like the rest of
-//! an ended origin: a node takes it only when a running origin depends on it. So whoever took it
-//! first did so before the reports that a seal rests on, and its own report brings it to the rest.
+//! Each start depends on its member's last transaction before it, so a member's runs form a line. A
+//! disk that was rolled back or cloned lacks that transaction, and its run branches off the line.
+//!
+//! The start of a branch is *frozen*, and so is the rest of an ended run. A node takes a frozen
+//! transaction only when a running origin depends on it. If some member took it before knowing
+//! better, that member's next report depends on it, and so brings it to everyone before the next
+//! seal. `docs/internals/pruning.md` has more.
 
 use std::collections::{BTreeMap, BTreeSet};
 

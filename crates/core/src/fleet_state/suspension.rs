@@ -1,9 +1,11 @@
-//! Members that have fallen silent, in a fleet that retires those by itself.
+//! Suspends silent members, in a fleet that retires those by itself.
 //!
-//! A *suspended* member is a member in all but this: nobody who knows of that confirms its strict
-//! writes, or counts it as a copy. Everyone then reports, and each report depends on all that its
-//! author holds of the suspended. So members that fall silent a minute apart are known to share no
-//! strict write that the fleet lacks, long before either is retired. See [`super::retirement`].
+//! A *suspended* member is still a member. But peers no longer confirm its strict writes, or count
+//! it as a copy of their own. They then all report, and each report depends on all that its author
+//! holds of the suspended member's writes.
+//!
+//! That shows early that the fleet has every strict write of that member. So members that fall
+//! silent a minute apart can later all be retired safely. See [`super::retirement`].
 
 use super::FleetState;
 use crate::control::Decree;

@@ -1,12 +1,14 @@
-//! Whether a node that is stopping can be spared: whether peers have shown that they hold all it does.
+//! Finds out whether a stopping node's directory could be deleted without losing a write.
 //!
-//! One running peer's word is enough, since that peer must prove the same when it stops. A peer that
-//! is stopping too may be relying on this node, so it answers with its summary instead. Such copies
-//! count only if most members have one, so that a few who are cut off cannot vouch for each other.
-//! A large fleet has no time to hear from so many, and there six will do: for rows that most
-//! voters hold, or that came while they were in reach and stayed so.
+//! It could if one running peer says that it holds everything. One is enough, since that peer must
+//! prove the same when it stops.
 //!
-//! Only a peer that answers during the stop counts. The directory of any other may have been deleted.
+//! A peer that is stopping too may be relying on this node, so it answers only with its summary.
+//! Such copies count only if most members have one. Otherwise a few nodes that are cut off could
+//! vouch for each other. A large fleet has no time to hear from so many. There, six copies will do
+//! for rows that most voters hold, or that came while most voters were in reach and stayed so.
+//!
+//! Only a peer that answers during the stop counts. Any other's directory may have been deleted.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 

@@ -1,5 +1,9 @@
-//! Lets force hear the peers that its survey cannot: members that are starting, and so have no voice,
-//! and members that were admitted by a decree that this node lacks. Both still swap summaries.
+//! Helps the *survey* before a forced decree, which asks who still runs and whether this node has
+//! missed a decree.
+//!
+//! Two kinds of peer cannot answer the survey: members that are starting, and members that this
+//! node has not heard of. Both still swap summaries with it, so this module tells consensus what
+//! those show.
 
 use std::collections::{BTreeMap, BTreeSet};
 

@@ -1,8 +1,9 @@
 //! Keeps track of the other side of a fork, and lets an operator choose the side to keep.
 //!
-//! A side normally gives way when it learns that the other has retired it. But a node believes no
-//! member that it has retired itself. So once each side has retired the other, the operator's latest
-//! word decides.
+//! A fleet has *forked* if two groups of members have passed different decrees under one number. A
+//! side normally gives way when it learns that the other has retired it. But a node believes no
+//! member that it has retired itself. So if each side has retired the other, the operator's latest
+//! order decides.
 
 use std::collections::BTreeMap;
 

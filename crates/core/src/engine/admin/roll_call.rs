@@ -1,8 +1,11 @@
-//! Making sure that a member is silent, before a decree takes its seat or retires it.
+//! Makes sure that a member is really silent, before a decree takes its seat or retires it.
 //!
-//! One node's own links say little: the node may be the one that is cut off. So it asks for the
-//! member through the voters and other peers, with the question of a wait for an empty token. The
+//! A node that hears nothing from a member may itself be the one that is cut off. So it holds a
+//! *roll call*: it asks the voters and other peers to pass a question on to that member. The
 //! silence counts only while a majority of the voters keeps answering that same question.
+//!
+//! The question is the one that `meshrow wait` sends, with an empty token, so any running member
+//! answers at once.
 
 use std::collections::{BTreeMap, BTreeSet};
 

@@ -1,7 +1,8 @@
-//! What a member waits for before it writes its start, once it has caught up with all who answered.
+//! Whom a member must hear from before it writes its start, if its disk may be an old image.
 //!
-//! Besides its [vouchers](super::vouchers), that is whatever shows that it lacks something. A voucher
-//! may itself be behind, so a disk that is known to be old goes by a majority of the voters.
+//! Usually its [vouchers](super::vouchers) are enough. But a voucher can itself be behind. So a
+//! disk that is known to be old also waits until it has what it lost, or has heard from a majority
+//! of the voters.
 
 use super::gate::ALONE;
 use super::vouchers::Group;

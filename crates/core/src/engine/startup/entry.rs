@@ -1,4 +1,4 @@
-//! The engine's way from starting to answering.
+//! The steps from a start to the first answer, and the changes of [`State`] along the way.
 
 use super::gate::Passage;
 use super::{Starter, Startup};

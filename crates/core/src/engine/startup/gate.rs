@@ -1,8 +1,7 @@
 //! Keeps a starting node from answering until it holds what its peers held when they first spoke.
 //!
-//! A member goes by any few peers, or by none, and then by what else its disk needs. A newcomer may
-//! lack what its machine once showed, so it must be admitted, and then goes by its *witnesses*: a
-//! majority of the voters, and the peers of its region.
+//! A returning member catches up with up to three peers. If none answers for a while, the gate
+//! opens anyway. A new member must hear from particular peers, as [`newcomer`] explains.
 
 mod newcomer;
 mod unshared;

@@ -1,8 +1,10 @@
-//! Until a fleet has format 4, a disk that has moved joins like any newcomer, and then takes over its
-//! former member's seat. An upgrade of containers makes just such moves.
+//! How a disk that has moved gets its seat back, in a fleet that does not write format 4 yet.
 //!
-//! That member stays one, since its original may return with writes that nobody else holds. But if
-//! it kept its seat, voters that move one after another would soon leave no majority.
+//! Such a fleet has no decree for moves, though an upgrade of containers moves every disk. So the
+//! disk joins as a new member, and then proposes to swap itself for its old member among the
+//! voters. Otherwise, voters that move one after another would soon leave no majority.
+//!
+//! The old member is not retired, since its original may return with writes that nobody else holds.
 
 use super::{Starter, Startup};
 use crate::control::Decree;

@@ -1,4 +1,13 @@
-//! Decides when a starting node may serve, and how far its disk is trusted.
+//! Decides when a starting node may answer clients, and how far its disk is trusted.
+//! `docs/internals/start-up.md` explains the rule.
+//!
+//! `Starter::advance`, in [`entry`], takes the node through these steps:
+//!
+//! 1. A new member finds its fleet through its [`seeds`]. A disk that has [`moved`] gets a new id.
+//! 2. The [`gate`] stays shut until the node has caught up with the peers that answer.
+//! 3. A disk that may be an old image waits for more peers. See [`doubt`].
+//! 4. The node writes its start.
+//! 5. Such a disk then waits until its [`vouchers`] hold that start.
 
 mod doubt;
 mod entry;

@@ -1,9 +1,11 @@
-//! What a disk does when it starts at another address than its member's, and may be a clone.
+//! What a disk does when it starts at a new address, and so may be a clone.
 //!
-//! It must not start as that member, which would end the run of an original that is only cut off.
-//! It catches up under the member's id, asks for a [`Decree::Move`](crate::control::Decree::Move),
-//! and changes its id only once its own fleet state names its successor. So it keeps no other
-//! record of the move, and a restart or a second move goes on from whatever the fleet state says.
+//! It must not start as its old member. That would end the run of an original that is only cut off.
+//! So it catches up under the old id, and asks for a
+//! [`Decree::Move`](crate::control::Decree::Move), which gives it a new one.
+//!
+//! It changes its id only once it holds that decree, and keeps no other record of the move. So a
+//! restart or a second move can go on from whatever the fleet state says.
 
 use super::gate::Passage;
 use super::{Starter, Startup};

@@ -1,6 +1,8 @@
-//! Finds the members whose word will never come, since another directory runs in their place.
+//! Finds the members that a starting node need not wait for, because other directories have
+//! replaced them.
 //!
-//! A place is a name and an address. The address alone shows nothing: its member may have moved.
+//! A member is replaced if another directory answers at its address and under its name. The address
+//! alone shows nothing, since the member may have moved.
 
 use std::collections::BTreeMap;
 

@@ -1,10 +1,12 @@
-//! The rule for a disk that no mark covers: whose word lets it serve, and whose proves it.
+//! When a disk that may be an old image can serve, and when it counts as proven.
 //!
-//! Such a disk may be an old image, and its run a branch that the fleet refuses. But once a sound
-//! member holds the run's start, that member's reports bring it to the rest. A proven member is sound,
-//! and so is one in any majority of the voters. So the node catches up with such *vouchers*, writes
-//! its start, and serves when they hold it. A proof must outlast the loss of one voucher, so it takes
-//! two proven members or every voter.
+//! The fleet may refuse the writes of an old image. It cannot refuse them once a *sound* member,
+//! one whose disk is current, holds this run's start. That member's reports then bring the start to
+//! everyone else.
+//!
+//! A proven member is sound, and so is at least one of any majority of the voters. So the node
+//! serves once a proven member or such a majority holds its start. Those peers are its *vouchers*.
+//! A proof must outlast the loss of one of them, so it takes two proven members or every voter.
 
 use std::collections::{BTreeMap, BTreeSet};
 

@@ -1,11 +1,13 @@
-//! How stale a node is: the latest moment for which it holds all that a majority of the voters then held.
+//! Measures how stale this node may be.
 //!
-//! A node asks a peer for its position. Once it has reached that position, it holds all that the
-//! peer held when the question was sent. No two clocks need to agree on the time of day.
+//! The node is fresh as of time T if it holds all that a majority of the voters held at T. To find
+//! such a time, it asks peers for their positions. Once it has reached a peer's position, it holds
+//! all that the peer held when the question was sent. No two clocks need to agree on the time of
+//! day.
 //!
-//! So that the voters need not answer every node, one node of each group asks them, and the others
-//! ask that one, which says how stale it is itself. A node that is not kept fresh in that way asks
-//! the voters too.
+//! The voters cannot answer every node of a large fleet. So one node of each group asks them. The
+//! others ask that one, which also says how stale it is itself. A node that is not kept fresh in
+//! this way asks the voters too.
 
 mod elapsed;
 

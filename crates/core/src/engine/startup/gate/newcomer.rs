@@ -1,7 +1,8 @@
-//! Whom a new member hears from before it answers.
+//! Whom a new member must hear from before it answers.
 //!
-//! It may lack what its machine once showed, so it must be admitted, and then goes by its
-//! *witnesses*: a majority of the voters, and the peers of its region.
+//! Its machine may have served clients before its disk was emptied, and must not show them older
+//! rows now. So once a decree has admitted it, it catches up with its *witnesses*: a majority of
+//! the voters, and the peers of its region.
 
 use super::{Gate, Obstacle, Passage};
 use crate::consensus::majority;

@@ -4,7 +4,7 @@
 //! written a part at a time, with pauses.
 
 use std::io;
-use std::sync::mpsc::{self, Receiver, RecvTimeoutError, SyncSender};
+use std::sync::mpsc::{self, Receiver, RecvTimeoutError, Sender};
 use std::thread::JoinHandle;
 use std::time::{Duration, Instant};
 
@@ -16,6 +16,9 @@ const STEP: u64 = 512 << 10;
 /// It takes this part of the time in which the journals filled, and a minute at most.
 const TIME_DIVISOR: u32 = 3;
 const LONGEST: Duration = Duration::from_secs(60);
+
+/// It goes at least this much faster than the next journal fills.
+const LEAD: f64 = 1.25;
 
 pub(super) struct Job {
     pub main: Mapped,
@@ -31,12 +34,13 @@ pub(super) struct Job {
 /// It hurries if it is dropped.
 pub(super) struct Flush {
     thread: JoinHandle<io::Result<()>>,
-    hurry: SyncSender<()>,
+    /// The part of the file that should be written by now.
+    due: Sender<f64>,
 }
 
 impl Flush {
     pub fn start(job: Job) -> io::Result<Self> {
-        let (hurry, told) = mpsc::sync_channel(1);
+        let (due, told) = mpsc::channel();
         let thread = std::thread::Builder::new().name("flush".into()).spawn(move || {
             job.sync(&told)?;
             let pages = (job.main.file().metadata()?.len() / job.page_size) as u32;
@@ -44,12 +48,20 @@ impl Flush {
             super::saved_checksums::save(&job.folder.saved_checksums(), &checksums);
             job.folder.remove_before(job.current)
         })?;
-        Ok(Self { thread, hurry })
+        Ok(Self { thread, due })
     }
 
     /// Makes it sync the rest at once.
     pub fn hurry(&self) {
-        let _ = self.hurry.try_send(());
+        let _ = self.due.send(f64::INFINITY);
+    }
+
+    /// The next journal has so many `bytes`. The flush should end well before it has `most`.
+    pub fn keep_ahead_of(&self, bytes: u64, most: u64) {
+        match bytes < most {
+            true => _ = self.due.send(LEAD * bytes as f64 / most as f64),
+            false => self.hurry(),
+        }
     }
 
     pub fn is_finished(&self) -> bool {
@@ -62,15 +74,21 @@ impl Flush {
 }
 
 impl Job {
-    fn sync(&self, hurry: &Receiver<()>) -> io::Result<()> {
+    fn sync(&self, told: &Receiver<f64>) -> io::Result<()> {
         let (main, len, began) = (&self.main, self.main.file().metadata()?.len(), Instant::now());
         let time = LONGEST.min(self.filled_in / TIME_DIVISOR);
         let mut unsynced = self.unsynced.iter().copied().peekable();
+        let mut due = 0.0;
         for offset in (0..len).step_by(STEP as usize) {
-            let due = time.mul_f64(offset as f64 / len as f64);
-            if hurry.recv_timeout(due.saturating_sub(began.elapsed()))
-                != Err(RecvTimeoutError::Timeout)
-            {
+            let part = offset as f64 / len as f64;
+            while due < f64::INFINITY {
+                let at = if part < due { Duration::ZERO } else { time.mul_f64(part) };
+                due = match told.recv_timeout(at.saturating_sub(began.elapsed())) {
+                    Err(RecvTimeoutError::Timeout) => break,
+                    news => news.unwrap_or(f64::INFINITY),
+                };
+            }
+            if due == f64::INFINITY {
                 main.synced(write_again(main, unsynced))?;
                 return main.sync().and_then(|()| self.wal.sync());
             }

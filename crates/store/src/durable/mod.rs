@@ -23,6 +23,7 @@ mod growth;
 mod hold;
 mod index;
 mod journal;
+mod journal_limits;
 mod journal_writer;
 mod notes;
 mod orphans;

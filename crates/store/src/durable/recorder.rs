@@ -15,6 +15,7 @@ use rusqlite::Connection;
 
 use super::flush::{self, Flush};
 use super::journal::{Folder, Journal, Mark};
+use super::journal_limits::JournalLimits;
 use super::journal_writer::{committed_frames, damaged};
 use super::notes::{Note, Upcoming};
 use super::patch::{Mask, can_build_on};
@@ -25,9 +26,6 @@ use crate::file::mapped::{Mapped, prefetch};
 use crate::read::drain::Drain;
 use crate::{Error, Result};
 
-/// The file is synced, and the journals go, when they reach half its size, within these bounds.
-/// More means fewer writes of each page, and a longer repair.
-const JOURNAL_BYTES: std::ops::RangeInclusive<u64> = 16 << 20..=1 << 30;
 /// Frames' headers are asked for this far ahead of their use.
 const HEADERS_AHEAD: u32 = 16;
 
@@ -236,12 +234,12 @@ impl Recorder {
     }
 
     fn is_full(&self) -> bool {
-        self.inherited_bytes + self.journal.bytes >= self.limit()
+        self.limits().is_full(self.inherited_bytes + self.journal.bytes, self.journal_began.elapsed())
     }
 
-    fn limit(&self) -> u64 {
-        let half = u64::from(self.mark.pages) * self.mark.page_size as u64 / 2;
-        half.clamp(*JOURNAL_BYTES.start(), *JOURNAL_BYTES.end()).min(self.drain.limit())
+    fn limits(&self) -> JournalLimits {
+        let file_bytes = u64::from(self.mark.pages) * self.mark.page_size as u64;
+        JournalLimits { file_bytes, room: self.drain.limit() }
     }
 
     fn start_flush(&mut self) -> Result<()> {
@@ -260,10 +258,8 @@ impl Recorder {
     }
 
     fn hurry_if_short_of_room(&self) {
-        let bytes = self.journal.bytes;
-        if 2 * bytes >= self.limit() || self.flushing_bytes + bytes >= self.drain.limit() {
-            self.flush.iter().for_each(Flush::hurry);
-        }
+        let most = self.limits().while_syncing(self.flushing_bytes);
+        self.flush.iter().for_each(|flush| flush.keep_ahead_of(self.journal.bytes, most));
     }
 
     fn end_flush(&mut self) -> Result<()> {

@@ -2,6 +2,7 @@
 
 pub(crate) mod batch;
 mod gathering;
+mod own_core;
 pub(crate) mod queue;
 pub(crate) mod replica;
 pub(crate) mod room;
@@ -20,6 +21,7 @@ use crate::directory::identity::Identity;
 use crate::large::indexes::Builder;
 use crate::threads::shared::Shared;
 use crate::writer::batch::Batch;
+use crate::writer::own_core::OwnCore;
 use crate::writer::queue::now;
 use crate::writer::replica::Replica;
 use crate::writer::room::Room;
@@ -56,6 +58,7 @@ pub struct Writer<'a> {
     pub trim: Trim,
     pub builder: Builder,
     author: Author,
+    own_core: OwnCore,
     save_at: Option<Instant>,
     held_read_look_at: Option<Instant>,
     /// The furthest that the fleet state has allowed pruning to go.
@@ -89,6 +92,7 @@ impl<'a> Writer<'a> {
             trim: Trim::default(),
             builder: Builder::Idle(Instant::now()),
             author,
+            own_core: OwnCore::new(),
             save_at: None,
             held_read_look_at: None,
             prunable: 0,
@@ -101,6 +105,7 @@ impl<'a> Writer<'a> {
 
     pub fn work(&mut self) -> Result<(), Error> {
         while !self.restart && !self.shared.is_stopping() {
+            self.own_core.review();
             if !self.keep_room()? {
                 self.wait_for_room()?;
                 continue;
@@ -143,6 +148,7 @@ impl<'a> Writer<'a> {
         let tend = self.replica.db.is_awaited().then(|| Instant::now() + TEND_EVERY);
         let chore = [
             self.save_at,
+            self.own_core.next_review(),
             self.next_pruning(),
             self.owes_look.then_some(self.look_at),
             self.next_index_build(),

@@ -234,7 +234,8 @@ impl Recorder {
     }
 
     fn is_full(&self) -> bool {
-        self.limits().is_full(self.inherited_bytes + self.journal.bytes, self.journal_began.elapsed())
+        self.limits()
+            .is_full(self.inherited_bytes + self.journal.bytes, self.journal_began.elapsed())
     }
 
     fn limits(&self) -> JournalLimits {

@@ -1,0 +1,137 @@
+//! Keeps the threads that feed a saturated writer off its core.
+//!
+//! They wake thousands of times a second. Whenever two want to run on a node of two cores, Linux lets one
+//! take the writer's, and does not move the writer when the other core falls idle a moment later. The writer
+//! then waits a quarter of its time while the node uses three quarters of its processor.
+//!
+//! The writer itself stays free to move, and so do the threads that answer reads. `journal/sustained-rate.md`
+//! has the figures.
+
+use std::time::{Duration, Instant};
+use std::{fs, io};
+
+use rustix::process::{Pid, getpid};
+use rustix::thread::{CpuSet, sched_getaffinity, sched_getcpu, sched_setaffinity};
+
+/// Besides the main thread, which runs the engine.
+const FEEDERS: [&str; 4] = ["writing clients", "checkpoint", "flush", "history"];
+const LOOK_EVERY: Duration = Duration::from_millis(50);
+/// Going through the threads takes 0.2 ms.
+const LOOKS_FOR_NEW_THREADS: u32 = 10;
+/// With more cores, a thread that wakes finds an idle one.
+const MOST_CORES: u32 = 4;
+/// The writer gets its core once it wants to run for the first part of the time, and keeps it down to the second.
+const DEMAND: (f32, f32) = (0.8, 0.6);
+
+pub(super) struct OwnCore {
+    looked_at: Instant,
+    /// How long the writer had run or waited for a core by then.
+    demand: Duration,
+    /// The cores that the others were given.
+    others: Option<CpuSet>,
+    looks: u32,
+}
+
+impl OwnCore {
+    /// It must stay on the writer's thread.
+    pub fn new() -> Self {
+        Self {
+            looked_at: Instant::now(),
+            demand: demand().unwrap_or_default(),
+            others: None,
+            looks: 0,
+        }
+    }
+
+    /// When [`review`](Self::review) must be called even if the writer has nothing to do.
+    pub fn next_review(&self) -> Option<Instant> {
+        self.others.map(|_| self.looked_at + LOOK_EVERY)
+    }
+
+    pub fn review(&mut self) {
+        let period = self.looked_at.elapsed();
+        if period >= LOOK_EVERY {
+            self.looked_at += period;
+            let before = std::mem::replace(&mut self.demand, demand().unwrap_or_default());
+            let least = if self.others.is_some() { DEMAND.1 } else { DEMAND.0 };
+            self.set(self.demand.saturating_sub(before).div_duration_f32(period) >= least);
+        }
+    }
+
+    /// A refusal only costs time.
+    fn set(&mut self, is_wanted: bool) {
+        if !is_wanted && self.others.is_none() {
+            return;
+        }
+        let Ok(all) = sched_getaffinity(None) else { return };
+        let mut others = all;
+        if is_wanted && (2..=MOST_CORES).contains(&all.count()) {
+            others.unset(sched_getcpu());
+        }
+        let given = self.others.unwrap_or(all);
+        self.looks = (self.looks + 1) % LOOKS_FOR_NEW_THREADS;
+        let is_done = given == others && (others == all || self.looks > 0);
+        if is_done || confine(all, given, others).is_ok() {
+            self.others = (others != all).then_some(others);
+        }
+    }
+}
+
+impl Drop for OwnCore {
+    fn drop(&mut self) {
+        self.set(false);
+    }
+}
+
+fn demand() -> Option<Duration> {
+    let counts = fs::read_to_string("/proc/thread-self/schedstat").ok()?;
+    counts.split(' ').take(2).map(|nanos| nanos.parse().ok().map(Duration::from_nanos)).sum()
+}
+
+/// Gives the feeders the `others` of `all` cores. Any thread that one of them has started since they were
+/// `given` theirs gets all. One that an operator has put elsewhere stays there.
+fn confine(all: CpuSet, given: CpuSet, others: CpuSet) -> io::Result<()> {
+    for task in fs::read_dir("/proc/self/task")?.flatten() {
+        let id = task.file_name().to_str().and_then(|id| Pid::from_raw(id.parse().ok()?));
+        let has = id.and_then(|id| sched_getaffinity(Some(id)).ok());
+        let Some(has) = has.filter(|has| [all, given].contains(has)) else { continue };
+        let name = || fs::read_to_string(task.path().join("comm")).unwrap_or_default();
+        let is_confined =
+            others != all && (id == Some(getpid()) || FEEDERS.contains(&name().trim()));
+        let wanted = if is_confined { others } else { all };
+        if has != wanted {
+            // It may have ended.
+            let _ = sched_setaffinity(id, &wanted);
+        }
+    }
+    Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::mpsc;
+    use std::thread;
+
+    use super::*;
+
+    #[test]
+    fn only_feeders_leave_the_writers_core_and_they_get_it_back() {
+        let (machine, mut two) = (sched_getaffinity(None).unwrap(), CpuSet::new());
+        (0..CpuSet::MAX_CPU).filter(|it| machine.is_set(*it)).take(2).for_each(|it| two.set(it));
+        sched_setaffinity(None, &two).unwrap();
+        let threads = ["checkpoint", "clients"].map(|name| {
+            let ((tell, told), (stop, stopped)) = (mpsc::channel(), mpsc::channel::<()>());
+            let work = move || tell.send(rustix::thread::gettid()).map(|()| stopped.recv());
+            thread::Builder::new().name(name.into()).spawn(work).unwrap();
+            (told.recv().unwrap(), stop)
+        });
+        let cores = || threads.each_ref().map(|it| sched_getaffinity(Some(it.0)).unwrap().count());
+        let mut own = OwnCore::new();
+        own.set(true);
+        assert_eq!(cores(), [1, two.count()]);
+        thread::sleep(LOOK_EVERY);
+        own.demand = Duration::MAX;
+        own.review();
+        assert_eq!((cores(), own.next_review()), ([two.count(); 2], None));
+    }
+}

@@ -24,3 +24,6 @@ its large write, but did not trace it. So there is a second guard, whatever put 
 
 **Tests.** `a_large_write_holds_up_no_other_node_through_a_seal_or_a_restart` and `a_large_write_during_its_nodes_vote_on_a_seal_holds_up_no_other_node` in
 `testing/sim/tests/sim/relays.rs`. Before the second fix, a small write took 26 s in the latter.
+
+**Putting off pruning first had no end.** A node put it off while a neighbour's summary lacked the long write. A seal that closes a run takes that run out of every summary, so a node that had got both decrees late never pruned again until it restarted.
+A sweep showed that in 13 of 4,000 seeds; the change had landed without one. A closed run now counts as spread. `a_node_that_gets_decrees_late_prunes_although_their_publishers_long_write_is_sealed` stages it.

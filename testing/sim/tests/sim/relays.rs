@@ -323,6 +323,25 @@ fn a_write_that_a_node_has_no_room_for_holds_up_no_other_origin_through_a_seal()
     });
 }
 
+/// A seal that closes a run takes it out of summaries, as if the peers had none of it.
+#[test]
+fn a_node_that_gets_decrees_late_prunes_although_their_publishers_long_write_is_sealed() {
+    for cut_after in 0..12 {
+        play((6, 2), 100 * MB as u64, |world| {
+            let [sealer, _, late] = seal_beside_thin_links(world)?;
+            write(world, sealer, 1, MB / 10, SECOND)?;
+            world.kill(sealer);
+            world.boot(sealer);
+            world.until("answering", |world| world.answers(sealer))?;
+            world.run(cut_after * SECOND)?;
+            world.isolate(&[late]);
+            world.change_schema(sealer);
+            world.run(4 * SECOND)?;
+            world.settle().map(drop)
+        });
+    }
+}
+
 #[test]
 #[should_panic(expected = "µs, and")]
 fn known_issue_a_backlog_that_takes_a_link_twelve_seconds_reaches_many_regions_late() {

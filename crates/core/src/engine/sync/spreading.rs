@@ -84,7 +84,9 @@ impl Spreading {
     }
 
     pub fn review_pruning(&mut self, node: &mut Node, anti_entropy: &AntiEntropy, now: Micros) {
-        let has_spread = |id: &mut TxnId| !anti_entropy.is_lacked(now, *id);
+        // Every member holds a closed run, though no summary lists it.
+        let has_spread =
+            |id: &mut TxnId| node.durable.is_closed(id.origin) || !anti_entropy.is_lacked(now, *id);
         if self.before_decree.take_if(has_spread).is_some() {
             node.out.act(Action::MayPrune(true));
         }

@@ -49,7 +49,7 @@ The healthy nodes' worst wait, 3.7 s, fell during the checkpoint that follows an
 
 ## Keeping a side in step
 
-None of this section is in the product. [`in-step.patch`](../experiments/snapshots/README.md) has all of it, with its tests. Figures are from the traffic simulator, whose writes depend on the newest of a random origin.
+Figures are from the traffic simulator, whose writes depend on the newest of a random origin.
 
 **A backlog of a few seconds does more harm than one of hours.** A node can pull only what its feeder has applied, so nodes replay out of step. Near the planner's line, some also merge while others replay.
 Here a region of six returns to 18 others, and the figures are the excess in ms at p99 and p99.9.

@@ -81,7 +81,7 @@ pub enum Message {
     AskPosition(freshness::Question),
     Position(freshness::Answer),
     Reach(reach::Message),
-    /// The paces at which some members would take a backlog.
+    /// The paces at which members of earlier releases would take a backlog. It is ignored.
     Offers(Vec<Offer>),
     /// Asks whether the receiver lacks this transaction of the sender's.
     AskBehind(TxnId),

@@ -117,6 +117,17 @@ fn writes_within_a_side_stay_quick_while_its_nodes_merge_the_other_sides() {
 }
 
 #[test]
+fn sides_of_several_regions_each_merge_the_other_sides_in_one_order() {
+    for seed in [11, 12] {
+        let catch_up = CatchUp { gap: 3_000_000, sides: 3, ..CatchUp::default() };
+        let small = setup(Scenario::Split);
+        let report = run(&Setup { catch_up, nodes: 36, regions: 12, rate: 800, seed, ..small });
+        assert!(report.reunion.as_ref().unwrap().images_installed >= 36, "{report:?}");
+        assert!(report.excess[2].is_some_and(|p999| p999 <= 100.0), "{report:?}");
+    }
+}
+
+#[test]
 fn a_large_transaction_reaches_many_regions_in_little_more_than_the_time_of_one_link() {
     let catch_up = CatchUp { large_mb: 120, ..CatchUp::default() };
     let small = setup(Scenario::Large);

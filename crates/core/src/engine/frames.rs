@@ -121,7 +121,8 @@ impl Engine {
                 }
             }
             Message::Merging(mergers) => {
-                self.meeting.on_merging(&mut self.node, &self.anti_entropy, steady, mergers)
+                let donor = self.meeting.on_merging(&mut self.node, &self.inbox, steady, mergers);
+                donor.into_iter().for_each(|donor| self.anti_entropy.follow(steady, donor));
             }
             Message::Preparing { id, sample } => self.together.on_preparing(steady, id, sample),
             Message::Swap(swap) => self.swarms.on_swap(
@@ -135,7 +136,7 @@ impl Engine {
             Message::Swapped(fragment) => {
                 self.swarms.on_swapped(&mut self.node, &mut self.inbox, steady, from, &fragment)
             }
-            Message::Offers(offers) => self.offers.on_offers(&mut self.inbox, steady, offers),
+            Message::Offers(_) => {}
             Message::Sealable(point) => self.node.clone_detector.on_sealable(member, point),
             // A member that has yet to hear of an eviction passes on that machine's requests too.
             Message::Join(it) if it.member != member && self.node.durable.latest_eviction() > 0 => {

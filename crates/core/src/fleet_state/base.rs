@@ -9,7 +9,9 @@ use crate::ids::{HlcTimestamp, Micros, OriginId, SECOND};
 
 /// Changes reach back this much further than their asker needs, so that they also serve its
 /// neighbours. Of an origin whose writes it has all of, they bring only what is this new.
-const SLACK: Micros = 3 * SECOND;
+const SLACK: Micros = 10 * SECOND;
+/// They also reach back by this part of the time that the asker lacks.
+const SLACK_SHARE: u64 = 16;
 /// Pages may go to a peer that lacks this many times as many transactions as it alone holds.
 const LOPSIDED: u64 = 4;
 
@@ -97,7 +99,8 @@ impl FleetState {
     /// changes cannot serve it.
     pub fn base_for(&self, peer: &Base) -> Option<Base> {
         // Pulls that began before the ask have taken each of the peer's neighbours a different way
-        // into what they all lack, so that is sent from where the earliest origin stops.
+        // into what they all lack, so that is sent from before where the earliest origin stops. An
+        // origin that the peer has lately merged is far past that, and so it is on the neighbours.
         let lacks = |(origin, wrote): &(_, Micros)| peer.time(*origin) < *wrote;
         let lacked: BTreeMap<_, _> = self.write_times().filter(lacks).collect();
         let known = lacked.keys().filter(|origin| peer.times.contains_key(origin));
@@ -105,7 +108,13 @@ impl FleetState {
         let newest = self.ends().map(|(_, time)| time).max().unwrap_or(0);
         let leave_out = |(origin, time): (_, Micros)| {
             let held = peer.time(origin);
-            let shared = if lacked.contains_key(&origin) { cut.min(held) } else { newest };
+            let behind = newest.saturating_sub(held);
+            let shared = match lacked.contains_key(&origin) {
+                true => cut
+                    .clamp(held.saturating_sub(behind), held)
+                    .saturating_sub(behind / SLACK_SHARE),
+                false => newest,
+            };
             let until = time.min(held).min(shared.saturating_sub(SLACK));
             (until > peer.floor).then_some((origin, until))
         };

@@ -14,11 +14,13 @@ use crate::ids::{Address, MILLI, Micros, SECOND};
 /// How long the region's nodes have to say what they could give, and how many are asked.
 const QUORUM_ROUND: Micros = 200 * MILLI;
 const CANVASSED: usize = 32;
-const REPEAT_ASK: Micros = 300 * MILLI;
+pub const REPEAT_ASK: Micros = 300 * MILLI;
 /// A candidate is given up after this long without a word. A new connection takes two round trips.
 const ASK_SILENCE: Micros = 2 * SECOND;
 /// ...or after this long without an offer.
 const ASK_PATIENCE: Micros = 120 * SECOND;
+/// A few regions can pass an offer on in this time.
+const FAR_CIRCLE: Micros = 4 * SECOND;
 /// The source hears from its client at least this often.
 const REPEAT_FETCH: Micros = SECOND;
 /// A source is given up after this long without a word, or the longer time without a chunk.
@@ -119,13 +121,14 @@ impl Fetch {
         site: Site,
         expelled: bool,
         takes_any: bool,
+        who: &Message,
         out: &mut Outputs,
     ) -> Self {
         let has_near_donor = donors.iter().any(|donor| site.neighbours.contains(donor));
         // An empty node can take any neighbour's image, so it looks for the least busy.
         let is_settled = has_near_donor && (expelled || !takes_any);
         let asked = if is_settled { 0 } else { site.neighbours.len().min(CANVASSED) };
-        out.extend(site.neighbours[..asked].iter().map(|peer| Output::Send(*peer, Message::Who)));
+        out.extend(site.neighbours[..asked].iter().map(|peer| Output::Send(*peer, who.clone())));
         Self {
             expelled,
             held: None,
@@ -165,11 +168,15 @@ impl Fetch {
         matches!(&self.stage, Stage::Asking(contact) if contact.to.address == peer)
     }
 
-    /// Whether this node could be waiting, through other relays, for `asker`. Every such circle has
-    /// a step from a lower address to a higher one, so refusing those steps breaks it.
-    pub fn may_wait_for(&self, now: Micros, asker: Address) -> bool {
-        let Stage::Asking(contact) = &self.stage else { return false };
-        contact.to.relay && asker < self.site.address && now >= contact.gained_at + ASK_SILENCE
+    /// Whether this node could be waiting, through other relays, for `asker`. Every such circle either
+    /// leaves a region or has a step from a lower address to a higher one, so refusing those steps breaks it.
+    pub fn may_wait_for(&self, now: Micros, asker: Address, is_far: bool) -> bool {
+        let Stage::Asking(Contact { to, gained_at, .. }) = &self.stage else { return false };
+        to.relay
+            && match is_far {
+                true => now >= gained_at + FAR_CIRCLE,
+                false => !to.far && asker < self.site.address && now >= gained_at + ASK_SILENCE,
+            }
     }
 
     /// A neighbour that asks is looking too, though it may just have said that it was not.
@@ -220,6 +227,7 @@ impl Fetch {
                 self.lose_source(to);
                 // A relay that has changed donors has another image, and is still the best placed.
                 if to.relay {
+                    self.tried.remove(&to);
                     self.candidates.push_front(to);
                 }
                 self.ask_next(now);

@@ -203,6 +203,8 @@ pub enum Message {
     WillYouSend(TxnId),
     /// No, if the author lacks it or is an expelled node itself.
     WillSend(TxnId, bool),
+    /// In place of `Who`, from a node that has no use for this image. Since format 4.
+    WhoElse(ImageId),
 }
 
 impl Message {

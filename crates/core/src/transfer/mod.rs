@@ -14,6 +14,7 @@ mod download;
 mod fetch;
 mod message;
 mod pacer;
+mod places;
 mod source;
 mod stream;
 #[cfg(test)]
@@ -24,7 +25,7 @@ use std::collections::{BTreeMap, VecDeque};
 use bytes::Bytes;
 
 use self::accusation::Accusation;
-use self::fetch::Fetch;
+use self::fetch::{Fetch, REPEAT_ASK};
 pub use self::fetch::{Partial, Progress};
 pub use self::message::{Ask, CHUNK_BYTES, ImageId, Manifest, Message, Presence, Route};
 use self::pacer::Pacer;
@@ -122,7 +123,11 @@ pub struct Transfer {
     own: Option<Source>,
     /// Another node's image.
     fetched: Option<Source>,
+    /// The one before that, which slower nodes are still fetching from here.
+    earlier: Option<Source>,
     fetch: Option<Fetch>,
+    /// Members who were told to wait until this node has an offer, and when they last asked.
+    waiting: BTreeMap<Address, (Ask, Micros)>,
     /// For the next fetch.
     partial: Option<Partial>,
     /// The last image that was installed or found useless.
@@ -150,7 +155,9 @@ impl Transfer {
             load: 0,
             own: None,
             fetched: None,
+            earlier: None,
             fetch: None,
+            waiting: BTreeMap::new(),
             partial: None,
             avoid: None,
             awaited: BTreeMap::new(),
@@ -203,7 +210,8 @@ impl Transfer {
     ) {
         self.neighbours.clone_from(&site.neighbours);
         let takes_any = expelled || held.is_empty();
-        let mut fetch = Fetch::new(now, donors, site, expelled, takes_any, &mut self.out);
+        let who = self.avoid.filter(|_| held.has_format_4()).map_or(Message::Who, Message::WhoElse);
+        let mut fetch = Fetch::new(now, donors, site, expelled, takes_any, &who, &mut self.out);
         // Only a whole image shows a copied disk whether it holds a branch.
         let takes_changes = !std::mem::take(&mut self.changes_failed) && !takes_any;
         fetch.held = (held.has_started(self.me) && takes_changes).then(|| held.base());
@@ -225,10 +233,8 @@ impl Transfer {
             Message::Probe(_)
                 if is_for_another && self.own.as_ref().is_some_and(Source::is_busy) => {}
             _ if is_for_another => self.pacer.forward(from, message),
-            Message::Who => {
-                self.out.push_back(Output::Send(from, Message::Here(self.presence())));
-                self.fetch.iter_mut().for_each(|fetch| fetch.on_canvassed(from, &mut self.out));
-            }
+            Message::Who => self.on_who(from, None),
+            Message::WhoElse(image) => self.on_who(from, Some(image)),
             Message::Ask(ask) => {
                 if let Some(fetch) = self.fetch.as_mut().filter(|_| !ask.far) {
                     fetch.add_helper(from, &mut self.out);
@@ -268,6 +274,17 @@ impl Transfer {
         self.tick(now);
     }
 
+    fn on_who(&mut self, from: Address, avoid: Option<ImageId>) {
+        // After a split of many sides, all still have the image of the last round.
+        let is_avoided = self.fetched.as_ref().is_some_and(|it| Some(it.id) == avoid);
+        let presence = match self.presence() {
+            Presence::Fetching if is_avoided => Presence::Nothing,
+            presence => presence,
+        };
+        self.out.push_back(Output::Send(from, Message::Here(presence)));
+        self.fetch.iter_mut().for_each(|fetch| fetch.on_canvassed(from, &mut self.out));
+    }
+
     fn presence(&self) -> Presence {
         match (&self.fetch, &self.fetched) {
             (Some(fetch), _) => fetch.presence(),
@@ -278,7 +295,8 @@ impl Transfer {
     }
 
     fn source(&mut self, image: ImageId) -> Option<&mut Source> {
-        self.own.iter_mut().chain(&mut self.fetched).find(|source| source.id == image)
+        let sources = [&mut self.own, &mut self.fetched, &mut self.earlier];
+        sources.into_iter().flatten().find(|source| source.id == image)
     }
 
     /// Nodes of this one's region, in random order. A probe shows which of them are there.
@@ -299,6 +317,7 @@ impl Transfer {
     }
 
     fn on_ask(&mut self, now: Micros, from: Address, ask: Ask, held: &FleetState) -> Message {
+        self.waiting.remove(&from);
         let helpers = if ask.far { self.helpers(held) } else { Vec::new() };
         if let Some((image, have)) = ask.resume {
             let is_own = self.own.as_ref().is_some_and(|own| own.id == image);
@@ -313,11 +332,18 @@ impl Transfer {
         }
         if ask.relay {
             let pending = matches!(self.presence(), Presence::Looking | Presence::Asking);
-            let circular = self.fetch.as_ref().is_some_and(|fetch| fetch.may_wait_for(now, from));
+            let circular =
+                self.fetch.as_ref().is_some_and(|it| it.may_wait_for(now, from, ask.far));
             return match &mut self.fetched {
                 _ if circular => Message::No,
-                _ if pending => Message::Wait,
-                Some(source) if source.suits(now, &ask) => source.admit(now, from, ask, &helpers),
+                _ if pending => {
+                    self.waiting.retain(|_, (_, at)| now < *at + 2 * REPEAT_ASK);
+                    self.waiting.extend(ask.held.is_some().then_some((from, (ask, now))));
+                    Message::Wait
+                }
+                Some(source) if source.suits(now, from, &ask) => {
+                    source.admit(now, from, ask, &helpers)
+                }
                 _ => Message::No,
             };
         }
@@ -327,7 +353,7 @@ impl Transfer {
         if expelled || held.is_empty() || held.is_closed_out() {
             return Message::No;
         }
-        let unfit = |own: &mut Source| !own.suits(now, &ask) && own.feeds_none_but(from);
+        let unfit = |own: &mut Source| !own.suits(now, from, &ask) && own.feeds_none_but(from);
         self.out.extend(self.own.take_if(unfit).map(|own| Output::Drop(own.id)));
         let own = self.own.get_or_insert_with(|| {
             let id = self.rng.u64(..);
@@ -339,7 +365,7 @@ impl Transfer {
             self.out.push_back(base.clone().map_or(Output::Make(id), changes));
             Source::new(now, id, base)
         });
-        if own.suits(now, &ask) || own.feeds(from) {
+        if own.suits(now, from, &ask) || own.feeds(from) {
             own.admit(now, from, ask, &helpers)
         } else {
             Message::No
@@ -418,8 +444,21 @@ impl Transfer {
             self.changes_failed = offer.base.is_some();
             let mut source = Source::new(now, offer.id, offer.base.clone());
             source.describe(now, *offer.clone(), &mut self.out);
-            self.fetched.replace(source).into_iter().for_each(|old| old.give_up(&mut self.out));
+            let ended = match self.fetched.replace(source) {
+                Some(old) if old.is_busy() && old.is_whole() && old.base.is_some() => {
+                    self.earlier.replace(old)
+                }
+                old => old,
+            };
+            ended.into_iter().for_each(|old| old.give_up(&mut self.out));
             self.out.push_back(Output::Receive { manifest: offer, replaces: fetch.expelled });
+            // Or each level of a tree would wait for them to ask again.
+            for (asker, (ask, at)) in std::mem::take(&mut self.waiting) {
+                if now < at + 2 * REPEAT_ASK {
+                    let answer = self.on_ask(now, asker, ask, held);
+                    self.out.push_back(Output::Send(asker, answer));
+                }
+            }
         }
     }
 
@@ -464,7 +503,7 @@ impl Transfer {
 
     /// This node cannot make, store or read the image.
     pub fn on_broken(&mut self, image: ImageId) {
-        for slot in [&mut self.own, &mut self.fetched] {
+        for slot in [&mut self.own, &mut self.fetched, &mut self.earlier] {
             slot.take_if(|source| source.id == image);
         }
         self.out
@@ -497,7 +536,7 @@ impl Transfer {
         }
         self.pacer.tick(now, out);
         let needed = self.fetch.as_ref().and_then(Fetch::image);
-        for slot in [&mut self.own, &mut self.fetched] {
+        for slot in [&mut self.own, &mut self.fetched, &mut self.earlier] {
             let Some(source) = slot else { continue };
             source.tick(now, needed == Some(source.id), &mut self.pacer, out);
             out.extend(slot.take_if(|source| source.is_unused(now)).map(|s| Output::Drop(s.id)));
@@ -509,8 +548,9 @@ impl Transfer {
     }
 
     pub fn deadline(&self) -> Option<Micros> {
-        let sources = self.own.iter().chain(&self.fetched).map(|s| s.deadline(&self.pacer));
+        let sources = [&self.own, &self.fetched, &self.earlier].into_iter().flatten();
         sources
+            .map(|source| source.deadline(&self.pacer))
             .chain(self.fetch.as_ref().and_then(Fetch::deadline))
             .chain(self.pacer.deadline())
             .min()

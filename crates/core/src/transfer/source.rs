@@ -1,6 +1,7 @@
 //! Feeding one image to other nodes: who is admitted, and whose turn it is.
 
 use super::pacer::Pacer;
+use super::places::Places;
 use super::stream::{Detour, Stream};
 use super::{Ask, CHUNK_BYTES, ImageId, MAX_DETOURS, Manifest, Message, Output, Outputs};
 use crate::fleet_state::Base;
@@ -11,6 +12,8 @@ const MAX_CLIENTS: usize = 4;
 /// ...or this many abroad, unless they resume. They share a budget, and all whom they feed go at
 /// their pace.
 const MAX_FAR_CLIENTS: usize = 2;
+/// How many other sources it names to one that it turns away.
+const MOST_NAMED: usize = 8;
 const CLIENT_SILENCE: Micros = 4 * SECOND;
 /// An image is deleted once nobody has used it for this long.
 const IDLE_LIFE: Micros = 10 * SECOND;
@@ -78,6 +81,8 @@ pub struct Source {
     finished: Vec<Client>,
     /// They make room for others, but go on where they were if they are heard again.
     silent: Vec<Client>,
+    /// Only the donor of an image of changes gives any out.
+    places: Places,
 }
 
 impl Source {
@@ -94,6 +99,7 @@ impl Source {
             clients: Vec::new(),
             finished: Vec::new(),
             silent: Vec::new(),
+            places: Places::default(),
         }
     }
 
@@ -122,9 +128,13 @@ impl Source {
         self.manifest.as_ref().is_some_and(|manifest| manifest.chunks() == self.stored())
     }
 
-    pub fn suits(&self, now: Micros, ask: &Ask) -> bool {
+    /// An ask may be a repeat that crossed the offer, so that one is not too late.
+    pub fn suits(&self, now: Micros, from: Address, ask: &Ask) -> bool {
+        let is_repeat = self.clients.iter().any(|it| it.address == from && it.stream.is_none());
         let has_base = |base| ask.held.as_ref().is_some_and(|held| held.covers(base));
-        now < self.fresh_until && ask.avoid != Some(self.id) && self.base.iter().all(has_base)
+        (now < self.fresh_until || is_repeat)
+            && ask.avoid != Some(self.id)
+            && self.base.iter().all(has_base)
     }
 
     /// Takes no new clients from now on.
@@ -155,13 +165,25 @@ impl Source {
         // Chaining keeps each link to one copy. Inside a region, a finished client is no better
         // placed than this node.
         let holders = self.clients.iter().chain(self.finished.iter().filter(|_| ask.far));
-        let (near, far): (Vec<_>, Vec<_>) = holders.partition(|client| client.region == ask.region);
+        let (near, mut far): (Vec<_>, Vec<_>) = holders.partition(|it| it.region == ask.region);
+        let mut near = Vec::from_iter(near.iter().take(MOST_NAMED).map(|it| it.address));
+        let has_places = ask.far && !ask.relay && self.base.is_some();
+        if has_places && near.is_empty() {
+            near.extend(self.places.head_for(from, &ask.region));
+        }
         let abroad = self.clients.iter().filter(|client| client.far && ask.far).count();
-        let busy = !near.is_empty() || abroad > 0;
+        // Pages come as fast as the link allows, so another donor's link is better than half of this one.
+        let busy = !near.is_empty() || abroad > 0 && self.base.is_none();
         let full = abroad >= MAX_FAR_CLIENTS && ask.resume.is_none();
         if self.clients.len() >= MAX_CLIENTS || full || (busy && !ask.insist) {
-            let list = |clients: Vec<&Client>| clients.iter().take(8).map(|c| c.address).collect();
-            return Message::Elsewhere { near: list(near), far: list(far) };
+            let place = has_places.then(|| self.places.assign(from, &ask.region, &ask.helpers));
+            // This node's neighbours are the likeliest to have a free link.
+            far.sort_by_key(|client| client.far);
+            let far = place.flatten().into_iter().flatten().chain(far.iter().map(|it| it.address));
+            return Message::Elsewhere { near, far: far.take(MOST_NAMED).collect() };
+        }
+        if has_places {
+            self.places.on_admitted(from, &ask.region, &ask.helpers);
         }
         let Ask { region, far, helpers: theirs, .. } = ask;
         // Each far client has helpers of its own, as far as they go round.

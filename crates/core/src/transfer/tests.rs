@@ -479,3 +479,17 @@ fn an_expelled_node_does_not_take_its_own_image_back_from_a_relay() {
         assert_eq!(outputs.iter().any(|it| matches!(it, Output::Receive { .. })), id != own);
     }
 }
+
+#[test]
+fn an_ask_that_crosses_its_offer_does_not_end_the_image_of_a_donor_that_has_just_installed() {
+    let Node { mut transfer, held, .. } = Net::new(&[0], 1, 0, 0).nodes.remove(0);
+    let (region, avoid, resume, helpers) = Default::default();
+    let (far, relay, insist) = (true, false, false);
+    let ask = Message::Ask(Ask { region, far, relay, insist, avoid, resume, held: None, helpers });
+    transfer.on_message(0, address(1), ask.clone(), &held);
+    let Some(Output::Make(image)) = transfer.poll() else { panic!("it makes no image") };
+    transfer.on_made(MILLI, Manifest::of_pages(image, held.clone(), 1, 1));
+    transfer.on_finished(image + 1);
+    transfer.on_message(2 * MILLI, address(1), ask, &held);
+    assert!(std::iter::from_fn(|| transfer.poll()).all(|it| matches!(it, Output::Send(..))));
+}

@@ -23,6 +23,7 @@ mod moves;
 mod pairs;
 mod previews;
 mod relays;
+mod reunions;
 mod seats;
 mod seeds;
 mod silence;

@@ -376,6 +376,7 @@ impl Inbox {
                     }
                     let is_heavy = queue.is_head_pushed() && self.shares.is_heavy(origin);
                     let class = match queue.is_backlog {
+                        true if self.newcomers().contains(&origin) => Class::Arrears,
                         true if is_paced(head, &self.admitted) => Class::Backlog,
                         true => Class::Arrears,
                         false if head.id().version <= queue.arrears_to => Class::Arrears,

@@ -4,7 +4,7 @@
 //! moment later, or a transaction in the inbox keeps waiting for another. Each origin is in at
 //! most one pull at a time.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use crate::engine::Want;
 use crate::engine::delivery::inbox::{Inbox, Needs};
@@ -33,6 +33,7 @@ const GAPS_PER_SCAN: usize = 100;
 pub(super) const SHORT_GAP: u64 = 64;
 /// Of a longer one that holds live changes up, this many versions are pulled at a time.
 const PRESSING_STEP: u64 = 1024;
+const PRESSING_PAUSE: Micros = 5 * MILLI;
 /// The most ranges that one pull asks for, besides the first of each origin.
 const MAX_LATER_WANTS: usize = 2048;
 
@@ -60,6 +61,8 @@ pub struct AntiEntropy {
     planner: Planner,
     /// When a long gap that holds live changes up may next be pulled.
     press_at: Micros,
+    /// The last such pull.
+    pressing: Option<u64>,
     scan_at: Option<Micros>,
     rng: fastrand::Rng,
 }
@@ -84,6 +87,7 @@ impl AntiEntropy {
             pulls: Pulls::default(),
             planner: Planner::default(),
             press_at: 0,
+            pressing: None,
             scan_at: None,
             rng,
         }
@@ -149,6 +153,26 @@ impl AntiEntropy {
         self.scan_by(now + SCAN * (1 + self.gaps.len() / GAPS_PER_SCAN) as Micros);
     }
 
+    /// A live transaction waits there for what only a pull will bring.
+    pub fn press(&mut self, now: Micros) {
+        if !self.is_pressing() {
+            self.scan_by(self.press_at.max(now + MILLI));
+        }
+    }
+
+    fn is_pressing(&self) -> bool {
+        self.pressing.is_some_and(|request| self.pulls.is_awaited(request))
+    }
+
+    /// Whether this donor has heard no more than this node of some origin that has fallen silent.
+    pub fn has_rivals(&self, donor: Address, held: &FleetState) -> bool {
+        self.views.get(&donor).is_none_or(|View { summary, .. }| {
+            silent_origins(held).any(|(origin, version)| {
+                !held.is_ended(origin) && summary.version(origin) <= version + SHORT_GAP
+            })
+        })
+    }
+
     /// Pulls a transaction from `holder` without the usual grace.
     pub fn hurry(&mut self, now: Micros, id: TxnId, holder: Address) {
         self.urgent.push((id, holder));
@@ -165,6 +189,8 @@ impl AntiEntropy {
     ) -> bool {
         let sealed_off = self.planner.is_sealed_off(now, &summary, around.inbox.admitted());
         let peer = (from, summary.standing);
+        let is_followed =
+            self.planner.follows(now, from) && was_cut_off(around.inbox.admitted(), &summary);
         let grace = if around.ready && !was_cut_off(around.inbox.admitted(), &summary) {
             SUMMARY_GRACE
         } else {
@@ -182,7 +208,7 @@ impl AntiEntropy {
             }
         }
         self.scan_by(now + grace);
-        self.plan(|planner, _| planner.on_summary(now, peer, sealed_off, around))
+        self.plan(|planner, _| planner.on_summary(now, peer, (sealed_off, is_followed), around))
     }
 
     /// Returns true if this starts the search for a snapshot's donor.
@@ -226,6 +252,11 @@ impl AntiEntropy {
     /// given is among them.
     pub fn on_committed(&mut self, now: Micros, bytes: u64, has_oldest: bool) {
         self.planner.meter().on_committed(now, bytes, has_oldest);
+    }
+
+    /// See [`Planner::follow`].
+    pub fn follow(&mut self, now: Micros, donor: Address) {
+        self.planner.follow(now, donor);
     }
 
     pub fn on_pushed(&mut self, now: Micros, bytes: usize) {
@@ -284,16 +315,10 @@ impl AntiEntropy {
         } else if !around.inbox.is_writer_busy() {
             let needs = around.inbox.needs();
             for (id, holder) in std::mem::take(&mut self.urgent) {
-                // Listing gaps takes as long as the queue is, and only the snapshot will move this one.
-                if self.is_snapshot_running()
-                    && around.inbox.first_gap(id.origin, id.version) > SHORT_GAP
-                {
-                    continue;
-                }
-                let wants = around.inbox.wants(now, id.origin, id.version, &needs);
+                let wants = self.wants(now, (id.origin, id.version), around.inbox, &needs);
                 self.pull(now, holder, [wants], around, out);
             }
-            if self.is_snapshot_running() {
+            if self.is_snapshot_running() || around.inbox.is_outrun() {
                 self.pull_pressing(now, around, &needs, out);
             }
             self.pull_from_views(now, around, &needs, out);
@@ -339,13 +364,15 @@ impl AntiEntropy {
                 && summary.held.iter().any(is_put_off)
                 && was_cut_off(inbox.admitted(), summary);
             let held = self.views[&peer].summary.held.iter().filter(is_due);
-            let wants = held.map(|(origin, until)| inbox.wants(now, *origin, *until, needs));
+            let wants =
+                held.map(|(origin, until)| self.wants(now, (*origin, *until), inbox, needs));
             self.pull(now, peer, wants.collect::<Vec<_>>(), around, out);
             self.views.entry(peer).and_modify(|view| view.pull_at = waits.then_some(now));
         }
     }
 
-    /// Live transactions must not wait for a snapshot, so what they need of a long gap is pulled.
+    /// Live transactions must wait neither for a snapshot nor for a pull from far away. So this node
+    /// draws level with one of their authors, whatever other pulls ask for.
     fn pull_pressing(
         &mut self,
         now: Micros,
@@ -353,19 +380,25 @@ impl AntiEntropy {
         needs: &Needs,
         out: &mut Outbox,
     ) {
-        let mut asks = BTreeMap::<Address, Vec<_>>::new();
-        for (origin, holder) in around.inbox.pressing_needs() {
-            let next = around.inbox.next_missing(now, origin, needs);
-            if let Some(next) =
-                next.filter(|_| now >= self.press_at && !self.pulls.asks_for(origin))
-            {
-                let want = Want { origin, after: next - 1, until: next + PRESSING_STEP };
-                asks.entry(holder).or_default().push(want);
-            }
+        if now < self.press_at || self.is_pressing() {
+            return;
         }
-        for (holder, wants) in asks {
-            self.press_at = now + SCAN;
-            self.send_pull(now, holder, wants, around, out);
+        self.press_at = now + PRESSING_PAUSE;
+        let (inbox, pressing) = (around.inbox, around.inbox.pressing_needs());
+        let holders = by_distance(pressing.values().copied().collect(), around.nearest);
+        let Some(&holder) = holders.first() else { return };
+        let origins = BTreeSet::from_iter(pressing.keys().chain(inbox.newcomers()).copied());
+        let first_gap = |origin| {
+            let after = inbox.next_missing(now, origin, needs)? - 1;
+            Some(Want {
+                origin,
+                after,
+                until: after + inbox.first_gap(origin, after + PRESSING_STEP),
+            })
+        };
+        let wants = Vec::from_iter(origins.into_iter().filter_map(first_gap));
+        if !wants.is_empty() {
+            self.pressing = Some(self.send_pull(now, holder, wants, around, out));
         }
     }
 
@@ -418,7 +451,7 @@ impl AntiEntropy {
                 gap.tries += 1;
                 gap.pull_at = now + backoff.clamp(GAP_GRACE, MAX_GAP_BACKOFF);
                 let until = inbox.newest_waiting(origin).unwrap_or(u64::MAX);
-                asks.entry(peer).or_default().push(inbox.wants(now, origin, until, needs));
+                asks.entry(peer).or_default().push(self.wants(now, (origin, until), inbox, needs));
             }
         }
         for (peer, wants) in asks {
@@ -432,6 +465,22 @@ impl AntiEntropy {
             let goes_on = view.pull_at.is_some() || self.pulls.awaits(*peer);
             view.feeding && goes_on && view.summary.version(origin) >= version
         })
+    }
+
+    /// Listing an origin's gaps takes as long as its queue is, and behind a long gap that grows by
+    /// thousands a second. So nothing is listed that would not be pulled.
+    fn wants(
+        &self,
+        now: Micros,
+        (origin, until): (OriginId, u64),
+        inbox: &Inbox,
+        needs: &Needs,
+    ) -> Vec<Want> {
+        let is_left = self.is_snapshot_running() && inbox.first_gap(origin, until) > SHORT_GAP;
+        match is_left || self.pulls.asks_for(origin) {
+            true => Vec::new(),
+            false => inbox.wants(now, origin, until, needs),
+        }
     }
 
     /// Asks for the ranges of each origin that is in no other pull.
@@ -464,17 +513,23 @@ impl AntiEntropy {
         wants: Vec<Want>,
         around: &Surroundings,
         out: &mut Outbox,
-    ) {
+    ) -> u64 {
         let resume = wants.iter().flat_map(|want| around.inbox.partly_here(want)).collect();
         let request = self.rng.u64(..1 << 28);
         let budget_bytes = self.pulls.begin(now, request, peer, wants.clone());
         let pull = Pull { request, wants, resume, budget_bytes };
         out.send(peer, Message::Pull(pull));
+        request
     }
 }
 
 /// Whether the peer has much of an origin from which nothing has come for seconds. No push brings that.
 fn was_cut_off(held: &FleetState, peer: &VersionVector) -> bool {
-    let mut silent = held.origins().iter().filter(|(_, it)| it.time + VIEW_LIFE < held.clock());
-    silent.any(|(origin, it)| peer.version(*origin) > it.version + SHORT_GAP)
+    silent_origins(held).any(|(origin, version)| peer.version(origin) > version + SHORT_GAP)
+}
+
+/// Each with the version that is held of it.
+fn silent_origins(held: &FleetState) -> impl Iterator<Item = (OriginId, u64)> {
+    let silent = held.origins().iter().filter(|(_, it)| it.time + VIEW_LIFE < held.clock());
+    silent.map(|(origin, it)| (*origin, it.version))
 }

@@ -10,13 +10,16 @@ use crate::ids::{Address, MILLI, Micros, OriginId, SECOND};
 use crate::wire::{Left, Rest, Want};
 
 /// A replay that ends within this time of its start is left alone, since it asks less of other nodes.
-/// The second is for a node that answers nobody meanwhile.
+/// The second is for a node that answers nobody meanwhile. A backlog beside live writes gets no such
+/// time, unless a snapshot has just left it: nodes replay it out of step, and hold each other's writes up.
 const PATIENCE: [Micros; 2] = [7 * SECOND, 3 * SECOND];
 /// The writer's speed counts once it has been timed for this long, and the link's for longer, since
 /// a connection starts slowly. Both forget what is much older.
 const WRITER_SAMPLE: Micros = 500 * MILLI;
 const LINK_SAMPLE: Micros = 2 * SECOND;
-/// Until then the writer is taken to be a quick one, which favours the replay.
+/// The load of live writes counts once it has been timed for this long.
+const LOAD_SAMPLE: Micros = 250 * MILLI;
+/// Until it has been timed the writer is taken to be a quick one, which favours the replay.
 const QUICK_WRITER: Speed = Speed { bytes: 8_000_000, time: SECOND };
 /// After a search that brought no snapshot, the replay has this long before the next.
 const TURN: Micros = 5 * SECOND;
@@ -26,6 +29,8 @@ const LAPSE: Micros = 12 * SECOND;
 const SNAPSHOT_OVERHEAD: Micros = SECOND;
 /// A snapshot brings this much log along, so it never pays for less.
 const SNAPSHOT_LOG_BYTES: u64 = 4 << 20;
+/// What the slow start of a backlog's pace adds.
+const PACE_START: Micros = SECOND;
 /// Logs are cut back to about a quarter of the file. One that is this much longer may be cut mid-replay.
 /// A node that answers nobody has no clients to spare, and turns much sooner.
 const LOG_DIVISOR: [u64; 2] = [4, 20];
@@ -78,6 +83,8 @@ pub struct Meter {
     unsettled: Speed,
     pushes: Speed,
     pushed_at: Micros,
+    /// When the last replay began, and the bytes that have been pushed since.
+    in_replay: (Micros, u64),
 }
 
 impl Meter {
@@ -100,6 +107,11 @@ impl Meter {
     pub fn on_pushed(&mut self, now: Micros, bytes: u64) {
         let time = (now - std::mem::replace(&mut self.pushed_at, now)).min(SECOND);
         self.pushes.add(Speed { bytes, time }, SECOND);
+        self.in_replay.1 += bytes;
+    }
+
+    pub fn on_replay_begun(&mut self, now: Micros) {
+        self.in_replay = (now, 0);
     }
 
     fn time_for(&self, bytes: u64) -> Micros {
@@ -109,9 +121,15 @@ impl Meter {
     /// The time for so many bytes of log, on a draft. That and the live file must both take live
     /// transactions, so it cannot help a node that those keep busy.
     fn time_on_draft(&self, now: Micros, bytes: u64) -> Micros {
-        let span = (self.pushes.time + now - self.pushed_at).max(SECOND);
-        let spare = span.saturating_sub(2 * self.time_for(self.pushes.bytes));
-        if spare == 0 { Micros::MAX } else { scale(self.time_for(bytes), span, spare) }
+        let beside = |pushed, span: Micros| match span.saturating_sub(2 * self.time_for(pushed)) {
+            0 => Micros::MAX,
+            spare => scale(self.time_for(bytes), span, spare),
+        };
+        let lately = (self.pushes.time + now - self.pushed_at).max(SECOND);
+        // What had queued on a cut link comes in one flood just before the replay, and is no load.
+        let (began, pushed) = self.in_replay;
+        let since = Some(now - began).filter(|span| *span >= LOAD_SAMPLE).unwrap_or(0);
+        beside(self.pushes.bytes, lately).min(beside(pushed, since))
     }
 }
 
@@ -193,7 +211,8 @@ impl Forecast {
     fn times(&self, now: Micros, meter: &Meter, node: Standpoint) -> [Micros; 2] {
         let (left, file) = (self.left_bytes(), self.file_bytes);
         let (owed, link) = (left + node.waiting, self.link.or(LINK_SAMPLE, Speed::default()));
-        let replay = meter.time_for(owed).max(node.pace.time_for(owed));
+        let paced = if node.pace.bytes > 0 { PACE_START + node.pace.time_for(owed) } else { 0 };
+        let replay = meter.time_for(owed).max(paced);
         // However often rows have changed, no more can differ than the file has.
         let (differing, touched) = (owed.min(file / 2), owed * PAGES_PER_BYTE);
         let (image, merged, installed) = match node.takes_changes {
@@ -208,15 +227,18 @@ impl Forecast {
 
     /// Gives a donor if the replay would end too late, and later than a snapshot, or is long beside the file.
     pub fn donor(&self, now: Micros, meter: &Meter, node: Standpoint) -> Option<Address> {
+        let is_paced = node.pace.bytes > 0 && node.is_serving && node.last_took == 0;
         let is_much = self.file_bytes > 0 && self.left_bytes() + node.waiting > SNAPSHOT_LOG_BYTES;
         let [replay, snapshot] =
             (is_much && now >= self.turn_ends).then(|| self.times(now, meter, node))?;
-        let allowed = (self.began + PATIENCE[usize::from(!node.is_serving)]).saturating_sub(now);
+        let patience = if is_paced { 0 } else { PATIENCE[usize::from(!node.is_serving)] };
+        let allowed = (self.began + patience).saturating_sub(now);
         // Speeds may mislead, and one snapshot must not lead to the next for ever.
         let is_late = replay > allowed.max(snapshot).max(node.last_took * 3 / 2);
         let kept = self.file_bytes / LOG_DIVISOR[usize::from(!node.is_serving)];
-        let is_long = self.left_bytes() > LOG_SLACK + kept && snapshot < Micros::MAX;
-        self.left.values().max().filter(|_| is_late || is_long).map(|(_, peer)| *peer)
+        let is_long = self.left_bytes() > LOG_SLACK + kept;
+        let turns = is_late || is_long && snapshot < Micros::MAX;
+        self.left.values().max().filter(|_| turns).map(|(_, peer)| *peer)
     }
 }
 
@@ -264,6 +286,13 @@ mod tests {
         assert!(turns(&region, [10 * MB, 0], Standpoint { pace, ..NODE }));
         assert!(!turns(&region, [4 * MB, 0], Standpoint { takes_changes: false, ..NODE }));
         assert!(!turns(&region, [4 * MB, 0], Standpoint { last_took: 9 * SECOND, ..NODE }));
+    }
+
+    #[test]
+    fn beside_live_writes_only_a_short_backlog_is_replayed() {
+        let paced = Standpoint { pace: Speed { bytes: 2_500_000, time: SECOND }, ..NODE };
+        let turns = |left, node| turns(&forecast(100 * MB, &[left], 850 * MB), [8 * MB, 0], node);
+        assert!(turns(5 * MB, paced) && !turns(5 * MB, NODE) && !turns(3 * MB, paced));
     }
 
     #[test]

@@ -6,13 +6,17 @@
 //! few nodes with the lowest origins. Those are random, so all see the same fair sample.
 //!
 //! That news also tells the side's other nodes where to look, so that they begin at about the same time.
+//! If there may be several other sides, they first agree on one donor, or each would show different rows.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
+use std::hash::BuildHasher;
+
+use foldhash::quality::FixedState;
 
 use crate::engine::Action;
 use crate::engine::delivery::inbox::Inbox;
 use crate::engine::node::Node;
-use crate::engine::sync::anti_entropy::AntiEntropy;
+use crate::fleet_state::Origin;
 use crate::ids::{Address, MILLI, Micros, OriginId, SECOND, TxnId};
 use crate::wire::{Merger, Message, Purpose};
 
@@ -22,10 +26,12 @@ const PERIOD: Micros = 150 * MILLI;
 const NEWS_DELAY: Micros = 10 * MILLI;
 /// A node of which nothing new is heard for this long has finished, failed or died.
 const LIFE: Micros = 2500 * MILLI;
-/// No draft is kept back for longer.
-const PATIENCE: Micros = 3 * SECOND;
+/// No draft is kept back for longer. A far region can be 4 s behind, on new connections.
+const PATIENCE: Micros = 8 * SECOND;
 /// How often a node that is not merging asks another's donor what it has.
 const LOOK: Micros = SECOND;
+/// In this time news crosses the fleet twice, so that all have heard of each donor that any has named.
+const CHOOSING: Micros = 600 * MILLI;
 
 #[derive(Debug, Default)]
 pub struct Meeting {
@@ -33,6 +39,10 @@ pub struct Meeting {
     sample: BTreeMap<OriginId, (Merger, Micros)>,
     /// This node's own progress, and until when it tells of that.
     own: Option<(Merger, Micros)>,
+    /// The step of the snapshot that the side has last begun, and when this node first heard of that.
+    round: Option<(u32, Micros)>,
+    /// Those of a snapshot that has yet to start, and whether it waits for the side's choice.
+    donors: Option<(Vec<Address>, bool)>,
     /// Since when a finished draft has been kept back.
     drafted_at: Option<Micros>,
     tell_at: Option<Micros>,
@@ -52,7 +62,13 @@ impl Meeting {
 
     pub fn on_snapshot_ended(&mut self, now: Micros) {
         self.own = self.own.map(|(own, _)| (Merger { step: own.step | 1, ..own }, now + LIFE));
-        self.drafted_at = None;
+        (self.drafted_at, self.donors) = (None, None);
+    }
+
+    fn note_round(&mut self, now: Micros, step: u32) {
+        if self.round.is_none_or(|(known, _)| known + 1 < step) || self.list(now).count() == 0 {
+            self.round = Some((step & !1, now));
+        }
     }
 
     /// Says whether this is news.
@@ -62,6 +78,7 @@ impl Meeting {
         if known.is_some_and(|(old, _)| old.beat >= merger.beat) {
             return false;
         }
+        self.note_round(now, merger.step);
         self.sample.insert(origin, (merger, lapses));
         // One that has lapsed stays for a while, or a neighbour could hand it back as new.
         self.sample.retain(|_, (_, lapses)| now < *lapses + 4 * LIFE);
@@ -77,6 +94,13 @@ impl Meeting {
         self.sample.values().filter_map(aged).take(SAMPLE)
     }
 
+    /// Of the donors that the sample names for a step, the one that all take. The order is scrambled, or
+    /// every side would choose the same other side.
+    fn choice(&self, now: Micros, step: u32) -> Option<Address> {
+        let named = self.list(now).filter(|it| it.step & !1 == step).map(|it| it.donor);
+        named.min_by_key(|donor| FixedState::with_seed(step.into()).hash_one(donor))
+    }
+
     fn are_most_level(&self, now: Micros) -> bool {
         let Some((own, _)) = self.own else { return true };
         let behind =
@@ -84,60 +108,98 @@ impl Meeting {
         behind.count() <= self.list(now).count() / 10
     }
 
-    pub fn join(&mut self, node: &Node, now: Micros, donor: Address) {
+    /// `has_rivals` says that the first donor may be of only one of several other sides.
+    pub fn join(&mut self, node: &Node, now: Micros, donors: Vec<Address>, has_rivals: bool) {
         // After a split of many sides, one snapshot follows another.
         let step = self.own.take().map_or(0, |(own, _)| own.step.next_multiple_of(2));
+        let step = self.list(now).map(|it| it.step & !1).fold(step, Ord::max);
         if node.is_ready() && node.durable.has_format_4() {
+            let donor = self.choice(now, step).filter(|_| has_rivals).unwrap_or(donors[0]);
             let last = TxnId { origin: node.origin, version: node.durable.version(node.origin) };
             self.own = Some((Merger { last, step, donor, beat: 0, age_millis: 0 }, Micros::MAX));
+            self.note_round(now, step);
             self.tell_at = Some(now);
         }
+        // The nodes of one region take the same image anyway.
+        self.donors = Some((donors, has_rivals && self.own.is_some() && hears_from_abroad(node)));
     }
 
-    /// A node of another side is no reason to wait, since it shows none of this node's writes yet.
+    /// Gives the donors once the snapshot may start, the best first.
+    pub fn take_donors(&mut self, node: &Node, now: Micros) -> Option<Vec<Address>> {
+        let is_chosen = self.round.is_none_or(|(_, since)| now >= since + CHOOSING);
+        let (mut donors, waited) = self.donors.take_if(|(_, waits)| is_chosen || !*waits)?;
+        let chosen = self.own.map(|(own, _)| own.donor);
+        donors.splice(..0, chosen.filter(|it| waited && *it != node.member_info.address));
+        Some(donors)
+    }
+
+    /// Gives a donor of others of this side, if this node should join them.
     pub fn on_merging(
         &mut self,
         node: &mut Node,
-        anti_entropy: &AntiEntropy,
+        inbox: &Inbox,
         now: Micros,
         mut mergers: Vec<Merger>,
-    ) {
+    ) -> Option<Address> {
         mergers.truncate(SAMPLE);
-        mergers.retain(|it| node.durable.contains(it.last));
+        // A node of another side is no reason to wait, since it shows none of this node's writes yet.
+        mergers.retain(|it| {
+            node.durable.contains(it.last) && !inbox.newcomers().contains(&it.last.origin)
+        });
         if mergers.iter().filter(|it| self.add(now, **it)).count() > 0 {
             self.tell_at = Some(self.tell_at.unwrap_or(Micros::MAX).min(now + NEWS_DELAY));
         }
-        mergers.retain(|it| it.step % 2 == 0 && it.donor != node.member_info.address);
-        if node.is_ready()
-            && !anti_entropy.is_snapshot_running()
-            && now >= self.look_at
-            && let Some(merger) = node.rng.choice(mergers)
-        {
-            self.look_at = now + LOOK;
-            node.send_summary(merger.donor, Some(Purpose::Exchange), None);
+        if !node.is_ready() || now < self.look_at {
+            return None;
         }
+        let (own, is_merging) =
+            self.own.map(|(own, until)| (own.step, until == Micros::MAX)).unzip();
+        mergers.retain(|it| {
+            it.step % 2 == 0
+                && Some(it.step) > own
+                && it.donor != node.member_info.address
+                && it.last.origin != node.origin
+        });
+        let Merger { donor, .. } = node.rng.choice(mergers).filter(|_| is_merging != Some(true))?;
+        self.look_at = now + LOOK;
+        node.send_summary(donor, Some(Purpose::Exchange), None);
+        inbox.has_live_writes(now).then_some(donor)
     }
 
     pub fn attend(&mut self, node: &mut Node, inbox: &Inbox, now: Micros) {
-        let meeting = self;
-        if meeting.tell_at.is_some_and(|at| at <= now) {
-            meeting.own.take_if(|(_, until)| *until <= now);
-            meeting.beat += 1;
-            meeting.own.map(|(own, _)| meeting.add(now, Merger { beat: meeting.beat, ..own }));
-            let list = Vec::from_iter(meeting.list(now));
-            meeting.tell_at = (meeting.own.is_some() || !list.is_empty()).then_some(now + PERIOD);
+        if self.tell_at.is_some_and(|at| at <= now) {
+            self.own.take_if(|(_, until)| *until <= now);
+            self.beat += 1;
+            if let Some((own, until)) = self.own.filter(|_| self.donors.is_some()) {
+                let donor = self.choice(now, own.step).unwrap_or(own.donor);
+                self.own = Some((Merger { donor, ..own }, until));
+            }
+            self.own.map(|(own, _)| self.add(now, Merger { beat: self.beat, ..own }));
+            let list = Vec::from_iter(self.list(now));
+            self.tell_at = (self.own.is_some() || !list.is_empty()).then_some(now + PERIOD);
             for neighbour in node.overlay.neighbours().into_iter().filter(|_| !list.is_empty()) {
                 node.out.send(neighbour, Message::Merging(list.clone()));
             }
         }
-        let Some(since) = meeting.drafted_at else { return };
-        if meeting.are_most_level(now)
+        let Some(since) = self.drafted_at else { return };
+        if self.are_most_level(now)
             || now >= since + PATIENCE
             || !inbox.has_live_writes(now)
-            || inbox.held_up().next().is_some()
+            || inbox.is_snapshot_awaited()
         {
-            meeting.drafted_at = None;
+            self.drafted_at = None;
             node.out.act(Action::Publish);
         }
     }
+}
+
+/// Whether a member of another region has lately written.
+fn hears_from_abroad(node: &Node) -> bool {
+    let held = &node.durable;
+    let is_live = |origin: &&Origin| origin.time + LIFE >= held.clock();
+    let live = BTreeSet::from_iter(held.origins().values().filter(is_live).map(|it| it.address));
+    held.members().any(|(_, it)| {
+        it.member_info.region != node.member_info.region
+            && live.contains(&Some(it.member_info.address))
+    })
 }

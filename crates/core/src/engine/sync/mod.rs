@@ -6,7 +6,6 @@ pub(super) mod anti_entropy;
 mod feeds;
 mod forecast;
 pub(super) mod meeting;
-pub(super) mod offers;
 mod planner;
 mod pulls;
 pub(super) mod serve;

@@ -50,6 +50,8 @@ pub struct Planner {
     last_snapshot: (Micros, Micros),
     /// Until then, what a peer's log lacks is taken for another side of the partition just merged.
     merging_until: Micros,
+    /// The donor of nodes of this one's side that are merging, and until when that counts.
+    followed: Option<(Address, Micros)>,
     /// While behind the fleet's seals or decrees: how far it has got, and since when.
     trailing: Option<(Micros, Micros)>,
 }
@@ -123,11 +125,11 @@ impl Planner {
         &mut self,
         now: Micros,
         (from, standing): (Address, Standing),
-        is_sealed_off: bool,
+        (is_sealed_off, is_followed): (bool, bool),
         around: &Surroundings,
     ) -> bool {
         let is_needed = match standing {
-            Standing::Ready => around.expelled || is_sealed_off,
+            Standing::Ready => around.expelled || is_sealed_off || is_followed,
             // It may be waiting for this node's transactions, when a whole fleet starts.
             Standing::Starting => is_sealed_off && !around.expelled,
             Standing::Outsider => false,
@@ -151,7 +153,10 @@ impl Planner {
             if is_first {
                 self.sizing_until = now + SIZING;
             }
-            self.forecast.get_or_insert(Forecast::new(began));
+            self.forecast.get_or_insert_with(|| {
+                self.meter.on_replay_begun(now);
+                Forecast::new(began)
+            });
             self.review_at = 0;
         }
         if let Some(forecast) = &mut self.forecast {
@@ -215,6 +220,17 @@ impl Planner {
         let is_trimmed = around.may_save_time && count >= TRIMMED;
         let goes_on = around.ready && count > SHORT_GAP && now < self.merging_until;
         self.plan(now, if is_trimmed || goes_on { DONOR_GRACE } else { GONE_GRACE }, from, wants)
+    }
+
+    /// Others of this node's side have begun to merge a snapshot of this donor. Nodes judge a gap a
+    /// little differently and at different times, but one that replayed it would be out of step.
+    pub fn follow(&mut self, now: Micros, donor: Address) {
+        self.followed = Some((donor, now + FIRST_ANSWER));
+    }
+
+    /// Whether to take a snapshot of this peer, should its summary show that it was cut off.
+    pub fn follows(&self, now: Micros, peer: Address) -> bool {
+        self.followed.is_some_and(|(donor, until)| donor == peer && now < until)
     }
 
     pub fn meter(&mut self) -> &mut Meter {
@@ -287,7 +303,7 @@ impl Planner {
 
     /// After a partition of many sides one snapshot is not enough, so the next need not wait.
     pub fn on_installed(&mut self, now: Micros) {
-        self.forecast = None;
+        (self.forecast, self.followed) = (None, None);
         self.on_failed(now);
         (self.rests_until, self.merging_until) = (now, now + VIEW_LIFE);
     }

@@ -96,6 +96,10 @@ impl Pulls {
         self.asked.contains(&origin)
     }
 
+    pub fn is_awaited(&self, request: u64) -> bool {
+        self.by_request.get(&request).is_some_and(|pull| !pull.is_given_up)
+    }
+
     pub fn awaits(&self, peer: Address) -> bool {
         self.awaited().any(|pull| pull.peer == peer)
     }

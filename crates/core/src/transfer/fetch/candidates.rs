@@ -52,8 +52,8 @@ impl Fetch {
         });
     }
 
-    /// A pointer into the region is followed at once. Otherwise another donor, with a link of its
-    /// own, comes before a relay abroad, and that before burdening the referrer.
+    /// A pointer into the region is followed at once, and so is one abroad by a member. For any other
+    /// node another donor, with a link of its own, comes first. Burdening the referrer comes last.
     pub(super) fn follow(
         &mut self,
         now: Micros,
@@ -63,7 +63,10 @@ impl Fetch {
     ) {
         let relay = |far| move |address| Candidate { address, far, relay: true, insist: false };
         let insisting = Candidate { insist: true, ..by };
-        if by.far {
+        if by.far && self.held.is_some() {
+            far.into_iter().rev().map(relay(true)).for_each(|it| self.candidates.push_front(it));
+            self.candidates.push_back(insisting);
+        } else if by.far {
             self.candidates.extend(far.into_iter().map(relay(true)).chain([insisting]));
         } else {
             self.candidates.push_front(insisting);

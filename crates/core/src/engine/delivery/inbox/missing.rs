@@ -33,8 +33,10 @@ impl Inbox {
     /// address of a node that has built on it, and so holds it.
     pub fn pressing_needs(&self) -> Needs {
         let address = |origin| Some((origin, self.admitted.origins().get(&origin)?.address?));
-        let (mut needs, mut waiting) =
-            (Needs::new(), Vec::from_iter(self.held_up().filter_map(address)));
+        let (mut needs, mut waiting) = (
+            Needs::new(),
+            Vec::from_iter(self.held_up().filter_map(|[_, waiter]| address(waiter))),
+        );
         while let Some((origin, holder)) = waiting.pop() {
             let deps = self.waits.deps_of(origin).iter().map(|dep| (dep.origin, holder));
             waiting.extend(deps.filter(|(origin, _)| needs.insert(*origin, holder).is_none()));

@@ -348,20 +348,3 @@ fn a_backlog_and_the_pushes_behind_it_leave_room_for_origins_that_are_up_to_date
     node.settle();
     assert_eq!(node.durable.version(AWAY[1]), 49);
 }
-
-#[test]
-fn a_node_offers_more_while_it_keeps_the_pace_and_less_than_it_manages_when_it_cannot() {
-    let offer = |txns_a_step: usize| {
-        let mut node = Node::with(&AWAY, (0..4 * BACKLOG).map(backlog));
-        let mut with_writer = VecDeque::new();
-        for _ in 0..800 {
-            node.now += 10 * MILLI;
-            node.inbox.pace.on_live(node.now);
-            with_writer.extend(node.given());
-            let done = txns_a_step.min(with_writer.len());
-            node.commit(&Vec::from_iter(with_writer.drain(..done)));
-        }
-        node.inbox.offer_pace(node.now).unwrap()
-    };
-    assert_eq!([offer(10), offer(3)], [55_000, 27_000]);
-}

@@ -86,7 +86,7 @@ mod tests {
         for order in [[table, index, later], [table, later, index]] {
             let conn = Connection::open_in_memory().unwrap();
             conn.execute_batch(&order.join(";")).unwrap();
-            sort(&conn).unwrap();
+            tidy(&conn, &Catalog::default()).unwrap();
             let names = conn.query_row("SELECT group_concat(name) FROM sqlite_schema", [], |row| {
                 row.get::<_, String>(0)
             });

@@ -5,8 +5,8 @@ use std::path::{Path, PathBuf};
 
 const CORE: &str = "ids lane state sorted_map timeline token control rows txn overlay fleet_state \
                     author preview writer transfer replica consensus wire engine";
-const ENGINE: &str =
-    "io node timers delivery sync acks admin startup summaries frames chores lifecycle calls";
+const ENGINE: &str = "io node timers delivery sync acks admin startup summaries frames \
+                      commits settle chores lifecycle calls";
 
 #[test]
 fn no_module_imports_one_above_it() {

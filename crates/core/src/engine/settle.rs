@@ -1,0 +1,114 @@
+//! Collects what the parts want done, after each event and each tick.
+
+use crate::consensus::{self};
+use crate::control::{Control, Decree};
+use crate::engine::delivery::inbox::Way;
+use crate::engine::{ADMISSION, Action, CHORE, Engine, LEAVE, PROBE, STAY, surroundings};
+use crate::ids::Micros;
+use crate::overlay::Health;
+use crate::wire::Message;
+
+impl Engine {
+    pub(super) fn settle(&mut self, now: Micros) {
+        let health = self.apply_lag.review(now, &self.node.durable);
+        self.node
+            .overlay
+            .set_health(now, if self.node.is_ready() { health } else { Health::Starting });
+        for (to, message) in self.node.overlay.take_outgoing() {
+            self.node.out.send_on(message.lane(), to, Message::Overlay(message));
+        }
+        if let Some(peers) = self.node.overlay.take_open() {
+            self.node.out.act(Action::KeepOpen(peers));
+        }
+        for (from, fragment) in self.node.overlay.take_arrivals().collect::<Vec<_>>() {
+            let wanted = fragment.id.origin != self.node.origin
+                && self.node.takes(self.inbox.admitted(), &fragment);
+            let kept =
+                wanted && self.inbox.offer(now, from, &fragment, Way::Pushed, &mut self.node.out);
+            if kept {
+                self.swarms.join(&mut self.node, &mut self.inbox, now, &fragment, Way::Pushed);
+            }
+            if kept && !fragment.id.is_provisional() {
+                self.apply_lag.watch(now, fragment.id);
+                self.together.watch(&mut self.node, now, &fragment);
+            }
+            self.anti_entropy.on_pushed(now, fragment.data.len());
+            self.pushes += 1;
+            self.duplicate_pushes += u64::from(!kept);
+        }
+        let around = surroundings(&self.inbox, &self.node.nearest, &self.node, &self.startup);
+        if let Some(ahead) = self.anti_entropy.review_replay(now, &around) {
+            self.look_for_donors(now, ahead);
+        }
+        self.inbox.hold_seals(self.anti_entropy.is_snapshot_running());
+        self.inbox.hold_backlog(now, self.anti_entropy.may_skip_backlog(now));
+        self.inbox.release(now, &mut self.node.out);
+        self.meeting.attend(&mut self.node, &self.inbox, now);
+        self.start_snapshot(now);
+        self.together.attend(&mut self.node, now);
+        if self.inbox.is_outrun() {
+            self.anti_entropy.press(now);
+        }
+        if self.inbox.has_obstacles() {
+            self.anti_entropy.watch(now);
+        }
+        self.carry_out_consensus(now);
+    }
+
+    fn carry_out_consensus(&mut self, now: Micros) {
+        while let Some(output) = self.consensus.poll() {
+            match output {
+                consensus::Output::Send(to, lane, message) => self.voter_links.send(
+                    &mut self.node,
+                    &mut self.consensus,
+                    &self.admissions,
+                    now,
+                    (to, lane),
+                    message,
+                ),
+                consensus::Output::SaveVote(vote) => self.node.out.act(Action::SaveVote(vote)),
+                // It would overtake the image, as another's would. Consensus offers it again.
+                consensus::Output::Publish { decree: Decree::Seal(_), .. }
+                    if self.anti_entropy.is_snapshot_running() => {}
+                consensus::Output::Publish { number, decree }
+                    if self.spreading.leaves_to_others(
+                        &self.node,
+                        &self.anti_entropy,
+                        now,
+                        number,
+                        &decree,
+                    ) =>
+                {
+                    self.consensus.stand_back(now)
+                }
+                consensus::Output::Publish { number, decree } => {
+                    self.node.out.act(Action::Author(Control::Decree { number, decree }));
+                }
+                consensus::Output::Done {
+                    request: request @ (CHORE | ADMISSION | PROBE),
+                    result,
+                } => {
+                    self.timers.on_outcome(now, &result);
+                    self.admissions.is_proposing &= request != ADMISSION;
+                    self.admissions.propose(&self.node, &mut self.consensus, now);
+                }
+                consensus::Output::Done { request, result } => {
+                    let result = result.map_err(|it| {
+                        self.voter_links.excuse_running_voters(
+                            &self.node,
+                            &self.admissions,
+                            now,
+                            it,
+                        )
+                    });
+                    match request {
+                        LEAVE | STAY => {
+                            self.leaving.on_outcome(&mut self.node, now, request, result)
+                        }
+                        _ => self.node.out.act(Action::Decided { request, result }),
+                    }
+                }
+            }
+        }
+    }
+}

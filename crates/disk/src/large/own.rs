@@ -6,6 +6,7 @@
 use std::io::{self, Write};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::thread::{self, JoinHandle};
 use std::time::Instant;
 
 use meshrow_core::engine::Event;
@@ -74,12 +75,15 @@ impl Own {
             // Peers need no second preview.
             self.begin(local, true);
         }
+        // Some writes are waiting by now, and the recipe is needed only once the log has the transaction.
+        let rows = local.rows.clone();
+        let recipe =
+            self.preview.take().and_then(|it| beside(move || Recipe::new(&it, &rows)).ok());
         self.approach();
         let Some((Fork::Level(ready), began)) = self.fork.filter(|_| !local.rows.is_empty()) else {
             return None;
         };
         let news = Commit { effects: vec![local.rows.clone()], ..Commit::default() };
-        let recipe = self.preview.and_then(|it| Recipe::new(&it, &local.rows));
         Some(Undated(Prepared { ready, news, row_count: local.row_count, recipe, began }))
     }
 
@@ -115,11 +119,20 @@ impl Own {
             spool.append(|out| put_knew(out, Knew::Nothing { pruned: db.pruned() }))?;
             rows.chunks(PART_BYTES).try_for_each(|part| spool.write_all(part))?;
             let preview = preview::of_rows(*origin, donor, shared.wall(), spool.finish()?);
-            let packed = pack(self.preview.insert(preview), Spool::new(shared.scratch()))?;
-            shared.emit(*origin, Event::Preview(packed));
+            let (preview, link) = (self.preview.insert(preview).clone(), self.link.clone());
+            beside(move || {
+                let packed = pack(&preview, Spool::new(link.shared.scratch()));
+                packed.map(|it| link.shared.emit(link.origin, Event::Preview(it)))
+            })?;
         }
         Ok(())
     }
+}
+
+fn beside<T: Send + 'static>(
+    work: impl FnOnce() -> T + Send + 'static,
+) -> io::Result<JoinHandle<T>> {
+    thread::Builder::new().name("slow write".into()).spawn(work)
 }
 
 impl Forker for Own {

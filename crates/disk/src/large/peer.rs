@@ -1,6 +1,7 @@
 //! A peer's large transaction, or a heavy schema change. [`meshrow_core::writer`] decides what may pass it.
 
 use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::thread::JoinHandle;
 use std::time::Instant;
 
 use meshrow_core::engine::Event;
@@ -28,7 +29,7 @@ pub struct Prepared {
     pub news: Commit,
     pub row_count: u64,
     /// Present if it is this node's, and peers have its preview.
-    pub recipe: Option<Recipe>,
+    pub recipe: Option<JoinHandle<Option<Recipe>>>,
     pub(super) began: Unlogged,
 }
 

@@ -219,6 +219,7 @@ impl Storage for Batch<'_> {
         self.shared.shown.add(txns, &self.replica.fleet_state);
         match self.prepared.take().inspect(|_| self.shared.stats.lock().prepared += 1) {
             Some(Prepared { ready, news, recipe, .. }) => {
+                let recipe = recipe.and_then(|it| it.join().ok()?);
                 let recipe = recipe.zip(txns.last()).map(|(recipe, txn)| recipe.for_txn(txn));
                 recipe.into_iter().for_each(|it| self.shared.emit(self.origin, Event::Preview(it)));
                 self.replica.commit_prepared(ready, news)

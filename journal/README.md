@@ -37,7 +37,7 @@ Older entries use older words. A *marker* is a tombstone, the *ledger* is the fl
 | What if the disk is damaged, full or slow? | [Damage](damage.md), [Disk use](disk-use.md), [Capped disk](capped-disk.md) |
 | What does a peer's row cost? | [Versions](versions.md), [Write path](write-path.md), [Writer](writer.md), [Page editor](page-editor.md), [Applier](applier.md), [Burst](burst.md), [Signposts](signposts.md), [Sustained rate](sustained-rate.md) |
 | What does a node's own row cost? | [Origin](origin.md), [By key](by-key.md), [Commit cost](commit-cost.md) |
-| How do small writes pass large ones? | [Slow statements](slow-statements.md), [Passing](passing.md), [Large work](large-work.md) |
+| How do small writes pass large ones? | [Slow statements](slow-statements.md), [Passing](passing.md), [Large work](large-work.md), [Waits](waits.md), [Previews](previews.md) |
 
 ## Clients
 

@@ -123,10 +123,7 @@ A node writes 3.6 GB for the import and 6.7 GB for `COPY`, as it did before.
 
 ## What is left
 
-Measure the statements against 9c001b5 first. We think that slices remove most of the excess, and have not seen it.
-
-1. The steps of a large statement run one after another: the query, the origin's merge, the link, and the peer's merge. Each takes up to three times as long as bare SQLite.
-   Only overlapping them can reach the target, so peers must get the rows before the commit. They cannot yet start while it arrives, because its parts come in random order.
+1. The steps of a large statement ran one after another, and slices did not remove the excess. [Previews](previews.md) follow that up.
 2. The benchmark's load is many small transactions with scattered keys, so none of this helps it. Sorted keys are three times as quick.
 3. The log's append of a large transaction is still on the writer.
 4. A fleet of one journals a commit before showing it, so it pauses in proportion to the size: 190 to 400 ms for a million rows.

@@ -54,4 +54,4 @@ Its longest waits were **179**, 58 and 75 ms.
 
 ## What is left
 
-One slow write runs at a time. A subquery on the statement's own table counts as a scan of every column that the statement reads anywhere, since the authorizer does not say where it read them.
+[Waits](waits.md) lets more writes pass. A subquery on the statement's own table counts as a scan of every column that the statement reads anywhere, since the authorizer does not say where it read them.

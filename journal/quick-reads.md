@@ -108,10 +108,30 @@ The host held back 10 s of CPU in the first old run, and under 1 s in each other
 
 Only the calm phase meets the target, and no run reaches 35 µs. The kernel and SQLite alone take over 30 at this rate, where two reads in three wake a thread whose caches are cold.
 
+## The tail beside a backfill
+
+We sampled the reading node's threads through a backfill and a delete of a million rows, in steps of half a second. It had three cores, on a busy machine.
+
+| Cores used | Reads | Of which searching the WAL | The fork or the checkpoint | The writer | All |
+|---|---|---|---|---|---|
+| Calm | 1.3 | Under 0.1 | 0 | 0.2 | 1.8 |
+| While the fork merges | 1.2 | Under 0.15 | 0.8 | 0.2 | 2.4 |
+| The second after it shows | 1.5 to 1.8 | 0.3 to 0.4 | 0.2 to 0.5 | 0.3 to 0.5 | 2.5 to 2.7 |
+
+So the node is nearest to saturation just after the commit. Each page's lookup searches about fifteen tables of the WAL's index, the checkpoint runs at full priority, and the writer has the
+origin's backlog. [Previews](previews.md) shorten only the last. We did not match single slow reads to that second.
+
+## Two paths for HTTP
+
+One program ran with the shortcut on and off, alternately, at 20,000 reads a second on two cores of a busy machine, with 1M rows and no writes. A read took 52, 45 and 53 µs with it, and 56, 62 and 60 without.
+So it stays. Hyper cannot go either, since HTTP/2, streams and every doubtful request need it.
+
+A lookup of one row on the PostgreSQL port took 40 µs there, by the simple and the extended protocol. A third of that is the kernel, and no function of the session has 2%.
+
 ## What to try next
 
-1. Trace the third run's backfill and the death phase on a quiet machine. Their cause is not known. A long WAL is one suspect, since each lookup of a page searches one table
-   for every 4,096 frames that no checkpoint has copied. The node knows each page's frame without that, but SQLite cannot be told.
+1. Let the node's own reads skip the WAL's index. SQLite cannot be told a page's frame, but our file layer could show it an empty WAL, and map each page itself. It would have to hold the real read lock, and know
+   each frame's predecessor for the same page. The death phase is still untraced.
 2. Serve all connections from one queue, and wake a second thread only when the first is behind. The old code took 56 µs a read on one saturated thread, 68 on two and 74 on eight.
 3. The PostgreSQL port shares the cheaper core, but its session was not trimmed. It went from 58 to 55 µs in one run each.
 

@@ -17,8 +17,7 @@ most of the table, so nearly every row change wrote a page of its own. An insert
 | A peer's most memory meanwhile, MB | 167 (164 to 167) | 220 (207 to 227) |
 | 250,000 changed keys and two indexes: until the peers have them, s | 12.2 (11.7 to 12.3) | 12.0 (11.2 to 14.3) |
 
-**What is left.** A peer still takes about as long over a transaction as its origin did, or a third longer, and the origin may take 30 s. So the very largest transactions can miss the
-promise, and so can smaller ones on a peer that is slower than their origin. A transaction must be applied whole, and its cost is unknown until it ends. Only a much lower limit on
-transactions would close that, and it would refuse what the released manual allows. No test shows the remainder, since its outcome depends on the machine's speed.
+**What is left.** Peers now get a [preview](../previews.md) once the statements have run, and merge it while the origin does. A peer that is much slower than the origin can still miss the promise
+with the very largest transactions. So can one that gets no preview, as when a transaction deletes rows and inserts them again. No test shows that, since its outcome depends on the machine's speed.
 
 **Test.** `a_large_transaction_of_scattered_keys_writes_each_page_about_once` in the store's suite counts the page writes. It fails without the fix.

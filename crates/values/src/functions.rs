@@ -260,7 +260,11 @@ pub fn install<Room: 'static>(
         | FunctionFlags::SQLITE_DETERMINISTIC
         | FunctionFlags::SQLITE_DIRECTONLY;
     for &(name, count, function) in FUNCTIONS {
+        let is_arithmetic = name == "pg_arithmetic";
         conn.create_scalar_function(name, count, flags, move |call| {
+            if is_arithmetic && let Some(value) = integer_arithmetic(call) {
+                return result(value);
+            }
             let _room = room_for(call, name, admit)?;
             result(Scalar(function).apply((0..call.len()).map(|at| call.get_raw(at))))
         })?;
@@ -289,6 +293,18 @@ pub fn install<Room: 'static>(
         let length = |text: &str| text.parse().map(Interval::length).ok();
         length(left).cmp(&length(right))
     })
+}
+
+/// The commonest call, without copying its arguments.
+fn integer_arithmetic(call: &Context) -> Option<Result<Value>> {
+    use ValueRef::{Integer, Text};
+    let [Integer(left), Text(operator), Integer(right), Integer(oid)] =
+        [0, 1, 2, 3].map(|at| call.get_raw(at))
+    else {
+        return None;
+    };
+    let kind = [Type::Int4, Type::Int8].into_iter().find(|it| i64::from(it.oid()) == oid)?;
+    Some(numeric::on_integers(str::from_utf8(operator).ok()?, left, right, kind))
 }
 
 fn room_for<Room>(

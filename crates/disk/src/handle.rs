@@ -189,7 +189,11 @@ impl Disk {
         key: Result<Option<Key>, ApiError>,
     ) -> impl Future<Output = Result<Written, ApiError>> + Send + use<> {
         let request = Arc::new(request);
-        let as_work = if aside::is_too_large(&request) { Work::Long } else { Work::Client };
+        let as_work = match &*request {
+            request if aside::is_too_large(request) => Work::Long,
+            Request::Script(script) if script.has_slow_step() => Work::Slow,
+            _ => Work::Client,
+        };
         let work = as_work(request.clone(), run_time);
         let (is_blind, source) = (blind::is_blind(&request), self.shared.source_of(&request));
         let terms = key.map(|key| Terms { key, after, is_blind, source, fence: None });

@@ -63,4 +63,4 @@ pub use sql::script::{Borrower, Input, Line, Record, Script, Seen, Step};
 pub use sql::turn::Rivals;
 pub use versions::pruned_in;
 pub use workspace::passing::{Forker, Passing, SlowWrite};
-pub use workspace::{Rehearsal, Rehearsals, View, Workspace, fork};
+pub use workspace::{Memo, Rehearsal, Rehearsals, View, Workspace, fork};

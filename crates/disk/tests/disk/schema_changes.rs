@@ -80,6 +80,7 @@ fn an_offered_migration_fences_writes_across_restarts_until_it_is_settled() {
         pin,
         input: None,
         copies: false,
+        memo: Default::default(),
     };
     let script = Script { new: vec![Arc::new(line)], ..Script::default() };
     let draft = host.disk.draft(&change, script, Duration::MAX).unwrap();

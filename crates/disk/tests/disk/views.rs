@@ -42,6 +42,7 @@ fn line(sql: &str, input: Option<Box<dyn Input>>) -> Arc<Line> {
         pin,
         input,
         copies: false,
+        memo: Default::default(),
     })
 }
 

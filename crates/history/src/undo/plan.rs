@@ -139,6 +139,7 @@ impl Plan {
                 pin: Pin::at(std::time::SystemTime::now()),
                 input: Some(Box::new(Parameters(spool.finish().map_err(unreadable)?))),
                 copies: false,
+                memo: Default::default(),
                 caller: caller.clone(),
             }))
         };

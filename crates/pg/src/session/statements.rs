@@ -255,6 +255,7 @@ impl Session {
             pin: Pin::at(time),
             input: None,
             copies: prepared.copies && !self.commit_follows,
+            memo: Default::default(),
         }
     }
 

@@ -31,7 +31,7 @@ impl Commit {
         Self { effects: Vec::new(), schema: true, anything: true }
     }
 
-    fn tables(&self) -> BTreeSet<TableId> {
+    pub(crate) fn tables(&self) -> BTreeSet<TableId> {
         let mut tables = BTreeSet::new();
         for mut reader in self.effects.iter().map(|effects| EffectReader::new(effects)) {
             while let Ok(Some(effect)) = reader.read() {
@@ -145,6 +145,19 @@ impl Follower {
         };
         self.wake.wait_while_for(&mut state, quiet, longest);
         (self.take(&mut state), self.calls.replace(state.calls) != Some(state.calls))
+    }
+
+    /// Another at the same place. It may hear of a commit twice, and out of order.
+    pub(crate) fn twin(&self) -> Self {
+        let twin = self.feed.follow();
+        let mut state = self.feed.0.0.lock();
+        let Queue { commits, bytes, .. } = self.queue(&mut state);
+        let (commits, bytes) = (commits.clone(), *bytes);
+        let queue = twin.queue(&mut state);
+        queue.commits.extend(commits);
+        queue.bytes += bytes;
+        drop(state);
+        twin
     }
 
     /// Lets commits gather for a while, unless there is a call.

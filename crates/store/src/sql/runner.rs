@@ -5,6 +5,7 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::time::Instant;
 
 use meshrow_core::ids::Micros;
+use meshrow_core::rows::EffectReader;
 use meshrow_model::{ApiError, Code, Params, Statement, StatementResult};
 use rusqlite::Connection;
 
@@ -14,7 +15,8 @@ use crate::sql::pitfalls;
 use crate::sql::sandbox::{Facts, Interrupt, Sandbox, Visit};
 use crate::sql::script::{Witness, conflict};
 use crate::sql::turn::{Rivals, Turn};
-use crate::workspace::passing::{Access, Ran};
+use crate::workspace::memo::Uses;
+use crate::workspace::passing::{Access, Ran, replay};
 use crate::workspace::queried::Queries;
 use crate::{
     Caller, Collected, Error, Input, Limits, Line, Result, RowSink, Schema, Script, Seen,
@@ -106,6 +108,8 @@ pub(crate) struct Runner<'a> {
     pub ran: Option<Vec<Ran>>,
     /// They need `ends`.
     pub queries: Queries,
+    /// Whether [memos](crate::Memo) hold: the connection saw one commit, and nothing else, before the first step.
+    pub recalls: bool,
 }
 
 impl<'a> Runner<'a> {
@@ -141,6 +145,7 @@ impl<'a> Runner<'a> {
             ends: None,
             ran: None,
             queries: Queries::default(),
+            recalls: false,
         })
     }
 
@@ -190,12 +195,14 @@ impl<'a> Runner<'a> {
 
     /// Fails with [`Code::Conflict`] unless every statement of the last stage gives what it gave before.
     pub fn repeat(&mut self, steps: &[Step]) -> Result<()> {
-        let mut marks = 0_usize;
-        for (index, step) in Step::last_stage(steps).iter().enumerate() {
+        let (steps, mut marks) = (Step::last_stage(steps), 0_usize);
+        for (index, step) in steps.iter().enumerate() {
             let (sql, change) = match step {
                 Step::Line(line, seen) => {
-                    self.confirm(line, *seen, marks > 0)
-                        .map_err(|error| error.in_statement(index))?;
+                    let taken = self.recall(line, &steps[..=index]).and_then(|is_done| {
+                        if is_done { Ok(()) } else { self.confirm(line, *seen, marks > 0) }
+                    });
+                    taken.map_err(|error| error.in_statement(index))?;
                     continue;
                 }
                 Step::Mark => (&["SAVEPOINT mark"][..], 1),
@@ -207,6 +214,34 @@ impl<'a> Runner<'a> {
             self.capture.pause(marks > 0);
         }
         Ok(())
+    }
+
+    /// Makes the effects of `line`, the last of these steps, without running it. Says whether it could.
+    fn recall(&mut self, line: &Line, steps: &[Step]) -> Result<bool> {
+        if !self.recalls || !line.memo.is_kept() {
+            return Ok(false);
+        }
+        let (schema, mut uses) = (self.schema, Vec::new());
+        for step in steps {
+            let Step::Line(line, _) = step else { continue };
+            let fitted = schema.fit(&line.statement, line.made_for.as_deref(), &line.caller);
+            let sql = &fitted.map_err(Error::Client)?.sql;
+            let Ok(access) = self.access(sql) else { return Ok(false) };
+            uses.push(Uses::of(schema.catalog(), sql, &access));
+        }
+        let Some(outcome) = line.memo.recall(&uses) else { return Ok(false) };
+        let mut effects = EffectReader::new(&outcome.effects);
+        while let Some(effect) = effects.read()? {
+            let statement = replay(effect, &self.capture.layout(effect.table));
+            if self.run(&statement, &mut Witness::new(None))? != 1 {
+                return Err(Error::Client(conflict()));
+            }
+        }
+        if uses.last().is_some_and(|it| it.written.is_some()) {
+            self.visit.set_changes(outcome.rows_affected);
+        }
+        self.note_end();
+        Ok(true)
     }
 
     fn confirm(&mut self, line: &Line, seen: Seen, undone: bool) -> Result<()> {

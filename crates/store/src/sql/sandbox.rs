@@ -224,6 +224,11 @@ impl Visit<'_> {
         self.conn.is_autocommit()
     }
 
+    /// Sets what `changes()` gives.
+    pub fn set_changes(&mut self, count: u64) {
+        self.sandbox.watch.lock().changes = Some(count);
+    }
+
     /// Runs one of the store's own statements.
     pub fn step_out(&mut self, sql: &str) -> Result<()> {
         let deadline = self.sandbox.watch.lock().deadline.take();

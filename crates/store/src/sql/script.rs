@@ -13,7 +13,7 @@ use meshrow_schema::Change;
 use xxhash_rust::xxh3::{Xxh3Default, xxh3_128};
 
 use crate::rows::layout::Layout;
-use crate::{CHECK_ONLY, Caller, Column, Pin, RowSink, Schema};
+use crate::{CHECK_ONLY, Caller, Column, Memo, Pin, RowSink, Schema};
 
 /// A statement that gives the same result whenever it meets the same rows.
 #[derive(Debug)]
@@ -27,6 +27,7 @@ pub struct Line {
     pub input: Option<Box<dyn Input>>,
     /// It stores values from other rows than those that it writes, so it must store the same again.
     pub copies: bool,
+    pub memo: Memo,
 }
 
 /// Parameters, after the number of the line that they were read from.
@@ -127,6 +128,11 @@ pub struct Script {
 }
 
 impl Script {
+    /// Whether a step is known to be too slow for the writer.
+    pub fn has_slow_step(&self) -> bool {
+        self.steps.iter().any(|step| matches!(step, Step::Line(line, _) if line.memo.is_kept()))
+    }
+
     /// All its statements, in order.
     pub fn lines(&self) -> impl Iterator<Item = &Arc<Line>> {
         let rehearsed = self.steps.iter().filter_map(|step| match step {

@@ -6,6 +6,7 @@
 mod detach;
 mod fork;
 mod layer;
+pub(crate) mod memo;
 mod overlay;
 mod paged;
 pub(crate) mod passing;
@@ -26,6 +27,7 @@ use rusqlite::Connection;
 
 pub use self::fork::fork;
 pub(crate) use self::fork::{Fork, fork_with_pages};
+pub use self::memo::Memo;
 pub(crate) use self::paged::fork_with_pager;
 pub use self::rehearsal::{Rehearsal, Rehearsals};
 use self::snapshot::Snapshot;
@@ -192,7 +194,10 @@ impl Workspace {
             self.progress.take(),
             None,
         );
-        let results = runner.and_then(|mut runner| run(&mut runner));
+        let results = runner.and_then(|mut runner| {
+            runner.recalls = self.schema.is_some();
+            run(&mut runner)
+        });
         let captured = self.capture.finish();
         if !self.conn.is_autocommit() {
             self.own(if results.is_ok() { "COMMIT" } else { "ROLLBACK" })?;

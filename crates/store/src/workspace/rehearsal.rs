@@ -1,5 +1,6 @@
 //! An open transaction's statements, run in a [`Workspace`] that follows others' commits.
 
+use std::collections::BTreeSet;
 use std::hash::BuildHasher;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -13,7 +14,8 @@ use meshrow_schema::Change;
 use rusqlite::{Connection, OpenFlags};
 
 use super::Workspace;
-use crate::budget::Idle;
+use super::memo::{Kept, Memo, Outcome};
+use crate::budget::{Idle, cpu_time};
 use crate::file::vfs;
 use crate::rows::table::Table;
 use crate::sql::runner::Runner;
@@ -28,6 +30,8 @@ const MAX_RESERVED: usize = 16;
 const WORTH_KEEPING: (usize, Duration) = (8, Duration::from_millis(1));
 /// About what following others' commits costs for each byte of their effects.
 const TIME_TO_FOLLOW: Duration = Duration::from_nanos(200);
+/// Each memo keeps the news of commits until its transaction ends.
+const MAX_MEMOS: usize = 16;
 
 struct Pool {
     path: PathBuf,
@@ -36,6 +40,8 @@ struct Pool {
     idle: Arc<Idle<Box<Workspace>>>,
     /// Each reserved rehearsal holds a clone.
     seats: Arc<()>,
+    /// And each memo one of this.
+    memos: Arc<()>,
 }
 
 /// Begins rehearsals on one file. Clones share its idle workspaces.
@@ -52,6 +58,9 @@ pub struct Rehearsal {
     follower: Follower,
     /// Hashes of the keys that the transaction has changed.
     changed: HashSet<u64>,
+    /// The tables of the commits that it has followed.
+    followed: BTreeSet<TableId>,
+    step_count: usize,
     row_count: u64,
     spent: Duration,
     seat: Option<Arc<()>>,
@@ -72,6 +81,7 @@ impl Rehearsals {
             limits,
             idle: Idle::new(IDLE_WORKSPACES),
             seats: Arc::default(),
+            memos: Arc::default(),
         }))
     }
 
@@ -107,6 +117,8 @@ impl Rehearsals {
             pool,
             follower,
             changed,
+            followed: BTreeSet::new(),
+            step_count: steps.len(),
             row_count: 0,
             spent,
             seat: None,
@@ -141,9 +153,23 @@ impl Rehearsal {
         deadline: Instant,
         cancel: &Arc<AtomicBool>,
     ) -> Result<(StatementResult, Seen)> {
-        let mut outcome = None;
-        self.attempt(deadline, cancel, |runner| runner.line(line).map(|it| outcome = Some(it)))?;
-        Ok(outcome.expect("an attempt that succeeds has run the line"))
+        let (mut outcome, began) = (None, cpu_time());
+        let run = |runner: &mut Runner| runner.line(line).map(|it| outcome = Some(it));
+        let local = self.attempt(deadline, cancel, run)?;
+        let (result, seen) = outcome.expect("an attempt that succeeds has run the line");
+        if Memo::is_worth_keeping(&local, cpu_time() - began, self.step_count)
+            && self.workspace.as_ref().is_some_and(|it| it.schema.is_some())
+            && Arc::strong_count(&self.pool.memos) <= MAX_MEMOS
+        {
+            line.memo.keep(Kept {
+                outcome: Outcome { effects: local.rows, rows_affected: result.rows_affected },
+                changed: self.followed.clone(),
+                follower: self.follower.twin(),
+                _seat: self.pool.memos.clone(),
+            });
+        }
+        self.step_count += 1;
+        Ok((result, seen))
     }
 
     /// Has the next statement count up `progress` as it works. Unlike time, that does not pass while
@@ -183,6 +209,7 @@ impl Rehearsal {
             && (bytes == 0 || workspace.schema.is_some());
         let followed = worthwhile && copier.copy(&commits, workspace, &self.changed)?;
         copier.file.prepare_cached("ROLLBACK")?.execute([])?;
+        self.followed.extend(commits.iter().filter(|_| followed).flat_map(|it| it.tables()));
         Ok(followed.then_some(self))
     }
 
@@ -191,7 +218,7 @@ impl Rehearsal {
         deadline: Instant,
         cancel: &Arc<AtomicBool>,
         run: impl FnOnce(&mut Runner) -> Result<()>,
-    ) -> Result<()> {
+    ) -> Result<crate::Local> {
         let workspace = self.workspace.as_mut().expect("a rehearsal has its workspace");
         let (started, limits) = (Instant::now(), self.pool.limits);
         let run_time = limits.run_time.min(deadline.saturating_duration_since(started));
@@ -207,7 +234,7 @@ impl Rehearsal {
             self.changed.insert(key_hash(workspace, &self.changed, effect, &mut key));
         }
         self.spent += started.elapsed();
-        Ok(())
+        Ok(local)
     }
 }
 

@@ -7,6 +7,7 @@ mod columns;
 mod damage;
 mod direct;
 mod keyed;
+mod memos;
 mod merge;
 mod node;
 mod padding;

@@ -24,6 +24,7 @@ pub fn line(sql: &str) -> Arc<Line> {
         pin: Pin::at(SystemTime::now()),
         input: None,
         copies: false,
+        memo: Default::default(),
     })
 }
 

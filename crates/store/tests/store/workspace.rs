@@ -38,6 +38,7 @@ fn rehearse(rehearsal: &mut Rehearsal, sql: &str) -> Result<String, Error> {
         pin: Pin::at(SystemTime::now()),
         input: None,
         copies: false,
+        memo: Default::default(),
     };
     let rows = rehearsal.run(&line, far(), &Arc::default())?.0.rows.unwrap_or_default();
     Ok(rows.iter().flatten().map(Value::to_string).collect::<Vec<_>>().join(" "))

@@ -112,6 +112,11 @@ impl Capture {
         Ok(())
     }
 
+    /// The table must be attached.
+    pub fn layout(&self, table: TableId) -> Arc<Layout> {
+        self.0.lock().layouts[&table].clone()
+    }
+
     /// The DDL of the trigger that runs a table's [guard](crate::sql::pitfalls::guard) before each
     /// insert. A table gets it only once a client needs it, since it slows peers' inserts too.
     ///

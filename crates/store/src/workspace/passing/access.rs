@@ -103,7 +103,7 @@ impl Access {
     }
 
     /// Those that it may read or write.
-    pub(super) fn tables(&self) -> impl Iterator<Item = TableId> {
+    pub fn tables(&self) -> impl Iterator<Item = TableId> {
         self.scans.iter().map(|it| it.0).chain(self.target.map(|it| it.table))
     }
 

@@ -29,6 +29,7 @@ use parking_lot::Mutex;
 
 pub(crate) use self::access::Access;
 use self::judge::Judge;
+pub(crate) use self::restrict::replay;
 pub use self::slow::{Forker, SlowWrite};
 pub(crate) use self::splice::key_hashes;
 use crate::{Error, Feed, Result};

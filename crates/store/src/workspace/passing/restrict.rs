@@ -60,7 +60,7 @@ pub(super) fn restrict(
 }
 
 /// The statement that has this effect, on a table in which that can be had.
-pub(super) fn replay(effect: &Effect, layout: &Layout) -> Statement {
+pub(crate) fn replay(effect: &Effect, layout: &Layout) -> Statement {
     let (table, mut params) = (quote(&layout.name), Params::Positional(Vec::new()));
     let column = |id| &layout.columns[layout.position(id).expect("it was captured")];
     let cells = effect.cells.iter().map(|(id, value)| (column(*id), value));

@@ -173,7 +173,8 @@ impl Rounds<'_> {
             let fresh = || Pin::at(pin.map_or_else(clock::now, |it| it.time()));
             let mut push = |statement: Statement, pin| {
                 let (made_for, caller) = (Some(schema.clone()), Caller::default());
-                let line = Line { statement, made_for, caller, pin, input: None, copies: false };
+                let (input, copies, memo) = Default::default();
+                let line = Line { statement, made_for, caller, pin, input, copies, memo };
                 round.lines.push(Arc::new(line));
                 round.numbers.push(at);
             };

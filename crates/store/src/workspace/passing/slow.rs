@@ -127,7 +127,10 @@ impl SlowWrite<'_> {
         let whole = Arc::new(plan(workspace.layouts(), parts.as_deref(), redoes));
         let (mut parts, mut queries) = (parts.unwrap_or_default(), Planner::new(schema.catalog()));
         for (at, part) in parts.iter().enumerate().filter(|_| !lessons.cannot_query) {
-            queries.add(&self.statement(&lines, at, &schema)?.sql, &part.access);
+            match lines.get(at) {
+                Some((line, _)) if line.memo.is_kept() => queries.skip(&part.access),
+                _ => queries.add(&self.statement(&lines, at, &schema)?.sql, &part.access),
+            }
         }
         let changed = (!self.request.has_savepoints()).then_some(0);
         let ran = parts.iter().map(|it| Ran { access: it.access.clone(), changed }).collect();

@@ -54,6 +54,11 @@ impl<'a> Planner<'a> {
         self.statements.push((access.clone(), query));
     }
 
+    /// Adds a statement that is to have no query.
+    pub fn skip(&mut self, access: &Arc<Access>) {
+        self.statements.push((access.clone(), None));
+    }
+
     fn plan(&mut self, sql: &str, access: &Access) -> Option<Query> {
         let table = self.catalog.table_by_id(access.target?.table)?;
         let rules = match self.rules.entry(table.id) {

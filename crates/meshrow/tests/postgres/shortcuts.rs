@@ -241,3 +241,23 @@ async fn an_upsert_locks_a_row_that_its_condition_leaves_as_it_is() {
         send(&other, "DELETE FROM seats WHERE team = 1").await;
     }
 }
+
+#[tokio::test]
+async fn a_slow_statement_runs_again_at_the_commit_only_if_its_table_has_changed() {
+    let (cluster, client, other) = start().await;
+    let status = meshrow_client::Client::new(&cluster.fleet.node("n0").unwrap().http).unwrap();
+    let cpu = async || status.status().await.unwrap().counters.cpu_micros;
+    let slow = "UPDATE teams SET touched = touched + (WITH RECURSIVE n(i) AS \
+        (SELECT 1 UNION ALL SELECT i + 1 FROM n WHERE i < 1000000) SELECT min(i) FROM n)";
+    for (meanwhile, total) in [("UPDATE seats SET team = 1", "1"), (TOUCH, "3")] {
+        send(&client, "BEGIN").await;
+        let began = cpu().await;
+        send(&client, slow).await;
+        send(&other, meanwhile).await;
+        let rehearsed = cpu().await;
+        send(&client, "COMMIT").await;
+        let (first, second) = (rehearsed - began, cpu().await - rehearsed);
+        assert!(meanwhile == TOUCH || second < first / 2, "{second} µs after {first}");
+        assert_eq!(text(&other, "SELECT touched FROM teams").await, total);
+    }
+}

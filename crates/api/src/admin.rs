@@ -207,7 +207,7 @@ pub struct Lag {
     pub p99_ms: u64,
 }
 
-/// Totals since the process started, except `rss_anon_bytes`, `db_bytes` and the counts of peers.
+/// Totals since the process started, except `rss_anon_bytes`, `db_bytes`, `peer_bytes_queued` and the counts of peers.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(default)]
 pub struct Counters {
@@ -215,6 +215,8 @@ pub struct Counters {
     pub rss_anon_bytes: u64,
     pub peer_bytes_in: u64,
     pub peer_bytes_out: u64,
+    /// What waits to be sent to peers.
+    pub peer_bytes_queued: u64,
     pub peer_frames_in: u64,
     pub peer_frames_out: u64,
     pub datagrams_in: u64,

@@ -7,6 +7,8 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 pub struct Counters {
     pub bytes_in: u64,
     pub bytes_out: u64,
+    /// What waits to be sent now.
+    pub bytes_queued: u64,
     pub frames_in: u64,
     pub frames_out: u64,
     /// Frames refused by a full queue, or discarded from the queue of an unreachable peer.
@@ -57,10 +59,11 @@ pub(crate) struct Tally {
 }
 
 impl Tally {
-    pub fn read(&self, (udp_peers, tcp_only_peers): (u64, u64)) -> Counters {
+    pub fn read(&self, (udp_peers, tcp_only_peers): (u64, u64), bytes_queued: u64) -> Counters {
         Counters {
             bytes_in: self.bytes_in.get(),
             bytes_out: self.bytes_out.get(),
+            bytes_queued,
             frames_in: self.frames_in.get(),
             frames_out: self.frames_out.get(),
             frames_dropped: self.frames_dropped.get(),

@@ -330,7 +330,8 @@ impl Transport {
     }
 
     pub fn counters(&self) -> Counters {
-        self.shared.tally.read(self.shared.datagrams.paths())
+        let queued = self.queued_total(Lane::Live) + self.queued_total(Lane::Bulk);
+        self.shared.tally.read(self.shared.datagrams.paths(), queued as u64)
     }
 
     pub fn local_addr(&self) -> SocketAddr {

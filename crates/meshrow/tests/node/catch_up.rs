@@ -211,7 +211,12 @@ fn two_regions_that_both_wrote_swap_their_changes_and_outlive_a_donor() {
     converges("each side is whole", || fleet.all().iter().all(|node| node.count() == 1502));
     // Pushes wait in their senders' queues until the connection times out, after 4 s, and a fast
     // machine gets here sooner. Healed then, the links would deliver most of them.
-    std::thread::sleep(Duration::from_secs(10));
+    eventually("the cut connections have closed, and their queues are dropped", || {
+        fleet.all().iter().all(|node| {
+            counter(node, "udp_peers") + counter(node, "tcp_only_peers") <= 2
+                && counter(node, "peer_bytes_queued") < 100_000
+        })
+    });
 
     fleet.heal().unwrap();
     let mut donor = None;

@@ -67,6 +67,7 @@ impl Node {
             counters: Counters {
                 peer_bytes_in: links.bytes_in + links.datagram_bytes_in,
                 peer_bytes_out: links.bytes_out + links.datagram_bytes_out,
+                peer_bytes_queued: links.bytes_queued,
                 peer_frames_in: links.frames_in,
                 peer_frames_out: links.frames_out,
                 datagrams_in: links.datagrams_in,

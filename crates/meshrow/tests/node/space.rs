@@ -295,6 +295,9 @@ fn compacting_gives_the_space_of_deleted_rows_back_while_writes_go_on() {
     node.migrate("CREATE INDEX by_value ON items (length(value))").ok();
     node.write(&format!("{} INSERT INTO items SELECT i, randomblob(400) FROM n", numbers(100_000)))
         .ok();
+    eventually("a checkpoint has put the rows into both files", || {
+        [&node, &peer].iter().all(|node| size(file_of(node)) > 32 * MIB)
+    });
     let kept = node.write_keyed("k", "", "DELETE FROM items WHERE id % 50 > 0").token();
     peer.rows_after(&kept, "SELECT 1");
     let (file, stop) = (file_of(&node), &AtomicBool::new(false));
@@ -361,6 +364,9 @@ fn backups_and_joiners_get_no_deleted_or_overwritten_values() {
     http.post("/v1/transactions", json!(["DELETE FROM items WHERE id % 3 > 0", overwrite])).ok();
     let remnants =
         |path: &Path| fs::read(path).unwrap().windows(6).filter(|it| it == b"secret").count();
+    eventually("a checkpoint has put old values into the file", || remnants(&file_of(http)) > 0);
+    // Before that a joiner may replay the log, which has recent values whether deleted or not.
+    eventually("history is sealed", || http.status()["prune_point"] != 0);
 
     let backup = dir.path().join("backup.db");
     let mut command = Command::new(BINARY);

@@ -247,7 +247,7 @@ async fn a_slow_statement_runs_again_at_the_commit_only_if_its_table_has_changed
     let (cluster, client, other) = start().await;
     let status = meshrow_client::Client::new(&cluster.fleet.node("n0").unwrap().http).unwrap();
     let cpu = async || status.status().await.unwrap().counters.cpu_micros;
-    let slow = "UPDATE teams SET touched = touched + (WITH RECURSIVE n(i) AS \
+    let slow = "UPDATE teams SET touched = touched + 1 WHERE id = (WITH RECURSIVE n(i) AS \
         (SELECT 1 UNION ALL SELECT i + 1 FROM n WHERE i < 1000000) SELECT min(i) FROM n)";
     for (meanwhile, total) in [("UPDATE seats SET team = 1", "1"), (TOUCH, "3")] {
         send(&client, "BEGIN").await;

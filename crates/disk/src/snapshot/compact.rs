@@ -37,9 +37,14 @@ impl Run {
         let mut original = meshrow_store::fork(pages, &scratch)?;
         pack(&mut original, &scratch, file.path())?;
         // Its pages go through the WAL and the page journal.
-        check_room(&self.shared.db_path, 2 * file.path().metadata()?.len())?;
+        let needed = 2 * file.path().metadata()?.len();
         let mut db = Database::open_scratch(file.path())?;
         db.order_schema_like(&{ original })?;
+        if check_room(&self.shared.db_path, needed).is_err() {
+            // Those two may still have the room that the last large write took.
+            self.await_cut()?;
+            check_room(&self.shared.db_path, needed)?;
+        }
         // Or it could undo a build that ends meanwhile.
         db.build_indexes()?;
         let staged = Staged {
@@ -54,11 +59,16 @@ impl Run {
         self.on_writer(move |writer| take_over(writer, ready, began))??;
         drop((alone, no_trimming));
 
+        self.await_cut()?;
+        Ok(Compacted { before_bytes, after_bytes: length()? })
+    }
+
+    fn await_cut(&self) -> Result<(), Error> {
         let began = Instant::now();
         while !self.on_writer(cut)? && began.elapsed() < CUT_TIME {
             std::thread::sleep(CUT_PAUSE);
         }
-        Ok(Compacted { before_bytes, after_bytes: length()? })
+        Ok(())
     }
 }
 

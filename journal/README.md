@@ -46,7 +46,7 @@ Older entries use older words. A *marker* is a tombstone, the *ledger* is the fl
 | Which schemas can replicate? | [Schema rules](schema-rules.md), [Poison](poison.md), [Views](views.md), [Changing columns](changing-columns.md) |
 | How do reads stay quick? | [Client threads](client-threads.md), [Quick reads](quick-reads.md) |
 | What stops one client from hurting the rest? | [Budgets](budgets.md), [Grants](grants.md), [Overload](overload.md), [Fair by cost](fair-by-cost.md) |
-| How do PostgreSQL clients work? | [Transactions](postgres-transactions.md), [Dialect](postgres-dialect.md), [One translator](one-translator.md), [Tools](tools.md) |
+| How do PostgreSQL clients work? | [Transactions](postgres-transactions.md), [Running once](running-once.md), [Dialect](postgres-dialect.md), [One translator](one-translator.md), [Tools](tools.md) |
 | How do live queries work? | [Live queries](live-queries.md), [Incremental subscriptions](incremental-subscriptions.md) |
 | How do undo and dumps work? | [History](history.md), [Dumps](dumps.md) |
 | How does an operator see trouble? | [Verdict](verdict.md), [Monitoring](monitoring.md) |
@@ -55,7 +55,7 @@ Older entries use older words. A *marker* is a tombstone, the *ledger* is the fl
 
 | Question | Entries |
 |---|---|
-| How do we find bugs? | [Simulator](simulator.md), [Replica](replica.md), [Checker](checker.md), [CI](ci.md) |
+| How do we find bugs? | [Simulator](simulator.md), [Replica](replica.md), [Checker](checker.md), [CI](ci.md), [Single failures](single-failures.md) |
 | What did reviews find? | [Assumptions](assumptions.md), [Hidden failures](hidden-failures.md), [Exceptions](exceptions.md), [Refused in 0.3.0](refused-in-0.3.0.md) |
 | Can a newcomer learn from the manual? | [Manual](manual.md) |
 | How do we measure? | [Baseline](baseline.md), [Bad hour](bad-hour.md) |

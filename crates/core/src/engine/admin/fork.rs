@@ -51,7 +51,9 @@ impl Fork {
     pub fn overrule(&mut self, node: &mut Node, now: Now, member: MemberId, address: Address) {
         let at = node.clocks().wall(now.steady);
         (self.chosen_at, self.order) = (at, None);
-        node.out.send(address, Message::GiveWay { member, at });
+        if node.durable.has_landmarks() {
+            node.out.send(address, Message::GiveWay { member, at });
+        }
     }
 
     pub fn on_order_to_give_way(

@@ -58,6 +58,7 @@ Older entries use older words. A *marker* is a tombstone, the *ledger* is the fl
 | How do we find bugs? | [Simulator](simulator.md), [Replica](replica.md), [Checker](checker.md), [CI](ci.md), [Single failures](single-failures.md) |
 | What did reviews find? | [Assumptions](assumptions.md), [Hidden failures](hidden-failures.md), [Exceptions](exceptions.md), [Refused in 0.3.0](refused-in-0.3.0.md) |
 | Can a newcomer learn from the manual? | [Manual](manual.md) |
+| How is the code laid out? | [Names](names.md), [Layers](layers.md) |
 | How do we measure? | [Baseline](baseline.md), [Bad hour](bad-hour.md) |
 | What happened on real machines? | [Separate machines](separate-machines.md), [Full size](full-size.md), [The bad hour at 900](bad-hour-at-900.md) |
 | How far does it scale? | [Fleet size](fleet-size.md), [File size](file-size.md) |

@@ -14,3 +14,4 @@ These come from reading the code, or were seen once. None has been staged on rea
 | Hang | A node keeps a staged copy of a transaction of over 16 MiB while partners ask for it, so its checkpoint may fill a small disk. | [swarm](../swarm.md) |
 | Hang | In a simulated burst of 100,000 rows a second, lag stayed over 2 s once a cut between two regions had left a hole in the stream. | [fleet size](../fleet-size.md#what-is-left) |
 | Hang | If some member is always silent while others are being retired, pruning never advances. | [churn](../churn.md) |
+| Hang | Beyond the fault model, a node may take over 30 s after a heal to give up its state. It waits 8 s to learn that peers refuse what it holds, and then 10 s for a silent author. Seed 4000730001 of dbeb48fc takes 36 s. | [starting](../starting.md) |

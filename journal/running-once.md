@@ -27,19 +27,20 @@ count from the start of the rehearsal, and not from the slow statement. `meshrow
 that names it always runs again.
 
 ## Measured
-The node's CPU in ms for an `UPDATE` whose subquery counts, as the mean of four. These are test builds on a busy machine, old and then
-new, once. They were not timed alternately.
+The node's CPU in ms for an `UPDATE` whose subquery counts. Each is the range of three alternating runs of test builds, on a busy machine.
 
 | Count | Route | Before | After | What changed it |
 |---|---|---|---|---|
-| 300,000 | HTTP | 185 | 178 | |
-| | Query string | 338 | 255 | Arithmetic |
-| | Block, rolled back | 268 | 175 | Arithmetic |
-| | Block | 600 | 170 | Both |
-| 1,500,000 | HTTP | 645 | 658 | |
-| | Query string | 1,372 | 878 | Arithmetic |
-| | Block, rolled back | 1,138 | 812 | Arithmetic |
-| | Block | 2,712 | 822 | Both |
+| 300,000 | HTTP | 165 to 180 | 125 to 170 | |
+| | Query string | 282 to 338 | 242 to 255 | Arithmetic |
+| | Block, rolled back | 215 to 238 | 120 to 138 | Arithmetic |
+| | Block | 552 to 615 | 130 to 132 | Both |
+| 1,500,000 | HTTP | 540 to 625 | 562 to 615 | |
+| | Query string | 1,158 to 1,272 | 662 to 765 | Arithmetic |
+| | Block, rolled back | 990 to 1,290 | 600 to 772 | Arithmetic |
+| | Block | 2,205 to 2,492 | 625 to 680 | Both |
+
+The shorter query string still costs two runs. It takes just over the writer's 120 ms, which is the worst length.
 
 ## What still runs more than once
 - A statement whose tables others write. Judging by columns and keys, as [passing](passing.md) does, would be the next step.

@@ -5,7 +5,7 @@ use std::path::Path;
 use rustix::process::{Signal, kill_process};
 use serde_json::json;
 
-use crate::catch_up::await_seal;
+use crate::catch_up::write_much;
 use crate::confined::SmallDisk;
 use crate::harness::{ITEMS, converges, eventually, numbers};
 use crate::process::{Process, meshrow};
@@ -67,16 +67,15 @@ fn a_peers_small_change_to_many_pages_waits_for_room_while_other_writes_go_on() 
 fn compacting_uses_the_room_that_a_large_write_has_left_in_the_wal() {
     let disk = SmallDisk::of(900);
     let node = disk.start(&[]);
-    node.http.migrate(&ITEMS.replace("value", "value, pad")).ok();
-    (0..10).for_each(|lot| drop(add_rows(&node, lot)));
-    node.http.write("UPDATE items SET value = 1").ok();
-    await_seal(&node.http);
-    // The copy takes 44 MiB, and then needs twice as much again.
-    disk.leave(125);
+    node.http.migrate(ITEMS).ok();
+    write_much(&node.http, 0, 40);
+    node.http.write("UPDATE items SET value = randomblob(11000)").ok();
     let wal = disk.file().with_extension("db-wal").metadata().unwrap().len();
-    assert!(wal > 20 << 20, "the WAL has only {wal} bytes");
+    assert!(wal > 40 << 20, "the WAL has only {wal} bytes");
+    // The copy takes 48 MiB, and then needs 128 more.
+    disk.leave(150);
     node.http.post("/v1/compact", "").ok();
-    assert_eq!(node.http.rows("SELECT sum(value) FROM items"), json!([[100_000]]));
+    assert_eq!(node.http.count(), 4000);
     assert_storage_never_failed(node);
 }
 

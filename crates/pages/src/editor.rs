@@ -246,6 +246,7 @@ impl Editor {
             found => (found, true),
         };
         let Some(rowid) = rowid else { return Ok(Outcome::Declined) };
+        self.position.keep_warming();
         let waiting = self.later.len();
         if self.prepare(table, (op, exists), (&key, rowid), cells)?.is_none() {
             self.later.truncate(waiting);

@@ -89,9 +89,14 @@ impl<'a> Iterator for Values<'a> {
             let bytes = self.body.split_off(..(kind - 12) / 2)?;
             if kind % 2 == 1 { ValueRef::Text(bytes) } else { ValueRef::Blob(bytes) }
         } else {
-            let bytes = self.body.split_off(..usize::from(WIDTHS[kind]))?;
-            let sign = bytes.first().map_or(0, |byte| i64::from(byte.cast_signed()) >> 7);
-            let number = bytes.iter().fold(sign, |sum, byte| sum << 8 | i64::from(*byte));
+            let number = match *self.body.split_off(..usize::from(WIDTHS[kind]))? {
+                [a] => i8::from_be_bytes([a]).into(),
+                [a, b] => i16::from_be_bytes([a, b]).into(),
+                [a, b, c] => (i32::from_be_bytes([a, b, c, 0]) >> 8).into(),
+                [a, b, c, d] => i32::from_be_bytes([a, b, c, d]).into(),
+                [a, b, c, d, e, f] => i64::from_be_bytes([a, b, c, d, e, f, 0, 0]) >> 16,
+                ref bytes => bytes.try_into().map_or(0, i64::from_be_bytes),
+            };
             match (kind, f64::from_bits(number.cast_unsigned())) {
                 (1..=6, _) => ValueRef::Integer(number),
                 (7, real) if !real.is_nan() => ValueRef::Real(real),

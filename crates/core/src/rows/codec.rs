@@ -418,12 +418,14 @@ fn take_bytes<'a>(input: &mut &'a [u8]) -> Option<&'a [u8]> {
 }
 
 /// Copies `bytes` into the allocation of the value that they replace.
+#[inline(always)]
 fn refill(value: &mut Value, bytes: &[u8]) -> Vec<u8> {
     let mut buffer = value.take_buffer();
     buffer.extend_from_slice(bytes);
     buffer
 }
 
+#[inline(always)]
 pub(super) fn take_value(input: &mut &[u8], value: &mut Value) -> Option<()> {
     *value = match *input.split_off_first()? {
         NULL => Value::Null,
@@ -447,9 +449,9 @@ pub(super) fn take_value(input: &mut &[u8], value: &mut Value) -> Option<()> {
             Value::Text(text)
         }
         tag @ INTEGER..SMALL_INTEGER => {
-            let (mut bits, len) = ([0; 8], usize::from(tag - INTEGER) + 1);
-            bits[..len].copy_from_slice(input.split_off(..len)?);
-            Value::Integer(unzigzag(u64::from_le_bytes(bits)))
+            let bytes = input.split_off(..usize::from(tag - INTEGER) + 1)?;
+            let short = || bytes.iter().rfold(0, |bits, byte| bits << 8 | u64::from(*byte));
+            Value::Integer(unzigzag(bytes.try_into().map_or_else(|_| short(), u64::from_le_bytes)))
         }
         tag @ SMALL_INTEGER..SHORT_TEXT => Value::Integer(i64::from(tag - SMALL_INTEGER)),
         tag @ SHORT_TEXT.. => {

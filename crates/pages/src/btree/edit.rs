@@ -5,6 +5,7 @@ use super::overflow::make_body;
 use super::page::{Chain, Page};
 use super::search::{Key, UNKNOWN};
 use super::signpost::{self, Turn, follow, put_sort_key, signpost};
+use super::warm::{Coming, warm};
 use super::{Entry, Kind, MOST_LEVELS, Tree};
 use crate::error::{Parsed, damaged};
 use crate::{Error, Pages, PagesMut, Result, ValueRef};
@@ -12,6 +13,7 @@ use crate::{Error, Pages, PagesMut, Result, ValueRef};
 /// A place in a tree. It is good from a [`find`](Self::find) until the next edit.
 pub(crate) struct Position {
     sort_key: Vec<u8>,
+    coming: Coming,
     kind: Kind,
     /// The pages above it, each with the child that was taken.
     ancestors: Vec<Step>,
@@ -28,10 +30,11 @@ pub(crate) struct Position {
 
 impl Default for Position {
     fn default() -> Self {
-        let (sort_key, ancestors, here, body, balancer) = Default::default();
+        let (sort_key, coming, ancestors, here, body, balancer) = Default::default();
         let (kind, is_alone, root) = (Kind::Index, false, None);
         Self {
             sort_key,
+            coming,
             kind,
             ancestors,
             here,
@@ -60,7 +63,13 @@ impl Position {
         pages: &impl Pages,
         keys: impl Iterator<Item = (&'a Tree, &'a [ValueRef<'a>])>,
     ) {
-        super::warm::warm(pages, keys, &mut self.sort_key);
+        warm(pages, keys, &mut self.sort_key, &mut self.coming);
+    }
+
+    /// Goes on with that. Call it between any two long steps.
+    #[inline(always)]
+    pub fn keep_warming(&mut self) {
+        self.coming.fetch_part();
     }
 
     /// Gives `None` unless the key's place is plainly in this leaf.
@@ -86,6 +95,7 @@ impl Position {
         tree: &Tree,
         key: &[ValueRef<'_>],
     ) -> Result<bool> {
+        self.keep_warming();
         if self.root == Some(tree.root)
             && let Some(is_exact) = self.find_here(pages, Key::new(tree, key)?)?
         {
@@ -110,7 +120,9 @@ impl Position {
                 Turn::Unknown if number == last.page => last.cell as u16,
                 Turn::Unknown => UNKNOWN,
             };
+            self.keep_warming();
             let page = Page::new(pages.read(number)?, kind, number)?;
+            self.keep_warming();
             let is_leaf = page.format.is_leaf;
             let (place, child) = match key.search(&page, guess) {
                 Some(place) => (place, place.child(&page)),
@@ -240,6 +252,7 @@ impl Position {
     }
 
     fn change(&mut self, pages: &mut impl PagesMut, change: Change) -> Result<()> {
+        self.keep_warming();
         let (Step { page: number, cell }, body) = (self.here, &self.body[..]);
         let page = self.page(pages)?;
         let (format, has_old) = (page.format, change != Change::Insert);

@@ -58,7 +58,9 @@ pub fn by_pairs(sum: [u32; 2], pairs: impl Iterator<Item = [u32; 2]>) -> [u32; 2
 /// The checksum after a block of zeros.
 #[inline(always)]
 fn past_zeros([a, b]: [u32; 2]) -> [u32; 2] {
-    [1, 0].map(|at| a.wrapping_mul(WEIGHTS[at + 1]).wrapping_add(b.wrapping_mul(WEIGHTS[at])))
+    let weigh =
+        |at: usize| a.wrapping_mul(WEIGHTS[at + 1]).wrapping_add(b.wrapping_mul(WEIGHTS[at]));
+    [weigh(1), weigh(0)]
 }
 
 /// What a page adds to the checksum, wherever it comes in the log.
@@ -75,8 +77,8 @@ impl Term {
 
     /// The checksum after the page, if it was `sum` before.
     pub fn after(self, sum: [u32; 2]) -> [u32; 2] {
-        let carried = (0..self.blocks).fold(sum, |sum, _| past_zeros(sum));
-        [0, 1].map(|at| carried[at].wrapping_add(self.sum[at]))
+        let [a, b] = (0..self.blocks).fold(sum, |sum, _| past_zeros(sum));
+        [a.wrapping_add(self.sum[0]), b.wrapping_add(self.sum[1])]
     }
 }
 

@@ -230,10 +230,14 @@ unsafe impl Base for Frames {
         checksums.pages_written.fetch_add(changed.len() as u64, Relaxed);
         for &Changed { page, bytes, lent } in changed {
             let end = *start + pages.len() as u32;
-            self.wal.prefetch(wal.offset(end + 1), FRAME_HEADER + bytes.len());
-            let (frame, term, hash) =
-                (*frames.entry(page).or_insert(end), wal.term(bytes), hash(bytes));
-            let place = wal.offset(frame) + FRAME_HEADER;
+            // The next frame's place arrives from memory a part at a time, between the passes over this page.
+            let (next, part) = (wal.offset(end + 1), (FRAME_HEADER + bytes.len()).div_ceil(3));
+            let fetch = |at| self.wal.prefetch(next + at * part, part);
+            fetch(0);
+            let (frame, term) = (*frames.entry(page).or_insert(end), wal.term(bytes));
+            fetch(1);
+            let (hash, place) = (hash(bytes), wal.offset(frame) + FRAME_HEADER);
+            fetch(2);
             if frame == end {
                 checksums.ahead.claim(frame + 1);
                 checksums.on_frame_header(frame, page, 0)?;

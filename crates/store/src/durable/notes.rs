@@ -24,7 +24,7 @@ pub(super) struct Note {
 
 impl Note {
     pub fn of(page: &[u8], hash: u64, changed: Option<Mask>) -> Self {
-        Self { hash, changed, words_hash: changed.map_or(0, |it| it.hash(page)) }
+        Self { hash, changed, words_hash: changed.map_or(0, |it| it.hash(page, || hash)) }
     }
 }
 

@@ -14,6 +14,9 @@ const BLOCK: usize = 64 * WORD;
 /// Masks are kept only for pages of the usual size.
 const MASK_BLOCKS: usize = 4;
 
+/// Hashing more words one at a time takes longer than hashing the whole page.
+const MOST_HASHED_WORDS: usize = 40;
+
 /// A bit for each word of a page.
 #[derive(Clone, Copy, Default)]
 pub(crate) struct Mask([u64; MASK_BLOCKS]);
@@ -21,9 +24,14 @@ pub(crate) struct Mask([u64; MASK_BLOCKS]);
 impl Mask {
     /// The words that differ, if a patch of just those would do.
     pub fn between(old: &[u8], new: &[u8]) -> Option<Self> {
-        let changed = |block| changed_words(&old.as_chunks().0[block], &new.as_chunks().0[block]);
-        (new.len() == MASK_BLOCKS * BLOCK && can_build_on(old))
-            .then(|| Self(std::array::from_fn(changed)))
+        (new.len() == MASK_BLOCKS * BLOCK && can_build_on(old)).then(|| {
+            let (mut mask, blocks) =
+                (Self::default(), old.as_chunks().0.iter().zip(new.as_chunks().0));
+            for (bits, (old, new)) in mask.0.iter_mut().zip(blocks) {
+                *bits = changed_words(old, new);
+            }
+            mask
+        })
     }
 
     /// The bytes from its first word to its last.
@@ -47,12 +55,20 @@ impl Mask {
         })
     }
 
-    /// A hash of these words of a page. It differs whenever just one of them does.
-    pub fn hash(self, page: &[u8]) -> u64 {
-        let mix = |hash: u64, word: &[u8; WORD]| {
-            (hash ^ u64::from_ne_bytes(*word)).wrapping_mul(0x9e37_79b9_7f4a_7c15).rotate_left(29)
-        };
-        self.runs().fold(1, |hash, run| page[run].as_chunks().0.iter().fold(hash, mix))
+    /// A hash of at least these words of a page, given a way to have that of the whole.
+    pub fn hash(self, page: &[u8], whole: impl FnOnce() -> u64) -> u64 {
+        let (mut hash, mut count) = (1u64, 0);
+        for (block, mut bits) in page.as_chunks::<WORD>().0.as_chunks::<64>().0.iter().zip(self.0) {
+            while bits != 0 {
+                if count == MOST_HASHED_WORDS {
+                    return whole();
+                }
+                let word = u64::from_ne_bytes(block[bits.trailing_zeros() as usize]);
+                hash = (hash ^ word).wrapping_mul(0x9e37_79b9_7f4a_7c15).rotate_left(29);
+                (bits, count) = (bits & (bits - 1), count + 1);
+            }
+        }
+        hash
     }
 
     /// Like [`diff`], for these words.

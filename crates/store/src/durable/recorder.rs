@@ -23,6 +23,7 @@ use super::repair::{settle, write_again};
 use super::still::Stills;
 use super::wal::{FRAME_HEADER, Wal, beside};
 use crate::file::mapped::{Mapped, prefetch};
+use crate::integrity::checksums;
 use crate::read::drain::Drain;
 use crate::{Error, Result};
 
@@ -183,7 +184,8 @@ impl Recorder {
     fn write_patches(&mut self, wal: &Wal<'_>, end: u32, whole: bool) -> Result<()> {
         let missing = || Error::Storage("the write-ahead log changed under its journal".into());
         let frame = |number| wal.frame(number)?.ok_or_else(missing);
-        let (mut changed, mut shrunk_to) = (Vec::new(), u32::MAX);
+        let (mut changed, mut shrunk_to) =
+            (Vec::with_capacity(end.saturating_sub(self.mark.frames) as usize), u32::MAX);
         let notes = self.main.checksums().notes.lock().take(end);
         let start = self.mark.frames;
         let mut notes = notes.iter().skip_while(|(frame, _)| *frame < start).peekable();
@@ -205,7 +207,9 @@ impl Recorder {
         }
         changed.sort_unstable_by_key(|it| u64::from(it.page) << 32 | u64::from(it.frame));
         self.stills.before_change(changed.iter().map(|it| it.page), shrunk_to);
-        let (page_size, mut pages, mut upcoming) = (self.mark.page_size, Vec::new(), Vec::new());
+        let (page_size, count) =
+            (self.mark.page_size, changed.chunk_by(|a, b| a.page == b.page).count());
+        let (mut pages, mut upcoming) = (Vec::with_capacity(count), Vec::with_capacity(count));
         for versions in changed.chunk_by(|a, b| a.page == b.page) {
             let Version { page, frame: last, .. } = versions[versions.len() - 1];
             let earlier = self.frames.get(&page).copied();
@@ -305,7 +309,9 @@ fn add_patches(
     for (at, History { old, versions, mask }) in pages.iter().enumerate() {
         pages.get(at + 4).inspect(|it| it.prefetch());
         let Some((last, between)) = versions.split_last() else { continue };
-        let is_sound = |(mask, note): (Mask, &Note)| mask.hash(last.bytes) == note.words_hash;
+        let whole = || checksums::hash(last.bytes);
+        let is_sound =
+            |(mask, note): (Mask, &Note)| mask.hash(last.bytes, whole) == note.words_hash;
         upcoming[at].is_checked &= between.is_empty() && mask.zip(last.note).is_some_and(is_sound);
         if let Some((mask, note)) = mask.zip(last.note) {
             journal.add_runs(last.page, note.hash, |out| mask.patch(last.bytes, out))?;

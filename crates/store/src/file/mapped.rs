@@ -263,9 +263,10 @@ pub(crate) fn prefetch<T>(page: &[T]) {
 }
 
 #[allow(unused_variables)]
+#[inline]
 pub(crate) fn prefetch_at(start: *const u8, len: usize) {
     #[cfg(target_arch = "x86_64")]
-    for line in (0..len).step_by(64) {
+    for line in (0..len.div_ceil(64)).map(|line| 64 * line) {
         use std::arch::x86_64::{_MM_HINT_T0, _mm_prefetch};
         // SAFETY: a hint changes nothing at any address, and every x86-64 processor takes it.
         unsafe { _mm_prefetch::<_MM_HINT_T0>(start.wrapping_add(line).cast()) };

@@ -166,12 +166,13 @@ impl Checksums {
 
     /// This frame has outdated the page's others, by the commit `count`.
     fn note_last_frame(&self, page: u32, frame: u32, count: u32) {
-        let last = self.pages.at(page).last_frame.get();
+        let last_frame = &self.pages.make(page).last_frame;
+        let last = last_frame.get();
         if last < frame && self.page_in.get(last) == page {
             self.outdated_frames.set(last, count);
         }
         self.earlier_frame.set(frame, last);
-        self.pages.make(page).last_frame.set(frame);
+        last_frame.set(frame);
     }
 
     /// `None` if the file is not checked.
@@ -198,11 +199,9 @@ impl Checksums {
     /// A page's checksum at the last commit, when the log had so many `frames`, and its frame if it has
     /// one. Call it on the writer's thread.
     pub fn last_committed(&self, page: u32, frames: u32) -> (Checksum, Option<u32>) {
-        let frame = Some(self.pages.at(page).last_frame.get());
-        (
-            self.pages.at(page).latest.get(),
-            frame.filter(|it| *it < frames && self.page_in.get(*it) == page),
-        )
+        let Page { last_frame, latest, .. } = self.pages.at(page);
+        let frame = Some(last_frame.get());
+        (latest.get(), frame.filter(|it| *it < frames && self.page_in.get(*it) == page))
     }
 
     /// The log's frames and the database's pages at the last commit.
@@ -458,13 +457,14 @@ impl Checksums {
         let share = |page| share(page, self.pages.at(page).latest.get(), size);
         let (mut total, count) = (commits.total, self.count.load(Acquire).wrapping_add(1));
         let commit = |frame, page| {
+            let Page { in_file, latest, changed_in, outdated_in_file, .. } = self.pages.make(page);
             // In this order, for the sake of reads that are under way.
-            if self.pages.at(page).in_file.get() == self.pages.at(page).latest.get() {
-                self.pages.make(page).outdated_in_file.set(count);
+            if in_file.get() == latest.get() {
+                outdated_in_file.set(count);
             }
             self.note_last_frame(page, frame, count);
-            self.pages.make(page).changed_in.set(count);
-            self.pages.make(page).latest.set(self.frames.get(frame));
+            changed_in.set(count);
+            latest.set(self.frames.get(frame));
             self.page_in.set(frame, page);
         };
         let changed = changed.ok_or_else(cannot_seal)?;

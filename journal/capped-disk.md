@@ -44,4 +44,12 @@ So an evenly capped disk never stalled for seconds, and the target of 25 ms is s
 
 The throttle must be on for this to work, and aims at 75 ms on a disk that calls itself rotational, as some virtual ones do. So the unit keeps its setting, which also halves the writes.
 
-What is left: the throttle takes a few tenths of a second to close, and the log's zeros and the page journal are appends, which wait for ext4's journal.
+The throttle also takes a few tenths of a second to close.
+
+## The node's own thread, on a quiet machine
+
+`experiments/writer/capped` ran three times for 50 s, on four cores of its own. Acknowledgements took 1.0 to 1.5 ms at the median, **32, 34 and 31 at p99**, and 148 to 178 at worst.
+
+We sampled what the writer waited for. We had blamed ext4's journal, which hardly showed. The long waits were the log's own writes, held by the writeback throttle (`rq_qos_wait`) that the reads had closed.
+There were 9 to 14 in each writeback, for 0.3 to 0.4 s in all. That is about as often as the log writes 512 KiB of zeros ahead, so those are the likely cause.
+The next thing to try is to fill the next segment with zeros on another thread.

@@ -40,3 +40,54 @@ The page journal takes about 270 bytes a row, so it reached half of the file's s
 Six nodes doing that kept their disk 100% busy. Their writers waited for it 35% of the time, and the fleet made 56,000 rows a second.
 
 In a burst the journal may now grow to two thirds of its bound of 1 GiB, and the sync keeps just ahead of the next journal, a step at a time.
+The price is a longer repair if the power fails just then. We did not time that.
+
+## A peer's row
+
+`drive` applied 80,000 rows a second to 4M rows, with the variants side by side on a busy Xeon. Figures are the writer's µs for a row.
+
+| Change | Without | With | |
+|---|---|---|---|
+| [Signposts](signposts.md) | 8.6, 8.1, 6.8, 7.7 | 8.0, 7.5, 6.4, 7.2 | Kept |
+| Ask for a leaf and for the next frame a part at a time, between steps. Decode integers without a loop, and hash a page that changed much only once | 7.2, 6.8, 6.8 | 6.8, 6.4, 6.4 | Kept |
+| Take the checksums' lock once for many frames | | In the row above | Dropped. After a full disk it left frames that were numbered and unwritten, which a test caught |
+| The whole heap in huge pages, never given back | 8.0, 7.5 | 7.7, 7.1 | Not built. It took 20 MB more |
+| Whole-program optimisation in one unit (whole nodes, all threads, once) | 19.1 | 18.6 | Not kept. The build takes over twice as long |
+
+With signposts a row took 23,800 instructions, from a cold start, and no function has a twentieth of the writer. A cold page costs about 1 µs to fetch, check and write, so we are five times over the limit.
+
+## The result
+
+`meshrow bench --nodes 6 --regions 3 --rows 4M --node-cores 2 --burst 0:30:100k --read-rate 100` ran alternately on 32 AMD EPYC cores and one disk, with the seeds 8811 to 8813.
+"After" is commit 11c2e952 with the second and third rows above, so it also has that day's cheaper own rows.
+
+| | Commit 93108e88 | After |
+|---|---|---|
+| Thousands of rows a second, of 100 offered | 52, 70, 64 | 85, 81, 71 |
+| p99 lag, s | 33, 19, 22 | **8.8, 11, 16** |
+| The median node's CPU for a row, µs | 20.6, 18.0, 18.7 | 16.1, 16.1, 17.1 |
+| Disk writes for a row, bytes | 796, 804, 807 | 627, 622, 653 |
+| Most memory on any node, MB | 180, 174, 188 | 187, 213, 200 |
+| Rows that fell back to SQL | None | None |
+| Seconds of CPU that the machine's host held back | 222, 4, 15 | 2, 10, 56 |
+
+**The target is missed.** Only the second pair had a quiet host on both sides. The disk is no longer a limit, partly because the file's sync now falls after these 30 s. A longer run has not been made.
+The busy origin's writer ran 77% of the time, and still waited 15% for a core, against 21% before.
+
+On four cores, at commit 4b83005d, the fleet made 86,000 rows a second of 150,000 offered, once. Every writer was saturated, and more than half of the cores were idle.
+
+## Wide rows, calm and disk writes
+
+These were profiled, and have no change of their own.
+
+| Target | What we found |
+|---|---|
+| 50,000 wide rows a second | A row took a peer's writer 45 µs. Index entries were two fifths of that, and expressions that SQLite computes a tenth. The target leaves under 20 µs, own rows included, so it needs indexes on other cores |
+| 35 µs for a row in calm | 42 µs on a node that only applies: 22 on the writer, 16 on the engine and 3 in checkpoints. Over two fifths is the kernel's. Only a longer tick would reach the target, and that costs lag |
+| 2 KB of disk writes for a row | 3.3 KB in 15 s after a sorted load. The writer, which is mostly the log, had 0.85 and checkpoints 2.3. A short run counts the first change of each block and few repeats. The same runs of the third release [give the same](burst.md#disk-writes), so we see no regression |
+
+## What to do first
+
+1. Prefetch for the origin's queued writes, as for peers' lots. A fifth or more of its own rows' time is searches, each of which waits for memory alone.
+2. Find what still takes the writer's core. The benchmark's reads may, and they grow with the lag. The thread that syncs the log is started for each batch, and must find a core too.
+3. For four cores, take work off the writer: decoding and sorting (7%), frames and their checksums (11%), the index of versions (3%) and the log (3%). That still falls short of 200,000 rows a second, since half of them are one origin's.

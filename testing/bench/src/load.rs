@@ -195,10 +195,14 @@ async fn create_indexes(fleet: &Fleet, data: &dyn Workload) -> Result<()> {
         return Ok(());
     }
     fleet.members[0].http.migrate(&ddl).await.context("the indexes were refused")?;
-    let built =
-        "SELECT count(*) FROM sqlite_schema WHERE type = 'index' AND sql NOT GLOB '*_meshrow_*'";
-    let (built, count) = (Statement::new(built, []), [ddl.len() as i64]);
-    fleet.until_all(&built, &count, Instant::now() + PATIENCE).await
+    for TableInfo { name, indexes, .. } in data.tables() {
+        for index in indexes {
+            let (filter, index) = (index.filter.as_deref().unwrap_or("1"), index.name(&name));
+            let probe = format!("SELECT 1 FROM {name} INDEXED BY {index} WHERE {filter} LIMIT 0");
+            fleet.until_all(&Statement::new(probe, []), &[], Instant::now() + PATIENCE).await?;
+        }
+    }
+    Ok(())
 }
 
 async fn insert_rows(

@@ -160,7 +160,7 @@ fn indexes(rng: &mut Rng, body: Body, fewest: usize) -> Vec<Index> {
             Index::new("by_app", &["app"], None),
             Index::new("by_zone", &["zone", "port"], None),
             Index::new("public", &["app", "state"], Some("port < 1024")),
-            Index::new("by_host", &["json_extract(body, '$.host')"], None),
+            Index::new("by_host", &["json_extract(body, '$.host')"], Some("json_valid(body)")),
         ]),
     }
     rng.shuffle(&mut all[1..]);

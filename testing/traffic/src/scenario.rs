@@ -44,6 +44,8 @@ pub enum Scenario {
     FreezeThird,
     /// 5% of the nodes take ten times as long to apply a row, and are left out of the lag
     Slow,
+    /// A burst that a quarter of the nodes are too slow for, and in whose second half 5% are down
+    Starved,
     /// 1% of the packets between regions are lost, besides `--loss`
     Loss,
     /// The first region vanishes
@@ -290,6 +292,10 @@ impl Script {
                 Scenario::Freeze => (Ailment::Frozen, one_in(20)),
                 Scenario::FreezeThird => (Ailment::Frozen, one_in(3)),
                 Scenario::Slow => (Ailment::Slow, one_in(20)),
+                Scenario::Starved if turn * 20 < nodes => {
+                    (Ailment::Killed, since + 5 * SECOND..since + 10 * SECOND)
+                }
+                Scenario::Starved => (Ailment::Slow, one_in(3)),
                 Scenario::Deaf => (Ailment::Deaf, one_in(20)),
                 Scenario::LostRegion if self.place_of[node] == 0 => (Ailment::Gone, one_in(1)),
                 Scenario::Rolling if restart < self.measured().end => {
@@ -333,7 +339,7 @@ impl Script {
         let (Setup { scenario, rate, seed, .. }, data) = (self.setup.clone(), self.dataset());
         let mut config = WriteConfig::new(seed, rate.into());
         let trouble = Duration::from_micros(WARM + CALM - FIRST_WRITE);
-        if scenario == Scenario::Burst {
+        if matches!(scenario, Scenario::Burst | Scenario::Starved) {
             let during = trouble..trouble + Duration::from_secs(10);
             config.bursts.push(Burst { during, rows_per_sec: f64::from(rate) * 10.0 });
         }

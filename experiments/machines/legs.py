@@ -95,7 +95,7 @@ class Run:
         self.steps: dict[str, dict[tuple[int, str], Step]] = defaultdict(dict)
         for kind, read in (("probe", self.read_probe), ("hops", self.read_hops)):
             for file in folder.rglob(f"{name}.n*.{kind}"):
-                read(int(file.suffixes[-2][2:]), file.read_text().splitlines())
+                read(int(file.suffixes[-2][2:]), file.read_text().split("\n")[:-1])
 
     def read_probe(self, node: int, lines: list[str]) -> None:
         here, machines = self.machine[node], list(dict.fromkeys(self.machine.values()))

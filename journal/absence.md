@@ -39,8 +39,24 @@ That is 1 to 5 µs on the 59 that a node spends for a peer's row, and 1 ms of la
 
 No run is closed while a member is away, and a token had 4 characters for each. So 900 nodes that restart daily would pass the PostgreSQL port's 30,000 bytes in about a week. A token now leaves out a run if a later one of that member has written, and its start follows all of the earlier. In a test, 49 restarts add at most two characters. Members that join still add four each.
 
+## Whole nodes
+
+`experiments/absence/run` made the same 30M tombstones in a real fleet of three with 400,000 rows, while one member was stopped. A whole fleet ran beside it, at commit 275a69ae, with data in memory. These are three pairs of 40 s on a very busy machine.
+
+| | Whole | One away |
+|---|---|---|
+| CPU for a peer's row, µs | 30.5, 31.0, 31.9 | 33.4, 35.8, 38.0 |
+| CPU for the origin's row, µs | 71, 74, 75 | 82, 88, 89 |
+| Excess, p50, ms | 7.4, 6.9, 6.3 | 10.9, 9.1, 10.2 |
+| Excess, p99, ms | 111, 175, 26 | 296, 82, 172 |
+| Memory, MB | 99 to 106 | 177 to 195 |
+| `data.db`, MB | 91 | 853 |
+
+So a tenth of a week costs 1.10 to 1.19 times the CPU, and 1.3 to 1.6 times the median excess. The p99 is the machine's. A pair before those, at a load of 150, had seconds of lag in both fleets and 1.5 times the CPU. A node that had missed all 60M changes caught up in 21 s.
+
 ## What is left
 
-- Lag, CPU and the time to join were not measured on whole nodes. The snapshot would be about 4 GB where it is 0.4, so expect a join to take ten times as long.
+- A whole week has not been run, and would probably pass 1.2 times the CPU.
+- The time to join was not measured. The snapshot would be about 4 GB where it is 0.4, so expect a join to take ten times as long.
 - All of this was in memory. If 7 GB of runs do not fit there, the writer waits for the disk about a thousand times a second.
 - A merge of two files with packed runs has not been timed.

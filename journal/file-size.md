@@ -45,7 +45,17 @@ A node with 4M rows and a limit of 400 MB got 5,000 of the workload's reads a se
 In 60 s it read 48 GB for 10,000 faults, and answered too few reads to time.
 
 The file's map now reads nothing ahead. A connection that takes eight nearby pages in a row asks for the next ones itself.
-A test shows that 40 cold lookups read under 4 MiB. The run under the limit has not been repeated since, and neither has a cold scan been timed.
+A test shows that 40 cold lookups read under 4 MiB.
+
+`experiments/page-cache/cramped` repeated the run at commit 11c2e952, once, on a virtual machine of eight cores. It has not been run with 50M rows.
+
+| ms | Reads' p99; longest | Acknowledgements' p99 |
+|---|---|---|
+| Memory to spare, 6,000 rows/s | 1.3; 5 | 5 |
+| 392 MB, no writes | 0.7; 3 | |
+| 392 MB, 6,000 rows/s | 2.5; 43 | **107** |
+
+Under the limit a cold start took 0.14 s, and the digest 3.7 s. The slow acknowledgements were not traced.
 
 ## Other changes
 

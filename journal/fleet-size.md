@@ -51,7 +51,15 @@ At the next fleet's 20,000 rows a second (`--rate 20000 --seconds 4`, seed 1), 3
 against targets of 10 and 25. That run has one bulk edit. The median node receives 50 bytes for a row, and the busiest sends 49 Mbit/s.
 
 The run takes 1,600 CPU-seconds and 18 GB. On three threads of a busy machine that was 26 minutes. Its 150 regions run in
-parallel, but it has not been timed on a quiet machine.
+parallel, so 32 quiet cores take 80 to 90 s. These ran there at commit 93108e88, with seeds 2992, 8545 and 7334:
+
+| Flags | Excess, p50 | p99 | Target for p99 |
+|---|---|---|---|
+| `--nodes 3000 --regions 150 --rate 20000 --row-micros 6 --seconds 4` | 4.7 | 9.9, 10.1, 10.1 | 25 |
+| `--nodes 900 --loss 1 --row-micros 10 --seconds 6` | 3.8 | 9.4, 9.4, **24** | 20 |
+| `--nodes 900 --scenario kill --row-micros 10 --seconds 8` | 3.7 | 6.4, 6.4, 6.5 | 30 |
+
+The 24 has a p99.9 of 56, so it probably drew a bulk edit. One takes each writer 50 ms, which is nearly 1% of so short a run.
 
 ## The links in a burst
 
@@ -70,7 +78,7 @@ These have 90 nodes in six regions, and a fault a second into such a burst (`--p
 | 5% are killed | 6 | 158 |
 | 5% freeze | 6 | 166 |
 | 1% loss | 6 | 163 |
-| A node restarts every 100 ms | 5 | 133, but 900 to 1,000 in the last half second, and 516 pairs had not arrived at the end. Not traced |
+| A node restarts every 100 ms | 5 | 133, but 900 to 1,000 in the last half second, untraced. The 516 pairs that seemed lost were probably of commits that a kill cut short, which the simulator no longer counts |
 | Two regions cannot reach each other | 5 | **2,313** |
 | 5% can send but not hear | 5 | **2,678** |
 

@@ -33,7 +33,7 @@ And our first update of 100,000 rows had scattered keys by accident, which prove
 
 | Miss | What we know of its cause |
 |---|---|
-| Excess of 13 and 71 ms, against 6 and 15 | It follows the hosts' load. The 8 observed nodes whose hosts took under 3% of their time had 10.7 and 35 ms; the 14 at up to 10% had 12 and 43; the other 10 had 17 and 102. So the hosts explain about half of the p99. With four regions, the same density gave 8.4 and 15. We suspect the exits, whose 59 packets for a write pass one tunnel thread in about 4 ms, and have not measured that |
+| Excess of 13 and 71 ms, against 6 and 15 | It follows the hosts' load. The 8 observed nodes whose hosts took under 3% of their time had 10.7 and 35 ms; the 14 at up to 10% had 12 and 43; the other 10 had 17 and 102. So the hosts explain about half of the p99. With four regions, the same density gave 8.4 and 15. We suspect the exits, whose 59 packets for a write pass one tunnel thread in about 4 ms, and [a later run cleared them](bad-hour-at-900.md#it-was-the-hosts) |
 | 151 ms with 1% loss, where being frozen under the same loss gave 56 | Not traced. Phases with no fault ranged from 61 to 152, so one run cannot tell the loss from the hosts or a drawn bulk edit |
 | The burst: 9 s at p99, and 0.9 s at the median | CPU. The median machine was 85% busy. The best observed node had a p99 of 0.7 s and the worst 10 s, while writes were acknowledged within 0.23 s. So it waits at those who apply, and not at the origins |
 | A scattered update of 100,000 rows holds its origin's writes for 10 s | Its subquery makes it a slow write, and the node's other writes wait for one. A profile at 1M rows showed page lookups and checksums. Widening the cache for own writes, between the rehearsal and the run, left it at 10.5 and 10.9 s. A key range takes 1 s |

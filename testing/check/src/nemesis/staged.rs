@@ -10,7 +10,10 @@ use anyhow::{Result, ensure};
 use meshrow_fleet::Verb;
 
 use super::Nemesis;
-use crate::history::{FaultKind, NodeId};
+use crate::{
+    history::{FaultKind, NodeId},
+    record::migrator::ask_both_sides,
+};
 
 /// The other nodes must hold a majority of the seven voters.
 const NODES_FOR_THREE_LOSSES: usize = 7;
@@ -32,6 +35,8 @@ pub enum Staged {
     CopyElsewhere,
     /// Writes large transactions on one node without a break, while the others are mostly paused
     Flood,
+    /// Cuts two nodes off until the rest have changed the schema, and the two have been asked to
+    SplitVote,
 }
 
 impl Nemesis<'_> {
@@ -53,6 +58,7 @@ impl Nemesis<'_> {
             Staged::EmptyMount => self.empty_mount(running[0]),
             Staged::CopyElsewhere => self.copy_elsewhere(running[0]),
             Staged::Flood => self.flood(running[0], &running[1..]),
+            Staged::SplitVote => self.split_vote(&running[..2], running[2]),
         }
     }
 
@@ -164,6 +170,13 @@ impl Nemesis<'_> {
         self.victims.insert(copy);
         self.backups.insert(copy, image);
         self.restore(copy, FaultKind::CopiedDisk)
+    }
+
+    fn split_vote(&mut self, pair: &[NodeId], other: NodeId) -> Result<()> {
+        self.isolate(pair)?;
+        let (larger, smaller) = (self.node(other), self.node(pair[0]));
+        self.runtime.block_on(ask_both_sides(&self.recorder, &larger, &smaller));
+        Ok(())
     }
 
     /// The origin is left alone, so its small writes and its reads are held to `local`.

@@ -14,6 +14,8 @@ use crate::{
 /// Each change adds a column to one table, and SQLite allows 2,000.
 const MOST_CHANGES: usize = 900;
 const POSTGRES_SHARE: f64 = 0.4;
+/// On the larger side of a cut, and on the smaller. On a busy machine a request can run out of time.
+const TRIES: (usize, usize) = (20, 2);
 
 pub async fn run(recorder: Arc<Recorder>, client: usize) {
     let mut rng = recorder.rng(("migrator", client));
@@ -71,6 +73,32 @@ pub async fn run(recorder: Arc<Recorder>, client: usize) {
             _ => {}
         }
     }
+}
+
+/// Has one side of a cut change the schema. Then asks the other for changes, and for some that do nothing.
+pub async fn ask_both_sides(recorder: &Recorder, larger: &Node, smaller: &Node) {
+    for _ in 0..TRIES.0 {
+        if add_column(recorder, larger).await {
+            break;
+        }
+    }
+    let nothing = recorder.workload.schema();
+    for _ in 0..TRIES.1 {
+        echo(recorder, smaller, &nothing, None).await;
+        add_column(recorder, smaller).await;
+    }
+}
+
+/// Says whether the node acknowledged it.
+async fn add_column(recorder: &Recorder, node: &Node) -> bool {
+    let (id, sent) = (recorder.next_id(), recorder.log.now());
+    let statements = vec![recorder.workload.signature(id)];
+    let reply = post(recorder, node, &statements, Some(id)).await.map(drop);
+    let (node, done, is_made) = (node.id, recorder.log.now(), reply.is_ok());
+    let change =
+        Migration { node, id, sent, done, statements, postgres: false, with_row: false, reply };
+    recorder.log.add(Event::Migration(change));
+    is_made
 }
 
 async fn echo(recorder: &Recorder, node: &Node, statements: &[String], repeats: Option<Token>) {

@@ -1,7 +1,7 @@
 //! Drives clients against every node, and writes down all that they send and get back.
 
 mod crowding;
-mod migrator;
+pub(crate) mod migrator;
 mod postgres;
 mod reader;
 mod settle;

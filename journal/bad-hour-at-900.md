@@ -47,7 +47,7 @@ With 5% killed the p99 excess was 62, and with 1% loss 43. Neither fault shows a
 We infer that our script was at fault. It took a zombie main thread for a dead process, and now waits for every thread. The run was not repeated.
 
 So the checker reported `converges` as broken, by that node alone. It put the other ten promises to the test on 21 nodes, and they held. The other 899 nodes had one digest, when compared two minutes later.
-The benchmark gave up before its own checks, so nothing accounted for its writes.
+The benchmark gave up before its own checks, so nothing accounted for its writes. It now runs them all the same.
 
 | Phase | Small writes' lag, p50 | p99 | |
 |---|---|---|---|
@@ -89,5 +89,5 @@ A rehearsal of 16 processes broke `converges` (43 s) and `local` (5.2 s) on a ma
    This shows the stampede, but there it does no harm: `meshrow-traffic run --scenario starved --nodes 40 --regions 4 --rate 6600 --row-micros 3 --seconds 20 --trace`.
    From the code we infer two triggers. `was_cut_off` is also true of a slow node, which then follows others' donor without a forecast. And a slow node's old pulls count as a backlog, which gets no patience.
 2. Cut the CPU that a row takes. A node that loses half of 1.6 cores has 12 µs for each row of this burst, and the profiled machine took about 20. Backpressure rightly ignores a slow minority, so nothing else can keep such nodes under 250 ms.
-3. Have the driver open its connections before a burst, and still report when a node stays away.
+3. Have the driver open its connections before a burst.
 4. Then repeat the act, with a minute between each burst and what follows it.

@@ -143,7 +143,10 @@ async fn workload(
 
     let bar = progress::stage("Waiting for the fleet to settle".into(), None);
     let deadline = settle_deadline(&run.options);
-    let settled = check::settled(run.fleet.fence(deadline).await);
+    let settled = check::settled(match history.absent {
+        Some(node) => Err(anyhow!("{} did not come back", run.fleet.name(node))),
+        None => run.fleet.fence(deadline).await,
+    });
     // Counted up to here, a node that fell behind is still charged for all of its work.
     history.usage.push(usage::sample(&run.fleet).await);
     drop(bar);

@@ -63,8 +63,8 @@ impl Injector {
         Ok(Self { fleet, faults, damage: Mutex::default() })
     }
 
-    /// Returns after the run's end, with the fleet whole again.
-    pub(super) async fn follow(&self, run: &Run) -> Result<Vec<Done>> {
+    /// Returns after the run's end, with the fleet whole again, or else a node that did not come back.
+    pub(super) async fn follow(&self, run: &Run) -> Result<(Vec<Done>, Option<usize>)> {
         let rng = &mut Rng::with_seed(!run.seed);
         let (mut done, mut returns) = (Vec::new(), Vec::new());
         for Fault { at, action, who } in &self.faults {
@@ -84,16 +84,17 @@ impl Injector {
         run.ended().await;
         self.undo().await?;
         let deadline = Instant::now() + RECOVERY_TIMEOUT;
-        while let Some(member) = self.fleet.members.iter().find(|member| member.uptime().is_none())
-        {
-            ensure!(Instant::now() < deadline, "{} did not come back", member.host.name);
+        while let Some(node) = self.fleet.members.iter().position(|it| it.uptime().is_none()) {
+            if Instant::now() >= deadline {
+                return Ok((done, Some(node)));
+            }
             sleep(Duration::from_millis(20)).await;
         }
         for (done, timing) in done.iter_mut().zip(returns) {
             // A later fault may have taken a node that it needed.
             done.caught_up = OptionFuture::from(timing).await.transpose()?.and_then(Result::ok);
         }
-        Ok(done)
+        Ok((done, None))
     }
 
     pub async fn undo(&self) -> Result<()> {

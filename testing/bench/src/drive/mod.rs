@@ -139,6 +139,8 @@ pub(crate) struct History {
     pub reads: reads::Log,
     pub point_reads: reads::Log,
     pub faults: Vec<faults::Done>,
+    /// A node that a fault took down, and that did not come back in time.
+    pub absent: Option<usize>,
     pub schema_changes: Vec<schema::Change>,
     /// From the end of the warm-up on.
     pub usage: Vec<Usage>,
@@ -154,7 +156,7 @@ pub(crate) async fn drive(
 ) -> Result<History> {
     let usage = run.every(USAGE_EVERY, async || usage::sample(&run.fleet).await);
     let machine = run.every(MACHINE_EVERY, async || machine.read(run.now()));
-    let (writes, reads, point_reads, faults, schema_changes, (usage, machine, ())) = tokio::try_join!(
+    let (writes, reads, point_reads, (faults, absent), schema_changes, (usage, machine, ())) = tokio::try_join!(
         writes::drive(run, watch, Stream::workload(run)),
         reads::open_loop(run.clone()),
         reads::closed_loop(run.clone()),
@@ -162,7 +164,7 @@ pub(crate) async fn drive(
         schema::drive(run),
         async { Ok(tokio::join!(usage, machine, show_progress(run))) },
     )?;
-    Ok(History { writes, reads, point_reads, faults, schema_changes, usage, machine })
+    Ok(History { writes, reads, point_reads, faults, absent, schema_changes, usage, machine })
 }
 
 async fn show_progress(run: &Run) {

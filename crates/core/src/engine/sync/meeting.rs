@@ -43,6 +43,9 @@ pub struct Meeting {
     round: Option<(u32, Micros)>,
     /// Those of a snapshot that has yet to start, and whether it waits for the side's choice.
     donors: Option<(Vec<Address>, bool)>,
+    /// Its neighbours when its first snapshot began. Later ones may all be of other sides, which pass
+    /// none of this side's news on.
+    companions: Vec<Address>,
     /// Since when a finished draft has been kept back.
     drafted_at: Option<Micros>,
     tell_at: Option<Micros>,
@@ -110,6 +113,9 @@ impl Meeting {
 
     /// `has_rivals` says that the first donor may be of only one of several other sides.
     pub fn join(&mut self, node: &Node, now: Micros, donors: Vec<Address>, has_rivals: bool) {
+        if self.own.is_none() {
+            self.companions = node.overlay.neighbours();
+        }
         // After a split of many sides, one snapshot follows another.
         let step = self.own.take().map_or(0, |(own, _)| own.step.next_multiple_of(2));
         let step = self.list(now).map(|it| it.step & !1).fold(step, Ord::max);
@@ -177,7 +183,9 @@ impl Meeting {
             self.own.map(|(own, _)| self.add(now, Merger { beat: self.beat, ..own }));
             let list = Vec::from_iter(self.list(now));
             self.tell_at = (self.own.is_some() || !list.is_empty()).then_some(now + PERIOD);
-            for neighbour in node.overlay.neighbours().into_iter().filter(|_| !list.is_empty()) {
+            let companions = self.companions.iter().copied().filter(|_| self.own.is_some());
+            let neighbours = BTreeSet::from_iter(companions.chain(node.overlay.neighbours()));
+            for neighbour in neighbours.into_iter().filter(|_| !list.is_empty()) {
                 node.out.send(neighbour, Message::Merging(list.clone()));
             }
         }

@@ -95,6 +95,9 @@ impl Run {
                     Ok(())
                 }))
             }),
+            Action::Sequel(txns) => {
+                drop(self.shared.sequel.lock().as_ref().map(|it| it.send(txns)))
+            }
             Action::Publish => self.shared.may_publish.store(true, Relaxed),
             Action::CatchingUp(is_so) => self.shared.is_catching_up.store(is_so, Relaxed),
             Action::State(state) => {

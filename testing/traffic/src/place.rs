@@ -239,6 +239,10 @@ impl Place {
                     node.writer.schedule.keep_back(txns);
                     None
                 }
+                Action::Sequel(txns) => {
+                    node.snapshots.sequel.take(txns);
+                    None
+                }
                 Action::Publish => {
                     node.snapshots.publish();
                     None

@@ -4,6 +4,7 @@ use meshrow_core::engine::Event;
 use meshrow_core::fleet_state::{Base, FleetState};
 use meshrow_core::ids::{Address, MILLI, Micros, SECOND};
 use meshrow_core::replica::install::merged_fleet_state;
+use meshrow_core::replica::sequel::Sequel;
 use meshrow_core::transfer::{Budget, CHUNK_BYTES, ImageId, Manifest, Message, Output, Transfer};
 
 use super::node::Node;
@@ -35,6 +36,7 @@ impl Size {
 /// A node's snapshot thread.
 pub struct Snapshots {
     pub transfer: Transfer,
+    pub sequel: Sequel,
     tick_at: Micros,
     inbound: Option<Box<Manifest>>,
     /// When the merge will have taken all the chunks so far.
@@ -49,12 +51,20 @@ pub enum Chore {
     Made(Box<Manifest>),
     Packed { image: ImageId, index: u64 },
     Merged,
+    Drafted,
 }
 
 impl Snapshots {
     pub fn new(node: usize, seed: u64) -> Self {
         let transfer = Transfer::new(history::member(node), Budget::default(), seed);
-        Self { transfer, tick_at: Micros::MAX, inbound: None, merged_at: 0, ready: None }
+        Self {
+            transfer,
+            sequel: Sequel::default(),
+            tick_at: Micros::MAX,
+            inbound: None,
+            merged_at: 0,
+            ready: None,
+        }
     }
 
     pub fn publish(&mut self) {
@@ -89,7 +99,15 @@ impl Place {
             Chore::Packed { image, index } => {
                 snapshots.on_stored(now, (image, index), world.history.image(image))
             }
-            Chore::Merged => node.tell(Event::Drafted),
+            Chore::Merged => {
+                let Some(image) = &snapshots.inbound else { return };
+                let held = &node.writer.fleet_state;
+                let merged = merged_fleet_state(held, image, history::member(node.id));
+                snapshots.sequel = merged.map(|it| Sequel::new(held, it)).unwrap_or_default();
+                let image = image.fleet_state.clone();
+                node.tell(Event::Merged(image.into()));
+            }
+            Chore::Drafted => node.tell(Event::Drafted),
         }
     }
 
@@ -180,9 +198,11 @@ impl Place {
                         world.history.rows_beyond(held, &manifest.fleet_state.base(), &world.script)
                     }
                 };
-                let takes = time_for(gap::changes_bytes(own), speeds.merge_mb)
-                    + time_for(file_bytes(&manifest.fleet_state, world), speeds.install_mb);
-                self.chore(node.snapshots.merged_at + takes, node, Chore::Merged);
+                let merged_at =
+                    node.snapshots.merged_at + time_for(gap::changes_bytes(own), speeds.merge_mb);
+                let takes = time_for(file_bytes(&manifest.fleet_state, world), speeds.install_mb);
+                self.chore(merged_at, node, Chore::Merged);
+                self.chore(merged_at + takes, node, Chore::Drafted);
             }
             Output::Failed => node.tell(Event::SnapshotFailed),
             Output::LeftOut | Output::Rejoin => unreachable!("no scenario expels a node"),
@@ -225,7 +245,9 @@ impl Place {
         let image = node.snapshots.ready.take_if(|_| node.writer.batch.is_none())?;
         node.snapshots.transfer.on_finished(image);
         let (manifest, me) = (node.snapshots.inbound.take()?, history::member(node.id));
-        let Ok(merged) = merged_fleet_state(&node.writer.fleet_state, &manifest, me) else {
+        let sequel = std::mem::take(&mut node.snapshots.sequel);
+        let merged = merged_fleet_state(&node.writer.fleet_state, &manifest, me);
+        let Ok(merged) = merged.and_then(|it| sequel.add_to(it)) else {
             return Some(Event::SnapshotFailed);
         };
         for write in world.history.writes_between(&node.writer.fleet_state, &merged) {

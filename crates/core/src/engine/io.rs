@@ -95,7 +95,9 @@ pub enum Event {
     /// The writer synced and committed these, its own included, in this order. It must report
     /// every transaction that it applies to its fleet state.
     Committed(Vec<Txn>),
-    /// A snapshot is merged into a draft, which follows the log until [`Action::Publish`].
+    /// A snapshot that holds this is merged into a draft, which could now take [`Action::Sequel`].
+    Merged(Box<FleetState>),
+    /// The draft could be shown. It follows the log until [`Action::Publish`].
     Drafted,
     /// A peer's large transaction could be shown now.
     Prepared(TxnId),
@@ -240,6 +242,9 @@ pub enum Action {
         expelled: bool,
         site: Site,
     },
+    /// Pass them to the draft's [`Sequel`](crate::replica::sequel::Sequel). The first answers
+    /// [`Event::Merged`] at once, and may be empty.
+    Sequel(Vec<Txn>),
     /// Install the draft of [`Event::Drafted`]. It comes within a few seconds of that.
     Publish,
     /// Pass it to the writer's `Schedule::keep_back`.

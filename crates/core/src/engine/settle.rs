@@ -41,6 +41,9 @@ impl Engine {
             self.look_for_donors(now, ahead);
         }
         self.inbox.hold_seals(self.anti_entropy.is_snapshot_running());
+        if let Some(txns) = self.inbox.take_sequel(self.anti_entropy.is_snapshot_running()) {
+            self.node.out.act(Action::Sequel(txns));
+        }
         self.inbox.hold_backlog(now, self.anti_entropy.may_skip_backlog(now));
         self.inbox.release(now, &mut self.node.out);
         self.meeting.attend(&mut self.node, &self.inbox, now);

@@ -3,6 +3,7 @@ mod landmarks;
 mod members;
 mod migrations;
 mod moves;
+mod sequels;
 mod tokens;
 
 use bytes::Bytes;

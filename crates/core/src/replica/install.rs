@@ -5,11 +5,12 @@
 //! 1. The host notes the node's state at one moment, and merges the two. An image of changes goes into
 //!    a copy of the node's file. An image of pages is the draft, and takes the node's own changes.
 //!    Either way the draft first makes any schema changes that only the other side has.
-//! 2. It lets the draft [`follow`] what the node has logged since that moment.
+//! 2. It lets the draft [`follow`] what the node has logged since that moment, and gives it the [`Sequel`].
 //! 3. Between two of the writer's batches, it calls [`finish_merge`].
 //!
 //! An expelled node keeps nothing, so its draft is the image as it came, and it calls [`replace`].
 
+use super::sequel::Sequel;
 use crate::control::{Control, Decree};
 use crate::fleet_state::{FleetState, Install};
 use crate::ids::MemberId;
@@ -82,9 +83,14 @@ pub enum Failure<E> {
 }
 
 /// The node has gone on since the merge began, so the image is judged again.
-pub fn finish_merge<H: Handover>(node: &mut H, image: &Manifest) -> Result<(), Failure<H::Error>> {
-    let fleet_state =
-        merged_fleet_state(node.fleet_state(), image, node.member()).map_err(Failure::Refused)?;
+pub fn finish_merge<H: Handover>(
+    node: &mut H,
+    image: &Manifest,
+    sequel: &Sequel,
+) -> Result<(), Failure<H::Error>> {
+    let fleet_state = merged_fleet_state(node.fleet_state(), image, node.member())
+        .and_then(|merged| sequel.add_to(merged))
+        .map_err(Failure::Refused)?;
     node.follow_log().and_then(|()| node.label(&fleet_state)).map_err(Failure::Draft)?;
     node.swap(fleet_state).map_err(Failure::Live)
 }

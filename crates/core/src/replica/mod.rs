@@ -4,6 +4,7 @@
 pub mod install;
 pub mod mark;
 pub mod recovery;
+pub mod sequel;
 pub mod trust;
 
 /// A place in the log. It grows with each record.

@@ -5,13 +5,14 @@
 
 use std::io::{self, Read};
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
-use std::sync::mpsc::Receiver;
-use std::time::Instant;
+use std::sync::mpsc::{self, Receiver};
+use std::time::{Duration, Instant};
 
 use meshrow_core::engine::Event;
 use meshrow_core::fleet_state::FleetState;
 use meshrow_core::ids::MemberId;
 use meshrow_core::replica::install::{self, Failure, Handover};
+use meshrow_core::replica::sequel::Sequel;
 use meshrow_core::transfer::Manifest;
 use meshrow_core::txn::Txn;
 use meshrow_store::{Database, Durability, Frozen, SchemaHistory};
@@ -27,6 +28,13 @@ use crate::directory::identity::Identity;
 use crate::large::{Ready, Staged};
 use crate::writer::Writer;
 use crate::{Error, random_id, stranded};
+
+/// How long a draft waits for the engine to begin its sequel.
+const SEQUEL_PATIENCE: Duration = Duration::from_secs(1);
+/// It takes about this much of that in one batch.
+const SEQUEL_LOT_BYTES: usize = 2 << 20;
+/// A draft that is kept back rests this long between its rounds.
+const REST: Duration = Duration::from_millis(20);
 
 /// An image of pages that is still on its way.
 pub struct Awaited<'a> {
@@ -59,10 +67,9 @@ pub fn merge_with(context: &Context, image: Awaited) -> Result<(), Error> {
     // The log must keep what the node takes from here on.
     let _no_trimming = context.run.shared.trimming.read();
     let local = Moment::take(context.run)?;
-    install::merged_fleet_state(&local.fleet_state, &image.manifest, context.run.member)
-        .map_err(refused)?;
+    let sequel = begin_sequel(context, &local.fleet_state, &image.manifest)?;
     let (staged, recent) = merge_into_image(context, local, &image)?;
-    staged.finish(context, image.manifest, recent)
+    staged.finish(context, image.manifest, recent, sequel)
 }
 
 /// Merges an image of changes with this node's state, while it arrives.
@@ -77,14 +84,20 @@ pub fn merge_changes(
         true => (UsedKeys::read_from(&mut image)?, SchemaHistory::read_from(&mut image)?),
         false => Default::default(),
     };
-    let staged = merge_into_local(context, &manifest, (keys, schema), &mut image)?;
+    let (staged, sequel) = merge_into_local(context, &manifest, (keys, schema), &mut image)?;
     // The transfer must end before the install does.
     io::copy(&mut image, &mut io::sink())?;
-    staged.finish(context, manifest, recent)
+    staged.finish(context, manifest, recent, sequel)
 }
 
 fn refused(why: &str) -> Error {
     Error::Storage(why.into())
+}
+
+/// Fails if a node that holds `local` cannot merge the image.
+fn begin_sequel(context: &Context, local: &FleetState, image: &Manifest) -> Result<Sequel, Error> {
+    let merged = install::merged_fleet_state(local, image, context.run.member).map_err(refused)?;
+    Ok(Sequel::new(local, merged))
 }
 
 fn merge_into_image(
@@ -124,39 +137,75 @@ fn merge_into_local(
     image: &Manifest,
     (keys, schema): (UsedKeys, SchemaHistory),
     changes: impl Read + Send,
-) -> Result<Staged, Error> {
+) -> Result<(Staged, Sequel), Error> {
     let (scratch, began) = (context.dir.scratch(), Instant::now());
     // The pages that change, all of them again in the WAL, and the growth of the live file.
     chunk_spool::check_room(&scratch, context.run.shared.stats.lock().db_bytes * 5 / 2)?;
     let Moment { pages, fleet_state, position } = Moment::take(context.run)?;
-    install::merged_fleet_state(&fleet_state, image, context.run.member).map_err(refused)?;
+    let sequel = begin_sequel(context, &fleet_state, image)?;
     let mut db = Database::fork(pages, &scratch)?;
     db.follow_schema(&schema)?;
     let db = difference::merge(changes, db, &fleet_state)?;
     tracing::info!("merged a snapshot into this node's rows in {:.1?}", began.elapsed());
     let keys = keys.without(&UsedKeys::of(db.connection())?);
-    Ok(Staged { db, _file: None, donor: image.fleet_state.clone(), position, keys })
+    Ok((Staged { db, _file: None, donor: image.fleet_state.clone(), position, keys }, sequel))
 }
 
 impl Staged {
     /// Draws level with the live file, and takes its place.
-    fn finish(mut self, context: &Context, image: Manifest, recent: Vec<Txn>) -> Result<(), Error> {
+    fn finish(
+        mut self,
+        context: &Context,
+        image: Manifest,
+        mut recent: Vec<Txn>,
+        mut sequel: Sequel,
+    ) -> Result<(), Error> {
         let (run, began) = (context.run, Instant::now());
         // This node may have built one that the donor has not.
         self.db.build_indexes()?;
         run.shared.may_publish.store(false, Relaxed);
+        let (sender, pushed) = mpsc::channel();
+        *run.shared.sequel.lock() = Some(sender);
+        run.emit(Event::Merged(Box::new(image.fleet_state.clone())));
+        self.add_sequel(&mut sequel, pushed.recv_timeout(SEQUEL_PATIENCE).unwrap_or_default())?;
+        let mut ready = self.approach(&run.link(), Durability::Synced, || true)?;
         let mut news = Some(Event::Drafted);
-        let is_due = || {
+        loop {
+            ready.staged.add_sequel(&mut sequel, pushed.try_iter().flatten().collect())?;
+            ready = ready.keep_level(context.log, || true)?;
             news.take().into_iter().for_each(|event| run.emit(event));
-            run.shared.may_publish.load(Relaxed) || !run.shared.queue.lock().is_running(run.origin)
-        };
-        let ready = self.approach(&run.link(), Durability::Synced, is_due)?;
+            if run.shared.may_publish.load(Relaxed)
+                || !run.shared.queue.lock().is_running(run.origin)
+            {
+                break;
+            }
+            std::thread::sleep(REST);
+        }
         let followed = began.elapsed();
-        run.on_writer(move |writer| go_live(writer, ready, &image, &recent))??;
+        tracing::debug!("the snapshot took {} later transactions along", sequel.taken().len());
+        recent.extend_from_slice(sequel.taken());
+        run.on_writer(move |writer| go_live(writer, ready, (&image, &sequel), &recent))??;
         let waited = began.elapsed() - followed;
         tracing::info!(
             "replayed the log on the snapshot in {followed:.1?}; writes waited {waited:.1?}"
         );
+        Ok(())
+    }
+
+    fn add_sequel(&mut self, sequel: &mut Sequel, pushed: Vec<Txn>) -> Result<(), Error> {
+        let due = sequel.take(pushed);
+        due.iter().for_each(|txn| self.keys.note(&self.donor, txn));
+        let writes = due.iter().filter(|txn| txn.control().is_none());
+        let rows = Vec::from_iter(writes.map(|txn| (txn.stamp(), txn.rows())));
+        let mut bytes = 0;
+        for lot in rows.split_inclusive(|(_, rows)| {
+            bytes += rows.len();
+            bytes >= SEQUEL_LOT_BYTES && std::mem::take(&mut bytes) > 0
+        }) {
+            self.db.begin()?;
+            self.db.apply_together(lot)?;
+            self.db.commit()?;
+        }
         Ok(())
     }
 }
@@ -247,11 +296,11 @@ fn by_damage(failure: Failure<Error>) -> Result<Result<(), Error>, Error> {
 fn go_live(
     writer: &mut Writer,
     ready: Ready,
-    image: &Manifest,
+    (image, sequel): (&Manifest, &Sequel),
     recent: &[Txn],
 ) -> Result<Result<(), Error>, Error> {
     let mut files = Files { writer, ready: Some(ready), recent };
-    if let Err(failure) = install::finish_merge(&mut files, image) {
+    if let Err(failure) = install::finish_merge(&mut files, image, sequel) {
         return by_damage(failure);
     }
     announce(writer).map(Ok)

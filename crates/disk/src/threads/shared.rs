@@ -2,6 +2,7 @@
 
 use std::path::PathBuf;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
+use std::sync::mpsc;
 use std::sync::{Arc, Weak};
 use std::time::Instant;
 
@@ -9,6 +10,7 @@ use meshrow_core::engine::Event;
 use meshrow_core::fleet_state::{Awaited, FleetState};
 use meshrow_core::ids::{HlcTimestamp, Micros, OriginId};
 use meshrow_core::timeline::Timeline;
+use meshrow_core::txn::Txn;
 use meshrow_history::{Held, History, Source};
 use meshrow_model::ApiError;
 use meshrow_store::Request;
@@ -52,6 +54,8 @@ pub struct Shared {
     pub is_catching_up: AtomicBool,
     /// Set by the engine when a snapshot's draft is to go live.
     pub may_publish: AtomicBool,
+    /// Leads to the last such draft.
+    pub sequel: Mutex<Option<mpsc::Sender<Vec<Txn>>>>,
     /// Held while the stranded transactions are listed, replayed or discarded.
     pub stranded: Mutex<()>,
     /// Read-locked by work that needs the log to keep all that it gets.
@@ -100,6 +104,7 @@ impl Shared {
             timeline: Mutex::default(),
             is_ready: AtomicBool::new(false),
             may_publish: AtomicBool::new(false),
+            sequel: Mutex::default(),
             is_catching_up: AtomicBool::new(false),
             stranded: Mutex::default(),
             trimming: RwLock::default(),

@@ -498,6 +498,7 @@ impl Host {
                     | Action::JoinAnew
                     | Action::GoOnAs(_)
                     | Action::Snapshot { .. }
+                    | Action::Sequel(_)
                     | Action::Publish
                     | Action::KeepBack(_)
                     | Action::MayPrune(_)

@@ -304,6 +304,7 @@ impl World {
                 self.run_mut(host).jobs.puts_off_pruning = !may;
                 self.later(host, HANDOFF, Step::Prune);
             }
+            Action::Sequel(txns) => self.later(host, HANDOFF, Step::Snapshots(Chore::Sequel(txns))),
             Action::Publish => self.later(host, HANDOFF, Step::Snapshots(Chore::Publish)),
             Action::Left => self.later(host, 0, Step::Left),
             Action::JoinAnew => self.later(host, HANDOFF, Step::JoinAnew(None)),

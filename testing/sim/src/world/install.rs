@@ -8,6 +8,7 @@ use meshrow_core::engine::Event;
 use meshrow_core::fleet_state::FleetState;
 use meshrow_core::ids::{HlcTimestamp, MemberId};
 use meshrow_core::replica::install::{self, Draft, Handover};
+use meshrow_core::replica::sequel::Sequel;
 use meshrow_core::transfer::Manifest;
 use meshrow_core::txn::Txn;
 
@@ -25,6 +26,15 @@ pub struct Inbound {
     draft: Disk,
     /// What the host has logged since the draft was begun.
     pub logged: Vec<Txn>,
+    sequel: Sequel,
+}
+
+impl Inbound {
+    pub fn add_sequel(&mut self, txns: Vec<Txn>) {
+        for txn in self.sequel.take(txns).iter().filter(|txn| txn.control().is_none()) {
+            self.draft.merge_rows(txn.stamp(), txn.rows());
+        }
+    }
 }
 
 struct Following<'a> {
@@ -116,8 +126,10 @@ impl World {
         replaces: bool,
     ) -> Result<Inbound, &'static str> {
         let (local, image) = (self.disk(host), self.images.get(&offer.id).ok_or("no such image")?);
+        let mut sequel = Sequel::default();
         if !replaces {
-            install::merged_fleet_state(&local.fleet_state, &offer, local.member)?;
+            let merged = install::merged_fleet_state(&local.fleet_state, &offer, local.member)?;
+            sequel = Sequel::new(&local.fleet_state, merged);
         }
         let (from, other) = match offer.base {
             Some(_) => (local, Some(&**image)),
@@ -139,11 +151,12 @@ impl World {
             draft.tables.absorb(&other.tables, |it| is_left_out(it) || from.fleet_state.holds(it));
             draft.schema.trim(&mut draft.tables);
         }
-        Ok(Inbound { offer, replaces, draft, logged: Vec::new() })
+        Ok(Inbound { offer, replaces, draft, logged: Vec::new(), sequel })
     }
 
     /// Says whether the snapshot was taken.
-    pub(super) fn install(&mut self, host: Host, inbound: Inbound) -> bool {
+    pub(super) fn install(&mut self, host: Host, mut inbound: Inbound) -> bool {
+        let sequel = std::mem::take(&mut inbound.sequel);
         let (offer, replaces) = (inbound.offer.clone(), inbound.replaces);
         let (image, disk) = (self.images[&offer.id].clone(), self.disk(host));
         let before = holdings(&disk.tables, End::First);
@@ -151,7 +164,7 @@ impl World {
         let has_own = disk.fleet_state.is_ahead_anywhere(&image.fleet_state);
         let mut model = Model { world: self, host, inbound, stranded: [].into(), former: None };
         let outcome = match replaces {
-            false => install::finish_merge(&mut model, &offer),
+            false => install::finish_merge(&mut model, &offer, &sequel),
             true => install::replace(&mut model, &offer.fleet_state),
         };
         let Model { stranded, former, .. } = model;
@@ -171,6 +184,9 @@ impl World {
                 None if has_own => "snapshot: merged with own changes",
                 None => "snapshot: taken whole",
             });
+            if !sequel.taken().is_empty() {
+                self.count("snapshot: took later transactions along");
+            }
             self.notify(host, Event::Installed(self.disk(host).fleet_state.clone().into()));
             self.later(host, 0, Step::Prune);
         }
@@ -179,7 +195,8 @@ impl World {
             let limit = self.settings.log_limit;
             let disk = self.disk_mut(host);
             let logged: BTreeSet<_> = disk.log.iter().map(|txn| txn.id()).collect();
-            disk.append(image.log.iter().filter(|txn| !logged.contains(&txn.id())).cloned(), limit);
+            let brought = image.log.iter().chain(sequel.taken());
+            disk.append(brought.filter(|txn| !logged.contains(&txn.id())).cloned(), limit);
         }
         self.check_contents(host);
         self.boot(host);

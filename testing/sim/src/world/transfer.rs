@@ -6,6 +6,7 @@ use meshrow_core::engine::{Channel, Event, Site, State};
 use meshrow_core::fleet_state::{Base, FleetState};
 use meshrow_core::ids::{Address, MILLI, MemberId, Micros};
 use meshrow_core::transfer::{Budget, CHUNK_BYTES, ImageId, Manifest, Message, Output, Transfer};
+use meshrow_core::txn::Txn;
 
 use super::install::Inbound;
 use super::{Step, World, trace};
@@ -26,6 +27,7 @@ pub enum Chore {
     Made(Box<Manifest>),
     Packed { image: ImageId, is_last: bool },
     Merged(ImageId),
+    Sequel(Vec<Txn>),
     Publish,
 }
 
@@ -85,7 +87,16 @@ impl World {
             }),
             Chore::Merged(image) => {
                 self.run_mut(host).snapshots.drafted = Some(image);
+                if let Some(inbound) = &self.run_mut(host).snapshots.inbound {
+                    let image = inbound.offer.fleet_state.clone();
+                    self.notify(host, Event::Merged(image.into()));
+                }
                 self.notify(host, Event::Drafted);
+            }
+            Chore::Sequel(txns) => {
+                if let Some(inbound) = &mut self.run_mut(host).snapshots.inbound {
+                    inbound.add_sequel(txns);
+                }
             }
             Chore::Publish => {
                 let Some(image) = self.run_mut(host).snapshots.drafted.take() else { return };

@@ -78,6 +78,8 @@ pub struct Inbox {
     assembly: Assembly,
     pace: Pace,
     holds_seals: bool,
+    /// While a snapshot's draft takes what waits here: what it has yet to be given.
+    sequel: Option<Vec<Txn>>,
     /// How many times a queue's head has been looked at.
     #[cfg(test)]
     looks: u64,
@@ -100,6 +102,7 @@ impl Inbox {
             assembly: Assembly::default(),
             pace: Pace::default(),
             holds_seals: false,
+            sequel: None,
             #[cfg(test)]
             looks: 0,
         }
@@ -239,6 +242,9 @@ impl Inbox {
         if queue.insert(txn, way) || is_news {
             self.advance(now, id.origin, None, out);
         }
+        if let Some(sequel) = &mut self.sequel {
+            sequel.extend(self.queues.get(&id.origin).and_then(|it| it.get(id)).cloned());
+        }
         if self.waiting_bytes > MAX_WAITING_BYTES {
             self.shed();
         }
@@ -314,6 +320,17 @@ impl Inbox {
         if std::mem::replace(&mut self.holds_seals, holds) && !holds {
             self.waits.wake_all();
         }
+    }
+
+    /// Gives all that waits. What comes to wait later is kept for [`take_sequel`](Self::take_sequel).
+    pub fn begin_sequel(&mut self) -> Vec<Txn> {
+        self.sequel = Some(Vec::new());
+        self.queues.values().flat_map(Queue::txns).cloned().collect()
+    }
+
+    pub fn take_sequel(&mut self, is_wanted: bool) -> Option<Vec<Txn>> {
+        self.sequel.take_if(|_| !is_wanted);
+        self.sequel.as_mut().filter(|txns| !txns.is_empty()).map(std::mem::take)
     }
 
     /// Gives the writer all that is ready, as far as it has room.

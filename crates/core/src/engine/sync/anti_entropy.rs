@@ -63,6 +63,10 @@ pub struct AntiEntropy {
     press_at: Micros,
     /// The last such pull.
     pressing: Option<u64>,
+    /// The first donor of the last snapshot.
+    donor: Option<Address>,
+    /// A draft has had a sequel, and none has been installed since.
+    has_tried_sequel: bool,
     scan_at: Option<Micros>,
     rng: fastrand::Rng,
 }
@@ -88,6 +92,8 @@ impl AntiEntropy {
             planner: Planner::default(),
             press_at: 0,
             pressing: None,
+            donor: None,
+            has_tried_sequel: false,
             scan_at: None,
             rng,
         }
@@ -280,6 +286,7 @@ impl AntiEntropy {
 
     pub fn on_installed(&mut self, now: Micros) {
         self.planner.on_installed(now);
+        self.has_tried_sequel = false;
         self.start_afresh(now);
     }
 
@@ -308,6 +315,7 @@ impl AntiEntropy {
             self.views.entry(silent).and_modify(|view| view.feeding = false);
         }
         let donors = self.planner.start(now, &self.views, around);
+        self.donor = donors.as_ref().map(|donors| donors[0]).or(self.donor);
 
         let paused = around.expelled || (self.is_snapshot_running() && !around.ready);
         if paused {
@@ -330,6 +338,27 @@ impl AntiEntropy {
         let next = views.chain(self.pulls.deadline()).chain(self.planner.deadline()).min();
         self.scan_at = next.map(|at| if at <= now { now + SCAN } else { at });
         donors
+    }
+
+    /// Not twice in a row, since a transaction that this node cannot apply would spoil every draft.
+    pub fn may_add_sequel(&mut self) -> bool {
+        self.is_snapshot_running() && !std::mem::replace(&mut self.has_tried_sequel, true)
+    }
+
+    /// Pulls what was written after an image, and before pushes began to reach this node.
+    pub fn pull_sequel(
+        &mut self,
+        now: Micros,
+        image: &FleetState,
+        around: &Surroundings,
+        out: &mut Outbox,
+    ) {
+        let brought = image.origins().iter().map(|(origin, held)| (*origin, held.version));
+        let holes = brought.filter_map(|(origin, after)| around.inbox.hole_after(origin, after));
+        let wants = Vec::from_iter(holes);
+        if let Some(donor) = self.donor.filter(|_| !wants.is_empty()) {
+            self.send_pull(now, donor, wants, around, out);
+        }
     }
 
     fn pull_from_views(

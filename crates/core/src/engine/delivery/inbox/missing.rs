@@ -115,6 +115,16 @@ impl Inbox {
         waiting.map_or(until, |version| until.min(version - 1)).saturating_sub(held)
     }
 
+    /// What is missing between a version that this node lacks and the next that waits here.
+    pub fn hole_after(&self, origin: OriginId, after: u64) -> Option<Want> {
+        let until = self.queues.get(&origin)?.versions(after).next()? - 1;
+        (self.admitted.version(origin) < after && after < until).then_some(Want {
+            origin,
+            after,
+            until,
+        })
+    }
+
     /// Every range of an origin, up to version `until`, that is neither here nor on its way.
     pub fn wants(&self, now: Micros, origin: OriginId, until: u64, needs: &Needs) -> Vec<Want> {
         let (held, queue) = (self.admitted.version(origin), self.queues.get(&origin));

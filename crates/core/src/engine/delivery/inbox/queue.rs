@@ -101,6 +101,10 @@ impl Queue {
         self.txns.pop_last().map(|(_, tail)| tail).inspect(|(txn, _)| self.bytes -= weight(txn))
     }
 
+    pub fn txns(&self) -> impl Iterator<Item = &Txn> {
+        self.txns.values().map(|(txn, _)| txn)
+    }
+
     pub fn into_txns(self) -> impl Iterator<Item = (Txn, Way)> {
         self.txns.into_values()
     }

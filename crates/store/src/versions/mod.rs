@@ -53,6 +53,7 @@ const PACKED_QUEUES: usize = 5;
 /// For each byte that enters the queue, this many are joined if any wait. An entry is joined once
 /// each time that the runs treble.
 const JOIN_RATE: usize = 8;
+/// Small batches share a step. One for each would take most of the writer's time while a join lasts.
 const LEAST_JOIN_STEP: usize = 64 << 10;
 
 pub(crate) struct Versions {
@@ -62,6 +63,8 @@ pub(crate) struct Versions {
     flushed: bool,
     recent: Recent,
     spilled: Spilled,
+    /// The bytes that the next step of a join is to move.
+    join_owed: usize,
     bulk: Option<Bulk>,
     pruned: Option<Micros>,
     save: Prepared,
@@ -84,6 +87,7 @@ impl Versions {
             recent: Recent::open(conn, direct)?,
             direct: direct.clone(),
             spilled: Spilled::open(conn)?.sharing(direct),
+            join_owed: 0,
             bulk: None,
             pruned: read_pruned(conn)?,
             save: Prepared::new(conn, file::PUT_META)?,
@@ -154,13 +158,17 @@ impl Versions {
         self.close_run()?;
         let Some(chunk) = self.open.take() else { return Ok(()) };
         self.flushed = true;
-        let step = (JOIN_RATE * chunk.len()).max(LEAST_JOIN_STEP.min(self.recent_limit));
+        self.join_owed += JOIN_RATE * chunk.len();
         // A fork may have left the queue far over its limit.
         let floor = self.recent.bytes().saturating_sub(chunk.len()).max(self.recent_limit);
         self.recent.push(chunk)?;
         if self.recent.bytes() > self.recent_limit {
             self.spill_to(floor - self.recent_limit / SPILL_DIVISOR)?;
         }
+        if self.join_owed < LEAST_JOIN_STEP.min(self.recent_limit) {
+            return Ok(());
+        }
+        let step = std::mem::take(&mut self.join_owed);
         if self.spilled.is_joining() {
             self.direct.begin_own_sql()?;
         }

@@ -178,7 +178,9 @@ impl Engine {
                 }
                 self.reach.on_reach(&mut self.node, steady, from, message);
             }
-            Message::AskBehind(due) => on_ask_behind(&mut self.node, from, due),
+            Message::AskBehind(due) => {
+                on_ask_behind(&mut self.node, from, due, self.meeting.is_installing())
+            }
             Message::Behind(version) => self.backpressure.on_answer(steady, from, version),
             Message::Hold(hold) => self.strict.on_hold(
                 &mut self.node,

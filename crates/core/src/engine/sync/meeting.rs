@@ -58,6 +58,11 @@ impl Meeting {
         self.tell_at
     }
 
+    /// Whether this node is about to install a snapshot, or has just done so.
+    pub fn is_installing(&self) -> bool {
+        self.own.is_some_and(|(own, _)| own.step % 2 == 1)
+    }
+
     pub fn on_drafted(&mut self, now: Micros) {
         self.own.iter_mut().for_each(|(own, _)| own.step |= 1);
         (self.drafted_at, self.tell_at) = (Some(now), Some(now));

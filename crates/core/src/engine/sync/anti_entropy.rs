@@ -34,6 +34,8 @@ pub(super) const SHORT_GAP: u64 = 64;
 /// Of a longer one that holds live changes up, this many versions are pulled at a time.
 const PRESSING_STEP: u64 = 1024;
 const PRESSING_PAUSE: Micros = 5 * MILLI;
+/// A node that is merely slow may be some seconds behind, and must not join others' merges for that.
+const LONG_CUT: Micros = 20 * SECOND;
 /// The most ranges that one pull asks for, besides the first of each origin.
 const MAX_LATER_WANTS: usize = 2048;
 
@@ -173,7 +175,7 @@ impl AntiEntropy {
     /// Whether this donor has heard no more than this node of some origin that has fallen silent.
     pub fn has_rivals(&self, donor: Address, held: &FleetState) -> bool {
         self.views.get(&donor).is_none_or(|View { summary, .. }| {
-            silent_origins(held).any(|(origin, version)| {
+            silent_origins(held, VIEW_LIFE).any(|(origin, version)| {
                 !held.is_ended(origin) && summary.version(origin) <= version + SHORT_GAP
             })
         })
@@ -195,8 +197,8 @@ impl AntiEntropy {
     ) -> bool {
         let sealed_off = self.planner.is_sealed_off(now, &summary, around.inbox.admitted());
         let peer = (from, summary.standing);
-        let is_followed =
-            self.planner.follows(now, from) && was_cut_off(around.inbox.admitted(), &summary);
+        let is_followed = self.planner.follows(now, from)
+            && was_cut_off_for(LONG_CUT, around.inbox.admitted(), &summary);
         let grace = if around.ready && !was_cut_off(around.inbox.admitted(), &summary) {
             SUMMARY_GRACE
         } else {
@@ -554,11 +556,15 @@ impl AntiEntropy {
 
 /// Whether the peer has much of an origin from which nothing has come for seconds. No push brings that.
 fn was_cut_off(held: &FleetState, peer: &VersionVector) -> bool {
-    silent_origins(held).any(|(origin, version)| peer.version(origin) > version + SHORT_GAP)
+    was_cut_off_for(VIEW_LIFE, held, peer)
+}
+
+fn was_cut_off_for(span: Micros, held: &FleetState, peer: &VersionVector) -> bool {
+    silent_origins(held, span).any(|(origin, version)| peer.version(origin) > version + SHORT_GAP)
 }
 
 /// Each with the version that is held of it.
-fn silent_origins(held: &FleetState) -> impl Iterator<Item = (OriginId, u64)> {
-    let silent = held.origins().iter().filter(|(_, it)| it.time + VIEW_LIFE < held.clock());
+fn silent_origins(held: &FleetState, span: Micros) -> impl Iterator<Item = (OriginId, u64)> {
+    let silent = held.origins().iter().filter(move |(_, it)| it.time + span < held.clock());
     silent.map(|(origin, it)| (*origin, it.version))
 }

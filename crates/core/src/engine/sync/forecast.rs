@@ -19,6 +19,9 @@ const WRITER_SAMPLE: Micros = 500 * MILLI;
 const LINK_SAMPLE: Micros = 2 * SECOND;
 /// The load of live writes counts once it has been timed for this long.
 const LOAD_SAMPLE: Micros = 250 * MILLI;
+/// A node is *strained* once live writes have needed this part of its writer for so many seconds in a row,
+/// and for this long after. It then falls behind for lack of CPU, and a merge would take more of that.
+const STRAIN: (u64, u32, Micros) = (4, 3, 30 * SECOND);
 /// Until it has been timed the writer is taken to be a quick one, which favours the replay.
 const QUICK_WRITER: Speed = Speed { bytes: 8_000_000, time: SECOND };
 /// After a search that brought no snapshot, the replay has this long before the next.
@@ -85,6 +88,10 @@ pub struct Meter {
     pushed_at: Micros,
     /// When the last replay began, and the bytes that have been pushed since.
     in_replay: (Micros, u64),
+    /// The same for the present second.
+    in_second: (Micros, u64),
+    busy_seconds: u32,
+    strained_until: Micros,
 }
 
 impl Meter {
@@ -108,6 +115,20 @@ impl Meter {
         let time = (now - std::mem::replace(&mut self.pushed_at, now)).min(SECOND);
         self.pushes.add(Speed { bytes, time }, SECOND);
         self.in_replay.1 += bytes;
+        let (began, pushed) = self.in_second;
+        if now >= began + SECOND {
+            let is_busy = self.time_for(pushed) * STRAIN.0 >= now - began;
+            self.busy_seconds = if is_busy { self.busy_seconds + 1 } else { 0 };
+            if self.busy_seconds >= STRAIN.1 {
+                self.strained_until = now + STRAIN.2;
+            }
+            self.in_second = (now, 0);
+        }
+        self.in_second.1 += bytes;
+    }
+
+    pub fn is_strained(&self, now: Micros) -> bool {
+        now < self.strained_until
     }
 
     pub fn on_replay_begun(&mut self, now: Micros) {
@@ -128,7 +149,8 @@ impl Meter {
         let lately = (self.pushes.time + now - self.pushed_at).max(SECOND);
         // What had queued on a cut link comes in one flood just before the replay, and is no load.
         let (began, pushed) = self.in_replay;
-        let since = Some(now - began).filter(|span| *span >= LOAD_SAMPLE).unwrap_or(0);
+        let counts = now >= began + LOAD_SAMPLE && !self.is_strained(now);
+        let since = if counts { now - began } else { 0 };
         beside(self.pushes.bytes, lately).min(beside(pushed, since))
     }
 }
@@ -227,7 +249,10 @@ impl Forecast {
 
     /// Gives a donor if the replay would end too late, and later than a snapshot, or is long beside the file.
     pub fn donor(&self, now: Micros, meter: &Meter, node: Standpoint) -> Option<Address> {
-        let is_paced = node.pace.bytes > 0 && node.is_serving && node.last_took == 0;
+        let is_paced = node.pace.bytes > 0
+            && node.is_serving
+            && node.last_took == 0
+            && !meter.is_strained(now);
         let is_much = self.file_bytes > 0 && self.left_bytes() + node.waiting > SNAPSHOT_LOG_BYTES;
         let [replay, snapshot] =
             (is_much && now >= self.turn_ends).then(|| self.times(now, meter, node))?;
@@ -293,6 +318,21 @@ mod tests {
         let paced = Standpoint { pace: Speed { bytes: 2_500_000, time: SECOND }, ..NODE };
         let turns = |left, node| turns(&forecast(100 * MB, &[left], 850 * MB), [8 * MB, 0], node);
         assert!(turns(5 * MB, paced) && !turns(5 * MB, NODE) && !turns(3 * MB, paced));
+    }
+
+    #[test]
+    fn a_node_that_a_burst_has_left_behind_replays_and_one_that_a_cut_has_does_not() {
+        let turns_after = |busy_seconds: u64| {
+            let (mut meter, now) = (Meter::default(), 20 * SECOND);
+            for second in 1..=20 {
+                let is_busy = (10..10 + busy_seconds).contains(&second);
+                meter.on_pushed(second * SECOND, if is_busy { 3 * MB } else { MB / 10 });
+            }
+            let forecast = Forecast { began: now, ..forecast(100 * MB, &[5 * MB], 850 * MB) };
+            let paced = Standpoint { pace: Speed { bytes: 2_500_000, time: SECOND }, ..NODE };
+            forecast.donor(now, &meter, paced).is_some()
+        };
+        assert_eq!([1, 5].map(turns_after), [true, false]);
     }
 
     #[test]

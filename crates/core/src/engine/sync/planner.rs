@@ -231,6 +231,7 @@ impl Planner {
     /// Whether to take a snapshot of this peer, should its summary show that it was cut off.
     pub fn follows(&self, now: Micros, peer: Address) -> bool {
         self.followed.is_some_and(|(donor, until)| donor == peer && now < until)
+            && !self.meter.is_strained(now)
     }
 
     pub fn meter(&mut self) -> &mut Meter {

@@ -51,5 +51,6 @@ If a program has deleted a stopped node's WAL, as the last read-write connection
 
 - A single read through a second name that begins while the node is stopped, and lasts past its start and a checkpoint, can be torn. Its lock looks like that of any idle connection.
 - The header changes without a sync as the WAL starts over. After a power cut it may be a readable one, before a file that has grown since. The file alone is then readable until the node starts.
+- SQLite takes the file's length before it reads the header. If a compaction cuts the file between the two, one read through a second name is let in, and can be torn if it outlasts the next checkpoint. The test of checkpoints met this once on a busy machine, and in one of four runs with a delay of 20 ms after each `fstat`.
 
-Neither can go unnoticed in a deployment, since such a program gets only errors while the node runs.
+None can go unnoticed in a deployment, since such a program gets almost only errors while the node runs.

@@ -78,11 +78,11 @@ On four cores, at commit 4b83005d, the fleet made 86,000 rows a second of 150,00
 
 ## Wide rows, calm and disk writes
 
-These were profiled, and have no change of their own.
+These have no change of their own.
 
 | Target | What we found |
 |---|---|
-| 50,000 wide rows a second | A row took a peer's writer 45 µs. Index entries were two fifths of that, and expressions that SQLite computes a tenth. The target leaves under 20 µs, own rows included, so it needs indexes on other cores |
+| 50,000 wide rows a second | At 10,000 a second, a row took a peer's writer 46.0, 47.2 and 45.8 µs before these changes and 44.8, 44.5 and 43.6 after, alternately on the busy machine. None fell back to SQL. Index entries were two fifths of that, and expressions that SQLite computes a tenth. The target leaves under 20 µs, own rows included, so it needs indexes on other cores |
 | 35 µs for a row in calm | 42 µs on a node that only applies: 22 on the writer, 16 on the engine and 3 in checkpoints. Over two fifths is the kernel's. Only a longer tick would reach the target, and that costs lag |
 | 2 KB of disk writes for a row | 3.3 KB in 15 s after a sorted load. The writer, which is mostly the log, had 0.85 and checkpoints 2.3. A short run counts the first change of each block and few repeats. The same runs of the third release [give the same](burst.md#disk-writes), so we see no regression |
 

@@ -32,6 +32,7 @@ pub const FRAGMENT_BYTES: usize = 64 << 10;
 /// Up to this length, its fragments are instead short enough to go in datagrams.
 const MAX_FINELY_CUT_BYTES: usize = 256 << 10;
 const FINE_FRAGMENT_BYTES: usize = 4700;
+const USUAL_HEAD_BYTES: usize = 48;
 
 /// Bytes that are not a transaction or a fragment of one.
 #[derive(Debug, thiserror::Error)]
@@ -85,7 +86,8 @@ impl Txn {
     ) -> Self {
         let ages = deps.iter().map(|dep| HlcTimestamp { time: time - dep.time, ..*dep }).collect();
         let head = Head { id, time, deps: ages, control };
-        let encoded = postcard::to_stdvec(&head).expect("a head always encodes");
+        let encoded = postcard::to_extend(&head, Vec::with_capacity(USUAL_HEAD_BYTES));
+        let encoded = encoded.expect("a head always encodes");
         Self { id, time, deps, control: head.control, head: encoded.into(), rows }
     }
 

@@ -178,6 +178,7 @@ impl KeylessWriter {
 }
 
 /// Decodes one transaction's effects, one at a time, reusing its buffers.
+#[derive(Default)]
 pub struct EffectReader<'a> {
     input: &'a [u8],
     len: usize,
@@ -197,6 +198,11 @@ impl<'a> EffectReader<'a> {
     /// Goes on with another transaction, in the same buffers.
     pub fn restart(&mut self, input: &'a [u8]) {
         (self.input, self.len, self.knew, self.started) = (input, input.len(), Knew::Own, false);
+    }
+
+    /// The same, for one that lives longer or less long.
+    pub fn reused(self, input: &[u8]) -> EffectReader<'_> {
+        EffectReader { effects: self.effects, ..EffectReader::new(input) }
     }
 
     pub fn read(&mut self) -> Result<Option<&Effect>, DecodeError> {

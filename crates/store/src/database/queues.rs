@@ -20,16 +20,30 @@ pub struct OwnQueue {
 }
 
 impl Database {
-    /// Does what the queue's two statements do, as part of the batch.
-    pub fn push(&mut self, queue: &OwnQueue, weight: i64, mut row: Vec<Value>) -> Result<()> {
+    /// Adds a row as part of the batch. The oldest rows go at its end.
+    pub fn push(
+        &mut self,
+        queue: &'static OwnQueue,
+        weight: i64,
+        mut row: Vec<Value>,
+    ) -> Result<()> {
         let added = self.edit_queue(queue, |editor, pages, table| {
             editor.append(pages, table, weight, (1..).zip(row.iter().map(bound)))
         })?;
         row.insert(0, weight.into());
-        self.finish_step(added, queue.add, row)?;
-        let trimmed =
-            self.edit_queue(queue, |editor, pages, table| editor.trim(pages, table, queue.kept))?;
-        self.finish_step(trimmed, queue.trim, vec![queue.kept.into()])
+        if self.grown.iter().all(|it| it.table != queue.table) {
+            self.grown.push(queue);
+        }
+        self.finish_step(added, queue.add, row)
+    }
+
+    pub(super) fn trim_queues(&mut self) -> Result<()> {
+        while let Some(queue) = self.grown.pop() {
+            let trimmed = self
+                .edit_queue(queue, |editor, pages, table| editor.trim(pages, table, queue.kept))?;
+            self.finish_step(trimmed, queue.trim, vec![queue.kept.into()])?;
+        }
+        Ok(())
     }
 
     /// Says `false` only if no row has this text in the queue's unique column.

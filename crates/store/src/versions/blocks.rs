@@ -277,7 +277,7 @@ impl Cursor {
         }
         key.clone_into(&mut self.sought);
         while !self.block.is_empty() && *self.key < *key {
-            self.step().ok_or_else(damaged)?;
+            self.step_towards(key).ok_or_else(damaged)?;
         }
         self.rest(&mut blocks.words)
     }
@@ -302,6 +302,20 @@ impl Cursor {
             self.step().ok_or_else(damaged)?;
         }
         self.rest(&mut blocks.words)
+    }
+
+    /// Steps to the next entry that may have reached `key`. One that keeps the byte at which this one falls
+    /// short has not, and its own key is not needed.
+    fn step_towards(&mut self, key: &[u8]) -> Option<()> {
+        let (matched, mut rest) = (key::shared_len(&self.key, key), &self.block[self.next_entry..]);
+        while take_varint(&mut { rest })? as usize > matched {
+            let len = split_entry(&mut rest)?.1.len();
+            self.next_entry = self.block.len() - rest.len();
+            if len > 0 {
+                self.versions = self.next_entry - len..self.next_entry;
+            }
+        }
+        self.step()
     }
 
     fn step(&mut self) -> Option<()> {
@@ -345,6 +359,7 @@ pub(super) fn copy_dated(mut block: &[u8], newest: Micros, out: &mut Vec<u8>) ->
 }
 
 /// Takes a block's next entry: all that it says of its key, and its versions.
+#[inline]
 fn split_entry<'a>(block: &mut &'a [u8]) -> Option<(&'a [u8], &'a [u8])> {
     let whole = *block;
     take_varint(block)?;

@@ -19,8 +19,9 @@ pub struct View {
     dir: Arc<Path>,
     /// As the transaction has left them, which has not touched the versions. They hold the WAL.
     pages: Option<Arc<Fork>>,
-    /// Few transactions need these, and a full queue takes long to read.
-    versions: Option<(Versions, Connection)>,
+    /// Few transactions need these, and a full queue takes long to read. Every write's outcome has room for
+    /// a view, so that must be small.
+    versions: Option<Box<(Versions, Connection)>>,
     /// The encoded keys of rows that the transaction did again, each lot with its later view.
     later: Vec<(HashSet<Vec<u8>>, View)>,
 }
@@ -57,15 +58,15 @@ impl View {
     /// What an insert or delete of this key knew, if it was made here and now `says` that.
     pub(crate) fn knew(&mut self, key: &[u8], stamp: HlcTimestamp, says: Knew) -> Result<Knew> {
         let Some(pages) = &self.pages else { return Ok(says) };
-        let (versions, _) = match &mut self.versions {
+        let opened = match &mut self.versions {
             Some(opened) => opened,
             None => {
                 let (conn, _) = fork_with_pages(pages.clone(), &self.dir)?;
-                self.versions.insert((Versions::open(&conn)?, conn))
+                self.versions.insert(Box::new((Versions::open(&conn)?, conn)))
             }
         };
-        let life = versions.get(key, HlcTimestamp::default(), Op::Insert)?.unwrap_or_default().life;
-        Ok(life.knew(stamp, versions.pruned()))
+        let life = opened.0.get(key, HlcTimestamp::default(), Op::Insert)?.unwrap_or_default().life;
+        Ok(life.knew(stamp, opened.0.pruned()))
     }
 }
 

@@ -17,6 +17,8 @@ use crate::{Error, Result, Spool, View};
 
 /// A spool takes a long value in parts of this size, so that it never holds much.
 const COPY_BYTES: usize = 1 << 20;
+/// About what a transaction takes to say what it knew.
+const KNEW_BYTES: usize = 20;
 
 /// A transaction of this node, as peers must get it.
 pub(crate) struct Recorded {
@@ -69,7 +71,8 @@ impl Replica {
         rows: &Bytes,
         dir: &Arc<Path>,
     ) -> Result<Recorded> {
-        let (mut effects, mut deps) = (EffectReader::new(rows), BTreeMap::new());
+        let (mut effects, mut deps) =
+            (std::mem::take(&mut self.reader).reused(rows), BTreeMap::new());
         let (mut read, mut said, pruned) = (0, Knew::Own, self.versions.pruned());
         let mut row_count = 0;
         // The bytes are copied only once they must change, so updates alone cost nothing.
@@ -107,7 +110,9 @@ impl Replica {
                 }
             }
             if effect.knew != captured && copy.is_none() {
-                append(copy.insert(Spool::new(dir.clone())), &rows[..read])?;
+                let copy = copy.insert(Spool::new(dir.clone()));
+                copy.append(|out| out.reserve(COPY_BYTES.min(rows.len() + KNEW_BYTES)))?;
+                append(copy, &rows[..read])?;
             }
             let differs =
                 effect.op != Op::Update && std::mem::replace(&mut said, effect.knew) != effect.knew;
@@ -118,6 +123,9 @@ impl Replica {
                 append(copy, &rows[body.clone()])?;
             }
             (read, row_count) = (body.end, row_count + 1);
+        }
+        if rows.len() < SORTED_BYTES {
+            self.reader = effects.reused(&[]);
         }
         let rows = copy.map_or_else(|| Ok(rows.clone()), Spool::finish)?;
         Ok(Recorded { rows, row_count, deps: deps.into_values().collect() })

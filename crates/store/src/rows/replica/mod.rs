@@ -30,6 +30,8 @@ pub(crate) struct Replica {
     /// When a transaction that had locked rows of each table last committed.
     pub locked: HashMap<TableId, Micros>,
     key: Vec<u8>,
+    /// Its buffers serve one small transaction of this node after another.
+    reader: EffectReader<'static>,
 }
 
 impl Replica {
@@ -43,6 +45,7 @@ impl Replica {
             lost_inserts,
             locked: HashMap::default(),
             key,
+            reader: EffectReader::default(),
         }
     }
 

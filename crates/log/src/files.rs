@@ -80,6 +80,18 @@ fn files_of_log(dir: &Path) -> io::Result<Vec<PathBuf>> {
     Ok(files)
 }
 
+/// Sends a file to the disk from this offset on, and does not wait. The next sync reports any failure.
+#[cfg(target_os = "linux")]
+#[allow(unsafe_code)]
+pub(crate) fn begin_writing_out(file: &File, from: u64) {
+    use std::os::fd::AsRawFd;
+    // SAFETY: the call takes no pointers, and the descriptor is open.
+    unsafe { libc::sync_file_range(file.as_raw_fd(), from as i64, 0, libc::SYNC_FILE_RANGE_WRITE) };
+}
+
+#[cfg(not(target_os = "linux"))]
+pub(crate) fn begin_writing_out(_: &File, _: u64) {}
+
 /// Maps part of a file, so that large values cost page cache and no heap.
 ///
 /// The range must lie in a file that only this process writes, and never change again.

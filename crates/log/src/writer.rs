@@ -212,7 +212,7 @@ impl Log {
         self.sync_with(|| Ok(()))
     }
 
-    /// Does `work` first, or while a long batch is being synced. If that fails the batch counts as
+    /// Does `work` while the batch is on its way to the disk. If that fails the batch counts as
     /// unsynced, and must be abandoned.
     pub fn sync_with<E: From<Error>>(
         &mut self,
@@ -225,11 +225,15 @@ impl Log {
             return work();
         }
         let bytes = self.parity.end - self.synced;
+        self.write_batch().map_err(Error::from)?;
         let (began, took) = if bytes < OVERLAPPED_BYTES {
+            let since = Instant::now();
+            files::begin_writing_out(&self.active.file, self.synced);
+            // That too waits while the disk's queue is full.
+            let queued = since.elapsed();
             work()?;
-            self.write_batch().and_then(|()| self.timed_sync())
+            self.timed_sync().map(|(_, took)| (since, queued + took))
         } else {
-            self.write_batch().map_err(Error::from)?;
             thread::scope(|scope| {
                 let thread = thread::Builder::new().name("log-sync".into());
                 let syncing = thread.spawn_scoped(scope, || self.timed_sync());

@@ -167,19 +167,20 @@ impl Replica {
         Ok(())
     }
 
-    /// Makes the batch durable. First it does all of the commit that shows nothing, while the pages are still
-    /// in the processor's cache.
+    /// Makes the batch durable. Meanwhile it does all of the commit that shows nothing.
     pub fn sync(&mut self) -> Result<(), Error> {
         let (id, end) = (self.log.id(), self.log.end());
         self.save |= end - self.saved > SAVE_BYTES;
-        if self.save {
-            Bookmarks::write_at(&mut self.db, id, end, &self.fleet_state)?;
-        } else if end != self.applied {
-            self.tail.write(&mut self.db, (id, self.saved), self.applied..end)?;
-            self.db.put_meta(APPLIED, &postcard::to_stdvec(&end)?)?;
-        }
-        self.keys.save(&mut self.db)?;
-        self.log.sync_with(|| Ok(self.db.write_ahead()?))
+        self.log.sync_with(|| {
+            if self.save {
+                Bookmarks::write_at(&mut self.db, id, end, &self.fleet_state)?;
+            } else if end != self.applied {
+                self.tail.write(&mut self.db, (id, self.saved), self.applied..end)?;
+                self.db.put_meta(APPLIED, &postcard::to_stdvec(&end)?)?;
+            }
+            self.keys.save(&mut self.db)?;
+            Ok(self.db.write_ahead()?)
+        })
     }
 
     /// Shows the batch to readers. The log must be synced.

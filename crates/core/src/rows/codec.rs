@@ -66,6 +66,14 @@ const SHORT_TEXT: u8 = 128;
 
 /// Shorter runs of hex digits do not pay for their two lengths.
 const MIN_HEX_PAIRS: usize = 4;
+static HEX_PAIRS: [[u8; 2]; 256] = {
+    let (digits, mut pairs, mut byte) = (b"0123456789abcdef", [[0; 2]; 256], 0);
+    while byte < pairs.len() {
+        pairs[byte] = [digits[byte >> 4], digits[byte & 15]];
+        byte += 1;
+    }
+    pairs
+};
 /// Longer values are never repeats, so that a few bytes cannot stand for gigabytes.
 const MAX_REPEAT_BYTES: usize = 256;
 const LONG_BYTES: usize = 1 << 20;
@@ -402,11 +410,12 @@ fn put_bytes(out: &mut Vec<u8>, tag: u8, bytes: &[u8]) {
 }
 
 fn put_text(out: &mut Vec<u8>, text: &[u8]) {
-    let is_hex = |byte: &&u8| matches!(byte, b'0'..=b'9' | b'a'..=b'f');
+    // Digits and letters come at random, so neither this nor `nibble` may branch between them.
+    let is_hex = |byte: &&u8| (byte.wrapping_sub(b'0') < 10) | (byte.wrapping_sub(b'a') < 6);
     let pairs = text.iter().rev().take_while(is_hex).count() / 2;
     if pairs >= MIN_HEX_PAIRS {
         let (prefix, digits) = text.split_at(text.len() - 2 * pairs);
-        let nibble = |digit: u8| if digit <= b'9' { digit - b'0' } else { digit - b'a' + 10 };
+        let nibble = |digit: u8| (digit & 15) + 9 * (digit >> 6);
         put_bytes(out, HEX_TEXT, prefix);
         put_varint(out, pairs as u64);
         out.extend(digits.chunks_exact(2).map(|pair| nibble(pair[0]) << 4 | nibble(pair[1])));
@@ -445,12 +454,11 @@ pub(super) fn take_value(input: &mut &[u8], value: &mut Value) -> Option<()> {
         BLOB => Value::Blob(refill(value, take_bytes(input)?)),
         HEX_TEXT => {
             let mut text = refill(value, take_bytes(input)?);
-            let digit = |nibble: u8| b"0123456789abcdef"[usize::from(nibble)];
             let packed = take_bytes(input)?;
             let prefix = text.len();
             text.resize(prefix + 2 * packed.len(), 0);
             for (pair, byte) in text[prefix..].as_chunks_mut().0.iter_mut().zip(packed) {
-                *pair = [digit(byte >> 4), digit(byte & 15)];
+                *pair = HEX_PAIRS[usize::from(*byte)];
             }
             Value::Text(text)
         }

@@ -150,9 +150,9 @@ impl Workspace {
             self.conn.execute_batch("PRAGMA main.journal_mode = OFF")?;
         }
         let mut local = self.run_with(request, limits, cancel, queries)?;
-        sorted::sort(&mut local, &self.layouts, &self.dir)?;
+        let are_distinct = sorted::sort(&mut local, &self.layouts, &self.dir)?;
         self.own("BEGIN")?;
-        queries.check_inserts(&self.conn, &local.rows)?;
+        queries.check_inserts(&self.conn, &local.rows, are_distinct)?;
         let view = |seen| View::new(seen, self.dir, Arc::new(Fork(self.overlay)));
         Ok(Local { view: self.seen.map(view), queried: queries.count(), ..local })
     }

@@ -18,20 +18,22 @@ const LEAST_EFFECTS: u64 = 4096;
 const MOST_EFFECT_BYTES: usize = 64 << 10;
 const MEMORY_BYTES: usize = 16 << 20;
 
-/// The effects of a workspace must not yet say what their node knew.
-pub(super) fn sort(local: &mut Local, layouts: &[Arc<Layout>], dir: &Path) -> Result<()> {
+/// The effects of a workspace must not yet say what their node knew. Says `true` only if no two have one key.
+pub(super) fn sort(local: &mut Local, layouts: &[Arc<Layout>], dir: &Path) -> Result<bool> {
     if local.row_count < LEAST_EFFECTS {
-        return Ok(());
+        return Ok(false);
     }
+    let mut keys_ascend = true;
     let (mut last, mut is_sorted, mut longest) = ((0, Vec::new()), true, 0);
     for_each(local, layouts, |group, key, _, len| {
-        is_sorted &= (last.0, &last.1[..]) <= (group, key);
+        keys_ascend &= *last.1 < *key;
+        is_sorted &= keys_ascend || (last.0, &last.1[..]) <= (group, key);
         (last.0, longest) = (group, len.max(longest));
         key.clone_into(&mut last.1);
         Ok(())
     })?;
     if is_sorted || longest > MOST_EFFECT_BYTES {
-        return Ok(());
+        return Ok(keys_ascend);
     }
     let sorting = Sorting { memory: file::run_bytes(MEMORY_BYTES, dir), dir: dir.into() };
     let (mut sorter, mut pair) = (Sorter::new(sorting), Vec::new());
@@ -51,7 +53,7 @@ pub(super) fn sort(local: &mut Local, layouts: &[Arc<Layout>], dir: &Path) -> Re
         }
     }
     local.rows = out.finish()?;
-    Ok(())
+    Ok(false)
 }
 
 /// Gives each effect with the number of its group, its encoded key and its length.

@@ -120,11 +120,12 @@ impl Queries {
     }
 
     /// Fails with [`Error::Slow`] unless each row that they have inserted is new, as `conn` sees the tables.
-    pub fn check_inserts(&self, conn: &Connection, rows: &[u8]) -> Result<()> {
+    /// The caller may know that all the keys `are_distinct`.
+    pub fn check_inserts(&self, conn: &Connection, rows: &[u8], are_distinct: bool) -> Result<()> {
         let inserts = self.0.iter().flatten().filter(|it| it.op == Op::Insert);
         let layouts: HashMap<_, _> = inserts.map(|it| (it.layout.id, it.layout.clone())).collect();
         let (layouts, mut filled) = (Vec::from_iter(layouts.into_values()), HashMap::default());
-        if !layouts.is_empty() && !key_hashes(rows, &layouts)?.is_sorted_by(|a, b| a < b) {
+        if !are_distinct && !key_hashes(rows, &layouts)?.is_sorted_by(|a, b| a < b) {
             return Err(Error::Slow);
         }
         for layout in layouts {

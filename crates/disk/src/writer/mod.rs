@@ -2,6 +2,7 @@
 
 pub(crate) mod batch;
 mod gathering;
+mod lone_client;
 mod own_core;
 pub(crate) mod queue;
 pub(crate) mod replica;
@@ -15,7 +16,9 @@ use std::time::{Duration, Instant};
 use meshrow_core::author::Author;
 use meshrow_core::ids::{MemberId, Micros, OriginId};
 use meshrow_core::replica::mark::Assurance;
+use parking_lot::MutexGuard;
 
+use self::lone_client::LoneClient;
 use crate::client::aside;
 use crate::directory::identity::Identity;
 use crate::large::indexes::Builder;
@@ -59,6 +62,7 @@ pub struct Writer<'a> {
     pub builder: Builder,
     author: Author,
     own_core: OwnCore,
+    lone_client: LoneClient,
     save_at: Option<Instant>,
     held_read_look_at: Option<Instant>,
     /// The furthest that the fleet state has allowed pruning to go.
@@ -93,6 +97,9 @@ impl<'a> Writer<'a> {
             builder: Builder::Idle(Instant::now()),
             author,
             own_core: OwnCore::new(),
+            lone_client: LoneClient::new(
+                std::thread::available_parallelism().map_or(1, usize::from),
+            ),
             save_at: None,
             held_read_look_at: None,
             prunable: 0,
@@ -117,9 +124,14 @@ impl<'a> Writer<'a> {
             if has_jobs {
                 let Self { shared, member, origin, replica, author, room, .. } = self;
                 let format = replica.fleet_state.format();
-                shared.queue.lock().gathering.before_batch(now());
+                let (began, mut queue) = (now(), shared.queue.lock());
+                let is_alone = queue.schedule.jobs() == 1 && queue.schedule.has_only_new_writes();
+                queue.gathering.before_batch(began);
+                drop(queue);
                 Batch::new(shared, (*member, *origin), replica, author, room).run()?;
-                shared.queue.lock().gathering.after_batch(now());
+                let ended = now();
+                shared.queue.lock().gathering.after_batch(ended);
+                self.lone_client.after_batch(began, ended, is_alone);
                 if replica.fleet_state.format() != format {
                     // An earlier release must refuse the directory now, or it would drop what it cannot read.
                     Identity::save(self.dir, *member, replica)?;
@@ -159,6 +171,9 @@ impl<'a> Writer<'a> {
         .flatten()
         .min();
         let mut queue = self.shared.queue.lock();
+        while queue.schedule.jobs() == 0 && self.lone_client.is_expected(now()) {
+            MutexGuard::unlocked(&mut queue, std::thread::yield_now);
+        }
         queue.look_at_aside();
         let look = queue.aside.as_ref().map(|_| Instant::now() + aside::LOOK_EVERY);
         if queue.fences.look_at.take_if(|due| *due <= Instant::now()).is_some() {

@@ -34,13 +34,17 @@ const MAX_THREADS: usize = 4;
 const SECOND_TIME: Duration = Duration::from_secs(1);
 /// Compiling more SQL than this, or copying a larger request, takes several turns and cannot be cut short.
 const TURN_BYTES: (usize, usize) = (1 << 20, 8 << 20);
+/// No turn is long enough for a `COPY` of more rows than this.
+const TURN_RECORDS: usize = 100_000;
 
 static THREADS: AtomicUsize = AtomicUsize::new(0);
 
 /// Whether it should not even be tried on the writer.
 pub fn is_too_large(request: &Request) -> bool {
     let size = request.size();
-    size > TURN_BYTES.1 || size > TURN_BYTES.0 && request.sql().any(|sql| sql.len() > TURN_BYTES.0)
+    request.records() > TURN_RECORDS
+        || size > TURN_BYTES.1
+        || size > TURN_BYTES.0 && request.sql().any(|sql| sql.len() > TURN_BYTES.0)
 }
 
 /// A large write also has a fork that holds it.

@@ -204,3 +204,18 @@ async fn a_large_file_is_sorted_without_changing_a_value_or_an_errors_line() {
         shuffled.len() > 4 << 20 && stored == (0..50_000).map(line).collect::<String>().as_bytes()
     );
 }
+
+#[tokio::test]
+async fn a_file_that_is_too_long_for_the_writer_must_keep_its_tables_constraints() {
+    let (_cluster, client) = Cluster::start(1).await;
+    let rows: String =
+        (0..110_000_i64).map(|n| format!("{}\t{n:040}\n", 10 + n * 7919 % 110_000)).collect();
+    let sql = "COPY accounts FROM STDIN";
+    for (last, code) in [("110009\t0", "23505"), ("1\t0", "23505"), ("3\t-1", "23514")] {
+        let error = copy_in(&client, sql, (rows.clone() + last).as_bytes()).await.unwrap_err();
+        let error = error.as_db_error().unwrap();
+        assert!(error.code().code() == code && error.message().ends_with("line 110001"), "{error}");
+    }
+    assert_eq!(copy_in(&client, sql, rows.as_bytes()).await.unwrap(), 110_000);
+    assert_eq!(text(&client, "SELECT * FROM total").await, "6049945200");
+}

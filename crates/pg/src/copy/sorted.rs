@@ -115,6 +115,10 @@ impl Input for Sorted {
         Box::new(self.rows().map(move |row| row.and_then(record).ok_or_else(unreadable)))
     }
 
+    fn known_len(&self) -> usize {
+        self.starts.len() / size_of::<u32>()
+    }
+
     fn lend(&self, take: &mut Borrower<'_>) -> meshrow_store::Result<()> {
         let mut values = Vec::new();
         for row in self.rows() {

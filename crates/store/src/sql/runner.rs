@@ -5,11 +5,10 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::time::Instant;
 
 use meshrow_core::ids::Micros;
-use meshrow_core::rows::EffectReader;
+use meshrow_core::rows::{EffectReader, ValueRef};
 use meshrow_model::{ApiError, Code, Params, Statement, StatementResult};
 use rusqlite::Connection;
 
-use crate::rows::prepared::Run;
 use crate::sql::capture::Capture;
 use crate::sql::pitfalls;
 use crate::sql::sandbox::{Facts, Interrupt, Sandbox, Visit};
@@ -51,6 +50,12 @@ impl Request {
             }
             Self::Script(script) => Box::new(script.lines().map(|it| it.statement.sql.as_str())),
         }
+    }
+
+    /// The records that its statements run for, as far as that is known.
+    pub fn records(&self) -> usize {
+        let Self::Script(script) = self else { return 0 };
+        script.lines().filter_map(|it| it.input.as_ref()).map(|it| it.known_len()).sum()
     }
 
     /// Who sent it.
@@ -323,11 +328,11 @@ impl<'a> Runner<'a> {
     ) -> Option<Result<u64>> {
         let (query, capture) = (self.queries.of(self.ends.as_ref()?.len())?, self.capture);
         let statement = Statement { sql: query.sql.clone(), params: statement.params.clone() };
-        let take = |row: &Run| capture.record(|recorder| query.record(row, recorder));
+        let take = |row: &[ValueRef]| capture.record(|recorder| query.record(row, recorder));
         Some(
-            sink.columns(&[])
-                .map_err(Error::Client)
-                .and_then(|()| self.visit.scan(&statement, input, take)),
+            sink.columns(&[]).map_err(Error::Client).and_then(|()| {
+                self.visit.scan(&statement, input, |it| query.only_echoes(it), take)
+            }),
         )
     }
 

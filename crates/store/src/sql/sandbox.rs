@@ -251,20 +251,30 @@ impl Visit<'_> {
     }
 
     /// Runs a query, or else runs it for each record of `input`, whose values come before its own parameters.
-    /// Gives `take` each row as SQLite has it, and counts them.
+    /// Gives `take` each row, and counts them. It need not run for a record that it `only_echoes`.
     pub fn scan(
         &mut self,
         statement: &Statement,
         input: Option<&dyn Input>,
-        mut take: impl FnMut(&Run) -> Result<()>,
+        only_echoes: impl Fn(&[model::ValueRef]) -> bool,
+        mut take: impl FnMut(&[ValueRef]) -> Result<()>,
     ) -> Result<u64> {
+        let watch = self.sandbox.watch.clone();
         let scan = |prepared: &mut Prepared, facts: &Facts| {
-            let mut count = 0;
+            let mut count = 0_u64;
             let mut once = |prepared: &mut Prepared, values: &[model::ValueRef]| {
                 pitfalls::check_json(&facts.json_parameters, values)?;
-                let mut run = prepared.run(values.iter().copied().map(parameter))?;
+                let bound = values.iter().copied().map(parameter);
+                if only_echoes(values) {
+                    count += 1;
+                    if count.is_multiple_of(TICKS) {
+                        watch.lock().check(Duration::ZERO)?;
+                    }
+                    return take(&Few::from_iter(bound));
+                }
+                let mut run = prepared.run(bound)?;
                 while run.step()? {
-                    take(&run)?;
+                    take(&Few::from_iter((0..run.column_count()).map(|at| run.get(at))))?;
                     count += 1;
                 }
                 Ok(())

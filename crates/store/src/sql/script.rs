@@ -37,6 +37,11 @@ pub type Record = (u64, Vec<Value>);
 pub trait Input: std::fmt::Debug + Send + Sync {
     fn records(&self) -> Box<dyn Iterator<Item = Result<Record, ApiError>> + '_>;
 
+    /// There are at least this many.
+    fn known_len(&self) -> usize {
+        0
+    }
+
     /// Gives `take` each record's values, which can be done without copying them.
     fn lend(&self, take: &mut Borrower<'_>) -> crate::Result<()> {
         self.records().try_for_each(|record| {

@@ -10,14 +10,14 @@ use std::cell::RefCell;
 use std::rc::Rc;
 use std::sync::Arc;
 
-use meshrow_core::rows::{Op, Value};
+use meshrow_core::rows::{Op, Value, ValueRef as Ours};
+use meshrow_model as model;
 use meshrow_schema::lexer::{Token, closing, items, outermost, starts_with, tokenize};
 use meshrow_schema::{Table, quote};
 use rusqlite::types::ValueRef;
 use smallvec::SmallVec;
 
 use crate::rows::layout::Layout;
-use crate::rows::prepared::Run;
 use crate::sql::capture::{Change, Recorder};
 use crate::sql::keyed::{Rules, literal, stored};
 use crate::{Error, Result, bound};
@@ -42,6 +42,8 @@ pub(crate) struct Query {
     blank: Vec<Value>,
     /// Whether the new row is whole, and must pass all of the table's constraints.
     is_judged: bool,
+    /// If it only gives its parameters back in order: for each, whether it casts that to a blob.
+    echoes: Option<Vec<bool>>,
 }
 
 /// The text from the first token to the last.
@@ -72,6 +74,7 @@ impl Query {
             assigned,
             blank,
             is_judged: true,
+            echoes: None,
         };
         match tokens {
             [_, rest @ ..] if is_row_wise && tokens[0].is("UPDATE") && !rest.first()?.is("OR") => {
@@ -144,12 +147,24 @@ impl Query {
             let [token] = tokenize(default)[..] else { return None };
             self.blank[at] = crate::owned(stored(bound(&literal(&token)?), column.affinity)?);
         }
+        self.echoes = echoes(rest).filter(|_| verb == 0);
         Some(Self { sql: format!("{} {}", text(sql, &tokens[..verb]), text(sql, rest)), ..self })
+    }
+
+    /// Whether its one row for these parameters has just those.
+    pub fn only_echoes(&self, values: &[model::ValueRef]) -> bool {
+        let is_kept = |(casts, value): (&bool, &model::ValueRef)| match *value {
+            model::ValueRef::Null | model::ValueRef::Blob(_) => true,
+            model::ValueRef::Real(real) if real.is_nan() => false,
+            _ => !casts,
+        };
+        let echoes = self.echoes.as_ref().filter(|it| it.len() == values.len());
+        echoes.is_some_and(|it| it.iter().zip(values).all(is_kept))
     }
 
     /// Records the change that one of its rows stands for, or fails with [`Error::Slow`] if only SQLite can
     /// tell what that is.
-    pub fn record(&self, given: &Run, recorder: &mut Recorder) -> Result<()> {
+    pub fn record(&self, given: &[Ours], recorder: &mut Recorder) -> Result<()> {
         let (change, mut old) = (Change::new(&self.layout, self.op, &self.assigned), Row::new());
         old.extend(self.blank.iter().map(bound));
         (0..).zip(&self.old).for_each(|(index, at)| old[*at] = cell(given, index));
@@ -173,10 +188,20 @@ impl Query {
     }
 }
 
+/// See [`Query::echoes`].
+fn echoes(rows: &[Token]) -> Option<Vec<bool>> {
+    (starts_with(rows, &["VALUES", "("]) && closing(rows, 1)? == rows.len() - 1).then_some(())?;
+    let casts = |(item, number): (&[Token], usize)| {
+        let (name, is) =
+            (format!("?{number}"), |it: &[&str]| item.len() == it.len() && starts_with(item, it));
+        (is(&[&name]) || is(&["CAST", "(", &name, "AS", "BLOB", ")"])).then_some(item.len() > 1)
+    };
+    items(&rows[2..rows.len() - 1]).into_iter().zip(1..).map(casts).collect()
+}
+
 #[inline]
-fn cell<'a>(row: &'a Run, index: usize) -> ValueRef<'a> {
-    use meshrow_core::rows::ValueRef as Ours;
-    match row.get(index) {
+fn cell<'a>(row: &[Ours<'a>], index: usize) -> ValueRef<'a> {
+    match row.get(index).copied().unwrap_or(Ours::Null) {
         Ours::Null => ValueRef::Null,
         Ours::Integer(number) => ValueRef::Integer(number),
         Ours::Real(number) => ValueRef::Real(number),

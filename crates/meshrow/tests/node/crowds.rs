@@ -123,7 +123,9 @@ async fn catalog_queries_and_savepoints_keep_to_the_budget() {
 
     let set = |name| format!("SET {name} = '{}';", "x".repeat(8000));
     let settings = ["jit", "IntervalStyle", "search_path", "client_min_messages"].map(set).concat();
-    let savepoints = format!("{settings}BEGIN;{}", "SAVEPOINT a;".repeat(9999));
+    // Savepoints share their settings, unless one has changed in between.
+    let savepoints = "SET lock_timeout = 1; SAVEPOINT a;".repeat(9999);
+    let savepoints = format!("{settings}BEGIN;{savepoints}");
     let error = client.batch_execute(&savepoints).await.unwrap_err();
     assert_eq!(error.code().unwrap().code(), "53000", "{error:?}");
     client.batch_execute("ROLLBACK").await.unwrap();

@@ -95,6 +95,7 @@ fn a_flood_is_slowed_to_what_slow_peers_take_and_no_write_is_refused_or_lost() {
             sleep(Duration::from_secs(5));
             let after = counts();
             let [applied, edited, inserted] = from_fn(|at| after[at] - before[at]);
+            println!("in 5 s: {applied} edits applied, {edited} made, {inserted} small writes");
             for node in fleet.all() {
                 assert!(metric(&node, "memory_bytes") < 256 << 20);
             }

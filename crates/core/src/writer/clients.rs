@@ -11,6 +11,10 @@ use super::Write;
 
 /// A kind's allowance is this part of the writer's time.
 const ALLOWANCE_DIVISOR: u32 = 32;
+/// While peers set the pace, it is also at most this part of what they take. That counts only for each write's cost
+/// beyond [`SMALL_COST`], so small writes keep all of theirs.
+const PACED_DIVISOR: f64 = 2.0;
+const SMALL_COST: Duration = Duration::from_millis(1);
 /// How far ahead of its allowance a kind may be.
 const LEAD: Duration = Duration::from_millis(300);
 const LONGEST_DEBT: Duration = Duration::from_secs(5);
@@ -138,13 +142,15 @@ impl<W: Write> Clients<W> {
         self.running = Some((write.kind(), Claim::Allowance));
     }
 
-    /// Counts the cost of the write that was running.
-    pub fn charge(&mut self, now: Duration, cost: Duration) {
+    /// Counts the cost of the write that was running. `share` is the part of the writer's time that the pace
+    /// leaves to clients.
+    pub fn charge(&mut self, now: Duration, cost: Duration, share: f64) {
         let Some((id, claim)) = self.running.take() else { return };
         let kind = self.kind(id);
         kind.served += cost;
         if claim != Claim::Spare {
-            let paid_at = kind.paid_at.max(now) + cost * ALLOWANCE_DIVISOR;
+            let paced = cost.saturating_sub(SMALL_COST).mul_f64(PACED_DIVISOR / share);
+            let paid_at = kind.paid_at.max(now) + paced.max(cost * ALLOWANCE_DIVISOR);
             kind.paid_at = paid_at.min(now + LONGEST_DEBT);
         }
     }

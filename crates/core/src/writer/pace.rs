@@ -57,7 +57,12 @@ impl Pace {
         self.share.is_none() || self.debt <= DEBT.0
     }
 
-    /// How long until it does, at the present share.
+    /// The part of the writer's time that clients may have.
+    pub fn share(&self) -> f64 {
+        self.share.unwrap_or(1.0)
+    }
+
+    /// How long until it allows more, at the present share.
     pub fn wait(&self) -> Duration {
         Duration::from_secs_f64(
             self.share.map_or(0.0, |it| (self.debt - DEBT.0 / 2.0).max(0.0) / it),

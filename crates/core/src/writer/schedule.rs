@@ -277,7 +277,7 @@ impl<W: Write> Schedule<W> {
     pub(super) fn charge(&mut self, now: Duration, was_client: bool, cost: Duration) {
         self.queue_slice();
         if was_client {
-            self.clients.charge(self.now, cost);
+            self.clients.charge(self.now, cost, self.pace.share());
             self.pace.charge(cost);
         }
         self.advance(now);

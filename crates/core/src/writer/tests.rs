@@ -186,3 +186,10 @@ fn a_flood_keeps_slower_peers_busy_and_their_queue_short() {
         );
     }
 }
+
+#[test]
+fn a_flood_is_slowed_below_its_allowance_for_peers_that_take_less() {
+    // Eight such writes that each wait their two seconds still take a fiftieth of the writer.
+    let (_, worked) = flood(40, 50 * MS, 5 * MS);
+    assert!((0.5..1.0).contains(&worked), "peers were given {worked} times what they can take");
+}

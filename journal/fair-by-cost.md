@@ -59,8 +59,17 @@ They also have the direct applier, [statements by key](by-key.md), and large wri
 
 The burst's own writes took 11.2, 10.1 and 12.3 s in place of 17.8, 14.0 and 11.8.
 
+## More than the fleet can take
+
+Three nodes with 4M rows were offered 150,000 rows a second for 3 s, and took about 60,000. Small writes' p99 lag was 199, **266** and 190 ms in [three runs](previews.md#results), against 537, 218 and 220 at 93108e8.
+In one run of `overload.sh`, four nodes on two cores took a flood of 110,000 rows a second. Nothing was refused, and their own p99 lag went from 143 to **308** ms.
+
+The flood test then failed on a crowded machine. With its three nodes on two cores beside fourteen busy loops, the origin made about 80 edits in 5 s, and its peers applied about 5.
+Eighty is what the allowances of its two kinds come to, and no pace took from those. Now a kind gets at most half of the paced share, for what each write costs beyond a millisecond.
+
 ## What is left
 
+- In a load of 40M rows on two starved nodes, both turned to snapshots. On an idle machine none of three did.
 - One burst missed the 250 ms. We have not traced it. The pace acts only a round trip after a flood begins, and only on what most members report.
 - A quiet client that sends the flood's own statement, with the same token, waits with it.
 - The simulators run the schedule and the questions, but only the model above heeds the answers.

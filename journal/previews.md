@@ -38,7 +38,39 @@ guess costs only time. One guess is that inserts and deletes knew of no tombston
 
 ## Results
 
-In single runs on a busy machine, the update was everywhere in 8.2 s against 11.7, and a delete of a million rows in 9.2 s against 13.2.
+93108e8 and 83e0586 ran alternately on three new seeds, without link-time optimisation and with their files in memory. They had twelve cores at a high priority, on a machine whose load was about 100.
+The later commit also has other work on merging.
+
+```sh
+meshrow bench bad-hour --nodes 3 --regions 3 --rows 4M --node-cores 2,3,2 --load-sorted --keep keep --binary PROGRAM --digests --settle 100 --phase-secs 3 \
+  --phases calm,burst,backfill,delete --peak-rate 150k --observe fra,iad,sin --read-nodes 1 --read-rate 20k --seed 8811   # and 8812, 8813
+```
+
+| A million rows | Update: before | After | Delete: before | After | Target |
+|---|---|---|---|---|---|
+| Acknowledged, s | 5.5, 5.2, 5.4 | 5.3, 4.9, 5.3 | 7.0, 5.6, 6.2 | 6.0, 6.5, 5.3 | |
+| Readable everywhere, s | 12.0, 10.4, 11.5 | **7.6, 7.2, 7.6** | 15.2, 12.2, 14.6 | 8.2, **8.4, 9.1** | 3.5; 8.2 |
+| Its origin's later writes, p99 lag, s | 6.6, 5.2, 6.1 | 2.3, 2.3, 2.3 | 8.3, 6.7, 8.3 | 2.3, 1.9, 3.8 | |
+| Other small writes' p99 lag, ms | 216, 157, 203 | 180, 126, 139 | 338, 257, 403 | 124, 121, 128 | 250 |
+| Their longest, of which the network takes up to 112 | 526, 424, 373 | **325, 269, 271** | 533, 515, 653 | 195, 170, 244 | 150 beyond the network |
+| Longest acknowledgement, ms | 93, 54, 43 | **157**, 126, 95 | 46, 69, 66 | 68, 43, 63 | 150 |
+| Reads' p99, ms | 5.2, 2.0, 4.2 | **3.8, 2.5, 51** | 5.8, 5.2, 46 | **3.8, 2.9, 18** | 2 |
+
+Bare SQLite took 1.3 and 3.7 s. Two things got worse. Memory rose from 187–211 to 205–220 MB. And the longest acknowledgement beside the update doubled, which we have not traced. Only the update
+has rows to do again, so its last round is the suspect.
+
+Previews alone, uncompressed and in one run each, took the update from 11.7 to 8.5 s and the delete from 13.2 to 10.0.
+
+### At 40M rows
+
+The workload's 40M rows took three nodes 413 s to load, and we did not get to run the bad hour on them. In its place, three nodes in one region had one table of 40M short rows, and small writes on two of them.
+This is one run, at ordinary priority on that busy machine.
+
+| Beside | Acknowledged; everywhere, s | Longest wait on its node; on a peer, ms |
+|---|---|---|
+| An update of a million rows | 3.2; 5.2 | 113; 22 |
+| A delete of as many | 3.9; 9.8 | **201**; 22 |
+| An index on all of them | 70; 70 | 109; **165** |
 
 ## What is left
 

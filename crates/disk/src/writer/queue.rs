@@ -1,7 +1,7 @@
 //! Work that waits for the writer.
 
 use std::collections::VecDeque;
-use std::sync::atomic::AtomicBool;
+use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::sync::{Arc, LazyLock};
 use std::time::{Duration, Instant};
 
@@ -193,6 +193,7 @@ impl Queue {
                 && let Work::Aside(aside) = &second.work
                 && let Some(work) = aside.again(Work::Slow)
             {
+                work.is_taken().inspect(|it| it.store(false, SeqCst));
                 self.schedule.hold(Write { work, ..second });
             }
             self.schedule.push_first(write);

@@ -312,3 +312,22 @@ fn a_migration_builds_no_index_behind_its_fence_that_its_statements_cannot_use()
     };
     assert!(!is_built("") && is_built(", (SELECT min(v) FROM t INDEXED BY i)"));
 }
+
+#[test]
+fn a_script_that_is_the_second_slow_write_starts_again_if_the_first_ends_sooner() {
+    let dir = tempdir().unwrap();
+    let (host, mut second) = (Host::found(dir.path(), Options::default()), None);
+    let ((arrive, arrived), (go_on, wait)) = (mpsc::channel(), mpsc::channel());
+    let pause = line("SELECT 1", Some(Box::new(Pause(arrive, Mutex::new(wait)))));
+    let new = vec![line(LARGE, None), pause, line("INSERT INTO t VALUES (2, 0)", None)];
+    let run = |disk: &Disk, script| disk.run_script(script, Duration::MAX, Vec::new());
+    let meanwhile = || {
+        second = Some(run(&host.disk, Script { new, ..Script::default() }));
+        arrived.recv_timeout(PATIENCE).unwrap();
+    };
+    let first = ["INSERT INTO t VALUES (1, 0)"];
+    racing(&host.disk, &first, |disk, script| block_on(run(disk, script)), meanwhile).unwrap();
+    (0..2).for_each(|_| _ = go_on.send(()));
+    block_on(second.unwrap()).unwrap();
+    assert_eq!(host.rows(), 2);
+}

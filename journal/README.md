@@ -17,7 +17,7 @@ Older entries use older words. A *marker* is a tombstone, the *ledger* is the fl
 | TCP, QUIC or UDP? | [Transport](transport.md), [Datagrams](datagrams.md) |
 | How does a node catch up? | [Catch-up](catch-up.md), [Jams](jams.md), [Slow replay](slow-replay.md) |
 | How does much data cross regions? | [Parallel transfer](parallel-transfer.md), [Swarm](swarm.md) |
-| How do the sides of a partition merge? | [Merging](merging.md), [Backlog](backlog.md), [Reunions](reunions.md), [Merging in step](merging-in-step.md) |
+| How do the sides of a partition merge? | [Merging](merging.md), [Backlog](backlog.md), [Reunions](reunions.md), [Merging in step](merging-in-step.md), [Calm reunions](calm-reunions.md) |
 | What does a token prove? | [Acknowledgements](acknowledgements.md), [Positions](positions.md) |
 
 ## Members

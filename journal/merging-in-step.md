@@ -49,7 +49,7 @@ The healthy nodes' worst wait, 3.7 s, fell during the checkpoint that follows an
 
 ## Keeping a side in step
 
-Figures are from the traffic simulator, whose writes depend on the newest of a random origin.
+This was first left out as a patch. It is [now in the product](calm-reunions.md), with the changes that it needed. Figures are from the traffic simulator, whose writes depend on the newest of a random origin.
 
 **A backlog of a few seconds does more harm than one of hours.** A node can pull only what its feeder has applied, so nodes replay out of step. Near the planner's line, some also merge while others replay.
 Here a region of six returns to 18 others, and the figures are the excess in ms at p99 and p99.9.
@@ -71,7 +71,7 @@ At that size, halves took 21.5 s and 17 returning nodes 9.1 s, with the simulato
 
 **An ask that crosses its offer can end the image.** If the donor has just installed a snapshot itself, it takes the repeat for a new asker and starts again. Each node of the asker's region then fetches its own. The patch mends this.
 
-### Why the patch is not in
+### Why the patch was left out
 
 It fails `writes_within_a_side_stay_quick_while_its_nodes_merge_the_other_sides`, which allows four sides a p99.9 of 100 ms. The system meets that only by luck:
 
@@ -96,7 +96,4 @@ Key ranges from several donors would shorten the reading out, but the receiver's
 
 ## What to try next
 
-1. Let an image reach further back, so that it serves a whole region: `FleetState::base_for` allows only 3 s of stamps. Then apply the patch, and judge it on many seeds.
-2. Time both gaps alternately with the old code on a quiet machine. Staging takes about 45 minutes of CPU for each.
-3. The planner counts pushes that had queued during a cut as load, and may then replay a log that it means to leave. We suspect this in one failure of `two_halves_that_both_wrote_merge_under_readers_and_writers`.
-4. Give a fork the live file's filters, and let it skip indexing the recent versions that it is about to spill. Together they took about a second.
+Give a fork the live file's filters, and let it skip indexing the recent versions that it is about to spill. Together they took about a second. [The next entry](calm-reunions.md#what-to-try-next) has the rest.

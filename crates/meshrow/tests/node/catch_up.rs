@@ -550,7 +550,13 @@ fn a_starting_node_takes_the_changes_of_peers_that_missed_a_seal_and_wrote_past_
     fleet.kill("n0,n1,n2").unwrap();
     write_much(&apart[0], 2000, 1);
     write_until_the_log_is_cut(&apart[0], &dir("n3"));
-    eventually("both logs are cut", || !dir("n4").join("log/0000000000000000.log").exists());
+    // What n4 took by snapshot is not in its log, which may then need more to be cut.
+    eventually("both logs are cut", || {
+        let token = apart[0].write("REPLACE INTO items VALUES (0, randomblob(2000000))").token();
+        apart[1].rows_after(&token, "SELECT 1");
+        !dir("n4").join("log/0000000000000000.log").exists()
+    });
+    apart[0].write("UPDATE items SET value = 0 WHERE id = 0").ok();
     assert!(apart.iter().all(|it| it.rows("SELECT 1 FROM items WHERE id = 1001") == json!([])));
 
     fleet.heal().unwrap();

@@ -9,7 +9,7 @@ use meshrow_fleet::{Cut, LinkSettings, Verb};
 use rusqlite::{Connection, ErrorCode};
 use serde_json::json;
 
-use crate::damage::write_until_the_log_is_cut;
+use crate::damage::{write_until_both_logs_are_cut, write_until_the_log_is_cut};
 use crate::harness::{Http, TestFleet, converges, eventually, numbers};
 use crate::members::await_voters;
 
@@ -549,14 +549,7 @@ fn a_starting_node_takes_the_changes_of_peers_that_missed_a_seal_and_wrote_past_
     write_until_the_log_is_cut(&sealed, &dir("n0"));
     fleet.kill("n0,n1,n2").unwrap();
     write_much(&apart[0], 2000, 1);
-    write_until_the_log_is_cut(&apart[0], &dir("n3"));
-    // What n4 took by snapshot is not in its log, which may then need more to be cut.
-    eventually("both logs are cut", || {
-        let token = apart[0].write("REPLACE INTO items VALUES (0, randomblob(2000000))").token();
-        apart[1].rows_after(&token, "SELECT 1");
-        !dir("n4").join("log/0000000000000000.log").exists()
-    });
-    apart[0].write("UPDATE items SET value = 0 WHERE id = 0").ok();
+    write_until_both_logs_are_cut(&fleet, [3, 4]);
     assert!(apart.iter().all(|it| it.rows("SELECT 1 FROM items WHERE id = 1001") == json!([])));
 
     fleet.heal().unwrap();

@@ -52,6 +52,20 @@ pub fn write_until_the_log_is_cut(node: &Http, dir: &Path) {
     eventually("the log is cut", || !dir.join("log/0000000000000000.log").exists());
 }
 
+/// The same on the first node, until the log of the second is cut too.
+pub fn write_until_both_logs_are_cut(fleet: &TestFleet, nodes: [usize; 2]) {
+    let [node, peer] = nodes.map(|index| fleet.n(index));
+    let [dir, peers_dir] = nodes.map(|index| fleet.node(&format!("n{index}")).unwrap().dir);
+    write_until_the_log_is_cut(&node, &dir);
+    // What the peer took by snapshot is not in its log, which may then need more.
+    eventually("both logs are cut", || {
+        let token = node.write("REPLACE INTO items VALUES (0, randomblob(2000000))").token();
+        peer.rows_after(&token, "SELECT 1");
+        !peers_dir.join("log/0000000000000000.log").exists()
+    });
+    node.write("UPDATE items SET value = 0 WHERE id = 0").ok();
+}
+
 fn member(node: &Http) -> Value {
     node.status()["member"].clone()
 }

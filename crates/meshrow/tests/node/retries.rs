@@ -5,7 +5,7 @@ use std::fs;
 use serde_json::json;
 
 use crate::catch_up::{counter, write_much};
-use crate::damage::write_until_the_log_is_cut;
+use crate::damage::write_until_both_logs_are_cut;
 use crate::harness::{TestFleet, eventually};
 use crate::joining::{dir, take_image};
 
@@ -84,10 +84,7 @@ fn a_node_that_catches_up_by_a_snapshot_can_pass_on_the_keys_of_writes_that_it_n
     // The key comes after what waits to be pushed, and before what the logs keep.
     write_much(&fleet.n(0), 0, 20);
     fleet.n(0).write_keyed("theirs", "", RAISE).ok();
-    write_until_the_log_is_cut(&fleet.n(0), &dir(&fleet, "n0"));
-    eventually("both logs are cut", || {
-        !dir(&fleet, "n1").join("log/0000000000000000.log").exists()
-    });
+    write_until_both_logs_are_cut(&fleet, [0, 1]);
     fleet.heal().unwrap();
     fleet.converge();
     assert!(counter(&fleet.n(2), "snapshots_installed") > 0);

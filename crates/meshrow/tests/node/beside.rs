@@ -37,7 +37,10 @@ fn status_while_sending(node: &Http, body: &str) -> u16 {
 /// One of each, unless `until` comes first. Every reply must be an answer or a refusal.
 fn be_greedy(node: &Confined, kind: usize, round: usize, until: Instant) {
     let is_refused = |reply: crate::harness::Reply| {
-        assert!(matches!(reply.status, 400 | 413 | 429), "kind {kind}: {reply:?}");
+        // The other clients' writes may fill the WAL before the endless sort meets a limit of its own.
+        let held_back =
+            kind == 3 && reply.status == 408 && reply.body.contains("held back too many");
+        assert!(held_back || matches!(reply.status, 400 | 413 | 429), "kind {kind}: {reply:?}");
     };
     let endless = "WITH RECURSIVE n(x) AS (SELECT 1 UNION ALL SELECT x + 1 FROM n)";
     let in_time = |_: &usize| Instant::now() < until;

@@ -5,7 +5,10 @@ use std::path::Path;
 
 use serde_json::json;
 
-use super::{back_up, dir_of, fleet_with_rows, flip_in, write_until_the_log_is_cut};
+use super::{
+    back_up, dir_of, fleet_with_rows, flip_in, write_until_both_logs_are_cut,
+    write_until_the_log_is_cut,
+};
 use crate::harness::{Http, TestFleet, eventually};
 use crate::process::{Process, meshrow};
 
@@ -298,8 +301,7 @@ fn a_new_fleet_strands_the_logged_writes_that_a_snapshot_parts_from_its_backup()
     let (node, dir, backup) = (fleet.n(2), dir_of(&fleet, "n2"), fleet.dir().join("saved.db"));
     back_up(&node, &backup);
     fleet.stop("n2").unwrap();
-    write_until_the_log_is_cut(&fleet.n(0), &dir_of(&fleet, "n0"));
-    eventually("both logs are cut", || !dir_of(&fleet, "n1").join(FIRST_SEGMENT).exists());
+    write_until_both_logs_are_cut(&fleet, [0, 1]);
     come_back(&fleet);
     assert_eq!(node.status()["counters"]["snapshots_installed"], 1);
     node.write("UPDATE items SET value = 'after the snapshot' WHERE id = 0").ok();

@@ -276,6 +276,34 @@ Both runs had 50 nodes for 600 s, in a release build with data in memory.
 
 An independent audit, written by a model, ran with real power cuts on five new seeds at each commit, and found no violation. In one run of each five its self-test missed a planted fault of order, so that run proves nothing about order.
 
+## After previews, passing and merging in step
+
+A model that wrote none of the product read each new mechanism for a weak assumption, and staged that on real processes. Its scripts are not in this repository.
+
+| Find | Shown by | Fixed in |
+|---|---|---|
+| `array_position` of a boolean gave NULL. `VALUES` with an outer column failed, or swapped values. An `ALTER TABLE` with several changes lost a default or a check | 414 written and 18,000 random statements, beside PostgreSQL 15 | fc085cfe |
+| A rolled-back disk never started while a retired member kept writing to it | An old bug's script, fitted to the new rules for pairs | 9fb2d414 |
+| A slow block that had to start again lost its reply, and its client got `40003` | The control run of `split-vote`, below | c71b9acb |
+
+These showed no fault: dumps beside writes, `--disk-lost`, abridged summaries with a gap of exactly 65,536, the HTTP shortcut, column changes beside cut-off writers, three slow writes at once, previews beside conflicting edits, large `COPY`, and the directories and backups of all three releases. Of [the suspected faults](bugs/suspected.md), the chain of six hops and the long key showed again. One try each at the one-way link and at a schema change behind a large write showed nothing, and the rest were not staged.
+
+The last runs were of c71b9acb, three at a time on 16 cores, with disks in memory. Other work kept the machine's load between 85 and 530. None was repeated.
+
+| Run | Result |
+|---|---|
+| 50 nodes for 620 s, seed 504411429 | **Failed `local`** 7 times. The other ten were kept, with 73,408 acknowledged writes |
+| The audit with the bad hour's load, 5 nodes, 7 power cuts | Kept. The slowest convergence took 8 s |
+| The same while all five were upgraded from f4bda11 | Kept. The slowest took 22 s |
+| The audit alone, seed 8401 | **Failed `local`** 6 times. Its self-test missed one of 19 planted faults |
+| Seed 8405 | **Failed its check of pruning.** Two disks were wiped while a third node booted, so pruning waited for `--disk-lost`, as the manual and status say |
+| Seed 8404 | No violation, but its self-test missed a planted return of a deleted row, so it proves nothing about those |
+| Seeds 8402, 8403 | Kept |
+
+**Why `local` fails with 50 nodes.** All seven writes were the workload's own slow ones, and the recorder had between 1/31 and 1/73 of its speed. So were the two that failed on 1d9786ed, at 1/17 and 1/27. On a node with no peers, such a write then took 0.09 s over HTTP, 0.33 s as a query string and 0.53 s in a block, which accounts for the waits. In the audit, the four small writes that we looked at took 5.5 to 8.2 s, and each ended with a slow write of 9 or 10 s on their own node. We infer that they waited for it. Nothing showed a wait for a peer, but only a run on a quiet machine can pass this promise, and that is the next step.
+
+**A planted bug that needed luck.** `half-decides` escaped five seeds on a busy machine, since two clients that choose nodes at random seldom ask both sides of one cut. `--staged split-vote` asks each side in turn, and caught it in four runs of four, in 25 s each. The first try asked only for real changes. Under load the pair refused those as `overloaded` for a minute even with the bug, which we did not trace. So the pair is also asked for a change that does nothing, and that reply is what shows the bug.
+
 ## What it does not see
 
 A plain write that waits for the vote on its own node's change of its table, full or failing disks, power loss, `/v1/updates`, and whether a peer had *synced* a strict write when it confirmed. It never destroys a

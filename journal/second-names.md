@@ -14,17 +14,23 @@ also a name beside the file. Only the file's own bytes and its locks reach every
 | Checkpoint after each commit | Readers without the index take no lock that a checkpoint sees, so they would read torn pages. It also undoes the [page journal's](durability.md) saving. |
 | A header that is always unreadable | Readers that have the WAL take page 1 from the file once a checkpoint has copied all of it. They would fail each time that the WAL starts over. |
 | Stop all reads while the WAL starts over | Reads would wait for the writer, and a read that had taken its lock could still meet the header. |
-| **An unreadable header, and padding for that moment** | Chosen. |
+| An unreadable header, and padding for that moment | Built, and [it let reads in](#why-padding-lost). It is in commit 1135f295. |
+| Padding up to the greatest length that the file has had | It closes only one of the two races, and a compacted file would carry its old length in free pages. |
+| **An unreadable header, and reads parked on the WAL's first frame** | Chosen. |
 
-The first four lost on paper, and only the last was built.
+The others lost on paper.
 
 ## How it works
 
-The header in the file has read version 4, which SQLite refuses. Readers with the WAL never see it, because each commit ends with page 1, and a background pass always stops one commit short.
+The header in the file has read version 4, which SQLite refuses, from a node's start until its clean stop. Readers with the WAL never see it. Each commit ends with page 1, and the WAL's index never counts the last frame as copied.
 
-The WAL can start over only after a checkpoint has copied all of it. Before that one, the node commits two free pages at the database's end, and the checkpoint leaves the last out of the file. It then makes the
-header readable. A reader with the index takes the database's length from there. Any other finds the file shorter than its header says, and calls it malformed. The next batch removes the two pages, and the next
-checkpoint makes the header unreadable before it writes anything.
+SQLite starts a WAL over only once its readers have moved to the file alone, so the node does that itself:
+
+1. A checkpoint copies everything. Its last call to the file layer says "busy", so SQLite does not note that in the index.
+2. The WAL's first frame is always an empty commit. It gets the current page 1, and the index shows that frame alone. New reads are now *parked* there.
+3. When the older reads have ended, the WAL and that frame get new salts. Parked reads go on, in the new WAL.
+
+If a commit comes before step 3, the index shows the whole WAL again. Eight spare bytes of the page keep the first frame's checksum as it was, so the WAL is valid at every step. Neither reads nor the writer wait any longer than in SQLite's own way.
 
 A closed file has read version 1, with which SQLite uses a WAL only if it finds one. A reader of the file alone then makes none, and looks at the header before each read. So it reads a stopped node's file, and fails
 from the next start on. With the usual version 2 it would have kept its cached pages for ever. The same choice lets a program that may not write to the directory read a stopped node's file.
@@ -35,22 +41,34 @@ Earlier releases cannot open such a file, so all this starts with the fleet's fo
 
 - **The header stayed readable from a start until the first checkpoint.** That is just the history that first showed the fault. It now changes as the file is opened, and is synced.
 - **SQLite takes an empty WAL for a missing one.** A reader beside a stopped node would have used none, and no checkpoint would have waited for its read. A clean stop now leaves a WAL of one byte. We avoided 32, a bare header, because SQLite reads no salts from that and then compares them.
-- **Padding was first added and removed in each try.** Then every try made a commit that open reads lacked. By reading, overlapping reads would have kept the WAL from starting over even with no writes, and a node that waited for room would have added
-  about 250 KB a second to it. The pages now stay until the next batch.
-- **A transaction that ran out of room leaves entries in the WAL's index,** which only SQLite's next commit clears. The padding's commit took those for another program's work, and storage failed. An empty commit now goes first.
-- **Padding that stays can outlive its WAL and its journal.** A file that was closed just then was malformed for everyone, which a test of salvage met in 3 of 40 runs, and one that crashed was sealed wrongly at its next start. A close now removes the padding, recovery takes the missing page for zeros, and each new journal has a patch for it.
-- **After a failed sync the padding's page could not be read,** and recovery died on it, though it lay past the database's end. Recovery now does without any page that has left the database.
+
+## Why padding lost
+
+The header was readable while the WAL started over, but named one page more than the file had. A reader with the index took the length from there, and any other called the file malformed. But SQLite looks at the length and at the header in two steps:
+
+- **Length, then header.** If a compaction cut the file between them, the read was let in. A test met this once on a busy machine, and in one of four runs with a delay of 20 ms after each `fstat`.
+- **Header, then length.** A read that has failed leaves page 1 in its cache. The next checks that this is current, and then takes the length. If a checkpoint made the file longer between them, it was let in. We found this only by reading SQLite, while trying to prove a fix for the first.
+
+No count of pages is safe against both. `store/tests/store/second_names.rs` stalls a read at each point, and both tests fail with padding.
+
+Padding had also caused four bugs of its own, since the missing page could outlive its WAL and its journal. Recovery still takes a missing last page for zeros.
 
 ## What it costs
 
-Each time that the WAL starts over, which is after 6,000 frames at the least, the writer makes four more commits of six frames in all, and one for each pass.
+Each time that the WAL starts over, which is after 6,000 frames at the least, the writer makes two small writes more. Padding took four commits. Each pass takes one empty commit.
 
 If a program has deleted a stopped node's WAL, as the last read-write connection does, two things differ until the node starts. `PRAGMA journal_mode = WAL` fails as a write would. And the start waits for any read that is open, since nothing else would keep that read whole.
 
 ## What remains
 
-- A single read through a second name that begins while the node is stopped, and lasts past its start and a checkpoint, can be torn. Its lock looks like that of any idle connection.
-- The header changes without a sync as the WAL starts over. After a power cut it may be a readable one, before a file that has grown since. The file alone is then readable until the node starts.
-- SQLite takes the file's length before it reads the header. If a compaction cuts the file between the two, one read through a second name is let in, and can be torn if it outlasts the next checkpoint. The test of checkpoints met this once on a busy machine, and in one of four runs with a delay of 20 ms after each `fstat`.
+A single read through a second name that begins while the node is stopped, and lasts past its start and a checkpoint, can be torn. It has read the header already, so only its lock could tell of it. We found no way that does not harm proper readers:
 
-None can go unnoticed in a deployment, since such a program gets almost only errors while the node runs.
+| Option | Why not |
+|---|---|
+| Wait at the start until nobody holds that lock | Every idle connection that has the WAL holds the same one, so a node could not restart beside any. |
+| Wait unless somebody holds a lock on the WAL's index | A proper reader on a read-only mount holds none while the node is stopped. And one proper reader would hide the other kind. |
+| Look at the holders in `/proc` | Another container's processes are not there, and those are the ones with such mounts. |
+| Keep a closed file unreadable too | The last connection to close checkpoints the WAL, which makes it readable again. A copy of a stopped node's file would no longer open. |
+| Start on a copy of the file | Open connections would keep the old one. |
+
+It cannot go unnoticed in a deployment, since every later read of that program fails while the node runs.

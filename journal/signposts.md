@@ -16,7 +16,7 @@ Each was fetched, checked and searched twice: once to prefetch the next, and onc
 | With quicker sort keys, kept when a row in the page is updated, and with lots kept in a plainer coding | 8.3 | 8.2 | Making them still took 7% |
 | **Also kept through commits that go past the pager** | 8.6, 8.1 | 8.0, 7.5 | Chosen |
 
-We had taken such commits to be rare. But each restart of the WAL [pads the file](second-names.md), a few times a second in a burst.
+We had taken such commits to be rare. But each restart of the WAL then [padded the file](second-names.md), a few times a second in a burst.
 
 ## Why they can be trusted
 

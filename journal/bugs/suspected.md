@@ -4,7 +4,6 @@ These come from reading the code, or were seen once or twice. None has a test or
 
 | Kind | What may happen | More |
 |---|---|---|
-| Wrong answer | One read through a hard link of a running node's file may be answered just as a compaction ends, and could be torn. Its test fails when that happens. | [second names](../second-names.md#what-remains) |
 | Hang | Reads queue for 1 to 2 s in a burst, and a capped disk stops commits for 10 s. | [writer](../writer.md) |
 | Hang | The checker's promise of local answers has failed on starved machines. | [checker](../checker.md) |
 | Hang | A full copy-on-write file system wedges a node. A large subscription may never start under load. | [disk use](../disk-use.md) |

@@ -51,14 +51,25 @@ impl<'a, F: WalFile> Wal<'a, F> {
 
     /// Gives the file the header of a new generation, which has no frames.
     pub fn start(file: &'a F, page_size: usize) -> io::Result<Self> {
+        let wal = Self::with_new_salts(file, MAGIC, page_size);
+        file.write_header(&wal.header).map(|()| wal)
+    }
+
+    /// A new generation, and the header that the file has yet to be given for it.
+    pub fn successor(&self) -> (Self, Vec<u8>) {
+        let wal = Self::with_new_salts(self.file, get32(&self.header, 0), self.page_size);
+        let header = wal.header.to_vec();
+        (wal, header)
+    }
+
+    fn with_new_salts(file: &'a F, magic: u32, page_size: usize) -> Self {
         let salts = RandomState::new().hash_one(());
-        let words = [MAGIC, VERSION, page_size as u32, 0, (salts >> 32) as u32, salts as u32];
+        let words = [magic, VERSION, page_size as u32, 0, (salts >> 32) as u32, salts as u32];
         let mut wal = Self { file, header: [0; WAL_HEADER], page_size };
         wal.header[..24].copy_from_slice(words.map(u32::to_be_bytes).as_flattened());
         let sum = wal.checksum([0, 0], &wal.header[..24]);
         wal.header[24..].copy_from_slice(sum.map(u32::to_be_bytes).as_flattened());
-        file.write_header(&wal.header)?;
-        Ok(wal)
+        wal
     }
 
     /// The checksum that the first frame follows.
@@ -146,6 +157,22 @@ impl<'a, F: WalFile> Wal<'a, F> {
         let order = if self.header[3] & 1 == 1 { u32::to_be_bytes } else { u32::to_le_bytes };
         bytes.extend_from_slice(last.map(order).as_flattened());
         bytes
+    }
+
+    /// Sets eight of a page's bytes so that its frame gets the checksum `to`, if it follows `from`. They
+    /// begin `at` an odd word. `start` is the frame's page number and its count of pages.
+    pub fn steer(&self, from: [u32; 2], start: [u32; 2], page: &mut [u8], at: usize, to: [u32; 2]) {
+        page[at..at + 8].fill(0);
+        let from = self.checksum(from, start.map(u32::to_be_bytes).as_flattened());
+        let [a, b] = self.checksum(from, &page[..at + 4]);
+        // The recurrence runs backwards too.
+        let rest = self.in_own_order(&page[at + 4..]);
+        let [c, d] = rest.as_chunks().0.iter().rfold(to, |[earlier, later], word| {
+            [later.wrapping_sub(earlier).wrapping_sub(u32::from_ne_bytes(*word)), earlier]
+        });
+        let order = if self.header[3] & 1 == 1 { u32::to_be_bytes } else { u32::to_le_bytes };
+        let words = [d.wrapping_sub(b), c.wrapping_sub(a)].map(order);
+        page[at..at + 8].copy_from_slice(words.as_flattened());
     }
 
     fn checksum(&self, sum: [u32; 2], bytes: &[u8]) -> [u32; 2] {

@@ -3,13 +3,14 @@
 #![allow(unsafe_code)]
 
 use std::io::{Error, Result};
-use std::sync::atomic::Ordering::{Relaxed, Release};
+use std::ops::Range;
+use std::sync::atomic::Ordering::{Relaxed, Release, SeqCst};
 use std::sync::atomic::{AtomicU16, AtomicU32, fence};
 use std::{iter, ptr};
 
 use rusqlite::{Connection, ffi};
 
-use super::by_pairs;
+use super::{Generation, by_pairs};
 
 /// Of a region: the words that hold frames' pages, and the slots of its hash table.
 const WORDS: usize = 4096;
@@ -26,9 +27,34 @@ const CHANGES: usize = 2;
 const FRAMES: usize = 4;
 const PAGES: usize = 5;
 const FRAME_SUM: usize = 6;
+const SALTS: usize = 8;
 const OWN_SUM: usize = 10;
 /// The word that counts the frames which checkpoints have copied.
 const COPIED: usize = 2 * HEADER_WORDS;
+/// ...and those that they have begun to.
+const ATTEMPTED: usize = 32;
+/// The marks that reads of the log hold. Each says how far checkpoints may go.
+pub const MARKS: Range<usize> = 1..5;
+/// The word and the lock of mark 0, which is for reads of the file alone.
+const FIRST_MARK: (usize, usize) = (COPIED + 1, 3);
+
+#[derive(Clone, Copy, PartialEq)]
+pub struct Header([u32; HEADER_WORDS]);
+
+impl Header {
+    pub fn frames(&self) -> u32 {
+        self.0[FRAMES]
+    }
+
+    /// The same database, from a log whose only frame has the checksum `sum`.
+    pub fn with_one_frame(mut self, generation: Generation, sum: [u32; 2]) -> Self {
+        let salts = [(generation >> 32) as u32, generation as u32].map(u32::to_be);
+        self.0[FRAMES] = 1;
+        self.0[FRAME_SUM..][..2].copy_from_slice(&sum);
+        self.0[SALTS..][..2].copy_from_slice(&salts);
+        self
+    }
+}
 
 #[repr(C)]
 struct Region {
@@ -62,7 +88,7 @@ impl<'a> Index<'a> {
 
     /// The same, and whether the header is sound and gives the last frame this checksum.
     pub fn ends_with(&self, frames: u32, sum: [u32; 2]) -> Result<bool> {
-        let mut header: [_; HEADER_WORDS] = std::array::from_fn(|at| self.word(at).load(Relaxed));
+        let Header(mut header) = self.header();
         header[FRAME_SUM..][..2].copy_from_slice(&sum);
         sum_up(&mut header);
         let is_right = |at| self.word(at).load(Relaxed) == header[at % HEADER_WORDS];
@@ -77,7 +103,7 @@ impl<'a> Index<'a> {
     /// Shows readers a commit of frames with these pages. `sum` is its last frame's checksum, and
     /// `len` the database's length in pages.
     pub fn append(&self, pages: &[u32], len: u32, sum: [u32; 2]) -> Result<()> {
-        let mut header: [_; HEADER_WORDS] = std::array::from_fn(|at| self.word(at).load(Relaxed));
+        let Header(mut header) = self.header();
         let mut region = map(self.file, place(header[FRAMES]).0)?;
         for (frame, &page) in (header[FRAMES]..).zip(pages) {
             let (number, word) = place(frame);
@@ -92,16 +118,51 @@ impl<'a> Index<'a> {
             region.words[word].store(page, Relaxed);
             slot.store((word + 1 - if number == 0 { RESERVED_WORDS } else { 0 }) as u16, Release);
         }
-        header[CHANGES] = header[CHANGES].wrapping_add(1);
         (header[FRAMES], header[PAGES]) = (header[FRAMES] + pages.len() as u32, len);
         header[FRAME_SUM..][..2].copy_from_slice(&sum);
+        self.show(Header(header));
+        Ok(())
+    }
+
+    pub fn header(&self) -> Header {
+        Header(std::array::from_fn(|at| self.word(at).load(Relaxed)))
+    }
+
+    /// Makes it the header, with a new count of changes, and gives it as it then is.
+    pub fn show(&self, Header(mut header): Header) -> Header {
+        header[CHANGES] = self.word(CHANGES).load(Relaxed).wrapping_add(1);
         sum_up(&mut header);
         // Readers take the copies in the other order, and try again if they differ.
         for copy in [HEADER_WORDS, 0] {
             fence(Release);
             iter::zip(copy.., header).for_each(|(at, word)| self.word(at).store(word, Relaxed));
         }
-        Ok(())
+        Header(header)
+    }
+
+    /// New reads look in the file for the pages of this many frames.
+    pub fn set_copied(&self, frames: u32) {
+        self.word(COPIED).store(frames, SeqCst);
+    }
+
+    /// Call it once the log has started over.
+    pub fn forget_checkpoints(&self) {
+        [COPIED, ATTEMPTED].into_iter().for_each(|at| self.word(at).store(0, SeqCst));
+    }
+
+    /// Unless a read holds this mark, moves it to the first frame, and does `work` before any can take it.
+    /// The index's own connection must be idle.
+    pub fn rewind_mark<T>(&self, mark: usize, work: impl FnOnce() -> T) -> Option<T> {
+        // SAFETY: the file is an open database's, and has mapped its index.
+        let lock = |how| unsafe {
+            let (number, flags) = ((FIRST_MARK.1 + mark) as i32, how | ffi::SQLITE_SHM_EXCLUSIVE);
+            (*(*self.file).pMethods).xShmLock.map(|lock| lock(self.file, number, 1, flags))
+        };
+        lock(ffi::SQLITE_SHM_LOCK).filter(|code| *code == ffi::SQLITE_OK)?;
+        self.word(FIRST_MARK.0 + mark).store(1, SeqCst);
+        let outcome = work();
+        lock(ffi::SQLITE_SHM_UNLOCK);
+        Some(outcome)
     }
 
     fn word(&self, at: usize) -> &AtomicU32 {

@@ -226,7 +226,7 @@ impl Database {
 
     fn stop(&mut self) -> Result<()> {
         self.direct.roll_back()?;
-        self.checkpointer.take().map_or(Ok(()), |it| it.close(&self.conn))
+        self.checkpointer.take().map_or(Ok(()), |it| it.close())
     }
 
     /// Opens a file that is thrown away after any failure, so that nothing is journalled or synced.

@@ -34,9 +34,7 @@ impl Database {
     /// From now on the file can be read without its write-ahead log only while it is closed. That lasts
     /// through restarts, and releases before the fleet's format 4 may not open such a file.
     pub fn guard_second_names(&mut self) -> Result<()> {
-        self.checkpointer
-            .as_mut()
-            .map_or(Ok(()), |it| it.guard_second_names(&self.conn, &self.path))
+        self.checkpointer.as_mut().map_or(Ok(()), |it| it.guard_second_names(&self.conn))
     }
 
     /// Begins to take another file's pages. This one must never have been larger than it is, and

@@ -114,6 +114,6 @@ impl Database {
 
     /// Empties the write-ahead log's file now, and says whether reads let it.
     pub fn cut_wal(&mut self) -> Result<bool> {
-        self.checkpointer.as_mut().map_or(Ok(true), |it| it.cut_wal(&self.conn))
+        self.checkpointer.as_mut().map_or(Ok(true), |it| it.cut_wal())
     }
 }

@@ -14,7 +14,6 @@ use super::commit::{RawCommit, check_fit};
 use super::hold::Hold;
 use super::journal::Folder;
 use super::saved_checksums;
-use super::second_names::PADDING_PAGES;
 use crate::file::copy::WriteBehind;
 use crate::file::mapped::Mapped;
 use crate::{Error, Result};
@@ -46,8 +45,7 @@ impl DirectInstall {
             // No graft can be committed until the file has been opened and repaired again.
             return Err(Error::Storage("a sync failed during the last snapshot".into()));
         }
-        // The journals may have patches for the padding's pages.
-        let head_len = (hold.pages + PADDING_PAGES) as usize * hold.page_size;
+        let head_len = hold.pages as usize * hold.page_size;
         Ok(Self {
             found_len: Some(
                 main.file().metadata()?.len().max(u64::from(hold.pages) * hold.page_size as u64),

@@ -18,6 +18,7 @@ use rusqlite::Connection;
 use super::hold::{commit_nothing, wal_changed};
 use super::index::{Index, WriteLock};
 use super::notes::Note;
+use super::parking::Parking;
 use super::patch::Mask;
 use super::wal::{FRAME_HEADER, Wal};
 use crate::file::mapped::{Mapped, prefetch};
@@ -104,7 +105,8 @@ impl Frames {
         let (lock, index) = (WriteLock::take(&self.main)?, Index::of(&file)?);
         let Some(wal) = Wal::open(&self.wal)?.filter(|_| start > 0) else { return Ok(false) };
         let last = wal.frame(start - 1)?.ok_or_else(wal_changed)?;
-        if !index.ends_with(start, last.sum())? || index.is_copied() && !may_follow_checkpoint {
+        let is_copied = index.is_copied() || self.main.guard().parked.lock().is_some();
+        if !index.ends_with(start, last.sum())? || is_copied && !may_follow_checkpoint {
             return Ok(false);
         }
         (self.batch.start, self.batch.old_len) = (start, len);
@@ -201,7 +203,7 @@ unsafe impl Base for Frames {
     }
 
     fn read(&self, page: u32, out: &mut [u8]) -> io::Result<()> {
-        // A padded file lacks its last page, which is all zeros too.
+        // The file may lack its last page, if that is all zeros too.
         out.fill(0);
         let Some((file, at, expected)) = self.locate(page) else { return Ok(()) };
         file.bytes(at, self.page_size)?.inspect(|bytes| out.copy_from_slice(bytes));
@@ -215,7 +217,10 @@ unsafe impl Base for Frames {
     fn begin(&mut self) -> io::Result<()> {
         let mut begin = || {
             if !self.try_to_begin(false)? {
-                commit_nothing(&self.file.lock())?;
+                let conn = self.file.lock();
+                Parking { main: &self.main, wal: &self.wal, conn: &conn }.start_over_or_unpark()?;
+                commit_nothing(&conn)?;
+                drop(conn);
                 self.try_to_begin(true)?.then_some(()).ok_or_else(wal_changed)?;
             }
             Ok(())

@@ -8,8 +8,10 @@ use std::time::{Duration, Instant};
 use parking_lot::Mutex;
 use rusqlite::Connection;
 
+use super::parking::Parking;
 use super::recorder::Recorder;
 use super::still::Stills;
+use super::wal::beside;
 use crate::file::mapped::Mapped;
 use crate::{Error, Result, file};
 
@@ -23,6 +25,7 @@ pub(super) struct JournalWriter {
     conn: Connection,
     pub recorder: Arc<Mutex<Recorder>>,
     main: Mapped,
+    wal: Mapped,
     /// The number of a commit that the journal has.
     pub journalled: Arc<AtomicU32>,
     /// After a failure no read may be open to stop a checkpoint, so nothing more is tried.
@@ -36,7 +39,8 @@ impl JournalWriter {
         let (conn, main) = (file::connect_unsynced(path)?, Mapped::open(path)?);
         let journalled = Arc::new(main.checksums().last_shown().into());
         let recorder = Arc::new(Mutex::new(Recorder::start(&conn, path, stills, unsynced)?));
-        Ok(Self { pins, conn, recorder, main, journalled, failure: None })
+        let wal = Mapped::open(&beside(path, "-wal"))?;
+        Ok(Self { pins, conn, recorder, main, wal, journalled, failure: None })
     }
 
     /// Makes the next [`pass`](Self::pass) stop at the commit that is now the last.
@@ -49,12 +53,13 @@ impl JournalWriter {
     /// Copies what it can beside a running writer, and says how many frames are now in the file.
     pub fn pass(&mut self) -> Result<u32> {
         self.guarded(|journal_writer| {
-            // Otherwise `finish` has overtaken the plan.
-            if !journal_writer.pins[1].is_autocommit() {
-                journal_writer.record()?;
-                journal_writer.pins.swap(0, 1);
-                unpin(&journal_writer.pins[1])?;
+            if journal_writer.pins[1].is_autocommit() {
+                // `finish` has overtaken the plan.
+                return Ok(checkpoint(&journal_writer.conn, "NOOP")?.copied);
             }
+            journal_writer.record()?;
+            journal_writer.pins.swap(0, 1);
+            unpin(&journal_writer.pins[1])?;
             Ok(checkpoint(&journal_writer.conn, "PASSIVE")?.copied)
         })
     }
@@ -65,16 +70,38 @@ impl JournalWriter {
         self.guarded(|journal_writer| {
             journal_writer.record()?;
             journal_writer.pins.iter().try_for_each(unpin)?;
-            match patience {
-                Some(time) => journal_writer.conn.busy_timeout(time)?,
-                None => journal_writer.conn.busy_handler(Some(wait_for_readers))?,
-            }
-            let outcome = checkpoint(&journal_writer.conn, "RESTART");
-            journal_writer.conn.busy_timeout(file::BUSY_WAIT)?;
-            // With all of the log copied, this read does not use it, so it can start over.
+            let outcome = journal_writer.copy_rest(patience);
+            // With all of the log copied, this read does not keep it from starting over.
             pin(&journal_writer.pins[0])?;
             outcome
         })
+    }
+
+    fn copy_rest(&mut self, patience: Option<Duration>) -> Result<Outcome> {
+        let Self { main, wal, conn, .. } = self;
+        let began = Instant::now();
+        if !(Parking { main, wal, conn }).is_parked()? {
+            match patience {
+                Some(time) => conn.busy_timeout(time)?,
+                None => conn.busy_handler(Some(wait_for_readers))?,
+            }
+            main.guard().take_copied_all();
+            let outcome = checkpoint(conn, "RESTART");
+            conn.busy_timeout(file::BUSY_WAIT)?;
+            if outcome.is_err() || !main.guard().take_copied_all() {
+                return outcome;
+            }
+        }
+        let waits =
+            |tries| wait_for_readers(tries) || patience.is_some_and(|it| began.elapsed() < it);
+        let (copied, mut tries) = (main.checksums().committed_frames(), 0);
+        loop {
+            let held = !Parking { main, wal, conn }.park()?;
+            if !held || !waits(tries) {
+                return Ok(Outcome { held, frames: Some(copied), copied });
+            }
+            tries += 1;
+        }
     }
 
     /// Journals all that has been committed.

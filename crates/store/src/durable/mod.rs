@@ -27,6 +27,7 @@ mod journal_limits;
 mod journal_writer;
 mod notes;
 mod orphans;
+mod parking;
 mod patch;
 mod places;
 mod publication;
@@ -64,6 +65,7 @@ pub(crate) use self::journal::if_there;
 use self::journal_writer::{JournalWriter, Outcome};
 pub(crate) use self::notes::{Notes, Upcoming};
 pub use self::orphans::disconnect_orphans;
+use self::parking::Parking;
 pub(crate) use self::patch::Mask;
 pub(crate) use self::publication::Pages;
 pub use self::publication::{Durability, Publication};
@@ -72,7 +74,6 @@ pub use self::remnants::Blanked;
 pub use self::repair::{PageScan, consolidate, repair, unseal};
 pub(crate) use self::repair::{Purpose, Repaired, lock_and_repair};
 pub use self::rescue::{Rescued, rescue};
-use self::second_names::Padding;
 pub(crate) use self::state::ask_for;
 pub(crate) use self::still::Stills;
 pub use self::still::{Exposure, PageSnapshot};
@@ -155,8 +156,8 @@ pub(crate) struct Checkpointer {
     held_at: u32,
     reported: bool,
     syncs_commits: bool,
-    /// Present once [`second_names`] are guarded.
-    padding: Option<Padding>,
+    /// [`second_names`] are to be guarded once the log has started over.
+    is_guard_due: bool,
     requests: Option<Sender<()>>,
     copied: Receiver<Result<u32>>,
     thread: Option<JoinHandle<()>>,
@@ -215,7 +216,7 @@ impl Checkpointer {
             held_at: 0,
             reported: false,
             syncs_commits: false,
-            padding: None,
+            is_guard_due: false,
             requests: Some(requests),
             copied,
             thread: Some(thread),
@@ -286,26 +287,43 @@ impl Checkpointer {
     }
 
     /// See [`second_names`].
-    pub fn guard_second_names(&mut self, writer: &Connection, path: &Path) -> Result<()> {
-        if self.padding.is_some() {
+    pub fn guard_second_names(&mut self, writer: &Connection) -> Result<()> {
+        if self.main.guard().is_live() || self.is_guard_due {
             return Ok(());
         }
-        let lock = crate::file::connect_unsynced(path)?;
         // A pass that is planned or under way stops short of this commit.
         commit_nothing(writer)?;
+        if !self.can_park() && self.finish(self.frames.load(Ordering::Relaxed))? {
+            commit_nothing(writer)?;
+        }
+        if !self.can_park() {
+            self.is_guard_due = true;
+            return Ok(());
+        }
         self.fence.await_reads_without_wal()?;
         second_names::turn_on(&self.main)?;
-        self.padding = Some(Padding::new(&self.main, &self.wal, lock));
         if !self.main.bytes(0, seal::HEADER_BYTES)?.is_some_and(seal::is_sealed) {
             // Only a sealed header can be guarded, and a checkpoint brings the first.
-            self.finish(writer, self.frames.load(Ordering::Relaxed))?;
+            self.finish(self.frames.load(Ordering::Relaxed))?;
         }
         Ok(())
     }
 
+    /// Whether the log begins with an empty commit. One from an earlier release may not.
+    fn can_park(&self) -> bool {
+        self.checksums().page_in(0) == 1
+    }
+
+    fn parking<'a>(&'a self, conn: &'a Connection) -> Parking<'a> {
+        Parking { main: &self.main, wal: &self.wal, conn }
+    }
+
     pub fn before_batch(&mut self, writer: &Connection) -> Result<()> {
-        self.tend(writer)?;
-        self.padding.as_mut().map_or(Ok(()), |it| it.remove(writer))
+        if self.is_guard_due && self.can_park() {
+            self.is_guard_due = false;
+            self.guard_second_names(writer)?;
+        }
+        self.tend(writer)
     }
 
     pub fn checksums(&self) -> &Checksums {
@@ -395,7 +413,7 @@ impl Checkpointer {
                 || frames.saturating_sub(copied) <= tail
                 || frames > self.start_at + SLACK_FRAMES && self.passes >= self.least_passes
             {
-                return self.finish(writer, frames).map(drop);
+                return self.finish(frames).map(drop);
             }
         } else if frames < self.start_at && !self.gaps.is_open() {
             if frames < self.start_at - START_FRAMES {
@@ -405,7 +423,7 @@ impl Checkpointer {
             return Ok(());
         }
         self.journal_writer.lock().plan_pass()?;
-        if self.padding.is_some() {
+        if self.main.guard().is_live() {
             // The pass then cannot reach the log's end.
             commit_nothing(writer)?;
         }
@@ -445,15 +463,11 @@ impl Checkpointer {
     }
 
     /// Says whether the log will start over.
-    fn finish(&mut self, writer: &Connection, frames: u32) -> Result<bool> {
+    fn finish(&mut self, frames: u32) -> Result<bool> {
         (self.passes, self.least_passes, self.last_copied) = (0, 0, None);
         let began = Instant::now();
-        let (mut journal_writer, patience) = (self.journal_writer.lock(), self.gaps.patience());
-        let Outcome { held, copied, .. } = match &mut self.padding {
-            Some(padding) => padding.around(writer, || journal_writer.finish(patience))?,
-            None => journal_writer.finish(patience)?,
-        };
-        drop(journal_writer);
+        let Outcome { held, copied, .. } =
+            self.journal_writer.lock().finish(self.gaps.patience())?;
         if !held {
             self.start_over_at = began + START_OVER_WITHIN.min(began.elapsed() * START_OVER_TIMES);
             self.frames.store(0, Ordering::Relaxed);
@@ -502,20 +516,19 @@ impl Checkpointer {
     }
 
     /// Empties the log's file now, and says whether reads let it.
-    pub fn cut_wal(&mut self, writer: &Connection) -> Result<bool> {
+    pub fn cut_wal(&mut self) -> Result<bool> {
         let frames = self.frames.load(Ordering::Relaxed);
         if self.checksums().ahead.is_taken()
             || self.gaps.is_waiting(self.wal_bytes())
-            || !self.finish(writer, frames)?
+            || !self.finish(frames)?
         {
             return Ok(false);
         }
-        // SQLite cuts the file to this length at the commit that starts the log over.
         let writer = self.file.lock();
-        let usual: i64 = writer.pragma_query_value(None, "journal_size_limit", |row| row.get(0))?;
-        writer.pragma_update(None, "journal_size_limit", 0)?;
+        self.parking(&writer).start_over_or_unpark()?;
         commit_nothing(&writer)?;
-        writer.pragma_update(None, "journal_size_limit", usual)?;
+        let len = WAL_HEADER as u64 + self.wal_bytes();
+        self.wal.shrink(len as usize, || self.wal.file().set_len(len))?;
         // Journals that are over their limit go after the first record of a new log.
         self.journal_writer.lock().record().map(|()| true)
     }
@@ -527,7 +540,7 @@ impl Checkpointer {
         if self.held_since.is_none() || self.gaps.is_open() {
             Ok(())
         } else if frames < self.held_at + START_FRAMES && !self.running {
-            self.finish(writer, frames).map(drop)
+            self.finish(frames).map(drop)
         } else {
             self.start_at = frames.max(START_FRAMES);
             self.tend(writer)
@@ -540,7 +553,7 @@ impl Checkpointer {
     }
 
     /// Stops, and leaves the file as any SQLite would: synced, and with no journal or fence.
-    pub fn close(mut self, writer: &Connection) -> Result<()> {
+    pub fn close(mut self) -> Result<()> {
         self.end_publication();
         self.requests = None;
         self.thread.take().map(JoinHandle::join);
@@ -549,11 +562,11 @@ impl Checkpointer {
             return Ok(self.fence.disconnect_readers()?);
         }
         self.main.record_commits_with(None);
+        self.parking(&self.file.lock()).unpark()?;
         self.recorder.lock().close()?;
         // Its reads would be in the way.
         drop(self.journal_writer);
-        self.padding.take().map_or(Ok(()), |mut it| it.remove(writer))?;
-        self.recorder.lock().save_checksums();
+        self.main.guard().on_close();
         self.fence.lower()?;
         crate::file::empty_wal(&self.file.lock())?;
         Ok(self.fence.keep_wal()?)

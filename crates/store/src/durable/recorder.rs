@@ -127,12 +127,6 @@ impl Recorder {
         settle(&self.folder, &self.main, Some(&self.wal))
     }
 
-    /// Saves the checksums again, for a commit that has followed [`close`](Self::close).
-    pub(super) fn save_checksums(&self) {
-        let checksums = self.main.checksums().of_last_commit();
-        super::saved_checksums::save(&self.folder.saved_checksums(), &checksums);
-    }
-
     pub(super) fn has_lost_journal(&self) -> bool {
         self.journal.is_missing_from(&self.folder)
     }
@@ -160,25 +154,10 @@ impl Recorder {
             self.frames.clear();
             self.fewest_pages = self.mark.pages;
         }
-        if turn {
-            self.record_missing_page()?;
-        }
         if fresh || end > self.mark.frames {
             self.write_patches(&wal, end, first)?;
         }
         if turn { self.start_flush() } else { Ok(()) }
-    }
-
-    /// A [padded](super::second_names) file lacks its last page, so no sync of it can stand in for that
-    /// page's patch.
-    fn record_missing_page(&mut self) -> io::Result<()> {
-        let Mark { pages, page_size, .. } = self.mark;
-        if self.main.file().metadata()?.len() != u64::from(pages - 1) * page_size as u64 {
-            return Ok(());
-        }
-        self.journal.start_record(self.mark);
-        self.journal.add(pages, &[], &vec![0; page_size])?;
-        self.journal.finish_record()
     }
 
     fn write_patches(&mut self, wal: &Wal<'_>, end: u32, whole: bool) -> Result<()> {

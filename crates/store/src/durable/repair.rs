@@ -273,7 +273,7 @@ fn bring_back(
     }
     let len = u64::from(seal::pages(first)) * page_size as u64;
     if kept == 0 && main.file().metadata()?.len() < len {
-        // It is padded, and no log says how long. Readers then take the first page from the file.
+        // It lacks its last page, and no log says so. Readers then take the first page from the file.
         second_names::set_needs_wal(main, !has_readers)?;
         main.file().set_len(len)?;
     }

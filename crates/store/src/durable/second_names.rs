@@ -4,10 +4,8 @@
 //! file alone, it would find none, and show the old and torn pages that checkpoints have left.
 //!
 //! So the file's own header says that it cannot be read. Connections that have the log never see
-//! that, since each commit ends with the first page. The exception is the moment at which a
-//! checkpoint has copied the whole log. For that moment the header is readable, and the database is
-//! [padded](Padding) to be longer than the file. Connections that have the log's index take the length
-//! from there, and all others call the file malformed.
+//! that, since each commit ends with the first page, and the log's index never counts the last frame as
+//! copied. [`parking`](super::parking) lets the log start over all the same.
 //!
 //! A closed file can be read by itself. Its header then tells SQLite to make no log where there is
 //! none. Such a connection looks at the header before each read, and so fails once the file is open
@@ -15,26 +13,23 @@
 
 use std::io;
 use std::os::unix::fs::FileExt;
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst};
+use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 
-use meshrow_pages::header::{self, FIRST_TRUNK, FREE_PAGES};
-use rusqlite::Connection;
+use parking_lot::Mutex;
 
-use super::commit::RawCommit;
-use super::hold::commit_nothing;
-use crate::Result;
+use super::parking::Parked;
 use crate::file::mapped::Mapped;
-use crate::integrity::checksums::LOCK_BYTE;
 use crate::integrity::seal;
-
-pub(super) const PADDING_PAGES: u32 = 2;
 
 /// Of one database.
 #[derive(Default)]
 pub(crate) struct Guard {
     is_on: AtomicBool,
-    /// Where the file ends while the database is padded, and otherwise zero.
-    end: AtomicU64,
+    /// The file is open for writing too, so its header must stay unreadable.
+    is_live: AtomicBool,
+    /// A checkpoint has copied all of the log, though the index does not say so.
+    has_copied_all: AtomicBool,
+    pub(super) parked: Mutex<Option<Parked>>,
 }
 
 impl Guard {
@@ -45,22 +40,41 @@ impl Guard {
     /// Call it as the file is opened, with what its header shows.
     pub fn resume(&self, was_on: bool) {
         self.is_on.store(was_on, SeqCst);
+        self.on_close();
     }
 
-    /// Whether a checkpoint must skip the page at this offset.
-    pub fn leaves_out(&self, offset: u64) -> bool {
-        self.file_len(u64::MAX) <= offset
+    pub(super) fn is_live(&self) -> bool {
+        self.is_live.load(SeqCst)
     }
 
-    /// How long the file must be for a database of `len` bytes.
-    pub fn file_len(&self, len: u64) -> u64 {
-        Some(self.end.load(SeqCst)).filter(|end| *end > 0).unwrap_or(len)
+    pub(super) fn on_close(&self) {
+        self.is_live.store(false, SeqCst);
+        *self.parked.lock() = None;
+    }
+
+    /// Whether a checkpoint has copied all of the log since the last call.
+    pub(super) fn take_copied_all(&self) -> bool {
+        self.has_copied_all.swap(false, SeqCst)
     }
 }
 
-/// No other program may still need the file's own first page.
+/// A checkpoint has copied all of the log. Says whether reads may now do without that.
+pub(crate) fn on_copied_all(main: &Mapped) -> io::Result<bool> {
+    let guard = main.guard();
+    if guard.is_live() {
+        guard.has_copied_all.store(true, SeqCst);
+    } else if guard.is_on() {
+        // Or a power cut could leave a readable header before torn pages.
+        main.sync()?;
+        set_needs_wal(main, false)?;
+    }
+    Ok(!guard.is_live())
+}
+
+/// No other program may still need the file's own first page, and the log must begin with an empty commit.
 pub(super) fn turn_on(main: &Mapped) -> io::Result<()> {
     main.guard().is_on.store(true, SeqCst);
+    main.guard().is_live.store(true, SeqCst);
     let header = || main.bytes(0, seal::HEADER_BYTES).map(|it| it.map(<[u8]>::to_vec));
     let found = header()?;
     set_needs_wal(main, true)?;
@@ -89,93 +103,4 @@ pub(crate) fn guarded_copy(main: &Mapped, page: &[u8]) -> Option<Vec<u8>> {
         seal::set_needs_wal(&mut copy, true);
         copy
     })
-}
-
-/// Adds two free pages at the database's end, and takes them away again. The last is all zeros, so the
-/// file can do without it. Where they stay, as after a crash, they are free pages like any other.
-pub(super) struct Padding {
-    main: Mapped,
-    wal: Mapped,
-    /// Is idle but for these commits.
-    lock: Connection,
-    added: Option<Added>,
-}
-
-#[derive(Clone, Copy)]
-struct Added {
-    /// The number of the commit that added them.
-    commit: u32,
-    pages: [u32; PADDING_PAGES as usize],
-    /// The database's length, and its first trunk, from before.
-    old_len: u32,
-    old_trunk: u32,
-}
-
-impl Padding {
-    pub fn new(main: &Mapped, wal: &Mapped, lock: Connection) -> Self {
-        Self { main: main.clone(), wal: wal.clone(), lock, added: None }
-    }
-
-    /// Runs a checkpoint that may reach the log's end. A further try commits nothing unless the pages
-    /// were removed meanwhile, so the reads that are in its way can catch up with it.
-    pub fn around<T>(
-        &mut self,
-        writer: &Connection,
-        checkpoint: impl FnOnce() -> Result<T>,
-    ) -> Result<T> {
-        let added = self.intact().map_or_else(|| self.add(writer), Ok)?;
-        let [_, leaf] = self.added.insert(added).pages;
-        let size = self.main.checksums().page_size().unwrap_or(0) as u64;
-        self.main.guard().end.store(u64::from(leaf - 1) * size, SeqCst);
-        let outcome = checkpoint();
-        self.main.guard().end.store(0, SeqCst);
-        outcome
-    }
-
-    /// Call it before a batch, which would use the pages. The file would then grow at each checkpoint.
-    pub fn remove(&mut self, writer: &Connection) -> Result<()> {
-        let Some(Added { old_len, old_trunk, .. }) = self.intact().and(self.added.take()) else {
-            return Ok(());
-        };
-        let (commit, mut first) = self.begin(writer)?;
-        let free = header::get(&first, FREE_PAGES) - PADDING_PAGES;
-        put_words(&mut first, FIRST_TRUNK.start, [old_trunk, free]);
-        commit.end_with(first, old_len).map(drop)
-    }
-
-    fn add(&self, writer: &Connection) -> Result<Added> {
-        let (mut commit, mut first) = self.begin(writer)?;
-        let (size, old_len, old_trunk) =
-            (first.len(), seal::pages(&first), header::get(&first, FIRST_TRUNK));
-        let after = |page: u32| page + 1 + u32::from(page as usize * size == LOCK_BYTE);
-        let (trunk, leaf, mut page) = (after(old_len), after(after(old_len)), vec![0; size]);
-        commit.add(leaf, &page)?;
-        // A trunk has the next trunk's number, a count of leaves, and their numbers.
-        put_words(&mut page, 0, [old_trunk, 1, leaf]);
-        commit.add(trunk, &page)?;
-        let free = header::get(&first, FREE_PAGES) + PADDING_PAGES;
-        put_words(&mut first, FIRST_TRUNK.start, [trunk, free]);
-        commit.end_with(first, leaf)?;
-        let commit = self.main.checksums().last_shown();
-        Ok(Added { commit, pages: [trunk, leaf], old_len, old_trunk })
-    }
-
-    /// The pages, if every commit since theirs has been empty.
-    fn intact(&self) -> Option<Added> {
-        self.added.filter(|it| self.main.checksums().last_change() == it.commit)
-    }
-
-    /// Also gives the first page.
-    fn begin(&self, writer: &Connection) -> Result<(RawCommit<'_>, Vec<u8>)> {
-        // Only a commit of SQLite's own starts the log over, or clears what a failed one left in the index.
-        commit_nothing(writer)?;
-        let frames = self.main.checksums().committed_frames();
-        let commit = RawCommit::unsynced(&self.lock, (&self.main, &self.wal), frames)?;
-        let first = commit.old_first.to_vec();
-        Ok((commit, first))
-    }
-}
-
-fn put_words<const N: usize>(page: &mut [u8], at: usize, words: [u32; N]) {
-    page[at..][..4 * N].copy_from_slice(words.map(u32::to_be_bytes).as_flattened());
 }

@@ -95,7 +95,7 @@ impl State {
         Ok((Self::of_file(checksums, bytes.get(..page_size).map(<[u8]>::to_vec)), lost))
     }
 
-    /// A [padded](super::second_names) file lacks its last page, which reads as zeros.
+    /// A sealed file may lack its last page, if that is all zeros.
     pub fn of_file(mut checksums: Vec<Checksum>, first: Option<Vec<u8>>) -> Self {
         let sealed = first.as_ref().filter(|first| seal::is_sealed(first));
         checksums.extend(sealed.map(|first| checksum(&vec![0; first.len()])));

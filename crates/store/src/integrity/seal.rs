@@ -23,8 +23,8 @@
 //!   to 99, which SQLite's backup call changes.
 //!
 //! From the fleet's format 4 on, an open file cannot be read without its WAL. Its own copy of page
-//! 1 has 4 in byte 19, and the complement of byte 92 in byte 24. After a checkpoint of the whole
-//! WAL it has neither, and the file lacks the database's last page, which is free and all zeros.
+//! 1 has 4 in byte 19, and the complement of byte 92 in byte 24. A file that was not closed may
+//! lack the database's last page, if that is all zeros.
 //! Every hash takes a 1 or 4 in byte 19 for 2, and undoes that complement. A closed file's WAL has
 //! one byte.
 //!
@@ -58,7 +58,7 @@ const CHANGES_COPY: usize = header::CHANGES_COPY.start;
 /// These three fill the bytes that SQLite's header keeps for expansion.
 const DIGEST: Range<usize> = 72..80;
 const COMMITS: Range<usize> = 80..84;
-const FILLER: Range<usize> = 84..92;
+pub(crate) const FILLER: Range<usize> = 84..92;
 /// Counters that SQLite's backup call changes in a copy.
 const COUNTERS: [Range<usize>; 3] =
     [header::CHANGES, header::SCHEMA_COOKIE, CHANGES_COPY..HEADER_BYTES];

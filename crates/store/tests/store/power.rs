@@ -266,7 +266,6 @@ fn a_clean_stop_leaves_a_file_that_any_sqlite_reads_by_itself() {
 fn pages_that_a_snapshot_cut_off_are_mended_after_they_are_written_again() {
     const FILL: &str = "WITH RECURSIVE n(i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n)
         INSERT INTO t SELECT i, 2, printf('%.400c', 'x') FROM n LIMIT 40000";
-    // Padding would put the read below behind the log's end.
     let [mut node, small] = unguarded_fleet("CREATE TABLE t (k PRIMARY KEY, a, b)");
     let (path, dir) = (node.path(), &node.path().with_file_name(""));
     let length = || path.metadata().unwrap().len();

@@ -73,7 +73,7 @@ pub(super) unsafe extern "C" fn write_page(
         let copied = noted.map_or_else(|| checksum(page), |it| checksums.of_frame(it.frame));
         let changed = noted.and_then(|it| it.changed);
         let span = changed.map_or(0..page.len(), Mask::span);
-        let code = if span.is_empty() || state.main.guard().leaves_out(at as u64) {
+        let code = if span.is_empty() {
             SQLITE_OK
         } else if let Some((changed, to)) = changed.zip(state.main.place(at as usize, page.len())) {
             // Only a page that is not all zeros has such a note, so the file has no hole here.

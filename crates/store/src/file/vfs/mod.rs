@@ -354,7 +354,7 @@ unsafe extern "C" fn truncate(file: *mut sqlite3_file, len: i64) -> c_int {
         if code != SQLITE_OK {
             return code;
         }
-        let len = state.mapped.guard().file_len(len as u64);
+        let len = len as u64;
         let Ok(found) = state.mapped.file().metadata() else { return ffi::SQLITE_IOERR_FSTAT };
         // The kernel would stop page faults even for the length that the file has.
         if found.len() != len {
@@ -366,8 +366,12 @@ unsafe extern "C" fn truncate(file: *mut sqlite3_file, len: i64) -> c_int {
                 code => return code,
             }
         }
-        second_names::set_needs_wal(&state.mapped, false)
-            .map_or(ffi::SQLITE_IOERR_WRITE, |()| SQLITE_OK)
+        match second_names::on_copied_all(&state.mapped) {
+            Ok(true) => SQLITE_OK,
+            // SQLite then leaves the index's count of copied frames as it was.
+            Ok(false) => ffi::SQLITE_BUSY,
+            Err(_) => ffi::SQLITE_IOERR_WRITE,
+        }
     }
 }
 

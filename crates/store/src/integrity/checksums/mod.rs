@@ -296,7 +296,9 @@ impl Checksums {
 
     pub fn is_frame_sound(&self, frame: u32, bytes: Option<&[u8]>, began: Option<u32>) -> bool {
         let (expected, page) = (self.frames.get(frame), self.page_in.get(frame));
-        let is_current = page == 0 || expected == self.pages.at(page).latest.get();
+        // The log's first frame may have been given a later commit's page, to park reads on.
+        let is_parked = || frame == 0 && page == 1 && bytes.map(seal::commits) == began;
+        let is_current = page == 0 || expected == self.pages.at(page).latest.get() || is_parked();
         let is_intact = bytes.map(checksum) == Some(expected);
         is_intact && (is_current || self.may_be_older(page, self.outdated_frames.get(frame), began))
     }
@@ -399,6 +401,20 @@ impl Checksums {
         let mut commits = self.commits.lock();
         commits.frames = 0;
         commits.uncommitted.clear();
+    }
+
+    /// The log's first frame has become this copy of the last commit's first page.
+    pub fn on_parking(&self, first: &[u8]) {
+        self.frames.set(0, checksum(first));
+    }
+
+    /// The log starts over, with that frame as the last commit.
+    pub fn on_start_from_parking(&self) {
+        self.on_wal_header();
+        self.outdated_frames.set(0, 0);
+        self.pages.make(1).last_frame.set(0);
+        self.pages.make(1).latest.set(self.frames.get(0));
+        self.commits.lock().frames = 1;
     }
 
     /// A frame gets its bytes, which are not the first page's.

@@ -1,4 +1,4 @@
-//! The free pages that keep a fully checkpointed file from being read without its write-ahead log.
+//! How the write-ahead log starts over while the file cannot be read without it.
 
 use std::fs;
 use std::path::Path;
@@ -6,7 +6,7 @@ use std::path::Path;
 use meshrow_store::{Database, Limits};
 use rusqlite::{Connection, OpenFlags};
 
-use crate::node::{Node, fleet, rows, statements};
+use crate::node::{Node, fleet, rows, seeds, statements};
 use crate::power::{after_cut, image, journals};
 
 const T: &str = "CREATE TABLE t (k PRIMARY KEY, a)";
@@ -64,8 +64,8 @@ fn a_checkpoint_can_follow_a_transaction_that_ran_out_of_room() {
     assert!(node.db.cut_wal().unwrap());
 }
 
-/// A node whose file lacks its last page.
-fn padded() -> Node {
+/// A node whose index shows only the first frame.
+fn parked() -> Node {
     let [mut node] = fleet(T);
     node.write(1, &["INSERT INTO t VALUES (1, 1)"]);
     let reader = begin_read(&node);
@@ -86,16 +86,16 @@ fn assert_opens(dir: &Path) {
 }
 
 #[test]
-fn a_file_that_is_closed_while_it_is_padded_stands_alone() {
-    let Node { db, dir, .. } = padded();
+fn a_file_that_is_closed_while_reads_are_parked_stands_alone() {
+    let Node { db, dir, .. } = parked();
     db.close().unwrap();
     assert_eq!(check(&Connection::open(dir.path().join("data.db")).unwrap()).unwrap(), "ok");
     assert_opens(dir.path());
 }
 
 #[test]
-fn a_padded_file_opens_after_a_crash_without_its_journals_or_its_wal() {
-    let mut node = padded();
+fn a_file_whose_wal_has_started_over_opens_after_a_crash_without_its_journals_or_its_wal() {
+    let mut node = parked();
     assert!(node.db.cut_wal().unwrap());
     let (dir, [file, wal]) = (node.dir.path(), image(node.dir.path()));
     for numbers in [journals(dir), Vec::new()] {
@@ -106,18 +106,63 @@ fn a_padded_file_opens_after_a_crash_without_its_journals_or_its_wal() {
 }
 
 #[test]
-fn the_newest_journal_mends_old_bytes_that_a_power_cut_leaves_in_the_missing_pages_place() {
-    let mut node = padded();
-    node.db.limit_files(1);
-    assert!(node.db.cut_wal().unwrap());
-    let (dir, mut disk) = (node.dir.path(), image(node.dir.path()));
-    disk[0].extend([7; 2048]);
-    assert_opens(after_cut(dir, &[2], &disk).unwrap().path());
+fn a_file_opens_after_a_power_cut_that_leaves_any_part_of_the_wal_that_reads_were_parked_on() {
+    let node = parked();
+    let (dir, [file, wal]) = (node.dir.path(), image(node.dir.path()));
+    for len in (0..wal.len()).step_by(2000).take(4).chain([wal.len()]) {
+        let disk = [file.clone(), wal[..len].to_vec()];
+        assert_opens(after_cut(dir, &journals(dir), &disk).unwrap().path());
+    }
 }
 
 #[test]
-fn a_padded_file_that_is_damaged_and_has_lost_its_wal_can_be_salvaged() {
-    let node = padded();
+fn a_commit_that_follows_parked_reads_in_the_old_wal_can_be_recovered_from_it() {
+    let [mut node] = fleet(T);
+    node.write(1, &["INSERT INTO t VALUES (1, randomblob(9000))"]);
+    let _old = begin_read(&node);
+    assert!(!node.db.cut_wal().unwrap());
+    node.write(2, &["UPDATE t SET a = 1"]);
+    let dir = node.dir.path();
+    assert_opens(after_cut(dir, &[], &image(dir)).unwrap().path());
+}
+
+#[test]
+fn reads_keep_their_rows_through_any_order_of_writes_and_tries() {
+    for seed in seeds(0..4) {
+        let (mut rng, [mut node]) = (fastrand::Rng::with_seed(seed), fleet(T));
+        let mut reads = Vec::new();
+        for time in 1..200 {
+            let (key, len) = (rng.u8(..9), rng.u32(1..3000));
+            let write = format!("REPLACE INTO t VALUES ({key}, hex(randomblob({len})))");
+            match rng.u8(..9) {
+                0 | 1 => drop(node.write(time, &[&write])),
+                2 | 3 => reads.push((begin_read(&node), rows(node.db.connection(), "t"))),
+                4..7 if !reads.is_empty() => {
+                    let (read, expected) = reads.swap_remove(rng.usize(..reads.len()));
+                    assert_eq!(check(&read).unwrap(), "ok", "seed {seed}");
+                    assert_eq!(rows(&read, "t"), expected, "seed {seed}");
+                }
+                _ => assert!(node.db.cut_wal().unwrap() || !reads.is_empty(), "seed {seed}"),
+            }
+        }
+    }
+}
+
+#[test]
+fn a_file_opens_without_a_last_page_of_zeros() {
+    let mut node = parked();
+    node.batch(|db| db.put_meta("zeros", &[0; 90_000])).unwrap();
+    assert!(node.db.cut_wal().unwrap());
+    let (dir, [mut file, wal]) = (node.dir.path(), image(node.dir.path()));
+    assert_eq!(file.split_off(file.len() - 2048), [0; 2048]);
+    for wal in [wal, Vec::new()] {
+        assert_opens(after_cut(dir, &[], &[file.clone(), wal]).unwrap().path());
+    }
+}
+
+#[test]
+fn a_file_that_is_damaged_and_has_lost_its_wal_can_be_salvaged() {
+    let node = parked();
     let [mut file, _] = image(node.dir.path());
     *file.last_mut().unwrap() ^= 1;
     let dir = after_cut(node.dir.path(), &[], &[file, Vec::new()]).unwrap();

@@ -287,6 +287,8 @@ fn a_newcomer_that_moves_before_its_first_start_leaves_no_dead_member() {
     let fleet = TestFleet::up_with(3, 1, &flags);
     crate::catch_up::write_much(&fleet.n(0), 0, 10);
     fleet.converge();
+    // Only a snapshot keeps to that rate. By pulls the newcomer could start before it is killed.
+    fleet.all().iter().for_each(crate::catch_up::await_seal);
     let (secret, home) = (secret(&fleet), fleet.dir().join("mover"));
     let seed = format!("--seed={}", fleet.node("n0").unwrap().peer);
     // The voter with the lowest id retires replaced members by its own grace, and may be this one.

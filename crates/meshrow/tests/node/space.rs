@@ -12,6 +12,7 @@ use rustix::process::{Signal, kill_process};
 use serde_json::json;
 
 use crate::confined::SmallDisk;
+use crate::damage::write_until_both_logs_are_cut;
 use crate::harness::{BINARY, Http, ITEMS, StopOnDrop, TestFleet, eventually, numbers};
 use crate::process::{Process, meshrow};
 
@@ -343,27 +344,34 @@ fn compacting_keeps_the_order_of_the_schemas_objects() {
     assert_eq!(node.rows(objects), peer.rows_after(&token, objects));
 }
 
-#[test]
-fn backups_and_joiners_get_no_deleted_or_overwritten_values() {
-    let dir = tempfile::tempdir().unwrap();
-    let donor = start(&dir.path().join("a"), &[]);
-    let http = &donor.http;
-    http.migrate(ITEMS).ok();
+/// Gives the token of the write that removes the last of them.
+fn write_and_remove_secrets(http: &Http, rows: u64) -> String {
     http.migrate("CREATE INDEX by_value ON items (value)").ok();
     // Of all lengths, so that some are in a tree's pages and some run over.
     let text =
         |word| format!("replace(hex(zeroblob(1 + id * 7919 % 97 * (id % 11))), '00', '{word}')");
     let all = format!(
         "{} INSERT INTO items SELECT id, {} FROM (SELECT i AS id FROM n)",
-        numbers(20_000),
+        numbers(rows),
         text("secret")
     );
     http.write(&all).ok();
     let overwrite =
         format!("UPDATE items SET value = substr({}, 9) WHERE id % 3 = 0", text("public"));
-    http.post("/v1/transactions", json!(["DELETE FROM items WHERE id % 3 > 0", overwrite])).ok();
-    let remnants =
-        |path: &Path| fs::read(path).unwrap().windows(6).filter(|it| it == b"secret").count();
+    http.post("/v1/transactions", json!(["DELETE FROM items WHERE id % 3 > 0", overwrite])).token()
+}
+
+fn remnants(path: &Path) -> usize {
+    fs::read(path).unwrap().windows(6).filter(|it| it == b"secret").count()
+}
+
+#[test]
+fn backups_and_joiners_get_no_deleted_or_overwritten_values() {
+    let dir = tempfile::tempdir().unwrap();
+    let donor = start(&dir.path().join("a"), &[]);
+    let http = &donor.http;
+    http.migrate(ITEMS).ok();
+    write_and_remove_secrets(http, 20_000);
     eventually("a checkpoint has put old values into the file", || remnants(&file_of(http)) > 0);
     // Before that a joiner may replay the log, which has recent values whether deleted or not.
     eventually("history is sealed", || http.status()["prune_point"] != 0);
@@ -388,6 +396,27 @@ fn backups_and_joiners_get_no_deleted_or_overwritten_values() {
     assert!(joiner.terminate().success());
     assert_eq!(remnants(&dir.path().join("b/data.db")), 0);
     assert!(remnants(&file_of(http)) > 0);
+}
+
+#[test]
+fn a_snapshot_of_unsealed_history_has_no_deleted_or_overwritten_values() {
+    let fleet = TestFleet::up(3, 1);
+    // No write is sealed that a member has missed.
+    fleet.kill("n2").unwrap();
+    let donors = [fleet.n(0), fleet.n(1)];
+    donors[1].rows_after(&write_and_remove_secrets(&donors[0], 1000), "SELECT 1");
+    // Or the joiner could replay a log, which has recent values whether deleted or not.
+    write_until_both_logs_are_cut(&fleet, [0, 1]);
+    fleet.add(1, None).unwrap();
+    let joiner = fleet.n(3);
+    joiner.await_health();
+    let (file, status) = (file_of(&joiner), joiner.status());
+    assert_ne!(status["counters"]["snapshots_installed"], 0);
+    assert!(status["markers"].as_u64() >= Some(667), "the deletes were sealed");
+    assert_eq!(joiner.rows("SELECT count(*) FROM items WHERE id > 0"), json!([[333]]));
+    fleet.stop("n3").unwrap();
+    assert_eq!(remnants(&file), 0);
+    assert!(donors.iter().all(|donor| remnants(&file_of(donor)) > 0));
 }
 
 #[test]

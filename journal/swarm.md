@@ -34,6 +34,21 @@ It now stops serving its partners at that moment, so the last nodes may be later
 At first only a pushed fragment made a node join. A neighbour of the origin could pull its first fragment before the push came, and in one run a node
 was still without the transaction at the end. That ended once pulled fragments counted too.
 
+## A chain
+
+Seven nodes that could each reach only the next, at 40 Mbit/s, took 32 s for 20 MB. One link takes 4 s. Their counts of bytes showed why. Pushes go round one broken link, and no further,
+so only two nodes joined the swarm. Each of the others heard of the transaction from a summary, once the node before it had committed all of it.
+
+Nodes could already pass on what they had staged. So a node that must pull a transaction of over 4 MiB now tells its neighbours at once, and they pull from it.
+
+| One run each, on a busy machine | Before | After |
+|---|---|---|
+| 20 MB | 32 s | 19 s |
+| 12 MB, which is pushed whole | Not run | 12 s |
+
+The time is now that of two legs, however long the chain: the pushed hops, and then the pulled ones. Telling neighbours of pushed transactions too would join the legs. We left that out, since in a healthy fleet
+the news would race the push, and start needless pulls.
+
 ## What is left
 
 Backlogs of many small transactions still [go by the tree](bugs/heavy_data_reaches_many_regions_late.md), and images by chains. It has not been timed on real processes.

@@ -168,7 +168,8 @@ pub struct Offer {
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Swap {
     pub id: TxnId,
-    /// A bit for each fragment that the sender has, the lowest first.
+    /// A bit for each fragment that the sender has, the lowest first. If it is empty, the sender is pulling
+    /// the transaction, and offers to pass it on in the same way.
     pub has: Bytes,
     pub asks: Vec<u32>,
 }

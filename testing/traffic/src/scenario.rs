@@ -32,6 +32,8 @@ pub enum Scenario {
     Bulk,
     /// A transaction of --large-mb
     Large,
+    /// The same from the first region, while each region can reach only the one before and the one after
+    Chain,
     /// Ten times the rate for 10 s
     Burst,
     /// One node makes every write
@@ -266,6 +268,7 @@ impl Script {
             || self.ails(from, now) == Some(Ailment::Gone)
             || match self.setup.scenario {
                 Scenario::Triangle => now >= since && a + b == 1,
+                Scenario::Chain => now >= FIRST_WRITE && a.abs_diff(b) > 1,
                 Scenario::Partition => (since..since + 5 * SECOND).contains(&now) && a % 2 != b % 2,
                 Scenario::Region | Scenario::Split => {
                     now < since && self.side_of(from) != self.side_of(to)
@@ -364,9 +367,10 @@ impl Script {
             write.awaited = begun < write.due * self.setup.waits / SECOND;
             begun += u64::from(write.awaited);
         }
-        if scenario == Scenario::Large
+        if matches!(scenario, Scenario::Large | Scenario::Chain)
             && let Some(write) = writes.iter_mut().find(|write| write.due >= WARM + CALM)
         {
+            write.node = if scenario == Scenario::Chain { 0 } else { write.node };
             // As many certificates as make that size.
             let megabytes = self.setup.catch_up.large_mb;
             write.rows = 650 * u64::from(megabytes);

@@ -128,6 +128,23 @@ fn sides_of_several_regions_each_merge_the_other_sides_in_one_order() {
 }
 
 #[test]
+fn each_node_of_a_chain_passes_a_large_transaction_on_while_it_arrives() {
+    let catch_up = CatchUp { large_mb: 100, ..CatchUp::default() };
+    let chain = setup(Scenario::Chain);
+    let report = run(&Setup {
+        catch_up,
+        nodes: 7,
+        regions: 7,
+        rate: 20,
+        row_micros: 1,
+        seconds: 40,
+        ..chain
+    });
+    // Each of the six links takes 2.7 s.
+    assert!(report.missing == 0 && report.lag_max.is_some_and(|lag| lag < 14_000), "{report:?}");
+}
+
+#[test]
 fn a_large_transaction_reaches_many_regions_in_little_more_than_the_time_of_one_link() {
     let catch_up = CatchUp { large_mb: 120, ..CatchUp::default() };
     let small = setup(Scenario::Large);

@@ -112,6 +112,7 @@ impl Engine {
                         && self.inbox.offer(steady, from, fragment, way, &mut self.node.out)
                     {
                         self.swarms.join(&mut self.node, &mut self.inbox, steady, fragment, way);
+                        self.swarms.herald(&mut self.node, steady, fragment);
                     }
                 }
                 let around =
@@ -125,6 +126,11 @@ impl Engine {
                 donor.into_iter().for_each(|donor| self.anti_entropy.follow(steady, donor));
             }
             Message::Preparing { id, sample } => self.together.on_preparing(steady, id, sample),
+            Message::Swap(swap) if swap.has.is_empty() => {
+                if self.node.is_ready() && !self.inbox.admitted().contains(swap.id) {
+                    self.anti_entropy.hurry(steady, swap.id, from);
+                }
+            }
             Message::Swap(swap) => self.swarms.on_swap(
                 &mut self.node,
                 &self.inbox,

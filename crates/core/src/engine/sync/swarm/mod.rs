@@ -37,11 +37,14 @@ const IDLE: Micros = 8 * SECOND;
 const MOST_KEPT_BYTES: usize = 16 << 20;
 /// So such a copy is kept only until no partner has asked for any of it for this long.
 const UNWANTED: Micros = SECOND;
+/// A node that pulls a transaction of this size tells its neighbours, this often.
+const HERALDED: (u32, Micros) = (4 << 20, 500 * MILLI);
 
 #[derive(Debug, Default)]
 pub struct Swarms {
     by_txn: BTreeMap<TxnId, Swarm>,
     turn_at: Micros,
+    herald_at: Micros,
     previews: Previews,
 }
 
@@ -129,6 +132,19 @@ impl Swarms {
         // One that had to be pulled may have reached everyone else long ago.
         if way == Way::Pushed {
             inbox.expect(fragment.id, now + FLOWING);
+        }
+    }
+
+    /// Tells neighbours of a large transaction that this node has had to pull. No push may have reached them
+    /// either, and summaries would show it only once it is whole, so each hop would wait for the last.
+    pub fn herald(&mut self, node: &mut Node, now: Micros, pulled: &Fragment) {
+        let may_tell = node.is_ready() && node.durable.has_format_4();
+        if may_tell && pulled.total >= HERALDED.0 && now >= self.herald_at {
+            self.herald_at = now + HERALDED.1;
+            for neighbour in node.overlay.neighbours() {
+                let news = Swap { id: pulled.id, has: Default::default(), asks: Vec::new() };
+                node.out.send(neighbour, Message::Swap(news));
+            }
         }
     }
 

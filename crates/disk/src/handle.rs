@@ -263,6 +263,7 @@ impl Disk {
     /// as is convenient.
     pub fn note_backlog(&self, (found_at, backlog): (Micros, Backlog)) {
         if self.shared.backlog_at.swap(found_at, Relaxed) != found_at {
+            tracing::trace!(?backlog, "peers are behind");
             self.shared.queue.lock().schedule.on_backlog(crate::writer::queue::now(), backlog);
         }
     }

@@ -30,8 +30,10 @@ pub const TURN: Duration = Duration::from_millis(20);
 pub const LOOK_EVERY: Duration = Duration::from_millis(50);
 /// A thread that was given up on runs until its function call returns.
 const MAX_THREADS: usize = 4;
-/// A second slow write that takes longer than this, or has more effects, gives way to the next.
+/// A second slow write that works for longer than this, or has more effects, gives way to the next.
 const SECOND_TIME: Duration = Duration::from_secs(1);
+/// So does one that takes this long by the clock, since a function call cannot be cut short.
+const SECOND_CLOCK_TIME: Duration = Duration::from_secs(10);
 /// Compiling more SQL than this, or copying a larger request, takes several turns and cannot be cut short.
 const TURN_BYTES: (usize, usize) = (1 << 20, 8 << 20);
 /// No turn is long enough for a `COPY` of more rows than this.
@@ -61,8 +63,8 @@ pub struct Aside {
 struct State {
     cancel: Arc<AtomicBool>,
     passing: Arc<Passing>,
-    /// Passers must not make it time out, so each run has the whole time.
-    deadline: Mutex<Instant>,
+    /// Neither passers nor a wait for a compaction may make it time out, so each run has the whole time.
+    deadline: Mutex<Option<Instant>>,
     is_forked: Arc<AtomicBool>,
     /// With the CPU time that it took.
     outcome: Mutex<Option<(Outcome, Duration)>>,
@@ -79,7 +81,7 @@ impl Aside {
         is_second: bool,
     ) -> Self {
         let second = is_second.then(|| (request.clone(), run_time));
-        let run_time = if is_second { run_time.min(SECOND_TIME) } else { run_time };
+        let run_time = if is_second { run_time.min(SECOND_CLOCK_TIME) } else { run_time };
         // Giving up a second's run must not cancel its request.
         let cancel = request.cancel().filter(|_| !is_second).cloned().unwrap_or_default();
         let shared = link.shared.clone();
@@ -88,7 +90,7 @@ impl Aside {
             cancel,
             is_forked: own.has_begun.clone(),
             passing: Arc::default(),
-            deadline: Mutex::new(Instant::now() + run_time),
+            deadline: Mutex::default(),
             outcome: Mutex::default(),
         });
         let aside = Self { state, causes, second };
@@ -123,7 +125,7 @@ impl Aside {
         let State { cancel, deadline, is_forked, outcome, .. } = &*self.state;
         outcome.lock().is_some()
             || cancel.load(Relaxed)
-            || Instant::now() > *deadline.lock() && !is_forked.load(Relaxed)
+            || deadline.lock().is_some_and(|it| Instant::now() > it) && !is_forked.load(Relaxed)
     }
 
     pub fn is_second(&self) -> bool {
@@ -164,8 +166,11 @@ impl State {
         run_time: Duration,
         own: Option<Own>,
     ) -> Outcome {
+        let _for_fork = own.as_ref().map(|_| (shared.rearranging.read(), shared.trimming.read()));
+        let renew = || *self.deadline.lock() = Some(Instant::now() + run_time);
+        renew();
         let open = || {
-            *self.deadline.lock() = Instant::now() + run_time;
+            renew();
             view::open(shared).map_err(Error::Client)
         };
         let (limits, path) = (Limits { run_time, ..shared.options.limits }, &shared.db_path);
@@ -181,11 +186,9 @@ impl State {
         };
         let Some(mut own) = own else {
             let (rows, bytes) = (limits.rows.min(LARGE.0), limits.bytes.min(LARGE.1));
-            let write = SlowWrite { limits: Limits { rows, bytes, ..limits }, ..write };
-            return Ok((write.run()?, None));
+            let limits = Limits { rows, bytes, work: Some(SECOND_TIME), ..limits };
+            return Ok((SlowWrite { limits, ..write }.run()?, None));
         };
-        let _no_rearranging = shared.rearranging.read();
-        let _no_trimming = shared.trimming.read();
         let mut local = write.run_with(&mut own)?;
         let forked = own.finish(&mut local);
         Ok((local, forked))

@@ -1,6 +1,7 @@
 //! Large work, and what may pass it.
 
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::time::Duration;
 
 use meshrow_core::engine::{Action, Event};
 use meshrow_core::ids::{OriginId, TxnId};
@@ -8,12 +9,22 @@ use meshrow_core::rows::{Effect, Knew, Op, Value, encode};
 use meshrow_core::txn::Txn;
 use meshrow_disk::{Notice, Options};
 use meshrow_model::Statement;
-use meshrow_store::Database;
+use meshrow_store::{Database, Limits};
 use tempfile::tempdir;
 
-use crate::host::{Host, block_on, copy, crash_into, wait_until};
+use crate::host::{Host, block_on_within, copy, crash_into, wait_within};
 
 const ROWS: i64 = 100_000;
+/// It only ends a test that hangs. One step here takes seconds of CPU, on a thread that gives way to all others.
+const PATIENCE: Duration = Duration::from_secs(300);
+
+fn block_on<T>(future: impl Future<Output = T>) -> T {
+    block_on_within(PATIENCE, future)
+}
+
+fn wait_until(what: &str, done: impl FnMut() -> bool) {
+    wait_within(PATIENCE, what, done);
+}
 
 /// The next transaction of an origin, which sets `v` in these rows.
 pub fn next(host: &Host, (origin, skip): (OriginId, u64), op: Op, keys: &[i64], v: &str) -> Txn {
@@ -166,8 +177,13 @@ fn writes_pass_a_change_that_drops_many_rows_and_an_index_that_replaces_another_
         assert_eq!(host.number("SELECT count(*) FROM t WHERE v = 'passes' || k AND x = 3"), key);
         let (decree, small) =
             (host.decree(ddl), next(&host, (peer, 0), Op::Update, &[key], "passes"));
+        // Or the change could be over before this thread has sent the write.
+        let origin = host.opened.origin;
+        let version = host.disk.with_fleet_state(|it| it.version(origin)) + 1;
+        host.act(Action::KeepBack(vec![TxnId { origin, version }]));
         host.act(Action::Author(decree));
         host.opened.run.apply([small]);
+        host.act(Action::KeepBack(Vec::new()));
         let mut order = Vec::new();
         host.expect(|event| {
             if let Event::Committed(done) = event {
@@ -333,6 +349,32 @@ fn forks_that_overlap_undo_neither_each_others_rows_nor_their_indexes() {
         assert_eq!(raises.join().unwrap() * ROWS / 4, host.number("SELECT sum(n) FROM t"));
     });
     checked_schema(&host);
+}
+
+#[test]
+fn a_slow_writes_wait_for_a_compaction_does_not_count_towards_its_time_limit() {
+    let (dir, run_time) = (tempdir().unwrap(), Duration::from_secs(15));
+    let peer = Host::found(dir.path(), Options::default()).opened.origin;
+    let limits = Limits { run_time, ..Limits::default() };
+    let host = Host::start(dir.path(), Options { limits, ..Options::default() });
+    // The compaction waits for this one's fork.
+    let large = next(&host, (peer, 0), Op::Insert, &Vec::from_iter(0..100), &"v".repeat(30_000));
+    host.act(Action::KeepBack(vec![large.id()]));
+    host.opened.run.apply([large]);
+    host.expect(|event| matches!(event, Event::Prepared(_)).then_some(()));
+    let (run, disk) = (&host.opened.run, &host.disk);
+    let written = std::thread::scope(|scope| {
+        scope.spawn(|| {
+            std::thread::sleep(run_time * 6 / 5);
+            run.perform(Action::KeepBack(Vec::new()));
+        });
+        let insert = |key| slowly(&format!("INSERT INTO t VALUES (-1 - {key}, 0)"));
+        beside(
+            || _ = run.compact().unwrap(),
+            |key| drop(block_on(disk.write(insert(key), None)).unwrap()),
+        )
+    });
+    assert_eq!(host.rows(), 100 + written);
 }
 
 fn commit_peers(host: &Host, txn: Txn) {

@@ -19,6 +19,8 @@ pub(crate) const SHARED_ROW_BYTES: u64 = 900_000_000;
 pub struct Limits {
     /// For all of its statements together.
     pub run_time: Duration,
+    /// The same, as a [`Quota`](crate::budget::Quota), which does not count waits for a core.
+    pub work: Option<Duration>,
     /// How long it may go on without changing rows, before it fails with
     /// [`Error::Slow`](crate::Error::Slow).
     pub turn: Option<Duration>,
@@ -51,6 +53,7 @@ impl Default for Limits {
     fn default() -> Self {
         Self {
             run_time: Duration::from_secs(30),
+            work: None,
             turn: None,
             rows: 2_000_000,
             bytes: 256 << 20,

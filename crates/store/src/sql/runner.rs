@@ -141,6 +141,7 @@ impl<'a> Runner<'a> {
                 Turn::new(length, Box::new(move || capture.rows())).unless_alone(rivals),
             );
         }
+        limits.work.into_iter().for_each(|work| visit.limit_work_aside(work));
         let result_bytes = limits.result_bytes;
         Ok(Self {
             visit,

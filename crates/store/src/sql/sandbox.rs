@@ -94,6 +94,8 @@ struct Watch {
     interrupt: Option<Interrupt>,
     turn: Option<Turn>,
     quota: Option<Quota>,
+    /// Whether nobody else needs the thread, though there is a quota.
+    is_aside: bool,
     facts: Facts,
     /// Says more than the error that SQLite makes of it.
     failure: Option<Error>,
@@ -212,6 +214,12 @@ impl Visit<'_> {
     /// [`Error::Slow`] at a value so large that one function call could hold the thread.
     pub fn limit_work(&mut self, quota: Quota) {
         self.sandbox.watch.lock().quota = Some(quota);
+    }
+
+    /// The same on a thread of its own, where values may have any size.
+    pub fn limit_work_aside(&mut self, work: std::time::Duration) {
+        self.limit_work(Quota::begin(work));
+        self.sandbox.watch.lock().is_aside = true;
     }
 
     /// A statement can finish past its quota, since some steps cannot be cut short.
@@ -452,7 +460,7 @@ impl Watch {
     /// Gives the size of a statement that is about to run, if others need its thread.
     fn admit(&mut self, statement: &Statement) -> Option<usize> {
         let on_turn = self.turn.as_mut().map(|turn| turn.admit(statement));
-        on_turn.or_else(|| self.quota.as_ref().map(|_| statement.size()))
+        on_turn.or_else(|| (self.quota.is_some() && !self.is_aside).then(|| statement.size()))
     }
 
     fn authorize(&mut self, context: &AuthContext<'_>, trigger_prefix: &str) -> Authorization {

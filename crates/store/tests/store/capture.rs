@@ -129,6 +129,7 @@ fn returned_rows_and_counts_are_reported_for_each_statement() {
 #[test]
 fn a_failed_transaction_leaves_no_trace_and_spares_the_rest_of_its_batch() {
     let limits = Limits {
+        work: None,
         before_bytes: 0,
         run_time: Duration::from_secs(3600),
         rows: 50,

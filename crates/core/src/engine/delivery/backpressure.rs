@@ -1,7 +1,7 @@
 //! How far the fleet is behind this node's writes.
 //!
 //! A node that writes much asks a few members how much of that they hold, and goes by what most of
-//! them have reached. One slow member therefore slows nobody. Neither do members that are silent or
+//! them have reached. One slow member therefore slows nobody. Neither do members that are down or
 //! that apply nothing, since waiting would not help them.
 
 use std::cmp::Reverse;
@@ -23,9 +23,11 @@ const ASK_BYTES: u64 = 8 << 10;
 const ASK_PERIOD: Micros = 40 * MILLI;
 /// The members to ask are drawn again after this long.
 const DRAW_LIFE: Micros = SECOND;
-/// A member counts for this long after it last said that it had applied more of this node's writes.
-/// Questions queue behind those writes, so a slow member's answers can be seconds apart.
+/// A member counts until its answers show that it has applied none of this node's writes for this long.
 const STALLED: Micros = 5 * SECOND;
+/// ...or until it is down, or has given no answer for this long. Questions queue behind those writes, so
+/// the further behind a member is, the longer its silences are.
+const SILENT: Micros = 30 * SECOND;
 /// The round trip to a region in which no node has been timed.
 const LONGEST_ROUND_TRIP: Micros = 300 * MILLI;
 const MARK_EVERY: Micros = 5 * MILLI;
@@ -133,7 +135,8 @@ impl Backpressure {
     }
 
     fn backlog_of(&self, member: &Member, now: Micros) -> Option<Backlog> {
-        let answer = member.answer.filter(|it| now < it.moved_at + STALLED)?;
+        let counts = |it: &Answer| it.at < it.moved_at + STALLED && now < it.at + SILENT;
+        let answer = member.answer.filter(counts)?;
         let next = self.marks.get(self.marks.partition_point(|it| it.version <= answer.version))?;
         let is_excused =
             next.large_ends_at.is_some_and(|end| self.written_bytes < end + AFTER_LARGE_BYTES);
@@ -244,8 +247,20 @@ mod tests {
         assert!(answer(0, &[Some(1); 2]) && !answer(0, &[None]));
         assert!(answer(0, &[Some(1); 2]) && answer(STALLED - 1, &[Some(1); 2]));
         assert!(!answer(STALLED, &[Some(1); 2]));
-        assert!(answer(STALLED, &[Some(2); 2]) && answer(2 * STALLED - 1, &[]));
-        assert!(!answer(2 * STALLED, &[]));
-        assert!(answer(2 * STALLED, &[Some(3); 2]) && !answer(2 * STALLED, &[Some(100); 2]));
+        assert!(answer(STALLED, &[Some(2); 2]) && answer(STALLED + SILENT - 1, &[]));
+        let later = STALLED + SILENT;
+        assert!(!answer(later, &[]));
+        assert!(answer(later, &[Some(3); 2]) && !answer(later, &[Some(100); 2]));
+    }
+
+    #[test]
+    fn late_members_whose_answers_are_far_apart_slow_a_node_until_they_are_down() {
+        let (mut pressure, asked) = after_a_second(2, 1000);
+        asked.iter().for_each(|from| pressure.on_answer(SECOND, *from, Some(9)));
+        for (live, excess) in [(asked, 800), (Vec::new(), 0)] {
+            pressure.draw(OriginId(1), live, |_| ROUND_TRIP);
+            pressure.review(12 * SECOND);
+            assert_eq!(excess_millis(&pressure), excess);
+        }
     }
 }

@@ -14,6 +14,5 @@ These come from reading the code, or were seen once or twice. None has a test or
 | Hang | In a simulated burst of 100,000 rows a second, lag stayed over 2 s once a cut between two regions had left a hole in the stream. | [fleet size](../fleet-size.md#what-is-left) |
 | Hang | If some member is always silent while others are being retired, pruning never advances. | [churn](../churn.md) |
 | Hang | Beyond the fault model, a node may take over 30 s after a heal to give up its state. It waits 8 s to learn that peers refuse what it holds, and then 10 s for a silent author. Seed 4000730001 of dbeb48fc takes 36 s. | [starting](../starting.md) |
-| Hang | Once another program had filled a log's own disk, the node refused writes until the test gave up (`a_log_on_a_small_disk_of_its_own_keeps_to_that_disk`, on a busy machine). By reading, a log of one segment cannot be cut, since the next segment's header needs room. | [disk use](../disk-use.md) |
 | Waste | A peer that falls behind a few writes of 9 MB now takes a snapshot at once. Three tests that expected those writes in its log had to write more. | [reunions](../calm-reunions.md) |
 | Delay | Beside two slow writes, a PostgreSQL block with a slow statement took 0.5 to 0.6 s to commit, and 0.05 to 0.18 s before it reused its effects. It seems to wait for one of them to end. | [running once](../running-once.md) |

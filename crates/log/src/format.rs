@@ -11,6 +11,9 @@
 //! | The segment's position | 8 |
 //! | Checksum of the above | 4 |
 //!
+//! On a full disk a new segment is an empty file until its first batch. The log's id then comes from
+//! another segment or from `log/synced`, as it does if a header is damaged.
+//!
 //! | Record | Bytes |
 //! |---|---|
 //! | Checksum of the log's id, the record's position and the next six fields | 4 |

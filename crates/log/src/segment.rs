@@ -44,6 +44,18 @@ impl Segment {
         Self::open(dir, start)
     }
 
+    /// Takes no room on the disk. Until it [gets its header](Self::write_header), it counts as one whose
+    /// header is damaged.
+    pub fn create_empty(dir: &Path, log_id: u64, start: Position) -> io::Result<Self> {
+        File::create(path(dir, start))?.sync_all()?;
+        files::sync_dir(dir)?;
+        Self::open_as(dir, start, log_id)
+    }
+
+    pub fn write_header(&self) -> io::Result<()> {
+        self.file.write_all_at(&format::encode_segment_header(self.log_id, self.start), 0)
+    }
+
     pub fn open(dir: &Path, start: Position) -> Result<Self, Error> {
         Self::of(OpenOptions::new().read(true).write(true).open(path(dir, start))?, start)
     }

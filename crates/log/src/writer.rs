@@ -1,5 +1,6 @@
 //! Appending, syncing and trimming.
 
+use std::io::ErrorKind::{QuotaExceeded, StorageFull};
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -151,9 +152,13 @@ impl Log {
             return Err(Error::Abandoned);
         }
         if self.batch.is_empty() && self.synced >= self.options.segment_bytes {
-            self.roll()?;
+            self.roll(Segment::create(&self.dir, self.id(), self.end())?);
         }
         if self.batch.is_empty() {
+            if self.synced == SEGMENT_HEADER {
+                // It may have been made on a full disk.
+                self.active.write_header()?;
+            }
             self.parity = Parity::new(self.synced);
         }
         let body = || payload.iter().copied().chain([note]);
@@ -324,21 +329,30 @@ impl Log {
     }
 
     /// Seals the active segment, which must have no batch open, and starts the next.
-    fn roll(&mut self) -> Result<(), Error> {
-        self.active = Arc::new(Segment::create(&self.dir, self.id(), self.end())?);
+    fn roll(&mut self, next: Segment) {
+        self.active = Arc::new(next);
         (self.synced, self.written, self.padded) = (SEGMENT_HEADER, SEGMENT_HEADER, SEGMENT_HEADER);
         let mut parts = self.reader.parts_mut();
         parts.last_mut().map(Part::seal);
         parts.push(Part::new(self.active.clone()));
-        Ok(())
     }
 
     /// Syncs, and starts a new segment. Returns the position before which `trim` can then remove
-    /// every record.
+    /// every record. This needs no room on the disk.
     pub fn seal(&mut self) -> Result<Position, Error> {
         self.sync()?;
-        self.roll()?;
-        Ok(self.active.start)
+        let (log_id, start) = (self.id(), self.end());
+        let next = match Segment::create(&self.dir, log_id, start) {
+            Err(Error::Io(error)) if matches!(error.kind(), StorageFull | QuotaExceeded) => {
+                // Once the other segments are gone, only the mark has the log's id.
+                Mark { log_id, synced: start }.write(&self.mark)?;
+                self.mark.sync_all()?;
+                Segment::create_empty(&self.dir, log_id, start)?
+            }
+            other => other?,
+        };
+        self.roll(next);
+        Ok(start)
     }
 
     /// From the next `open`, no replay passes through the records so far. They can still be read.

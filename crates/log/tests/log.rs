@@ -393,3 +393,22 @@ fn any_sectors_of_a_batch_and_its_parity_may_be_unsaved_which_is_damage_only_aft
         assert_eq!(findings.damage.is_empty(), !was_synced || held == all, "seed {seed}");
     }
 }
+
+#[test]
+fn a_segment_that_a_full_disk_left_empty_continues_the_log_and_gets_its_header() {
+    for is_trimmed in [false, true] {
+        let dir = tempfile::tempdir().unwrap();
+        let mut log = Log::create(dir.path(), 7, small()).unwrap();
+        write_batch(&mut log, [id(1, 1)]);
+        let (sealed, end) = (log.seal().unwrap(), log.end());
+        log.trim(if is_trimmed { sealed } else { 0 }).unwrap();
+        fs::write(segments(dir.path()).pop().unwrap(), []).unwrap();
+
+        let (mut log, findings) = reopen(dir.path());
+        assert_eq!((findings, log.id(), log.end()), (Findings::default(), 7, end));
+        write_batch(&mut log, [id(1, 2)]);
+        log.trim(sealed).unwrap();
+        fs::remove_file(dir.path().join("synced")).unwrap();
+        assert_eq!(contents(&reopen(dir.path()).0), [id(1, 2)]);
+    }
+}

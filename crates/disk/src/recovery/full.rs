@@ -10,7 +10,7 @@ use meshrow_core::replica::mark::Assurance;
 use meshrow_core::txn::Txn;
 use meshrow_log::{Log, Record, Replay};
 use meshrow_store::budget::free_disk;
-use meshrow_store::{Readers, consolidate, read_meta};
+use meshrow_store::{PageScan, Readers, consolidate, read_meta};
 
 use crate::client::shown::mark;
 use crate::directory::identity::Identity;
@@ -35,12 +35,17 @@ pub fn wal_bytes(dir: &Directory) -> u64 {
 pub fn reclaim(dir: &Directory, shared: &Shared) {
     let is_log_short = free_disk(&dir.log_path()) < LEAST_FREE;
     // Recovery journals the WAL's pages, and the file may grow by as many.
-    if !is_log_short && free_disk(dir.path()) >= LEAST_FREE + 2 * wal_bytes(dir) {
+    let tables_have_room = free_disk(dir.path()) >= LEAST_FREE + 2 * wal_bytes(dir);
+    if !is_log_short && tables_have_room {
         return;
     }
     // Whatever it cannot remove only leaves less room.
     let _ = shared.history.tend();
     let work = || {
+        if tables_have_room && let Some(identity) = Identity::load(dir)? {
+            // The log's last segment can go only once the file has saved the fleet state at its end.
+            super::catch_up(dir, &shared.options.log, PageScan::All, Some(&identity))?;
+        }
         let is_empty = consolidate(&dir.db_path())?;
         let is_short = !is_empty || free_disk(&dir.log_path()) < LEAST_FREE;
         if is_short && trim_log(dir, shared)? && !is_empty {

@@ -71,17 +71,26 @@ pub fn recover_quickly(dir: &Directory, options: &Options) -> Result<Recovered, 
     recover_with(dir, options, if is_large { PageScan::Recent } else { PageScan::All })
 }
 
-fn recover_with(dir: &Directory, options: &Options, scan: PageScan) -> Result<Recovered, Error> {
+/// Gives the tables all of the log, and decides nothing. Also gives where the log is damaged.
+fn catch_up(
+    dir: &Directory,
+    options: &Options,
+    scan: PageScan,
+    identity: Option<&Identity>,
+) -> Result<(Replica, Option<Position>), Error> {
     dir.sync_files()?;
-    let identity = Identity::load(dir)?;
     let (mut replica, damage) = pair(dir, options, scan)?;
-    let set_aside = set_aside::awaits_replay(dir)?;
-    if set_aside.is_some() || replica.applied() == 0 {
+    if set_aside::awaits_replay(dir)?.is_some() || replica.applied() == 0 {
         // The file may be older than what the node has shown.
         replica.db.set_hidden(true)?;
     }
-    replay(dir, options, &mut replica, identity.as_ref().map(|it| it.member))?;
+    replay(dir, options, &mut replica, identity.map(|it| it.member))?;
+    Ok((replica, damage))
+}
 
+fn recover_with(dir: &Directory, options: &Options, scan: PageScan) -> Result<Recovered, Error> {
+    let identity = Identity::load(dir)?;
+    let (mut replica, damage) = catch_up(dir, options, scan, identity.as_ref())?;
     let doubt = match &identity {
         Some(identity) => identity.mismatch(dir.path(), replica.log.id(), &replica.fleet_state)?,
         None => {
@@ -91,7 +100,7 @@ fn recover_with(dir: &Directory, options: &Options, scan: PageScan) -> Result<Re
     let kept = identity.filter(|_| doubt.is_none()).map(|identity| identity.member);
     let member = kept.unwrap_or(MemberId(random_id()?));
     let is_member = replica.fleet_state.member(member).is_some();
-    let rebuilding = set_aside.filter(|_| !is_member);
+    let rebuilding = set_aside::awaits_replay(dir)?.filter(|_| !is_member);
     let is_latest =
         is_member && mark::peek(dir, member, &replica.fleet_state).covers(&replica.fleet_state);
     replica.db.set_hidden(!is_latest)?;

@@ -5,6 +5,7 @@ use std::io::Read;
 use std::path::Path;
 use std::process::Command;
 
+use rustix::process::{Signal, kill_process};
 use serde_json::json;
 use tempfile::{TempDir, tempdir};
 
@@ -136,11 +137,52 @@ fn a_log_on_a_small_disk_of_its_own_keeps_to_that_disk() {
 
     // Another program takes the rest, so only cutting the log makes room.
     (0..15).for_each(|_| drop(http.write("UPDATE items SET value = randomblob(1000000)").ok()));
-    let mut ballast = File::create(dir.join("log/ballast")).unwrap();
-    std::io::copy(&mut std::io::repeat(1).take(1 << 30), &mut ballast).unwrap_err();
+    while_paused(&node, || fill_log_disk(&dir));
     for _ in 0..5 {
         eventually("it takes writes", || {
             http.write("UPDATE items SET value = randomblob(1000000)").status == 200
         });
+    }
+}
+
+fn while_paused(node: &Process, work: impl FnOnce()) {
+    kill_process(node.pid(), Signal::STOP).unwrap();
+    work();
+    kill_process(node.pid(), Signal::CONT).unwrap();
+}
+
+/// A node that ran meanwhile would cut its log, and lose that room too.
+fn fill_log_disk(dir: &Path) {
+    let mut ballast = File::create(dir.join("log/ballast")).unwrap();
+    std::io::copy(&mut std::io::repeat(1).take(1 << 30), &mut ballast).unwrap_err();
+}
+
+#[test]
+#[ignore = "needs root, to mount"]
+fn a_log_of_one_segment_is_cut_when_its_disk_is_full() {
+    for is_killed in [false, true] {
+        let memory = Memory::new();
+        let dir = memory.0.path().join("node");
+        mount("tmpfs", "size=60m", &dir.join("log"));
+        let mut node = start_with(&dir, "first");
+        let write = "UPDATE items SET value = randomblob(1000000) WHERE id = 1";
+        (0..6).for_each(|_| drop(node.http.write(write).ok()));
+        node.http.write("INSERT INTO items VALUES (2, 'last')").ok();
+        if is_killed {
+            drop(node);
+            // This frees the log's padding, as a start would that came before the disk was quite full.
+            meshrow_log::Log::open(&dir.join("log"), Default::default()).unwrap();
+            fill_log_disk(&dir);
+            node = Process::start(&dir, &[]);
+        } else {
+            while_paused(&node, || fill_log_disk(&dir));
+        }
+        for _ in 0..8 {
+            eventually("it takes writes", || node.http.write(write).status == 200);
+        }
+        drop(node);
+        let node = Process::start(&dir, &[]);
+        node.http.await_health();
+        assert_eq!(node.http.rows(&format!("{VALUE} WHERE id = 2")), json!([["last"]]));
     }
 }

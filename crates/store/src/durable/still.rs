@@ -153,9 +153,15 @@ impl PageSnapshot {
     }
 
     /// Sets aside the file's version of these pages, unless they have one aside.
-    fn keep(&self, pages: impl Iterator<Item = u32>) -> io::Result<()> {
+    fn keep(&self, pages: impl Iterator<Item = u32> + Clone) -> io::Result<()> {
         let mut lot = Lot::default();
-        for page in pages.filter(|page| self.place(*page).is_some_and(|it| it.load(SeqCst) == 0)) {
+        let pages = pages.filter(|page| self.place(*page).is_some_and(|it| it.load(SeqCst) == 0));
+        // The journal comes next, and may need as much.
+        crate::budget::check_room(
+            &self.aside,
+            2 * pages.clone().count() as u64 * self.page_bytes(),
+        )?;
+        for page in pages {
             let bytes = self.main.bytes((page as usize - 1) * self.page_size, self.page_size)?;
             lot.add(self, page, bytes.unwrap_or_default())?;
         }
@@ -292,6 +298,8 @@ impl Stills {
             // A full disk costs the still, and not the checkpoint.
             if let Err(error) = still.keep(pages.clone().chain(cut)) {
                 still.spoiled.get_or_init(|| error.to_string());
+                // Its owner may be slow to let go. A read looks whether it is spoiled after it has read.
+                let _ = still.aside.set_len(0);
             }
         }
     }

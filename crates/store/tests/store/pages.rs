@@ -1,6 +1,7 @@
 //! The file as a run of pages: stills of it, and other files' pages put in its place.
 
 use std::fs;
+use std::process::Command;
 
 use fastrand::Rng;
 use meshrow_store::{Database, Exposure, PageSnapshot};
@@ -204,4 +205,26 @@ fn stills_of_an_idle_file_do_not_grow_its_wal_for_ever() {
         node.db.usage().unwrap().wal < before
     });
     assert!(starts_over);
+}
+
+#[test]
+#[ignore = "mounts a small disk"]
+fn a_still_that_is_slow_to_finish_leaves_the_checkpoint_its_room() {
+    const ON_SMALL_DISK: &str = "MESHROW_TEST_ON_SMALL_DISK";
+    if std::env::var_os(ON_SMALL_DISK).is_none() {
+        let (dir, mut again) = (tempfile::tempdir().unwrap(), Command::new("unshare"));
+        let script = r#"mount -t tmpfs -o size=105m none "$TMPDIR" && exec "$@""#;
+        again.args(["--map-root-user", "--mount", "sh", "-c", script, "sh"]);
+        again.arg(std::env::current_exe().unwrap()).args(["--ignored", "--exact"]);
+        again.args(std::thread::current().name()).env("TMPDIR", dir.path()).env(ON_SMALL_DISK, "1");
+        return assert!(again.status().unwrap().success());
+    }
+    let [mut node] = fleet(T);
+    // The log, the file and the journal each take 30 MB.
+    let keys = "WITH n (i) AS (SELECT 1 UNION SELECT i + 1 FROM n LIMIT 30)";
+    node.write(1, &[&format!("{keys} INSERT INTO t SELECT i, randomblob(500000), 0 FROM n")]);
+    let exposure = node.still().unwrap();
+    node.db.cut_wal().unwrap();
+    assert!(exposure.finish().is_err());
+    node.write(2, &["DELETE FROM t WHERE k = 1"]);
 }

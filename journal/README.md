@@ -1,12 +1,51 @@
 # The journal
 
-Each entry records one design decision: the problem, the options with their numbers, what failed, and why one option won. Read the entry on a part before you change that part.
+Each entry records one design decision: the problem, the options with their numbers, what failed, and why one option won. Read the entry on a part before you change that part. An entry describes the code of its day, while [the manual](../docs/README.md) describes today's.
 
-An entry describes the code of its day, while [the manual](../docs/README.md) describes today's. In each row below, later entries build on earlier ones or replace them, so **read the last one first**.
+## The main decisions
 
-Older entries use older words. A *marker* is a tombstone, the *ledger* is the fleet state, a *summary* is a version vector, and an *image* is often a snapshot. [Names](names.md) has the rest. The second and third releases are 0.2.0 and 0.3.0.
+These shape everything else, so start here.
 
-## Replication
+| Problem | Choice | Price |
+|---|---|---|
+| Two nodes edit one row | [The later stamp wins, cell by cell](merge-rule.md) | No `UNIQUE`, foreign keys or exact counters |
+| A node may be away for any time, so a tombstone's age proves nothing | [Prune only once every member has reported](sealing.md) | One absent member holds pruning back |
+| Schema changes cannot be merged | [Up to seven voters agree on each, by Paxos](decrees.md) | A cut-off node refuses them |
+| Random gossip crosses oceans several times | [Send each write through regional relays, by three routes at once](three-planes.md) | Spare copies between regions |
+| In TCP, one lost packet holds up all later ones | [Send small writes by UDP](datagrams.md) | We must resend lost ones ourselves |
+| Syncing SQLite's pages writes kilobytes for each row | [Sync a log of transactions, and only the changed bytes of pages](durability.md) | The file needs a repair after a power cut |
+| Every node applies every row, and SQL is too slow for that | [Edit SQLite's pages directly](page-editor.md) | A second writer of SQLite's format |
+| A large statement stops SQLite's only writer | [Run it on a private copy, and show it in one step](large-work.md) | Free disk, and a slower large statement |
+| One client's flood delays everyone | [Share the writer by cost, and slow the heaviest clients](fair-by-cost.md) | Bulk work yields to small writes |
+| Replaying hours of changes takes too long | [Send each changed row once, and merge it](reunions.md) | Both nodes spend much CPU for some seconds |
+| A disk that was rolled back looks intact | [After a boot, answer only once peers have vouched](starting.md) | A cut-off region that loses power must wait |
+| PostgreSQL and SQLite read the same SQL differently | [Translate each statement, or refuse it](one-translator.md) | Only a part of PostgreSQL's dialect works |
+
+## The journal's words
+
+Entries use the code's words as well as [the manual's](../docs/glossary.md). [Names](names.md) translates those that the code has since dropped.
+
+| Word | Meaning |
+|---|---|
+| Draft | A private copy of the file, in which a snapshot is being merged |
+| Effect | One row change of a transaction |
+| Engine, writer | [A node's two main parts](../docs/internals/architecture.md): the protocol, and the thread that commits |
+| Excess | A write's lag, less the network's own delay |
+| Fork | A private copy of the file, for [large work](../docs/internals/storage.md#large-work). In entries about members, a fleet's split |
+| Frame | One page in SQLite's write-ahead log, the WAL. In entries about the network, one message |
+| Image | An old copy of a disk. In entries about catching up, a snapshot |
+| Larkspan | [The benchmark's workload](../docs/internals/benchmark.md#the-workload) |
+| Ledger, marker, summary | Fleet state, tombstone, version vector |
+| Probe | A small program that finds the hardware's limit for one job |
+| Run | A node's life from a start to a stop. In entries about storage, a sorted list of row versions |
+| Still | A read-only view of the file's pages at one moment |
+| Second release, third release | 0.2.0, 0.3.0 |
+
+## Every entry
+
+Within a row, later entries build on earlier ones or replace them, so **read the last one first**.
+
+### Replication
 
 | Question | Entries |
 |---|---|
@@ -20,7 +59,7 @@ Older entries use older words. A *marker* is a tombstone, the *ledger* is the fl
 | How do the sides of a partition merge? | [Merging](merging.md), [Backlog](backlog.md), [Reunions](reunions.md), [Merging in step](merging-in-step.md), [Calm reunions](calm-reunions.md) |
 | What does a token prove? | [Acknowledgements](acknowledgements.md), [Positions](positions.md) |
 
-## Members
+### Members
 
 | Question | Entries |
 |---|---|
@@ -28,7 +67,7 @@ Older entries use older words. A *marker* is a tombstone, the *ledger* is the fl
 | How do members come and go? | [Admission](admission.md), [Eviction](eviction.md), [Churn](churn.md) |
 | What if a disk was rolled back or cloned? | [Doubles](doubles.md), [Starting](starting.md) |
 
-## Storage
+### Storage
 
 | Question | Entries |
 |---|---|
@@ -40,7 +79,7 @@ Older entries use older words. A *marker* is a tombstone, the *ledger* is the fl
 | How long does a load take? | [Loading](loading.md) |
 | How do small writes pass large ones? | [Slow statements](slow-statements.md), [Passing](passing.md), [Large work](large-work.md), [Waits](waits.md), [Previews](previews.md) |
 
-## Clients
+### Clients
 
 | Question | Entries |
 |---|---|
@@ -52,7 +91,7 @@ Older entries use older words. A *marker* is a tombstone, the *ledger* is the fl
 | How do undo and dumps work? | [History](history.md), [Dumps](dumps.md) |
 | How does an operator see trouble? | [Verdict](verdict.md), [Monitoring](monitoring.md) |
 
-## Testing and measuring
+### Testing and measuring
 
 | Question | Entries |
 |---|---|

@@ -1,5 +1,7 @@
 # A member that is away for a week
 
+**In short.** While one member is away, no tombstone can be pruned, and a week leaves 300 million of them. None can be dropped safely, so we store old ones in about half the bytes. A tenth of a week cost a node 10 to 19% more CPU. By computation, a whole week takes 7 GB.
+
 ## The problem
 
 Among 900 machines one is always away, and pruning waits for it. The workload deletes about 490 rows a second, so a week leaves 300M tombstones beside 4M rows. Live rows' versions are bounded by the rows.

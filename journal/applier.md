@@ -1,5 +1,7 @@
 # Putting the page editor under the writer
 
+**In short.** [Editing SQLite's pages directly](page-editor.md) is quicker than SQL, but one commit must be able to hold both kinds of change. So we put a page cache of our own, the *pager*, under both SQLite and the editor. A saturated node then applied rows about a fifth faster.
+
 ## The problem
 
 Every node applies every change, so one writer thread bounds the fleet. A probe had edited B-tree pages in

@@ -1,5 +1,7 @@
 # The bad hour on 900 nodes
 
+**In short.** We ran 900 nodes on 180 machines, to answer two questions. The slow tail of lag in calm came from the machines' hosts, and not from our relays. And the bad hour missed its target: in bursts, nodes that lacked CPU fell 7 to 47 s behind, and hundreds of healthy nodes began to take snapshots.
+
 ## The questions
 
 One 32-core machine holds about 60 nodes under the workload, and the simulator gives its nodes cores and disks of their own. So neither can answer these.

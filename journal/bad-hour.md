@@ -1,5 +1,7 @@
 # A benchmark of the bad hour
 
+**In short.** The benchmark measured calm traffic, and so hid lags of over 10 s. We added a scenario that plays one kind of trouble after another, and times small writes and reads through each.
+
 ## The problem
 
 The benchmark had one narrow schema, and mostly measured calm. Its figures were good, while separate

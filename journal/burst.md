@@ -1,5 +1,7 @@
 # Small writes in a burst, on disk
 
+**In short.** In a burst of 60,000 rows a second, small writes arrived 2 s late. We blamed the disk, but the cause was that reads left the writer too little CPU. Making reads and row changes cheaper brought the p99 lag to about 150 ms.
+
 ## The problem
 
 In a burst of 60,000 rows a second, small writes' p99 lag was 2 s on disk and 200 ms in memory. We took the disk for the cause. **That was wrong.** The run in memory also had few reads.

@@ -1,5 +1,7 @@
 # Statements by key, without the engine
 
+**In short.** One node could take only 39,000 row changes a second, because every statement ran through SQLite. The node now works out for itself what a simple statement changes, if that names its rows by key. At any doubt it leaves the statement to SQLite. That gave up to 70,000 a second, where the target is 100,000.
+
 ## The problem
 
 One origin stopped at 39,000 rows a second, and the target is 100,000. That leaves the writer 10 µs for a row, and it took 23. The profile was flat: no function had over 5% of the node.

@@ -1,5 +1,7 @@
 # Sparing healthy nodes in a reunion
 
+**In short.** When a partition healed, writes between nodes that had stayed together were delayed by seconds. Those nodes took in the other side's rows at different times, and then built on rows that their peers lacked. They now take the same rows, and show them at about the same moment. That cut the p99 delay to under 0.3 s, but made catching up no quicker.
+
 ## The problem
 
 While a side merged another, writes between its own nodes took 1 to 4 s at p99. The target is 50 ms of excess. [An earlier patch](merging-in-step.md) failed a test of four sides, which the product passed on one seed only.

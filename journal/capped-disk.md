@@ -1,5 +1,7 @@
 # A disk of 3,000 operations a second
 
+**In short.** Every 30 s Linux writes out all of a file's changed pages, and on a slow disk each commit then waits behind them. Linux holds such background writes back when it sees reads suffer. So a node whose syncs are slow now makes small reads on purpose. Acknowledgements fell from 94 ms at p99 to about 32, where the target is 25.
+
 ## The problem
 
 Linux writes all of a file's dirty pages once the file has been dirty for 30 s. At 6,000 rows a second that is 30,000 operations, or ten seconds of such a disk.

@@ -1,5 +1,7 @@
 # Changing a column
 
+**In short.** Migration tools need `ALTER COLUMN`, but another node may hold rows that the new definition would refuse. So we allow only changes that loosen a column. One node works out the table's new definition, and all nodes store that same text.
+
 A column takes only the changes that no stored or late row can break: another default, no `NOT NULL`, no `CHECK`, a wider type.
 
 ## A step is the table's new statement

@@ -1,5 +1,7 @@
 # Members that come and go
 
+**In short.** Removing a node took an operator, and sometimes a dangerous `--force`. A node can now leave by itself: it writes a notice, and the voters retire it once they hold all that it had. The fleet can also retire silent members. That is off by default, since a silent member may only be cut off.
+
 ## The problem
 
 Removing a node took a stop and then a command on another node, one node at a time. Three machines that were reclaimed together needed `--force`, which can also fork the fleet. A crash held pruning back until an operator came.

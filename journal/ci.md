@@ -1,5 +1,7 @@
 # CI in twelve minutes
 
+**In short.** CI took 37 minutes, and some tests passed only by luck. Each planted bug now runs just the test that catches it, all tests run side by side, and nothing is retried. A run took about ten minutes afterwards.
+
 ## The problem
 
 `.ci/run` took 37 minutes on 32 cores, and did everything in sequence. A review put about 13 of them on the planted bugs, each of which ran all 234 scripted histories,

@@ -1,5 +1,7 @@
 # What a commit and a node's own row cost
 
+**In short.** A node spent 65 µs of CPU on each row that its clients wrote, and the target is 25. We suspected each commit's bookkeeping, but profiles showed no single cause. Several small changes gave little, except on the PostgreSQL port. The best lead was to commit less often, which [the next entry](own-writes.md) follows.
+
 ## The problem
 
 A node's own row took 65 µs of CPU at 20,000 rows a second, and the target is 25. A peer's took 52 to 57 in calm, against 35. We suspected the bookkeeping of each commit:

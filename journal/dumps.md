@@ -1,5 +1,7 @@
 # Dumps
 
+**In short.** Users had no way to move a whole database in or out as SQL. `meshrow dump` now downloads a backup and writes that as a script, for SQLite or for PostgreSQL. `import` runs a script in a private SQLite file first, so a bad one writes nothing to the fleet.
+
 ## The problem
 
 Data could leave only as a SQLite file or as one query's CSV, and the `.dump` of `sqlite3` could not come in: `exec` refuses a mix of DDL and rows, and one transaction

@@ -1,5 +1,7 @@
 # Shutting a machine out
 
+**In short.** A stolen machine knows the fleet's secret, so retiring it did not keep it out. From the first eviction on, nodes accept only the keys of known members. A new node then needs a ticket as well as the secret.
+
 ## The problem
 
 A retired machine rejoined in a second, became a voter, read a new key and dropped a table. The only way to stop it was a new secret, which took two restarts of every node.

@@ -1,5 +1,7 @@
 # Overload, fair by cost
 
+**In short.** One client's flood delayed everyone's small writes by seconds. Now each kind of write gets a fair share of the writer's time, and peers' writes go before heavy clients'. A node also slows its heavy clients when its peers fall 50 ms behind. Small writes' p99 lag in a burst fell from about 2 s to 0.2.
+
 ## The problem
 
 An origin's order is kept, so a small write waits on each peer behind all that its node wrote before. The [first throttle](overload.md) began at a backlog of 2 MiB, which is one to ten seconds of work,

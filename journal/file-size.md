@@ -1,5 +1,7 @@
 # Costs that follow the file's size
 
+**In short.** Some of a node's costs grow with its file, which matters at 50M rows. The worst was that every start read the whole file. A node now reads only the pages that a crash could have torn, and checks the others when it uses them. With the file in memory, it starts in about a second.
+
 ## The problem
 
 The next fleet has 50M rows. A start read every page, which took 60 s for 40M rows on a capped disk, and nobody had run a node whose file was larger than its memory.

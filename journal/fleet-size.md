@@ -1,5 +1,7 @@
 # A fleet of 3,000 nodes
 
+**In short.** We wanted to know whether the design holds at 3,000 nodes. In the simulator it does, once two costs that grew with the fleet were cut. A write arrives about 10 ms later than the network allows at p99, and a node receives no more bytes for a row than in a fleet of 100.
+
 ## The problem
 
 The next fleet has 3,000 nodes in 150 regions and changes 20,000 rows a second. The traffic simulator

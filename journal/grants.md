@@ -1,5 +1,7 @@
 # Grants in one place
 
+**In short.** An access token reached either every table or none. It can now be limited to some tables, and to a rate of writes. To judge a statement, the node has SQLite compile it against a schema in which the forbidden tables cannot be used.
+
 ## The problem
 
 A role was all or nothing. The token that Prometheus needed could read the private keys, and an agent's token could delete every route.

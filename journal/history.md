@@ -1,5 +1,7 @@
 # History, undo and the change feed
 
+**In short.** A mistaken `DELETE` reached every node at once, and could not be taken back. Each node now keeps the old values of its own transactions for a day, in separate files. An undo is an ordinary transaction that restores them, and spares whatever others have written since. It costs the origin about 3% more CPU, and other nodes nothing.
+
 ## The problem
 
 In a trial, `DELETE FROM routes` removed 500,000 rows from every node, and nothing said who had run it. Importing a backup lost 1,500 later changes, and brought back 200 routes that had been deleted on purpose.

@@ -1,5 +1,7 @@
 # One way to do large work
 
+**In short.** A large update or a new index stopped a node's other writes for up to 20 s. Such work now runs on a private copy of the file, which the code calls a *fork*. The changed pages are written past the end of SQLite's write-ahead log (WAL), and then shown in one short step. Small writes then waited under 100 ms.
+
 ## The problem
 
 Small writes waited for large ones. On three nodes with two cores each and 3M rows in memory (`meshrow bench bad-hour`, one run on a busy machine):

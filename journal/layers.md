@@ -1,5 +1,7 @@
 # Parts that own their state
 
+**In short.** Any of 32 files could change any field of the engine, so no step could be understood by itself. Each part of the engine now owns its state, and takes what else it needs as arguments. A test keeps their imports in one order. Behaviour and speed did not change.
+
 ## The problem
 
 [The rename](names.md) put the engine's files in folders, but 32 of them still added methods to one

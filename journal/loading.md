@@ -1,5 +1,7 @@
 # Loading 4M rows
 
+**In short.** Loading 4M rows took about 30 s, because one thread at a time did all the work. We spread reading and parsing over more threads, and cut steps that a plain insert does not need. It then took 17 to 26 s, where the target is 15.
+
 ## The problem
 
 `meshrow import` took [27 s and `COPY` 33](large-work.md#results), and the target is 15. Both were bound by one thread at a time. `experiments/client-writes/load` times them, on a file that `rows.sql` fills.

@@ -1,5 +1,7 @@
 # Can a newcomer learn the system from the manual?
 
+**In short.** We had a model that had never seen the project read the manual, and then answer questions about the system. It understood the rules, but could only partly find where to make three changes. We mended the passages that misled it.
+
 ## Problem
 The manual was rewritten for newcomers by a writer who knew the code, and so could not tell what it left out.
 

@@ -1,5 +1,7 @@
 # Cheaper merges, and keeping a side in step
 
+**In short.** After hours apart, two halves of a fleet took over 20 s to match, and the target is 10. The merge is bound by CPU, and we trimmed it in eight places without showing a gain in time. A first try at keeping each side's nodes in step failed a test. [The next entry](calm-reunions.md) finishes that work.
+
 ## The problem
 
 Reunions after hours apart had not been timed since [nodes merge in preference to replaying](reunions.md). The target is 10 s, with 50 ms of excess at p99 for healthy nodes.

@@ -1,5 +1,7 @@
 # Making trouble visible
 
+**In short.** A killed node raised no alert, and a replaced disk raised one on every node. The alerts now notice a node that has stopped answering, and a replaced disk raises only one, after two hours. CI stages each alert's fault under a real Prometheus.
+
 ## The problem
 
 In a trial with a real Prometheus, nothing was pending 45 s after a node was killed, since every rule read the sick node's own metrics. A replaced disk raised an alert on every node.

@@ -1,5 +1,7 @@
 # Names and folders
 
+**In short.** The code used its own words for things that have usual names, such as "marker" for tombstone. We renamed them in one commit, and left alone all that users see or that is stored. The table below translates older entries.
+
 ## The problem
 
 The code had its own word for most things that have a usual one. A reader who knew replicated

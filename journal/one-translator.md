@@ -1,5 +1,7 @@
 # Nothing bypasses the translator
 
+**In short.** The PostgreSQL port gave wrong answers whenever a statement reached SQLite without being translated. We removed every such path. A statement is now translated or refused, and SQLite's own syntax needs a setting.
+
 ## The problem
 
 The PostgreSQL port had a translator and a differential test, and still gave wrong answers. Nearly all came by a path around the translator:

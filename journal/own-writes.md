@@ -1,5 +1,7 @@
 # One-row writes, and gathering a stream of them
 
+**In short.** One-row writes had become slower than in 0.3.0, mostly because SQLite compiled one lookup again at every use. We fixed that. A busy node also now gathers writes for 2 ms before it commits, which saves a quarter of their CPU and adds under 1 ms to the median acknowledgement. The targets for these writes were still missed.
+
 ## The problem
 
 [One-row writes seemed to have become slower](commit-cost.md#changes) since 0.3.0: 22,000 a second against 49,000. An own row cost 57 to 65 µs at 20,000 rows a second, where the target is 25.

@@ -1,5 +1,7 @@
 # Editing SQLite's B-trees without SQLite
 
+**In short.** Every node applies every row change, and doing that through SQL was the fleet's limit. We wrote a library that edits SQLite's B-tree pages itself, and declines any case that it is unsure of. It is two to five times as quick. Random tests against SQLite and a fuzzer found no fault in it.
+
 ## The problem
 
 A probe had applied Larkspan's rows in 1.1 to 2.5 µs each, where SQL took 5 to 6. That is the roofline. But it knew

@@ -1,5 +1,7 @@
 # Small writes pass a slow one
 
+**In short.** A slow statement made all of its node's other writes wait, so that none could change what it was reading. Those writes, the *passers*, now go ahead. The slow statement then runs again for just the rows that they touched. The result is the same as if the writes had run one after another.
+
 ## The problem
 
 A [slow write](slow-statements.md) ran on a private view, but kept the head of its node's queue, so that `n = n + 1` lost nothing. Bulk work did not even leave the writer.

@@ -1,5 +1,7 @@
 # Sending a large transaction before its commit
 
+**In short.** An update of a million rows was applied on its origin, then sent, and then applied on each peer, one step after another. The origin now sends the rows before it commits, so peers work while it does. The update reached every node in 7.5 s in place of 11.
+
 ## The problem
 
 An update of a million rows went through four steps in a row. On three nodes with two cores and 4M rows, they took:

@@ -1,5 +1,7 @@
 # Judging a read by its work
 
+**In short.** This entry covers two problems. On a busy node, quick queries were taken for slow ones, so we now judge a query by its CPU time and not by the clock. And 20,000 reads a second nearly filled the node's cores, so they queued. Making a read a third cheaper cut that queue several times over.
+
 ## The problem
 
 A query that is known to be quick runs on its connection's thread for up to 1 ms, and otherwise starts again on one of 64 threads for slow queries.

@@ -1,5 +1,7 @@
 # A slow statement in a transaction block runs once
 
+**In short.** Inside a PostgreSQL `BEGIN` block, a slow statement ran once for its client and again at the commit. The node now remembers its row changes, and reuses them unless its tables have changed meanwhile. Such a block takes about a quarter of the CPU that it did.
+
 ## Problem
 On a starved machine the checker broke the promise `local`: a write that counts to 300,000 took 8.7 s at 1/16 of a CPU. On a lone
 node it took 0.53 s in a `BEGIN` block, about three times as long as over HTTP.

@@ -1,5 +1,7 @@
 # A file that cannot be read without its WAL
 
+**In short.** A program that opened `data.db` by another name, such as a hard link or a mount of that one file, missed SQLite's write-ahead log (WAL). It then saw old or torn rows, with no error. A running node now keeps the file's own header unreadable, and the real header in the WAL. So such a program gets an error.
+
 ## The problem
 
 SQLite looks for the WAL beside the name that it was given. A container that had `data.db` mounted by itself made a WAL of its own, and showed a deleted row with no error, on new

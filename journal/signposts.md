@@ -1,5 +1,7 @@
 # Passing inner pages without reading them
 
+**In short.** The writer spent 29% of its time finding each row's page, because the B-tree's inner pages were rarely in the processor's cache. It now keeps a small summary of each inner page, a *signpost*, and searches that instead. A row takes about 7% less time.
+
 ## The problem
 
 Finding a row's leaf took 29% of a saturated writer. A table's inner pages hold whole rows, so a tree has four to six levels, and its lowest inner pages are as cold as its leaves.

@@ -1,5 +1,7 @@
 # Seven tests that failed once
 
+**In short.** Seven tests had each failed once or twice, mostly on an overloaded machine. Running them again found nothing. Varying their input and reading their logs explained four, and left three untraced at the time.
+
 Each had failed once or twice, mostly on a machine at a load of 200 or more. For four of them no output was kept.
 
 ## What we tried

@@ -1,5 +1,7 @@
 # One rule for starting
 
+**In short.** A disk that was rolled back to an old image looks intact, and our dozen rules for spotting one had begun to lose data themselves. One rule replaced them: after a boot, a node answers nothing until peers have brought it up to date. The price is that a region which loses power while it is cut off must wait for its link.
+
 ## The problem
 
 A disk that was rolled back or cloned looks intact. About a dozen rules guessed which disks were old,

@@ -1,5 +1,7 @@
 # 100,000 rows a second, for 30 s
 
+**In short.** Six two-core nodes could not keep up with 100,000 rows a second. The limit was the writer of the one node that takes half of the writes. We kept other threads off its core, spread out the file's sync, and made each row cheaper. The fleet went from 52,000–70,000 rows a second to 71,000–85,000.
+
 ## The problem
 
 Six nodes of two cores should take that with a p99 lag of 250 ms. They lagged by 4 s after 8 s, and by 29 s after 30.

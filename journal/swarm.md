@@ -1,5 +1,7 @@
 # A large transaction from several peers at once
 
+**In short.** A transaction of 220 MB took five times as long to reach 60 regions as to cross one link. Nodes now fetch different parts of it from several peers at once, and pass them on, much as BitTorrent does. In the simulator that took 8 s in place of 29.
+
 ## The problem
 
 220 MB take one link 5.9 s, and took 29 s to reach 60 regions. Pulls formed a tree in which each node fed two, so each got half an uplink and the leaves' uplinks were idle.

@@ -1,5 +1,7 @@
 # Common tools
 
+**In short.** Common drivers and ORMs failed on the PostgreSQL port, and one got a wrong value. We mended most of what they met. `SERIAL` stays refused, since two nodes would give out the same number.
+
 We ran each tool against PostgreSQL 15 and against a node, and compared what it printed.
 
 ## What was wrong

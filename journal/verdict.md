@@ -1,5 +1,7 @@
 # One verdict, and figures that do not flatter
 
+**In short.** Health, status and the metrics each judged a node in their own way, so the status page could be green while health failed. One function now gives the verdict for all three. A new state, `stalled`, names a node that has stopped making progress.
+
 ## The problem
 
 Health, status and the metrics each judged a node in their own way. Health also looked at the engine's pulse, the writer, a stalled vote and the

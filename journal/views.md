@@ -1,5 +1,7 @@
 # Binding views
 
+**In short.** SQLite looks a view's names up again at each use, so adding a column could silently change a view's rows. We now rewrite a view when it is created, so that each column names its table. A schema change that would still alter its meaning is refused.
+
 ## The problem
 
 SQLite keeps a view as text, and resolves its names at each use. Independent tests, run by models, found four faults from that:

@@ -1,5 +1,7 @@
 # Every wait of a small write behind slow work
 
+**In short.** A small write could still wait seconds behind some kinds of slow transaction, which the benchmark did not have. We listed every place where the code holds a write back, and staged ten cases. Nine now wait under 60 ms. In the tenth, no correct order lets the write go first.
+
 ## The problem
 
 A recorded history broke the promise of local answers: a write of a few rows took 6.2 s. Its node ran two slow transactions in a row. Each had one slow statement that changed nothing, and

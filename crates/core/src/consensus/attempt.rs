@@ -73,6 +73,8 @@ pub(super) struct Attempt {
     rebid_until: Micros,
     /// What a large decree adds to a phase.
     pub delay: Micros,
+    /// When a voter was last known to be saving a vote.
+    pub saving_at: Micros,
 }
 
 impl Attempt {
@@ -98,6 +100,7 @@ impl Attempt {
             stand_ins,
             forced: false,
             delay: 0,
+            saving_at: 0,
             rebid_until: 0,
         }
     }
@@ -122,6 +125,7 @@ impl Attempt {
             stand_ins: BTreeSet::new(),
             forced: true,
             delay: 0,
+            saving_at: 0,
             rebid_until: 0,
         }
     }
@@ -289,6 +293,9 @@ impl Attempt {
         } else if !self.forced && question.value.as_ref().is_some_and(is_large) {
             // Another ballot would only void the copies that are on their way.
             outbid
+        } else if !self.forced && matches!(self.phase, Phase::Accept) {
+            // Another ballot would need the same slow disks again, so no decree would ever pass.
+            outbid || now >= self.saving_at.max(*started) + PATIENCE + self.delay
         } else {
             outbid || now >= started + PATIENCE + self.delay
         };

@@ -99,6 +99,8 @@ pub struct Consensus {
     finish_at: Option<Micros>,
     /// When each voter last answered, and whether it had recovered.
     heard: BTreeMap<MemberId, (Micros, bool)>,
+    /// When a voter, this one or another, was last known to be saving a vote.
+    saving_at: Option<Micros>,
     tick_now: bool,
 }
 
@@ -130,6 +132,7 @@ impl Consensus {
             rival: (0, 0),
             finish_at: None,
             heard: BTreeMap::new(),
+            saving_at: None,
             tick_now: true,
         }
     }
@@ -272,6 +275,9 @@ impl Consensus {
 
     pub fn tick(&mut self, now: Micros, fleet_state: &FleetState) {
         self.tick_now = false;
+        if self.voter.is_saving() {
+            self.saving_at = Some(now);
+        }
         self.follow(fleet_state);
         let voters: BTreeSet<_> = fleet_state.voters().iter().copied().collect();
         self.expire(now, &voters, fleet_state);
@@ -356,7 +362,7 @@ impl Consensus {
                 self.voter.on_question(from, question, &mut self.out);
             }
             Message::Tell(answer) => self.on_answer(now, from, &answer),
-            Message::Saving => {}
+            Message::Saving => self.saving_at = Some(now),
         }
     }
 
@@ -442,6 +448,7 @@ impl Consensus {
         let own = self.requests.front().map(|request| &request.decree);
         // A phase may have to wait for the copies of the one before.
         attempt.delay = 3 * self.out.large_proposal.delay();
+        attempt.saving_at = self.saving_at.unwrap_or(0);
         match attempt.step(now, own, fleet_state, &mut self.out) {
             Progress::Waiting => return,
             Progress::Offered(value) => {

@@ -7,10 +7,15 @@ use super::barrier::Barrier;
 use super::{Consensus, Output, RECENT, Refusal, majority};
 use crate::control::Decree;
 use crate::fleet_state::FleetState;
-use crate::ids::{MemberId, Micros};
+use crate::ids::{MemberId, Micros, SECOND};
 
 /// Requests that may wait their turn on one node.
 const MAX_REQUESTS: usize = 256;
+/// A request that outwaits slow voters lasts this long after one was last seen saving a vote.
+/// That is longer than a proposer rests between attempts.
+const AFTER_SAVING: Micros = 3 * SECOND;
+/// It ends this long after it was made, at the latest.
+const LONGEST_WAIT: Micros = 60 * SECOND;
 
 /// What must be true of the fleet state before a decree, or its request is stale.
 pub type Condition = fn(&FleetState, &Decree) -> bool;
@@ -23,6 +28,8 @@ pub(super) struct Request {
     pub expires: Micros,
     /// When it expires, unless it has been offered.
     offer_by: Micros,
+    /// How far slow voters may push `expires` back.
+    latest_expiry: Micros,
     pub forced: bool,
     /// The members that a forced request takes to be gone, besides the voters that are silent.
     pub gone: Vec<MemberId>,
@@ -78,18 +85,21 @@ impl Consensus {
 
     /// Gives such a condition to a request that has been made.
     pub fn set_condition(&mut self, request: u64, condition: Condition) {
-        self.requests
-            .iter_mut()
-            .filter(|it| it.id == request)
-            .for_each(|it| it.condition = condition);
+        self.edit(request, |it| it.condition = condition);
     }
 
     /// From `deadline` on, a request is refused whenever it is not out for acceptance.
     pub fn offer_by(&mut self, request: u64, deadline: Micros) {
-        self.requests
-            .iter_mut()
-            .filter(|it| it.id == request)
-            .for_each(|it| it.offer_by = deadline);
+        self.edit(request, |it| it.offer_by = deadline);
+    }
+
+    /// Lets a request run past its timeout while voters are still saving votes, for up to a minute.
+    pub fn outwait_slow_voters(&mut self, request: u64) {
+        self.edit(request, |it| it.latest_expiry = it.expires.max(it.began + LONGEST_WAIT));
+    }
+
+    fn edit(&mut self, request: u64, edit: impl FnMut(&mut Request)) {
+        self.requests.iter_mut().filter(|it| it.id == request).for_each(edit);
     }
 
     /// Waits until this node holds every decree that has been agreed by now. Exactly one
@@ -119,6 +129,7 @@ impl Consensus {
             began,
             expires,
             offer_by: Micros::MAX,
+            latest_expiry: expires,
             forced,
             gone: Vec::new(),
             condition: |_, _| true,
@@ -148,6 +159,11 @@ impl Consensus {
         self.heard.retain(|id, (at, _)| voters.contains(id) && now < *at + RECENT);
         if self.requests.is_empty() {
             return;
+        }
+        if let Some(saving_at) = self.saving_at.filter(|_| !self.blocked) {
+            for it in &mut self.requests {
+                it.expires = it.expires.max(it.latest_expiry.min(saving_at + AFTER_SAVING));
+            }
         }
         let (heard, blocked) = (self.heard.clone(), self.blocked);
         let lacks_successors = self.attempt.as_ref().is_some_and(Attempt::awaits_successors);

@@ -1,4 +1,4 @@
-//! Councils on a lossy virtual network, with disks that are slow and sometimes rolled back.
+//! Consensus on a lossy virtual network, with disks that are slow and sometimes rolled back.
 
 use bytes::Bytes;
 
@@ -38,6 +38,8 @@ struct Fleet {
     events: Vec<(Micros, usize, Event)>,
     loss: f64,
     delay: Micros,
+    /// The least time that saving a vote takes.
+    save_time: Micros,
     /// Stands in for gossip: the founder's origin carries every decree.
     history: Vec<Txn>,
     decided: Vec<Decree>,
@@ -50,6 +52,10 @@ fn id(node: usize) -> MemberId {
 
 impl Fleet {
     fn new(seed: u64, members: usize, voters: usize) -> Self {
+        Self::of_format(1, seed, members, voters)
+    }
+
+    fn of_format(format: u32, seed: u64, members: usize, voters: usize) -> Self {
         let (nodes, events, history, decided, requests) = Default::default();
         let rng = fastrand::Rng::with_seed(seed);
         let mut fleet = Self {
@@ -59,6 +65,7 @@ impl Fleet {
             events,
             loss: 0.0,
             delay: 50 * MILLI,
+            save_time: 0,
             history,
             decided,
             requests,
@@ -69,7 +76,7 @@ impl Fleet {
             fleet: FleetId(1),
             member: id(0),
             member_info: member_info.clone(),
-            format: 1,
+            format,
         });
         for node in 1..members {
             fleet.record(Control::Join { member: id(node), member_info: member_info.clone() });
@@ -217,7 +224,8 @@ impl Fleet {
                 }
                 Output::SaveVote(vote) => {
                     let node = &mut self.nodes[index];
-                    node.busy_until = node.busy_until.max(self.now) + self.rng.u64(..2 * STEP);
+                    node.busy_until =
+                        node.busy_until.max(self.now) + self.save_time + self.rng.u64(..2 * STEP);
                     self.events.push((node.busy_until, index, Event::Saved(node.run, vote)));
                 }
                 Output::Publish { number, decree } => self.publish(number, decree),
@@ -503,4 +511,31 @@ fn a_node_that_a_decided_seal_would_close_out_says_that_it_is_blocked() {
     }
     let request = fleet.propose(0);
     assert_eq!(fleet.outcome(request), Err(Refusal::Blocked));
+}
+
+#[test]
+fn a_decree_passes_though_each_vote_takes_seconds_to_save() {
+    for seed in 0..20 {
+        let mut fleet = Fleet::of_format(4, seed, 8, 7);
+        fleet.save_time = 4 * SECOND;
+        let request = fleet.propose(seed as usize % 8);
+        assert_eq!(fleet.outcome(request), Ok(2), "seed {seed}");
+    }
+}
+
+#[test]
+fn a_request_outwaits_slow_voters_but_not_missing_ones() {
+    let mut fleet = Fleet::new(1, 3, 3);
+    fleet.save_time = 12 * SECOND;
+    let request = fleet.propose(0);
+    fleet.nodes[0].consensus.as_mut().unwrap().outwait_slow_voters(request as u64);
+    fleet.run(TIMEOUT + SECOND);
+    assert_eq!(fleet.requests[request].1, None);
+    assert_eq!(fleet.outcome(request), Ok(2));
+
+    let mut fleet = Fleet::new(1, 3, 3);
+    [1, 2].into_iter().for_each(|node| fleet.stop(node));
+    let request = fleet.propose(0);
+    fleet.nodes[0].consensus.as_mut().unwrap().outwait_slow_voters(request as u64);
+    assert!(matches!(fleet.outcome(request), Err(Refusal::NoMajority { .. })));
 }

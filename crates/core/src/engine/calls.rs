@@ -160,6 +160,11 @@ impl Engine {
         self.consensus.offer_by(request, deadline);
     }
 
+    /// Lets a proposal run past its timeout while voters are still saving votes, for up to a minute.
+    pub fn outwait_slow_voters(&mut self, request: u64) {
+        self.consensus.outwait_slow_voters(request);
+    }
+
     /// Stops asking peers about the strict writes whose requests nobody waits for any more.
     pub fn stop_confirming(&mut self, is_abandoned: impl Fn(u64) -> bool) {
         self.strict.stop_confirming(is_abandoned);

@@ -98,7 +98,7 @@ impl Link {
         ago.flatten().map(Duration::from_micros)
     }
 
-    /// Like [`Self::propose`], but refused if the voters have not been offered it after `patience`.
+    /// Keeps to the timeout, and gives up after `patience` unless the voters have been offered the decree.
     pub async fn propose_promptly(
         &self,
         decree: Decree,
@@ -114,8 +114,15 @@ impl Link {
         outcome.await.unwrap_or(Err(Refusal::Undecided))
     }
 
+    /// Waits past the timeout for voters whose disks are slow.
     pub async fn propose(&self, decree: Decree, timeout: Duration) -> Result<u64, Refusal> {
-        self.decide(timeout, |request, timeout| Event::Propose { request, decree, timeout }).await
+        let timeout = timeout.as_micros() as Micros;
+        let outcome = self.ask(move |running, reply| {
+            let request = running.deciding.add(reply);
+            running.handle(Event::Propose { request, decree, timeout });
+            running.engine.outwait_slow_voters(request);
+        });
+        outcome.await.unwrap_or(Err(Refusal::Undecided))
     }
 
     pub async fn force(

@@ -127,3 +127,23 @@ fn a_node_that_is_cut_off_does_not_wait_out_the_partition_to_retire_a_running_me
         Ok(())
     });
 }
+
+#[test]
+fn a_retirement_outlasts_stalls_of_the_node_that_was_asked_or_of_the_other_voters() {
+    for stalled in [&[0][..], &[1, 2, 3]] {
+        play(5, |world| {
+            let member = world.disk(4).member;
+            world.destroy(4);
+            let request = world.retire_with_care(0, member);
+            for _ in 0..2 {
+                world.run(SECOND)?;
+                stalled.iter().for_each(|host| world.pause(*host));
+                world.run(if stalled == [0] { 4 * SECOND } else { 2 * SECOND })?;
+                stalled.iter().for_each(|host| world.resume(*host));
+            }
+            let outcome = world.reply_to(request)?;
+            assert!(matches!(outcome, Some(Ok(_))), "{outcome:?}");
+            Ok(())
+        });
+    }
+}

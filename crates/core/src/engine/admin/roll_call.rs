@@ -24,7 +24,10 @@ use crate::token::Token;
 use crate::wire::reach::Subject;
 
 const ROUND: Micros = 250 * MILLI;
+/// A roll call fails once it has gone this long without answers from a majority of the voters.
 const LIMIT: Micros = 8 * SECOND;
+/// Stalls, of this node or of the voters, prolong a roll call to at most this.
+const LONGEST: Micros = 60 * SECOND;
 /// The most members that one roll call can be for, since a witness passes its question to no more.
 pub const MAX_CALLED: usize = GROUP;
 /// How many peers are asked besides the voters: of the member's region, and as many of this node's nearest.
@@ -51,6 +54,9 @@ impl Proposal {
 
     fn submit(self, consensus: &mut Consensus, now: Micros) {
         consensus.propose_if(now, self.request, self.decree, self.timeout, self.condition);
+        if self.request != CHORE {
+            consensus.outwait_slow_voters(self.request);
+        }
     }
 }
 
@@ -68,8 +74,10 @@ struct RollCall {
     has_written: Option<MemberId>,
     asked: BTreeSet<MemberId>,
     witnesses: Witnesses,
+    began: Micros,
     ask_at: Micros,
-    expires: Micros,
+    /// When a majority of the voters was last answering, or this node last came out of a stall.
+    hopeful_at: Micros,
 }
 
 impl RollCall {
@@ -90,14 +98,24 @@ impl RollCall {
                 self.witnesses = Witnesses::default();
             }
         }
-        let Err(silent) =
-            self.witnesses.prove_silence(now, &fleet_state.deciders(me, &self.proposal.decree))
-        else {
+        let deciders = fleet_state.deciders(me, &self.proposal.decree);
+        let Err(silent) = self.witnesses.prove_silence(now, &deciders) else {
             return Some(Ok(()));
         };
-        let no_majority = || Refusal::NoMajority { silent, recovering: Vec::new() };
-        (now >= self.expires)
-            .then(|| Err(self.has_written.map_or_else(no_majority, Refusal::Running)))
+        // While this node was stalled it asked nobody, so that time says nothing about the voters.
+        let has_stalled = now >= self.ask_at + SECOND;
+        if has_stalled || self.witnesses.hears_majority(now, &deciders) {
+            self.hopeful_at = now;
+        }
+        let refusal = match self.has_written {
+            Some(member) if now >= self.began + LIMIT => Refusal::Running(member),
+            _ if now >= self.hopeful_at + LIMIT => {
+                Refusal::NoMajority { silent, recovering: Vec::new() }
+            }
+            _ if now >= self.began + LONGEST => Refusal::Busy,
+            _ => return None,
+        };
+        Some(Err(refusal))
     }
 }
 
@@ -141,8 +159,9 @@ impl RollCalls {
             called: called.into_iter().map(|id| (id, last_heard(fleet_state, id))).collect(),
             has_written: None,
             witnesses: Witnesses::default(),
+            began: now,
             ask_at: now,
-            expires: now + LIMIT,
+            hopeful_at: now,
         };
         self.0.insert(node.rng.u64(..), call);
     }

@@ -269,3 +269,27 @@ fn a_migration_with_a_key_runs_once_on_whichever_node_it_is_retried() {
         migrate_keyed(&node, "rebuild", &idle).refused(409, "conflict", "different statements");
     }
 }
+
+#[test]
+fn a_repeated_migration_that_overtakes_its_decree_does_not_wait_for_a_slow_write() {
+    let fleet = TestFleet::up(3, 1);
+    let (node, ddl) = (fleet.n(1), ["CREATE TABLE more (id INTEGER PRIMARY KEY)"]);
+    let endless =
+        format!("{} INSERT INTO items SELECT max(i), 0 FROM n", crate::harness::numbers(1 << 60));
+    fleet.partition("n1").unwrap();
+    let first = migrate_keyed(&fleet.n(0), "once", &ddl).token();
+    let repeat = std::thread::scope(|scope| {
+        let slow = scope.spawn(|| node.write(&endless));
+        let is_held = || node.post("/v1/migrations?timeout=0.2", json!(["DROP TABLE items"]));
+        eventually("schema changes wait for the write", || is_held().status == 408);
+        let repeat = scope.spawn(|| migrate_keyed(&node, "once", &ddl));
+        let log = || std::fs::read_to_string(fleet.node("n1").unwrap().log).unwrap();
+        eventually("it has the repeat", || log().contains("CREATE TABLE more"));
+        fleet.heal().unwrap();
+        let repeat = repeat.join().unwrap();
+        fleet.kill("n1").unwrap();
+        assert_eq!(slow.join().unwrap().status, 0, "the write must still have been running");
+        repeat
+    });
+    assert_eq!(repeat.token(), first);
+}

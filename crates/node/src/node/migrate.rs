@@ -31,7 +31,7 @@ const OF_NO_ROWS: OriginId = OriginId(1);
 /// How long a change at first holds this node's writes, before the voters are offered it. It then lets
 /// them pass, and tries again for twice as long.
 const FIRST_HOLD: Duration = Duration::from_millis(1250);
-const LOOK_AT_INDEXES: Duration = Duration::from_millis(20);
+const POLL_EVERY: Duration = Duration::from_millis(20);
 
 /// DDL, and the terms on which it is to be made.
 struct Order {
@@ -155,9 +155,15 @@ impl Node {
             let (_fork, took) = cancel.unless(self.begin_early(&change, options)).await?;
             order.deadline += took;
             // A vote cannot be cancelled, and writes wait for it. So the voters must be ready for one.
-            order.deadline += cancel.unless(self.await_slow_write(options)).await??;
-            let causes = self.causes(&change, follows_all).await?;
-            cancel.unless(self.await_voters(&causes, order.deadline)).await??;
+            let ready = async {
+                order.deadline += self.await_slow_write(options).await?;
+                let causes = self.causes(&change, follows_all).await?;
+                self.await_voters(&causes, order.deadline).await.map(|()| causes)
+            };
+            let causes = tokio::select! {
+                causes = cancel.unless(ready) => causes??,
+                () = self.key_is_used(order.key) => continue,
+            };
             if self.schema_number() != base {
                 order.check_time()?;
                 continue;
@@ -226,7 +232,7 @@ impl Node {
             }
             if index_error.is_some()
                 || options.timeout.is_some_and(|it| started.elapsed() > it)
-                || cancel.unless(sleep(LOOK_AT_INDEXES)).await.is_err()
+                || cancel.unless(sleep(POLL_EVERY)).await.is_err()
             {
                 let names = unbuilt.join(", ");
                 return Some(format!(
@@ -247,7 +253,16 @@ impl Node {
         (timeout(options.timeout.unwrap_or(Duration::MAX), work).await, began.elapsed())
     }
 
-    /// Gives how long that took.
+    /// Resolves once a migration with this key has reached the node, so that its repeat can stop waiting.
+    async fn key_is_used(&self, key: Option<MigrationKey>) {
+        let Some(key) = key else { return std::future::pending().await };
+        let is_used = move |it: &FleetState| it.migration_by_key(key.name).is_some();
+        while !self.with_fleet_state(is_used).await.unwrap_or(false) {
+            sleep(POLL_EVERY).await;
+        }
+    }
+
+    /// Waits for any slow write of this node to end, and returns how long that took.
     async fn await_slow_write(&self, options: &WriteOptions) -> Result<Duration, ApiError> {
         let (began, most) = (Instant::now(), options.timeout.unwrap_or(Duration::MAX));
         timeout(most, self.0.disk.after_slow_write()).await.map_err(|_| timed_out())?;

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{ChangeKind, Value};
+use crate::{ChangeKind, HistoryEntry, LeftAlone, TableChanges, Value};
 
 /// The reply to `GET /v1/history`.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -17,39 +17,6 @@ pub struct History {
     pub unasked: Vec<Unasked>,
     /// So are those in these gaps.
     pub gaps: Vec<HistoryGap>,
-}
-
-/// One transaction.
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub struct HistoryEntry {
-    pub token: String,
-    /// In microseconds since the Unix epoch.
-    pub time: u64,
-    /// The node that took it.
-    pub node: String,
-    /// The name of the access token that made it. It is empty on a node without tokens.
-    pub client: String,
-    pub tables: Vec<TableChanges>,
-    /// Whether the values that it replaced were kept.
-    pub undoable: bool,
-    /// If it is an undo, the token of the transaction that it undid.
-    pub undoes: Option<String>,
-}
-
-/// How many rows of one table a transaction changes.
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub struct TableChanges {
-    /// Its name today, or nothing if it has been dropped.
-    pub table: Option<String>,
-    pub inserted: u64,
-    pub updated: u64,
-    pub deleted: u64,
-}
-
-impl TableChanges {
-    pub fn rows(&self) -> u64 {
-        self.inserted + self.updated + self.deleted
-    }
 }
 
 /// A member that gave no answer.
@@ -96,17 +63,6 @@ pub struct Undo {
     /// Their writes that have yet to spread were not taken into account.
     pub unasked: Vec<Unasked>,
     pub notes: Vec<String>,
-}
-
-/// A row, or some of its cells, that another transaction has written.
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub struct LeftAlone {
-    pub table: String,
-    pub key: Vec<Value>,
-    /// None stand for the whole row.
-    pub columns: Vec<String>,
-    /// That transaction's token, if it is known.
-    pub written_by: Option<String>,
 }
 
 /// One line of `/v1/changes`.

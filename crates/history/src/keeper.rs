@@ -9,12 +9,12 @@ use std::sync::Arc;
 use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
 
-use meshrow_api::TableChanges;
 use meshrow_core::control::{Control, Decree, MigrationRows};
 use meshrow_core::fleet_state::FleetState;
 use meshrow_core::ids::{HlcTimestamp, MemberId, Micros, OriginId};
 use meshrow_core::rows::EffectReader;
 use meshrow_core::txn::Txn;
+use meshrow_model::TableChanges;
 use meshrow_schema::Catalog;
 use meshrow_store::Caller;
 use parking_lot::{Condvar, Mutex};

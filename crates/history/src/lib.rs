@@ -13,25 +13,26 @@ mod runs;
 mod spans;
 pub mod undo;
 
-use meshrow_api::{ApiError, Code};
+use meshrow_model::{ApiError, Code};
 
 pub use entry::{Entry, Held, Source};
 pub use keeper::{Bounds, History};
 pub use list::{Filter, Listed};
 pub use spans::{Span, Spans};
 
-fn unreadable(error: impl std::fmt::Display) -> ApiError {
+/// The error for history whose bytes cannot be read or decoded.
+pub fn unreadable(error: impl std::fmt::Display) -> ApiError {
     ApiError::new(Code::Internal, format!("the history cannot be read: {error}"))
 }
 
 /// A stored value as a reply has it.
-fn shown(value: &meshrow_core::rows::Value) -> meshrow_api::Value {
+fn shown(value: &meshrow_core::rows::Value) -> meshrow_model::Value {
     use meshrow_core::rows::Value;
     match value {
-        Value::Null => meshrow_api::Value::Null,
-        Value::Integer(number) => meshrow_api::Value::Integer(*number),
-        Value::Real(number) => meshrow_api::Value::Real(*number),
-        Value::Text(text) => meshrow_api::Value::Text(String::from_utf8_lossy(text).into()),
-        Value::Blob(bytes) => meshrow_api::Value::Blob(bytes.clone()),
+        Value::Null => meshrow_model::Value::Null,
+        Value::Integer(number) => meshrow_model::Value::Integer(*number),
+        Value::Real(number) => meshrow_model::Value::Real(*number),
+        Value::Text(text) => meshrow_model::Value::Text(String::from_utf8_lossy(text).into()),
+        Value::Blob(bytes) => meshrow_model::Value::Blob(bytes.clone()),
     }
 }

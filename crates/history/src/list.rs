@@ -2,10 +2,10 @@
 
 use std::collections::BTreeMap;
 
-use meshrow_api::{ApiError, Code, HistoryEntry, Params, Statement, TableChanges};
 use meshrow_core::fleet_state::FleetState;
 use meshrow_core::ids::{HlcTimestamp, Micros, OriginId};
 use meshrow_core::rows::{Effect, EffectReader, Op, TableId, Value};
+use meshrow_model::{ApiError, Code, HistoryEntry, Params, Statement, TableChanges};
 use meshrow_schema::{Affinity, Catalog, Table, quote};
 use meshrow_store::{Caller, Schema, key_bytes_under};
 use serde::{Deserialize, Serialize};

@@ -3,11 +3,13 @@
 //! Nothing here depends on HTTP or on PostgreSQL's protocol.
 
 mod error;
+mod history;
 mod results;
 mod statement;
 mod value;
 
 pub use error::{ApiError, Code};
+pub use history::{HistoryEntry, LeftAlone, TableChanges};
 pub use results::*;
 pub use statement::{Params, PlainStatement, Statement};
 pub use value::{Value, ValueRef};

@@ -14,9 +14,9 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use foldhash::{HashMap, HashSet};
-use meshrow_api::{ApiError, Code};
 use meshrow_core::ids::{HlcTimestamp, Micros};
 use meshrow_core::rows::{Effect, EffectReader, Value};
+use meshrow_model::{ApiError, Code};
 use meshrow_schema::{Catalog, Table};
 use meshrow_store::{Caller, OldRows, Readers, Schema, key_bytes};
 

@@ -6,8 +6,8 @@ use std::path::Path;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use meshrow_api::{self as api, ApiError, LeftAlone, Statement, StatementResult, TableChanges};
 use meshrow_core::rows::{ColumnId, Op, TableId, Value};
+use meshrow_model::{self as model, ApiError, LeftAlone, Statement, StatementResult, TableChanges};
 use meshrow_schema::{Table, all_of, quote};
 use meshrow_store::{Caller, Input, Line, Pin, Record, Schema, Spool};
 
@@ -103,7 +103,7 @@ impl Plan {
                 written_by: left.by.map(|stamp| stamp.to_string()),
             };
             let sizes =
-                left.key.iter().map(api::Value::size).chain(left.columns.iter().map(String::len));
+                left.key.iter().map(model::Value::size).chain(left.columns.iter().map(String::len));
             self.listed_bytes += sizes.sum::<usize>();
             self.left.push(left);
         }
@@ -217,11 +217,11 @@ impl Input for Parameters {
     }
 }
 
-fn parameter(value: Value) -> api::Value {
+fn parameter(value: Value) -> model::Value {
     match value {
         Value::Text(text) => String::from_utf8(text)
-            .map_or_else(|raw| api::Value::Blob(raw.into_bytes()), api::Value::Text),
-        Value::Blob(bytes) => api::Value::Blob(bytes),
+            .map_or_else(|raw| model::Value::Blob(raw.into_bytes()), model::Value::Text),
+        Value::Blob(bytes) => model::Value::Blob(bytes),
         other => shown(&other),
     }
 }

@@ -3,10 +3,10 @@
 use std::collections::HashMap;
 
 use bytes::Bytes;
-use meshrow_api::ApiError;
 use meshrow_core::ids::{HlcTimestamp, Micros};
 use meshrow_core::rows::{EffectReader, put_alone};
 use meshrow_core::txn::Txn;
+use meshrow_model::ApiError;
 use meshrow_schema::Catalog;
 use serde::{Deserialize, Serialize};
 

@@ -1,5 +1,7 @@
 //! Streams the change feed. Each consumer reads the log at its own pace, and holds nothing up.
 
+mod lines;
+
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -7,11 +9,12 @@ use bytes::Bytes;
 use meshrow_api::{ApiError, Code, FeedGap, FeedLine};
 use meshrow_core::token::Token;
 use meshrow_core::txn::Txn;
-use meshrow_history::feed::{Audience, Cursor, Gap, Goal, Lines, put_line};
+use meshrow_history::feed::{Cursor, Gap, Goal};
 use meshrow_store::{Caller, Schema};
 use tokio::sync::{Semaphore, mpsc};
 use tokio::time::{Instant, sleep_until};
 
+use self::lines::{Audience, Lines, put_line};
 use super::{Node, internal, unblock};
 
 const MAX_CONSUMERS: usize = 128;

@@ -4,12 +4,11 @@ use std::borrow::Cow;
 
 use meshrow_api::{ApiError, ChangeKind, FeedLine, TransactionHead, ValueRef};
 use meshrow_core::rows::{EffectReader, Op, TableId, Value};
+use meshrow_history::feed::Step;
+use meshrow_history::unreadable;
 use meshrow_schema::{Catalog, Table};
 use meshrow_store::Caller;
 use serde::{Serialize, Serializer};
-
-use super::Step;
-use crate::unreadable;
 
 /// The tables that a consumer gets.
 pub struct Audience {

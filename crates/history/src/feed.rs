@@ -1,4 +1,7 @@
-//! A consumer's place in the feed. It names transactions, so it means the same on every node.
+//! The change feed's cursor, which records how far a consumer has read.
+//!
+//! The feed reads the log just as a peer's pull does, so it costs nothing without a consumer. A
+//! cursor names transactions, not log positions, so it works on any node.
 
 use std::collections::BTreeMap;
 use std::fmt;
@@ -7,12 +10,12 @@ use std::str::FromStr;
 use base64::Engine as _;
 use base64::prelude::BASE64_URL_SAFE_NO_PAD;
 use bytes::Bytes;
-use meshrow_api::{ApiError, Code};
 use meshrow_core::control::Control;
 use meshrow_core::engine::Want;
 use meshrow_core::fleet_state::FleetState;
 use meshrow_core::ids::{FleetId, HlcTimestamp, Micros, OriginId};
 use meshrow_core::txn::Txn;
+use meshrow_model::{ApiError, Code};
 use meshrow_schema::Change;
 use serde::{Deserialize, Serialize};
 

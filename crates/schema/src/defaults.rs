@@ -6,6 +6,7 @@ use rusqlite::types::Value;
 
 use crate::error::{refuse, sqlite_message};
 use crate::lexer::{Kind, Token, render, tokenize};
+use crate::quote_text;
 use crate::syntax::Tokens;
 use crate::{Affinity, Column, Error, OLDEST_SQLITE, Table, quote};
 
@@ -50,10 +51,8 @@ pub(crate) fn plain(table: &Table, column: &Column) -> Option<String> {
     let plain = match &value {
         Value::Null => return None,
         Value::Integer(number) => number.to_string(),
-        Value::Text(text) => format!("'{}'", text.replace('\'', "''")),
-        Value::Blob(bytes) => {
-            format!("x'{}'", bytes.iter().map(|it| format!("{it:02x}")).collect::<String>())
-        }
+        Value::Text(text) => quote_text(text),
+        Value::Blob(bytes) => format!("x'{}'", const_hex::display(bytes)),
         // The oldest SQLite makes an integer of `1.0`.
         Value::Real(real) if *real == *real as i64 as f64 => {
             format!("(CAST({} AS REAL))", *real as i64)
@@ -85,9 +84,7 @@ pub(crate) fn as_expression(table: &Table, column: &Column) -> String {
 fn name_as_string(default: &str) -> String {
     let keywords = ["TRUE", "FALSE", "CURRENT_DATE", "CURRENT_TIME", "CURRENT_TIMESTAMP"];
     match tokenize(default)[..] {
-        [name] if name.is_name() && !name.is_any(&keywords) => {
-            format!("'{}'", name.unquoted().replace('\'', "''"))
-        }
+        [name] if name.is_name() && !name.is_any(&keywords) => quote_text(&name.unquoted()),
         _ => default.to_owned(),
     }
 }

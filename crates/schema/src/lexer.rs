@@ -63,6 +63,11 @@ impl Token<'_> {
     }
 }
 
+/// `text` as a SQL string literal.
+pub fn quote_text(text: &str) -> String {
+    format!("'{}'", text.replace('\'', "''"))
+}
+
 /// `name` in double quotes, safe to put in SQL.
 pub fn quote(name: &str) -> String {
     format!("\"{}\"", name.replace('"', "\"\""))

@@ -37,7 +37,7 @@ pub use diff::{Diff, DiffStep, diff, is_blank};
 pub use error::Error;
 pub use forms::{RANDOM_UUID, TypeName};
 pub use guards::without_guards;
-pub use lexer::{all_of, quote};
+pub use lexer::{all_of, quote, quote_text};
 pub use normalise::{MEMBERS_COLUMNS, Normaliser, syntax_error, with_plain_clock};
 pub use oldest::OLDEST_SQLITE;
 pub use plan::{Draft, plan, plan_unjudged};

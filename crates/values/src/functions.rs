@@ -12,6 +12,7 @@ use rusqlite::types::{Value as SqlValue, ValueRef};
 use crate::cast::{mismatch, real};
 use crate::error::{BAD_ARGUMENT, MANY_ROWS, OUT_OF_RANGE, UNSUPPORTED};
 use crate::json::{self, Jsonb};
+use crate::sqlite::{from_sqlite, into_sqlite};
 use crate::{Error, Interval, Result, Type, Zone, cast, normalise, numeric, parse};
 use crate::{array, documents, once, opaque, spellings, text, time};
 
@@ -238,7 +239,7 @@ impl Scalar {
     }
 
     fn apply<'a>(self, arguments: impl Iterator<Item = ValueRef<'a>>) -> Result<Value> {
-        let arguments = Arguments(arguments.map(value_of).collect());
+        let arguments = Arguments(arguments.map(from_sqlite).collect());
         if arguments.0.contains(&Value::Null) { Ok(Value::Null) } else { self.0(&arguments) }
     }
 }
@@ -327,17 +328,7 @@ fn room_for<Room>(
 }
 
 fn argument(call: &Context, at: usize) -> Value {
-    value_of(call.get_raw(at))
-}
-
-fn value_of(value: ValueRef<'_>) -> Value {
-    match value {
-        ValueRef::Null => Value::Null,
-        ValueRef::Integer(number) => number.into(),
-        ValueRef::Real(number) => number.into(),
-        ValueRef::Text(bytes) => String::from_utf8_lossy(bytes).into_owned().into(),
-        ValueRef::Blob(bytes) => bytes.into(),
-    }
+    from_sqlite(call.get_raw(at))
 }
 
 fn failure(error: Error) -> rusqlite::Error {
@@ -345,13 +336,7 @@ fn failure(error: Error) -> rusqlite::Error {
 }
 
 fn result(value: Result<Value>) -> rusqlite::Result<SqlValue> {
-    Ok(match value.map_err(failure)? {
-        Value::Null => SqlValue::Null,
-        Value::Integer(number) => number.into(),
-        Value::Real(number) => number.into(),
-        Value::Text(text) => text.into(),
-        Value::Blob(bytes) => bytes.into(),
-    })
+    value.map(into_sqlite).map_err(failure)
 }
 
 struct Arguments(Vec<Value>);

@@ -17,6 +17,7 @@ mod numeric;
 mod once;
 mod opaque;
 mod spellings;
+mod sqlite;
 mod text;
 mod time;
 mod types;
@@ -31,6 +32,7 @@ pub use functions::{
 pub use interval::Interval;
 pub use numeric::{numeric_from_binary, numeric_to_binary};
 pub use opaque::{opaque_from_binary, opaque_to_binary};
+pub use sqlite::{as_sqlite, from_sqlite, into_sqlite};
 pub use text::{like_to_glob, without_padding};
 pub use time::{Zone, time_from_binary, time_to_binary, timestamp_of};
 pub use types::Type;

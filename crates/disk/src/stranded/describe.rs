@@ -40,7 +40,7 @@ pub fn literal(value: &Value) -> String {
             format!("'{}{}'", start.replace('\'', "''"), more(text, LONGEST_TEXT))
         }
         Value::Blob(blob) => {
-            let hex: String = blob.iter().take(LONGEST_BLOB).map(|b| format!("{b:02x}")).collect();
+            let hex = const_hex::display(&blob[..blob.len().min(LONGEST_BLOB)]);
             format!("x'{hex}{}'", more(blob, LONGEST_BLOB))
         }
     }

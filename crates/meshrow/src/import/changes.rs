@@ -5,6 +5,7 @@ use meshrow_client::api::Value;
 use meshrow_client::api::words::count;
 use meshrow_schema::{Affinity, quote};
 use meshrow_values::{Type, normalise};
+use meshrow_values::{as_sqlite, from_sqlite};
 use rusqlite::types::ValueRef;
 use rusqlite::{Connection, ErrorCode, params_from_iter};
 
@@ -98,16 +99,18 @@ pub fn find(source: &Source, table: &Table, target: &meshrow_schema::Table) -> R
         for (at, column) in columns.iter_mut().enumerate() {
             let cell = row.get_ref_unwrap(at);
             let stored = column.store(&scratch, cell)?;
-            column.check_strict(stored.as_ref().map_or(cell, borrowed))?;
+            column.check_strict(stored.as_ref().map_or(cell, |it| as_sqlite(it.as_ref())))?;
             converted.push(stored);
         }
         let Some(key) = &key else { continue };
-        let stored = |&at: &usize| converted[at].as_ref().map_or(row.get_ref_unwrap(at), borrowed);
+        let stored = |&at: &usize| {
+            converted[at].as_ref().map_or(row.get_ref_unwrap(at), |it| as_sqlite(it.as_ref()))
+        };
         let values = key.iter().map(|at| at.as_ref().map_or(ValueRef::Integer(0), stored));
         match scratch.prepare_cached(&add_key)?.execute(params_from_iter(values)) {
             Err(error) if error.sqlite_error_code() == Some(ErrorCode::ConstraintViolation) => {
                 let shown: Vec<_> =
-                    key.iter().flatten().map(|at| show(&owned(stored(at)))).collect();
+                    key.iter().flatten().map(|at| show(&from_sqlite(stored(at)))).collect();
                 bail!(
                     "two rows would have the one key ({}). Create the table yourself with a key \
                      that tells them apart, such as one declared TEXT",
@@ -154,7 +157,7 @@ impl Column<'_> {
                 "column {} holds {}, which a STRICT table takes for no {declared}. Correct it, or \
                  create the table yourself with that column declared ANY",
                 self.name,
-                show(&owned(stored))
+                show(&from_sqlite(stored))
             ),
         }
     }
@@ -162,7 +165,7 @@ impl Column<'_> {
     /// What the column would hold, if that is not the value itself.
     fn store(&mut self, scratch: &Connection, cell: ValueRef) -> Result<Option<Value>> {
         let (old, new, is_same) = if let Some(kind) = self.form {
-            let old = owned(cell);
+            let old = from_sqlite(cell);
             let Ok(new) = normalise(&old, kind) else {
                 bail!(
                     "column {} holds {}, which is no {}. Correct it, or create the table yourself \
@@ -177,8 +180,10 @@ impl Column<'_> {
         } else if let Some(name) = self.affinity {
             scratch.prepare_cached(&format!("UPDATE cell SET {name} = ?"))?.execute([cell])?;
             let mut read = scratch.prepare_cached(&format!("SELECT {name} FROM cell"))?;
-            let (old, new) =
-                (owned(cell), read.query_row([], |row| Ok(owned(row.get_ref_unwrap(0))))?);
+            let (old, new) = (
+                from_sqlite(cell),
+                read.query_row([], |row| Ok(from_sqlite(row.get_ref_unwrap(0))))?,
+            );
             let digits = |value: &Value| match value {
                 Value::Real(real) if real.fract() == 0.0 => format!("{real:.0}"),
                 other => other.to_string(),
@@ -211,24 +216,4 @@ fn is_same_time(old: &Value, new: &Value) -> bool {
 fn show(value: &Value) -> String {
     let text: String = value.to_string().chars().take(80).collect();
     if value.as_str().is_some() { format!("{text:?}") } else { text }
-}
-
-fn owned(cell: ValueRef) -> Value {
-    match cell {
-        ValueRef::Null => Value::Null,
-        ValueRef::Integer(integer) => integer.into(),
-        ValueRef::Real(real) => real.into(),
-        ValueRef::Text(text) => String::from_utf8_lossy(text).into_owned().into(),
-        ValueRef::Blob(blob) => blob.into(),
-    }
-}
-
-fn borrowed(value: &Value) -> ValueRef<'_> {
-    match value {
-        Value::Null => ValueRef::Null,
-        Value::Integer(integer) => ValueRef::Integer(*integer),
-        Value::Real(real) => ValueRef::Real(*real),
-        Value::Text(text) => ValueRef::Text(text.as_bytes()),
-        Value::Blob(blob) => ValueRef::Blob(blob),
-    }
 }

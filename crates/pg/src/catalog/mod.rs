@@ -19,6 +19,7 @@ use meshrow_node::Caller;
 use meshrow_schema::Catalog;
 use meshrow_schema::lexer::{Kind, Token};
 use meshrow_store::{Column, RowSink, budget};
+use meshrow_values::into_sqlite;
 use rusqlite::functions::{Context as Call, FunctionFlags};
 use rusqlite::limits::Limit;
 use rusqlite::{Connection, types as sqlite};
@@ -133,7 +134,7 @@ fn run(
     let columns: Vec<_> =
         columns.iter().map(|it| Column { name: it.name(), declared_type: None }).collect();
     sink.columns(&columns)?;
-    let values = rusqlite::params_from_iter(values.iter().cloned().map(bound));
+    let values = rusqlite::params_from_iter(values.iter().cloned().map(into_sqlite));
     let mut rows = statement.query(values).map_err(refusal)?;
     while let Some(row) = rows.next().map_err(refusal)? {
         budget::unconfined(|| {
@@ -159,7 +160,7 @@ fn open(context: &Arc<Context>, sql: &str) -> rusqlite::Result<Connection> {
         let context = context.clone();
         let flags = FunctionFlags::SQLITE_UTF8 | FunctionFlags::SQLITE_DETERMINISTIC;
         conn.create_scalar_function(name, -1, flags, move |call| {
-            body(&context, call).map(bound).map_err(|error| {
+            body(&context, call).map(into_sqlite).map_err(|error| {
                 let words = context.failure.get_or_init(|| error).message.clone();
                 rusqlite::Error::UserFunctionError(words.into())
             })
@@ -237,16 +238,6 @@ fn refusal(error: rusqlite::Error) -> ApiError {
         ),
         rusqlite::Error::SqlInputError { msg, .. } => ApiError::new(Code::BadSql, msg),
         other => ApiError::new(Code::BadSql, other.to_string()),
-    }
-}
-
-fn bound(value: Value) -> sqlite::Value {
-    match value {
-        Value::Null => sqlite::Value::Null,
-        Value::Integer(number) => number.into(),
-        Value::Real(number) => number.into(),
-        Value::Text(text) => text.into(),
-        Value::Blob(bytes) => bytes.into(),
     }
 }
 

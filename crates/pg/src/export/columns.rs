@@ -120,10 +120,7 @@ impl Survey {
     pub fn literal(&self, value: &Value) -> Option<String> {
         let value = match value {
             Value::Null => return Some("NULL".to_owned()),
-            Value::Integer(number) => ValueRef::Integer(*number),
-            Value::Real(number) => ValueRef::Real(*number),
-            Value::Text(text) => ValueRef::Text(text.as_bytes()),
-            Value::Blob(bytes) => ValueRef::Blob(bytes),
+            other => meshrow_values::as_sqlite(other.as_ref()),
         };
         let (kind, mut text) = (self.kind(), Vec::new());
         let plain = Described { name: String::new(), oid: kind.oid(), modifier: -1 };
@@ -132,7 +129,7 @@ impl Survey {
             || kind == Type::Bytes && matches!(value, ValueRef::Text(_));
         (is_converted || fits(value, kind, described)).then_some(())?;
         print(value, kind, &mut text);
-        Some(format!("'{}'", String::from_utf8(text).ok()?.replace('\'', "''")))
+        Some(meshrow_schema::quote_text(str::from_utf8(&text).ok()?))
     }
 }
 

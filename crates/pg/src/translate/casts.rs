@@ -2,10 +2,11 @@
 
 use meshrow_api::Value;
 use meshrow_schema::TypeName;
+use meshrow_schema::quote_text;
 use sqlparser::ast::DataType;
 
 use super::padding::Padding;
-use super::term::{Kind, Origin, Term, string};
+use super::term::{Kind, Origin, Term};
 use super::{Result, Translator, rejected, unsupported};
 use crate::error::state;
 use crate::parameter::Parameter;
@@ -79,7 +80,7 @@ pub(super) fn opaque<T>() -> Result<T> {
 impl Translator<'_> {
     /// The session's time zone, as an argument for a function on values of this type.
     pub(super) fn zone_for(&self, kind: Type) -> String {
-        string(if kind == Type::Timestamptz { &self.session.zone_name } else { "UTC" })
+        quote_text(if kind == Type::Timestamptz { &self.session.zone_name } else { "UTC" })
     }
 
     /// Makes text of a term that nothing has given a type.

@@ -373,7 +373,7 @@ impl Translator<'_> {
         // SQLite uses an index only for a pattern that it can see.
         let glob = match pattern.text().zip(escape.text()) {
             Some((pattern, escape)) => {
-                super::term::string(&meshrow_values::like_to_glob(pattern, escape)?)
+                meshrow_schema::quote_text(&meshrow_values::like_to_glob(pattern, escape)?)
             }
             None => format!("pg_glob({}, {})", pattern.sql, escape.sql),
         };

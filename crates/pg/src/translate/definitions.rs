@@ -2,6 +2,7 @@
 
 use meshrow_api::Value;
 use meshrow_schema::lexer::{Kind as Lexeme, Token, render};
+use meshrow_schema::quote_text;
 use meshrow_schema::{RANDOM_UUID, Table, quote};
 use meshrow_store::budget;
 use sqlparser::ast::Expr;
@@ -12,7 +13,7 @@ use super::scope::{Column, Scope};
 use super::sources::{marked, marked_kind, needs_mark, stored};
 use super::stored::Audit;
 use super::targets::Target;
-use super::term::{Kind, string};
+use super::term::Kind;
 use super::{Stop, Translator, parser, rejected, unsupported};
 use crate::error::{Error, Result, fail};
 use crate::schema::Schema;
@@ -220,7 +221,7 @@ fn constant(written: &[Token], value: &str, kind: Kind) -> Result<String> {
     };
     Ok(match value {
         _ if is_alike => render(written),
-        Value::Text(text) => string(&text),
+        Value::Text(text) => quote_text(&text),
         Value::Real(number) => format!("{number:?}").replace("inf", "9e999"),
         other => other.to_string(),
     })

@@ -221,7 +221,7 @@ impl Translator<'_> {
             | ast::Value::UnicodeStringLiteral(text) => unknown(text),
             ast::Value::DollarQuotedString(quoted) => unknown(&quoted.value),
             ast::Value::HexStringLiteral(digits) => {
-                Ok(Term::new(format!("x{}", super::term::string(digits)), Kind::Bits))
+                Ok(Term::new(format!("x{}", meshrow_schema::quote_text(digits)), Kind::Bits))
             }
             ast::Value::Placeholder(name) => {
                 let at = self.parameter_index(name)?;

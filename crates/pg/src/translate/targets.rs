@@ -4,6 +4,7 @@ use std::collections::HashSet;
 use std::mem::replace;
 
 use meshrow_schema::lexer::tokenize;
+use meshrow_schema::quote_text;
 use meshrow_schema::{Column, Generated, Table, quote};
 use sqlparser::ast::{Expr, ObjectName};
 
@@ -11,7 +12,7 @@ use super::casts::{Context, as_sqlite_value, rounded};
 use super::padding::Padding;
 use super::scope::Scope;
 use super::sources::{column_kind, marked_kind};
-use super::term::{Kind, Term, string};
+use super::term::{Kind, Term};
 use super::{Result, Stop, Translator, parser, rejected, unqualified, unsupported};
 use crate::names;
 use crate::schema::Schema;
@@ -229,7 +230,7 @@ impl Translator<'_> {
                 _ => continue,
             };
             let wanted = self.store(wanted, target)?;
-            let refusal = string(&format!(
+            let refusal = quote_text(&format!(
                 "this row is not supported, since SQLite would give its generated column {name} \
                  another value than PostgreSQL"
             ));

@@ -1,6 +1,7 @@
 //! A translated expression.
 
 use meshrow_api::Value;
+use meshrow_schema::quote_text;
 
 use super::padding::Padding;
 use super::spellings::Index;
@@ -52,10 +53,6 @@ pub(super) struct Term {
     pub is_whole: bool,
 }
 
-pub(super) fn string(text: &str) -> String {
-    format!("'{}'", text.replace('\'', "''"))
-}
-
 impl Kind {
     pub fn known(self) -> Option<Type> {
         if let Self::Known(kind) = self { Some(kind) } else { None }
@@ -90,7 +87,7 @@ impl Term {
 
     pub fn constant(value: Value, kind: impl Into<Kind>) -> Self {
         let sql = match &value {
-            Value::Text(text) => string(text),
+            Value::Text(text) => quote_text(text),
             Value::Integer(number @ ..0) => format!("({number})"),
             Value::Real(number) => match format!("{number:?}") {
                 short if short.len() <= 15 && !short.contains(['e', 'i']) => format!("({short})"),

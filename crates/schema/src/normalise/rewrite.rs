@@ -424,7 +424,7 @@ pub(super) fn constant(token: &Token) -> Option<meshrow_model::Value> {
 
 fn literal(value: &meshrow_model::Value) -> String {
     match value.as_str() {
-        Some(text) => format!(" '{}' ", text.replace('\'', "''")),
+        Some(text) => format!(" {} ", crate::quote_text(text)),
         None => format!(" {value} "),
     }
 }

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use meshrow_core::rows::ValueRef;
 use meshrow_model::{Digest, TableDigest};
-use meshrow_schema::{Index, quote};
+use meshrow_schema::{Index, quote, quote_text};
 use rusqlite::Connection;
 use xxhash_rust::xxh3::xxh3_128;
 
@@ -30,8 +30,8 @@ pub fn digest(conn: &Connection) -> Result<Digest> {
         tables.insert(name, table);
     }
     // Each node builds a new index in its own time.
-    let text = |it: &str| format!("'{}'", it.replace('\'', "''"));
-    let declared = |it: Index| format!("WHEN {} THEN {} ", text(&it.name), text(&it.sql));
+    let declared =
+        |it: Index| format!("WHEN {} THEN {} ", quote_text(&it.name), quote_text(&it.sql));
     let declared: String = unbuilt::list(conn)?.into_iter().map(declared).collect();
     let sql = format!("CASE name {declared} WHEN name THEN sql END");
     let schema = scan(conn, &format!("SELECT type, name, {sql} {USERS_OWN}"))?.hash;

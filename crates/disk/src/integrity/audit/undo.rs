@@ -8,6 +8,7 @@ use std::io::{self, Write as _};
 use std::path::{Path, PathBuf};
 
 use meshrow_core::rows::Value;
+use meshrow_schema::quote_text;
 use meshrow_schema::{Table, quote};
 
 /// Past this size nothing more is mended.
@@ -56,25 +57,21 @@ pub fn warning(path: &Path) -> Option<String> {
 
 /// A literal on one line that SQLite reads back as the same value.
 fn exact(value: &Value) -> String {
-    let hex = |bytes: &[u8]| bytes.iter().map(|byte| format!("{byte:02x}")).collect::<String>();
     match value {
         Value::Null => "NULL".into(),
         Value::Integer(number) => number.to_string(),
         Value::Real(number) => format!("{number:?}").replace("inf", "9e999"),
         Value::Text(bytes) => match str::from_utf8(bytes) {
-            Ok(text) if !text.contains(char::is_control) => {
-                format!("'{}'", text.replace('\'', "''"))
-            }
-            _ => format!("CAST(x'{}' AS TEXT)", hex(bytes)),
+            Ok(text) if !text.contains(char::is_control) => quote_text(text),
+            _ => format!("CAST(x'{}' AS TEXT)", const_hex::display(bytes)),
         },
-        Value::Blob(bytes) => format!("x'{}'", hex(bytes)),
+        Value::Blob(bytes) => format!("x'{}'", const_hex::display(bytes)),
     }
 }
 
 #[cfg(test)]
 mod tests {
     use rusqlite::Connection;
-    use rusqlite::types::ValueRef;
 
     use super::*;
 
@@ -87,13 +84,7 @@ mod tests {
             .chain([Value::Null, Value::Integer(i64::MIN), Value::Blob(vec![0, 255])]);
         for value in values {
             let read = conn.query_row(&format!("SELECT {}", exact(&value)), [], |row| {
-                Ok(match row.get_ref(0)? {
-                    ValueRef::Null => Value::Null,
-                    ValueRef::Integer(number) => Value::Integer(number),
-                    ValueRef::Real(number) => Value::Real(number),
-                    ValueRef::Text(text) => Value::Text(text.into()),
-                    ValueRef::Blob(blob) => Value::Blob(blob.into()),
-                })
+                Ok(meshrow_store::owned(row.get_ref(0)?))
             });
             assert_eq!(read.unwrap(), value);
         }

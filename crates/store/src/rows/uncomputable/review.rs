@@ -218,8 +218,7 @@ fn show(value: &Value) -> String {
             format!("{:?}", String::from_utf8_lossy(&text[..text.len().min(SHOWN_BYTES)]))
         }
         Value::Blob(blob) => {
-            let digits = blob.iter().take(SHOWN_BYTES).map(|byte| format!("{byte:02x}"));
-            format!("x'{}'", digits.collect::<String>())
+            format!("x'{}'", const_hex::display(&blob[..blob.len().min(SHOWN_BYTES)]))
         }
     }
 }

@@ -315,9 +315,4 @@ impl Table {
     pub fn stored_columns(&self) -> impl Iterator<Item = &Column> {
         self.columns.iter().filter(|column| column.generated.is_none())
     }
-
-    /// The columns that writes can assign, besides the key's.
-    pub fn value_columns(&self) -> impl Iterator<Item = &Column> {
-        self.stored_columns().filter(|column| !self.is_key(column.id))
-    }
 }

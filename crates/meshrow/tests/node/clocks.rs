@@ -6,6 +6,7 @@ use std::time::{Duration, SystemTime};
 use serde_json::json;
 
 use crate::harness::{Http, TestFleet, eventually};
+use crate::joining::await_warning;
 
 const HOUR_MS: i64 = 3_600_000;
 const VALUE: &str = "SELECT value FROM items WHERE id = 1";
@@ -15,10 +16,6 @@ fn lead(node: &Http) -> i64 {
     let token = node.write("INSERT OR REPLACE INTO items VALUES (0, 0)").token();
     let micros = i64::from_str_radix(token.split(['-', '.']).nth(1).unwrap(), 16).unwrap();
     micros / 1_000_000 - SystemTime::UNIX_EPOCH.elapsed().unwrap().as_secs() as i64
-}
-
-fn await_warning(node: &Http, words: &str) {
-    eventually(words, || node.status()["warnings"].to_string().contains(words));
 }
 
 /// A fleet that holds row 1, after n3 has written once while cut off with its clock ahead.

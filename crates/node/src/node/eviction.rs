@@ -8,7 +8,8 @@ use meshrow_core::control::Decree;
 use meshrow_core::fleet_state::{FleetState, MAX_TICKETS};
 use meshrow_core::ids::MemberId;
 
-use super::decree::{DECREE_TIME, Word, find_member, may_hold_last_copy};
+use super::decree::DECREE_TIME;
+use super::retirement::{Word, find_member, may_hold_last_copy};
 use super::{Node, internal};
 use crate::gate::Gate;
 use crate::host::Running;

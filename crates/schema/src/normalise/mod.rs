@@ -11,12 +11,14 @@ mod defaults;
 mod expressions;
 mod flow;
 pub(crate) mod hazards;
+mod ordering;
 pub(crate) mod portable;
 mod queries;
 mod reader;
 mod recipes;
 mod relations;
 mod rewrite;
+mod sources;
 mod trace;
 
 use std::borrow::Cow;

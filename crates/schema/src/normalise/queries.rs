@@ -4,22 +4,18 @@ use std::collections::HashSet;
 use std::ops::Range;
 use std::sync::Arc;
 
-use meshrow_values::Type;
-
-use super::flow::{Id, Nature, Role, Value};
+use super::flow::{Id, Role, Value};
 use super::reader::{Read, Reader, Unread};
-use super::relations::{Column, Columns, Scope, Source};
+use super::relations::{Column, Columns, Scope};
 use super::trace::{Shown, Starred};
-use crate::lexer::{Kind, Token, items, outermost, starts_with};
 use crate::quote;
-use crate::syntax::{Tokens, canonical};
 
 /// SQLite's limit on the columns of a result.
 const MAX_COLUMNS: usize = 2_000;
 /// The work of making a column, against that of looking at one.
-const COLUMN_WORK: usize = 500;
+pub(super) const COLUMN_WORK: usize = 500;
 /// The work of copying one byte of a name.
-const BYTE_WORK: usize = 4;
+pub(super) const BYTE_WORK: usize = 4;
 /// What ends a list of results, or a join's condition. None can be a name.
 const CLAUSES: &[&str] = &[
     ")",
@@ -35,7 +31,7 @@ const CLAUSES: &[&str] = &[
     "UNION",
     "WHERE",
 ];
-const JOINS: &[&str] = &["CROSS", "FULL", "INNER", "LEFT", "NATURAL", "OUTER", "RIGHT"];
+pub(super) const JOINS: &[&str] = &["CROSS", "FULL", "INNER", "LEFT", "NATURAL", "OUTER", "RIGHT"];
 const NO_ALIASES: &[&str] = &["FROM", "INDEXED", "JOIN", "NOT", "USING"];
 
 /// A column of a query's result.
@@ -90,13 +86,6 @@ pub(super) struct Cte {
     is_open: bool,
     is_recursive: bool,
     columns: Option<Columns>,
-}
-
-/// The words of an expression, without its columns' tables.
-fn unqualified(tokens: Tokens) -> Vec<String> {
-    let is_kept =
-        |&(at, it): &(usize, &Token)| !it.is(".") && !starts_with(&tokens[at + 1..], &["."]);
-    canonical(&tokens.iter().enumerate().filter(is_kept).map(|it| *it.1).collect::<Vec<_>>())
 }
 
 impl Reader<'_> {
@@ -313,165 +302,14 @@ impl Reader<'_> {
             || self.sees(&["WINDOW"]) && self.sees_name(1) && self.peek(2).is("AS")
     }
 
-    fn alias(&mut self, is_table: bool) -> Read<Option<String>> {
+    pub(super) fn alias(&mut self, is_table: bool) -> Read<Option<String>> {
         let next = self.peek(0);
         let is_other = next.is_any(NO_ALIASES) || is_table && next.is_any(JOINS);
         let is_bare = self.sees_name(0) && !is_other && !self.sees_clause();
         (self.eat(&["AS"]) || is_bare).then(|| self.name()).transpose()
     }
 
-    /// How many tokens the operator of a join has, if one comes next.
-    fn join_length(&self) -> Option<usize> {
-        let words = (0..3).take_while(|&ahead| self.peek(ahead).is_any(JOINS)).count();
-        (self.sees(&[","]) || self.peek(words).is("JOIN")).then_some(words + 1)
-    }
-
-    /// Adds sources to `scope`. The expressions among them are put in `later`.
-    fn joins(&mut self, scope: &mut Scope, later: &mut Vec<Range<usize>>) -> Read {
-        let mut operator = &self.tokens[..0];
-        loop {
-            let (first, start) = (scope.sources.len(), self.at - operator.len());
-            self.nested(|it| it.source(scope, later))?;
-            let has = |word| operator.iter().any(|token| token.is(word));
-            let mut names = Vec::new();
-            if self.eat(&["ON"]) {
-                let start = self.at;
-                // The first word can only be a name.
-                self.skip();
-                while !self.sees_clause() && self.join_length().is_none() {
-                    if self.eat(&["."]) || !self.sees(&[";"]) {
-                        self.skip();
-                    }
-                }
-                later.push(start..self.at);
-            } else if self.eat(&["USING"]) {
-                names = self.names()?.ok_or(Unread)?;
-            } else if let Some(word) = operator.iter().position(|it| it.is("NATURAL")) {
-                let right = scope.sources[first..].iter().flat_map(Source::visible);
-                names = right.map(|column| column.name.to_string()).collect();
-                let last = self.at - 1;
-                self.note(|trace| {
-                    let left = || scope.sources[..first].iter().flat_map(Source::visible);
-                    let shared = names.iter().filter(|name| left().any(|it| it.is(name)));
-                    trace.naturals.insert(start + word, (last, shared.cloned().collect()));
-                });
-            }
-            for name in names {
-                self.spend(scope.width() + BYTE_WORK * name.len())?;
-                self.open_views(scope, &name)?;
-                let keeps = |side| has(side) || has("FULL");
-                self.merge(scope, first, &name, [keeps("LEFT"), keeps("RIGHT")]);
-            }
-            let Some(length) = self.join_length() else { return Ok(()) };
-            operator = &self.tokens[self.at..self.at + length];
-            self.at += length;
-        }
-    }
-
-    fn source(&mut self, scope: &mut Scope, later: &mut Vec<Range<usize>>) -> Read {
-        let (first, mut site) = (self.at, None);
-        let (name, columns, place) = if !self.eat(&["("]) {
-            let (name, columns) = self.relation()?;
-            site = Some(first..self.at).filter(|_| self.relations.columns.contains_key(&name));
-            let place = self.at - 1;
-            if self.sees(&["("]) {
-                // A function's arguments read as a row.
-                let start = self.at;
-                self.skip();
-                later.extend(Some(start..self.at).filter(|it| it.len() > 2));
-            }
-            (Some(name), columns, place)
-        } else if self.sees_query() {
-            let outputs = self.subquery(true)?;
-            (None, Some(self.columns(&outputs, None)?), self.at - 1)
-        } else {
-            let mut inner = Scope::default();
-            self.joins(&mut inner, later)?;
-            self.expect(")")?;
-            let group = self.alias(true)?;
-            self.spend(
-                inner.sources.len() * (COLUMN_WORK + group.as_ref().map_or(0, String::len)),
-            )?;
-            let is_nested = group.is_some() || !scope.sources.is_empty();
-            self.note(|trace| trace.has_nested_join |= is_nested && inner.sources.len() > 1);
-            let grouped = |it: Source| match group {
-                Some(_) => Source { group: group.clone(), place: self.at - 1, ..it },
-                None => it,
-            };
-            scope.sources.extend(inner.sources.into_iter().map(grouped));
-            scope.merged.extend(inner.merged);
-            return Ok(());
-        };
-        let alias = self.alias(true)?;
-        if let Some(named) = self.named.last_mut().filter(|it| it.site.start == first) {
-            named.lacks_alias = alias.is_none();
-        }
-        let site = site.map(|site| (site, alias.is_some()));
-        let place = if alias.is_some() { self.at - 1 } else { place };
-        self.note(|trace| _ = trace.sources.insert(place));
-        scope.sources.push(Source { site, place, ..Source::new(alias.or(name), columns) });
-        self.index_hint();
-        Ok(())
-    }
-
-    /// Takes each view that computes the column `name` for a subquery that selects all of it, so that
-    /// a join by that column has a place to convert it.
-    fn open_views(&mut self, scope: &mut Scope, name: &str) -> Read {
-        let is_computed = |it: &Column| {
-            let is_stored = matches!(it.nature, Nature::Typed(_) | Nature::Stored { .. });
-            it.is(name) && it.origin.is_none() && !is_stored
-        };
-        for source in scope.sources.iter_mut().filter(|it| it.visible().any(is_computed)) {
-            let Some((site, has_alias)) = source.site.take() else { continue };
-            let view = Scope::of(Source::new(None, source.columns.clone()));
-            let outputs = self.star(&view, None, site, Unlisted::View { has_alias })?;
-            source.columns = Some(self.columns(&outputs, None)?);
-        }
-        Ok(())
-    }
-
-    /// Joins the sources from `first` on to the earlier ones by a column. `keeps` says whether the
-    /// left and the right rows stay when they have no partner.
-    fn merge(&mut self, scope: &mut Scope, first: usize, name: &str, keeps: [bool; 2]) {
-        let (before, after) = scope.sources.split_at_mut(first);
-        let Some(own) = before.iter().flat_map(Source::visible).find(|it| it.is(name)) else {
-            return;
-        };
-        let left = scope.merged.iter().rfind(|it| it.is(name)).unwrap_or(own).clone();
-        let place = |it: &Source| it.all().iter().position(|column| column.is(name));
-        let Some((at, source)) = after.iter_mut().find_map(|it| Some((place(it)?, it))) else {
-            return;
-        };
-        source.hidden.resize(source.all().len(), false);
-        source.hidden[at] = true;
-        let sides = [&left, &source.all()[at]].map(|column| self.mention(column, 0..0));
-        let kind = self.flow.join(sides);
-        let is_late = kind.is_some_and(|kind| kind > Type::Date);
-        let is_stuck = |side: &Id| {
-            let value = &self.flow.values[*side];
-            value.nature.fits(Type::Date) && !value.has_parts()
-        };
-        self.joins_date_to_time |= is_late && sides.iter().any(is_stuck);
-        let is_listed = |side: &Id| {
-            let value = &self.flow.values[*side];
-            value.nature == Nature::Given && !value.has_parts()
-        };
-        self.joins_function |= kind.is_some() && sides.iter().any(is_listed);
-        let [a, b] = sides.map(|side| match (self.flow.nature(side), kind) {
-            (nature @ (Nature::Typed(_) | Nature::Stored { .. }), _) | (nature, None) => nature,
-            (_, Some(kind)) => Nature::Mixed(kind),
-        });
-        let nature = match keeps {
-            [true, true] => a.or(b),
-            [true, false] => a,
-            [false, false] if !matches!(b, Nature::Typed(_)) => a,
-            [false, _] => b,
-        };
-        let either = self.flow.choice(0..0, &sides);
-        scope.merged.push(Column { nature, ..self.column_for(left.name, either) });
-    }
-
-    fn column_for(&self, name: Arc<str>, origin: Id) -> Column {
+    pub(super) fn column_for(&self, name: Arc<str>, origin: Id) -> Column {
         let Value { nature, places, .. } = self.flow.values[origin];
         Column { name, nature, places, origin: Some(origin) }
     }
@@ -586,88 +424,5 @@ impl Reader<'_> {
             self.stars.push(Star { site, form, columns, is_complete: true });
         }
         Ok(values)
-    }
-
-    pub fn order_and_limit(&mut self, outputs: &[Output], arms: &[Vec<Output>]) -> Read {
-        if self.eat(&["ORDER", "BY"]) {
-            let start = self.at;
-            self.sort_terms(outputs, true)?;
-            self.note_repeats(start..self.at, arms)?;
-            if !arms.is_empty() {
-                self.forget_mentions(start);
-            }
-        }
-        ["LIMIT", "OFFSET", ","].iter().try_for_each(|word| self.clause(word))
-    }
-
-    /// SQLite matches the terms of a compound's `ORDER BY` with the expressions of its `arms`.
-    fn note_repeats(&mut self, terms: Range<usize>, arms: &[Vec<Output>]) -> Read {
-        let (tokens, mut start) = (self.tokens, terms.start);
-        for term in items(&tokens[terms]).into_iter().filter(|_| !arms.is_empty()) {
-            let is_after = |it: &Token| it.is_any(&["COLLATE", "ASC", "DESC", "NULLS"]);
-            let length = outermost(term).find(|it| is_after(it.1)).map_or(term.len(), |it| it.0);
-            let results = || arms.iter().flat_map(|arm| arm.iter().zip(1..));
-            self.spend(results().map(|(it, _)| BYTE_WORK * (it.site.len() + 1)).sum())?;
-            let find = |form: fn(Tokens) -> Vec<String>| {
-                let term = form(&term[..length]);
-                results().find(|(it, _)| form(&tokens[it.site.clone()]) == term)
-            };
-            // A lone word is first a result's name, which no conversion changes.
-            let found = find(canonical).or_else(|| find(unqualified)).filter(|_| length > 1);
-            self.repeats.extend(found.map(|(it, at)| (start..start + length, it.site.clone(), at)));
-            start += term.len() + 1;
-        }
-        Ok(())
-    }
-
-    /// A term may be the number of one of `outputs`, or with `by_name` the name of one.
-    pub fn sort_terms(&mut self, outputs: &[Output], by_name: bool) -> Read {
-        let term = |it: &mut Self| {
-            it.spend(outputs.len())?;
-            let (first, start, own) = (it.peek(0), it.at, it.expression()?);
-            let is_single =
-                it.at == start + 1 || it.at == start + 3 && it.tokens[start + 1].is("COLLATE");
-            let is_named = |output: &&Output| {
-                output
-                    .name
-                    .as_ref()
-                    .is_some_and(|name| name.eq_ignore_ascii_case(&first.unquoted()))
-            };
-            let output = match first.kind {
-                Kind::Number => {
-                    first.text.parse::<usize>().ok().and_then(|at| outputs.get(at.checked_sub(1)?))
-                }
-                Kind::Word | Kind::Quoted if by_name => outputs.iter().find(is_named),
-                _ => None,
-            };
-            let output = output.filter(|_| is_single);
-            if by_name
-                && is_single
-                && it.trace.is_some()
-                && it.scope().aliases.iter().any(|it| it.is(&first.unquoted()))
-            {
-                it.forget_mentions(start);
-            }
-            it.flow.sort_by(output.map_or(own, |it| it.value), output.is_some());
-            it.eat_any(&["ASC", "DESC"]);
-            let _ = it.eat(&["NULLS"]) && it.eat_any(&["FIRST", "LAST"]);
-            Ok(())
-        };
-        self.list(term).map(drop)
-    }
-
-    /// The definition of a window, in its parentheses.
-    pub fn window(&mut self) -> Read {
-        self.expect("(")?;
-        while !self.eat(&[")"]) {
-            if self.eat(&["PARTITION", "BY"]) || self.eat(&["ORDER", "BY"]) {
-                self.sort_terms(&[], false)?;
-            } else if self.peek(0).is(";") {
-                return Err(Unread);
-            } else {
-                self.skip();
-            }
-        }
-        Ok(())
     }
 }

@@ -42,7 +42,6 @@ fn the_catalog_describes_keys_and_columns() {
     let key: Vec<_> = table.key.iter().map(|k| (k.column, &*k.collation, k.descending)).collect();
     assert_eq!(key, [(2, "NOCASE", true), (1, "RTRIM", false)]);
     assert!(table.strict);
-    assert_eq!(table.value_columns().map(|it| &it.name).collect::<Vec<_>>(), ["v"]);
     assert_eq!(table.columns[0].default.as_deref(), Some("7"));
     assert_eq!(table.columns[3].generated, Some(Generated::Stored));
 }

@@ -9,6 +9,8 @@ use std::os::unix::process::CommandExt;
 use std::path::PathBuf;
 use std::process::Command;
 
+use crate::protocol::message;
+
 /// PostgreSQL does not run as root.
 const NOBODY: u32 = 65534;
 
@@ -77,10 +79,6 @@ pub struct Failure {
 }
 
 pub type Outcome = Result<Answer, Failure>;
-
-fn message(kind: u8, body: &[u8]) -> Vec<u8> {
-    [&[kind], &(body.len() as u32 + 4).to_be_bytes()[..], body].concat()
-}
 
 fn take<'a>(bytes: &mut &'a [u8], count: usize) -> &'a [u8] {
     bytes.split_off(..count).unwrap()

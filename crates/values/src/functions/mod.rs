@@ -1,25 +1,27 @@
 //! The functions and collations that translated statements call. Types are passed as their OIDs.
 
+mod install;
+mod stored;
+
 use std::collections::HashSet;
 
 use bigdecimal::{BigDecimal, RoundingMode, Signed};
 use jiff::civil::DateTime;
 use meshrow_model::Value;
-use rusqlite::Connection;
-use rusqlite::functions::{Aggregate, Context, FunctionFlags};
-use rusqlite::types::{Value as SqlValue, ValueRef};
 
+pub use self::install::{Scalar, install};
+pub use self::stored::{
+    becomes_another_number, is_inexact_key, is_long_number, storable_json, time_bound,
+};
+use self::stored::{beside_date, given, is_document, storable_text, unconverted};
 use crate::cast::{mismatch, real};
 use crate::error::{BAD_ARGUMENT, MANY_ROWS, OUT_OF_RANGE, UNSUPPORTED};
 use crate::json::{self, Jsonb};
-use crate::sqlite::{from_sqlite, into_sqlite};
 use crate::{Error, Interval, Result, Type, Zone, cast, normalise, numeric, parse};
-use crate::{array, documents, once, opaque, spellings, text, time};
+use crate::{array, documents, opaque, spellings, text, time};
 
 type Function = fn(&Arguments) -> Result<Value>;
 
-/// Arguments up to this length need no room to be kept.
-const SHORT_BYTES: usize = 4 << 10;
 const INEXACT_KEY: &str = "a key that is given as a real from 2^53 on may have been rounded. Give it \
     as an integer, or use a table whose key is declared TEXT";
 const NO_DOCUMENT: &str = "a parameter for a JSON column is a blob, as is any array of numbers from 0 \
@@ -220,125 +222,6 @@ const FUNCTIONS: &[(&str, i32, Function)] = &[
     ("pg_text_storable", 1, |it| storable_text(&it.0[0])),
 ];
 
-/// One of the functions whose result follows from its arguments alone.
-#[derive(Clone, Copy)]
-pub struct Scalar(Function);
-
-impl Scalar {
-    /// Those that may make a long result from short arguments are left out.
-    pub fn named(name: &str, arguments: usize) -> Option<Self> {
-        let is_it =
-            |it: &&(&str, i32, _)| it.0.eq_ignore_ascii_case(name) && it.1 as usize == arguments;
-        FUNCTIONS.iter().find(is_it).filter(|it| it.0 != "pg_series").map(|it| Self(it.2))
-    }
-
-    /// What a call in SQL gives. Gives nothing for an error, or for arguments that need room to be kept.
-    pub fn call(self, arguments: &[ValueRef<'_>]) -> Option<Value> {
-        let is_long = |it: &ValueRef<'_>| it.as_bytes().is_ok_and(|it| it.len() > SHORT_BYTES);
-        (!arguments.iter().any(is_long)).then(|| self.apply(arguments.iter().copied()).ok())?
-    }
-
-    fn apply<'a>(self, arguments: impl Iterator<Item = ValueRef<'a>>) -> Result<Value> {
-        let arguments = Arguments(arguments.map(from_sqlite).collect());
-        if arguments.0.contains(&Value::Null) { Ok(Value::Null) } else { self.0(&arguments) }
-    }
-}
-
-/// Asked before a function gets long arguments, with its name and their lengths. It refuses, or
-/// gives room that is kept during the call.
-pub type Admit<Room> = fn(&str, &[usize]) -> std::result::Result<Room, String>;
-
-/// Gives the steps, of a nanosecond or two, that a call may take, and the refusal for more.
-pub type Allowance = fn() -> (u64, &'static str);
-
-/// Gives a connection PostgreSQL's operators.
-pub fn install<Room: 'static>(
-    conn: &mut Connection,
-    admit: Admit<Room>,
-    allowance: Allowance,
-) -> rusqlite::Result<()> {
-    let flags = FunctionFlags::SQLITE_UTF8
-        | FunctionFlags::SQLITE_DETERMINISTIC
-        | FunctionFlags::SQLITE_DIRECTONLY;
-    for &(name, count, function) in FUNCTIONS {
-        let is_arithmetic = name == "pg_arithmetic";
-        conn.create_scalar_function(name, count, flags, move |call| {
-            if is_arithmetic && let Some(value) = integer_arithmetic(call) {
-                return result(value);
-            }
-            let _room = room_for(call, name, admit)?;
-            result(Scalar(function).apply((0..call.len()).map(|at| call.get_raw(at))))
-        })?;
-    }
-    conn.create_scalar_function("pg_json_contains", 2, flags, move |call| {
-        let _room = room_for(call, "pg_json_contains", admit)?;
-        let it = Arguments(vec![argument(call, 0), argument(call, 1)]);
-        if it.0.contains(&Value::Null) {
-            return Ok(None);
-        }
-        let (whole, part) = (it.jsonb(0).map_err(failure)?, it.jsonb(1).map_err(failure)?);
-        let (mut steps, refusal) = allowance();
-        let answer = whole.contains(&part, true, &mut steps);
-        answer.map(Some).ok_or_else(|| rusqlite::Error::UserFunctionError(refusal.into()))
-    })?;
-    conn.create_aggregate_function("pg_sum", 1, flags, Fold("pg_sum", admit, add))?;
-    conn.create_aggregate_function("pg_real_sum", 1, flags, Fold("pg_sum", admit, add_reals))?;
-    conn.create_aggregate_function("pg_only", 1, flags, Fold("pg_only", admit, only))?;
-    once::install(conn)?;
-    crate::clock::install(conn)?;
-    conn.create_collation("pg_numeric", numeric::compare)?;
-    conn.create_collation("pg_char", |left, right| {
-        left.trim_end_matches(' ').cmp(right.trim_end_matches(' '))
-    })?;
-    conn.create_collation("pg_interval", |left, right| {
-        let length = |text: &str| text.parse().map(Interval::length).ok();
-        length(left).cmp(&length(right))
-    })
-}
-
-/// The commonest call, without copying its arguments.
-fn integer_arithmetic(call: &Context) -> Option<Result<Value>> {
-    use ValueRef::{Integer, Text};
-    let [Integer(left), Text(operator), Integer(right), Integer(oid)] =
-        [0, 1, 2, 3].map(|at| call.get_raw(at))
-    else {
-        return None;
-    };
-    let kind = [Type::Int4, Type::Int8].into_iter().find(|it| i64::from(it.oid()) == oid)?;
-    Some(numeric::on_integers(str::from_utf8(operator).ok()?, left, right, kind))
-}
-
-fn room_for<Room>(
-    call: &Context,
-    name: &str,
-    admit: Admit<Room>,
-) -> rusqlite::Result<Option<Room>> {
-    let length = |at| match call.get_raw(at) {
-        // Each bad byte becomes a character of three.
-        ValueRef::Text(bytes) if bytes.len() > SHORT_BYTES && str::from_utf8(bytes).is_err() => {
-            3 * bytes.len()
-        }
-        ValueRef::Text(bytes) | ValueRef::Blob(bytes) => bytes.len(),
-        _ => 0,
-    };
-    let lengths = || (0..call.len()).map(length);
-    let room =
-        lengths().any(|it| it > SHORT_BYTES).then(|| admit(name, &lengths().collect::<Vec<_>>()));
-    room.transpose().map_err(|refusal| rusqlite::Error::UserFunctionError(refusal.into()))
-}
-
-fn argument(call: &Context, at: usize) -> Value {
-    from_sqlite(call.get_raw(at))
-}
-
-fn failure(error: Error) -> rusqlite::Error {
-    rusqlite::Error::UserFunctionError(error.into())
-}
-
-fn result(value: Result<Value>) -> rusqlite::Result<SqlValue> {
-    value.map(into_sqlite).map_err(failure)
-}
-
 struct Arguments(Vec<Value>);
 
 impl Arguments {
@@ -430,159 +313,6 @@ fn math(name: &str, value: &Value) -> Result<Value> {
         }
         _ => number.sqrt(),
     }))
-}
-
-/// The stored form of a value that a client gave.
-fn given(value: &Value, kind: Type) -> Result<Value> {
-    normalise(value, kind).map_err(|_| Error::invalid(kind.name(), &value.to_string()))
-}
-
-/// What a stored time or UUID can be sorted against: one of its type, or the start of one, such as
-/// `2027-01`.
-pub fn time_bound(value: &Value, kind: Type) -> Result<Value> {
-    const SHAPE: &str = "0000-00-00 00:00:00.000000";
-    given(value, kind).or_else(|error| {
-        if kind == Type::Uuid {
-            return value.as_str().map(|text| uuid_bound(text).into()).ok_or(error);
-        }
-        let text = value.as_str().ok_or_else(|| error.clone())?.replacen('T', " ", 1);
-        match text.len() {
-            _ if !SHAPE.starts_with(&text.replace(|it: char| it.is_ascii_digit(), "0")) => {
-                Err(error)
-            }
-            // SQLite would take a bare year for a number.
-            1..=4 => Ok(format!("{text}-").into()),
-            _ => Ok(text.into()),
-        }
-    })
-}
-
-/// The start of a UUID in its stored form, or any other text, such that SQLite takes it for no number.
-fn uuid_bound(text: &str) -> String {
-    let mut bound = text.to_owned();
-    if text.bytes().all(|it| it.is_ascii_hexdigit() || it == b'-') {
-        bound = text.replace('-', "").to_ascii_lowercase();
-        for at in [8, 13, 18, 23] {
-            if at < bound.len() {
-                bound.insert(at, '-');
-            }
-        }
-    }
-    // This sorts before every character of a UUID.
-    if bound.trim_ascii().parse::<f64>().is_ok() { bound + "!" } else { bound }
-}
-
-/// A time in the form that compares rightly with stored dates: its date alone, if it is a midnight.
-fn beside_date(value: &Value, is_bound: bool) -> Result<Value> {
-    let time = match is_bound {
-        true => time_bound(value, Type::Timestamp)?,
-        false => normalise(value, Type::Timestamp).unwrap_or_else(|_| value.clone()),
-    };
-    Ok(time
-        .as_str()
-        .and_then(|text| text.strip_suffix(" 00:00:00"))
-        .map_or(time.clone(), Into::into))
-}
-
-/// A value that a statement uses both as a value of `kind` and as it is written.
-fn unconverted(value: &Value, kind: Type) -> Result<Value> {
-    let Some(stored) = normalise(value, kind).ok().filter(|stored| stored != value) else {
-        return Ok(value.clone());
-    };
-    let message = format!(
-        "the statement uses \"{:.200}\" both as text and as a {}. Give it in its stored form, which \
-         is {stored}. To compare text, CAST the column AS TEXT",
-        value.to_string(),
-        kind.name()
-    );
-    Err(Error::new(BAD_ARGUMENT, message))
-}
-
-/// Whether a numeric column would read this as a real so large that neighbouring integers share it.
-pub fn is_inexact_key(value: &Value) -> bool {
-    let is_long = |real: f64| real.abs() >= (1_u64 << 53) as f64;
-    match value {
-        Value::Real(real) => is_long(*real),
-        Value::Text(text) if text.contains(|it: char| it.is_ascii_digit()) => {
-            let text = text.trim_matches([' ', '\t', '\n', '\x0b', '\x0c', '\r']);
-            text.parse::<i64>().is_err() && text.parse().is_ok_and(is_long)
-        }
-        _ => false,
-    }
-}
-
-/// Whether a blob is plainly a JSON object or array, as text or in SQLite's binary form. A short
-/// list of numbers is one by chance: `[12]` is the binary form of `{}`.
-fn is_document(bytes: &[u8]) -> bool {
-    const LEAST_BYTES: usize = 8;
-    let test = "SELECT CASE WHEN json_valid(?1, 8) THEN json_type(?1)
-                WHEN json_valid(CAST(?1 AS TEXT)) THEN json_type(CAST(?1 AS TEXT)) END
-                IN ('object', 'array')";
-    let ask = || Connection::open_in_memory()?.query_row(test, [bytes], |row| row.get(0));
-    bytes.len() >= LEAST_BYTES && ask().unwrap_or(false)
-}
-
-/// Whether this is a number with more digits than a float is sure to keep.
-pub fn is_long_number(text: &str) -> bool {
-    text.len() > 15 && text.trim_ascii().parse::<f64>().is_ok()
-}
-
-/// Under a type that it does not know, SQLite makes a number of text that looks like one.
-fn storable_text(value: &Value) -> Result<Value> {
-    match value.as_str().filter(|text| becomes_another_number(text)) {
-        None => Ok(value.clone()),
-        Some(text) => Err(Error::unsupported(format_args!(
-            "storing {text:.200} in a column that is not declared TEXT, where SQLite would make \
-             another number of it,"
-        ))),
-    }
-}
-
-/// Whether a column that converts digits would give this text back otherwise, as `1` for `001`.
-pub fn becomes_another_number(text: &str) -> bool {
-    let is_number = text.trim_ascii().parse::<f64>().is_ok() && text.contains(char::is_numeric);
-    is_number && !text.parse::<i64>().is_ok_and(|integer| integer.to_string() == text)
-}
-
-/// A column declared `JSON` turns a bare number into one of SQLite's, which must print the same.
-pub fn storable_json(text: &str) -> Result<Value> {
-    let reads_back = match (text.parse::<i64>(), text.trim_ascii().parse::<f64>()) {
-        (Ok(integer), _) => integer.to_string() == text,
-        (_, Ok(real)) => {
-            let stored = normalise(&real.into(), Type::Json);
-            real.fract() != 0.0 && stored == parse(text, Type::Json, &Zone::default())
-        }
-        _ => true,
-    };
-    if reads_back {
-        return Ok(text.into());
-    }
-    Err(Error::unsupported(format_args!(
-        "storing the bare number {text:.200} as JSON, where SQLite would change its digits,"
-    )))
-}
-
-/// An aggregate that keeps one value. The function takes the value so far, if any, and the next.
-struct Fold<Room>(&'static str, Admit<Room>, fn(Option<Value>, Value) -> Result<Option<Value>>);
-
-impl<Room> Aggregate<Option<Value>, SqlValue> for Fold<Room> {
-    fn init(&self, _: &mut Context<'_>) -> rusqlite::Result<Option<Value>> {
-        Ok(None)
-    }
-
-    fn step(&self, call: &mut Context<'_>, kept: &mut Option<Value>) -> rusqlite::Result<()> {
-        let _room = room_for(call, self.0, self.1)?;
-        *kept = self.2(kept.take(), argument(call, 0)).map_err(failure)?;
-        Ok(())
-    }
-
-    fn finalize(
-        &self,
-        _: &mut Context<'_>,
-        kept: Option<Option<Value>>,
-    ) -> rusqlite::Result<SqlValue> {
-        result(Ok(kept.flatten().unwrap_or_default()))
-    }
 }
 
 /// Floats add as floats. Integers add as integers while they fit, and then like `numeric`.

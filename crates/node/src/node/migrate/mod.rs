@@ -1,6 +1,9 @@
 //! Schema changes. Every reply speaks for the schema that the voters have agreed, and not for this
 //! node's copy of it, which may be behind.
 
+mod causes;
+mod plan;
+
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -8,25 +11,21 @@ use meshrow_api::{ApiError, Code, MigrationReply, StatementResult, WriteReply};
 use meshrow_core::consensus::Refusal;
 use meshrow_core::control::{Decree, Migration, MigrationKey, MigrationRows};
 use meshrow_core::fleet_state::FleetState;
-use meshrow_core::ids::{HlcTimestamp, OriginId};
 use meshrow_core::token::Token;
 use meshrow_disk::{Draft, Stats, migration_key};
 use meshrow_schema::lexer::tokens;
 use meshrow_schema::{Catalog, Change};
-use meshrow_store::{Schema, Script, Step, budget, timed_out};
+use meshrow_store::{Schema, Script, Step, timed_out};
 use tokio::sync::Notify;
 use tokio::time::{sleep, timeout};
 
+use self::plan::Plan;
 use super::cancel::Cancel;
 use super::decree::DECREE_TIME;
 use super::undecided::behind;
 use super::write::is_too_small_for_strict;
-use super::{Node, WriteOptions, allowed, internal, unblock};
+use super::{Node, WriteOptions, allowed, unblock};
 use crate::gate::Gate;
-
-/// The origin of every empty set of rows. Tokens name each origin until a seal passes it, so a new
-/// one for each schema change would lengthen them for as long as a member is down.
-const OF_NO_ROWS: OriginId = OriginId(1);
 
 /// How long a change at first holds this node's writes, before the voters are offered it. It then lets
 /// them pass, and tries again for twice as long.
@@ -42,24 +41,6 @@ struct Order {
     ran_on: Option<Arc<Schema>>,
     /// For the voters. It is set once the wait for `after` is over.
     deadline: Instant,
-}
-
-/// The writes that a change must follow, if any.
-#[derive(Default)]
-struct Causes {
-    token: Option<Token>,
-    /// Only a decree's rows can follow other writes, so this is an empty set of those.
-    rows: Option<MigrationRows>,
-}
-
-/// What an order comes to on the schema that decree number `base` left.
-enum Plan {
-    /// Its key was used before, and left this schema number.
-    Repeated(u64),
-    Change {
-        base: u64,
-        change: Change,
-    },
 }
 
 impl Node {
@@ -253,15 +234,6 @@ impl Node {
         (timeout(options.timeout.unwrap_or(Duration::MAX), work).await, began.elapsed())
     }
 
-    /// Resolves once a migration with this key has reached the node, so that its repeat can stop waiting.
-    async fn key_is_used(&self, key: Option<MigrationKey>) {
-        let Some(key) = key else { return std::future::pending().await };
-        let is_used = move |it: &FleetState| it.migration_by_key(key.name).is_some();
-        while !self.with_fleet_state(is_used).await.unwrap_or(false) {
-            sleep(POLL_EVERY).await;
-        }
-    }
-
     /// Waits for any slow write of this node to end, and returns how long that took.
     async fn await_slow_write(&self, options: &WriteOptions) -> Result<Duration, ApiError> {
         let (began, most) = (Instant::now(), options.timeout.unwrap_or(Duration::MAX));
@@ -318,98 +290,6 @@ impl Node {
         Ok(Script { steps: Arc::new(steps.cloned().collect()), ..script.clone() })
     }
 
-    /// Any voter may publish a decree, so its place in this node's log does not put it after the
-    /// writes that came first there. It names this node's own, or all that the node holds.
-    async fn causes(&self, change: &Change, follows_all: bool) -> Result<Causes, ApiError> {
-        let member = self.0.engine.inspect(|running| running.member).await;
-        let member = member.ok_or_else(|| self.not_ready())?;
-        Ok(self.0.disk.with_fleet_state(|fleet_state| {
-            let deps =
-                if follows_all { fleet_state.frontier() } else { fleet_state.frontier_of(member) };
-            if deps.is_empty() || change.is_empty() {
-                return Causes::default();
-            }
-            // A run follows its member's earlier ones.
-            let last = Token { write: deps.iter().max().copied(), found: None };
-            let rows = MigrationRows {
-                stamp: HlcTimestamp { time: fleet_state.clock() + 1, origin: OF_NO_ROWS },
-                settled: fleet_state.report().settled.max(fleet_state.prune_point()),
-                deps,
-                effects: Default::default(),
-            };
-            let token = if follows_all { fleet_state.position().into() } else { last };
-            Causes { token: Some(token), rows: Some(rows) }
-        }))
-    }
-
-    /// A voter accepts a decree only once it holds the writes that it follows. While those cannot
-    /// spread, a refusal here is certain. A vote would have an unknown outcome, and block others.
-    async fn await_voters(&self, causes: &Causes, deadline: Instant) -> Result<(), ApiError> {
-        let (caught_up, is_held) =
-            tokio::join!(self.catch_up_on_decrees(deadline), self.reach_voters(causes, deadline));
-        let error = "nothing changed: too few voters hold the writes that this change follows; \
-                     try again once they have caught up";
-        caught_up.and(is_held.then_some(()).ok_or_else(|| ApiError::new(Code::Overloaded, error)))
-    }
-
-    async fn reach_voters(&self, causes: &Causes, deadline: Instant) -> bool {
-        let Some(token) = causes.token.clone() else { return true };
-        self.0.engine.reach_voters(token, deadline.saturating_duration_since(Instant::now())).await
-    }
-
-    /// Voters refuse a change that was planned on an old schema. An outcome that needs no vote, a
-    /// refusal or a change of nothing, is given only once this node is known to be up to date.
-    async fn plan(&self, order: &Order) -> Result<Plan, ApiError> {
-        match self.plan_here(order).await {
-            Ok(Plan::Change { change, .. }) if change.is_empty() && order.key.is_none() => {
-                self.catch_up_on_decrees(order.deadline).await?;
-            }
-            Err(refusal) if matches!(refusal.code, Code::BadSql | Code::Conflict) => {
-                self.catch_up_on_decrees(order.deadline).await.map_err(|error| {
-                    let here = "this node's schema, which may be behind, would refuse it";
-                    ApiError { error: format!("{error} ({here}: {refusal})"), ..error }
-                })?;
-            }
-            outcome => return outcome,
-        }
-        self.plan_here(order).await
-    }
-
-    async fn plan_here(&self, order: &Order) -> Result<Plan, ApiError> {
-        let key = order.key;
-        let look = move |fleet_state: &FleetState| {
-            (
-                fleet_state.schema_number(),
-                key.and_then(|key| fleet_state.migration_by_key(key.name)),
-            )
-        };
-        // Read in this order, a base can only be older than the catalog, which voters refuse.
-        let (base, earlier) = self.with_fleet_state(look).await?;
-        if let Some((used, schema_number)) = earlier {
-            let error = "this Idempotency-Key was already used for different statements; \
-                         use a new key for each migration";
-            let repeated = (Some(used) == key).then_some(Plan::Repeated(schema_number));
-            return repeated.ok_or_else(|| ApiError::new(Code::Conflict, error));
-        }
-        let catalog = self.catalog().await?;
-        if let Some(wanted) = order.if_version.filter(|wanted| *wanted != catalog.version) {
-            let error = format!(
-                "nothing changed: the schema's version is {}, not {wanted}",
-                catalog.version
-            );
-            return Err(ApiError::new(Code::Conflict, error));
-        }
-        order.ran_on.as_ref().map_or(Ok(()), |old| old.check_ddl(&catalog, &order.ddl))?;
-        let mut change = plan(catalog, order.ddl.clone()).await?;
-        if change.redefines_tables() && !self.0.disk.with_fleet_state(FleetState::has_format_4) {
-            let error = "nothing changed: changing a column or dropping a CHECK needs the fleet's \
-                         format 4. First upgrade or retire every member of an earlier release";
-            return Err(ApiError::new(Code::Conflict, error));
-        }
-        change.nonce = fastrand::u64(..);
-        Ok(Plan::Change { base, change })
-    }
-
     /// Gives the decree's number.
     async fn vote(
         &self,
@@ -456,20 +336,4 @@ impl Order {
         let has_time = Instant::now() < self.deadline;
         has_time.then_some(()).ok_or_else(|| ApiError::new(Code::Conflict, Refusal::Stale))
     }
-}
-
-async fn plan(catalog: Catalog, ddl: Arc<[String]>) -> Result<Change, ApiError> {
-    use meshrow_schema::Error;
-    unblock(move || {
-        let text_bytes = ddl.iter().map(String::len).sum();
-        let plan = || budget::compiling(text_bytes, || meshrow_schema::plan(&catalog, &ddl));
-        budget::confine(plan)?.map_err(|error| match error {
-            Error::Refused { statement, reason } => {
-                ApiError { statement, ..ApiError::new(Code::BadSql, reason) }
-            }
-            Error::TooLarge(message) => ApiError::new(Code::TooLarge, message),
-            other => internal(other),
-        })
-    })
-    .await
 }

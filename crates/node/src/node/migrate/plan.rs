@@ -1,0 +1,103 @@
+//! Plans a migration against this node's schema, or finds that its idempotency key was used before.
+
+use std::sync::Arc;
+
+use meshrow_api::{ApiError, Code};
+use meshrow_core::control::MigrationKey;
+use meshrow_core::fleet_state::FleetState;
+use meshrow_schema::{Catalog, Change};
+use meshrow_store::budget;
+use tokio::time::sleep;
+
+use super::{Order, POLL_EVERY};
+use crate::node::{Node, internal, unblock};
+
+/// What an order comes to on the schema that decree number `base` left.
+pub(super) enum Plan {
+    /// Its key was used before, and left this schema number.
+    Repeated(u64),
+    Change {
+        base: u64,
+        change: Change,
+    },
+}
+
+impl Node {
+    /// Voters refuse a change that was planned on an old schema. An outcome that needs no vote, a
+    /// refusal or a change of nothing, is given only once this node is known to be up to date.
+    pub(super) async fn plan(&self, order: &Order) -> Result<Plan, ApiError> {
+        match self.plan_here(order).await {
+            Ok(Plan::Change { change, .. }) if change.is_empty() && order.key.is_none() => {
+                self.catch_up_on_decrees(order.deadline).await?;
+            }
+            Err(refusal) if matches!(refusal.code, Code::BadSql | Code::Conflict) => {
+                self.catch_up_on_decrees(order.deadline).await.map_err(|error| {
+                    let here = "this node's schema, which may be behind, would refuse it";
+                    ApiError { error: format!("{error} ({here}: {refusal})"), ..error }
+                })?;
+            }
+            outcome => return outcome,
+        }
+        self.plan_here(order).await
+    }
+
+    async fn plan_here(&self, order: &Order) -> Result<Plan, ApiError> {
+        let key = order.key;
+        let look = move |fleet_state: &FleetState| {
+            (
+                fleet_state.schema_number(),
+                key.and_then(|key| fleet_state.migration_by_key(key.name)),
+            )
+        };
+        // Read in this order, a base can only be older than the catalog, which voters refuse.
+        let (base, earlier) = self.with_fleet_state(look).await?;
+        if let Some((used, schema_number)) = earlier {
+            let error = "this Idempotency-Key was already used for different statements; \
+                         use a new key for each migration";
+            let repeated = (Some(used) == key).then_some(Plan::Repeated(schema_number));
+            return repeated.ok_or_else(|| ApiError::new(Code::Conflict, error));
+        }
+        let catalog = self.catalog().await?;
+        if let Some(wanted) = order.if_version.filter(|wanted| *wanted != catalog.version) {
+            let error = format!(
+                "nothing changed: the schema's version is {}, not {wanted}",
+                catalog.version
+            );
+            return Err(ApiError::new(Code::Conflict, error));
+        }
+        order.ran_on.as_ref().map_or(Ok(()), |old| old.check_ddl(&catalog, &order.ddl))?;
+        let mut change = plan(catalog, order.ddl.clone()).await?;
+        if change.redefines_tables() && !self.0.disk.with_fleet_state(FleetState::has_format_4) {
+            let error = "nothing changed: changing a column or dropping a CHECK needs the fleet's \
+                         format 4. First upgrade or retire every member of an earlier release";
+            return Err(ApiError::new(Code::Conflict, error));
+        }
+        change.nonce = fastrand::u64(..);
+        Ok(Plan::Change { base, change })
+    }
+
+    /// Resolves once a migration with this key has reached the node, so that its repeat can stop waiting.
+    pub(super) async fn key_is_used(&self, key: Option<MigrationKey>) {
+        let Some(key) = key else { return std::future::pending().await };
+        let is_used = move |it: &FleetState| it.migration_by_key(key.name).is_some();
+        while !self.with_fleet_state(is_used).await.unwrap_or(false) {
+            sleep(POLL_EVERY).await;
+        }
+    }
+}
+
+async fn plan(catalog: Catalog, ddl: Arc<[String]>) -> Result<Change, ApiError> {
+    use meshrow_schema::Error;
+    unblock(move || {
+        let text_bytes = ddl.iter().map(String::len).sum();
+        let plan = || budget::compiling(text_bytes, || meshrow_schema::plan(&catalog, &ddl));
+        budget::confine(plan)?.map_err(|error| match error {
+            Error::Refused { statement, reason } => {
+                ApiError { statement, ..ApiError::new(Code::BadSql, reason) }
+            }
+            Error::TooLarge(message) => ApiError::new(Code::TooLarge, message),
+            other => internal(other),
+        })
+    })
+    .await
+}

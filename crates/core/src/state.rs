@@ -1,4 +1,4 @@
-//! Where a node is on its way from a start to its first answer.
+//! A node's state, from starting to ready.
 
 /// Whether a node may answer clients.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

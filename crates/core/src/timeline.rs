@@ -1,8 +1,10 @@
-//! How a node turns its steady clock into the time of day, and into the time for a new stamp.
+//! Turns the node's monotonic (*steady*) clock into the time of day, and into the time for a new
+//! stamp.
 //!
-//! A stamp must be later than all that its node has applied, so one stamp from the future takes
-//! the whole fleet's with it. If they then only counted up from there, they would no longer say
-//! which of two edits came later. So they run at half the clock's pace until it has caught up.
+//! A stamp must be later than every stamp that its node has applied. So one stamp from the future
+//! drags the whole fleet's stamps forward. If they then only counted up by one, they would no
+//! longer show which of two edits came later. Instead they advance at half the clock's speed until
+//! the clock has caught up.
 
 use crate::ids::{Micros, SECOND};
 

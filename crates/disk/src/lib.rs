@@ -1,10 +1,24 @@
 //! A node's data directory, and the one thread that writes to it.
 //!
 //! Lock a [`Directory`] and pass it to [`Disk::start`]. The writer recovers the log and the SQLite
-//! file, and announces [`Notice::Opened`]. From then on it works in batches: it changes the open
-//! SQLite transaction, appends to the log, syncs the log, commits, and only then replies and tells
-//! the engine. After a storage error it announces [`Notice::Failed`] and recovers again until that
-//! works.
+//! file, and announces [`Notice::Opened`]. From then on it works in batches (group commit): it runs
+//! each transaction, appends it to the log, syncs the log, commits, and only then replies and tells
+//! the engine. After a storage error it announces [`Notice::Failed`], and retries recovery until
+//! that works.
+//!
+//! | Module | Job |
+//! |---|---|
+//! | `handle`, `run` | The entry points: [`Disk`] for clients, and [`Run`] for the engine |
+//! | `writer` | The writer's queue, loop and batches |
+//! | `client` | Replies, idempotency keys and tokens, and writes too slow for the writer |
+//! | `large` | Large transactions and index builds, done on a fork of the file |
+//! | `snapshot` | Making, receiving and installing snapshots |
+//! | `staging` | Reassembling peers' large transactions from fragments |
+//! | `directory` | The lock, and the formats of the small files |
+//! | `recovery` | Opening the directory after a stop, a crash or damage |
+//! | `integrity` | Background checks of pages and rows |
+//! | `stranded` | Writes that the fleet can no longer merge |
+//! | `threads` | Starting the threads, and the state that they share |
 
 mod client;
 mod directory;

@@ -1,4 +1,4 @@
-//! The disk as one engine sees it.
+//! The engine's handle on the disk. It turns the engine's actions into jobs for the disk's threads.
 
 use std::fmt;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};

@@ -1,8 +1,10 @@
-//! Who changed what, how to undo it, and the feed of changes. `journal/history.md` gives the reasons.
+//! Who changed what, how to undo it, and the change feed's cursor. `journal/history.md` gives the
+//! reasons.
 //!
 //! Each node keeps a [`History`] of its own transactions only, with the values that they replaced.
-//! Whoever needs the fleet's asks every member, and compares the [`Spans`] that their answers cover
-//! with what each origin is known to have written. So a loss shows as a gap, whatever caused it.
+//! To list the fleet's history, a node asks every member. It then compares the time ranges that the
+//! answers cover ([`Spans`]) with what each origin is known to have written. So missing history
+//! always shows as a gap.
 
 mod entry;
 pub mod feed;

@@ -1,15 +1,18 @@
 //! Live queries: streams of the changes to any `SELECT`'s result.
 //!
-//! The writer tells the [`Feed`] of each commit. A *lane* is a thread that takes a snapshot of the
-//! database, learns from the feed exactly which keys changed since its last one, and brings its
-//! subscriptions up to date. Quick subscriptions share one lane and light ones another, and a heavy
-//! one gets its own.
-//! Each keeps its last result, runs its query again where a change may have
-//! reached it, and appends the difference to a bounded log that any number of listeners follow.
+//! 1. The writer tells the [`Feed`] which keys each commit changed.
+//! 2. A worker thread, called a *lane*, takes a snapshot of the database and reads from the feed
+//!    which keys changed since its last one.
+//! 3. Each of the lane's subscriptions runs again the parts of its query that those keys may
+//!    affect. It compares the rows with its last result, and appends the difference to a bounded
+//!    log.
+//! 4. Any number of listeners follow that log, each at its own pace.
 //!
-//! The query's own expressions decide the rows, and only the `totals` module computes anything itself.
-//! The `plan` module works out which changes cannot matter, and where it cannot tell, the whole query
-//! runs again.
+//! Quick subscriptions share one lane and light ones another. A heavy one gets its own.
+//!
+//! The `plan` module works out which changes cannot affect a query. Where it cannot tell, the whole
+//! query runs again. SQLite evaluates every expression, except the aggregates that `totals`
+//! maintains incrementally.
 
 mod blocks;
 mod changes;

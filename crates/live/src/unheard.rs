@@ -1,4 +1,5 @@
-//! Subscriptions that are kept without a listener, who may come back to resume.
+//! Keeps a subscription for a while after its last listener has gone, so that the client can
+//! resume.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};

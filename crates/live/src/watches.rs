@@ -1,4 +1,4 @@
-//! Finds the subscriptions that a change may reach, without looking at the others.
+//! An index of the subscriptions that a change may affect.
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::hash::Hash;

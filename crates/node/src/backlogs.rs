@@ -1,8 +1,8 @@
-//! How far behind each peer is.
+//! Estimates how far behind each peer is.
 //!
-//! A member says so in its reports. But its writer makes those, so one whose writer has stopped
-//! goes on answering pings, and its last report says that all is well. Once a report is overdue,
-//! everything that this node has committed since then counts against that member.
+//! A member states its backlog in its reports. But reports go through its writer. If that hangs,
+//! the member still answers pings, and its last report looks healthy. So once a report is overdue,
+//! everything that this node has committed since counts towards that member's backlog.
 
 use std::collections::BTreeMap;
 

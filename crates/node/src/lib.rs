@@ -2,7 +2,18 @@
 //!
 //! [`run`] starts three groups of threads. The calling thread hosts the protocol engine and the
 //! peer transport, `meshrow_disk` owns the writer, and a few more serve clients. Every client
-//! interface goes through one [`Node`] handle, which holds the gate and the limits.
+//! interface goes through one [`Node`] handle, which checks readiness (the *gate*) and enforces the
+//! limits.
+//!
+//! | Module | Job |
+//! |---|---|
+//! | `run`, `config` | Start-up, shutdown and settings |
+//! | `host` | The engine's event loop |
+//! | `node` | Each operation that a client can ask for. Begin with `write` and `read` |
+//! | `http` | The HTTP routes, which call [`Node`] |
+//! | `threads`, `listen` | The threads and sockets that serve clients |
+//! | `access`, `tokens` | Authenticating clients |
+//! | `secret`, `ticket` | Authenticating peers |
 
 mod access;
 mod backlogs;

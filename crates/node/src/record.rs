@@ -1,6 +1,6 @@
-//! The record: log lines that say who changed the fleet, and who failed to get in.
+//! The audit log: lines that say who changed the fleet, and who failed to authenticate.
 //!
-//! Whatever came from outside goes in a field as a string, which the log escapes, and never in the message.
+//! Text from outside goes in a string field, which the log escapes. It never goes in the message.
 
 use std::net::SocketAddr;
 use std::time::{Duration, Instant};

@@ -1,8 +1,10 @@
-//! Tickets, which admit a node once its fleet has evicted a member, and the transport's judge.
+//! Tickets, which a new node needs once its fleet has evicted a member. This also builds the check
+//! that the transport runs on each peer (its *judge*).
 //!
-//! A ticket is a private Ed25519 key, whose public half is in a decree. Its holder signs its own node's
-//! key. A member in turn shows a hash of the public half and its own key, so a newcomer that knows no
-//! member's key can tell the fleet from a machine that was evicted before that decree.
+//! A ticket is a private Ed25519 key, whose public half is in a decree. A newcomer signs its own
+//! node key with it. In return, a member shows a hash of the public half and the member's key. So a
+//! newcomer that knows no member's key can tell the fleet from a machine that was evicted before
+//! that decree.
 
 use std::fmt;
 use std::str::FromStr;

@@ -1,12 +1,11 @@
-//! Indexes and generated columns that raise an error on a row.
+//! Handles indexes and generated columns that raise an error on some row.
 //!
-//! The rules should make that impossible, but a fleet's schema may be older than they are, and no
-//! node can turn the row down. So the row is stored, and what is computed from it gives way:
+//! The rules for DDL should prevent that, but a fleet's schema may be older than the rules, and no
+//! node may reject a peer's row. So the row is stored anyway:
 //!
-//! - An index is *suspended*. It keeps its name and its place in the schema, but gets a condition
-//!   that no row meets, so it is empty and no query uses it. The [`Catalog`](crate::Catalog) does
-//!   not show that condition.
-//! - A generated column is left out while that one row is written. A virtual one then raises its
+//! - An index is *suspended*. It stays in the schema, but gets a condition that no row meets, so it
+//!   is empty and no query uses it. The [`Catalog`](crate::Catalog) does not show that condition.
+//! - A generated column is skipped while that one row is written. A virtual one then raises its
 //!   error when it is read in that row, and a stored one is NULL there.
 
 use rusqlite::config::DbConfig::SQLITE_DBCONFIG_DEFENSIVE;

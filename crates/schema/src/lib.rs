@@ -3,6 +3,15 @@
 //! [`plan`] turns users' DDL into a [`Change`] that succeeds on every node, whatever rows it holds
 //! or receives later. [`apply`] runs a change on a node's database and keeps the [`Catalog`] in
 //! step. [`diff`] finds the DDL that takes a live catalog to what a schema file describes.
+//!
+//! | Module | Job |
+//! |---|---|
+//! | `plan`, `scratch`, `inspect` | Trying DDL on an empty copy of the schema |
+//! | `rules`, `expression`, `sizes` | Which DDL is refused, and why |
+//! | `forms`, `normalise` | Converting times, UUIDs and booleans to their stored forms |
+//! | `oldest`, `guards` | Keeping the file readable by older versions of SQLite |
+//! | `lexer`, `syntax`, `text` | Tokenising SQL, and finding the parts of DDL |
+//! | `released`, `tidy` | Reading what earlier releases stored |
 
 mod catalog;
 mod change;

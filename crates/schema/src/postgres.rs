@@ -1,7 +1,8 @@
-//! The mark of a column that has PostgreSQL's meaning, where SQLite's would differ.
+//! Marks a column as having PostgreSQL's semantics where SQLite's differ.
 //!
-//! It is a named constraint at the end of the column's definition, which any SQLite and any release
-//! takes as it is. For an integer it holds the column to its range, and otherwise it is only a name.
+//! The mark is a named constraint at the end of the column's definition, which every SQLite and
+//! every release accepts. For an integer it checks the type's range. For other types only its name
+//! matters.
 
 use meshrow_values::Type;
 

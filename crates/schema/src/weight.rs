@@ -1,4 +1,4 @@
-//! Which changes take long, because of the rows that one database holds.
+//! Estimates whether a schema change will be slow, given the rows in the database.
 
 use rusqlite::{Connection, OptionalExtension};
 

@@ -1,8 +1,29 @@
 //! A node's SQLite file.
 //!
-//! One thread owns the [`Database`]. It runs clients' SQL in a sandbox and captures the row
-//! effects, merges peers' effects by the rule in [`meshrow_core::rows`], and keeps the versions and
-//! tombstones that the rule needs. Any thread may query through [`Readers`].
+//! One thread owns the [`Database`]. It runs clients' SQL in a sandbox and captures the row changes
+//! (*effects*), merges peers' effects by the rule in [`meshrow_core::rows`], and keeps the versions
+//! and tombstones that the rule needs. Any thread may query through [`Readers`].
+//!
+//! | Module | Job |
+//! |---|---|
+//! | `database` | The writer's entry point |
+//! | `read` | The pool of read connections |
+//! | `sql` | Running clients' statements, and capturing their effects |
+//! | `rows`, `versions` | Merging effects into the tables, and the CRDT's metadata |
+//! | `pager` | The open batch's dirty pages |
+//! | `durable` | Checkpoints and crash recovery |
+//! | `file` | The file's layout, and the VFS under SQLite |
+//! | `workspace` | Copy-on-write views, for work that must not block the writer |
+//! | `changes` | Merging one file into another, for snapshots |
+//! | `integrity` | Page checksums and row digests |
+//! | `budget`, `memory` | Limits on what clients may use, and the allocator |
+//!
+//! The comments use these words:
+//!
+//! - A *still* is a read-only, copy-on-write snapshot of the file's pages.
+//! - A *fork* is a still that can be written to, and later published as one commit.
+//! - A *workspace* is a private, writable view in which a client's statements run.
+//! - A *seal*, in this crate, is the checksum of a whole commit. It is not the protocol's seal.
 //!
 //! Never open and close the file with `std::fs` in the same process: closing any descriptor drops
 //! all of SQLite's locks on it.

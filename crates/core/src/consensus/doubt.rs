@@ -1,9 +1,9 @@
 //! Whether a voter's disk can be trusted to hold every vote that it has cast.
 //!
 //! After a boot, the disk may be an old image. Usually the voter recovers its votes from the
-//! others. That fails if it is the only voter, or if it makes a majority together with voters that
-//! have lost their disks. It then goes on only while all that it sees fits a plain reboot or power
-//! cut. Otherwise it waits for an operator.
+//! others. It cannot if it is the only voter, or if it and the voters that have lost their disks
+//! form a majority. In those cases it carries on only if everything points to a plain reboot or
+//! power cut. Otherwise it waits for an operator.
 
 use serde::{Deserialize, Serialize};
 

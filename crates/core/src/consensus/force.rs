@@ -1,4 +1,5 @@
-//! Asking for a decree without a majority, and what the survey before it learns from summaries.
+//! Forced decrees, which pass without a majority. A *survey* first finds out which members still
+//! run.
 
 use super::attempt::{self, Attempt};
 use super::{Consensus, Output, Refusal};

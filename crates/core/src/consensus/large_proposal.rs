@@ -1,13 +1,14 @@
-//! Voting on a decree that takes a slow link seconds to carry.
+//! Voting on a decree so large that a slow link takes seconds to carry it.
 //!
-//! Such a decree travels in each offer, and in a promise from a voter that has accepted it. Repeating
-//! those by the clock would fill the link for good. So once a slot has one, a question is sent once,
-//! and a *tracer* follows it in place of each repeat: a question about slot zero, whose answer is
-//! always small. Lanes keep their order, so if a tracer's answer comes first, the question or its
-//! answer was lost. Only then, or if the voter has changed since it answered, is it asked again.
+//! Such a decree travels in each accept request, and in the promise of any voter that has accepted
+//! it. Resending those on a timer would saturate the link. So each is sent once, and a small probe,
+//! the *tracer*, goes in place of each resend. A tracer is a question about slot zero. Lanes
+//! deliver in order, so if its answer comes first, the real question or its answer was lost. The
+//! question is sent again only then, or if the voter has changed since it answered.
 //!
-//! A voter knows nothing of an offer until all of it has come, and a seal is due every few seconds.
-//! Its ballot would void the offer. So a *herald* goes ahead on the live lane, and puts seals off.
+//! A voter does not know of the request until all of it has arrived. Meanwhile it might propose a
+//! seal, whose higher ballot would waste the transfer. So a small notice, the *herald*, goes ahead
+//! on the live lane and postpones seals.
 
 use std::collections::BTreeMap;
 

@@ -1,13 +1,16 @@
-//! Agreement on decrees: single-decree Paxos for the fleet state's next decree number (the slot),
-//! among the voters that the earlier decrees name. Any member may propose.
+//! Consensus on decrees. Each decree number (a *slot*) is one instance of Paxos, among the voters
+//! that the earlier decrees name. There is no leader, and any member may propose.
 //!
-//! The host feeds [`Consensus`] events, calls [`Consensus::tick`] at [`Consensus::deadline`] and
-//! whenever the fleet state's decree number moves, and drains [`Consensus::poll`] after every call.
+//! The host passes messages to [`Consensus`], and drains [`Consensus::poll`] after every call. It
+//! calls [`Consensus::tick`] at [`Consensus::deadline`], and whenever it has applied a decree.
 //!
-//! Two things differ from the textbook, because a disk can be rolled back unseen. A voter that
-//! starts counts towards no majority until it has recovered its votes from other voters. And a
-//! proposer has its promises confirmed before it relies on them. A disk can also be cloned, so
-//! answers count together only if their authors know each voter at the same address.
+//! A disk can be rolled back or cloned without the node noticing, so three things differ from the
+//! textbook:
+//!
+//! - A voter that restarts counts towards no majority until it has recovered its votes from the
+//!   others.
+//! - Between prepare and accept, a proposer has its promises confirmed.
+//! - Answers form a quorum only if their senders agree on every voter's address.
 
 mod attempt;
 mod barrier;

@@ -1,4 +1,4 @@
-//! What a client is told when no decree comes of its request.
+//! Why a request for a decree failed.
 
 use crate::ids::{Address, MemberId};
 

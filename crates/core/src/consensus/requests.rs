@@ -1,4 +1,4 @@
-//! The requests that wait on one node for their decrees, and what each is told if none comes.
+//! The queue of this node's requests for decrees, with their timeouts.
 
 use std::collections::BTreeSet;
 

@@ -1,4 +1,4 @@
-//! What a running member does unasked: it reports, proposes the decrees that are due, and watches the voters.
+//! Runs the periodic maintenance, and checks that a majority of the voters is up.
 
 use crate::consensus::majority;
 use crate::control::{Control, Decree};

@@ -1,4 +1,4 @@
-//! How a node becomes a member, and what becomes of the one whose place it takes.
+//! Admitting a new member, which may replace an old one.
 
 use serde::{Deserialize, Serialize};
 

@@ -1,7 +1,9 @@
-//! When a stranded write can be given up for good, and which ones an operator has given up.
+//! Decides when a stranded write is safe to discard, and records which ones an operator has
+//! discarded.
 //!
-//! The fleet keeps whatever a remaining member holds, since that may be a strict write's last copy,
-//! and readers may have seen it. So no decree can keep a write out. Only a seal shows that it is out.
+//! The fleet keeps any write that a remaining member holds: it may be a strict write's last copy,
+//! and readers may have seen it. So no decree can exclude a write. Only a seal proves that no
+//! member has it.
 
 use super::FleetState;
 use crate::control::Span;

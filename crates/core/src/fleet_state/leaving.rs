@@ -1,11 +1,13 @@
-//! How a member leaves of its own accord, with nothing left behind.
+//! How a member leaves voluntarily, without losing a write.
 //!
-//! It writes a *notice*, which depends on every row change that it holds. While the notice stands, it
-//! writes no rows and confirms nothing, through restarts too. So whoever has the notice has all that
-//! the member could take with it, and a voter accepts [`Decree::Leave`] only then. A voter that gives
-//! notice first loses its seat, so those who retire it have applied each decree that it accepted.
+//! It first writes a *notice*, a transaction that depends on every row change that it holds. From
+//! then on it writes no rows and acknowledges no strict write, even after a restart. So a node that
+//! has the notice has all of the member's rows, and a voter accepts [`Decree::Leave`] only then.
 //!
-//! Only a decree ends a notice, since one that retires its member may be on its way.
+//! A voter that gives notice loses its seat before it is retired. That way the remaining voters
+//! have applied every decree that it accepted.
+//!
+//! Only a decree can withdraw a notice, since the member's retirement may already be under way.
 
 use std::collections::{BTreeMap, BTreeSet};
 

@@ -1,9 +1,10 @@
-//! Making a [`Position`], and telling whether a fleet state has reached one.
+//! Builds a [`Position`], the compressed version vector in a token, and checks whether one is
+//! reached.
 //!
-//! A position leaves out reports and other bookkeeping, which may be lost with the node that
-//! issued it. It shortens each origin's id, and carries a checksum of the whole ids so that no
-//! other origin can stand in for the one that was meant. The checksum covers the schema's decree
-//! too, whose number is used again if every disk that had it is lost.
+//! A position leaves out reports and other bookkeeping, since those may be lost with the node that
+//! issued it. It truncates each origin's id, and carries a checksum of the full ids so that two
+//! origins cannot be confused. The checksum also covers the schema's decree, because a decree
+//! number is reused if every disk that had it is lost.
 
 use serde::{Deserialize, Serialize};
 

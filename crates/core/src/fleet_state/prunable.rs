@@ -1,4 +1,5 @@
-//! How far a node may forget versions and tombstones, which can be less far than history is sealed.
+//! The time up to which a node may drop versions and tombstones. It can be earlier than the latest
+//! seal.
 
 use super::FleetState;
 use crate::control::Report;

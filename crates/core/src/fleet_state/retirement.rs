@@ -1,16 +1,21 @@
 //! Whether retiring a member might strand a strict write.
 //!
-//! Such a write is on its author and two others, who were all running when it was acknowledged.
-//! A member *leaves* when it is suspended, replaced or retired. If the author has reported since a holder left,
-//! the fleet has the write, which came before that report. If a holder has reported since the author
-//! left, the fleet has it too, since the report depends on all that it held of the author's.
-//! So a write is in danger only if three members left without word from them in between.
+//! A strict write has three copies: on its author and on two other *holders*. All three were
+//! running when it was acknowledged. A member *leaves* when it is suspended, replaced or retired.
+//! The fleet is sure to have the write in either of these cases:
 //!
-//! A member that started with no mark may have come back on an older image, so its word says nothing
-//! of what its earlier run held. It counts as one of the three, beside two that were silent meanwhile.
+//! - The author has reported since a holder left. The write came before that report.
+//! - A holder has reported since the author left. That report depends on all of the author's writes
+//!   that the holder had.
 //!
-//! A member whose disk has moved has not left with it. Its successor counts in its place. Nor has one
-//! that gave notice taken anything with it.
+//! So a write is at risk only if three members left with no report from them in between.
+//!
+//! A member that started with no mark may have booted from an older image, so its reports prove
+//! nothing about its earlier run. It counts as one of the three, together with any two that were
+//! silent meanwhile.
+//!
+//! Two kinds of departure do not count. If a disk has moved, its successor takes its place. And a
+//! member that gave notice has handed over all that it held.
 
 use std::collections::BTreeSet;
 

@@ -1,4 +1,4 @@
-//! How decrees move the seats among the voters.
+//! How decrees change the set of voters.
 
 use super::FleetState;
 use crate::control::Decree;

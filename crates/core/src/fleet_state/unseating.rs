@@ -1,4 +1,5 @@
-//! What force leaves behind: voters that may still run, and perhaps another line of decrees.
+//! The aftermath of a forced decree: the removed voters may still run, and may have passed other
+//! decrees.
 
 use super::seats::majority;
 use super::{Decreed, FleetState};

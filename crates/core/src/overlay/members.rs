@@ -1,9 +1,10 @@
-//! Which peers are alive, how far away they are, and which are this node's neighbours.
+//! Failure detection: which peers are alive, how far away they are, and which are this node's
+//! neighbours.
 //!
-//! A node probes the next node of its region and the next of the whole fleet, in an order that
-//! all share. It passes over those that do not answer and keeps probing them, which is how a
-//! partition mends. Now and then it also visits a peer at random, so that any link that joins two
-//! halves of the fleet is found. The cost does not grow with the fleet.
+//! All nodes order the members in the same ring. Each probes its successor in its region, and its
+//! successor in the whole fleet. It skips over successors that do not answer but keeps probing
+//! them, which is how a partition heals. Now and then it also probes a random peer, so that any
+//! link between two halves of the fleet is found. The cost does not grow with the fleet.
 
 use std::collections::{BTreeMap, BTreeSet};
 

@@ -1,10 +1,13 @@
-//! Membership and epidemic push.
+//! Membership and epidemic broadcast (*push*).
 //!
-//! The engine drives an [`Overlay`]: it reports every frame with [`Overlay::heard`], passes on
-//! the overlay's own messages, calls [`Overlay::tick`] once [`Overlay::deadline`] has come, and
-//! after any call sends what [`Overlay::take_outgoing`] returns and keeps what
-//! [`Overlay::take_arrivals`] does. Push is best effort: it may
-//! lose, repeat and reorder fragments, and the engine's repair makes up for that.
+//! The engine drives an [`Overlay`] as follows:
+//!
+//! - It reports every frame with [`Overlay::heard`], and passes on the overlay's own messages.
+//! - It calls [`Overlay::tick`] at [`Overlay::deadline`].
+//! - After any call, it drains [`Overlay::take_outgoing`] and [`Overlay::take_arrivals`].
+//!
+//! Push is best effort: it may lose, repeat and reorder fragments. Anti-entropy fetches what is
+//! lost.
 
 mod clocks;
 mod directory;

@@ -1,9 +1,10 @@
-//! Sends a large transaction's effects before its commit, so that peers merge them while its origin does.
+//! Sends a large transaction's effects before it commits, so that peers merge them in parallel with
+//! its origin. Since format 4.
 //!
-//! The *preview* has the effects of the transaction's first run. After the commit a *recipe* says how to make the
-//! real transaction from those bytes. Both travel as transactions whose versions no real one has, and neither is
-//! ever logged or shown. Both are best effort: a node that misses either fetches the transaction as usual.
-//! Since format 4. On its way, a preview's effects are one frame of Zstandard.
+//! The *preview* has the effects of the transaction's first run, compressed as one Zstandard frame.
+//! After the commit, a delta called the *recipe* turns those bytes into the real transaction. Both
+//! travel as transactions with reserved version numbers, and neither is ever logged or shown. Both
+//! are best effort: a node that misses either fetches the transaction as usual.
 
 mod recipe;
 mod shelf;

@@ -1,4 +1,4 @@
-//! A transaction's effects, as stretches of its preview's with other bytes between them.
+//! A transaction's effects as a delta: ranges of its preview, with new bytes between them.
 
 use std::ops::Range;
 

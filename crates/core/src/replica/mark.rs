@@ -1,7 +1,8 @@
-//! What tells a restarted process from a disk that may have been rolled back.
+//! Tells a restarted process from a disk that may have been rolled back.
 //!
-//! Nothing on a disk can: an image has all that the disk had. So a running member keeps a [`Mark`]
-//! in its machine's memory, where it outlives the process and no image has it.
+//! Nothing stored on the disk can do that, since it would be rolled back too. So a running member
+//! keeps a high-water [`Mark`] in its machine's memory. That outlives the process, and is in no
+//! disk image.
 
 use serde::{Deserialize, Serialize};
 

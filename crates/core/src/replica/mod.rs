@@ -1,5 +1,5 @@
-//! How a node's tables, log and fleet state are brought back into step, and how a snapshot takes
-//! their place. The data directory and the simulator each supply the storage.
+//! Crash recovery and the install of snapshots, written against a storage interface. The data
+//! directory implements that, and so does the simulator.
 
 pub mod install;
 pub mod mark;

@@ -1,9 +1,9 @@
-//! What a node does with the files that a stop, a crash or a power cut left.
+//! Recovery after a stop, a crash or a power cut.
 //!
-//! Only the log is synced with each batch. The tables say how far they have applied it, and hold a
-//! fleet state that was saved at or before that place. Recovery checks that the two [`pair`], and
-//! then [`replay`]s the log: into the fleet state from the one place, and into the tables from the
-//! other.
+//! Only the log is synced with each batch. The SQLite file records two log positions: how far its
+//! tables have applied the log, and where its fleet state was saved, which may be earlier. Recovery
+//! checks that the file and the log belong together ([`pair`]). It then [`replay`]s the log into
+//! the tables and the fleet state, each from its own position.
 
 use super::Position;
 use crate::fleet_state::{FleetState, Verdict};

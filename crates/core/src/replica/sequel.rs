@@ -1,8 +1,8 @@
-//! The transactions that a donor's side has made since its image, on their way into the draft.
+//! Adds to a snapshot's draft the transactions that the donor's side made after the snapshot.
 //!
-//! They have been pushed here all through the merge, and wait for it in the inbox. After the install
-//! they would keep the writer busy for seconds, and each node of a side would get through them at its
-//! own speed. So the draft takes them, and the install shows them too.
+//! Those were pushed to this node during the merge, and are blocked in the inbox. Applied after the
+//! install, they would keep the writer busy for seconds, and each node of a side would finish at a
+//! different time. So they go into the draft, and become visible with it.
 
 use std::collections::BTreeMap;
 

@@ -1,4 +1,4 @@
-//! Keeps one donor's offer from costing a sound node its state.
+//! Makes sure that a healthy node does not discard its state on the word of a single donor.
 
 use super::{ImageId, Manifest};
 use crate::fleet_state::FleetState;

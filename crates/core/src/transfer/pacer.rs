@@ -1,4 +1,4 @@
-//! Keeps all that a node sends of images within its budget, what it forwards included.
+//! Limits the rate at which a node sends snapshots, including chunks that it forwards.
 
 use std::collections::VecDeque;
 

@@ -1,4 +1,4 @@
-//! Feeding one image to other nodes: who is admitted, and whose turn it is.
+//! The sending side of a snapshot: which nodes are served, and in which order.
 
 use super::pacer::Pacer;
 use super::places::Places;

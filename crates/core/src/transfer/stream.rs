@@ -1,10 +1,11 @@
-//! Sending one client its chunks: which goes next, by which path, and what to send again.
+//! Sends a snapshot's chunks to one node: which chunk goes next, by which path, and what to resend.
 //!
-//! A path keeps its order, so a receipt shows that whatever went that way earlier has arrived or is
-//! lost. No timer declares a chunk lost, and a slow link therefore carries each chunk once.
+//! Each path delivers in order. So once a chunk is acknowledged, any earlier chunk on that path has
+//! either arrived or been lost. There is no retransmission timer, so a slow link carries each chunk
+//! only once.
 //!
-//! One node's link to other regions is narrow. So a far client is also fed by *detours*, each through
-//! one neighbour of the source and one of the client.
+//! One node's link to other regions is narrow. So a far node also gets chunks by *detours*, each
+//! through one neighbour of the sender and one of the receiver.
 
 use std::collections::{BTreeSet, VecDeque};
 use std::ops::RangeInclusive;

@@ -1,8 +1,9 @@
-//! Clients' waiting writes, served fairly by what they cost.
+//! Fair queueing of clients' writes, by what they cost.
 //!
-//! A flood may come over any number of connections, and a write's cost shows only once it has run.
-//! So writes are told apart by their [kind](Write::kind), and each kind pays afterwards. Every kind
-//! has an allowance, which nothing takes from it. Time that is left goes to the kind that has had least.
+//! A flood may come over any number of connections, and a write's cost is known only after it has
+//! run. So writes are grouped by [kind](Write::kind), and each kind is charged afterwards. Every
+//! kind has a guaranteed share of the writer's time, its *allowance*. Spare time goes to the kind
+//! that has had least.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;

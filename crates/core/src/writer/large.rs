@@ -1,13 +1,15 @@
-//! Lets small transactions pass a peer's large one, which is applied to a copy of the tables meanwhile.
+//! Lets small transactions overtake a peer's large one, while that is applied to a fork of the
+//! tables.
 //!
-//! Row changes commute, so the outcome is as if the large one had arrived later. What depends on it
-//! waits for it. So does all that could change whether the engine would have taken it.
+//! Row changes commute, so the result is as if the large one had arrived later. Two kinds of
+//! transaction still wait for it: those that depend on it, and those that could change whether the
+//! engine accepts it.
 //!
-//! All that has waited then returns to the queue a *slice* at a time, and small ones go on passing it. Its origin may
-//! have written for seconds meanwhile.
+//! Its origin may have written for seconds meanwhile. So the waiting transactions return to the
+//! queue a *slice* at a time, and small ones keep overtaking them.
 //!
-//! A schema change that rewrites or drops many rows is treated alike, whoever publishes it. A write that
-//! crosses such a change has the same result before it as after it.
+//! A schema change that rewrites or drops many rows is treated in the same way, whoever publishes
+//! it. A concurrent write has the same result before such a change as after it.
 
 use std::collections::VecDeque;
 use std::ops::Range;

@@ -1,8 +1,8 @@
-//! Keeps this node's heavy clients to the rate at which the fleet applies their writes.
+//! Throttles this node's heavy clients to the rate at which the fleet applies their writes.
 //!
-//! An origin's order is kept, so a small write waits on every peer behind all that its node wrote
-//! before. That queue must therefore stay short. Rates here are shares of this writer's time, so a
-//! row counts for what it costs, whatever its bytes.
+//! Peers apply an origin's writes in order, so a small write waits behind everything that its node
+//! wrote before. That queue must therefore stay short. Rates here are fractions of this writer's
+//! time, so a row is weighted by its cost and not by its size.
 
 use std::collections::VecDeque;
 use std::time::Duration;

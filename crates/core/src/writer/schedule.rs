@@ -1,9 +1,9 @@
-//! Jobs that wait for the writer, and whose turn it is.
+//! The writer's queues, and which job runs next.
 //!
-//! Writes within their kinds' allowances share the writer equally with replication. Heavier ones get
-//! only the time that is left: peers' writes are committed already, while these can still wait.
-//! Every node applies every write, so among like nodes this alone keeps the fleet from taking more
-//! than it can apply.
+//! Clients' writes that are within their allowance share the writer equally with peers' writes.
+//! Heavier clients get only spare time, since peers' writes are already committed and theirs are
+//! not. Every node applies every write. So if the nodes are equally fast, this alone stops the
+//! fleet from accepting more than it can apply.
 
 use std::collections::VecDeque;
 use std::time::Duration;

@@ -1,5 +1,5 @@
-//! Tells the writes whose outcome says nothing about other writes, so that a stamp is all that
-//! their token needs.
+//! Recognises blind writes, whose results reveal nothing about other writes. Their tokens need only
+//! a stamp.
 
 use meshrow_schema::lexer::{Kind, tokens};
 use meshrow_store::{Request, Step};

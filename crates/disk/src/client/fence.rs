@@ -1,10 +1,11 @@
-//! Keeps this node's writes in series with its migrations.
+//! Serialises this node's writes with its schema changes, by a lock called the *fence*.
 //!
-//! A migration is made before the vote and applied after it, perhaps from another node's log. A write
-//! that came between could be overwritten, or show on peers after it. So every write waits, as
-//! it would for a lock, and is refused if a voter falls silent. A decree that has been offered may
-//! pass after its client has given up, or after a restart, so its fence is kept in a file until the
-//! outcome is known.
+//! A migration is prepared before the vote and applied after it, perhaps from another node's log. A
+//! write in between could be overwritten, or appear on peers after the migration. So writes wait
+//! while the fence is up, and are refused if a voter stops answering.
+//!
+//! A proposed decree may still pass after its client has given up, or after a restart. So the fence
+//! is kept in a file until the outcome is known.
 
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, OnceLock};

@@ -1,4 +1,4 @@
-//! What a client is told of its transaction.
+//! The result of a client's transaction.
 
 use std::sync::{Arc, OnceLock};
 

@@ -1,10 +1,12 @@
-//! The `identity` file: which member a directory is, and how to tell it from a copy.
+//! The `identity` file: which member a directory belongs to, and whether it is a copy.
 //!
-//! A copy or a restored backup may lack what the member has shown to readers, written, or voted,
-//! so it must not take the member's place. No tool can copy a file's inode number and birth time,
-//! so the file records its own. It is written anew every few seconds under writes, which exposes a
-//! backup that was poured into the existing files. It also records how much the member held, which
-//! exposes older tables and an older log beside it.
+//! A copy or a restored backup may lack some of the member's writes and votes, so it must not run
+//! as that member. No tool can copy a file's inode number and birth time, so the file records its
+//! own.
+//!
+//! Under writes the file is replaced every few seconds. That detects a backup that was copied over
+//! the existing files. It also records how much the member held, which detects older tables or an
+//! older log.
 
 use std::fs::{self, File};
 use std::io::{self, Write};

@@ -1,5 +1,7 @@
-//! Opening the directory on a full disk. The node first gives back what it can of its own files.
-//! Recovery has to write. Until it can, a fleet's only member answers reads from the file as it was found.
+//! Opens the directory on a full disk.
+//!
+//! Recovery has to write, so the node first frees what space it can from its own files. Until
+//! recovery succeeds, a fleet's only member serves reads from the file as it was found.
 
 use std::io::{self, Write};
 use std::path::Path;

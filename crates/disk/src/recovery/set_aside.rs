@@ -1,8 +1,9 @@
-//! `set-aside/`: files that could not be believed, and what a node takes back from them.
+//! `set-aside/`: a quarantine for damaged files, and what a node salvages from them.
 //!
-//! A node that lost its tables catches up as an empty one. Before it joins, it applies what only its
-//! old log has. If it then holds all that it did, it is the same member again. Otherwise it comes to
-//! the fleet like a copy of its old directory, and what it could not apply is stranded.
+//! A node that has lost its tables catches up as an empty one. Before it joins, it applies the
+//! transactions that only its old log has. If it then holds all that it held before, it is the same
+//! member again. Otherwise it joins as a copy of its old directory would, and the writes that it
+//! could not apply are stranded.
 
 use std::os::unix::fs::symlink;
 use std::path::{Path, PathBuf};

@@ -1,6 +1,7 @@
-//! The chunks that a node had fetched when it stopped, so that it need not fetch them again.
+//! Keeps a partial download across a restart, so that the node need not fetch those chunks again.
 //!
-//! Nothing here is synced. Each chunk has its sum, and the first that fails ends the leftover.
+//! Nothing here is synced. Each chunk has a checksum, and the download resumes at the first bad
+//! one.
 
 use std::fs::{self, File};
 use std::io::{self, BufReader, Read, Write};

@@ -1,14 +1,15 @@
-//! Does a job in time that no other thread wants, unless there is too little of that.
+//! Runs a job at idle priority, and falls back to normal priority if that starves it.
 //!
-//! A thread of Linux's idle class gives way at once to any other, where a merely nice one keeps the
-//! core for milliseconds. But it starves on a busy machine, and may not raise its own priority
-//! again. So the caller waits for it only while it keeps a least pace, and otherwise does the job.
+//! A thread in Linux's idle class yields at once to any other, whereas a niced one keeps the core
+//! for milliseconds. But it starves on a busy machine, and cannot raise its own priority. So the
+//! caller waits for it only while it keeps a minimum rate, and otherwise does the job itself.
 //!
-//! The kernel wakes other threads on a core that runs only idle work, and seldom moves that work to a
-//! core that is free. So there are two such threads, each with its next job waiting.
+//! The kernel wakes other threads on a core that runs only idle work, and seldom moves that work to
+//! a free core. So there are two idle threads, each with its next job queued.
 //!
-//! Nor is all idle time free. A virtual machine that never idles runs into its host's quota, and is
-//! stopped for tens of milliseconds. So a job that had to share the only core is followed by a rest.
+//! Idle time is not always free. A virtual machine that never idles hits its host's quota, and is
+//! paused for tens of milliseconds. So a job that had to share the only core is followed by a
+//! pause.
 
 use std::collections::BTreeMap;
 use std::ops::Range;

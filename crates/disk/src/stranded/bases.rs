@@ -1,7 +1,8 @@
-//! Where `stranded.db` keeps each transaction's [`Basis`].
+//! Stores each stranded transaction's [`Basis`] in `stranded.db`.
 //!
-//! That is apart from its effects, since the second release can add none beside another column. An
-//! earlier release may delete and add effects meanwhile, so stamps and checksums are the only keys.
+//! It has tables of its own, because 0.2.0 cannot insert effects if their table has an extra
+//! column. After a downgrade, an earlier release may delete and add effects. So the only keys are
+//! stamps and checksums.
 
 use std::collections::HashMap;
 

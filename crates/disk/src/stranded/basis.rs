@@ -1,7 +1,8 @@
-//! What the table and column ids of stranded effects stood for, and what they stand for now.
+//! Maps the table and column ids in stranded effects to today's schema. A *basis* is the schema
+//! under which they were stranded.
 //!
-//! An id keeps its meaning only along one sequence of decrees. The two sides of a fork give the same
-//! ids to different things, and so do a fleet and its restored backup.
+//! An id keeps its meaning only along one sequence of decrees. The two sides of a fork give the
+//! same ids to different things, and so do a fleet and its restored backup.
 
 use meshrow_core::fleet_state::FleetState;
 use meshrow_core::ids::FleetId;

@@ -1,5 +1,7 @@
-//! Earlier releases noted neither where in the log a node gave up its state, nor which stranded
-//! writes an operator had dealt with. This adds both, so that no repair applies or lists those again.
+//! Upgrades the stranded writes of earlier releases.
+//!
+//! Those recorded neither where in the log a node discarded its state, nor which stranded writes an
+//! operator had dealt with. This adds both, so that no repair applies or lists those writes again.
 
 use std::collections::{HashMap, HashSet};
 

@@ -1,4 +1,5 @@
-//! The thread for the engine's disk work that need not wait for the writer.
+//! A thread for the engine's disk work that need not wait for the writer: serving pulls, staging
+//! fragments and saving votes.
 
 use std::sync::mpsc::{Receiver, RecvTimeoutError};
 use std::time::{Duration, Instant};

@@ -1,8 +1,9 @@
-//! Lets a stream of clients' writes gather, so that each commit serves several.
+//! Delays a commit briefly, so that several clients' writes can share it.
 //!
-//! A commit costs as much CPU as three small writes do. But clients that each wait for a reply before
-//! their next write would only be slowed by a pause. Once their writes are gathered, none comes
-//! while a batch runs, and that tells them from a stream. `journal/commit-cost.md` has the figures.
+//! A commit costs as much CPU as three small writes. A delay helps when writes arrive independently
+//! of replies (an open loop). It only slows clients that wait for each reply (a closed loop). The
+//! writer recognises those because no write arrives while their batch runs.
+//! `journal/commit-cost.md` has the figures.
 
 use std::ops::RangeInclusive;
 use std::time::Duration;

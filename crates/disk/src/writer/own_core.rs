@@ -1,11 +1,12 @@
-//! Keeps the threads that feed a saturated writer off its core.
+//! When the writer is saturated, keeps the threads that feed it off its core.
 //!
-//! They wake thousands of times a second. Whenever two want to run on a node of two cores, Linux lets one
-//! take the writer's, and does not move the writer when the other core falls idle a moment later. The writer
-//! then waits a quarter of its time while the node uses three quarters of its processor.
+//! Those wake thousands of times a second. On two cores, whenever two of them want to run, Linux
+//! lets one preempt the writer. It does not migrate the writer when the other core falls idle a
+//! moment later. The writer then waits a quarter of the time, although the node uses only three
+//! quarters of its CPU.
 //!
-//! The writer itself stays free to move, and so do the threads that answer reads. `journal/sustained-rate.md`
-//! has the figures.
+//! The writer itself is not pinned, nor are the threads that answer reads.
+//! `journal/sustained-rate.md` has the figures.
 
 use std::time::{Duration, Instant};
 use std::{fs, io};

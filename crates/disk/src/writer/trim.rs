@@ -1,7 +1,8 @@
-//! Cuts the log back to its bound. The file must first be able to do without the part that goes.
+//! Trims the log to its size limit, once the SQLite file no longer needs the oldest part for
+//! recovery.
 //!
-//! A damaged file can be rebuilt only from peers and from the log. So while the disk has room, the log
-//! keeps every transaction that no peer is known to hold.
+//! A damaged file can be rebuilt only from peers and from the log. So while the disk has room, the
+//! log keeps every transaction that no peer is known to hold.
 
 use std::collections::BTreeMap;
 use std::thread::{self, JoinHandle};

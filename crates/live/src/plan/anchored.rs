@@ -1,8 +1,9 @@
-//! For a part of a query whose every row comes from one anchor: which anchors a change reaches. Only
-//! their rows need to be computed again.
+//! Plans for a query in which each result row belongs to one *anchor*, such as one key of a table.
+//! After a change, only the rows of the affected anchors are computed again.
 //!
-//! A changed row is followed back along the equalities, with the values that it had and those that it
-//! has. A commit names only keys, so where other columns link a table, a memo keeps their values.
+//! To find those, a changed row is traced back through the query's equalities, with both its old
+//! and its new values. A commit lists only keys. So if a table is joined on other columns, a memo
+//! keeps their old values.
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};

@@ -1,5 +1,5 @@
-//! The tables that one part of a query reads, at any depth, and the equalities that a row of each
-//! must meet to have any effect on the result.
+//! A query's join graph: the tables that one part of it reads, at any depth, and the equalities
+//! that a row must satisfy to affect the result.
 
 use std::collections::{BTreeMap, HashSet};
 use std::ops::Range;

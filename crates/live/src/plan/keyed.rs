@@ -1,7 +1,7 @@
-//! For a query whose equalities pin every table down to a few rows: which rows those are.
+//! Plans for a query whose equalities limit every table to a few rows.
 //!
 //! The result depends on those rows alone, whatever the query does with them. It can change only
-//! when one of them does, or when another row comes to meet the same equalities.
+//! when one of them does, or when another row starts to match.
 
 use meshrow_core::rows::{ColumnId, TableId, Value};
 use meshrow_schema::lexer::tokenize;

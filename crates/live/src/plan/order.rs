@@ -1,6 +1,6 @@
-//! Finds what depends on the order in which SQLite meets rows: `group_concat`, a sum, a bare column
-//! beside an aggregate, `LIMIT`, or which of two equal values stands for both. A rewritten statement
-//! gives the same for those only if SQLite takes the same route through it.
+//! Finds the parts of a query that depend on scan order: `group_concat`, a sum, a bare column
+//! beside an aggregate, `LIMIT`, and the choice between two equal values. For those, a rewritten
+//! statement gives the same result only if SQLite uses the same query plan.
 
 use std::collections::{BTreeSet, HashSet};
 

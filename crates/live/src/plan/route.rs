@@ -1,4 +1,5 @@
-//! How SQLite would run a statement: which tables it reads, in which order, and by which indexes.
+//! SQLite's query plan for a statement: which tables it reads, in which order, and by which
+//! indexes.
 
 use std::collections::{BTreeSet, HashSet};
 

@@ -1,4 +1,4 @@
-//! What the words of any statement show: its parameters, and what it may read.
+//! Finds a statement's parameters, and what it may read, from its tokens alone.
 
 use std::collections::{BTreeSet, HashMap, HashSet};
 use std::hash::{DefaultHasher, Hash, Hasher};

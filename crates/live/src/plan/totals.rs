@@ -1,5 +1,5 @@
-//! Takes a query with `count`, `sum`, `total`, `avg`, `min`, `max` or `DISTINCT` apart: into a plain
-//! query for the rows that it sums up, and a statement that makes a result row from a group's totals.
+//! Splits a query with `count`, `sum`, `total`, `avg`, `min`, `max` or `DISTINCT` in two. A plain
+//! query gives the input rows, and a second statement turns a group's aggregates into a result row.
 
 use std::collections::HashSet;
 

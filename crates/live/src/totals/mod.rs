@@ -1,4 +1,4 @@
-//! Keeps each group's totals, from the differences in the rows that they sum up.
+//! Maintains each group's aggregates incrementally, from the changes to their input rows.
 
 mod total;
 

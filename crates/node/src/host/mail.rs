@@ -1,7 +1,7 @@
-//! The host's inputs, of which news of peers' commits need not wake it.
+//! The host's input queue, which batches notices of peers' commits.
 //!
-//! A busy node commits hundreds of times a second, and its engine seldom has anything to do about
-//! that. So the host may doze: such news then waits for whatever wakes it next.
+//! A busy node commits hundreds of times a second, and the engine seldom needs to react. So the
+//! host may *doze*: those notices then wait until something else wakes it.
 
 use std::sync::Arc;
 use std::time::Instant;

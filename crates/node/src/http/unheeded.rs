@@ -1,7 +1,8 @@
-//! Limits the replies that anyone can have without a token or any room: refusals, and health.
+//! Limits the replies that need neither a token nor memory from the budget: refusals and health
+//! checks.
 //!
-//! A connection of HTTP/2 may ask for thousands of them and take none, and each holds a stream.
-//! Refusing more would only add to them, so the connection is closed.
+//! An HTTP/2 client could request thousands of them and read none, and each would hold a stream
+//! open. Refusing further requests would only add more, so the connection is closed.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};

@@ -1,4 +1,4 @@
-//! A client's stream, together with what has been read from it and not yet used.
+//! A client's socket and its read buffer.
 
 use std::io::{self, IoSlice};
 use std::pin::Pin;

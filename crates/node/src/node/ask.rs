@@ -1,4 +1,4 @@
-//! Asks members questions for an operator, over the peer links.
+//! Sends an operator's queries to other members over the peer links, and answers theirs.
 
 use std::collections::{HashMap, HashSet};
 use std::time::Duration;

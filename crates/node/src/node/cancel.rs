@@ -1,4 +1,4 @@
-//! Giving up a commit at its client's request, wherever it is certain that nothing was written.
+//! Cancels a commit at its client's request, at the points where nothing can have been written yet.
 
 use std::pin::{Pin, pin};
 use std::sync::Arc;

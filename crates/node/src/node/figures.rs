@@ -1,4 +1,4 @@
-//! Figures for the status page and the metrics that take time, or a look at the tables, to find.
+//! The statistics for the status page and the metrics that are slow to compute.
 
 use std::collections::VecDeque;
 use std::sync::Arc;

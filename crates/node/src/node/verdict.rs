@@ -1,4 +1,5 @@
-//! The one verdict on a node, which health, status, the page and the metrics all give.
+//! Decides whether this node is healthy. The health route, status, the page and the metrics all use
+//! this.
 
 use std::time::Duration;
 

@@ -1,7 +1,7 @@
-//! Rewrites a view so that its text says what its names stand for.
+//! Rewrites a view so that each name in it is unambiguous.
 //!
-//! SQLite keeps a view as text, and resolves its names at each use. Each [`Binding`] takes one kind of
-//! doubt out of that text. [`crate::views`] chooses among them, and has SQLite confirm the result.
+//! SQLite keeps a view as text, and resolves its names at each use. Each [`Binding`] removes one
+//! kind of ambiguity. [`crate::views`] chooses among them, and has SQLite confirm the result.
 
 use std::collections::{HashMap, HashSet};
 use std::ops::Range;

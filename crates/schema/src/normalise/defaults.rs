@@ -1,4 +1,5 @@
-//! Makes a write give each timestamp column's default itself, if that reads the [clock](super::clock).
+//! Adds explicit values to a write for timestamp columns whose default reads the
+//! [clock](super::clock).
 
 use std::ops::Range;
 

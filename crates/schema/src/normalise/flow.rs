@@ -1,4 +1,4 @@
-//! The values of a statement: where each comes from, and what its uses ask of it.
+//! A statement's data flow: where each value comes from, and which form each use of it needs.
 
 use std::collections::{BTreeSet, HashSet};
 use std::ops::Range;

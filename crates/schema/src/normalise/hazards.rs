@@ -1,8 +1,8 @@
-//! Tells, in SQL, on which values an older SQLite may compute a [doubtful](super::portable) operation
-//! otherwise, and wraps that operation in a `CASE` that fails for them.
+//! Builds the guards for [unportable](super::portable) operations. A guard is a `CASE` that raises
+//! an error for the values on which an older SQLite might give a different result.
 //!
-//! Each test starts with a constant that is false on the node, so the node computes none of the rest.
-//! This text goes into every node's file, and so is part of the fleet's format 4.
+//! Each guard starts with a constant that is false on the node, so the node skips the rest. This
+//! text goes into every node's file, and so is part of the fleet's format 4.
 
 use std::cmp::Reverse;
 use std::collections::BTreeSet;

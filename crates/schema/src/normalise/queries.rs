@@ -1,4 +1,4 @@
-//! Reads the clauses of a query.
+//! Parses a `SELECT`: its `WITH` clause, compounds and result columns.
 
 use std::collections::HashSet;
 use std::ops::Range;

@@ -1,7 +1,7 @@
-//! Reads a statement by SQLite's grammar, and notes each use of each value.
+//! A recursive-descent parser for SQLite's grammar, which records each use of each value.
 //!
-//! It need not reject all that SQLite rejects. This file has the writes, `queries` the clauses of
-//! a `SELECT`, and `expressions` the rest.
+//! It need not reject all that SQLite rejects. This file parses writes. `queries`, `sources` and
+//! `ordering` parse a `SELECT`, and `expressions` the rest.
 
 use std::ops::Range;
 

@@ -1,4 +1,4 @@
-//! Remembers what became of statements' texts, so that one which comes again is not read again.
+//! Caches how each statement was rewritten, so that a repeated one is not parsed again.
 
 use std::borrow::Cow;
 

@@ -1,4 +1,4 @@
-//! Changes a statement's text and parameters so that each value is as its uses ask.
+//! Rewrites a statement's text and parameters so that each value has the form that its uses need.
 
 use std::borrow::Cow;
 use std::cmp::Reverse;

@@ -1,4 +1,5 @@
-//! Sees to it that a program which reads the file computes what the node does, or gets an error.
+//! Ensures that another program reading the file either computes the same values as the node, or
+//! gets an error.
 
 use super::Draft;
 use crate::error::refuse;

@@ -1,7 +1,8 @@
-//! Spells a statement as the previous release did before it hashed it for an idempotency key.
+//! A frozen copy of how the previous release rewrote a statement before hashing it for an
+//! idempotency key.
 //!
-//! This is part of the format of the keys that it saved, so its output must never change. Nothing runs
-//! that output: [`crate::Normaliser`] converts statements.
+//! Stored keys depend on it, so its output must never change. That output is only hashed.
+//! [`crate::Normaliser`] rewrites the statements that run.
 
 mod compared;
 

@@ -1,7 +1,8 @@
-//! Bounds the time of one function call, which nothing can stop once it has begun.
+//! Limits the cost of one SQL function call, which cannot be interrupted.
 //!
-//! Some of SQLite's functions may take the product of two arguments' lengths. A call of an hour
-//! would keep its thread and its snapshot long after its client had gone, so it is not begun.
+//! Some of SQLite's functions take time proportional to the product of two arguments' lengths. An
+//! hour-long call would keep its thread and its snapshot long after its client had gone, so it is
+//! refused before it starts.
 #![allow(unsafe_code)]
 
 use std::cell::{Cell, RefCell};

@@ -1,8 +1,8 @@
-//! Stops a statement between two function calls, where SQLite does not look at the clock.
+//! Interrupts a statement between two function calls.
 //!
-//! It looks only at jumps, and thousands of calls on one long value can follow each other with none.
-//! So another thread watches each statement that has met a long value. Once that must stop, it is
-//! refused its next allocation, its next read of a long value and its next pattern.
+//! SQLite checks for a timeout only at jumps, and thousands of calls on one long value can run
+//! without a jump. So a watchdog thread follows each statement that has met a long value. Once its
+//! time is up, its next allocation, read of a long value or pattern match fails.
 #![allow(unsafe_code)]
 
 use std::cell::{Cell, OnceCell};

@@ -1,7 +1,6 @@
-//! Gives back the memory that the process holds for nobody, once the budget needs it.
-//!
-//! That is what idle connections cache, and what the allocator keeps of freed blocks. Clients would
-//! be refused for the first, and the second is not counted at all.
+//! Frees unused memory when the budget runs short: idle connections' caches, and freed blocks that
+//! the allocator keeps. The caches would otherwise get clients refused, and the budget does not see
+//! the blocks at all.
 
 use std::fs::File;
 use std::io;

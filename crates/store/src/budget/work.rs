@@ -1,4 +1,5 @@
-//! Measures what a thread does, which unlike wall time does not grow while others have its core.
+//! Measures a thread's own work. Unlike wall time, that does not grow while the thread waits for a
+//! core.
 #![allow(unsafe_code)]
 
 use std::time::{Duration, Instant};

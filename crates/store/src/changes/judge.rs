@@ -1,4 +1,4 @@
-//! Settles each key of a stream of changes against one file, which it only reads.
+//! Applies the merge rule to each key in a stream of changes, against a file that it only reads.
 
 use std::io::Read;
 

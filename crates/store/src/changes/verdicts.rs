@@ -1,4 +1,4 @@
-//! What a judge has decided, in a few flat buffers that cross to the writing thread whole.
+//! The merge's decisions, packed in a few flat buffers that are handed to the writing thread.
 
 use std::ops::Range;
 

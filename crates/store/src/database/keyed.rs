@@ -1,4 +1,4 @@
-//! Clients' transactions that [need no engine](crate::sql::keyed).
+//! Runs clients' transactions on the [fast path by key](crate::sql::keyed).
 
 use meshrow_core::ids::HlcTimestamp;
 

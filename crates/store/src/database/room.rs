@@ -1,4 +1,4 @@
-//! What the file takes of the disk. Call these between batches, unless they say otherwise.
+//! The file's use of disk space. Call these between batches, unless they say otherwise.
 
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;

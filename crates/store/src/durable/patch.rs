@@ -1,7 +1,7 @@
 //! The bytes in which two versions of a page differ.
 //!
-//! A patch holds new bytes, not a difference to compute with. So patches applied in order give the
-//! last version whatever mix of the earlier ones a torn page holds.
+//! A patch holds the new bytes themselves, so it is idempotent. Applying a page's patches in order
+//! gives its last version, whatever mix of earlier versions a torn page holds.
 
 use std::ops::{BitOr, Range};
 

@@ -1,8 +1,8 @@
-//! The file's pages as they were at one commit, for as long as they are wanted, with no read open.
+//! A *still*: a copy-on-write snapshot of the file's pages at one commit, which holds no read open.
 //!
-//! An open read would make the write-ahead log grow, and every lookup slower with it. Instead a
-//! page's old version is set aside just before a checkpoint first overwrites it. So a still costs
-//! what changes while it lives, and nothing for the rest of the file.
+//! An open read would make the write-ahead log grow, and slow every lookup. Instead, a page's old
+//! version is saved just before a checkpoint first overwrites it. So a still costs only the pages
+//! that change while it lives.
 
 use std::fs::File;
 use std::io;

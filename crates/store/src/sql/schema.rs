@@ -1,9 +1,9 @@
-//! Keeps a statement to the schema that it was rewritten for.
+//! Makes sure that a statement runs on the schema that it was rewritten for.
 //!
-//! A statement is rewritten before it runs, and the schema may change in between. So whichever
-//! connection runs it has the last word, by the schema that it sees then. A client's own text is
-//! converted again. A translation runs only if all that it names still means the same. Both must
-//! stay within their caller's grants.
+//! A statement is rewritten before it runs, and the schema may change in between. So the connection
+//! that runs it checks it against the schema that it sees. A statement in SQLite's dialect is
+//! rewritten again. One translated from PostgreSQL's runs only if every name in it still means the
+//! same. Both must stay within their caller's grants.
 
 use std::borrow::Cow;
 use std::collections::HashSet;

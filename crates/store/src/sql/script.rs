@@ -1,7 +1,8 @@
-//! A transaction whose client sees each statement's result before it sends the next.
+//! An interactive transaction, whose client sees each statement's result before it sends the next.
 //!
-//! The writer never waits for such a client. Its statements are rehearsed in a workspace, and at
-//! the end the writer runs them all for good, provided that they still give what the client saw.
+//! The writer never waits for such a client, so concurrency control is optimistic. The statements
+//! first run in a workspace (a *rehearsal*). At the commit the writer runs them again, and keeps
+//! them only if they still give the results that the client saw.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64};

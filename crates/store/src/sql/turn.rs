@@ -1,4 +1,4 @@
-//! How long a client's statements may keep a thread that others are waiting for.
+//! The time slice for a client's statements, on a thread that others are waiting for.
 
 use std::mem::replace;
 use std::sync::Arc;

@@ -1,8 +1,8 @@
-//! Spares a slow statement its second run, if that could only give the same.
+//! Avoids running a slow statement twice.
 //!
-//! An open transaction's statements run again at its commit. With its pin, a statement does the same whenever it
-//! meets the same rows. So while no commit has changed a table that bears on it, its first effects stand in for it.
-//! `journal/running-once.md` has the reasons.
+//! An interactive transaction's statements run again at its commit. With its clock and random
+//! numbers pinned, a statement is deterministic. So if no commit has changed a table that it uses,
+//! the effects of its first run are reused. `journal/running-once.md` has the reasons.
 
 use std::collections::BTreeSet;
 use std::convert::Infallible;

@@ -1,14 +1,15 @@
 //! Finds out whether a stopping node's directory could be deleted without losing a write.
 //!
-//! It could if one running peer says that it holds everything. One is enough, since that peer must
-//! prove the same when it stops.
+//! It can if one running peer confirms that it holds everything. One is enough, since that peer
+//! must prove the same when it stops.
 //!
-//! A peer that is stopping too may be relying on this node, so it answers only with its summary.
-//! Such copies count only if most members have one. Otherwise a few nodes that are cut off could
-//! vouch for each other. A large fleet has no time to hear from so many. There, six copies will do
-//! for rows that most voters hold, or that came while most voters were in reach and stayed so.
+//! A peer that is also stopping may be relying on this node, so it sends only its summary. Copies
+//! on such peers count only if most members have one. Otherwise a few nodes that are cut off could
+//! vouch for each other. A large fleet cannot hear from most members in time. There, six copies are
+//! enough for two kinds of row: those that most voters hold, and those since whose arrival most
+//! voters have stayed reachable.
 //!
-//! Only a peer that answers during the stop counts. Any other's directory may have been deleted.
+//! Only peers that answer during the stop count. Any other peer's directory may have been deleted.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 

@@ -1,7 +1,7 @@
-//! Strict writes: finding two other members that have synced a transaction, and being one.
+//! Strict writes: collects acknowledgements from two other members, and acknowledges peers' writes.
 //!
-//! A member applies a transaction only after all that it depends on, so holding it is enough for
-//! that. What its statements found comes beside it, as a position.
+//! A member applies a transaction only after its dependencies, so an acknowledgement covers those
+//! too. The request also carries a position, which covers the rows that the statements read.
 
 use std::collections::{BTreeMap, BTreeSet};
 

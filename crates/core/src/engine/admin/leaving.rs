@@ -1,4 +1,4 @@
-//! A node's own way out of its fleet: giving [notice](crate::fleet_state), and taking it back.
+//! Lets this node leave its fleet: it gives [notice](crate::fleet_state), or withdraws it.
 
 use crate::consensus::Consensus;
 use crate::consensus::Refusal;

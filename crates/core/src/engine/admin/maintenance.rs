@@ -1,4 +1,4 @@
-//! A running member's chores: reporting, and proposing the decrees that nobody has to ask for.
+//! Periodic maintenance: writing reports, and proposing seals, retirements and changes of voters.
 
 use std::collections::{BTreeMap, BTreeSet};
 

@@ -1,8 +1,8 @@
-//! Carries consensus's messages, and tells a silent voter from one that was given no time.
+//! Sends consensus messages, relays them around broken links, and tracks which voters are overdue.
 //!
-//! Voters recover their votes from each other, so one missing link could stop every decree. A question
-//! that gets no direct answer therefore also goes through another voter, and its answer comes back
-//! the same way. To consensus that is only a network which repeats and reorders messages.
+//! Voters recover their votes from each other, so one broken link could stop every decree. A
+//! question that gets no direct answer therefore also goes through another voter, and its answer
+//! comes back the same way. Paxos tolerates the duplicates and the reordering that this causes.
 
 use std::collections::BTreeMap;
 

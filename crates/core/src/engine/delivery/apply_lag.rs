@@ -1,4 +1,4 @@
-//! Whether the writer keeps up with what is pushed, judged by one transaction at a time.
+//! Measures whether the writer keeps up with pushed transactions, by timing one at a time.
 
 use crate::fleet_state::FleetState;
 use crate::ids::{MILLI, Micros, SECOND, TxnId};

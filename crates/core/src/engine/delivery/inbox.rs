@@ -1,11 +1,12 @@
-//! Puts peers' transactions in an order that can be applied, and hands them to the writer.
+//! Causal delivery: holds peers' transactions until they can be applied, then hands them to the
+//! writer.
 //!
-//! A transaction waits for its origin's previous one and for its dependencies. One that is
-//! frozen also waits until a running origin depends on it. Otherwise a retired node, or a frame
-//! that was long on its way, could add to an origin after every member had reported on it.
+//! A transaction waits for its origin's previous one, and for its dependencies. A *frozen* one,
+//! from an ended run or a branch, also waits until a running origin depends on it. Otherwise a
+//! retired node or a delayed frame could extend an origin after every member had reported its end.
 //!
-//! Each origin has a queue, and only its head can go. A head that must wait is filed under what it
-//! waits for, so the work for a transaction does not grow with the number of origins that wait.
+//! Each origin has a FIFO queue. A blocked head is indexed by what it waits for, so the cost of a
+//! transaction does not grow with the number of blocked origins.
 
 mod backlog;
 mod missing;

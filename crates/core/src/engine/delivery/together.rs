@@ -1,9 +1,12 @@
-//! Lets nodes show a large transaction together.
+//! Makes a large transaction visible on all nodes at about the same time.
 //!
-//! An update waits for the insert of its row. So a node that showed the transaction early, and built on what its
-//! origin wrote next, would have its own writes held up on every peer that is still at work. Instead each keeps
-//! it back until nine in ten have prepared it. Neighbours pass on how far the few nodes with the lowest origins
-//! are. Those are random, so all see the same fair sample.
+//! An update waits for the insert of its row. Suppose one node showed the transaction early, and
+//! then updated rows that its origin wrote afterwards. Its own writes would block on every peer
+//! that was still applying it.
+//!
+//! So each node holds the transaction back until nine in ten nodes have prepared it. To estimate
+//! that, neighbours gossip the progress of the few nodes with the lowest origin ids. The ids are
+//! random, so this is a fair sample, and the same one everywhere.
 
 use std::collections::BTreeMap;
 

@@ -1,4 +1,5 @@
-//! The steps from a start to the first answer, and the changes of [`State`] along the way.
+//! The steps from opening the directory to serving clients, and the changes of [`State`] along the
+//! way.
 
 use super::gate::Passage;
 use super::{Starter, Startup};

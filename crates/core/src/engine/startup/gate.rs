@@ -1,4 +1,4 @@
-//! Keeps a starting node from answering until it holds what its peers held when they first spoke.
+//! Keeps a starting node from serving clients until it has what its peers had at first contact.
 //!
 //! A returning member catches up with up to three peers. If none answers for a while, the gate
 //! opens anyway. A new member must hear from particular peers, as [`newcomer`] explains.

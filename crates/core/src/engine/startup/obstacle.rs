@@ -1,4 +1,4 @@
-//! What keeps a starting node from answering, in words for its operator.
+//! Why a starting node is not ready yet, worded for its operator.
 
 use crate::ids::Address;
 

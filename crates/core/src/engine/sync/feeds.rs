@@ -1,7 +1,7 @@
-//! The few peers that a node feeds with a long run of answers.
+//! Limits how many peers may pull a long backlog from this node at once.
 //!
-//! If everyone who lacks something pulled it from its only holder, all would advance in step and
-//! none could help another. So the others are turned away, and pull from those who are fed.
+//! If all peers pulled from the only holder, they would advance in step, and none could help
+//! another. So the extra ones are turned away, and pull from the peers that are being served.
 
 use std::collections::BTreeMap;
 

@@ -1,12 +1,15 @@
-//! Lets the nodes of one side show a merged snapshot together.
+//! Makes a merged snapshot visible at about the same time on all nodes of one side of a partition.
 //!
-//! A live update waits for the insert of its row. So a node that showed the other side's rows early,
-//! and built on them, would have its writes held up on every peer that is still merging. Instead each
-//! keeps its finished draft back until nine in ten have theirs. Neighbours pass on the progress of the
-//! few nodes with the lowest origins. Those are random, so all see the same fair sample.
+//! An update waits for the insert of its row. If one node showed the other side's rows early and
+//! updated them, its writes would block on every peer that was still merging.
 //!
-//! That news also tells the side's other nodes where to look, so that they begin at about the same time.
-//! If there may be several other sides, they first agree on one donor, or each would show different rows.
+//! So each node holds its finished merge back until nine in ten nodes have theirs. To estimate
+//! that, neighbours gossip the progress of the few nodes with the lowest origin ids. The ids are
+//! random, so this is a fair sample, and the same one everywhere.
+//!
+//! The same gossip names the donor, so the side's nodes all begin at about the same time. If there
+//! may be several other sides, they first agree on one donor. Otherwise each would show different
+//! rows.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::hash::BuildHasher;

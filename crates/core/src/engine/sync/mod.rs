@@ -1,6 +1,6 @@
-//! Anti-entropy: finding and pulling what a node lacks.
+//! Anti-entropy: finding and fetching the transactions that a node lacks.
 //!
-//! Start-up has judged each peer by then, so of a peer this knows only its version vector.
+//! Start-up decides which peers to trust. This module gets only their version vectors.
 
 pub(super) mod anti_entropy;
 mod feeds;

@@ -1,7 +1,7 @@
-//! The pulls that await their answers, and what those answers show of the link.
+//! Tracks the pulls in flight, and estimates each link's speed from their answers.
 //!
-//! A pull is given up when its answer falls silent, and never for being slow. Its size, and how long
-//! a silence must be, follow what the link delivered in the pull before it.
+//! A pull times out only when its answer stops arriving, never for being slow. Its size and its
+//! timeout adapt to what the link delivered in the previous pull.
 
 use std::collections::{BTreeMap, BTreeSet};
 

@@ -1,7 +1,9 @@
-//! Keeps a node's chores from making other writes wait for large ones that are still on their way.
+//! Postpones seals and reports while a large write is still spreading, to avoid head-of-line
+//! blocking.
 //!
-//! Writes come to depend on a seal, which lies behind all that its publisher wrote before. And a
-//! report depends on the end of each ended origin, with the reporter's own writes behind it.
+//! Many writes depend on a seal, and a seal comes after everything that its publisher wrote before.
+//! Likewise a report depends on the end of each ended origin, and the reporter's later writes come
+//! after it. Either could make small writes wait for the large one.
 
 use std::collections::{BTreeMap, VecDeque};
 

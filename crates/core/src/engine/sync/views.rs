@@ -1,4 +1,4 @@
-//! What a few peers have lately said that they hold.
+//! Recent version vectors of a few peers.
 
 use std::collections::BTreeMap;
 

@@ -1,5 +1,5 @@
-//! An exit's work: a copy for each other region, by a detour where the direct way is cut, and with
-//! other regions' uplinks where its own would be too slow.
+//! An exit's work: it sends a copy to each other region. It takes a detour if the direct link is
+//! cut, and relays through other regions if its own uplink is too slow.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;

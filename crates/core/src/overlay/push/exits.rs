@@ -1,7 +1,7 @@
-//! Which node of its region an origin asks to copy a batch to the other regions.
+//! Chooses the exit: the node of the origin's region that forwards a batch to the other regions.
 //!
-//! Usually that is the plane's standing exit. A frequent origin is its own first exit, which saves
-//! a hop, and one that would give a node too much spreads the work over more of them.
+//! Usually that is the plane's regular exit. An origin that writes often acts as its own first
+//! exit, which saves a hop. One that would overload an exit spreads its batches over several.
 
 use std::collections::BTreeMap;
 

@@ -1,4 +1,5 @@
-//! An entry's work: one batch for its region in each tick, and the way down to every node.
+//! An entry's work: in each tick it makes one batch, and sends that down a tree to its whole
+//! region.
 
 use super::message::{Batch, Beat, Duty, Offer, PLANES, Plane, fits_datagrams, is_large, size};
 use super::routes::first_of;

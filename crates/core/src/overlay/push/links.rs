@@ -1,5 +1,5 @@
-//! Which of its receivers a sender can count on. Now and then a message asks for an answer. A
-//! receiver that keeps silent is doubted, and what it was last given goes another way.
+//! Tracks which receivers are working. Now and then a message asks for an acknowledgement. A
+//! receiver that sends none is *doubted*, and its last batch is rerouted.
 //!
 //! No write waits for this while any of its planes works. It only restores the redundancy.
 

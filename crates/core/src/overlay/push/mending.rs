@@ -1,5 +1,5 @@
-//! Mends the loss of a datagram on any hop. Batches are numbered, and a receiver asks at once for a
-//! number that was skipped.
+//! Retransmits lost datagrams, hop by hop. Batches are numbered, and a receiver that sees a gap
+//! asks for the missing batch at once.
 
 use std::collections::VecDeque;
 

@@ -1,5 +1,5 @@
-//! What crosses the wire. Each message names its receiver's duty, and any node carries out any
-//! duty, so nodes that disagree about who does what lose only some batching.
+//! Broadcast messages. Each tells its receiver what to do with it (its *duty*), and any node can
+//! perform any duty. So nodes that disagree about who the relays are lose only some batching.
 
 use std::sync::Arc;
 

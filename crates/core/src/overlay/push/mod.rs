@@ -1,10 +1,13 @@
-//! Push: how a write reaches every node in one crossing, and waits in one place only.
+//! Broadcast: a write reaches every node after one hop between regions, and is batched only once.
 //!
-//! A write takes three planes at once. On each it goes to an *exit* of its origin's region, which
-//! copies it straight away to an *entry* of every other region. The first plane's entry sends it
-//! round its region in the next tick's batch. The other entries keep their copies for a few
-//! milliseconds, and send only what the region has not had. So a lost packet and a dead node are
-//! the same event, and nobody has to notice either before the write arrives.
+//! A write takes three independent routes at once, called *planes*. On each it goes to a relay in
+//! its own region, the *exit*. That forwards it at once to a relay in every other region, the
+//! *entry*. The first plane's entry sends it to its whole region in the next tick's batch. The
+//! other entries hold their copies for a few milliseconds, and send only what the region has not
+//! received.
+//!
+//! This redundancy covers both lost packets and dead relays, without anyone having to detect them
+//! first.
 
 mod abroad;
 mod duties;

@@ -1,15 +1,14 @@
-//! Keeps a member's [`Mark`] in shared memory, which outlives the process and not a boot.
+//! Keeps a member's high-water [`Mark`] in a shared-memory file, which survives a restart but not a
+//! boot. Without that file, a starting node has to wait for its peers.
 //!
-//! The process that runs the member holds a lock on the file, so a clone on the same machine gets no
-//! assurance from its original's mark. Without the file a start only has to wait for peers.
-//!
-//! A node can run as one member after another, as on an empty mount point or a copy. So links stand
-//! for the node, and lead to the file of whichever member last started there.
-//!
-//! A whole mark grows with the fleet. So most commits write only its recent part, in a place of its own.
-//!
-//! A running node puts back what a cleaner removes. A starting one removes the marks that nothing has
-//! used for a month, since nothing else runs on behalf of a node that is gone.
+//! - The running process locks the file, so a clone on the same machine cannot use the original's
+//!   mark.
+//! - One node can run as several members in turn, for example after a start on an empty mount
+//!   point. So each node also has links that point to the file of its latest member.
+//! - A full mark grows with the fleet. So most commits write only its recent part, which is stored
+//!   separately.
+//! - A running node recreates the file if a cleaner removes it. A starting node removes marks that
+//!   have been unused for a month, since nothing else cleans up after a node that is gone.
 
 use std::fs::{self, File, OpenOptions};
 use std::io::{self, Read};

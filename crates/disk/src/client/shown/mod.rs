@@ -1,4 +1,4 @@
-//! What readers may have seen, from which their tokens are made.
+//! Tracks what readers may have seen. Their tokens are made from that.
 
 pub mod mark;
 

@@ -1,8 +1,8 @@
-//! A file that came in a snapshot has its donor's faults, so it is no second witness to a row.
+//! Tracks whether this file counts as an independent copy when rows are compared.
 //!
-//! It becomes one once a whole pass has agreed with each of a panel's worth of peers, among them the
-//! oldest members. Until then it shows only the hashes of its rows, which can raise a dispute but
-//! overrule nobody.
+//! A file that came in a snapshot shares any corruption of its donor's. It counts once a full pass
+//! has matched enough peers to form a panel, among them the oldest members. Until then it sends
+//! only its rows' hashes, which can reveal a difference but cannot outvote anyone.
 
 use std::collections::HashSet;
 

@@ -1,9 +1,9 @@
-//! Compares this node's rows with its peers' in the background, and mends its own.
+//! The *audit*: compares this node's rows with its peers' in the background, and repairs its own.
 //!
-//! Replication cannot see a flipped bit or a direct write to the file. So each node walks through
-//! its tables, a range every few seconds, comparing hashes with one peer. Rows differ all the time
-//! because changes are on their way; a row has diverged only if the same changes made it. It is
-//! mended when a panel of peers overrules this node, and what it held is kept.
+//! Replication cannot see a flipped bit, or another program's write to the file. So every few
+//! seconds each node compares the hash of one range of rows with one peer. Rows often differ just
+//! because changes are in flight. A row has diverged only if both nodes built it from the same
+//! changes. If a *panel* of peers then outvotes this node, it takes their row and saves its own.
 
 pub mod copy;
 mod message;

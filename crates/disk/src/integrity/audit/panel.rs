@@ -1,4 +1,4 @@
-//! Who is asked about a row that differs, and when their word overrules this node's.
+//! Chooses the peers to ask about a row that differs, and decides whether they outvote this node.
 
 use std::collections::HashMap;
 

@@ -1,5 +1,5 @@
-//! Reads all of the SQLite file in the background, so that damage is found before anyone needs the
-//! page, and where only other programs read. `journal/damage.md` has the costs.
+//! The *scrub*: reads the whole SQLite file in the background. That finds damage early, even in
+//! pages that only other programs read. `journal/damage.md` has the costs.
 
 mod removals;
 

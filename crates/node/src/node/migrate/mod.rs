@@ -1,5 +1,11 @@
-//! Schema changes. Every reply speaks for the schema that the voters have agreed, and not for this
-//! node's copy of it, which may be behind.
+//! Schema changes.
+//!
+//! `carry_out` has the steps: plan the change, wait until the voters hold the writes that it
+//! depends on, block this node's writes, and propose the decree. If another change passes first, it
+//! starts over.
+//!
+//! Every reply is true of the schema that the voters have agreed on, even if this node's copy is
+//! behind.
 
 mod causes;
 mod plan;

@@ -1,4 +1,4 @@
-//! Decides on which side of a slow write each of the node's other writes comes, if on either.
+//! Decides whether a write is serialised before a slow write or after it, or must wait.
 
 use std::sync::Arc;
 

@@ -1,12 +1,13 @@
-//! Lets a node's other writes pass a slow one, with the results that some serial order gives.
+//! Lets a node's other writes overtake a slow one, while keeping them serialisable.
 //!
-//! The slow write runs in a workspace, and commits after its *passers*. The writer [judges](judge) each of
-//! those before it keeps it:
+//! The slow write runs in a workspace, and commits after the writes that overtake it, its
+//! *passers*. The writer [judges](judge) where each passer belongs in the serial order:
 //!
-//! - It comes **before** the slow write if it changes nothing that this reads, or only what this can do
-//!   again: single rows, and [quick](quick) statements. The slow write does those again until none is left.
-//! - Otherwise it comes **after** the slow write, if it neither reads nor writes what this writes.
-//!   Later passers may depend on it, so they must all come after too.
+//! - **Before** the slow write, if it changes nothing that the slow write reads. It may also change
+//!   what the slow write can cheaply redo: single rows, and [quick](quick) statements. The slow
+//!   write redoes those until none is left.
+//! - Otherwise **after** it, if it neither reads nor writes what the slow write writes. Later
+//!   passers may depend on it, so they must all come after too.
 //! - Otherwise it waits.
 
 mod access;

@@ -1,4 +1,4 @@
-//! What a slow write does after its first run: rounds, in each of which it does again what passers have changed.
+//! After its first run, a slow write repeatedly redoes the parts that passers have changed.
 
 use std::sync::Arc;
 use std::time::{Duration, Instant};

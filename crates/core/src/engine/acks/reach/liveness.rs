@@ -1,10 +1,12 @@
-//! Which members this node may call dead.
+//! Decides which members to report as dead.
 //!
-//! The overlay's word is enough to route round a peer, but it only makes a member a *suspect* here:
-//! a rumour may come from a node that was cut off, and one link may lose packets. A suspect is dead
-//! once it has answered neither this node's pings nor a question that the voters and its own region
-//! pass on, while a majority of the voters kept answering that question. While nobody is suspected,
-//! and once the suspects are dead, nothing is sent.
+//! The overlay's failure detector is good enough for routing, but can be wrong: a rumour may come
+//! from a node that was cut off, and one link may lose packets. So here it only makes a member a
+//! *suspect*.
+//!
+//! This node pings a suspect, and also probes it indirectly, through the voters and the suspect's
+//! region. It is dead if it answers neither, while a majority of the voters keeps answering the
+//! same probe. Nothing is sent while there are no undecided suspects.
 
 use std::collections::{BTreeMap, BTreeSet};
 

@@ -1,8 +1,8 @@
-//! Learning which members can read a write.
+//! Finds out which members can read a write.
 //!
-//! The token goes out to the members by region, and their answers are gathered on the same way back.
-//! A member answers once it holds the token, so nobody polls. The asker repeats the question for those
-//! that it has not heard of.
+//! The token is fanned out region by region, and the answers are aggregated on the way back. A
+//! member answers as soon as it holds the write, so nobody polls. The asker retries for the members
+//! that have not answered.
 
 pub mod liveness;
 pub mod routing;

@@ -1,8 +1,8 @@
-//! The way that a question takes to the members that it is for.
+//! Routes a question to the members that must answer it.
 //!
-//! Dialling a far peer takes two round trips, so the first question goes where links are always open:
-//! to an exit of the asker's region, and from there to an entry of each other region. That hands it
-//! to a *gatherer*, which asks the members. A repeated question goes straight to other gatherers.
+//! Dialling a far peer takes two round trips, so the first try uses links that are always open: to
+//! an exit of the asker's region, and from there to an entry of each other region. The entry hands
+//! it to a *gatherer*, which asks the members. A retry goes straight to other gatherers.
 
 use std::collections::BTreeMap;
 

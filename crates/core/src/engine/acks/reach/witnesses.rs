@@ -1,4 +1,5 @@
-//! Who has kept answering a question that some member leaves unanswered.
+//! Tracks which peers have answered a probe without a break. Only then does another's silence
+//! count.
 
 use std::collections::BTreeMap;
 

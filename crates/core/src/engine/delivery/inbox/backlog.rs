@@ -1,11 +1,13 @@
-//! How fast a node takes a backlog: the old transactions of nodes that were cut off.
+//! Paces a *backlog*: the old transactions of nodes that were cut off.
 //!
-//! A live update waits for the insert of its row, and its origin's later writes wait behind it. So
-//! if one node runs ahead through a backlog and builds on it, its writes stall on all the others.
-//! Every node therefore takes a backlog in stamp order and at one pace, which is less than most could
-//! do. One that is behind all the same learns so from the first update that waits, runs until it
-//! has what that needs, and keeps the pace from there. A backlog that would take over a few seconds
-//! comes as a snapshot instead.
+//! An update waits for the insert of its row, and its origin's later writes wait behind it. So if
+//! one node raced through a backlog and updated those rows, its writes would stall on every other
+//! node.
+//!
+//! All nodes therefore apply a backlog in stamp order and at the same rate, which is below what
+//! most could do. A node that falls behind anyway finds out when an update blocks. It then runs at
+//! full speed until it has what that update needs. A backlog that would take more than a few
+//! seconds comes as a snapshot instead.
 
 use std::collections::BTreeSet;
 

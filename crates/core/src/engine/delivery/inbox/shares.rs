@@ -1,8 +1,8 @@
-//! How the writer is shared among origins.
+//! Shares the writer fairly among origins.
 //!
-//! The writer takes transactions in the order in which it is given them, so whatever it has been
-//! given stands before the next small one. Origins that send much therefore get only a short queue
-//! there, and the rest of what they send waits in the inbox, where others pass it.
+//! The writer's queue is FIFO, so a small transaction waits behind everything in it. Busy origins
+//! may therefore put only a little there. The rest of their transactions stay in the inbox, where
+//! other origins can overtake them.
 
 use std::collections::BTreeMap;
 

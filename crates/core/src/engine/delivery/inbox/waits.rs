@@ -1,4 +1,4 @@
-//! An index of what each queue's head waits for, and of the queues that deserve another look.
+//! Indexes blocked queues by what they wait for, and lists those that may have become unblocked.
 
 use std::collections::{BTreeMap, BTreeSet};
 

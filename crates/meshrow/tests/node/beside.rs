@@ -1,6 +1,6 @@
 //! The benchmark, on confined nodes of which one also gets every kind of greedy request.
 
-use std::io::{Read, Write};
+use std::io::{BufRead, BufReader, Read, Write};
 use std::process::{Command, Stdio};
 use std::thread;
 use std::time::{Duration, Instant};
@@ -34,13 +34,26 @@ fn status_while_sending(node: &Http, body: &str) -> u16 {
     str::from_utf8(&line[9..]).unwrap().parse().unwrap()
 }
 
+/// The rest of a failed request's reply, up to the end of its JSON.
+fn rest_of_reply(stream: impl Read) -> String {
+    let mut bytes = Vec::new();
+    BufReader::new(stream).read_until(b'}', &mut bytes).unwrap();
+    String::from_utf8(bytes).unwrap()
+}
+
+/// The other clients' writes may bring the WAL to its limit while any long read is open.
+fn held_back_writes(status: u16, body: &str) -> bool {
+    status == 408 && body.contains("held back too many")
+}
+
 /// One of each, unless `until` comes first. Every reply must be an answer or a refusal.
 fn be_greedy(node: &Confined, kind: usize, round: usize, until: Instant) {
     let is_refused = |reply: crate::harness::Reply| {
-        // The other clients' writes may fill the WAL before the endless sort meets a limit of its own.
-        let held_back =
-            kind == 3 && reply.status == 408 && reply.body.contains("held back too many");
-        assert!(held_back || matches!(reply.status, 400 | 413 | 429), "kind {kind}: {reply:?}");
+        let is_past_a_budget = matches!(reply.status, 400 | 413 | 429);
+        assert!(
+            is_past_a_budget || held_back_writes(reply.status, &reply.body),
+            "kind {kind}: {reply:?}"
+        );
     };
     let endless = "WITH RECURSIVE n(x) AS (SELECT 1 UNION ALL SELECT x + 1 FROM n)";
     let in_time = |_: &usize| Instant::now() < until;
@@ -48,10 +61,15 @@ fn be_greedy(node: &Confined, kind: usize, round: usize, until: Instant) {
         0 => [deep(6), exponential()].iter().for_each(|sql| is_refused(node.query("", sql))),
         1 => {
             let array = format!(r#"[["SELECT ?", [{}1]]]"#, "1,".repeat(125_000_000));
-            assert!(matches!(status_while_sending(node, &array), 400 | 413 | 429));
+            let status = status_while_sending(node, &array);
+            assert!(matches!(status, 400 | 413 | 429), "{status}");
         }
         2 => (0..3000).take_while(in_time).for_each(|number| {
-            assert!(matches!(subscribe(node, 3000 * round + number).0, 200 | 429));
+            let (status, stream) = subscribe(node, 3000 * round + number);
+            if !matches!(status, 200 | 429) {
+                let rest = rest_of_reply(stream);
+                assert!(held_back_writes(status, &rest), "{status}{rest}");
+            }
         }),
         3 => is_refused(
             node.query("", &format!("{endless} SELECT hex(zeroblob(500)) || x FROM n ORDER BY 1")),

@@ -78,6 +78,9 @@ pub struct Lease {
     number: u64,
     began: Instant,
     written: u64,
+    /// It has been told to stop. That holds even if the gap ends first, so that a read which was
+    /// interrupted can still learn why.
+    is_stopped: AtomicBool,
 }
 
 impl State {
@@ -124,7 +127,8 @@ impl Drain {
         let (number, began) = (state.last_lease, Instant::now());
         state.leases.insert(number, (began, kind));
         self.stop_if_due(&mut state);
-        Lease { drain: self.clone(), number, began, written: self.written.load(Relaxed) }
+        let written = self.written.load(Relaxed);
+        Lease { drain: self.clone(), number, began, written, is_stopped: false.into() }
     }
 
     /// While the gap has to wait for other reads anyway, one that will not delay it may begin.
@@ -204,7 +208,9 @@ impl Drain {
 impl Lease {
     /// Why the read must stop, if it must. With [`Code::StartOver`] it should run again.
     pub fn must_stop(&self, earlier_stops: u32) -> Option<ApiError> {
-        if !self.drain.stopping.load(Relaxed) {
+        if self.drain.stopping.load(Relaxed) {
+            self.is_stopped.store(true, Relaxed);
+        } else if !self.is_stopped.load(Relaxed) {
             return None;
         }
         // Another run would have the whole limit to itself, so it helps only if this one had not.
@@ -232,5 +238,49 @@ impl Drop for Lease {
         let mut state = self.drain.state.lock();
         state.leases.remove(&self.number);
         self.drain.stop_if_due(&mut state);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use meshrow_model::ValueRef;
+
+    use super::*;
+    use crate::{Column, Database, Readers, RowSink};
+
+    #[test]
+    fn a_read_that_was_stopped_can_learn_why_after_the_gap_has_ended() {
+        let drain = Drain::of(tempfile::tempdir().unwrap().path());
+        let [stopped, spared] = [(); 2].map(|()| drain.lease(ReadKind::Repeatable));
+        assert!(drain.close(MAX_WAL_BYTES) && stopped.must_stop(0).is_some());
+        drain.open();
+        assert_eq!(stopped.must_stop(0).map(|error| error.code), Some(Code::StartOver));
+        assert!(spared.must_stop(0).is_none());
+    }
+
+    /// Brings the log to its limit at each row.
+    struct Filling(Arc<Drain>);
+
+    impl RowSink for Filling {
+        fn columns(&mut self, _: &[Column<'_>]) -> Result<(), ApiError> {
+            Ok(())
+        }
+
+        fn row(&mut self, _: &[ValueRef<'_>]) -> Result<(), ApiError> {
+            assert!(self.0.close(MAX_WAL_BYTES));
+            Ok(())
+        }
+    }
+
+    #[test]
+    fn a_query_that_nobody_would_run_again_is_not_stopped() {
+        let dir = tempfile::tempdir().unwrap();
+        let path = dir.path().canonicalize().unwrap().join("data.db");
+        let _db = Database::open(&path).unwrap();
+        let sql =
+            "WITH n(i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n LIMIT 20000) SELECT i FROM n";
+        let deadline = Instant::now() + Duration::from_secs(600);
+        let mut sink = Filling(Drain::of(&path));
+        Readers::open(&path).query(&sql.into(), deadline, None, &mut sink).unwrap();
     }
 }

@@ -165,7 +165,7 @@ impl Readers {
     }
 
     /// Runs a client's read-only statement, until it ends, `deadline` passes or `cancel` is set.
-    /// After [`Code::StartOver`] it has given way to a checkpoint, and should run again.
+    /// It never gives way to a checkpoint, so use it for statements that end soon.
     pub fn query(
         &self,
         statement: &Statement,
@@ -173,10 +173,13 @@ impl Readers {
         cancel: Option<Arc<AtomicBool>>,
         sink: &mut dyn RowSink,
     ) -> Result<(), ApiError> {
-        self.query_again(0, (statement, None, Caller::unlimited()), deadline, cancel, sink)
+        let _lease = self.lease(ReadKind::Firm);
+        let query = (statement, None, Caller::unlimited());
+        self.query_until(query, deadline, interrupt(cancel, || None), sink)
     }
 
-    /// Like [`query`](Self::query), for a statement that has given way `stops` times.
+    /// Like [`query`](Self::query), for a statement that may take long. After [`Code::StartOver`] it
+    /// has given way to a checkpoint, and should run again. `stops` is how often it has done so.
     pub fn query_again(
         &self,
         stops: u32,
@@ -186,7 +189,16 @@ impl Readers {
         sink: &mut dyn RowSink,
     ) -> Result<(), ApiError> {
         let lease = self.lease(ReadKind::Repeatable);
-        let interrupt = interrupt(cancel, move || lease.must_stop(stops));
+        self.query_until(query, deadline, interrupt(cancel, move || lease.must_stop(stops)), sink)
+    }
+
+    fn query_until(
+        &self,
+        query: Query,
+        deadline: Instant,
+        interrupt: Interrupt,
+        sink: &mut dyn RowSink,
+    ) -> Result<(), ApiError> {
         self.borrow(|sandbox, conn, schema| {
             run(&mut sandbox.enter(conn, deadline, Some(interrupt))?, schema, query, sink)
         })

@@ -41,6 +41,23 @@ We ran the suite at load averages of 80 to 190, and traced what failed.
 
 Two tests could pass without checking anything. One now narrows a link so that a kill must land in the transfer, and the other asserts the condition under which it used to skip its power cuts.
 
+## A failure that did not come back
+
+Once, the test of greedy clients got a reply to a subscription that was neither 200 nor 429, and did not say which. Over 40 more runs never showed it, with smaller disks, more subscribers and fewer cores.
+So we made each of the node's refusals fire at random, for about 2,500 subscriptions each:
+
+| Made to fire at random | Replies besides 200 |
+|---|---|
+| No room for a temporary file, no descriptor, no memory, or the shared lane's CPU limit | Only 429 |
+| A checkpoint stops long reads | **410 and 408** |
+
+Both were faults of the node. The check of a new subscription's statement could be stopped, and nothing ran it again. And a subscription asked twice whether it must stop, so one that was stopped just before the gap ended
+seemed to have run out of time. Each is fixed, with a test. That one of them caused the failure is an inference.
+
+The test now prints the reply. It also accepts the documented refusal of a read that held back too many writes from every long read, and no longer from the endless sort alone. In return, some subscription must succeed.
+
+CI's two suites used to run side by side, which made 64 tests on 32 cores. They now take turns.
+
 ## Pinned seeds
 
 A test that replays one seed checks another history after any change of timing. Seven planted bugs were caught only through such tests' names, by luck. We scripted each seed's history, and planted its

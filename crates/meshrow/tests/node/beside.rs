@@ -2,6 +2,7 @@
 
 use std::io::{BufRead, BufReader, Read, Write};
 use std::process::{Command, Stdio};
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::thread;
 use std::time::{Duration, Instant};
 
@@ -47,7 +48,7 @@ fn held_back_writes(status: u16, body: &str) -> bool {
 }
 
 /// One of each, unless `until` comes first. Every reply must be an answer or a refusal.
-fn be_greedy(node: &Confined, kind: usize, round: usize, until: Instant) {
+fn be_greedy(node: &Confined, kind: usize, round: usize, until: Instant, subscribed: &AtomicBool) {
     let is_refused = |reply: crate::harness::Reply| {
         let is_past_a_budget = matches!(reply.status, 400 | 413 | 429);
         assert!(
@@ -66,6 +67,7 @@ fn be_greedy(node: &Confined, kind: usize, round: usize, until: Instant) {
         }
         2 => (0..3000).take_while(in_time).for_each(|number| {
             let (status, stream) = subscribe(node, 3000 * round + number);
+            subscribed.fetch_or(status == 200, Relaxed);
             if !matches!(status, 200 | 429) {
                 let rest = rest_of_reply(stream);
                 assert!(held_back_writes(status, &rest), "{status}{rest}");
@@ -139,13 +141,17 @@ fn the_benchmark_passes_beside_every_kind_of_greedy_client() {
 
     // The benchmark compares the nodes at its end, when nothing else may write.
     let until = Instant::now() + Duration::from_secs(seconds.parse().unwrap()) * 3 / 4;
+    let subscribed = &AtomicBool::new(false);
     thread::scope(|scope| {
         for kind in 0..6 {
             let rounds = (0..).take_while(move |_| Instant::now() < until);
             let first = &first;
-            scope.spawn(move || rounds.for_each(|round| be_greedy(first, kind, round, until)));
+            scope.spawn(move || {
+                rounds.for_each(|round| be_greedy(first, kind, round, until, subscribed))
+            });
         }
     });
+    assert!(subscribed.load(Relaxed), "every subscription was refused");
     let output = running.wait_with_output().unwrap();
     let report: Value = serde_json::from_slice(&output.stdout).unwrap_or_default();
     assert!(output.status.success(), "{:#}", report["checks"]);

@@ -1,34 +1,64 @@
 //! Opens connections that a node will keep.
 //!
-//! After a stall the driver opens hundreds at once. A node that has no room refuses a new connection,
-//! and closes those that have never sent a byte. So each asks for the node's health before it carries
-//! a request. Requests meanwhile wait for a connection that is open, and that wait counts.
+//! A node that has no room refuses a new connection, and closes those that have never sent a byte. So
+//! each asks for the node's health before it carries a request. Requests meanwhile wait for a
+//! connection that is open, and that wait counts.
 
 use std::io;
+use std::net::SocketAddr;
 use std::pin::Pin;
+use std::sync::Arc;
 use std::task::{Context, Poll};
 use std::time::Duration;
 
 use hyper::Uri;
-use hyper_util::client::legacy::connect::HttpConnector;
 use hyper_util::rt::TokioIo;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
-use tokio::net::TcpStream;
-use tokio::sync::watch;
+use tokio::net::{TcpStream, lookup_host};
+use tokio::sync::{OnceCell, Semaphore, watch};
 use tokio::time::sleep;
 use tower_service::Service;
 
 const PAUSE: Duration = Duration::from_millis(250);
 /// A minute's worth.
 const TRIES: u32 = 240;
+/// A late driver has many requests to send at once. If it dialled for each, it would grow later still.
+const DIALS_AT_ONCE: usize = 8;
 
 tokio::task_local! {
     /// It is closed when the request ends.
     static REQUEST: watch::Receiver<()>;
 }
 
+/// Dials one node.
 #[derive(Clone)]
-pub(crate) struct Connector;
+pub(crate) struct Connector {
+    addresses: Arc<OnceCell<Vec<SocketAddr>>>,
+    dials: Arc<Semaphore>,
+}
+
+impl Connector {
+    pub fn new() -> Self {
+        Self { addresses: Arc::default(), dials: Arc::new(Semaphore::new(DIALS_AT_ONCE)) }
+    }
+
+    async fn connect(self, uri: Uri) -> io::Result<TokioIo<TcpStream>> {
+        let _dial = self.dials.acquire().await;
+        let name = format!("{}:{}", uri.host().unwrap_or_default(), uri.port_u16().unwrap_or(80));
+        let look_up = async || lookup_host(name).await.map(Vec::from_iter);
+        let addresses = self.addresses.get_or_try_init(look_up).await?;
+        for _ in 0..TRIES {
+            let mut stream = TcpStream::connect(&addresses[..]).await?;
+            stream.set_nodelay(true)?;
+            if is_kept(&mut stream, &uri).await.unwrap_or(false) {
+                return Ok(TokioIo::new(stream));
+            }
+            drop(stream);
+            sleep(PAUSE).await;
+        }
+        Err(io::Error::other("the node has no room for another connection"))
+    }
+}
 
 impl Service<Uri> for Connector {
     type Response = TokioIo<TcpStream>;
@@ -40,14 +70,14 @@ impl Service<Uri> for Connector {
     }
 
     fn call(&mut self, uri: Uri) -> Self::Future {
-        let mut request = REQUEST.get();
+        let (connector, mut request) = (self.clone(), REQUEST.get());
         Box::pin(async move {
             let unwanted = async {
                 let _ = request.changed().await;
                 sleep(PAUSE).await;
             };
             tokio::select! {
-                stream = connect(uri) => stream,
+                stream = connector.connect(uri) => stream,
                 () = unwanted => Err(io::Error::other("the request has ended")),
             }
         })
@@ -60,20 +90,6 @@ impl Service<Uri> for Connector {
 pub(crate) async fn as_request<T>(work: impl Future<Output = T>) -> T {
     let (_lasts, request) = watch::channel(());
     REQUEST.scope(request, work).await
-}
-
-async fn connect(uri: Uri) -> io::Result<TokioIo<TcpStream>> {
-    let mut tcp = HttpConnector::new();
-    tcp.set_nodelay(true);
-    for _ in 0..TRIES {
-        let mut stream = tcp.call(uri.clone()).await.map_err(io::Error::other)?;
-        if is_kept(stream.inner_mut(), &uri).await.unwrap_or(false) {
-            return Ok(stream);
-        }
-        drop(stream);
-        sleep(PAUSE).await;
-    }
-    Err(io::Error::other("the node has no room for another connection"))
 }
 
 async fn is_kept(stream: &mut TcpStream, uri: &Uri) -> io::Result<bool> {

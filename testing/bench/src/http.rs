@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use bytes::Bytes;
+use futures_util::future::join_all;
 use http_body_util::{BodyExt, Full};
 use hyper::body::Incoming;
 use hyper::header::{CONTENT_TYPE, HeaderValue};
@@ -97,7 +98,14 @@ impl Endpoint {
     }
 
     fn at(uris: Vec<Uri>) -> Self {
-        Self { client: Client::builder(TokioExecutor::new()).build(Connector), uris }
+        let client =
+            Client::builder(TokioExecutor::new()).pool_idle_timeout(None).build(Connector::new());
+        Self { client, uris }
+    }
+
+    /// Opens about this many connections. A node that does not answer is dialled when it is needed.
+    pub async fn warm(&self, connections: usize) {
+        join_all((0..connections).map(|_| self.is_healthy())).await;
     }
 
     /// Sends a request and returns as soon as the reply's head is in.

@@ -69,13 +69,15 @@ impl Check {
     }
 }
 
-/// Every write to a live node was committed, and changed the rows that it should.
+/// Every write to a live node was committed, and changed the rows that it should. So was every
+/// schema change.
 pub(crate) fn writes(run: &Run, history: &History) -> Check {
     let problems = history.writes.iter().filter_map(|record| {
         let (write, problem) = (&record.write, record.problem.as_ref()?);
         Some(format!("{:?} on {}: {problem}", write.kind(), run.fleet.name(write.node)))
     });
-    Check::new("writes", Ok(problems.collect()))
+    let refused = history.schema_changes.iter().filter_map(|change| change.problem.clone());
+    Check::new("writes", Ok(problems.chain(refused).collect()))
 }
 
 /// Every read on a live node was answered, plausibly and whole.

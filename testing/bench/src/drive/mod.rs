@@ -161,7 +161,7 @@ pub(crate) async fn drive(
         reads::open_loop(run.clone()),
         reads::closed_loop(run.clone()),
         faults.follow(run),
-        schema::drive(run),
+        async { Ok(schema::drive(run).await) },
         async { Ok(tokio::join!(usage, machine, show_progress(run))) },
     )?;
     Ok(History { writes, reads, point_reads, faults, absent, schema_changes, usage, machine })

@@ -12,6 +12,7 @@ use crate::http::json;
 
 /// A strict write needs two other nodes.
 const FEWEST_NODES_FOR_STRICT: usize = 3;
+const REPLY_IN_BURST: Duration = Duration::from_millis(100);
 
 /// Which client made a write.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -63,6 +64,17 @@ impl Stream {
     pub fn highest_rate(&self) -> f64 {
         let bursts = self.config.bursts.iter().map(|burst| burst.rows_per_sec);
         bursts.fold(self.config.rows_per_sec, f64::max)
+    }
+
+    /// For each node, about how many of its writes are in flight in the highest burst.
+    pub fn in_flight_in_burst(&self, run: &Run) -> Option<Vec<usize>> {
+        self.config.bursts.first()?;
+        let peak = WriteConfig { rows_per_sec: self.highest_rate(), ..self.config.clone() };
+        let mut counts = vec![0; run.fleet.members.len()];
+        for write in run.data.writes(peak).take_while(|write| write.due < REPLY_IN_BURST) {
+            counts[run.writer_for(write.node)] += 1;
+        }
+        Some(counts)
     }
 
     /// One lane's writes, in order of due time.

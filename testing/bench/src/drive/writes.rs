@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use anyhow::{Result, anyhow};
 use futures_util::future::try_join_all;
+use futures_util::{StreamExt, stream};
 use hyper::StatusCode;
 use meshrow_api::{ApiError, Code};
 use meshrow_net::shaping::FineTimer;
@@ -25,6 +26,9 @@ const LANE_RATE: f64 = 40_000.0;
 /// Writes are prepared in lots, this many lots ahead, so that a large one makes no other late.
 const LOT: usize = 32;
 const LOTS_AHEAD: usize = 64;
+/// Before a burst, a lane opens up to so many connections to each node, to so many nodes at a time.
+const MOST_WARMED: usize = 48;
+const WARMED_AT_ONCE: usize = 4;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Outcome {
@@ -92,6 +96,9 @@ async fn lane(
     lanes: usize,
 ) -> Result<Vec<Record>> {
     let ((ready, mut lots), run) = (mpsc::channel::<Vec<_>>(LOTS_AHEAD), client.run.clone());
+    if let Some(in_flight) = stream.in_flight_in_burst(&run) {
+        tokio::spawn(client.clone().warm(in_flight, lanes));
+    }
     let preparing = thread::Builder::new().name("prepare".into()).spawn(move || {
         let mut writes = stream.share(&run, number, lanes).peekable();
         while writes.peek().is_some()
@@ -152,6 +159,16 @@ impl Client {
         };
         let nodes = run.fleet.members.iter().map(connections).collect();
         Arc::new(Self { run: run.clone(), announcer: watch.announcer(), nodes })
+    }
+
+    /// Opens the connections for a burst. To dial hundreds of nodes as it began would take seconds.
+    async fn warm(self: Arc<Self>, in_flight: Vec<usize>, lanes: usize) {
+        let warm = async |(node, count): (usize, usize)| {
+            self.nodes[node].http.warm((2 + count / lanes).min(MOST_WARMED)).await;
+        };
+        stream::iter(in_flight.into_iter().enumerate())
+            .for_each_concurrent(WARMED_AT_ONCE, warm)
+            .await;
     }
 
     pub async fn send(&self, prepared: Prepared, manner: Manner) -> Record {

@@ -193,8 +193,11 @@ impl History {
         let is_gone = |want: &Want| {
             let side = world.script.side_of(want.origin.0.wrapping_mul(GATHER) as usize / 2);
             let is_merged = want.after < node.merged.get(&want.origin).copied().unwrap_or(0);
-            self.log(want.origin)[want.after as usize].0.stamp().time < EPOCH
-                && (is_merged || !self.is_logged[side])
+            match self.log(want.origin)[want.after as usize].0.stamp().time {
+                ..EPOCH => is_merged || !self.is_logged[side],
+                // It brings some log along, but less than a burst makes.
+                _ => is_merged && world.script.sides() == 1,
+            }
         };
         if wants.iter().any(is_gone) {
             return Found::Gone;

@@ -96,7 +96,7 @@ impl Node {
     /// Spends CPU on the engine's thread, and returns when that is done.
     pub fn work(&mut self, now: Micros, cpu: Micros, script: &Script) -> Micros {
         self.tally.engine_micros += if script.measured().contains(&now) { cpu } else { 0 };
-        self.busy_until = self.busy_until.max(now) + cpu;
+        self.busy_until = script.done_at(self.id, self.busy_until.max(now), cpu);
         self.busy_until
     }
 

@@ -71,7 +71,10 @@ impl Place {
         let mut queue = Queue::default();
         for &node in nodes.keys() {
             queue.at(node as Micros * 7919 % (500 * MILLI), (node, Happening::Tick));
-            queue.at(script.ailments[node].1.end, (node, Happening::Restart));
+            let (ailment, during) = &script.ailments[node];
+            if *ailment != Ailment::Stolen {
+                queue.at(during.end, (node, Happening::Restart));
+            }
         }
         for (index, write) in script.writes.iter().enumerate() {
             if nodes.contains_key(&write.node) {
@@ -170,6 +173,9 @@ impl Place {
 
     pub fn observe(&mut self, node: &mut Node, index: usize, world: &World) {
         let (script, write) = (&world.script, &world.script.writes[index]);
+        if script.ails(node.id, write.due).is_some() {
+            node.tally.lag_while_ill.add(self.queue.now() - write.due);
+        }
         if script.measured().contains(&write.due) && script.counts_at(node.id, write) {
             let lag = self.queue.now() - write.due;
             let step = (write.due - script.measured().start) / TIMELINE_STEP;
@@ -284,6 +290,7 @@ impl Place {
         };
         let due = node.engine.deadline().min(read_at).max(now);
         let tick_at = if due < node.busy_until { node.busy_until } else { due + WAKING };
+        let tick_at = world.script.done_at(id, tick_at, 0);
         if tick_at < node.tick_at {
             node.tick_at = tick_at;
             self.queue.at(tick_at, (id, Happening::Tick));

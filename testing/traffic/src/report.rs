@@ -66,6 +66,7 @@ impl Histogram {
 #[derive(Default)]
 pub struct Tally {
     pub lag: Histogram,
+    pub lag_while_ill: Histogram,
     /// The script's writes that it made. One whose commit a kill cut short is owed to nobody.
     pub acknowledged: Vec<usize>,
     pub frames_in: u64,
@@ -188,6 +189,16 @@ pub struct Report {
     pub fleet_frames_per_second: f64,
     pub fleet_pulls_per_second: f64,
     pub node_commits_per_second: f64,
+    #[serde(default)]
+    pub busiest_receiver_frames_per_second: f64,
+    /// The share of pushes that their nodes had no use or no room for.
+    #[serde(default)]
+    pub wasted_pushes: f64,
+    #[serde(default)]
+    pub snapshots: u64,
+    /// At p50, p99 and p99.9, of the writes that were made while their reader was ill and that arrived.
+    #[serde(default)]
+    pub lag_while_ill: [Option<f64>; 3],
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub waited: Option<Waits>,
     #[serde(default, skip_serializing_if = "Option::is_none")]
@@ -237,6 +248,10 @@ impl Report {
                 .filter_map(|place| place.excess.get(band))
                 .fold(Histogram::default(), Histogram::merge)
         });
+        let statuses = nodes.iter().map(|node| node.engine.status());
+        let (pushes, wasted) = statuses
+            .fold((0, 0), |(all, wasted), it| (all + it.pushes, wasted + it.duplicate_pushes));
+        let while_ill = nodes.iter().map(|node| &node.tally.lag_while_ill);
         let lost = Histogram { never: lag.never, ..Histogram::default() };
         let named = DISTANCES.into_iter().zip(&bands).filter(|(_, band)| band.total() > 0);
         Self {
@@ -260,6 +275,10 @@ impl Report {
             fleet_frames_per_second: (sum(|t| t.frames_in) / seconds).round(),
             fleet_pulls_per_second: (sum(|t| t.pulls_served) / seconds).round(),
             node_commits_per_second: round(sum(|t| t.commits) / count / seconds),
+            busiest_receiver_frames_per_second: (most(|t| t.frames_in) / seconds).round(),
+            wasted_pushes: round(wasted as f64 / pushes.max(1) as f64),
+            snapshots: each(|t| t.images_installed).sum(),
+            lag_while_ill: while_ill.fold(Histogram::default(), Histogram::merge).percentiles(),
             waited: Waits::of(nodes.iter().map(|node| &node.tally)),
             reunion: Reunion::of(&nodes, script),
             timeline: timeline(places),

@@ -21,6 +21,9 @@ pub const CALM: Micros = 2 * SECOND;
 const DRAIN: Micros = 6 * SECOND;
 /// Of Larkspan's 900 nodes, fifty are one in this many.
 const RETURNING: usize = 18;
+/// How often a host lets a node run that it steals from, and for how long.
+const TURN: (Micros, Micros) = (100 * MILLI, 40 * MILLI);
+const BURST: Micros = 10 * SECOND;
 const NEVER: Range<Micros> = Micros::MAX..Micros::MAX;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum, Serialize, Deserialize)]
@@ -48,6 +51,8 @@ pub enum Scenario {
     Slow,
     /// A burst that a quarter of the nodes are too slow for, and in whose second half 5% are down
     Starved,
+    /// The same, but during the burst a fifth of the nodes stand still for 60 ms in every 100
+    Stolen,
     /// 1% of the packets between regions are lost, besides `--loss`
     Loss,
     /// The first region vanishes
@@ -153,6 +158,8 @@ pub enum Ailment {
     Frozen,
     Deaf,
     Slow,
+    /// All of its threads stand still for a part of each [`TURN`].
+    Stolen,
     /// Its packets vanish both ways.
     Gone,
 }
@@ -250,14 +257,27 @@ impl Script {
         during.contains(&now).then_some(*ailment)
     }
 
-    /// Whether a write's lag at a node counts: the node is well when it is made, and a while after,
-    /// and the write was not lost with its region. Nor does it count between sides that were apart.
+    /// When a thread of a node is done with so much work, if it wants to begin `now`.
+    pub fn done_at(&self, node: usize, now: Micros, cpu: Micros) -> Micros {
+        if self.ails(node, now) != Some(Ailment::Stolen) {
+            return now + cpu;
+        }
+        let ((period, running), phase) = (TURN, (now + node as Micros * 7919) % TURN.0);
+        let used = phase.min(running) + cpu;
+        now - phase + used / running * period + used % running
+    }
+
+    /// Whether a write's lag at a node counts: the node is well when it is made, and a while after, and
+    /// the write was not lost with its region. Nor does it count between sides that were apart, or if either
+    /// node's host ever steals from it.
     pub fn counts_at(&self, node: usize, write: &Write) -> bool {
         let ill = &self.ailments[node].1;
         node != write.node
             && self.side_of(node) == self.side_of(write.node)
             && (self.setup.scenario != Scenario::Behind || self.side_of(node) == 0)
             && self.ails(write.node, write.due + 100 * MILLI) != Some(Ailment::Gone)
+            && self.ailments[write.node].0 != Ailment::Stolen
+            && self.ailments[node].0 != Ailment::Stolen
             && !(ill.start.saturating_sub(2 * SECOND)..ill.end.saturating_add(2 * SECOND))
                 .contains(&write.due)
     }
@@ -295,10 +315,11 @@ impl Script {
                 Scenario::Freeze => (Ailment::Frozen, one_in(20)),
                 Scenario::FreezeThird => (Ailment::Frozen, one_in(3)),
                 Scenario::Slow => (Ailment::Slow, one_in(20)),
-                Scenario::Starved if turn * 20 < nodes => {
+                Scenario::Starved | Scenario::Stolen if turn * 20 < nodes => {
                     (Ailment::Killed, since + 5 * SECOND..since + 10 * SECOND)
                 }
                 Scenario::Starved => (Ailment::Slow, one_in(3)),
+                Scenario::Stolen if turn * 4 < nodes => (Ailment::Stolen, since..since + BURST),
                 Scenario::Deaf => (Ailment::Deaf, one_in(20)),
                 Scenario::LostRegion if self.place_of[node] == 0 => (Ailment::Gone, one_in(1)),
                 Scenario::Rolling if restart < self.measured().end => {
@@ -342,8 +363,8 @@ impl Script {
         let (Setup { scenario, rate, seed, .. }, data) = (self.setup.clone(), self.dataset());
         let mut config = WriteConfig::new(seed, rate.into());
         let trouble = Duration::from_micros(WARM + CALM - FIRST_WRITE);
-        if matches!(scenario, Scenario::Burst | Scenario::Starved) {
-            let during = trouble..trouble + Duration::from_secs(10);
+        if matches!(scenario, Scenario::Burst | Scenario::Starved | Scenario::Stolen) {
+            let during = trouble..trouble + Duration::from_micros(BURST);
             config.bursts.push(Burst { during, rows_per_sec: f64::from(rate) * 10.0 });
         }
         config.bursts.extend(self.setup.peak.map(|peak| Burst {

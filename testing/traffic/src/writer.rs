@@ -70,6 +70,10 @@ struct Batch<'a> {
 }
 
 impl Batch<'_> {
+    fn work(&mut self, cpu: Micros) {
+        self.writer.clock = self.world.script.done_at(self.writer.node, self.writer.clock, cpu);
+    }
+
     fn time_for(&self, txn: &Txn) -> Micros {
         let World { script, history } = self.world;
         let is_slow = script.ails(self.writer.node, self.writer.clock) == Some(Ailment::Slow);
@@ -100,7 +104,7 @@ impl Storage for Batch<'_> {
     }
 
     fn apply(&mut self, txn: &Txn) -> Result<bool, Infallible> {
-        self.writer.clock += self.time_for(txn);
+        self.work(self.time_for(txn));
         Ok(true)
     }
 
@@ -157,7 +161,7 @@ impl Storage for Batch<'_> {
     }
 
     fn sync(&mut self) -> Result<(), Infallible> {
-        self.writer.clock += self.world.script.setup.commit_micros;
+        self.work(self.world.script.setup.commit_micros);
         Ok(())
     }
 

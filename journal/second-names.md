@@ -63,7 +63,7 @@ If a program has deleted a stopped node's WAL, as the last read-write connection
 
 ## What remains
 
-A single read through a second name that begins while the node is stopped, and lasts past its start and a checkpoint, can be torn. It has read the header already, so only its lock could tell of it. We found no way that does not harm proper readers:
+A single read through a second name that begins while the node is stopped, and lasts past its start and a checkpoint, can be torn. So can one beside another program's checkpoint of a killed node's WAL, which copies a readable page 1 first. It has read the header already, so only its lock could tell of it. We found no way that does not harm proper readers:
 
 | Option | Why not |
 |---|---|

@@ -55,7 +55,7 @@ enum Command {
     Wait(wait::Args),
     /// List recent transactions: who changed what, and when
     History(history::Args),
-    /// Write the inverse of a transaction, but for what has been written since
+    /// Take a transaction back, and keep what others have written since
     Undo(undo::Args),
     /// Print every transaction as a node applies it
     Changes(changes::Args),
@@ -65,9 +65,9 @@ enum Command {
     Status(status::Args),
     /// Scan every node's contents and name any that differ
     Verify(verify::Args),
-    /// List or retire the fleet's members
+    /// List the members, or remove one from the fleet
     Member(member::Args),
-    /// List, replay or discard writes that the fleet closed out
+    /// List, replay or discard writes that the fleet can no longer merge
     Stranded(stranded::Args),
     /// Save a node's tables to one file, while it runs
     Backup(backup::Args),

@@ -26,7 +26,7 @@ enum Verb {
     /// Have this node hand over its writes and its seat, and leave the fleet for good. Any number of
     /// nodes may do so at once. Then stop it, and delete its directory
     Leave,
-    /// Remove a member that is gone for good, so that delete markers can be pruned
+    /// Remove a member that is gone for good, so that tombstones can be pruned
     Retire {
         /// Its name or id. Several are retired in turn, up to the first that is refused
         #[arg(required = true, value_name = "MEMBER")]

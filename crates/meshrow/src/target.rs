@@ -114,13 +114,24 @@ pub fn is_standard_stream(path: &Path) -> bool {
 
 /// The text of a file, or of standard input for `-`.
 pub fn read_text(path: &Path) -> anyhow::Result<String> {
-    let mut text = String::new();
+    let mut bytes = Vec::new();
     let read = match path.to_str() {
-        Some("-") => std::io::stdin().read_to_string(&mut text),
-        _ => std::fs::File::open(path).and_then(|mut file| file.read_to_string(&mut text)),
+        Some("-") => std::io::stdin().read_to_end(&mut bytes),
+        _ => File::open(path).and_then(|mut file| file.read_to_end(&mut bytes)),
     };
-    read.with_context(|| format!("cannot read {}", path.display()))?;
-    Ok(text)
+    let text = read.map_err(Into::into).and_then(|_| decode_text(bytes));
+    text.with_context(|| format!("cannot read {}", path.display()))
+}
+
+/// It heeds a byte order mark, as in the UTF-16 that PowerShell and Excel save.
+pub fn decode_text(bytes: Vec<u8>) -> anyhow::Result<String> {
+    let (text, encoding, has_errors) = encoding_rs::UTF_8.decode(&bytes);
+    if has_errors {
+        let before = text.split(char::REPLACEMENT_CHARACTER).next().unwrap_or_default();
+        let line = 1 + before.matches('\n').count();
+        anyhow::bail!("line {line} is not {}. Save the file as UTF-8", encoding.name());
+    }
+    Ok(text.into_owned())
 }
 
 fn parse_params(json: &str) -> Result<Params, serde_json::Error> {

@@ -29,10 +29,12 @@ use meshrow_node::{Node, Vital};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::task::JoinSet;
 
+pub use crate::copy::Csv;
 pub use crate::export::export;
 use crate::schema::Schemas;
 use crate::session::Session;
 use crate::startup::Door;
+pub use crate::translate::sources::column_type;
 
 /// How long a stopping node waits for statements that are running.
 const DRAIN_TIME: Duration = Duration::from_secs(5);

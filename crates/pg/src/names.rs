@@ -9,7 +9,7 @@ use meshrow_schema::{Catalog, Column, Index, Table, View, quote};
 
 use crate::error::Error;
 
-const MAX_NAME_BYTES: usize = 63;
+pub(crate) const MAX_NAME_BYTES: usize = 63;
 
 /// Words that PostgreSQL takes for the name of a table or a column only in quotes.
 const RESERVED: &str = "all analyse analyze and any array as asc asymmetric authorization binary both \

@@ -18,6 +18,8 @@ use crate::{Error, Run};
 
 /// How long to wait for the checkpoint that cuts the file. After that a later one does.
 const CUT_TIME: Duration = Duration::from_secs(60);
+/// The same, if reads are in its way. They may go on overlapping for ever.
+const READS_TIME: Duration = Duration::from_secs(10);
 const CUT_PAUSE: Duration = Duration::from_millis(20);
 /// A longer WAL is left to the checkpoint thread, so that writes need not wait for it.
 const SHORT_WAL: u64 = 16 << 20;
@@ -103,9 +105,10 @@ fn take_over(
         .inspect(|()| tracing::info!("compacted data.db; writes waited {:.1?}", began.elapsed())))
 }
 
-/// Takes checkpoints a step further, and says whether the file and its WAL have been cut.
+/// Takes checkpoints a step further, and says whether the file and its WAL have been cut, or reads prevent it.
 fn cut(writer: &mut Writer) -> Result<bool, Error> {
     let db = &mut writer.replica.db;
     db.tend()?;
-    Ok(db.usage()?.wal < SHORT_WAL && db.cut_wal()?)
+    let is_cut = db.usage()?.wal < SHORT_WAL && db.cut_wal()?;
+    Ok(is_cut || db.wal_held_for().is_some_and(|it| it > READS_TIME))
 }

@@ -3,6 +3,7 @@
 mod changes;
 mod integrity;
 mod objects;
+mod records;
 mod script;
 mod sender;
 mod source;
@@ -22,7 +23,7 @@ use tokio::runtime::Builder;
 use self::sender::Sender;
 use self::source::{Batch, Source, State, Table};
 use crate::schema::live_schema;
-use crate::target::{InputFile, Target, private_folder};
+use crate::target::{InputFile, Target, decode_text, is_standard_stream, private_folder};
 use crate::terminal::{remark, say};
 
 /// Fields of a SQLite file's header.
@@ -31,9 +32,9 @@ const CHANGE_COUNT_AT: usize = 24;
 
 #[derive(clap::Args)]
 pub struct Args {
-    /// A SQLite file, such as a Corrosion node's, or a dump of one, or - for standard input. It is only read
+    /// A SQLite file, such as a Corrosion node's, a dump of one, CSV or JSON, or - for standard input. It is only read
     file: PathBuf,
-    /// Import only these tables, with their indexes (repeatable)
+    /// Import only these tables, with their indexes (repeatable). For CSV or JSON, the table to fill [default: the file's name]
     #[arg(long = "table", value_name = "NAME")]
     tables: Vec<String>,
     /// Allow tables that have rows, and overwrite the file's columns in those with the same key
@@ -51,11 +52,11 @@ pub struct Args {
 
 pub fn run(args: Args) -> anyhow::Result<()> {
     let (input, scratch) = (InputFile::named(&args.file)?, private_folder()?);
-    let source = open(&args, &input.path, &scratch.path().join("rescued.db"));
-    let mut source = source.with_context(|| format!("cannot read {}", args.file.display()))?;
     // One thread reads the file, while another encodes and sends its rows.
     args.target.run_on(Builder::new_multi_thread().worker_threads(1), async |client| {
         let live = live_schema(&client).await?;
+        let source = open(&args, &live, &input.path, &scratch.path().join("rescued.db"));
+        let mut source = source.with_context(|| format!("cannot read {}", args.file.display()))?;
         source.fit_to(&live);
         check_empty(&client, &source, &live, args.replace).await?;
         let changes = check_values(&source, &live, args.convert).context("nothing was imported")?;
@@ -111,10 +112,16 @@ pub fn run(args: Args) -> anyhow::Result<()> {
 
 /// Opens a file whose values are right, as far as anything can show. A node's own file is read through
 /// a `copy`, which leaves out its damaged pages.
-fn open(args: &Args, path: &Path, copy: &Path) -> anyhow::Result<Source> {
-    if script::is_script(path)? {
+fn open(args: &Args, live: &Catalog, path: &Path, copy: &Path) -> anyhow::Result<Source> {
+    let has_records = records::has_extension(&args.file);
+    if !has_records && script::is_script(path)? {
         script::run(path, copy)?;
         return Source::open(copy, &args.tables, State::JustMade);
+    }
+    if has_records || records::is_text(path)? {
+        let table = table_to_fill(args, live)?;
+        records::stage(decode_text(std::fs::read(path)?)?, table, copy)?;
+        return Source::open(copy, &[], State::JustMade);
     }
     let advice = "Pass --ignore-checksum to import what it holds all the same";
     let rescued = meshrow_store::rescue(path, copy, args.ignore_checksum)?;
@@ -143,6 +150,20 @@ fn open(args: &Args, path: &Path, copy: &Path) -> anyhow::Result<Source> {
         }
     }
     Ok(source)
+}
+
+fn table_to_fill<'a>(args: &Args, live: &'a Catalog) -> anyhow::Result<&'a meshrow_schema::Table> {
+    let advice =
+        "CSV or JSON fills one table that the fleet has. Create it, or name it with --table";
+    let name = match &args.tables[..] {
+        [] if !is_standard_stream(&args.file) => args.file.file_stem().unwrap_or_default(),
+        [name] => name.as_ref(),
+        _ => bail!("it is no SQLite file or dump. {advice}"),
+    };
+    let name = name.to_string_lossy();
+    let missing =
+        || format!("it is no SQLite file or dump, and there is no table {name}. {advice}");
+    live.table(&name).with_context(missing)
 }
 
 /// A backup ends in its checksum, where any other SQLite file is a whole number of pages. A write cuts

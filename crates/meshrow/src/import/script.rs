@@ -65,7 +65,7 @@ pub fn run(script: &Path, database: &Path) -> Result<()> {
 }
 
 /// A script can reach no other file.
-fn open(database: &Path) -> Result<Connection> {
+pub fn open(database: &Path) -> Result<Connection> {
     let mut conn = Connection::open(database)?;
     conn.execute_batch(
         "PRAGMA journal_mode = MEMORY; PRAGMA synchronous = OFF; PRAGMA foreign_keys = OFF;

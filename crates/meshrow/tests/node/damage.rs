@@ -544,7 +544,7 @@ fn a_file_that_shrinks_and_grows_again_under_reads_is_not_called_damaged() {
             http.write(&fill).ok();
             http.post("/v1/transactions", json!(["DELETE FROM old", "DELETE FROM items"])).ok();
             let compact = scope.spawn(|| http.post("/v1/compact", "").ok());
-            // The reads keep the file from being cut, which `compact` would await for a minute.
+            // The reads keep the file from being cut, which `compact` would await for long.
             let has_regrown = || http.count() > 15_000;
             eventually("it has grown past the old end", || compact.is_finished() || has_regrown());
             let _no_reads = reading.write();

@@ -25,6 +25,7 @@ mod haproxy;
 mod harness;
 mod history;
 mod images;
+mod importing_text;
 mod jams;
 mod joining;
 mod large;

@@ -43,9 +43,9 @@ pub(crate) struct Receiver {
 
 #[derive(Debug)]
 pub(crate) struct Data {
-    bytes: Bytes,
-    options: Options,
-    targets: Vec<Target>,
+    pub(super) bytes: Bytes,
+    pub(super) options: Options,
+    pub(super) targets: Vec<Target>,
 }
 
 impl Receiver {
@@ -105,7 +105,11 @@ impl Receiver {
 
 impl Data {
     /// The rows that begin in one of `count` equal parts of the data.
-    fn read_part(&self, part: usize, count: usize) -> impl Iterator<Item = Result<Record>> + Send {
+    pub(super) fn read_part(
+        &self,
+        part: usize,
+        count: usize,
+    ) -> impl Iterator<Item = Result<Record>> + Send {
         let mut fields = Fields::new(&self.bytes, &self.options);
         let mut header = self.options.header;
         let left_at = |part| self.bytes.len() - self.bytes.len() * part / count;

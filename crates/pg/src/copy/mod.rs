@@ -1,11 +1,13 @@
 //! The data of `COPY … FROM STDIN` and `COPY … TO STDOUT`, in text, CSV and binary.
 
 mod codes;
+mod csv;
 mod fields;
 mod input;
 mod output;
 mod sorted;
 
+pub use self::csv::Csv;
 pub(crate) use input::{Receiver, Target};
 pub(crate) use output::Encoder;
 

@@ -127,11 +127,11 @@ impl<'t> Reader<'t> {
         if let Some(kind) = starts("CREATE") {
             // No index makes a write wait.
             _ = kind == "INDEX" && self.omit(rest, &["CONCURRENTLY"]);
-            eat(rest, &["IF", "NOT", "EXISTS"]);
-            if kind == "INDEX" && starts_with(rest, &["ON"]) {
-                return Err(Error::unsupported("an index that has no name"));
-            }
-            self.definitions.table = self.new_relation(rest)?;
+            let needs_name = eat(rest, &["IF", "NOT", "EXISTS"]) || kind != "INDEX";
+            self.definitions.table = match needs_name || !starts_with(rest, &["ON"]) {
+                true => self.new_relation(rest)?,
+                false => self.name_index(rest)?,
+            };
             match kind {
                 "TABLE" if !starts_with(rest, &["AS"]) => self
                     .define(&items(group(rest)?))
@@ -189,6 +189,28 @@ impl<'t> Reader<'t> {
             ))),
             false => Ok(()),
         }
+    }
+
+    /// Gives an index of plain columns the name that PostgreSQL would. `rest` begins with its `ON`.
+    fn name_index(&mut self, rest: Tokens<'t>) -> Result<String> {
+        let open = rest.iter().position(|it| it.is("(")).ok_or_else(|| unexpected(&[]))?;
+        let table = &rest[rest[..open].iter().position(|it| it.is("USING")).unwrap_or(open) - 1];
+        let (mut parts, mut is_plain) = (vec![names::of_token(table)], true);
+        for item in items(group(&mut &rest[open..])?) {
+            let name = item.first().filter(|it| it.is_name()).map(names::of_token);
+            is_plain &= !item.iter().any(|it| it.is("("))
+                && name.as_ref().is_some_and(|it| !parts[1..].contains(it));
+            parts.extend(name);
+        }
+        let stem = parts.join("_") + "_idx";
+        let numbered = (1..).map(|number: u32| format!("{stem}{number}"));
+        let catalog = &self.request.schema.catalog;
+        let is_free = |name: &String| !catalog.has_name(name) && !self.is_key_name(name);
+        let name = [stem.clone()].into_iter().chain(numbered).find(is_free);
+        let name = name.filter(|it| is_plain && it.len() <= names::MAX_NAME_BYTES);
+        let name = name.ok_or_else(|| Error::unsupported("this index without a name"))?;
+        self.rewrite.replace(self.place(&rest[..1]), names::quote_if_needed(&name) + " ON");
+        Ok(name)
     }
 
     fn is_key_name(&self, name: &str) -> bool {

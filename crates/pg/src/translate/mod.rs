@@ -22,7 +22,7 @@ mod queries;
 mod rarer;
 mod scope;
 mod sets;
-mod sources;
+pub(crate) mod sources;
 mod spellings;
 mod stored;
 mod system;

@@ -71,7 +71,7 @@ fn regular(sql: &str, kind: Type) -> Term {
 }
 
 /// The type in which a column that is declared so is sent, if it has one.
-pub(crate) fn column_type(declared: &str) -> Option<Type> {
+pub fn column_type(declared: &str) -> Option<Type> {
     column_kind(declared).0.known()
 }
 

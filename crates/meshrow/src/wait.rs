@@ -7,7 +7,7 @@ use meshrow_client::WaitOptions;
 use meshrow_client::api::words::{count, share};
 
 use crate::output::print_json;
-use crate::target::Target;
+use crate::target::{Target, parse_seconds};
 use crate::terminal::say;
 
 #[derive(clap::Args)]
@@ -32,10 +32,6 @@ pub struct Args {
 
 fn parse_share(text: &str) -> Result<f64, &'static str> {
     share(text).ok_or("give a percentage such as 99%, or a fraction such as 0.99")
-}
-
-fn parse_seconds(text: &str) -> anyhow::Result<Duration> {
-    Ok(Duration::try_from_secs_f64(text.parse()?)?)
 }
 
 pub fn run(args: Args) -> anyhow::Result<()> {

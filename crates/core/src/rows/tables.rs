@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::convert::Infallible;
 
-use super::{ColumnId, DecodeError, Effect, Knew, Op, RowVersions, TableId, Value, Write, decode};
+use super::{ColumnId, Effect, Knew, Op, RowVersions, TableId, Value, Write};
 use crate::ids::{HlcTimestamp, Micros};
 
 pub type RowKey = (TableId, Vec<Value>);
@@ -19,12 +19,6 @@ pub struct Tables {
 }
 
 impl Tables {
-    /// Merges a whole encoded transaction, or nothing of it.
-    pub fn apply(&mut self, stamp: HlcTimestamp, rows: &[u8]) -> Result<(), DecodeError> {
-        decode(rows)?.iter().for_each(|effect| self.merge(stamp, effect));
-        Ok(())
-    }
-
     pub fn merge(&mut self, stamp: HlcTimestamp, effect: &Effect) {
         let key = (effect.table, effect.key.clone());
         let row = self.rows.get(&key);

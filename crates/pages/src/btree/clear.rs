@@ -1,16 +1,10 @@
-//! Makes, empties and frees whole trees. The caller keeps `sqlite_schema` in step.
+//! Empties a whole tree.
 
 use super::Kind;
 use super::page::{Format, Page};
 use crate::error::{Parsed, damaged};
 use crate::free::{self, Space};
 use crate::{PagesMut, Result};
-
-/// Gives the root of a new, empty tree.
-pub fn create_tree(pages: &mut impl PagesMut, kind: Kind) -> Result<u32> {
-    let root = free::allocate(pages)?;
-    make_empty(pages, kind, root).map(|()| root)
-}
 
 fn make_empty(pages: &mut impl PagesMut, kind: Kind, root: u32) -> Result<()> {
     let format = Format { kind, is_leaf: true, page_size: pages.page_size() };
@@ -50,9 +44,4 @@ pub fn clear_tree(pages: &mut impl PagesMut, root: u32) -> Result<()> {
         (0..is_used.len() as u32).rev().filter(|it| is_used[*it as usize] && *it != root);
     used.try_for_each(|page| free::release(pages, page))?;
     make_empty(pages, kind, root)
-}
-
-pub fn drop_tree(pages: &mut impl PagesMut, root: u32) -> Result<()> {
-    clear_tree(pages, root)?;
-    free::release(pages, root)
 }

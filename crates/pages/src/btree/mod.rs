@@ -17,7 +17,7 @@ use std::cmp::Ordering;
 use std::sync::Arc;
 
 pub use self::builder::Builder;
-pub use self::clear::{clear_tree, create_tree, drop_tree};
+pub use self::clear::clear_tree;
 pub use self::cursor::Cursor;
 pub(crate) use self::edit::Position;
 pub use self::loose::LoosePage;

@@ -7,8 +7,7 @@ use std::path::PathBuf;
 
 use meshrow_pages::ValueRef::{Blob, Integer, Text};
 use meshrow_pages::{
-    Builder, Editor, Entry, Error, Kind, LOCK_BYTE, Outcome, Pages, PagesMut, Result, Table,
-    create_tree, drop_tree,
+    Builder, Editor, Entry, Error, LOCK_BYTE, Outcome, Pages, PagesMut, Result, Table,
 };
 use tempfile::TempDir;
 
@@ -127,7 +126,6 @@ fn encoded_rows_build_a_table_only_in_order_and_only_if_it_is_empty() {
     let mut case =
         case("CREATE TABLE t (k PRIMARY KEY, a DEFAULT 5, b AS (k * a) STORED) WITHOUT ROWID");
     let (store, table) = (&mut case.store, &case.table);
-    let spare = create_tree(store, Kind::Rowid).unwrap();
     let mut builder = Builder::new(store, table.tree()).unwrap();
     for key in 1..=2000 {
         let mut record = Vec::new();
@@ -136,7 +134,7 @@ fn encoded_rows_build_a_table_only_in_order_and_only_if_it_is_empty() {
         builder.push(store, entry).unwrap();
         assert!(matches!(builder.push(store, entry), Err(Error::Misuse(_))));
     }
-    builder.finish(store).and_then(|()| drop_tree(store, spare)).unwrap();
+    builder.finish(store).unwrap();
     assert!(matches!(Builder::new(store, table.tree()), Err(Error::Misuse(_))));
     assert_eq!(case.number("SELECT sum(b) FROM t"), 5 * 1000 * 2001);
 }

@@ -5,12 +5,10 @@ use std::io;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 
-use rusqlite::{Connection, OpenFlags};
 use rustix::fs::{FallocateFlags, fallocate};
 use rustix::io::Errno;
 
 use crate::file::mapped::Mapped;
-use crate::file::vfs;
 use crate::integrity::seal;
 use crate::{Database, Result};
 
@@ -38,11 +36,6 @@ impl StagedFile {
 
     pub fn path(&self) -> &Path {
         &self.path
-    }
-
-    /// A connection that checks each page that it reads.
-    pub fn connect(&self) -> Result<Connection> {
-        vfs::connect(&self.path, OpenFlags::SQLITE_OPEN_READ_WRITE)
     }
 
     /// For a file that SQLite fills, through the store's own file layer.

@@ -5,8 +5,10 @@ use crate::engine::delivery::inbox::Way;
 use crate::engine::{Action, Engine, Now, surroundings};
 use crate::fleet_state::{FORMAT, FleetState};
 use crate::ids::{Address, FleetId, MemberId, Micros};
-use crate::overlay;
-use crate::wire::{Envelope, Message, Purpose, Reply, Rest, Standing, VersionVector, reach};
+use crate::wire::{
+    Envelope, Message, Pulled, Purpose, Reply, Rest, Standing, VersionVector, reach,
+};
+use crate::{consensus, overlay};
 
 /// How many consensus messages of unknown members are kept. Their senders repeat the others.
 const MAX_EARLY: usize = 16;
@@ -104,23 +106,7 @@ impl Engine {
                 (&self.node.durable, &self.inbox),
                 &mut self.node.out,
             ),
-            Message::Pulled(part) => {
-                let is_long = part.is_long || matches!(part.rest, Some(Rest::More(_)));
-                let way = if is_long && self.node.is_ready() { Way::Arrears } else { Way::Pulled };
-                for fragment in &part.fragments {
-                    if self.node.takes(self.inbox.admitted(), fragment)
-                        && self.inbox.offer(steady, from, fragment, way, &mut self.node.out)
-                    {
-                        self.swarms.join(&mut self.node, &mut self.inbox, steady, fragment, way);
-                        self.swarms.herald(&mut self.node, steady, fragment);
-                    }
-                }
-                let around =
-                    surroundings(&self.inbox, &self.node.nearest, &self.node, &self.startup);
-                if self.anti_entropy.on_pulled(steady, from, &part, &around) {
-                    self.look_for_donors(steady, from);
-                }
-            }
+            Message::Pulled(part) => self.on_pulled(steady, from, &part),
             Message::Merging(mergers) => {
                 let donor = self.meeting.on_merging(&mut self.node, &self.inbox, steady, mergers);
                 donor.into_iter().for_each(|donor| self.anti_entropy.follow(steady, donor));
@@ -170,20 +156,7 @@ impl Engine {
             Message::Position(answer) => {
                 self.freshness.on_position(&self.node, &self.consensus, now, member, answer)
             }
-            Message::Reach(message) => {
-                if let reach::Message::Held { ticket, by, .. } = &message {
-                    self.roll_calls.on_present(
-                        &mut self.node,
-                        &mut self.consensus,
-                        &mut self.maintenance,
-                        steady,
-                        *ticket,
-                        by,
-                    );
-                    self.liveness.on_present(steady, *ticket, by);
-                }
-                self.reach.on_reach(&mut self.node, steady, from, message);
-            }
+            Message::Reach(message) => self.on_reach(steady, from, message),
             Message::AskBehind(due) => {
                 on_ask_behind(&mut self.node, from, due, self.meeting.is_installing())
             }
@@ -197,18 +170,8 @@ impl Engine {
                 hold,
             ),
             Message::Holding(ticket) => self.on_holder(from, member, ticket),
-            // A member that has never started has cast no vote.
-            Message::Consensus { to: voter, message }
-                if voter != self.node.member
-                    || !self.node.durable.has_started(voter)
-                        && !self.startup.is_moving(&self.node) =>
-            {
-                if let Some(nonce) = message.nonce() {
-                    self.node.out.send(
-                        from,
-                        Message::Vacant { voter, name: self.node.member_info.name.clone(), nonce },
-                    );
-                }
+            Message::Consensus { to, message } => {
+                self.on_consensus(steady, (from, member), to, message)
             }
             Message::Vacant { voter, name, nonce } => {
                 self.starter().on_tenants_name((from, member), &name);
@@ -219,10 +182,6 @@ impl Engine {
                     self.consensus.on_vacant(steady, voter, nonce, &self.node.durable);
                 }
             }
-            Message::Consensus { message, .. } if self.is_stranger(member) => {
-                self.early.truncate(MAX_EARLY - 1);
-                self.early.push_front((member, message));
-            }
             Message::Relayed(relayed) => self.voter_links.on_relayed(
                 &mut self.node,
                 &mut self.consensus,
@@ -230,20 +189,66 @@ impl Engine {
                 from,
                 relayed,
             ),
-            Message::Consensus { message, .. } => {
-                let is_moving = self.startup.is_moving(&self.node);
-                self.voter_links.on_message(
-                    &mut self.node,
-                    &mut self.consensus,
-                    steady,
-                    (from, member),
-                    message,
-                    is_moving,
-                )
-            }
             Message::Host(channel, payload) => {
                 self.node.out.act(Action::Deliver { from, channel, payload })
             }
+        }
+    }
+
+    /// Takes one part of a peer's answer to a pull.
+    fn on_pulled(&mut self, now: Micros, from: Address, part: &Pulled) {
+        let is_long = part.is_long || matches!(part.rest, Some(Rest::More(_)));
+        let way = if is_long && self.node.is_ready() { Way::Arrears } else { Way::Pulled };
+        for fragment in &part.fragments {
+            if self.node.takes(self.inbox.admitted(), fragment)
+                && self.inbox.offer(now, from, fragment, way, &mut self.node.out)
+            {
+                self.swarms.join(&mut self.node, &mut self.inbox, now, fragment, way);
+                self.swarms.herald(&mut self.node, now, fragment);
+            }
+        }
+        let around = surroundings(&self.inbox, &self.node.nearest, &self.node, &self.startup);
+        if self.anti_entropy.on_pulled(now, from, part, &around) {
+            self.look_for_donors(now, from);
+        }
+    }
+
+    /// Roll calls and the check for dead members use the same probe as `meshrow wait`.
+    fn on_reach(&mut self, now: Micros, from: Address, message: reach::Message) {
+        if let reach::Message::Held { ticket, by, .. } = &message {
+            self.roll_calls.on_present(
+                &mut self.node,
+                &mut self.consensus,
+                &mut self.maintenance,
+                now,
+                *ticket,
+                by,
+            );
+            self.liveness.on_present(now, *ticket, by);
+        }
+        self.reach.on_reach(&mut self.node, now, from, message);
+    }
+
+    fn on_consensus(
+        &mut self,
+        now: Micros,
+        (from, member): (Address, MemberId),
+        voter: MemberId,
+        message: consensus::Message,
+    ) {
+        let is_moving = self.startup.is_moving(&self.node);
+        // A member that has never started has cast no vote.
+        if voter != self.node.member || !self.node.durable.has_started(voter) && !is_moving {
+            if let Some(nonce) = message.nonce() {
+                let name = self.node.member_info.name.clone();
+                self.node.out.send(from, Message::Vacant { voter, name, nonce });
+            }
+        } else if self.is_stranger(member) {
+            self.early.truncate(MAX_EARLY - 1);
+            self.early.push_front((member, message));
+        } else {
+            let Self { voter_links, node, consensus, .. } = self;
+            voter_links.on_message(node, consensus, now, (from, member), message, is_moving);
         }
     }
 

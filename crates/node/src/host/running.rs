@@ -1,0 +1,149 @@
+//! The engine of one run, with the callers that wait for its answers.
+
+use std::collections::{BTreeSet, HashMap};
+use std::time::Duration;
+
+use meshrow_core::consensus::Refusal;
+use meshrow_core::control::Control;
+use meshrow_core::engine::{Engine, Event, Reached};
+use meshrow_core::ids::{MILLI, MemberId, Micros, OriginId, SECOND};
+use meshrow_disk::Run;
+use tokio::sync::oneshot;
+
+use super::hops::Hops;
+use crate::backlogs::Backlogs;
+use crate::clock::{self, Clock};
+use crate::lag::LagMeter;
+
+/// How often callers that have gone are looked for.
+const SWEEP_GAP: Micros = 100 * MILLI;
+const CLOCK_WARNING_GAP: Micros = 60 * SECOND;
+
+/// One engine, from the opening of the directory until a storage error or the end.
+pub(crate) struct Running {
+    pub engine: Engine,
+    pub member: MemberId,
+    pub origin: OriginId,
+    pub lag: LagMeter,
+    pub report_lag: LagMeter,
+    pub backlogs: Backlogs,
+    pub run: Run,
+    pub(super) hops: Hops,
+    pub(super) clock: Clock,
+    next_clock_warning: Micros,
+    next_sweep: Micros,
+    pub(super) confirming: Waiting<(bool, usize)>,
+    pub(super) reaching: Waiting<Reached>,
+    pub(super) has_been_ready: bool,
+    /// The keys, the decrees or the ticket may have changed since the transport got its judge.
+    pub is_judge_outdated: bool,
+    pub(super) deciding: Waiting<Result<u64, Refusal>>,
+}
+
+impl Running {
+    pub fn new(engine: Engine, member: MemberId, origin: OriginId, run: Run, clock: Clock) -> Self {
+        Self {
+            engine,
+            member,
+            origin,
+            lag: LagMeter::of_writes(),
+            report_lag: LagMeter::of_reports(),
+            backlogs: Backlogs::default(),
+            run,
+            hops: Hops::default(),
+            clock,
+            next_clock_warning: 0,
+            next_sweep: 0,
+            confirming: Waiting::new(),
+            reaching: Waiting::new(),
+            has_been_ready: false,
+            is_judge_outdated: true,
+            deciding: Waiting::new(),
+        }
+    }
+
+    pub fn staleness(&self) -> Option<Duration> {
+        self.engine.staleness(self.clock.now()).map(Duration::from_micros)
+    }
+
+    pub fn clock_warnings(&self) -> Vec<String> {
+        clock::warnings(&self.engine, self.clock.steady())
+    }
+
+    pub(super) fn log_clock_warnings(&mut self, now: Micros) {
+        if now >= self.next_clock_warning {
+            let warnings = self.clock_warnings();
+            warnings.iter().for_each(|warning| tracing::warn!("{warning}"));
+            let gap = if warnings.is_empty() { SECOND / 2 } else { CLOCK_WARNING_GAP };
+            self.next_clock_warning = now + gap;
+        }
+    }
+
+    /// Waits can be long, and a client that hangs up frees its place, so the engine must forget it.
+    pub(super) fn forget_gone_callers(&mut self, now: Micros) {
+        if now >= self.next_sweep {
+            self.next_sweep = now + SWEEP_GAP;
+            let gone = self.confirming.take_gone();
+            if !gone.is_empty() {
+                self.engine.stop_confirming(|request| gone.contains(&request));
+            }
+            for request in self.reaching.take_gone() {
+                self.handle(Event::StopAwaiting(request));
+            }
+        }
+    }
+
+    pub(super) fn handle(&mut self, event: Event) {
+        self.handle_late(event, 0);
+    }
+
+    /// Handles what happened a while ago.
+    pub(super) fn handle_late(&mut self, event: Event, age: Micros) {
+        let now = self.clock.now();
+        self.hops.on_event(&event, age);
+        if let Event::Committed(txns) = &event {
+            crate::record::decreed(self.engine.fleet_state(), txns);
+            let at = now.steady.saturating_sub(age);
+            self.engine.time_commit(at, txns);
+            let timeline = self.engine.clocks().timeline();
+            for meter in [&mut self.lag, &mut self.report_lag] {
+                meter.record(timeline, at, txns, self.origin, self.engine.fleet_state());
+            }
+            self.backlogs.count(txns);
+            self.is_judge_outdated |= txns
+                .iter()
+                .any(|it| matches!(it.control(), Some(Control::Key(_) | Control::Decree { .. })));
+        }
+        self.is_judge_outdated |= matches!(event, Event::Installed(_));
+        self.engine.handle(now, event);
+    }
+}
+
+/// Callers that wait for the engine's answer, by request number.
+pub(super) struct Waiting<T> {
+    last: u64,
+    replies: HashMap<u64, oneshot::Sender<T>>,
+}
+
+impl<T> Waiting<T> {
+    fn new() -> Self {
+        Self { last: 0, replies: HashMap::new() }
+    }
+
+    pub(super) fn add(&mut self, reply: oneshot::Sender<T>) -> u64 {
+        self.last += 1;
+        self.replies.insert(self.last, reply);
+        self.last
+    }
+
+    fn take_gone(&mut self) -> BTreeSet<u64> {
+        self.replies.extract_if(|_, reply| reply.is_closed()).map(|(request, _)| request).collect()
+    }
+
+    pub(super) fn answer(&mut self, request: u64, answer: T) {
+        if let Some(reply) = self.replies.remove(&request) {
+            // The client may have gone.
+            let _ = reply.send(answer);
+        }
+    }
+}

@@ -20,9 +20,9 @@ use meshrow_store::Caller;
 use parking_lot::{Condvar, Mutex};
 
 use crate::files::{self, Files};
-use crate::list::Tally;
 use crate::runs::Runs;
-use crate::{Entry, Held};
+use crate::tally::Tally;
+use crate::{Bounds, Entry, Held};
 
 const RUNS: &str = "runs";
 /// Entries are dropped while this much memory waits for the disk.
@@ -35,26 +35,6 @@ const REST: Duration = Duration::from_millis(10);
 const TEND_EVERY: Duration = Duration::from_secs(2);
 /// A [`Held`] serves this long for each origin in it, so that it takes about 300 bytes a second.
 const HELD_FOR_ORIGIN: Duration = Duration::from_millis(50);
-
-/// How much history a node keeps. It keeps none if either is zero.
-#[derive(Clone, Copy, Debug)]
-pub struct Bounds {
-    pub age: Duration,
-    pub bytes: u64,
-}
-
-impl Default for Bounds {
-    fn default() -> Self {
-        Self { age: Duration::from_hours(24), bytes: 1 << 30 }
-    }
-}
-
-impl Bounds {
-    /// The most bytes of old values that are worth capturing for one transaction.
-    pub fn before_bytes(&self) -> usize {
-        if self.age.is_zero() { 0 } else { (self.bytes / 2).min(2 << 30) as usize }
-    }
-}
 
 /// One node's own transactions.
 pub struct History {

@@ -6,6 +6,7 @@
 //! answers cover ([`Spans`]) with what each origin is known to have written. So missing history
 //! always shows as a gap.
 
+mod bounds;
 mod entry;
 pub mod feed;
 mod files;
@@ -13,12 +14,14 @@ mod keeper;
 mod list;
 mod runs;
 mod spans;
+mod tally;
 pub mod undo;
 
 use meshrow_model::{ApiError, Code};
 
+pub use bounds::Bounds;
 pub use entry::{Entry, Held, Source};
-pub use keeper::{Bounds, History};
+pub use keeper::History;
 pub use list::{Filter, Listed};
 pub use spans::{Span, Spans};
 

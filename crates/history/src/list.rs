@@ -1,15 +1,14 @@
 //! Finds transactions in one node's history.
 
-use std::collections::BTreeMap;
-
 use meshrow_core::fleet_state::FleetState;
 use meshrow_core::ids::{HlcTimestamp, Micros, OriginId};
-use meshrow_core::rows::{Effect, EffectReader, Op, TableId, Value};
+use meshrow_core::rows::{Effect, EffectReader, Value};
 use meshrow_model::{ApiError, Code, HistoryEntry, Params, Statement, TableChanges};
 use meshrow_schema::{Affinity, Catalog, Table, quote};
 use meshrow_store::{Caller, Schema, key_bytes_under};
 use serde::{Deserialize, Serialize};
 
+use crate::tally::Tally;
 use crate::{Entry, History, Spans, unreadable};
 
 /// Which transactions to list.
@@ -117,32 +116,6 @@ impl Rows<'_> {
         effect.table == self.table.id
             && parts
                 .all(|(at, (wanted, value))| wanted.contains(&part_bytes(self.table, at, value)))
-    }
-}
-
-/// Counts of row changes, by table.
-#[derive(Clone, Default)]
-pub(crate) struct Tally(BTreeMap<TableId, TableChanges>);
-
-impl Tally {
-    pub fn add(&mut self, table: TableId, op: Op, rows: u64) {
-        let counts = self.0.entry(table).or_default();
-        *match op {
-            Op::Insert => &mut counts.inserted,
-            Op::Update => &mut counts.updated,
-            Op::Delete => &mut counts.deleted,
-        } += rows;
-    }
-
-    /// Those of the tables that the caller may read.
-    pub fn named(self, catalog: &Catalog, caller: &Caller) -> Vec<TableChanges> {
-        let name = |id| catalog.table_by_id(id).map(|table| table.name.clone());
-        let named =
-            self.0.into_iter().map(|(id, counts)| TableChanges { table: name(id), ..counts });
-        let may_read = |it: &TableChanges| {
-            it.table.as_ref().map_or(caller.reads_all(), |it| caller.may_read(it))
-        };
-        named.filter(may_read).collect()
     }
 }
 

@@ -14,7 +14,7 @@
 //! query runs again. SQLite evaluates every expression, except the aggregates that `totals`
 //! maintains incrementally.
 
-mod blocks;
+mod aggregate;
 mod changes;
 mod error;
 mod identity;

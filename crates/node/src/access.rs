@@ -11,7 +11,7 @@ use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer};
 use serde::Deserialize;
 
-use crate::config::read_text;
+use crate::text_file::read_text;
 use crate::tokens::{self, User};
 
 /// The settings of [`Access`], as given. In the file they are the table `[clients]`.

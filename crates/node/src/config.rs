@@ -14,6 +14,7 @@ use serde::Deserialize;
 
 use crate::access::{Access, AccessOptions};
 use crate::seeds::Seed;
+use crate::text_file::read_text;
 use crate::ticket::Ticket;
 
 const DEFAULT_DIR: &str = "meshrow-data";
@@ -320,13 +321,6 @@ impl Config {
         ensure!(self.advertise.is_none_or(|addr| addr.port() != 0), "`advertise` needs a port");
         Ok(())
     }
-}
-
-/// Reads a text file without the byte order mark that some editors add.
-pub(crate) fn read_text(path: &Path) -> Result<String> {
-    let text =
-        std::fs::read_to_string(path).with_context(|| format!("cannot read {}", path.display()))?;
-    Ok(text.trim_start_matches('\u{feff}').to_owned())
 }
 
 fn host_name() -> String {

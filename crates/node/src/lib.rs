@@ -33,6 +33,7 @@ mod requests;
 mod run;
 mod secret;
 mod seeds;
+mod text_file;
 mod threads;
 mod ticket;
 mod tokens;

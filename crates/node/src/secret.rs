@@ -9,7 +9,8 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result, bail, ensure};
 use meshrow_net::{Key, Secret};
 
-use crate::config::{Config, read_text};
+use crate::config::Config;
+use crate::text_file::read_text;
 
 /// Whoever records one handshake can test guesses at leisure.
 const LEAST_CHARACTERS: usize = 16;

@@ -13,7 +13,7 @@ use meshrow_store::{Caller, Input, Line, Pin, Record, Schema, Spool};
 
 use super::judge::{Change, Left, Verdict, by_key};
 use super::{for_each_row, row_id};
-use crate::list::Tally;
+use crate::tally::Tally;
 use crate::{shown, unreadable};
 
 /// About the most bytes of keys and names that it lists as left alone.

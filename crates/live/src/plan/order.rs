@@ -9,7 +9,7 @@ use meshrow_schema::lexer::{render, tokenize};
 use super::parse::aggregate_calls;
 use super::route::Route;
 use super::select::{Rows, Select, Shape};
-use crate::totals::Function;
+use crate::aggregate::Function;
 
 /// The sources whose order matters, by their names in lower case.
 #[derive(Default)]

@@ -8,7 +8,7 @@ use meshrow_schema::lexer::{Token, closing, outermost, render, render_with, toke
 
 use super::parse::{Parsed, aggregate_calls};
 use super::select::{Item, Rows, Select, Shape, Tokens, enclosed, is_same, reference};
-use crate::totals::Function;
+use crate::aggregate::Function;
 use crate::view::View;
 
 /// Each of SQLite's and Meshrow's collations but `BINARY` finds two of these equal.

@@ -7,7 +7,6 @@ use std::collections::{BTreeMap, BTreeSet};
 use meshrow_core::rows::Value;
 use meshrow_store::{budget, key_bytes_under, owned};
 
-pub use self::total::Function;
 use self::total::Total;
 use crate::changes::Changes;
 use crate::error::{Result, Stop};

@@ -5,32 +5,10 @@ use std::collections::BTreeMap;
 
 use meshrow_core::rows::Value;
 
+use crate::aggregate::Function;
+
 /// Sums of reals up to this size cannot overflow.
 const LARGEST_REAL: f64 = 1e280;
-
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub enum Function {
-    Count,
-    Sum,
-    Total,
-    Avg,
-    Min,
-    Max,
-}
-
-impl Function {
-    pub fn named(name: &str) -> Option<Self> {
-        Some(match &*name.to_ascii_lowercase() {
-            "count" => Self::Count,
-            "sum" => Self::Sum,
-            "total" => Self::Total,
-            "avg" => Self::Avg,
-            "min" => Self::Min,
-            "max" => Self::Max,
-            _ => return None,
-        })
-    }
-}
 
 pub struct Total {
     function: Function,

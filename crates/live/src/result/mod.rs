@@ -1,12 +1,14 @@
 //! A subscription's last result: in memory while it is small, and then in a nameless file.
 
+mod blocks;
+
 use std::collections::BTreeMap;
 use std::ops::Bound;
 use std::path::Path;
 
 use meshrow_store::budget;
 
-use crate::blocks::Blocks;
+use self::blocks::Blocks;
 use crate::error::Result;
 
 const MEMORY_BYTES: usize = 2 << 20;

@@ -39,7 +39,7 @@ impl Author {
         Self { origin, declared: BTreeMap::new(), pruned: 0, whole_run: None }
     }
 
-    /// Has its start say that nothing of this earlier run is missing.
+    /// Makes this origin's start record that the disk has lost nothing of that earlier run.
     pub fn after(self, whole_run: Option<OriginId>) -> Self {
         Self { whole_run, ..self }
     }
@@ -75,9 +75,10 @@ impl Author {
         (!fleet_state.is_ended(self.origin) && !fleet_state.is_closed_out()).then_some(member)
     }
 
-    /// The dependency to add to the next transaction with rows, if the tables have been pruned
-    /// further since the last. Its inserts say nothing of deletes up to `pruned`, so a node that is
-    /// replaying old history must have them all first. It has once it has applied their seal.
+    /// If the tables have been pruned further since the last transaction with rows, gives the seal
+    /// that the next must depend on. Its inserts cannot name deletes whose tombstones are gone. So
+    /// a node that is replaying old history must apply those deletes first, and the seal ensures
+    /// that.
     pub fn seal_for(&mut self, fleet_state: &FleetState, pruned: Micros) -> Option<HlcTimestamp> {
         (std::mem::replace(&mut self.pruned, pruned) < pruned).then(|| fleet_state.decree_stamp())
     }
@@ -103,7 +104,7 @@ impl Author {
         Txn::of_rows(self.next_id(fleet_state), stamp.time, deps, rows)
     }
 
-    /// Completes a control transaction, or gives `None` if the fleet state has overtaken it.
+    /// Completes a control transaction, or gives `None` if it is no longer valid or needed.
     pub fn control(
         &mut self,
         fleet_state: &FleetState,
@@ -182,7 +183,8 @@ impl Author {
         (fleet_state.check(&txn) == Verdict::Ready).then_some(txn)
     }
 
-    /// What a report must name: what this origin has not declared, and what nobody has claimed.
+    /// A report's dependencies: those that this origin has not declared yet, and those that nobody
+    /// has claimed.
     fn undeclared(
         &mut self,
         fleet_state: &FleetState,

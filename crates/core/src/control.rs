@@ -20,7 +20,7 @@ pub struct MemberInfo {
 }
 
 impl MemberInfo {
-    /// A node that has no region may be anywhere, so it is in another region than nobody.
+    /// False if either node has no region, since that node may be anywhere.
     pub fn is_in_other_region(&self, other: &Self) -> bool {
         !self.region.is_empty() && !other.region.is_empty() && self.region != other.region
     }
@@ -59,9 +59,10 @@ pub enum Control {
     },
     /// The author's program understands every format up to this one.
     Understands(u32),
-    /// Stamps run ahead of the time of day until this time; zero if they do not. Since format 2.
+    /// The time until which stamps run ahead of the wall clock, or zero if they do not. Since
+    /// format 2.
     Level(Micros),
-    /// The key that the author's node proves from now on. Since format 4.
+    /// The public key with which the author's node authenticates from now on. Since format 4.
     Key(NodeKey),
     /// The author wants to leave the fleet. It depends on every row change that the author holds, and
     /// stands until a [`Decree::Stay`] after this decree. Since format 4.
@@ -82,19 +83,18 @@ impl Control {
     }
 }
 
-/// How far a member has got. Reports from all members allow a [`Seal`].
-///
-/// A report also depends on what its author holds of ended origins, so a node that holds
-/// everyone's reports holds all of those origins that anyone does.
+/// A member's progress. Once all members have reported, a [`Seal`] can pass. A report also depends
+/// on all that its author holds of ended origins. So a node that has every member's report has
+/// every transaction of those origins that any member does.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Report {
-    /// The number of the latest decree that the author knew. `heard` counts until the next
-    /// retirement or readmission, and `settled` until the next of those or a seal.
+    /// The number of the latest decree that the author knew. A later retirement or readmission
+    /// voids both `heard` and `settled`. A later seal voids `settled`.
     pub decree: u64,
-    /// The author holds a transaction this late from every member.
+    /// From every member, the author holds a transaction made at this time or later.
     pub heard: Micros,
-    /// The author holds every member's report of having heard this far. So it holds all that
-    /// any member will ever hold up to this time.
+    /// The author holds a report from every member whose `heard` is at least this. So it holds all
+    /// that any member will ever hold up to this time.
     pub settled: Micros,
     /// For operators: how many transactions the author knows of and lacks.
     pub behind: u64,
@@ -109,8 +109,9 @@ pub enum Decree {
         change: Bytes,
     },
     Voters(Vec<MemberId>),
-    /// Stops waiting for a member. If it was a voter and `heir` is not, `heir` takes its seat.
-    /// An heir that has been replaced takes only the last seat.
+    /// Removes a member, so that pruning no longer waits for it. If it was a voter and `heir` is
+    /// not, `heir` takes its seat. An heir that has been replaced does so only if that is the last
+    /// seat.
     Retire {
         member: MemberId,
         heir: MemberId,
@@ -130,8 +131,8 @@ pub enum Decree {
     Discard(Vec<Span>),
     /// Admits disks that have moved, each in the place of the member that it was. Since format 4.
     Move(Vec<Move>),
-    /// Like `Retire`, and revokes the member's key and every ticket. From the first on, the fleet's
-    /// secret alone admits nobody. Since format 4.
+    /// Like `Retire`, and also revokes the member's key and every ticket. After the first eviction,
+    /// the fleet's secret alone admits nobody. Since format 4.
     Evict {
         member: MemberId,
         heir: MemberId,
@@ -143,13 +144,14 @@ pub enum Decree {
     },
     /// Retires members that have given notice, and have no seat. Since format 4.
     Leave(Vec<Leaver>),
-    /// Voids every notice so far, unless one since decree `after` has. Since format 4.
+    /// Withdraws every notice so far, unless another `Stay` has passed since decree `after`. Since
+    /// format 4.
     Stay {
         after: u64,
     },
     /// Keeps silent members out of strict writes. Since format 4.
     Suspend(Vec<MemberId>),
-    /// Ends that. Since format 4.
+    /// Ends these members' suspension. Since format 4.
     Resume(Vec<MemberId>),
     /// Like `Retire` for each of these, whose disks are lost. Since format 4.
     Lost {
@@ -169,7 +171,7 @@ pub struct Leaver {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Move {
     pub from: MemberId,
-    /// The latest start of `from` on that disk. A later one shows that the move is off.
+    /// The latest start of `from` on that disk. If `from` starts again, the move is cancelled.
     pub after: Option<HlcTimestamp>,
     pub member: MemberId,
     pub member_info: MemberInfo,
@@ -209,8 +211,8 @@ pub struct Candidate {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Admission {
     pub candidate: Candidate,
-    /// The members with its name and address, or with its name and no start if it may have moved.
-    /// It takes any seat that they have among the voters.
+    /// The members that it replaces, whose seats it takes. They have its name and its address. If
+    /// it may have moved, members with its name that never started count too.
     pub replaces: Vec<MemberId>,
 }
 
@@ -237,7 +239,7 @@ pub struct MigrationKey {
 /// Row effects that every node applies in the same commit as a schema change.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct MigrationRows {
-    /// Several nodes may publish one decree, so the rows have an origin that no other row has.
+    /// Any node may publish the decree, so these rows have an origin of their own.
     pub stamp: HlcTimestamp,
     /// Their author held all transactions up to this time. No seal may have passed it.
     pub settled: Micros,
@@ -273,7 +275,7 @@ impl Decree {
         }
     }
 
-    /// Names the sequence of decrees that this one ends, given the digest of those before it.
+    /// The next link of the hash chain of decrees, given the digest of those before this one.
     pub fn digest_after(&self, before: u64) -> u64 {
         digest(&(before, self))
     }
@@ -287,7 +289,7 @@ pub(crate) fn digest(value: &impl Serialize) -> u64 {
     })
 }
 
-/// Fixes the fleet's history up to a time, so that tombstones up to that time can go.
+/// Declares the fleet's history final up to a time, so that older tombstones can be pruned.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Seal {
     /// The new prune point.

@@ -128,7 +128,8 @@ impl Disk {
         self.submit(Request::Script(script), run_time, after, Ok(None))
     }
 
-    /// Finds what a script does after a schema change, and changes nothing. This blocks.
+    /// Computes the effects that a script would have after a schema change, without committing
+    /// either. This blocks.
     pub fn draft(
         &self,
         change: &Change,
@@ -138,8 +139,8 @@ impl Disk {
         migration::draft(&self.shared, change, &Request::Script(script), run_time)
     }
 
-    /// Does the work of a heavy schema change, which the node uses if that is decreed while the result lives. This
-    /// blocks.
+    /// Prepares a slow schema change on a fork. If its decree passes before the result is dropped,
+    /// the node reuses that work. This blocks.
     pub fn begin_early(&self, change: &Change) -> Option<Arc<EarlyChange>> {
         let Status::Running(origin) = self.shared.queue.lock().status else { return None };
         EarlyChange::make(Link::new(&self.shared, origin), change.encode())
@@ -169,7 +170,8 @@ impl Disk {
         self.shared.undecided.drafted.notified().await;
     }
 
-    /// Says how long ago the voters had last all answered. Returns whether to go on saying so.
+    /// Tells the fences how long ago all the voters last answered. Returns whether they need
+    /// further calls.
     pub fn hear_voters(&self, ago: Option<Duration>) -> bool {
         self.shared.queue.lock().fences.hear_voters(ago)
     }

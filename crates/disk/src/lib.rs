@@ -95,7 +95,8 @@ pub enum Notice {
     Opened(Box<Opened>),
     /// Storage failed. Drop the engine: reads may go on, and `Opened` comes once the disk works.
     Failed(String),
-    /// The disk is too full to start, and these read all that the fleet's only member holds.
+    /// The disk is too full to start. This is the fleet's only member, and these readers see all of
+    /// its rows.
     AsFound(Readers),
     /// For the engine of the latest `Opened`.
     Event(Event),
@@ -106,7 +107,7 @@ pub enum Notice {
 pub struct Opened {
     /// Takes the new engine's actions.
     pub run: Run,
-    /// They are withdrawn before their file is set aside.
+    /// They stop working before a damaged file is set aside.
     pub readers: Readers,
     pub member: MemberId,
     /// Whether `member` was drawn just now, and so has never voted.
@@ -116,7 +117,8 @@ pub struct Opened {
     pub vote: Option<Vote>,
     /// What was wrong with the directory, for the operator.
     pub warning: Option<String>,
-    /// If so, the engine must postpone joining. Once it has caught up, the directory is opened again.
+    /// If present, the engine must postpone joining. Once it has caught up, the directory is opened
+    /// again.
     pub rebuilding: Option<Rebuilding>,
 }
 
@@ -144,7 +146,7 @@ pub struct Stats {
     pub unstaged: Option<String>,
     /// A read that has been held open on the file for so long that its WAL is growing.
     pub held_read: Option<String>,
-    /// Says so if commits have kept waiting for the disk.
+    /// A warning, if commits have repeatedly waited for the disk.
     pub stalls: Option<String>,
     /// Names each index and generated column that raises an error on some row.
     pub uncomputable: Vec<String>,
@@ -156,7 +158,7 @@ pub struct Stats {
     pub catch_up: Option<CatchUp>,
     /// Why the last snapshot could not be made or installed.
     pub snapshot_error: Option<String>,
-    /// Of transactions that came in several fragments, counted again each time that one is fetched.
+    /// Bytes received of transactions that came in several fragments, repeats included.
     pub piece_bytes_in: u64,
     pub snapshots_made: u64,
     pub snapshots_installed: u64,
@@ -165,9 +167,9 @@ pub struct Stats {
     pub snapshot_bytes_forwarded: u64,
     /// Transactions that the fleet lacks, and that wait for an operator.
     pub stranded: u64,
-    /// Why there may be more than those.
+    /// Why more writes may be stranded than are listed.
     pub unsalvaged: Option<String>,
-    /// Rows that were found to differ from two peers' for no reason, and were set right.
+    /// Rows that the audit repaired, because they differed from two peers' copies.
     pub rows_mended: u64,
     /// How often the file was compacted, or given indexes that were built beside it.
     pub rearranged: u64,

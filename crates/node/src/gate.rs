@@ -11,7 +11,7 @@ const SEATING: Duration = Duration::from_secs(5);
 /// How long a voter's health waits for it to recover its votes, which it cannot while too many are down.
 const RECOVERY: Duration = Duration::from_secs(3);
 
-/// What the node's parts have said about themselves.
+/// The state of the node's parts, from which its readiness follows.
 #[derive(Clone, Debug, Default)]
 pub(crate) struct Gate {
     /// `None` while the directory is not open.

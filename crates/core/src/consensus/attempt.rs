@@ -21,8 +21,8 @@ enum Phase {
     /// Forced attempts only: find out who is left.
     Survey(Survey),
     Prepare,
-    /// Ask the promisers again. If each is still in the run that promised, all the promises
-    /// stood at one moment, and a voter that is rolled back later will recover its own.
+    /// Ask the voters that promised once more. If none has restarted, all the promises held at one
+    /// moment, so a voter that is rolled back later can recover its own from the others.
     Confirm(BTreeMap<MemberId, Run>),
     Accept,
 }
@@ -272,8 +272,10 @@ impl Attempt {
         Progress::Offered(value)
     }
 
-    /// Failure detection lags, and a consensus that hands over to members that are dead or yet to
-    /// start needs force. So does one that leaves too few from whom the rest can recover their votes.
+    /// Whether too few of the proposed voters have answered. Failure detection lags, so without
+    /// this check a decree could seat members that are dead or have not started, and only force
+    /// would help. The same goes if too few have recovered their votes for the rest to recover
+    /// from.
     pub fn awaits_successors(&self) -> bool {
         let answers = || self.successors.iter().filter_map(|id| self.quorum_round.answers.get(id));
         let (seats, answered) = (self.successors.len(), answers().count());

@@ -52,11 +52,11 @@ use outbox::Outbox;
 use requests::Request;
 use voter::Voter;
 
-/// A voter finishes a value that it accepted once its proposer has been quiet for this long,
-/// and for up to as long again.
+/// If a proposer goes quiet, a voter that accepted its value takes over after one to two times
+/// this.
 const ORPHAN: Micros = 2 * SECOND;
-/// How long a voter leaves a contested slot to another proposer after each of its questions, and up to
-/// half as long again. That covers two phases across the world.
+/// After each question from a rival proposer, a voter backs off for 1 to 1.5 times this. That
+/// covers two phases across the world.
 const GIVE_WAY: Micros = SECOND;
 /// A voter counts as answering for this long after its last answer.
 const RECENT: Micros = 4 * SECOND;
@@ -96,7 +96,7 @@ pub struct Consensus {
     blocked: bool,
     /// No attempt starts before this.
     rest_until: Micros,
-    /// The latest question of another proposer in a contested slot, and until when it has the way.
+    /// The nonce of a rival proposer's latest question, and until when this node backs off for it.
     rival: (u64, Micros),
     /// When to finish the value that our voter accepted.
     finish_at: Option<Micros>,
@@ -148,8 +148,7 @@ impl Consensus {
         self.voter.trust_all();
     }
 
-    /// Says what is known of the disk from which the run `origin` begins, and which holds
-    /// `fleet_state`.
+    /// Tells the voter how far its disk can be trusted, at the start of the run `origin`.
     pub fn judge_disk(
         &mut self,
         origin: OriginId,
@@ -241,8 +240,9 @@ impl Consensus {
         self.tick(now, fleet_state);
     }
 
-    /// A message that is not taken counts as lost, and is repeated. So whoever has accepted a migration
-    /// holds the writes that its rows follow, and those last as long as the votes do.
+    /// Whether to handle a message. One that carries a migration is dropped until this node holds
+    /// the writes that the migration depends on, and its sender repeats it. So those writes are as
+    /// durable as the votes.
     fn takes(&mut self, message: &Message, fleet_state: &FleetState) -> bool {
         self.follow(fleet_state);
         self.out.large_proposal.note(message.value_for(self.slot));
@@ -369,8 +369,9 @@ impl Consensus {
         }
     }
 
-    /// Voters that all propose, and take longer to win than they rest, would outbid each other for tens
-    /// of seconds. The first ballot gets no such way, or a busy proposer would keep every slot.
+    /// Backs off for a rival proposer. Duelling proposers could otherwise outbid each other for
+    /// tens of seconds. Nobody backs off for a first ballot, or a busy proposer would win every
+    /// slot.
     fn note_rival(&mut self, now: Micros, from: MemberId, question: &Question) {
         let is_contested = question.ballot.round > 1 && question.ballot >= self.voter.vote.promised;
         if is_contested && from != self.out.me && question.nonce != self.rival.0 {

@@ -25,7 +25,7 @@ impl Engine {
         self.inbox.backlog_bytes()
     }
 
-    /// Whether it answers although no peer has been heard since it started.
+    /// Whether it serves clients although it has heard from no peer since it started.
     pub fn is_alone(&self) -> bool {
         self.startup.alone
     }
@@ -54,19 +54,20 @@ impl Engine {
         self.consensus.recovered()
     }
 
-    /// Until then, frames from other regions may lie unread, and are cheaper to read together.
-    /// The host must give the engine all that have come before it ticks.
+    /// Until when the host may leave frames from other regions unread, to read them in one batch.
+    /// It must pass on all that have arrived before it ticks the engine.
     pub fn rests_until(&self, now: Micros) -> Option<Micros> {
         self.node.overlay.rests_until(now)
     }
 
-    /// Whether anything waits for news that peers' rows are committed. If not, that news may be late.
+    /// Whether anything waits to hear that peers' rows are committed. If not, the host may delay
+    /// telling it.
     pub fn awaits_commits(&self) -> bool {
         let is_asked = self.strict.is_watching() || self.reach.is_asked();
         is_asked || !self.node.is_ready() || !self.inbox.is_empty() || self.inbox.is_writer_busy()
     }
 
-    /// Whom this node's envelopes name.
+    /// The fleet and member ids that this node's frames carry.
     pub fn sender(&self) -> (FleetId, MemberId) {
         (self.node.out.fleet, self.node.member)
     }
@@ -113,8 +114,8 @@ impl Engine {
         self.fork.other_side()
     }
 
-    /// How far most peers are behind this node's writes, after the time at which that was found.
-    /// The writer's [schedule](crate::writer::Schedule::on_backlog) should hear of each new finding.
+    /// When peers' lag behind this node's writes was last measured, and the result. Pass each new
+    /// one to the writer's [schedule](crate::writer::Schedule::on_backlog).
     pub fn backlog(&self) -> (Micros, Backlog) {
         self.backpressure.backlog()
     }
@@ -139,7 +140,8 @@ impl Engine {
         self.startup.awaits_seat(&self.node, &self.timers)
     }
 
-    /// Whether it has long answered clients, and still counts as no copy of a strict write.
+    /// Whether it has served clients for a long time without being proven. Until it is, it cannot
+    /// confirm strict writes.
     pub fn awaits_proof(&self) -> bool {
         self.startup.awaits_proof(&self.node)
     }
@@ -170,7 +172,8 @@ impl Engine {
         self.strict.stop_confirming(is_abandoned);
     }
 
-    /// An operator has retired a member by force. It is to give way even if it has retired this one.
+    /// Tells a member that an operator has retired it by force. It must give way, even if it has
+    /// itself retired this node.
     pub fn overrule(&mut self, now: Now, member: MemberId, address: Address) {
         self.fork.overrule(&mut self.node, now, member, address);
     }

@@ -77,7 +77,7 @@ impl Engine {
         }
     }
 
-    /// The fleet state moved in a way that may matter beyond its rows.
+    /// Reviews start-up, strict writes and consensus, after a change that was more than rows.
     pub(super) fn on_progress(&mut self, now: Now) {
         self.review_state(now);
         if self.node.is_ready() {

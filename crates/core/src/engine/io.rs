@@ -27,7 +27,7 @@ pub struct Boot {
     /// A fresh random id, shared with the writer's `Author`.
     pub origin: OriginId,
     pub member_info: MemberInfo,
-    /// The key that the host proves to peers, if it has any.
+    /// The public key with which the host authenticates to peers, if it has one.
     pub key: Option<NodeKey>,
     /// The writer's fleet state after recovery.
     pub fleet_state: FleetState,
@@ -37,10 +37,12 @@ pub struct Boot {
     pub replaced_grace: Micros,
     /// How long a member may be silent before the fleet retires it.
     pub silence_limit: Option<Micros>,
-    /// Even an intact member answers only once it holds what a majority of the voters do, and is proven.
+    /// Makes even a member with an intact disk wait, before it serves, until it is proven and has
+    /// caught up with a majority of the voters.
     pub waits_for_voters: bool,
     pub assurance: Assurance,
-    /// The mark of what the node has shown on other directories. It says nothing of this disk's past.
+    /// The high-water mark of what this node served from other directories. It is no evidence about
+    /// this disk.
     pub shown_elsewhere: Option<Mark>,
     /// The member that the directory was, if [`Action::JoinAnew`] ended the last run.
     pub former_member: Option<MemberId>,
@@ -64,7 +66,7 @@ pub struct Now {
     pub wall: Micros,
 }
 
-/// What the host has for an [`Action::Serve`] or an [`Action::ServeStaged`].
+/// The result of an [`Action::Serve`] or an [`Action::ServeStaged`].
 #[derive(Clone, Debug)]
 pub enum Found {
     Txns {
@@ -95,15 +97,18 @@ pub enum Event {
     /// The writer synced and committed these, its own included, in this order. It must report
     /// every transaction that it applies to its fleet state.
     Committed(Vec<Txn>),
-    /// A snapshot that holds this is merged into a draft, which could now take [`Action::Sequel`].
+    /// A snapshot with this fleet state has been merged into a draft, which now awaits
+    /// [`Action::Sequel`].
     Merged(Box<FleetState>),
-    /// The draft could be shown. It follows the log until [`Action::Publish`].
+    /// The draft is ready to install. It keeps up with the log until [`Action::Publish`].
     Drafted,
-    /// A peer's large transaction could be shown now.
+    /// A peer's large transaction has been applied to a fork, and is ready to become visible.
     Prepared(TxnId),
-    /// A [preview](crate::preview) of one of this node's transactions, or just before `Committed` its recipe.
+    /// A [preview](crate::preview) of one of this node's transactions. Its recipe comes in the same
+    /// way, just before `Committed`.
     Preview(Txn),
-    /// A peer's transaction, made from what two [`Action::Preview`] gave. `from` is that of the second.
+    /// A peer's transaction, rebuilt from its preview and its recipe. `from` sent whichever came
+    /// last.
     Rebuilt {
         from: Address,
         txn: Txn,
@@ -115,8 +120,8 @@ pub enum Event {
     Skipped,
     /// The host gave up on an [`Action::Snapshot`]. The engine asks again if it still needs one.
     SnapshotFailed,
-    /// A donor's fleet state, or a peer's refusal to connect, shows that the fleet has left this node's
-    /// state out of its history.
+    /// The fleet has excluded this node's state from its history. The host has learnt that from a
+    /// donor's fleet state, or from a peer's refusal to connect.
     LeftOut,
     /// The answer to an [`Action::Serve`] or an [`Action::ServeStaged`].
     Served {
@@ -130,8 +135,8 @@ pub enum Event {
     },
     /// The vote of an [`Action::SaveVote`] is synced.
     VoteSaved,
-    /// Find two other members that have synced a transaction and all that it found; answered by
-    /// [`Action::Confirmed`].
+    /// Confirm a strict write: find two other members that have synced the transaction and all that
+    /// it read. Answered by [`Action::Confirmed`].
     Confirm {
         request: u64,
         txn: Option<TxnId>,
@@ -153,12 +158,13 @@ pub enum Event {
         decree: Decree,
         timeout: Micros,
     },
-    /// Like `Propose` for a retirement, but refused if the member answers any peer, and as stale if
-    /// it might strand a strict write. Calling for the member takes up to 8 s before `timeout` begins.
+    /// Like `Propose`, for a retirement. It is refused if the member answers any peer, or if it
+    /// might strand a strict write. A roll call comes first. It and slow voters may each add up to
+    /// a minute to `timeout`.
     Retire {
         request: u64,
         decree: Decree,
-        /// An operator's word that its disk is gone for good, and with it any such write.
+        /// The operator confirms that the member's disk is gone for good, with any such write.
         is_disk_lost: bool,
         timeout: Micros,
     },
@@ -186,7 +192,7 @@ pub enum Event {
         gone: Vec<MemberId>,
         timeout: Micros,
     },
-    /// Send bytes to a peer's host, where they come out as [`Action::Deliver`].
+    /// Send bytes to a peer's host, which receives them as [`Action::Deliver`].
     Carry {
         to: Address,
         lane: Lane,
@@ -216,7 +222,7 @@ pub enum Action {
         wants: Vec<Want>,
         budget_bytes: usize,
     },
-    /// Keep one piece of a large transaction. It need not be synced.
+    /// Store one fragment of a large transaction. It need not be synced.
     Stage(Fragment),
     /// Read these staged fragments, for a peer.
     ServeStaged {
@@ -242,18 +248,18 @@ pub enum Action {
         expelled: bool,
         site: Site,
     },
-    /// Pass them to the draft's [`Sequel`](crate::replica::sequel::Sequel). The first answers
-    /// [`Event::Merged`] at once, and may be empty.
+    /// Pass these to the draft's [`Sequel`](crate::replica::sequel::Sequel). The first such action
+    /// follows [`Event::Merged`] at once, and may be empty.
     Sequel(Vec<Txn>),
     /// Install the draft of [`Event::Drafted`]. It comes within a few seconds of that.
     Publish,
-    /// Pass it to the writer's `Schedule::keep_back`.
+    /// Pass these to the writer's `Schedule::keep_back`, so that they do not become visible yet.
     KeepBack(Vec<TxnId>),
     /// Whether the writer may prune. It starts true.
     MayPrune(bool),
     /// Give the directory a new member id, keep its data, and start another engine from it.
     JoinAnew,
-    /// The same with this id, which is that of the member's successor.
+    /// Like `JoinAnew`, with the id of the member's successor.
     GoOnAs(MemberId),
     /// The member is retired as this run asked, and the fleet has all that it held. Stop the node.
     Left,
@@ -261,7 +267,7 @@ pub enum Action {
     State(State),
     /// Whether the node is fetching what it has missed, and needs its link for that. It starts false.
     CatchingUp(bool),
-    /// What keeps a starting node from answering has changed.
+    /// The reason why the starting node is not ready has changed.
     Hindered(Obstacle),
     /// From now on, give the `Author` this timeline's time for a stamp.
     SetClock(Timeline),
@@ -296,9 +302,9 @@ pub enum Action {
 #[derive(Clone, Debug)]
 pub struct Status {
     pub state: State,
-    /// It answers although no peer has been heard since it started.
+    /// It serves clients although it has heard from no peer since it started.
     pub alone: bool,
-    /// Transactions that peers lately showed and this node lacks.
+    /// How many transactions this node lacks, going by its peers' recent summaries.
     pub behind: u64,
     /// Bytes of peers' transactions that are here and not yet committed.
     pub backlog_bytes: usize,
@@ -311,7 +317,7 @@ pub struct Status {
     pub holding_back: Vec<(MemberId, Micros)>,
     /// Members whose place another has taken, with what is left of their grace.
     pub replaced: Vec<(MemberId, Micros)>,
-    /// The voters that are down, if the rest have for a while been too few to pass a decree.
+    /// The voters that are down, if too few have been up to pass a decree for some time.
     pub missing_voters: Vec<MemberId>,
     /// The former voters that keep this node stale after force, until each answers or is retired.
     pub doubted_voters: Vec<MemberId>,

@@ -58,7 +58,7 @@ impl Engine {
         }
     }
 
-    /// Whether only newcomers seem to be its neighbours, so that it would miss what members know.
+    /// Whether all its neighbours seem to be newcomers, which cannot tell it what members hold.
     fn lacks_members(&self, now: Micros) -> bool {
         now >= self.timers.member_due && !self.node.overlay.neighbours().is_empty()
     }

@@ -68,8 +68,8 @@ pub struct Origin {
     /// The time of `version`.
     pub time: Micros,
     pub wrote: LastWrite,
-    /// The latest time of this origin that a start or a report depends on. It is one more if a
-    /// start has said that the origin went no further.
+    /// The latest time of this origin that a start or a report depends on. It is one higher if a
+    /// start has declared that the origin ended there.
     claimed: Micros,
     /// The newest format that its program has said that it understands; zero until it has.
     understands: u32,
@@ -117,7 +117,8 @@ struct Decreed {
     voters: Vec<MemberId>,
     /// See [`FleetState::unseated`].
     unseated: BTreeMap<MemberId, u64>,
-    /// The latest decree that unseated any, and a short digest that names the decrees from there on.
+    /// The latest forced decree that removed a voter, and a short digest that identifies the
+    /// decrees from there on.
     forced: (u64, u32),
     /// The latest retirements, with their decrees' numbers.
     retired: BTreeMap<MemberId, u64>,
@@ -217,25 +218,25 @@ impl FleetState {
         self.decreed.number
     }
 
-    /// Names the decrees up to `number`, if that is one of the latest.
+    /// The digest of the decrees up to `number`, if that is recent enough to be remembered.
     pub fn decree_digest(&self, number: u64) -> Option<u64> {
         let age = usize::try_from(self.decreed.number.checked_sub(number)?).ok()?;
         if number == 0 { Some(0) } else { self.decreed.digests.iter().rev().nth(age).copied() }
     }
 
-    /// Names all the decrees so far.
+    /// The digest of all the decrees so far.
     pub fn latest_digest(&self) -> u64 {
         self.decreed.digests.back().copied().unwrap_or(0)
     }
 
-    /// Whether this is the decree of that number, if that is one of the latest.
+    /// Whether this decree passed under that number. `None` if the number is not among the latest.
     pub fn was_decreed(&self, number: u64, decree: &Decree) -> Option<bool> {
         let before = self.decree_digest(number.checked_sub(1)?)?;
         Some(self.decree_digest(number)? == decree.digest_after(before))
     }
 
-    /// Whether a node with that latest decree and digest is known to have passed other decrees
-    /// than this one. Only force, used while a majority was merely cut off, leads there.
+    /// Whether a node with that latest decree and digest is known to have passed different decrees
+    /// from this one. That happens only if force was used while a majority was merely cut off.
     pub fn has_forked_from(&self, number: u64, digest: u64) -> bool {
         self.decree_digest(number).is_some_and(|ours| ours != digest)
     }
@@ -327,7 +328,7 @@ impl FleetState {
         stamp.time <= self.end_of(stamp.origin).map_or(self.decreed.forgotten, |end| end.time)
     }
 
-    /// Whether a dependency is met, or is sealed off and so will never be.
+    /// Whether a dependency is met, or can be ignored because a seal has excluded it.
     pub fn satisfies(&self, dep: HlcTimestamp) -> bool {
         dep.time <= self.prune_point() || self.holds(dep) || self.is_closed(dep.origin)
     }
@@ -373,8 +374,8 @@ impl FleetState {
                 && self.has_causes_of(decree)
     }
 
-    /// Whether this node may be the one to publish a decree. It may not publish a seal that would
-    /// close it out: if every node did so, none would be left to give the others a snapshot.
+    /// Whether this node may publish a decree. It may not publish a seal that excludes some of its
+    /// own transactions: if every node did so, none would be left to give the others a snapshot.
     pub fn can_publish(&self, number: u64, decree: &Decree) -> bool {
         self.is_due(number, decree) && !matches!(decree, Decree::Seal(seal) if self.exceeds(seal))
     }

@@ -22,16 +22,16 @@ pub trait Storage {
     fn fleet_state(&self) -> &FleetState;
 
     fn begin(&mut self) -> Result<(), Self::Error>;
-    /// Does to the tables what a ready transaction asks. Says `false`, having done nothing, if
-    /// that cannot be done.
+    /// Applies a ready transaction to the tables. If it cannot, it changes nothing and returns
+    /// `false`.
     fn apply(&mut self, txn: &Txn) -> Result<bool, Self::Error>;
-    /// The same for the rows of all these, or of none.
+    /// Like `apply`, for the rows of several transactions: all of them, or none.
     fn apply_together(&mut self, txns: &[Txn]) -> Result<bool, Self::Error>;
-    /// Takes back the last `count` of those.
+    /// Undoes the last `count` of the transactions that were applied together.
     fn retract(&mut self, count: usize) -> Result<(), Self::Error>;
     /// Adds a transaction that was applied to the log and to the fleet state.
     fn record(&mut self, txn: &Txn) -> Result<(), Self::Error>;
-    /// Completes one of this node's control transactions, unless the fleet state has overtaken it.
+    /// Completes one of this node's control transactions, unless it is no longer valid or needed.
     fn author(&mut self, draft: Control) -> Option<Txn>;
     /// Runs a client's write, and records and gives the transaction that it makes, if any. It
     /// adds a reply, even if it fails, or else returns the write to the schedule.
@@ -40,19 +40,20 @@ pub trait Storage {
         write: Self::Write,
         replies: &mut Vec<Self::Reply>,
     ) -> Result<Option<Txn>, Self::Error>;
-    /// What the job that has just taken `time` counts as having cost.
+    /// The cost to charge for the job that has just taken `time`.
     fn cost(&mut self, time: Duration) -> Duration {
         time
     }
 
     /// Whether a transaction is better applied to a copy of the tables, if others are writing.
     fn is_large(&self, txn: &Txn) -> bool;
-    /// Begins that, between batches. [`Schedule::on_prepared`] must follow, however it goes.
+    /// Starts applying a large transaction to such a copy, between batches.
+    /// [`Schedule::on_prepared`] must follow, even after a failure.
     fn prepare(&mut self, txn: &Txn);
     /// Begins a batch that has applied the prepared transaction, and must get no other job. Says
     /// `false`, having begun nothing, if the copy is of no use or `is_wanted` is false.
     fn begin_prepared(&mut self, is_wanted: bool) -> bool;
-    /// Whether a client's write has made the open batch such a one.
+    /// Whether a client's write has turned the open batch into one that must get no other job.
     fn is_prepared(&self) -> bool {
         false
     }
@@ -61,7 +62,7 @@ pub trait Storage {
     fn sync(&mut self) -> Result<(), Self::Error>;
     /// Drops what was recorded since the last sync, and says whether it is surely gone.
     fn abandon(&mut self) -> bool;
-    /// Shows the batch, whose transactions these are, to readers.
+    /// Makes the batch, which consists of `txns`, visible to readers.
     fn commit(&mut self, txns: &[Txn]) -> Result<(), Self::Error>;
 }
 
@@ -77,16 +78,16 @@ pub struct Committed<R> {
 
 pub struct Failed<R, E> {
     pub error: E,
-    /// None of these may be given as it is.
+    /// The replies that were waiting. They assumed a commit, so none may be sent unchanged.
     pub replies: Vec<R>,
-    /// The log surely lacks the batch. Otherwise recovery may bring back any first part of it.
+    /// The batch is certainly not in the log. Otherwise recovery may bring back any prefix of it.
     pub is_gone: bool,
 }
 
 type Outcome<S> =
     Result<Committed<<S as Storage>::Reply>, Failed<<S as Storage>::Reply, <S as Storage>::Error>>;
 
-/// Does waiting jobs.
+/// Runs one batch of waiting jobs, then syncs the log and commits.
 pub fn run_batch<S: Storage>(storage: &mut S) -> Outcome<S> {
     let mut batch = Committed { txns: Vec::new(), replies: Vec::new(), has_skipped: false };
     if let Err(error) = fill(storage, &mut batch).and_then(|()| sync(storage)) {
@@ -203,8 +204,8 @@ fn apply<S: Storage>(
     Ok(())
 }
 
-/// Whether a transaction is ready may rest on those before it, so their rows are merged on trust.
-/// The engine seldom hands over one that is not.
+/// Merges several transactions' rows optimistically, before checking that each is ready, since that
+/// may depend on the ones before it. The engine seldom hands over one that is not.
 fn apply_together<S: Storage>(
     storage: &mut S,
     batch: &mut Committed<S::Reply>,

@@ -28,7 +28,7 @@ use crate::writer::replica::{Replica, carry_out, note_locks};
 use crate::writer::room::Room;
 use crate::{Error, Found, Written};
 
-/// A job that takes longer may have lost its core meanwhile.
+/// A job that takes longer than this may have been preempted.
 const SURELY_WORKING: Duration = Duration::from_micros(500);
 
 type Answer = (Reply, Result<Written, ApiError>);
@@ -36,9 +36,9 @@ type Answer = (Reply, Result<Written, ApiError>);
 /// What became of a client's write, unless the disk failed.
 enum Done {
     Refused(ApiError),
-    /// With the transaction that it made, if any.
+    /// It ran. This has its reply, and any transaction that it made.
     Written(Written, Option<Txn>),
-    /// It is [kept](crate::writer::queue::Queue::keep) as this.
+    /// It must wait, and is [kept](crate::writer::queue::Queue::keep) in this form.
     Later(Work),
 }
 
@@ -49,7 +49,8 @@ pub struct Batch<'a> {
     replica: &'a mut Replica,
     author: &'a mut Author,
     room: &'a mut Room,
-    /// Whether a peer's transaction has found no room in it. Each further try would do it all again.
+    /// Whether a peer's transaction has run out of room in this batch. Each retry would redo the
+    /// whole batch.
     is_full: bool,
     rows: u64,
     /// The row changes of each transaction that was last applied together.
@@ -256,7 +257,7 @@ impl<'a> Batch<'a> {
         }
     }
 
-    /// Does waiting jobs. After an error the replica must be dropped.
+    /// Runs one batch. After an error the replica must be dropped.
     pub fn run(mut self) -> Result<(), Error> {
         run_batch(&mut self).map(|batch| self.publish(batch)).map_err(refuse)
     }

@@ -33,9 +33,10 @@ use crate::{Directory, Error};
 
 /// The fleet state and the identity are saved, and the log is trimmed, this long after a change.
 const SAVE_AFTER: Duration = Duration::from_secs(2);
-/// A snapshot or a digest holds a read open for a few seconds, which is no news.
+/// A read that is open for this long is reported. Snapshots and digests normally take a few
+/// seconds.
 const REPORT_HELD_READ: Duration = Duration::from_secs(10);
-/// While one is held, the writer looks this often whether it has ended.
+/// How often the writer checks whether such a read has ended.
 const LOOK_AT_HELD_READ: Duration = Duration::from_secs(2);
 /// While reads wait for a checkpoint, it is taken a step further this often.
 const TEND_EVERY: Duration = Duration::from_millis(2);
@@ -43,8 +44,8 @@ const TEND_EVERY: Duration = Duration::from_millis(2);
 const PRUNE_STEP: usize = 1000;
 /// After a pruning step the writer leaves this many times as long to other work.
 const PRUNE_REST: u32 = 7;
-/// The first write after pruning depends on the seal. By this time peers have that, so they do not
-/// hold the write up.
+/// The delay between a seal and pruning. The first write after pruning depends on the seal, so
+/// peers should have the seal by then.
 const PRUNE_AFTER: Duration = Duration::from_secs(1);
 /// Finding how far to prune takes a look at every member, so a large fleet does it less often.
 const LOOK_GAP_FOR_ORIGIN: Duration = Duration::from_micros(50);
@@ -246,7 +247,7 @@ impl<'a> Writer<'a> {
         Ok(())
     }
 
-    /// Shows other threads a state that did not come batch by batch.
+    /// Publishes the state to other threads, after a change that did not come through a batch.
     pub fn publish_state(&self) {
         self.shared.shown.set(&self.replica.fleet_state);
         self.shared.advance(|committed| committed.clone_from(&self.replica.fleet_state));

@@ -26,11 +26,12 @@ use crate::gate::Gate;
 use crate::node::Sighting;
 use crate::{Node, Seed};
 
-/// Inputs handled before the transport's tasks get the thread, to send what those produced.
+/// How many inputs are handled before the thread yields, so that the transport can send.
 const BATCH: usize = 128;
 const BATCH_BYTES: usize = 256 << 10;
 const _: () = assert!(meshrow_core::engine::MAX_DATAGRAM_FRAME == meshrow_net::MAX_DATAGRAM_FRAME);
-/// The longest that news of a commit is postponed. The timer for that is set once in half this time.
+/// The longest that the notice of a commit is delayed. Its timer is reset at most once in half this
+/// time.
 const DOZE: Micros = 40 * MILLI;
 const WARNING_GAP: Micros = 5 * SECOND;
 
@@ -50,9 +51,11 @@ pub(crate) struct Host {
     doze_until: Micros,
     /// The sender whose envelope the transport was last told of.
     prefix: Option<(FleetId, MemberId)>,
-    /// The transport has a new judge, and has yet to close the connections that it refuses.
+    /// The check on peers' keys has changed, and the transport has yet to close connections that
+    /// now fail it.
     has_new_judge: bool,
-    /// It has done so once, or needs no judge. Until then, anyone with the fleet's secret can send frames.
+    /// The transport enforces that check, or none is needed. Until then frames are ignored, since
+    /// anyone with the fleet's secret could send them.
     is_guarded: bool,
 }
 
@@ -104,8 +107,8 @@ impl Host {
         }
     }
 
-    /// While peers' writes keep coming and nobody waits for them, lets news of their commits wait.
-    /// Returns when to look for it at the latest.
+    /// Lets notices of peers' commits wait, while those keep coming and nobody needs them. Returns
+    /// when to collect them at the latest.
     fn doze(&mut self, inputs: &Mailbox) -> Option<Micros> {
         let running = self.running.as_ref().filter(|it| !it.engine.awaits_commits())?;
         let now = self.clock.steady();

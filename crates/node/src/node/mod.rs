@@ -190,7 +190,8 @@ impl Node {
         }
     }
 
-    /// Takes the engine's word on whether it has heard no peer, what peers hold, and who is falling behind.
+    /// Copies three things from the engine: whether it is alone, what peers hold, and how far they
+    /// lag.
     pub(crate) fn set_conditions(&self, engine: &meshrow_core::engine::Engine) {
         self.0.disk.note_backlog(engine.backlog());
         self.0.disk.note_on_peers(|| engine.held_by_peers());
@@ -210,7 +211,8 @@ impl Node {
         (heard.elapsed() < ESTRANGED_MEMORY).then_some(warning)
     }
 
-    /// Takes the disk's new readers. After withdrawn ones, the node must catch up to answer again.
+    /// Switches to the disk's new readers. If the old ones were withdrawn, the node must catch up
+    /// before it serves again.
     pub(crate) fn use_readers(&self, readers: Readers) {
         if self.0.readers.read().is_withdrawn() {
             self.change_gate(Gate::start_over);

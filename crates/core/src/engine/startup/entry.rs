@@ -48,8 +48,8 @@ impl Starter<'_> {
         }
     }
 
-    /// Passes on the question whether `member` still runs where the fleet state says, and its
-    /// answer.
+    /// Relays the check for a clone: the question whether a member still runs at its recorded
+    /// address, and the answer.
     pub fn on_rival(&mut self, from: Address, rival: Rival) {
         let is_about_to_start = self.startup.gate.is_some()
             && !self.node.durable.has_started(self.node.member)
@@ -244,8 +244,8 @@ impl Starter<'_> {
         }
     }
 
-    /// Makes sure that a newcomer speaks for the fleet of its seeds. A disk that has moved needs no
-    /// answer from them.
+    /// Makes sure that a newcomer joins the fleet of its seeds. A disk that has moved need not wait
+    /// for them.
     fn find_fleet(&mut self, now: Micros) -> Result<(), Obstacle> {
         let knows_peers =
             self.node.durable.has_history(self.node.member) || self.startup.former_member.is_some();
@@ -274,7 +274,8 @@ impl Starter<'_> {
     }
 
     fn start_origin(&mut self, now: Micros, alone: bool) {
-        // The start brings a mark, which must not cover a disk whose doubt is not yet saved.
+        // Writing the start creates a mark, which the next start would trust. So any doubt must be
+        // saved first.
         if now < self.startup.start_at || !self.consensus.is_saved() {
             return;
         }

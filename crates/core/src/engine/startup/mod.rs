@@ -42,11 +42,12 @@ use crate::replica::mark::{Assurance, Mark};
 use crate::replica::trust::DiskTrust;
 
 pub struct Startup {
-    /// Whether an earlier start found the disk to be an image. An operator's word does not undo that.
+    /// Whether an earlier start found the disk to be an old image. `--trust-disk` does not clear
+    /// this.
     came_as_image: bool,
     /// The member's mark, unless an operator vouches for the disk.
     mark: Option<Mark>,
-    /// The mark of what the node showed as another member, if the disk came without some of that.
+    /// The mark of what the node served as another member, if this disk lacked some of that.
     shown_elsewhere: Option<Mark>,
     waits_for_voters: bool,
     vouchers: Vouchers,

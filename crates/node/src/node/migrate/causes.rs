@@ -14,17 +14,19 @@ use crate::node::Node;
 /// one for each schema change would lengthen them for as long as a member is down.
 const OF_NO_ROWS: OriginId = OriginId(1);
 
-/// The writes that a change must follow, if any.
+/// The writes that every node must apply before the change, if any.
 #[derive(Default)]
 pub(super) struct Causes {
     pub token: Option<Token>,
-    /// Only a decree's rows can follow other writes, so this is an empty set of those.
+    /// Only a decree's rows can have dependencies, so this is an empty set of rows that carries
+    /// them.
     pub rows: Option<MigrationRows>,
 }
 
 impl Node {
-    /// Any voter may publish a decree, so its place in this node's log does not put it after the
-    /// writes that came first there. It names this node's own, or all that the node holds.
+    /// Lists the change's dependencies: this node's own writes, or with `follows_all` every write
+    /// that it holds. They must be explicit, because another voter may be the one to publish the
+    /// decree.
     pub(super) async fn causes(
         &self,
         change: &Change,

@@ -33,19 +33,19 @@ use super::write::is_too_small_for_strict;
 use super::{Node, WriteOptions, allowed, unblock};
 use crate::gate::Gate;
 
-/// How long a change at first holds this node's writes, before the voters are offered it. It then lets
-/// them pass, and tries again for twice as long.
+/// How long a change may block this node's writes before the voters have been offered it. It then
+/// lets the writes through, and retries with twice the time.
 const FIRST_HOLD: Duration = Duration::from_millis(1250);
 const POLL_EVERY: Duration = Duration::from_millis(20);
 
-/// DDL, and the terms on which it is to be made.
+/// A client's request for a schema change.
 struct Order {
     ddl: Arc<[String]>,
     key: Option<MigrationKey>,
     if_version: Option<u64>,
     /// The schema on which a transaction has already run it.
     ran_on: Option<Arc<Schema>>,
-    /// For the voters. It is set once the wait for `after` is over.
+    /// When to stop waiting for the voters. It is set once the wait for `after` is over.
     deadline: Instant,
 }
 
@@ -229,7 +229,8 @@ impl Node {
         }
     }
 
-    /// Gives what must be kept until the change shows, and how long that took to make.
+    /// Prepares a slow change on a fork. Returns the fork, which must live until the change is
+    /// applied, and the time taken.
     async fn begin_early(
         &self,
         change: &Change,
@@ -247,7 +248,7 @@ impl Node {
         Ok(began.elapsed())
     }
 
-    /// Raises a fence, and finds what the script does after the change.
+    /// Blocks this node's writes, and computes the script's effects on the new schema.
     async fn draft(
         &self,
         change: &Change,
@@ -283,8 +284,8 @@ impl Node {
         .await
     }
 
-    /// The script for the writer, when its DDL comes to nothing. What ran before any DDL is then
-    /// checked with the rest.
+    /// Flattens a script whose DDL turns out to change nothing. The writer then checks the
+    /// statements from before the DDL along with the rest.
     async fn without_stages(
         &self,
         script: Script,

@@ -12,7 +12,7 @@ use tokio::time::sleep;
 use super::{Order, POLL_EVERY};
 use crate::node::{Node, internal, unblock};
 
-/// What an order comes to on the schema that decree number `base` left.
+/// The result of planning a request against the schema of decree number `base`.
 pub(super) enum Plan {
     /// Its key was used before, and left this schema number.
     Repeated(u64),

@@ -1,3 +1,5 @@
+//! Downloads a backup.
+
 use std::time::Duration;
 
 use bytes::Bytes;

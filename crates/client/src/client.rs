@@ -1,3 +1,5 @@
+//! The client itself: queries, writes and schema changes.
+
 use std::time::Duration;
 
 use meshrow_api::{

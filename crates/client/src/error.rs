@@ -1,3 +1,5 @@
+//! Why a request failed.
+
 use std::time::Duration;
 
 use meshrow_api::{ApiError, Code};

@@ -1,3 +1,5 @@
+//! A query's result, read a row at a time.
+
 use meshrow_api::{QueryEvent, Value};
 
 use crate::Error;

@@ -1,7 +1,7 @@
 //! Reads datagrams, and the live connections from other regions.
 //!
 //! A relay gets a thousand small frames a second from other regions, and waking for a frame costs
-//! several times what reading it does. So their sockets are kept out of the runtime's sight, in a
+//! several times as much as reading it. So those sockets are not registered with Tokio. They have a
 //! poll set of their own, and the caller decides whether they may wake it.
 
 use std::{

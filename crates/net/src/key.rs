@@ -1,4 +1,5 @@
-//! A node's own key, which it proves in every handshake. The fleet secret only says that it belongs.
+//! A node's own key, which authenticates it in every handshake. The fleet secret proves only that
+//! it belongs to the fleet.
 
 use std::{fmt, io};
 

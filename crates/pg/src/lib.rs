@@ -3,6 +3,20 @@
 //! `pgwire` does TLS, SCRAM and the messages' encoding. The session loop is ours, so that it can
 //! look one message ahead and answer a whole exchange with one write. No client ever holds the
 //! node's writer: `session::transaction` says how `BEGIN … COMMIT` works without it.
+//!
+//! A statement passes through these modules, in this order:
+//!
+//! | Module | Job |
+//! |---|---|
+//! | `startup`, `wire` | Authenticating the client, and reading its messages |
+//! | `session` | The message loop, and transactions |
+//! | `sql` | Splitting and classifying statements, and rewriting DDL |
+//! | `translate` | Translating queries and writes to SQLite's dialect |
+//! | `prepared`, `parameter` | Prepared statements and their parameters |
+//! | `rows` | Encoding the result |
+//!
+//! `catalog` emulates `pg_catalog`, `copy` handles the data of `COPY`, and `export` writes dumps
+//! for `psql`.
 
 mod catalog;
 mod copy;

@@ -1,4 +1,4 @@
-//! What `SET` and `SHOW` reach.
+//! A session's settings, for `SET` and `SHOW`.
 
 use std::collections::{BTreeMap, HashMap};
 use std::sync::Arc;

@@ -1,6 +1,7 @@
-//! Decides whether a path takes a datagram now, from the reports that its receiver sends back.
+//! Congestion control for datagrams, driven by the receiver's reports.
 //!
-//! Nothing lost is sent again. What the window refuses goes by TCP, which has its own way to slow down.
+//! Lost datagrams are not resent. Frames that do not fit the window go by TCP, which has its own
+//! congestion control.
 
 use std::{collections::VecDeque, time::Duration};
 

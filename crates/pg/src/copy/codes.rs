@@ -1,4 +1,5 @@
-//! Where the web's tables of characters, which the decoder has, are not PostgreSQL's.
+//! Corrects the characters for which the decoder, which follows the web's encoding standard,
+//! differs from PostgreSQL.
 
 use std::ops::RangeInclusive;
 

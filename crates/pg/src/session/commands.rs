@@ -1,4 +1,4 @@
-//! Carries out a statement of any kind, and those that concern only the session in full.
+//! Dispatches each statement by its kind, and runs those that affect only the session.
 
 use std::sync::Arc;
 

@@ -1,7 +1,7 @@
-//! Ends a slow statement as soon as its transaction can no longer commit.
+//! Aborts a slow statement as soon as its transaction can no longer commit.
 //!
-//! Otherwise the client learns of the conflict only when the statement is over, and pays for all
-//! of it again on each retry. The slower the statement or the machine, the surer such a conflict is.
+//! Otherwise the client would learn of the conflict only at the statement's end, and would wait
+//! that long on every retry. The slower the statement, the likelier such a conflict is.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};

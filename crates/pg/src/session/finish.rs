@@ -1,7 +1,7 @@
-//! Statements that come in one query string with their commit, and so run just once, on the writer.
+//! Runs statements directly on the writer if they come in the same query string as their commit.
 //!
-//! The client awaits none of their results singly. They need no rehearsal, and nothing can change
-//! between them and the commit.
+//! The client cannot act on their results before the commit, so they need no rehearsal, and run
+//! only once.
 
 use std::collections::HashSet;
 use std::sync::Arc;

@@ -1,4 +1,4 @@
-//! Something that a session keeps between statements, but only for a while.
+//! A value that a session keeps between statements, and that expires after a while.
 
 use std::sync::Arc;
 

@@ -1,7 +1,8 @@
-//! What stands in for row locks, since an open transaction holds none.
+//! Emulates row locks, since an open transaction holds none.
 //!
-//! In PostgreSQL, clients that lock one row take turns, and so each can trust whatever it reads
-//! afterwards, such as the number of that row's children. Here those reads are checked at the commit.
+//! In PostgreSQL, clients that lock the same row take turns. So each can rely on whatever it reads
+//! afterwards, such as the number of that row's children. Here those reads are validated at the
+//! commit.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;

@@ -1,7 +1,8 @@
-//! What stands in for the lock that a read takes on its tables and views.
+//! Emulates the lock that a read takes on its tables and views.
 //!
-//! In PostgreSQL nobody can replace those before the reader's transaction ends, so a client may look
-//! at a table and then empty or drop it. Here such a change fails if the name has passed to another.
+//! In PostgreSQL nobody can replace those before the reader's transaction ends, so a client can
+//! safely inspect a table and then empty or drop it. Here that second step fails if the name now
+//! belongs to another table.
 
 use std::collections::HashMap;
 use std::sync::Arc;

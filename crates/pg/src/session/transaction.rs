@@ -1,9 +1,10 @@
-//! What a session remembers between `BEGIN` and `COMMIT`. It holds nothing that others need.
+//! A session's state between `BEGIN` and `COMMIT`. Concurrency control is optimistic, so it holds
+//! no locks.
 //!
 //! A transaction is a list of statements, each with a hash of the result that the client saw. They
-//! run in a private rehearsal, which can be made again from the list. `COMMIT` has the writer run the
-//! list for good, and fails with SQLSTATE 40001 if a result has changed. `journal/postgres-transactions.md`
-//! gives the reasons.
+//! run on a private view (a *rehearsal*), which can be rebuilt from the list. At `COMMIT` the
+//! writer runs the list again, and fails with SQLSTATE 40001 if a result has changed.
+//! `journal/postgres-transactions.md` gives the reasons.
 
 use std::collections::HashSet;
 use std::sync::Arc;

@@ -1,4 +1,4 @@
-//! Sorts statements: SQLite's, which run on the node, and PostgreSQL's, which run on the session.
+//! Classifies statements: some go to SQLite on the node, and the session handles the others itself.
 
 use meshrow_schema::Catalog;
 use meshrow_schema::lexer::{Kind, Token, closing, items, outermost, quote, starts_with};

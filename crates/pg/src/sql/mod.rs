@@ -1,4 +1,4 @@
-//! What can be told from a statement's tokens.
+//! Splits, classifies and rewrites statements from their tokens, without a full parse.
 
 mod command;
 mod constants;

@@ -1,4 +1,5 @@
-//! What can be refused before a statement's turn comes, whatever the schema is then.
+//! Finds the errors that do not depend on the schema, and so can be reported before any statement
+//! runs.
 
 use meshrow_schema::lexer::Token;
 use meshrow_schema::{Catalog, syntax_error};

@@ -1,4 +1,4 @@
-//! The listed aggregates and window functions.
+//! The supported aggregates and window functions.
 
 use sqlparser::ast::{
     DuplicateTreatment, Function, FunctionArgumentClause, FunctionArguments, WindowFrame,

@@ -1,4 +1,4 @@
-//! PostgreSQL's rules for turning one type into another, asked or unasked.
+//! PostgreSQL's rules for explicit and implicit casts.
 
 use meshrow_api::Value;
 use meshrow_schema::TypeName;

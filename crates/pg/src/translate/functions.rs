@@ -1,4 +1,4 @@
-//! The listed functions of single values.
+//! The supported scalar functions.
 
 use sqlparser::ast::{Expr, Function, FunctionArg, FunctionArgExpr, FunctionArguments};
 

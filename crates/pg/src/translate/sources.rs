@@ -1,4 +1,4 @@
-//! What a query reads from, and the names that this brings into view.
+//! Translates a `FROM` clause, and brings its names into scope.
 
 use meshrow_schema::{Table, TypeName, quote};
 use meshrow_store::MEMBERS_TABLE;

@@ -6,6 +6,7 @@
 
 pub mod early;
 pub mod indexes;
+mod originals;
 pub mod own;
 pub mod peer;
 pub mod preview;
@@ -15,7 +16,6 @@ use std::sync::{Arc, mpsc};
 use std::{io, thread};
 
 use meshrow_core::ids::OriginId;
-use meshrow_core::rows::{TableId, Value};
 use meshrow_log::Reader;
 use meshrow_store::budget::STACK_BYTES;
 use meshrow_store::{Commit, Database};
@@ -26,9 +26,6 @@ use crate::snapshot::Moment;
 use crate::snapshot::load::give_way;
 use crate::threads::shared::Shared;
 use crate::writer::Writer;
-
-/// The writer looks up this many rows at a time.
-const LOT_ROWS: usize = 1000;
 
 /// How another thread reaches the writer of one run.
 #[derive(Clone)]
@@ -73,18 +70,6 @@ impl Link {
 
     fn log(&self) -> Result<Reader, Error> {
         self.on_writer(|writer| Ok(writer.replica.log.reader().clone()))
-    }
-
-    /// Makes the rows with these keys in a fork's open batch what they are in the live file.
-    fn restore(&self, fork: &mut Database, keys: &[(TableId, Vec<Value>)]) -> Result<(), Error> {
-        for lot in keys.chunks(LOT_ROWS).map(<[_]>::to_vec) {
-            let originals = self.on_writer(|writer| {
-                let each = lot.into_iter().map(|(id, key)| writer.replica.db.original(id, key));
-                Ok(each.collect::<Result<Vec<_>, _>>())
-            })?;
-            originals?.into_iter().try_for_each(|original| fork.restore(original))?;
-        }
-        Ok(())
     }
 
     /// The file as it is now. The log must keep all that it gets from here on.

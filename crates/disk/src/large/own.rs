@@ -17,6 +17,7 @@ use meshrow_core::txn::Txn;
 use meshrow_log::Reader;
 use meshrow_store::{Commit, Durability, Forker, Local, Spool};
 
+use super::originals::Originals;
 use super::peer::{Prepared, has_room, note_loss};
 use super::preview::{PART_BYTES, pack};
 use super::{Link, Ready, Staged, Unlogged};
@@ -41,6 +42,8 @@ pub struct Own {
     pub has_begun: Arc<AtomicBool>,
     /// With what was so when it was made.
     fork: Option<(Fork, Unlogged)>,
+    /// Present if that is.
+    originals: Option<Originals>,
     preview: Option<Txn>,
 }
 
@@ -66,7 +69,15 @@ impl Undated {
 
 impl Own {
     pub fn new(link: Link, log: Reader, cancel: Arc<AtomicBool>) -> Self {
-        Self { link, log, cancel, has_begun: Arc::default(), fork: None, preview: None }
+        Self {
+            link,
+            log,
+            cancel,
+            has_begun: Arc::default(),
+            fork: None,
+            originals: None,
+            preview: None,
+        }
     }
 
     /// The fork that holds the finished transaction, if there is one.
@@ -100,7 +111,7 @@ impl Own {
             let Staged { db, donor, .. } = fork.staged();
             db.set_causal_deletes(donor.has_causal_deletes());
             db.begin()?;
-            own.link.restore(db, keys)?;
+            own.originals.as_ref().expect("they came with the fork").restore(db, keys)?;
             db.take_in(local, own.link.origin)?;
             db.commit()?;
             Ok(fork)
@@ -144,8 +155,10 @@ impl Forker for Own {
             return;
         }
         self.has_begun.store(true, Relaxed);
-        let (began, fork) = (Unlogged::so_far(shared), self.link.fork().inspect_err(note_loss));
-        self.fork = fork.ok().map(|staged| (Fork::Behind(staged), began));
+        let began = Unlogged::so_far(shared);
+        let fork = |originals| Ok((originals, (Fork::Behind(self.link.fork()?), began)));
+        (self.originals, self.fork) =
+            Originals::keep(&self.link).and_then(fork).inspect_err(note_loss).ok().unzip();
         // An insert that follows a delete of its key knew of that, which peers would have to put right.
         if !repeats_keys && let Err(error) = self.send_preview(&local.rows) {
             tracing::debug!("peers get no preview of a large transaction: {error}");

@@ -14,6 +14,7 @@ use meshrow_store::{Amendments, Commit, Spool};
 
 use super::Link;
 use super::early::Early;
+use super::originals::Originals;
 use super::peer::{Applied, has_room};
 use crate::Error;
 use crate::writer::queue;
@@ -34,8 +35,8 @@ pub struct Merged {
     preview: Txn,
     /// Present once its transaction has been rebuilt.
     subject: Option<TxnId>,
-    /// Once the fork is made: the latest time in it, and its schema.
-    base: Arc<OnceLock<(Micros, Arc<Catalog>)>>,
+    /// Once the fork is made: the latest time in it, its schema, and what sets its rows right.
+    base: Arc<OnceLock<(Micros, Arc<Catalog>, Originals)>>,
     early: Early,
     since: Instant,
 }
@@ -139,11 +140,12 @@ impl Merged {
             while !has_all() && Instant::now() < until {
                 thread::sleep(PATIENCE.1);
             }
-            let Some(mut staged) = has_all().then(|| link.fork()).transpose()? else {
+            if !has_all() {
                 return Ok(None);
-            };
+            }
+            let (originals, mut staged) = (Originals::keep(link)?, link.fork()?);
             let Some(base) = wanted.upgrade() else { return Ok(None) };
-            base.get_or_init(|| (staged.donor.clock(), staged.db.catalog().clone()));
+            base.get_or_init(|| (staged.donor.clock(), staged.db.catalog().clone(), originals));
             link.shared.stats.lock().previews += 1;
             staged.db.merge_preview(txn.id().origin, txn.rows())?;
             tracing::debug!("forked, and merged a preview of {} bytes", txn.rows().len());
@@ -165,16 +167,15 @@ impl Merged {
         // The preview has beaten all that the fork had, and the transaction must do so too.
         let (stamp, catalog) =
             (txn.stamp(), link.on_writer(|it| Ok(it.replica.db.catalog().clone()))?);
-        if !base.get().is_some_and(|base| base.0 < stamp.time && base.1 == catalog) {
-            return Ok(None);
-        }
+        let base = base.get().filter(|base| base.0 < stamp.time && base.1 == catalog);
+        let Some((_, _, originals)) = base else { return Ok(None) };
         let Some(amendments) = Amendments::find(&catalog, preview.rows(), txn.rows())? else {
             return Ok(None);
         };
         let Some((mut staged, began)) = early.finish(link) else { return Ok(None) };
         staged.db.date_preview(stamp, &amendments)?;
         staged.db.begin()?;
-        link.restore(&mut staged.db, &amendments.keys())?;
+        originals.restore(&mut staged.db, &amendments.keys())?;
         staged.db.commit()?;
         // Its real effects may depend on more than the fork had.
         staged.follow(&link.log()?)?;

@@ -149,6 +149,7 @@ pub struct Database {
     lost_inserts: u64,
     /// What each workspace holds whose rows are yet to be taken in.
     views: Vec<Weak<FleetState>>,
+    pruning_limits: Vec<Weak<u64>>,
 }
 
 impl Database {
@@ -274,6 +275,7 @@ impl Database {
             feed: Feed::default(),
             lost_inserts: 0,
             views: Vec::new(),
+            pruning_limits: Vec::new(),
         };
         database.reload_schema()?;
         Ok(database)

@@ -28,10 +28,19 @@ impl Database {
         self.views.iter().filter_map(Weak::upgrade)
     }
 
+    /// Prunes no further than `point`, or than it has already, for as long as the result is kept.
+    pub fn limit_pruning(&mut self, point: Micros) -> Arc<Micros> {
+        let limit = Arc::new(point.max(self.pruned()));
+        self.pruning_limits.retain(|it| it.strong_count() > 0);
+        self.pruning_limits.push(Arc::downgrade(&limit));
+        limit
+    }
+
     /// How far towards `point` pruning may go. A workspace's inserts have yet to meet the
     /// tombstones that came after it was shown.
     fn spare_views(&self, point: Micros) -> Micros {
-        self.views().map(|seen| seen.prune_point()).fold(point, Micros::min)
+        let limits = self.pruning_limits.iter().filter_map(|it| Some(*it.upgrade()?));
+        self.views().map(|seen| seen.prune_point()).chain(limits).fold(point, Micros::min)
     }
 
     /// Fails if a tombstone that a workspace had not seen may be gone, which takes a snapshot.

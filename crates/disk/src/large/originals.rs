@@ -1,0 +1,60 @@
+//! Gives rows of a fork back the state that they have in the live file.
+//!
+//! The fork then follows the log from its own position, so such a row meets writes that it has had already. Those
+//! that lost must lose again. So the live file may forget no version or tombstone that it still needed at that position.
+
+use std::sync::Arc;
+
+use meshrow_core::ids::Micros;
+use meshrow_core::rows::{TableId, Value};
+use meshrow_store::Database;
+
+use super::Link;
+use crate::Error;
+
+/// The writer looks up this many rows at a time.
+const LOT_ROWS: usize = 1000;
+
+/// It holds back the node's pruning until it is dropped.
+pub(super) struct Originals {
+    link: Link,
+    limit: Arc<Micros>,
+}
+
+impl Originals {
+    /// Call it before the fork is made.
+    pub fn keep(link: &Link) -> Result<Self, Error> {
+        let limit = link.on_writer(|writer| {
+            Ok(writer.replica.db.limit_pruning(writer.replica.fleet_state.prunable()))
+        })?;
+        Ok(Self { link: link.clone(), limit })
+    }
+
+    /// Does it for the rows with these keys, in the fork's open batch.
+    pub fn restore(
+        &self,
+        fork: &mut Database,
+        keys: &[(TableId, Vec<Value>)],
+    ) -> Result<(), Error> {
+        for lot in keys.chunks(LOT_ROWS).map(<[_]>::to_vec) {
+            let originals = self.link.on_writer(|writer| {
+                let each = lot.into_iter().map(|(id, key)| writer.replica.db.original(id, key));
+                Ok(each.collect::<Result<Vec<_>, _>>())
+            })?;
+            originals?.into_iter().try_for_each(|original| fork.restore(original))?;
+        }
+        Ok(())
+    }
+}
+
+impl Drop for Originals {
+    /// The writer drops the limit, so that an idle one goes on pruning too.
+    fn drop(&mut self) {
+        let (limit, shared) = (std::mem::take(&mut self.limit), &self.link.shared);
+        shared.queue.lock().tasks.push_back(Box::new(|_| {
+            drop(limit);
+            Ok(())
+        }));
+        shared.wake.notify_one();
+    }
+}

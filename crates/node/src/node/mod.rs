@@ -228,7 +228,7 @@ impl Node {
     }
 
     /// The readers, if the node may answer.
-    fn readers(&self) -> Result<Readers, ApiError> {
+    pub fn readers(&self) -> Result<Readers, ApiError> {
         // In this order, since the gate closes before readers of a new file come.
         let readers = self.0.readers.read().clone();
         self.admit(|gate| gate.admits_reads() && !readers.is_withdrawn())?;

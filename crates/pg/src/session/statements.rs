@@ -21,6 +21,8 @@ use crate::sql::Command;
 
 /// An open read makes the write-ahead log grow, so a snapshot is let go after this long.
 const SNAPSHOT_LIFE: Duration = Duration::from_secs(5);
+/// A client may send its statements without waiting. After this many, others get the thread.
+const STEPS_IN_A_ROW: usize = 8;
 
 impl Session {
     /// The time that this session's statements take it to be.
@@ -200,10 +202,22 @@ impl Session {
         line: Option<&Arc<Line>>,
     ) -> Result<Result<(StatementResult, Seen), ApiError>> {
         let (rehearsals, line) = (self.server.node.rehearsals()?, line.cloned());
-        let transaction = self.begin();
+        let (readers, transaction) = (self.server.node.readers()?, self.begin());
         let (steps, change) = (transaction.steps.clone(), transaction.change());
         let follows = transaction.isolation != Isolation::Serializable;
         let kept = transaction.rehearsal.take().and_then(Lease::take);
+        if !follows {
+            transaction.keys.forget();
+        }
+        if let Some(line) = line.as_ref().filter(|_| kept.is_none() && change.is_none())
+            && let Some(outcome) =
+                rehearsals.try_by_key(&readers, (&steps, &mut transaction.keys), line)
+        {
+            if (steps.len() + 1).is_multiple_of(STEPS_IN_A_ROW) {
+                tokio::task::yield_now().await;
+            }
+            return Ok(Ok(outcome));
+        }
         let watched = transaction.has_writes() && change.is_none();
         let progress = Arc::<AtomicU64>::default();
         let doomed =
@@ -242,6 +256,9 @@ impl Session {
             }
         };
         let (result, kept) = self.link.attend(run).await?;
+        if result.as_ref().is_ok_and(|it| it.0.rows_affected > 0) {
+            self.begin().keys.forget();
+        }
         self.begin().rehearsal = kept.map(|(rehearsal, ends)| Lease::new(rehearsal, ends));
         Ok(result)
     }

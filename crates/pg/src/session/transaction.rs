@@ -14,7 +14,7 @@ use meshrow_node::WriteOptions;
 use meshrow_node::block_in_place;
 use meshrow_schema::lexer::{Token, tokenize};
 use meshrow_schema::{Catalog, Change, Draft};
-use meshrow_store::{Line, Moment, Rehearsal, Seen, Step, budget};
+use meshrow_store::{ChangedKeys, Line, Moment, Rehearsal, Seen, Step, budget};
 
 use super::cursors::Cursors;
 use super::lease::Lease;
@@ -65,6 +65,7 @@ pub(super) struct Transaction {
     draft: Option<Drafted>,
     savepoints: Vec<Savepoint>,
     traces: Traces,
+    pub keys: ChangedKeys,
     pub sources: Sources,
     pub locks: Locks,
     pub cursors: Cursors,
@@ -135,6 +136,7 @@ impl Transaction {
             draft: None,
             savepoints: Vec::new(),
             traces: Traces::default(),
+            keys: ChangedKeys::default(),
             sources: Sources::default(),
             locks: Locks::default(),
             cursors: Cursors::default(),

@@ -289,7 +289,7 @@ impl Readers {
         Spool::for_reply(self.0.dir.clone())
     }
 
-    fn borrow<T>(
+    pub(crate) fn borrow<T>(
         &self,
         read: impl FnOnce(&mut Sandbox, &Connection, &Arc<Schema>) -> Result<T>,
     ) -> Result<T> {

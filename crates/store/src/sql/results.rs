@@ -1,6 +1,8 @@
 //! Where a statement's rows go.
 
-use meshrow_model::{ApiError, Code, Value, ValueRef};
+use std::time::Duration;
+
+use meshrow_model::{ApiError, Code, StatementResult, Value, ValueRef};
 
 use crate::budget;
 
@@ -38,6 +40,13 @@ pub struct Collected {
 impl Collected {
     pub fn with_limit(bytes: usize) -> Self {
         Self { columns: Vec::new(), rows: Vec::new(), limit: bytes, used: 0 }
+    }
+
+    /// Ends a statement. Its rows still count towards the limit.
+    pub(crate) fn take_result(&mut self, rows_affected: u64, time: Duration) -> StatementResult {
+        let columns = std::mem::take(&mut self.columns);
+        let rows = (!columns.is_empty()).then(|| std::mem::take(&mut self.rows));
+        StatementResult { rows_affected, time: time.as_secs_f64(), columns, rows }
     }
 }
 

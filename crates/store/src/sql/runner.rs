@@ -278,10 +278,7 @@ impl<'a> Runner<'a> {
         let result = |(index, item)| {
             let started = Instant::now();
             let rows_affected = run(self, item, &mut sink).map_err(|it| it.in_statement(index))?;
-            let columns = std::mem::take(&mut sink.columns);
-            let rows = (!columns.is_empty()).then(|| std::mem::take(&mut sink.rows));
-            let time = started.elapsed().as_secs_f64();
-            Ok(StatementResult { rows_affected, time, columns, rows })
+            Ok(sink.take_result(rows_affected, started.elapsed()))
         };
         items.into_iter().enumerate().map(result).collect()
     }

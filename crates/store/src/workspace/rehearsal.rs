@@ -18,9 +18,10 @@ use super::memo::{Kept, Memo, Outcome};
 use crate::budget::{Idle, cpu_time};
 use crate::file::vfs;
 use crate::rows::table::Table;
+use crate::sql::keyed::{Calculator, ChangedKeys, Ground, Trials};
 use crate::sql::runner::Runner;
 use crate::sql::script::conflict;
-use crate::{Commit, Error, Feed, Follower, Limits, Line, Result, Seen, Step};
+use crate::{Commit, Error, Feed, Follower, Limits, Line, Readers, Result, Seen, Step};
 
 /// Opening a workspace costs far more than a statement.
 const IDLE_WORKSPACES: usize = 16;
@@ -38,6 +39,7 @@ struct Pool {
     feed: Feed,
     limits: Limits,
     idle: Arc<Idle<Box<Workspace>>>,
+    trials: Arc<Idle<Box<Trials>>>,
     /// Each reserved rehearsal holds a clone.
     seats: Arc<()>,
     /// And each memo one of this.
@@ -80,9 +82,27 @@ impl Rehearsals {
             feed,
             limits,
             idle: Idle::new(IDLE_WORKSPACES),
+            trials: Idle::new(IDLE_WORKSPACES),
             seats: Arc::default(),
             memos: Arc::default(),
         }))
+    }
+
+    /// What a rehearsal of `steps` would give for `line`, if it names its rows by key.
+    /// That takes microseconds.
+    pub fn try_by_key(
+        &self,
+        readers: &Readers,
+        steps: (&Arc<Vec<Step>>, &mut ChangedKeys),
+        line: &Arc<Line>,
+    ) -> Option<(StatementResult, Seen)> {
+        let mut trials = self.0.trials.take().unwrap_or_default();
+        let outcome = readers.borrow(|sandbox, conn, schema| {
+            let (calculator, dir) = (Calculator { sandbox, conn }, readers.dir().into());
+            Ok(trials.run(Ground { calculator, schema, limits: &self.0.limits, dir }, steps, line))
+        });
+        self.0.trials.keep(trials);
+        outcome.ok()?
     }
 
     /// Makes `change` and then takes `steps`, on the latest commit. It fails with

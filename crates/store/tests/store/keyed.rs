@@ -1,9 +1,14 @@
 //! Statements by key must do just what SQLite does with them.
 
+use std::sync::Arc;
+use std::time::{Duration, Instant, SystemTime};
+
 use fastrand::Rng;
 use meshrow_core::rows::decode;
 use meshrow_model::{Params, Statement, Value};
-use meshrow_store::{Limits, Local, OldRows, Request, Result};
+use meshrow_store::{
+    Feed, Limits, Line, Local, OldRows, Pin, Readers, Rehearsals, Request, Result, Script, Step,
+};
 
 use crate::node::{client_error, fleet, seeds};
 
@@ -20,6 +25,10 @@ const COLUMNS: &[&str] = &[
     "TEXT DEFAULT 'x'",
     "REAL DEFAULT 1",
     "INT DEFAULT (1 + 1)",
+    "BLOB DEFAULT -1.5",
+    "TEXT DEFAULT (upper('a') || 2 * 3)",
+    "TEXT DEFAULT word",
+    "INT DEFAULT TRUE",
     "INT CHECK (@ IN (0, 1, '2', 'a'))",
 ];
 const OTHERS: &[&str] = &["", "", ", g AS (abs(a))", ", g AS (nullif(b, 1)) NOT NULL"];
@@ -67,6 +76,24 @@ const STATEMENTS: &[&str] = &[
     "UPDATE T SET a = unhex('0x1f') WHERE j = ?",
     "UPDATE T SET a = :a, b = @b WHERE j = :j AND k = :a",
     "UPDATE T SET a = ?2, b = :b WHERE j = :j AND k = ?3",
+    "UPDATE T SET a = abs(a * 7 + ?) % 5, b = T.b || '-' || \"k\" WHERE j = ? AND k = ?",
+    "UPDATE T SET a = coalesce(?, a), b = max(a, b, ?) WHERE j = ?",
+    "UPDATE T SET a = CASE WHEN a > ? THEN b WHEN b IS NULL THEN -1 ELSE 1<<k END WHERE j = ?",
+    "UPDATE T SET a = a = b, b = CASE b WHEN ? THEN 'y' ELSE k IN (?, '1') END WHERE j = ?",
+    "UPDATE T SET a = a IS ?, b = b BETWEEN ? AND k WHERE j = ?",
+    "UPDATE T SET a = CAST(? AS TEXT) <= +a, b = nullif(b, ?) WHERE j = ?",
+    "UPDATE T SET a = json_array(a, json(?))->>1, b = typeof(b) || quote(a) WHERE j = ?",
+    "UPDATE T SET a = changes() * ?, b = a IS NOT NULL WHERE j = ?",
+    "UPDATE T SET a = 2 * (SELECT count(*) FROM U WHERE a = ?) WHERE j = ?",
+    "REPLACE INTO T VALUES (? * 1, length(?), ? / 2.0, -?) RETURNING *",
+    "INSERT INTO T (j, k) VALUES (?, ?), (?, 1) ON CONFLICT DO NOTHING RETURNING b, T.a AS x, k || 'z', 1",
+    "INSERT INTO T VALUES (?, ?, ?, 1) ON CONFLICT DO UPDATE SET a = min(T.a, excluded.a) RETURNING (a), typeof(b), ?",
+    "INSERT INTO T VALUES (?, ?, ?, 1) ON CONFLICT DO UPDATE SET b = excluded.a > ?",
+    "UPDATE T SET a = ? WHERE j = ? AND k = ? RETURNING a, \"B\", a < '2', j + 1",
+    "UPDATE T SET a = ? WHERE j = ? RETURNING k, g",
+    "UPDATE T SET b = ? WHERE j = ? RETURNING k b",
+    "UPDATE T SET b = ? WHERE j = ? RETURNING coalesce(pg_lower(b), NULL) AS _meshrow_checked",
+    "DELETE FROM T WHERE j = ? RETURNING *, hex(a)",
 ];
 
 fn schema(rng: &mut Rng) -> String {
@@ -149,12 +176,19 @@ fn statement(rng: &mut Rng) -> Statement {
 }
 
 /// One statement may change its rows in any order.
-fn summary(outcome: Result<Local>) -> Result<(Vec<u64>, Vec<String>), String> {
+fn summary(outcome: Result<Local>) -> Result<(Vec<String>, Vec<String>), String> {
     let local = outcome.map_err(|error| client_error(error).error)?;
     let mut parts = Vec::from_iter(decode(&local.rows).unwrap().iter().map(|it| format!("{it:?}")));
     parts.extend(OldRows::new(&local.before.unwrap()).map(|it| format!("{:?}", it.unwrap().cells)));
     parts.sort();
-    Ok((local.results.iter().map(|it| it.rows_affected).collect(), parts))
+    Ok((
+        local
+            .results
+            .iter()
+            .map(|it| format!("{:?}", (it.rows_affected, &it.columns, &it.rows)))
+            .collect(),
+        parts,
+    ))
 }
 
 #[test]
@@ -188,6 +222,69 @@ fn statements_by_key_have_the_results_effects_and_errors_that_sqlite_gives_them(
         by_key += node.db.count_run_by_key();
     }
     assert!(by_key > all / 20, "{by_key} of {all}");
+}
+
+fn line(rng: &mut Rng) -> Arc<Line> {
+    let pinned = [
+        "REPLACE INTO t VALUES (?, 0, random(), strftime('%f'))",
+        "UPDATE t SET a = random(), b = hex(randomblob(3)) WHERE j = ?",
+        "UPDATE t SET a = random() % 9 + random() % 9, b = CURRENT_TIMESTAMP WHERE j = ?",
+    ];
+    let statement = match pinned.get(rng.usize(..12)) {
+        Some(sql) => Statement::new(*sql, [rng.i64(0..3).into()]),
+        None => statement(rng),
+    };
+    let pin = Pin::at(SystemTime::now() - Duration::from_secs(rng.u64(..99_999)));
+    let (made_for, caller, input, memo) = Default::default();
+    Arc::new(Line { statement, made_for, caller, pin, input, copies: true, memo })
+}
+
+#[test]
+fn so_do_the_steps_of_an_open_transaction_and_its_commit() {
+    let (limits, cancel) = (Limits { before_bytes: 1 << 20, ..Limits::default() }, Arc::default());
+    let (far, mut tried, mut committed) = (Instant::now() + Duration::from_secs(3600), 0, 0);
+    for seed in seeds(0..12) {
+        let mut rng = Rng::with_seed(seed);
+        let (ddl, mut nodes) = (schema(&mut rng), fleet("CREATE TABLE other (k INT PRIMARY KEY)"));
+        nodes.iter_mut().for_each(|node| node.migrate_unjudged(&ddl));
+        let [node, twin] = &mut nodes;
+        node.db.set_direct(true);
+        twin.db.set_direct(false);
+        let readers = Readers::open(&node.path());
+        let rehearsals = Rehearsals::new(&node.path(), Feed::default(), limits);
+        for time in 1..200 {
+            let (mut steps, mut keys) = (Arc::<Vec<Step>>::default(), Default::default());
+            for line in [(); 3].map(|()| line(&mut rng)) {
+                let mut rehearsal = rehearsals.begin(None, &steps, far, &cancel).unwrap();
+                let expected =
+                    rehearsal.run(&line, far, &cancel).ok().map(|it| (it.0.columns, it.1));
+                if let Some((result, seen)) =
+                    rehearsals.try_by_key(&readers, (&steps, &mut keys), &line)
+                {
+                    assert_eq!(
+                        Some((result.columns, seen)),
+                        expected,
+                        "seed {seed}: {line:?} on {ddl}"
+                    );
+                    tried += 1;
+                } else if expected.is_some() {
+                    keys.forget();
+                }
+                Arc::make_mut(&mut steps).extend(expected.map(|it| Step::Line(line, it.1)));
+            }
+            // Another client comes first, so the steps may no longer hold.
+            let other = Script { new: vec![line(&mut rng)], ..Script::default() };
+            for (at, script) in (0..).zip([other, Script { steps, ..Script::default() }]) {
+                let (has_steps, before) = (!script.steps.is_empty(), node.db.count_run_by_key());
+                let (request, stamp) = (Request::Script(script), node.stamp(2 * time + at));
+                let [found, expected] = [&mut *node, twin]
+                    .map(|it| summary(it.batch(|db| db.run_request(&request, stamp, &limits))));
+                assert_eq!(found, expected, "seed {seed}: {request:?} on {ddl}");
+                committed += u64::from(has_steps) * (node.db.count_run_by_key() - before);
+            }
+        }
+    }
+    assert!(tried > 100 && committed > 20, "{tried} and {committed}");
 }
 
 /// Inserts of many rows, in order or scattered, among changes to the rows that they have just made.

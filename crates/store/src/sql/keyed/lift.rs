@@ -10,7 +10,13 @@ const MAX_SQL_BYTES: usize = 4 << 10;
 pub(super) fn lift(sql: &str) -> Option<Statement> {
     (sql.len() <= MAX_SQL_BYTES && !sql.contains('\0')).then_some(())?;
     let (mut text, mut values, mut copied) = (String::with_capacity(sql.len()), Vec::new(), 0);
+    let mut is_result = false;
     for token in tokens(sql) {
+        // A result's text is its name.
+        is_result |= token.is("RETURNING");
+        if is_result && token.kind != Kind::Parameter {
+            continue;
+        }
         let is_closed = || token.text.bytes().filter(|byte| *byte == b'\'').count() % 2 == 0;
         values.push(match token.kind {
             Kind::Number => Value::Integer(token.text.parse().ok()?),

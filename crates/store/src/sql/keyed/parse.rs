@@ -1,10 +1,12 @@
-//! Reads the few forms of statement that need no engine. SQLite has accepted the text already.
+//! Reads the few forms of statement that need no engine. SQLite must accept the text too.
 //!
 //! ```text
-//! INSERT [OR REPLACE | OR IGNORE] INTO t [(c, …)] VALUES (x, …), …
-//!     [ON CONFLICT [(c, …)] DO NOTHING | DO UPDATE SET c = x, … [WHERE test AND …]]
-//! UPDATE t SET c = x, … WHERE k = x AND … [AND test …]
+//! INSERT [OR REPLACE | OR IGNORE] INTO t [(c, …)] VALUES (v, …), …
+//!     [ON CONFLICT [(c, …)] DO NOTHING | DO UPDATE SET c = v, … [WHERE test AND …]]
+//! UPDATE t SET c = v, … WHERE k = x AND … [AND test …]
 //! DELETE FROM t WHERE k = x AND … [AND test …]
+//! each of these [RETURNING * | v [AS name], …]
+//! v: an x, or any expression without a subquery
 //! test: a column or excluded.c, then one of = <> < <= > >=, and then x
 //! x: a parameter, a literal, a column, excluded.c, x + x, x - x, (x), CAST(x AS BLOB), unhex(x), a call of
 //!    one of PostgreSQL's functions, or (SELECT c FROM u WHERE k = x AND …)
@@ -16,12 +18,14 @@ use std::sync::Arc;
 
 use foldhash::HashMap;
 use meshrow_core::rows::{TableId, Value};
-use meshrow_schema::Catalog;
 use meshrow_schema::lexer::{Kind, Token, starts_with, tokenize};
+use meshrow_schema::{Affinity, Catalog};
 use meshrow_values::Scalar;
 
+use super::formula::Calculator;
 use super::rules::{Rules, literal};
 use crate::rows::layout::Layout;
+use crate::sql::pitfalls;
 
 /// Bare, these are not names, or not always.
 const WORDS: &[&str] =
@@ -37,20 +41,31 @@ const SIGNS: &[(&str, &[Ordering])] = &[
     (">", &[Greater]),
     (">=", &[Greater, Equal]),
 ];
+/// Outside parentheses, these end an expression.
+const ENDS: &[&str] = &[",", ")", ";", "AS", "FROM", "ON", "RETURNING", "WHERE"];
 /// No statement with more is planned, which bounds the depth of its terms.
 const MAX_NESTING: usize = 32;
+/// More would push each other out of the cache of compiled statements.
+const MAX_FORMULAS: usize = 16;
 
 /// Columns are given by their positions in their table's layout.
 pub(crate) struct Plan {
     pub(super) table: Arc<Layout>,
     /// The name of each, unless it is a question mark.
     pub(super) parameters: Vec<Option<String>>,
+    /// Those that it reads as JSON.
+    pub(super) json_parameters: Vec<usize>,
     pub(super) verb: Verb,
     /// What a row that it finds must pass, and what that row then gets.
     pub(super) tests: Vec<Test>,
     pub(super) sets: Vec<(usize, Term)>,
     /// For each column, whether it is among those.
     pub(super) assigned: Vec<bool>,
+    /// What it returns of each changed row, and under which names.
+    pub(super) results: Vec<Term>,
+    pub(super) columns: Vec<String>,
+    /// Whether one of its formulas draws random numbers.
+    pub(super) draws: bool,
 }
 
 pub(super) enum Verb {
@@ -80,6 +95,10 @@ pub(super) enum Term {
     AsBlob(Box<Term>),
     Unhex(Box<Term>),
     Call(Scalar, Vec<Term>),
+    /// A query for the [`Calculator`], and its parameters.
+    Formula(Arc<str>, Vec<Term>),
+    /// A column whose value must have its affinity's own type, so that a cast changes nothing.
+    Typed(Box<Term>, Affinity),
     /// A column of the row with a whole key.
     Lookup(Arc<Layout>, Vec<Term>, usize),
 }
@@ -102,8 +121,10 @@ impl Term {
     pub fn has(&self, is_wanted: fn(&Self) -> bool) -> bool {
         let parts = match self {
             Self::Sum(parts, _) => &parts[..],
-            Self::AsBlob(part) | Self::Unhex(part) => std::slice::from_ref(&**part),
-            Self::Call(_, parts) | Self::Lookup(_, parts, _) => parts,
+            Self::AsBlob(part) | Self::Unhex(part) | Self::Typed(part, _) => {
+                std::slice::from_ref(&**part)
+            }
+            Self::Call(_, parts) | Self::Formula(_, parts) | Self::Lookup(_, parts, _) => parts,
             _ => &[],
         };
         is_wanted(self) || parts.iter().any(|part| part.has(is_wanted))
@@ -117,26 +138,57 @@ struct Parser<'a> {
     parameters: Vec<Option<String>>,
     target: Option<TableId>,
     nesting: usize,
+    formulas: Vec<Arc<str>>,
+    /// How many of those draw random numbers.
+    draws: usize,
 }
 
 pub(super) fn plan(
     catalog: &Catalog,
     tables: &mut HashMap<TableId, Rules>,
+    calculator: &mut Calculator,
     sql: &str,
 ) -> Option<Plan> {
-    let (tokens, parameters) = (tokenize(sql), Vec::new());
-    let mut parser =
-        Parser { catalog, tables, rest: &tokens, parameters, target: None, nesting: 0 };
+    let tokens = tokenize(sql);
+    let mut parser = Parser::new(catalog, tables, &tokens);
     let (table, verb, sets, tests) = parser.statement()?;
+    let results = parser.take(&["RETURNING"]).map_or(Some(Vec::new()), |it| it.results(&table))?;
+    let Parser { rest, parameters, mut formulas, draws, .. } = parser;
+    // A transaction's statements must draw the same numbers on either path, so their order cannot matter.
+    (rest.iter().all(|token| token.is(";")) && draws <= 1).then_some(())?;
+    formulas.sort();
+    formulas.dedup();
+    (formulas.len() <= MAX_FORMULAS).then_some(())?;
+    formulas.iter().try_for_each(|sql| calculator.columns(sql).map(drop))?;
+    let columns = calculator.columns(sql).filter(|it| it.len() == results.len())?;
     let assigned = (0..table.columns.len()).map(|at| sets.iter().any(|it| it.0 == at)).collect();
-    let is_all = parser.rest.iter().all(|token| token.is(";"));
-    is_all.then_some(Plan { table, parameters: parser.parameters, verb, tests, sets, assigned })
+    Some(Plan {
+        table,
+        parameters,
+        json_parameters: pitfalls::json_parameters(sql),
+        verb,
+        tests,
+        sets,
+        assigned,
+        results,
+        columns,
+        draws: draws > 0,
+    })
 }
 
 type Sets = Vec<(usize, Term)>;
 type Parts = (Arc<Layout>, Verb, Sets, Vec<Test>);
 
-impl Parser<'_> {
+impl<'a> Parser<'a> {
+    fn new(
+        catalog: &'a Catalog,
+        tables: &'a mut HashMap<TableId, Rules>,
+        rest: &'a [Token<'a>],
+    ) -> Self {
+        let (parameters, target, nesting, formulas, draws) = Default::default();
+        Self { catalog, tables, rest, parameters, target, nesting, formulas, draws }
+    }
+
     fn statement(&mut self) -> Option<Parts> {
         for (words, on_conflict) in [
             (&["INSERT", "INTO"][..], OnConflict::Fail),
@@ -163,23 +215,21 @@ impl Parser<'_> {
         };
         let default = |at: usize| {
             let column = self.catalog.table_by_id(table.id)?.column_by_id(table.columns[at].id)?;
-            match column
-                .default
-                .as_deref()
-                .filter(|_| !listed.contains(&at))
-                .map(tokenize)
-                .as_deref()
-            {
-                None => Some(Term::Literal(Value::Null)),
-                Some([token]) => literal(token).map(Term::Literal),
-                Some(_) => None,
-            }
+            let Some(text) = column.default.as_deref().filter(|_| !listed.contains(&at)) else {
+                return Some(Term::Literal(Value::Null));
+            };
+            let tokens = tokenize(text);
+            let mut parser = Parser::new(self.catalog, self.tables, &tokens);
+            let term = parser.value(None).filter(|_| parser.rest.is_empty());
+            self.formulas.extend(parser.formulas);
+            self.draws += parser.draws;
+            term
         };
         let defaults = (0..table.columns.len()).map(default).collect::<Option<Vec<_>>>()?;
         let rows = self.take(&["VALUES"])?.list(",", |it| {
             let mut row = defaults.clone();
             // Of a column that is listed twice, the first value counts.
-            let given = listed.iter().zip(it.enclosed(|it| it.term(None))?).rev();
+            let given = listed.iter().zip(it.enclosed(|it| it.value(None))?).rev();
             given.for_each(|(at, term)| row[*at] = term);
             Some(row)
         })?;
@@ -201,7 +251,7 @@ impl Parser<'_> {
     fn sets(&mut self, table: &Layout) -> Option<Sets> {
         self.take(&["SET"])?.list(",", |it| {
             let at = it.column(table).filter(|at| !table.columns[*at].in_key)?;
-            Some((at, it.take(&["="])?.term(Some(table))?))
+            Some((at, it.take(&["="])?.value(Some(table))?))
         })
     }
 
@@ -237,6 +287,76 @@ impl Parser<'_> {
             Some(vec![Test { sides: [left, it.term(Some(table))?], orders }])
         })?;
         Some(lists.into_iter().flatten().collect())
+    }
+
+    fn results(&mut self, table: &Layout) -> Option<Vec<Term>> {
+        let lists = self.list(",", |it| {
+            if it.take(&["*"]).is_some() {
+                return Some((0..table.columns.len()).map(Term::Column).collect());
+            }
+            let term = it.value(Some(table))?;
+            it.take(&["AS"]).map_or(Some(()), |it| it.name().map(drop)).map(|()| vec![term])
+        })?;
+        Some(lists.concat())
+    }
+
+    /// A whole expression that is stored or returned, and so is compared with nothing.
+    fn value(&mut self, row: Option<&Layout>) -> Option<Term> {
+        let (rest, parameters, nesting) = (self.rest, self.parameters.len(), self.nesting);
+        let term = self.term(row).filter(|_| self.rest.first().is_none_or(|it| it.is_any(ENDS)));
+        term.or_else(|| {
+            (self.rest, self.nesting) = (rest, nesting);
+            self.parameters.truncate(parameters);
+            self.formula(row)
+        })
+    }
+
+    /// Columns become parameters, which have no collation, and an affinity only through a cast.
+    fn formula(&mut self, row: Option<&Layout>) -> Option<Term> {
+        let (all, mut depth) = (self.rest, 0);
+        let end = all.iter().position(|it| {
+            let is_end = depth == 0 && it.is_any(ENDS);
+            depth += i32::from(it.is("(")) - i32::from(it.is(")"));
+            is_end
+        });
+        let (tokens, after) = all.split_at(end.unwrap_or(all.len()));
+        let reads_table = |pair: &[Token]| pair[0].is("IN") && !pair[1].is("(");
+        let is_foreign = |it: &Token| it.is_any(&["SELECT", "VALUES", "changes"]);
+        (!tokens.iter().any(is_foreign) && !tokens.windows(2).any(reads_table)).then_some(())?;
+        let draws = |it: &Token| it.unquoted().to_ascii_lowercase().starts_with("random");
+        self.draws += usize::from(tokens.windows(2).any(|it| draws(&it[0]) && it[1].is("(")));
+        let (compares, mut follows_as) = (compares(tokens), false);
+        let (mut sql, mut terms) = (String::from("SELECT ("), Vec::new());
+        while self.rest.len() > after.len() {
+            let (rest, token) = (self.rest, self.rest[0]);
+            let is_call = rest.get(1).is_some_and(|it| it.is("("));
+            let table =
+                row.filter(|_| !is_call && !std::mem::replace(&mut follows_as, token.is("AS")));
+            if token.kind == Kind::Parameter {
+                terms.push(self.operand(None)?);
+                sql += "? ";
+            } else if let Some(table) = table
+                && let Some(term) = self.column_of_either_row(table)
+            {
+                (!self.tables.get(&table.id)?.collates).then_some(())?;
+                let (text, term) = if compares { cast(table, term)? } else { ("? ", term) };
+                terms.push(term);
+                sql += text;
+            } else {
+                // SQLite takes `TRUE` for a column, if there is one.
+                let mut columns = table.iter().flat_map(|it| &it.columns);
+                columns.all(|it| !token.is(&it.name)).then_some(())?;
+                self.rest = &rest[1..];
+                let is_joined = self.rest.first().is_some_and(|it| it.offset == token.end());
+                sql.extend([
+                    token.text,
+                    if is_joined && token.kind == Kind::Symbol { "" } else { " " },
+                ]);
+            }
+        }
+        let sql = Arc::<str>::from(sql + ")");
+        self.formulas.push(sql.clone());
+        Some(Term::Formula(sql, terms))
     }
 
     /// It may read the columns of `row`'s table.
@@ -359,4 +479,27 @@ impl Parser<'_> {
         self.rest = starts_with(self.rest, words).then(|| &self.rest[words.len()..])?;
         Some(self)
     }
+}
+
+/// Whether affinities may bear on an expression's value.
+fn compares(tokens: &[Token]) -> bool {
+    (0..tokens.len()).map(|at| &tokens[at..]).any(|rest| {
+        let harmless = [&["IS", "NULL"][..], &["IS", "NOT", "NULL"], &["CASE", "WHEN"]];
+        SIGNS.iter().any(|(sign, _)| rest[0].is(sign))
+            || rest[0].is_any(&["IS", "IN", "BETWEEN", "CASE"])
+                && !harmless.iter().any(|words| starts_with(rest, words))
+    })
+}
+
+/// A parameter that compares as this column does.
+fn cast(table: &Layout, column: Term) -> Option<(&'static str, Term)> {
+    let Term::Column(at) = column else { return None };
+    let affinity = table.columns[at].affinity;
+    let text = match affinity {
+        Affinity::Text => "CAST(? AS TEXT) ",
+        Affinity::Numeric => "CAST(? AS INTEGER) ",
+        Affinity::Real => "CAST(? AS REAL) ",
+        Affinity::None => return None,
+    };
+    Some((text, Term::Typed(column.into(), affinity)))
 }

@@ -8,18 +8,20 @@ use bumpalo::Bump;
 use foldhash::HashMap;
 use meshrow_core::rows::{Op, TableId};
 use meshrow_model::{Params, StatementResult, Value};
-use rusqlite::Connection;
+use meshrow_schema::Affinity;
+use meshrow_values::clock;
 use rusqlite::types::ValueRef;
 use smallvec::SmallVec;
 
 use super::changed::{Changed, Row, Rows, begins_with};
+use super::formula::{Calculator, to_model};
 use super::parse::{OnConflict, Plan, Term, Test, Verb};
 use super::rules::{Rules, is_no_number, stored};
-use super::{Keyed, Planned};
+use super::{Keyed, Planned, Source};
 use crate::rows::layout::Layout;
-use crate::rows::replica::Replica;
 use crate::sql::capture::{Change, Recorder};
-use crate::{Caller, Error, Limits, Local, Result, bound};
+use crate::sql::script::Touched;
+use crate::{Caller, Collected, Error, Limits, Local, Result, RowSink, Seen, bound};
 
 /// A transaction may change this many rows, and a part of a key may find this many.
 const MAX_ROWS: (u64, usize) = (4096, 16);
@@ -35,8 +37,11 @@ const ARENA_BYTES: (usize, usize) = (8 << 20, 256 << 10);
 struct Run<'a> {
     arena: &'a Bump,
     rules: &'a mut HashMap<TableId, Rules>,
-    replica: &'a mut Replica,
-    conn: &'a Connection,
+    source: Source<'a>,
+    calculator: Calculator<'a>,
+    /// Those of the statement that is running.
+    parameters: Row<'a>,
+    returned: Collected,
     recorder: &'a mut Recorder,
     changed: Changed<'a>,
     /// The last row that a subquery found, until its table changes. Statements often share one.
@@ -49,20 +54,20 @@ struct Run<'a> {
 /// What a term may read.
 #[derive(Clone, Copy, Default)]
 struct Scope<'a> {
-    parameters: Row<'a>,
     row: Row<'a>,
     excluded: Row<'a>,
 }
 
 impl Keyed {
     /// Gives the statements' effects and results, and changes nothing. Long effects are kept in `dir`.
+    /// For a reader it also gives the rows that the last one touched.
     pub fn run(
         &mut self,
         planned: &[Planned],
-        (replica, conn): (&mut Replica, &Connection),
+        (source, calculator): (Source, Calculator),
         (limits, caller): (&Limits, &Caller),
         dir: &Arc<Path>,
-    ) -> Result<Option<Local>> {
+    ) -> Result<Option<(Local, Option<Touched>)>> {
         match self.arena.allocated_bytes() > ARENA_BYTES.1 {
             true => self.arena = Bump::new(),
             false => self.arena.reset(),
@@ -72,8 +77,10 @@ impl Keyed {
         let mut run = Run {
             arena: &self.arena,
             rules: &mut self.tables,
-            replica,
-            conn,
+            source,
+            calculator,
+            parameters: &[],
+            returned: Collected::with_limit(limits.result_bytes),
             recorder: &mut recorder,
             changed: Changed::default(),
             looked_up: None,
@@ -81,28 +88,37 @@ impl Keyed {
             failure: None,
         };
         let results = run.statements(planned);
-        let failure = run.failure;
+        let (failure, touched) = (run.failure, recorder.touched);
         let ran = results.zip(recorder.finish(&mut self.spare).ok());
-        failure.map_or(Ok(ran.map(|(results, local)| Local { results, ..local })), Err)
+        failure.map_or(Ok(ran.map(|(results, local)| (Local { results, ..local }, touched))), Err)
     }
 }
 
 impl<'a> Run<'a> {
     fn statements(&mut self, planned: &'a [Planned]) -> Option<Vec<StatementResult>> {
         let mut results = Vec::with_capacity(planned.len());
-        let mut since = self.began;
-        for (plan, statement) in planned {
-            let rows_affected = self.statement(plan, &statement.params)?;
+        let (mut since, _one_time) = (self.began, clock::stop(None));
+        let is_trial = matches!(self.source, Source::Reader(_));
+        for Planned { plan, statement, line, seen } in planned {
+            self.recorder.touched = line.filter(|_| seen.is_some() || is_trial).map(Touched::by);
+            self.returned.columns.clone_from(&plan.columns);
+            let rows_affected = match line {
+                Some(line) => line.pin.during(|| self.statement(plan, &statement.params)),
+                None => self.statement(plan, &statement.params),
+            }?;
             let began = std::mem::replace(&mut since, Instant::now());
-            let time = (since - began).as_secs_f64();
-            results.push(StatementResult { rows_affected, time, ..StatementResult::default() });
+            let result = self.returned.take_result(rows_affected, since - began);
+            match seen.zip(self.recorder.touched) {
+                Some((seen, touched)) => (Seen::of(&result).with(touched) == seen).then_some(())?,
+                None => results.push(result),
+            }
         }
         Some(results)
     }
 
     fn statement(&mut self, plan: &'a Plan, params: &'a Params) -> Option<u64> {
-        let scope = Scope { parameters: self.bind(plan, params)?, ..Scope::default() };
-        let mut count = 0;
+        self.parameters = self.bind(plan, params)?;
+        let (scope, mut count) = (Scope::default(), 0);
         match &plan.verb {
             Verb::Insert(rows, on_conflict) => {
                 for terms in rows {
@@ -116,6 +132,8 @@ impl<'a> Run<'a> {
                 if rows.is_empty() && plan.tests.iter().any(may_fail) {
                     return None;
                 }
+                // It may also take the rows in another order.
+                (rows.len() <= 1 || plan.results.is_empty() && !plan.draws).then_some(())?;
                 for row in rows {
                     let scope = Scope { row, ..scope };
                     match plan.verb {
@@ -143,6 +161,8 @@ impl<'a> Run<'a> {
             })?;
         }
         let is_short = |it: &ValueRef| it.as_bytes().unwrap_or_default().len() <= MAX_VALUE_BYTES;
+        let is_blob = |at: &usize| matches!(values.get(*at), Some(ValueRef::Blob(_)));
+        (!plan.json_parameters.iter().any(is_blob)).then_some(())?;
         (!values.is_empty() && values.iter().all(is_short)).then_some(values)
     }
 
@@ -168,7 +188,7 @@ impl<'a> Run<'a> {
             (Some(row), OnConflict::Update) => {
                 // SQLite judges the new row before it looks for the old.
                 self.rules.get_mut(&table.id)?.allow(new).then_some(())?;
-                let scope = Scope { row, excluded: new, ..scope };
+                let scope = Scope { row, excluded: new };
                 if plan.sets.is_empty() || !self.passes(plan, scope)? {
                     return Some(false);
                 }
@@ -216,15 +236,24 @@ impl<'a> Run<'a> {
         let change = Change::new(&plan.table, op, &plan.assigned);
         old.iter().enumerate().for_each(|(at, value)| self.recorder.keep_old(change, at, *value));
         self.recorder.add(change, new, old).ok()?;
-        self.changed.add(&plan.table, if is_there { new } else { old }, is_there);
+        let row = if is_there { new } else { old };
+        self.source.on_change(&plan.table, row);
+        self.changed.add(&plan.table, row, is_there);
         self.looked_up.take_if(|(table, _)| *table == id);
-        Some(())
+        if plan.results.is_empty() { Some(()) } else { self.give_back(plan, row) }
+    }
+
+    fn give_back(&mut self, plan: &'a Plan, row: Row<'a>) -> Option<()> {
+        let scope = Scope { row, excluded: &[] };
+        let values = plan.results.iter().map(|term| to_model(self.value(term, scope)?));
+        let values = values.collect::<Option<SmallVec<[_; 8]>>>()?;
+        self.returned.row(&values.iter().map(Value::as_ref).collect::<SmallVec<[_; 8]>>()).ok()
     }
 
     #[inline]
     fn value(&mut self, term: &'a Term, scope: Scope<'a>) -> Option<ValueRef<'a>> {
         match term {
-            Term::Parameter(at) => Some(scope.parameters[*at]),
+            Term::Parameter(at) => Some(self.parameters[*at]),
             Term::Literal(value) => Some(bound(value)),
             Term::Column(at) => scope.row.get(*at).copied(),
             Term::Excluded(at) => scope.excluded.get(*at).copied(),
@@ -232,6 +261,16 @@ impl<'a> Run<'a> {
             Term::AsBlob(term) => self.as_blob(term, scope),
             Term::Unhex(term) => self.unhex(term, scope),
             Term::Call(function, terms) => self.call(*function, terms, scope),
+            Term::Formula(sql, terms) => self.formula(sql, terms, scope),
+            Term::Typed(term, affinity) => self.value(term, scope).filter(|value| {
+                matches!(
+                    (value, affinity),
+                    (ValueRef::Null, _)
+                        | (ValueRef::Text(_), Affinity::Text)
+                        | (ValueRef::Integer(_), Affinity::Numeric)
+                        | (ValueRef::Real(_), Affinity::Real)
+                )
+            }),
             Term::Lookup(table, key, at) => {
                 Some(self.look_up(table, key, scope)?.map_or(ValueRef::Null, |row| row[*at]))
             }
@@ -262,9 +301,19 @@ impl<'a> Run<'a> {
     ) -> Option<ValueRef<'a>> {
         let arguments = terms.iter().map(|it| self.value(it, scope));
         let arguments = arguments.collect::<Option<SmallVec<[_; 4]>>>()?;
-        let allowed = CALL_TIME.0 + CALL_TIME.1 * self.recorder.rows() as u32;
-        let result = function.call(&arguments).filter(|_| self.began.elapsed() < allowed)?;
+        let result = function.call(&arguments).filter(|_| self.has_time())?;
         as_sql(&result).map(|value| keep(self.arena, value))
+    }
+
+    fn formula(&mut self, sql: &str, terms: &'a [Term], scope: Scope<'a>) -> Option<ValueRef<'a>> {
+        let arguments = terms.iter().map(|it| self.value(it, scope));
+        let (arguments, arena) = (arguments.collect::<Option<SmallVec<[_; 4]>>>()?, self.arena);
+        (self.has_time() && arena.allocated_bytes() <= ARENA_BYTES.0).then_some(())?;
+        self.calculator.work_out(sql, &arguments, |value| keep(arena, value))
+    }
+
+    fn has_time(&self) -> bool {
+        self.began.elapsed() < CALL_TIME.0 + CALL_TIME.1 * self.recorder.rows() as u32
     }
 
     fn look_up(
@@ -300,9 +349,9 @@ impl<'a> Run<'a> {
         let (arena, mut rows) = (self.arena, Rows::new());
         (key.iter().all(is_plain) && arena.allocated_bytes() <= ARENA_BYTES.0).then_some(())?;
         let parts = || table.key.iter().map(|part| part.position);
-        let found = self.replica.table(table.id)?.rows_by_key(self.conn, key, |found| {
+        let found = self.source.rows(self.calculator.conn, (table, key), |found| {
             let row = arena.alloc_slice_fill_copy(table.columns.len(), ValueRef::Null);
-            row.iter_mut().zip(found.values()).for_each(|(to, value)| *to = keep(arena, value));
+            row.iter_mut().zip(found).for_each(|(to, value)| *to = keep(arena, value));
             let is_usable = rows.len() < MAX_ROWS.1 && parts().all(|at| is_plain(&row[at]));
             rows.push(row);
             is_usable

@@ -8,6 +8,7 @@ use meshrow_model::Value;
 
 use crate::error::{BAD_ARGUMENT, MISMATCH};
 use crate::json::{self, Jsonb};
+use crate::regular::is_plainly_regular;
 use crate::{Array, Error, Interval, Result, Type, Zone, numeric, opaque, time};
 
 /// A boolean in any of PostgreSQL's spellings.
@@ -22,6 +23,9 @@ pub fn parse_bool(text: &str) -> Option<bool> {
 pub fn parse(text: &str, kind: Type, zone: &Zone) -> Result<Value> {
     let invalid = || Error::invalid(kind.name(), text);
     match kind {
+        Type::Uuid | Type::Timestamp | Type::Jsonb if is_plainly_regular(text, kind) => {
+            Ok(text.into())
+        }
         Type::Bool => parse_bool(text).map(Value::from).ok_or_else(invalid),
         Type::Int2 | Type::Int4 | Type::WideInt4 | Type::Int8 => {
             match text.trim_ascii().parse::<i64>().map_err(|error| *error.kind()) {
@@ -114,6 +118,13 @@ pub fn print_float(number: f64, kind: Type) -> String {
     if number.is_infinite() {
         return if number > 0.0 { "Infinity" } else { "-Infinity" }.to_owned();
     }
+    // Only one decimal of so few digits reads back the same.
+    if kind == Type::Float8
+        && (1e-4..1e15).contains(&number.abs())
+        && let Some(plain) = Some(number.to_string()).filter(|it| it.len() <= 15)
+    {
+        return plain;
+    }
     let (shortest, longest) = match kind {
         Type::Float4 => (format!("{:e}", number as f32), 6),
         _ => (format!("{number:e}"), 15),
@@ -168,7 +179,8 @@ pub fn normalise(value: &Value, kind: Type) -> Result<Value> {
 
 /// Whether text is already in the one form of its type.
 pub fn is_regular(text: &str, kind: Type) -> bool {
-    parse(text, kind, &Zone::default()).is_ok_and(|normal| normal.as_str() == Some(text))
+    is_plainly_regular(text, kind)
+        || parse(text, kind, &Zone::default()).is_ok_and(|normal| normal.as_str() == Some(text))
 }
 
 fn hexadecimal(bytes: &[u8]) -> String {

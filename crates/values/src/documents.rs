@@ -48,9 +48,9 @@ impl Jsonb<'_> {
 
     /// What the operator `?` finds.
     pub fn into_keys(self) -> Vec<String> {
-        let string = |it| if let Self::String(text) = it { Some(text) } else { None };
+        let string = |it| if let Self::String(text) = it { Some(text.into()) } else { None };
         match self {
-            Self::Object(members) => members.into_keys().map(|(_, key)| key).collect(),
+            Self::Object(members) => members.into_keys().map(|(_, key)| key.into()).collect(),
             Self::Array(items) => items.into_iter().filter_map(string).collect(),
             other => string(other).into_iter().collect(),
         }
@@ -59,7 +59,7 @@ impl Jsonb<'_> {
     /// The operator `-`.
     pub fn without(mut self, key: &str) -> Result<Self> {
         match &mut self {
-            Self::Object(members) => drop(members.remove(&(key.len(), key.to_owned()))),
+            Self::Object(members) => drop(members.remove(&(key.len(), key.to_owned().into()))),
             Self::Array(items) => items.retain(|it| !matches!(it, Self::String(it) if it == key)),
             _ => return Err(Error::new(BAD_ARGUMENT, "cannot delete from scalar")),
         }
@@ -76,7 +76,7 @@ impl Jsonb<'_> {
             let step = step.as_ref().ok_or_else(|| Error::unsupported("NULL in a path"))?;
             let may_add = creates && at + 1 == path.len();
             place = match place {
-                Self::Object(members) => match members.entry((step.len(), step.clone())) {
+                Self::Object(members) => match members.entry((step.len(), step.clone().into())) {
                     std::collections::btree_map::Entry::Vacant(_) if !may_add => return Ok(self),
                     entry => entry.or_insert(Self::Word("null")),
                 },

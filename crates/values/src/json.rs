@@ -1,9 +1,12 @@
 //! JSON documents. `json` keeps its text as it was written, and `jsonb` has one way to print.
 
+use std::borrow::Cow;
 use std::collections::BTreeMap;
+use std::fmt;
 
 use bigdecimal::BigDecimal;
 use meshrow_model::Value;
+use serde::de::{Deserializer, MapAccess, Visitor};
 use serde_json::value::RawValue;
 
 use crate::{Error, Result, numeric};
@@ -24,10 +27,10 @@ pub(crate) enum Jsonb<'a> {
     /// `null`, `true` or `false`.
     Word(&'a str),
     Number(BigDecimal),
-    String(String),
+    String(Cow<'a, str>),
     Array(Vec<Self>),
     /// Shorter keys come first, so each follows its length.
-    Object(BTreeMap<(usize, String), Self>),
+    Object(BTreeMap<(usize, Cow<'a, str>), Self>),
 }
 
 fn invalid(text: &str) -> impl Fn(serde_json::Error) -> Error {
@@ -42,6 +45,9 @@ pub(crate) fn checked(text: &str) -> Result<&str> {
 /// The same, for a document that is about to be taken apart.
 fn bounded(text: &str) -> Result<&str> {
     let (mut values, mut in_string, mut previous) = (0, false, 0);
+    if text.len() * EXPONENT_VALUES <= MAX_VALUES {
+        return checked(text);
+    }
     for byte in text.bytes() {
         match (previous, byte) {
             (b'\\', _) => {
@@ -65,14 +71,38 @@ fn elements(array: &str) -> Result<Vec<&RawValue>> {
     serde_json::from_str(array).map_err(invalid(array))
 }
 
-/// Of members with one key, the last counts.
-fn members(object: &str) -> Result<BTreeMap<String, &RawValue>> {
-    serde_json::from_str(object).map_err(invalid(object))
+/// Gives `take` each member in turn. Of those with one key, the last counts.
+fn for_members<'a>(object: &'a str, take: impl FnMut(Cow<'a, str>, &'a RawValue)) -> Result<()> {
+    #[derive(serde::Deserialize)]
+    struct Key<'a>(#[serde(borrow)] Cow<'a, str>);
+    struct Members<F>(F);
+
+    impl<'a, F: FnMut(Cow<'a, str>, &'a RawValue)> Visitor<'a> for Members<F> {
+        type Value = ();
+
+        fn expecting(&self, out: &mut fmt::Formatter) -> fmt::Result {
+            out.write_str("an object")
+        }
+
+        fn visit_map<M: MapAccess<'a>>(mut self, mut map: M) -> Result<(), M::Error> {
+            while let Some((Key(key), value)) = map.next_entry()? {
+                self.0(key, value);
+            }
+            Ok(())
+        }
+    }
+    let mut reader = serde_json::Deserializer::from_str(object);
+    reader.deserialize_map(Members(take)).and_then(|()| reader.end()).map_err(invalid(object))
 }
 
-fn string(quoted: &str) -> Result<String> {
+/// It must have been checked.
+fn string(quoted: &str) -> Result<Cow<'_, str>> {
+    let inside = quoted.strip_prefix('"').and_then(|it| it.strip_suffix('"'));
+    if let Some(plain) = inside.filter(|it| !it.contains('\\')) {
+        return Ok(plain.into());
+    }
     let text: String = serde_json::from_str(quoted).map_err(invalid(quoted))?;
-    if text.contains('\0') { Err(Error::invalid("text", quoted)) } else { Ok(text) }
+    if text.contains('\0') { Err(Error::invalid("text", quoted)) } else { Ok(text.into()) }
 }
 
 impl<'a> Jsonb<'a> {
@@ -88,29 +118,50 @@ impl<'a> Jsonb<'a> {
         Ok(match text.as_bytes()[0] {
             b'[' => Self::Array(elements(text)?.into_iter().map(inner).collect::<Result<_>>()?),
             b'{' => {
-                let member = |(key, raw): (String, _)| Ok(((key.len(), key), inner(raw)?));
-                Self::Object(members(text)?.into_iter().map(member).collect::<Result<_>>()?)
+                let mut members = BTreeMap::new();
+                for_members(text, |key, raw| _ = members.insert((key.len(), key), raw))?;
+                let member = |(key, raw)| Ok((key, inner(raw)?));
+                Self::Object(members.into_iter().map(member).collect::<Result<_>>()?)
             }
             b'"' => Self::String(string(text)?),
             b'n' | b't' | b'f' => Self::Word(text),
+            _ if let Ok(integer) = text.parse::<i64>() => Self::Number(integer.into()),
             _ => Self::Number(numeric::parse(text)?),
         })
     }
 
     pub fn print(&self) -> String {
-        let quote = |text: &String| serde_json::Value::from(text.as_str()).to_string();
+        let mut out = Vec::with_capacity(128);
+        self.write(&mut out);
+        String::from_utf8(out).expect("it is made of text")
+    }
+
+    fn write(&self, out: &mut Vec<u8>) {
+        let quote = |text: &str, out: &mut Vec<u8>| {
+            serde_json::to_writer(out, text).expect("a list takes any bytes");
+        };
+        let separate = |at, out: &mut Vec<u8>| out.extend(if at > 0 { &b", "[..] } else { b"" });
         match self {
-            Self::Word(word) => (*word).to_owned(),
-            Self::Number(number) => number.to_plain_string(),
-            Self::String(text) => quote(text),
+            Self::Word(word) => out.extend(word.as_bytes()),
+            Self::Number(number) => out.extend(number.to_plain_string().as_bytes()),
+            Self::String(text) => quote(text, out),
             Self::Array(items) => {
-                format!("[{}]", items.iter().map(Self::print).collect::<Vec<_>>().join(", "))
+                out.push(b'[');
+                for (at, item) in items.iter().enumerate() {
+                    separate(at, out);
+                    item.write(out);
+                }
+                out.push(b']');
             }
             Self::Object(members) => {
-                let member = |((_, key), value): (&(_, _), &Self)| {
-                    format!("{}: {}", quote(key), value.print())
-                };
-                format!("{{{}}}", members.iter().map(member).collect::<Vec<_>>().join(", "))
+                out.push(b'{');
+                for (at, ((_, key), value)) in members.iter().enumerate() {
+                    separate(at, out);
+                    quote(key, out);
+                    out.extend(b": ");
+                    value.write(out);
+                }
+                out.push(b'}');
             }
         }
     }
@@ -165,9 +216,9 @@ impl<'a> Jsonb<'a> {
     /// The operator `?`.
     pub fn has(&self, key: &str) -> bool {
         match self {
-            Self::Object(members) => members.contains_key(&(key.len(), key.to_owned())),
-            Self::Array(items) => items.contains(&Self::String(key.to_owned())),
-            _ => *self == Self::String(key.to_owned()),
+            Self::Object(members) => members.contains_key(&(key.len(), key.to_owned().into())),
+            Self::Array(items) => items.contains(&Self::String(key.to_owned().into())),
+            _ => *self == Self::String(key.to_owned().into()),
         }
     }
 }
@@ -176,7 +227,11 @@ impl<'a> Jsonb<'a> {
 pub(crate) fn get<'a>(text: &'a str, step: &Value, is_jsonb: bool) -> Result<Option<&'a str>> {
     let text = bounded(text)?;
     Ok(match (text.as_bytes()[0], step) {
-        (b'{', Value::Text(key)) => members(text)?.get(key).map(|raw| raw.get()),
+        (b'{', Value::Text(wanted)) => {
+            let mut found = None;
+            for_members(text, |key, raw| found = (key == **wanted).then(|| raw.get()).or(found))?;
+            found
+        }
         (b'{', _) => None,
         (b'[', &Value::Integer(index)) => {
             let items = elements(text)?;
@@ -206,7 +261,7 @@ pub(crate) fn follow(text: &str, path: Vec<Option<String>>) -> Result<Option<&st
 pub(crate) fn as_text(text: &str) -> Result<Value> {
     match text {
         "null" => Ok(Value::Null),
-        _ if text.starts_with('"') => string(text).map(Value::Text),
+        _ if text.starts_with('"') => string(text).map(|it| Value::Text(it.into())),
         _ => Ok(text.into()),
     }
 }

@@ -16,6 +16,7 @@ mod json;
 mod numeric;
 mod once;
 mod opaque;
+mod regular;
 mod spellings;
 mod sqlite;
 mod text;

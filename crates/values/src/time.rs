@@ -7,13 +7,14 @@ use std::time::SystemTime;
 
 use bigdecimal::BigDecimal;
 use jiff::civil::{Date, DateTime, Time, date};
+use jiff::fmt::temporal::DateTimePrinter;
 use jiff::tz::{AmbiguousOffset, Offset, TimeZone};
 use jiff::{SignedDuration, Span, Timestamp};
 use meshrow_model::Value;
 
 use crate::error::{BAD_TIME, TIME_OUT_OF_RANGE};
 use crate::interval::DAY;
-use crate::{Error, Interval, Result, Type, numeric};
+use crate::{Error, Interval, Result, Type, numeric, regular};
 
 /// PostgreSQL counts binary dates and times from here.
 const BINARY_EPOCH: DateTime = date(2000, 1, 1).at(0, 0, 0, 0);
@@ -34,6 +35,9 @@ impl Zone {
     /// Takes `UTC`, a name like `Europe/Paris`, or an offset like `GMT+3`, which as in POSIX is west
     /// of Greenwich. Abbreviations such as `CET` mean different things in different places.
     pub fn named(name: &str) -> Result<Self> {
+        if name == "UTC" {
+            return Ok(Self::default());
+        }
         let offset = match name.get(..3).map(str::to_ascii_uppercase).as_deref() {
             Some("UTC" | "GMT") if name.len() == 3 => return Ok(Self::default()),
             Some("UTC" | "GMT") => &name[3..],
@@ -73,6 +77,9 @@ impl Zone {
 
     /// A stored `timestamptz` as a client in this zone sees it.
     pub fn print(&self, stored: &str) -> Result<String> {
+        if self.0 == TimeZone::UTC && regular::timestamp(stored).is_some() {
+            return Ok([stored, "+00"].concat());
+        }
         let utc = stored_time(stored)?;
         Ok(format!("{}{}", print(self.local(utc)?), self.offset_at(utc)))
     }
@@ -87,12 +94,18 @@ fn in_range<E>(time: Result<DateTime, E>) -> Result<DateTime> {
 }
 
 pub(crate) fn shifted(time: DateTime, seconds: i64, micros: i64) -> Result<DateTime> {
+    if (seconds, micros) == (0, 0) {
+        return in_range::<()>(Ok(time));
+    }
     let span = SignedDuration::from_secs(seconds).checked_add(SignedDuration::from_micros(micros));
     in_range(time.checked_add(span.ok_or_else(beyond_range)?))
 }
 
 pub(crate) fn print(time: DateTime) -> String {
-    format!("{} {}", time.date(), time.time())
+    const PRINTER: DateTimePrinter = DateTimePrinter::new().separator(b' ');
+    let mut text = String::with_capacity(32);
+    PRINTER.print_datetime(&time, &mut text).expect("a string takes any text");
+    text
 }
 
 pub(crate) fn store(time: DateTime, kind: Type) -> Value {
@@ -107,7 +120,7 @@ pub fn timestamp_of(time: SystemTime) -> Value {
 
 /// A date is read as its midnight.
 pub(crate) fn stored_time(text: &str) -> Result<DateTime> {
-    parse(text, Type::Timestamp, &Zone::default())
+    regular::timestamp(text).map_or_else(|| parse(text, Type::Timestamp, &Zone::default()), Ok)
 }
 
 fn number<T: std::str::FromStr>(digits: &str, least: usize, most: usize) -> Option<T> {

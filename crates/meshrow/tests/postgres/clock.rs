@@ -82,3 +82,16 @@ async fn a_default_in_sqlites_words_has_the_exact_time_in_postgresqls_dialect() 
         assert_eq!(text(&client, &sql).await, "t", "{write}");
     }
 }
+
+#[tokio::test]
+async fn an_insert_of_many_parameters_has_its_transactions_time_too() {
+    let (_cluster, client, _) = start().await;
+    let keys = Vec::from_iter(1..=900);
+    let rows = Vec::from_iter(keys.iter().map(|it| format!("(${it})"))).join(",");
+    let sql = format!("INSERT INTO t (k) VALUES {rows}");
+    send(&client, "BEGIN").await;
+    let now = text(&client, "SELECT now()").await;
+    client.execute_raw::<_, &i64, _>(&sql, &keys).await.unwrap();
+    send(&client, "COMMIT").await;
+    assert_eq!(text(&client, "SELECT DISTINCT seen FROM t").await, now);
+}

@@ -3,6 +3,7 @@
 use meshrow_api::Value;
 use meshrow_schema::TypeName;
 use meshrow_schema::quote_text;
+use meshrow_values::clock;
 use sqlparser::ast::DataType;
 
 use super::padding::Padding;
@@ -11,6 +12,8 @@ use super::{Result, Translator, rejected, unsupported};
 use crate::error::state;
 use crate::parameter::Parameter;
 use crate::types::{Type, declared_as};
+
+const MANY_PARAMETERS: usize = 500;
 
 /// Each allows all the casts of the one before.
 #[derive(Clone, Copy, PartialEq, PartialOrd)]
@@ -193,6 +196,10 @@ impl Translator<'_> {
     }
 
     pub(super) fn now(&mut self) -> Term {
+        // SQLite searches a list for each parameter that comes after one with a higher number.
+        if self.writes.is_some() && self.parameters.len() > MANY_PARAMETERS {
+            return Term::new(format!("{}(6, 'now')", clock::FUNCTION), Type::Timestamptz);
+        }
         self.takes_time = true;
         Term::new(format!("?{}", self.parameters.len() + 1), Type::Timestamptz)
     }

@@ -1,6 +1,6 @@
 # The journal
 
-Each entry records one design decision: the problem, the options with their numbers, what failed, and why one option won. Read the entry on a part before you change that part. An entry describes the code of its day, while [the manual](../docs/README.md) describes today's.
+Each entry records one design decision: the problem, the options with their numbers, what failed, and why one option won. Read the entry on a part before you change that part. An entry describes the code of its day, while [the manual](../docs/README.md) describes today's. Some entries end with an appendix of exact rules and timeouts, for look-up.
 
 ## The main decisions
 

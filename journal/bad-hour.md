@@ -73,10 +73,20 @@ tries, so a highest rate is a lower bound. Not run: the slow disk, two halves, a
 ## Figures of 2bedd4a
 
 0.3.0 and 2bedd4a took three turns each, alternately, on a virtual machine with 32 AMD EPYC cores and one disk. Both were release builds, and 2bedd4a's driver ran both.
-A turn is the five commands in [the manual](../docs/performance.md), with one of the seeds 58371 to 58373. Each program loaded its rows once, with seed 58370. Every run that finished passed its checks.
+A turn is these five commands, with one of the seeds 58371 to 58373. Each program loaded its rows once, with seed 58370. Every run that finished passed its checks.
+
+```sh
+F="--nodes 6 --regions 3 --rows 1M --keep keep --binary PROGRAM --digests --settle 100 --seed 58371"
+meshrow bench bad-hour $F --node-cores 2,3,2 --large-rows 250k --gap 200k --phase-secs 4 \
+  --beside-sqlite --observe fra,iad,sin --read-nodes 1 --read-rate 20k
+meshrow bench $F --node-cores 2 --write-on n0,n1 --read-rate 0 --sample-every 0 --duration 6 --warmup 1
+meshrow bench $F --node-cores 2 --write-on n0 --rate 20k --read-rate 0 --sample-every 0 --duration 4 --warmup 1
+meshrow bench $F --node-cores 2 --rate 0 --read-nodes 1 --read-rate 20k --duration 3 --warmup 1
+meshrow bench $F --node-cores 2 --burst 0:30:100k --duration 30 --warmup 1 --read-rate 100
+```
 
 **The host was not quiet.** Only the third pair had little CPU held back on both sides. We know that amount only for a whole turn, so we can only infer that the host caused 2bedd4a's
-slow first run at 100,000 rows a second, and its slow second bad hour. The second turn of 0.3.0 reached our limit of 260 s during its last run. The manual leaves that turn out, since it would flatter the new code. Nothing was run again.
+slow first run at 100,000 rows a second, and its slow second bad hour. The second turn of 0.3.0 reached our limit of 260 s during its last run. Leave that turn out of any comparison, since it would flatter the new code. Nothing was run again.
 
 Times are in ms unless they have a unit. This is the bad hour:
 

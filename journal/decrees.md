@@ -1,5 +1,7 @@
 # Agreeing on decrees
 
+**In short.** Changes to the schema and the members need one order on every node. They are rare, so we agree on each by plain Paxos, which needs no leader and is silent when idle. A voter's disk may have been rolled back, so after each start it first recovers its votes from the others.
+
 ## The problem
 
 Schema changes, voters, retirements and seals need one order. They are rare (a seal every 3 to 45 s at most), any member may ask for one, and a voter's disk may be rolled back without its knowing.

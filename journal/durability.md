@@ -1,5 +1,7 @@
 # What is durable
 
+**In short.** SQLite's own way to survive a power cut wrote 7 to 20 KB for each row change. We turned its syncs off. A node syncs its log of transactions, and a journal of just the bytes that change in the file. After a power cut, that journal repairs the file.
+
 [The file and other programs](file-safety.md) later added a fence and a seal. They remove the price that is named below, the hard link, and the risk
 after a first snapshot.
 

@@ -1,5 +1,7 @@
 # The merge rule: stamps or causal length
 
+**In short.** When two nodes edit one row, every node must pick the same winner. We compared "the later edit wins" with cr-sqlite's "the cell with more edits wins". The second can keep half of one transaction and half of another, and can never forget a deleted key. So we chose the first, although it lets clocks decide.
+
 Inserts have since been limited to the deletes that their node knew of: see [deletes](deletes.md).
 
 ## The problem

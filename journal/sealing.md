@@ -1,5 +1,7 @@
 # Pruning by an agreed seal
 
+**In short.** A tombstone can go only once no older write can still arrive. If each node worked that moment out for itself, any flaw in the rule would make copies differ in silence. So members report what they hold, and the voters fix the moment in a decree, called a *seal*. A node that disagrees with a seal finds out, and starts again from a snapshot.
+
 ## The problem
 
 A marker may go only when nothing older can still arrive. Pruning by age diverged in 7,718 of the 50,000 histories that the starting design modelled, so the prune point has to come from what members report. The hard part is an origin that has ended: by a restart, a restored backup or a retirement. Different members hold different amounts of it, and more of it may be in a queue, on the wire, or on a disk that is switched off.

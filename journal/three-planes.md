@@ -1,5 +1,7 @@
 # Broadcast: three planes and one tick
 
+**In short.** Our first broadcast saved packets by waiting at each relay, which added over 100 ms to the slowest writes. Now each write takes three routes at once, called *planes*, and waits only briefly at the last relay. A lost packet or a dead relay then costs a few milliseconds.
+
 ## The problem
 
 Users wait for their own pair of nodes, so what counts is *excess*: lag less the network's delay for that pair. [The first design](broadcast.md) tuned only the fleet's p99, and spent the slack of near pairs on saving packets. On 60 real processes its excess was 38 ms at p50 and 117 to 125 at p99, or 208 to 241 with 1% loss. Nearly all of it was our own waiting: at the origin's relay, in the spacing by distance, and at the relay abroad. A spare copy was 150 ms behind, and a loss inside a region waited 100 ms or for a summary.

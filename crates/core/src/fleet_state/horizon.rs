@@ -26,12 +26,13 @@ impl FleetState {
         newest.map_or(member.joined.time, |origin| origin.time)
     }
 
-    /// This node holds a transaction this late from every member.
+    /// The latest time T such that this node holds, from every member, a transaction made at T or
+    /// later.
     pub fn heard(&self) -> Micros {
         self.unretired().map(|(_, member)| self.last_heard(member)).min().unwrap_or(0)
     }
 
-    /// Every member has reported hearing this far.
+    /// The lowest `heard` in the members' reports.
     fn heard_by_all(&self) -> Micros {
         let counted = |r: Report| if r.decree >= self.decreed.epoch { r.heard } else { 0 };
         self.unretired().map(|(_, member)| counted(member.report.1)).min().unwrap_or(0)
@@ -56,8 +57,8 @@ impl FleetState {
         Report { decree: self.decree_number(), heard, settled, behind: 0 }
     }
 
-    /// `draft`, less what this fleet state does not bear out. A report is drafted before the writer
-    /// has applied what it rests on, and the writer may fail to.
+    /// Lowers a drafted report to what this fleet state supports. A report is drafted before the
+    /// writer has applied the transactions that it counts, and the writer may fail to apply them.
     pub fn borne_out(&self, member: MemberId, draft: Report) -> Report {
         let held = self.report();
         Report {
@@ -81,7 +82,8 @@ impl FleetState {
             || self.prunable() < self.prune_point()
     }
 
-    /// Each member that has started has one origin that is not ended.
+    /// Whether any origin has ended. Counting is enough, since each started member has exactly one
+    /// that has not.
     pub fn has_ended_origins(&self) -> bool {
         self.origins.len() > self.unretired().filter(|(_, member)| member.started.is_some()).count()
     }

@@ -23,17 +23,19 @@ use smallvec::SmallVec;
 use super::{Cell, CellRef, ColumnId, Effect, EffectRef, Knew, Op, TableId, Value};
 use crate::ids::{HlcTimestamp, Micros, OriginId};
 
-/// What a key's inserts and deletes have come to. A default stamp means none, or a forgotten one.
+/// The merged state of a key's inserts and deletes. A default stamp means none, or a pruned one.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Life {
-    /// The insert or delete with the greatest era, and of those the latest.
+    /// The winning insert or delete: the one with the greatest era, with ties going to the latest
+    /// stamp.
     pub since: HlcTimestamp,
     /// The era of `since`, which is never later than it.
     pub era: HlcTimestamp,
     /// The newest delete that was merged, or that an insert named.
     pub deleted: HlcTimestamp,
-    /// The latest time of an insert or delete that lost to an earlier stamp. These versions outlast
-    /// it, or an older copy of them in storage would show again, and a repeat of it would win.
+    /// The latest time of an insert or delete that lost to one with an earlier stamp. These
+    /// versions must not be pruned before that time. Otherwise an older stored copy of them would
+    /// resurface, and the loser would win if it arrived again.
     pub displaced: Micros,
     /// Whether `since` is an insert that is no older than `deleted`.
     pub live: bool,
@@ -69,8 +71,8 @@ pub enum Write {
 }
 
 impl Life {
-    /// What an insert or delete of this key says, if a node that has pruned to `pruned` makes it
-    /// in the transaction at `stamp`.
+    /// Which delete a new insert or delete of this key knows of. `stamp` is its transaction's, and
+    /// `pruned` is how far its node has pruned.
     pub fn knew(&self, stamp: HlcTimestamp, pruned: Micros) -> Knew {
         match self.deleted {
             deleted if deleted == stamp => Knew::Own,
@@ -108,7 +110,7 @@ impl Life {
         era.min(stamp)
     }
 
-    /// What gives `since` its era again on another node.
+    /// The [`Knew`] from which another node would compute the same era for `since`.
     fn knew_at_since(&self, pruned: Micros) -> Knew {
         let HlcTimestamp { time, origin } = self.era;
         match (self.live, origin.0.checked_sub(1)) {

@@ -26,29 +26,30 @@ use crate::wire::{Hold, Message, Purpose, Reply, Standing, Tag, VersionVector};
 const TOLD: usize = 32;
 /// How many peers it asks in each round: the nearest, and others at random.
 const ASKED: (usize, usize) = (6, 2);
-/// How many stopping peers' copies are enough in any fleet. Those that it keeps asking wait for it.
+/// This many copies on stopping peers are enough in any fleet. It equals the number of peers asked
+/// in every round, since those delay their own stops.
 const MANY_COPIES: usize = ASKED.0;
 const ROUND: Micros = 200 * MILLI;
-/// It stays for this long, and for twice as long after another stopping node has asked it. So the
-/// nodes of a fleet that is stopped at once all get each other's last writes.
+/// A stopping node stays up at least this long, and twice as long after another stopping node has
+/// asked it. So when a whole fleet stops at once, all nodes get each other's last writes.
 const LINGER: Micros = 250 * MILLI;
-/// How long it waits for a second copy once it can be spared.
+/// How long it waits for a second copy, once one has made it safe to stop.
 const SPARE_COPY: Micros = 2 * SECOND;
-/// How long it waits for proof while no peer in reach has anything left to take.
+/// How long it keeps waiting to become safe, once every reachable peer already has a copy.
 const HOPE: Micros = 3 * SECOND;
-/// How long voters that are cut off may still seem to be in reach.
+/// The longest that the failure detector may take to notice that voters are cut off.
 const UNNOTICED: Micros = 10 * SECOND;
 /// How many peers' latest summaries are kept, besides the voters'.
 const REMEMBERED: usize = 16;
-/// How many outsiders are told apart. One that is forgotten only seems to be new again.
+/// How many non-members are remembered. Forgetting one is safe: it just counts as new again.
 const OUTSIDERS: usize = 1024;
 
 /// How far a node has got with giving its peers what it holds.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct HandedOver {
-    /// Nothing would be lost with its directory.
+    /// Deleting its directory would lose nothing.
     pub is_safe: bool,
-    /// The same would hold if peers that have stopped still had their directories.
+    /// It would be safe, provided that the peers which have stopped still have their directories.
     pub was_shared: bool,
     /// There is nothing more to wait for.
     pub is_over: bool,
@@ -62,21 +63,22 @@ pub struct Handover {
     schema: (u64, u64),
     /// What members are known to hold, the latest to say so first.
     seen: VecDeque<(MemberId, VersionVector)>,
-    /// The members that have spoken in this run, and since another directory or an older image
-    /// could have taken their place.
+    /// The members whose directories are known to be intact: each was heard after the last sign
+    /// that it might have been replaced or rolled back.
     intact: BTreeSet<MemberId>,
-    /// The directories that have spoken, and not as members that have started.
+    /// The senders that are not started members.
     outsiders: BTreeSet<(Address, MemberId)>,
     /// The time of the newest rows that it held while most voters were in reach.
     in_touch_until: Micros,
-    /// What that becomes if they stay in reach, and when.
+    /// The next value of `in_touch_until`, and when it takes effect if the voters stay reachable.
     nearly_in_touch: Option<(Micros, Micros)>,
     stop: Option<Stop>,
 }
 
 #[derive(Debug, Default)]
 struct Stop {
-    /// Fixed once the node takes no more writes. What comes later rests on others' copies.
+    /// What peers must hold. It is fixed once the node refuses writes, since anything later has
+    /// come from a peer.
     owed: Option<Owed>,
     ticket: u64,
     /// The running members that have said that they hold what is owed.
@@ -94,13 +96,13 @@ struct Stop {
     progress: HandedOver,
 }
 
-/// All that is not sealed.
+/// What a stopping node must see copied: its schema, and every write that is not sealed.
 #[derive(Debug)]
 struct Owed {
     versions: Vec<(OriginId, u64)>,
     schema_number: u64,
     position: Position,
-    /// Whether it has rows that may have come after a cut.
+    /// Whether some rows may have arrived while this node was cut off from the voters.
     may_be_apart: bool,
 }
 
@@ -129,7 +131,7 @@ fn newest_rows(fleet_state: &FleetState) -> Micros {
     fleet_state.origins().values().map(|it| it.wrote.time).max().unwrap_or(0)
 }
 
-/// Marks a stopping run's requests for summaries. Any other summary may have lain long in a buffer.
+/// Tags the summaries that a stopping node asks for. Any other summary may be stale.
 fn stop_tag(run: OriginId) -> Tag {
     Tag::new(OriginId(!run.0), Purpose::Exchange)
 }
@@ -142,8 +144,8 @@ impl Hold {
 }
 
 impl Handover {
-    /// `fleet_state` has just applied a transaction of bookkeeping, which a peer may lack at no
-    /// cost.
+    /// Notes a control transaction that `fleet_state` has just applied. Peers need no copy of
+    /// those.
     pub fn on_control(&mut self, txn: &Txn, fleet_state: &FleetState, own: OriginId) {
         let TxnId { origin, version } = txn.id();
         if let Some(held) = fleet_state.origins().get(&origin) {
@@ -160,7 +162,8 @@ impl Handover {
         }
     }
 
-    /// Members have left, perhaps on the word of this node's vote. So it owes their writes too.
+    /// Starts the handover again after members have left. They may have relied on this node's copy
+    /// of their writes.
     pub fn on_leavers(&mut self) {
         if let Some(stop) = &mut self.stop {
             (stop.owed, stop.takers, stop.safe_since, stop.progress) = Default::default();
@@ -177,8 +180,8 @@ impl Handover {
         }
     }
 
-    /// A directory that is no started member has spoken. It may be any peer's node, emptied and at
-    /// another address, so only a peer that speaks after its first word is still a copy.
+    /// Notes a frame from a node that is not a started member. It could be any peer, wiped and
+    /// restarted at another address. So no peer counts as a copy until it has been heard again.
     pub fn on_outsider(&mut self, sender: (Address, MemberId), fleet_state: &FleetState) {
         if self.outsiders.insert(sender) {
             self.intact.clear();
@@ -400,8 +403,9 @@ impl Handover {
         }
     }
 
-    /// Where the rarest part of what is owed has copies, and whether those are enough without a taker.
-    /// A summary is believed only if its member `counts`.
+    /// Returns the addresses that hold the least replicated part of what is owed, and whether those
+    /// are enough even if no running peer has confirmed. It uses a member's summary only if
+    /// `counts` allows.
     fn copies(
         &self,
         node: &Node,

@@ -17,13 +17,14 @@ use crate::replica::trust::DiskTrust;
 use crate::token::Token;
 use crate::wire::{Hold, Message, Purpose};
 
-/// One more is asked at first, so that one slow peer costs nothing.
+/// One spare peer is asked from the start, so that a single slow peer causes no delay.
 const FIRST_ASKED: usize = STRICT_COPIES + 1;
 const MAX_ASKED: usize = 24;
-/// The circle doubles after this long, then after twice as long, up to a second.
+/// The first retry's delay. Each retry doubles the number of peers asked, and the delay up to a
+/// second.
 const FIRST_RETRY: Micros = 100 * MILLI;
 const MAX_WATCHED: usize = 4096;
-/// An asker that still cares has asked again by then.
+/// How long a peer's request is kept. A peer that is still waiting repeats it before then.
 const WATCH_LIFE: Micros = 5 * SECOND;
 
 /// Whether a decree is sure to strand no strict write.
@@ -31,14 +32,14 @@ pub fn strands_none(fleet_state: &FleetState, decree: &Decree) -> bool {
     !matches!(decree, Decree::Retire { member, .. } if !fleet_state.can_spare(*member))
 }
 
-/// Whether a member may make strict writes, and be a copy of others'.
+/// Whether a member may make strict writes, and confirm those of others.
 fn takes_part(fleet_state: &FleetState, member: MemberId) -> bool {
     !fleet_state.has_left(member) && !fleet_state.is_suspended(member)
 }
 
 #[derive(Debug, Default)]
 pub struct Strict {
-    /// By ticket.
+    /// This node's unconfirmed writes, by request id (*ticket*).
     confirming: BTreeMap<u64, Confirmation>,
     watched: BTreeMap<(u64, Address), Watch>,
     /// When an asker may next be asked for its summary.
@@ -68,7 +69,8 @@ struct Holder {
 /// A peer's question that this node cannot answer yet.
 #[derive(Debug)]
 struct Watch {
-    /// Unless it only seeks a voucher.
+    /// The member that asked. It is `None` if that is a starting node, which only wants to be
+    /// vouched for.
     asker: Option<MemberId>,
     txn: Option<TxnId>,
     found: Awaited,
@@ -77,7 +79,8 @@ struct Watch {
 }
 
 impl Watch {
-    /// A node that is stopping has nobody better to leave its writes with than an unproven one.
+    /// Whether this node can confirm the request. Only a proven node may, except to a stopping
+    /// peer, which may have no better place for its writes.
     fn is_held_by(&mut self, durable: &FleetState, trust: DiskTrust) -> bool {
         (trust.is_proven() || self.is_handover)
             && self.txn.is_none_or(|id| durable.contains(id))
@@ -182,8 +185,8 @@ impl Strict {
             return;
         }
         if node.durable.is_admitted_after(member, waiting.decree) {
-            // Its disk may also have answered as the member that it was. So all are asked again,
-            // under a ticket that no answer from before its admission can have.
+            // The same disk may have answered before under its old member id, and would count
+            // twice. So start again with a new ticket, which no earlier answer can carry.
             let mut waiting = self.confirming.remove(&ticket).expect("it was just found");
             (waiting.hold.ticket, waiting.decree) =
                 (node.rng.u64(..), node.durable.decree_number());
@@ -191,8 +194,8 @@ impl Strict {
             self.confirming.insert(waiting.hold.ticket, waiting);
             return;
         }
-        // A member that has moved, or a machine that has come back as a new member, is one copy.
-        // A member that has been retired, replaced or suspended since it answered is none.
+        // Count a member that has moved only once, and likewise a machine that has rejoined as a
+        // new member. Drop any that has been retired, replaced or suspended since it answered.
         waiting.holders.retain(|earlier| {
             earlier.member != member
                 && earlier.address != from
@@ -227,7 +230,8 @@ impl Strict {
         });
     }
 
-    /// This node is stopping, so it must not tell another that it will keep that one's writes.
+    /// Drops stopping peers' requests. This node is stopping too, so it cannot promise to keep
+    /// their writes.
     pub fn forget_handovers(&mut self) {
         self.watched.retain(|_, watch| !watch.is_handover);
     }

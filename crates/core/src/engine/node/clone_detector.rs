@@ -1,7 +1,13 @@
-//! Finds out whether another copy of this disk has run as the same member, and which one yields.
+//! Finds out whether another copy of this disk has run as the same member, and which copy must
+//! yield.
 //!
-//! The identity file cannot tell a disk that was rolled back or cloned beneath the file system.
-//! Peers can: they hold transactions of this member that this disk never wrote.
+//! The identity file cannot detect a disk that was rolled back or cloned below the file system.
+//! Peers can: they hold transactions of this member that this disk never wrote. Those come from the
+//! *other copy*.
+//!
+//! A peer *takes* this disk's transactions if it accepts them all the same. A peer that has the
+//! other copy's and lacks this disk's is a *refuser*. If no peer takes this run, or refusers
+//! persist, the node steps down and joins as a new member.
 
 use std::collections::BTreeMap;
 
@@ -14,11 +20,11 @@ use crate::wire::{Reply, Standing, VersionVector};
 
 /// How long a running node looks for a peer that takes its writes, once one has refused them.
 const REFUSED: Micros = 1500 * MILLI;
-/// How long a peer's having taken them counts. That peer's next report brings them to the rest.
+/// How long the node relies on one peer having taken them. That peer's next report spreads them.
 const TAKEN: Micros = 8 * SECOND;
 /// How long the member's earlier address has to answer, once any peer is in reach.
 const FORMER_ADDRESS: Micros = 3 * SECOND;
-/// The same once a connection to it has failed. Peers may yet reach it.
+/// The shorter wait after a connection to that address has failed. Peers may still reach it.
 const UNREACHABLE_ADDRESS: Micros = SECOND;
 
 #[derive(Debug)]
@@ -27,19 +33,21 @@ pub struct CloneDetector {
     origin: OriginId,
     /// What the disk held of the member's origins when this run began.
     came_with: BTreeMap<OriginId, u64>,
-    /// What this run's start follows of the member's earlier origins, once it has been asked for.
+    /// The versions of the member's earlier origins that this run's start depends on. It is `None`
+    /// until the start has been requested.
     followed: Option<BTreeMap<OriginId, u64>>,
     /// When a peer first showed transactions of this member that this disk lacks.
     doubted_at: Option<Micros>,
-    /// Whether a peer has taken all that this disk could bring in late. Until then it must not
-    /// take the other copy's transactions, or its next start would pass for that copy's.
+    /// Whether a peer has taken every possibly late write on this disk. Until then the node must
+    /// not fetch the other copy's transactions, or its next start would look like that copy's.
     cleared: bool,
     taken_until: Micros,
-    /// The members that have the other copy's transactions and lack this one's, each with when any
-    /// of them first said so, and when it last did. A peer that takes them may be a rolled-back disk too, so its word
-    /// counts only once these have followed it.
+    /// The refusers, each with two times: when the first refuser was seen, and when this one last
+    /// refused. A peer that takes this disk's writes may itself be rolled back, so it counts only
+    /// once no refuser is left.
     refusers: BTreeMap<MemberId, (Micros, Micros)>,
-    /// What each peer last said that a run must follow, if that peer is to take it.
+    /// For each peer, the time up to which a run must have seen all writes for that peer to take
+    /// it.
     sealable: BTreeMap<MemberId, Micros>,
     /// Where the member last ran, while it may still run there, and when that counts as gone.
     former: Option<(Address, Micros)>,
@@ -86,7 +94,8 @@ impl CloneDetector {
         self.doubted_at.is_some() && now >= self.taken_until || self.has_refusers()
     }
 
-    /// Whether the fleet may never take what this disk holds, so that its holding something shows nothing.
+    /// Whether any peer refuses this disk's writes. If so, the node may lose its state, and so
+    /// counts as no copy.
     pub fn has_refusers(&self) -> bool {
         !self.refusers.is_empty()
     }
@@ -105,8 +114,8 @@ impl CloneDetector {
         matches!(control, Some(Control::Start { member, .. }) if *member == self.me)
     }
 
-    /// Takes another member's summary, and says whether this disk must give up its state.
-    /// `is_start_safe` once a sound member holds this run's start.
+    /// Handles another member's summary, and returns whether this disk must discard its state.
+    /// `is_start_safe` says that a member with a current disk holds this run's start.
     pub fn on_summary(
         &mut self,
         now: Micros,
@@ -157,8 +166,8 @@ impl CloneDetector {
         let is_older = |(origin, version): &(_, u64)| summary.version(*origin) < *version;
         let is_in_step = summary.prune_point <= held.prune_point();
         let outranks = self.me < peer && is_in_step && held.holdings_of(peer).iter().any(is_older);
-        // The peer may only have yet to fetch this run. If a seal had left out an unproven run, the
-        // node would have stepped down already.
+        // The peer may simply not have fetched this run yet. If a seal had excluded an unproven
+        // run, the node would have stepped down already.
         let may_fetch = trust == DiskTrust::Vouched || is_in_step && trust.is_proven();
         let patience = if may_fetch { TAKEN } else { REFUSED };
         // A snapshot can take any time, so no timeout ends a run that the peer is sure to take.
@@ -182,7 +191,7 @@ impl CloneDetector {
         self.sealable.insert(peer, point);
     }
 
-    /// This run's start will follow `held`, so doubts from before that are settled.
+    /// This run's start will depend on all of `held`, which settles any earlier doubt.
     pub fn on_starting(&mut self, held: &FleetState, trust: DiskTrust) {
         self.followed = Some(held.holdings_of(self.me).into_iter().collect());
         self.doubted_at = None;

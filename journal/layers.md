@@ -1,6 +1,6 @@
 # Parts that own their state
 
-**In short.** Any of 32 files could change any field of the engine, so no step could be understood by itself. Each part of the engine now owns its state, and takes what else it needs as arguments. A test keeps their imports in one order. Behaviour and speed did not change.
+**In short.** Any of 32 files could change any field of the engine, so no step could be understood by itself. Each part of the engine now owns its state, and takes what else it needs as arguments. A test keeps their imports in one order. Behaviour and speed did not change. A second pass looked for code to delete, and found almost none.
 
 ## The problem
 
@@ -52,7 +52,8 @@ The modules of `disk` and `store` are in folders by job. Values, statements, res
 from `api` to a new crate, `model`, so `disk`, `store`, `schema` and `values` no longer import `api`.
 A second set of types for storage would have cost a conversion for each statement and row.
 
-`disk` still depends on `api` through `history`, which writes the change feed's lines.
+At first `disk` still reached `api` through `history`, which wrote the change feed's lines. Those moved
+to `node`, and three result types to `model`. `deny.toml` now lists the crates that may depend on `api`.
 
 ## What was deleted
 
@@ -83,10 +84,58 @@ Most of the last step's growth is work on speed that landed meanwhile.
 With the clone detector and its tests, it has 2,124 lines, against 1,517 in f4bda11. We found no other
 rule that could go without a change of behaviour. See [the earlier miss](starting.md#a-miss).
 
+## A second pass
+
+We expected that a product which had grown by 45% would have thousands of lines to spare. It has not.
+
+| Search | Found |
+|---|---|
+| Runs of seven or more equal lines | Flags, lists of keywords and frozen copies of old formats |
+| Functions with similar tokens | Seven conversions to and from rusqlite's values, and about ten copies of quoting or hex. They now share four functions and a library |
+| Every `pub fn` and `pub const` marked `#[deprecated]`, so that the compiler lists their callers | About 50 with no caller in the product. Four could go. The rest are the Rust client's, or let a test or the simulator see or set some state |
+| Leftover switches | None. `--direct-apply=false` stays, since tests compare the page editor with it |
+| Code that only talks to 0.1.0 or 0.2.0 | None. `Message::Offers` looked like it, but 0.3.0 still sends that |
+| Experiments without a commit | None. One measuring script was missing from their list |
+
+We kept three things that look like copies:
+
+- `schema/src/released`, 517 lines. Without it, the retry of a write whose key an old release stored would get a conflict.
+- The parser in `live/src/plan`, 564 lines. Replacing it could change which queries are incremental.
+- `delivery/together.rs` and `sync/meeting.rs`. Both wait for a sample of nodes, but only the second has entries that expire, rounds and a donor.
+
+| Step | All lines | Lines of code alone |
+|---|---|---|
+| f4bda11 | 93,155 | 74,535 |
+| Before this pass, 1135f295 | 135,505 | 108,325 |
+| Cutting `api` from storage, and sharing conversions | +3 | -6 |
+| Deleting unused functions | -30 | -22 |
+| Splitting five files and one function, breaking cycles, and rewriting comments | +363 | +94 |
+| After it, 5aa9b681, with the bug fixes that landed meanwhile | 136,521 | 108,939 |
+
+So the pass made the product longer. Two thirds of the growth since f4bda11 are in `store` (11,400 lines), `core` (6,300),
+the new `pages` (4,700) and `pg` (4,500). To shrink those, a feature or a fast path would have to go.
+
+We rewrote about 170 module headers and 170 other comments, and gave six crates a table of their modules. None of these steps
+was timed, since they only move code.
+
+### Import cycles
+
+Cargo allows none between crates. Between a crate's top-level modules, `history` and `live` now have none, like `core`. These remain:
+
+| Crate | Modules in cycles | What ties them |
+|---|---|---|
+| `schema` | 17 | `Catalog::from_ddl` calls the planner, and the catalog strips what planning added |
+| `store` | 14 | The VFS, checksums and checkpoints share state, and several modules take a `Database` |
+| `pg` | 11 | The catalog and the translator use each other |
+| `disk` | 10 | Every folder uses `Shared` and `Writer`, which hold a part of each |
+| `client`, `net`, `node`, `pages`, `values` | 3 to 6 | One or two shared types each |
+
 ## Next
 
-1. Once 0.3.0 need not be upgraded directly, delete `startup/heir.rs` and the other branches for moves
+1. Break the cycle in `disk`: move `Shared`, `Replica` and `Moment` below the folders that use them. Then do `store`.
+2. Split `bring_back` in `store/src/durable/repair.rs`. At 159 lines it is the longest function.
+3. Once 0.3.0 need not be upgraded directly, delete `startup/heir.rs` and the other branches for moves
    before format 4.
-2. Send a trusted disk that has moved through `moved.rs` too. The clone detector could then drop its
+4. Send a trusted disk that has moved through `moved.rs` too. The clone detector could then drop its
    wait for the former address. That changes behaviour, so it needs sweeps with moves.
-3. Make fixtures for the two tests that run 0.1.0, and take the feed's lines out of `history`.
+5. Make fixtures for the two tests that run 0.1.0.

@@ -6,7 +6,7 @@
 Nothing was lost, and no two nodes decided differently.
 
 **Wrong guesses.** We first suspected duelling proposers, and then a lock that the engine shares with the disk. The logs show no rival decree. Sampling the engine's
-thread under load found it waiting for a core. About 100 plain repeats under load all passed.
+thread under load found it waiting for a core. About 200 plain repeats under load all passed.
 
 **Causes.** There were three, and each gave the same message when we staged it.
 

@@ -90,13 +90,25 @@ impl Backpressure {
         (has_news || self.backlog.1.excess > TARGET_EXCESS).then_some(self.next_ask)
     }
 
+    /// Pings queue behind this node's writes too. So a member that was far behind may be up though it seems down.
+    fn may_be_slow(&self, member: &Member, now: Micros) -> bool {
+        let late = member.answer.zip(self.backlog_of(member, now));
+        late.is_some_and(|(answer, it)| now < answer.at + 2 * it.excess.as_micros() as Micros)
+    }
+
     /// Each origin draws its own few of the live `members`, and keeps to them.
     fn draw(
         &mut self,
+        now: Micros,
         origin: OriginId,
         mut members: Vec<Address>,
         round_trip: impl Fn(Address) -> Micros,
     ) {
+        for (address, member) in &self.asked {
+            if self.may_be_slow(member, now) && !members.contains(address) {
+                members.push(*address);
+            }
+        }
         members.sort_by_cached_key(|member| {
             let mut hasher = DefaultHasher::new();
             (origin.0, member).hash(&mut hasher);
@@ -170,7 +182,7 @@ impl Backpressure {
                 there.filter_map(|it| it.round_trip).min().unwrap_or(LONGEST_ROUND_TRIP)
             };
             let members = node.circle.iter().map(|(member, _)| *member).collect();
-            self.draw(node.origin, members, round_trip);
+            self.draw(now, node.origin, members, round_trip);
             self.next_draw = now + DRAW_LIFE;
         }
         self.ask(now, node.origin, &mut node.out);
@@ -192,7 +204,7 @@ mod tests {
             pressure.on_written(version * 10 * MILLI, version, bytes);
         }
         let members = (0..members).map(|port| ([127, 0, 0, 1], port).into()).collect();
-        pressure.draw(OriginId(1), members, |_| ROUND_TRIP);
+        pressure.draw(0, OriginId(1), members, |_| ROUND_TRIP);
         let asked = pressure.asked.keys().copied().collect();
         (pressure, asked)
     }
@@ -257,9 +269,10 @@ mod tests {
     fn late_members_whose_answers_are_far_apart_slow_a_node_until_they_are_down() {
         let (mut pressure, asked) = after_a_second(2, 1000);
         asked.iter().for_each(|from| pressure.on_answer(SECOND, *from, Some(9)));
-        for (live, excess) in [(asked, 800), (Vec::new(), 0)] {
-            pressure.draw(OriginId(1), live, |_| ROUND_TRIP);
-            pressure.review(12 * SECOND);
+        for (second, live, excess) in [(2, Vec::new(), 800), (12, asked, 800), (13, Vec::new(), 0)]
+        {
+            pressure.draw(second * SECOND, OriginId(1), live, |_| ROUND_TRIP);
+            pressure.review(second * SECOND);
             assert_eq!(excess_millis(&pressure), excess);
         }
     }

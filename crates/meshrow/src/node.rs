@@ -42,6 +42,7 @@ pub fn restore(args: RestoreArgs) -> anyhow::Result<()> {
 
 pub fn run(args: Args) -> anyhow::Result<()> {
     let config = args.resolve()?;
+    meshrow_node::make_room_for_files();
     start_logs(config.log_format)?;
     meshrow_node::exit_when_a_part_dies();
     meshrow_node::run(config, meshrow_pg::serve)

@@ -1,6 +1,7 @@
 //! Finds how much memory and how many descriptors the process has, for [`meshrow_store::budget`].
 
 use anyhow::{Context, Result, ensure};
+use rustix::io::fcntl_dupfd_cloexec;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use sysinfo::{MemoryRefreshKind, Pid, ProcessRefreshKind, ProcessesToUpdate, System};
 
@@ -8,6 +9,8 @@ use sysinfo::{MemoryRefreshKind, Pid, ProcessRefreshKind, ProcessesToUpdate, Sys
 const LEAST_MIB: usize = 256;
 /// The largest transaction fits in this. More would only be taken from the kernel's cache.
 const MAX_DEFAULT_BYTES: u64 = 4 << 30;
+/// As many connections as the default budget allows. The kernel takes eight bytes for each.
+const EXPECTED_FILES: u64 = 16_384;
 
 /// The memory budget in bytes, given the setting.
 pub(crate) fn memory(mebibytes: Option<usize>) -> Result<usize> {
@@ -30,10 +33,14 @@ fn available() -> Result<u64> {
     Ok(group.map_or(system.total_memory(), |group| group.total_memory))
 }
 
-/// Sets the budget, and raises the limit on open files as far as the process may.
-pub(crate) fn set(memory: usize) {
-    meshrow_store::budget::set_memory(memory);
+/// Raises the limit on open files as far as the process may, and has the kernel make room for many.
+///
+/// Call it before any thread is started. From then on, each doubling of the kernel's table takes tens of
+/// milliseconds, on the thread that accepts connections and on any that opens a file.
+pub fn make_room_for_files() {
     let maximum = getrlimit(Resource::Nofile).maximum;
     // After a refusal, clients get their share of the lower limit.
     let _ = setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum });
+    let limit = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
+    let _ = fcntl_dupfd_cloexec(std::io::stderr(), limit.min(EXPECTED_FILES) as i32 - 1);
 }

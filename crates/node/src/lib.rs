@@ -41,6 +41,7 @@ mod usage;
 mod vitals;
 
 pub use access::{Access, AccessOptions};
+pub use budget::make_room_for_files;
 pub use config::{Config, LogFormat, Options};
 pub use listen::{Arrival, keep_place};
 pub use meshrow_disk::{Reading, check_backup};

@@ -56,7 +56,7 @@ pub fn run<F: Future<Output = ()> + Send + 'static>(
     config: Config,
     postgres: fn(Node, TcpListener) -> Result<F>,
 ) -> Result<()> {
-    crate::budget::set(config.memory);
+    meshrow_store::budget::set_memory(config.memory);
     meshrow_store::budget::keep_tidy()?;
     meshrow_store::prepare_restart()?;
     let clients = Arc::new(ClientThreads::start(config.client_threads)?);

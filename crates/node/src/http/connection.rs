@@ -13,8 +13,9 @@ use axum::body::Body;
 use axum::extract::State;
 use axum::response::Response;
 use axum::{Extension, Router};
-use futures_util::FutureExt;
 use futures_util::future::Either;
+use futures_util::stream::FuturesUnordered;
+use futures_util::{FutureExt, StreamExt};
 use http_body_util::BodyExt;
 use hyper::body::Incoming;
 use hyper::server::conn::{http1, http2};
@@ -91,12 +92,21 @@ impl Connection {
             }
         };
         let mut serving = pin!(self.serve(stream));
-        tokio::select! {
+        // The set polls this only once it is woken. Each request would take a lock that all connections share.
+        let mut may_finish = FuturesUnordered::from_iter([async {
+            tokio::select! {
+                () = never_asks => false,
+                _ = is_stopping.wait_for(|is_stopping| *is_stopping || self.users.are_removed()) => true,
+            }
+        }]);
+        let may_finish = tokio::select! {
             biased;
             // A client that hangs up is no fault of the node's.
-            _ = serving.as_mut() => return,
-            () = never_asks => return,
-            _ = is_stopping.wait_for(|is_stopping| *is_stopping || self.users.are_removed()) => {}
+            _ = serving.as_mut() => None,
+            may_finish = may_finish.next() => may_finish,
+        };
+        if may_finish != Some(true) {
+            return;
         }
         self.is_closing.store(true, Relaxed);
         let time = if self.users.are_removed() { DRAIN_TIME } else { Duration::MAX };

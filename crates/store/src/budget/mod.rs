@@ -8,6 +8,7 @@ mod descriptors;
 mod disk;
 mod effort;
 mod heap;
+mod idle;
 mod overtime;
 mod page_file;
 mod statement;
@@ -28,12 +29,12 @@ pub use self::heap::{
     reserve_to_encode, set_memory, token_bytes, used,
 };
 pub(crate) use self::heap::{count, weight};
+pub(crate) use self::idle::Idle;
 pub(crate) use self::overtime::is_overtime;
 pub use self::overtime::watched;
 pub(crate) use self::page_file::PageFile;
 pub use self::statement::{STACK_BYTES, compiling, confine, unconfined};
 pub(crate) use self::statement::{forget, is_confined, may_allocate, may_descend, refusal};
 pub(crate) use self::temporary::limit_temporary_files;
-pub(crate) use self::tidy::Idle;
 pub use self::tidy::keep_tidy;
 pub use self::work::{Quota, cpu_stopwatch, cpu_time};

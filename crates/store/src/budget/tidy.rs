@@ -6,12 +6,9 @@ use std::fs::File;
 use std::io;
 use std::os::unix::fs::FileExt;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
-use std::sync::{Arc, Weak};
 use std::time::Duration;
 
-use parking_lot::Mutex;
-
-use super::heap;
+use super::{heap, idle};
 
 /// The time between looks, while the process has under and over a quarter of its budget.
 const PERIOD: (Duration, Duration) = (Duration::from_millis(100), Duration::from_millis(20));
@@ -27,69 +24,6 @@ const BUSY_FROM: usize = 15;
 
 /// Whether that has happened since the last look.
 static IS_BUSY: AtomicBool = AtomicBool::new(false);
-static POOLS: Mutex<Vec<Weak<dyn Shed>>> = Mutex::new(Vec::new());
-
-trait Shed: Send + Sync {
-    /// Drops what has not been taken since the last call, if memory `is_wanted`.
-    fn shed(&self, is_wanted: bool);
-}
-
-/// Connections that are kept for their next use, while there is room for them.
-pub(crate) struct Idle<T> {
-    most: usize,
-    /// Each with the core that last used it, and how many of them, from the first, have lain unused.
-    kept: Mutex<(Vec<(usize, T)>, usize)>,
-}
-
-fn this_core() -> usize {
-    #[cfg(target_os = "linux")]
-    return rustix::thread::sched_getcpu();
-    #[cfg(not(target_os = "linux"))]
-    0
-}
-
-impl<T: Send + 'static> Idle<T> {
-    pub fn new(most: usize) -> Arc<Self> {
-        let pool = Arc::new(Self { most, kept: Mutex::default() });
-        let mut pools = POOLS.lock();
-        pools.retain(|pool| pool.strong_count() > 0);
-        pools.push(Arc::<Self>::downgrade(&pool));
-        pool
-    }
-
-    /// Prefers one that this core's cache still has.
-    pub fn take(&self) -> Option<T> {
-        let here = this_core();
-        let (kept, unused) = &mut *self.kept.lock();
-        let at = kept.iter().rposition(|(core, _)| *core == here).or(kept.len().checked_sub(1))?;
-        *unused -= usize::from(at < *unused);
-        Some(kept.remove(at).1)
-    }
-
-    pub fn keep(&self, item: T) {
-        let here = this_core();
-        let (kept, _) = &mut *self.kept.lock();
-        if kept.len() < self.most {
-            kept.push((here, item));
-        }
-    }
-
-    pub fn clear(&self) {
-        let _closed = std::mem::take(&mut *self.kept.lock());
-    }
-}
-
-impl<T: Send> Shed for Idle<T> {
-    fn shed(&self, is_wanted: bool) {
-        let mut guard = self.kept.lock();
-        let (kept, unused) = &mut *guard;
-        // One stays, for a client that comes now and then.
-        let count = if is_wanted { kept.len().saturating_sub(1).min(*unused) } else { 0 };
-        let _closed: Vec<_> = kept.drain(..count).collect();
-        *unused = kept.len();
-        drop(guard);
-    }
-}
 
 /// Large work begins. A crowd of it can free more than the whole budget between two looks.
 pub(super) fn before_large_work() {
@@ -105,8 +39,7 @@ pub fn keep_tidy() -> io::Result<()> {
         let (percent, mut is_thrifty) = (heap::memory() / 100, false);
         for look in (0..LOOKS_TO_IDLE).cycle() {
             if look == 0 {
-                let pools: Vec<_> = POOLS.lock().iter().filter_map(Weak::upgrade).collect();
-                pools.iter().for_each(|pool| pool.shed(heap::used() > SHED_FROM * percent));
+                idle::shed_all(heap::used() > SHED_FROM * percent);
             }
             let held = pages.as_ref().and_then(resident).unwrap_or_else(heap::used);
             is_thrifty = IS_BUSY.swap(false, Relaxed)

@@ -5,6 +5,7 @@
 //! It also tells the [`budget`] what is in use, and lets that refuse clients' SQL more.
 #![allow(unsafe_code)]
 
+mod page_mutex;
 mod recent;
 pub(crate) mod spool;
 pub(crate) mod sums;
@@ -52,6 +53,7 @@ pub fn configure() {
         ffi::sqlite3_config(ffi::SQLITE_CONFIG_MEMSTATUS, 0);
         // Each temporary table of each statement would otherwise begin by taking room for 20 pages.
         ffi::sqlite3_config(ffi::SQLITE_CONFIG_PAGECACHE, ptr::null_mut::<c_void>(), 0, 0);
+        page_mutex::remove();
     }
     budget::limit_temporary_files();
 }

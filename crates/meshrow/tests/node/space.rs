@@ -410,13 +410,14 @@ fn a_snapshot_of_unsealed_history_has_no_deleted_or_overwritten_values() {
     fleet.add(1, None).unwrap();
     let joiner = fleet.n(3);
     joiner.await_health();
-    let (file, status) = (file_of(&joiner), joiner.status());
-    assert_ne!(status["counters"]["snapshots_installed"], 0);
-    assert!(status["markers"].as_u64() >= Some(667), "the deletes were sealed");
+    assert_ne!(joiner.status()["counters"]["snapshots_installed"], 0);
+    eventually("it has the tombstones", || joiner.status()["markers"].as_u64() >= Some(667));
+    let file = file_of(&joiner);
     assert_eq!(joiner.rows("SELECT count(*) FROM items WHERE id > 0"), json!([[333]]));
     fleet.stop("n3").unwrap();
     assert_eq!(remnants(&file), 0);
-    assert!(donors.iter().all(|donor| remnants(&file_of(donor)) > 0));
+    // The other may have taken a snapshot itself.
+    eventually("their author's file has some", || remnants(&file_of(&donors[0])) > 0);
 }
 
 #[test]

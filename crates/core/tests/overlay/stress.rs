@@ -50,6 +50,34 @@ fn an_entry_shares_a_bursts_copying_with_its_region() {
 }
 
 #[test]
+fn nodes_that_answer_late_get_no_share_of_a_bursts_copying() {
+    let mut fleet = Fleet::new(15, 1);
+    let plain = (0..15).filter(|node| fleet.nodes[*node].overlay.relay().is_none());
+    let [origin, slow @ ..]: [_; 5] = Vec::from_iter(plain.take(5)).try_into().unwrap();
+    slow.iter().for_each(|node| fleet.nodes[*node].queue = 40 * MILLI);
+    for _ in 0..2000 {
+        (0..20).for_each(|_| fleet.write(origin));
+        fleet.run(MILLI);
+    }
+    let worst = worst_lag(&mut fleet, 20_000, |_| true);
+    assert!(worst <= 12 * MILLI, "{worst} µs");
+}
+
+#[test]
+fn a_late_entry_does_not_send_again_what_a_spare_has_sent_meanwhile() {
+    let mut fleet = Fleet::new(15, 1);
+    let entry = with_role(&fleet, Relay::Main)[0];
+    fleet.nodes.iter_mut().for_each(|node| node.overlay.set_commit_time(SECOND));
+    flood(&mut fleet, 1);
+    fleet.nodes[entry].queue = 22 * MILLI;
+    fleet.nodes.iter_mut().for_each(|node| node.copies = 0);
+    (0..2).for_each(|_| flood(&mut fleet, 1));
+    let mut copies = Vec::from_iter(fleet.nodes.iter().map(|node| node.copies));
+    copies.sort_unstable();
+    assert!(copies[7] < 2200, "{copies:?}");
+}
+
+#[test]
 fn a_write_whose_every_copy_is_lost_comes_a_round_trip_later() {
     let (mut fleet, is_cut) = (Fleet::new(20, 2), Rc::new(Cell::new(false)));
     let cut = is_cut.clone();

@@ -2,7 +2,10 @@
 
 use std::collections::BTreeMap;
 
+use foldhash::HashSet;
+
 use super::message::{Batch, Duty, Message, PLANES, Plane, is_large, planes_of, size};
+use super::queues::key;
 use super::routes::{Route, first_of};
 use super::timing::{READINESS, WORTH_RESENDING};
 use super::{Errand, Goal, Push, local};
@@ -111,7 +114,7 @@ impl Push {
                     return;
                 }
                 self.spares.iter_mut().for_each(|spares| spares.on_beat(now, beat));
-                batch.iter().for_each(|fragment| _ = self.served.insert(now, fragment));
+                self.note_served(now, &batch);
                 self.arrivals.extend(batch.iter().map(|fragment| (from, fragment.clone())));
                 rest.retain(|addr| *addr != directory.me());
                 self.send_down(now, (beat, &rest), &errand(Plane::First), directory);
@@ -142,6 +145,16 @@ impl Push {
             self.serving = if self.with_home.is_empty() { plane } else { self.serving.min(plane) };
             self.to_home.push(now, fragment.clone());
             self.with_home.push((from, fragment.clone()));
+        }
+    }
+
+    /// Another entry has sent these round the region, so any that wait for this one's tick need not go.
+    fn note_served(&mut self, now: Micros, batch: &[Fragment]) {
+        let known = batch.iter().filter(|fragment| !self.served.insert(now, fragment));
+        let known = HashSet::from_iter(known.map(key));
+        if !known.is_empty() {
+            self.to_home.retain(|fragment| !known.contains(&key(fragment)));
+            self.with_home.retain(|(_, fragment)| !known.contains(&key(fragment)));
         }
     }
 

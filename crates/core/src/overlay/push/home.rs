@@ -1,7 +1,9 @@
 //! An entry's work: in each tick it makes one batch, and sends that down a tree to its whole
 //! region.
 
-use super::message::{Batch, Beat, Duty, Offer, PLANES, Plane, fits_datagrams, is_large, size};
+use super::message::{
+    Batch, Beat, Duty, Offer, PLANES, Plane, fits_datagrams, is_bulk, is_large, size,
+};
 use super::routes::first_of;
 use super::timing::{CALM_TAIL, CHOKED, LEAVE, TAIL_MARGIN, TICK};
 use super::{Errand, Goal, Push, local, tree};
@@ -14,6 +16,9 @@ const BUDGET: u64 = 5000;
 const BURST: Micros = 100 * MILLI;
 /// With fewer nodes to serve, sharing would save too little.
 const WORTH_SHARING: usize = 3;
+/// A helper may answer this much later than twice the time of the promptest few. The whole region waits
+/// for its batch, and so do the later writes of every origin in that.
+const PROMPT: Micros = 5 * MILLI;
 
 /// The empty batch that follows the last of a run, so that the loss of that one shows too.
 #[derive(Default)]
@@ -85,7 +90,7 @@ impl Push {
         directory: &Directory,
     ) -> Option<Address> {
         let is_over = is_large(batch) || self.home_busy_until > now + BURST;
-        let helper = is_over.then(|| self.next_helper(nodes, directory)).flatten();
+        let helper = is_over.then(|| self.next_helper(now, nodes, batch, directory)).flatten();
         if !is_large(batch) {
             let copies = if helper.is_some() { 1 } else { nodes.len().min(tree::DEGREE) };
             let booked =
@@ -95,11 +100,25 @@ impl Push {
         helper
     }
 
-    fn next_helper(&mut self, nodes: &[Address], directory: &Directory) -> Option<Address> {
+    fn next_helper(
+        &mut self,
+        now: Micros,
+        nodes: &[Address],
+        batch: &Batch,
+        directory: &Directory,
+    ) -> Option<Address> {
         self.helper_turn += 1;
         let (turn, (home, links)) = (self.helper_turn, self.home(directory));
         let is_fit = |addr: &Address| links.proven(*addr).is_some() && links.is_available(*addr);
         let mut fit: Vec<_> = nodes.iter().copied().filter(is_fit).collect();
+        // A large transaction needs every uplink, and is itself what makes answers late.
+        if !is_bulk(batch) {
+            let time = |addr: &Address| links.worst_round_trip(now, *addr);
+            let mut times: Vec<_> = fit.iter().filter_map(time).collect();
+            times.sort_unstable();
+            let limit = 2 * times.get(WORTH_SHARING - 1)? + PROMPT;
+            fit.retain(|addr| time(addr) <= Some(limit));
+        }
         // Exits have as much to send already.
         if fit.len() >= 3 * PLANES.len() {
             let exits = PLANES.map(|plane| first_of(home.exits(plane), links));

@@ -199,6 +199,12 @@ impl<T> Links<T> {
         Some(link.round_trip.unwrap_or(FAR))
     }
 
+    /// The longest that such a peer has lately taken to answer, or is taking now.
+    pub fn worst_round_trip(&self, now: Micros, addr: Address) -> Option<Micros> {
+        let (usual, link) = (self.proven(addr)?, self.links.get(&addr)?);
+        Some((usual + link.jitter).max(link.unanswered_since.map_or(0, |since| now - since)))
+    }
+
     pub fn send(&mut self, now: Micros, to: Target, duty: Duty, batch: Batch, fallback: Option<T>) {
         let link = self.links.entry(to.addr).or_default();
         link.near = to.near;

@@ -44,6 +44,10 @@ impl Batcher {
         (!self.fragments.is_empty()).then(|| self.next.max(self.first_came))
     }
 
+    pub fn retain(&mut self, keep: impl FnMut(&Fragment) -> bool) {
+        self.fragments.retain(keep);
+    }
+
     /// The earliest that another batch could go.
     pub fn next_chance(&self) -> Micros {
         self.next
@@ -117,7 +121,7 @@ pub struct Served {
 /// As long as a batch may be sent again.
 const GENERATION: Micros = 3 * SECOND;
 
-fn key(fragment: &Fragment) -> u64 {
+pub fn key(fragment: &Fragment) -> u64 {
     mix(mix(fragment.id.origin.0 ^ mix(fragment.id.version)) ^ u64::from(fragment.index))
 }
 

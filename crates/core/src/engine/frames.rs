@@ -198,7 +198,11 @@ impl Engine {
     /// Takes one part of a peer's answer to a pull.
     fn on_pulled(&mut self, now: Micros, from: Address, part: &Pulled) {
         let is_long = part.is_long || matches!(part.rest, Some(Rest::More(_)));
-        let way = if is_long && self.node.is_ready() { Way::Arrears } else { Way::Pulled };
+        let way = match is_long && self.node.is_ready() {
+            _ if self.anti_entropy.is_overrun(now) => Way::Overflow,
+            true => Way::Arrears,
+            false => Way::Pulled,
+        };
         for fragment in &part.fragments {
             if self.node.takes(self.inbox.admitted(), fragment)
                 && self.inbox.offer(now, from, fragment, way, &mut self.node.out)

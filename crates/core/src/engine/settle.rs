@@ -45,6 +45,7 @@ impl Engine {
             self.node.out.act(Action::Sequel(txns));
         }
         self.inbox.hold_backlog(now, self.anti_entropy.may_skip_backlog(now));
+        self.inbox.set_overrun(self.anti_entropy.is_overrun(now));
         self.inbox.release(now, &mut self.node.out);
         self.meeting.attend(&mut self.node, &self.inbox, now);
         self.start_snapshot(now);

@@ -92,6 +92,50 @@ fn nodes_that_replay_slowly_converge_in_time_and_quick_ones_take_no_snapshot() {
     }
 }
 
+/// Has the first node write 2 MB a second.
+fn burst(world: &mut World, seconds: u64) -> Outcome {
+    (0..seconds * 100).try_for_each(|_| {
+        world.write(0, vec![Upsert(1, 0), Pad(20_000)], Mode::Local);
+        world.run(10 * MILLI)
+    })
+}
+
+#[test]
+fn a_node_that_a_burst_has_overrun_replays_it_flat_out_unless_that_would_end_too_late() {
+    for (speed_after, limit) in [(2_500_000, 11 * SECOND), (500_000, 30 * SECOND)] {
+        play(3, |world| {
+            let before = snapshots(world);
+            world.machines[2].writer_speed = Some(500_000);
+            burst(world, 15)?;
+            world.machines[2].writer_speed = Some(speed_after);
+            let (last, ended) = (world.commit(0, Upsert(1, 1))?, world.now());
+            world.until("caught up", |world| world.disk(2).fleet_state.holds(last))?;
+            assert!(world.now() - ended < limit, "it took {} µs", world.now() - ended);
+            assert_eq!(snapshots(world) > before, speed_after < 1_000_000);
+            Ok(())
+        });
+    }
+}
+
+#[test]
+fn an_overrun_node_takes_no_snapshot_because_its_neighbours_have() {
+    let settings = Settings { log_travels_with_snapshot: false, ..Settings::default() };
+    play_with(7, &settings, |world| {
+        let (returning, slow) = (1..4, 6);
+        world.machines[slow].writer_speed = Some(500_000);
+        returning.clone().for_each(|host| world.crash(host));
+        burst(world, 10)?;
+        returning.clone().for_each(|host| world.boot(host));
+        burst(world, 5)?;
+        world.machines[slow].writer_speed = Some(2_500_000);
+        let last = world.commit(0, Upsert(1, 1))?;
+        world.until("caught up", |world| holds_all(world, [last; 2]))?;
+        let has_merged = |host| world.disk(host).log.len() < 1500;
+        assert!(returning.clone().any(has_merged) && !has_merged(slow));
+        Ok(())
+    });
+}
+
 #[test]
 fn a_replay_that_is_still_late_asks_for_a_snapshot_again() {
     let failures = |world: &World| world.counts.get("snapshot: failed").copied();

@@ -56,6 +56,9 @@ pub enum Way {
     Pulled,
     /// In a long pull, to a node that answers clients. Live transactions may overtake it.
     Arrears,
+    /// In a pull, to a node that had no room for it as a push. Others have applied it already, so it keeps
+    /// no pace, and shares the writer as pushes do.
+    Overflow,
 }
 
 #[derive(Debug)]
@@ -162,6 +165,11 @@ impl Inbox {
     /// Whether the writer has all the work that it may be given.
     pub fn is_writer_busy(&self) -> bool {
         self.writer_bytes >= MAX_WRITER_BYTES
+    }
+
+    /// Whether a great deal that was pushed is still to be applied, and more is ready than the writer takes.
+    pub fn is_swamped(&self) -> bool {
+        self.backlog_bytes() - self.pulled_bytes >= MAX_WRITER_BYTES && self.is_flowing()
     }
 
     /// Whether the writer has all the arrears that it may be given.
@@ -392,7 +400,7 @@ impl Inbox {
                     if is_unneeded || is_held {
                         return self.waits.file(origin, Wait::news());
                     }
-                    let is_heavy = queue.is_head_pushed() && self.shares.is_heavy(origin);
+                    let is_heavy = queue.is_head_live() && self.shares.is_heavy(origin);
                     let class = match queue.is_backlog {
                         true if self.newcomers().contains(&origin) => Class::Arrears,
                         true if is_paced(head, &self.admitted) => Class::Backlog,

@@ -114,6 +114,11 @@ impl AntiEntropy {
         self.planner.may_skip_backlog(now, self.pulls.long_answer_since())
     }
 
+    /// See [`Planner::is_overrun`].
+    pub fn is_overrun(&self, now: Micros) -> bool {
+        self.planner.is_overrun(now)
+    }
+
     /// The most transactions that any peer lately showed and this node has yet to commit.
     pub fn behind(&self, inbox: &Inbox) -> u64 {
         let lacked = self.views.values().map(|view| view.summary.lacked_by(inbox.admitted()));

@@ -22,6 +22,9 @@ const LOAD_SAMPLE: Micros = 250 * MILLI;
 /// A node is *strained* once live writes have needed this part of its writer for so many seconds in a row,
 /// and for this long after. It then falls behind for lack of CPU, and a merge would take more of that.
 const STRAIN: (u64, u32, Micros) = (4, 3, 30 * SECOND);
+/// A node that live writes have overrun may replay them for this long after they have eased. Any longer,
+/// and copies might not match within 30 s.
+const OVERRUN_PATIENCE: Micros = 20 * SECOND;
 /// Until it has been timed the writer is taken to be a quick one, which favours the replay.
 const QUICK_WRITER: Speed = Speed { bytes: 8_000_000, time: SECOND };
 /// After a search that brought no snapshot, the replay has this long before the next.
@@ -91,7 +94,7 @@ pub struct Meter {
     /// The same for the present second.
     in_second: (Micros, u64),
     busy_seconds: u32,
-    strained_until: Micros,
+    strained_at: Option<Micros>,
 }
 
 impl Meter {
@@ -120,7 +123,7 @@ impl Meter {
             let is_busy = self.time_for(pushed) * STRAIN.0 >= now - began;
             self.busy_seconds = if is_busy { self.busy_seconds + 1 } else { 0 };
             if self.busy_seconds >= STRAIN.1 {
-                self.strained_until = now + STRAIN.2;
+                self.strained_at = Some(now);
             }
             self.in_second = (now, 0);
         }
@@ -128,7 +131,7 @@ impl Meter {
     }
 
     pub fn is_strained(&self, now: Micros) -> bool {
-        now < self.strained_until
+        self.strained_at.is_some_and(|at| now < at + STRAIN.2)
     }
 
     pub fn on_replay_begun(&mut self, now: Micros) {
@@ -163,6 +166,8 @@ pub struct Standpoint {
     /// The pace that the fleet keeps through the backlog, if it keeps one.
     pub pace: Speed,
     pub is_serving: bool,
+    /// Whether it is behind because live writes came faster than it could apply them.
+    pub is_overrun: bool,
     /// Whether it could merge a donor's changes, and would not need all of its pages.
     pub takes_changes: bool,
     /// How long a snapshot lately took it.
@@ -257,7 +262,8 @@ impl Forecast {
         let [replay, snapshot] =
             (is_much && now >= self.turn_ends).then(|| self.times(now, meter, node))?;
         let patience = if is_paced { 0 } else { PATIENCE[usize::from(!node.is_serving)] };
-        let allowed = (self.began + patience).saturating_sub(now);
+        let excused = meter.strained_at.filter(|_| node.is_overrun).map(|at| at + OVERRUN_PATIENCE);
+        let allowed = (self.began + patience).max(excused.unwrap_or(0)).saturating_sub(now);
         // Speeds may mislead, and one snapshot must not lead to the next for ever.
         let is_late = replay > allowed.max(snapshot).max(node.last_took * 3 / 2);
         let kept = self.file_bytes / LOG_DIVISOR[usize::from(!node.is_serving)];
@@ -277,6 +283,7 @@ mod tests {
         waiting: 0,
         pace: UNPACED,
         is_serving: true,
+        is_overrun: false,
         takes_changes: true,
         last_took: 0,
     };
@@ -333,6 +340,21 @@ mod tests {
             forecast.donor(now, &meter, paced).is_some()
         };
         assert_eq!([1, 5].map(turns_after), [true, false]);
+    }
+
+    #[test]
+    fn an_overrun_node_merges_only_if_its_replay_would_break_the_promise_to_converge() {
+        let turns = |left, is_overrun| {
+            let (mut meter, now) = (Meter::default(), 16 * SECOND);
+            meter.set_loaded(0, true);
+            meter.on_committed(SECOND, 2 * MB, true);
+            for second in 1..=16 {
+                meter.on_pushed(second * SECOND, if second <= 10 { 3 * MB } else { 0 });
+            }
+            let node = Standpoint { is_overrun, ..NODE };
+            forecast(100 * MB, &[left], 400 * MB).donor(now, &meter, node).is_some()
+        };
+        assert!(turns(25 * MB, false) && !turns(25 * MB, true) && turns(50 * MB, true));
     }
 
     #[test]

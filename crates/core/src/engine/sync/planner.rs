@@ -17,6 +17,11 @@ use crate::wire::{Rest, Standing, VersionVector, Want};
 const GONE_GRACE: Micros = SECOND;
 /// Or this long, if all who are known to hold it have said the same. Others have answered by then.
 const ALL_GONE_GRACE: Micros = 300 * MILLI;
+/// An overrun node asks around for this long first. What it lacks is recent, so only the logs of peers that
+/// have merged a snapshot lack it, and each that joined them would mislead the next.
+const OVERRUN_GONE_GRACE: Micros = 3 * SECOND;
+/// A node counts as overrun for this long after its inbox was swamped, or after the replay that followed.
+const OVERRUN_LIFE: Micros = 3 * SECOND;
 /// A log that has lost this many transactions was cut back, and the others will have been too.
 const TRIMMED: u64 = 2000;
 /// When a snapshot is plainly needed, nearer peers have this long to offer themselves.
@@ -42,6 +47,9 @@ pub struct Planner {
     forecast: Option<Forecast>,
     sizing_until: Micros,
     review_at: Micros,
+    overrun_until: Micros,
+    /// When a log first lacked what this node wanted, since it was overrun and since its last long answer.
+    gone_since: Option<Micros>,
     /// When the catch-up began that the last snapshot was a part of.
     behind_since: Micros,
     /// About the time of the newest stamp then.
@@ -157,7 +165,7 @@ impl Planner {
                 self.meter.on_replay_begun(now);
                 Forecast::new(began)
             });
-            self.review_at = 0;
+            (self.review_at, self.gone_since) = (0, None);
         }
         if let Some(forecast) = &mut self.forecast {
             // An empty answer that leaves nothing may only mean that the peer is busy.
@@ -187,6 +195,9 @@ impl Planner {
         {
             // It may have started since, which a new summary would show.
             return now >= view.seen_at + REVIEW;
+        }
+        if self.is_overrun(now) && now < *self.gone_since.get_or_insert(now) + OVERRUN_GONE_GRACE {
+            return false;
         }
         if let Snapshot::Due { at, unless, gone, .. } = &mut self.snapshot
             && unless
@@ -234,6 +245,11 @@ impl Planner {
             && !self.meter.is_strained(now)
     }
 
+    /// Whether this node is behind because live writes came faster than it could apply them.
+    pub fn is_overrun(&self, now: Micros) -> bool {
+        now < self.overrun_until
+    }
+
     pub fn meter(&mut self) -> &mut Meter {
         &mut self.meter
     }
@@ -242,6 +258,12 @@ impl Planner {
     pub fn review_replay(&mut self, now: Micros, around: &Surroundings) -> Option<Address> {
         let Surroundings { inbox, may_save_time, takes_changes, .. } = *around;
         self.meter.set_loaded(now, inbox.is_writer_loaded());
+        let goes_on = self.is_overrun(now) && self.forecast.is_some();
+        if goes_on || self.meter.is_strained(now) && inbox.is_swamped() {
+            self.overrun_until = now + OVERRUN_LIFE;
+        } else if !self.is_overrun(now) {
+            self.gone_since = None;
+        }
         if self.forecast.is_none() || now < self.review_at {
             return None;
         }
@@ -252,7 +274,8 @@ impl Planner {
         let (began, ended) = self.last_snapshot;
         let last_took = if now < ended + SNAPSHOT_MEMORY { ended - began } else { 0 };
         let pace = Speed { bytes: inbox.paced_bytes_per_second(now).unwrap_or(0), time: SECOND };
-        let node = Standpoint { waiting, pace, is_serving: around.ready, takes_changes, last_took };
+        let (is_serving, is_overrun) = (around.ready, self.is_overrun(now));
+        let node = Standpoint { waiting, pace, is_serving, is_overrun, takes_changes, last_took };
         let donor = self.forecast.as_ref()?.donor(now, &self.meter, node)?;
         (may_save_time && self.plan(now, DONOR_GRACE, donor, Vec::new())).then_some(donor)
     }
@@ -349,8 +372,34 @@ fn rank_donors(
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::engine::delivery::inbox::Inbox;
     use crate::ids::OriginId;
     use crate::wire::Left;
+
+    #[test]
+    fn an_overrun_node_turns_to_a_snapshot_only_once_no_log_has_served_it_for_a_while() {
+        let (from, inbox) = (Address::from(([127, 0, 0, 1], 1)), Inbox::new(FleetState::default()));
+        let around = Surroundings {
+            inbox: &inbox,
+            nearest: &[],
+            ready: true,
+            expelled: false,
+            may_save_time: true,
+            takes_changes: true,
+        };
+        let turns_at = |overrun_until, served_at| {
+            let mut planner = Planner { overrun_until, ..Planner::default() };
+            (0..10).find(|second| {
+                let is_long = *second == served_at;
+                let rest = if is_long { Rest::Nothing } else { Rest::Gone };
+                let wants = vec![Want { origin: OriginId(1), after: 0, until: 9 }];
+                let answer = Answer { from, wants, rest, link: Speed::default(), is_long };
+                planner.on_answer(second * SECOND, answer, &Views::new(), &around)
+            })
+        };
+        assert_eq!(turns_at(0, 2), Some(0));
+        assert_eq!([9, 2].map(|served_at| turns_at(Micros::MAX, served_at)), [Some(3), Some(6)]);
+    }
 
     #[test]
     fn a_long_replay_turns_to_a_snapshot_again_after_a_failure_with_no_further_answer() {
@@ -360,7 +409,14 @@ mod tests {
         let mut planner = Planner { forecast: Some(forecast), ..Planner::default() };
         planner.on_failed(SECOND);
         let (pace, is_serving, takes_changes) = (Speed::default(), true, true);
-        let node = Standpoint { waiting: 0, pace, is_serving, takes_changes, last_took: 0 };
+        let node = Standpoint {
+            waiting: 0,
+            pace,
+            is_serving,
+            is_overrun: false,
+            takes_changes,
+            last_took: 0,
+        };
         let donor = |now| planner.forecast.as_ref()?.donor(now, &planner.meter, node);
         assert_eq!([2 * SECOND, 10 * SECOND].map(donor), [None, Some(peer)]);
     }

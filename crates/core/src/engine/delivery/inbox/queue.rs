@@ -61,8 +61,8 @@ impl Queue {
         controls.fold(0, |heard, it| if let Control::Report(it) = it { it.heard } else { heard })
     }
 
-    pub fn is_head_pushed(&self) -> bool {
-        self.txns.values().next().is_some_and(|(_, way)| *way == Way::Pushed)
+    pub fn is_head_live(&self) -> bool {
+        self.txns.values().next().is_some_and(|(_, way)| matches!(way, Way::Pushed | Way::Overflow))
     }
 
     /// The newest transaction, unless it is the head.

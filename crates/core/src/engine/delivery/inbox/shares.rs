@@ -12,6 +12,11 @@ use crate::txn::Txn;
 
 /// An origin is heavy while the writer has this much of its transactions.
 pub(super) const SHARE_BYTES: usize = 16 << 10;
+/// On a node that is overrun, the origins that it is applying divide this much, down to the least share.
+/// Hundreds of full shares would be a second's work, which no quiet origin could pass. A node that keeps up
+/// does better to take writes in the order of their arrival.
+const ALL_SHARES_BYTES: usize = 128 << 10;
+const LEAST_SHARE_BYTES: usize = 1 << 10;
 /// A heavy origin's pushes wait while the writer has this much in all: 25 to 40 ms of work.
 pub(super) const HEAVY_BYTES: usize = 128 << 10;
 /// The same while another origin is writing a little, and would wait behind all of it.
@@ -34,6 +39,7 @@ pub struct Shares {
     applied: (Micros, u64),
     /// What it applies in [`QUEUE_TIME`].
     queue_bytes: usize,
+    is_overrun: bool,
 }
 
 impl Shares {
@@ -43,7 +49,7 @@ impl Shares {
         self.light = self.light.filter(|(origin, _)| !self.is_heavy(*origin));
     }
 
-    /// Says whether its origin was heavy.
+    /// Says whether its origin may have been heavy.
     fn remove(&mut self, txn: &Txn) -> bool {
         let Some(share) = self.by_origin.get_mut(&txn.id().origin) else { return false };
         let (had, bytes) = (*share, txn.encoded_len().min(*share));
@@ -53,11 +59,13 @@ impl Shares {
         if had == bytes {
             self.by_origin.remove(&txn.id().origin);
         }
-        had >= SHARE_BYTES
+        had >= LEAST_SHARE_BYTES
     }
 
     pub fn is_heavy(&self, origin: OriginId) -> bool {
-        self.by_origin.get(&origin).is_some_and(|share| *share >= SHARE_BYTES)
+        let Some(&share) = self.by_origin.get(&origin) else { return false };
+        let crowded = (ALL_SHARES_BYTES / self.by_origin.len()).max(LEAST_SHARE_BYTES);
+        share >= SHARE_BYTES || self.is_overrun && share >= crowded
     }
 
     /// Heavy origins take turns in this order: the one that has least with the writer goes first.
@@ -90,6 +98,11 @@ impl Inbox {
         if self.with_writer.is_empty() {
             (self.shares.by_origin, self.shares.total) = Default::default();
         }
+    }
+
+    /// Whether this node is behind because live writes came faster than it could apply them.
+    pub fn set_overrun(&mut self, is_overrun: bool) {
+        self.shares.is_overrun = is_overrun;
     }
 
     /// Call it after each commit.

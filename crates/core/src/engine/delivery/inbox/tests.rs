@@ -291,6 +291,26 @@ fn heavy_origins_get_equal_parts_of_the_writer_however_old_their_queues_are() {
     }
 }
 
+#[test]
+fn on_an_overrun_node_a_quiet_origin_passes_a_crowd_of_busy_ones() {
+    let away = Vec::from_iter((2..103).map(OriginId));
+    let (mut node, (quiet, busy)) = (Node::with(&away, [].into_iter()), (away[0], &away[1..]));
+    node.inbox.set_overrun(true);
+    for version in 2..102 {
+        busy.iter().for_each(|origin| node.give(padded(*origin, version, 250), Way::Pushed));
+    }
+    node.give(padded(quiet, 2, 250), Way::Pushed);
+    let mut given = node.given();
+    let place = given.iter().position(|txn| txn.id().origin == quiet).unwrap();
+    let ahead: usize = given[..place].iter().map(Txn::encoded_len).sum();
+    assert!(ahead < 2 * HEAVY_BYTES, "{ahead} bytes");
+    while !given.is_empty() {
+        node.commit(&given);
+        given = node.given();
+    }
+    assert!(busy.iter().all(|origin| node.durable.version(*origin) == 101));
+}
+
 /// A rolled-back disk's later transactions may overtake the start that shows them to be a branch.
 #[test]
 fn an_origin_whose_start_has_not_come_thaws_no_late_write() {

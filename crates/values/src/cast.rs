@@ -136,9 +136,16 @@ pub fn print_float(number: f64, kind: Type) -> String {
         .nth(1)
         .filter(|_| shortest.contains('.'))
         .map_or(0, str::len);
-    let even = format!("{number:.places$e}");
-    let reads_back = || parse(&even, kind, &Zone::default()) == Ok(number.into());
-    let scientific = if even != shortest && reads_back() { even } else { shortest };
+    let rounded = |places: usize| format!("{number:.places$e}");
+    let reads_back = |text: &String| parse(text, kind, &Zone::default()) == Ok(number.into());
+    let even = Some(rounded(places)).filter(|it| *it != shortest && reads_back(it));
+    let mut scientific = even.unwrap_or(shortest);
+    // It also takes none that reads back only because a tie goes to the even float.
+    let is_tie = |text: &String| is_halfway(text, number, kind);
+    if is_tie(&scientific) {
+        let mut longer = (places + 1..17).map(rounded);
+        scientific = longer.find(|it| reads_back(it) && !is_tie(it)).unwrap_or(scientific);
+    }
     let (digits, exponent) = scientific.split_once('e').unwrap_or_default();
     match exponent.parse::<i32>() {
         Ok(exponent) if !(-4..longest).contains(&exponent) => format!("{digits}e{exponent:+03}"),
@@ -147,6 +154,22 @@ pub fn print_float(number: f64, kind: Type) -> String {
             _ => digits.to_owned(),
         },
     }
+}
+
+/// Whether a short decimal lies just between a float and its neighbour, as only a large integer can.
+fn is_halfway(text: &str, number: f64, kind: Type) -> bool {
+    let neighbours = match (kind, number as f32) {
+        _ if number.abs() < 1e7 => return false,
+        (Type::Float4, single) => [single.next_down(), single.next_up()].map(f64::from),
+        _ => [number.next_down(), number.next_up()],
+    };
+    let exact = |float: f64| BigDecimal::try_from(float).ok();
+    let twice = text.parse::<BigDecimal>().unwrap_or_default().double();
+    twice.is_integer()
+        && neighbours
+            .iter()
+            .filter_map(|it| Some(exact(*it)? + exact(number)?))
+            .any(|it| it == twice)
 }
 
 /// The error for a stored value that is not of its column's type.
@@ -289,6 +312,8 @@ mod tests {
         for text in ["999999999999990.2", "-0", "0", "1200", "0.0001", "1e-05", "-1.5e+15", "0.1"] {
             assert_eq!(print_float(text.parse().unwrap(), Type::Float8), text);
         }
+        assert_eq!(print_float(1e23, Type::Float8), "9.999999999999999e+22");
+        assert_eq!(print_float(3e10_f32.into(), Type::Float4), "3.0000001e+10");
     }
 
     #[test]

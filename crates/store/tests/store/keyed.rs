@@ -29,6 +29,7 @@ const COLUMNS: &[&str] = &[
     "TEXT DEFAULT (upper('a') || 2 * 3)",
     "TEXT DEFAULT word",
     "INT DEFAULT TRUE",
+    "INT CHECK (\"@\" BETWEEN -0 AND 1)",
     "INT CHECK (@ IN (0, 1, '2', 'a'))",
 ];
 const OTHERS: &[&str] = &["", "", ", g AS (abs(a))", ", g AS (nullif(b, 1)) NOT NULL"];
@@ -80,6 +81,7 @@ const STATEMENTS: &[&str] = &[
     "UPDATE T SET a = coalesce(?, a), b = max(a, b, ?) WHERE j = ?",
     "UPDATE T SET a = CASE WHEN a > ? THEN b WHEN b IS NULL THEN -1 ELSE 1<<k END WHERE j = ?",
     "UPDATE T SET a = a = b, b = CASE b WHEN ? THEN 'y' ELSE k IN (?, '1') END WHERE j = ?",
+    "UPDATE T SET a = iif(typeof(b) = 'text', a, b) = ?, b = coalesce(a, 1) < '2' AND (k) > '1' WHERE j = ?",
     "UPDATE T SET a = a IS ?, b = b BETWEEN ? AND k WHERE j = ?",
     "UPDATE T SET a = CAST(? AS TEXT) <= +a, b = nullif(b, ?) WHERE j = ?",
     "UPDATE T SET a = json_array(a, json(?))->>1, b = typeof(b) || quote(a) WHERE j = ?",
@@ -222,6 +224,35 @@ fn statements_by_key_have_the_results_effects_and_errors_that_sqlite_gives_them(
         by_key += node.db.count_run_by_key();
     }
     assert!(by_key > all / 20, "{by_key} of {all}");
+}
+
+#[test]
+fn a_typed_column_takes_just_the_values_that_its_constraint_does() {
+    let values = "NULL|0|1|2|0.5|''|x'31'|'true'|'2027-02-28'|'2027-02-30'|'0000-01-01'|'0001-01-01'|\
+        '9999-12-31 23:59:59.999999'|'2027-01-01 00:00:00.10'|'2027-01-01 24:00:00'|'2027-01-01T00:00:00'|\
+        '95988287-2436-4587-8564-51e415501559'|'95988287-2436-4587-8564-51E415501559'";
+    let limits = Limits { before_bytes: 1 << 20, ..Limits::default() };
+    for kind in ["BOOLEAN", "DATE", "TIMESTAMP", "TIMESTAMPTZ", "UUID"] {
+        let [node, twin] = &mut fleet(&format!("CREATE TABLE t (k INT PRIMARY KEY, a {kind})"));
+        node.db.set_direct(true);
+        let schema = meshrow_store::Schema::new((**node.db.catalog()).clone());
+        for (time, value) in (1..).zip(values.split('|').flat_map(|it| [it; 2])) {
+            // A translation is not converted.
+            let statement =
+                Statement::new(format!("REPLACE INTO t VALUES (?, {value})"), [1.into()]);
+            let stamp = node.stamp(time);
+            let expected =
+                twin.batch(|db| db.run_local(std::slice::from_ref(&statement), stamp, &limits));
+            let (caller, input, copies, memo) = Default::default();
+            let (made_for, pin) = (Some(schema.clone()), Pin::at(SystemTime::now()));
+            let new =
+                vec![Arc::new(Line { statement, made_for, caller, pin, input, copies, memo })];
+            let request = Request::Script(Script { new, ..Script::default() });
+            let found = node.batch(|db| db.run_request(&request, stamp, &limits));
+            assert_eq!(summary(found), summary(expected), "{value} as {kind}");
+        }
+        assert!(node.db.count_run_by_key() > 1, "{kind}");
+    }
 }
 
 fn line(rng: &mut Rng) -> Arc<Line> {

@@ -47,6 +47,7 @@ const ENDS: &[&str] = &[",", ")", ";", "AS", "FROM", "ON", "RETURNING", "WHERE"]
 const MAX_NESTING: usize = 32;
 /// More would push each other out of the cache of compiled statements.
 const MAX_FORMULAS: usize = 16;
+const MAX_FORMULA_TOKENS: usize = 400;
 
 /// Columns are given by their positions in their table's layout.
 pub(crate) struct Plan {
@@ -320,6 +321,7 @@ impl<'a> Parser<'a> {
             is_end
         });
         let (tokens, after) = all.split_at(end.unwrap_or(all.len()));
+        (tokens.len() <= MAX_FORMULA_TOKENS).then_some(())?;
         let reads_table = |pair: &[Token]| pair[0].is("IN") && !pair[1].is("(");
         let is_foreign = |it: &Token| it.is_any(&["SELECT", "VALUES", "changes"]);
         (!tokens.iter().any(is_foreign) && !tokens.windows(2).any(reads_table)).then_some(())?;
@@ -339,7 +341,9 @@ impl<'a> Parser<'a> {
                 && let Some(term) = self.column_of_either_row(table)
             {
                 (!self.tables.get(&table.id)?.collates).then_some(())?;
-                let (text, term) = if compares { cast(table, term)? } else { ("? ", term) };
+                let is_argument = is_argument(&all[..all.len() - rest.len()], self.rest);
+                let (text, term) =
+                    if compares && !is_argument { cast(table, term)? } else { ("? ", term) };
                 terms.push(term);
                 sql += text;
             } else {
@@ -489,6 +493,20 @@ fn compares(tokens: &[Token]) -> bool {
             || rest[0].is_any(&["IS", "IN", "BETWEEN", "CASE"])
                 && !harmless.iter().any(|words| starts_with(rest, words))
     })
+}
+
+/// Whether what lies between these is a whole argument of a function that passes no affinity on.
+fn is_argument(before: &[Token], after: &[Token]) -> bool {
+    const PLAIN: &[&str] = &["abs", "coalesce", "ifnull", "iif", "json", "length", "typeof"];
+    let mut depth = 0;
+    let open = before.iter().rposition(|it| {
+        depth += i32::from(it.is("(")) - i32::from(it.is(")"));
+        depth > 0
+    });
+    let function = open.and_then(|at| before[..at].last());
+    function.is_some_and(|it| it.is_any(PLAIN) || it.text.starts_with("pg_"))
+        && before.last().is_some_and(|it| it.is_any(&["(", ","]))
+        && after.first().is_some_and(|it| it.is_any(&[")", ","]))
 }
 
 /// A parameter that compares as this column does.

@@ -1,12 +1,14 @@
 //! What a table makes of the values that it is given, and which rows it refuses.
 
 use std::hash::BuildHasher;
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use foldhash::fast::FixedState;
 use meshrow_core::rows::Value;
-use meshrow_schema::lexer::{Kind, Token, closing, tokenize};
-use meshrow_schema::{Affinity, Catalog, Table, quote};
+use meshrow_schema::lexer::{Kind, Token, closing, tokenize, tokens};
+use meshrow_schema::{Affinity, Catalog, Column, Table, quote};
+use meshrow_values::{Type, is_regular};
 use rusqlite::Connection;
 use rusqlite::limits::Limit;
 use rusqlite::types::ValueRef;
@@ -29,13 +31,48 @@ pub(crate) struct Rules {
     pub has_plain_key: bool,
     /// Whether any column, or the key, may name a collation.
     pub collates: bool,
-    /// Both are positions in the layout.
+    /// These have positions in the layout.
     not_null: Vec<usize>,
-    /// The columns that a constraint, a generated column or an index's expression reads.
+    forms: Vec<(usize, Form)>,
+    /// The columns that any other constraint, a generated column or an index's expression reads.
     judged: Vec<usize>,
     copy: Option<Copy>,
     /// Values of those columns, at the place of their hash.
     passed: Vec<Option<Vec<Value>>>,
+}
+
+/// A constraint that holds a column to its type. SQLite takes microseconds for each.
+enum Form {
+    Text(Type),
+    Integer(RangeInclusive<i64>),
+}
+
+impl Form {
+    /// `check` is what a constraint has in its parentheses. Also gives the name of its column.
+    fn of(regular: &[((&Column, Type), String)], check: &[Token]) -> Option<(String, Self)> {
+        if let [name, between, minus, least, and, most] = check
+            && name.text.starts_with('"')
+            && between.is("BETWEEN")
+            && minus.is("-")
+            && and.is("AND")
+        {
+            let range = -least.text.parse::<i64>().ok()?..=most.text.parse().ok()?;
+            return Some((name.unquoted(), Self::Integer(range)));
+        }
+        let texts = || check.iter().map(|it| it.text);
+        let ((column, kind), _) =
+            regular.iter().find(|it| tokens(&it.1).map(|it| it.text).eq(texts()))?;
+        let form = if *kind == Type::Bool { Self::Integer(0..=1) } else { Self::Text(*kind) };
+        Some((column.name.clone(), form))
+    }
+
+    fn surely_allows(&self, value: ValueRef<'_>) -> bool {
+        match (self, value) {
+            (_, ValueRef::Null) => true,
+            (Self::Text(kind), _) => value.as_str().is_ok_and(|it| is_regular(it, *kind)),
+            (Self::Integer(range), _) => value.as_i64().is_ok_and(|it| range.contains(&it)),
+        }
+    }
 }
 
 /// An empty copy of the table in memory, on which SQLite judges a row.
@@ -54,8 +91,20 @@ impl Rules {
         let indexes: Vec<_> =
             indexes.map(|it| it.sql.as_str()).filter(|sql| computes(sql)).collect();
         let mut read: Vec<_> = indexes.iter().flat_map(|sql| tokenize(sql)).collect();
+        let checks = table.regular_checks().into_iter().map(|it| it.1.replace("NEW.\"", "\""));
+        let regular = Vec::from_iter(table.regular_columns().into_iter().zip(checks));
+        let mut forms = Vec::new();
         for at in (1..tokens.len()).filter(|at| tokens[at - 1].is_any(&["CHECK", "AS"])) {
-            read.extend(&tokens[at..=closing(&tokens, at)?]);
+            let whole = &tokens[at..=closing(&tokens, at)?];
+            let place = |(name, form): (String, _)| {
+                let at = layout.columns.iter().position(|it| it.name == name)?;
+                (layout.columns[at].affinity == Affinity::Numeric).then_some((at, form))
+            };
+            let check = whole.get(1..whole.len() - 1).filter(|_| tokens[at - 1].is("CHECK"));
+            match check.and_then(|it| Form::of(&regular, it)).and_then(place) {
+                Some(form) => forms.push(form),
+                None => read.extend(whole),
+            }
         }
         let positions = |is_wanted: &dyn Fn(&str) -> bool| {
             Vec::from_iter(
@@ -68,6 +117,7 @@ impl Rules {
             has_plain_key: !collates_key(table, &tokens)?,
             collates: tokens.iter().any(|it| it.is("COLLATE")),
             not_null: positions(&|name| table.column(name).is_none_or(|it| it.not_null)),
+            forms,
             judged: positions(&|name| table.strict || is_read(name)),
             copy: copy.transpose().ok()?,
             passed: vec![None; REMEMBERED.0],
@@ -81,12 +131,14 @@ impl Rules {
 
     /// Whether any other rule bears on this column.
     pub fn judges(&self, column: usize) -> bool {
-        self.judged.contains(&column)
+        self.judged.contains(&column) || self.forms.iter().any(|it| it.0 == column)
     }
 
     /// Whether SQLite would surely store this row.
     pub fn allow(&mut self, row: &[ValueRef<'_>]) -> bool {
-        if self.not_null.iter().any(|at| row[*at] == ValueRef::Null) {
+        if self.not_null.iter().any(|at| row[*at] == ValueRef::Null)
+            || !self.forms.iter().all(|(at, form)| form.surely_allows(row[*at]))
+        {
             return false;
         }
         let Some(copy) = &mut self.copy else { return true };

@@ -46,7 +46,8 @@ struct Run<'a> {
     changed: Changed<'a>,
     /// The last row that a subquery found, until its table changes. Statements often share one.
     looked_up: Option<(TableId, Row<'a>)>,
-    began: Instant,
+    last_look: Instant,
+    spent: Duration,
     /// Of the storage.
     failure: Option<Error>,
 }
@@ -84,7 +85,8 @@ impl Keyed {
             recorder: &mut recorder,
             changed: Changed::default(),
             looked_up: None,
-            began: Instant::now(),
+            last_look: Instant::now(),
+            spent: Duration::ZERO,
             failure: None,
         };
         let results = run.statements(planned);
@@ -97,7 +99,7 @@ impl Keyed {
 impl<'a> Run<'a> {
     fn statements(&mut self, planned: &'a [Planned]) -> Option<Vec<StatementResult>> {
         let mut results = Vec::with_capacity(planned.len());
-        let (mut since, _one_time) = (self.began, clock::stop(None));
+        let (mut since, _one_time) = (self.last_look, clock::stop(None));
         let is_trial = matches!(self.source, Source::Reader(_));
         for Planned { plan, statement, line, seen } in planned {
             self.recorder.touched = line.filter(|_| seen.is_some() || is_trial).map(Touched::by);
@@ -312,8 +314,11 @@ impl<'a> Run<'a> {
         self.calculator.work_out(sql, &arguments, |value| keep(arena, value))
     }
 
-    fn has_time(&self) -> bool {
-        self.began.elapsed() < CALL_TIME.0 + CALL_TIME.1 * self.recorder.rows() as u32
+    fn has_time(&mut self) -> bool {
+        let now = Instant::now();
+        // One long gap is more likely a busy machine, where SQLite would only add work.
+        self.spent += (now - std::mem::replace(&mut self.last_look, now)).min(CALL_TIME.0 / 4);
+        self.spent < CALL_TIME.0 + CALL_TIME.1 * self.recorder.rows() as u32
     }
 
     fn look_up(

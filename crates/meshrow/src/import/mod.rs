@@ -120,7 +120,7 @@ fn open(args: &Args, live: &Catalog, path: &Path, copy: &Path) -> anyhow::Result
     }
     if has_records || records::is_text(path)? {
         let table = table_to_fill(args, live)?;
-        records::stage(decode_text(std::fs::read(path)?)?, table, copy)?;
+        records::stage(decode_text(std::fs::read(path)?)?, table, args.replace, copy)?;
         return Source::open(copy, &[], State::JustMade);
     }
     let advice = "Pass --ignore-checksum to import what it holds all the same";

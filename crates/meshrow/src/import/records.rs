@@ -29,17 +29,21 @@ pub fn is_text(path: &Path) -> Result<bool> {
     Ok(!text.is_empty() && !text.contains('\0'))
 }
 
-pub fn stage(text: String, table: &Table, database: &Path) -> Result<()> {
+pub fn stage(text: String, table: &Table, replaces: bool, database: &Path) -> Result<()> {
     let conn = super::script::open(database)?;
     conn.execute_batch("BEGIN")?;
     let _bar = meshrow_progress::stage("Reading the file".into(), None);
     match text.trim_start().as_bytes() {
         [b'[', ..] => {
             let items: Vec<&RawValue> = serde_json::from_str(&text)?;
-            stage_objects(&conn, table, || items.iter().map(|it| serde_json::from_str(it.get())))?;
+            stage_objects(&conn, table, replaces, || {
+                items.iter().map(|it| serde_json::from_str(it.get()))
+            })?;
         }
         [b'{', ..] => {
-            stage_objects(&conn, table, || serde_json::Deserializer::from_str(&text).into_iter())?;
+            stage_objects(&conn, table, replaces, || {
+                serde_json::Deserializer::from_str(&text).into_iter()
+            })?;
         }
         _ => stage_csv(&conn, table, Csv::new(text, |name| table.column(name).is_some()))?,
     }
@@ -50,22 +54,40 @@ fn stage_csv(conn: &Connection, table: &Table, csv: Csv) -> Result<()> {
     let columns = csv.names.iter().map(|name| column(table, name)).collect::<Result<Vec<_>>>();
     let columns = columns.context("its first line must name the columns")?;
     create(conn, table, &columns)?;
-    let (sql, kinds) = (insert(table, &columns), Vec::from_iter(columns.iter().map(|it| kind(it))));
-    let are_times = Vec::from_iter(columns.iter().map(|it| is_local_time(it)));
+    let is_blob = |column: &Column| kind(column) == Some(Type::Bytes);
+    let kinds = Vec::from_iter(columns.iter().map(|it| kind(it).filter(|_| !is_blob(it))));
+    let unread = Vec::from_iter(columns.iter().map(|it| (is_local_time(it), is_blob(it))));
+    let sql = insert(table, &columns);
     csv.read(&kinds, |(line, mut values)| {
-        for (value, _) in values.iter_mut().zip(&are_times).filter(|it| *it.1) {
-            if value.as_str().is_some_and(|it| it.trim().is_empty()) {
-                *value = Value::Null;
+        for (value, unread) in values.iter_mut().zip(&unread) {
+            match (value.as_str(), unread) {
+                (Some(time), (true, _)) if time.trim().is_empty() => *value = Value::Null,
+                (Some(text), (_, true)) => {
+                    *value = blob(text).with_context(|| format!("line {line}"))?
+                }
+                _ => {}
             }
         }
         add(conn, &sql, &values).with_context(|| format!("line {line}"))
     })
 }
 
+/// Takes `x'00ff'`, as `meshrow query` prints a blob, and PostgreSQL's forms.
+fn blob(text: &str) -> Result<Value> {
+    let digits =
+        text.strip_prefix(['x', 'X']).and_then(|it| it.strip_prefix('\'')?.strip_suffix('\''));
+    parse(&digits.map_or_else(|| text.to_owned(), |it| format!("\\x{it}")), Type::Bytes)
+}
+
+fn parse(text: &str, kind: Type) -> Result<Value> {
+    meshrow_values::parse(text, kind, &Zone::default()).map_err(|error| anyhow!(error.message))
+}
+
 /// A column that only some of the objects have gets its default in the others.
 fn stage_objects<'a, I: Iterator<Item = serde_json::Result<Object<'a>>>>(
     conn: &Connection,
     table: &Table,
+    replaces: bool,
     objects: impl Fn() -> I,
 ) -> Result<()> {
     let each = |take: &mut dyn FnMut(Object) -> Result<()>| {
@@ -82,11 +104,19 @@ fn stage_objects<'a, I: Iterator<Item = serde_json::Result<Object<'a>>>>(
         })
     })?;
     let is_given = |column: &&Column| known.values().any(|it| it.0.id == column.id);
-    create(conn, table, &Vec::from_iter(table.columns.iter().filter(is_given)))?;
+    let given = Vec::from_iter(table.columns.iter().filter(is_given));
+    create(conn, table, &given)?;
     each(&mut |object| {
         let columns = Vec::from_iter(object.keys().map(|name| known[name].0));
         ensure!(!columns.is_empty(), "it has no values");
         check_distinct(&columns)?;
+        let lacks = |it: &&&Column| replaces && columns.iter().all(|own| own.id != it.id);
+        if let Some(Column { name, .. }) = given.iter().find(lacks) {
+            bail!(
+                "it lacks {name}, which other rows have, so --replace would reset that value. Give \
+                 every row the same keys"
+            );
+        }
         let value = |(name, raw): (&String, &&RawValue)| {
             from_json(raw.get(), known[name].1).with_context(|| format!("column {name}"))
         };
@@ -102,8 +132,7 @@ fn from_json(raw: &str, kind: Option<Type>) -> Result<Value> {
         (b't' | b'f', Some(kind)) if kind.is_number() => return Ok(serde_json::from_str(raw)?),
         _ => raw.to_owned(),
     };
-    let parsed = meshrow_values::parse(&text, kind.unwrap_or(Type::Text), &Zone::default());
-    parsed.map_err(|error| anyhow!(error.message))
+    parse(&text, kind.unwrap_or(Type::Text))
 }
 
 fn column<'t>(table: &'t Table, name: &str) -> Result<&'t Column> {

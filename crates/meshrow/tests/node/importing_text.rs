@@ -77,10 +77,16 @@ fn every_usual_way_to_save_rows_gives_the_same_rows() {
     ] {
         assert_eq!(shop.import(words, bytes).as_ref(), Ok(&expected), "{words}");
     }
-    for format in ["json", "raw-csv"] {
+    for format in ["json", "csv", "raw-csv"] {
         let printed = shop.run(&["query", "SELECT * FROM goods", "--format", format]).unwrap();
         assert_eq!(shop.import("goods", printed).as_ref(), Ok(&expected), "{format}");
     }
+}
+
+#[test]
+fn a_quote_within_a_value_is_part_of_it() {
+    let rows = Shop::open().import("goods.csv", "id,name\n1,5\" disk\n2,3\"\"\n").unwrap();
+    assert_eq!([&rows[0][1], &rows[1][1]], ["5\" disk", "3\"\""]);
 }
 
 #[test]
@@ -105,6 +111,8 @@ fn a_mistake_is_named_and_nothing_is_written() {
         ("goods.csv", b"id,name\n1,a\n1,b", "line 3: an earlier row has the same key"),
         ("goods.csv", b"id,name\n1,a\n,b", "line 3: its key is missing"),
         ("goods.csv", b"id,name\n1,a\n2,\"b", "unterminated"),
+        ("goods.tsv", b"id\tname\n1\t\"a\n2\t\"b", "text follows a closing quote"),
+        ("goods.json --replace", br#"{"id": 1, "name": "a"} {"id": 2}"#, "row 2: it lacks name"),
         ("goods.csv", b"id,seen\n1,2027-01-02 03:04+09", "--convert"),
         ("goods.json", br#"[{"id": 1}, {"id": 2"#, "EOF"),
         ("goods.json", br#"[{"id": 1}, [2]]"#, "row 2"),

@@ -25,8 +25,12 @@ impl Csv {
         let start = hint.map_or(0, str::len);
         let bytes = Bytes::from(text).slice(start..);
         let with = |delimiter| {
-            let options =
-                Options { delimiter, header: Header::Present, ..Options::of(Format::Csv) };
+            let options = Options {
+                delimiter,
+                header: Header::Present,
+                quotes_whole_fields: true,
+                ..Options::of(Format::Csv)
+            };
             Self { names: names(&bytes, &options), bytes: bytes.clone(), options }
         };
         let fit = |it: &Self| (it.names.iter().filter(|it| is_column(it)).count(), it.names.len());

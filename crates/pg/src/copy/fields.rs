@@ -75,16 +75,21 @@ impl<'a> Fields<'a> {
 
     /// Reads up to a delimiter or the end of a line.
     fn field(&mut self) -> Result<Field<'a>> {
-        let Options { format, ref null, .. } = *self.options;
+        let Options { format, ref null, quotes_whole_fields, .. } = *self.options;
         let start = self.rest;
         let mut bytes = Cow::Borrowed(self.plain());
         while self.rest.first() == Some(&special(self.options)) {
-            self.take(1)?;
+            let sign = self.take(1)?[0];
             match format {
+                Format::Csv if quotes_whole_fields && start[0] != sign => bytes.to_mut().push(sign),
                 Format::Csv => self.quoted(bytes.to_mut())?,
                 _ => bytes.to_mut().push(self.escaped()?),
             }
-            bytes.to_mut().extend(self.plain());
+            let rest = self.plain();
+            if quotes_whole_fields && start[0] == sign && !rest.is_empty() {
+                fail!(BAD_COPY, "text follows a closing quote: write a quote inside quotes twice");
+            }
+            bytes.to_mut().extend(rest);
         }
         let spelt = &start[..start.len() - self.rest.len()];
         Ok(Field { bytes, is_null: spelt.len() == null.len() && spelt.iter().eq(null.as_bytes()) })

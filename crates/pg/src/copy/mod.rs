@@ -55,6 +55,8 @@ pub(crate) struct Options {
     pub null: String,
     pub quote: u8,
     pub escape: u8,
+    /// A quote within a field is plain text, as to a spreadsheet. To PostgreSQL it begins a quotation.
+    pub quotes_whole_fields: bool,
     pub encoding: &'static encoding_rs::Encoding,
     /// The bytes 0x80 to 0x9F are control codes, as in ISO 8859. The web's encodings, which are the
     /// ones at hand, give some of its parts Windows' signs there.
@@ -74,6 +76,7 @@ impl Options {
             null: null.to_owned(),
             quote: b'"',
             escape: b'"',
+            quotes_whole_fields: false,
             encoding: encoding_rs::UTF_8,
             has_controls: false,
             force_quote: Columns::Named(Vec::new()),

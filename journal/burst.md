@@ -67,7 +67,18 @@ Our first limit for the WAL was 96 MB, whatever reads were open. On a starved ma
 ## Disk writes
 
 We could not reproduce the rise from 2.5 to 2.8 KB a row. Side by side, the third release wrote 0.83 and 1.34 KB, and 9c001b5e 0.94 and 1.24. The writer's part followed its count of commits, since each
-dirties a block of the log and one of parity. So a rise in commits a second is the likely cause, but that is a guess.
+dirties a block of the log and one of parity. So we guessed at a rise in commits a second.
+
+**That guess was wrong.** We later counted each thread's writes at 6,000 rows a second, for 7 s on 1M rows, twice for each program. These are MB a second.
+
+| | 0.3.0 | 1135f295 | Why |
+|---|---|---|---|
+| Checkpoints | 10.2 to 10.7 | 9.5 to 10.6 | Mostly the first change of each block of the file |
+| The writer of a node that only applies | 4.1, 4.7 | 4.6, 6.5 | The log's two blocks for each commit, and the WAL's length, once |
+| History, on an origin | None | 0.46 | 77 bytes for each of the fleet's rows |
+
+In the second pair the WAL ended at 13 MB on all four of 0.3.0's nodes, and at 13, 14, 25 and 26 on the others. It starts over later than it did, by the second change above. 12 MB more in a run of 6 s is 340 bytes a row, which is the rise that was seen.
+Linux writes those blocks only every 30 s, so by arithmetic a long run pays about 70. We kept it, since starting over holds the writer up for over 1% of its time just when it is put off, and so would show in p99 lag.
 
 ## What to do first
 

@@ -24,7 +24,7 @@ Plain repetition found nothing. Varying its input, with a script, found two race
 | `forks_that_overlap…` | Its output shows an update of a quarter of the rows past its 30 s limit, at a load of 280 | None |
 | `the_holders_of_a_strict_write…` | Not traced. A retirement was offered to the voters, and was undecided 10 s later, while the engines ran. A stalled disk fits, but so might a fault in consensus. Our own failure was another: with its voters paused again and again, a node refused with `no_majority` | None |
 | `a_peers_small_change…` | It failed again in CI: compaction found 123 MiB free, and needed 134. It left out the room that the WAL still held from the last write, unless the writer happened to cut that meanwhile. A script gave the same refusal | A compaction that is short of room first cuts the WAL. `compacting_uses_the_room…` failed 3 of 7 runs before, and none of 18 after |
-| `a_log_on_a_small_disk…` | It failed again in CI, at a load of 246: a write of 62 MB took over 30 s once there was room. By reading, the writer sees new room within 20 ms, but the node has dropped the write and must fetch it again. That is not proven | None |
+| `a_log_on_a_small_disk…` | It failed again in CI, at a load of 246: a write of 62 MB took over 30 s once there was room. By reading, the writer sees new room within 20 ms, but the node has dropped the write and must fetch it again. A release build took 0.7 to 1.5 s for that, however long it had waited, so no timer is to blame | None |
 
 `a_round_of_faults…` has also broken `local` on a starved machine. With its four nodes and its checker on one core it passed twice, and no plain write of the first run took over 1.6 s. With twelve busy loops
 on that core it failed. Every write that took over 5 s then had the workload's slow statement, and ran at about a twenty-fifth of the machine's speed. Cut-off nodes answered within 0.33 s. We changed nothing.

@@ -5,7 +5,7 @@ use super::overflow::make_body;
 use super::page::{Chain, Page};
 use super::search::{Key, UNKNOWN};
 use super::signpost::{self, Turn, follow, put_sort_key, signpost};
-use super::warm::{Coming, warm};
+use super::warm::{Coming, Ways, warm};
 use super::{Entry, Kind, MOST_LEVELS, Tree};
 use crate::error::{Parsed, damaged};
 use crate::{Error, Pages, PagesMut, Result, ValueRef};
@@ -13,6 +13,7 @@ use crate::{Error, Pages, PagesMut, Result, ValueRef};
 /// A place in a tree. It is good from a [`find`](Self::find) until the next edit.
 pub(crate) struct Position {
     sort_key: Vec<u8>,
+    ways: Ways,
     coming: Coming,
     kind: Kind,
     /// The pages above it, each with the child that was taken.
@@ -30,10 +31,11 @@ pub(crate) struct Position {
 
 impl Default for Position {
     fn default() -> Self {
-        let (sort_key, coming, ancestors, here, body, balancer) = Default::default();
+        let (sort_key, ways, coming, ancestors, here, body, balancer) = Default::default();
         let (kind, is_alone, root) = (Kind::Index, false, None);
         Self {
             sort_key,
+            ways,
             coming,
             kind,
             ancestors,
@@ -63,7 +65,7 @@ impl Position {
         pages: &impl Pages,
         keys: impl Iterator<Item = (&'a Tree, &'a [ValueRef<'a>])>,
     ) {
-        warm(pages, keys, &mut self.sort_key, &mut self.coming);
+        warm(pages, keys, &mut self.ways, &mut self.coming);
     }
 
     /// Goes on with that. Call it between any two long steps.
@@ -108,6 +110,8 @@ impl Position {
         self.ancestors.clear();
         self.sort_key.clear();
         put_sort_key(&key, &mut self.sort_key);
+        number =
+            self.ways.resume(pages, number, &self.sort_key, &mut self.ancestors).unwrap_or(number);
         for _ in 0..MOST_LEVELS {
             let turn = follow(signpost(pages, number), &self.sort_key);
             let guess = match turn {

@@ -5,6 +5,7 @@
 //! the cells have in common. `journal/signposts.md` has the figures.
 
 use std::cmp::Ordering;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use foldhash::HashMap;
 
@@ -30,6 +31,23 @@ pub struct Signposts {
     /// cell, and the children. It is empty for a page that must be read, since a key overflows.
     by_page: HashMap<u32, Box<[u8]>>,
     bytes: usize,
+    pub(super) edition: Edition,
+}
+
+/// Stays the same only until a signpost is dropped. No two sets of them share one, not even clones.
+pub(super) struct Edition(pub u64);
+
+impl Default for Edition {
+    fn default() -> Self {
+        static NEXT: AtomicU64 = AtomicU64::new(0);
+        Self(NEXT.fetch_add(1, Relaxed))
+    }
+}
+
+impl Clone for Edition {
+    fn clone(&self) -> Self {
+        Self::default()
+    }
 }
 
 /// What is known of a key's way through a page.
@@ -47,12 +65,14 @@ impl Signposts {
     pub fn forget(&mut self, page: u32) {
         if let Some(old) = self.by_page.remove(&page) {
             self.bytes -= old.len() + ENTRY_BYTES;
+            self.edition = Edition::default();
         }
     }
 
     pub fn retain(&mut self, is_kept: impl Fn(u32) -> bool) {
         for (_, old) in self.by_page.extract_if(|page, _| !is_kept(*page)) {
             self.bytes -= old.len() + ENTRY_BYTES;
+            self.edition = Edition::default();
         }
     }
 
@@ -82,17 +102,24 @@ pub(super) fn signpost(pages: &impl Pages, page: u32) -> Option<&[u8]> {
 /// about a cell that begins with the key, and a signpost of fewer values than the key has is no use.
 #[inline]
 pub(super) fn follow(signpost: Option<&[u8]>, key: &[u8]) -> Turn {
-    let ((shared, rest), key) = match (signpost, key) {
+    let (all, (shared, rest), key) = match (signpost, key) {
         (Some([]), _) => return Turn::Near(UNKNOWN),
         (Some([known, len, rest @ ..]), [values, key @ ..]) if values <= known => {
-            (rest.split_at((*len).into()), key)
+            (rest, rest.split_at((*len).into()), key)
         }
         _ => return Turn::Unknown,
     };
     let (marks, children) = rest.split_at(rest.len() / (MARK + CHILD) * MARK);
     let (marks, len) = (marks.as_chunks().0, key.len() - MARK);
     let common = shared.len().min(len);
-    let cell = match compare_bytes(&key[..common], &shared[..common]) {
+    let order = match all.first_chunk().filter(|_| common <= MARK) {
+        Some(first) => {
+            let part = |word: u64| word.unbounded_shr(8 * (MARK - common) as u32);
+            part(mark_at(key, 0)).cmp(&part(u64::from_be_bytes(*first)))
+        }
+        None => compare_bytes(&key[..common], &shared[..common]),
+    };
+    let cell = match order {
         Ordering::Less => 0,
         Ordering::Greater => marks.len(),
         Ordering::Equal => {

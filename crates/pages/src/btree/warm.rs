@@ -1,6 +1,11 @@
 //! Fetches the pages of several keys at once, so that their waits for memory overlap.
 
+use std::ops::Range;
+
+use smallvec::SmallVec;
+
 use super::Tree;
+use super::balance::Step;
 use super::search::Key;
 use super::signpost::{Turn, follow, put_sort_key, signpost};
 use crate::{Pages, ValueRef};
@@ -11,6 +16,9 @@ const CACHE_LINE: usize = 64;
 const LEAST_PAGE: usize = 512;
 /// More of a large page would cost more than the misses that it saves.
 const MOST_FETCHED: usize = 4096;
+
+/// A key is sought among so many ways. The changes before it may have needed no search.
+const LOOKED_AHEAD: usize = 3;
 
 /// How many pages are asked for at once, before the first is needed.
 const FIRST_PAGES: usize = 2;
@@ -31,41 +39,85 @@ impl Coming {
     }
 }
 
+/// How far signposts have led a window's keys, so that their searches need not ask those again.
+#[derive(Default)]
+pub(super) struct Ways {
+    list: Vec<Way>,
+    sort_keys: Vec<u8>,
+    /// Those before this one have been searched for, or passed over.
+    next: usize,
+    edition: Option<u64>,
+}
+
+struct Way {
+    root: u32,
+    sort_key: Range<usize>,
+    steps: SmallVec<[Step; 6]>,
+    end: u32,
+}
+
+impl Ways {
+    /// Appends the steps that this key is known to take, and gives the page from which it goes on.
+    #[inline(always)]
+    pub fn resume(
+        &mut self,
+        pages: &impl Pages,
+        root: u32,
+        sort_key: &[u8],
+        steps: &mut Vec<Step>,
+    ) -> Option<u32> {
+        (self.edition? == pages.signposts()?.edition.0).then_some(())?;
+        let is_it = |it: &Way| it.root == root && self.sort_keys[it.sort_key.clone()] == *sort_key;
+        self.next += 1 + self.list[self.next..].iter().take(LOOKED_AHEAD).position(is_it)?;
+        let way = &self.list[self.next - 1];
+        steps.extend_from_slice(&way.steps);
+        Some(way.end)
+    }
+}
+
 /// Takes a [`WINDOW`] of keys down their signposts a level at a time, and lists the pages where those end.
 pub(super) fn warm<'a>(
     pages: &impl Pages,
     keys: impl Iterator<Item = (&'a Tree, &'a [ValueRef<'a>])>,
-    sort_keys: &mut Vec<u8>,
+    ways: &mut Ways,
     coming: &mut Coming,
 ) {
-    let (mut going, mut count) = ([(0, 0, 0); WINDOW], 0);
+    let Ways { list, sort_keys, next, edition } = ways;
+    (*next, *edition) = (0, pages.signposts().map(|it| it.edition.0));
+    list.clear();
     sort_keys.clear();
     for (tree, values) in keys.take(WINDOW) {
         let (Ok(key), start) = (Key::new(tree, values), sort_keys.len()) else { continue };
         put_sort_key(&key, sort_keys);
-        going[count] = (tree.root, start, sort_keys.len());
-        count += 1;
+        let (root, sort_key) = (tree.root, start..sort_keys.len());
+        list.push(Way { root, sort_key, steps: SmallVec::new(), end: root });
     }
+    let (mut going, mut count) = (std::array::from_fn::<_, WINDOW, _>(|at| at as u8), list.len());
     let (mut found, mut ends, mut ended) = ([None; WINDOW], [0; WINDOW], 0);
     for _ in 0..super::MOST_LEVELS {
         let found = &mut found[..std::mem::take(&mut count)];
         let mut last = (0, None);
-        for (found, &(page, ..)) in found.iter_mut().zip(&going) {
+        for (found, way) in found.iter_mut().zip(going) {
+            let page = list[usize::from(way)].end;
             if last.0 != page {
                 last = (page, signpost(pages, page));
             }
             *found = last.1;
         }
         for (at, signpost) in found.iter().enumerate() {
-            let (page, start, end) = going[at];
-            if let Turn::Down(_, child) = follow(*signpost, &sort_keys[start..end]) {
-                going[count] = (child, start, end);
+            let Way { sort_key, steps, end, .. } = &mut list[usize::from(going[at])];
+            if let Turn::Down(cell, child) = follow(*signpost, &sort_keys[sort_key.clone()]) {
+                steps.push(Step { page: std::mem::replace(end, child), cell: cell.into() });
+                going[count] = going[at];
                 count += 1;
-            } else if ends[..ended].last() != Some(&page) {
-                pages.expect(page);
-                ends[ended] = page;
+            } else if ends[..ended].last() != Some(end) {
+                pages.expect(*end);
+                ends[ended] = *end;
                 ended += 1;
             }
+        }
+        if count == 0 {
+            break;
         }
     }
     let found = &mut found[..ended];

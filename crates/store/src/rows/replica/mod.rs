@@ -10,6 +10,7 @@ use std::sync::Arc;
 use foldhash::{HashMap, HashSet};
 use meshrow_core::ids::{HlcTimestamp, Micros};
 use meshrow_core::rows::{Effect, EffectReader, Op, RowVersions, TableId, Value, Write};
+use meshrow_core::writer::SORTED_BYTES;
 use rusqlite::Connection;
 
 pub(crate) use self::local::Recorded;
@@ -30,8 +31,10 @@ pub(crate) struct Replica {
     /// When a transaction that had locked rows of each table last committed.
     pub locked: HashMap<TableId, Micros>,
     key: Vec<u8>,
-    /// Its buffers serve one small transaction of this node after another.
+    /// Its buffers serve one small transaction after another.
     reader: EffectReader<'static>,
+    /// The same for each change of a group.
+    readers: Vec<EffectReader<'static>>,
 }
 
 impl Replica {
@@ -46,6 +49,7 @@ impl Replica {
             locked: HashMap::default(),
             key,
             reader: EffectReader::default(),
+            readers: Vec::new(),
         }
     }
 
@@ -62,10 +66,13 @@ impl Replica {
 
     /// Merges a peer's transaction, and gives the number of its effects.
     pub fn apply(&mut self, conn: &Connection, stamp: HlcTimestamp, rows: &[u8]) -> Result<u64> {
-        let (mut effects, mut count) = (EffectReader::new(rows), 0);
+        let (mut effects, mut count) = (std::mem::take(&mut self.reader).reused(rows), 0);
         while let Some(effect) = effects.read()? {
             self.merge(conn, stamp, effect)?;
             count += 1;
+        }
+        if rows.len() < SORTED_BYTES {
+            self.reader = effects.reused(&[]);
         }
         Ok(count)
     }

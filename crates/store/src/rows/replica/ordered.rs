@@ -21,6 +21,8 @@ const FLUSH_CHANGES: usize = 8192;
 const GROUP: usize = 32;
 /// A larger change is merged where it stands, and not copied.
 const CHANGE_BYTES: usize = 64 << 10;
+/// The buffers that have held a longer change do not serve the next window.
+const KEPT_BYTES: usize = 1 << 10;
 
 struct Change {
     /// The key's first bytes, which settle most comparisons.
@@ -84,8 +86,10 @@ impl Replica {
         txns: impl Iterator<Item = (HlcTimestamp, &'a [u8])>,
     ) -> Result<Vec<u64>> {
         let (mut window, mut counts) = (Window::default(), Vec::new());
+        let mut effects = EffectReader::default();
         for (stamp, rows) in txns {
-            let (mut effects, mut count) = (EffectReader::new(rows), 0);
+            effects.restart(rows);
+            let mut count = 0;
             while let Some(effect) = effects.read()? {
                 self.add(conn, &mut window, stamp, effect)?;
                 count += 1;
@@ -128,8 +132,9 @@ impl Replica {
             |at: usize| changes.get(at + 1).is_some_and(|next| changes[at].is_like(next, &bytes));
         let needed: Vec<_> =
             (0..changes.len()).filter(|at| !is_overwritten(*at)).map(|at| &changes[at]).collect();
-        let mut readers: Vec<_> =
-            needed.iter().take(GROUP).map(|_| EffectReader::new(&[])).collect();
+        let has_long = changes.iter().any(|it| it.part(&bytes, 2, 3).len() > KEPT_BYTES);
+        let mut readers = Vec::from_iter(self.readers.drain(..).map(|it| it.reused(&[])));
+        readers.resize_with(GROUP, EffectReader::default);
         self.direct.clone().with_indexes_last(|| {
             for (group, done) in needed.chunks(GROUP).zip((GROUP..).step_by(GROUP)) {
                 self.merge_group(conn, group, &bytes, &mut readers)?;
@@ -139,7 +144,11 @@ impl Replica {
                 }
             }
             Ok(())
-        })
+        })?;
+        if !has_long {
+            self.readers.extend(readers.into_iter().map(|it| it.reused(&[])));
+        }
+        Ok(())
     }
 
     fn merge_group<'a>(

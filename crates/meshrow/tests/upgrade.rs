@@ -277,8 +277,14 @@ fn every_node_stores_one_schema_at_each_step_of_the_upgrade_from_the_third_relea
     point(&program, third_release().as_ref());
     let fleet = Fleet::up(Options::new(&program, dir.path().join("fleet")).size(3, 1)).unwrap();
     let nodes: Vec<_> = fleet.nodes().unwrap().iter().map(|node| Http::new(&node.http)).collect();
+    let upgraded = std::cell::Cell::new(0);
     let change = |at: usize, ddl: &str| {
         let token = nodes[at].migrate(ddl).token();
+        // The format's decree follows the last upgrade at any moment, and tidies the stored schema.
+        if upgraded.get() == nodes.len() {
+            let has_format = |node: &Http| node.status()["format"] == FORMAT;
+            eventually("the fleet writes the new format", || nodes.iter().all(has_format));
+        }
         let all: Vec<_> = nodes.iter().map(|node| node.rows_after(&token, STORED)).collect();
         assert!(all.iter().all(|it| *it == all[0]), "after {ddl}: {all:?}");
         format!("{:?}", all[0])
@@ -294,10 +300,10 @@ fn every_node_stores_one_schema_at_each_step_of_the_upgrade_from_the_third_relea
         assert!(old.contains("DEFAULT 1.10"));
         let name = format!("n{at}");
         fleet.stop(&name).and_then(|_| fleet.start(&name)).unwrap();
+        upgraded.set(at + 1);
         let new =
             format!("ALTER TABLE b ADD c{at}; CREATE TABLE t{at} (k PRIMARY KEY, g AS (k || ''))");
         assert!(!change(at, &new).contains("NATURAL"));
     }
-    eventually("the fleet writes the new format", || nodes[0].status()["format"] == FORMAT);
     assert!(change(0, "ALTER TABLE a RENAME v TO w").contains("DEFAULT '1.1'"));
 }

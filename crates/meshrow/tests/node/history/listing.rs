@@ -66,7 +66,9 @@ fn any_node_lists_the_fleets_transactions_and_names_the_members_that_it_could_no
     fleet.n(1).await_health();
     fleet.n(1).write("DELETE FROM items WHERE id = 9").ok();
     crate::catch_up::await_seal(&fleet.n(1));
-    assert_eq!(history(&fleet.n(1), "")["gaps"], json!([]));
+    for params in ["", "node=n0", "node=n1"] {
+        assert_eq!(history(&fleet.n(1), params)["gaps"], json!([]), "{params}");
+    }
 
     fleet.kill("n2").unwrap();
     assert_prints(

@@ -68,8 +68,8 @@ impl Node {
     ) -> Result<History, ApiError> {
         let (readers, checked, asker) = (self.readers()?, filter.clone(), caller.clone());
         unblock(move || checked.check(&*readers.schema()?, &asker)).await?;
-        let mut holders = self.holders();
-        holders.retain(|it| node.is_none_or(|name| name == it.name));
+        let (holders, others): (Vec<_>, Vec<_>) =
+            self.holders().into_iter().partition(|it| node.is_none_or(|name| name == it.name));
         if holders.is_empty() {
             return Err(ApiError::new(
                 Code::NotFound,
@@ -87,8 +87,17 @@ impl Node {
             self.survey(&holders, (&filter, caller), None).await;
         let after =
             history.transactions.last().filter(|_| history.more).map_or(filter.after, |it| it.time);
+        let missing = writes.between(after, filter.until).without(&covered);
+        // The fleet forgets whose a closed origin was, so only its own node can tell.
+        let has_no_owner = |origin| {
+            !members.contains_key(&origin) && !answered.iter().any(|it| it.1.contains(&origin))
+        };
+        let of_others = match missing.iter().any(|it| has_no_owner(it.origin)) {
+            true => self.origins_of(&others, caller).await,
+            false => Vec::new(),
+        };
         for Span { origin, after, until } in
-            writes.between(after, filter.until).without(&covered).iter()
+            missing.iter().filter(|it| !of_others.contains(&it.origin))
         {
             let member = members.get(&origin);
             let holder =
@@ -160,6 +169,13 @@ impl Node {
         }
         unasked.sort_by(|a, b| by_name(&a.node).cmp(&by_name(&b.node)));
         survey
+    }
+
+    /// The origins that have run on those of `holders` that answer.
+    async fn origins_of(&self, holders: &[Holder], caller: &Caller) -> Vec<OriginId> {
+        let nothing = Filter { after: self.now(), until: 0, ..Filter::default() };
+        let survey = self.survey(holders, (&nothing, caller), None).await;
+        survey.answered.into_iter().flat_map(|(_, origins)| origins).collect()
     }
 
     async fn search_history<T: Send + 'static>(

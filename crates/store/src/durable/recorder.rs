@@ -29,6 +29,9 @@ use crate::{Error, Result};
 
 /// Frames' headers are asked for this far ahead of their use.
 const HEADERS_AHEAD: u32 = 16;
+/// Patches are made for this many pages at a time, and the memory for this many is kept.
+const LOT_PAGES: usize = 4096;
+const KEPT_PAGES: usize = 64 << 10;
 
 pub(crate) struct Recorder {
     main: Mapped,
@@ -41,8 +44,11 @@ pub(crate) struct Recorder {
     unsynced: Vec<u32>,
     mark: Mark,
     /// The last journalled frame of each page in this generation of the log, unless the page has
-    /// left the database since. With it are the words in which its frames may differ from the file.
-    frames: HashMap<u32, (u32, Option<Mask>)>,
+    /// left the database since.
+    frames: HashMap<u32, u32>,
+    /// The words in which such a page's frames may differ from the file, if that is known. It is not for the
+    /// many pages of a snapshot.
+    masks: HashMap<u32, Mask>,
     /// The fewest pages that the database has had since this generation began. Patches may build on
     /// the file's version of these, and of no others.
     fewest_pages: u32,
@@ -86,6 +92,7 @@ impl Recorder {
             inherited_bytes,
             unsynced,
             frames: HashMap::default(),
+            masks: HashMap::default(),
             fewest_pages: pages,
             may_be_copying: true,
             flush: None,
@@ -152,6 +159,8 @@ impl Recorder {
         if fresh {
             self.mark = Mark { generation: wal.generation(), frames: 0, ..self.mark };
             self.frames.clear();
+            self.frames.shrink_to(KEPT_PAGES);
+            self.masks.clear();
             self.fewest_pages = self.mark.pages;
         }
         if fresh || end > self.mark.frames {
@@ -183,17 +192,20 @@ impl Recorder {
         if shrunk_to < u32::MAX {
             self.fewest_pages = self.fewest_pages.min(shrunk_to);
             self.frames.retain(|page, _| *page <= shrunk_to);
+            self.masks.retain(|page, _| *page <= shrunk_to);
         }
         changed.sort_unstable_by_key(|it| u64::from(it.page) << 32 | u64::from(it.frame));
         self.stills.before_change(changed.iter().map(|it| it.page), shrunk_to);
         let (page_size, count) =
             (self.mark.page_size, changed.chunk_by(|a, b| a.page == b.page).count());
-        let (mut pages, mut upcoming) = (Vec::with_capacity(count), Vec::with_capacity(count));
+        let (mut pages, mut upcoming) =
+            (Vec::with_capacity(count.min(LOT_PAGES)), Vec::with_capacity(count));
+        self.journal.start_record(self.mark);
         for versions in changed.chunk_by(|a, b| a.page == b.page) {
             let Version { page, frame: last, .. } = versions[versions.len() - 1];
-            let earlier = self.frames.get(&page).copied();
+            let earlier = self.frames.insert(page, last);
             let old = match earlier {
-                Some((frame, _)) => self.wal.bytes(wal.offset(frame) + FRAME_HEADER, page_size)?,
+                Some(frame) => self.wal.bytes(wal.offset(frame) + FRAME_HEADER, page_size)?,
                 // The file's header changes outside of commits: see `second_names`.
                 None if whole || page == 1 || page > self.fewest_pages => None,
                 None => self.main.bytes((page as usize - 1) * page_size, page_size)?,
@@ -203,14 +215,20 @@ impl Recorder {
             });
             let is_copied =
                 |frame| !self.may_be_copying && self.main.checksums().is_in_file(page, frame);
-            let earlier = earlier.filter(|it| !is_copied(it.0));
-            let changed = earlier.map_or(mask, |(_, earlier)| Some(earlier? | mask?));
-            self.frames.insert(page, (last, changed));
+            let earlier = earlier.filter(|it| !is_copied(*it));
+            let changed = earlier.map_or(mask, |_| Some(*self.masks.get(&page)? | mask?));
+            match changed {
+                Some(words) => self.masks.insert(page, words),
+                None => self.masks.remove(&page),
+            };
             upcoming.push(Upcoming { page, frame: last, changed, is_checked: earlier.is_none() });
             pages.push(History { old, versions, mask });
+            if pages.len() == LOT_PAGES || upcoming.len() == count {
+                let first = upcoming.len() - pages.len();
+                add_patches(&mut self.journal, &pages, &mut upcoming[first..])?;
+                pages.clear();
+            }
         }
-        self.journal.start_record(self.mark);
-        add_patches(&mut self.journal, &pages, &mut upcoming)?;
         upcoming.reverse();
         self.main.checksums().notes.lock().upcoming = upcoming;
         Ok(self.journal.finish_record()?)

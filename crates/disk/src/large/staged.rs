@@ -57,6 +57,17 @@ impl Staged {
         durability: Durability,
         is_due: impl FnMut() -> bool,
     ) -> Result<Ready, Error> {
+        self.approach_with(link, durability, None, is_due)
+    }
+
+    /// The same, for one whose publication may have `begun`.
+    pub fn approach_with(
+        self,
+        link: &Link,
+        durability: Durability,
+        begun: Option<Publication>,
+        is_due: impl FnMut() -> bool,
+    ) -> Result<Ready, Error> {
         let (log, pruned) =
             link.on_writer(|it| Ok((it.replica.log.reader().clone(), it.replica.db.pruned())))?;
         let (mut staged, began) = (Self { db: self.db.into_fork()?, ..self }, Instant::now());
@@ -66,7 +77,11 @@ impl Staged {
             }
         }
         staged.prune(&log, pruned)?;
-        let (followed, ready) = (began.elapsed(), staged.take_turn(link, Some(&log), durability)?);
+        let followed = began.elapsed();
+        let ready = match begun {
+            Some(publication) => Ready { staged, publication },
+            None => staged.take_turn(link, Some(&log), durability)?,
+        };
         let ready = ready.keep_level(&log, is_due)?;
         let written = began.elapsed() - followed;
         tracing::debug!("followed the log for {followed:.1?}, and wrote ahead for {written:.1?}");

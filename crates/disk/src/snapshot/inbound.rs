@@ -36,8 +36,9 @@ impl<'scope> Snapshots<'scope, '_> {
         if merges {
             let (merge, whole) = mpsc::channel();
             self.merge = Some(merge);
+            let arrived = self.receiving.as_ref().and_then(Receiving::arrived);
             self.spawn_merge(move || {
-                let awaited = Awaited { manifest, whole, cancel: &image.cancel };
+                let awaited = Awaited { manifest, arrived, whole, cancel: &image.cancel };
                 let outcome = install::merge_with(context, awaited);
                 context.run.tell_snapshots(Input::Merged(id, outcome));
             });

@@ -3,9 +3,9 @@
 //! The draft is a staged file, or a fork of the live one. It is [large work](crate::large), which
 //! ends in one synced commit, so a crash before that commit leaves the old state.
 
-use std::io::{self, Read};
+use std::io;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
-use std::sync::mpsc::{self, Receiver};
+use std::sync::mpsc::{self, Receiver, RecvTimeoutError};
 use std::time::{Duration, Instant};
 
 use meshrow_core::engine::Event;
@@ -15,10 +15,11 @@ use meshrow_core::replica::install::{self, Failure, Handover};
 use meshrow_core::replica::sequel::Sequel;
 use meshrow_core::transfer::Manifest;
 use meshrow_core::txn::Txn;
-use meshrow_store::{Database, Durability, Frozen, SchemaHistory};
+use meshrow_store::{Arrived, Database, Durability, Frozen, Publication, SchemaHistory};
 
 use super::changes::{self, ChunkReader};
 use super::difference::{self, with_changes_of};
+use super::head_start::HeadStart;
 use super::moment::Moment;
 use super::receive::Received;
 use super::{Context, chunk_spool};
@@ -39,13 +40,19 @@ const REST: Duration = Duration::from_millis(20);
 /// An image of pages that is still on its way.
 pub struct Awaited<'a> {
     pub manifest: Manifest,
+    pub arrived: Option<Arrived>,
     pub whole: Receiver<Received>,
     pub cancel: &'a AtomicBool,
 }
 
 impl Awaited<'_> {
-    fn wait(&self) -> Result<Received, Error> {
-        self.whole.recv().map_err(|_| Error::Storage("the transfer was given up".into()))
+    fn wait(&self, mut meanwhile: impl FnMut()) -> Result<Received, Error> {
+        loop {
+            match self.whole.recv_timeout(REST) {
+                Err(RecvTimeoutError::Timeout) => meanwhile(),
+                whole => return whole.map_err(|_| refused("the transfer was given up")),
+            }
+        }
     }
 }
 
@@ -68,8 +75,10 @@ pub fn merge_with(context: &Context, image: Awaited) -> Result<(), Error> {
     let _no_trimming = context.run.shared.trimming.read();
     let local = Moment::take(context.run)?;
     let sequel = begin_sequel(context, &local.fleet_state, &image.manifest)?;
-    let (staged, recent) = merge_into_image(context, local, &image)?;
-    staged.finish(context, image.manifest, recent, sequel)
+    let mut head_start = HeadStart::new(image.arrived.clone(), image.manifest.db_bytes);
+    let (staged, recent) = merge_into_image(context, local, &image, &mut head_start)?;
+    let begun = head_start.finish(&staged.db)?;
+    staged.finish(context, image.manifest, recent, (sequel, begun))
 }
 
 /// Merges an image of changes with this node's state, while it arrives.
@@ -79,15 +88,27 @@ pub fn merge_changes(
     mut image: ChunkReader,
 ) -> Result<(), Error> {
     let _no_trimming = context.run.shared.trimming.read();
+    let (scratch, began) = (context.dir.scratch(), Instant::now());
+    // The pages that change, all of them again in the WAL, and the growth of the live file.
+    chunk_spool::check_room(&scratch, context.run.shared.stats.lock().db_bytes * 5 / 2)?;
+    let Moment { pages, fleet_state, position } = Moment::take(context.run)?;
+    let sequel = begin_sequel(context, &fleet_state, &manifest)?;
+    // The image's first chunks come slowly, on a new connection.
+    let mut db = Database::fork(pages, &scratch)?;
+    db.make_room_to_merge()?;
     let recent = changes::read_recent(&mut image)?;
     let (keys, schema) = match manifest.fleet_state.has_format_4() {
         true => (UsedKeys::read_from(&mut image)?, SchemaHistory::read_from(&mut image)?),
         false => Default::default(),
     };
-    let (staged, sequel) = merge_into_local(context, &manifest, (keys, schema), &mut image)?;
+    db.follow_schema(&schema)?;
+    let db = difference::merge(&mut image, db, &fleet_state)?;
+    tracing::info!("merged a snapshot into this node's rows in {:.1?}", began.elapsed());
+    let keys = keys.without(&UsedKeys::of(db.connection())?);
+    let staged = Staged { db, _file: None, donor: manifest.fleet_state.clone(), position, keys };
     // The transfer must end before the install does.
     io::copy(&mut image, &mut io::sink())?;
-    staged.finish(context, manifest, recent, sequel)
+    staged.finish(context, manifest, recent, (sequel, None))
 }
 
 fn refused(why: &str) -> Error {
@@ -104,12 +125,13 @@ fn merge_into_image(
     context: &Context,
     local: Moment,
     image: &Awaited,
+    head_start: &mut HeadStart,
 ) -> Result<(Staged, Vec<Txn>), Error> {
     let has_own = install::has_own(&local.fleet_state, &image.manifest);
     let (Moment { pages, position, .. }, donor) = (local, &image.manifest.fleet_state);
-    let open = |ours: Option<(SchemaHistory, ChunkReader)>| {
-        let Received { staged, recent } = image.wait()?;
-        let mut db = Database::open_scratch(staged.path())?;
+    let mut open = |ours: Option<(SchemaHistory, ChunkReader)>| {
+        let Received { staged, recent } = image.wait(|| head_start.advance(context))?;
+        let mut db = staged.fork(&context.dir.scratch())?;
         if let Some((schema, changes)) = ours {
             db.follow_schema(&schema)?;
             db = difference::merge(changes, db, donor)?;
@@ -131,26 +153,6 @@ fn merge_into_image(
     with_changes_of(context.dir, file, donor, image.cancel, |ours| open(Some((schema, ours))))
 }
 
-/// Merges the donor's changes into a fork of the live file.
-fn merge_into_local(
-    context: &Context,
-    image: &Manifest,
-    (keys, schema): (UsedKeys, SchemaHistory),
-    changes: impl Read + Send,
-) -> Result<(Staged, Sequel), Error> {
-    let (scratch, began) = (context.dir.scratch(), Instant::now());
-    // The pages that change, all of them again in the WAL, and the growth of the live file.
-    chunk_spool::check_room(&scratch, context.run.shared.stats.lock().db_bytes * 5 / 2)?;
-    let Moment { pages, fleet_state, position } = Moment::take(context.run)?;
-    let sequel = begin_sequel(context, &fleet_state, image)?;
-    let mut db = Database::fork(pages, &scratch)?;
-    db.follow_schema(&schema)?;
-    let db = difference::merge(changes, db, &fleet_state)?;
-    tracing::info!("merged a snapshot into this node's rows in {:.1?}", began.elapsed());
-    let keys = keys.without(&UsedKeys::of(db.connection())?);
-    Ok((Staged { db, _file: None, donor: image.fleet_state.clone(), position, keys }, sequel))
-}
-
 impl Staged {
     /// Draws level with the live file, and takes its place.
     fn finish(
@@ -158,7 +160,7 @@ impl Staged {
         context: &Context,
         image: Manifest,
         mut recent: Vec<Txn>,
-        mut sequel: Sequel,
+        (mut sequel, begun): (Sequel, Option<Publication>),
     ) -> Result<(), Error> {
         let (run, began) = (context.run, Instant::now());
         // This node may have built one that the donor has not.
@@ -168,7 +170,7 @@ impl Staged {
         *run.shared.sequel.lock() = Some(sender);
         run.emit(Event::Merged(Box::new(image.fleet_state.clone())));
         self.add_sequel(&mut sequel, pushed.recv_timeout(SEQUEL_PATIENCE).unwrap_or_default())?;
-        let mut ready = self.approach(&run.link(), Durability::Synced, || true)?;
+        let mut ready = self.approach_with(&run.link(), Durability::Synced, begun, || true)?;
         let mut news = Some(Event::Drafted);
         loop {
             ready.staged.add_sequel(&mut sequel, pushed.try_iter().flatten().collect())?;

@@ -5,6 +5,7 @@ mod changes;
 mod chunk_spool;
 mod compact;
 mod difference;
+mod head_start;
 mod inbound;
 mod install;
 mod leftover;

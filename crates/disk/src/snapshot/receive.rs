@@ -6,7 +6,7 @@ use bytes::{Buf, Bytes};
 use meshrow_core::fleet_state::FleetState;
 use meshrow_core::transfer::{CHUNK_BYTES, Manifest};
 use meshrow_core::txn::Txn;
-use meshrow_store::{DirectInstall, StagedFile};
+use meshrow_store::{Arrived, DirectInstall, StagedFile};
 
 use super::chunk_spool::{self, Unpacker};
 use crate::Directory;
@@ -72,6 +72,10 @@ impl Receiving {
         }
         self.tail.extend_from_slice(tail);
         Ok(true)
+    }
+
+    pub fn arrived(&self) -> Option<Arrived> {
+        if let Pages::Staged(file) = &self.pages { Some(file.arrived()) } else { None }
     }
 
     pub fn donor(&self) -> &FleetState {

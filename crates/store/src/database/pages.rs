@@ -8,8 +8,8 @@ use rusqlite::Connection;
 use super::Database;
 use crate::durable::{Checkpointer, Durability, Pages, Publication};
 use crate::{
-    Commit, Companions, DirectInstall, Error, Exposure, Frozen, PageSnapshot, Result, pager,
-    workspace,
+    Arrived, Commit, Companions, DirectInstall, Error, Exposure, Frozen, PageSnapshot, Result,
+    pager, workspace,
 };
 
 impl Database {
@@ -103,11 +103,25 @@ impl Database {
         durability: Durability,
     ) -> Result<Option<Publication>> {
         assert!(fork.fork.is_some(), "only a fork says which pages it changes");
+        self.begin_publishing(fork.pages()?, durability)
+    }
+
+    /// The same for a file that is still arriving. The publication must later
+    /// [turn to](Publication::turn_to) a fork of that.
+    pub fn begin_early_publication(&mut self, file: Arrived) -> Result<Option<Publication>> {
+        self.begin_publishing(Arc::new(file), Durability::Synced)
+    }
+
+    fn begin_publishing(
+        &mut self,
+        pages: Arc<dyn Pages>,
+        durability: Durability,
+    ) -> Result<Option<Publication>> {
         self.tend()?;
         if self.live()?.checksums().ahead.is_taken() || self.live()?.is_copying_large() {
             return Ok(None);
         }
-        Publication::begin(&self.conn, &self.path, fork.pages()?, durability).map(Some)
+        Publication::begin(&self.conn, &self.path, pages, durability).map(Some)
     }
 
     /// Takes over all of the fork's pages, between batches. The time that this takes goes by what has

@@ -23,8 +23,8 @@ use super::growth;
 use super::hold::{Hold, commit_nothing, wal_changed};
 use super::still::PageSnapshot;
 use crate::file::copy::WriteBehind;
-use crate::integrity::checksums::Checksums;
-use crate::{Error, Result, budget, file};
+use crate::integrity::checksums::{Checksum, Checksums, checksum};
+use crate::{Database, Error, Result, budget, file};
 
 const LOT_BYTES: usize = 256 << 10;
 /// What it leaves of the disk for the node's other writes.
@@ -40,6 +40,8 @@ pub(crate) trait Pages: Send + Sync {
     fn is_free(&self, page: u32) -> bool;
     /// If it began as a commit of the file that has these checksums, that commit's number.
     fn began_as(&self, file: &Checksums) -> Option<u32>;
+    /// The checksum that a page began with, if that is known.
+    fn first_checksum(&self, page: u32) -> Option<Checksum>;
     /// The pages that have been written since it began.
     fn written(&self) -> Vec<u32> {
         Vec::new()
@@ -70,6 +72,10 @@ impl Pages for PageSnapshot {
     fn began_as(&self, file: &Checksums) -> Option<u32> {
         self.commit_of(file)
     }
+
+    fn first_checksum(&self, page: u32) -> Option<Checksum> {
+        self.checksum_of(page)
+    }
 }
 
 /// What would bring a commit back after a power cut.
@@ -93,6 +99,7 @@ pub struct Publication {
     sum: [u32; 2],
     /// By page number, its last frame here, or zero.
     frame_of: Vec<u32>,
+    has_had_round: bool,
     /// Rounds have dealt with the writer's commits up to this frame.
     seen_frames: u32,
     /// ...and with its overwriting of frames up to this one.
@@ -120,6 +127,7 @@ impl Publication {
             // So no frame that an earlier attempt left in the log can follow one of these.
             sum: [fastrand::u32(..), fastrand::u32(..)],
             frame_of: Vec::new(),
+            has_had_round: false,
             seen_frames: hold.frames,
             seen_claimed: hold.frames,
             fewest_pages: hold.pages,
@@ -132,14 +140,45 @@ impl Publication {
     /// failure costs only this publication.
     pub fn write_ahead(&mut self) -> Result<u64> {
         drop(self.hold.main.checksums().ahead.lock(&self.turn)?);
-        let mut due = if self.frame_of.is_empty() { self.differing()? } else { Vec::new() };
-        due.extend(self.changed());
+        let (is_first, due) = (!self.has_had_round, self.due()?);
         let pages = self.write(due)?;
-        if self.behind.is_some() && pages > 0 {
+        if self.behind.is_some() && (pages > 0 || is_first) {
             self.hold.file.sync()?;
         }
         growth::reserve(&self.hold.main, self.new.bytes());
         Ok(pages as u64 * self.new.page_bytes())
+    }
+
+    /// Before the first round, gives frames to the pages of a staged file that have arrived since the last
+    /// call. A blank one is probably free, and is left to that round.
+    pub fn write_arrived(&mut self) -> Result<()> {
+        assert!(!self.has_had_round, "a round follows the last arrival");
+        let (size, first, last) =
+            (self.hold.page_size, self.frame_of.len().max(2) as u32, self.len());
+        if first > last {
+            return Ok(());
+        }
+        check_fit(&self.hold, &self.first_page()?)?;
+        self.frame_of.resize(last as usize + 1, 0);
+        let blank = checksum(&vec![0; size]);
+        let is_in_use = |page: &u32| self.new.first_checksum(*page) != Some(blank);
+        self.write(Vec::from_iter((first..=last).filter(is_in_use))).map(drop)
+    }
+
+    /// Goes on with a fork of that staged file, which must itself not have changed.
+    pub fn turn_to(&mut self, fork: &Database) -> Result<()> {
+        assert!(!self.has_had_round, "a round follows the last arrival");
+        fork.pages().map(|pages| self.new = pages)
+    }
+
+    /// The pages that this round must write.
+    fn due(&mut self) -> Result<Vec<u32>> {
+        let (mut due, known) = match std::mem::replace(&mut self.has_had_round, true) {
+            false => (self.differing()?, 0),
+            true => (Vec::new(), self.frame_of.len() as u32),
+        };
+        due.extend(self.changed(known));
+        Ok(due)
     }
 
     fn len(&self) -> u32 {
@@ -151,28 +190,35 @@ impl Publication {
         self.new.read(0, &mut first).map(|()| first)
     }
 
-    /// The pages that may differ from the file's, as that was when this began.
+    /// The pages that may differ from their frames, or if they have none from the file as this found it.
     fn differing(&self) -> Result<Vec<u32>> {
         let Self { hold, new, .. } = self;
         check_fit(hold, &self.first_page()?)?;
         let (size, checksums) = (hold.page_size, hold.main.checksums());
         let shared = 2..=hold.pages.min(self.len());
+        let mut differing = new.written();
         if let Some(began) = new.began_as(checksums) {
-            let changed = shared.filter(|page| checksums.has_changed(*page, began));
-            return Ok(changed.chain(new.written()).collect());
+            differing.extend(shared.filter(|page| checksums.has_changed(*page, began)));
+            return Ok(differing);
         }
         let mut in_wal = HashMap::default();
         for frame in hold.latest()? {
             frame.map(|frame| _ = in_wal.entry(frame.page).or_insert(frame.bytes))?;
         }
-        let (mut lot, mut differing) = (Vec::new(), Vec::new());
-        for first in shared.clone().step_by(LOT_BYTES / size) {
-            lot.resize(LOT_BYTES.min((shared.end() + 1 - first) as usize * size), 0);
-            new.read(u64::from(first - 1) * size as u64, &mut lot)?;
-            for (page, bytes) in (first..).zip(lot.chunks(size)) {
+        let (mut alike, mut lot, latest) = (Vec::new(), Vec::new(), checksums.of_last_commit());
+        let has_frame = |page: u32| self.frame_of.get(page as usize).is_some_and(|it| *it > 0);
+        for page in shared.filter(|page| !has_frame(*page) && !new.is_free(*page)) {
+            // The writer may have changed it since, but a needless frame does no harm.
+            let sums = new.first_checksum(page).zip(latest.get(page as usize - 1));
+            if sums.is_some_and(|(new, old)| new != *old) { &mut differing } else { &mut alike }
+                .push(page);
+        }
+        for run in alike.chunk_by(|a, b| a + 1 == *b).flat_map(|run| run.chunks(LOT_BYTES / size)) {
+            lot.resize(run.len() * size, 0);
+            new.read(u64::from(run[0] - 1) * size as u64, &mut lot)?;
+            for (&page, bytes) in run.iter().zip(lot.chunks(size)) {
                 let in_file = || hold.main.bytes((page as usize - 1) * size, size);
-                let old = || in_wal.get(&page).map_or_else(in_file, |old| Ok(Some(*old)));
-                if !new.is_free(page) && old()? != Some(bytes) {
+                if in_wal.get(&page).map_or_else(in_file, |old| Ok(Some(*old)))? != Some(bytes) {
                     differing.push(page);
                 }
             }
@@ -180,10 +226,9 @@ impl Publication {
         Ok(differing)
     }
 
-    /// The pages that have come to need a frame since the last round.
-    fn changed(&mut self) -> Vec<u32> {
-        let known = self.frame_of.len() as u32;
-        self.frame_of.resize(known.max(self.len() + 1) as usize, 0);
+    /// The pages that have come to need a frame since the last round, which knew those before `known`.
+    fn changed(&mut self, known: u32) -> Vec<u32> {
+        self.frame_of.resize(self.frame_of.len().max(self.len() as usize + 1), 0);
         let (mut due, file_pages) = self.hold.main.checksums().committed_from(self.seen_frames);
         self.seen_frames += due.len() as u32;
         // The file may hold anything in the place of a page that is past its end.
@@ -286,11 +331,8 @@ impl Publication {
         // Only a commit of SQLite's own clears what a failed one left in the log's index.
         commit_nothing(writer)?;
         // The frames up to the bridge must name pages that a later frame replaces, so there must be one.
-        let mut due = vec![2];
-        if self.frame_of.is_empty() {
-            due.extend(self.differing()?);
-        }
-        due.extend(self.changed());
+        let mut due = self.due()?;
+        due.push(2);
         while self.write(due)? > 0 {
             due = self.overwritten();
         }

@@ -79,6 +79,10 @@ impl PageSnapshot {
         self.place(page).is_some_and(|place| place.load(SeqCst) == FREE)
     }
 
+    pub(super) fn checksum_of(&self, page: u32) -> Option<Checksum> {
+        self.checksums.get()?.get(page as usize - 1).copied().filter(|it| *it != 0)
+    }
+
     /// Its commit's number, if it is of the file that has these checksums.
     pub(super) fn commit_of(&self, file: &Checksums) -> Option<u32> {
         std::ptr::eq(self.main.checksums(), file).then_some(self.commit)
@@ -118,9 +122,8 @@ impl PageSnapshot {
         self.spoiled.get().map_or(Ok(()), |why| Err(io::Error::other(why.clone())))?;
         let first = (offset / self.page_size as u64) as u32 + 1;
         for (page, bytes) in (first..).zip(out.chunks_exact_mut(self.page_size)) {
-            let expected = self.checksums.get().and_then(|all| all.get(page as usize - 1));
-            let expected = expected.filter(|it| **it != 0);
-            if !self.is_free(page) && expected.is_some_and(|it| *it != checksum(bytes)) {
+            let expected = self.checksum_of(page);
+            if !self.is_free(page) && expected.is_some_and(|it| it != checksum(bytes)) {
                 alarm::raise();
                 let message = format!("page {page} does not match its checksum");
                 return Err(io::Error::new(io::ErrorKind::InvalidData, message));

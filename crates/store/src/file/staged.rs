@@ -4,20 +4,32 @@ use std::fs::{self, File};
 use std::io;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 
 use rustix::fs::{FallocateFlags, fallocate};
 use rustix::io::Errno;
 
+use crate::durable::Pages;
+use crate::file;
 use crate::file::mapped::Mapped;
+use crate::integrity::checksums::{Checksum, Checksums, checksum};
 use crate::integrity::seal;
-use crate::{Database, Result};
+use crate::{Database, Error, PageSnapshot, Result};
 
 /// For as long as this lives, each page that is read from the file is checked against what was
 /// written there. The file goes when this is dropped.
 pub struct StagedFile {
     path: PathBuf,
     main: Mapped,
-    len: u64,
+    len: Arc<AtomicU64>,
+}
+
+/// The pages that a staged file has so far, for another thread.
+#[derive(Clone)]
+pub struct Arrived {
+    main: Mapped,
+    len: Arc<AtomicU64>,
 }
 
 impl StagedFile {
@@ -25,7 +37,7 @@ impl StagedFile {
     pub fn create(dir: &Path) -> io::Result<Self> {
         let path = dir.join(format!("{:016x}.db", fastrand::u64(..)));
         File::create_new(&path)?;
-        Ok(Self { main: Mapped::open(&path)?, path, len: 0 })
+        Ok(Self { main: Mapped::open(&path)?, path, len: Arc::default() })
     }
 
     /// Whether this is the name of such a file, or of one that SQLite keeps beside it.
@@ -45,17 +57,27 @@ impl StagedFile {
 
     /// Takes the database's next pages.
     pub fn push(&mut self, pages: &[u8]) -> io::Result<()> {
-        let checksums = self.main.checksums();
+        let (checksums, len) = (self.main.checksums(), self.len.load(SeqCst));
         let in_header = || seal::page_size_in_wal_mode(pages.get(..seal::HEADER_BYTES)?);
         let size = checksums.staged_page_size().or_else(in_header);
         let size = size.ok_or_else(|| io::Error::other("the image is not a node's database"))?;
         checksums.stage(size);
-        for (page, bytes) in (self.len / size as u64 + 1..).zip(pages.chunks_exact(size)) {
-            checksums.on_checkpoint(page as u32, crate::integrity::checksums::checksum(bytes));
+        for (page, bytes) in (len / size as u64 + 1..).zip(pages.chunks_exact(size)) {
+            checksums.on_checkpoint(page as u32, checksum(bytes));
         }
-        self.main.file().write_all_at(pages, self.len)?;
-        self.len += pages.len() as u64;
+        self.main.file().write_all_at(pages, len)?;
+        self.len.store(len + pages.len() as u64, SeqCst);
         Ok(())
+    }
+
+    pub fn arrived(&self) -> Arrived {
+        Arrived { main: self.main.clone(), len: self.len.clone() }
+    }
+
+    /// A database that begins as this whole file, and leaves it as it is.
+    pub fn fork(&self, scratch: &Path) -> Result<Database> {
+        let conn = file::open(&self.path)?.ok_or_else(|| Error::Damaged("it is blank".into()))?;
+        Database::fork(PageSnapshot::of_scratch(&conn, &self.path, scratch)?, scratch)
     }
 
     /// Frees the disk of the pages that `fork` has replaced, so that the two take the room of one
@@ -75,6 +97,44 @@ impl StagedFile {
             }
         }
         Ok(())
+    }
+}
+
+impl Arrived {
+    pub fn bytes(&self) -> u64 {
+        self.len.load(SeqCst)
+    }
+}
+
+impl Pages for Arrived {
+    fn bytes(&self) -> u64 {
+        self.bytes()
+    }
+
+    fn page_bytes(&self) -> u64 {
+        self.main.checksums().staged_page_size().map_or(file::PAGE_BYTES.into(), |it| it as u64)
+    }
+
+    fn read(&self, offset: u64, out: &mut [u8]) -> io::Result<()> {
+        self.main.file().read_exact_at(out, offset)?;
+        let size = self.page_bytes();
+        let mut pages = ((offset / size) as u32 + 1..).zip(out.chunks(size as usize));
+        match pages.all(|(page, bytes)| self.first_checksum(page) == Some(checksum(bytes))) {
+            true => Ok(()),
+            false => Err(io::Error::other("a staged page does not match its checksum")),
+        }
+    }
+
+    fn is_free(&self, _: u32) -> bool {
+        false
+    }
+
+    fn began_as(&self, _: &Checksums) -> Option<u32> {
+        None
+    }
+
+    fn first_checksum(&self, page: u32) -> Option<Checksum> {
+        Some(self.main.checksums().in_file(page))
     }
 }
 

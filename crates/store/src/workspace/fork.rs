@@ -8,7 +8,7 @@ use rusqlite::Connection;
 
 use super::layer;
 use crate::durable::Pages;
-use crate::integrity::checksums::Checksums;
+use crate::integrity::checksums::{Checksum, Checksums};
 use crate::{PageSnapshot, Result};
 
 /// A connection to the still's pages. It copies nothing and holds no read open on the file. What it
@@ -37,8 +37,22 @@ impl Pages for Fork {
         self.0.lock().block_bytes()
     }
 
-    fn read(&self, offset: u64, out: &mut [u8]) -> io::Result<()> {
-        self.0.lock().read_pages(offset, out)
+    /// Two threads may read at once, so the lock is held for one page at a time, and never for the still's.
+    fn read(&self, mut offset: u64, mut out: &mut [u8]) -> io::Result<()> {
+        while !out.is_empty() {
+            let overlay = self.0.lock();
+            let below = overlay.left_to_still(offset..offset + out.len() as u64);
+            let len = below.as_ref().map_or(overlay.block_bytes() as usize, |it| it.1);
+            let run = out.split_off_mut(..len).expect("they are whole pages");
+            if let Some((still, _)) = below {
+                drop(overlay);
+                still.read(offset, run)?;
+            } else {
+                overlay.read(offset, run)?;
+            }
+            offset += len as u64;
+        }
+        Ok(())
     }
 
     fn is_free(&self, page: u32) -> bool {
@@ -49,6 +63,10 @@ impl Pages for Fork {
 
     fn began_as(&self, file: &Checksums) -> Option<u32> {
         self.0.lock().still.as_ref()?.began_as(file)
+    }
+
+    fn first_checksum(&self, page: u32) -> Option<Checksum> {
+        self.0.lock().still.as_ref()?.first_checksum(page)
     }
 
     fn written(&self) -> Vec<u32> {

@@ -10,6 +10,7 @@ pub(crate) mod memo;
 mod overlay;
 mod paged;
 pub(crate) mod passing;
+mod places;
 pub(crate) mod queried;
 mod rehearsal;
 mod snapshot;

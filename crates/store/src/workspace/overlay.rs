@@ -1,14 +1,14 @@
 //! A private file: a snapshot's pages, if any, under whatever has been written over them.
 
-use std::collections::hash_map::Entry;
 use std::io;
 use std::ops::Range;
 use std::path::PathBuf;
 use std::sync::{Arc, mpsc};
 
-use foldhash::{HashMap, HashSet};
+use foldhash::HashSet;
 use meshrow_pages::header::{CHANGES, CHANGES_COPY, PAGE_COUNT, VERSIONS};
 
+use super::places::Places;
 use super::snapshot::Snapshot;
 use crate::Result;
 use crate::budget::PageFile;
@@ -20,12 +20,13 @@ pub(super) struct Overlay {
     pub base: Option<Snapshot>,
     /// In place of `base`.
     pub still: Option<Arc<dyn Pages>>,
+    still_bytes: u64,
     /// Present while a still of the same commit may take the place of `base`.
     pub may_detach: Option<mpsc::Sender<()>>,
     pub len: u64,
     block_bytes: u64,
     /// For each block that has been written, its number in `written`.
-    places: HashMap<u64, u32>,
+    places: Places,
     /// The pages that have been written since [`take_fresh`](Self::take_fresh), once that is called.
     fresh: Option<HashSet<u32>>,
     written: PageFile,
@@ -35,10 +36,11 @@ pub(super) struct Overlay {
 
 impl Overlay {
     pub fn new(dir: PathBuf) -> Self {
-        let (places, written) = (HashMap::default(), PageFile::new(dir.into()));
+        let (places, written) = (Places::default(), PageFile::new(dir.into()));
         Self {
             base: None,
             still: None,
+            still_bytes: 0,
             may_detach: None,
             len: 0,
             block_bytes: JOURNAL_BLOCK_BYTES,
@@ -57,7 +59,7 @@ impl Overlay {
             self.read(CHANGES.start as u64, &mut count)?;
             self.change_count = u32::from_be_bytes(count);
         }
-        (self.len, self.places, self.may_detach) = (0, HashMap::default(), None);
+        (self.len, self.places, self.may_detach) = (0, Places::default(), None);
         self.written.clear();
         self.base.as_mut().map_or(Ok(()), Snapshot::end)
     }
@@ -79,13 +81,14 @@ impl Overlay {
     /// Lets go of the snapshot, whose pages the still has too.
     pub fn detach(&mut self, still: Arc<dyn Pages>) {
         if self.may_detach.take().is_some() {
-            (self.base, self.still) = (None, Some(still));
+            (self.base, self.still_bytes, self.still) = (None, still.bytes(), Some(still));
         }
     }
 
     /// Becomes a copy of a still for good.
     pub fn lay_over(&mut self, still: Arc<dyn Pages>) -> Result<()> {
-        let pages = (still.bytes() / still.page_bytes()) as u32;
+        self.still_bytes = still.bytes();
+        let pages = (self.still_bytes / still.page_bytes()) as u32;
         (self.block_bytes, self.still) = (still.page_bytes(), Some(still));
         self.start(pages)
     }
@@ -104,13 +107,13 @@ impl Overlay {
     }
 
     pub fn has_written(&self, block: u64) -> bool {
-        self.places.contains_key(&block)
+        self.places.get(block).is_some()
     }
 
     /// Also those that the still has written.
     pub fn written(&self) -> Vec<u32> {
         let below = self.still.iter().flat_map(|still| still.written());
-        self.places.keys().map(|block| *block as u32 + 1).chain(below).collect()
+        self.places.blocks().map(|block| block as u32 + 1).chain(below).collect()
     }
 
     /// The first call gives nothing.
@@ -118,18 +121,12 @@ impl Overlay {
         self.fresh.replace(HashSet::default()).into_iter().flatten().collect()
     }
 
-    /// Like [`read`](Self::read), for whole pages, and with few calls for many.
-    pub fn read_pages(&self, at: u64, out: &mut [u8]) -> io::Result<()> {
-        let mut blocks = fragments(at, out.len(), self.block_bytes());
-        match &self.still {
-            Some(still)
-                if at + out.len() as u64 <= still.bytes()
-                    && !blocks.any(|(block, ..)| self.has_written(block)) =>
-            {
-                still.read(at, out)
-            }
-            _ => self.read(at, out),
-        }
+    /// If the pages in `bytes` begin with some that are the still's, gives that and their length.
+    pub fn left_to_still(&self, bytes: Range<u64>) -> Option<(Arc<dyn Pages>, usize)> {
+        let (still, size) = (self.still.as_ref().filter(|_| !self.is_spoiled)?, self.block_bytes());
+        let pages = (bytes.start..bytes.end.min(self.still_bytes)).step_by(size as usize);
+        let count = pages.take_while(|at| !self.has_written(at >> size.ilog2())).count();
+        (count > 0).then(|| (still.clone(), count * size as usize))
     }
 
     /// Gives zeros where there is nothing.
@@ -139,9 +136,9 @@ impl Overlay {
         }
         for (block, offset, part) in fragments(at, out.len(), self.block_bytes()) {
             let out = &mut out[part];
-            match (self.places.get(&block), &self.base) {
+            match (self.places.get(block), &self.base) {
                 (Some(place), _) => {
-                    let whole = self.written.get(*place, self.block_bytes() as usize)?;
+                    let whole = self.written.get(place, self.block_bytes() as usize)?;
                     out.copy_from_slice(&whole[offset as usize..][..out.len()]);
                 }
                 (None, Some(base)) if block < base.pages.into() => {
@@ -155,7 +152,7 @@ impl Overlay {
 
     fn read_still(&self, block: u64, offset: usize, out: &mut [u8]) -> io::Result<()> {
         let (size, at) = (self.block_bytes() as usize, block * self.block_bytes());
-        match self.still.as_ref().filter(|still| at < still.bytes()) {
+        match self.still.as_ref().filter(|_| at < self.still_bytes) {
             Some(still) if out.len() == size => still.read(at, out)?,
             Some(still) => {
                 let mut page = vec![0; size];
@@ -185,9 +182,9 @@ impl Overlay {
     }
 
     fn store(&mut self, block: u64, bytes: &[u8]) -> io::Result<()> {
-        match self.places.entry(block) {
-            Entry::Occupied(place) => self.written.set(*place.get(), bytes),
-            Entry::Vacant(place) => self.written.push(bytes).map(|it| _ = place.insert(it)),
+        match self.places.get(block) {
+            Some(place) => self.written.set(place, bytes),
+            None => self.written.push(bytes).map(|place| self.places.insert(block, place)),
         }
     }
 

@@ -5,7 +5,7 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use fastrand::Rng;
 use meshrow_core::ids::{HlcTimestamp, OriginId};
 use meshrow_core::rows::{Effect, Knew, Op, Value, encode};
-use meshrow_store::{Commit, Database, Durability, Publication, Readers};
+use meshrow_store::{Commit, Database, Durability, Publication, Readers, StagedFile};
 use rusqlite::Connection;
 
 use crate::node::{Node, Txn, fleet, rows, seeds};
@@ -147,6 +147,48 @@ fn commits_that_race_the_frames_ahead_leave_another_program_and_a_recovery_the_s
             }
             assert!(checked_rows(&program) == plain.rows("t"));
             assert!(rows_after_crash(&node) == plain.rows("t"));
+        }
+    }
+}
+
+#[test]
+fn a_file_that_is_written_ahead_as_it_arrives_comes_out_as_its_fork_whatever_either_side_changes() {
+    for seed in seeds(0..4) {
+        let (rng, [mut node, mut donor]) = (&mut Rng::with_seed(seed), fleet(T));
+        let (program, mut times) = (Connection::open(node.path()).unwrap(), 1..);
+        let mut draw = |rng: &mut Rng, counts: [usize; 3]| {
+            let count = counts[rng.usize(..3)];
+            random(rng, times.next().unwrap(), count)
+        };
+        // Its pages are blank, but not free.
+        donor.write(1, &["INSERT INTO t VALUES (-1, 0, zeroblob(5000))"]);
+        for _ in 0..4 {
+            donor.apply(&[&draw(rng, [5, 500, 3000])]);
+            let (still, dir) =
+                (donor.still().unwrap().finish().unwrap(), node.path().with_file_name(""));
+            let (mut image, mut staged) =
+                (vec![0; still.bytes() as usize], StagedFile::create(&dir).unwrap());
+            still.read(0, &mut image).unwrap();
+            let begin = || node.db.begin_early_publication(staged.arrived()).unwrap();
+            let mut publication = std::iter::repeat_with(begin).flatten().next().unwrap();
+            for chunk in image.chunks(256 << 10) {
+                staged.push(chunk).unwrap();
+                rng.bool().then(|| publication.write_arrived().unwrap());
+                // The largest overwrite every frame so far.
+                node.apply(&[&draw(rng, [1, 20, [20, 2000][seed as usize % 2]])]);
+            }
+            let mut fork = staged.fork(&dir).unwrap();
+            apply(&mut fork, &[&draw(rng, [1, 50, 500])]);
+            publication.turn_to(&fork).unwrap();
+            for _ in 0..rng.usize(..3) {
+                publication.write_ahead().unwrap();
+                apply(&mut fork, &[&draw(rng, [1, 50, 500])]);
+                node.apply(&[&draw(rng, [1, 50, 500])]);
+            }
+            assert!(rows_after_crash(&node) == node.rows("t"), "nothing of it shows yet");
+            let expected = rows(fork.connection(), "t");
+            node.db.publish(publication, &mut fork, Commit::default()).unwrap();
+            assert!(checked_rows(&program) == expected && rows_after_crash(&node) == expected);
         }
     }
 }

@@ -362,7 +362,11 @@ impl Checksums {
 
     /// The checksums of the first `len` pages of the file itself.
     pub fn of_file(&self, len: u32) -> Box<[Checksum]> {
-        (1..=len).map(|page| self.pages.at(page).in_file.get()).collect()
+        (1..=len).map(|page| self.in_file(page)).collect()
+    }
+
+    pub fn in_file(&self, page: u32) -> Checksum {
+        self.pages.at(page).in_file.get()
     }
 
     pub fn on_checkpoint(&self, page: u32, copied: Checksum) {

@@ -4,8 +4,6 @@
 //! under an encoding in which equal keys have equal bytes, and which keeps a table's keys of one
 //! type in their order, so that neighbouring rows have neighbouring versions.
 
-use std::ffi::CStr;
-
 use meshrow_core::rows::{TableId, Value, put_varint, take_varint};
 
 const NULL: u8 = 1;
@@ -170,7 +168,7 @@ fn take_word(input: &mut &[u8]) -> Option<u64> {
 
 fn take_string(input: &mut &[u8], mut bytes: Vec<u8>) -> Option<Vec<u8>> {
     loop {
-        let run = CStr::from_bytes_until_nul(input).ok()?.to_bytes();
+        let run = &input[..memchr::memchr(0, input)?];
         bytes.extend_from_slice(run);
         *input = &input[run.len() + 1..];
         let Some(rest) = input.strip_prefix(&[ESCAPE]) else { return Some(bytes) };

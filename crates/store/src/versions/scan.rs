@@ -113,7 +113,11 @@ fn reorder(order: &mut Vec<usize>, layers: &[Layer]) {
     let Some(place) = layers[moved].cursor.place() else { return };
     let mut at = order.len();
     order.push(moved);
-    while at > 0 && (layers[order[at - 1]].cursor.place(), order[at - 1]) < (Some(place), moved) {
+    let is_less = |layer: usize| match layers[layer].cursor.place() {
+        Some(other) if other.0 != place.0 => other.0 < place.0,
+        other => (other, layer) < (Some(place), moved),
+    };
+    while at > 0 && is_less(order[at - 1]) {
         order.swap(at - 1, at);
         at -= 1;
     }

@@ -9,6 +9,7 @@ pub fn from_sqlite(value: ValueRef<'_>) -> Value {
         ValueRef::Null => Value::Null,
         ValueRef::Integer(number) => number.into(),
         ValueRef::Real(number) => number.into(),
+        ValueRef::Text(bytes) if let Ok(text) = str::from_utf8(bytes) => text.into(),
         ValueRef::Text(bytes) => String::from_utf8_lossy(bytes).into_owned().into(),
         ValueRef::Blob(bytes) => bytes.into(),
     }

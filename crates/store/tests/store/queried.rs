@@ -1,11 +1,14 @@
 //! Slow writes whose statements run as queries, judged against the same statements as SQL.
 
 use std::sync::Arc;
+use std::time::SystemTime;
 
 use fastrand::Rng;
 use meshrow_core::rows::{Op, decode};
 use meshrow_model::{ApiError, Statement};
-use meshrow_store::{Limits, Local, OldRows, Passing, Request, SlowWrite, Workspace};
+use meshrow_store::{
+    Limits, Line, Local, OldRows, Passing, Pin, Request, Script, SlowWrite, Workspace,
+};
 
 use crate::node::{Node, client_error, fleet, seeds};
 
@@ -96,7 +99,11 @@ fn outcome(ran: &meshrow_store::Result<Local>) -> Result<[Vec<String>; 3], ApiEr
 }
 
 fn both_ways(node: &Node, statements: Vec<Statement>) -> [meshrow_store::Result<Local>; 2] {
-    let (request, path) = (&Request::Statements(statements.into()), &node.path());
+    request_both_ways(node, &Request::Statements(statements.into()))
+}
+
+fn request_both_ways(node: &Node, request: &Request) -> [meshrow_store::Result<Local>; 2] {
+    let path = &node.path();
     let (limits, cancel, open) = (Limits::default(), &Arc::default(), &|| Workspace::open(path));
     let slow = SlowWrite {
         request,
@@ -129,6 +136,28 @@ fn statements_that_run_as_queries_give_the_answers_effects_and_errors_of_sql() {
         slow.map_or_else(|_| refused += 1, |local| queried += usize::from(local.queried > 0));
     }
     assert!(queried > 150 && refused > 150, "{queried} were queries, and {refused} were refused");
+}
+
+#[test]
+fn so_do_inserts_that_meet_computed_defaults() {
+    let [node] = fleet(
+        "CREATE TABLE t (k INT PRIMARY KEY, made TIMESTAMP DEFAULT CURRENT_TIMESTAMP,
+         day TEXT DEFAULT CURRENT_DATE, live BOOLEAN DEFAULT true, luck DEFAULT (random()), v DEFAULT -1)",
+    );
+    for (sql, queried) in [
+        ("INSERT INTO t (k) VALUES (1)", 1),
+        ("WITH n (i) AS (VALUES (1), (2)) INSERT INTO t (k, luck) SELECT i, random() FROM n", 1),
+        ("INSERT INTO t (k, v) SELECT value, random() FROM json_each('[1, 2]')", 0),
+        ("INSERT INTO t (k, made, luck) VALUES (1, NULL, CAST(1 AS REAL)), (2, NULL, 5)", 0),
+    ] {
+        let (made_for, caller, input, copies, memo) = Default::default();
+        let (statement, pin) = (sql.into(), Pin::at(SystemTime::now()));
+        let new = vec![Arc::new(Line { statement, made_for, caller, pin, input, copies, memo })];
+        let [slow, plain] =
+            request_both_ways(&node, &Request::Script(Script { new, ..Script::default() }));
+        assert_eq!(outcome(&slow), outcome(&plain), "{sql}");
+        assert_eq!(slow.unwrap().queried, queried, "{sql}");
+    }
 }
 
 #[test]

@@ -46,6 +46,9 @@ pub(crate) struct Query {
     echoes: Option<Vec<bool>>,
 }
 
+const VALUE_WORDS: &[&str] =
+    &["TRUE", "FALSE", "CURRENT_DATE", "CURRENT_TIME", "CURRENT_TIMESTAMP"];
+
 /// The text from the first token to the last.
 fn text<'a>(sql: &'a str, tokens: &[Token]) -> &'a str {
     tokens.first().zip(tokens.last()).map_or("", |(first, last)| &sql[first.offset..last.end()])
@@ -140,15 +143,38 @@ impl Query {
         } else {
             self.new.extend(0..self.blank.len());
         }
-        for (at, column) in
-            self.layout.columns.iter().enumerate().filter(|it| !self.new.contains(&it.0))
-        {
-            let Some(default) = &table.column_by_id(column.id)?.default else { continue };
-            let [token] = tokenize(default)[..] else { return None };
-            self.blank[at] = crate::owned(stored(bound(&literal(&token)?), column.affinity)?);
+        let (mut computed, layout) = (String::new(), self.layout.clone());
+        for (at, column) in layout.columns.iter().enumerate() {
+            let default = table.column_by_id(column.id)?.default.as_ref();
+            let Some(default) = default.filter(|_| !self.new.contains(&at)) else { continue };
+            match tokenize(default)[..] {
+                [token] if let Some(value) = literal(&token) => {
+                    self.blank[at] = crate::owned(stored(bound(&value), column.affinity)?);
+                }
+                // A default takes any other word for text.
+                [token] if token.is_name() && !token.is_any(VALUE_WORDS) => return None,
+                _ => {
+                    self.new.push(at);
+                    computed += &format!(", ({default})");
+                }
+            }
         }
-        self.echoes = echoes(rest).filter(|_| verb == 0);
-        Some(Self { sql: format!("{} {}", text(sql, &tokens[..verb]), text(sql, rest)), ..self })
+        let (with, rows) = (text(sql, &tokens[..verb]), text(sql, rest));
+        if computed.is_empty() && (verb == 0 || !rest.first()?.is("WITH")) {
+            self.echoes = echoes(rest).filter(|_| verb == 0);
+            return Some(Self { sql: format!("{with} {rows}"), ..self });
+        }
+        // As a subquery, a union or a list of rows may give one row's affinity to another's value.
+        let joints: &[&str] =
+            if rest.first()?.is("VALUES") { &["UNION", ","] } else { &["UNION", "VALUES"] };
+        let is_compound = outermost(rest).any(|(_, it)| it.is_any(joints));
+        // A transaction's statement must draw its random numbers in the same order each time.
+        let draws = |sql: &str| sql.to_ascii_lowercase().contains("random");
+        let drawing = table.columns.iter().filter(|it| it.default.as_deref().is_some_and(draws));
+        let may_draw =
+            drawing.count() > 1 || draws(sql) || rest.iter().any(|it| it.is_any(&["FROM", "IN"]));
+        (!(is_compound || draws(&computed) && may_draw))
+            .then(|| Self { sql: format!("{with} SELECT *{computed} FROM ({rows})"), ..self })
     }
 
     /// Whether its one row for these parameters has just those.

@@ -57,4 +57,4 @@ An independent comparison of the two paths then found a fault that both shared. 
 
 ## What is left
 
-SQLite's own functions, `RETURNING` and the statements of an open transaction still go through SQL. So do all statements while a slow write runs.
+[Functions, `RETURNING` and open transactions](expressions-by-key.md) came later. While a slow write runs, all statements still go through SQL.

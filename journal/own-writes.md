@@ -95,5 +95,5 @@ These are thousands of writes a second from 128 clients, on 250,000 rows with un
 
 1. Sixteen clients still take turns at the sync in two groups, and the writer is idle meanwhile. Twice PostgreSQL's rate needs the next batch to run while the last one is synced, so the pager must hold a commit that is finished and not yet shown.
 2. The connection's thread could run a lone write's batch itself, which would spare both wake-ups. We did not build that, since a stalled disk would then hold up its cancellations and its other clients.
-3. A write through SQL copies each page twice more than in 0.3.0, and still looks into a run through SQL, which takes it about a sixth of its time after a large load. `RETURNING`, defaults that read the clock and the statements of a block could go by key.
+3. A write through SQL copies each page twice more than in 0.3.0, and still looks into a run through SQL, which takes it about a sixth of its time after a large load. `RETURNING`, defaults that read the clock and the statements of a block [now go by key](expressions-by-key.md).
 4. Flat out, the workload's own row is a third lookups, a fifth edits and under a tenth recording on the writer. Its client threads spend a quarter in the kernel and a fifth on JSON. No single part would reach the target.

@@ -11,6 +11,7 @@ use meshrow_core::ids::MemberId;
 use super::Node;
 use crate::gate::Gate;
 use crate::host::Running;
+use crate::vitals::STALL_TIME;
 
 pub(super) const DECREE_TIME: Duration = Duration::from_secs(10);
 
@@ -20,7 +21,7 @@ impl Node {
     pub(super) async fn await_votes(&self) {
         let awaits_seat = || self.0.engine.inspect(|running| running.engine.awaits_seat());
         while !self.0.disk.with_fleet_state(FleetState::has_format_4)
-            && tokio::time::timeout(Duration::from_secs(1), awaits_seat()).await == Ok(Some(true))
+            && tokio::time::timeout(STALL_TIME, awaits_seat()).await == Ok(Some(true))
         {
             tokio::time::sleep(Duration::from_millis(10)).await;
         }

@@ -29,11 +29,14 @@ impl Node {
 
     /// The verdict if it is healthy and the node is no staler than `max_stale`, or else the reason.
     pub async fn health(&self, max_stale: Option<Duration>) -> Result<Health, ApiError> {
+        let judge = async || match self.verdict().await {
+            health if health.state.is_healthy() => Ok(health),
+            health => Err(refusal(health)),
+        };
+        // Only a node that is ready waits for its votes, so it must not become ready after that wait.
+        judge().await?;
         self.await_votes().await;
-        let health = self.verdict().await;
-        if !health.state.is_healthy() {
-            return Err(refusal(health));
-        }
+        let health = judge().await?;
         let Some(max_stale) = max_stale else { return Ok(health) };
         let staleness = tokio::time::timeout(STALL_TIME, self.0.engine.inspect(Running::staleness));
         let why = match staleness.await.map(Option::flatten) {
@@ -56,9 +59,11 @@ impl Node {
     fn hindrance(&self) -> Option<(State, String)> {
         // An operator takes health to mean that the fleet can now spare another node.
         let has_just_joined = self.0.gate.borrow().has_just_joined();
-        if has_just_joined
-            && self.0.disk.with_fleet_state(|fleet_state| fleet_state.has_empty_seats())
-        {
+        let may_lose_seat = self.0.gate.borrow().may_lose_seat();
+        let is_seating = |held: &FleetState| {
+            has_just_joined && held.has_empty_seats() || may_lose_seat && !held.has_format_4()
+        };
+        if self.0.disk.with_fleet_state(is_seating) {
             let reason = "it has joined, and the fleet is seating its voters";
             return Some((State::Starting, reason.into()));
         }

@@ -58,6 +58,32 @@ The test now prints the reply. It also accepts the documented refusal of a read 
 
 CI's two suites used to run side by side, which made 64 tests on 32 cores. They now take turns.
 
+## Looking for races before they strike
+
+We read the tests on real processes, and then ran 232 of those that use fleets three times, with delays from a preloaded library that wraps `fsync`, `fdatasync` and `send`. Delays cost no CPU, so 44 tests at once took four cores.
+
+| Delay | Tests that failed |
+|---|---|
+| The test pauses for 2.5 s before a quarter of its steps | 2, of which one only missed a narrow window ten times |
+| 6% of the nodes' syncs take up to 1.2 s | 1 |
+| Nodes join 6 to 18 s late, and each of the founder's syncs takes 250 ms | 1, and a first draft of a fix |
+
+| Test | Race | Shown by | Change |
+|---|---|---|---|
+| `…upgraded_by_moving_each_node…` | **The node.** Health waited for the seat, and then asked whether the node was ready. One that became ready in between passed without its seat | 1 of 31 runs with slow syncs; the cause is inferred | Health asks before the wait too |
+| The same | **The node.** A voter's chore that lost to the handover was proposed again, and seated the old member. The next move then left no majority | 2 of those runs. Polling the voters showed the old member's return in 16 of 30 more | Before format 4, a new member is healthy only after 10 s, and those 30 passed. This is a margin and no proof: the earlier release proposes that chore too, so we cannot stop it |
+| `any_node_lists_the_fleets_transactions…` | **The node.** After the first seal, `history --node` took the other nodes' closed origins for gaps | Pauses | It asks the others which origins were theirs |
+| `old_values_leave_the_disk…` | The node that was asked to undo a write did not hold it yet | A slow founder | It waits for the token |
+| `verify_names_a_node_that_differs_or…` | The audit mends the row 1 to 3 s after the start | A pause of 4 s, 2 of 2 | The node is cut from one peer, and so has no majority |
+| Three that copy a running disk | `cp` fails at a file that has just been renamed | 7 of 2,841 copies | They copy only the log and the tables |
+| Four that restart a node on the same port | Another test could take the port meanwhile | Reading | Each test's nodes have a loopback address of their own |
+| `members_that_leave_one_after…`, and two of discards | They slept for the reports after a retirement, or did not wait at all | Reading | They wait for the reports |
+| Any with over three nodes | The harness waited for only three voters | Reading | It waits for every seat |
+
+The same wait for reports made `a_node_that_goes_back_with_stranded…` fail more often beside slow disks, since the earlier release then never admitted its node. So that test is unchanged.
+
+Next: a chore that changes the voters should lapse once they have changed, as it does during a roll call. The tests that write hundreds of megabytes have not been run with delays.
+
 ## Pinned seeds
 
 A test that replays one seed checks another history after any change of timing. Seven planted bugs were caught only through such tests' names, by luck. We scripted each seed's history, and planted its

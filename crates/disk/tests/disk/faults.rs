@@ -9,7 +9,7 @@ use meshrow_disk::{Notice, Options};
 use meshrow_model::Code;
 use tempfile::tempdir;
 
-use crate::host::{Host, PATIENCE, block_on, copy, crash_into, wait_until};
+use crate::host::{Host, PATIENCE, block_on, copy, crash_into, take_image, wait_until};
 
 /// Checks that the engine heard of nothing between now and the failure.
 fn expect_failure(host: &Host) -> String {
@@ -75,7 +75,7 @@ fn a_power_cut_that_takes_the_wal_and_tears_the_log_loses_no_acknowledged_write(
             host.change_schema("ALTER TABLE t ADD COLUMN w DEFAULT 7");
         }
     }
-    copy(dir.path(), image.path());
+    take_image(dir.path(), image.path());
     let (member, digest) = (host.opened.member, host.readers().digest().unwrap());
     let identity = dir.path().join("identity.kept");
     fs::hard_link(dir.path().join("identity"), &identity).unwrap();

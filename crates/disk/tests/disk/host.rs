@@ -50,13 +50,23 @@ pub fn copy(from: &Path, to: &Path) {
     );
 }
 
-/// Puts the directory back as `copy` found it while the disk ran, as a crash at that moment would
-/// have left it. The files stay the same files.
+const IMAGED: [&str; 4] = ["log", "data.db", "data.db-wal", "data.db-patches"];
+
+/// Copies the log and the tables of a disk that may be running. Its other files come and go, and
+/// `cp` fails at one that has gone.
+pub fn take_image(dir: &Path, image: &Path) {
+    // One command, so that the WAL's second name stays a link to it.
+    let mut cp = std::process::Command::new("cp");
+    assert!(cp.current_dir(dir).arg("-a").args(IMAGED).arg(image).status().unwrap().success());
+}
+
+/// Puts the directory back as [`take_image`] found it, as a crash at that moment would have left
+/// it. The files stay the same files.
 pub fn crash_into(image: &Path, dir: &Path) {
     for segment in dir.join("log").read_dir().unwrap() {
         fs::remove_file(segment.unwrap().path()).unwrap();
     }
-    for name in ["log", "data.db", "data.db-wal", "data.db-patches"] {
+    for name in IMAGED {
         copy(&image.join(name), &dir.join(name));
     }
 }

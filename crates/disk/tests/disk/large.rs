@@ -12,7 +12,7 @@ use meshrow_model::Statement;
 use meshrow_store::{Database, Limits};
 use tempfile::tempdir;
 
-use crate::host::{Host, block_on_within, copy, crash_into, wait_within};
+use crate::host::{Host, block_on_within, crash_into, take_image, wait_within};
 
 const ROWS: i64 = 100_000;
 /// It only ends a test that hangs. One step here takes seconds of CPU, on a thread that gives way to all others.
@@ -73,7 +73,7 @@ fn small_transactions_pass_a_large_one_unless_they_follow_it_and_a_crash_loses_n
         assert_eq!(host.number("SELECT sum(k) FROM t WHERE v IN ('follows7', 'own')"), 15);
     };
     check(&host);
-    copy(dir.path(), image.path());
+    take_image(dir.path(), image.path());
     drop(host);
     crash_into(image.path(), dir.path());
     check(&Host::open(dir.path(), Options::default()));

@@ -4,7 +4,7 @@ use meshrow_core::rows::Op;
 use meshrow_disk::Options;
 use tempfile::tempdir;
 
-use crate::host::{Host, copy, crash_into};
+use crate::host::{Host, crash_into, take_image};
 use crate::large::next;
 
 const ROWS: i64 = 100_000;
@@ -45,7 +45,7 @@ fn own_writes_and_their_replies_outlast_a_large_transaction_that_they_passed() {
         assert!((0..rounds).all(|round| is_repeated(round).unwrap().repeated));
     };
     check(&host);
-    copy(dir.path(), image.path());
+    take_image(dir.path(), image.path());
     drop(host);
     crash_into(image.path(), dir.path());
     check(&Host::start(dir.path(), Options::default()));

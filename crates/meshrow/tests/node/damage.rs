@@ -124,9 +124,7 @@ fn the_only_voter_rebuilds_from_its_one_peer_though_it_has_no_seeds() {
     founder.terminate();
     fs::write(first.path().join("data.db"), [7; 9000]).unwrap();
 
-    let mut again = Command::new(BINARY);
-    again.args(["node", "--http=127.0.0.1:0", "--peer", &founder.peer, "--dir"]).arg(first.path());
-    let founder = Process::of(again);
+    let founder = Process::start(first.path(), &["--peer", &founder.peer]);
     founder.http.await_health();
     assert_eq!((member(&founder.http), founder.http.count()), (old, 1));
     founder.http.migrate("ALTER TABLE items ADD COLUMN more").ok();

@@ -42,9 +42,9 @@ impl TestFleet {
         for node in this.all() {
             node.rows_after(&token, "SELECT * FROM items");
             eventually("every node knows every member", || node.members().len() == nodes);
-            // Until then the founder is the only voter, and the loss of its disk would need force.
+            // Until then, the nodes that a test leaves running may be no majority of the voters.
             let voters = || node.members().iter().filter(|it| it["voter"] == true).count();
-            eventually("others vote too", || nodes < 3 || voters() >= 3);
+            eventually("every seat is filled", || voters() == nodes.min(7));
         }
         this
     }
@@ -110,6 +110,21 @@ pub fn eventually(what: &str, mut holds: impl FnMut() -> bool) {
     while !holds() {
         assert!(started.elapsed() < PATIENCE, "gave up waiting until {what}");
         std::thread::sleep(Duration::from_millis(50));
+    }
+}
+
+/// Waits until each of these nodes has reported since the latest decree, and the others know that.
+/// Members report only while a write or a retirement awaits a seal.
+pub fn await_reports(nodes: &[Http]) {
+    let decree = |node: &Http| node.status()["decree"].as_u64();
+    let latest = nodes.iter().filter_map(decree).max();
+    eventually("all have the decree", || nodes.iter().all(|node| decree(node) >= latest));
+    let report = |node: &Http, id: &Value| {
+        node.members().into_iter().find(|it| it["id"] == *id)?["last_report"].as_u64()
+    };
+    let ids = nodes.iter().map(|node| (node, node.status()["member"].clone()));
+    for (before, id) in Vec::from_iter(ids.map(|(node, id)| (report(node, &id), id))) {
+        eventually("it has reported", || nodes.iter().all(|node| report(node, &id) > before));
     }
 }
 

@@ -11,7 +11,7 @@ use serde_json::json;
 use crate::harness::{BINARY, Http, TestFleet, eventually};
 use crate::joining::{await_reason, await_warning, dir, launch, mark_of, run, secret, take_image};
 use crate::members::await_voters;
-use crate::process::Process;
+use crate::process::{Process, any_peer_port};
 
 fn members(fleet: &TestFleet) -> Vec<serde_json::Value> {
     fleet.all().iter().map(|node| node.status()["member"].clone()).collect()
@@ -36,7 +36,7 @@ fn a_clone_that_reboots_before_it_meets_the_fleet_leaves_the_original_alone() {
         clone
     };
     fleet.pause("n0,n1,n2").unwrap();
-    let peer = start_alone("127.0.0.1:0").peer.clone();
+    let peer = start_alone(&any_peer_port()).peer.clone();
     let clone = start_alone(&peer);
     fleet.resume("n0,n1,n2").unwrap();
     eventually("there is a fourth member", || fleet.n(0).members().len() == 4);

@@ -21,9 +21,19 @@ pub struct Process {
     pub pg: String,
 }
 
+/// Any port on an address that only this process uses. So when a node stops, no other test can take
+/// its port, nor get the calls of its peers.
+pub fn any_peer_port() -> String {
+    let [_, high, middle, low] = std::process::id().to_be_bytes();
+    format!("127.{}.{middle}.{low}:0", 128 + high)
+}
+
 pub fn meshrow(verb: &str, dir: &Path, args: &[&str]) -> Command {
     let mut command = Command::new(BINARY);
-    command.args([verb, "--http=127.0.0.1:0", "--peer=127.0.0.1:0", "--dir"]).arg(dir).args(args);
+    command.args([verb, "--http=127.0.0.1:0", "--dir"]).arg(dir).args(args);
+    if !args.contains(&"--peer") {
+        command.args(["--peer", &any_peer_port()]);
+    }
     command
 }
 
@@ -76,7 +86,7 @@ fn fails_with(mut command: Command, words: &str) {
 #[test]
 fn a_bare_node_founds_a_fleet_that_another_joins_by_name_with_its_secret() {
     let dir = tempfile::tempdir().unwrap();
-    let first = Process::start(&dir.path().join("a"), &["--name=a"]);
+    let first = Process::start(&dir.path().join("a"), &["--name=a", "--peer", "127.0.0.1:0"]);
     first.http.await_health();
     first.http.migrate(ITEMS).ok();
     first.http.write("INSERT INTO items VALUES (1, 0)").ok();

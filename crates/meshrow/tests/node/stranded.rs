@@ -5,7 +5,7 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use meshrow_core::rows::{self, Effect, Knew};
 use serde_json::json;
 
-use crate::harness::{Http, StopOnDrop, TestFleet, eventually, numbers};
+use crate::harness::{Http, StopOnDrop, TestFleet, await_reports, eventually, numbers};
 use crate::members::await_voters;
 use crate::process::{Process, meshrow};
 
@@ -506,6 +506,8 @@ fn with_a_stranded_delete_on_an_absent_member() -> TestFleet {
     fleet.n(3).rows_after(&token, "SELECT 1");
     fleet.kill("n3").unwrap();
     eventually("n2 is retired", || fleet.n(0).post("/v1/members/n2/retire", "").status == 200);
+    // Until then n2 may hold a strict write's last copy, and rejoins with it.
+    await_reports(&[0, 1, 4].map(|index| fleet.n(index)));
     fleet.heal().unwrap();
     eventually("its write is stranded", || fleet.n(2).status()["stranded"] == 1);
     fleet.n(2).await_health();

@@ -135,6 +135,7 @@ fn old_values_leave_the_disk_by_age_by_size_and_by_a_purge() {
 
     let fleet = TestFleet::up_with(2, 1, &["--history-mb=1"]);
     let token = leak(&fleet, 1);
+    fleet.n(0).rows_after(&token, "SELECT 1");
     eventually("it is saved", || has_secret(&fleet, "n1"));
     assert_prints(&fleet.n(0), "history --table items purge", 1, &["takes no filter"]);
     assert_prints(&fleet.n(0), "history purge", 0, &["from 2 nodes"]);

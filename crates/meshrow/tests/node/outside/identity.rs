@@ -11,7 +11,7 @@ use serde_json::{Value, json};
 
 use super::volume::{Volume, run};
 use crate::harness::{BINARY, ITEMS, converges, eventually};
-use crate::process::{Process, meshrow};
+use crate::process::{Process, any_peer_port, meshrow};
 
 const SECRET: &str = "--secret=a secret of three voters on one disk";
 
@@ -66,8 +66,9 @@ fn all_voters_stay_members_through_power_cuts_under_load_and_new_labels() {
     let scratch = tempfile::tempdir().unwrap();
     let volume = Volume::new(scratch.path());
     run(&mut meshrow("init", &volume.path.join("n0"), &["--name=n0", SECRET]));
-    let first = start(&volume.path, 0, "127.0.0.1:0", None);
-    let others = [1, 2].map(|index| start(&volume.path, index, "127.0.0.1:0", Some(&first.peer)));
+    let first = start(&volume.path, 0, &any_peer_port(), None);
+    let others =
+        [1, 2].map(|index| start(&volume.path, index, &any_peer_port(), Some(&first.peer)));
     let mut nodes: Vec<_> = [first].into_iter().chain(others).collect();
     nodes.iter().for_each(|node| node.http.await_health());
     let voters = || nodes[0].http.members().iter().filter(|it| it["voter"] == true).count();

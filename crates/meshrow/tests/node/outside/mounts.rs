@@ -87,9 +87,7 @@ fn a_damaged_file_in_an_overlays_lower_layer_is_rebuilt_by_the_same_member() {
         peer.iter().for_each(|peer| peer.http.await_health());
         let (member, address) = (node.http.status()["member"].clone(), node.peer.clone());
         let start = |dir: &Path| {
-            let mut command = Command::new(crate::harness::BINARY);
-            command.args(["node", "--http=127.0.0.1:0", "--peer", &address, "--dir"]).arg(dir);
-            let node = Process::of(command);
+            let node = Process::start(dir, &["--peer", &address]);
             node.http.await_health();
             node
         };

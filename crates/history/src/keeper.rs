@@ -261,7 +261,7 @@ impl History {
         let mut files = self.files.lock();
         let (trimmed, unsynced) = (files.trim(), files.take_unsynced());
         drop(files);
-        unsynced.iter().try_for_each(meshrow_store::sync_in_steps).and(trimmed)
+        unsynced.iter().try_for_each(std::fs::File::sync_data).and(trimmed)
     }
 
     fn keep(&self) {

@@ -21,8 +21,6 @@ use crate::{Cut, Error, Faults, Position, Reader, files, floor};
 
 /// Records are gathered into writes of about this size.
 const BUFFER: usize = 256 << 10;
-/// A long record goes to the disk in pieces of this size, each while the next is being copied.
-const PIECE: usize = 2 << 20;
 /// Zeros are written this far ahead, so that most syncs only overwrite blocks. Such a sync needs no
 /// change to the file system's own records, and so does not wait for its journal.
 const PADDING: u64 = 512 << 10;
@@ -178,11 +176,8 @@ impl Log {
         };
         self.batch.push((id, offset as u32, header.payload_len));
         self.push(&header.encode(self.id(), at))?;
-        for part in body().flat_map(|part| part.chunks(PIECE)) {
+        for part in body() {
             self.push(part)?;
-            if part.len() == PIECE {
-                files::begin_writing_out(&self.active.file, self.synced);
-            }
         }
         Ok(at)
     }

@@ -53,7 +53,7 @@ pub use durable::{
     rescue, unseal,
 };
 pub use error::{Error, Result};
-pub use file::copy::{WriteBehind, sync_in_steps};
+pub use file::copy::WriteBehind;
 pub use file::staged::{Arrived, StagedFile};
 pub use file::{keep_temporary_files_in, open_to_read, open_to_salvage, read_meta};
 pub use integrity::alarm::Alarm;

@@ -32,15 +32,6 @@ impl WriteBehind {
     }
 }
 
-/// Syncs a file a little at a time, so that no sync of the log waits behind much of it.
-pub fn sync_in_steps(file: &File) -> io::Result<()> {
-    const STEP: u64 = 512 << 10;
-    for step in 0..file.metadata()?.len() / STEP {
-        write_out(file, step * STEP, STEP, true)?;
-    }
-    file.sync_data()
-}
-
 /// Starts to write a range's dirty pages, and perhaps waits for them. That is no sync.
 #[cfg(target_os = "linux")]
 #[allow(unsafe_code)]

@@ -125,7 +125,7 @@ pub struct Options {
     #[arg(long, env = "MESHROW_SNAPSHOT_WAN_MBIT", value_name = "MBIT")]
     pub snapshot_wan_mbit: Option<u32>,
 
-    /// Threads that serve clients [default: 4 for each core, up to 32; 1 on one core]
+    /// Threads that serve clients [default: 2 for each core, from 6 to 32; 1 on one core]
     #[arg(long, env = "MESHROW_CLIENT_THREADS", value_name = "N")]
     pub client_threads: Option<NonZeroUsize>,
 
@@ -328,9 +328,10 @@ fn host_name() -> String {
 }
 
 /// Busy connections that share a thread wait for each other even while a core is idle. With more
-/// threads than cores few do, and the kernel moves threads to where there is room.
+/// threads than cores few do, and the kernel moves threads to where there is room. But when cores run
+/// short each takes as much as the writer, so there are not many more.
 fn default_threads(cores: usize) -> usize {
-    if cores == 1 { 1 } else { MAX_DEFAULT_THREADS.min(4 * cores) }
+    if cores == 1 { 1 } else { (2 * cores).clamp(6, MAX_DEFAULT_THREADS) }
 }
 
 /// Says where a file is wrong, and why. The parser would quote the line, which may hold the secret.

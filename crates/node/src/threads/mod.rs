@@ -33,6 +33,7 @@ const LOAD_PERIOD: Duration = Duration::from_millis(20);
 const LOAD: (f32, f32) = (0.3, 0.4);
 /// The connections that may leave such a thread before its load is measured again.
 const LEAVERS: u32 = 4;
+const MOST_FOR_WRITERS: usize = 8;
 
 pub(crate) struct ClientThreads {
     most: usize,
@@ -185,7 +186,11 @@ impl ClientThreads {
         let better = match (threads.iter().position(has_room), place) {
             (Some(at), Place::Writers(own)) if bearable.is_some() => at.min(own),
             (Some(at), _) => at,
-            (None, _) if bearable.is_some() || threads.len() >= self.most / 4 => return place,
+            (None, _)
+                if bearable.is_some() || threads.len() >= MOST_FOR_WRITERS.min(self.most / 2) =>
+            {
+                return place;
+            }
             (None, _) => {
                 let Ok(runtime) = start_one("writing clients") else { return place };
                 let (busy, load, may_leave) = Default::default();

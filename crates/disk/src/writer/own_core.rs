@@ -5,8 +5,8 @@
 //! moment later. The writer then waits a quarter of the time, although the node uses only three
 //! quarters of its CPU.
 //!
-//! The writer itself is not pinned, nor are the threads that answer reads.
-//! `journal/sustained-rate.md` has the figures.
+//! The writer itself is not pinned. The threads that answer reads leave its core only while they
+//! have little to do and it is never idle. `journal/sustained-rate.md` has the figures.
 
 use std::time::{Duration, Instant};
 use std::{fs, io};
@@ -16,6 +16,11 @@ use rustix::thread::{CpuSet, sched_getaffinity, sched_getcpu, sched_setaffinity}
 
 /// Besides the main thread, which runs the engine.
 const FEEDERS: [&str; 4] = ["writing clients", "checkpoint", "flush", "history"];
+const READERS: &str = "clients";
+/// Readers count as feeders once they take less than the first part of a core, and up to the second.
+const LIGHT_READS: (f32, f32) = (0.2, 0.3);
+/// ...and only while the writer wants to run for this part of the time, since reads then wait longer.
+const NEVER_IDLE: f32 = 0.9;
 const LOOK_EVERY: Duration = Duration::from_millis(50);
 /// Going through the threads takes 0.2 ms.
 const LOOKS_FOR_NEW_THREADS: u32 = 10;
@@ -31,6 +36,9 @@ pub(super) struct OwnCore {
     /// The cores that the others were given.
     others: Option<CpuSet>,
     looks: u32,
+    /// Each reader, with how long it had run at the last look.
+    readers: Vec<(Pid, Duration)>,
+    readers_too: bool,
 }
 
 impl OwnCore {
@@ -41,6 +49,8 @@ impl OwnCore {
             demand: demand().unwrap_or_default(),
             others: None,
             looks: 0,
+            readers: Vec::new(),
+            readers_too: false,
         }
     }
 
@@ -54,13 +64,23 @@ impl OwnCore {
         if period >= LOOK_EVERY {
             self.looked_at += period;
             let before = std::mem::replace(&mut self.demand, demand().unwrap_or_default());
-            let least = if self.others.is_some() { DEMAND.1 } else { DEMAND.0 };
-            self.set(self.demand.saturating_sub(before).div_duration_f32(period) >= least);
+            self.set(self.demand.saturating_sub(before).div_duration_f32(period), period);
         }
     }
 
-    /// A refusal only costs time.
-    fn set(&mut self, is_wanted: bool) {
+    /// Whether the readers have had little to do in the `period` since the last look.
+    fn were_reads_light(&mut self, period: Duration) -> bool {
+        let ran = self.readers.iter_mut().map(|(id, before)| {
+            let now = run_time(*id);
+            now.saturating_sub(std::mem::replace(before, now))
+        });
+        let most = if self.readers_too { LIGHT_READS.1 } else { LIGHT_READS.0 };
+        ran.sum::<Duration>().div_duration_f32(period) < most
+    }
+
+    /// The writer wanted to run for this part of the `period`. A refusal only costs time.
+    fn set(&mut self, demand: f32, period: Duration) {
+        let is_wanted = demand >= if self.others.is_some() { DEMAND.1 } else { DEMAND.0 };
         if !is_wanted && self.others.is_none() {
             return;
         }
@@ -71,41 +91,64 @@ impl OwnCore {
         }
         let given = self.others.unwrap_or(all);
         self.looks = (self.looks + 1) % LOOKS_FOR_NEW_THREADS;
-        let is_done = given == others && (others == all || self.looks > 0);
-        if is_done || confine(all, given, others).is_ok() {
-            self.others = (others != all).then_some(others);
+        let readers_too =
+            given != all && others != all && self.were_reads_light(period) && demand >= NEVER_IDLE;
+        let is_done =
+            (given, self.readers_too) == (others, readers_too) && (others == all || self.looks > 0);
+        if is_done || confine(all, given, others, readers_too).map(|it| self.readers = it).is_ok() {
+            (self.others, self.readers_too) = ((others != all).then_some(others), readers_too);
         }
     }
 }
 
 impl Drop for OwnCore {
     fn drop(&mut self) {
-        self.set(false);
+        self.set(0.0, LOOK_EVERY);
     }
 }
 
 fn demand() -> Option<Duration> {
-    let counts = fs::read_to_string("/proc/thread-self/schedstat").ok()?;
-    counts.split(' ').take(2).map(|nanos| nanos.parse().ok().map(Duration::from_nanos)).sum()
+    Some(times_of("thread-self")?.iter().sum())
 }
 
-/// Gives the feeders the `others` of `all` cores. Any thread that one of them has started since they were
-/// `given` theirs gets all. One that an operator has put elsewhere stays there.
-fn confine(all: CpuSet, given: CpuSet, others: CpuSet) -> io::Result<()> {
+fn run_time(thread: Pid) -> Duration {
+    times_of(&format!("self/task/{}", thread.as_raw_nonzero())).unwrap_or_default()[0]
+}
+
+/// How long a thread has run, and how long it has waited for a core.
+fn times_of(thread: &str) -> Option<[Duration; 2]> {
+    let counts = fs::read_to_string(format!("/proc/{thread}/schedstat")).ok()?;
+    let mut times =
+        counts.split(' ').map_while(|nanos| nanos.parse().ok().map(Duration::from_nanos));
+    Some([times.next()?, times.next()?])
+}
+
+/// Gives the feeders the `others` of `all` cores, and lists the readers. Any thread that a feeder has
+/// started since they were `given` theirs gets all. One that an operator has put elsewhere stays there.
+fn confine(
+    all: CpuSet,
+    given: CpuSet,
+    others: CpuSet,
+    readers_too: bool,
+) -> io::Result<Vec<(Pid, Duration)>> {
+    let mut readers = Vec::new();
     for task in fs::read_dir("/proc/self/task")?.flatten() {
         let id = task.file_name().to_str().and_then(|id| Pid::from_raw(id.parse().ok()?));
         let has = id.and_then(|id| sched_getaffinity(Some(id)).ok());
         let Some(has) = has.filter(|has| [all, given].contains(has)) else { continue };
-        let name = || fs::read_to_string(task.path().join("comm")).unwrap_or_default();
-        let is_confined =
-            others != all && (id == Some(getpid()) || FEEDERS.contains(&name().trim()));
+        let name = fs::read_to_string(task.path().join("comm")).unwrap_or_default();
+        let reader = id.filter(|_| name.trim() == READERS);
+        readers.extend(reader.map(|id| (id, run_time(id))));
+        let is_confined = id == Some(getpid())
+            || FEEDERS.contains(&name.trim())
+            || readers_too && reader.is_some();
         let wanted = if is_confined { others } else { all };
         if has != wanted {
             // It may have ended.
             let _ = sched_setaffinity(id, &wanted);
         }
     }
-    Ok(())
+    Ok(readers)
 }
 
 #[cfg(test)]
@@ -116,7 +159,7 @@ mod tests {
     use super::*;
 
     #[test]
-    fn only_feeders_leave_the_writers_core_and_they_get_it_back() {
+    fn only_feeders_and_idle_readers_leave_the_writers_core_and_they_get_it_back() {
         let (machine, mut two) = (sched_getaffinity(None).unwrap(), CpuSet::new());
         (0..CpuSet::MAX_CPU).filter(|it| machine.is_set(*it)).take(2).for_each(|it| two.set(it));
         sched_setaffinity(None, &two).unwrap();
@@ -128,8 +171,18 @@ mod tests {
         });
         let cores = || threads.each_ref().map(|it| sched_getaffinity(Some(it.0)).unwrap().count());
         let mut own = OwnCore::new();
-        own.set(true);
+        own.set(1.0, LOOK_EVERY);
         assert_eq!(cores(), [1, two.count()]);
+        own.set(0.85, Duration::MAX);
+        assert_eq!(cores(), [1, two.count()]);
+        own.set(1.0, Duration::MAX);
+        assert_eq!(cores(), [1, 1]);
+        // A thread's time is counted when it sleeps.
+        thread::sleep(LOOK_EVERY);
+        own.readers.push((rustix::thread::gettid(), Duration::ZERO));
+        own.set(1.0, run_time(rustix::thread::gettid()));
+        assert_eq!(cores(), [1, two.count()]);
+        own.set(1.0, Duration::MAX);
         thread::sleep(LOOK_EVERY);
         own.demand = Duration::MAX;
         own.review();

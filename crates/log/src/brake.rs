@@ -22,20 +22,32 @@ const HOLD: Duration = Duration::from_secs(3);
 
 /// Dropping it ends the thread.
 #[derive(Debug, Default)]
-pub(crate) struct Brake(Option<SyncSender<()>>);
+pub(crate) struct Brake {
+    thread: Option<SyncSender<()>>,
+    last_slow: Option<Instant>,
+}
 
 #[repr(align(4096))]
 struct Block([u8; BLOCK]);
 
 impl Brake {
+    pub fn is_on(&self) -> bool {
+        self.last_slow.is_some_and(|at| at.elapsed() < HOLD)
+    }
+
     /// Notes how long a sync of the log in `dir` took.
     pub fn note(&mut self, took: Duration, dir: &Path) {
         let is_over = |it: &SyncSender<()>| it.try_send(()) == Err(TrySendError::Disconnected(()));
-        if took >= SLOW_SYNC && self.0.as_ref().is_none_or(is_over) {
+        if took < SLOW_SYNC {
+            return;
+        }
+        self.last_slow = Some(Instant::now());
+        if self.thread.as_ref().is_none_or(is_over) {
             let ((news, slow_syncs), dir) = (mpsc::sync_channel(1), dir.to_owned());
             // Without it, syncs are only slower.
             let work = move || _ = read_while_slow(&dir, &slow_syncs);
-            self.0 = thread::Builder::new().name("brake".into()).spawn(work).ok().map(|_| news);
+            self.thread =
+                thread::Builder::new().name("brake".into()).spawn(work).ok().map(|_| news);
         }
     }
 }
@@ -67,9 +79,9 @@ mod tests {
     fn it_reads_only_after_a_slow_sync_and_leaves_no_file() {
         let (dir, mut brake) = (tempfile::tempdir().unwrap(), Brake::default());
         brake.note(SLOW_SYNC / 2, dir.path());
-        assert!(brake.0.is_none());
+        assert!(brake.thread.is_none());
         brake.note(SLOW_SYNC, dir.path());
-        assert!(brake.0.is_some());
+        assert!(brake.thread.is_some());
 
         let (news, slow_syncs) = mpsc::sync_channel(1);
         news.send(()).map(|()| drop(news)).unwrap();

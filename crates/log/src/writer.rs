@@ -233,7 +233,10 @@ impl Log {
         self.write_batch().map_err(Error::from)?;
         let (began, took) = if bytes < OVERLAPPED_BYTES {
             let since = Instant::now();
-            files::begin_writing_out(&self.active.file, self.synced);
+            // The kernel counts this as a background write, and those are what the brake holds back.
+            if !self.brake.is_on() {
+                files::begin_writing_out(&self.active.file, self.synced);
+            }
             // That too waits while the disk's queue is full.
             let queued = since.elapsed();
             work()?;

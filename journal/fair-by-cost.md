@@ -69,7 +69,7 @@ In one run of `overload.sh`, four nodes on two cores took a flood of 110,000 row
 The flood test then failed on a crowded machine. With its three nodes on two cores beside fourteen busy loops, the origin made about 80 edits in 5 s, and its peers applied about 5.
 Eighty is what the allowances of its two kinds come to, and no pace took from those. Now a kind gets at most half of the paced share, for what each write costs beyond a millisecond.
 On free cores the origin then made 41 and 43 edits, against about 62, where its peers take 50 to 60. **The starved case still fails,** with 35 to 126 made and about 10 applied. We suspect that peers which
-answer so late count as frozen, and that the pace then lapses. That is untraced.
+answer so late count as frozen, and that the pace then lapses. [That proved right](short-of-cores.md).
 
 ## What is left
 

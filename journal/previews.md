@@ -59,7 +59,7 @@ meshrow bench bad-hour --nodes 3 --regions 3 --rows 4M --node-cores 2,3,2 --load
 | Reads' p99, ms | 5.2, 2.0, 4.2 | **3.8, 2.5, 51** | 5.8, 5.2, 46 | **3.8, 2.9, 18** | 2 |
 
 Bare SQLite took 1.3 and 3.7 s. Two things got worse. Memory rose from 187–211 to 205–220 MB. And the longest acknowledgement beside the update doubled, which we have not traced. Only the update
-has rows to do again, so its last round is the suspect.
+has rows to do again, we thought, so we suspected its last round. [That was wrong](short-of-cores.md#the-longest-acknowledgement-beside-a-backfill).
 
 Previews alone, uncompressed and in one run each, took the update from 11.7 to 8.5 s and the delete from 13.2 to 10.0.
 

@@ -21,7 +21,7 @@ Plain repetition found nothing. Varying its input, with a script, found two race
 | `backups_and_joiners…` | In 42 runs with other sizes and lengths, no backup and no snapshot had a deleted value. But a node that joins before the first seal may replay the log, and then has them. And the donor's own file has them only after a checkpoint. Both showed only with less data than the test's | It waits for both |
 | `compacting_gives…` | A starved peer took over 30 s for the two transactions that set the case up. The test also assumed the peer's checkpoint | It waits until both files hold the rows |
 | `two_halves…` | The planner took the pushes that had queued during the cut for load, which ruled a snapshot out. That is by reading. It did not recur | [The planner](merging-in-step.md) leaves those out |
-| `forks_that_overlap…` | Its output shows an update of a quarter of the rows past its 30 s limit, at a load of 280 | None |
+| `forks_that_overlap…` | Its output shows an update of a quarter of the rows past its 30 s limit, at a load of 280 | [Traced later](short-of-cores.md) |
 | `the_holders_of_a_strict_write…` | Not traced. A retirement was offered to the voters, and was undecided 10 s later, while the engines ran. A stalled disk fits, but so might a fault in consensus. Our own failure was another: with its voters paused again and again, a node refused with `no_majority` | None |
 | `a_peers_small_change…` | It failed again in CI: compaction found 123 MiB free, and needed 134. It left out the room that the WAL still held from the last write, unless the writer happened to cut that meanwhile. A script gave the same refusal | A compaction that is short of room first cuts the WAL. `compacting_uses_the_room…` failed 3 of 7 runs before, and none of 18 after |
 | `a_log_on_a_small_disk…` | It failed again in CI, at a load of 246: a write of 62 MB took over 30 s once there was room. By reading, the writer sees new room within 20 ms, but the node has dropped the write and must fetch it again. A release build took 0.7 to 1.5 s for that, however long it had waited, so no timer is to blame | None |

@@ -6,6 +6,7 @@ for the bare probe, and sets it against the time that the machines' hosts took. 
 """
 
 import csv
+import json
 import math
 import sys
 from collections import defaultdict
@@ -93,7 +94,12 @@ class Run:
         self.probes_written: list[int] = []
         self.node_at: dict[str, int] = {}
         self.steps: dict[str, dict[tuple[int, str], Step]] = defaultdict(dict)
-        for kind, read in (("probe", self.read_probe), ("hops", self.read_hops)):
+        self.marked: list[Way] = []
+        for kind, read in (
+            ("probe", self.read_probe),
+            ("hops", self.read_hops),
+            ("marks", self.read_marks),
+        ):
             for file in folder.rglob(f"{name}.n*.{kind}"):
                 read(int(file.suffixes[-2][2:]), file.read_text().split("\n")[:-1])
 
@@ -120,6 +126,31 @@ class Run:
             if second := self.seconds.get((self.machine[node], tenths // 10_000)):
                 first = Step(tenths / 10 - second.clock_error, "".join(sender))
                 self.steps[write].setdefault((node, step), first)
+
+    def read_marks(self, node: int, lines: list[str]) -> None:
+        """A small write's way has one leg, which is its whole lag."""
+        for line in lines:
+            for second, origin, delay, excess in json.loads(line)["marks"]:
+                if origin != node:
+                    lag = math.inf if excess is None else (delay + excess) / 10
+                    ends = [self.machine[origin], self.machine[node]]
+                    self.marked.append(Way(second, 0, ends, [lag]))
+
+    def report_lag(self, during: range) -> None:
+        stolen: dict[str, float] = defaultdict(float)
+        for (machine, second), it in self.seconds.items():
+            stolen[machine] += it.stolen * (second in during) / len(during)
+        marks = [way for way in self.marked if way.second in during]
+        print("Small writes' lag, p50, p90 and p99:")
+        for most in (3, 10, 25, 100):
+            lags = [
+                way.legs[0]
+                for way in marks
+                if all(stolen[it] <= most for it in way.machines)
+            ]
+            if lags:
+                name = f"neither host took over {most}%"
+                print(f"  {name:<34}{percentiles(lags, 0.5, 0.9, 0.99)}; {len(lags)}")
 
     def traced(self) -> Iterator[Way]:
         """A way that was not the usual one has plane 0 and a single leg."""
@@ -223,6 +254,7 @@ def main() -> None:
     run.report(f"Probe, {len(probed)} of {due}", PROBE_LEGS, probed)
     traced = [way for way in run.traced() if way.second in during]
     run.report("Nodes, from the origin's commit", NODE_LEGS, traced)
+    run.report_lag(during)
 
 
 if __name__ == "__main__":

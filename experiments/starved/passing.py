@@ -2,7 +2,7 @@
 """passing.py SEED SPEED
 
 A model of one node that applies this share of a burst from 900 origins. It prints the
-lag of quiet and of busy origins' writes in ms, at p50, p90 and p99, for two orders.
+lag of quiet and of busy origins' writes in ms, at p50, p90 and p99, for each order.
 """
 
 import heapq
@@ -52,18 +52,26 @@ def burst() -> list[Write]:
     return writes
 
 
-def apply(writes: list[Write], rate: float, quiet_first: bool) -> dict[Write, float]:
+def apply(writes: list[Write], rate: float, order: str) -> dict[Write, float]:
     lags: dict[Write, float] = {}
     queues: dict[int, deque[Write]] = defaultdict(deque)
     waiters: dict[Write, list[int]] = defaultdict(list)
-    ready: list[tuple[bool, float, int]] = []
+    ready: list[tuple[float, float, int]] = []
+    lenders: dict[int, int] = defaultdict(int)
+    turn = 0.0
 
     def file(origin: int) -> None:
         head = queues[origin][0]
         if lacked := [it for it in head.needs if it not in lags]:
             waiters[lacked[0]].append(origin)
-        else:
-            heapq.heappush(ready, (quiet_first and origin < BUSY, head.at, origin))
+            lenders[lacked[0].origin] += 1
+            return
+        ranks = {
+            "quiet first": float(origin < BUSY),
+            "equal shares": turn + head.rows,
+            "lent shares": turn + head.rows / (1 + min(lenders[origin], 31)),
+        }
+        heapq.heappush(ready, (ranks.get(order, 0), head.at, origin))
 
     now, coming = 0.0, deque(writes)
     while coming or ready:
@@ -74,10 +82,11 @@ def apply(writes: list[Write], rate: float, quiet_first: bool) -> dict[Write, fl
             if len(queues[write.origin]) == 1:
                 file(write.origin)
             continue
-        origin = heapq.heappop(ready)[2]
+        turn, _, origin = heapq.heappop(ready)
         write = queues[origin].popleft()
         now += write.rows / rate
         lags[write] = now - write.at
+        lenders[origin] -= len(waiters.get(write, []))
         for it in waiters.pop(write, []) + [origin] * bool(queues[origin]):
             file(it)
     return lags
@@ -86,12 +95,12 @@ def apply(writes: list[Write], rate: float, quiet_first: bool) -> dict[Write, fl
 def main() -> None:
     random.seed(sys.argv[1])
     writes = burst()
-    for quiet_first in (False, True):
-        lags = apply(writes, 66_000 * float(sys.argv[2]), quiet_first)
+    for order in ("oldest first", "quiet first", "equal shares", "lent shares"):
+        lags = apply(writes, 66_000 * float(sys.argv[2]), order)
         for busy in (False, True):
             times = sorted(t for it, t in lags.items() if (it.origin < BUSY) == busy)
             print(
-                "quiet first," if quiet_first else "oldest first,",
+                f"{order},",
                 "busy:" if busy else "quiet:",
                 *(round(1e3 * times[int(len(times) * it)]) for it in (0.5, 0.9, 0.99)),
             )

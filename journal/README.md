@@ -101,7 +101,7 @@ Within a row, later entries build on earlier ones or replace them, so **read the
 | Can a newcomer learn from the manual? | [Manual](manual.md) |
 | How is the code laid out? | [Names](names.md), [Layers](layers.md) |
 | How do we measure? | [Baseline](baseline.md), [Bad hour](bad-hour.md) |
-| What happened on real machines? | [Separate machines](separate-machines.md), [Full size](full-size.md), [The bad hour at 900](bad-hour-at-900.md) |
+| What happened on real machines? | [Separate machines](separate-machines.md), [Full size](full-size.md), [The bad hour at 900](bad-hour-at-900.md), [Overrun nodes](overrun.md), [The bad hour again](bad-hour-again.md) |
 | How far does it scale? | [Fleet size](fleet-size.md), [File size](file-size.md) |
 | What were the figures before? | [Past runs](past-runs.md), [Earlier figures](earlier-figures.md) |
 

@@ -37,6 +37,19 @@ The store alone applied 180 s of the workload, after 240 s to fill its queue. Th
 
 That is 1 to 5 µs on the 59 that a node spends for a peer's row, and 1 ms of lag. A whole week would add two or three runs that are too large for a filter, and each costs an insert or delete one more block.
 
+### A third of a week
+
+We later made 102M tombstones in the same way, which took 33 minutes of CPU. The store then applied 120 s of the workload, after as much again, on three seeds. Both files were on a disk and cached, on a busy machine.
+
+| | Pruned as usual | 102M packed |
+|---|---|---|
+| CPU for a row, µs | 10.5, 12.1, 12.6 | 17.4, 17.9, 18.7 |
+| p99 of a batch, ms | 4.8, 1.3, 1.5 | 9.3, 2.5, 2.6 |
+| Heap, MB | 174 to 203 | 254 to 278 |
+| The file, MB | 232 to 292 | 2,620 to 2,666 |
+
+That is 6 µs on the 46 to 59 that a whole node spends for a peer's row, and 23 bytes a tombstone.
+
 ## Tokens
 
 No run is closed while a member is away, and a token had 4 characters for each. So 900 nodes that restart daily would pass the PostgreSQL port's 30,000 bytes in about a week. A token now leaves out a run if a later one of that member has written, and its start follows all of the earlier. In a test, 49 restarts add at most two characters. Members that join still add four each.

@@ -55,3 +55,10 @@ The throttle also takes a few tenths of a second to close.
 We sampled what the writer waited for. We had blamed ext4's journal, which hardly showed. The long waits were the log's own writes, held by the writeback throttle (`rq_qos_wait`) that the reads had closed.
 There were 9 to 14 in each writeback, for 0.3 to 0.4 s in all. That is about as often as the log writes 512 KiB of zeros ahead, so those are the likely cause.
 The next thing to try is to fill the next segment with zeros on another thread.
+
+## Sending the log early
+
+The writer later began to [send a batch to the disk early](own-writes.md#a-lone-client), with `sync_file_range`. On this disk that call then had most of the long waits in the throttle, probably since it counts as a background write.
+So the writer leaves it out for 3 s after a slow sync.
+
+The two ran side by side on a very busy machine, so these figures cannot be compared with those above. At p99, acknowledgements took 128, 75 and 88 ms before, and 111, **86** and 51 after. The longest took 289, 216 and 239 before, and 203, 188 and 111 after.

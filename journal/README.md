@@ -56,7 +56,7 @@ Within a row, later entries build on earlier ones or replace them, so **read the
 | TCP, QUIC or UDP? | [Transport](transport.md), [Datagrams](datagrams.md) |
 | How does a node catch up? | [Catch-up](catch-up.md), [Jams](jams.md), [Slow replay](slow-replay.md) |
 | How does much data cross regions? | [Parallel transfer](parallel-transfer.md), [Swarm](swarm.md) |
-| How do the sides of a partition merge? | [Merging](merging.md), [Backlog](backlog.md), [Reunions](reunions.md), [Merging in step](merging-in-step.md), [Calm reunions](calm-reunions.md) |
+| How do the sides of a partition merge? | [Merging](merging.md), [Backlog](backlog.md), [Reunions](reunions.md), [Merging in step](merging-in-step.md), [Calm reunions](calm-reunions.md), [Timelines](catch-up-timelines.md) |
 | What does a token prove? | [Acknowledgements](acknowledgements.md), [Positions](positions.md) |
 
 ### Members

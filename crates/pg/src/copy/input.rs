@@ -135,9 +135,10 @@ impl Data {
         while let Some(left) = Some(fields.left()).filter(|left| left >= wanted.start())
             && let Some(row) = fields.next_row()?
         {
-            // In a table of one column, an empty line is a value.
-            let is_blank = row.len() == 1 && row[0].bytes.trim_ascii().is_empty();
-            if is_blank && self.targets.len() > 1 && !self.options.is_binary() {
+            // Below the header, bare delimiters are values. So is an empty line, in a table of one column.
+            let may_skip = *header == Header::Present || row.len() == 1 && self.targets.len() > 1;
+            let is_blank = || row.iter().all(|field| field.bytes.trim_ascii().is_empty());
+            if may_skip && is_blank() && !self.options.is_binary() {
                 follows_blank = true;
                 continue;
             }

@@ -30,24 +30,27 @@ thread_local! {
 /// Keeps this thread's clock still until it is dropped.
 #[must_use]
 pub struct Stopped {
-    before: State,
+    /// What to put back, unless an outer guard has the clock. A time that was read then stays.
+    before: Option<State>,
     on_this_thread: PhantomData<*const ()>,
 }
 
 impl Drop for Stopped {
     fn drop(&mut self) {
-        STATE.set(self.before);
+        if let Some(before) = self.before {
+            STATE.set(before);
+        }
     }
 }
 
 /// Stops the clock at `time`. Without one, a clock that is still running stops when it is first read,
 /// which is after every write that the reader can see.
 pub fn stop(time: Option<SystemTime>) -> Stopped {
-    let before = STATE.get();
-    STATE.set(match (time, before) {
-        (Some(time), _) | (None, State::Stopped(time)) => State::Stopped(time),
-        (None, _) => State::StopsWhenRead,
-    });
+    let before = match (time, STATE.get()) {
+        (Some(time), _) => Some(STATE.replace(State::Stopped(time))),
+        (None, State::Running) => Some(STATE.replace(State::StopsWhenRead)),
+        (None, _) => None,
+    };
     Stopped { before, on_this_thread: PhantomData }
 }
 

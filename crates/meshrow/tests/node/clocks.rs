@@ -1,4 +1,4 @@
-//! Wrong clocks on nodes that are cut off.
+//! A transaction's time, and wrong clocks on nodes that are cut off.
 
 use std::thread::sleep;
 use std::time::{Duration, SystemTime};
@@ -108,4 +108,16 @@ fn a_wrong_clock_is_named_by_its_node_and_by_its_peers() {
     for node in fleet.all() {
         eventually("the warnings end", || !node.status()["warnings"].to_string().contains("clock"));
     }
+}
+
+/// A statement runs by key from its second use on.
+#[test]
+fn a_transaction_that_runs_by_key_has_one_time() {
+    let fleet = TestFleet::up(1, 1);
+    let (node, now) = (fleet.n(0), "pg_clock(6, 'now')");
+    let insert = format!("INSERT INTO items VALUES (?, {now})");
+    for id in 1..=20 {
+        node.post("/v1/transactions", json!([[insert, [id]], [insert, [-id]]])).ok();
+    }
+    assert_eq!(node.rows("SELECT count(DISTINCT value) FROM items"), json!([[20]]));
 }

@@ -90,9 +90,9 @@ fn a_quote_within_a_value_is_part_of_it() {
 }
 
 #[test]
-fn empty_rows_above_the_header_do_not_make_it_a_row() {
+fn empty_rows_above_the_header_and_at_the_end_change_nothing() {
     let shop = Shop::open();
-    for text in [",\r\nid,name\r\n1,\r\n", "\nid\n1", "sep=,\nid\n1", ";\n\n;\nid ;name\n1;"] {
+    for text in [",\r\nid,name\r\n1,\r\n", "\nid\n1\n\n", "sep=,\nid\n1", ";\n\n;\nid ;name\n1;"] {
         let expected = json!([[1, null, 9.5, null, null, null, null]]);
         assert_eq!(shop.import("goods.csv", text), Ok(expected), "{text:?}");
     }

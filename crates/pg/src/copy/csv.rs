@@ -22,8 +22,8 @@ impl Csv {
     pub fn new(text: String, is_column: impl Fn(&str) -> bool) -> Self {
         // Excel heeds such a line, so programs write one.
         let hint = text.lines().next().filter(|it| it.len() == 5 && it.starts_with("sep="));
-        let start = hint.map_or(0, str::len);
-        let bytes = Bytes::from(text).slice(start..);
+        let (start, end) = (hint.map_or(0, str::len), text.trim_end_matches(['\r', '\n']).len());
+        let bytes = Bytes::from(text).slice(start..end);
         let with = |delimiter| {
             let options = Options {
                 delimiter,

@@ -16,7 +16,7 @@ const DEFAULTS: [[&str; 2]; 4] =
     [["--duration", "0"], ["--faults", "4"], ["--lasting", "wipe"], ["--large-rows", "2000"]];
 /// A seed fixes the faults and not their timing, and a bug is harmless in some histories. So the
 /// search goes on until one shows it, as the simulator's does.
-const SEEDS: std::ops::Range<u64> = 0..5;
+const SEEDS: std::ops::Range<u64> = 0..25;
 
 /// `history PROMISE FLAGS…`: the promise that a run with these flags must find broken.
 #[derive(Deserialize)]

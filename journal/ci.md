@@ -56,6 +56,9 @@ seemed to have run out of time. Each is fixed, with a test. That one of them cau
 
 The test now prints the reply. It also accepts the documented refusal of a read that held back too many writes from every long read, and no longer from the endless sort alone. In return, some subscription must succeed.
 
+The test of the lag alert failed once in CI, and in 1 of 20 more runs. There the node measured 0.6 s on a link of 1.2 s, for as long as we watched. We infer that a round trip spanned the sudden change of the delay, and set the clocks
+half of it apart. The two directions still add up to the round trip, so both ends now write, and either may fire the alert.
+
 CI's two suites used to run side by side, which made 64 tests on 32 cores. They now take turns.
 
 ## Looking for races before they strike
@@ -103,4 +106,4 @@ They were three patches against commits 414 to 840 back, which nothing ran.
 
 On the first run four were missed. The node had gained a second guard against two of them. The other two, and five that showed only once or twice, need rare moments.
 So a bug may now have further edits, which take out the guard or slow one node, and the clients can use tokens ten times as often. A seed fixes the faults and not the timing,
-so a miss goes on to four more seeds. That is a search for a history, and can never hide a fault of the node.
+so a miss goes on to further seeds. That is a search for a history, and can never hide a fault of the node. Five seeds once missed `token-without-what-was-found`, so it now takes up to 25.

@@ -1,6 +1,6 @@
 # Where a catch-up's seconds go
 
-**In short.** A catch-up should take 10 s, and took 11 to 25. We laid each kind on a timeline, to find steps that wait for each other. A returning node now writes its snapshot into the WAL while it arrives, which saves about 2 s. Two halves are no quicker on two cores, because merging keeps both cores nearly full.
+**In short.** A catch-up should take 10 s, and took 11 to 25. We laid each kind on a timeline, to find steps that wait for each other. A returning node now starts to install its snapshot while that arrives, which saved about 2 s on one machine of two. The two halves of a split fleet match no sooner, because merging keeps both cores nearly full.
 
 ## Method
 

@@ -1,6 +1,6 @@
 # An ordinary application's statements and files
 
-**In short.** We timed fifty everyday operations against PostgreSQL, and the command line against 0.3.0. Reading typed values was up to 26 times slower than in PostgreSQL, and a large insert had become slower than in 0.3.0. Reads are now two to three times quicker, and the insert is level again. `meshrow import` also takes CSV and JSON.
+**In short.** We timed fifty everyday operations against PostgreSQL, and the command line against 0.3.0. Reading JSON, times and UUIDs was up to 26 times slower than in PostgreSQL, and a large insert had become slower than in 0.3.0. Reads are now two to three times quicker, and the insert is level again. `meshrow import` also takes CSV and JSON.
 
 ## Against PostgreSQL
 

@@ -1,6 +1,6 @@
 # Expressions, `RETURNING` and open transactions by key
 
-**In short.** One-row writes that called a function, or met a default that reads the clock, had become about 15% slower than in 0.3.0. They now run [by key](by-key.md), and SQLite works out only the expression. So do `RETURNING` and the statements between `BEGIN` and `COMMIT`. That halved the CPU of such a transaction, but inserts and updates with a function still take the writer longer than in 0.3.0.
+**In short.** One-row writes that called a function, or met a default that reads the clock, had become about 15% slower than in 0.3.0. The node now [finds their rows by key itself](by-key.md), and asks SQLite only for the expression's value. It does the same for `RETURNING`, and inside a `BEGIN` block. That halved the CPU of such a block, but inserts and updates with a function still take the writer longer than in 0.3.0.
 
 ## Options
 

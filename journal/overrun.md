@@ -1,6 +1,6 @@
 # Nodes that a burst overruns
 
-**In short.** On 900 machines, some nodes lost half of their CPU to their hosts in a burst of writes. They delayed healthy nodes, and hundreds of nodes then merged snapshots. Now a slow node gets no copying to do for others. It replays what it missed, unless that would take over 20 s. Its own readers still see writes late, and no order of work can cure that.
+**In short.** On 900 machines, some nodes lost half of their CPU to their hosts in a burst of writes. They delayed healthy nodes, and hundreds of nodes then merged snapshots. Now a slow node is no longer asked to pass writes on to others. It replays what it missed, unless that would take over 20 s. Its own readers still see writes late, and no order of work can cure that.
 
 ## The problem
 

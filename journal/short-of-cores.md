@@ -1,6 +1,6 @@
 # Reads and small writes when cores run short
 
-**In short.** Reads and small writes had long tails, and two tests failed on starved machines. We found locks that all reads shared, a throttle that let go of the slowest peers, and time limits that counted waiting as work. Those are mended, but reads in a burst still miss their target. At 40M rows, a new index makes them wait for seconds.
+**In short.** When a node was short of CPU, some reads and small writes took far too long, and two tests failed. We found three causes. All reads shared some locks. The throttle stopped slowing a flood just when peers were furthest behind. And a statement's time limit ran while it was only waiting. Those are mended, but reads in a burst still miss their target. At 40M rows, a new index makes them wait for seconds.
 
 ## Two tests that failed when starved
 

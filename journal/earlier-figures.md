@@ -192,3 +192,24 @@ The other scenarios follow a gap of 65M changes, written in transactions of thei
 After a region's return, **the other nodes took 51 to 58 s to catch up**. Halves are bound by CPU, and **on two cores can take longer than the 30 s that is promised**.
 
 Those figures are from before nodes merged in preference to a long replay, and have not been taken again. Since then, three sides with 1.5M changes [match in 8.1 to 9.3 s](reunions.md#on-real-processes).
+
+## Between 41982a6 and 2bedd4a
+
+Each link gives the method and the commit. [The benchmark's entry](bad-hour.md#figures-of-2bedd4a) has the figures of 2bedd4a itself.
+
+| Measure | Target | Last measured |
+|---|---|---|
+| [p99 lag at 100,000 rows/s, with 4M rows](sustained-rate.md#the-result), s | 0.25 | **9–16** |
+| [CPU for a peer's row, flat out](burst.md#where-a-rows-time-goes), µs | 8 | **9.0–9.9** |
+| [Rows a second from one origin](own-writes.md#the-result) | 100,000 | **55,000–67,000** |
+| [One-row writes against PostgreSQL](own-writes.md#the-result), 1 client | 1× | **0.72–0.85×** |
+| The same, 16 clients | 2× | **1.02–1.09×** |
+| The same, 128 clients | 2× | **0.67–0.81×** |
+| [An update of 1M rows is everywhere](previews.md#results), s | 3.5 | **7.2–7.6** |
+| The same for a delete, s | 8.2 | **8.2–9.1** |
+| [Importing 4M rows](loading.md#the-result), s | 15 | **19–26** |
+| [p99 acknowledgement on an imitated disk of 3,000 operations a second](capped-disk.md#the-nodes-own-thread-on-a-quiet-machine), ms | 25 | **31–34** |
+| [A start after a kill, with 50M rows in memory](file-size.md#the-costs), s | 2 | 1.0–1.2 |
+| [An empty node joins, with 50M rows](file-size.md#the-costs), s | 49 | **56** |
+| [Two halves match after 65M changes, with files in memory](calm-reunions.md#old-against-new), s | 10 | **18–22** |
+| p99 excess within one half meanwhile, ms | 50 | **167–263** |

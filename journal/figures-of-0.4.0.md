@@ -48,7 +48,7 @@ Times are in ms, and each cell has the three turns.
 | Death | 5,755; 4,863; 4,931 | 514; 459; 316 | 18; 21; 20 | 7.6; 6.7; 7.0 |
 | Split | 65,058; 58,371; 55,521 | 865; 631; 437 | 14; 18; 17 | 67; 60; 57 |
 
-The benchmark named the shared disk as a bottleneck in ten of c2e3777's 24 phases, among them all three splits, and in none of 0.3.0's. It named its driver in two and four.
+The benchmark named the shared disk as a bottleneck in nine of c2e3777's 24 phases, among them all three splits, and in none of 0.3.0's. It named its driver in two and three.
 
 ### What this does not show
 
@@ -106,6 +106,6 @@ On four cores, 0.3.0's highest rate with a p99 lag of 1 s was 58,400 rows a seco
 | Reads | [The kernel and SQLite alone take over 30 µs](quick-reads.md). So the reading node has no core to spare in any trouble |
 | Catching up | [Merging fills both cores](catch-up-timelines.md#the-timelines) |
 | Disk writes | [Linux writes back whole blocks of the file](burst.md#disk-writes), and a short run overstates that |
-| Memory | Not traced |
+| Memory, and a join at 50M rows | Not traced |
 
 One node or a region that returns after 65M changes has not been timed on this release. Nor has a whole week of absence.

@@ -32,6 +32,7 @@ pub use self::memo::Memo;
 pub(crate) use self::paged::fork_with_pager;
 pub use self::rehearsal::{Rehearsal, Rehearsals};
 use self::snapshot::Snapshot;
+use self::sorted::Statements;
 pub use self::view::View;
 use crate::database::unbuilt;
 use crate::file::cache::Cache;
@@ -136,7 +137,7 @@ impl Workspace {
         limits: &Limits,
         cancel: &Arc<AtomicBool>,
     ) -> Result<Local> {
-        self.run_once_with(request, limits, cancel, &Queries::default())
+        self.run_once_with(request, limits, cancel, &Queries::default(), Statements::Mingled)
     }
 
     pub(crate) fn run_once_with(
@@ -145,13 +146,14 @@ impl Workspace {
         limits: &Limits,
         cancel: &Arc<AtomicBool>,
         queries: &Queries,
+        statements: Statements,
     ) -> Result<Local> {
         if !request.has_savepoints() {
             // After an error all of this is dropped, so no page need be kept for a rollback.
             self.conn.execute_batch("PRAGMA main.journal_mode = OFF")?;
         }
         let mut local = self.run_with(request, limits, cancel, queries)?;
-        let are_distinct = sorted::sort(&mut local, &self.layouts, &self.dir)?;
+        let are_distinct = sorted::sort(&mut local, statements, &self.layouts, &self.dir)?;
         self.own("BEGIN")?;
         queries.check_inserts(&self.conn, &local.rows, are_distinct)?;
         let view = |seen| View::new(seen, self.dir, Arc::new(Fork(self.overlay)));

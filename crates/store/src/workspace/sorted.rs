@@ -1,7 +1,7 @@
 //! Puts each statement's effects in the order of their keys, in which every node merges them quickest.
 //!
-//! SQL promises no order within a statement. Statements keep theirs, except that inserts into one table
-//! that follow each other count as one. Effects on one key always keep their order.
+//! SQL promises no order within a statement. Statements keep theirs, unless the caller lets their inserts
+//! [mingle](Statements::Mingled). Effects on one key always keep their order.
 
 use std::path::Path;
 use std::sync::Arc;
@@ -18,14 +18,40 @@ const LEAST_EFFECTS: u64 = 4096;
 const MOST_EFFECT_BYTES: usize = 64 << 10;
 const MEMORY_BYTES: usize = 16 << 20;
 
+/// Whether it must stay known which statement made which effect.
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum Statements {
+    Apart,
+    /// Inserts into one table that follow each other count as one statement, so [`Local::ends`] is left empty.
+    Mingled,
+}
+
 /// The effects of a workspace must not yet say what their node knew. Says `true` only if no two have one key.
-pub(super) fn sort(local: &mut Local, layouts: &[Arc<Layout>], dir: &Path) -> Result<bool> {
+pub(super) fn sort(
+    local: &mut Local,
+    statements: Statements,
+    layouts: &[Arc<Layout>],
+    dir: &Path,
+) -> Result<bool> {
+    let are_distinct = sort_groups(local, statements, layouts, dir)?;
+    if statements == Statements::Mingled {
+        local.ends.clear();
+    }
+    Ok(are_distinct)
+}
+
+fn sort_groups(
+    local: &mut Local,
+    statements: Statements,
+    layouts: &[Arc<Layout>],
+    dir: &Path,
+) -> Result<bool> {
     if local.row_count < LEAST_EFFECTS {
         return Ok(false);
     }
     let mut keys_ascend = true;
     let (mut last, mut is_sorted, mut longest) = ((0, Vec::new()), true, 0);
-    for_each(local, layouts, |group, key, _, len| {
+    for_each(local, statements, layouts, |group, key, _, len| {
         keys_ascend &= *last.1 < *key;
         is_sorted &= keys_ascend || (last.0, &last.1[..]) <= (group, key);
         (last.0, longest) = (group, len.max(longest));
@@ -37,7 +63,7 @@ pub(super) fn sort(local: &mut Local, layouts: &[Arc<Layout>], dir: &Path) -> Re
     }
     let sorting = Sorting { memory: file::run_bytes(MEMORY_BYTES, dir), dir: dir.into() };
     let (mut sorter, mut pair) = (Sorter::new(sorting), Vec::new());
-    for_each(local, layouts, |group, key, effect, _| {
+    for_each(local, statements, layouts, |group, key, effect, _| {
         pair.clear();
         pair.extend(group.to_be_bytes());
         pair.extend_from_slice(key);
@@ -59,6 +85,7 @@ pub(super) fn sort(local: &mut Local, layouts: &[Arc<Layout>], dir: &Path) -> Re
 /// Gives each effect with the number of its group, its encoded key and its length.
 fn for_each(
     local: &Local,
+    statements: Statements,
     layouts: &[Arc<Layout>],
     mut visit: impl FnMut(u32, &[u8], &Effect, usize) -> Result<()>,
 ) -> Result<()> {
@@ -70,7 +97,8 @@ fn for_each(
         while count < *end
             && let Some((effect, body)) = effects.read_with_body()?
         {
-            let inserts_into = (effect.op == Op::Insert).then_some(effect.table);
+            let may_mingle = effect.op == Op::Insert && statements == Statements::Mingled;
+            let inserts_into = may_mingle.then_some(effect.table);
             group += u32::from(count == first && (inserts_into.is_none() || inserts_into != last));
             (count, last) = (count + 1, inserts_into);
             let is_its = |it: &&Arc<Layout>| it.id == effect.table;

@@ -322,6 +322,30 @@ fn writes_pass_a_slow_one_whose_quick_statements_use_the_same_rows() {
     }
 }
 
+/// Its effects are sorted, both in its first run and in a round. Rows then come before earlier statements' rows.
+#[test]
+fn a_large_write_that_is_passed_keeps_each_of_its_neighbouring_inserts() {
+    let raise = "UPDATE w SET n = n + 1 WHERE length(zeroblob(2000000))";
+    let count = "INSERT INTO t VALUES (4, 0, 0) ON CONFLICT DO UPDATE SET b = b + 1";
+    let slow = "INSERT INTO u VALUES ('z', 0 * length(zeroblob(2000000)), 0)";
+    let quick = "INSERT INTO u SELECT 'a', b, 0 FROM t WHERE k = 4";
+    for small in [&[count][..], &[count, "UPDATE w SET n = n + 1"]] {
+        let (mut origin, mut views) = (Origin::new(), 0);
+        let ddl = "CREATE TABLE w (k INTEGER PRIMARY KEY, n)";
+        [&mut origin.node, &mut origin.twin].into_iter().for_each(|it| it.migrate(ddl));
+        let fill = "WITH RECURSIVE n (i) AS (SELECT 1 UNION SELECT i + 1 FROM n LIMIT 5000)
+            INSERT INTO w SELECT i, 0 FROM n";
+        origin.write(&[&FILL[..], &[fill]].concat()).unwrap().unwrap();
+        let pass = |origin: &mut Origin| {
+            views += 1;
+            assert!(views > 2 || origin.write(small).is_some());
+        };
+        origin.write_slowly(&request(&[raise, slow, quick, count]), pass).unwrap();
+        assert_eq!(origin.node.rows("u WHERE x IN ('a', 'z')"), ["'a' 6 0", "'z' 0 0"]);
+        origin.tables();
+    }
+}
+
 #[test]
 fn writes_to_other_rows_pass_a_slow_one_that_scans_their_table() {
     let small: [&[&str]; 5] = [

@@ -15,6 +15,8 @@ use super::restrict::{replay, restrict};
 use super::slow::{Forker, SlowWrite};
 use super::splice::{Splice, join};
 use crate::sql::script::conflict;
+use crate::workspace::queried::Queries;
+use crate::workspace::sorted::Statements;
 use crate::{Caller, Error, Line, Local, Pin, Request, Result, Schema, Script, Workspace};
 
 /// Passers wait during the last round, which follows one that took less than this, or so many.
@@ -119,7 +121,9 @@ impl Rounds<'_> {
         let Round { numbers, lines } = self.plan(&scope, is_narrowed, keys)?;
         let (write, splice, confirmed) = (self.write, &mut self.splice, self.confirmed);
         let request = Request::Script(Script { new: lines, ..Script::default() });
-        let ran = workspace.run_once(&request, &write.limits, write.cancel);
+        let (limits, queries) = (&write.limits, &Queries::default());
+        let ran =
+            workspace.run_once_with(&request, limits, write.cancel, queries, Statements::Apart);
         let mut new = ran.map_err(|mut error| {
             if let Error::Client(error) = &mut error {
                 let number =

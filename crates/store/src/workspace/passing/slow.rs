@@ -21,6 +21,7 @@ use super::{Passing, Ran};
 use crate::rows::layout::Layout;
 use crate::sql::runner::Runner;
 use crate::workspace::queried::{Planner, Queries};
+use crate::workspace::sorted::Statements;
 use crate::{
     Error, Limits, Line, Local, Request, Result, SCHEMA_CHANGED, Schema, Step, Workspace, timed_out,
 };
@@ -100,7 +101,11 @@ impl SlowWrite<'_> {
             }
             let (_one_time, layouts) =
                 (clock::stop(Some(SystemTime::now())), workspace.layouts().to_vec());
-            match workspace.run_once_with(self.request, &self.limits, self.cancel, &queries) {
+            // A round replaces effects by the statements that made them.
+            let has_rounds = announced.news.is_some();
+            let statements = if has_rounds { Statements::Apart } else { Statements::Mingled };
+            let (request, limits) = (self.request, &self.limits);
+            match workspace.run_once_with(request, limits, self.cancel, &queries, statements) {
                 Err(error) if queries.are_in_doubt(&error) => lessons.cannot_query = true,
                 local => match self.go_on(local?, layouts, announced, forker, &mut lessons)? {
                     Some(local) => return Ok(local),
@@ -122,7 +127,8 @@ impl SlowWrite<'_> {
             return Err(Error::Blocked);
         }
         let (lines, is_last_try) = (self.lines(), lessons.setbacks >= MAX_SETBACKS);
-        let redoes = !is_last_try && !lessons.cannot_redo;
+        let feed = self.passing.1.get().filter(|_| !is_last_try && !lessons.cannot_redo);
+        let redoes = feed.is_some();
         let own = if is_last_try { Own::Any } else { Own::Guessed(lessons.own.clone()) };
         let whole = Arc::new(plan(workspace.layouts(), parts.as_deref(), redoes));
         let (mut parts, mut queries) = (parts.unwrap_or_default(), Planner::new(schema.catalog()));
@@ -149,7 +155,7 @@ impl SlowWrite<'_> {
         }
         let has_rounds =
             quick.is_some() || redoes && whole.values().any(|it| !it.redone.is_empty());
-        let news = self.passing.1.get().filter(|_| has_rounds).map(|it| News::new(it.follow()));
+        let news = feed.filter(|_| has_rounds).map(|it| News::new(it.follow()));
         self.passing.begin(judge);
         Ok(Announced { queries: queries.finish(), schema, plan: whole, ran, quick, news })
     }
@@ -237,7 +243,8 @@ impl SlowWrite<'_> {
         local.ran = ran;
         let repeats = lessons.own.windows(2).filter(|it| it[0] == it[1]).count();
         forker.begin(&mut local, repeats > lessons.own.len() / 16);
-        let (confirmed, splice) = (local.ends.len() - local.results.len(), Splice::new(layouts));
+        let confirmed = self.lines().iter().filter(|(_, is_rehearsed)| *is_rehearsed).count();
+        let splice = Splice::new(layouts);
         match (Rounds { write: self, forker, local, confirmed, schema, splice, news, quick }).run()
         {
             Err(Error::Client(error)) if error.error == SCHEMA_CHANGED => {}

@@ -276,13 +276,14 @@ impl Disk {
     }
 
     /// Writes the stranded transactions again. Without `force` it skips those that might undo what
-    /// the fleet has done. This blocks.
+    /// the fleet has done. They leave the list only once `acknowledge` has passed. This blocks.
     pub fn replay_stranded(
         &self,
         force: bool,
         renames: &[String],
+        acknowledge: impl Fn() -> Result<(), ApiError>,
     ) -> Result<StrandedOutcome, ApiError> {
-        self.with_stranded(|stranded| stranded.replay(force, renames))
+        self.with_stranded(|stranded| stranded.replay(force, renames, acknowledge))
     }
 
     /// The stamps of all stranded transactions. This blocks.

@@ -91,7 +91,12 @@ impl Stranded<'_> {
     /// Writes each again, oldest first. An idempotency key keeps a crash from making any count
     /// twice. Without `force`, one that might undo what the fleet has done stays in the list.
     /// So does, even with it, one that does not fit the fleet's tables, and any that builds on that.
-    pub fn replay(self, force: bool, renames: &[String]) -> Result<StrandedOutcome, ApiError> {
+    pub fn replay(
+        self,
+        force: bool,
+        renames: &[String],
+        acknowledge: impl Fn() -> Result<(), ApiError>,
+    ) -> Result<StrandedOutcome, ApiError> {
         let all = stamps(&self.conn, -1).map_err(plain)?;
         if all.is_empty() {
             return Ok(StrandedOutcome::default());
@@ -150,6 +155,9 @@ impl Stranded<'_> {
             if units.peek().is_none() && outcome.skipped == 0 && !are_joined {
                 let nothing = Replay { written: all[0], ..Replay::default() };
                 self.submit(nothing, Key::of_replays(all[0], span)?)?()?;
+            }
+            if !done.is_empty() {
+                acknowledge()?;
             }
             self.forget(&done, Fate::Replayed).map_err(plain)?;
             outcome.transactions += done.len() as u64;

@@ -1,5 +1,6 @@
 //! What a reply and its token promise, and what a stop or a retirement must not take back.
 
+use meshrow_core::token::Token;
 use meshrow_fleet::Cut;
 use serde_json::json;
 
@@ -292,4 +293,97 @@ fn a_repeated_migration_that_overtakes_its_decree_does_not_wait_for_a_slow_write
         repeat
     });
     assert_eq!(repeat.token(), first);
+}
+
+#[test]
+fn every_reply_has_a_token_that_covers_the_one_that_was_passed() {
+    let fleet = TestFleet::up(3, 1);
+    let (node, behind) = (fleet.n(1), fleet.n(2));
+    let (insert, create) =
+        ("INSERT INTO items VALUES (1, 0)", "CREATE TABLE more (id INT PRIMARY KEY)");
+    let migrate = |key: Option<&str>, params: &str, ddl: &str| {
+        let request = node.agent.post(format!("{}/v1/migrations?timeout=60&{params}", node.url));
+        let request = key.into_iter().fold(request, |it, key| it.header("Idempotency-Key", key));
+        Reply::of(request.send(json!([ddl]).to_string()))
+    };
+    migrate(Some("schema"), "", create).ok();
+    behind.rows_after(&node.write_keyed("rows", "", insert).token(), "SELECT 1");
+    fleet.partition("n2").unwrap();
+    let unseen = fleet.n(0).write("INSERT INTO items VALUES (2, 0)").token();
+
+    let after = &format!("after={unseen}");
+    let replies = [
+        node.write_keyed("rows", after, insert),
+        migrate(Some("schema"), after, create),
+        migrate(None, after, "CREATE TABLE IF NOT EXISTS more (id INT PRIMARY KEY)"),
+        node.write_with(after, "DELETE FROM items WHERE id = 0"),
+    ];
+    for token in replies.iter().map(Reply::token) {
+        let reply = behind.query(&format!("after={token}&timeout=0.2"), "SELECT 1");
+        reply.refused(504, "token_timeout", "did not reach");
+    }
+    fleet.heal().unwrap();
+    for token in replies.iter().map(Reply::token) {
+        assert_eq!(behind.rows_after(&token, "SELECT count(*) FROM items"), json!([[2]]));
+    }
+}
+
+#[test]
+fn an_inserts_token_covers_what_the_write_before_it_had_read() {
+    let fleet = TestFleet::up(3, 1);
+    let written = write_slowly_to_n2(&fleet, "INSERT INTO items VALUES (1, 0)");
+    fleet.n(1).rows_after(&written, "SELECT 1");
+    let read = fleet.n(1).write("INSERT INTO items SELECT -1, count(*) FROM items WHERE id = 1");
+    let after = format!("after={}", read.token());
+    let last = fleet.n(1).write_with(&after, "INSERT INTO items VALUES (-2, 0)").token();
+    assert!(last.parse::<Token>().unwrap().found.is_some(), "{last} names only the insert");
+    assert_eq!(fleet.n(2).rows_after(&last, "SELECT id FROM items WHERE id = 1"), json!([[1]]));
+}
+
+#[test]
+fn a_strict_undo_has_its_copies_however_often_it_is_asked_for() {
+    let fleet = TestFleet::up_with(3, 1, &["--strict"]);
+    let node = fleet.n(0);
+    let undo = |token: &str| node.post(&format!("/v1/undo/{token}"), "");
+    node.write_with("timeout=90", "INSERT INTO items VALUES (1, 0), (2, 0)").ok();
+    let mistake = node.write_with("timeout=90", DELETE).token();
+    let mended = node.write_with("timeout=90", "UPDATE items SET value = 1").token();
+    fleet.kill("n2").unwrap();
+    node.write_with("strict=false", "UPDATE items SET value = 0").ok();
+    for token in [&mistake, &mistake, &format!("{mended}?force=true")] {
+        undo(token).refused(504, "unconfirmed", "committed here");
+    }
+    fleet.start("n2").unwrap();
+    eventually("the undo is confirmed", || undo(&mistake).status == 200);
+    assert_eq!((fleet.n(1).count(), fleet.n(2).count()), (2, 2));
+}
+
+#[test]
+fn a_strict_node_waits_for_copies_of_an_undo_that_another_node_makes() {
+    let dir = tempfile::tempdir().unwrap();
+    let (mut nodes, _) = processes(dir.path(), &[&[], &["--strict"], &[]]);
+    nodes[0].http.write("INSERT INTO items VALUES (1, 0)").ok();
+    let mistake = nodes[0].http.write_with("strict=true&timeout=90", DELETE).token();
+    drop(nodes.pop());
+    let reply = nodes[1].http.post(&format!("/v1/undo/{mistake}"), "");
+    reply.refused(504, "unconfirmed", "committed here");
+}
+
+#[test]
+fn a_strict_replay_keeps_its_list_until_the_writes_have_their_copies() {
+    let fleet = TestFleet::up_with(3, 1, &["--strict"]);
+    fleet.partition("n2").unwrap();
+    let node = fleet.n(2);
+    node.write_with("strict=false", "INSERT INTO items VALUES (1, 0)").ok();
+    crate::stranded::strand(&fleet, 1);
+    fleet.kill("n1").unwrap();
+    let replay = || node.post("/v1/stranded/replay?force=true", "");
+    for _ in 0..2 {
+        replay().refused(504, "unconfirmed", "committed here");
+        assert_eq!(node.status()["stranded"], 1);
+    }
+    fleet.start("n1").unwrap();
+    eventually("the replay is confirmed", || replay().status == 200);
+    assert_eq!((fleet.n(0).count(), fleet.n(1).count()), (1, 1));
+    assert_eq!(node.status()["stranded"], 0);
 }

@@ -1,5 +1,6 @@
 //! The handle through which every client interface uses a node.
 
+mod acknowledge;
 mod ask;
 mod backup;
 mod cancel;
@@ -87,7 +88,7 @@ struct Shared {
     lobby: Lobby,
     normaliser: normalise::Latest,
     reads: read::Reads,
-    writes: write::Writes,
+    writes: acknowledge::Writes,
     waits: wait::Waits,
     /// This node proposes one decree at a time, so that its own do not race each other.
     proposing: tokio::sync::Mutex<()>,
@@ -129,7 +130,7 @@ impl Node {
             lobby: Lobby::default(),
             normaliser: normalise::Latest::default(),
             reads: read::Reads::default(),
-            writes: write::Writes::default(),
+            writes: acknowledge::Writes::default(),
             waits: wait::Waits::default(),
             proposing: tokio::sync::Mutex::default(),
             no_majority: parking_lot::Mutex::default(),

@@ -7,9 +7,12 @@ use meshrow_api::{ApiError, Code, Stranded, StrandedOutcome};
 use meshrow_core::control::{Decree, Span};
 use meshrow_core::fleet_state::FleetState;
 use meshrow_core::ids::HlcTimestamp;
+use tokio::runtime::Handle;
 
+use super::acknowledge::Saved;
+use super::cancel::Cancel;
 use super::decree::DECREE_TIME;
-use super::{Node, unblock};
+use super::{Node, WriteOptions, unblock};
 use crate::gate::Gate;
 use crate::host::Running;
 
@@ -35,8 +38,19 @@ impl Node {
         if !force {
             self.catch_up_with_voters().await?;
         }
-        let disk = self.0.disk.clone();
-        unblock(move || disk.replay_stranded(force, &renames)).await
+        let (node, runtime) = (self.clone(), Handle::current());
+        unblock(move || {
+            let options = WriteOptions::default();
+            let pending = node.pending(&options)?;
+            let acknowledge = || {
+                let mut cancel = Cancel::default();
+                runtime
+                    .block_on(pending.acknowledge(Saved::Everything(None), &mut cancel))
+                    .map(drop)
+            };
+            node.0.disk.replay_stranded(force, &renames, acknowledge)
+        })
+        .await
     }
 
     /// Waits until this node holds all that a majority of the voters hold now. It would otherwise

@@ -1,23 +1,19 @@
-//! Writes, and waiting for peers to confirm the strict ones.
+//! Runs clients' transactions.
 
 use std::time::{Duration, Instant};
 
 use meshrow_api::{ApiError, Code, Statement, WriteReply};
-use meshrow_core::engine::STRICT_COPIES;
 use meshrow_core::fleet_state::FleetState;
-use meshrow_core::ids::{Micros, TxnId};
+use meshrow_core::ids::Micros;
 use meshrow_core::token::Token;
 use meshrow_disk::Written;
 use meshrow_store::{Caller, Rehearsals, Script};
-use tokio::sync::{Notify, Semaphore, SemaphorePermit};
+use tokio::sync::Notify;
 
+use super::acknowledge::Saved;
 use super::cancel::Cancel;
-use super::{Node, allowed, aside_if, is_large};
+use super::{Node, aside_if, is_large};
 use crate::gate::Gate;
-
-const CONFIRM_TIME: Duration = Duration::from_secs(10);
-/// Strict writes that wait for their peers at one time.
-const MAX_UNCONFIRMED: usize = 10_000;
 
 /// How one transaction is to run.
 #[derive(Clone, Debug, Default)]
@@ -41,16 +37,6 @@ impl WriteOptions {
             return Err(ApiError::new(Code::BadRequest, "`other_region` needs a strict write"));
         }
         Ok(())
-    }
-}
-
-pub(super) struct Writes {
-    unconfirmed: Semaphore,
-}
-
-impl Default for Writes {
-    fn default() -> Self {
-        Self { unconfirmed: Semaphore::new(MAX_UNCONFIRMED) }
     }
 }
 
@@ -131,90 +117,12 @@ impl Node {
         crate::threads::note_write();
         cancel.unless(self.wait_for(&options.after, options.timeout)).await??;
         self.admit(Gate::admits_writes)?;
-        let slot = self.strict_slot(options)?;
+        let pending = self.pending(options)?;
 
         let answer = submit(options.timeout.unwrap_or(Duration::MAX));
-        let written = cancel.answer(answer, options.timeout).await?;
-        let token = written.print_token();
-        // A key's reply needs a transaction even if no row has changed.
-        let txn = written.txn.filter(|_| written.changed);
-        if slot.is_some() {
-            Box::pin(self.confirm(txn, &written.client_token(), options, cancel)).await?;
-        }
-        Ok(WriteReply {
-            results: written.results,
-            time: started.elapsed().as_secs_f64(),
-            version: txn.map(|txn| txn.version),
-            actor_id: txn.map(|txn| txn.origin.to_string()),
-            token,
-            ..WriteReply::default()
-        })
+        let written = cancel.answer(answer, options.timeout).await;
+        let written = written.map_err(|error| pending.refuse(error))?;
+        let reply = pending.acknowledge(Saved::Transaction(&written), cancel).await?;
+        Ok(WriteReply { results: written.results, time: started.elapsed().as_secs_f64(), ..reply })
     }
-
-    /// Gives a strict write its place among those that wait. It refuses one that could never be
-    /// confirmed, or that finds too many waiting.
-    pub(super) fn strict_slot(
-        &self,
-        options: &WriteOptions,
-    ) -> Result<Option<SemaphorePermit<'_>>, ApiError> {
-        let (other_region, own) = (options.other_region, &self.0.config.region);
-        if !other_region && !options.strict.unwrap_or(self.0.config.strict) {
-            return Ok(None);
-        }
-        let lacking = self.0.disk.with_fleet_state(|fleet_state| {
-            let mut regions = fleet_state.members().map(|(_, member)| &member.member_info.region);
-            if is_too_small_for_strict(fleet_state) {
-                Some("a strict write needs a fleet of at least 3 members")
-            } else if other_region && own.is_empty() {
-                Some("`other_region` needs this node to have a `--region`")
-            } else if other_region && regions.all(|region| region == own || region.is_empty()) {
-                Some("`other_region` needs a member in another region")
-            } else {
-                None
-            }
-        });
-        if let Some(lacking) = lacking {
-            return Err(ApiError::new(
-                Code::Conflict,
-                format!("{lacking}, so this one was not run"),
-            ));
-        }
-        self.0.writes.unconfirmed.try_acquire().map(Some).map_err(|_| {
-            let message = format!("{MAX_UNCONFIRMED} strict writes are waiting for peers already");
-            ApiError::new(Code::Overloaded, message)
-        })
-    }
-
-    /// Waits until two other members hold the transaction, and all that its token found.
-    pub(super) async fn confirm(
-        &self,
-        txn: Option<TxnId>,
-        token: &Token,
-        options: &WriteOptions,
-        cancel: &mut Cancel<'_>,
-    ) -> Result<(), ApiError> {
-        let wait = allowed(options.timeout, CONFIRM_TIME);
-        let confirmed = self.0.engine.confirm(txn, token.found.clone(), options.other_region, wait);
-        let shortfall = match cancel.unless(confirmed).await.unwrap_or(None) {
-            Some((true, _)) => return Ok(()),
-            Some((false, STRICT_COPIES..)) => {
-                format!("no node in another region confirmed it within {wait:?}")
-            }
-            Some((false, holders)) => {
-                format!(
-                    "{holders} of the {STRICT_COPIES} other nodes that it needs confirmed it within {wait:?}"
-                )
-            }
-            None => "this node stopped waiting for its peers".into(),
-        };
-        let message = format!("the write is committed here but unconfirmed: {shortfall}");
-        Err(ApiError {
-            token: Some(token.to_string()),
-            ..ApiError::new(Code::Unconfirmed, message)
-        })
-    }
-}
-
-pub(super) fn is_too_small_for_strict(fleet_state: &FleetState) -> bool {
-    fleet_state.members().nth(STRICT_COPIES).is_none()
 }

@@ -1,5 +1,6 @@
 //! Undoes a transaction on the node that made it, which alone has the values that it replaced.
 
+use std::fmt::Display;
 use std::sync::Arc;
 
 use futures_util::StreamExt;
@@ -15,6 +16,8 @@ use tokio::sync::Notify;
 
 use super::questions::{Failure, Holder, Question};
 use super::{CATCH_UP_TIME, Survey};
+use crate::node::acknowledge::Saved;
+use crate::node::cancel::Cancel;
 use crate::node::{internal, unblock};
 use crate::{Node, WriteOptions};
 
@@ -46,6 +49,19 @@ fn stamp_in(token: &Option<String>) -> Option<HlcTimestamp> {
     token.as_ref()?.parse::<Token>().ok()?.write
 }
 
+/// An undo stands on its follow-ups, and on whatever it found to be undone already.
+fn saved_by(undo: &Undo) -> Saved<'static> {
+    Saved::Everything(stamp_in(&undo.token).or(stamp_in(&undo.already_undone)))
+}
+
+fn unanswered(code: Code, holder: &Holder, why: impl Display) -> ApiError {
+    let name = &holder.name;
+    ApiError::new(
+        code,
+        format!("{name} was at work on the undo, but {why}. It is safe to ask again"),
+    )
+}
+
 fn gone(stamp: HlcTimestamp) -> ApiError {
     let error = format!(
         "the history of {stamp} has expired, or was purged or lost, so it cannot be undone"
@@ -63,21 +79,27 @@ impl Node {
     ) -> Result<Undo, ApiError> {
         self.readers()?;
         let holder = self.holder_of(stamp).await?;
-        let code = if options.apply { Code::UnknownOutcome } else { Code::NotReady };
-        match self
-            .ask_holder::<String>(&holder, &Question::Undo(stamp, options, caller.into()))
-            .await
-        {
-            Ok(json) => serde_json::from_str(&json).map_err(internal),
-            Err(Failure::Refused(error)) => Err(error),
+        let (apply, defaults) = (options.apply, WriteOptions::default());
+        let pending = apply.then(|| self.pending(&defaults)).transpose()?;
+        let question = Question::Undo(stamp, options, caller.into());
+        let undo: Undo = match self.ask_holder::<String>(&holder, &question).await {
+            Ok(json) => serde_json::from_str(&json).map_err(internal)?,
+            Err(Failure::Refused(error)) => return Err(error),
             Err(Failure::Unheard(why)) => {
-                let error = format!(
-                    "{} was at work on the undo, but {why}. It is safe to ask again",
-                    holder.name
-                );
-                Err(ApiError::new(code, error))
+                let code = if apply { Code::UnknownOutcome } else { Code::NotReady };
+                return Err(unanswered(code, &holder, why));
             }
+        };
+        // The node that made the write need not be strict, though this one is.
+        if let Some(pending) = pending.filter(|it| it.is_strict()) {
+            let survey = self.catch_up_with(std::slice::from_ref(&holder), stamp, None).await;
+            if !survey.is_ok_and(|it| it.history.unasked.is_empty()) {
+                let why = "its writes did not reach this node, which must wait for their copies";
+                return Err(unanswered(Code::UnknownOutcome, &holder, why));
+            }
+            pending.acknowledge(saved_by(&undo), &mut Cancel::default()).await?;
         }
+        Ok(undo)
     }
 
     async fn holder_of(&self, stamp: HlcTimestamp) -> Result<Holder, ApiError> {
@@ -123,6 +145,22 @@ impl Node {
     }
 
     pub(super) async fn undo_own(
+        &self,
+        stamp: HlcTimestamp,
+        options: UndoOptions,
+        caller: Caller,
+    ) -> Result<Undo, ApiError> {
+        let defaults = WriteOptions::default();
+        let pending = options.apply.then(|| self.pending(&defaults)).transpose()?;
+        let mut undo = self.carry_out_undo(stamp, options, caller).await?;
+        if let Some(pending) = pending {
+            let reply = pending.acknowledge(saved_by(&undo), &mut Cancel::default()).await?;
+            undo.token = undo.token.and(Some(reply.token));
+        }
+        Ok(undo)
+    }
+
+    async fn carry_out_undo(
         &self,
         stamp: HlcTimestamp,
         options: UndoOptions,
@@ -315,7 +353,9 @@ impl Node {
         undoes: Option<HlcTimestamp>,
         caller: &Caller,
     ) -> Result<WriteReply, ApiError> {
-        let options = WriteOptions { caller: caller.clone(), ..WriteOptions::default() };
+        // The undo waits for copies once, after its last write.
+        let options =
+            WriteOptions { caller: caller.clone(), strict: Some(false), ..WriteOptions::default() };
         self.commit(Script { new, undoes, ..Script::default() }, &options, &Notify::new()).await
     }
 }

@@ -17,7 +17,6 @@ use meshrow_api::{ApiError, Code, MigrationReply, StatementResult, WriteReply};
 use meshrow_core::consensus::Refusal;
 use meshrow_core::control::{Decree, Migration, MigrationKey, MigrationRows};
 use meshrow_core::fleet_state::FleetState;
-use meshrow_core::token::Token;
 use meshrow_disk::{Draft, Stats, migration_key};
 use meshrow_schema::lexer::tokens;
 use meshrow_schema::{Catalog, Change};
@@ -26,10 +25,10 @@ use tokio::sync::Notify;
 use tokio::time::{sleep, timeout};
 
 use self::plan::Plan;
+use super::acknowledge::{Saved, is_too_small_for_strict};
 use super::cancel::Cancel;
 use super::decree::DECREE_TIME;
 use super::undecided::behind;
-use super::write::is_too_small_for_strict;
 use super::{Node, WriteOptions, allowed, unblock};
 use crate::gate::Gate;
 
@@ -119,7 +118,7 @@ impl Node {
             strict: if is_waived { Some(false) } else { options.strict },
             ..options.clone()
         };
-        let slot = self.strict_slot(options)?;
+        let pending = self.pending(options)?;
         let turn = cancel.unless(self.turn_to_propose(order.deadline)).await??;
         let script = script.filter(|script| script.lines().next().is_some());
         let follows_all = script.is_some() || !options.after.is_empty();
@@ -135,7 +134,7 @@ impl Node {
                 let Some(script) = script else {
                     break (base, WriteReply { notes, ..WriteReply::default() });
                 };
-                drop((turn, slot));
+                drop((turn, pending));
                 let script = cancel.unless(self.without_stages(script, options)).await??;
                 return Ok(WriteReply { notes, ..self.run_script(script, options, cancel).await? });
             }
@@ -188,15 +187,13 @@ impl Node {
             }
         };
         drop(turn);
-        let token = script.map_or_else(|| self.schema_token(schema_number), |_| self.position());
-        if slot.is_some() {
-            self.confirm(None, &token, options, cancel).await?;
-        }
+        let saved = script.map_or(Saved::Schema(schema_number), |_| Saved::Everything(None));
+        let token = pending.acknowledge(saved, cancel).await?.token;
         reply.notes.extend(self.await_indexes(&order, started, options, cancel).await);
         if is_waived {
             reply.notes.push("the fleet has under 3 members, so this change was not strict".into());
         }
-        Ok(WriteReply { time: started.elapsed().as_secs_f64(), token: token.to_string(), ..reply })
+        Ok(WriteReply { time: started.elapsed().as_secs_f64(), token, ..reply })
     }
 
     /// Waits until this node has built the indexes that the order made, and otherwise gives a note.
@@ -311,14 +308,6 @@ impl Node {
         let [patience, left] =
             [offer_by, order.deadline].map(|at| at.saturating_duration_since(Instant::now()));
         self.0.engine.propose_promptly(decree, patience, left).await
-    }
-
-    /// It names the decree, and not the transaction in which this node published it.
-    fn schema_token(&self, schema_number: u64) -> Token {
-        self.0
-            .disk
-            .with_fleet_state(|fleet_state| fleet_state.position_of_schema(schema_number))
-            .into()
     }
 }
 

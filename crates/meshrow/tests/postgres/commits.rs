@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 
+use futures_util::SinkExt;
 use tokio::task::JoinSet;
 use tokio_postgres::Client;
 
@@ -235,4 +236,90 @@ async fn a_session_that_read_rows_which_were_then_stranded_gets_no_read_token() 
     let fresh = cluster.connect("n2").await;
     assert_eq!(text(&fresh, "SELECT count(*) FROM accounts").await, "2");
     assert!(text(&fresh, "SHOW meshrow.read_token").await.starts_with("at."));
+}
+
+#[tokio::test]
+async fn a_row_that_is_inserted_and_deleted_again_works_as_a_lock() {
+    let (_cluster, client, other) = start().await;
+    let (insert, release) = ("INSERT INTO jobs VALUES (7, 'me')", "DELETE FROM jobs WHERE id = 7");
+    let (read, write) = ("SELECT count(*) FROM seats", "INSERT INTO seats VALUES (1, 1)");
+    let cursor = format!("DECLARE c CURSOR FOR {read}; FETCH 1 FROM c");
+    let undone = format!("SAVEPOINT s; {read}; ROLLBACK TO s");
+    for (lock, read) in [
+        (insert, read),
+        (insert, &cursor),
+        (insert, &undone),
+        ("INSERT INTO jobs VALUES (7, 'me') ON CONFLICT DO NOTHING", read),
+        ("INSERT INTO jobs VALUES (7, lower('ME')) RETURNING id", read),
+        ("COPY jobs FROM STDIN", read),
+    ] {
+        for is_contended in [true, false] {
+            run(&client, &["BEGIN"]).await;
+            if lock.starts_with("COPY") {
+                let mut sink = std::pin::pin!(client.copy_in(lock).await.unwrap());
+                sink.send(bytes::Bytes::from("7\tme\n")).await.unwrap();
+                sink.finish().await.unwrap();
+            } else {
+                run(&client, &[lock]).await;
+            }
+            run(&client, &[read]).await;
+            let rival = ["BEGIN", insert, write, release, "COMMIT"];
+            run(&other, if is_contended { &rival } else { &rival[2..3] }).await;
+            run(&client, &["INSERT INTO seats VALUES (2, 1)", release]).await;
+            let outcome = client.batch_execute("COMMIT").await;
+            match is_contended {
+                true => assert_eq!(state(outcome), "40001", "{lock}; {read}"),
+                false => outcome.unwrap(),
+            }
+            run(&other, &["DELETE FROM seats"]).await;
+        }
+    }
+}
+
+#[tokio::test]
+async fn an_earlier_statement_that_now_fails_is_a_conflict_for_whatever_follows() {
+    let (_cluster, client, other) = start().await;
+    let (insert, zero) = ("INSERT INTO jobs VALUES (7, NULL)", "UPDATE accounts SET balance = 0");
+    let most = "UPDATE accounts SET balance = 9223372036854775807";
+    let reset = ["DELETE FROM jobs", "DELETE FROM seats", "UPDATE accounts SET balance = 100"];
+    let later = "INSERT INTO seats SELECT count(*), 1 FROM jobs, accounts";
+    for level in ["READ COMMITTED", "SERIALIZABLE"] {
+        for (earlier, rival) in [
+            (insert, insert),
+            ("UPDATE accounts SET balance = balance - 1 WHERE id = 1", zero),
+            ("UPDATE accounts SET balance = balance + 1", most),
+            ("SELECT 100 / balance FROM accounts FOR UPDATE; SELECT 1", zero),
+            ("SELECT 100 / balance FROM accounts FOR UPDATE; DELETE FROM things", zero),
+        ] {
+            for next in ["COMMIT", &format!("{later}; COMMIT"), &format!("{later}; SAVEPOINT s")] {
+                run(&other, &reset).await;
+                run(&client, &[&format!("BEGIN ISOLATION LEVEL {level}"), earlier]).await;
+                run(&other, &[rival]).await;
+                // A statement that still has the old moment leaves the conflict to the commit.
+                let outcome = match client.batch_execute(next).await {
+                    Ok(()) => client.batch_execute("COMMIT").await,
+                    failed => failed,
+                };
+                assert_eq!(state(outcome), "40001", "{level}: {earlier}; {next}");
+                run(&client, &["ROLLBACK"]).await;
+            }
+        }
+    }
+}
+
+#[tokio::test]
+async fn an_earlier_schema_change_that_now_fails_is_a_conflict() {
+    let (_cluster, client, other) = start().await;
+    let create = "CREATE TABLE more (id INTEGER PRIMARY KEY)";
+    for (earlier, rival) in [
+        (create, create),
+        ("CREATE INDEX i ON jobs (owner)", "CREATE INDEX i ON seats (team)"),
+        ("ALTER TABLE jobs RENAME TO tasks", "CREATE VIEW tasks AS SELECT 1"),
+        ("DROP TABLE more", "CREATE VIEW v AS SELECT id FROM more"),
+        ("ALTER TABLE teams DROP touched", "CREATE INDEX j ON teams (touched)"),
+    ] {
+        run(&client, &["BEGIN", earlier]).await;
+        run(&other, &[rival]).await;
+        assert_eq!(state(client.batch_execute("COMMIT").await), "40001", "{earlier}");
+    }
 }

@@ -11,7 +11,6 @@ use meshrow_core::ids::Micros;
 use meshrow_store::Step;
 
 use crate::prepared::Prepared;
-use crate::sql::Command;
 
 /// When the commit checks that a read still gives its result.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -36,7 +35,7 @@ pub(super) struct Locks {
 pub(super) struct Held {
     /// The transaction has made a locking read.
     pub is_explicit: bool,
-    /// When it first wrote a row that may have existed.
+    /// When it first wrote.
     since: Option<Micros>,
 }
 
@@ -61,9 +60,8 @@ impl Locks {
         if changed < write.locks_rows {
             self.on_locking_read(write);
         }
-        if write.computes || write.command == Command::Write("DELETE") {
-            self.held.since.get_or_insert(before);
-        }
+        // A new row is a lock too: whoever inserts the same key must wait for it.
+        self.held.since.get_or_insert(before);
     }
 
     pub fn on_locking_read(&mut self, read: &Prepared) {

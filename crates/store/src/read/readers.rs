@@ -371,11 +371,13 @@ impl Moment {
         cancel: &Arc<AtomicBool>,
     ) -> Result<(), ApiError> {
         for (index, step) in reads.iter().enumerate() {
-            if let Step::Line(line, seen) = step
-                && self.query(line, deadline, cancel, None)? != *seen
-            {
-                return Err(ApiError { statement: Some(index), ..conflict() });
-            }
+            let Step::Line(line, seen) = step else { continue };
+            let error = match self.query(line, deadline, cancel, None) {
+                Ok(again) if again == *seen => continue,
+                Ok(_) => conflict(),
+                Err(error) => seen.on_rerun(error, Default::default()),
+            };
+            return Err(ApiError { statement: Some(index), ..error });
         }
         Ok(())
     }

@@ -12,7 +12,7 @@ use rusqlite::Connection;
 use crate::sql::capture::Capture;
 use crate::sql::pitfalls;
 use crate::sql::sandbox::{Facts, Interrupt, Sandbox, Visit};
-use crate::sql::script::{Witness, conflict};
+use crate::sql::script::{Touched, Witness, conflict};
 use crate::sql::turn::{Rivals, Turn};
 use crate::workspace::memo::Uses;
 use crate::workspace::passing::{Access, Ran, replay};
@@ -205,7 +205,7 @@ impl<'a> Runner<'a> {
         for (index, step) in steps.iter().enumerate() {
             let (sql, change) = match step {
                 Step::Line(line, seen) => {
-                    let taken = self.recall(line, &steps[..=index]).and_then(|is_done| {
+                    let taken = self.recall(line, *seen, &steps[..=index]).and_then(|is_done| {
                         if is_done { Ok(()) } else { self.confirm(line, *seen, marks > 0) }
                     });
                     taken.map_err(|error| error.in_statement(index))?;
@@ -223,7 +223,7 @@ impl<'a> Runner<'a> {
     }
 
     /// Makes the effects of `line`, the last of these steps, without running it. Says whether it could.
-    fn recall(&mut self, line: &Line, steps: &[Step]) -> Result<bool> {
+    fn recall(&mut self, line: &Line, seen: Seen, steps: &[Step]) -> Result<bool> {
         if !self.recalls || !line.memo.is_kept() {
             return Ok(false);
         }
@@ -239,8 +239,13 @@ impl<'a> Runner<'a> {
         let mut effects = EffectReader::new(&outcome.effects);
         while let Some(effect) = effects.read()? {
             let statement = replay(effect, &self.capture.layout(effect.table));
-            if self.run(&statement, &mut Witness::new(None))? != 1 {
-                return Err(Error::Client(conflict()));
+            match self.run(&statement, &mut Witness::new(None)) {
+                Ok(1) => {}
+                Ok(_) => return Err(Error::Client(conflict())),
+                Err(Error::Client(error)) => {
+                    return Err(Error::Client(seen.on_rerun(error, Touched::default())));
+                }
+                Err(error) => return Err(error),
             }
         }
         if uses.last().is_some_and(|it| it.written.is_some()) {
@@ -260,10 +265,7 @@ impl<'a> Runner<'a> {
                 let is_contained = undone && !self.visit.is_rolled_back();
                 if is_contained { Ok(()) } else { Err(Error::Client(error)) }
             }
-            // The client has rolled this statement back, so its failure would make no sense to it.
-            Err(Error::Client(error)) if undone && Seen::of_failure(&error).is_some() => {
-                Err(Error::Client(conflict()))
-            }
+            Err(Error::Client(error)) => Err(Error::Client(seen.on_rerun(error, touched))),
             Ok(_) => Err(Error::Client(conflict())),
             Err(error) => Err(error),
         }

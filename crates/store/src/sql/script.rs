@@ -16,6 +16,9 @@ use xxhash_rust::xxh3::{Xxh3Default, xxh3_128};
 use crate::rows::layout::Layout;
 use crate::{CHECK_ONLY, Caller, Column, Memo, Pin, RowSink, Schema};
 
+/// What the errors for one value or row that is too long have in common.
+const ONE_VALUE: &str = "a value ";
+
 /// A statement that gives the same result whenever it meets the same rows.
 #[derive(Debug)]
 pub struct Line {
@@ -68,19 +71,24 @@ pub enum Step {
 
 /// A hash of a statement's result, and of which rows it changed.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub struct Seen(u128);
+pub struct Seen {
+    hash: u128,
+    /// How many row changes the hash covers.
+    changes: u64,
+}
 
 /// A hash of the keys that a statement deleted, and of those that it wrote. Unless the statement
 /// [copies](Line::copies), it leaves out the values, so that concurrent increments do not conflict.
 #[derive(Clone, Copy, Debug, Default)]
 pub(crate) struct Touched {
     hash: u128,
+    changes: u64,
     with_values: bool,
 }
 
 impl Touched {
     pub fn by(line: &Line) -> Self {
-        Self { hash: 0, with_values: line.copies }
+        Self { with_values: line.copies, ..Self::default() }
     }
 
     pub fn add(&mut self, layout: &Layout, op: Op, key: &[rows::Value], cells: &[rows::Cell]) {
@@ -101,7 +109,7 @@ impl Touched {
             }
             hash = witness.hasher.digest128();
         }
-        self.hash = self.hash.wrapping_add(hash);
+        (self.hash, self.changes) = (self.hash.wrapping_add(hash), self.changes + 1);
     }
 }
 
@@ -186,13 +194,24 @@ impl Seen {
     }
 
     pub(crate) fn with(self, touched: Touched) -> Self {
-        Self(self.0.wrapping_add(touched.hash))
+        Self { hash: self.hash.wrapping_add(touched.hash), changes: touched.changes }
+    }
+
+    /// What to report if the statement that gave this fails when it runs again, after it has
+    /// `touched` these rows. The client has had its answer, and would blame a later statement. So
+    /// whatever the rows have caused is a conflict. A limit on the whole transaction, a refused token
+    /// or a lack of time says nothing of the rows, and another try would meet it too.
+    pub(crate) fn on_rerun(self, error: ApiError, touched: Touched) -> ApiError {
+        let has_changed = Self::of_failure(&error).is_some()
+            || touched.changes > self.changes
+            || error.code == Code::TooLarge && error.error.contains(ONE_VALUE);
+        if has_changed { conflict() } else { error }
     }
 
     /// A broken constraint, or a value that a function refuses, tells a client about the rows too.
     pub fn of_failure(error: &ApiError) -> Option<Self> {
         matches!(error.code, Code::Constraint | Code::BadSql)
-            .then(|| Self(xxh3_128(error.error.as_bytes())))
+            .then(|| Self { hash: xxh3_128(error.error.as_bytes()), changes: 0 })
     }
 }
 
@@ -217,7 +236,7 @@ impl<'a> Witness<'a> {
 
     pub fn finish(mut self, rows_affected: u64) -> Seen {
         self.hasher.update(&rows_affected.to_le_bytes());
-        Seen(self.hasher.digest128())
+        Seen { hash: self.hasher.digest128(), changes: 0 }
     }
 
     fn add(&mut self, cell: ValueRef) {

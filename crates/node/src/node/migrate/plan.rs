@@ -6,7 +6,7 @@ use meshrow_api::{ApiError, Code};
 use meshrow_core::control::MigrationKey;
 use meshrow_core::fleet_state::FleetState;
 use meshrow_schema::{Catalog, Change};
-use meshrow_store::budget;
+use meshrow_store::{SCHEMA_CHANGED, budget};
 use tokio::time::sleep;
 
 use super::{Order, POLL_EVERY};
@@ -66,7 +66,16 @@ impl Node {
             return Err(ApiError::new(Code::Conflict, error));
         }
         order.ran_on.as_ref().map_or(Ok(()), |old| old.check_ddl(&catalog, &order.ddl))?;
-        let mut change = plan(catalog, order.ddl.clone()).await?;
+        // The client was told that its DDL had run, so what only a newer schema refuses is a conflict.
+        let is_rerun =
+            order.ran_on.as_ref().is_some_and(|it| it.catalog().version != catalog.version);
+        let mut change =
+            plan(catalog, order.ddl.clone()).await.map_err(|error| match error.code {
+                Code::BadSql if is_rerun => {
+                    ApiError { statement: Some(0), ..ApiError::new(Code::Conflict, SCHEMA_CHANGED) }
+                }
+                _ => error,
+            })?;
         if change.redefines_tables() && !self.0.disk.with_fleet_state(FleetState::has_format_4) {
             let error = "nothing changed: changing a column or dropping a CHECK needs the fleet's \
                          format 4. First upgrade or retire every member of an earlier release";

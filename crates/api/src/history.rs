@@ -71,7 +71,8 @@ pub struct Undo {
 pub enum FeedLine {
     Begin(TransactionHead),
     Row(RowChange),
-    /// Ends a transaction. `dropped` counts its changes to tables that have been dropped since.
+    /// Ends a transaction. `dropped` counts its row changes that were not sent whole, because their
+    /// table or one of their columns has been dropped since.
     Commit {
         rows: u64,
         dropped: u64,
@@ -111,6 +112,9 @@ pub struct RowChange {
     pub key: BTreeMap<String, Value>,
     /// The columns that it assigned.
     pub values: BTreeMap<String, Value>,
+    /// How many more it assigned, if those have been dropped since.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub dropped: Option<u64>,
 }
 
 /// Transactions followed that this node cannot send. Another node may still have them.

@@ -37,7 +37,8 @@ pub struct Transaction {
     pub head: TransactionHead,
     /// What it wrote, including what has lost to a concurrent write.
     pub rows: Vec<RowChange>,
-    /// How many more changes it made, to tables that have been dropped since.
+    /// How many of its row changes are missing in whole or in part, because their table or a column
+    /// has been dropped since.
     pub dropped: u64,
 }
 

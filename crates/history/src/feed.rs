@@ -38,6 +38,9 @@ pub enum Gap {
     NotLogged,
     OtherFleet,
     Stranded,
+    /// The cursor has passed a schema change that renamed a table into the consumer's view, or out.
+    Renamed,
+    NamesForgotten,
 }
 
 impl Gap {
@@ -49,6 +52,13 @@ impl Gap {
             }
             Self::OtherFleet => "the cursor is from another fleet, or from before a restore",
             Self::Stranded => "the cursor covers transactions that the fleet has since left out",
+            Self::Renamed => {
+                "a table was renamed to or from a name that this feed follows, so that name now \
+                 stands for other rows"
+            }
+            Self::NamesForgotten => {
+                "the schema has changed so often that this node cannot tell what the tables were called"
+            }
         }
     }
 }
@@ -78,6 +88,11 @@ impl Cursor {
             fleet_state.write_times().filter(|it| it.1 > floor || !fleet_state.is_closed(it.0));
         let versions = named.map(|(origin, _)| (origin, fleet_state.version(origin))).collect();
         Self { fleet, floor, schema_number: fleet_state.schema_number(), versions }
+    }
+
+    /// The number of the decree that made the last schema which it has passed.
+    pub fn schema_number(&self) -> u64 {
+        self.schema_number
     }
 
     /// What to read from the log in order to reach `fleet_state`.

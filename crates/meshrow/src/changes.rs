@@ -104,7 +104,7 @@ fn put_json(out: &mut impl Write, line: &impl serde::Serialize) -> io::Result<()
 
 fn put_text(
     out: &mut impl Write,
-    Transaction { head, rows, dropped }: Transaction,
+    Transaction { head, rows, mut dropped }: Transaction,
 ) -> io::Result<()> {
     writeln!(out, "{}  {}", time(head.time), head.token)?;
     for row in rows {
@@ -116,6 +116,10 @@ fn put_text(
         write!(out, "{sign} {}", printable(&row.table.into()))?;
         for (column, value) in row.key.into_iter().chain(row.values) {
             write!(out, "  {}={}", printable(&column.into()), printable(&value))?;
+        }
+        if let Some(columns) = row.dropped {
+            write!(out, "  and {columns} in columns that have been dropped")?;
+            dropped = dropped.saturating_sub(1);
         }
         writeln!(out)?;
     }

@@ -11,6 +11,7 @@
 //! | `forms`, `normalise` | Converting times, UUIDs and booleans to their stored forms |
 //! | `oldest`, `guards` | Keeping the file readable by older versions of SQLite |
 //! | `lexer`, `syntax`, `text` | Tokenising SQL, and finding the parts of DDL |
+//! | `fit`, `names` | Reading row changes that were made under an earlier schema |
 //! | `released`, `tidy` | Reading what earlier releases stored |
 
 mod catalog;
@@ -21,10 +22,12 @@ mod defaults;
 mod diff;
 mod error;
 mod expression;
+mod fit;
 mod forms;
 mod guards;
 mod inspect;
 pub mod lexer;
+mod names;
 mod normalise;
 mod oldest;
 mod plan;
@@ -44,9 +47,11 @@ pub use change::{Change, apply, apply_lazily};
 pub use constraints::Check;
 pub use diff::{Diff, DiffStep, diff, is_blank};
 pub use error::Error;
+pub use fit::Fit;
 pub use forms::{RANDOM_UUID, TypeName};
 pub use guards::without_guards;
 pub use lexer::{all_of, quote, quote_text};
+pub use names::{NamedTable, Names};
 pub use normalise::{MEMBERS_COLUMNS, Normaliser, syntax_error, with_plain_clock};
 pub use oldest::OLDEST_SQLITE;
 pub use plan::{Draft, plan, plan_unjudged};

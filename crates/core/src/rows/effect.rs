@@ -63,4 +63,9 @@ impl Effect {
     pub fn new(table: TableId, op: Op, key: Vec<Value>, cells: Vec<Cell>) -> Self {
         Self { table, op, key, cells, knew: Knew::Own }
     }
+
+    /// The columns that it has cells for.
+    pub fn columns(&self) -> impl Iterator<Item = ColumnId> {
+        self.cells.iter().map(|cell| cell.0)
+    }
 }

@@ -6,6 +6,7 @@ mod columns;
 mod converted;
 mod files;
 mod guards;
+mod names;
 mod oldest;
 mod poison;
 mod readers;

@@ -2,7 +2,7 @@
 
 use std::io::{self, Read, Write};
 
-use meshrow_schema::{Catalog, Change};
+use meshrow_schema::{Catalog, Change, Names};
 use rusqlite::Connection;
 use serde::{Deserialize, Serialize};
 
@@ -39,6 +39,13 @@ impl SchemaHistory {
             changes.push(change);
         }
         Ok(Self { version, changes })
+    }
+
+    /// What the tables of this file have been called, as far back as its history goes.
+    pub fn names(conn: &Connection) -> Result<Names> {
+        let changes = Self::of(conn)?.changes;
+        let changes = changes.iter().map(|it| Change::decode(it));
+        Ok(Names::new(&Catalog::load(conn)?, changes.collect::<Result<Vec<_>, _>>()?))
     }
 
     pub fn write_to(&self, out: &mut impl Write) -> io::Result<()> {

@@ -10,10 +10,20 @@ use serde_json::{Value, json};
 
 use super::{assert_prints, command, stamp};
 use crate::catch_up::await_seal;
+use crate::grants::{As, TAIL, node_with_tokens};
 use crate::harness::{Http, StopOnDrop, TestFleet, eventually, numbers};
 
 fn lines(node: &Http, params: &str) -> impl Iterator<Item = Value> + use<> {
-    let reply = node.agent.get(format!("{}/v1/changes?{params}", node.url)).call().unwrap();
+    lines_for("", node, params)
+}
+
+/// The same for the holder of a token, unless its name is empty.
+fn lines_for(client: &str, node: &Http, params: &str) -> impl Iterator<Item = Value> + use<> {
+    let mut request = node.agent.get(format!("{}/v1/changes?{params}", node.url));
+    if !client.is_empty() {
+        request = request.header("Authorization", format!("Bearer {client}{TAIL}"));
+    }
+    let reply = request.call().unwrap();
     assert_eq!(reply.status(), 200);
     BufReader::new(reply.into_body().into_reader())
         .lines()
@@ -128,6 +138,80 @@ fn the_feed_gives_whole_transactions_and_schema_changes_and_resumes_on_any_node(
     let foreign =
         news(&node, &format!("from={}", cursor_of(&TestFleet::up(1, 1).n(0)))).next().unwrap();
     assert!(foreign["gap"]["reason"].as_str().unwrap().contains("another fleet"));
+}
+
+/// The rows and the counts of dropped changes, up to a gap or the row with the id 0, and that gap.
+fn story(lines: impl Iterator<Item = Value>) -> (Vec<String>, Option<Value>) {
+    let mut told = Vec::new();
+    for line in lines {
+        let (row, dropped) = (&line["row"], &line["commit"]["dropped"]);
+        if line["gap"].is_object() || row["key"]["id"] == 0 {
+            return (told, line.get("gap").cloned());
+        }
+        told.extend(row["table"].as_str().map(|table| format!("{table} {}", row["key"]["id"])));
+        told.extend(dropped.as_u64().filter(|it| *it > 0).map(|it| format!("{it} dropped")));
+    }
+    panic!("the feed ended after {told:?}");
+}
+
+#[test]
+fn a_limited_feed_skips_nothing_when_a_name_passes_to_another_table() {
+    let create = "CREATE TABLE routes (id INT PRIMARY KEY, host TEXT)";
+    let (take, keep) = ("ALTER TABLE health RENAME TO routes", "ALTER TABLE routes RENAME TO old");
+    // The statements, whether they leave a gap, and what a filter and a grant get of the old table.
+    let cases = [
+        (["DROP TABLE routes", take], true, ["1 dropped", "1 dropped"]),
+        (["DROP TABLE routes", create], false, ["1 dropped", "1 dropped"]),
+        ([keep, take], true, ["old 2", "1 dropped"]),
+        ([keep, create], true, ["old 2", "1 dropped"]),
+    ];
+    for (statements, has_gap, old_rows) in cases {
+        let (process, _dir) = node_with_tokens();
+        let (node, ops) = (&process.http, As(&process.http, "ops"));
+        ops.post("/v1/migrations", json!(["DROP VIEW hosts", "DROP VIEW served"])).ok();
+        let first = lines_for("ops", node, "").next().unwrap();
+        let cursor = first["resume"]["from"].as_str().unwrap();
+        let consumers = [("ops", "table=routes&"), ("proxy", "")];
+        let mut live = consumers.map(|(client, filter)| lines_for(client, node, filter));
+        ops.write("INSERT INTO routes (id) VALUES (2)").ok();
+        ops.write("INSERT INTO certs (id) VALUES (2)").ok();
+        assert!(live.iter_mut().all(|it| it.any(|line| line["row"]["table"] == "routes")));
+        ops.post("/v1/migrations", json!(statements)).ok();
+        ops.post("/v1/migrations", json!(["DROP TABLE certs"])).ok();
+        if statements[0] == keep {
+            ops.write("INSERT INTO old (id) VALUES (4)").ok();
+        }
+        ops.write("INSERT INTO routes (id) VALUES (3), (0)").ok();
+
+        for (((client, filter), live), old_row) in consumers.into_iter().zip(live).zip(old_rows) {
+            let from = |cursor: &str| lines_for(client, node, &format!("{filter}from={cursor}"));
+            for (lines, earlier) in [(live, None), (from(cursor), Some(old_row))] {
+                let (mut told, gap) = story(lines);
+                assert_eq!(gap.is_some(), has_gap, "{client}, {statements:?}: {told:?}");
+                told.extend(
+                    gap.into_iter().flat_map(|it| story(from(it["from"].as_str().unwrap())).0),
+                );
+                let expected = Vec::from_iter(earlier.into_iter().chain(["routes 3"]));
+                assert_eq!(told, expected, "{client}, {statements:?}");
+            }
+        }
+    }
+}
+
+#[test]
+fn a_consumer_that_is_behind_a_dropped_column_is_told_what_it_lacks() {
+    let fleet = TestFleet::up(1, 1);
+    let node = fleet.n(0);
+    node.migrate("ALTER TABLE items ADD COLUMN owner").ok();
+    let cursor = cursor_of(&node);
+    let both = ["INSERT INTO items VALUES (1, 1, 'alice')", "UPDATE items SET value = 2"];
+    node.post("/v1/transactions", json!(both)).ok();
+    node.migrate("ALTER TABLE items DROP COLUMN owner; ALTER TABLE items ADD COLUMN owner").ok();
+    let sent = Vec::from_iter(lines(&node, &format!("from={cursor}")).skip(2).take(3));
+    let row = |at: usize| (&sent[at]["row"]["values"], sent[at]["row"].get("dropped"));
+    assert_eq!(row(0), (&json!({"value": 1}), Some(&json!(1))));
+    assert_eq!(row(1), (&json!({"value": 2}), None));
+    assert_eq!(sent[2], json!({"commit": {"rows": 2, "dropped": 1}}));
 }
 
 #[test]

@@ -3,27 +3,13 @@
 use std::borrow::Cow;
 
 use meshrow_api::{ApiError, ChangeKind, FeedLine, TransactionHead, ValueRef};
-use meshrow_core::rows::{EffectReader, Op, TableId, Value};
+use meshrow_core::rows::{EffectReader, Op, Value};
 use meshrow_history::feed::Step;
 use meshrow_history::unreadable;
-use meshrow_schema::{Catalog, Table};
-use meshrow_store::Caller;
+use meshrow_schema::{Catalog, Fit};
 use serde::{Serialize, Serializer};
 
-/// The tables that a consumer gets.
-pub struct Audience {
-    pub caller: Caller,
-    /// Those that it has asked for. None stand for all.
-    pub tables: Vec<TableId>,
-}
-
-impl Audience {
-    /// A table that has been dropped has no name that a grant could cover.
-    fn gets(&self, id: TableId, table: Option<&Table>) -> bool {
-        (self.tables.is_empty() || self.tables.contains(&id))
-            && (self.caller.reads_all() || table.is_some_and(|it| self.caller.may_read(&it.name)))
-    }
-}
+use super::audience::{Audience, Share};
 
 pub fn put_line(out: &mut Vec<u8>, line: &impl Serialize) {
     serde_json::to_writer(&mut *out, line).expect("a line has only string keys");
@@ -45,7 +31,14 @@ pub struct Lines<'a> {
 #[derive(Serialize)]
 #[serde(rename_all = "snake_case")]
 enum Line<'a, K, V> {
-    Row { table: &'a str, op: ChangeKind, key: K, values: V },
+    Row {
+        table: &'a str,
+        op: ChangeKind,
+        key: K,
+        values: V,
+        #[serde(skip_serializing_if = "Option::is_none")]
+        dropped: Option<usize>,
+    },
 }
 
 /// Columns' names with their values.
@@ -104,10 +97,17 @@ impl<'a> Lines<'a> {
                 }
                 return Ok(true);
             };
-            let table = self.catalog.table_by_id(effect.table);
-            if !self.audience.gets(effect.table, table) {
-                continue;
-            }
+            let (table, dropped) = match self.catalog.fit(effect.table, effect.columns()) {
+                Fit::Whole(table) => (Some(table), None),
+                Fit::Part(table, dropped) => (Some(table), Some(dropped)),
+                Fit::Dropped => (None, None),
+                Fit::Unknown => return Err(unreadable("a change is ahead of this node's schema")),
+            };
+            let table = match self.audience.share(effect.table, table) {
+                Share::Row => table,
+                Share::Count => None,
+                Share::Nothing => continue,
+            };
             self.head.take().into_iter().for_each(|head| put_line(out, &FeedLine::Begin(head)));
             let Some(table) = table else {
                 self.dropped += 1;
@@ -125,7 +125,8 @@ impl<'a> Lines<'a> {
                     .iter()
                     .filter_map(|(id, value)| Some((&*table.column_by_id(*id)?.name, value)))
             });
-            put_line(out, &Line::Row { table: &table.name, op, key, values });
+            put_line(out, &Line::Row { table: &table.name, op, key, values, dropped });
+            self.dropped += u64::from(dropped.is_some());
             self.rows += 1;
         }
         Ok(false)

@@ -1,5 +1,6 @@
 //! Streams the change feed. Each consumer reads the log at its own pace, and holds nothing up.
 
+mod audience;
 mod lines;
 
 use std::sync::Arc;
@@ -10,11 +11,13 @@ use meshrow_api::{ApiError, Code, FeedGap, FeedLine};
 use meshrow_core::token::Token;
 use meshrow_core::txn::Txn;
 use meshrow_history::feed::{Cursor, Gap, Goal};
-use meshrow_store::{Caller, Schema};
+use meshrow_schema::Names;
+use meshrow_store::{Caller, Schema, SchemaHistory};
 use tokio::sync::{Semaphore, mpsc};
 use tokio::time::{Instant, sleep_until};
 
-use self::lines::{Audience, Lines, put_line};
+use self::audience::Audience;
+use self::lines::{Lines, put_line};
 use super::{Node, internal, unblock};
 
 const MAX_CONSUMERS: usize = 128;
@@ -44,7 +47,11 @@ impl From<ApiError> for End {
 struct Consumer {
     node: Node,
     audience: Audience,
+    /// What the tables have been called up to that version of the schema, unless it follows all.
+    names: Option<(u64, Names)>,
     cursor: Cursor,
+    /// The version of the schema at the cursor, once that is known.
+    schema_version: Option<u64>,
     chunks: mpsc::Sender<Bytes>,
     unsent: Vec<u8>,
     /// The earliest and the latest time at which it gets its cursor again.
@@ -62,13 +69,11 @@ impl Node {
     ) -> Result<mpsc::Receiver<Bytes>, ApiError> {
         let readers = self.readers()?;
         let schema = unblock(move || Ok(readers.schema()?)).await?;
-        let id = |name: &&str| {
+        for name in tables {
             caller.check_read(name)?;
             let absent = || ApiError::new(Code::NotFound, format!("there is no table {name}"));
-            schema.catalog().table(name).map(|table| table.id).ok_or_else(absent)
-        };
-        let audience =
-            Audience { tables: tables.iter().map(id).collect::<Result<_, _>>()?, caller };
+            schema.catalog().table(name).ok_or_else(absent)?;
+        }
         let place = CONSUMERS.try_acquire().map_err(|_| {
             ApiError::new(
                 Code::Overloaded,
@@ -80,8 +85,10 @@ impl Node {
         let ((chunks, receiver), now) = (mpsc::channel(2), Instant::now());
         let mut consumer = Consumer {
             node: self.clone(),
-            audience,
+            audience: Audience::new(caller, tables),
+            names: None,
             cursor,
+            schema_version: None,
             chunks,
             unsent: Vec::new(),
             next_cursor: (now, now),
@@ -108,7 +115,9 @@ impl Consumer {
             End::Left => return,
             End::Error(error) => FeedLine::Error(error.error),
             End::Gap(gap) => {
-                let (from, after) = self.node.present();
+                let (latest, after) = self.node.present();
+                // After a rename the feed can go on where it is.
+                let from = if gap == Gap::Renamed { &self.cursor } else { &latest };
                 FeedLine::Gap(FeedGap {
                     reason: gap.reason().into(),
                     from: from.to_string(),
@@ -152,31 +161,92 @@ impl Consumer {
 
     /// Says whether that was all that the goal wants.
     async fn send_some_of(&mut self, goal: &Goal) -> Result<bool, End> {
+        let (txns, is_all, schema) = self.pull(goal).await?;
+        if !self.audience.follows_all() {
+            self.place_audience(schema.catalog().version).await?;
+        }
+        for txn in txns {
+            self.send(&txn, &schema).await?;
+        }
+        Ok(is_all)
+    }
+
+    /// Some of what the goal wants, whether that is all, and a schema that is no older.
+    async fn pull(&self, goal: &Goal) -> Result<(Vec<Txn>, bool, Arc<Schema>), End> {
         let (readers, wants) = (self.node.readers()?, goal.wants.clone());
         let log = self.node.0.disk.log().ok_or_else(|| self.node.not_ready())?;
         let (pulled, schema) =
             unblock(move || Ok((log.pull(&wants, PULL_BYTES), readers.schema()?))).await?;
         let pulled = pulled.ok_or(End::Gap(Gap::NotLogged))?;
-        for record in pulled.records {
-            self.send(&Txn::decode(record.payload).map_err(internal)?, &schema).await?;
+        let txns = pulled.records.into_iter().map(|it| Txn::decode(it.payload).map_err(internal));
+        Ok((txns.collect::<Result<_, _>>()?, pulled.remaining == 0, schema))
+    }
+
+    /// Tells the audience what the tables were called at the cursor. `latest` is this node's version
+    /// of the schema.
+    async fn place_audience(&mut self, latest: u64) -> Result<(), End> {
+        let is_known = self.names.as_ref().is_some_and(|it| it.0 == latest);
+        if is_known && self.schema_version.is_some() {
+            return Ok(());
         }
-        Ok(pulled.remaining == 0)
+        let version = match self.schema_version {
+            Some(version) => version,
+            None => self.find_schema_version().await?,
+        };
+        let readers = self.node.readers()?;
+        let names = unblock(move || Ok(readers.with(SchemaHistory::names)?)).await?;
+        if version < names.oldest {
+            return Err(End::Gap(Gap::NamesForgotten));
+        }
+        self.audience.move_to(&names, version);
+        self.names = Some((latest, names));
+        Ok(())
+    }
+
+    /// The version that the next schema change starts from, or else this node's. It is noted as the
+    /// cursor's, unless this node has yet to get that far.
+    async fn find_schema_version(&mut self) -> Result<u64, End> {
+        let (node, mut ahead) = (self.node.clone(), self.cursor.clone());
+        let (disk, number) = (&node.0.disk, ahead.schema_number());
+        let is_there = disk.with_fleet_state(|it| it.schema_number() >= number);
+        let (reading, readers) = (node.begin_reading(), node.readers()?);
+        let version = unblock(move || Ok(readers.schema()?)).await?.catalog().version;
+        // Readers see a schema a moment before the fleet state has it.
+        let seen = node.read_token(reading)?.ok_or_else(|| node.not_ready())?;
+        node.wait_for(&[seen.parse().map_err(internal)?], None).await?;
+        while disk.with_fleet_state(|it| it.schema_number() > ahead.schema_number()) {
+            let goal = disk.with_fleet_state(|it| ahead.goal(it)).map_err(End::Gap)?;
+            let (txns, ..) = self.pull(&goal).await?;
+            if txns.is_empty() {
+                return Err(End::Gap(Gap::NotLogged));
+            }
+            if let Some(next) = txns.iter().find_map(|txn| ahead.pass(txn).schema) {
+                self.schema_version = Some(next - 1);
+                return Ok(next - 1);
+            }
+        }
+        self.schema_version = is_there.then_some(version);
+        Ok(version)
     }
 
     async fn send(&mut self, txn: &Txn, schema: &Arc<Schema>) -> Result<(), End> {
-        let step = self.cursor.pass(txn);
+        let (step, mut is_renamed) = (self.cursor.pass(txn), false);
         if let Some(version) = step.schema {
             put_line(&mut self.unsent, &FeedLine::Schema { version });
+            self.schema_version = Some(version);
+            if let Some((_, names)) = &self.names {
+                is_renamed = self.audience.is_changed_by(names, version);
+                self.audience.move_to(names, version);
+            }
         }
-        if step.rows.is_empty() {
-            return Ok(());
+        if !step.rows.is_empty() {
+            let mut lines = Lines::new(&step, schema.catalog(), &self.audience);
+            while !lines.fill(&mut self.unsent, CHUNK_BYTES)? {
+                flush(&self.chunks, &mut self.unsent).await?;
+                tokio::task::yield_now().await;
+            }
         }
-        let mut lines = Lines::new(&step, schema.catalog(), &self.audience);
-        while !lines.fill(&mut self.unsent, CHUNK_BYTES)? {
-            flush(&self.chunks, &mut self.unsent).await?;
-            tokio::task::yield_now().await;
-        }
-        Ok(())
+        if is_renamed { Err(End::Gap(Gap::Renamed)) } else { Ok(()) }
     }
 
     fn put_cursor(&mut self, after: Option<String>) {

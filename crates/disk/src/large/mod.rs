@@ -88,7 +88,7 @@ impl Writer<'_> {
         mut ready: Ready,
         news: Commit,
     ) -> Result<Result<(), Error>, Error> {
-        let followed = ready.follow_to_end(&self.replica);
+        let followed = ready.rejoin(&self.replica, 0);
         if followed.is_ok() {
             self.replica.commit_prepared(ready, news)?;
             self.shared.stats.lock().rearranged += 1;

@@ -42,7 +42,7 @@ pub struct Own {
     pub has_begun: Arc<AtomicBool>,
     /// With what was so when it was made.
     fork: Option<(Fork, Unlogged)>,
-    /// Present if that is.
+    /// Present once it has had one.
     originals: Option<Originals>,
     preview: Option<Txn>,
 }
@@ -82,8 +82,9 @@ impl Own {
 
     /// The fork that holds the finished transaction, if there is one.
     pub fn finish(mut self, local: &mut Local) -> Option<Undated> {
-        if self.fork.take_if(|(_, began)| *began != Unlogged::so_far(&self.link.shared)).is_some() {
-            // Peers need no second preview.
+        self.fork.take_if(|(_, began)| *began != Unlogged::so_far(&self.link.shared));
+        if self.fork.is_none() && self.originals.is_some() {
+            // It has lost its fork, perhaps to a schema change. Peers need no second preview.
             self.begin(local, true);
         }
         // Some writes are waiting by now, and the recipe is needed only once the log has the transaction.

@@ -38,7 +38,7 @@ impl Prepared {
     /// applied like any other. With one, commit nothing else before it.
     pub fn level(mut self, shared: &Shared, live: &Replica) -> Option<Self> {
         (self.began == Unlogged::so_far(shared)).then_some(())?;
-        self.ready.follow_to_end(live).inspect_err(note_loss).ok().map(|()| self)
+        self.ready.rejoin(live, self.news.schema.into()).inspect_err(note_loss).ok().map(|()| self)
     }
 }
 

@@ -204,6 +204,22 @@ impl Ready {
         self.write_ahead()
     }
 
+    /// The same for a fork of the live file, which has made so many schema `changes` that the log lacks.
+    /// It fails if the fork turns out to have another schema, or to have lost a row.
+    pub fn rejoin(&mut self, live: &Replica, changes: u64) -> Result<(), Error> {
+        self.follow_to_end(live)?;
+        let fork = &self.staged.db;
+        if fork.catalog().version != live.db.catalog().version + changes {
+            return Err(Error::Storage("the copy has missed a schema change".into()));
+        }
+        match fork.missing_rows() {
+            0 => Ok(()),
+            count => {
+                Err(Error::Storage(format!("the copy lacks {count} rows that it should have")))
+            }
+        }
+    }
+
     /// This is the last step whose failure costs only the work.
     pub fn write_ahead(&mut self) -> Result<(), Error> {
         Ok(self.publication.write_ahead().map(drop)?)

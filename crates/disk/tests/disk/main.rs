@@ -1,5 +1,6 @@
 //! The data directory and its writer, driven as an engine and its clients would.
 
+mod altered;
 mod audit;
 mod faults;
 mod host;

@@ -86,6 +86,7 @@ impl Judge {
             if !lacks(stamp) {
                 continue;
             }
+            row.layout().check_cells(&effect.cells)?;
             if !has_versions {
                 let live = effect.op == Op::Insert || row.exists(conn)?;
                 versions.life = Life { live, ..Life::default() };

@@ -13,7 +13,7 @@ use smallvec::SmallVec;
 use super::Source;
 use crate::durable::Pages;
 use crate::rows::cells::borrowed;
-use crate::rows::layout::Layout;
+use crate::rows::layout::{Layout, check_dropped};
 use crate::rows::table::Table;
 use crate::rows::{direct, key};
 use crate::{Error, Result, bound};
@@ -21,6 +21,7 @@ use crate::{Error, Result, bound};
 /// Holds statements of the connection that it was made for, so it must be dropped before that.
 pub(super) struct Rows {
     tables: HashMap<TableId, (Table, Option<Walk>)>,
+    last_table_id: TableId,
     key: Vec<Value>,
 }
 
@@ -56,16 +57,21 @@ impl Rows {
                 .and_then(|file| Walk::open(conn, &layout.name, file));
             (layout.id, (Table::new(layout), walk))
         };
-        Ok(Self { tables: Layout::all(&catalog)?.into_iter().map(open).collect(), key: Vec::new() })
+        let tables = Layout::all(&catalog)?.into_iter().map(open).collect();
+        Ok(Self { tables, last_table_id: catalog.last_table_id, key: Vec::new() })
     }
 
-    /// Gives `None` if the key's table has been dropped.
+    /// Gives `None` if the key's table has been dropped, and fails if the file has never had it.
     pub fn at<'a>(
         &'a mut self,
         encoded: &'a [u8],
         bad_key: fn() -> Error,
     ) -> Result<Option<RowAt<'a>>> {
-        let found = self.tables.get_mut(&key::table_of(encoded).ok_or_else(bad_key)?.0);
+        let table = key::table_of(encoded).ok_or_else(bad_key)?.0;
+        let found = self.tables.get_mut(&table);
+        if found.is_none() {
+            check_dropped(table, self.last_table_id)?;
+        }
         let (undecoded, key) = (Some(encoded), &mut self.key);
         Ok(found.map(|(table, walk)| RowAt { table, walk: walk.as_mut(), undecoded, key, bad_key }))
     }

@@ -189,7 +189,7 @@ impl Database {
         edit(&self.conn)?;
         self.conn.execute_batch("PRAGMA writable_schema = RESET")?;
         self.conn.set_db_config(SQLITE_DBCONFIG_DEFENSIVE, true)?;
-        self.replica.set_layouts(&Layout::all(&self.catalog)?);
+        self.replica.set_layouts(&Layout::all(&self.catalog)?, self.catalog.last_table_id);
         Ok(())
     }
 }

@@ -291,7 +291,7 @@ impl Database {
         structure::check_catalog(&self.conn, &catalog)?;
         let layouts = Layout::all(&catalog)?;
         self.capture.attach(&self.conn, &layouts, &self.sandbox.trigger_prefix)?;
-        self.replica.set_layouts(&layouts);
+        self.replica.set_layouts(&layouts, catalog.last_table_id);
         self.sandbox.forget();
         self.keyed = Keyed::default();
         self.is_tidy = false;
@@ -575,6 +575,11 @@ impl Database {
         self.assert_in_batch();
         self.batch.push(Step::Unrepeatable);
         self.replica.mend(&self.conn, table, key, row)
+    }
+
+    /// How many updates have found that a row which its versions know of is gone. That is always damage.
+    pub fn missing_rows(&self) -> u64 {
+        self.replica.missing_rows
     }
 
     /// Which indexes and generated columns raise an error on some row, as of the last commit.

@@ -1,15 +1,20 @@
 //! A fork that holds one of this node's own transactions, which has run in a workspace.
 
+use std::sync::Arc;
+
 use meshrow_core::ids::{HlcTimestamp, OriginId};
 use meshrow_core::rows::{RowVersions, TableId, Value};
+use meshrow_schema::Catalog;
 
 use super::{Database, Local};
 use crate::rows::replica::Recorded;
 use crate::versions::UNDATED;
-use crate::{Result, View};
+use crate::{Error, Result, View};
 
 /// A row as the live file has it.
 pub struct Original {
+    /// It says which column each of the row's values is of.
+    catalog: Arc<Catalog>,
     table: TableId,
     key: Vec<Value>,
     row: Option<Vec<Value>>,
@@ -31,13 +36,16 @@ impl Database {
 
     pub fn original(&mut self, table: TableId, key: Vec<Value>) -> Result<Original> {
         let (row, versions) = self.inspect(table, &key)?;
-        Ok(Original { table, key, row, versions })
+        Ok(Original { catalog: self.catalog.clone(), table, key, row, versions })
     }
 
     /// Takes back all that the fork's own transaction did to a row, in the open batch. The fork may
-    /// later get changes that the row has had already.
+    /// later get changes that the row has had already. It fails unless both files define the table alike.
     pub fn restore(&mut self, original: Original) -> Result<()> {
-        let Original { table, key, row, mut versions } = original;
+        let Original { catalog, table, key, row, mut versions } = original;
+        if catalog.table_by_id(table) != self.catalog.table_by_id(table) {
+            return Err(Error::Unappliable("one of its tables has been altered meanwhile".into()));
+        }
         versions.life.live = row.is_some();
         self.replica.restore(&self.conn, table, &key, row, versions)
     }

@@ -17,6 +17,8 @@ pub(crate) struct Layout {
     pub name: String,
     /// In order of id. Each node computes generated columns itself, so they are left out.
     pub columns: Vec<Column>,
+    /// A lower id that is not among `columns` is a dropped column's.
+    next_column_id: ColumnId,
     pub has_generated: bool,
     /// Each column's share of [`SHARED_ROW_BYTES`].
     pub max_value_bytes: u64,
@@ -42,6 +44,15 @@ pub(crate) struct KeyPart {
     pub collation: Collation,
 }
 
+/// Fails unless a table that a schema lacks is one that it has dropped. Only a write to that may be skipped.
+pub(crate) fn check_dropped(table: TableId, last_table_id: TableId) -> Result<()> {
+    if table <= last_table_id { Ok(()) } else { Err(too_new("a table")) }
+}
+
+fn too_new(what: &str) -> Error {
+    Error::Unappliable(format!("it writes to {what} that this schema has yet to get"))
+}
+
 impl Layout {
     pub fn all(catalog: &meshrow_schema::Catalog) -> Result<Vec<Arc<Self>>> {
         catalog.tables.iter().map(|table| Self::of(table).map(Arc::new)).collect()
@@ -62,6 +73,7 @@ impl Layout {
             id: table.id,
             name,
             columns,
+            next_column_id: table.next_column_id,
             has_generated,
             max_value_bytes: SHARED_ROW_BYTES / table.row_growth().max(1),
             key: Vec::new(),
@@ -94,6 +106,14 @@ impl Layout {
             }
         }
         Ok(cells)
+    }
+
+    /// Fails if a cell is of a column that the table has yet to get. Skipping it would lose its value.
+    pub fn check_cells(&self, cells: &[Cell]) -> Result<()> {
+        match cells.iter().all(|cell| cell.0 < self.next_column_id) {
+            true => Ok(()),
+            false => Err(too_new(&format!("a column of {}", self.name))),
+        }
     }
 
     /// Where a column is in `columns`, unless it was dropped.

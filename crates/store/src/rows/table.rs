@@ -164,10 +164,17 @@ impl Table {
         Ok(prepared.execute(values.map(Value::as_ref))? > 0)
     }
 
-    /// Sets a row to what [`read`](Self::read) gave elsewhere.
+    /// Sets a row to what [`read`](Self::read) gave elsewhere, for a table with the same columns.
     pub fn set(&mut self, conn: &Connection, key: &[Value], row: Option<Vec<Value>>) -> Result<()> {
+        let layout = &self.layout;
+        let fits = |row: &Vec<Value>| {
+            row.len() == layout.columns.len() && layout.same_key(key, &layout.key_of(row))
+        };
+        if !row.as_ref().is_none_or(fits) {
+            return Err(Error::Unappliable(format!("a row does not fit {}", layout.name)));
+        }
         self.write(conn, Op::Delete, key, &[])?;
-        if let Some(row) = row.filter(|row| row.len() == self.layout.columns.len()) {
+        if let Some(row) = row {
             let key = self.layout.key_of(&row);
             let cells: Vec<_> = self.layout.columns.iter().map(|c| c.id).zip(row).collect();
             self.write(conn, Op::Insert, &key, &cells)?;

@@ -9,6 +9,7 @@ mod direct;
 mod keyed;
 mod memos;
 mod merge;
+mod misfits;
 mod node;
 mod pages;
 mod parking;

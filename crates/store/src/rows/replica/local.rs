@@ -79,7 +79,12 @@ impl Replica {
         let mut copy: Option<Spool> = None;
         while let Some((effect, body)) = effects.read_with_body()? {
             let captured = effect.knew;
-            if self.encode_key(effect)? {
+            // A migration's effects come here before their schema does.
+            let has_table = match unchanged {
+                Some(_) => self.encode_key(effect)?,
+                None => self.encode_key_if_known(effect)?.is_some(),
+            };
+            if has_table {
                 // An update needs the row's insert, however old.
                 let back_to = if effect.op == Op::Update { HlcTimestamp::default() } else { stamp };
                 let known = self.versions.get(&self.key, back_to, effect.op)?;

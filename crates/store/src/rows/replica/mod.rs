@@ -15,19 +15,23 @@ use rusqlite::Connection;
 
 pub(crate) use self::local::Recorded;
 use crate::rows::direct::Direct;
-use crate::rows::layout::Layout;
+use crate::rows::layout::{Layout, check_dropped};
 use crate::rows::table::Table;
 use crate::versions::Versions;
 use crate::{Error, Result};
 
 pub(crate) struct Replica {
     tables: HashMap<TableId, Table>,
+    /// See [`meshrow_schema::Catalog::last_table_id`].
+    last_table_id: TableId,
     pub versions: Versions,
     direct: Direct,
     /// Whether this node's inserts and deletes say what it knew.
     pub has_causal_deletes: bool,
     /// Hashes of the keys and stamps of the inserts that have lost to a delete in the open batch.
     pub lost_inserts: HashSet<u64>,
+    /// How many updates have found no row, though the key's versions said that it had one.
+    pub missing_rows: u64,
     /// When a transaction that had locked rows of each table last committed.
     pub locked: HashMap<TableId, Micros>,
     key: Vec<u8>,
@@ -42,10 +46,12 @@ impl Replica {
         let (tables, lost_inserts, key) = Default::default();
         Self {
             tables,
+            last_table_id: 0,
             versions,
             direct: direct.clone(),
             has_causal_deletes: true,
             lost_inserts,
+            missing_rows: 0,
             locked: HashMap::default(),
             key,
             reader: EffectReader::default(),
@@ -53,7 +59,8 @@ impl Replica {
         }
     }
 
-    pub fn set_layouts(&mut self, layouts: &[Arc<Layout>]) {
+    pub fn set_layouts(&mut self, layouts: &[Arc<Layout>], last_table_id: TableId) {
+        self.last_table_id = last_table_id;
         self.tables = layouts
             .iter()
             .map(|layout| (layout.id, Table::new(layout.clone()).sharing(&self.direct)))
@@ -94,14 +101,22 @@ impl Replica {
     }
 
     /// Sets `key` to the effect's, or gives `false` if its table was dropped. A late write to such
-    /// a table is skipped alike everywhere.
+    /// a table is skipped alike everywhere. An effect that was made for a later schema is an error.
     fn encode_key(&mut self, effect: &Effect) -> Result<bool> {
-        let Some(table) = self.tables.get(&effect.table) else { return Ok(false) };
+        match self.encode_key_if_known(effect)? {
+            Some(layout) => layout.check_cells(&effect.cells).map(|()| true),
+            None => check_dropped(effect.table, self.last_table_id).map(|()| false),
+        }
+    }
+
+    /// The same for an effect that is not to be written, and so may be of any schema.
+    fn encode_key_if_known(&mut self, effect: &Effect) -> Result<Option<&Layout>> {
+        let Some(table) = self.tables.get(&effect.table) else { return Ok(None) };
         if effect.key.len() != table.layout.key.len() {
             return Err(Error::Unappliable(format!("a key does not fit {}", table.layout.name)));
         }
         table.layout.encode_key(&effect.key, &mut self.key);
-        Ok(true)
+        Ok(Some(&table.layout))
     }
 
     /// The same, given that key's versions.
@@ -112,7 +127,8 @@ impl Replica {
         effect: &Effect,
         mut versions: RowVersions,
     ) -> Result<()> {
-        let Some(table) = self.tables.get_mut(&effect.table) else { return Ok(()) };
+        let table = self.tables.get_mut(&effect.table).expect("its key was encoded");
+        let had_row = versions.life.live && versions.stamps().next().is_some();
         let (before, pruned) = (versions.life, self.versions.pruned());
         let read = |column| table.cell(conn, &effect.key, column);
         let write = versions.merge(stamp, effect, pruned, read)?;
@@ -132,6 +148,7 @@ impl Replica {
             Write::Remove => run(Op::Delete, &[])?,
         };
         if effect.op == Op::Update && !found {
+            self.missing_rows += u64::from(had_row);
             versions = RowVersions::forgotten(false);
             versions.merge(stamp, effect, pruned, |_| Ok::<_, Error>(None))?;
         }

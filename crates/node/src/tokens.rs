@@ -99,7 +99,8 @@ fn grants(role: Role, words: &[&str]) -> Result<Grants> {
     // Once a line names any table, it reaches only those that it names.
     (grants.read, grants.write) = match (read, write) {
         (None, None) => (Tables::All, Tables::All),
-        (Some(tables), None) | (None, Some(tables)) => (tables.clone(), tables),
+        (Some(read), None) => (read, Tables::Named(BTreeSet::new())),
+        (None, Some(write)) => (write.clone(), write),
         (Some(Tables::All), Some(write)) => (Tables::All, write),
         (Some(Tables::Named(read)), Some(Tables::Named(write))) => {
             (Tables::Named(&read | &write), Tables::Named(write))
@@ -140,7 +141,8 @@ mod tests {
             ("write", "", "abc", "abc"),
             ("write", "max_rows=5", "abc", "abc"),
             ("write", "write=A", "a", "a"),
-            ("write", "read=a,b", "ab", "ab"),
+            ("write", "read=a,b", "ab", ""),
+            ("write", "read=*", "abc", ""),
             ("write", "write=a read=b", "ab", "a"),
             ("write", "read=* write=a", "abc", "a"),
             ("read", "read=b", "b", ""),

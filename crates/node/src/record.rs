@@ -9,7 +9,7 @@ use meshrow_core::control::{Control, Decree};
 use meshrow_core::fleet_state::FleetState;
 use meshrow_core::ids::MemberId;
 use meshrow_core::txn::Txn;
-use meshrow_schema::lexer::{self, Kind, Token};
+use meshrow_schema::lexer::{self, Kind};
 use meshrow_store::Caller;
 use parking_lot::Mutex;
 
@@ -19,6 +19,7 @@ pub(crate) const TARGET: &str = "meshrow_record";
 const FAILED_LOGINS_PER_SECOND: u64 = 10;
 const STATEMENT_WORDS: usize = 200;
 const CHANGE_CHARACTERS: usize = 4096;
+const BEFORE_EXPRESSIONS: &[&str] = &["DEFAULT", "CHECK", "AS", "WHERE", "USING"];
 
 /// `name` is left out unless it is a token's, since people type passwords there.
 pub fn failed_login(interface: &str, from: Option<SocketAddr>, name: Option<&str>) {
@@ -46,13 +47,30 @@ pub(crate) fn asked_for_schema_change(caller: &Caller, ddl: &[String]) {
     asked(caller, "schema change", Some(text.trim_end()));
 }
 
-/// A default or a check may hold a secret.
+/// A default, a check or a query may hold a secret, and SQLite takes even a bare word there for a
+/// string. So this keeps only the words that say what changes, and gives `?` for each expression.
 fn without_constants(sql: &str) -> String {
-    let mask = |token| match token {
-        Token { kind: Kind::String | Kind::Blob | Kind::Number, .. } => "?",
-        Token { text, .. } => text,
-    };
-    Vec::from_iter(lexer::tokens(sql).take(STATEMENT_WORDS).map(mask)).join(" ")
+    let tokens = Vec::from_iter(lexer::tokens(sql).take(STATEMENT_WORDS));
+    if !tokens.first().is_some_and(|verb| verb.is_any(&["CREATE", "ALTER", "DROP"])) {
+        return "?".into();
+    }
+    let mut has_columns = lexer::starts_with(&tokens, &["CREATE", "TABLE"]);
+    let (mut kept, mut depth, mut is_masked) = (Vec::new(), 0, false);
+    for token in &tokens {
+        depth += i32::from(token.is("("));
+        let parts_columns = has_columns && depth == 1 && token.is_any(&["(", ",", ")"]);
+        depth -= i32::from(token.is(")"));
+        if parts_columns {
+            kept.push(token.text);
+            is_masked = false;
+        } else if !is_masked {
+            let is_plain = matches!(token.kind, Kind::Word | Kind::Quoted) || token.is(".");
+            is_masked = !is_plain || token.is_any(BEFORE_EXPRESSIONS);
+            has_columns &= !is_masked || depth > 0;
+            kept.extend(is_plain.then_some(token.text).into_iter().chain(is_masked.then_some("?")));
+        }
+    }
+    kept.join(" ")
 }
 
 /// Notes the decrees that these transactions bring to a node that held `before`.
@@ -98,5 +116,32 @@ fn note(before: &FleetState, decree: u64, what: &Decree) {
             tracing::info!(target: TARGET, decree, "changed the schema");
         }
         _ => {}
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_record_names_what_changes_and_keeps_no_expression() {
+        for (sql, recorded) in [
+            ("DROP TABLE IF EXISTS \"t\"", "DROP TABLE IF EXISTS \"t\""),
+            ("ALTER TABLE t RENAME a TO b", "ALTER TABLE t RENAME a TO b"),
+            ("ALTER TABLE t ADD c TEXT DEFAULT \"secret\"", "ALTER TABLE t ADD c TEXT DEFAULT ?"),
+            ("ALTER TABLE t ALTER c SET DEFAULT se-cret", "ALTER TABLE t ALTER c SET DEFAULT ?"),
+            (
+                "CREATE TABLE t (a INT PRIMARY KEY, b DEFAULT [secret], c CHECK (c IN (se, cret)))",
+                "CREATE TABLE t ( a INT PRIMARY KEY , b DEFAULT ? , c CHECK ? )",
+            ),
+            ("CREATE TABLE t (a DEFAULT 'se, cret", "CREATE TABLE t ( a DEFAULT ?"),
+            ("CREATE TABLE t AS SELECT f(\"se\", cret)", "CREATE TABLE t AS ?"),
+            ("CREATE TABLE t (a) AS SELECT (se, cret)", "CREATE TABLE t ( a ) AS ?"),
+            ("CREATE INDEX i ON t (a = \"secret\") WHERE b", "CREATE INDEX i ON t ?"),
+            ("CREATE VIEW v AS SELECT \"secret\"", "CREATE VIEW v AS ?"),
+            ("SELECT \"secret\"", "?"),
+        ] {
+            assert_eq!(without_constants(sql), recorded);
+        }
     }
 }

@@ -74,8 +74,11 @@ impl Review {
                 conn.execute("DELETE FROM _meshrow_meta WHERE key = ?", [key])?;
             }
         }
-        for warning in warnings.iter().filter(|it| !self.warnings.contains(it)) {
-            tracing::warn!("{warning}");
+        if warnings.iter().any(|it| !self.warnings.contains(it)) {
+            // The warnings quote rows, which the log must not.
+            tracing::warn!(
+                "an index or a generated column cannot be computed for a row: see `meshrow status`"
+            );
         }
         (self.warnings, self.schema) = (warnings, self.schema_number(conn)?);
         Ok(())

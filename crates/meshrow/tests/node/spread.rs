@@ -197,3 +197,26 @@ fn a_node_that_is_cut_off_never_calls_its_peers_dead() {
         tally[0][0] == 0
     });
 }
+
+#[test]
+fn every_route_refuses_a_parameter_that_it_does_not_know() {
+    let fleet = TestFleet::up(1, 1);
+    let node = fleet.n(0);
+    let manual = include_str!("../../../../docs/reference/http.md");
+    let routes = manual.split('`').filter_map(|code| code.split_once(" /"));
+    let routes = Vec::from_iter(routes.filter(|(method, _)| ["GET", "POST"].contains(method)));
+    assert!(routes.len() > 25, "{routes:?}");
+    for (method, path) in routes {
+        let path = path.split('?').next().unwrap();
+        let body = match path {
+            "v1/transactions" | "v1/migrations" | "v1/subscriptions/several" => r#"["SELECT 1"]"#,
+            "v1/queries" | "v1/subscriptions" => r#""SELECT 1""#,
+            _ => "",
+        };
+        let path = format!("/{}?dry_run=true", path.replace(['{', '}', ' '], ""));
+        let reply = if method == "GET" { node.get(&path) } else { node.post(&path, body) };
+        assert!(reply.status == 400 && reply.body.contains("`dry_run`"), "{path}: {reply:?}");
+    }
+    node.get("/v1/health?max-stale=2").refused(400, "bad_request", "max_stale");
+    node.get("/v1/health?gaps=10&max_queue=100").ok();
+}

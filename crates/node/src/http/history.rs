@@ -57,8 +57,7 @@ fn parse_time(text: &str, now: Micros) -> Option<Micros> {
     Some(time.as_microsecond().max(0).cast_unsigned())
 }
 
-pub(super) async fn purge(State(app): State<App>, Extension(caller): Who, uri: Uri) -> Reply {
-    Params::of(&uri, &[])?;
+pub(super) async fn purge(State(app): State<App>, Extension(caller): Who) -> Reply {
     caller.check_reads_all("a purge")?;
     record::asked(&caller, "purge of history", None);
     Ok(json(&app.node.purge_history().await?))

@@ -13,20 +13,12 @@ pub(super) struct Params<'a>(Vec<(Cow<'a, str>, Cow<'a, str>)>);
 impl<'a> Params<'a> {
     /// Refuses any name but the `known`: a misspelt `strict` must not pass for a plain write.
     pub fn of(uri: &'a Uri, known: &[&str]) -> Result<Self, ApiError> {
-        let Self(pairs) = Self::any(uri);
-        match pairs.iter().find(|(name, _)| !known.contains(&name.as_ref())) {
-            None => Ok(Self(pairs)),
-            Some((name, _)) => Err(bad(format!(
-                "unknown parameter `{name}`: {} takes {}",
-                uri.path(),
-                known.join(", ")
-            ))),
-        }
-    }
-
-    /// Takes any name, as load balancers add their own to a health check.
-    pub fn any(uri: &'a Uri) -> Self {
-        Self(form_urlencoded::parse(uri.query().unwrap_or("").as_bytes()).collect())
+        let pairs = Vec::from_iter(form_urlencoded::parse(uri.query().unwrap_or("").as_bytes()));
+        let Some((name, _)) = pairs.iter().find(|(name, _)| !known.contains(&name.as_ref())) else {
+            return Ok(Self(pairs));
+        };
+        let known = if known.is_empty() { "none".to_owned() } else { known.join(", ") };
+        Err(bad(format!("unknown parameter `{name}`: {} takes {known}", uri.path())))
     }
 
     /// Every value, repeated or separated by commas.

@@ -4,6 +4,7 @@ use axum::body::Body;
 use axum::extract::{Path, Request, State};
 use axum::http::header::{CONTENT_LENGTH, CONTENT_SECURITY_POLICY};
 use axum::http::{HeaderMap, Method, StatusCode, Uri};
+use axum::middleware::map_request;
 use axum::response::{Html, IntoResponse, Response};
 use axum::routing::{get, post};
 use axum::{Extension, Router};
@@ -33,10 +34,20 @@ pub(super) struct App {
 }
 
 pub(super) fn router(node: Node) -> Router {
-    Router::new()
+    let without_params = Router::new()
         .route("/", get(status_page))
         .route("/refresh.js", get(async || reply::with_type("text/javascript", page::SCRIPT)))
         .route("/metrics", get(metrics))
+        .route("/v1/history/purge", post(history::purge))
+        .route("/v1/backup", get(backup))
+        .route("/v1/compact", post(compact))
+        .route("/v1/digest", get(digest))
+        .route("/v1/members", get(members))
+        .route("/v1/leave", post(leave))
+        .route("/v1/stranded", get(stranded))
+        .route("/v1/stranded/discard", post(discard_stranded))
+        .route_layer(map_request(refuse_params));
+    Router::new()
         .route(TRANSACTIONS, post(transact))
         .route(
             "/v1/migrations",
@@ -50,27 +61,25 @@ pub(super) fn router(node: Node) -> Router {
         .route("/v1/updates/{table}", post(live::updates))
         .route("/v1/changes", get(history::changes).post(history::changes))
         .route("/v1/history", get(history::list))
-        .route("/v1/history/purge", post(history::purge))
         .route("/v1/undo/{token}", get(history::undo).post(history::undo))
         .route("/v1/schema", get(schema))
         .route("/v1/wait", get(wait))
         .route("/v1/health", get(health))
         .route("/v1/status", get(status))
-        .route("/v1/backup", get(backup))
-        .route("/v1/compact", post(compact))
-        .route("/v1/digest", get(digest))
         .route("/v1/verify", get(verify))
-        .route("/v1/members", get(members))
         .route("/v1/members/{who}/retire", post(retire))
         .route("/v1/members/{who}/evict", post(evict))
-        .route("/v1/leave", post(leave))
         .route("/v1/tickets", post(issue_ticket))
-        .route("/v1/stranded", get(stranded))
         .route("/v1/stranded/replay", post(replay_stranded))
-        .route("/v1/stranded/discard", post(discard_stranded))
+        .merge(without_params)
         .fallback(unknown_path)
         .method_not_allowed_fallback(wrong_method)
         .with_state(App { node })
+}
+
+async fn refuse_params(request: Request) -> Result<Request, Failure> {
+    Params::of(request.uri(), &[])?;
+    Ok(request)
 }
 
 pub(super) async fn transact(app: State<App>, who: Who, request: Request) -> Response {
@@ -182,7 +191,9 @@ async fn schema(State(app): State<App>, Extension(caller): Who, uri: Uri) -> Rep
 }
 
 async fn health(State(app): State<App>, uri: Uri) -> Reply {
-    Ok(json(&app.node.health(Params::any(&uri).seconds("max_stale")?).await?))
+    // The others are Corrosion's thresholds, which are ignored.
+    let known = ["max_stale", "gaps", "p99_lag", "queue_size", "max_queue", "failure_status"];
+    Ok(json(&app.node.health(Params::of(&uri, &known)?.seconds("max_stale")?).await?))
 }
 
 async fn wait(State(app): State<App>, uri: Uri) -> Reply {
@@ -294,8 +305,7 @@ fn word_of<'a>(params: &Params, gone: &'a [&str]) -> Result<(Word<'a>, &'static 
     }
 }
 
-async fn leave(State(app): State<App>, Extension(caller): Who, uri: Uri) -> Reply {
-    Params::of(&uri, &[])?;
+async fn leave(State(app): State<App>, Extension(caller): Who) -> Reply {
     record::asked(&caller, "leave", None);
     Ok(json(&app.node.leave().await?))
 }

@@ -175,20 +175,28 @@ pub struct Checked {
 
 impl Checked {
     /// Refuses what a client may not subscribe to. It blocks while the statement compiles.
-    pub fn new(statement: Statement, readers: &Readers) -> Result<Self, ApiError> {
+    pub fn new(statement: Statement, readers: &Readers, caller: &Caller) -> Result<Self, ApiError> {
         let hash = Self::hash(&statement)?;
-        Ok(Self { statements: vec![Self::check(statement, readers)?], numbered: false, hash })
+        Ok(Self {
+            statements: vec![Self::check(statement, readers, caller)?],
+            numbered: false,
+            hash,
+        })
     }
 
     /// The same for a stream of several queries, with boundaries in common.
-    pub fn several(statements: Vec<Statement>, readers: &Readers) -> Result<Self, ApiError> {
+    pub fn several(
+        statements: Vec<Statement>,
+        readers: &Readers,
+        caller: &Caller,
+    ) -> Result<Self, ApiError> {
         if !(1..=MAX_QUERIES).contains(&statements.len()) {
             let message = format!("a stream takes from 1 to {MAX_QUERIES} queries");
             return Err(ApiError::new(Code::BadRequest, message));
         }
         let hash = Self::hash(&("several", &statements))?;
         let checked = statements.into_iter().enumerate().map(|(index, statement)| {
-            Self::check(statement, readers)
+            Self::check(statement, readers, caller)
                 .map_err(|error| ApiError { statement: Some(index), ..error })
         });
         Ok(Self { statements: checked.collect::<Result<_, _>>()?, numbered: true, hash })
@@ -204,7 +212,11 @@ impl Checked {
         Ok(xxh3_128(&text))
     }
 
-    fn check(statement: Statement, readers: &Readers) -> Result<Statement, ApiError> {
+    fn check(
+        statement: Statement,
+        readers: &Readers,
+        caller: &Caller,
+    ) -> Result<Statement, ApiError> {
         let tokens = lexer::tokenize(&statement.sql);
         let first = tokens.iter().find(|token| !token.is(";"));
         let Some(first) = first.filter(|token| token.is_any(&["SELECT", "WITH", "VALUES"])) else {
@@ -214,6 +226,8 @@ impl Checked {
         let sql = statement.sql[first.offset..].to_owned();
         let explain = Statement { sql: format!("EXPLAIN {sql}"), params: statement.params };
         let deadline = Instant::now() + Duration::from_secs(60);
+        // Its errors would tell of any table, so the grants come first.
+        readers.schema()?.convert_for(&explain, caller)?;
         readers.query(&explain, deadline, None, &mut Discarded)?;
         Ok(Statement { sql, ..explain })
     }

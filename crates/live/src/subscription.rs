@@ -221,8 +221,7 @@ impl Subscription {
             self.table = found;
         }
         for at in self.outdated(&view.catalog) {
-            let statement = view.schema.convert(&self.statements()[at])?;
-            self.stream.caller.check_statement(&view.schema, &statement.sql)?;
+            let statement = view.schema.convert_for(&self.statements()[at], &self.stream.caller)?;
             let plan = Plan::new(&statement, view)?;
             match self.queries.get_mut(at) {
                 Some(query) if query.plan.columns == plan.columns => query.replan(plan),

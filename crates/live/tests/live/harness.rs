@@ -71,7 +71,8 @@ impl Node {
         query: impl Into<Statement>,
         start: Start,
     ) -> Result<Client, ApiError> {
-        let checked = Checked::new(query.into(), &self.readers)?;
+        let checked =
+            Checked::new(query.into(), &self.readers, meshrow_store::Caller::unlimited())?;
         self.live.subscribe(checked, start).await.map(Client::new)
     }
 

@@ -171,9 +171,14 @@ async fn a_stream_of_several_queries_shows_them_all_at_one_moment() {
     let mut node = node(2000);
     let statements =
         ["SELECT host FROM routes", "SELECT count(*) FROM services"].map(Statement::from);
-    let bad = Checked::several(vec![statements[0].clone(), "SELECT nothing".into()], &node.readers);
+    let anyone = meshrow_store::Caller::unlimited();
+    let bad = Checked::several(
+        vec![statements[0].clone(), "SELECT nothing".into()],
+        &node.readers,
+        anyone,
+    );
     assert_eq!(bad.err().unwrap().statement, Some(1));
-    let checked = Checked::several(statements.to_vec(), &node.readers).unwrap();
+    let checked = Checked::several(statements.to_vec(), &node.readers, anyone).unwrap();
     let mut client = Client::new(node.live.subscribe(checked, REQUIRED).await.unwrap());
     let writer = std::thread::spawn(move || {
         for id in 2001..=3000 {

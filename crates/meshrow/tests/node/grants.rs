@@ -16,6 +16,7 @@ const TOKENS: &str = "ops admin ops-0123456789abcdef
     prom metrics prom-0123456789abcdef
     proxy read proxy-0123456789abcdef read=routes
     agent write agent-0123456789abcdef read=routes write=health max_rows=3
+    viewer write viewer-0123456789abcdef read=routes
     bulk write bulk-0123456789abcdef rows_per_second=20
     slow write slow-0123456789abcdef rows_per_second=1 max_rows=1000";
 const SCHEMA: [&str; 5] = [
@@ -185,6 +186,58 @@ async fn grants_hold_on_the_postgresql_port() {
     slow.batch_execute("INSERT INTO health (id) SELECT generate_series(1, 1000)").await.unwrap();
     assert_fails(slow.batch_execute("DELETE FROM health").await, "53000", "rows_per_second=1");
     As(&node.http, "slow").write("DELETE FROM health").refused(429, "overloaded", "token slow");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn no_error_tells_a_limited_token_what_a_hidden_table_has() {
+    let (node, _dir) = node_with_tokens();
+    let ddl = "ALTER TABLE certs ADD COLUMN expires TIMESTAMPTZ";
+    As(&node.http, "ops").post("/v1/migrations?timeout=60", json!([ddl])).ok();
+    let (http, session) = (As(&node.http, "agent"), log_in(&node, "agent").await.unwrap());
+    // `$` is a column that the table has, and then one that it lacks. The replies must be alike.
+    for sql in [
+        "SELECT * FROM (SELECT * FROM certs) c GROUP BY 1 + 1, $",
+        "SELECT $ FROM certs WHERE $ = 'soon'",
+        "SELECT $ + true FROM served",
+        "INSERT INTO certs VALUES (2, '$', 'soon')",
+        "UPDATE certs SET $ = 'soon'",
+        "WITH unused AS (SELECT 1 FROM certs WHERE $ = 'soon') SELECT 1",
+        "SELECT pg_typeof((SELECT $ FROM certs))",
+        "DECLARE rows CURSOR FOR SELECT $ + true FROM certs",
+        "COPY certs ($) FROM STDIN",
+        "COPY (SELECT $ + true FROM certs) TO STDOUT",
+    ] {
+        let mut replies = Vec::new();
+        for column in ["expires", "missing"] {
+            let (sql, mut all) = (sql.replace('$', column), Vec::new());
+            for reply in [http.query(&sql), http.write(&sql)] {
+                all.push(if reply.status == 200 { String::new() } else { reply.body });
+            }
+            if !sql.starts_with("WITH") {
+                all.push(http.post("/v1/subscriptions", json!(sql)).body);
+            }
+            all.push(http.post("/v1/subscriptions/several", json!([sql, "SELECT nothing"])).body);
+            for dialect in ["sqlite", "postgres"] {
+                session.batch_execute(&format!("SET meshrow.dialect = {dialect}")).await.unwrap();
+                let errors =
+                    [session.batch_execute(&sql).await, session.prepare(&sql).await.map(drop)];
+                all.extend(errors.map(|it| format!("{:?}", it.err())));
+            }
+            let all = all.join("\n").replace(column, "$");
+            assert!(!all.contains("expires") && !all.contains("key"), "{sql}: {all}");
+            replies.push(all);
+        }
+        assert_eq!(replies[0], replies[1], "{sql}");
+    }
+    assert_fails(session.batch_execute("SELECT certs FROM routes").await, "42703", "certs");
+}
+
+#[test]
+fn a_grant_to_read_lets_no_role_write() {
+    let (node, _dir) = node_with_tokens();
+    let viewer = As(&node.http, "viewer");
+    viewer.write("DELETE FROM routes").refused(403, "forbidden", "may not write routes");
+    assert_eq!(viewer.query("SELECT id FROM routes").rows(), json!([[1]]));
 }
 
 #[test]

@@ -28,7 +28,7 @@ async fn a_removed_token_loses_its_connections_and_a_bad_file_changes_nothing() 
     let tokens = fs::read_to_string(&path).unwrap().replace("proxy", "new");
     fs::write(&path, format!("{tokens}\nhalf a")).unwrap();
     hang_up(&node);
-    eventually("status warns", || ops.get("/v1/status").body.contains("line 7 is not"));
+    eventually("status warns", || ops.get("/v1/status").body.contains("line 8 is not"));
     assert_eq!([&proxy, &new].map(|who| who.query("SELECT 1").status), [200, 401]);
 
     fs::write(&path, tokens).unwrap();
@@ -145,4 +145,18 @@ async fn the_record_says_who_asked_and_holds_no_secret_and_no_forged_line() {
     assert_eq!(count(json!({"message": "failed login", "interface": "postgres"})), 1);
     assert!(count(json!({"message": "failed login", "interface": "http"})) >= 9);
     assert_eq!(count(json!({"message": "reloaded"})), 0);
+}
+
+#[test]
+fn the_log_holds_no_constant_however_it_is_quoted() {
+    let (mut node, _dir) = node_with_tokens();
+    for ddl in
+        ["a TEXT DEFAULT \"hunter2\"", "b TEXT DEFAULT hunter2", "c CHECK (c <> \"hunter2\")"]
+    {
+        let ddl = format!("ALTER TABLE routes ADD COLUMN {ddl}");
+        As(&node.http, "ops").post("/v1/migrations?timeout=60", json!([ddl]));
+    }
+    node.terminate();
+    let log = node.log.take().unwrap().join().unwrap();
+    assert!(log.contains("ADD COLUMN a TEXT") && !log.contains("hunter2"), "{log}");
 }

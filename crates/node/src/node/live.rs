@@ -15,8 +15,10 @@ impl Node {
         options: &ReadOptions,
     ) -> Result<Listener, ApiError> {
         self.wait_for(&options.after, options.timeout).await?;
-        let checked =
-            self.read_aside(None, |readers, _, _| Checked::new(statement, readers)).await?;
+        let caller = options.caller.clone();
+        let checked = self
+            .read_aside(None, move |readers, _, _| Checked::new(statement, readers, &caller))
+            .await?;
         self.gated(self.0.live.for_caller(&options.caller).subscribe(checked, start)).await
     }
 
@@ -28,8 +30,10 @@ impl Node {
         options: &ReadOptions,
     ) -> Result<Listener, ApiError> {
         self.wait_for(&options.after, options.timeout).await?;
-        let checked =
-            self.read_aside(None, |readers, _, _| Checked::several(statements, readers)).await?;
+        let caller = options.caller.clone();
+        let checked = self
+            .read_aside(None, move |readers, _, _| Checked::several(statements, readers, &caller))
+            .await?;
         self.gated(self.0.live.for_caller(&options.caller).subscribe(checked, start)).await
     }
 

@@ -68,7 +68,7 @@ pub(crate) struct Session {
     /// The live schema when last looked at, with its decree's number.
     live: Option<(u64, Arc<Schema>)>,
     /// The part of it that the caller last saw in the catalog, if that was not all.
-    visible: Option<Arc<Schema>>,
+    visible: parking_lot::Mutex<Option<Arc<Schema>>>,
     extended: Extended,
     /// Those that have outlasted their transactions.
     cursors: cursors::Cursors,
@@ -168,7 +168,7 @@ impl Session {
             commit_follows: false,
             transaction: None,
             live: None,
-            visible: None,
+            visible: None.into(),
             extended: Extended::default(),
             cursors: Default::default(),
             recent: Default::default(),
@@ -286,12 +286,18 @@ impl Session {
     /// The same, without what the caller may not read.
     async fn visible_schema(&mut self) -> Result<Arc<Schema>> {
         let whole = self.schema().await?;
+        Ok(self.visible_part(&whole)?.unwrap_or(whole))
+    }
+
+    /// Nothing, if the caller may read all of it.
+    fn visible_part(&self, whole: &Schema) -> Result<Option<Arc<Schema>>> {
         if self.caller.reads_all() {
-            return Ok(whole);
+            return Ok(None);
         }
         let part = block_in_place(|| self.caller.visible(&whole.stored))?;
-        self.visible.take_if(|known| !Arc::ptr_eq(&known.stored, &part));
-        Ok(self.visible.get_or_insert_with(|| Schema::new(part)).clone())
+        let mut visible = self.visible.lock();
+        visible.take_if(|known| !Arc::ptr_eq(&known.stored, &part));
+        Ok(Some(visible.get_or_insert_with(|| Schema::new(part)).clone()))
     }
 
     async fn live_schema(&mut self) -> Result<&Arc<Schema>> {

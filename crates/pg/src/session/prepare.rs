@@ -7,7 +7,7 @@ use meshrow_api::Value;
 use meshrow_schema::lexer::{self, Token};
 
 use super::{Session, tokens_of, unhurried};
-use crate::error::{Result, fail};
+use crate::error::{Error, Result, fail};
 use crate::parameter::Parameter;
 use crate::prepared::{Prepared, Request};
 use crate::rows::Layout;
@@ -91,7 +91,7 @@ impl Session {
     /// The connection that runs a statement enforces the grants. But a client may also just ask for
     /// its columns.
     fn prepare_anew(&self, command: Command, request: Request) -> Result<Prepared> {
-        let mut prepared = Prepared::new(command, request)?;
+        let mut prepared = self.within_grants(command, request)?;
         let runs = prepared.query.as_deref().unwrap_or(&prepared);
         if matches!(runs.command, Command::Read { .. } | Command::Write(_)) {
             self.caller.check_statement(&runs.made_for, &runs.sql)?;
@@ -101,6 +101,26 @@ impl Session {
             prepared.fields = fields.into();
         }
         Ok(prepared)
+    }
+
+    /// The translator's errors tell of the tables that it reads. So a limited token's statement must
+    /// first pass on the part of the schema that the token may see.
+    fn within_grants(&self, command: Command, request: Request) -> Result<Prepared> {
+        let Request { schema, tokens, .. } = request;
+        let Some(visible) = self.visible_part(schema)? else {
+            return Prepared::new(command, request);
+        };
+        let denial = || {
+            let named = schema.catalog.named_in(tokens).0;
+            named.iter().find_map(|table| self.caller.check_read(&table.name).err())
+        };
+        match Prepared::new(command.clone(), Request { schema: &visible, ..request }) {
+            Err(error) if error.state != "42P01" => Err(error),
+            // A hidden table may also have the name of a built-in one.
+            outcome => outcome
+                .and_then(|_| Prepared::new(command, request))
+                .map_err(|error| denial().map_or(error, Error::from)),
+        }
     }
 
     fn prepare_lifted(

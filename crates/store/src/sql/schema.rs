@@ -76,6 +76,20 @@ impl Schema {
         self.normaliser().convert(statement, room)
     }
 
+    /// Converts a statement as its client wrote it, unless that reaches beyond the client's grants.
+    pub fn convert_for<'a>(
+        &self,
+        statement: &'a Statement,
+        caller: &Caller,
+    ) -> Result<Cow<'a, Statement>, ApiError> {
+        let converted = match self.convert(statement) {
+            // The error may tell of a hidden table's columns.
+            Err(_) if !caller.reads_all() => caller.part_of(self)?.convert(statement)?,
+            converted => converted?,
+        };
+        caller.check_statement(self, &converted.sql).map(|()| converted)
+    }
+
     /// What to run on this schema for a statement that was translated for `made_for`, or else is
     /// as its client wrote it.
     pub(crate) fn fit<'a>(
@@ -84,14 +98,13 @@ impl Schema {
         made_for: Option<&Self>,
         caller: &Caller,
     ) -> Result<Cow<'a, Statement>, ApiError> {
-        let fitted = match made_for {
-            None => self.convert(statement)?,
+        match made_for {
+            None => self.convert_for(statement, caller),
             Some(old) if old == self || old.agrees_with(&self.catalog, &statement.sql) => {
-                Cow::Borrowed(statement)
+                caller.check_statement(self, &statement.sql).map(|()| Cow::Borrowed(statement))
             }
-            Some(_) => return Err(changed()),
-        };
-        caller.check_statement(self, &fitted.sql).map(|()| fitted)
+            Some(_) => Err(changed()),
+        }
     }
 
     /// Refuses DDL that a transaction ran on this schema, if on `new` it would reach something else.

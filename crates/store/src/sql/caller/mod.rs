@@ -193,7 +193,12 @@ impl Caller {
     /// The schema without the tables that it may not read, their indexes, and the views over them.
     /// The first call for a schema blocks while the views compile.
     pub fn visible(&self, schema: &Arc<Schema>) -> Result<Arc<Schema>, ApiError> {
-        if self.reads_all() { Ok(schema.clone()) } else { self.reach(schema).visible(self) }
+        if self.reads_all() { Ok(schema.clone()) } else { self.part_of(schema) }
+    }
+
+    /// The same, for a caller that may not read all.
+    pub(crate) fn part_of(&self, schema: &Schema) -> Result<Arc<Schema>, ApiError> {
+        self.reach(schema).visible(self)
     }
 
     fn reach(&self, schema: &Schema) -> Arc<Reach> {

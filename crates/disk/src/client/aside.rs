@@ -175,15 +175,7 @@ impl State {
         };
         let (limits, path) = (Limits { run_time, ..shared.options.limits }, &shared.db_path);
         let Self { cancel, passing, .. } = self;
-        let write = SlowWrite {
-            request,
-            limits,
-            cancel,
-            passing,
-            path,
-            open: &open,
-            is_passer: own.is_none(),
-        };
+        let write = SlowWrite { request, limits, cancel, passing, path, open: &open };
         let Some(mut own) = own else {
             let (rows, bytes) = (limits.rows.min(LARGE.0), limits.bytes.min(LARGE.1));
             let limits = Limits { rows, bytes, work: Some(SECOND_TIME), ..limits };

@@ -248,13 +248,14 @@ fn a_fence_holds_no_write_once_its_migration_is_applied() {
 fn a_second_slow_write_passes_the_first_unless_no_serial_order_allows_it() {
     let dir = tempdir().unwrap();
     let host = Host::found(dir.path(), Options::default());
+    host.change_schema("CREATE TABLE u (k INTEGER PRIMARY KEY)");
     host.write("INSERT INTO t VALUES (1, 'a'), (2, 'b')").unwrap();
     let slowly = |sql: &str| host.disk.write(vec![LARGE.into(), sql.into()], None);
     let run = |disk: &Disk, script| block_on(disk.run_script(script, Duration::MAX, Vec::new()));
-    let first = format!("UPDATE t SET v = v || (SELECT max(v) FROM t) WHERE k = 1 AND ({LARGE})");
+    let first = format!("UPDATE t SET v = v || (SELECT count(*) FROM u) WHERE ({LARGE})");
     let mut held = None;
     let meanwhile = || {
-        held = Some(slowly("INSERT INTO t SELECT 3, min(v) FROM t"));
+        held = Some(slowly("INSERT INTO u SELECT length(min(v)) FROM t"));
         block_on(slowly("UPDATE t SET v = v || '+' WHERE k = 2")).unwrap();
     };
     racing(&host.disk, &[&first], run, meanwhile).unwrap();
@@ -262,7 +263,7 @@ fn a_second_slow_write_passes_the_first_unless_no_serial_order_allows_it() {
     let sql = "SELECT group_concat(k || v, ' ') FROM t";
     let rows =
         host.readers().with(|conn| Ok(conn.query_row(sql, [], |it| it.get::<_, String>(0))?));
-    assert_eq!(rows.unwrap(), "1ab 2b+ 3ab");
+    assert_eq!((&*rows.unwrap(), host.number("SELECT k FROM u")), ("1a0 2b+0", 2));
 }
 
 #[test]
@@ -270,7 +271,9 @@ fn a_slow_write_lets_the_wal_start_over_and_still_sees_its_own_commit() {
     let pair = Pair::new();
     let (host, mut written) = (&pair.here, 10..);
     host.change_schema("CREATE TABLE blobs (k INTEGER PRIMARY KEY, v)");
+    host.change_schema("CREATE TABLE filler (k INTEGER PRIMARY KEY, v)");
     host.write("INSERT INTO blobs VALUES (1, zeroblob(100000))").unwrap();
+    pair.rows();
     // SQLite counts in the WAL's header how often it has started over.
     let salt = || {
         let (mut salt, wal) = ([0; 4], host.disk.db_path().with_extension("db-wal"));
@@ -278,10 +281,11 @@ fn a_slow_write_lets_the_wal_start_over_and_still_sees_its_own_commit() {
     };
     let meanwhile = || {
         let before = salt();
-        host.write("DELETE FROM blobs").unwrap();
+        pair.peer_writes(&["DELETE FROM blobs"]);
         wait_until("the WAL has started over", || {
             let key = written.next().filter(|it| *it < 400).expect("the WAL has passed 400 MB");
-            host.write(&format!("REPLACE INTO blobs VALUES ({key} % 4, randomblob(1e6))")).unwrap();
+            host.write(&format!("REPLACE INTO filler VALUES ({key} % 4, randomblob(1e6))"))
+                .unwrap();
             salt() != before
         });
     };

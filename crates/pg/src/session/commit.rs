@@ -9,7 +9,7 @@ use pgwire::messages::startup::ParameterStatus;
 use super::transaction::Transaction;
 use super::{Committed, Session};
 use crate::error::{Error, Result, state};
-use crate::settings::{Isolation, TOKEN};
+use crate::settings::TOKEN;
 
 impl Session {
     /// Ends the transaction, if there is one, with `last` as its last statements. Gives their results.
@@ -83,18 +83,9 @@ impl Session {
         }
         let (locks, ddl, has_looked) =
             (&transaction.locks, &transaction.ddl, transaction.has_looked);
-        let is_serializable = transaction.isolation == Isolation::Serializable;
         let script = |steps, alone_since| {
             let (new, locks) = (last.clone(), locks.tables.iter().cloned().collect());
-            Script {
-                steps,
-                new,
-                alone_since,
-                locks,
-                has_looked,
-                is_serializable,
-                ..Script::default()
-            }
+            Script { steps, new, alone_since, locks, has_looked, ..Script::default() }
         };
         // A schema change cannot be tried twice.
         if !ddl.is_empty() {

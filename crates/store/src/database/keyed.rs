@@ -15,9 +15,7 @@ impl Database {
         limits: &Limits,
     ) -> Result<Option<Local>> {
         self.assert_in_batch();
-        // Passers are judged by what SQLite says that they read.
-        let is_passing = !self.passing.is_empty();
-        let Some(planned) = self.keyed.plan(request, &self.schema).filter(|_| !is_passing) else {
+        let Some(planned) = self.keyed.plan(request, &self.schema) else {
             return Ok(None);
         };
         let calculator = Calculator { sandbox: &mut self.sandbox, conn: &self.conn };

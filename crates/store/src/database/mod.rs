@@ -50,7 +50,7 @@ use crate::sql::sandbox::Sandbox;
 use crate::sql::turn::Rivals;
 use crate::versions::Versions;
 use crate::workspace::Fork;
-use crate::workspace::passing::{Passings, Ran};
+use crate::workspace::passing::Passings;
 use crate::{Error, Limits, Passing, Result, Schema, View, file};
 
 /// A transaction of this many rows may have neighbouring keys, and gains by sorting its changes to indexes.
@@ -71,12 +71,10 @@ pub struct Local {
     pub alone_since: Option<Micros>,
     /// Its [`Script::locks`](crate::Script::locks), if those are yet to be noted.
     pub locks: Vec<String>,
-    /// The count of effects at the end of each statement, if they ran in a workspace.
+    /// The count of effects at the end of each statement, if they ran in a workspace and were kept apart.
     pub ends: Vec<u64>,
     /// How many of those ran as queries, and changed no page there.
     pub queried: usize,
-    /// What they may have read and written, if it is a slow write.
-    pub ran: Vec<Ran>,
     /// What its statements saw, if they ran in a workspace.
     pub view: Option<View>,
     /// Its rows were made under another schema, so this one's constraints have yet to see them.
@@ -404,7 +402,7 @@ impl Database {
     pub fn adopt_local(&mut self, mut local: Local, stamp: HlcTimestamp) -> Result<Local> {
         self.replica.check_alone(&local.rows, local.alone_since)?;
         self.check_view(&local)?;
-        self.passing.admit(&local.ran, &local.rows)?;
+        self.passing.admit(&local.rows)?;
         let (rows, mut view) = (&local.rows, local.view.take());
         if rows.len() >= SORTED_BYTES {
             self.widen_cache(rows.len())?;
@@ -449,18 +447,14 @@ impl Database {
         let (conn, rivals) = ((&self.conn, &*self.schema), self.rivals.take());
         let runner =
             Runner::new(&mut self.sandbox, conn, &self.capture, limits, cancel, None, rivals);
-        let mut ran = None;
-        let results = runner.and_then(|mut runner| {
-            runner.ran = (!self.passing.is_empty()).then(Vec::new);
-            run(&mut runner).inspect(|_| ran = runner.ran.take())
-        });
+        let results = runner.and_then(|mut runner| run(&mut runner));
         self.count_own_rows(self.capture.rows());
         let captured = self.capture.finish();
         let results = results.and_then(|results| match &captured {
             Ok(Local { rows, .. }) => self
                 .replica
                 .check_alone(rows, request.and_then(Request::alone_since))
-                .and_then(|()| ran.map_or(Ok(()), |ran| self.passing.admit(&ran, rows)))
+                .and_then(|()| self.passing.admit(rows))
                 .map(|()| results),
             Err(_) => Ok(results),
         });

@@ -11,11 +11,11 @@ use rusqlite::Connection;
 
 use crate::sql::capture::Capture;
 use crate::sql::pitfalls;
-use crate::sql::sandbox::{Facts, Interrupt, Sandbox, Visit};
+use crate::sql::sandbox::{Interrupt, Sandbox, Visit};
 use crate::sql::script::{Touched, Witness, conflict};
 use crate::sql::turn::{Rivals, Turn};
 use crate::workspace::memo::Uses;
-use crate::workspace::passing::{Access, Ran, replay};
+use crate::workspace::passing::{Access, replay};
 use crate::workspace::queried::Queries;
 use crate::{
     Caller, Collected, Error, Input, Limits, Line, Result, RowSink, Schema, Script, Seen,
@@ -109,8 +109,6 @@ pub(crate) struct Runner<'a> {
     result_bytes: usize,
     /// If present, it gets the count of row changes at the end of each of a request's statements.
     pub ends: Option<Vec<u64>>,
-    /// If present, it gets what the statements may have read and written.
-    pub ran: Option<Vec<Ran>>,
     /// They need `ends`.
     pub queries: Queries,
     /// Whether [memos](crate::Memo) hold: the connection saw one commit, and nothing else, before the first step.
@@ -149,7 +147,6 @@ impl<'a> Runner<'a> {
             capture,
             result_bytes,
             ends: None,
-            ran: None,
             queries: Queries::default(),
             recalls: false,
         })
@@ -233,7 +230,7 @@ impl<'a> Runner<'a> {
             let fitted = schema.fit(&line.statement, line.made_for.as_deref(), &line.caller);
             let sql = &fitted.map_err(Error::Client)?.sql;
             let Ok(access) = self.access(sql) else { return Ok(false) };
-            uses.push(Uses::of(schema.catalog(), sql, &access));
+            uses.push(Uses::of(&access));
         }
         let Some(outcome) = line.memo.recall(&uses) else { return Ok(false) };
         let mut effects = EffectReader::new(&outcome.effects);
@@ -342,20 +339,7 @@ impl<'a> Runner<'a> {
         if let Some(guard) = ignoring.and_then(|table| capture.guard(&table)) {
             self.visit.step_out(&guard)?;
         }
-        let before = self.ran.as_ref().map(|_| capture.rows());
-        let starting = |facts: &Facts| {
-            capture.start_statement(facts);
-            if let Some(ran) = &mut self.ran {
-                let access = facts.access(self.schema.catalog(), &statement.sql);
-                ran.push(Ran { access, changed: None });
-            }
-        };
-        let outcome = self.visit.run(statement, starting, sink);
-        if let Some((last, before)) = self.ran.iter_mut().flatten().next_back().zip(before) {
-            // What a savepoint will undo is not captured.
-            last.changed =
-                outcome.as_ref().ok().copied().filter(|it| *it <= capture.rows() - before);
-        }
+        let outcome = self.visit.run(statement, |facts| capture.start_statement(facts), sink);
         outcome.map_err(|error| capture.failure().unwrap_or(error))
     }
 }

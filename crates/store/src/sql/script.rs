@@ -133,8 +133,6 @@ pub struct Script {
     pub locks: Vec<String>,
     /// Its client has seen results besides those of the steps, which its token must cover too.
     pub has_looked: bool,
-    /// Not even a reader may see it out of the serial order.
-    pub is_serializable: bool,
     /// The transaction whose inverse it is.
     pub undoes: Option<HlcTimestamp>,
     /// The rows that its runs so far have counted against its caller's rate.

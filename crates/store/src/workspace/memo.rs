@@ -11,12 +11,10 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use meshrow_core::rows::TableId;
-use meshrow_schema::Catalog;
-use meshrow_schema::lexer::{Token, tokenize, tokens};
 use parking_lot::Mutex;
 
 use super::passing::Access;
-use crate::{Follower, Local, MEMBERS_TABLE};
+use crate::{Follower, Local};
 
 /// The CPU time that makes a statement slow: this, and more than making each of its effects again takes.
 const SLOW: Duration = Duration::from_millis(20);
@@ -52,15 +50,8 @@ pub(crate) struct Uses {
 }
 
 impl Uses {
-    pub fn of(catalog: &Catalog, sql: &str, access: &Access) -> Self {
-        let is_no_table = |token: Token| {
-            let name = token.unquoted().to_ascii_lowercase();
-            name == MEMBERS_TABLE || name.starts_with("sqlite_") || name.starts_with("pragma")
-        };
-        let own = tokenize(sql);
-        let (_, views) = catalog.named_in(&own);
-        let mut all = own.iter().copied().chain(views.iter().flat_map(|view| tokens(&view.sql)));
-        let is_closed = !access.reads_changes && !all.any(is_no_table);
+    pub fn of(access: &Access) -> Self {
+        let is_closed = !access.reads_changes && !access.reads_unreplicated;
         let tables = is_closed.then(|| access.tables().collect());
         Self { tables, written: access.target.map(|it| it.table) }
     }

@@ -2,13 +2,17 @@
 
 use std::cell::RefCell;
 use std::sync::Arc;
+use std::time::SystemTime;
 
 use fastrand::Rng;
 use meshrow_core::fleet_state::FleetState;
 use meshrow_core::ids::{FleetId, MemberId};
 use meshrow_core::{author::Author, control::MemberInfo};
 use meshrow_model::{Params, Statement};
-use meshrow_store::{Error, Limits, Local, OldRows, Passing, Request, SlowWrite, Workspace};
+use meshrow_store::{
+    Error, Limits, Line, Local, OldRows, Passing, Pin, Request, Script, Seen, SlowWrite, Step,
+    Workspace,
+};
 use rusqlite::Connection;
 
 use crate::node::{Node, Txn, fleet, rows, seeds};
@@ -87,6 +91,10 @@ impl Origin {
         Self { node, twin, author, fleet_state, before: None }
     }
 
+    fn migrate(&mut self, ddl: &str) {
+        [&mut self.node, &mut self.twin].into_iter().for_each(|it| it.migrate(ddl));
+    }
+
     /// Commits either, and gives nothing if it must wait.
     fn commit(&mut self, write: Result<Local, &Request>) -> Option<Answer> {
         let stamp = self.author.next_stamp(&self.fleet_state, 0).unwrap();
@@ -141,16 +149,8 @@ impl Origin {
         };
         let (limits, cancel) =
             (Limits { before_bytes: 1 << 20, ..Limits::default() }, &Arc::default());
-        let local = SlowWrite {
-            request,
-            limits,
-            cancel,
-            passing: &passing,
-            path,
-            open: &open,
-            is_passer: false,
-        }
-        .run();
+        let local =
+            SlowWrite { request, limits, cancel, passing: &passing, path, open: &open }.run();
         let (origin, mut meanwhile) = shared.into_inner();
         meanwhile(origin);
         passing.end();
@@ -220,13 +220,13 @@ fn slowed(sql: &str) -> String {
 }
 
 #[test]
-fn a_slow_write_and_those_that_pass_it_give_the_answers_and_tables_of_some_serial_order() {
-    fit_some_serial_order(draw);
+fn a_slow_write_and_those_that_pass_it_give_the_answers_and_tables_of_their_order_of_commits() {
+    fit_the_order_of_commits(draw);
 }
 
 #[test]
 fn so_does_one_that_has_both_slow_and_quick_statements() {
-    fit_some_serial_order(|rng| {
+    fit_the_order_of_commits(|rng| {
         let mut all = [draw(rng), draw(rng)].concat();
         let at = rng.usize(..all.len());
         all[at] = slowed(&all[at]);
@@ -234,8 +234,8 @@ fn so_does_one_that_has_both_slow_and_quick_statements() {
     });
 }
 
-fn fit_some_serial_order(draw_slow: fn(&mut Rng) -> Vec<String>) {
-    let (mut origin, mut passed, mut waited, mut came_early) = (Origin::new(), 0, 0, 0);
+fn fit_the_order_of_commits(draw_slow: fn(&mut Rng) -> Vec<String>) {
+    let (mut origin, mut passed, mut waited) = (Origin::new(), 0, 0);
     for seed in seeds(0..1500) {
         let (mut rng, mut passers) = (Rng::with_seed(seed), Vec::new());
         origin.write(&FILL).unwrap().unwrap();
@@ -248,16 +248,13 @@ fn fit_some_serial_order(draw_slow: fn(&mut Rng) -> Vec<String>) {
             }
         });
         let (found, slow) = (Some(origin.tables()), [(slow, answer)]);
-        let fits =
-            |at: &usize| in_series(&[&passers[..*at], &slow, &passers[*at..]].concat()) == found;
-        let place = (0..=passers.len()).rfind(fits);
-        assert!(place.is_some(), "seed {seed}: {slow:?} among {passers:#?} left {found:?}");
-        came_early += u32::from(place < Some(passers.len()));
+        // A write that fails commits nothing, so it may have its place before any of its passers.
+        let earliest = if slow[0].1.is_some() { passers.len() } else { 0 };
+        let fits = |at| in_series(&[&passers[..at], &slow, &passers[at..]].concat()) == found;
+        let is_serial = (earliest..=passers.len()).rev().any(fits);
+        assert!(is_serial, "seed {seed}: {slow:?} after {passers:#?} left {found:?}");
     }
-    assert!(
-        passed > waited / 2 && waited > 0 && came_early > 0,
-        "{passed}, {waited}, {came_early}"
-    );
+    assert!(passed > waited / 2 && waited > 0, "{passed}, {waited}");
 }
 
 #[test]
@@ -270,7 +267,6 @@ fn the_usual_small_writes_pass_the_usual_large_ones_even_on_the_same_rows() {
         "DELETE FROM t",
         "UPDATE t SET b = (SELECT max(a) FROM u WHERE u.k = t.k)",
         "INSERT INTO t SELECT 100 + a, 0, 0 FROM u",
-        "INSERT INTO u SELECT 'copy', k, a FROM t",
     ] {
         origin.write(&FILL).unwrap().unwrap();
         let mut small = vec![
@@ -290,9 +286,8 @@ fn the_usual_small_writes_pass_the_usual_large_ones_even_on_the_same_rows() {
     }
 }
 
-/// Each of `small` must pass the slow write's first run. Gives how many views that took, and whether the slow
-/// write came last.
-fn pass_first_run(slow: &[String], small: &[&[&str]]) -> (u32, bool) {
+/// Each of `small` must pass the slow write's first run. Gives how many views that took.
+fn pass_first_run(slow: &[String], small: &[&[&str]]) -> u32 {
     let (mut origin, mut views, mut history) = (Origin::new(), 0, Vec::new());
     origin.write(&FILL).unwrap().unwrap();
     let answer = origin.write_slowly(&request(slow), |origin| {
@@ -303,10 +298,9 @@ fn pass_first_run(slow: &[String], small: &[&[&str]]) -> (u32, bool) {
         views += 1;
     });
     let (slow, found) = ([(slow.to_vec(), answer)], Some(origin.tables()));
-    let came_last = in_series(&[&history[..], &slow].concat()) == found;
     assert!(slow[0].1.is_some());
-    assert!(came_last || in_series(&[&slow, &history[..]].concat()) == found, "{slow:?}");
-    (views - 1, came_last)
+    assert_eq!(in_series(&[&history[..], &slow].concat()), found, "{slow:?}");
+    views - 1
 }
 
 #[test]
@@ -318,7 +312,7 @@ fn writes_pass_a_slow_one_whose_quick_statements_use_the_same_rows() {
     for slow in ["DELETE FROM t WHERE a < 0", "DELETE FROM t WHERE a < 3", "UPDATE t SET a = a * 2"]
     {
         let slow = [note.into(), slowed(slow), count.into(), "SELECT sum(a + b) FROM t".into()];
-        assert_eq!(pass_first_run(&slow, &[&[note, count], &[count]]), (2, true));
+        assert_eq!(pass_first_run(&slow, &[&[note, count], &[count]]), 2);
     }
 }
 
@@ -331,8 +325,7 @@ fn a_large_write_that_is_passed_keeps_each_of_its_neighbouring_inserts() {
     let quick = "INSERT INTO u SELECT 'a', b, 0 FROM t WHERE k = 4";
     for small in [&[count][..], &[count, "UPDATE w SET n = n + 1"]] {
         let (mut origin, mut views) = (Origin::new(), 0);
-        let ddl = "CREATE TABLE w (k INTEGER PRIMARY KEY, n)";
-        [&mut origin.node, &mut origin.twin].into_iter().for_each(|it| it.migrate(ddl));
+        origin.migrate("CREATE TABLE w (k INTEGER PRIMARY KEY, n)");
         let fill = "WITH RECURSIVE n (i) AS (SELECT 1 UNION SELECT i + 1 FROM n LIMIT 5000)
             INSERT INTO w SELECT i, 0 FROM n";
         origin.write(&[&FILL[..], &[fill]].concat()).unwrap().unwrap();
@@ -346,27 +339,88 @@ fn a_large_write_that_is_passed_keeps_each_of_its_neighbouring_inserts() {
     }
 }
 
+/// A reader would see them first, and then a slow write that had not seen them.
 #[test]
-fn writes_to_other_rows_pass_a_slow_one_that_scans_their_table() {
-    let small: [&[&str]; 5] = [
+fn writes_wait_for_a_slow_one_that_scans_what_they_change() {
+    let mut origin = Origin::new();
+    let small: [&[&str]; 4] = [
         &["UPDATE t SET a = a + 1 WHERE k = 4"],
         &["INSERT INTO t VALUES (9, 0, 1)"],
         &["DELETE FROM t WHERE k = 5"],
         &["INSERT INTO t VALUES (1, 0, 1) ON CONFLICT DO UPDATE SET a = excluded.a"],
-        &["UPDATE t SET b = b + a WHERE k = 9"],
     ];
     for slow in [
         &["DELETE FROM t WHERE k IN (SELECT k FROM t ORDER BY a LIMIT 2)"][..],
         &["UPDATE t SET a = (SELECT sum(a) FROM t) WHERE a < 2"],
         &["UPDATE t SET b = u.a + t.a FROM u WHERE u.k = t.k AND x = 'q'"],
         &["UPDATE t SET k = k + 100 WHERE a < 2"],
+        &["DELETE FROM u WHERE k NOT IN (SELECT a FROM t)"],
+        &["INSERT INTO u SELECT 'copy', k, a FROM t"],
+        &["UPDATE t SET b = a + (SELECT count(*) FROM meshrow_members)"],
         &["DELETE FROM t WHERE a < 2", "INSERT INTO t SELECT 20 + k, a, b FROM t"],
     ] {
         let slow = Vec::from_iter(
             slow.iter().map(|it| slowed(it).replace("20 + k", "k + length(zeroblob(2000000))")),
         );
-        assert_eq!(pass_first_run(&slow, &small).0, 1, "{slow:?}");
+        origin.write(&FILL).unwrap().unwrap();
+        let wait = |origin: &mut Origin| {
+            small.iter().for_each(|sql| assert_eq!(origin.write(sql), None, "{slow:?}: {sql:?}"));
+        };
+        origin.write_slowly(&request(&slow), wait).unwrap();
     }
+}
+
+/// It leaves no effect by which to tell that it has read that key.
+#[test]
+fn writes_wait_for_a_slow_one_that_has_rolled_back_an_insert_into_their_table() {
+    let mut origin = Origin::new();
+    origin.write(&FILL).unwrap().unwrap();
+    let line = |sql: &str| {
+        let (made_for, caller, input, copies, memo) = Default::default();
+        let (statement, pin) = (sql.into(), Pin::at(SystemTime::now()));
+        Arc::new(Line { statement, made_for, caller, pin, input, copies, memo })
+    };
+    let duplicate = "INSERT INTO t VALUES (3, 0, 0)";
+    let error = origin.node.run(9, &[duplicate.into()], Limits::default()).unwrap_err();
+    let failed = Step::Line(line(duplicate), Seen::of_failure(&error).unwrap());
+    let (steps, new) = (vec![Step::Mark, failed, Step::Undo].into(), vec![line("DELETE FROM u")]);
+    let wait = |it: &mut Origin| assert_eq!(it.write(&["DELETE FROM t WHERE k = 3"]), None);
+    origin
+        .write_slowly(&Request::Script(Script { steps, new, ..Script::default() }), wait)
+        .unwrap();
+}
+
+#[test]
+fn writes_pass_a_slow_one_that_reads_json_whatever_their_keys() {
+    for sql in ["UPDATE t SET b = json_array(a)", "DELETE FROM t WHERE json_array(a) ->> 0 = 1"] {
+        let small: [&[&str]; 1] = [&["INSERT INTO t VALUES ('text', 1, 1), (x'1331', 1, 1)"]];
+        assert_eq!(pass_first_run(&[slowed(sql)], &small), 2);
+    }
+}
+
+/// Its index keeps the client's statement from the row on which its condition fails, but not a round's.
+#[test]
+fn an_error_in_a_round_is_not_taken_for_the_clients() {
+    let slow = "UPDATE t SET b = 0 WHERE json(b) IS NOT NULL AND a = 3";
+    assert_eq!(pass_first_run(&[slow.into()], &[&["INSERT INTO t VALUES (9, 9, '[')"]]), 3);
+}
+
+/// Each round would replay the slow insert, which has by then got the new column.
+#[test]
+fn a_slow_write_with_quick_statements_outlasts_a_new_column() {
+    let (mut origin, mut views) = (Origin::new(), 0);
+    origin.write(&FILL).unwrap().unwrap();
+    let count = "INSERT INTO t (k, b) VALUES (4, 0) ON CONFLICT DO UPDATE SET b = b + 1";
+    let meanwhile = |origin: &mut Origin| {
+        views += 1;
+        if views == 1 {
+            origin.migrate("ALTER TABLE t ADD c DEFAULT 5");
+        }
+        assert!(views > 2 || origin.write(&[count]).is_some());
+    };
+    let slow = "INSERT INTO t (k) VALUES (9 + 0 * length(zeroblob(2000000)))";
+    origin.write_slowly(&request(&[slow, count]), meanwhile).unwrap();
+    assert_eq!(origin.node.rows("t WHERE k IN (4, 9)"), ["4 5 7 6 5", "9 NULL NULL NULL 5"]);
 }
 
 #[test]
@@ -377,7 +431,8 @@ fn a_slow_write_that_starts_again_holds_up_only_writes_to_its_own_rows() {
         |k| [format!("INSERT INTO t VALUES ({k}, 0, 0) ON CONFLICT DO UPDATE SET a = a + 1")];
     let both = |it: &mut Origin| passed.push([3, 4].map(|k| it.write(&upsert(k)).is_some()));
     origin.write_slowly(&request(&upsert(3)), both).unwrap();
-    assert_eq!(passed, [[true, true], [false, true], [false, true]]);
+    // At the very end its old values are fixed, so no write may change a column that it writes.
+    assert_eq!(passed, [[true, true], [false, true], [false, false]]);
 }
 
 #[test]
@@ -398,7 +453,8 @@ fn a_slow_write_that_is_passed_sees_all_of_a_peers_transaction_or_none() {
                 if views == peers_view {
                     origin.hear(&peer);
                 }
-                assert!(origin.write(&["UPDATE t SET a = a WHERE k = 2"]).is_some() || views > 2);
+                let has_passed = origin.write(&["UPDATE t SET a = a WHERE k = 2"]).is_some();
+                assert!(has_passed || views > peers_view);
             };
             origin.write_slowly(&request(slow), meanwhile).unwrap();
             let found = origin.write(&[format!("SELECT {holds} FROM t")]).unwrap();

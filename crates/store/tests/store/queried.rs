@@ -105,15 +105,7 @@ fn both_ways(node: &Node, statements: Vec<Statement>) -> [meshrow_store::Result<
 fn request_both_ways(node: &Node, request: &Request) -> [meshrow_store::Result<Local>; 2] {
     let path = &node.path();
     let (limits, cancel, open) = (Limits::default(), &Arc::default(), &|| Workspace::open(path));
-    let slow = SlowWrite {
-        request,
-        limits,
-        cancel,
-        passing: &Passing::default(),
-        path,
-        open,
-        is_passer: false,
-    };
+    let slow = SlowWrite { request, limits, cancel, passing: &Passing::default(), path, open };
     [slow.run(), open().unwrap().run(request, &limits, cancel)]
 }
 
@@ -149,6 +141,10 @@ fn so_do_inserts_that_meet_computed_defaults() {
         ("WITH n (i) AS (VALUES (1), (2)) INSERT INTO t (k, luck) SELECT i, random() FROM n", 1),
         ("INSERT INTO t (k, v) SELECT value, random() FROM json_each('[1, 2]')", 0),
         ("INSERT INTO t (k, made, luck) VALUES (1, NULL, CAST(1 AS REAL)), (2, NULL, 5)", 0),
+        (
+            "INSERT INTO t (k, luck, v) SELECT 1, 1, 9007199254740993 EXCEPT SELECT 2, 2, CAST(1 AS REAL)",
+            0,
+        ),
     ] {
         let (made_for, caller, input, copies, memo) = Default::default();
         let (statement, pin) = (sql.into(), Pin::at(SystemTime::now()));

@@ -6,7 +6,7 @@ use meshrow_core::rows::{ColumnId, Effect, Op, TableId};
 use meshrow_schema::lexer::{Kind, Token, tokens};
 use meshrow_schema::{Catalog, Table};
 
-use super::selection::Selection;
+use crate::MEMBERS_TABLE;
 use crate::sql::sandbox::Facts;
 
 /// Some of a table's columns, and whether rows come or go. Columns may share a bit, which only
@@ -17,7 +17,7 @@ pub(crate) struct Columns(u128);
 impl Columns {
     pub const NONE: Self = Self(0);
     pub const ALL: Self = Self(!0);
-    pub(super) const INSERTS: Self = Self(1);
+    const INSERTS: Self = Self(1);
     const DELETES: Self = Self(2);
     /// Which rows there are. Every read depends on that.
     pub const ROWS: Self = Self(3);
@@ -27,7 +27,7 @@ impl Columns {
     }
 
     /// What reading or assigning the column of this name involves. No name stands for counting rows.
-    pub(super) fn named(table: &Table, name: &str) -> Self {
+    fn named(table: &Table, name: &str) -> Self {
         match table.column(name) {
             Some(column) if column.generated.is_none() => Self::one(column.id),
             None if name.is_empty() => Self::NONE,
@@ -74,6 +74,8 @@ pub(crate) struct Access {
     pub target: Option<Target>,
     /// It depends on how many rows the statement before changed.
     pub reads_changes: bool,
+    /// It may read what no effect tells of: the members, or the schema.
+    pub reads_unreplicated: bool,
 }
 
 /// The table that a statement writes.
@@ -83,7 +85,6 @@ pub(crate) struct Target {
     pub reads: Columns,
     pub writes: Columns,
     pub manner: Manner,
-    pub selection: Selection,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -121,7 +122,7 @@ impl Access {
         let target = written.map(|table| {
             let own = scans.extract_if(.., |(id, _)| *id == table.id);
             let reads = own.fold(Columns::ROWS, |all, (_, columns)| all | columns);
-            let target = Target::of(table, sql, reads, facts, &text);
+            let target = Target::of(table, reads, facts, &text);
             scans.extend(match target.manner {
                 Manner::Scanning => Some((table.id, target.reads)),
                 // It has read the rows that it left alone. One that was missing it would have written.
@@ -132,12 +133,14 @@ impl Access {
             });
             target
         });
-        Self { scans, target, reads_changes: facts.may_read_connection }
+        let (reads_changes, reads_unreplicated) =
+            (facts.may_read_connection, text.names_unreplicated);
+        Self { scans, target, reads_changes, reads_unreplicated }
     }
 }
 
 impl Target {
-    fn of(table: &Table, sql: &str, reads: Columns, facts: &Facts, text: &Text) -> Self {
+    fn of(table: &Table, reads: Columns, facts: &Facts, text: &Text) -> Self {
         let is_key = |name: &String| table.column(name).is_none_or(|it| table.is_key(it.id));
         // A row that moves is deleted, and inserted with all of its values.
         let moves = facts.assigns.iter().any(is_key);
@@ -157,10 +160,8 @@ impl Target {
             false if is_whole => Manner::Scanning,
             false => Manner::RowWise,
         };
-        let is_plain = manner == Manner::RowWise && !text.may_skip;
-        let selection = Selection::of(table, sql, is_plain);
         let reads = if moves { Columns::ALL } else { reads };
-        Self { table: table.id, reads, writes, manner, selection }
+        Self { table: table.id, reads, writes, manner }
     }
 }
 
@@ -171,6 +172,7 @@ struct Text {
     tables: Vec<TableId>,
     /// It may read the table that it writes as it would any other.
     names_target_again: bool,
+    names_unreplicated: bool,
     joins_by_name: bool,
     /// An insert may leave a row that it finds as it is.
     may_skip: bool,
@@ -223,7 +225,11 @@ impl Text {
         self.joins_by_name |= token.is_any(&["USING", "NATURAL"]);
         self.replaces |= token.is("REPLACE");
         self.has_subquery |= token.is_any(&["SELECT", "VALUES"]);
-        let name = Token { text: token.text.trim_matches(['"', '`', '[', ']']), ..*token };
+        let name = Token { text: token.text.trim_matches(['"', '`', '[', ']', '\'']), ..*token };
         self.is_random |= name.is_any(&["random", "randomblob"]);
+        let starts_with = |it: &&str| {
+            name.text.get(..it.len()).is_some_and(|start| start.eq_ignore_ascii_case(it))
+        };
+        self.names_unreplicated |= [MEMBERS_TABLE, "sqlite_", "pragma"].iter().any(starts_with);
     }
 }

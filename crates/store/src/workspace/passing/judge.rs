@@ -1,14 +1,14 @@
-//! Decides whether a write is serialised before a slow write or after it, or must wait.
+//! Decides whether a write may come before a slow write, or must wait.
 
 use std::sync::Arc;
 
 use meshrow_core::rows::{Effect, EffectReader, Op, TableId};
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::access::{Columns, Manner, Target};
+use super::access::Columns;
 use super::plan::Plan;
 use super::replaced::Replaced;
-use super::{Keys, MAX_TO_REDO, Ran};
+use super::{Keys, MAX_TO_REDO};
 use crate::Result;
 
 pub(super) struct Judge {
@@ -19,7 +19,6 @@ pub(super) struct Judge {
     is_narrowed: bool,
     /// Those that the quick statements use.
     quick_tables: Vec<TableId>,
-    place: Place,
     /// What it has yet to do again, while it takes any more.
     due: Option<Due>,
     /// Hashes of the keys that passers have relied on it not to write, while that was unknown.
@@ -37,8 +36,8 @@ pub(super) struct Scope {
     pub own: Own,
 }
 
-/// The sorted hashes of the keys that they write, in the tables that are
-/// [judged by key](super::plan::TablePlan::is_judged_by_key).
+/// The sorted hashes of the keys that they write, in the tables that they
+/// [read by key](super::plan::TablePlan::read_by_key).
 #[derive(Clone)]
 pub(super) enum Own {
     /// Those of an earlier run. It has to start again if it writes another that a passer has relied on.
@@ -57,16 +56,6 @@ impl Own {
     }
 }
 
-/// The slow write's place in the serial order.
-#[derive(Clone, Copy, PartialEq)]
-pub(super) enum Place {
-    /// After the passers so far, and before or after the next.
-    Open,
-    Last,
-    /// Before all further passers.
-    Passed,
-}
-
 /// The work of one round.
 #[derive(Default)]
 pub(super) struct Due {
@@ -81,21 +70,10 @@ impl Due {
     }
 }
 
-/// The ways to pass, from that which costs the slow write least.
-#[derive(Clone, Copy, PartialEq)]
-enum Way {
-    Before,
-    /// The two use different columns, or only insert.
-    After,
-    /// The quick statements then run again.
-    BeforeNarrowed,
-    /// The two change different rows.
-    AfterByRows,
-}
-
 /// What the slow write must know of one passer.
 pub(super) struct Pass {
-    way: Way,
+    /// It can pass only if the quick statements run again.
+    narrows: bool,
     due: Due,
     relies_on: Vec<u64>,
     replaced: Vec<Effect>,
@@ -103,13 +81,12 @@ pub(super) struct Pass {
 
 impl Judge {
     /// Unless it `redoes`, no passer may need anything done again.
-    pub fn new(scope: Scope, place: Place, redoes: bool, keeps_old: bool) -> Self {
+    pub fn new(scope: Scope, redoes: bool, keeps_old: bool) -> Self {
         Self {
             scope,
             narrower: None,
             is_narrowed: false,
             quick_tables: Vec::new(),
-            place,
             due: redoes.then(Due::default),
             relied_on: Vec::new(),
             keeps_old,
@@ -122,20 +99,11 @@ impl Judge {
         (self.narrower, self.quick_tables) = (Some(scope), quick_tables);
     }
 
-    /// Gives nothing if statements with these effects must wait.
-    pub fn consider(&self, statements: &[Ran], rows: &[u8]) -> Result<Option<Pass>> {
-        for way in [Way::Before, Way::After, Way::BeforeNarrowed, Way::AfterByRows] {
-            let scope = match way {
-                Way::Before | Way::BeforeNarrowed if self.place == Place::Passed => None,
-                Way::Before => Some(&self.scope),
-                Way::BeforeNarrowed => self.narrower.as_ref(),
-                _ if self.place == Place::Last => None,
-                _ => {
-                    statements.iter().all(|it| self.is_hidden_from(it, way)).then_some(&self.scope)
-                }
-            };
-            if let Some(scope) = scope
-                && let Some(pass) = self.pass(&scope.plan, rows, way)?
+    /// Gives nothing if a write with these effects must wait.
+    pub fn consider(&self, rows: &[u8]) -> Result<Option<Pass>> {
+        let narrower = self.narrower.iter().map(|scope| (scope, true));
+        for (scope, narrows) in [(&self.scope, false)].into_iter().chain(narrower) {
+            if let Some(pass) = self.pass(&scope.plan, rows, narrows)?
                 && self.has_room_for(&pass)
                 && !pass.relies_on.iter().any(|key| scope.own.has(key))
             {
@@ -145,55 +113,26 @@ impl Judge {
         Ok(None)
     }
 
-    /// Whether a statement would do the same after the slow write, unless both write one key.
-    fn is_hidden_from(&self, Ran { access, changed }: &Ran, way: Way) -> bool {
-        let writer_of =
-            |table, columns| self.scope.plan.get(&table).filter(|it| it.written.meets(columns));
-        let finds_the_same = |target: Target| {
-            let Some(table) = writer_of(target.table, target.reads) else { return true };
-            match (target.manner, changed.filter(|_| way == Way::AfterByRows)) {
-                (Manner::Keyed, None) => table.is_only_keyed,
-                (Manner::Keyed, Some(_)) => true,
-                (Manner::RowWise, Some(changed)) => {
-                    !table.written.meets(target.selection.columns)
-                        || target.selection.is_one_row && changed > 0
-                }
-                _ => false,
-            }
-        };
-        access.scans.iter().all(|(table, columns)| writer_of(*table, *columns).is_none())
-            && access.target.is_none_or(finds_the_same)
-    }
-
-    /// Gives nothing if these effects cannot pass in that way.
-    fn pass(&self, plan: &Plan, rows: &[u8], way: Way) -> Result<Option<Pass>> {
+    /// Gives nothing if these effects change what the plan scans.
+    fn pass(&self, plan: &Plan, rows: &[u8], narrows: bool) -> Result<Option<Pass>> {
         let (mut effects, mut key) = (EffectReader::new(rows), Vec::new());
-        let due = Due { rows: Keys::new(), quick: way == Way::BeforeNarrowed };
-        let mut pass = Pass { way, due, relies_on: Vec::new(), replaced: Vec::new() };
-        let is_before = matches!(way, Way::Before | Way::BeforeNarrowed);
+        let due = Due { rows: Keys::new(), quick: narrows };
+        let mut pass = Pass { narrows, due, relies_on: Vec::new(), replaced: Vec::new() };
         while let Some(effect) = effects.read()? {
             pass.due.quick |= self.is_narrowed && self.quick_tables.contains(&effect.table);
             let Some(table) = plan.get(&effect.table) else { continue };
             let changed = Columns::changed_by(effect);
-            let (is_barred, needs_own_key) = match way {
-                _ if is_before => (changed.meets(table.scanned), changed.meets(table.read_by_key)),
-                _ if table.written == Columns::NONE => (false, false),
-                Way::After if !table.is_only_keyed => {
-                    (effect.op != Op::Update || changed.meets(table.written), false)
-                }
-                _ => (!table.is_judged_by_key, true),
-            };
-            if is_barred {
+            if changed.meets(table.scanned) {
                 return Ok(None);
             }
             table.layout.encode_key(&effect.key, &mut key);
-            pass.relies_on.extend(needs_own_key.then(|| xxh3_64(&key)));
-            let replaced = Some(table.written.replaced())
-                .filter(|it| self.keeps_old && is_before && *it != Columns::NONE);
+            pass.relies_on.extend(changed.meets(table.read_by_key).then(|| xxh3_64(&key)));
+            let replaced =
+                Some(table.written.replaced()).filter(|it| self.keeps_old && *it != Columns::NONE);
             if replaced.is_some_and(|it| effect.op == Op::Insert || changed.meets(it)) {
                 pass.replaced.push(effect.clone());
             }
-            if is_before && changed.meets(table.read_by_row) {
+            if changed.meets(table.read_by_row) {
                 pass.due.rows.insert(key.clone(), (effect.table, effect.key.clone()));
             }
         }
@@ -209,16 +148,12 @@ impl Judge {
 
     /// Nothing may have changed since the pass was [considered](Self::consider).
     pub fn grant(&mut self, pass: Pass) {
-        match pass.way {
-            Way::Before => {}
-            Way::BeforeNarrowed => _ = self.narrow(),
-            Way::After | Way::AfterByRows => self.place = Place::Passed,
+        if pass.narrows {
+            self.narrow();
         }
-        if let Some(due) = self.due.as_mut().filter(|_| !pass.due.is_empty()) {
+        if let Some(due) = &mut self.due {
             due.rows.extend(pass.due.rows);
             due.quick |= pass.due.quick;
-            // That is done on a later view, which must hold no write that comes after.
-            self.place = Place::Last;
         }
         if let Own::Guessed(_) = self.scope.own {
             self.relied_on.extend(pass.relies_on);
@@ -231,11 +166,9 @@ impl Judge {
 
     /// Has the quick statements run again in every further round, and says whether that is a change.
     pub fn narrow(&mut self) -> bool {
-        let Some(due) = self.due.as_mut().filter(|_| self.place != Place::Passed) else {
-            return false;
-        };
+        let Some(due) = &mut self.due else { return false };
         let Some(scope) = self.narrower.take() else { return false };
-        (self.scope, self.place, self.is_narrowed, due.quick) = (scope, Place::Last, true, true);
+        (self.scope, self.is_narrowed, due.quick) = (scope, true, true);
         true
     }
 

@@ -1,14 +1,12 @@
 //! Lets a node's other writes overtake a slow one, while keeping them serialisable.
 //!
 //! The slow write runs in a workspace, and commits after the writes that overtake it, its
-//! *passers*. The writer [judges](judge) where each passer belongs in the serial order:
+//! *passers*. Readers see transactions in the order of their commits, so that must be the serial order:
+//! the slow write must do just what it would have done after its passers.
 //!
-//! - **Before** the slow write, if it changes nothing that the slow write reads. It may also change
-//!   what the slow write can cheaply redo: single rows, and [quick](quick) statements. The slow
-//!   write redoes those until none is left.
-//! - Otherwise **after** it, if it neither reads nor writes what the slow write writes. Later
-//!   passers may depend on it, so they must all come after too.
-//! - Otherwise it waits.
+//! The writer [judges](judge) each write. It passes if it changes nothing that the slow write reads. It
+//! may also change what the slow write can cheaply redo: single rows, and [quick](quick) statements. The
+//! slow write redoes those until none is left. Any other write waits.
 
 mod access;
 mod judge;
@@ -18,7 +16,6 @@ mod quick;
 mod replaced;
 mod restrict;
 mod rounds;
-mod selection;
 mod slow;
 mod splice;
 
@@ -40,14 +37,6 @@ const MAX_TO_REDO: usize = 100_000;
 
 /// Rows by their encoded keys.
 type Keys = BTreeMap<Vec<u8>, (TableId, Vec<Value>)>;
-
-/// A statement of a passer.
-#[derive(Clone, Debug)]
-pub struct Ran {
-    pub(crate) access: Arc<Access>,
-    /// At least this many rows it changed, if all that it did are known to be among the transaction's effects.
-    pub(crate) changed: Option<u64>,
-}
 
 /// What one slow write shares with the writer.
 #[derive(Default)]
@@ -103,19 +92,19 @@ impl Passings {
         self.0.push(passing);
     }
 
-    pub fn is_empty(&self) -> bool {
+    fn is_empty(&self) -> bool {
         self.0.iter().all(|it| it.is_over())
     }
 
-    /// Fails with [`Error::Blocked`] unless statements with these effects may pass them all.
-    pub fn admit(&self, statements: &[Ran], rows: &[u8]) -> Result<()> {
+    /// Fails with [`Error::Blocked`] unless a write with these effects may pass them all.
+    pub fn admit(&self, rows: &[u8]) -> Result<()> {
         if self.is_empty() {
             return Ok(());
         }
         let (mut phases, mut passes) =
             (Vec::from_iter(self.0.iter().map(|it| it.0.lock())), vec![]);
         for judge in phases.iter_mut().filter_map(|phase| phase.judge()) {
-            passes.push((judge.consider(statements, rows)?.ok_or(Error::Blocked)?, judge));
+            passes.push((judge.consider(rows)?.ok_or(Error::Blocked)?, judge));
         }
         passes.into_iter().for_each(|(pass, judge)| judge.grant(pass));
         Ok(())

@@ -21,6 +21,8 @@ pub(super) struct Part {
     pub may_run_again: bool,
     /// Its client has been told which rows it changed.
     pub is_confirmed: bool,
+    /// It may be rolled back to a savepoint, and then leaves no effects.
+    pub may_be_undone: bool,
 }
 
 pub(super) struct TablePlan {
@@ -28,12 +30,8 @@ pub(super) struct TablePlan {
     /// No write that changes these can come before it.
     pub scanned: Columns,
     pub written: Columns,
-    /// What it reads of the rows that it inserts or upserts.
+    /// What it reads of the rows that it inserts or upserts. Its effects tell which those are.
     pub read_by_key: Columns,
-    /// It writes in no other way.
-    pub is_only_keyed: bool,
-    /// Passers are compared with the keys that it writes. Listing those takes time, so not every table is.
-    pub is_judged_by_key: bool,
     /// If these change in a row, the statements in `redone` run again for that row.
     pub read_by_row: Columns,
     pub redone: Vec<usize>,
@@ -41,31 +39,28 @@ pub(super) struct TablePlan {
 
 pub(super) type Plan = HashMap<TableId, TablePlan>;
 
-/// Without `parts` it must be taken to do anything. Unless it `redoes` rows, passers that change them
-/// can only come after it.
-pub(super) fn plan(layouts: &[Arc<Layout>], parts: Option<&[Part]>, redoes: bool) -> Plan {
+/// Without `parts` it must be taken to do anything.
+pub(super) fn plan(layouts: &[Arc<Layout>], parts: Option<&[Part]>) -> Plan {
     let all = if parts.is_some() { Columns::NONE } else { Columns::ALL };
     let blank = |layout: &Arc<Layout>| TablePlan {
         layout: layout.clone(),
         scanned: all,
         written: all,
         read_by_key: Columns::NONE,
-        is_only_keyed: parts.is_some(),
-        is_judged_by_key: false,
         read_by_row: Columns::NONE,
         redone: Vec::new(),
     };
     let mut plan: Plan = layouts.iter().map(|layout| (layout.id, blank(layout))).collect();
     let parts = parts.unwrap_or_default();
-    for (at, Part { access, .. }) in parts.iter().enumerate() {
+    for (at, Part { access, may_be_undone, .. }) in parts.iter().enumerate() {
         for (table, columns) in &access.scans {
             plan.entry(*table).and_modify(|table| table.scanned |= *columns);
         }
         let Some(target) = access.target else { continue };
         let Some(table) = plan.get_mut(&target.table) else { continue };
         table.written |= target.writes;
-        table.is_only_keyed &= target.manner == Manner::Keyed;
         match target.manner {
+            Manner::Keyed if *may_be_undone => table.scanned |= target.reads,
             Manner::Keyed => table.read_by_key |= target.reads,
             Manner::RowWise => {
                 table.read_by_row |= target.reads;
@@ -76,14 +71,6 @@ pub(super) fn plan(layouts: &[Arc<Layout>], parts: Option<&[Part]>, redoes: bool
     }
     plan.retain(|_, table| table.scanned | table.written != Columns::NONE);
     settle_redone(&mut plan, parts);
-    let bars_some = !redoes || plan.values().any(|it| it.scanned != Columns::NONE);
-    for (id, table) in &mut plan {
-        // Nearly every passer would then make it start again.
-        let mut targets = parts.iter().filter_map(|it| it.access.target);
-        let spares_rows = !targets.any(|it| it.table == *id && it.selection.is_every_row);
-        table.is_judged_by_key = table.read_by_key != Columns::NONE
-            || bars_some && spares_rows && table.written != Columns::NONE;
-    }
     plan
 }
 
@@ -93,8 +80,10 @@ fn settle_redone(plan: &mut Plan, parts: &[Part]) {
     let is_written = |(table, columns): &(TableId, Columns)| {
         plan.get(table).is_some_and(|it| it.written.meets(*columns))
     };
-    let stands_alone =
-        |at: &usize| parts[*at].may_be_redone && !parts[*at].access.scans.iter().any(is_written);
+    let stands_alone = |at: &usize| {
+        let Part { access, may_be_redone, .. } = &parts[*at];
+        *may_be_redone && !access.reads_unreplicated && !access.scans.iter().any(is_written)
+    };
     let can_be_redone = |table: &TablePlan| {
         !counts_changes
             && table.scanned | table.read_by_key == Columns::NONE

@@ -27,6 +27,8 @@ pub(super) struct Quick {
     pub tables: Vec<TableId>,
     /// The other statements whose effects a view must get, since the quick ones would see them.
     pub replayed: Vec<usize>,
+    /// The tables that either kind writes. No further statement writes them.
+    pub written: Vec<TableId>,
 }
 
 impl Quick {
@@ -57,7 +59,9 @@ impl Quick {
         let is_replayed =
             |at: &usize| !flags[*at] && written(*at).is_some_and(|it| shared.contains(&it));
         let replayed = (0..parts.len()).filter(is_replayed).collect();
-        Ok(flags.contains(&true).then_some(Self { is_quick: flags, tables, replayed }))
+        let mut quick = Self { is_quick: flags, tables, replayed, written: Vec::new() };
+        quick.written = quick.repeated().filter_map(written).collect();
+        Ok(quick.is_quick.contains(&true).then_some(quick))
     }
 
     pub fn has(&self, statement: usize) -> bool {

@@ -91,15 +91,16 @@ fn bind(params: &mut Params, value: &Value) -> String {
         Value::Text(bytes) => (model::Value::Blob(bytes.clone()), "||''"),
         Value::Blob(bytes) => (model::Value::Blob(bytes.clone()), ""),
     };
+    // The plus changes no value. A bare blob in a subquery would be refused as one that may be read as JSON.
     match params {
         Params::Positional(values) => {
             values.push(value);
-            format!("?{after}")
+            format!("+?{after}")
         }
         Params::Named(values) => {
             let name = format!(":{RESERVED_PREFIX}{}", values.len());
             values.insert(name.clone(), value);
-            name + after
+            format!("+{name}{after}")
         }
     }
 }

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use meshrow_core::rows::{Effect, EffectReader};
-use meshrow_model::Statement;
+use meshrow_model::{Code, Statement};
 use meshrow_values::clock;
 
 use super::Keys;
@@ -17,7 +17,9 @@ use super::splice::{Splice, join};
 use crate::sql::script::conflict;
 use crate::workspace::queried::Queries;
 use crate::workspace::sorted::Statements;
-use crate::{Caller, Error, Line, Local, Pin, Request, Result, Schema, Script, Workspace};
+use crate::{
+    Caller, Error, Line, Local, Pin, Request, Result, SCHEMA_CHANGED, Schema, Script, Workspace,
+};
 
 /// Passers wait during the last round, which follows one that took less than this, or so many.
 const QUICK_ROUND: Duration = Duration::from_millis(25);
@@ -76,8 +78,7 @@ impl Rounds<'_> {
         let (mut replaced, is_narrowed) = write.judge(|it| (it.replaced.take(), it.scope().1))?;
         if let Some((replaced, quick)) = replaced.as_mut().zip(quick.filter(|_| is_narrowed)) {
             // The last round has found the old values of these itself.
-            let written = quick.repeated().filter_map(|at| local.ran[at].access.target);
-            written.for_each(|it| replaced.forget(it.table));
+            quick.written.iter().for_each(|table| replaced.forget(*table));
         }
         let replaced = replaced.filter(|it| !it.is_empty());
         if has_redone || replaced.is_some() {
@@ -118,19 +119,22 @@ impl Rounds<'_> {
             self.splice.append(&self.local.rows, self.local.ends.drain(..).enumerate())?;
         }
         let (workspace, scope, is_narrowed) = self.open(keys)?;
+        // The quick statements' effects, and those that are replayed for them, must fit the first run's tables.
+        let [first, later] = [&self.schema, workspace.schema()].map(|it| it.catalog());
+        let mut used = self.quick.iter().filter(|_| is_narrowed).flat_map(|it| &it.tables);
+        if used.any(|id| first.table_by_id(*id) != later.table_by_id(*id)) {
+            return Err(Error::client(Code::Conflict, SCHEMA_CHANGED));
+        }
         let Round { numbers, lines } = self.plan(&scope, is_narrowed, keys)?;
         let (write, splice, confirmed) = (self.write, &mut self.splice, self.confirmed);
         let request = Request::Script(Script { new: lines, ..Script::default() });
         let (limits, queries) = (&write.limits, &Queries::default());
         let ran =
             workspace.run_once_with(&request, limits, write.cancel, queries, Statements::Apart);
-        let mut new = ran.map_err(|mut error| {
-            if let Error::Client(error) = &mut error {
-                let number =
-                    |line: usize| numbers[line].checked_sub(confirmed).unwrap_or(numbers[line]);
-                error.statement = error.statement.map(number);
-            }
-            error
+        // These are not the statements that the client wrote. Only a run of those can tell whether they fail.
+        let mut new = ran.map_err(|error| match error {
+            Error::Client(error) if error.error != SCHEMA_CHANGED => Error::Blocked,
+            error => error,
         })?;
         let mut effects = EffectReader::new(if is_narrowed { &new.rows } else { &[] });
         while let Some(effect) = effects.read()? {

@@ -10,14 +10,15 @@ use meshrow_core::rows::{TableId, Value};
 use meshrow_model::Statement;
 use meshrow_values::clock;
 
-use super::judge::{Judge, Own, Place, Scope};
+use super::Passing;
+use super::access::Columns;
+use super::judge::{Judge, Own, Scope};
 use super::later::News;
 use super::plan::{Part, Plan, plan};
 use super::quick::{Quick, try_out};
 use super::restrict::can_be_restricted;
 use super::rounds::Rounds;
 use super::splice::{Splice, key_hashes_of};
-use super::{Passing, Ran};
 use crate::rows::layout::Layout;
 use crate::sql::runner::Runner;
 use crate::workspace::queried::{Planner, Queries};
@@ -41,8 +42,6 @@ pub struct SlowWrite<'a> {
     /// Gives a workspace that the writer has [shown](crate::Database::show) the latest commit. It is
     /// called just before each run.
     pub open: &'a dyn Fn() -> Result<Workspace>,
-    /// It is itself to pass another slow write, so all that pass it must come before it.
-    pub is_passer: bool,
 }
 
 /// Takes a large outcome into a fork of the file, and keeps that up to date.
@@ -67,7 +66,7 @@ struct Lessons {
     setbacks: u32,
     /// The keys that the last wrote.
     own: Arc<[u64]>,
-    /// Peers' writes have kept it from moving to a later view.
+    /// A round has failed, or peers' writes have kept it from moving to a later view.
     cannot_redo: bool,
     cannot_query: bool,
 }
@@ -76,7 +75,6 @@ struct Lessons {
 struct Announced {
     schema: Arc<Schema>,
     plan: Arc<Plan>,
-    ran: Vec<Ran>,
     quick: Option<Quick>,
     /// Present if anything may have to be done again.
     news: Option<News>,
@@ -123,14 +121,11 @@ impl SlowWrite<'_> {
             parts = self.parts(runner, &schema).ok();
             Ok(Vec::new())
         })?;
-        if self.is_passer && parts.is_none() {
-            return Err(Error::Blocked);
-        }
         let (lines, is_last_try) = (self.lines(), lessons.setbacks >= MAX_SETBACKS);
         let feed = self.passing.1.get().filter(|_| !is_last_try && !lessons.cannot_redo);
         let redoes = feed.is_some();
         let own = if is_last_try { Own::Any } else { Own::Guessed(lessons.own.clone()) };
-        let whole = Arc::new(plan(workspace.layouts(), parts.as_deref(), redoes));
+        let whole = Arc::new(plan(workspace.layouts(), parts.as_deref()));
         let (mut parts, mut queries) = (parts.unwrap_or_default(), Planner::new(schema.catalog()));
         for (at, part) in parts.iter().enumerate().filter(|_| !lessons.cannot_query) {
             match lines.get(at) {
@@ -138,35 +133,23 @@ impl SlowWrite<'_> {
                 _ => queries.add(&self.statement(&lines, at, &schema)?.sql, &part.access),
             }
         }
-        let changed = (!self.request.has_savepoints()).then_some(0);
-        let ran = parts.iter().map(|it| Ran { access: it.access.clone(), changed }).collect();
         let quick = Quick::find(if redoes { &parts } else { &[] }, |at| {
             let statement = self.statement(&lines, at, &schema)?;
             try_out(&mut workspace, &statement, &self.limits, self.cancel)
         })?;
 
-        let place = if self.may_come_early() { Place::Open } else { Place::Last };
         let scope = Scope { plan: whole.clone(), own: own.clone() };
-        let mut judge = Judge::new(scope, place, redoes, self.limits.before_bytes > 0);
+        let mut judge = Judge::new(scope, redoes, self.limits.before_bytes > 0);
         if let Some(quick) = &quick {
             (0..parts.len()).filter(|at| quick.has(*at)).for_each(|at| parts[at] = Part::default());
-            let plan = Arc::new(plan(workspace.layouts(), Some(&parts), redoes));
+            let plan = Arc::new(plan(workspace.layouts(), Some(&parts)));
             judge.may_narrow(Scope { plan, own }, quick.tables.clone());
         }
         let has_rounds =
             quick.is_some() || redoes && whole.values().any(|it| !it.redone.is_empty());
         let news = feed.filter(|_| has_rounds).map(|it| News::new(it.follow()));
         self.passing.begin(judge);
-        Ok(Announced { queries: queries.finish(), schema, plan: whole, ran, quick, news })
-    }
-
-    /// Whether it may count as earlier than writes that readers see before it.
-    fn may_come_early(&self) -> bool {
-        let Request::Script(script) = self.request else { return !self.is_passer };
-        !self.is_passer
-            && !script.is_serializable
-            && script.steps.is_empty()
-            && script.locks.is_empty()
+        Ok(Announced { queries: queries.finish(), schema, plan: whole, quick, news })
     }
 
     /// A script's statements that run, and whether each has been rehearsed.
@@ -214,6 +197,7 @@ impl SlowWrite<'_> {
                 may_be_redone: is_plain && line.is_none_or(|(line, _)| !line.copies),
                 may_run_again: is_plain && !is_confirmed,
                 is_confirmed,
+                may_be_undone: has_undone,
             })
         };
         (0..count).map(part).collect()
@@ -224,11 +208,12 @@ impl SlowWrite<'_> {
         &self,
         mut local: Local,
         layouts: Vec<Arc<Layout>>,
-        Announced { schema, plan, ran, quick, news, .. }: Announced,
+        Announced { schema, plan, quick, news, .. }: Announced,
         forker: &mut dyn Forker,
         lessons: &mut Lessons,
     ) -> Result<Option<Local>> {
-        let keyed = plan.values().filter(|it| it.is_judged_by_key).map(|it| it.layout.clone());
+        let keyed =
+            plan.values().filter(|it| it.read_by_key != Columns::NONE).map(|it| it.layout.clone());
         let (keyed, Local { rows, ends, .. }) = (Vec::from_iter(keyed), &local);
         let effects_of = |at: usize| ends[at] - at.checked_sub(1).map_or(0, |it| ends[it]);
         let without = |quick: &Quick| {
@@ -240,7 +225,6 @@ impl SlowWrite<'_> {
         if !self.judge(|judge| judge.settle(lessons.own.clone(), narrow.map(Arc::from)))? {
             return Ok(None);
         }
-        local.ran = ran;
         let repeats = lessons.own.windows(2).filter(|it| it[0] == it[1]).count();
         forker.begin(&mut local, repeats > lessons.own.len() / 16);
         let confirmed = self.lines().iter().filter(|(_, is_rehearsed)| *is_rehearsed).count();

@@ -164,10 +164,10 @@ impl Query {
             self.echoes = echoes(rest).filter(|_| verb == 0);
             return Some(Self { sql: format!("{with} {rows}"), ..self });
         }
-        // As a subquery, a union or a list of rows may give one row's affinity to another's value.
-        let joints: &[&str] =
-            if rest.first()?.is("VALUES") { &["UNION", ","] } else { &["UNION", "VALUES"] };
-        let is_compound = outermost(rest).any(|(_, it)| it.is_any(joints));
+        // As a subquery, a compound or a list of rows may give one row's affinity to another's value.
+        let joint = if rest.first()?.is("VALUES") { "," } else { "VALUES" };
+        let is_compound = outermost(rest).any(|(_, it)| it.is(joint))
+            || tokens.iter().any(|it| it.is_any(&["UNION", "INTERSECT", "EXCEPT"]));
         // A transaction's statement must draw its random numbers in the same order each time.
         let draws = |sql: &str| sql.to_ascii_lowercase().contains("random");
         let drawing = table.columns.iter().filter(|it| it.default.as_deref().is_some_and(draws));

@@ -27,8 +27,8 @@ pub use array::{Array, MAX_DIMENSIONS};
 pub use cast::{cast, is_regular, normalise, parse, parse_bool, print_float};
 pub use error::{Error, Result};
 pub use functions::{
-    Scalar, becomes_another_number, install, is_inexact_key, is_long_number, storable_json,
-    time_bound,
+    Scalar, UNMARKED, becomes_another_number, install, is_inexact_key, is_long_number,
+    storable_json, time_bound,
 };
 pub use interval::Interval;
 pub use numeric::{numeric_from_binary, numeric_to_binary};

@@ -3,14 +3,13 @@
 
 use std::ops::Range;
 
+use super::enclosure::place;
+use super::flow::{Id, Nature, Role};
 use super::reader::Reader;
 use super::relations::{Target, Targets};
 use super::rewrite::Edit;
-use crate::lexer::{items, outermost};
+use crate::lexer::items;
 use crate::quote;
-
-/// The name that an `INSERT`'s query gets.
-const UNSTAMPED: &str = "\"rows to stamp\"";
 
 /// The default that `OR REPLACE` stores in place of a NULL.
 fn for_null<'t>(target: &Option<&'t Target>) -> Option<&'t str> {
@@ -18,54 +17,70 @@ fn for_null<'t>(target: &Option<&'t Target>) -> Option<&'t str> {
 }
 
 impl Reader<'_> {
-    /// For an `INSERT` of the `given` columns, whose `list` may have no tokens.
+    /// For an `INSERT` that gives these `values` to the `given` columns, whose `list` may have no
+    /// tokens. Its query has just been read.
     pub fn give_defaults(
         &mut self,
         targets: &Targets,
-        given: &[Option<&Target>],
+        (given, values): (&[Option<&Target>], &[Id]),
         [list, rows]: [Range<usize>; 2],
         replaces: bool,
     ) {
-        let tokens = &self.tokens[rows.clone()];
-        let gives_none = tokens[0].is("DEFAULT");
-        let (mut names, mut values) = (String::new(), String::new());
+        let gives_none = self.tokens[rows.start].is("DEFAULT");
+        let (mut names, mut defaults) = (String::new(), Vec::new());
         for target in targets {
             if let Some(default) = &target.exact_default
                 && (gives_none || given.iter().flatten().all(|it| it.name != target.name))
             {
                 names.extend([", ", &quote(&target.name)]);
-                values.extend([", ", default]);
+                defaults.push(default.as_str());
             }
         }
-        let replaces = replaces && given.iter().any(|it| for_null(it).is_some());
-        if names.is_empty() && !replaces {
-            return;
+        if gives_none && !defaults.is_empty() {
+            let text = format!(" ({}) VALUES ({})", &names[2..], defaults.join(", "));
+            return self.replace(rows, text);
         }
-        if gives_none {
-            return self.replace(rows, format!(" ({}) VALUES ({})", &names[2..], &values[2..]));
-        }
-        if !list.is_empty() {
+        if !defaults.is_empty() {
             self.replace(list.end - 1..list.end, names + ")");
+            self.add_results(values, &defaults);
         }
-        if tokens[0].is("VALUES") && outermost(&tokens[1..]).all(|(_, it)| it.is(",")) {
-            for row in self.item_sites(rows.start + 1..rows.end) {
-                if replaces {
-                    self.default_nulls(given, row.start + 1..row.end - 1);
-                }
-                self.replace(row.end - 1..row.end, format!("{values})"));
+        for (at, (&value, target)) in values.iter().zip(given).enumerate() {
+            if let Some(default) = for_null(target).filter(|_| replaces) {
+                self.default_null_result(at, value, default);
             }
+        }
+    }
+
+    /// Adds the defaults to each arm and row. A query that became a subquery might give other values.
+    fn add_results(&mut self, values: &[Id], defaults: &[&str]) {
+        // A random one would tell equal rows apart.
+        let is_random = |default: &&str| default.to_ascii_lowercase().contains("random");
+        let are_outside = self.shape.drops_duplicates() && defaults.iter().any(is_random);
+        let after = format!(", {} ", defaults.join(", "));
+        for site in self.shape.lists.iter().filter(|_| !are_outside) {
+            self.additions.push((site.clone(), Edit { after: after.clone(), ..Edit::default() }));
+        }
+        let blank = self.flow.add(Nature::Null, Role::Whole, 0..0, &[]);
+        let Some((columns, enclosure)) = self.enclosure() else { return };
+        for (at, default) in (values.len()..).zip(defaults) {
+            let text = if are_outside { default.to_string() } else { place(at) };
+            columns.push((blank, at.to_string().into(), text));
+        }
+        enclosure.is_needed |= are_outside;
+        enclosure.width += if are_outside { 0 } else { defaults.len() };
+    }
+
+    fn default_null_result(&mut self, at: usize, value: Id, default: &str) {
+        if let Some((columns, enclosure)) = self.enclosure()
+            && columns[at].0 == value
+        {
+            columns[at].2 = format!("coalesce({}, {default})", columns[at].2);
+            enclosure.is_needed = true;
             return;
         }
-        let places: Vec<_> = (0..given.len()).map(|at| quote(&at.to_string())).collect();
-        let result = |(place, target): (&String, _)| match for_null(target).filter(|_| replaces) {
-            Some(default) => format!("coalesce({place}, {default})"),
-            None => place.clone(),
-        };
-        let results = places.iter().zip(given).map(result).collect::<Vec<_>>().join(", ");
-        let before = format!(" WITH {UNSTAMPED} ({}) AS (", places.join(", "));
-        // Without the condition, an `ON CONFLICT` would be read as a join's.
-        let after = format!(") SELECT {results}{values} FROM {UNSTAMPED} WHERE 1 ");
-        self.defaults.push((rows, Edit { before, instead: None, after }));
+        let sites = self.flow.arms(value).map(|arm| self.flow.values[arm].place());
+        let sites = Vec::from_iter(sites.filter(|site| !site.is_empty()));
+        sites.into_iter().for_each(|site| self.default_null(site, default));
     }
 
     /// For the value or the row that an `UPDATE OR REPLACE` assigns to these columns.
@@ -83,10 +98,14 @@ impl Reader<'_> {
         let sites = self.item_sites(values);
         for (target, site) in targets.iter().zip(&sites).filter(|_| sites.len() == targets.len()) {
             if let Some(default) = for_null(target) {
-                let (before, after) = (" coalesce(".into(), format!(", {default})"));
-                self.defaults.push((site.clone(), Edit { before, instead: None, after }));
+                self.default_null(site.clone(), default);
             }
         }
+    }
+
+    fn default_null(&mut self, site: Range<usize>, default: &str) {
+        let (before, after) = (" coalesce(".into(), format!(", {default})"));
+        self.additions.push((site, Edit { before, instead: None, after }));
     }
 
     fn item_sites(&self, list: Range<usize>) -> Vec<Range<usize>> {
@@ -99,6 +118,6 @@ impl Reader<'_> {
     }
 
     fn replace(&mut self, site: Range<usize>, text: String) {
-        self.defaults.push((site, Edit { instead: Some(text), ..Edit::default() }));
+        self.additions.push((site, Edit { instead: Some(text), ..Edit::default() }));
     }
 }

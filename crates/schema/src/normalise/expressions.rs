@@ -4,6 +4,7 @@ use meshrow_values::Type;
 
 use super::clock::PORTABLE;
 use super::flow::{Id, Nature, Role};
+use super::marks;
 use super::queries::{Output, Unlisted};
 use super::reader::{Read, Reader, Unread};
 use super::relations::{Scope, Source};
@@ -148,7 +149,11 @@ impl Reader<'_> {
             }
             self.star(&Scope::of(source), None, start..self.at, Unlisted::Table)?
         } else if self.sees_query() {
-            self.subquery(false)?
+            let mut outputs = self.subquery(false)?;
+            if self.has_reused_result(&outputs) {
+                outputs[0].value = self.enclose(&outputs, false)[0];
+            }
+            outputs
         } else if self.eat(&[")"]) {
             return Ok(Vec::new());
         } else {
@@ -156,6 +161,20 @@ impl Reader<'_> {
             return self.expect(")").map(|()| members);
         };
         Ok(vec![self.result(&outputs, 0..0)])
+    }
+
+    /// Whether a subquery has one result, which it also uses itself and which no typed column gives.
+    /// In DDL only constants and dates are converted, so there it does not matter.
+    fn has_reused_result(&self, outputs: &[Output]) -> bool {
+        let is_untyped = |id| self.flow.nature(id).kind().is_none();
+        !self.flow.is_ddl
+            && matches!(outputs, [only] if is_untyped(only.value) && self.flow.is_reused(only.value))
+    }
+
+    /// Whether this value is a subquery in parentheses.
+    pub fn is_subquery(&self, id: Id) -> bool {
+        let value = &self.flow.values[id];
+        value.has_parts() && self.tokens[value.place()].first().is_some_and(|it| it.is("("))
     }
 
     /// The value or the row that a subquery gives.
@@ -210,7 +229,15 @@ impl Reader<'_> {
         }
         let mut work = 0;
         let mut scopes = self.scopes.iter().rev().inspect(|scope| work += 1 + scope.width());
-        let column = scopes.find_map(|scope| scope.find(table.as_deref(), &name)).cloned();
+        let found = scopes.find_map(|scope| Some((scope, scope.find(table.as_deref(), &name)?)));
+        if let Some((scope, column)) = found
+            && let Some(result) = column.origin
+            && scope.aliases.iter().any(|alias| std::ptr::eq(alias, column))
+        {
+            self.flow.values[result].is_reused = true;
+            self.flow.values[result].alias_uses += 1;
+        }
+        let column = found.map(|(_, column)| column.clone());
         self.spend(work)?;
         self.note_mention(table.as_deref(), &name);
         let unknown = Nature::Stored { is_numeric: false };
@@ -223,7 +250,12 @@ impl Reader<'_> {
     fn parenthesised(&mut self, start: usize) -> Read<Id> {
         if self.sees_query() {
             let outputs = self.subquery(false)?;
-            return Ok(self.result(&outputs, start..self.at));
+            let (stays, value) =
+                (self.has_reused_result(&outputs), self.result(&outputs, start..self.at));
+            if stays {
+                self.flow.values[value].role = Role::Tested;
+            }
+            return Ok(value);
         }
         let values = self.list(Self::expression)?;
         self.expect(")")?;
@@ -308,6 +340,9 @@ impl Reader<'_> {
 
     fn function(&mut self, start: usize, arguments: &[Id]) -> Id {
         let name = self.tokens[start].unquoted().to_ascii_lowercase();
+        if marks::embeds(&name) {
+            self.embedded.extend(arguments);
+        }
         let nature = match (name.as_str(), arguments) {
             ("coalesce" | "ifnull", _) => return self.one_of(start, arguments),
             ("iif" | "if", _) => {

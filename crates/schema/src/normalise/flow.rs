@@ -67,7 +67,7 @@ pub(super) enum Role {
     Choice,
     /// It names a column. Its part, if any, is what a subquery gives that column.
     Name,
-    /// It is its part or NULL, as `nullif` decides by that part as it is written.
+    /// It is its part or NULL, as `nullif` or a subquery decides by that part as it is written.
     Tested,
     /// It is all of them, as in `(a, b)`.
     Row,
@@ -88,6 +88,8 @@ struct Reach {
     is_deep: bool,
     /// It only sorts or merges a result, and so must leave what the statement computes as it is.
     spares_computed: bool,
+    /// It only sorts. A date sorts among timestamps as it is.
+    spares_dates: bool,
 }
 
 /// What a column asks of a value that is written to it.
@@ -137,11 +139,20 @@ pub(super) struct Value {
     pub is_text: bool,
     /// A constant that stands for "none", as in `coalesce(at, 0)`.
     pub stands_in: bool,
+    /// It is a result that its own query also uses, by its name or its number.
+    pub is_reused: bool,
+    /// How many expressions have its alias.
+    pub alias_uses: u32,
 }
 
 impl Value {
     pub fn has_parts(&self) -> bool {
         !self.parts.is_empty()
+    }
+
+    /// Its [site](Self::site), as places among the tokens.
+    pub fn place(&self) -> Range<usize> {
+        self.site.start as usize..self.site.end as usize
     }
 }
 
@@ -177,6 +188,8 @@ impl Flow {
             stored: None,
             is_text: false,
             stands_in: false,
+            is_reused: false,
+            alias_uses: 0,
         });
         self.values.len() - 1
     }
@@ -215,6 +228,25 @@ impl Flow {
         self.parts[start as usize..end as usize].iter().map(|&part| part as usize)
     }
 
+    /// What each arm or row gives for a result. A simple query's result is its own only arm.
+    pub fn arms(&self, id: Id) -> impl Iterator<Item = Id> {
+        let mut pending = vec![id];
+        std::iter::from_fn(move || {
+            loop {
+                let id = pending.pop()?;
+                if self.values[id].role != Role::Choice || !self.values[id].site.is_empty() {
+                    return Some(id);
+                }
+                pending.extend(self.parts(id));
+            }
+        })
+    }
+
+    /// Whether a result's own query also uses it, in any arm.
+    pub fn is_reused(&self, id: Id) -> bool {
+        self.values[id].is_reused || self.arms(id).any(|arm| self.values[arm].is_reused)
+    }
+
     /// Visits a value, and the parts of each value for which `visit` says so.
     fn walk(&mut self, id: Id, mut visit: impl FnMut(&mut Value) -> bool) {
         let (mut next, mut pending) = (Some(id), Vec::new());
@@ -235,6 +267,15 @@ impl Flow {
     pub fn consume(&mut self, id: Id) {
         if self.nature(id).kind().is_none() {
             self.keep_text(id);
+        } else if self.nature(id).fits(Type::Date) && self.values[id].role == Role::Name {
+            self.keep_date(id);
+        }
+    }
+
+    /// Notes that a use counts on the values behind this name being dates.
+    fn keep_date(&mut self, name: Id) {
+        for part in self.parts(name).collect::<Vec<_>>() {
+            self.walk(part, |it| !std::mem::replace(&mut it.is_date_elsewhere, true));
         }
     }
 
@@ -267,10 +308,12 @@ impl Flow {
                 || matches!(nature, Nature::Shaped(kind) if kind.is_time());
             let passes =
                 value.role == Role::Choice || must_pass || is_name && self.is_ddl && !stays;
-            if reach.spares_computed
-                && !passes
-                && !matches!(nature, Nature::Given | Nature::Typed(_))
-            {
+            let is_spared = match nature {
+                Nature::Given => false,
+                Nature::Typed(_) => reach.spares_dates,
+                _ => reach.spares_computed,
+            };
+            if is_spared && !passes {
                 continue;
             }
             value.compared = value.compared.max(Some(comparison));
@@ -281,9 +324,7 @@ impl Flow {
             if passes && self.passed.insert((id, comparison, reach, is_own)) {
                 pending.extend(self.parts(id).map(|part| (part, is_own)));
             } else if !passes && is_name && nature.fits(Type::Date) {
-                for part in self.parts(id).collect::<Vec<_>>() {
-                    self.walk(part, |it| !std::mem::replace(&mut it.is_date_elsewhere, true));
-                }
+                self.keep_date(id);
             }
         }
     }
@@ -341,9 +382,18 @@ impl Flow {
 
     /// Notes that rows are sorted, grouped or told apart by a value, which the query may also give.
     pub fn sort_by(&mut self, id: Id, is_result: bool) {
+        self.sort(id, is_result, false);
+    }
+
+    /// Notes that rows are only sorted by a result.
+    pub fn order_by_result(&mut self, id: Id) {
+        self.sort(id, true, true);
+    }
+
+    fn sort(&mut self, id: Id, is_result: bool, spares_dates: bool) {
         if let Nature::Mixed(kind) = self.nature(id) {
             let spares_computed = is_result || kind == Type::Bool;
-            let reach = Reach { spares_computed, ..Reach::default() };
+            let reach = Reach { spares_computed, spares_dates, ..Reach::default() };
             self.ask(id, Comparison { kind, orders: false }, reach);
             // In `GROUP BY coalesce(pinned, 'no')`, the word is as likely a label as a boolean.
             if kind == Type::Bool {
@@ -365,8 +415,7 @@ impl Flow {
         }
     }
 
-    /// Notes that a value is written to a column. Of what a query gives, only the client's own
-    /// values are put in a stored form.
+    /// Notes that a value is written to a column. What a query gives in the stored form is left alone.
     pub fn store(&mut self, id: Id, storage: Option<Storage>, is_copied: bool) {
         if matches!(storage, None | Some(Storage::Json | Storage::NumericKey)) {
             self.keep_text(id);
@@ -383,8 +432,7 @@ impl Flow {
             if is_choice && (value.site.is_empty() || storage == Storage::Json) {
                 return true;
             }
-            let is_own = matches!(value.nature, Nature::Given | Nature::Mixed(_));
-            if is_own || !is_copied || !matches!(storage, Storage::Form(_)) {
+            if !matches!(storage, Storage::Form(kind) if is_copied && value.nature.fits(kind)) {
                 value.stored = Some(storage);
             }
             false

@@ -8,9 +8,11 @@ pub(crate) mod bind;
 mod clock;
 pub(crate) mod ddl;
 mod defaults;
+mod enclosure;
 mod expressions;
 mod flow;
 pub(crate) mod hazards;
+mod marks;
 mod ordering;
 pub(crate) mod portable;
 mod queries;
@@ -57,6 +59,8 @@ struct Needs {
     form: bool,
     json: bool,
     key: bool,
+    /// It may put an upsert's new value into a JSON document.
+    marks: bool,
 }
 
 impl Normaliser {
@@ -135,17 +139,21 @@ impl Normaliser {
     /// Those of all that it names.
     fn needs(&self, sql: &str) -> Needs {
         let (mut needs, mut name) = (Needs::default(), String::new());
+        let mut is_upsert = false;
         for token in lexer::tokens(sql).filter(|it| it.is_name() || it.kind == Kind::String) {
             lower(&token, &mut name);
             let own = self.names.get(&name).copied().unwrap_or_default();
             needs.form |= own.form || name == "meshrow_members";
             (needs.json, needs.key) = (needs.json || own.json, needs.key || own.key);
+            is_upsert |= name == "conflict";
+            needs.marks |= is_upsert && marks::embeds(&name);
         }
         needs
     }
 
     fn has_work(&self, statement: &Statement, needs: Needs) -> bool {
         needs.form
+            || needs.marks
             || needs.json && risks_json(&statement.params)
             || needs.key && self.may_round_key(statement)
     }

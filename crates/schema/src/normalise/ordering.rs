@@ -2,6 +2,7 @@
 
 use std::ops::Range;
 
+use super::flow::Role;
 use super::queries::{BYTE_WORK, Output};
 use super::reader::{Read, Reader, Unread};
 use crate::lexer::{Kind, Token, items, outermost, starts_with};
@@ -44,7 +45,10 @@ impl Reader<'_> {
     pub fn sort_terms(&mut self, outputs: &[Output], by_name: bool) -> Read {
         let term = |it: &mut Self| {
             it.spend(outputs.len())?;
-            let (first, start, own) = (it.peek(0), it.at, it.expression()?);
+            let (start, own) = (it.at, it.expression()?);
+            // Parentheses, a `+` and a collation are no part of a value's site.
+            let site = it.flow.values[own].place();
+            let first = it.tokens[if site.len() == 1 { site.start } else { start }];
             let is_single =
                 it.at == start + 1 || it.at == start + 3 && it.tokens[start + 1].is("COLLATE");
             let is_named = |output: &&Output| {
@@ -54,12 +58,20 @@ impl Reader<'_> {
                     .is_some_and(|name| name.eq_ignore_ascii_case(&first.unquoted()))
             };
             let output = match first.kind {
-                Kind::Number => {
-                    first.text.parse::<usize>().ok().and_then(|at| outputs.get(at.checked_sub(1)?))
-                }
+                Kind::Number => number(first.text).and_then(|at| outputs.get(at.checked_sub(1)?)),
                 Kind::Word | Kind::Quoted if by_name => outputs.iter().find(is_named),
                 _ => None,
             };
+            if let Some(output) = output.filter(|_| site.len() == 1) {
+                it.flow.values[output.value].is_reused = true;
+            }
+            // A term that is only an alias does not depend on its result's affinity.
+            if site.len() == 1 && it.flow.values[own].role == Role::Name {
+                let result = it.flow.parts(own).find(|&id| it.flow.values[id].alias_uses > 0);
+                if let Some(id) = result.filter(|&id| outputs.iter().any(|it| it.value == id)) {
+                    it.flow.values[id].alias_uses -= 1;
+                }
+            }
             let output = output.filter(|_| is_single);
             if by_name
                 && is_single
@@ -68,7 +80,10 @@ impl Reader<'_> {
             {
                 it.forget_mentions(start);
             }
-            it.flow.sort_by(output.map_or(own, |it| it.value), output.is_some());
+            match output {
+                Some(output) if by_name => it.flow.order_by_result(output.value),
+                _ => it.flow.sort_by(output.map_or(own, |it| it.value), output.is_some()),
+            }
             it.eat_any(&["ASC", "DESC"]);
             let _ = it.eat(&["NULLS"]) && it.eat_any(&["FIRST", "LAST"]);
             Ok(())
@@ -90,6 +105,11 @@ impl Reader<'_> {
         }
         Ok(())
     }
+}
+
+fn number(literal: &str) -> Option<usize> {
+    let digits = literal.to_ascii_lowercase().replace('_', "");
+    digits.strip_prefix("0x").map_or(digits.parse(), |hex| usize::from_str_radix(hex, 16)).ok()
 }
 
 /// The words of an expression, without its columns' tables.

@@ -4,6 +4,7 @@ use std::collections::HashSet;
 use std::ops::Range;
 use std::sync::Arc;
 
+use super::enclosure::{Enclosure, Shape};
 use super::flow::{Id, Role, Value};
 use super::reader::{Read, Reader, Unread};
 use super::relations::{Column, Columns, Scope};
@@ -44,13 +45,12 @@ pub(super) struct Output {
 }
 
 /// What stands for columns that the text does not list.
-#[derive(Clone, Copy)]
 pub(super) enum Unlisted {
     Asterisk,
     /// The table after `IN`.
     Table,
-    /// The query of an `INSERT`. Its columns go by their places, since a `*` may hide any names.
-    Query,
+    /// A query whose results are converted around it.
+    Query(Box<Enclosure>),
     /// A view that is joined by `USING`. Without an alias, it needs its name as one.
     View {
         has_alias: bool,
@@ -60,10 +60,13 @@ pub(super) enum Unlisted {
 pub(super) struct Star {
     pub site: Range<usize>,
     pub form: Unlisted,
-    /// Each with its name, and a way to refer to it. Nothing if some are unknown.
-    pub columns: Vec<(Id, Arc<str>, String)>,
+    pub columns: Vec<StarColumn>,
+    /// None of its columns is unknown.
     pub is_complete: bool,
 }
+
+/// A value with its name, and a way to refer to it.
+pub(super) type StarColumn = (Id, Arc<str>, String);
 
 /// A place where a query reads a table or a view.
 pub(super) struct Named {
@@ -205,42 +208,48 @@ impl Reader<'_> {
     /// With `shows_names`, something may go by the names of its columns.
     pub fn query(&mut self, shows_names: bool) -> Read<Vec<Output>> {
         self.nested(|it| {
-            let outer = it.ctes.len();
+            let (outer, start, mut shape) = (it.ctes.len(), it.at, Shape::default());
             it.with()?;
-            let (mut arms, mut is_distinct, mut compares) =
-                (vec![it.arm(shows_names)?], false, false);
+            let (mut arms, mut compares) = (vec![it.arm(shows_names, &mut shape)?], false);
             while it.eat_any(&["UNION", "INTERSECT", "EXCEPT"]) {
                 compares |= !it.tokens[it.at - 1].is("UNION");
-                is_distinct |= !it.eat(&["ALL"]);
+                shape.merges |= !it.eat(&["ALL"]);
                 it.scopes.pop();
-                arms.push(it.arm(false)?);
+                arms.push(it.arm(false, &mut shape)?);
+                shape.compound_end = Some(it.at);
             }
             it.spend(arms.len() * arms[0].len())?;
             let mut outputs = arms[0].clone();
             for (at, output) in outputs.iter_mut().enumerate().filter(|_| arms.len() > 1) {
                 let values: Vec<_> = arms.iter().filter_map(|it| Some(it.get(at)?.value)).collect();
                 output.value = it.flow.choice(0..0, &values);
-                if is_distinct {
+                it.flow.values[output.value].is_reused = it.sees(&["ORDER", "BY"]);
+                if shape.merges {
                     it.flow.sort_by(output.value, !compares);
                 }
             }
             it.order_and_limit(&outputs, if arms.len() > 1 { &arms } else { &[] })?;
             it.scopes.pop();
             it.ctes.truncate(outer);
+            it.shape = Shape { site: start..it.at, ..shape };
             Ok(outputs)
         })
     }
 
     /// One `SELECT` or `VALUES`. It leaves its scope open.
-    fn arm(&mut self, shows_names: bool) -> Read<Vec<Output>> {
+    fn arm(&mut self, shows_names: bool, shape: &mut Shape) -> Read<Vec<Output>> {
         self.scopes.push(Scope::default());
         if self.eat(&["VALUES"]) {
-            return self.rows();
+            return self.rows(shape);
         }
+        let start = self.at;
         self.expect("SELECT")?;
         let is_distinct = self.sees(&["DISTINCT"]);
         self.eat_any(&["DISTINCT", "ALL"]);
-        let outputs = self.list_and_from(|it| it.outputs(shows_names))?;
+        shape.is_distinct |= is_distinct;
+        let outputs = self.list_and_from(|it| {
+            it.outputs(shows_names).inspect(|_| shape.lists.push(start..it.at))
+        })?;
         for output in outputs.iter().filter(|_| is_distinct) {
             self.flow.sort_by(output.value, true);
         }
@@ -255,11 +264,13 @@ impl Reader<'_> {
         Ok(outputs)
     }
 
-    fn rows(&mut self) -> Read<Vec<Output>> {
+    fn rows(&mut self, shape: &mut Shape) -> Read<Vec<Output>> {
         let mut columns: Vec<Vec<Id>> = Vec::new();
         self.list(|it| {
+            let start = it.at;
             it.expect("(")?;
             let row = it.list(Self::expression)?;
+            shape.lists.push(start..it.at);
             columns.resize(columns.len().max(row.len().min(MAX_COLUMNS + 1)), Vec::new());
             columns.iter_mut().zip(row).for_each(|(column, value)| column.push(value));
             it.expect(")")
@@ -375,9 +386,9 @@ impl Reader<'_> {
         form: Unlisted,
     ) -> Read<Vec<Output>> {
         self.spend(scope.width() * (COLUMN_WORK + scope.merged.len()))?;
-        let mut star = Star { site, form, columns: Vec::new(), is_complete: true };
         let (is_traced, mut starred) =
             (self.trace.is_some() && matches!(form, Unlisted::Asterisk), Vec::new());
+        let mut star = Star { site, form, columns: Vec::new(), is_complete: true };
         for source in scope.sources.iter().filter(|it| table.is_none_or(|table| it.is(table))) {
             star.is_complete &= source.columns.is_some();
             let columns: Vec<_> = if table.is_some() {
@@ -402,27 +413,5 @@ impl Reader<'_> {
         let outputs = star.columns.iter().map(output).collect();
         self.stars.push(star);
         Ok(outputs)
-    }
-
-    /// The values that an `INSERT` takes from the query that comes next.
-    pub fn inserted(&mut self) -> Read<Vec<Id>> {
-        let (start, stars) = (self.at, self.stars.len());
-        let mut values: Vec<_> = self.query(false)?.iter().map(|output| output.value).collect();
-        let is_of_star = |it: &Value| it.role == Role::Name && it.site.is_empty();
-        if values.iter().any(|&id| is_of_star(&self.flow.values[id]))
-            && self.stars[stars..].iter().all(|star| star.is_complete)
-        {
-            let mut columns = Vec::new();
-            for (at, id) in values.iter_mut().enumerate() {
-                let outer = self.flow.add(self.flow.nature(*id), Role::Name, 0..0, &[*id]);
-                columns.push((outer, at.to_string().into(), quote(&at.to_string())));
-                if is_of_star(&self.flow.values[*id]) {
-                    *id = outer;
-                }
-            }
-            let (site, form) = (start..self.at, Unlisted::Query);
-            self.stars.push(Star { site, form, columns, is_complete: true });
-        }
-        Ok(values)
     }
 }

@@ -7,6 +7,7 @@ use std::ops::Range;
 
 use meshrow_values::{Type, normalise};
 
+use super::enclosure::Shape;
 use super::flow::{Flow, Id, Nature, Role, Storage, Value};
 use super::queries::{Cte, Named, Output, Star};
 use super::relations::{Column, Columns, Relations, Scope, Source, Target, Targets};
@@ -38,8 +39,12 @@ pub(super) struct Reader<'t> {
     pub ctes: Vec<Cte>,
     pub stars: Vec<Star>,
     pub named: Vec<Named>,
-    /// The edits by which a write itself gives the defaults that read the clock.
-    pub defaults: Vec<(Range<usize>, Edit)>,
+    /// That of the last query which has been read to its end.
+    pub shape: Shape,
+    /// The edits that convert nothing, such as those that give a write its defaults.
+    pub additions: Vec<(Range<usize>, Edit)>,
+    /// The arguments of the functions that make JSON of their arguments.
+    pub embedded: Vec<Id>,
     /// The result columns that take their names from their text.
     pub unnamed: Vec<Output>,
     /// A `USING` matches a timestamp with a date of a table or a view, which has no text to convert.
@@ -79,7 +84,9 @@ impl<'t> Reader<'t> {
             ctes,
             stars,
             named: Vec::new(),
-            defaults: Vec::new(),
+            shape: Shape::default(),
+            additions: Vec::new(),
+            embedded: Vec::new(),
             unnamed,
             joins_date_to_time: false,
             joins_function: false,
@@ -266,7 +273,7 @@ impl<'t> Reader<'t> {
         let targets = self.relations.targets.get(&name).unwrap_or(&NONE);
         let table = Source::new(Some(alias), self.relations.find(&name));
         if verb.is_any(&["INSERT", "REPLACE"]) {
-            self.insert(&table, targets, replaces)?;
+            self.insert((&name, &table), targets, replaces)?;
         } else {
             self.scopes.push(Scope::of(table.clone()));
             if verb.is("UPDATE") {
@@ -282,7 +289,12 @@ impl<'t> Reader<'t> {
         self.order_and_limit(&[], &[])
     }
 
-    fn insert(&mut self, table: &Source, targets: &Targets, replaces: bool) -> Read {
+    fn insert(
+        &mut self,
+        (name, table): (&str, &Source),
+        targets: &Targets,
+        replaces: bool,
+    ) -> Read {
         let list = self.at;
         let given: Vec<_> = match self.names()? {
             Some(names) => {
@@ -291,15 +303,18 @@ impl<'t> Reader<'t> {
             }
             None => targets.iter().map(Some).collect(),
         };
-        let rows = self.at;
+        let (rows, mut values, mut staged) = (self.at, Vec::new(), None);
         if !self.eat(&["DEFAULT", "VALUES"]) {
-            let is_copied = !self.sees(&["VALUES"]);
-            for (value, target) in self.inserted()?.into_iter().zip(&given) {
+            let (is_copied, outputs) = (!self.sees(&["VALUES"]), self.query(false)?);
+            values = self.inserted(&outputs, given.len());
+            staged = self.staged(&outputs, name);
+            for (&value, target) in values.iter().zip(&given) {
                 target.inspect(|target| self.flow.meet_timestamp(value, target.precision));
                 self.flow.store(value, target.and_then(|it| it.storage), is_copied);
             }
         }
-        self.give_defaults(targets, &given, [list..rows, rows..self.at], replaces);
+        self.give_defaults(targets, (&given, &values), [list..rows, rows..self.at], replaces);
+        self.embedded.clear();
         let hidden = vec![true; table.all().len()];
         let excluded = Source { name: Some("excluded".into()), hidden, ..table.clone() };
         self.scopes.push(Scope { sources: vec![table.clone(), excluded], ..Scope::default() });
@@ -314,6 +329,11 @@ impl<'t> Reader<'t> {
                 self.clause("WHERE")?;
             }
         }
+        // For `RETURNING`, any SQLite reads the rows into a temporary table.
+        if let Some(staged) = staged.filter(|_| !self.sees(&["RETURNING"])) {
+            let embedded = std::mem::take(&mut self.embedded);
+            self.keep_marks(&staged, &given, &embedded);
+        }
         Ok(())
     }
 
@@ -322,12 +342,13 @@ impl<'t> Reader<'t> {
             let names = it.names()?.map_or_else(|| it.name().map(|name| vec![name]), Ok)?;
             it.spend(names.len() * targets.len())?;
             it.eat_any(&["=", "=="]).then_some(()).ok_or(Unread)?;
-            let (start, row) = (it.at, it.expression()?);
+            let start = it.at;
+            let values = if names.len() > 1 { it.assigned_row()? } else { vec![it.expression()?] };
             let assigned: Vec<_> = names.iter().map(|name| target(targets, name)).collect();
             if replaces {
                 it.default_assigned_nulls(&assigned, start..it.at);
             }
-            for (target, value) in assigned.into_iter().zip(it.flow.columns(row)) {
+            for (target, value) in assigned.into_iter().zip(values) {
                 target.inspect(|target| it.flow.meet_timestamp(value, target.precision));
                 let storage = match target.and_then(|it| it.storage) {
                     Some(Storage::Form(kind)) if ignores => Some(Storage::StrictForm(kind)),
@@ -338,6 +359,15 @@ impl<'t> Reader<'t> {
             Ok(())
         };
         self.list(assignment).map(drop)
+    }
+
+    fn assigned_row(&mut self) -> Read<Vec<Id>> {
+        if !self.sees(&["("]) || !self.peek(1).is_any(&["SELECT", "VALUES", "WITH"]) {
+            return self.expression().map(|row| self.flow.columns(row));
+        }
+        self.expect("(")?;
+        let outputs = self.subquery(false)?;
+        Ok(self.enclose(&outputs, self.shape.drops_duplicates()))
     }
 
     /// The expression after `word`, if that comes next.

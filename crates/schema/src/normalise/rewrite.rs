@@ -21,9 +21,6 @@ use crate::{Error, quote};
 /// The names of results may add this much text, and twice the statement's own length.
 const NAME_BYTES: usize = 1 << 20;
 
-/// The name that an `INSERT`'s query gets.
-const INSERTED: &str = "\"rows to insert\"";
-
 /// One step of a value's conversion. Most are a function of [`meshrow_values`].
 #[derive(Clone, Copy, PartialEq)]
 enum Step {
@@ -81,7 +78,7 @@ pub(super) struct Edit {
 }
 
 impl Edit {
-    fn wrap(&mut self, (before, after): (String, String)) {
+    pub fn wrap(&mut self, (before, after): (String, String)) {
         self.before.insert_str(0, &before);
         self.after += &after;
     }
@@ -157,6 +154,7 @@ pub(super) fn rewrite(
         let edit = rewriter.edit(value, &reader.tokens[start..end])?;
         edits.extend((!edit.is_empty()).then_some(((start, Reverse(end)), edit)));
     }
+    let mut enclosures = BTreeMap::new();
     for star in &reader.stars {
         let (mut list, mut is_changed) = (Vec::new(), false);
         for (value, name, text) in &star.columns {
@@ -169,19 +167,18 @@ pub(super) fn rewrite(
             refuse!("the columns of this * cannot be converted. List them by name");
         }
         let (list, mut edit) = (list.join(", "), Edit::default());
-        match star.form {
+        match &star.form {
             Unlisted::Asterisk => edit.instead = Some(format!(" {list} ")),
             Unlisted::Table => edit.wrap((format!(" (SELECT {list} FROM "), ")".into())),
             Unlisted::View { has_alias } => {
                 let name = quote(&reader.tokens[star.site.end - 1].unquoted());
-                let end = if has_alias { ") ".into() } else { format!(") AS {name} ") };
+                let end = if *has_alias { ") ".into() } else { format!(") AS {name} ") };
                 edit.wrap((format!(" (SELECT {list} FROM "), end));
             }
-            Unlisted::Query => {
-                let names: Vec<_> = star.columns.iter().map(|it| it.2.as_str()).collect();
-                let head = format!(" WITH {INSERTED} ({}) AS (", names.join(", "));
-                // Without the condition, an `ON CONFLICT` would be read as a join's.
-                edit.wrap((head, format!(") SELECT {list} FROM {INSERTED} WHERE 1 ")));
+            Unlisted::Query(enclosure) => {
+                let is_needed = is_changed || enclosure.is_needed;
+                enclosures.insert(star.site.start, is_needed.then_some((enclosure, list)));
+                continue;
             }
         }
         edits.extend(is_changed.then_some(((star.site.start, Reverse(star.site.end)), edit)));
@@ -191,10 +188,13 @@ pub(super) fn rewrite(
         if reader.flow.is_ddl { Wording::Portable } else { Wording::Exact },
         &mut edits,
     );
-    for (site, Edit { before, instead, after }) in &reader.defaults {
+    for (site, Edit { before, instead, after }) in &reader.additions {
         let edit = edits.entry((site.start, Reverse(site.end))).or_default();
         edit.wrap((before.clone(), after.clone()));
         edit.instead = edit.instead.take().or_else(|| instead.clone());
+    }
+    for (enclosure, list) in enclosures.into_values().flatten() {
+        enclosure.write(reader, &list, &mut edits)?;
     }
     finish(reader, sql, edits)
 }
@@ -318,6 +318,16 @@ impl Rewriter<'_> {
                     edit.wrap((" (SELECT".into(), ")".into()));
                 }
             }
+        }
+        // Most such results are converted around their queries.
+        let has_affinity = value.role == Role::Name && value.nature.is_stored()
+            || text.first().is_some_and(|it| it.is("CAST"));
+        if value.alias_uses > 0 && has_affinity && !edit.is_empty() {
+            refuse!(
+                "{} must be converted, and its query also uses it by its alias. Repeat the \
+                 expression in place of the alias",
+                excerpt(text)
+            );
         }
         Ok(edit)
     }

@@ -4,6 +4,7 @@ mod changes;
 mod clock;
 mod columns;
 mod converted;
+mod copied;
 mod files;
 mod guards;
 mod names;

@@ -9,8 +9,10 @@ use meshrow_model::{Params, Statement, Value};
 use meshrow_store::{
     Feed, Limits, Line, Local, OldRows, Pin, Readers, Rehearsals, Request, Result, Script, Step,
 };
+use meshrow_values::{as_sqlite, from_sqlite};
+use rusqlite::{Connection, params_from_iter};
 
-use crate::node::{client_error, fleet, seeds};
+use crate::node::{Node, client_error, fleet, rows, seeds};
 
 const KEYS: &[&str] =
     &["INT", "INT", "INT", "INT", "INT", "", "", "", "", "TEXT", "REAL", "INT COLLATE NOCASE"];
@@ -96,6 +98,14 @@ const STATEMENTS: &[&str] = &[
     "UPDATE T SET b = ? WHERE j = ? RETURNING k b",
     "UPDATE T SET b = ? WHERE j = ? RETURNING coalesce(pg_lower(b), NULL) AS _meshrow_checked",
     "DELETE FROM T WHERE j = ? RETURNING *, hex(a)",
+    "INSERT INTO T VALUES (?, ?, json_array(?), 1) ON CONFLICT DO UPDATE SET b = json_array(excluded.a)",
+    "INSERT INTO T VALUES (?, 0, json_array(?), 1), (?, 1, NULL, 1) ON CONFLICT DO UPDATE SET b = json_object('a', coalesce(excluded.a, 1))",
+    "INSERT INTO T SELECT ?, 0, json_array(?), 1 WHERE 1 ON CONFLICT DO UPDATE SET b = json_array(excluded.a)",
+    "INSERT INTO T VALUES (?, ?, json_array(?), 1) ON CONFLICT DO UPDATE SET b = excluded.a RETURNING json_array(a, b)",
+    "UPDATE T SET a = json_array(?) WHERE j = ? AND k = ? RETURNING json_quote(a)",
+    "REPLACE INTO T VALUES (?, ?, ?, ?) RETURNING +a, coalesce(b, 0)",
+    "UPDATE T SET a = ? WHERE j = ? AND k = ? RETURNING max(a, 0), +b",
+    "UPDATE T SET a = \"changes\"() + ? WHERE j = ? AND k = ?",
 ];
 
 fn schema(rng: &mut Rng) -> String {
@@ -193,6 +203,91 @@ fn summary(outcome: Result<Local>) -> Result<(Vec<String>, Vec<String>), String>
     ))
 }
 
+/// SQLite with a node's tables and functions, but none of its rewriting, triggers or shortcuts.
+struct Plain(Connection);
+
+impl Plain {
+    fn like(node: &Node) -> Self {
+        let mut conn = Connection::open_in_memory().unwrap();
+        meshrow_values::install(&mut conn, |_, _| Ok(()), || (u64::MAX, "")).unwrap();
+        node.db.catalog().statements().for_each(|sql| conn.execute_batch(sql).unwrap());
+        Self(conn)
+    }
+
+    /// The results, as [`summary`] gives them.
+    fn run(&self, statements: &[Statement]) -> Vec<String> {
+        let run = |statement: &Statement| {
+            let mut prepared = self.0.prepare(&statement.sql)?;
+            let value = |at: usize| match &statement.params {
+                Params::Positional(values) => &values[at],
+                Params::Named(values) => {
+                    let name = prepared.parameter_name(at + 1).unwrap();
+                    values.get(name).unwrap_or_else(|| &values[&name[1..]])
+                }
+            };
+            let values = (0..prepared.parameter_count()).map(|at| as_sqlite(value(at).as_ref()));
+            let values = params_from_iter(Vec::from_iter(values));
+            let names = Vec::from_iter(prepared.column_names().map(str::to_owned));
+            let cells = |row: &rusqlite::Row| {
+                Ok(Vec::from_iter((0..names.len()).map(|at| from_sqlite(row.get_ref_unwrap(at)))))
+            };
+            let rows = prepared.query_map(values, cells)?.collect::<Result<Vec<_>, _>>()?;
+            // A node keeps such a result to itself.
+            let rows = if names == ["_meshrow_checked"] { Vec::new() } else { rows };
+            let rows = (!names.is_empty()).then_some(rows);
+            Ok::<_, rusqlite::Error>(format!("{:?}", (self.0.changes(), &names, &rows)))
+        };
+        statements.iter().map(|it| run(it).unwrap_or_else(|error| error.to_string())).collect()
+    }
+}
+
+#[test]
+fn an_upsert_embeds_fresh_json_wherever_sqlite_does_or_is_refused() {
+    const APPEND: &str = "ON CONFLICT DO UPDATE SET h = json_insert(h, '$[#]', excluded.last)";
+    let [node] = &mut fleet(
+        "CREATE TABLE t (k TEXT PRIMARY KEY, last TEXT, h TEXT DEFAULT '[]');
+         CREATE TABLE s (k TEXT PRIMARY KEY, v INT)",
+    );
+    node.db.set_direct(true);
+    let (plain, mut time) = (Plain::like(node), 0);
+    let mut run = |sql: &str| {
+        time += 1;
+        let given = vec![Statement::from(sql)];
+        let (request, stamp) = (Request::Statements(given.clone().into()), node.stamp(time));
+        let outcome = node.batch(|db| db.run_request(&request, stamp, &Limits::default()));
+        outcome.map_err(|error| client_error(error).error)?;
+        plain.run(&given);
+        assert_eq!(node.rows("t"), rows(&plain.0, "t"), "{sql}");
+        Ok::<_, String>(())
+    };
+    run("INSERT INTO t (k) VALUES ('a'), ('b')").unwrap();
+    run("INSERT INTO s VALUES ('a', 1), ('b', 2)").unwrap();
+    for source in [
+        "VALUES ('a', json_object('status', 200))",
+        "VALUES ('a', json_object('status', 200)), ('b', json('[1]') -> '$')",
+        "VALUES ('a', '{}'), ('b', (SELECT json_object()))",
+        "SELECT k, iif(v = 1, json_array(v), NULL) FROM s WHERE 1",
+        "SELECT k, json_group_array(v) FROM s GROUP BY v",
+        "SELECT k, json_array(v) FROM s JOIN t USING (k) WHERE 1",
+        "SELECT key, value FROM json_each('{\"a\": \"[]\", \"b\": 2}') WHERE 1",
+        "SELECT key, value ->> 0 FROM json_each('{\"a\": [[]]}') WHERE 1",
+    ] {
+        for end in ["", "", "RETURNING h", "RETURNING h"] {
+            run(&format!("INSERT INTO t (k, last) {source} {APPEND} {end}")).expect(source);
+        }
+    }
+    for source in [
+        "VALUES ('a', json_object()), ('b', '{}')",
+        "SELECT key, value FROM json_each('{\"a\": []}') WHERE 1",
+        "SELECT k, json_array(v) FROM s ORDER BY k",
+    ] {
+        let upsert = format!("INSERT INTO t (k, last) {source} {APPEND}");
+        assert!(run(&upsert).expect_err(source).contains("json(excluded.c)"));
+        run(&upsert.replace("excluded.last", "json(excluded.last)")).expect(source);
+        run(&upsert.replace("excluded.last", "excluded.last || ''")).expect(source);
+    }
+}
+
 #[test]
 fn statements_by_key_have_the_results_effects_and_errors_that_sqlite_gives_them() {
     let (limits, mut by_key, mut all) =
@@ -204,15 +299,23 @@ fn statements_by_key_have_the_results_effects_and_errors_that_sqlite_gives_them(
         let [node, twin] = &mut nodes;
         node.db.set_direct(true);
         let schema = meshrow_store::Schema::new((**node.db.catalog()).clone());
+        let plain = Plain::like(twin);
         node.db.begin().and(twin.db.begin()).unwrap();
         for time in 1..1000 {
             let given = Vec::from_iter((0..rng.usize(1..3)).map(|_| statement(&mut rng)));
             let converted =
                 Vec::from_iter(given.iter().map(|it| schema.convert(it).unwrap().into_owned()));
-            let (request, stamp) = (Request::Statements(given.into()), node.stamp(time));
+            let (request, stamp) = (Request::Statements(given.clone().into()), node.stamp(time));
             let found = summary(node.db.run_request(&request, stamp, &limits));
             let expected = summary(twin.db.run_local(&converted, stamp, &limits));
             assert_eq!(found, expected, "seed {seed}: {converted:?} on {ddl}");
+            // A node refuses more than SQLite does.
+            if let Ok((results, _)) = &found {
+                assert_eq!(&plain.run(&given), results, "seed {seed}: {given:?} on {ddl}");
+                let tables = |conn| ["t", "u"].map(|table| rows(conn, table));
+                let stored = tables(twin.db.connection());
+                assert_eq!(stored, tables(&plain.0), "seed {seed}: {given:?} on {ddl}");
+            }
             all += u64::from(found.is_ok());
         }
         node.db.commit().and(twin.db.commit()).unwrap();

@@ -6,9 +6,15 @@ use rusqlite::functions::{Aggregate, Context, FunctionFlags};
 use rusqlite::types::{Value as SqlValue, ValueRef};
 
 use super::{Arguments, FUNCTIONS, Function, add, add_reals, only};
+use crate::error::BAD_ARGUMENT;
 use crate::once;
 use crate::sqlite::{from_sqlite, into_sqlite};
 use crate::{Error, Interval, Result, Type, numeric};
+
+/// Gives its argument, and fails if that comes fresh from one of SQLite's JSON functions.
+pub const UNMARKED: &str = "pg_unmarked";
+const LOST_MARK: &str = "this upsert puts a new value into a JSON document, and cannot tell there \
+    whether that is JSON or text. Write json(excluded.c) to embed it, or excluded.c || '' to quote it";
 
 /// Arguments up to this length need no room to be kept.
 const SHORT_BYTES: usize = 4 << 10;
@@ -73,6 +79,14 @@ pub fn install<Room: 'static>(
         let (mut steps, refusal) = allowance();
         let answer = whole.contains(&part, true, &mut steps);
         answer.map(Some).ok_or_else(|| rusqlite::Error::UserFunctionError(refusal.into()))
+    })?;
+    let reads_mark = flags | FunctionFlags::SQLITE_SUBTYPE;
+    conn.create_scalar_function(UNMARKED, 1, reads_mark, move |call| {
+        let _room = room_for(call, UNMARKED, admit)?;
+        result(match call.get_subtype(0) {
+            0 => Ok(argument(call, 0)),
+            _ => Err(Error::new(BAD_ARGUMENT, LOST_MARK)),
+        })
     })?;
     conn.create_aggregate_function("pg_sum", 1, flags, Fold("pg_sum", admit, add))?;
     conn.create_aggregate_function("pg_real_sum", 1, flags, Fold("pg_sum", admit, add_reals))?;

@@ -9,7 +9,7 @@ use bigdecimal::{BigDecimal, RoundingMode, Signed};
 use jiff::civil::DateTime;
 use meshrow_model::Value;
 
-pub use self::install::{Scalar, install};
+pub use self::install::{Scalar, UNMARKED, install};
 pub use self::stored::{
     becomes_another_number, is_inexact_key, is_long_number, storable_json, time_bound,
 };

@@ -28,8 +28,17 @@ use crate::rows::layout::Layout;
 use crate::sql::pitfalls;
 
 /// Bare, these are not names, or not always.
-const WORDS: &[&str] =
-    &["NULL", "TRUE", "FALSE", "CURRENT_DATE", "CURRENT_TIME", "CURRENT_TIMESTAMP"];
+const WORDS: &[&str] = &[
+    "ALL",
+    "DISTINCT",
+    "NOT",
+    "NULL",
+    "TRUE",
+    "FALSE",
+    "CURRENT_DATE",
+    "CURRENT_TIME",
+    "CURRENT_TIMESTAMP",
+];
 
 const SIGNS: &[(&str, &[Ordering])] = &[
     ("=", &[Equal]),
@@ -115,11 +124,30 @@ impl Plan {
     pub fn rows(&self) -> usize {
         if let Verb::Insert(rows, _) = &self.verb { rows.len() } else { 1 }
     }
+
+    /// Whether a formula may read another's result through a column. In SQLite that is more than a
+    /// value: fresh JSON has a mark by which the next function embeds it, and a parameter has none.
+    fn chains_formulas(&self) -> bool {
+        let is_formula = |term: &Term| matches!(term, Term::Formula(..));
+        let is_inserted = |at: usize| match &self.verb {
+            Verb::Insert(rows, _) => rows.iter().any(|row| row[at].has(is_formula)),
+            _ => false,
+        };
+        let is_excluded = |term: &Term| matches!(term, Term::Excluded(at) if is_inserted(*at));
+        let is_assigned = |at: usize| {
+            let mut terms = self.sets.iter().filter(|it| it.0 == at).map(|it| &it.1);
+            terms.any(|term| term.has(is_formula) || term.has(is_excluded))
+        };
+        let is_new =
+            |term: &Term| matches!(term, Term::Column(at) if is_inserted(*at) || is_assigned(*at));
+        self.sets.iter().any(|it| it.1.computes_from(is_excluded))
+            || self.results.iter().any(|it| it.computes_from(is_new))
+    }
 }
 
 impl Term {
     /// Whether it or a part of it is as `is_wanted` asks.
-    pub fn has(&self, is_wanted: fn(&Self) -> bool) -> bool {
+    pub fn has(&self, is_wanted: impl Fn(&Self) -> bool + Copy) -> bool {
         let parts = match self {
             Self::Sum(parts, _) => &parts[..],
             Self::AsBlob(part) | Self::Unhex(part) | Self::Typed(part, _) => {
@@ -129,6 +157,11 @@ impl Term {
             _ => &[],
         };
         is_wanted(self) || parts.iter().any(|part| part.has(is_wanted))
+    }
+
+    /// Whether it has a formula that reads such a term.
+    pub fn computes_from(&self, is_wanted: impl Fn(&Self) -> bool + Copy) -> bool {
+        self.has(|it| matches!(it, Self::Formula(..)) && it.has(is_wanted))
     }
 }
 
@@ -163,7 +196,7 @@ pub(super) fn plan(
     formulas.iter().try_for_each(|sql| calculator.columns(sql).map(drop))?;
     let columns = calculator.columns(sql).filter(|it| it.len() == results.len())?;
     let assigned = (0..table.columns.len()).map(|at| sets.iter().any(|it| it.0 == at)).collect();
-    Some(Plan {
+    let plan = Plan {
         table,
         parameters,
         json_parameters: pitfalls::json_parameters(sql),
@@ -174,7 +207,11 @@ pub(super) fn plan(
         results,
         columns,
         draws: draws > 0,
-    })
+    };
+    // In `RETURNING`, SQLite may hold a whole real as an integer, which `+r` or `max(r, 0)` then gives.
+    let is_real = |it: &Term| matches!(it, Term::Column(at) if plan.table.columns[*at].affinity == Affinity::Real);
+    let returns_real = plan.results.iter().any(|it| it.computes_from(is_real));
+    (!returns_real && !plan.chains_formulas()).then_some(plan)
 }
 
 type Sets = Vec<(usize, Term)>;
@@ -323,7 +360,10 @@ impl<'a> Parser<'a> {
         let (tokens, after) = all.split_at(end.unwrap_or(all.len()));
         (tokens.len() <= MAX_FORMULA_TOKENS).then_some(())?;
         let reads_table = |pair: &[Token]| pair[0].is("IN") && !pair[1].is("(");
-        let is_foreign = |it: &Token| it.is_any(&["SELECT", "VALUES", "changes"]);
+        let is_foreign = |it: &Token| {
+            it.is_any(&["SELECT", "VALUES"])
+                || it.is_name() && it.unquoted().eq_ignore_ascii_case("changes")
+        };
         (!tokens.iter().any(is_foreign) && !tokens.windows(2).any(reads_table)).then_some(())?;
         let draws = |it: &Token| it.unquoted().to_ascii_lowercase().starts_with("random");
         self.draws += usize::from(tokens.windows(2).any(|it| draws(&it[0]) && it[1].is("(")));

@@ -37,7 +37,8 @@ use std::ops::Range;
 
 use super::stored::{put_stamp, take_stamp};
 use super::{
-    ColumnId, Effect, EffectRef, Knew, Op, TableId, Value, ValueRef, put_varint, take_varint,
+    ColumnId, Effect, EffectRef, Knew, LongValue, Op, TableId, Value, ValueRef, put_varint,
+    take_varint,
 };
 
 const SAME_SHAPE: u64 = 0;
@@ -66,7 +67,7 @@ const SHORT_TEXT: u8 = 128;
 
 /// Shorter runs of hex digits do not pay for their two lengths.
 const MIN_HEX_PAIRS: usize = 4;
-static HEX_PAIRS: [[u8; 2]; 256] = {
+pub(super) static HEX_PAIRS: [[u8; 2]; 256] = {
     let (digits, mut pairs, mut byte) = (b"0123456789abcdef", [[0; 2]; 256], 0);
     while byte < pairs.len() {
         pairs[byte] = [digits[byte >> 4], digits[byte & 15]];
@@ -220,18 +221,45 @@ impl<'a> EffectReader<'a> {
     /// Also says where the effect is in the input, less what [`put_knew`] wrote before it. The
     /// caller may change the effect's `knew`.
     pub fn read_with_body(&mut self) -> Result<Option<(&mut Effect, Range<usize>)>, DecodeError> {
+        self.read_by(|_, input, value| take_value(input, value))
+    }
+
+    /// Like [`read`](Self::read), but copies no long value. It lists each in `long`, with its place
+    /// among the key's and then the cells' values, and leaves a null there.
+    pub fn read_around(
+        &mut self,
+        long: &mut Vec<(usize, LongValue<'a>)>,
+    ) -> Result<Option<&Effect>, DecodeError> {
+        long.clear();
+        let read = self.read_by(|at, input, value| {
+            let Some(found) = take_long(input) else { return take_value(input, value) };
+            long.push((at, found));
+            *value = Value::Null;
+            Some(())
+        });
+        Ok(read?.map(|(effect, _)| &*effect))
+    }
+
+    #[inline]
+    fn read_by(
+        &mut self,
+        take: impl FnMut(usize, &mut &'a [u8], &mut Value) -> Option<()>,
+    ) -> Result<Option<(&mut Effect, Range<usize>)>, DecodeError> {
         let Some(&first) = self.input.first() else { return Ok(None) };
         if let KNEW_OWN | KNEW_DELETE | KNEW_NOTHING = first {
             self.knew = take_knew(&mut self.input).ok_or(DecodeError)?;
         }
         let start = self.len - self.input.len();
-        self.advance().ok_or(DecodeError)?;
+        self.advance(take).ok_or(DecodeError)?;
         let effect = &mut self.effects[self.op as usize];
         effect.knew = if self.op == Op::Update { Knew::Own } else { self.knew };
         Ok(Some((effect, start..self.len - self.input.len())))
     }
 
-    fn advance(&mut self) -> Option<()> {
+    fn advance(
+        &mut self,
+        mut take: impl FnMut(usize, &mut &'a [u8], &mut Value) -> Option<()>,
+    ) -> Option<()> {
         let head = take_varint(&mut self.input)?;
         let repeats = head == SAME_SHAPE && self.started;
         if !repeats {
@@ -239,11 +267,13 @@ impl<'a> EffectReader<'a> {
         }
         self.started = true;
         let Effect { key, cells, .. } = &mut self.effects[self.op as usize];
-        for value in key.iter_mut().chain(cells.iter_mut().map(|(_, value)| value)) {
+        for (at, value) in
+            key.iter_mut().chain(cells.iter_mut().map(|(_, value)| value)).enumerate()
+        {
             if repeats && self.input.first() == Some(&REPEAT) && may_repeat(value) {
                 self.input = &self.input[1..];
             } else {
-                take_value(&mut self.input, value)?;
+                take(at, &mut self.input, value)?;
             }
         }
         Some(())
@@ -430,6 +460,17 @@ fn put_text(out: &mut Vec<u8>, text: &[u8]) {
 fn take_bytes<'a>(input: &mut &'a [u8]) -> Option<&'a [u8]> {
     let len: usize = take_varint(input)?.try_into().ok()?;
     input.split_off(..len)
+}
+
+/// Takes the next value only if it is too long to repeat.
+fn take_long<'a>(input: &mut &'a [u8]) -> Option<LongValue<'a>> {
+    let (&tag @ (LONG_TEXT | BLOB | HEX_TEXT), mut rest) = input.split_first()? else {
+        return None;
+    };
+    let bytes = take_bytes(&mut rest)?;
+    let packed = if tag == HEX_TEXT { take_bytes(&mut rest)? } else { &[] };
+    let value = LongValue { is_text: tag != BLOB, bytes, packed };
+    (value.len() > MAX_REPEAT_BYTES).then_some(value).inspect(|_| *input = rest)
 }
 
 /// Copies `bytes` into the allocation of the value that they replace.

@@ -7,6 +7,7 @@
 
 mod codec;
 mod effect;
+mod long;
 mod merge;
 pub mod oracle;
 mod stored;
@@ -19,6 +20,7 @@ pub use codec::{
     put_alone_plainly, put_knew,
 };
 pub use effect::{Cell, CellRef, ColumnId, Effect, EffectRef, Knew, Op, TableId};
+pub use long::LongValue;
 pub use merge::{Life, RowVersions, Write};
 pub use tables::{Row, RowKey, Tables};
 pub use value::{Value, ValueRef};

@@ -1,6 +1,6 @@
 //! Requests and crowds of clients that would take all of a node's stack, memory, disk or descriptors.
 
-use std::io::{Read, Write};
+use std::io::{BufRead, BufReader, Read, Write};
 use std::net::TcpStream;
 use std::thread;
 
@@ -378,4 +378,41 @@ fn a_client_that_is_refused_while_it_still_sends_a_large_request_hears_why() {
     let request = node.agent.post(format!("{}/v1/transactions", node.url));
     let reply = request.header("Origin", "http://elsewhere.example").send(large).unwrap();
     assert_eq!(reply.status(), 403);
+}
+
+#[test]
+fn the_most_feed_consumers_stay_within_the_budget_whether_they_read_or_not() {
+    let node = Confined::start();
+    let follow = || {
+        let mut stream = socket(&node.url);
+        stream.write_all(b"GET /v1/changes HTTP/1.0\r\nHost: localhost\r\n\r\n").unwrap();
+        let mut lines = BufReader::new(stream).lines().map(Result::unwrap);
+        assert!(lines.any(|line| line.contains("resume")));
+        lines
+    };
+    let mut stalled = Vec::from_iter((0..128).map(|_| follow()));
+    let prompt = stalled.split_off(124);
+    let values = [
+        ("unhex(printf('%.*c', 8000000, 'e'))", json!(vec![0xee; 4_000_000])),
+        ("replace(printf('%.*c', 100000, 'x'), 'x', 'é\"😀')", json!("é\"😀".repeat(100_000))),
+        ("'id-' || printf('%.*c', 90000, 'a')", json!(format!("id-{}", "a".repeat(90_000)))),
+    ];
+    for (id, (sql, _)) in values.iter().enumerate() {
+        node.write(&format!("INSERT INTO items VALUES ({id}, {sql})")).ok();
+    }
+    // The last was stalled until now, and goes on where it was.
+    for lines in prompt.into_iter().chain(stalled.pop()) {
+        let mut rows = lines.filter(|line| line.starts_with(r#"{"row""#));
+        for (id, (_, value)) in values.iter().enumerate() {
+            let row = json!({"table": "items", "op": "insert", "key": {"id": id}, "values": {"value": value}});
+            assert!(
+                rows.next().unwrap().parse::<Value>().unwrap()["row"] == row,
+                "row {id} differs"
+            );
+        }
+        assert_eq!(node.count(), 3);
+    }
+    node.assert_serves();
+    drop(stalled);
+    node.assert_unharmed();
 }

@@ -1,134 +1,163 @@
-//! Writes a transaction as lines of [`FeedLine`], a few at a time.
+//! Writes a consumer's lines of [`FeedLine`], in little memory however long a row is.
 
-use std::borrow::Cow;
-
-use meshrow_api::{ApiError, ChangeKind, FeedLine, TransactionHead, ValueRef};
-use meshrow_core::rows::{EffectReader, Op, Value};
+use bytes::Bytes;
+use meshrow_api::{ChangeKind, FeedLine, TransactionHead, ValueRef};
+use meshrow_core::rows::{Effect, EffectReader, LongValue, Op, Value};
 use meshrow_history::feed::Step;
 use meshrow_history::unreadable;
-use meshrow_schema::{Catalog, Fit};
-use serde::{Serialize, Serializer};
+use meshrow_schema::{Catalog, Fit, Table};
+use serde::Serialize;
+use tokio::sync::mpsc;
+use tokio::task::{coop::consume_budget, yield_now};
 
+use super::End;
 use super::audience::{Audience, Share};
 
-pub fn put_line(out: &mut Vec<u8>, line: &impl Serialize) {
-    serde_json::to_writer(&mut *out, line).expect("a line has only string keys");
-    out.push(b'\n');
+const CHUNK_BYTES: usize = 32 << 10;
+/// How much of a long value is written at once. Its JSON takes up to six times that.
+const PIECE_BYTES: usize = 4 << 10;
+
+pub struct Lines {
+    chunks: mpsc::Sender<Bytes>,
+    unsent: Vec<u8>,
 }
 
-/// The lines of one transaction. There are none if the audience gets none of its rows.
-pub struct Lines<'a> {
-    /// Until it is written.
-    head: Option<TransactionHead>,
-    effects: EffectReader<'a>,
-    catalog: &'a Catalog,
-    audience: &'a Audience,
-    rows: u64,
-    dropped: u64,
-}
-
-/// The borrowed twin of [`FeedLine::Row`].
-#[derive(Serialize)]
-#[serde(rename_all = "snake_case")]
-enum Line<'a, K, V> {
-    Row {
-        table: &'a str,
-        op: ChangeKind,
-        key: K,
-        values: V,
-        #[serde(skip_serializing_if = "Option::is_none")]
-        dropped: Option<usize>,
-    },
-}
-
-/// Columns' names with their values.
-struct Object<I>(I);
-
-impl<'a, I: Iterator<Item = (&'a str, &'a Value)>, F: Fn() -> I> Serialize for Object<F> {
-    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        serializer.collect_map(self.0().map(|(name, value)| (name, Cell(value))))
+impl Lines {
+    pub fn new(chunks: mpsc::Sender<Bytes>) -> Self {
+        Self { chunks, unsent: Vec::new() }
     }
-}
 
-struct Cell<'a>(&'a Value);
+    /// Resolves once the consumer has gone.
+    pub async fn closed(&self) {
+        self.chunks.closed().await;
+    }
 
-impl Serialize for Cell<'_> {
-    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        let text: Cow<str>;
-        match self.0 {
-            Value::Null => ValueRef::Null,
-            Value::Integer(number) => ValueRef::Integer(*number),
-            Value::Real(number) => ValueRef::Real(*number),
-            Value::Blob(bytes) => ValueRef::Blob(bytes),
-            Value::Text(bytes) => {
-                text = String::from_utf8_lossy(bytes);
-                ValueRef::Text(&text)
-            }
+    pub fn put_line(&mut self, line: &FeedLine) {
+        self.put("", line);
+        self.unsent.push(b'\n');
+    }
+
+    pub async fn flush(&mut self) -> Result<(), End> {
+        if self.unsent.is_empty() {
+            return if self.chunks.is_closed() { Err(End::Left) } else { Ok(()) };
         }
-        .serialize(serializer)
+        self.chunks.send(std::mem::take(&mut self.unsent).into()).await.map_err(|_| End::Left)
     }
-}
 
-impl<'a> Lines<'a> {
-    pub fn new(step: &'a Step, catalog: &'a Catalog, audience: &'a Audience) -> Self {
+    /// It writes nothing if the audience gets none of the rows.
+    pub async fn put_transaction(
+        &mut self,
+        step: &Step,
+        catalog: &Catalog,
+        audience: &Audience,
+    ) -> Result<(), End> {
         let Step { stamp, version, .. } = *step;
         let (token, origin) = (stamp.to_string(), stamp.origin.to_string());
-        let head = Some(TransactionHead { token, origin, version, time: stamp.time });
-        Self {
-            head,
-            effects: EffectReader::new(&step.rows),
-            catalog,
-            audience,
-            rows: 0,
-            dropped: 0,
-        }
-    }
-
-    /// Adds lines until `out` has this many bytes. Says whether the transaction has ended.
-    pub fn fill(&mut self, out: &mut Vec<u8>, bytes: usize) -> Result<bool, ApiError> {
-        // Rows that the audience does not get take time too.
-        for _ in 0..bytes / 16 {
-            if out.len() >= bytes {
-                break;
-            }
-            let Some(effect) = self.effects.read().map_err(unreadable)? else {
-                if self.head.is_none() {
-                    put_line(out, &FeedLine::Commit { rows: self.rows, dropped: self.dropped });
-                }
-                return Ok(true);
-            };
-            let (table, dropped) = match self.catalog.fit(effect.table, effect.columns()) {
+        let mut head = Some(TransactionHead { token, origin, version, time: stamp.time });
+        let (mut effects, mut long) = (EffectReader::new(&step.rows), Vec::new());
+        let (mut rows, mut dropped) = (0, 0);
+        while let Some(effect) = effects.read_around(&mut long).map_err(unreadable)? {
+            // Rows that the audience does not get take time too.
+            consume_budget().await;
+            let (table, lacked) = match catalog.fit(effect.table, effect.columns()) {
                 Fit::Whole(table) => (Some(table), None),
-                Fit::Part(table, dropped) => (Some(table), Some(dropped)),
+                Fit::Part(table, lacked) => (Some(table), Some(lacked)),
                 Fit::Dropped => (None, None),
-                Fit::Unknown => return Err(unreadable("a change is ahead of this node's schema")),
+                Fit::Unknown => Err(unreadable("a change is ahead of this node's schema"))?,
             };
-            let table = match self.audience.share(effect.table, table) {
+            let table = match audience.share(effect.table, table) {
                 Share::Row => table,
                 Share::Count => None,
                 Share::Nothing => continue,
             };
-            self.head.take().into_iter().for_each(|head| put_line(out, &FeedLine::Begin(head)));
-            let Some(table) = table else {
-                self.dropped += 1;
-                continue;
-            };
-            let op = match effect.op {
-                Op::Insert => ChangeKind::Insert,
-                Op::Update => ChangeKind::Update,
-                Op::Delete => ChangeKind::Delete,
-            };
-            let key = Object(|| table.key_columns().map(|it| &*it.name).zip(&effect.key));
-            let values = Object(|| {
-                effect
-                    .cells
-                    .iter()
-                    .filter_map(|(id, value)| Some((&*table.column_by_id(*id)?.name, value)))
-            });
-            put_line(out, &Line::Row { table: &table.name, op, key, values, dropped });
-            self.dropped += u64::from(dropped.is_some());
-            self.rows += 1;
+            head.take().into_iter().for_each(|head| self.put_line(&FeedLine::Begin(head)));
+            dropped += u64::from(table.is_none() || lacked.is_some());
+            if let Some(table) = table {
+                self.put_row(table, effect, &long, lacked).await?;
+                rows += 1;
+            }
         }
-        Ok(false)
+        if head.is_none() {
+            self.put_line(&FeedLine::Commit { rows, dropped });
+        }
+        self.flush_if_full().await
+    }
+
+    /// Writes [`FeedLine::Row`]. `long` has the values that the effect was read around.
+    async fn put_row(
+        &mut self,
+        table: &Table,
+        effect: &Effect,
+        long: &[(usize, LongValue<'_>)],
+        dropped: Option<usize>,
+    ) -> Result<(), End> {
+        let op = match effect.op {
+            Op::Insert => ChangeKind::Insert,
+            Op::Update => ChangeKind::Update,
+            Op::Delete => ChangeKind::Delete,
+        };
+        self.put(r#"{"row":{"table":"#, &table.name);
+        self.put(r#","op":"#, &op);
+        let key = Vec::from_iter(table.key_columns().zip(&effect.key).enumerate());
+        let cells = (effect.key.len()..).zip(&effect.cells);
+        let cells =
+            cells.filter_map(|(at, (id, value))| Some((at, (table.column_by_id(*id)?, value))));
+        for (name, fields) in [("key", key), ("values", cells.collect())] {
+            self.put(",", name);
+            self.unsent.extend(b":{");
+            for (index, (at, (column, value))) in fields.into_iter().enumerate() {
+                self.put(if index == 0 { "" } else { "," }, &column.name);
+                self.unsent.push(b':');
+                match long.binary_search_by_key(&at, |it| it.0) {
+                    Ok(found) => self.put_long(long[found].1).await?,
+                    Err(_) => self.put_short(value),
+                }
+                self.flush_if_full().await?;
+            }
+            self.unsent.push(b'}');
+        }
+        dropped.iter().for_each(|count| self.put(r#","dropped":"#, count));
+        self.unsent.extend(b"}}\n");
+        Ok(())
+    }
+
+    fn put_short(&mut self, value: &Value) {
+        match value {
+            Value::Null => self.put("", &ValueRef::Null),
+            Value::Integer(number) => self.put("", number),
+            Value::Real(number) => self.put("", &ValueRef::Real(*number)),
+            Value::Blob(bytes) => self.put("", bytes),
+            Value::Text(bytes) => self.put("", &String::from_utf8_lossy(bytes)),
+        }
+    }
+
+    /// Joins the JSON of its pieces, each without its own quotes or brackets.
+    async fn put_long(&mut self, value: LongValue<'_>) -> Result<(), End> {
+        let (open, between, close) = if value.is_text { ("\"", "", "\"") } else { ("[", ",", "]") };
+        for (index, piece) in value.pieces(PIECE_BYTES).enumerate() {
+            let json = match value.is_text {
+                true => serde_json::to_vec(&String::from_utf8_lossy(&piece)),
+                false => serde_json::to_vec(&piece),
+            };
+            let json = json.expect("a value is plain data");
+            self.unsent.extend(if index == 0 { open } else { between }.as_bytes());
+            self.unsent.extend(&json[1..json.len() - 1]);
+            self.flush_if_full().await?;
+        }
+        self.unsent.extend(close.as_bytes());
+        Ok(())
+    }
+
+    fn put(&mut self, before: &str, json: &(impl Serialize + ?Sized)) {
+        self.unsent.extend(before.as_bytes());
+        serde_json::to_writer(&mut self.unsent, json).expect("a line has only string keys");
+    }
+
+    async fn flush_if_full(&mut self) -> Result<(), End> {
+        if self.unsent.len() >= CHUNK_BYTES {
+            self.flush().await?;
+            yield_now().await;
+        }
+        Ok(())
     }
 }

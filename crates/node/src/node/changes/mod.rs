@@ -12,18 +12,21 @@ use meshrow_core::token::Token;
 use meshrow_core::txn::Txn;
 use meshrow_history::feed::{Cursor, Gap, Goal};
 use meshrow_schema::Names;
-use meshrow_store::{Caller, Schema, SchemaHistory};
+use meshrow_store::{Caller, Schema, SchemaHistory, budget};
 use tokio::sync::{Semaphore, mpsc};
-use tokio::time::{Instant, sleep_until};
+use tokio::time::{Instant, sleep, sleep_until};
 
 use self::audience::Audience;
-use self::lines::{Lines, put_line};
+use self::lines::Lines;
 use super::{Node, internal, unblock};
 
 const MAX_CONSUMERS: usize = 128;
 /// How much of the log is read at once.
-const PULL_BYTES: u64 = 512 << 10;
-const CHUNK_BYTES: usize = 32 << 10;
+const PULL_BYTES: u64 = 128 << 10;
+/// The memory that such a read may take. Its last record may have 1 MiB, and a longer one is mapped.
+const PULL_MEMORY: usize = 2 << 20;
+/// How long a consumer waits before it asks for that memory again.
+const SHORTAGE_PAUSE: Duration = Duration::from_millis(250);
 /// A consumer gets its cursor at least this often, so that it can tell a node that is gone.
 const HEARTBEAT: Duration = Duration::from_secs(5);
 /// A large fleet's cursor is long, and follows the last only after this time for each of its bytes.
@@ -52,8 +55,7 @@ struct Consumer {
     cursor: Cursor,
     /// The version of the schema at the cursor, once that is known.
     schema_version: Option<u64>,
-    chunks: mpsc::Sender<Bytes>,
-    unsent: Vec<u8>,
+    lines: Lines,
     /// The earliest and the latest time at which it gets its cursor again.
     next_cursor: (Instant, Instant),
 }
@@ -74,6 +76,7 @@ impl Node {
             let absent = || ApiError::new(Code::NotFound, format!("there is no table {name}"));
             schema.catalog().table(name).ok_or_else(absent)?;
         }
+        budget::check_to_keep()?;
         let place = CONSUMERS.try_acquire().map_err(|_| {
             ApiError::new(
                 Code::Overloaded,
@@ -89,8 +92,7 @@ impl Node {
             names: None,
             cursor,
             schema_version: None,
-            chunks,
-            unsent: Vec::new(),
+            lines: Lines::new(chunks),
             next_cursor: (now, now),
         };
         consumer.put_cursor(after);
@@ -125,8 +127,8 @@ impl Consumer {
                 })
             }
         };
-        put_line(&mut self.unsent, &last);
-        let _ = self.flush().await;
+        self.lines.put_line(&last);
+        let _ = self.lines.flush().await;
     }
 
     async fn follow(&mut self) -> Result<std::convert::Infallible, End> {
@@ -147,12 +149,12 @@ impl Consumer {
                 self.put_cursor(None);
                 has_moved = false;
             }
-            self.flush().await?;
+            self.lines.flush().await?;
             if is_reached {
                 tokio::select! {
                     () = committed => {}
                     () = sleep_until(due(self.next_cursor, has_moved)) => {}
-                    () = self.chunks.closed() => return Err(End::Left),
+                    () = self.lines.closed() => return Err(End::Left),
                     () = node.stopping() => return Err(node.not_ready().into()),
                 }
             }
@@ -161,7 +163,12 @@ impl Consumer {
 
     /// Says whether that was all that the goal wants.
     async fn send_some_of(&mut self, goal: &Goal) -> Result<bool, End> {
+        let Ok(room) = budget::reserve(PULL_MEMORY) else {
+            sleep(SHORTAGE_PAUSE).await;
+            return Ok(false);
+        };
         let (txns, is_all, schema) = self.pull(goal).await?;
+        drop(room);
         if !self.audience.follows_all() {
             self.place_audience(schema.catalog().version).await?;
         }
@@ -232,7 +239,7 @@ impl Consumer {
     async fn send(&mut self, txn: &Txn, schema: &Arc<Schema>) -> Result<(), End> {
         let (step, mut is_renamed) = (self.cursor.pass(txn), false);
         if let Some(version) = step.schema {
-            put_line(&mut self.unsent, &FeedLine::Schema { version });
+            self.lines.put_line(&FeedLine::Schema { version });
             self.schema_version = Some(version);
             if let Some((_, names)) = &self.names {
                 is_renamed = self.audience.is_changed_by(names, version);
@@ -240,11 +247,7 @@ impl Consumer {
             }
         }
         if !step.rows.is_empty() {
-            let mut lines = Lines::new(&step, schema.catalog(), &self.audience);
-            while !lines.fill(&mut self.unsent, CHUNK_BYTES)? {
-                flush(&self.chunks, &mut self.unsent).await?;
-                tokio::task::yield_now().await;
-            }
+            self.lines.put_transaction(&step, schema.catalog(), &self.audience).await?;
         }
         if is_renamed { Err(End::Gap(Gap::Renamed)) } else { Ok(()) }
     }
@@ -252,17 +255,6 @@ impl Consumer {
     fn put_cursor(&mut self, after: Option<String>) {
         let (from, now) = (self.cursor.to_string(), Instant::now());
         self.next_cursor = (now + TIME_FOR_CURSOR_BYTE * from.len() as u32, now + HEARTBEAT);
-        put_line(&mut self.unsent, &FeedLine::Resume { from, after });
+        self.lines.put_line(&FeedLine::Resume { from, after });
     }
-
-    async fn flush(&mut self) -> Result<(), End> {
-        flush(&self.chunks, &mut self.unsent).await
-    }
-}
-
-async fn flush(chunks: &mpsc::Sender<Bytes>, unsent: &mut Vec<u8>) -> Result<(), End> {
-    if unsent.is_empty() {
-        return if chunks.is_closed() { Err(End::Left) } else { Ok(()) };
-    }
-    chunks.send(std::mem::take(unsent).into()).await.map_err(|_| End::Left)
 }

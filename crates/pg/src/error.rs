@@ -1,7 +1,9 @@
 //! Failures as PostgreSQL reports them.
 
 use meshrow_api::{ApiError, Code};
+use meshrow_schema::{Catalog, Table};
 
+use crate::names;
 use crate::settings::Dialect;
 
 pub(crate) type Result<T, E = Error> = std::result::Result<T, E>;
@@ -140,6 +142,18 @@ impl Error {
             Code::BadSql => Self::new(by_words(&error.error, state::NOT_SUPPORTED), error.error),
             _ => error.into(),
         }
+    }
+
+    /// For a duplicate key, the fields by which drivers tell which table's it is.
+    pub fn key_fields(&self, catalog: &Catalog) -> Option<[(u8, String); 3]> {
+        let columns = self.message.strip_prefix("UNIQUE constraint failed: ")?;
+        let is_named = |it: &&Table| columns.starts_with(&format!("{}.", it.name));
+        let table = catalog.tables.iter().filter(is_named).max_by_key(|it| it.name.len())?;
+        Some([
+            (b's', "public".to_owned()),
+            (b't', table.name.clone()),
+            (b'n', names::of_key(table)),
+        ])
     }
 
     /// The fields of an `ErrorResponse` or a `NoticeResponse`.

@@ -1,6 +1,7 @@
 //! The PostgreSQL types that stand for SQLite's.
 
 use meshrow_schema::TypeName;
+use meshrow_schema::lexer::{starts_with, tokenize};
 pub(crate) use meshrow_values::{Type, parse_bool};
 
 /// The OID that clients give for a parameter whose type they leave open, besides 0.
@@ -61,4 +62,32 @@ pub(crate) fn in_sqlite(oid: u32) -> Option<Type> {
 pub(crate) struct Field {
     pub name: String,
     pub kind: Option<Type>,
+}
+
+/// A type without the words that SQL puts after a size, where SQLite's names end, and with `[]` for
+/// `ARRAY`. PostgreSQL ignores an array's length.
+pub(crate) fn usual_spelling(declared: &str) -> String {
+    match &tokenize(declared)[..] {
+        [element @ .., word] | [element @ .., word, _]
+            if word.is("ARRAY") && !element.is_empty() =>
+        {
+            let rest = declared[word.end()..].trim();
+            match rest.is_empty() || rest.starts_with('[') {
+                true => usual_spelling(declared[..word.offset].trim_end()) + "[]",
+                false => declared.to_owned(),
+            }
+        }
+        [name, _, places, close, zone @ ..] if close.is(")") && zone.len() == 3 => match () {
+            () if starts_with(zone, &["WITHOUT", "TIME", "ZONE"])
+                && name.is_any(&["time", "timestamp"]) =>
+            {
+                format!("{}({})", name.text, places.text)
+            }
+            () if starts_with(zone, &["WITH", "TIME", "ZONE"]) && name.is("timestamp") => {
+                format!("timestamptz({})", places.text)
+            }
+            () => declared.to_owned(),
+        },
+        _ => declared.to_owned(),
+    }
 }

@@ -159,7 +159,17 @@ impl Wire {
     }
 
     pub fn send_error(&mut self, error: &Error) -> Result<()> {
-        self.send(ErrorResponse::new(error.fields(if error.fatal { "FATAL" } else { "ERROR" })))
+        self.send_error_with(error, [])
+    }
+
+    pub fn send_error_with(
+        &mut self,
+        error: &Error,
+        more: impl IntoIterator<Item = (u8, String)>,
+    ) -> Result<()> {
+        let mut fields = error.fields(if error.fatal { "FATAL" } else { "ERROR" });
+        fields.extend(more);
+        self.send(ErrorResponse::new(fields))
     }
 
     pub fn send_notice(&mut self, severity: &str, notice: &Error) -> Result<()> {

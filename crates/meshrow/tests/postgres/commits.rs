@@ -323,3 +323,11 @@ async fn an_earlier_schema_change_that_now_fails_is_a_conflict() {
         assert_eq!(state(client.batch_execute("COMMIT").await), "40001", "{earlier}");
     }
 }
+
+#[tokio::test]
+async fn a_duplicate_key_names_its_table_and_its_constraint() {
+    let (_cluster, client, _) = start().await;
+    let error = client.batch_execute("INSERT INTO jobs VALUES (2, NULL)").await.unwrap_err();
+    let error = error.as_db_error().unwrap();
+    assert_eq!((error.table(), error.constraint()), (Some("jobs"), Some("jobs_pkey")));
+}

@@ -82,8 +82,8 @@ const CHARS: Cases = &[
     ("SELECT nullif(greatest(c, 'x '), 'y'), nullif(greatest(c, 'x '), word) FROM t", "x |x"),
     ("UPDATE t SET word = greatest(c, 'x ') RETURNING word", "x"),
     (
-        "CREATE VIEW w AS SELECT coalesce(nullif(c, c), v) || '|' AS x FROM t; SELECT x FROM w",
-        "abc|",
+        "CREATE VIEW w AS SELECT coalesce(nullif(c, c), 'ab') || '|' AS x FROM t; SELECT x FROM w",
+        "ab|",
     ),
 ];
 
@@ -406,7 +406,7 @@ fn a_view_that_is_made_on_this_port_computes_as_in_postgresql() {
     client.simple("CREATE VIEW w AS SELECT id, id * 0.5 AS half, 1 + 1 AS two FROM t").unwrap();
     let types: Vec<_> =
         client.simple("SELECT * FROM w").unwrap().columns.into_iter().map(|it| it.1).collect();
-    assert_eq!(types, [20, 701, 23]);
+    assert_eq!(types, [20, 1700, 23]);
     assert!(
         answer(&mut client, "EXPLAIN QUERY PLAN SELECT * FROM w WHERE id = 1").contains("SEARCH")
     );
@@ -554,4 +554,26 @@ fn a_statement_that_would_take_long_to_prepare_is_refused() {
     ] {
         assert_eq!(answer(&mut client, &sql), "54000");
     }
+}
+
+#[test]
+fn known_issue_that_some_statements_which_fail_in_postgresql_are_answered() {
+    let (_cluster, mut client) = start();
+    let generated =
+        "CREATE TABLE g (k int PRIMARY KEY, n int, m int GENERATED ALWAYS AS (n * 2) STORED);
+        INSERT INTO g VALUES (1); INSERT INTO g VALUES (1, 2000000000) ON CONFLICT DO NOTHING";
+    for sql in [
+        "SELECT 1 / 0 WHERE false",
+        "SELECT '{a}'::varchar[] = '{a}'::text[]",
+        "CREATE INDEX i ON t ((10 / id)); INSERT INTO t (id) VALUES (0)",
+        generated,
+    ] {
+        client.simple(sql).unwrap_or_else(|it| panic!("{sql} now fails: {it:?}"));
+    }
+}
+
+#[test]
+fn known_issue_that_only_a_varchar_can_become_text() {
+    let (_cluster, mut client) = start();
+    assert_eq!(answer(&mut client, "ALTER TABLE t ALTER f TYPE text"), "0A000");
 }

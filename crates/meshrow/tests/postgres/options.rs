@@ -182,3 +182,17 @@ async fn a_session_that_is_idle_in_a_transaction_for_too_long_is_ended() {
     };
     tokio::time::timeout(Duration::from_secs(60), ended).await.unwrap();
 }
+
+#[tokio::test]
+async fn a_settings_column_has_the_name_that_postgresql_gives_it() {
+    let (_cluster, client) = Cluster::start(1).await;
+    for (sql, name) in [
+        ("SELECT set_config('application_name', 'web', false) AS v", "v"),
+        ("SELECT set_config('application_name', $1, false) AS \"V\"", "V"),
+        ("SHOW TIME ZONE", "TimeZone"),
+        ("SHOW datestyle", "DateStyle"),
+        ("SHOW \"SEARCH_PATH\"", "search_path"),
+    ] {
+        assert_eq!(client.prepare(sql).await.unwrap().columns()[0].name(), name, "{sql}");
+    }
+}

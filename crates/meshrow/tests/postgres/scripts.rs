@@ -49,4 +49,16 @@ macro_rules! scripts {
     )*};
 }
 
-scripts!(alterations, columns, cursors, names, tools, types, views);
+scripts!(
+    alterations,
+    columns,
+    cursors,
+    listed,
+    mends,
+    names,
+    numerics,
+    settings,
+    tools,
+    types,
+    views
+);

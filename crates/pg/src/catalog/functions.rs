@@ -156,7 +156,7 @@ pub(crate) fn functions_called(name: &str) -> impl Iterator<Item = (usize, &'sta
 
 pub(super) fn call(context: &Context, number: usize, given: &[Value]) -> Result<Value> {
     let (name, _, _, body) = FUNCTIONS[number];
-    if given.contains(&Value::Null) && name != "format_type" {
+    if given.contains(&Value::Null) && !["format_type", "set_config"].contains(&name) {
         Ok(Value::Null)
     } else {
         body(context, given)

@@ -69,12 +69,18 @@ impl Session {
             Command::Show { name, column } => {
                 return self.one_value(column, self.show(&text(name)?)?, layout);
             }
-            Command::SetConfig { name, value, local } => {
-                self.set(&text(name)?, Some(&text(value)?), *local, last).await?;
-                return self.one_value("set_config", text(value)?, layout);
+            Command::SetConfig { name, value, local, column } => {
+                let is_null = |it: &&Argument| matches!(it, Argument::Parameter(at) if values.get(*at) == Some(&Value::Null));
+                let value = value.as_ref().filter(|it| !is_null(it)).map(text).transpose()?;
+                let shown = self.set(&text(name)?, value.as_deref(), *local, last).await?;
+                return self.one_value(column, shown, layout);
             }
             Command::Set { name, value, local } => {
                 self.set(name, value.as_deref(), *local, last).await?;
+                if *local && self.transaction.is_none() {
+                    let message = "SET LOCAL can only be used in transaction blocks";
+                    self.warn(state::NO_TRANSACTION, message)?;
+                }
                 if value.is_some() { "SET" } else { "RESET" }
             }
             Command::Commit => self.commit_or_roll_back().await?,
@@ -161,13 +167,14 @@ impl Session {
         }
     }
 
+    /// Gives the new value as it is shown.
     async fn set(
         &mut self,
         name: &str,
         value: Option<&str>,
         local: bool,
         last: bool,
-    ) -> Result<()> {
+    ) -> Result<String> {
         let initial = self.initial.clone();
         let change = |settings: &mut Settings| match value {
             Some(value) => settings.set(name, value),
@@ -179,14 +186,13 @@ impl Session {
             // Reads never go backwards, so waiting once is enough.
             self.link.attend(self.server.node.wait_for(&changed.after, changed.timeout)).await?;
         }
-        if local && last && self.transaction.is_none() {
-            return self
-                .warn(state::NO_TRANSACTION, "SET LOCAL can only be used in transaction blocks");
+        if !(local && last && self.transaction.is_none()) {
+            let server = self.server.clone();
+            self.change_settings(local, |settings| {
+                change(settings).map(|()| settings.bound_unfollowed(&server.node))
+            })?;
         }
-        let server = self.server.clone();
-        self.change_settings(local, |settings| {
-            change(settings).map(|()| settings.bound_unfollowed(&server.node))
-        })
+        changed.get(name)
     }
 
     fn reset_settings(&mut self) -> Result<()> {

@@ -15,7 +15,6 @@ use crate::error::{Error, Result, state};
 use crate::prepared::Prepared;
 use crate::rows::Layout;
 use crate::schema::Schema;
-use crate::settings::Isolation;
 use crate::sql::Command;
 
 impl Session {
@@ -46,7 +45,7 @@ impl Session {
                     is_locked |= locking;
                     takes_reads
                         || is_locked
-                        || self.isolation() == Isolation::Serializable
+                        || self.isolation().is_serializable()
                         || named(tokens).any(|table| updated.contains(&table))
                 }
                 _ => false,

@@ -207,8 +207,11 @@ impl Session {
                 if error.fatal {
                     return Err(error);
                 }
+                let drafted = self.transaction.as_ref().and_then(|it| it.schema());
+                let schema = drafted.or(self.live.as_ref().map(|(_, schema)| schema));
+                let key = schema.and_then(|it| error.key_fields(&it.catalog));
                 self.fail_transaction();
-                self.link.wire.send_error(&error)?;
+                self.link.wire.send_error_with(&error, key.into_iter().flatten())?;
                 self.link.wire.flush().await?;
                 failure = Some(error.state);
             }

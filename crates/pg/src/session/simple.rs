@@ -7,7 +7,6 @@ use meshrow_schema::lexer::{self, Token};
 use super::{Outcome, Session, tokens_of, unhurried};
 use crate::error::{Result, state};
 use crate::rows::Layout;
-use crate::settings::Isolation;
 use crate::sql::{Command, check_ahead};
 
 const WRITES: &[&str] = &["INSERT", "UPDATE", "DELETE", "REPLACE", "WITH"];
@@ -86,7 +85,7 @@ impl Session {
             self.commit_follows = last_commit > Some(at) || !explicit && last_begin < Some(at);
             let command = Command::parse(statement, &schema.catalog)?;
             let is_checked = match command {
-                Command::Read { locking } => locking || self.isolation() == Isolation::Serializable,
+                Command::Read { locking } => locking || self.isolation().is_serializable(),
                 _ => matches!(command, Command::Write(_)),
             };
             if is_checked && at >= searched {

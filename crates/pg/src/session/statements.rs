@@ -16,7 +16,6 @@ use super::{Outcome, Session, Tag, doom};
 use crate::error::Result;
 use crate::prepared::Prepared;
 use crate::rows::{Layout, RowWriter};
-use crate::settings::Isolation;
 use crate::sql::Command;
 
 /// An open read makes the write-ahead log grow, so a snapshot is let go after this long.
@@ -97,7 +96,7 @@ impl Session {
     ) -> Result<Outcome> {
         let line = Arc::new(self.line(prepared, values));
         let transaction = self.begin();
-        let shares = transaction.isolation == Isolation::Serializable;
+        let shares = transaction.isolation.is_serializable();
         let (kept, ends) = transaction.moment.take().and_then(Lease::take).unzip();
         let earlier = (shares && kept.is_none()).then(|| transaction.steps.clone());
         let read =
@@ -204,7 +203,7 @@ impl Session {
         let (rehearsals, line) = (self.server.node.rehearsals()?, line.cloned());
         let (readers, transaction) = (self.server.node.readers()?, self.begin());
         let (steps, change) = (transaction.steps.clone(), transaction.change());
-        let follows = transaction.isolation != Isolation::Serializable;
+        let follows = !transaction.isolation.is_serializable();
         let kept = transaction.rehearsal.take().and_then(Lease::take);
         if !follows {
             transaction.keys.forget();

@@ -201,7 +201,7 @@ impl Transaction {
     /// Whether a read can give the right answer only after this transaction's changes.
     pub fn affects(&self, read: &Prepared) -> bool {
         let wrote = |table| self.traces.tables.contains(table);
-        let serializable = self.isolation == Isolation::Serializable;
+        let serializable = self.isolation.is_serializable();
         !self.ddl.is_empty()
             || self.has_undone
             || self.has_writes() && (serializable || read.reads.iter().any(wrote))
@@ -210,7 +210,7 @@ impl Transaction {
     /// When a read's result must still hold at the commit. In PostgreSQL an updated row stays
     /// locked, so clients rely on what they read back from it.
     pub fn check_for(&self, read: &Prepared) -> Option<Check> {
-        let always = self.isolation == Isolation::Serializable
+        let always = self.isolation.is_serializable()
             || read.reads.iter().any(|table| self.traces.computed.contains(table));
         if always { Some(Check::Always) } else { self.locks.held.check() }
     }
@@ -380,7 +380,7 @@ impl Transaction {
     pub fn roll_back_to(&mut self, name: &str) -> Result<Settings> {
         let at = self.find(name)?;
         let Savepoint { place, held, read_only, writes, ddl, .. } = self.savepoints[at];
-        let is_serializable = self.isolation == Isolation::Serializable;
+        let is_serializable = self.isolation.is_serializable();
         // What depends on the DDL cannot be checked without it.
         if let Some(&before) = self.before_ddl.get(ddl) {
             let followed = self.steps[before.steps..].iter().any(|it| matches!(it, Step::Line(..)));
@@ -447,7 +447,7 @@ impl Transaction {
     /// or locks from before are `held`, the steps are still taken and checked, and then undone.
     fn undo(&mut self, from: Place, held: Held) {
         let marked = |steps: Vec<Step>| [Step::Mark].into_iter().chain(steps).chain([Step::Undo]);
-        if self.isolation == Isolation::Serializable {
+        if self.isolation.is_serializable() {
             let undone = marked(self.cut(from));
             Arc::make_mut(&mut self.steps).extend(undone);
             (self.has_undone, self.moment) = (true, None);

@@ -1,13 +1,18 @@
 //! Classifies statements: some go to SQLite on the node, and the session handles the others itself.
 
 use meshrow_schema::Catalog;
-use meshrow_schema::lexer::{Kind, Token, closing, items, outermost, quote, starts_with};
+use meshrow_schema::lexer::{Kind, Token, closing, items, outermost, starts_with};
 
 use super::dialect::{locking_clauses, parameter_number};
 use super::{Copy, CursorCommand};
 use crate::catalog;
 use crate::error::{Error, Result, fail, state};
-use crate::settings::Isolation;
+use crate::names::{self, quote_if_needed};
+use crate::settings::{Isolation, spelt};
+use crate::translate::string_value;
+
+/// The settings that take several values.
+const LISTS: [&str; 3] = ["datestyle", "meshrow.after", "search_path"];
 
 #[derive(Clone, Debug, PartialEq)]
 pub(crate) enum Command {
@@ -40,8 +45,10 @@ pub(crate) enum Command {
     },
     SetConfig {
         name: Argument,
-        value: Argument,
+        /// Without one, it restores the default.
+        value: Option<Argument>,
         local: bool,
+        column: String,
     },
     ResetAll,
     Show {
@@ -95,7 +102,9 @@ impl Command {
             "SET" => set(rest)?,
             "RESET" if starts_with(rest, &["ALL"]) => Self::ResetAll,
             "RESET" => Self::Set { name: setting(rest), value: None, local: false },
-            "SHOW" => Self::Show { name: Argument::Text(setting(rest)), column: setting(rest) },
+            "SHOW" => {
+                Self::Show { name: Argument::Text(setting(rest)), column: spelt(&setting(rest)) }
+            }
             "DEALLOCATE" => Self::Deallocate(rest.last().filter(|it| !it.is("ALL")).map(name)),
             "DISCARD" if starts_with(rest, &["ALL"]) => Self::DiscardAll,
             "UNLISTEN" => Self::Nothing("UNLISTEN"),
@@ -118,8 +127,7 @@ impl Command {
     /// The one column that a session's command returns.
     pub fn column(&self) -> Option<&str> {
         match self {
-            Self::Show { column, .. } => Some(column),
-            Self::SetConfig { .. } => Some("set_config"),
+            Self::Show { column, .. } | Self::SetConfig { column, .. } => Some(column),
             _ => None,
         }
     }
@@ -139,7 +147,7 @@ impl Command {
         };
         match self {
             Self::Show { name, .. } => needs(name),
-            Self::SetConfig { name, value, .. } => needs(name).max(needs(value)),
+            Self::SetConfig { name, value, .. } => needs(name).max(value.as_ref().map_or(0, needs)),
             _ => 0,
         }
     }
@@ -177,18 +185,20 @@ fn setting_function(mut call: &[Token]) -> Option<Command> {
     let close = closing(call, 1).filter(|&close| close > 1)?;
     let column = match &call[close + 1..] {
         [] => name(function),
-        [keyword, alias] if keyword.is("AS") => name(alias),
+        [keyword, alias] if keyword.is("AS") && alias.is_name() => names::of_token(alias),
         _ => return None,
     };
     let argument = |tokens: &[Token]| match tokens {
-        [text] if text.kind == Kind::String => Some(Argument::Text(text.unquoted())),
+        _ if let Some(text) = string(tokens) => Some(Argument::Text(text)),
         [parameter] => Some(Argument::Parameter(parameter_number(parameter)? - 1)),
         _ => None,
     };
     match (function.is("set_config"), &items(&call[2..close])[..]) {
         (true, [name, value, [local]]) if local.is_any(&["true", "false"]) => {
-            let (name, value) = (argument(name)?, argument(value)?);
-            Some(Command::SetConfig { name, value, local: local.is("true") })
+            let is_null = matches!(value, [word] if word.is("NULL"));
+            let (name, value) =
+                (argument(name)?, if is_null { None } else { Some(argument(value)?) });
+            Some(Command::SetConfig { name, value, local: local.is("true"), column })
         }
         (false, [name]) => Some(Command::Show { name: argument(name)?, column }),
         (false, [name @ [text], _]) if text.is("'meshrow.read_token'") => {
@@ -236,21 +246,48 @@ fn set(mut tokens: &[Token]) -> Result<Command> {
         };
         return Ok(Command::Set { name, value: Some(format!("INTERVAL '{offset}'")), local });
     }
-    let word = |tokens: &&[Token]| match tokens {
+    let word = |tokens: &&[Token]| match set_value(tokens) {
         // Each item of a path is one name, whatever it holds.
-        [schema] if name == "search_path" => {
-            let schema = self::name(schema);
-            let is_plain = schema.bytes().all(|it| it.is_ascii_lowercase() || it == b'_');
-            if is_plain && !schema.is_empty() { schema } else { quote(&schema) }
-        }
-        _ => tokens.iter().map(Token::unquoted).collect(),
+        Some(schema) if name == "search_path" => Ok(quote_if_needed(&schema)),
+        Some(value) => Ok(value),
+        None => fail!(SYNTAX, "syntax error: put the value of {name:.63} in single quotes"),
     };
+    let is_list = LISTS.iter().any(|it| it.eq_ignore_ascii_case(&name));
     let value = match value {
         [] => fail!(SYNTAX, "syntax error: SET needs a value"),
         [default] if default.is("DEFAULT") || default.is("LOCAL") && name == "timezone" => None,
-        _ => Some(items(value).iter().map(word).collect::<Vec<_>>().join(", ")),
+        _ if items(value).len() > 1 && !is_list => {
+            fail!(BAD_SETTING, "SET {name:.63} takes only one argument")
+        }
+        _ => Some(items(value).iter().map(word).collect::<Result<Vec<_>>>()?.join(", ")),
     };
     Ok(Command::Set { name, value, local })
+}
+
+/// A string, a name or a number.
+fn set_value(tokens: &[Token]) -> Option<String> {
+    let number =
+        |it: &Token| it.text.parse::<i32>().map_or(it.text.to_owned(), |it| it.to_string());
+    string(tokens).or_else(|| match tokens {
+        [digits] if digits.kind == Kind::Number => Some(number(digits)),
+        [sign, digits] if digits.kind == Kind::Number && sign.is_any(&["+", "-"]) => {
+            Some(sign.text.replace('+', "") + &number(digits))
+        }
+        [word] if word.is_name() => Some(name(word)),
+        _ => None,
+    })
+}
+
+/// The value of a string in any kind of quotes.
+fn string(tokens: &[Token]) -> Option<String> {
+    match tokens {
+        [text] if text.kind == Kind::String => Some(text.unquoted()),
+        [text] if text.kind == Kind::Symbol => string_value(text.text),
+        [letter, text] if letter.is("E") && letter.end() == text.offset => {
+            string_value(&format!("E{}", text.text))
+        }
+        _ => None,
+    }
 }
 
 fn setting(tokens: &[Token]) -> String {

@@ -35,7 +35,7 @@ pub(super) const BEFORE_OPERAND: &[&str] = &[
 ];
 
 /// Whether what follows `previous` starts a value, and does not go on with one.
-pub(super) fn starts_operand(previous: Option<&Token>) -> bool {
+pub(crate) fn starts_operand(previous: Option<&Token>) -> bool {
     previous.is_some_and(|it| match it.kind {
         Kind::Symbol => !it.is_any(&[")", "]", ".", "::"]) && !it.text.starts_with('$'),
         _ => it.is_any(BEFORE_OPERAND),

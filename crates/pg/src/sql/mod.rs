@@ -21,7 +21,7 @@ pub(crate) use cursors::CursorCommand;
 pub(crate) use ddl::{check_query, check_stored, checked_ddl};
 pub(crate) use dialect::{Rewrite, locking_clauses, parameter_number, plain};
 pub(crate) use infer::Typer;
-pub(crate) use lexer::tokenize;
+pub(crate) use lexer::{starts_operand, tokenize};
 pub(crate) use search_path::{check_qualified, has_public, not_on_path};
 pub(crate) use syntax::{check_ahead, check_size};
 pub(crate) use words::{check_verb, check_words};

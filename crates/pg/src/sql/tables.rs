@@ -16,7 +16,7 @@ use crate::error::{Error, Result, fail, state};
 use crate::names;
 use crate::prepared::Request;
 use crate::translate::{Definitions, NewDefault, column_type, is_opaque, needs_mark, view_reading};
-use crate::types::Type;
+use crate::types::{Type, usual_spelling};
 
 type Tokens<'t> = &'t [Token<'t>];
 
@@ -45,6 +45,8 @@ struct Reader<'t> {
     stored: Option<&'t Table>,
     /// Statements that must come first.
     before: String,
+    /// The names in checks whose arithmetic the port must compute, since SQLite's never overflows.
+    in_arithmetic: HashSet<String>,
 }
 
 /// The statement as the node takes it. Of a view, only the name is read.
@@ -52,7 +54,8 @@ pub(super) fn translated(request: Request) -> Result<String> {
     let Request { source, tokens, schema, reading, .. } = request;
     let definitions = Definitions::new(source, schema, reading);
     let rewrite = Rewrite::plain(source, tokens);
-    let mut reader = Reader { request, rewrite, definitions, stored: None, before: String::new() };
+    let (stored, before, in_arithmetic) = Default::default();
+    let mut reader = Reader { request, rewrite, definitions, stored, before, in_arithmetic };
     reader.statement(tokens).map(|()| reader.before + &reader.rewrite.render())
 }
 
@@ -441,12 +444,15 @@ impl<'t> Reader<'t> {
             let column = is_column.then(|| self.name_and_type(&mut rest)).transpose()?;
             parts.push((column, rest));
         }
-        for ((column, clauses), item) in parts.into_iter().zip(items) {
-            let declared = column.as_ref().map(|(_, declared)| &**declared);
-            let is_computed = self.clauses(clauses, column.as_ref().map(|it| &*it.0), declared)?;
-            if let Some((name, declared)) =
-                column.filter(|it| is_computed || differs_in_sqlite(&it.1))
-            {
+        let computed = parts.iter().map(|(column, clauses)| {
+            let (name, declared) = column.as_ref().map(|it| (&*it.0, &*it.1)).unzip();
+            self.clauses(clauses, name, declared)
+        });
+        let computed = computed.collect::<Result<Vec<_>>>()?;
+        for (((column, clauses), is_computed), item) in parts.into_iter().zip(computed).zip(items) {
+            if let Some((name, declared)) = column.filter(|(name, declared)| {
+                is_computed || self.in_arithmetic.contains(name) || differs_in_sqlite(declared)
+            }) {
                 let is_generated = outermost(clauses).any(|(_, it)| it.is("AS"));
                 let mark = postgres_mark(&name, &declared, is_generated);
                 self.rewrite.append(self.place(item).end - 1, &format!(" {mark}"));
@@ -461,7 +467,7 @@ impl<'t> Reader<'t> {
         let Some(words) = rest.split_off(..length).filter(|it| !it.is_empty()) else {
             fail!(SYNTAX, "syntax error: column {name} needs a type");
         };
-        let declared = checked_type(&render(words))?;
+        let declared = checked_type(&usual_spelling(&render(words)))?;
         self.rewrite.replace(self.place(words), &declared);
         self.definitions.add(&name, &declared);
         Ok((name, declared))
@@ -492,7 +498,11 @@ impl<'t> Reader<'t> {
             } else if eat(rest, &["CHECK"]) {
                 let check = group(rest)?;
                 self.expression(check, None)?;
-                is_computed |= check.iter().any(|it| it.is_any(&["+", "-", "*", "/", "%", "abs"]));
+                if check.iter().any(|it| it.is_any(&["+", "-", "*", "/", "%", "abs"])) {
+                    is_computed = true;
+                    let names = check.iter().filter(|it| it.is_name()).map(names::of_token);
+                    self.in_arithmetic.extend(names);
+                }
             } else if eat(rest, &["PRIMARY", "KEY"]) {
                 match column {
                     Some(column) => self.definitions.check_key(column)?,

@@ -101,7 +101,12 @@ fn is_sqlites(tokens: &[Token], at: usize) -> bool {
         }
         Kind::Quoted => token.text.starts_with('`'),
         Kind::Number => token.text.len() > 2 && token.text[..2].eq_ignore_ascii_case("0x"),
-        Kind::Symbol => token.is("=="),
+        // PostgreSQL takes `!=-` for one operator, which it does not have.
+        Kind::Symbol => {
+            let is_glued = |next: &Token| next.offset == token.end() && next.is_any(&["-", "+"]);
+            token.is("==")
+                || token.is_any(&["!=", "%", "||", "&", "|"]) && rest.first().is_some_and(is_glued)
+        }
         Kind::String | Kind::Blob => false,
         Kind::Word if next_is(&["("]) && starts_operand() => is_sqlites_call(token, rest),
         Kind::Word if token.is("OR") => previous.is_any(&["INSERT", "UPDATE"]),

@@ -5,12 +5,18 @@ use sqlparser::ast::{
     WindowFrameBound, WindowFrameUnits, WindowSpec, WindowType,
 };
 
+use super::casts::Context;
 use super::comparisons::{check_comparable, check_sortable};
 use super::expressions::written_number;
 use super::functions::{no_function, signature};
-use super::term::{Kind, Term};
-use super::{Result, Translator, unsupported};
+use super::padding::Padding;
+use super::queries::as_key;
+use super::term::{Kind, Origin, Term};
+use super::{Result, Translator, rejected, unsupported};
 use crate::types::Type;
+
+/// The aggregates that list their values.
+const LISTS: [&str; 4] = ["array_agg", "string_agg", "json_agg", "jsonb_agg"];
 
 pub(super) fn is_listed(name: &str) -> bool {
     "count sum avg min max bool_and bool_or every array_agg string_agg row_number rank dense_rank lag lead \
@@ -29,9 +35,24 @@ impl Translator<'_> {
     ) -> Result<Term> {
         let FunctionArguments::List(list) = &function.args else { return unsupported(name) };
         let is_distinct = list.duplicate_treatment == Some(DuplicateTreatment::Distinct);
+        // PostgreSQL finds the distinct values by sorting them, which shows where they are listed.
+        let listed =
+            arguments.iter().flatten().next().filter(|_| is_distinct && LISTS.contains(&name));
         let order = match &list.clauses[..] {
+            [] if let Some(value) = listed => {
+                check_sortable(value)?;
+                format!(" ORDER BY {} NULLS LAST", as_key(value))
+            }
             [] => String::new(),
-            [FunctionArgumentClause::OrderBy(keys)] => self.order(keys, &[])?,
+            [FunctionArgumentClause::OrderBy(keys)] => {
+                for key in keys.iter().filter(|_| is_distinct) {
+                    let key = self.term(&key.expr)?;
+                    if arguments.iter().flatten().all(|it| it.sql != key.sql) {
+                        return rejected("42P10", "DISTINCT can be sorted only by an argument");
+                    }
+                }
+                self.order(keys, &[])?
+            }
             _ => return unsupported(format_args!("this clause in {name}")),
         };
         let mut after = match &function.filter {
@@ -44,6 +65,15 @@ impl Translator<'_> {
         }
         let distinct = if is_distinct { "DISTINCT " } else { "" };
         let call = |name: &str, inside: &str| format!("{name}({distinct}{inside}{order}){after}");
+        // With `DISTINCT`, SQLite's aggregates take only one argument.
+        let joined = |text: &str, separator: &str| match is_distinct {
+            true => format!(
+                "iif({}, pg_json_join({}, coalesce({separator}, '')), NULL)",
+                call("count", text),
+                call("json_group_array", text)
+            ),
+            false => call("string_agg", &format!("{text}, {separator}")),
+        };
         let arguments = match arguments {
             Some(arguments) => arguments,
             None if name == "count" => return Ok(Term::new(call(name, "*"), Type::Int8)),
@@ -51,6 +81,13 @@ impl Translator<'_> {
         };
         if is_distinct {
             arguments.iter().try_for_each(check_comparable)?;
+        }
+        // A list keeps each value's text, and equal values of these kinds have several.
+        let has_spellings = |it: &Term| {
+            it.is(Type::Numeric) || it.is(Type::Interval) || it.padding == Padding::Loose
+        };
+        if is_distinct && LISTS.contains(&name) && arguments.iter().any(has_spellings) {
+            return unsupported(format_args!("DISTINCT in {}", signature(name, &arguments)));
         }
         if self.is_stored
             && function.over.is_some()
@@ -74,11 +111,11 @@ impl Translator<'_> {
                 }
                 value.chosen_by(call(name, &value.collated()))
             }
-            ("array_agg", [value]) if !is_distinct && value.kind != Kind::Unknown => {
+            ("array_agg", [value]) if value.kind != Kind::Unknown => {
                 self.array_agg(value.clone(), call)?
             }
-            ("json_agg" | "jsonb_agg", [value]) if !is_distinct => {
-                self.json_agg(name, value, call)?
+            ("json_agg" | "jsonb_agg", [value]) => {
+                self.json_agg(name, value, |item| joined(item, "', '"))?
             }
             ("bool_and" | "every" | "bool_or", [value]) => {
                 let value = self.coerce(value.clone(), Type::Bool)?;
@@ -87,10 +124,15 @@ impl Translator<'_> {
                     Type::Bool,
                 )
             }
-            ("string_agg", [value, separator]) if !is_distinct && !value.is(Type::Bytes) => {
+            ("string_agg", [value, separator]) if !value.is(Type::Bytes) => {
+                let is_fixed =
+                    matches!(separator.origin, Origin::Constant(_) | Origin::Parameter(_));
+                if is_distinct && !is_fixed {
+                    return unsupported("string_agg with DISTINCT and a computed separator");
+                }
                 let value = self.coerce(value.clone(), Type::Text)?.sql;
                 let separator = self.coerce(separator.clone(), Type::Text)?.sql;
-                Term::new(call(name, &format!("{value}, {separator}")), Type::Text)
+                Term::new(joined(&value, &separator), Type::Text)
             }
             ("first_value" | "last_value" | "lag" | "lead", [value]) => {
                 let value = self.settle(value.clone())?;
@@ -98,6 +140,11 @@ impl Translator<'_> {
             }
             ("sum" | "avg", [value]) => {
                 let is_window = function.over.is_some();
+                // Only SQLite's own sum serves in a window, and that is exact for integers.
+                let value = &match is_window && value.is(Type::Numeric) && value.is_whole {
+                    true => self.convert(value.clone(), Type::Int8, Context::Assignment)?,
+                    false => value.clone(),
+                };
                 let own = match value.kind {
                     Kind::Known(own) if own.is_integer() => own,
                     Kind::Known(own @ (Type::Numeric | Type::Float8)) if !is_window => own,

@@ -11,9 +11,11 @@ use super::term::{Kind, Origin, Term};
 use super::{Result, Translator, rejected, unsupported};
 use crate::error::state;
 use crate::parameter::Parameter;
-use crate::types::{Type, declared_as};
+use crate::types::{Type, declared_as, usual_spelling};
 
 const MANY_PARAMETERS: usize = 500;
+const SQL_NAMES: [&str; 9] =
+    ["bigint", "boolean", "character", "dec", "decimal", "float", "int", "integer", "smallint"];
 
 /// Each allows all the casts of the one before.
 #[derive(Clone, Copy, PartialEq, PartialOrd)]
@@ -208,16 +210,25 @@ impl Translator<'_> {
         let (kind, sizes) = cast_target(target)?;
         let term = self.convert(term, kind, Context::Explicit)?;
         let term = match (kind, &sizes[..]) {
+            (Type::Text, &[length])
+                if term.text().is_some_and(|it| Padding::Varying(Some(length)).keeps(it)) =>
+            {
+                term
+            }
             (Type::Text, [length]) => Term::new(format!("substr({}, 1, {length})", term.sql), kind),
             _ => rounded(term, &sizes),
         };
-        Ok(term.padded(Padding::of(&target.to_string())))
+        Ok(term.padded(Padding::of(&usual_spelling(&target.to_string()))))
     }
 }
 
 /// The type that a cast names, and the numbers after its name.
 pub(super) fn cast_target(target: &DataType) -> Result<(Type, Vec<i64>)> {
-    let written = target.to_string();
+    let written = usual_spelling(&target.to_string());
+    // In quotes it is the name in PostgreSQL's catalog, which has none of SQL's own.
+    if let Some(name) = written.split('"').nth(1).filter(|it| SQL_NAMES.contains(it)) {
+        return rejected(state::UNDEFINED_OBJECT, format!("type \"{name}\" does not exist"));
+    }
     let (name, (kind, sizes)) = (TypeName::parse(&written).name, declared_as(&written).unzip());
     let sizes = sizes.unwrap_or_default();
     match (kind, &sizes[..]) {

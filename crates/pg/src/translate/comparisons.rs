@@ -75,6 +75,11 @@ impl Translator<'_> {
         Ok((self.coerce_to_kind(left, kind)?, self.coerce_to_kind(right, kind)?))
     }
 
+    /// A hint changes no answer, so an audit needs none.
+    fn hint(&self, column: &Term, sign: &str, others: &[Term]) -> Option<String> {
+        self.audit.is_none().then(|| index_hint(column, sign, others, self.is_filter))?
+    }
+
     pub(super) fn compare(&mut self, left: Term, sign: &str, right: Term) -> Result<Term> {
         let mirrored = sign.replace('<', "(").replace('>', "<").replace('(', ">");
         let mirrored = if sign == "<>" { sign } else { &mirrored };
@@ -90,10 +95,8 @@ impl Translator<'_> {
             return Ok(negate(equal, sign == "<>"));
         }
         check_for(sign)(&left)?;
-        let hints =
-            [(&left, sign, &right), (&right, mirrored, &left)].map(|(column, sign, other)| {
-                index_hint(column, sign, std::slice::from_ref(other), self.is_filter)
-            });
+        let hints = [(&left, sign, &right), (&right, mirrored, &left)]
+            .map(|(column, sign, other)| self.hint(column, sign, std::slice::from_ref(other)));
         let hints: String = hints.into_iter().flatten().collect();
         Ok(Term::new(
             format!("({hints}{} {sign} {})", left.collated(), right.collated()),
@@ -159,6 +162,10 @@ impl Translator<'_> {
         if has_real {
             self.differs(|| "IN of a real".into());
         }
+        let has_char = |is_char| items.iter().any(|it| it.padding.is_char() == is_char);
+        if subject.yields_to_char() && has_char(true) && has_char(false) {
+            return unsupported("IN with a CHAR beside other text");
+        }
         if subject.kind == Kind::Unknown && is_mixed || has_real && !items.iter().all(is_fixed) {
             return unsupported("IN with this mix of types");
         }
@@ -171,7 +178,7 @@ impl Translator<'_> {
         let items = items.collect::<Result<Vec<_>>>()?;
         let (subject, items) = items.split_last().expect("the subject is there");
         check_comparable(subject)?;
-        let hint = index_hint(subject, "=", items, self.is_filter).unwrap_or_default();
+        let hint = self.hint(subject, "=", items).unwrap_or_default();
         let items = list(items, Term::collated);
         Ok(Term::new(format!("({hint}{} IN ({items}))", subject.collated()), Type::Bool))
     }
@@ -201,6 +208,12 @@ impl Translator<'_> {
         let kind = |at: usize| common_kind(rows.iter().map(|row| row[at].kind));
         let kinds = (0..rows[0].len()).map(kind).collect::<Result<Vec<_>>>()?;
         let first = rows[0].clone();
+        let meets_char = |row: &Vec<Term>| {
+            first.iter().zip(row).any(|(own, it)| own.yields_to_char() && it.padding.is_char())
+        };
+        if is_compared && rows.iter().any(meets_char) {
+            return unsupported("IN of rows that compare a VARCHAR with a CHAR");
+        }
         let unified = |row: Vec<Term>| {
             let unified = |(at, term): (usize, Term)| {
                 let term = match is_compared {

@@ -9,6 +9,7 @@ use sqlparser::ast::Expr;
 
 use super::comparisons::check_comparable;
 use super::expressions::bare;
+use super::functions::arguments_of;
 use super::scope::{Column, Scope};
 use super::sources::{marked, marked_kind, needs_mark, stored};
 use super::stored::Audit;
@@ -152,7 +153,9 @@ impl<'a> Definitions<'a> {
         let sql = parser::with_expression(self.source, expression, |expr| {
             let term = translator.term(expr)?;
             let value = translator.store(term, &Target::new(&column_of(declared), true))?;
-            let call = matches!(bare(expr), Expr::Function(_)).then(|| translator.label(expr));
+            let is_bare = |it| arguments_of(it).is_ok_and(|it| it.is_some_and(|it| it.is_empty()));
+            let call = matches!(bare(expr), Expr::Function(it) if is_bare(it));
+            let call = call.then(|| translator.label(expr));
             let is_computed = translator.takes_time || translator.counts.random_values > 0;
             needs_mark = translator.takes_time && is(Type::Text);
             let takes_time = is(Type::Text) || kind.known().is_some_and(Type::is_time);
@@ -228,6 +231,6 @@ fn constant(written: &[Token], value: &str, kind: Kind) -> Result<String> {
 }
 
 /// The value of a translated expression that names no column.
-fn evaluate(sql: &str) -> Result<Value> {
+pub(super) fn evaluate(sql: &str) -> Result<Value> {
     Ok(meshrow_node::block_in_place(|| budget::confine(|| crate::catalog::value_of(sql)))??)
 }

@@ -60,10 +60,7 @@ impl Described {
         let (reading, name) = (Reading::default(), vec![Ident::with_quote('"', &view.name)].into());
         let mut translator = Translator::new("", schema, &reading);
         let columns = translator.relation(&name, "v").map(|(_, it)| it.columns).unwrap_or_default();
-        let described = |it: Column| {
-            let term = translator.sent_from_view(it.term).ok()?;
-            Some(Self::new(it.name, term.kind, term.padding, &[]))
-        };
-        columns.into_iter().filter_map(described).collect()
+        let described = |it: Column| Self::new(it.name, it.term.kind, it.term.padding, &[]);
+        columns.into_iter().map(described).collect()
     }
 }

@@ -72,18 +72,18 @@ impl Translator<'_> {
         self.document(name, sql).map(Some)
     }
 
-    /// `call` writes an aggregate's call, with its clauses.
+    /// `join` writes the aggregate that puts commas between the texts of an expression.
     pub(super) fn json_agg(
         &mut self,
         name: &str,
         value: &Term,
-        call: impl Fn(&str, &str) -> String,
+        join: impl Fn(&str) -> String,
     ) -> Result<Term> {
         // PostgreSQL starts a line before each array.
         if value.kind.known().is_none_or(|it| it.element().is_some()) {
             return unsupported(signature(name, std::slice::from_ref(value)));
         }
-        let items = call("string_agg", &format!("{}, ', '", self.json_item(value)?));
+        let items = join(&self.json_item(value)?);
         self.document(name, format!("('[' || {items} || ']')"))
     }
 

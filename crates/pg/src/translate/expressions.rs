@@ -49,8 +49,10 @@ impl Translator<'_> {
         }
         let (depth, queries) = (self.scopes.len(), self.counts.queries);
         let uses = self.scopes.last().map_or(0, |it| it.uses.count());
+        let operands = self.operand_count();
         let term = check_grouping(expr).and_then(|()| deeper(|| self.any_term(expr)));
-        let term = term.or_else(|stop| self.pass_over(expr, stop, depth))?;
+        let term = term.or_else(|stop| self.pass_over(stop, depth))?;
+        self.audit_mends(expr, &term, operands);
         if let Some(scope) = self.scopes.last_mut() {
             scope.uses.note_expression(
                 uses,
@@ -187,6 +189,11 @@ impl Translator<'_> {
                 let field = field.to_string().replace('\'', "");
                 let arguments = vec![Term::constant(field.into(), Type::Text), self.term(expr)?];
                 self.call("extract", arguments)
+            }
+            Expr::Substring { expr, substring_from: None, substring_for: Some(count), .. } => {
+                let first = Term::constant(1.into(), Type::Int4);
+                let arguments = vec![self.term(expr)?, first, self.term(count)?];
+                self.call("substring", arguments)
             }
             _ => match special_call(expr) {
                 Some((name, arguments)) => {
@@ -336,6 +343,7 @@ impl Translator<'_> {
             Expr::Subquery(_) => Some(self.subquery_label.clone()),
             Expr::Exists { negated: false, .. } => Some("exists".to_owned()),
             Expr::Extract { .. } => Some("extract".to_owned()),
+            Expr::Substring { substring_from: None, .. } => Some("substring".to_owned()),
             _ => special_call(expr).map(|(name, _)| name.to_owned()),
         }
     }

@@ -1,8 +1,9 @@
 //! The supported scalar functions.
 
+use meshrow_api::Value;
 use sqlparser::ast::{Expr, Function, FunctionArg, FunctionArgExpr, FunctionArguments};
 
-use super::casts::{Context, context_of};
+use super::casts::{Context, context_of, rounded};
 use super::comparisons::check_sortable;
 use super::padding::Padding;
 use super::term::{Kind, Origin, Term, list, plain};
@@ -40,6 +41,17 @@ const FIXED: &[(&str, &[Type], Type, &str)] = &[
     ("jsonb_array_length", &[Jsonb], Int4, "pg_json_length(#)"),
     ("random", &[], Float8, "((random() & 4503599627370495) / 4503599627370496.0)"),
     ("gen_random_uuid", &[], Type::Uuid, "pg_random_uuid(randomblob(16))"),
+];
+
+/// These look like functions, but are syntax, so no name in quotes or with a schema finds them.
+const KEYWORDS: [&str; 7] = [
+    "coalesce",
+    "nullif",
+    "greatest",
+    "least",
+    "current_date",
+    "current_timestamp",
+    "localtimestamp",
 ];
 
 /// The arguments of a call, or `None` for `(*)`.
@@ -98,6 +110,14 @@ impl Translator<'_> {
             (function.null_treatment.is_some(), "IGNORE NULLS"),
             (function.parameters != FunctionArguments::None, "a second list of arguments"),
         ])?;
+        let is_quoted = function
+            .name
+            .0
+            .iter()
+            .any(|it| it.as_ident().is_some_and(|it| it.quote_style.is_some()));
+        if KEYWORDS.contains(&&*name) && (is_quoted || function.name.0.len() > 1) {
+            return rejected("42883", format!("the function {} does not exist", function.name));
+        }
         let uses = |it: &Self| Vec::from_iter(it.scopes.iter().map(|scope| scope.uses.count()));
         let before = uses(self);
         if let ("array", FunctionArguments::Subquery(query)) = (&*name, &function.args) {
@@ -154,7 +174,11 @@ impl Translator<'_> {
                 Ok(value.chosen_by(format!("iif({equal}, NULL, {})", value.sql)))
             }
             // SQLite ignores the last argument if the second is empty, even where it is NULL.
-            ("replace", [_, _, last]) if !last.not_null => {
+            // The schema's SQL outlasts a column's `NOT NULL`.
+            ("replace", [_, old, last])
+                if old.text().is_none_or(str::is_empty)
+                    && !(last.text().is_some() || last.not_null && !self.is_stored) =>
+            {
                 let last = self.coerce(last.clone(), Text)?.sql;
                 let replaced = self.fixed(name, arguments)?.sql;
                 Ok(Term::new(format!("iif({last} IS NULL, NULL, {replaced})"), Text))
@@ -172,6 +196,11 @@ impl Translator<'_> {
                 self.operator(left.clone(), if name == "mod" { "%" } else { "^" }, right.clone())
             }
             ("now" | "transaction_timestamp" | "current_timestamp", []) => Ok(self.now()),
+            ("current_timestamp" | "localtimestamp", [places])
+                if let Origin::Constant(Value::Integer(places @ 0..=6)) = places.origin =>
+            {
+                Ok(rounded(self.call(name, Vec::new())?, &[places]))
+            }
             ("current_date" | "localtimestamp", []) => {
                 let kind = if name == "current_date" { Type::Date } else { Type::Timestamp };
                 let now = self.now();

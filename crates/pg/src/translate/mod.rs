@@ -15,6 +15,7 @@ mod expressions;
 mod functions;
 mod grouping;
 mod lateral;
+mod mends;
 mod operators;
 mod padding;
 mod parser;
@@ -248,7 +249,6 @@ impl<'a> Translator<'a> {
         let (mut list, mut fields) = (Vec::new(), Vec::new());
         for scope::Column { name, term, .. } in columns {
             let term = self.settle(term)?.into_result();
-            let term = self.sent_from_view(term)?;
             let kind = if let Kind::Known(kind) = term.kind { Some(kind) } else { None };
             let Reading { prints_times, prints_intervals, prints_floats, .. } = *self.reading;
             refuse_any(&[

@@ -58,6 +58,10 @@ impl Padding {
         }
     }
 
+    pub fn is_char(self) -> bool {
+        matches!(self, Self::Fixed(_) | Self::Loose)
+    }
+
     pub fn of_parameter(parameter: Parameter) -> Self {
         if parameter == Parameter::Exact(Type::Text, CHAR_OID) { Self::Loose } else { Self::None }
     }
@@ -67,6 +71,12 @@ impl Term {
     /// For the few places where the spaces of a `char` count: `LIKE`, `concat` and `octet_length`.
     pub(super) fn with_spaces(self) -> Self {
         self.padded(Padding::None)
+    }
+
+    /// Whether it may end in spaces that count, except beside a `char`.
+    pub(super) fn yields_to_char(&self) -> bool {
+        let is_open = self.kind == Kind::Unknown || matches!(self.padding, Padding::Varying(_));
+        is_open && self.sql != "NULL" && self.text().is_none_or(|it| it.ends_with(' '))
     }
 
     /// A `char` loses its spaces when it becomes anything else.
@@ -81,6 +91,15 @@ impl Term {
 impl Translator<'_> {
     /// Makes `term` one of the values of a choice that has this kind and padding.
     pub(super) fn as_choice(&mut self, term: Term, kind: Kind, padding: Padding) -> Result<Term> {
+        let may_end_in_space = match term.text() {
+            Some(text) => text.ends_with(' '),
+            None => {
+                matches!(term.padding, Padding::None | Padding::Varying(_)) && term.sql != "NULL"
+            }
+        };
+        if padding == Padding::Loose && may_end_in_space {
+            self.differs(|| "choosing between a CHAR and text that may end in a space".into());
+        }
         let term = if padding == Padding::Loose { term.with_spaces() } else { term };
         Ok(self.coerce_to_kind(term, kind)?.padded(padding))
     }
@@ -113,7 +132,11 @@ impl Translator<'_> {
                 self.differs(|| "a space at the end of a value beside a CHAR".into());
                 Term::constant(kept.into(), term.kind)
             }
-            None => Term::new(format!("pg_unpadded({}, {length})", term.sql), Type::Text),
+            None if term.sql == "NULL" => term,
+            None => {
+                self.differs(|| "comparing a CHAR with a VARCHAR that may end in a space".into());
+                Term::new(format!("pg_unpadded({}, {length})", term.sql), Type::Text)
+            }
         }
     }
 }

@@ -1,14 +1,14 @@
 //! Calls the parser, within limits of memory and of stack.
 
-use meshrow_schema::lexer::{Kind, Token, closing, outermost, starts_with};
+use meshrow_schema::lexer::{Kind, Token, closing, items, outermost, starts_with};
 use sqlparser::ast::{Expr, Statement};
 use sqlparser::dialect::PostgreSqlDialect;
 use sqlparser::parser::{Parser, ParserError};
 use sqlparser::tokenizer::{Token as Word, Tokenizer};
 
-use super::{Result, Stop, too_large};
+use super::{Result, Stop, aggregates, too_large, unsupported};
 use crate::error::{Error, state};
-use crate::sql::Rewrite;
+use crate::sql::{Rewrite, locking_clauses, starts_operand};
 
 /// The memory that parsing and translating take for each token.
 const TOKEN_BYTES: usize = 400;
@@ -83,11 +83,23 @@ fn text_of(source: &str, tokens: Tokens) -> Result<String> {
         ));
     }
     let mut rewrite = Rewrite::new(source, tokens);
+    if locking_clauses(tokens).any(|clause| merges_rows(&tokens[..clause.start])) {
+        return unsupported(
+            "FOR UPDATE or FOR SHARE beside an aggregate, a window, DISTINCT or UNION",
+        );
+    }
     rewrite.remove_locks();
     // The parser would take this operator for a column's alias.
     for at in (1..tokens.len()).filter(|&at| tokens[at].is("ISNULL")) {
         if !tokens[at - 1].is_any(&["AS", "."]) {
             rewrite.replace(at..at + 1, "IS NULL");
+        }
+    }
+    // To the parser `ROW` is a function, and a row is just its parentheses.
+    for at in (0..tokens.len()).filter(|&at| starts_with(&tokens[at..], &["ROW", "("])) {
+        let parts = closing(tokens, at + 1).map_or(0, |close| items(&tokens[at + 2..close]).len());
+        if parts > 1 && starts_operand(tokens[..at].last()) {
+            rewrite.replace(at..at + 1, " ");
         }
     }
     // SQLite has no query without results.
@@ -97,6 +109,28 @@ fn text_of(source: &str, tokens: Tokens) -> Result<String> {
         rewrite.append(at + 2, " 1");
     }
     Ok(rewrite.render())
+}
+
+/// Whether the query that these end with gives rows that stand for no single stored row.
+fn merges_rows(tokens: Tokens) -> bool {
+    // For each open parenthesis: whether it holds a query, and whether that merges rows so far.
+    let mut levels = vec![(true, false)];
+    for (at, token) in tokens.iter().enumerate() {
+        let next_is = |words: &[&str]| tokens.get(at + 1).is_some_and(|it| it.is_any(words));
+        let is_name = tokens[..at].last().is_some_and(|it| it.is_any(&[".", "AS"]));
+        let is_call = next_is(&["("]) && aggregates::is_listed(&token.text.to_ascii_lowercase());
+        if token.is("(") {
+            levels.push((next_is(&["SELECT", "WITH", "VALUES"]), false));
+        } else if token.is(")") {
+            levels.pop();
+        } else if let Some((_, merges)) = levels.iter_mut().rfind(|(is_query, _)| *is_query) {
+            *merges |= !is_name
+                && (is_call && starts_operand(tokens[..at].last())
+                    || token.is_any(&["GROUP", "HAVING", "UNION", "INTERSECT", "EXCEPT"])
+                    || token.is("SELECT") && next_is(&["DISTINCT"]));
+        }
+    }
+    levels.last().is_some_and(|(_, merges)| *merges)
 }
 
 fn parse<T>(

@@ -61,7 +61,7 @@ impl Select {
 }
 
 /// SQLite would take an integer here for a column's place, and it folds some conditions to one.
-fn as_key(term: &Term) -> String {
+pub(super) fn as_key(term: &Term) -> String {
     match term.origin {
         Origin::Constant(_) => format!("coalesce({}, NULL)", term.sql),
         Origin::Computed if term.is(Type::Bool) || !term.sql.contains('"') => {

@@ -8,11 +8,10 @@ use std::sync::Arc;
 
 use meshrow_api::Value;
 use meshrow_schema::lexer::{Token, tokenize};
-use sqlparser::ast::{Expr, FunctionArguments, Statement};
+use sqlparser::ast::Statement;
 
 use super::casts::Context;
-use super::expressions::{bare, deeper};
-use super::functions::arguments_of;
+use super::expressions::deeper;
 use super::padding::Padding;
 use super::scope::Column;
 use super::sources::column_kind;
@@ -22,9 +21,6 @@ use crate::error::Error;
 use crate::schema::Schema;
 use crate::settings::Reading;
 use crate::types::Type;
-
-/// Functions that are not translated for every type, and that give the same in both dialects.
-const ALIKE: &str = "acos asin atan atan2 avg cos degrees exp ln log log10 pi radians sin sum tan";
 
 /// The types of the columns of each view that a statement has met.
 pub(super) type ViewKinds = HashMap<String, Arc<[Kind]>>;
@@ -38,8 +34,9 @@ pub(super) struct Audit {
     /// An integer stands where PostgreSQL would make a fraction of it.
     has_unwidened: bool,
     has_quotient: bool,
-    /// It calls one of the functions that are [`ALIKE`], whose result has no known type.
-    has_untyped: bool,
+    /// The translations of expressions whose [mends](super::mends) have been judged. Absent if only
+    /// types are wanted.
+    pub operands: Option<Vec<String>>,
     /// It is a table's expression, which unlike a view is never translated.
     is_tables: bool,
     /// The tables and views that it names.
@@ -73,6 +70,7 @@ pub(crate) fn difference_in_query(
 ) -> crate::error::Result<Option<String>> {
     let reading = Reading { sees_public: true, ..reading.clone() };
     let mut translator = Translator::auditor(source, schema, &reading);
+    translator.audit = Some(Audit::of_view());
     let has_bits = |kinds: Vec<Kind>| refuse_any(&[(kinds.contains(&Kind::Bits), "a bit string")]);
     let outcome = translator.kinds_of(query).and_then(has_bits);
     translator.verdict(outcome)
@@ -138,25 +136,10 @@ impl<'a> Translator<'a> {
 
     /// An audit goes on past what it cannot translate, so that other columns still get their types.
     /// There were `depth` scopes before the expression.
-    pub(super) fn pass_over(&mut self, expr: &Expr, stop: Stop, depth: usize) -> Result<Term> {
+    pub(super) fn pass_over(&mut self, stop: Stop, depth: usize) -> Result<Term> {
         let Some(audit) = &mut self.audit else { return Err(stop) };
         self.scopes.truncate(depth);
-        let is_alike = match bare(expr) {
-            Expr::Function(function) => {
-                let name = function.name.to_string().to_ascii_lowercase();
-                let is_plain = matches!(function.args, FunctionArguments::None)
-                    || arguments_of(function).is_ok();
-                is_plain && ALIKE.split_whitespace().any(|it| it == name)
-            }
-            _ => false,
-        };
-        match stop {
-            Stop::Refused(_) if is_alike => audit.has_untyped = true,
-            // What has no type here has one in PostgreSQL, which may well accept it.
-            Stop::NotPostgres(error)
-                if audit.has_untyped && ["42883", "42804"].contains(&error.state) => {}
-            stop => audit.note(stop),
-        }
+        audit.note(stop);
         Ok(Term::new("NULL".to_owned(), Kind::Any))
     }
 
@@ -213,7 +196,7 @@ impl<'a> Translator<'a> {
             _ if from != to && (from.is_opaque() || to.is_opaque()) => true,
             Type::Text => {
                 from.is_float()
-                    || from == Type::Numeric && !(is_sum(term) && term.sql.contains("sum"))
+                    || from == Type::Numeric && !(term.is_whole && term.sql.contains("sum"))
                     || [Type::Bool, Type::Timestamptz, Type::Bytes, Type::Jsonb].contains(&from)
             }
             Type::Float4 if from != to => {
@@ -243,6 +226,7 @@ impl<'a> Translator<'a> {
         let is_float = |term: &Term| term.kind.known().is_some_and(Type::is_float);
         let rounds = |one, other| is_inexact(one) && !is_float(other);
         match sign {
+            "<<" | ">>" => self.audit_shift(left, sign, right),
             _ if is_whole(left) && is_whole(right) => {}
             "+" | "-" | "*" | "/"
                 if audit.is_tables && (rounds(left, right) || rounds(right, left)) =>
@@ -311,8 +295,12 @@ impl<'a> Translator<'a> {
 }
 
 impl Audit {
+    fn of_view() -> Self {
+        Self { operands: Some(Vec::new()), ..Self::default() }
+    }
+
     pub fn of_table() -> Self {
-        Self { is_tables: true, ..Self::default() }
+        Self { is_tables: true, ..Self::of_view() }
     }
 
     fn note(&mut self, stop: Stop) {

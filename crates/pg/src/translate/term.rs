@@ -27,8 +27,6 @@ pub(super) enum Origin {
     Column,
     /// A column of a type that only SQLite has, beside which it reads digits as a number.
     Converting,
-    /// A view's `numeric`, which is sent in another type.
-    ViewNumber,
     Constant(Value),
     /// Counted from 0.
     Parameter(usize),

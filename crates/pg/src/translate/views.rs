@@ -8,13 +8,13 @@ use meshrow_schema::lexer::{Token, outermost, tokenize};
 use meshrow_schema::{View, quote, with_plain_clock};
 use sqlparser::ast::Statement;
 
-use super::casts::Context;
 use super::expressions::deeper;
+use super::mends::calls;
 use super::queries::Select;
 use super::scope::{Column, columns_of};
 use super::sources::{column_type, marked, needs_mark, stored};
 use super::spellings::Index;
-use super::term::{Origin, Term};
+use super::term::Origin;
 use super::{Result, Stop, Translator, parser, unsupported};
 use crate::error::Error;
 use crate::schema::{Schema, ViewColumn};
@@ -24,6 +24,8 @@ use crate::types::Type;
 /// A view's constants are stored in UTC, and its names do not depend on who reads it.
 static STORED: LazyLock<Reading> = LazyLock::new(Reading::default);
 
+/// The translation's own functions that only read or find a stored value.
+const READS: [&str; 2] = ["pg_regular", "pg_next_spelling"];
 /// How a translated call ends that rounds a stored value to a `real`.
 const READS_REAL: &str = ", 700)";
 
@@ -47,17 +49,10 @@ pub(crate) fn needs_translation(
             Error::unsupported("so long an expression")
         }
         Ok(sql) => {
-            let differs = [
-                "pg_only(",
-                "pg_unpadded(",
-                "pg_char",
-                "pg_arithmetic(",
-                "pg_real_sum(",
-                "pg_numeric",
-                READS_REAL,
-            ]
-            .iter()
-            .any(|it| sql.contains(it));
+            let differs = calls(&sql).iter().any(|it| it.starts_with("pg_") && !READS.contains(it))
+                || [" COLLATE pg_", READS_REAL].iter().any(|it| sql.contains(it))
+                // Otherwise it is stored as a `CAST`, after which an integer is taken to have 64 bits.
+                || query.iter().any(|it| it.is("::"));
             return Ok(has_arithmetic || differs || translator.takes_time || translator.heeds_zone);
         }
         Err(Stop::Refused(error)) => error,
@@ -144,23 +139,10 @@ impl<'a> Translator<'a> {
         let mut columns = columns_of(alias, &select.columns);
         for (outer, described) in columns.iter_mut().zip(described) {
             outer.name.clone_from(&described.name);
-            if outer.term.is(Type::Numeric) {
-                outer.term.origin = Origin::ViewNumber;
-            }
         }
         // A statement is run again when a view that it names has changed, so this one stays named.
         let unused = format!("WITH {} AS (SELECT 1 FROM {})", self.alias(), quote(&view.name));
         Ok((format!("({unused} SELECT * FROM ({}))", select.render()), columns))
-    }
-
-    /// A view's `numeric` is sent as the `bigint` or `double precision` that other interfaces give.
-    pub(super) fn sent_from_view(&mut self, term: Term) -> Result<Term> {
-        let to = if term.is_whole { Type::Int8 } else { Type::Float8 };
-        if term.origin == Origin::ViewNumber {
-            self.convert(term, to, Context::Assignment)
-        } else {
-            Ok(term)
-        }
     }
 
     /// Translates a query of the schema, which sees no name of the statement around it.

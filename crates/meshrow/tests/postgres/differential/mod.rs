@@ -216,12 +216,6 @@ fn a_view_gives_the_rows_of_postgresql_or_is_refused() {
             let rows = |client: &mut Client| {
                 let mut rows = client.simple(&sql).map(|answer| answer.rows);
                 client.simple("ROLLBACK").unwrap();
-                // A view's fractions are floats, where PostgreSQL may have `numeric`.
-                for cell in rows.iter_mut().flatten().flatten().flatten() {
-                    if let Ok(number) = cell.parse::<f64>() {
-                        *cell = format!("{:.12e}", number + 0.0);
-                    }
-                }
                 rows.iter_mut().for_each(|rows| rows.sort());
                 rows
             };

@@ -1,13 +1,16 @@
 //! A session's settings, for `SET` and `SHOW`.
 
+mod values;
+
 use std::collections::{BTreeMap, HashMap};
 use std::sync::Arc;
 use std::time::Duration;
 
 use meshrow_core::token::Token;
 use meshrow_node::{Config, Node, WriteOptions};
-use meshrow_values::{Interval, Zone};
+use meshrow_values::Zone;
 
+use self::values::{date_style, duration, number, passes_as_utf8, shown_duration, zone_name};
 use crate::error::{Error, Result, fail, state};
 use crate::types::parse_bool;
 
@@ -44,33 +47,42 @@ const INERT: &[(&str, &str)] = &[
     ("IntervalStyle", "postgres"),
     ("jit", "off"),
     ("lock_timeout", "0"),
-    ("search_path", "public"),
+    ("search_path", "\"$user\", public"),
     ("synchronous_commit", "on"),
+    ("TimeZone", "UTC"),
 ];
 
+const MESSAGE_LEVELS: &str = "debug5 debug4 debug3 debug2 debug1 log info notice warning error";
+const INTERVAL_STYLES: &str = "postgres postgres_verbose sql_standard iso_8601";
 /// What `synchronous_commit` takes besides a boolean. Each means `on` to a server with no standbys.
 const COMMIT_LEVELS: [&str; 3] = ["local", "remote_write", "remote_apply"];
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub(crate) enum Isolation {
+    ReadUncommitted,
     #[default]
     ReadCommitted,
+    RepeatableRead,
     Serializable,
 }
 
 impl Isolation {
-    /// Each level is given as itself or as a stricter one.
     pub fn named(name: &str) -> Option<Self> {
-        match name.to_ascii_lowercase().as_str() {
-            "read uncommitted" | "read committed" => Some(Self::ReadCommitted),
-            "repeatable read" | "serializable" => Some(Self::Serializable),
-            _ => None,
-        }
+        [Self::ReadUncommitted, Self::ReadCommitted, Self::RepeatableRead, Self::Serializable]
+            .into_iter()
+            .find(|level| level.name().eq_ignore_ascii_case(name))
+    }
+
+    /// Each level is given as itself or as a stricter one: serializable, or else read committed.
+    pub fn is_serializable(self) -> bool {
+        matches!(self, Self::RepeatableRead | Self::Serializable)
     }
 
     pub fn name(self) -> &'static str {
         match self {
+            Self::ReadUncommitted => "read uncommitted",
             Self::ReadCommitted => "read committed",
+            Self::RepeatableRead => "repeatable read",
             Self::Serializable => "serializable",
         }
     }
@@ -232,19 +244,15 @@ impl Settings {
 
     pub fn get(&self, name: &str) -> Result<String> {
         let on = |flag: bool| if flag { "on" } else { "off" }.to_owned();
-        let time = |limit: Option<Duration>| {
-            limit.map_or("0".to_owned(), |limit| format!("{}ms", limit.as_millis()))
-        };
         Ok(match name.to_ascii_lowercase().as_str() {
             "meshrow.strict" => on(self.strict.unwrap_or(self.node_is_strict)),
             "meshrow.dialect" => format!("{:?}", self.reading.dialect).to_ascii_lowercase(),
-            "timezone" => self.reading.zone_name.clone(),
             "meshrow.other_region" => on(self.other_region),
             "meshrow.after" => {
                 self.after.iter().map(ToString::to_string).collect::<Vec<_>>().join(",")
             }
-            "statement_timeout" => time(self.timeout),
-            "idle_in_transaction_session_timeout" => time(self.idle_timeout),
+            "statement_timeout" => shown_duration(self.timeout),
+            "idle_in_transaction_session_timeout" => shown_duration(self.idle_timeout),
             "default_transaction_isolation" => self.isolation.name().to_owned(),
             "default_transaction_read_only" => on(self.read_only),
             _ => {
@@ -277,6 +285,7 @@ impl Settings {
         let flag = || parse_bool(value).ok_or_else(invalid);
         let limit = || duration(value).ok_or_else(invalid).map(|it| (!it.is_zero()).then_some(it));
         let lower = value.to_ascii_lowercase();
+        let among = |all: &str| all.split(' ').find(|it| *it == lower).map(str::to_owned);
         match name.to_ascii_lowercase().as_str() {
             "meshrow.dialect" => {
                 Arc::make_mut(&mut self.reading).dialect = match lower.as_str() {
@@ -290,7 +299,10 @@ impl Settings {
                 let reading = Arc::make_mut(&mut self.reading);
                 reading.zone = Zone::named(&zone_name)?;
                 let listed = reading.zone.listed_name().filter(|_| zone_name.contains('/'));
-                reading.zone_name = listed.map_or(zone_name, str::to_owned);
+                let shown = listed.map_or(zone_name, str::to_owned);
+                let is_utc = ["Etc/UTC", "<+00>-00"].contains(&&*shown);
+                reading.zone_name = if is_utc { "UTC" } else { &shown }.to_owned();
+                Arc::make_mut(&mut self.inert).insert("TimeZone", shown);
             }
             "meshrow.strict" => self.strict = Some(flag()?),
             "meshrow.other_region" => self.other_region = flag()?,
@@ -310,14 +322,30 @@ impl Settings {
             TOKEN => fail!(BAD_SETTING, "{TOKEN} can only be shown: set meshrow.after to wait"),
             _ => match (find(FIXED, name), find(INERT, name)) {
                 (Some((_, fixed)), _) if fixed.eq_ignore_ascii_case(value) => {}
+                (Some((_, fixed @ ("on" | "off"))), _) if flag()? == (fixed == "on") => {}
                 (Some((name, fixed)), _) => fail!(NOT_SUPPORTED, "{name} can only be {fixed}"),
                 (_, Some((name, _))) => {
                     let value = match name {
                         "DateStyle" => date_style(&self.get(name)?, value).ok_or_else(invalid)?,
-                        "IntervalStyle" => lower.clone(),
-                        "lock_timeout" => limit().map(|_| value.to_owned())?,
-                        "synchronous_commit" if !COMMIT_LEVELS.contains(&&*lower) => {
+                        "IntervalStyle" => among(INTERVAL_STYLES).ok_or_else(invalid)?,
+                        "client_min_messages" if lower == "debug" => "debug2".to_owned(),
+                        "client_min_messages" => among(MESSAGE_LEVELS).ok_or_else(invalid)?,
+                        "extra_float_digits" => {
+                            let digits = number(value).map(|it| it.round_ties_even() as i64);
+                            digits
+                                .filter(|it| (-15..=3).contains(it))
+                                .ok_or_else(invalid)?
+                                .to_string()
+                        }
+                        "lock_timeout" => shown_duration(limit()?),
+                        "synchronous_commit" if COMMIT_LEVELS.contains(&&*lower) => lower.clone(),
+                        "synchronous_commit" | "jit" => {
                             if flag()? { "on" } else { "off" }.to_owned()
+                        }
+                        "application_name" => {
+                            let shown =
+                                |it| if matches!(it, b' '..=b'~') { it as char } else { '?' };
+                            value.bytes().map(shown).collect()
                         }
                         _ => value.to_owned(),
                     };
@@ -326,7 +354,7 @@ impl Settings {
                         "IntervalStyle" => reading.prints_intervals = lower == "postgres",
                         "search_path" => reading.sees_public = crate::sql::has_public(&value),
                         "extra_float_digits" => {
-                            reading.prints_floats = value.trim().parse().unwrap_or(1) > 0;
+                            reading.prints_floats = value.parse().unwrap_or(1) > 0;
                         }
                         "DateStyle" => reading.prints_times = value.starts_with("ISO"),
                         _ => {}
@@ -340,6 +368,11 @@ impl Settings {
     }
 }
 
+/// A setting's name as PostgreSQL spells it.
+pub(crate) fn spelt(name: &str) -> String {
+    find(INERT, name).map_or_else(|| name.to_ascii_lowercase(), |(name, _)| name.to_owned())
+}
+
 type Entry = (&'static str, &'static str);
 
 fn find(table: &[Entry], name: &str) -> Option<Entry> {
@@ -348,73 +381,4 @@ fn find(table: &[Entry], name: &str) -> Option<Entry> {
 
 fn unknown(name: &str) -> Error {
     Error::new(state::UNDEFINED_OBJECT, format!("unrecognized configuration parameter \"{name}\""))
-}
-
-/// A number of hours or an interval counts east of Greenwich, and PostgreSQL names it as POSIX does.
-/// It must be whole minutes.
-fn zone_name(value: &str) -> Option<String> {
-    let minutes = match value.strip_prefix("INTERVAL ") {
-        Some(text) => {
-            let Interval { months: 0, days: 0, micros } = text.trim_matches('\'').parse().ok()?
-            else {
-                return None;
-            };
-            micros as f64 / 60e6
-        }
-        None => match value.parse::<f64>() {
-            Ok(hours) => hours * 60.0,
-            Err(_) if ["utc", "etc/utc", "z"].contains(&&*value.to_ascii_lowercase()) => {
-                return Some("UTC".to_owned());
-            }
-            Err(_) => return (!value.contains('\'')).then(|| value.to_owned()),
-        },
-    };
-    let (east, west) = if minutes < 0.0 { ('-', '+') } else { ('+', '-') };
-    let offset = match (minutes.abs() as u64 / 60, minutes.abs() as u64 % 60) {
-        _ if minutes.fract() != 0.0 => return None,
-        (0, 0) => return Some("UTC".to_owned()),
-        (hours, 0) => format!("{hours:02}"),
-        (hours, minutes) => format!("{hours:02}:{minutes:02}"),
-    };
-    Some(format!("<{east}{offset}>{west}{offset}"))
-}
-
-/// A style and an order, as PostgreSQL spells them. Drivers go by that spelling.
-fn date_style(old: &str, value: &str) -> Option<String> {
-    let (mut style, mut order) = old.split_once(", ")?;
-    for word in value.split(',').map(|word| word.trim().to_ascii_lowercase()) {
-        match word.as_str() {
-            "iso" => style = "ISO",
-            "sql" => style = "SQL",
-            "postgres" => style = "Postgres",
-            "german" => (style, order) = ("German", "DMY"),
-            "ymd" => order = "YMD",
-            "dmy" | "euro" | "european" => order = "DMY",
-            "mdy" | "us" | "noneuro" | "noneuropean" => order = "MDY",
-            _ => return None,
-        }
-    }
-    Some(format!("{style}, {order}"))
-}
-
-/// `SQL_ASCII` asks for no conversion.
-fn passes_as_utf8(encoding: &str) -> bool {
-    let name = encoding.replace(['-', '_', '\''], "").to_ascii_uppercase();
-    ["UTF8", "UNICODE", "SQLASCII"].contains(&name.as_str())
-}
-
-/// Milliseconds, unless a unit follows.
-fn duration(text: &str) -> Option<Duration> {
-    let (number, unit) = text.split_at(text.find(char::is_alphabetic).unwrap_or(text.len()));
-    let units = [
-        ("", 1e-3),
-        ("us", 1e-6),
-        ("ms", 1e-3),
-        ("s", 1.0),
-        ("min", 60.0),
-        ("h", 3600.0),
-        ("d", 86_400.0),
-    ];
-    let (_, seconds) = units.into_iter().find(|(name, _)| *name == unit.trim())?;
-    Duration::try_from_secs_f64(number.trim().parse::<f64>().ok()? * seconds).ok()
 }

@@ -1,6 +1,7 @@
-//! Upgrades a fleet of the third release, one node at a time and under load.
+//! Upgrades a fleet of the third or fourth release, one node at a time and under load.
 //!
-//! `MESHROW_THIRD` must name that release's `meshrow` program. `.ci/run` builds it.
+//! `MESHROW_THIRD` and `MESHROW_FOURTH` must name those releases' `meshrow` programs. `.ci/run`
+//! builds them.
 
 #[allow(dead_code)]
 #[path = "node/harness.rs"]
@@ -63,12 +64,39 @@ fn point(link: &Path, program: &Path) {
     std::os::unix::fs::symlink(program.canonicalize().unwrap(), link).unwrap();
 }
 
-/// After each node's upgrade, it changes the schema, and every node makes a strict write.
+/// Changes the schema on one node, and has every node make a strict write.
+fn share_a_new_table(nodes: &[Http], upgraded: usize) {
+    let table = format!("after_{upgraded}");
+    nodes[upgraded].migrate(&format!("CREATE TABLE {table} (id INTEGER PRIMARY KEY)")).ok();
+    let mut token = nodes[upgraded].write(&format!("INSERT INTO {table} VALUES (-1)")).token();
+    for (id, node) in nodes.iter().enumerate() {
+        let terms = format!("after={token}&strict=true&timeout=30");
+        token = node.write_with(&terms, &format!("INSERT INTO {table} VALUES ({id})")).token();
+    }
+    for node in nodes {
+        let count = node.rows_after(&token, &format!("SELECT count(*) FROM {table}"));
+        assert_eq!(count, json!([[NODES + 1]]));
+    }
+}
+
+#[test]
+#[ignore = "needs the fourth release's program"]
+fn a_fleet_of_the_fourth_release_stays_one_fleet_throughout_its_upgrade() {
+    let fourth = std::env::var_os("MESHROW_FOURTH").expect("MESHROW_FOURTH is not set");
+    let done = std::cell::Cell::new(0);
+    upgrade_under_load(fourth.as_ref(), |nodes, upgraded| {
+        if done.replace(done.get() + 1) + 1 < NODES {
+            assert!(nodes.iter().all(|node| node.status()["format"] == 4));
+        }
+        share_a_new_table(nodes, upgraded);
+    });
+}
+
 #[test]
 #[ignore = "needs the third release's program"]
 fn a_fleet_of_the_third_release_stays_one_fleet_throughout_its_upgrade() {
     let done = std::cell::Cell::new(0);
-    upgrade_under_load(|nodes, upgraded| {
+    upgrade_under_load(third_release().as_ref(), |nodes, upgraded| {
         if done.replace(done.get() + 1) + 1 < NODES {
             assert!(nodes.iter().all(|node| node.status()["format"] == 3));
             let (node, other) = (&nodes[upgraded], (upgraded + 1) % NODES);
@@ -79,17 +107,7 @@ fn a_fleet_of_the_third_release_stays_one_fleet_throughout_its_upgrade() {
                 assert!(early.status == 409 && early.body.contains("format 4"), "{early:?}");
             }
         }
-        let table = format!("after_{upgraded}");
-        nodes[upgraded].migrate(&format!("CREATE TABLE {table} (id INTEGER PRIMARY KEY)")).ok();
-        let mut token = nodes[upgraded].write(&format!("INSERT INTO {table} VALUES (-1)")).token();
-        for (id, node) in nodes.iter().enumerate() {
-            let terms = format!("after={token}&strict=true&timeout=30");
-            token = node.write_with(&terms, &format!("INSERT INTO {table} VALUES ({id})")).token();
-        }
-        for node in nodes {
-            let count = node.rows_after(&token, &format!("SELECT count(*) FROM {table}"));
-            assert_eq!(count, json!([[NODES + 1]]));
-        }
+        share_a_new_table(nodes, upgraded);
     });
 }
 
@@ -123,11 +141,10 @@ fn a_killed_node_of_the_previous_release_keeps_unsent_writes_whose_log_record_is
 }
 
 /// Upgrades a fleet, and calls `check` after each node.
-fn upgrade_under_load(check: impl Fn(&[Http], usize)) {
-    let released = third_release();
+fn upgrade_under_load(released: &Path, check: impl Fn(&[Http], usize)) {
     let dir = tempfile::tempdir().unwrap();
     let program = dir.path().join("meshrow");
-    point(&program, released.as_ref());
+    point(&program, released);
     let fleet = Fleet::up(Options::new(&program, dir.path().join("fleet")).size(NODES, 3)).unwrap();
     let nodes: Vec<_> = fleet.nodes().unwrap().iter().map(|node| Http::new(&node.http)).collect();
     let token = nodes[0].migrate(ITEMS).token();

@@ -86,6 +86,28 @@ impl FleetState {
         self.decreed.evictions.as_ref().is_some_and(|it| it.members.contains(&member))
     }
 
+    /// The members that are retired and not evicted, the latest first. Each has its name, unless the
+    /// fleet dropped that before format 5.
+    pub fn merely_retired(&self) -> Vec<(MemberId, Option<&str>)> {
+        let mut retired = Vec::from_iter(&self.decreed.retired);
+        retired.retain(|(id, _)| !self.is_evicted(**id));
+        retired.sort_by_key(|(_, number)| std::cmp::Reverse(**number));
+        let name_of = |id| {
+            let name = self.members.get(id).map(|it| &it.member_info.name);
+            name.or(self.decreed.former_names.get(id)).map(String::as_str)
+        };
+        retired.into_iter().map(|(id, _)| (*id, name_of(id))).collect()
+    }
+
+    /// So that an operator can still evict them by name.
+    pub(super) fn keep_names_of_retired(&mut self) {
+        if self.has_format_5() {
+            let retired = self.members.iter().filter(|(id, _)| self.is_retired(**id));
+            let names = Vec::from_iter(retired.map(|(id, it)| (*id, it.member_info.name.clone())));
+            self.decreed.former_names.extend(names);
+        }
+    }
+
     /// The number of that decree, or zero before any.
     pub fn latest_eviction(&self) -> u64 {
         self.decreed.evictions.as_ref().map_or(0, |it| it.latest)
@@ -154,10 +176,11 @@ impl FleetState {
         tickets.push(key);
     }
 
-    /// Drops the keys of members whose retirement is forgotten. They are then merely unknown.
+    /// Drops the keys and names of members whose retirement is forgotten. They are then merely unknown.
     pub(super) fn forget_keys(&mut self) {
         let (members, retired) = (&self.members, &self.decreed.retired);
         self.keys.retain(|id, _| members.contains_key(id) || retired.contains_key(id));
+        self.decreed.former_names.retain(|id, _| retired.contains_key(id));
         if let Some(evictions) = &mut self.decreed.evictions {
             evictions.members.retain(|id| retired.contains_key(id));
         }

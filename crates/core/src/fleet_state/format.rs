@@ -12,7 +12,7 @@ use crate::ids::OriginId;
 
 /// The newest format of transactions and messages that this program understands.
 /// Format 1 is that of version 0.1.0.
-pub const FORMAT: u32 = 4;
+pub const FORMAT: u32 = 5;
 
 impl FleetState {
     /// The newest format that members may write; zero in an empty fleet state.
@@ -29,6 +29,11 @@ impl FleetState {
     /// Whether members may use the messages, decrees and rules that format 4 added.
     pub fn has_format_4(&self) -> bool {
         self.format() >= 4
+    }
+
+    /// Whether members may use what format 5 added.
+    pub fn has_format_5(&self) -> bool {
+        self.format() >= 5
     }
 
     /// Whether this program, running as `origin`, has yet to say that it understands a newer format.
@@ -68,7 +73,9 @@ impl<'de> Deserialize<'de> for Common<FleetState> {
 impl Serialize for FleetState {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
         let mut parts = serializer.serialize_tuple(
-            1 + usize::from(self.has_landmarks()) + 4 * usize::from(self.has_format_4()),
+            1 + usize::from(self.has_landmarks())
+                + 4 * usize::from(self.has_format_4())
+                + usize::from(self.has_format_5()),
         )?;
         parts.serialize_element(&Common(self))?;
         if self.has_landmarks() {
@@ -80,13 +87,16 @@ impl Serialize for FleetState {
             parts.serialize_element(&(&self.keys, &self.decreed.evictions))?;
             parts.serialize_element(&(&self.notices, &self.decreed.departures))?;
         }
+        if self.has_format_5() {
+            parts.serialize_element(&self.decreed.former_names)?;
+        }
         parts.end()
     }
 }
 
 impl<'de> Deserialize<'de> for FleetState {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
-        deserializer.deserialize_tuple(6, Parts)
+        deserializer.deserialize_tuple(7, Parts)
     }
 }
 
@@ -116,6 +126,11 @@ impl<'de> Visitor<'de> for Parts {
                 parts.next_element()?.unwrap_or_default();
             // The first builds of this format saved none.
             (fleet_state.notices, fleet_state.decreed.departures) =
+                parts.next_element().ok().flatten().unwrap_or_default();
+        }
+        if fleet_state.has_format_5() {
+            // A node that went back to an earlier release as the format changed saved none.
+            fleet_state.decreed.former_names =
                 parts.next_element().ok().flatten().unwrap_or_default();
         }
         Ok(fleet_state)

@@ -173,6 +173,7 @@ impl FleetState {
             self.closed_out = true;
             return;
         }
+        self.keep_names_of_retired();
         let decreed = &mut self.decreed;
         decreed.prune_point = decreed.prune_point.max(seal.point);
         // The reports that this seal rests on are only known to follow the seal before it.

@@ -153,6 +153,9 @@ struct Decreed {
     /// Encoded likewise.
     #[serde(skip)]
     departures: Departures,
+    /// The names of retired members whose records a seal has dropped. Encoded likewise.
+    #[serde(skip)]
+    former_names: BTreeMap<MemberId, String>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -393,6 +396,10 @@ impl FleetState {
             }
             Decree::Ticket { key, revokes_others } => self.allows_ticket(*key, *revokes_others),
             Decree::Evict { .. } if !self.has_format_4() => false,
+            // A retired machine still has the fleet's secret.
+            Decree::Evict { member, heir } if self.is_retired(*member) => {
+                !self.is_evicted(*member) && self.member(*heir).is_some()
+            }
             Decree::Retire { member, heir } | Decree::Evict { member, heir } => {
                 member != heir && self.member(*member).is_some() && self.member(*heir).is_some()
             }

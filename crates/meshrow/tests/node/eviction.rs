@@ -3,7 +3,9 @@
 use std::fs;
 use std::process::Command;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
+use std::time::Duration;
 
+use meshrow_fleet::Verb;
 use rustix::process::{Signal, kill_process};
 
 use crate::harness::{BINARY, Http, StopOnDrop, TestFleet, converges, eventually};
@@ -140,4 +142,36 @@ fn a_node_that_was_cut_off_with_the_evicted_one_drops_it_once_it_learns() {
     await_refusal(&evicted, "this node has been evicted");
     fleet.converge();
     assert!(first.count() == 3 && !has_text(&fleet, "n5", "the later key"));
+}
+
+#[test]
+fn a_retired_machine_is_evicted_by_its_name_or_id_and_does_not_join_again() {
+    let fleet = TestFleet::up(5, 1);
+    let first = fleet.n(0);
+    let id = fleet.n(4).status()["member"].as_str().unwrap().to_owned();
+    for name in ["n3", "n4"] {
+        fleet.stop(name).unwrap();
+        eventually("it is retired", || {
+            first.post(&format!("/v1/members/{name}/retire"), "").status == 200
+        });
+    }
+    // The seal that this needs also drops the retired members' records.
+    first.write("INSERT INTO items VALUES (0, 0)").ok();
+    first.write("DELETE FROM items").ok();
+    eventually("the fleet has pruned", || first.status()["markers"] == 0);
+    fleet.kill("n0").and_then(|_| fleet.start("n0")).unwrap();
+    first.await_health();
+
+    first.post("/v1/members/n5/evict", "").refused(404, "not_found", "no member");
+    for who in ["n3", &id] {
+        let reply = first.post(&format!("/v1/members/{who}/evict"), "");
+        [1, 2].iter().for_each(|at| _ = fleet.n(*at).rows_after(&reply.token(), "SELECT 1"));
+    }
+    first.write("INSERT INTO items VALUES (2, 'the later key')").ok();
+    fleet.run(Verb::Start { names: "n3,n4".into(), wait: Duration::ZERO }).unwrap();
+    for at in [3, 4] {
+        await_refusal(&fleet.n(at), "this node has been evicted");
+        assert!(!has_text(&fleet, &format!("n{at}"), "the later key"));
+    }
+    assert_eq!(first.members().len(), 3);
 }

@@ -233,5 +233,7 @@ fn a_fleet_of_the_third_release_is_upgraded_by_moving_each_node_in_turn() {
         let path = format!("/v1/members/{id}/retire?force=true");
         eventually("it is retired", || node.post(&path, "").status == 200);
     }
-    eventually("it has format 4", || node.status()["format"] == 4 && node.count() == 3);
+    eventually("it has the new format", || {
+        node.status()["format"] == meshrow_core::fleet_state::FORMAT && node.count() == 3
+    });
 }

@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 use meshrow_api::{ApiError, Code, Evicted, IssuedTicket};
 use meshrow_core::control::Decree;
 use meshrow_core::fleet_state::{FleetState, MAX_TICKETS};
-use meshrow_core::ids::MemberId;
+use meshrow_core::ids::{MemberId, NodeKey};
 
 use super::decree::DECREE_TIME;
 use super::retirement::{Word, find_member, may_hold_last_copy};
@@ -19,7 +19,7 @@ use crate::ticket::{self, Ticket};
 const KEY_TIME: Duration = Duration::from_secs(5);
 
 impl Node {
-    /// Retires the member with this name or id, running or not, and revokes its key.
+    /// Retires the member with this name or id, running or not, and revokes its key. It may be retired already.
     pub async fn evict(&self, who: &str, word: Word<'_>) -> Result<Evicted, ApiError> {
         self.admit(Gate::admits_writes)?;
         let me = self.0.engine.inspect(|running| running.member).await;
@@ -121,11 +121,37 @@ fn of_one_machine(
         .unretired()
         .filter(|(id, it)| it.member_info.name == who || id.to_string() == who);
     let keys = BTreeSet::from_iter(named.map(|(id, _)| fleet_state.key_of(id)));
-    let [key @ Some(_)] = Vec::from_iter(keys)[..] else {
-        return find_member(fleet_state, who, true).map(|member| vec![member]);
+    match Vec::from_iter(keys)[..] {
+        [] => of_retired_machine(fleet_state, who),
+        [Some(key)] => Ok(with_key(fleet_state, key)),
+        _ => find_member(fleet_state, who, true).map(|member| vec![member]),
+    }
+}
+
+/// The members that a retired machine has become, if it has joined again, and otherwise the last one
+/// that it was.
+fn of_retired_machine(
+    fleet_state: &FleetState,
+    who: &str,
+) -> Result<Vec<(MemberId, String)>, ApiError> {
+    let mut retired = fleet_state.merely_retired().into_iter();
+    let Some((id, name)) = retired.find(|(id, name)| *name == Some(who) || id.to_string() == who)
+    else {
+        let error = format!(
+            "no member has the name or id {who:?}, nor does a retired one that is not evicted. For \
+             one that was retired before the fleet's format 5, give the id that the log has"
+        );
+        return Err(ApiError::new(Code::NotFound, error));
     };
+    let rejoined = fleet_state.key_of(id).map(|key| with_key(fleet_state, key));
+    Ok(rejoined
+        .filter(|it| !it.is_empty())
+        .unwrap_or_else(|| vec![(id, name.unwrap_or(who).into())]))
+}
+
+fn with_key(fleet_state: &FleetState, key: NodeKey) -> Vec<(MemberId, String)> {
     let mut members =
-        Vec::from_iter(fleet_state.unretired().filter(|it| fleet_state.key_of(it.0) == key));
+        Vec::from_iter(fleet_state.unretired().filter(|it| fleet_state.key_of(it.0) == Some(key)));
     members.sort_by_key(|(_, it)| std::cmp::Reverse(it.started));
-    Ok(members.into_iter().map(|(id, it)| (id, it.member_info.name.clone())).collect())
+    members.into_iter().map(|(id, it)| (id, it.member_info.name.clone())).collect()
 }

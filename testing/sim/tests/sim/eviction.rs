@@ -135,3 +135,27 @@ fn a_request_that_a_voter_took_before_it_knew_of_the_eviction_admits_nobody() {
         Ok(())
     });
 }
+
+#[test]
+fn a_machine_that_is_retired_already_can_be_evicted_before_or_after_the_seal() {
+    for is_sealed in [false, true] {
+        play(4, |world| {
+            let member = world.disk(3).member;
+            world.kill(3);
+            world.must_retire(0, member)?;
+            if is_sealed {
+                world.prune(0)?;
+            }
+            let retired = world.disk(0).fleet_state.merely_retired();
+            assert!(matches!(retired[..], [(id, Some(_))] if id == member), "{retired:?}");
+            evict(world, 3)?;
+            world.commit(0, Upsert(1, 7))?;
+            world.prune(0)?;
+            world.boot(3);
+            world.run(20 * SECOND)?;
+            assert!(!world.answers(3) && world.holders(7) == [0, 1, 2]);
+            world.destroy(3);
+            Ok(())
+        });
+    }
+}

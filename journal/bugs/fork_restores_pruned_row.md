@@ -15,5 +15,7 @@ narrower gap of the same kind, between a seal and the last report that lets the 
 
 **Cost.** An abandoned preview puts off its peers' pruning for 45 s.
 
-**Test.** `writes_that_lost_stay_lost_if_the_fleet_prunes_while_a_preview_waits` in `crates/disk/tests/disk/previews.rs` shows both wrong rows without the fix. The gap of a node's own write has no test.
+**Test.** `writes_that_lost_stay_lost_if_the_fleet_prunes_while_a_preview_waits` in `crates/disk/tests/disk/previews.rs` shows both wrong rows without the fix. 
+`crates/disk/tests/disk/own_pruning.rs` stages the gap of a node's own write, which turned out to have a second guard. Its view keeps the node from pruning past any write that is yet to come, and a tombstone stays until
+the time of each insert that has lost to it. The deleted row returns only with both that rule and the fix taken out.
 The simulator has no restoring of rows, so it could find neither.

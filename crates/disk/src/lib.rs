@@ -181,6 +181,10 @@ pub struct Stats {
     pub previews: u64,
     /// A row that differs from a peer's, when no third node can say which is right.
     pub divergence: Option<String>,
+    /// Whether it may well be this node that has such a row wrong.
+    pub is_in_doubt: bool,
+    /// See [`meshrow_store::Database::missing_rows`].
+    pub missing_rows: u64,
     /// Where mended rows' earlier contents wait for an operator.
     pub mended: Option<String>,
 }

@@ -148,7 +148,8 @@ impl Shared {
 
     /// The time for a new stamp.
     pub fn wall(&self) -> Micros {
-        self.timeline.lock().stamp_time((self.options.clock)())
+        let now = (self.options.clock)();
+        self.timeline.lock().stamp_time(now)
     }
 
     /// Tells the host that the engine with `origin`, or none, is to run from now on.
@@ -200,6 +201,7 @@ impl Shared {
     pub fn count_tombstones(&self, db: &mut meshrow_store::Database) {
         let mut stats = self.stats.lock();
         stats.tombstones = db.tombstones();
+        stats.missing_rows = db.missing_rows();
         stats.lost_inserts += db.take_lost_inserts();
     }
 }

@@ -42,7 +42,7 @@ fn a_node_that_does_not_know_yet_that_it_is_behind_is_not_shown_the_rows_that_it
     for host in [&ahead, &behind] {
         host.opened.run.perform(Action::State(State::Ready));
     }
-    // The sums, the list of keys, what made those rows, and the first question of the next pass.
+    // The sums, the list of keys, and two looks at what made those rows.
     let answers = [(); 4].map(|()| {
         relay(&behind, &ahead);
         relay(&ahead, &behind)

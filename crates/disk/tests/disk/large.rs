@@ -16,9 +16,9 @@ use crate::host::{Host, block_on_within, crash_into, take_image, wait_within};
 
 const ROWS: i64 = 100_000;
 /// It only ends a test that hangs. One step here takes seconds of CPU, on a thread that gives way to all others.
-const PATIENCE: Duration = Duration::from_secs(300);
+pub const PATIENCE: Duration = Duration::from_secs(300);
 
-fn block_on<T>(future: impl Future<Output = T>) -> T {
+pub fn block_on<T>(future: impl Future<Output = T>) -> T {
     block_on_within(PATIENCE, future)
 }
 
@@ -205,7 +205,7 @@ fn beside(large: impl FnOnce() + Send, mut small: impl FnMut(i64)) -> i64 {
 }
 
 /// A quick machine could finish the statement alone on the writer, but never with so long a value.
-fn slowly(sql: &str) -> Vec<Statement> {
+pub fn slowly(sql: &str) -> Vec<Statement> {
     vec!["SELECT length(hex(zeroblob(1000000)))".into(), sql.into()]
 }
 

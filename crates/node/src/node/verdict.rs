@@ -10,6 +10,11 @@ use super::Node;
 use crate::host::Running;
 use crate::vitals::{self, STALL_TIME};
 
+/// It names no table or key, since health needs no token.
+const IN_DOUBT: &str = "some of its rows differ from its peers', and too few of those agree to mend \
+                        them. Status names the rows. Run `meshrow verify`, decide which node is \
+                        wrong, and start that one again with an empty directory";
+
 impl Node {
     /// The node's state and its reason. It never waits long, even while the engine is stalled.
     pub async fn verdict(&self) -> Health {
@@ -77,7 +82,9 @@ impl Node {
                 "it has asked to leave its fleet, and takes no write until the voters decide";
             return Some((State::ReadOnly, reason.into()));
         }
-        let stuck = self.0.disk.stats().stuck.map(|cause| (State::Stalled, cause));
+        let disk = self.0.disk.stats();
+        let stuck = disk.stuck.or(disk.is_in_doubt.then(|| IN_DOUBT.into()));
+        let stuck = stuck.map(|cause| (State::Stalled, cause));
         stuck.or_else(|| self.stalled_vote().map(|cause| (State::ReadOnly, cause)))
     }
 

@@ -74,6 +74,11 @@ impl Shown {
         self.history == other.history && self.hash != other.hash
     }
 
+    /// Between two prune points, no row can contradict another.
+    pub fn is_pruned_like(&self, other: &Self) -> bool {
+        self.history.prune_point == other.history.prune_point
+    }
+
     pub fn is_whole(&self) -> bool {
         self.hash.is_some() == self.row.is_some()
     }
@@ -92,6 +97,20 @@ pub struct History {
     life: Option<HlcTimestamp>,
     deleted: Option<HlcTimestamp>,
     assigned: Vec<(ColumnId, HlcTimestamp)>,
+}
+
+impl History {
+    fn stamps(&self) -> impl Iterator<Item = HlcTimestamp> {
+        self.life.into_iter().chain(self.deleted).chain(self.assigned.iter().map(|it| it.1))
+    }
+
+    /// Whether `whole` has each of its changes.
+    fn is_part_of(&self, whole: &Self) -> bool {
+        self.prune_point == whole.prune_point
+            && (self.life.is_none() || self.life == whole.life)
+            && (self.deleted.is_none() || self.deleted == whole.deleted)
+            && self.assigned.iter().all(|it| whole.assigned.contains(it))
+    }
 }
 
 /// Reads a table, unless the schema is no longer the subject's.
@@ -153,7 +172,7 @@ fn size(values: &[Value]) -> usize {
 }
 
 /// Runs on the writer, which alone sees rows and versions at one moment.
-pub fn show(
+fn show(
     replica: &mut Replica,
     subject: Subject,
     keys: &[Key],
@@ -176,6 +195,26 @@ pub fn show(
         Some(Shown { history: History { prune_point, life, deleted, assigned }, hash, row })
     };
     keys.iter().take(MAX_ROWS).map(show).collect()
+}
+
+/// The same, to compare with a peer's. A node that has lost a row may have lost some of its versions too. So if it
+/// holds all the changes that made the peer's row, and knows of no others, its row counts as made by those.
+pub fn show_beside(
+    replica: &mut Replica,
+    subject: Subject,
+    keys: &[Key],
+    theirs: &[Shown],
+    with_rows: bool,
+) -> Option<Vec<Shown>> {
+    let mut shown = show(replica, subject, keys, with_rows)?;
+    for (own, Shown { history, .. }) in shown.iter_mut().zip(theirs) {
+        if own.history.is_part_of(history)
+            && history.stamps().all(|it| replica.fleet_state.holds(it))
+        {
+            own.history.clone_from(history);
+        }
+    }
+    Some(shown).filter(|it| it.len() == theirs.len())
 }
 
 pub fn answer(

@@ -4,14 +4,17 @@
 //! seconds each node compares the hash of one range of rows with one peer. Rows often differ just
 //! because changes are in flight. A row has diverged only if both nodes built it from the same
 //! changes. If a *panel* of peers then outvotes this node, it takes their row and saves its own.
+//! If too few agree, the node fails health unless its own side is the larger.
 
 pub mod copy;
+mod disputes;
 mod message;
 mod panel;
+mod place;
+mod settle;
 pub mod undo;
 
 use std::collections::{BTreeSet, HashSet};
-use std::path::Path;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::mpsc::{Receiver, RecvTimeoutError};
 use std::time::{Duration, Instant};
@@ -23,10 +26,11 @@ use meshrow_schema::Catalog;
 use meshrow_store::{Bound, Readers};
 
 use self::copy::Check;
-use self::message::{Answer, BUCKETS, Key, MAX_ROWS, Message, Question, Shown, Subject};
-use self::panel::{SEATS, Verdict};
-use crate::stranded::describe::literal;
-use crate::writer::replica::Replica;
+use self::disputes::{Dispute, Disputes};
+use self::message::{Answer, BUCKETS, MAX_ROWS, Message, Question, Subject};
+use self::panel::SEATS;
+use self::place::Place;
+use self::settle::Settled;
 use crate::{Error, Run};
 
 /// Frames that may wait for this thread.
@@ -34,11 +38,13 @@ pub const BACKLOG: usize = 64;
 /// The rest between ranges. It is short while there is something to mend.
 const REST: Duration = Duration::from_secs(2);
 const SHORT_REST: Duration = Duration::from_millis(20);
+/// In a hurry it rests this many times as long as the range took.
+const QUICK_REST: u32 = 2;
+/// The next pass is with another peer after this long, since two may share their damage.
+const KEEP_PEER: Duration = Duration::from_secs(600);
 const ANSWER_TIME: Duration = Duration::from_secs(3);
 /// After this many peers in a row do not answer, the list is drawn up again.
 const MAX_SILENCES: u32 = 32;
-/// About the most that one mend adds to `mended.sql`.
-const MAX_UNDO_BYTES: usize = 8 << 20;
 
 pub enum Input {
     Frame(Address, Bytes),
@@ -51,11 +57,17 @@ struct Audit<'a> {
     readers: Readers,
     /// Other members and their regions, this one's first. The first is kept while it answers.
     peers: Vec<(Address, String)>,
+    kept_since: Instant,
+    /// The last pass's peer, if the next needs another.
+    spent: Option<Address>,
     /// See [`copy::elders`].
     elders: Vec<Address>,
     stopped: bool,
-    /// What this pass has found and could not settle.
-    unsettled: Option<String>,
+    place: Place,
+    disputes: Disputes,
+    reviewed: Instant,
+    /// The writer's count when it was last heeded.
+    missing_rows: u64,
     /// Whether this pass has asked one peer throughout, and found no row on which they may differ.
     agrees: bool,
     check: Option<Check>,
@@ -69,25 +81,34 @@ struct Compared {
 
 pub fn run(run: &Run, inputs: Receiver<Input>) {
     let readers = Readers::open(&run.shared.db_path);
+    let has_tables = run.shared.committed.lock().fleet_state.schema_number() > 0;
     let mut audit = Audit {
         run,
         inputs,
         readers,
         peers: Vec::new(),
+        kept_since: Instant::now(),
+        spent: None,
         elders: Vec::new(),
         stopped: false,
-        unsettled: None,
+        place: Place::load(&run.shared.db_path, has_tables),
+        disputes: Disputes::default(),
+        reviewed: Instant::now(),
+        missing_rows: 0,
         agrees: false,
         check: None,
     };
-    // A node that restarts often must not check the same tables each time.
-    let mut first_table = fastrand::usize(..);
     while !audit.stopped {
         audit.listen(REST.mul_f64(0.5 + fastrand::f64()), None);
-        if let Err(error) = audit.pass(std::mem::take(&mut first_table)) {
+        if let Err(error) = audit.pass() {
             audit.on_error(error);
         }
     }
+    if !audit.disputes.is_empty() {
+        // The next run must find them again soon.
+        audit.place.hurry();
+    }
+    audit.place.save();
 }
 
 impl Audit<'_> {
@@ -105,48 +126,117 @@ impl Audit<'_> {
         }
     }
 
-    fn pass(&mut self, first_table: usize) -> Result<(), Error> {
+    /// Goes on from its place to the end of the last table, unless something stops it.
+    fn pass(&mut self) -> Result<(), Error> {
         self.choose_peers();
+        if self.peers.is_empty() {
+            self.disputes = Disputes::default();
+            self.publish();
+        }
         if !self.is_active() || self.peers.is_empty() {
             return Ok(());
         }
         self.begin_check()?;
-        let mut catalog = self.readers.with(|conn| Ok(Catalog::load(conn)?))?;
-        let count = catalog.tables.len();
-        catalog.tables.rotate_left(first_table.checked_rem(count).unwrap_or(0));
         let mut silences = 0;
-        for table in &catalog.tables {
-            let (subject, mut after) =
-                (Subject { schema: catalog.version, table: table.id }, Bound::new());
-            loop {
-                let compared = self.compare(subject, &table.name, &after)?;
-                let mended = compared.as_ref().is_some_and(|compared| compared.mended > 0);
-                self.listen(if mended { SHORT_REST } else { REST }, None);
-                let schema = self.readers.with(|conn| Ok(Catalog::load(conn)?.version))?;
-                silences = if compared.is_some() { 0 } else { silences };
-                match compared {
-                    _ if !self.is_active() || schema != catalog.version => return Ok(()),
-                    None if silences == MAX_SILENCES => return Ok(()),
-                    None => {
-                        (silences, self.agrees) = (silences + 1, false);
-                        self.peers.rotate_left(1);
-                    }
-                    // It may have more to mend than one answer could list.
-                    Some(_) if mended => {}
-                    Some(Compared { until, .. }) if until.is_empty() => break,
-                    Some(Compared { until, .. }) => after = until,
+        loop {
+            let catalog = self.readers.with(|conn| Ok(Catalog::load(conn)?))?;
+            self.heed_missing_rows();
+            self.review_disputes(&catalog);
+            let Some((table, after)) = self.place.next(&catalog) else { return self.end_pass() };
+            let (subject, began) =
+                (Subject { schema: catalog.version, table: table.id }, Instant::now());
+            let compared = self.compare(subject, &table.name, &after);
+            // A table that cannot be read must not keep the others waiting.
+            let compared = compared.inspect_err(|_| self.place.advance(Bound::new()))?;
+            silences = if compared.is_some() { 0 } else { silences + 1 };
+            let rest = match compared {
+                None => {
+                    self.agrees = false;
+                    self.peers.rotate_left(1);
+                    REST
                 }
+                // It may have more to mend than one answer could list.
+                Some(Compared { mended: 1.., .. }) => SHORT_REST,
+                Some(Compared { until, .. }) => {
+                    self.place.advance(until);
+                    let quick = (QUICK_REST * began.elapsed()).clamp(SHORT_REST, REST);
+                    if self.place.is_quick() { quick } else { REST }
+                }
+            };
+            self.listen(rest, None);
+            if !self.is_active() || silences > MAX_SILENCES {
+                return Ok(());
             }
         }
-        self.run.shared.stats.lock().divergence = self.unsettled.take();
+    }
+
+    fn end_pass(&mut self) -> Result<(), Error> {
+        let peer = self.peers[0].0;
+        if self.place.is_quick() || self.kept_since.elapsed() >= KEEP_PEER {
+            (self.spent, self.kept_since) = (Some(peer), Instant::now());
+        }
+        self.place.end_pass();
         if let Some(check) = self.check.as_mut().filter(|_| self.agrees) {
-            check.agreed.insert(self.peers[0].0);
+            check.agreed.insert(peer);
         }
         let Some(check) = self.check.take_if(|check| check.is_over(&self.peers, &self.elders))
         else {
             return Ok(());
         };
         self.run.on_writer(move |writer| check.finish(&mut writer.replica))
+    }
+
+    /// The writer can see some damage without any peer.
+    fn heed_missing_rows(&mut self) {
+        let count = self.run.shared.stats.lock().missing_rows;
+        if count > std::mem::replace(&mut self.missing_rows, count) {
+            tracing::warn!("a write found a row missing, so all rows are compared with peers' now");
+            self.place.hurry();
+        }
+    }
+
+    /// Judges disputes again if that is due, up to the first that has not ended.
+    fn review_disputes(&mut self, catalog: &Catalog) {
+        if self.reviewed.elapsed() < REST {
+            return;
+        }
+        while let Some(old) = self.disputes.take() {
+            let subject = Subject { schema: catalog.version, table: old.table };
+            let settled = match catalog.table_by_id(old.table) {
+                Some(table) => self.settle(old.peer, (subject, &table.name), old.keys.clone()),
+                None => Ok(Some(Settled::default())),
+            };
+            let next = match settled {
+                Ok(Some(Settled { dispute: None, .. })) => {
+                    // There may have been more than it could keep.
+                    self.place.hurry();
+                    continue;
+                }
+                Ok(Some(Settled { dispute: Some(new), .. })) => {
+                    Dispute { doubted: new.doubted.and(old.doubted).or(new.doubted), ..new }
+                }
+                Ok(None) | Err(_) => Dispute { peer: self.peers[0].0, ..old },
+            };
+            self.disputes.add(next);
+            break;
+        }
+        self.reviewed = Instant::now();
+        self.publish();
+    }
+
+    fn add_dispute(&mut self, dispute: Dispute) {
+        if self.disputes.is_empty() {
+            tracing::warn!("{}, and it cannot be mended; run `meshrow verify`", dispute.found);
+            self.place.hurry();
+        }
+        self.disputes.add(dispute);
+        self.publish();
+    }
+
+    fn publish(&self) {
+        let mut stats = self.run.shared.stats.lock();
+        (stats.divergence, stats.is_in_doubt) =
+            (self.disputes.warning(), self.disputes.fails_health());
     }
 
     /// While the file is an unchecked copy, each pass is with a peer that has yet to agree with it.
@@ -160,7 +250,7 @@ impl Audit<'_> {
             let is_needed = |peer| check.agreed.len() < SEATS - 2 || self.elders.contains(&peer);
             self.peers.sort_by_key(|(peer, _)| (check.agreed.contains(peer), !is_needed(*peer)));
         }
-        self.agrees = true;
+        self.agrees = self.place.is_at_start();
         Ok(())
     }
 
@@ -173,8 +263,13 @@ impl Audit<'_> {
             member_infos.filter(|c| me.is_some_and(|me| me.address != c.address)).collect();
         fastrand::shuffle(&mut member_infos);
         let kept = self.peers.first().map(|(peer, _)| peer);
+        let spent = self.spent.take();
         member_infos.sort_by_key(|c| {
-            (me.is_some_and(|me| me.region != c.region), Some(&c.address) != kept)
+            (
+                Some(c.address) == spent,
+                me.is_some_and(|me| me.region != c.region),
+                Some(&c.address) != kept,
+            )
         });
         let mut seen = HashSet::new();
         member_infos.retain(|member_info| seen.insert(member_info.address));
@@ -217,85 +312,12 @@ impl Audit<'_> {
         let (theirs, own) = (BTreeSet::from_iter(theirs), BTreeSet::from_iter(own));
         let keys: BTreeSet<_> =
             own.symmetric_difference(&theirs).map(|(_, key)| key.clone()).collect();
-        let mended = self.settle(subject, name, keys.into_iter().take(MAX_ROWS / 8).collect())?;
-        Ok(Some(Compared { until, mended }))
-    }
-
-    /// Mends those of these rows on which the peers overrule this node, and gives their count.
-    fn settle(&mut self, subject: Subject, name: &str, keys: Vec<Key>) -> Result<u64, Error> {
-        let peer = self.peers[0].0;
-        // Most differ only because changes are on their way, and those bring the rows themselves.
-        let Some(theirs) = self.ask_to_show(peer, subject, &keys, false) else {
-            self.agrees = false;
-            return Ok(0);
+        let keys = keys.into_iter().take(MAX_ROWS / 8).collect();
+        let Some(Settled { mended, dispute }) = self.settle(peer, (subject, name), keys)? else {
+            return Ok(None);
         };
-        let (keys, own) = self
-            .run
-            .on_writer(move |w| Ok((message::show(&mut w.replica, subject, &keys, false), keys)))
-            .map(|(own, keys)| (keys, own.unwrap_or_default()))?;
-        let rows = keys.into_iter().zip(theirs.into_iter().zip(own));
-        let (keys, (theirs, own)): (Vec<_>, (Vec<_>, Vec<_>)) =
-            rows.filter(|(_, (theirs, own))| theirs.contradicts(own)).unzip();
-        let Some(first) = keys.first() else { return Ok(0) };
-        self.agrees = false;
-        let key = first.iter().map(literal).collect::<Vec<_>>().join(", ");
-        let found = format!("{} rows of {name} differ from {peer}'s, first at ({key})", keys.len());
-
-        let seats = self.peers.len().min(SEATS);
-        let witnesses = panel::across_regions(&self.peers).into_iter().skip(1).take(2 * SEATS);
-        // Without the row, its word still keeps the difference from being overlooked.
-        let theirs = self.ask_to_show(peer, subject, &keys, true).unwrap_or(theirs);
-        let answers = witnesses.filter_map(|other| self.ask_to_show(other, subject, &keys, true));
-        let answers: Vec<_> = [theirs].into_iter().chain(answers).take(seats).collect();
-        let (mut overruled, mut disputed) = (Vec::new(), false);
-        for (at, (key, own)) in keys.into_iter().zip(&own).enumerate() {
-            let opinions: Vec<_> = answers.iter().filter_map(|answer| answer.get(at)).collect();
-            match panel::judge(own, &opinions, seats) {
-                Verdict::Overruled(by) => overruled.push((key, opinions[by].clone())),
-                Verdict::Disputed => disputed = true,
-                Verdict::Upheld => {}
-            }
-        }
-        let mended = if overruled.is_empty() { None } else { Some(self.mend(subject, overruled)?) };
-        if disputed || mended == Some(0) {
-            self.report(found.clone());
-        }
-        if let Some(mended @ 1..) = mended {
-            tracing::warn!("{found}, for no change that explains it; mended {mended} from peers");
-        }
-        Ok(mended.unwrap_or(0))
-    }
-
-    fn mend(&self, subject: Subject, rows: Vec<(Key, Shown)>) -> Result<u64, Error> {
-        let undo = undo::path(&self.run.shared.db_path);
-        self.run.on_writer(move |writer| {
-            let mended = mend(&mut writer.replica, subject, rows, &undo)?;
-            // Here, so that no fork that lacks them can be shown first.
-            writer.shared.stats.lock().rows_mended += mended;
-            Ok(mended)
-        })
-    }
-
-    fn report(&mut self, found: String) {
-        let mut stats = self.run.shared.stats.lock();
-        if stats.divergence.is_none() {
-            tracing::warn!("{found}, and it cannot be mended; run `meshrow verify`");
-        }
-        stats.divergence = Some(found.clone());
-        self.unsettled = Some(found);
-    }
-
-    fn ask_to_show(
-        &mut self,
-        peer: Address,
-        subject: Subject,
-        keys: &[Key],
-        with_rows: bool,
-    ) -> Option<Vec<Shown>> {
-        match self.ask(peer, subject, Question::Show { keys: keys.to_vec(), with_rows })? {
-            Answer::Show(shown) => Some(shown),
-            _ => None,
-        }
+        dispute.into_iter().for_each(|it| self.add_dispute(it));
+        Ok(Some(Compared { until, mended }))
     }
 
     fn ask(&mut self, peer: Address, subject: Subject, question: Question) -> Option<Answer> {
@@ -334,47 +356,4 @@ impl Audit<'_> {
         self.stopped = true;
         None
     }
-}
-
-/// This node's row, if it contradicts `right`.
-fn contrary(replica: &mut Replica, subject: Subject, key: &Key, right: &Shown) -> Option<Shown> {
-    let own = message::show(replica, subject, std::slice::from_ref(key), true)?.pop();
-    own.filter(|own| own.contradicts(right))
-}
-
-/// Runs on the writer. A mend is not logged: if a power cut undoes it, it is found again.
-fn mend(
-    replica: &mut Replica,
-    subject: Subject,
-    rows: Vec<(Key, Shown)>,
-    undo: &Path,
-) -> Result<u64, Error> {
-    let catalog = replica.db.catalog().clone();
-    let Some(table) = catalog.table_by_id(subject.table) else { return Ok(0) };
-    let (mut wrong, mut lines) = (Vec::new(), String::new());
-    for (key, right) in rows {
-        let Some(own) = contrary(replica, subject, &key, &right) else { continue };
-        if own.is_whole() && right.is_whole() && lines.len() < MAX_UNDO_BYTES {
-            undo::describe(&mut lines, table, &key, own.row.as_deref());
-            wrong.push((key, right));
-        }
-    }
-    if wrong.is_empty() {
-        return Ok(0);
-    }
-    if let Err(error) = undo::keep(undo, &lines) {
-        tracing::warn!("cannot keep rows in {}, so none is mended: {error}", undo.display());
-        return Ok(0);
-    }
-    let mut mended = 0;
-    replica.begin()?;
-    for (key, right) in wrong {
-        // Two spellings of a key can name one row.
-        if contrary(replica, subject, &key, &right).is_some() {
-            replica.db.mend(subject.table, &key, right.row)?;
-            mended += 1;
-        }
-    }
-    replica.commit()?;
-    Ok(mended)
 }

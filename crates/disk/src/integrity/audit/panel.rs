@@ -52,6 +52,18 @@ pub fn judge(own: &Shown, opinions: &[&Shown], seats: usize) -> Verdict {
     }
 }
 
+/// Whether some other row has as good a claim as this node's: as many independent copies, or more of any kind.
+/// It `is_copy` if its own file is [unchecked](super::copy).
+pub fn is_in_doubt(own: &Shown, is_copy: bool, opinions: &[&Shown]) -> bool {
+    let count = |side: &Shown| {
+        let all = opinions.iter().filter(|it| it.history == own.history && it.hash == side.hash);
+        (all.clone().filter(|it| it.is_whole()).count(), all.count())
+    };
+    let (independent, all) = count(own);
+    let mut rivals = opinions.iter().filter(|it| it.contradicts(own)).map(|it| count(it));
+    rivals.any(|rival| rival.0 >= independent + usize::from(!is_copy) || rival.1 > all + 1)
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
@@ -77,6 +89,24 @@ mod tests {
         assert_eq!(verdict(&[1, 1, 1, 1], 7), Verdict::Disputed, "the rest are silent");
         assert_eq!(verdict(&[1], 1), Verdict::Disputed);
         assert_eq!(verdict(&[1, 0], 2), Verdict::Upheld);
+    }
+
+    #[test]
+    fn a_node_is_in_doubt_unless_its_side_is_the_larger() {
+        // Each peer has a row, and says whether it is an independent copy.
+        let doubts = |is_copy, peers: &[(u64, bool)]| {
+            let shown = |&(hash, is_whole): &(u64, bool)| Shown {
+                history: Default::default(),
+                hash: Some(hash),
+                row: is_whole.then(Vec::new),
+            };
+            let opinions = Vec::from_iter(peers.iter().map(shown));
+            is_in_doubt(&shown(&(0, true)), is_copy, &Vec::from_iter(&opinions))
+        };
+        assert!(doubts(false, &[(1, true)]) && !doubts(false, &[(1, true), (0, true)]));
+        assert!(doubts(false, &[(1, true), (0, false)]), "only its own copy sides with it");
+        assert!(doubts(true, &[(1, true)]) && !doubts(false, &[(1, false)]));
+        assert!(doubts(false, &[(1, false), (1, false)]), "their rows may be too long to show");
     }
 
     #[test]

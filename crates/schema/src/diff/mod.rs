@@ -30,7 +30,7 @@ pub struct Diff {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize)]
 pub struct DiffStep {
     pub sql: String,
-    /// It discards stored values, or a constraint that cannot be added again.
+    /// It discards a table, a column or a constraint.
     pub destructive: bool,
 }
 
@@ -125,6 +125,8 @@ struct TableEdit<'a> {
     /// Each follows `ALTER TABLE name`.
     altered: Vec<String>,
     dropped: Vec<&'a Column>,
+    /// Those of the dropped ones that are only generated anew, and lose no constraint.
+    renewed: Vec<&'a Column>,
     added: Vec<String>,
 }
 
@@ -144,7 +146,8 @@ impl<'a> TableEdit<'a> {
                  cannot change. Create a new table, copy the rows, and drop this one"
             );
         }
-        let (mut dropped, mut altered) = (Vec::<&Column>::new(), Vec::new());
+        let (mut dropped, mut renewed, mut altered) =
+            (Vec::<&Column>::new(), Vec::new(), Vec::new());
         for (column, definition) in old.columns.iter().zip(&was.columns) {
             let Some((wanted, text)) = new.column(&column.name).zip(is.column(&column.name)) else {
                 dropped.push(column);
@@ -170,6 +173,10 @@ impl<'a> TableEdit<'a> {
                 );
             } else if column.generated.is_some() && (changed || mentions(definition, &dropped)) {
                 dropped.push(column);
+                let own = column_traits(old, column, definition);
+                let kept = column_traits(new, wanted, text);
+                let loses = own.not_null && !kept.not_null || !are_among(&own.checks, &kept.checks);
+                renewed.extend((!loses).then_some(column));
             } else if changed {
                 let mut texts = forms.iter().filter_map(|form| form.column(&column.name));
                 let Some(actions) =
@@ -204,7 +211,7 @@ impl<'a> TableEdit<'a> {
         let stays = |name: &str| old.column(name).is_some_and(|it| !dropped.contains(&it));
         let added = new.columns.iter().zip(&is.columns).filter(|(column, _)| !stays(&column.name));
         let added = added.map(|(_, definition)| render(definition)).collect();
-        Ok(Self { table: old, altered, dropped, added })
+        Ok(Self { table: old, altered, dropped, renewed, added })
     }
 
     fn disturbs(&self, index: &Index) -> bool {
@@ -224,7 +231,7 @@ impl<'a> TableEdit<'a> {
         dropped.sort_by_key(|column| (column.generated.is_none(), std::cmp::Reverse(column.id)));
         for column in dropped {
             let sql = format!("ALTER TABLE {table} DROP COLUMN {}", quote(&column.name));
-            diff.push(sql, column.generated.is_none());
+            diff.push(sql, !self.renewed.contains(&column));
         }
         for definition in &self.added {
             diff.push(format!("ALTER TABLE {table} ADD COLUMN {definition}"), false);

@@ -105,6 +105,21 @@ fn a_generated_column_is_redefined_with_all_that_reads_it() {
 }
 
 #[test]
+fn losing_a_generated_column_or_its_constraint_is_flagged() {
+    let file = |column| format!("CREATE TABLE t (id PRIMARY KEY, a{column})");
+    for (old, new) in [
+        (", g AS (a + 1) NOT NULL", ", g AS (a + 1)"),
+        (", g AS (a + 1) CHECK (g > 0)", ", g AS (a + 1)"),
+        (", g AS (a + 1) CONSTRAINT own CHECK (g > 0)", ", g AS (a + 2)"),
+        (", g AS (a + 1), h AS (g) NOT NULL", ", g AS (a + 2), h AS (g)"),
+        (", g AS (a + 1)", ""),
+    ] {
+        let plan = converge(&Node::with(&file(old)), &file(new));
+        assert_eq!(plan.iter().filter(|step| step.starts_with('!')).count(), 1, "{old}: {plan:?}");
+    }
+}
+
+#[test]
 fn a_changed_column_or_key_is_refused_with_advice() {
     let live = Node::with(FILE).catalog();
     for (from, to, advice) in [

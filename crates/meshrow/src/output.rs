@@ -130,9 +130,10 @@ impl<W: Write> Printer<W> {
             Value::Null => String::new(),
             Value::Text(text) if self.format == Format::Csv && is_formula(text) => {
                 self.has_marked = true;
-                csv_text(&format!("'{text}"))
+                csv_text(&format!("'{text}"), breaks_csv)
             }
-            Value::Text(text) => csv_text(text),
+            Value::Text(text) if self.format == Format::RawCsv => csv_text(text, needs_quotes),
+            Value::Text(text) => csv_text(text, breaks_csv),
             // As `COPY` reads it.
             Value::Blob(_) if self.format == Format::RawCsv => {
                 format!("\\x{}", cell.to_string().trim_matches(['x', '\'']))
@@ -167,13 +168,27 @@ impl<W: Write> Printer<W> {
     }
 }
 
+fn csv_text(text: &str, is_quoted: fn(&str) -> bool) -> String {
+    if is_quoted(text) { format!("\"{}\"", text.replace('"', "\"\"")) } else { text.to_owned() }
+}
+
 /// To psql, a line with just `\.` ends the data. Some spreadsheets also split at `;` or a tab.
-fn csv_text(text: &str) -> String {
-    if ["", r"\."].contains(&text) || text.contains([',', ';', '\t', '"', '\n', '\r']) {
-        format!("\"{}\"", text.replace('"', "\"\""))
-    } else {
-        text.to_owned()
-    }
+fn breaks_csv(text: &str) -> bool {
+    ["", r"\."].contains(&text) || text.contains([',', ';', '\t', '"', '\n', '\r'])
+}
+
+/// In `raw-csv`, quotes also tell text from a number, a blob or NULL that is spelt alike.
+pub fn needs_quotes(text: &str) -> bool {
+    breaks_csv(text)
+        || as_number(text).is_some()
+        || text.trim_ascii().is_empty()
+        || [r"\x", "x'", "X'"].iter().any(|start| text.starts_with(start))
+}
+
+/// The number that is printed just so.
+pub fn as_number(text: &str) -> Option<Value> {
+    let real = || text.parse().ok().filter(|it: &f64| !it.is_nan()).map(Value::Real);
+    text.parse().ok().map(Value::Integer).or_else(real).filter(|it| it.to_string() == text)
 }
 
 /// Whether a spreadsheet would run it. A signed number does no harm.

@@ -116,7 +116,9 @@ fn text_in_csv_is_no_formula_to_a_spreadsheet() {
     let sql = format!(r#"SELECT column1 AS "=name" FROM ({sql})"#);
     let marked = "'=name\n'=1+1\n' @SUM(A1)\n'-2+3\n\"'+f(\"\"a\"\")\"\n\"a;=1\"\n-5\n-5\n";
     assert_eq!(shell.run(&["query", "-f", "csv", &sql]).ok(), marked);
-    assert_eq!(shell.run(&["query", "-f", "raw-csv", &sql]).ok(), marked.replace('\'', ""));
+    // There quotes tell the text from the number.
+    let raw = marked.replace('\'', "").replacen("-5", "\"-5\"", 1);
+    assert_eq!(shell.run(&["query", "-f", "raw-csv", &sql]).ok(), raw);
 }
 
 #[test]

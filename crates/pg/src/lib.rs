@@ -43,7 +43,7 @@ use meshrow_node::{Node, Vital};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::task::JoinSet;
 
-pub use crate::copy::Csv;
+pub use crate::copy::{Csv, CsvField};
 pub use crate::export::export;
 use crate::schema::Schemas;
 use crate::session::Session;

@@ -4,12 +4,13 @@ use anyhow::{Result, bail};
 use meshrow_client::api::Value;
 use meshrow_client::api::words::count;
 use meshrow_schema::{Affinity, quote};
-use meshrow_values::{Type, normalise};
+use meshrow_values::{Type, is_inexact_key, is_long_number, normalise, storable_json};
 use meshrow_values::{as_sqlite, from_sqlite};
 use rusqlite::types::ValueRef;
 use rusqlite::{Connection, ErrorCode, params_from_iter};
 
 use super::source::{Source, Table, unless_damaged};
+use super::trial::Trial;
 
 /// The values of one column that change in one way.
 pub struct Change {
@@ -26,12 +27,20 @@ struct Column<'a> {
     affinity: Option<&'static str>,
     /// The declared type of a `STRICT` column that may refuse the file's values.
     strict: Option<String>,
+    /// It is a part of the key, and turns text into numbers.
+    is_numeric_key: bool,
+    is_json: bool,
     /// How many values change, and the first of them: harmlessly, and not.
     changed: [(u64, String); 2],
 }
 
 /// Reads a table as `target` would store it. It fails if a row would be refused or lost.
-pub fn find(source: &Source, table: &Table, target: &meshrow_schema::Table) -> Result<Vec<Change>> {
+pub fn find(
+    source: &Source,
+    table: &Table,
+    target: &meshrow_schema::Table,
+    trial: Option<Trial>,
+) -> Result<Vec<Change>> {
     let forms = target.regular_columns();
     let is_required = |it: &&meshrow_schema::Column| {
         it.not_null && it.default.is_none() && it.generated.is_none() && table.rows > 0
@@ -50,9 +59,6 @@ pub fn find(source: &Source, table: &Table, target: &meshrow_schema::Table) -> R
                 "the fleet's table has no column {name}. Add it, or leave the table out with --table"
             )
         };
-        if own.generated.is_some() && table.rows > 0 {
-            bail!("the fleet generates column {name}, so it cannot take the file's values")
-        }
         if own.not_null && source.has_null(table, name)? {
             bail!(
                 "column {name} holds NULL, which a key or a NOT NULL column cannot. Correct or \
@@ -70,7 +76,10 @@ pub fn find(source: &Source, table: &Table, target: &meshrow_schema::Table) -> R
             Affinity::None => None,
         };
         let strict = (target.strict && !is_alike).then(|| own.declared_type.to_ascii_uppercase());
-        columns.push(Column { name, form, affinity, strict, changed: Default::default() });
+        let is_numeric_key = target.is_key(own.id) && target.affinity(own) == Affinity::Numeric;
+        let is_json = ["json", "jsonb"].iter().any(|it| own.declared_type.eq_ignore_ascii_case(it));
+        let changed = Default::default();
+        columns.push(Column { name, form, affinity, strict, is_numeric_key, is_json, changed });
     }
     let converts = |column: &Column| column.form.is_some() || column.affinity.is_some();
     let place = |name: &str| columns.iter().position(|it| it.name.eq_ignore_ascii_case(name));
@@ -87,7 +96,10 @@ pub fn find(source: &Source, table: &Table, target: &meshrow_schema::Table) -> R
             || table.key.is_empty()
             || !key.iter().flatten().map(|&at| &table.columns[at]).eq(&table.key)
     });
-    if key.is_none() && !columns.iter().any(|it| converts(it) || it.strict.is_some()) {
+    if key.is_none()
+        && trial.is_none()
+        && !columns.iter().any(|it| converts(it) || it.strict.is_some())
+    {
         return Ok(Vec::new());
     }
 
@@ -98,14 +110,20 @@ pub fn find(source: &Source, table: &Table, target: &meshrow_schema::Table) -> R
         let mut converted = Vec::new();
         for (at, column) in columns.iter_mut().enumerate() {
             let cell = row.get_ref_unwrap(at);
+            column.check_exact(cell)?;
             let stored = column.store(&scratch, cell)?;
             column.check_strict(stored.as_ref().map_or(cell, |it| as_sqlite(it.as_ref())))?;
             converted.push(stored);
         }
-        let Some(key) = &key else { continue };
         let stored = |&at: &usize| {
             converted[at].as_ref().map_or(row.get_ref_unwrap(at), |it| as_sqlite(it.as_ref()))
         };
+        if let Some(trial) = &trial {
+            let expected =
+                (0..table.expected.len()).map(|at| row.get_ref_unwrap(columns.len() + at));
+            trial.add(&Vec::from_iter((0..columns.len()).map(|at| stored(&at)).chain(expected)))?;
+        }
+        let Some(key) = &key else { continue };
         let values = key.iter().map(|at| at.as_ref().map_or(ValueRef::Integer(0), stored));
         match scratch.prepare_cached(&add_key)?.execute(params_from_iter(values)) {
             Err(error) if error.sqlite_error_code() == Some(ErrorCode::ConstraintViolation) => {
@@ -145,6 +163,21 @@ fn scratch(target: &meshrow_schema::Table) -> Result<Connection> {
 }
 
 impl Column<'_> {
+    /// A node refuses these numbers, since it would round them.
+    fn check_exact(&self, cell: ValueRef) -> Result<()> {
+        let is_long_json = self.is_json
+            && cell.as_str().is_ok_and(|it| is_long_number(it) && storable_json(it).is_err());
+        if is_long_json || self.is_numeric_key && is_inexact_key(&from_sqlite(cell)) {
+            bail!(
+                "column {} holds {}, which it cannot keep exactly. Correct it, or create the table \
+                 yourself with that column declared TEXT",
+                self.name,
+                show(&from_sqlite(cell))
+            );
+        }
+        Ok(())
+    }
+
     fn check_strict(&self, stored: ValueRef) -> Result<()> {
         match (self.strict.as_deref(), stored) {
             (None | Some("ANY"), _)
@@ -177,7 +210,7 @@ impl Column<'_> {
             };
             let is_same = kind == Type::Bool || kind.is_time() && is_same_time(&old, &new);
             (old, new, is_same)
-        } else if let Some(name) = self.affinity {
+        } else if let Some(name) = self.affinity.filter(|name| !is_kept(cell, name)) {
             scratch.prepare_cached(&format!("UPDATE cell SET {name} = ?"))?.execute([cell])?;
             let mut read = scratch.prepare_cached(&format!("SELECT {name} FROM cell"))?;
             let (old, new) = (
@@ -205,6 +238,17 @@ impl Column<'_> {
     }
 }
 
+/// Whether a column with this affinity plainly stores the value as it is.
+fn is_kept(cell: ValueRef, affinity: &str) -> bool {
+    matches!(
+        (cell, affinity),
+        (ValueRef::Null | ValueRef::Blob(_) | ValueRef::Text([b'A'..=u8::MAX, ..]), _)
+            | (ValueRef::Integer(_), "numeric")
+            | (ValueRef::Real(_), "real")
+            | (ValueRef::Text(_), "text")
+    )
+}
+
 /// Whether two times are one instant to SQLite's functions, which heed a zone wherever it stands.
 fn is_same_time(old: &Value, new: &Value) -> bool {
     let fraction = old.as_str().and_then(|text| text.split_once('.')).map_or("", |parts| parts.1);
@@ -213,7 +257,7 @@ fn is_same_time(old: &Value, new: &Value) -> bool {
         && normalise(old, Type::Timestamptz) == normalise(new, Type::Timestamptz)
 }
 
-fn show(value: &Value) -> String {
+pub fn show(value: &Value) -> String {
     let text: String = value.to_string().chars().take(80).collect();
     if value.as_str().is_some() { format!("{text:?}") } else { text }
 }

@@ -1,5 +1,6 @@
 //! `meshrow import`
 
+mod cells;
 mod changes;
 mod integrity;
 mod objects;
@@ -7,6 +8,7 @@ mod records;
 mod script;
 mod sender;
 mod source;
+mod trial;
 
 use std::fs::File;
 use std::os::unix::fs::FileExt;
@@ -20,8 +22,10 @@ use meshrow_schema::{Catalog, quote};
 use meshrow_store::Rescued;
 use tokio::runtime::Builder;
 
+use self::records::Filling;
 use self::sender::Sender;
 use self::source::{Batch, Source, State, Table};
+use self::trial::Trial;
 use crate::schema::live_schema;
 use crate::target::{InputFile, Target, decode_text, is_standard_stream, private_folder};
 use crate::terminal::{remark, say};
@@ -113,14 +117,16 @@ pub fn run(args: Args) -> anyhow::Result<()> {
 /// Opens a file whose values are right, as far as anything can show. A node's own file is read through
 /// a `copy`, which leaves out its damaged pages.
 fn open(args: &Args, live: &Catalog, path: &Path, copy: &Path) -> anyhow::Result<Source> {
-    let has_records = records::has_extension(&args.file);
+    let has_records = records::has_extension(&args.file)
+        || table_to_fill(args, live).map_or(Ok(false), |it| records::has_header(path, it))?;
     if !has_records && script::is_script(path)? {
         script::run(path, copy)?;
         return Source::open(copy, &args.tables, State::JustMade);
     }
     if has_records || records::is_text(path)? {
         let table = table_to_fill(args, live)?;
-        records::stage(decode_text(std::fs::read(path)?)?, table, args.replace, copy)?;
+        let filling = Filling { table, replaces: args.replace, converts: args.convert };
+        records::stage(decode_text(std::fs::read(path)?)?, filling, copy)?;
         return Source::open(copy, &[], State::JustMade);
     }
     let advice = "Pass --ignore-checksum to import what it holds all the same";
@@ -188,8 +194,10 @@ fn check_values(source: &Source, live: &Catalog, convert: bool) -> anyhow::Resul
         let ddl = source.objects.iter().find(|it| it.table == table.name).map(|it| &it.sql);
         // A table that cannot replicate is refused when it is created.
         let planned = Catalog::from_ddl(ddl.as_slice()).unwrap_or_default();
-        if let Some(target) = live.table(&table.name).or(planned.table(&table.name)) {
-            let found = changes::find(source, table, target);
+        let catalog = if live.table(&table.name).is_some() { live } else { &planned };
+        if let Some(target) = catalog.table(&table.name) {
+            let trial = Trial::of(table, catalog, target);
+            let found = trial.and_then(|trial| changes::find(source, table, target, trial));
             all.extend(found.with_context(|| format!("table {}", table.name))?);
         }
     }

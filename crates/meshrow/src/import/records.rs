@@ -1,21 +1,24 @@
-//! Puts the rows of a CSV or JSON file into a private SQLite file, typed as a table of the fleet is.
+//! Puts the rows of a CSV or JSON file into a private SQLite file, whose columns convert nothing.
 
-use std::fs::File;
-use std::io::Read;
+use std::collections::BTreeMap;
+use std::collections::btree_map::Entry;
 use std::path::Path;
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
-use encoding_rs::UTF_8;
 use meshrow_client::api::Value;
-use meshrow_pg::{Csv, column_type};
+use meshrow_pg::{Csv, CsvField};
 use meshrow_schema::{Column, Table, quote};
-use meshrow_values::{Type, Zone, as_sqlite};
+use meshrow_values::as_sqlite;
 use rusqlite::{Connection, ErrorCode, params_from_iter};
 use serde_json::value::RawValue;
 
+use super::cells::{Cells, Style};
+use super::script::start_of;
+
+const HEADER_BYTES: usize = 256 << 10;
 const EXTENSIONS: [&str; 5] = ["csv", "tsv", "json", "jsonl", "ndjson"];
 
-type Object<'a> = std::collections::BTreeMap<String, &'a RawValue>;
+type Object<'a> = BTreeMap<String, &'a RawValue>;
 
 pub fn has_extension(path: &Path) -> bool {
     path.extension().is_some_and(|own| EXTENSIONS.iter().any(|it| own.eq_ignore_ascii_case(it)))
@@ -23,91 +26,148 @@ pub fn has_extension(path: &Path) -> bool {
 
 /// No database starts as text, however it is damaged or cut.
 pub fn is_text(path: &Path) -> Result<bool> {
-    let mut start = Vec::new();
-    File::open(path)?.take(4096).read_to_end(&mut start)?;
-    let (text, ..) = UTF_8.decode(&start);
+    let text = start_of(path, 4 << 10)?;
     Ok(!text.is_empty() && !text.contains('\0'))
 }
 
-pub fn stage(text: String, table: &Table, replaces: bool, database: &Path) -> Result<()> {
+/// Whether the file begins with a line that names columns of the table, and so is no script.
+pub fn has_header(path: &Path, table: &Table) -> Result<bool> {
+    let text = start_of(path, HEADER_BYTES)?;
+    let is_statement = text.lines().next().is_some_and(|line| line.contains(';'));
+    let names = Csv::new(text, |name| table.column(name).is_some()).names;
+    Ok(names.len() > usize::from(is_statement) && names.iter().all(|it| table.column(it).is_some()))
+}
+
+/// The table to fill, and the flags of the import.
+#[derive(Clone, Copy)]
+pub struct Filling<'t> {
+    pub table: &'t Table,
+    pub replaces: bool,
+    pub converts: bool,
+}
+
+impl<'t> Filling<'t> {
+    fn cells(self, name: &str) -> Result<Cells<'t>> {
+        Ok(Cells::new(self.table, column(self.table, name)?, self.converts))
+    }
+}
+
+pub fn stage(text: String, filling: Filling, database: &Path) -> Result<()> {
     let conn = super::script::open(database)?;
     conn.execute_batch("BEGIN")?;
     let _bar = meshrow_progress::stage("Reading the file".into(), None);
     match text.trim_start().as_bytes() {
         [b'[', ..] => {
             let items: Vec<&RawValue> = serde_json::from_str(&text)?;
-            stage_objects(&conn, table, replaces, || {
+            let style = Style { is_export: is_export(&text, &items), ..Style::default() };
+            stage_objects(&conn, filling, style, || {
                 items.iter().map(|it| serde_json::from_str(it.get()))
             })?;
         }
         [b'{', ..] => {
-            stage_objects(&conn, table, replaces, || {
+            stage_objects(&conn, filling, Style::default(), || {
                 serde_json::Deserializer::from_str(&text).into_iter()
             })?;
         }
-        _ => stage_csv(&conn, table, Csv::new(text, |name| table.column(name).is_some()))?,
+        _ => stage_csv(&conn, filling, Csv::new(text, |it| filling.table.column(it).is_some()))?,
     }
     Ok(conn.execute_batch("COMMIT")?)
 }
 
-fn stage_csv(conn: &Connection, table: &Table, csv: Csv) -> Result<()> {
-    let columns = csv.names.iter().map(|name| column(table, name)).collect::<Result<Vec<_>>>();
-    let columns = columns.context("its first line must name the columns")?;
-    create(conn, table, &columns)?;
-    let is_blob = |column: &Column| kind(column) == Some(Type::Bytes);
-    let kinds = Vec::from_iter(columns.iter().map(|it| kind(it).filter(|_| !is_blob(it))));
-    let unread = Vec::from_iter(columns.iter().map(|it| (is_local_time(it), is_blob(it))));
-    let sql = insert(table, &columns);
-    csv.read(&kinds, |(line, mut values)| {
-        for (value, unread) in values.iter_mut().zip(&unread) {
-            match (value.as_str(), unread) {
-                (Some(time), (true, _)) if time.trim().is_empty() => *value = Value::Null,
-                (Some(text), (_, true)) => {
-                    *value = blob(text).with_context(|| format!("line {line}"))?
-                }
-                _ => {}
-            }
+fn stage_csv(conn: &Connection, filling: Filling, csv: Csv) -> Result<()> {
+    let cells = csv.names.iter().map(|name| filling.cells(name)).collect::<Result<Vec<_>>>();
+    let mut cells = cells.context("its first line must name the columns")?;
+    let columns = Vec::from_iter(cells.iter().map(|it| it.column));
+    create(conn, filling.table, &columns)?;
+    let may_be_exported = |_, row: Vec<Option<CsvField>>| {
+        Ok(row
+            .iter()
+            .zip(&cells)
+            .all(|it| it.0.as_ref().is_none_or(|own| it.1.may_be_exported(own))))
+    };
+    let style = Style {
+        is_export: csv.delimiter() == b',' && !csv.quotes_names && csv.read(may_be_exported)?,
+        quotes_only_text: !csv.quotes_names,
+        has_tabs: csv.delimiter() == b'\t',
+    };
+    let sql = insert(filling.table, &columns);
+    csv.read(|line, row| {
+        ensure!(
+            !style.has_tabs || !joins_rows(&row),
+            "line {line}: quotes join lines that are whole rows by themselves. If the quotes are \
+             part of the values, save the file as CSV"
+        );
+        let value = |(field, cells): (&Option<CsvField>, &mut Cells)| {
+            let value = field.as_ref().map_or(Ok(Value::Null), |it| cells.of_csv(it, style));
+            value
+                .map_err(|error| anyhow!("column {:?}: {error}, in line {line}", cells.column.name))
+        };
+        let values = row.iter().zip(&mut cells).map(value).collect::<Result<Vec<_>>>()?;
+        let is_filler = values.len() > 1 && values.iter().all(|it| *it == Value::Null);
+        if !is_filler {
+            add(conn, &sql, &values).with_context(|| format!("line {line}"))?;
         }
-        add(conn, &sql, &values).with_context(|| format!("line {line}"))
-    })
+        Ok(true)
+    })?;
+    Ok(())
 }
 
-/// Takes `x'00ff'`, as `meshrow query` prints a blob, and PostgreSQL's forms.
-fn blob(text: &str) -> Result<Value> {
-    let digits =
-        text.strip_prefix(['x', 'X']).and_then(|it| it.strip_prefix('\'')?.strip_suffix('\''));
-    parse(&digits.map_or_else(|| text.to_owned(), |it| format!("\\x{it}")), Type::Bytes)
+/// Whether a row spans lines that each have a tab for every column, as in a file with no quoting.
+fn joins_rows(row: &[Option<CsvField>]) -> bool {
+    let texts = || row.iter().map(|field| field.as_ref().map_or("", |it| &it.text));
+    let is_row = |line: &str| line.is_empty() || line.matches('\t').count() + 1 >= row.len();
+    texts().any(|text| text.contains(['\n', '\r']))
+        && Vec::from_iter(texts()).join("\t").split(['\n', '\r']).all(is_row)
 }
 
-fn parse(text: &str, kind: Type) -> Result<Value> {
-    meshrow_values::parse(text, kind, &Zone::default()).map_err(|error| anyhow!(error.message))
+/// Whether an array is spelt just as `meshrow query` prints one: a row to a line, and no spaces.
+fn is_export(text: &str, items: &[&RawValue]) -> bool {
+    let is_printed = |(line, item): (&str, &&RawValue)| {
+        let object: Object = serde_json::from_str(item.get()).ok()?;
+        let mut length = 1;
+        for (name, raw) in object {
+            let value: Value = serde_json::from_str(raw.get()).ok()?;
+            (serde_json::to_string(&value).ok()? == raw.get()).then_some(())?;
+            length += serde_json::to_string(&name).ok()?.len() + raw.get().len() + 2;
+        }
+        (line.strip_suffix([',', ']'])? == item.get() && length == item.get().len()).then_some(())
+    };
+    // Many programs print one row so, but few end it with a line feed.
+    text.starts_with('[')
+        && (items.len() > 1 || text.ends_with('\n'))
+        && text[1..].lines().zip(items).all(|pair| is_printed(pair).is_some())
 }
 
 /// A column that only some of the objects have gets its default in the others.
 fn stage_objects<'a, I: Iterator<Item = serde_json::Result<Object<'a>>>>(
     conn: &Connection,
-    table: &Table,
-    replaces: bool,
+    filling: Filling,
+    style: Style,
     objects: impl Fn() -> I,
 ) -> Result<()> {
+    let Filling { table, replaces, .. } = filling;
     let each = |take: &mut dyn FnMut(Object) -> Result<()>| {
         (1_u64..).zip(objects()).try_for_each(|(number, object)| {
             object.map_err(Into::into).and_then(&mut *take).with_context(|| format!("row {number}"))
         })
     };
-    let mut known = std::collections::BTreeMap::new();
+    let mut known = BTreeMap::new();
     each(&mut |object| {
-        object.into_keys().try_for_each(|name| {
-            let column = column(table, &name)?;
-            known.entry(name).or_insert_with(|| (column, kind(column)));
-            Ok(())
+        object.into_iter().try_for_each(|(name, raw)| match known.entry(name) {
+            Entry::Occupied(entry) => Cells::preview_json(entry.into_mut(), raw.get(), conn),
+            Entry::Vacant(entry) => {
+                let cells = filling.cells(entry.key())?;
+                entry.insert(cells).preview_json(raw.get(), conn)
+            }
         })
     })?;
-    let is_given = |column: &&Column| known.values().any(|it| it.0.id == column.id);
+    // An empty array is the export of an empty table.
+    let is_empty = objects().next().is_none();
+    let is_given = |it: &&Column| is_empty || known.values().any(|own| own.column.id == it.id);
     let given = Vec::from_iter(table.columns.iter().filter(is_given));
     create(conn, table, &given)?;
     each(&mut |object| {
-        let columns = Vec::from_iter(object.keys().map(|name| known[name].0));
+        let columns = Vec::from_iter(object.keys().map(|name| known[name].column));
         ensure!(!columns.is_empty(), "it has no values");
         check_distinct(&columns)?;
         let lacks = |it: &&&Column| replaces && columns.iter().all(|own| own.id != it.id);
@@ -118,21 +178,11 @@ fn stage_objects<'a, I: Iterator<Item = serde_json::Result<Object<'a>>>>(
             );
         }
         let value = |(name, raw): (&String, &&RawValue)| {
-            from_json(raw.get(), known[name].1).with_context(|| format!("column {name}"))
+            let cells = known.get_mut(name).expect("each name has been seen");
+            cells.of_json(raw.get(), style, conn).with_context(|| format!("column {name}"))
         };
         add(conn, &insert(table, &columns), &object.iter().map(value).collect::<Result<Vec<_>>>()?)
     })
-}
-
-/// Reads a value as a parameter over HTTP is read, and then holds it to its column's type.
-fn from_json(raw: &str, kind: Option<Type>) -> Result<Value> {
-    let text = match (raw.as_bytes()[0], kind) {
-        (b'"', Some(_)) => serde_json::from_str(raw)?,
-        (b'n', _) | (_, None | Some(Type::Bytes)) => return Ok(serde_json::from_str(raw)?),
-        (b't' | b'f', Some(kind)) if kind.is_number() => return Ok(serde_json::from_str(raw)?),
-        _ => raw.to_owned(),
-    };
-    parse(&text, kind.unwrap_or(Type::Text))
 }
 
 fn column<'t>(table: &'t Table, name: &str) -> Result<&'t Column> {
@@ -149,28 +199,14 @@ fn check_distinct(columns: &[&Column]) -> Result<()> {
     bail!("it has column {} twice", columns[at].name)
 }
 
-/// Such a value stays as it is written, so that the import can tell whether it would lose a zone.
-fn is_local_time(column: &Column) -> bool {
-    matches!(column_type(&column.declared_type), Some(Type::Timestamp | Type::Date))
-}
-
-/// The type that a column's values are read as.
-fn kind(column: &Column) -> Option<Type> {
-    let kind = column_type(&column.declared_type).filter(|_| !is_local_time(column))?;
-    Some(if kind.is_json() { Type::Json } else { kind })
-}
-
-/// A column gets its type only if SQLite would change no value for it. Others are judged later.
 fn create(conn: &Connection, table: &Table, columns: &[&Column]) -> Result<()> {
     ensure!(!columns.is_empty(), "it has no rows");
     check_distinct(columns)?;
     let define = |column: &&Column| {
-        let is_exact = kind(column).is_some_and(|it| ![Type::Json, Type::Numeric].contains(&it));
-        let declared = if is_exact { column.declared_type.as_str() } else { "" };
         let default = column.default.as_deref().unwrap_or("NULL");
         let is_word = meshrow_schema::lexer::tokens(default).count() == 1;
         let default = if is_word { default.to_owned() } else { format!("({default})") };
-        format!("{} {declared} DEFAULT {default}", quote(&column.name))
+        format!("{} DEFAULT {default}", quote(&column.name))
     };
     let part = |(column, part): (&Column, &meshrow_schema::KeyPart)| {
         let is_given = columns.iter().any(|it| it.id == column.id);

@@ -14,12 +14,16 @@ use rusqlite::limits::Limit;
 const CHUNK_BYTES: usize = 1 << 20;
 const HEEDED_PRAGMAS: [&str; 2] = ["ignore_check_constraints", "writable_schema"];
 
+/// The text of a file's first `bytes`.
+pub fn start_of(path: &Path, bytes: usize) -> Result<String> {
+    let mut start = Vec::new();
+    File::open(path)?.take(bytes as u64).read_to_end(&mut start)?;
+    Ok(UTF_8.decode(&start).0.into_owned())
+}
+
 /// Whether the file starts as a script does. One for PostgreSQL is refused.
 pub fn is_script(path: &Path) -> Result<bool> {
-    let mut start = Vec::new();
-    File::open(path)?.take(CHUNK_BYTES as u64).read_to_end(&mut start)?;
-    let (text, ..) = UTF_8.decode(&start);
-    let text = lexer::with_line_feeds(&text);
+    let text = lexer::with_line_feeds(&start_of(path, CHUNK_BYTES)?);
     let Some(first) = lexer::tokens(&text).next() else { return Ok(false) };
     ensure!(
         !first.is_any(&["SET", "\\"]),

@@ -64,6 +64,8 @@ pub struct Table {
     pub types: Vec<String>,
     /// The names and declared types of the others.
     generated: Vec<(String, String)>,
+    /// The columns that only the fleet generates. They are not sent, so it must give the same values.
+    pub expected: Vec<String>,
     pub strict: bool,
     pub key: Vec<String>,
     pub rows: u64,
@@ -117,7 +119,7 @@ impl Source {
         Ok(Self { conn, objects, tables, left_out })
     }
 
-    /// Also reads the generated columns that are ordinary ones in the fleet.
+    /// Also reads the generated columns that are ordinary ones in the fleet, and the other way round.
     pub fn fit_to(&mut self, live: &Catalog) {
         for table in &mut self.tables {
             let Some(target) = live.table(&table.name) else { continue };
@@ -127,6 +129,12 @@ impl Source {
                 table.columns.push(name);
                 table.types.push(declared);
             }
+            let is_generated =
+                |name: &String| target.column(name).is_some_and(|it| it.generated.is_some());
+            while let Some(at) = table.columns.iter().position(is_generated) {
+                table.types.remove(at);
+                table.expected.push(table.columns.remove(at));
+            }
         }
     }
 
@@ -135,12 +143,12 @@ impl Source {
         Ok(unless_damaged(self.conn.prepare(&sql)?.exists([]))?)
     }
 
-    /// Reads a table in key order, which is how a node takes rows fastest.
+    /// Reads a table in key order, which is how a node takes rows fastest. The
+    /// [expected](Table::expected) columns come last.
     pub fn select(&self, table: &Table) -> Result<rusqlite::Statement<'_>> {
-        let list =
-            |names: &[String]| names.iter().map(|it| quote(it)).collect::<Vec<_>>().join(", ");
+        let columns = list(&[&table.columns[..], &table.expected].concat());
         let order = if table.key.is_empty() { "NULL".into() } else { list(&table.key) };
-        let sql = format!("SELECT {} FROM {} ORDER BY {order}", list(&table.columns), table.from);
+        let sql = format!("SELECT {columns} FROM {} ORDER BY {order}", table.from);
         Ok(self.conn.prepare(&sql)?)
     }
 
@@ -172,6 +180,10 @@ impl Source {
         }
         Ok(damage)
     }
+}
+
+pub fn list(names: &[String]) -> String {
+    Vec::from_iter(names.iter().map(|it| quote(it))).join(", ")
 }
 
 fn connect(path: &Path) -> rusqlite::Result<Connection> {
@@ -253,6 +265,7 @@ impl Table {
         let generated = |what| list(what, "hidden > 1 ORDER BY cid");
         let mut table = Self {
             generated: generated("name")?.into_iter().zip(generated("type")?).collect(),
+            expected: Vec::new(),
             name: name.to_owned(),
             columns: list("name", "NOT hidden ORDER BY cid")?,
             types: list("type", "NOT hidden ORDER BY cid")?,

@@ -3,6 +3,7 @@
 use std::fs;
 use std::process::Command;
 
+use meshrow_schema::lexer::{items, render, tokenize};
 use serde_json::json;
 use tempfile::{TempDir, tempdir};
 
@@ -42,6 +43,34 @@ impl Shop {
         let (outcome, rows) = (self.run(&words), self.node.http.rows("SELECT * FROM goods"));
         assert!(outcome.is_ok() || rows == json!([]));
         outcome.map(|_| rows)
+    }
+
+    /// Imports a file into a new table `t (id, v …)`, and gives each `quote(v)`.
+    fn import_into(&self, column: &str, words: &str, text: &str) -> Result<Vec<String>, String> {
+        self.create(&format!("id INTEGER PRIMARY KEY, v {column}"));
+        let words = Vec::from_iter(["import"].into_iter().chain(words.split(' ')));
+        fs::write(self.dir.path().join(words[1]), text).unwrap();
+        let (outcome, values) = (self.run(&words), self.values());
+        assert!(outcome.is_ok() || values.is_empty(), "{outcome:?}");
+        outcome.map(|_| values)
+    }
+
+    fn create(&self, columns: &str) {
+        let ddl = json!(["DROP TABLE IF EXISTS t", format!("CREATE TABLE t ({columns})")]);
+        self.node.http.post("/v1/migrations", ddl).ok();
+    }
+
+    fn values(&self) -> Vec<String> {
+        let rows = self.node.http.rows("SELECT quote(v) FROM t ORDER BY id");
+        rows.as_array().unwrap().iter().map(|row| row[0].as_str().unwrap().to_owned()).collect()
+    }
+
+    /// Exports `t`, empties it, and imports the file.
+    fn reload(&self, format: &str, flags: &[&str]) -> Result<(), String> {
+        let printed = self.run(&["query", "SELECT * FROM t", "--format", format]).unwrap();
+        fs::write(self.dir.path().join("t"), printed).unwrap();
+        self.node.http.write("DELETE FROM t").ok();
+        self.run(&[&["import", "t"], flags].concat()).map(drop)
     }
 }
 
@@ -130,6 +159,123 @@ fn a_mistake_is_named_and_nothing_is_written() {
     ] {
         let found = shop.import(words, text).unwrap_err();
         assert!(found.contains(error), "{found}");
+    }
+}
+
+#[test]
+fn a_table_survives_its_own_export() {
+    const ANY: &str = r"NULL, 7, -9223372036854775808, 0.1 + 0.2, 1e300, 9e999, -9e999, '', ' ', 'abc',
+        '7', '007', '1.5', 'inf', '[1]', 'a,\b', 'x''00''', '\x00', x'', x'00ff', jsonb('{}')";
+    const DOCUMENTS: &str = r#"NULL, 7, 1.5, 'true', '"7"', '[1]', '{"a": 1.50}', jsonb('{}'),
+        jsonb('[1]'), jsonb('{"port": 80}')"#;
+    let shop = Shop::open();
+    // CSV has no types, so it cannot bring back every value that is not of its column's.
+    for (column, in_json, in_csv) in [
+        ("", ANY, ANY),
+        ("DATETIME", ANY, ANY),
+        ("TEXT", ANY, r"NULL, '', ' ', '7', '007', '\x00', 'x''00''', 'a' || char(13, 10)"),
+        ("BLOB", ANY, "NULL, x'', x'00ff', 'abc', '', '7', 7, 1.5"),
+        ("INTEGER", ANY, "NULL, 9223372036854775807, '', ' ', x'00ff'"),
+        ("REAL", ANY, "NULL, 2, 0.1 + 0.2, 5e-324, 1799452800123456768, 9e999, -9e999, ''"),
+        ("JSONB", DOCUMENTS, DOCUMENTS),
+        ("TIME", ANY, "'9:30', '10:00:00+02'"),
+        ("INET", ANY, "'10.0.0.1/32'"),
+        ("BOOLEAN", "0, 1", "0, 1"),
+        ("TIMESTAMPTZ", "'2027-01-05 09:00:00.25'", "'2027-01-05 09:00:00.25'"),
+        ("TEXT, g AS (id * 1.0), h TEXT AS (id || v) STORED", "'0'", "'0'"),
+    ] {
+        shop.create(&format!("id INTEGER PRIMARY KEY, v {column}"));
+        for (format, values) in [("json", in_json), ("raw-csv", in_csv)] {
+            assert_eq!(shop.reload(format, &[]), Ok(()), "{column} as {format}");
+            let tokens = tokenize(values);
+            let row = |(item, id)| format!("({id}, {})", render(item));
+            let rows = Vec::from_iter(items(&tokens).into_iter().zip(1..).map(row)).join(", ");
+            shop.node.http.write(&format!("REPLACE INTO t (id, v) VALUES {rows}")).ok();
+            let before = shop.values();
+            assert_eq!(shop.reload(format, &[]), Ok(()), "{column} as {format}");
+            assert_eq!(shop.values(), before, "{column} as {format}");
+            shop.node.http.write("DELETE FROM t").ok();
+        }
+    }
+    shop.create("id INTEGER PRIMARY KEY, v TEXT");
+    let fill = || _ = shop.node.http.write(r"INSERT INTO t VALUES (1, x'00ff'), (2, '\x00')").ok();
+    fill();
+    assert!(shop.reload("raw-csv", &[]).unwrap_err().contains("--convert"));
+    fill();
+    shop.reload("raw-csv", &["--convert"]).unwrap();
+    assert_eq!(shop.values(), ["X'00FF'", r"'\x00'"]);
+}
+
+#[test]
+fn a_value_changes_its_meaning_only_with_convert() {
+    let shop = Shop::open();
+    for (column, given, converted) in [
+        ("INTEGER", "007", "7"),
+        ("INTEGER", "+4930123", "4930123"),
+        ("REAL", "9007199254740993", "9007199254740992.0"),
+        ("REAL", "0.50000000000000000000001", "0.5"),
+        ("DATETIME", "007", "7"),
+        ("JSON", "1.50", "1.5"),
+        ("TIMESTAMPTZ", "2027-01-05 09:00:00.1234561", "'2027-01-05 09:00:00.123456'"),
+        ("UUID", "A0EEBC999C0B4EF8BB6D6BB9BD380A11", "'a0eebc99-9c0b-4ef8-bb6d-6bb9bd380a11'"),
+    ] {
+        for (file, text) in [
+            ("t.csv", format!("id,v\n1,{given}\n")),
+            ("t.tsv", format!("id\tv\n1\t{given}\n")),
+            ("t.json", format!(r#"[{{"id": 1, "v": "{given}"}}]"#)),
+            ("t.sql", format!("CREATE TABLE t (id, v); INSERT INTO t VALUES (1, '{given}')")),
+        ] {
+            let refusal = shop.import_into(column, file, &text).expect_err(&text);
+            assert!(refusal.contains("--convert"), "{refusal}");
+            let values = shop.import_into(column, &format!("{file} --convert"), &text);
+            assert_eq!(values.unwrap(), [converted], "{text}");
+        }
+    }
+    for (column, file, text, stored) in [
+        ("TIME", "t.csv", "id,v\n1,10:00:00+02", "'10:00:00+02'"),
+        ("REAL", "t.csv", "id,v\n1,0.10000000000000001", "0.1"),
+        ("REAL", "t.csv", "\"id\",\"v\"\n\"1\",\"\"", "NULL"),
+        ("BLOB", "t.csv", "\"id\",\"v\"\n\"1\",\"\\x00\"", "X'00'"),
+        ("JSON", "t.json", r#"{"id": 1, "v": [12]}"#, "'[12]'"),
+        ("TEXT", "t.json", r#"[{"id": 1, "v": [12]}]"#, "'[12]'"),
+        ("TEXT", "t.tsv", "id\tv\n1\t\"a\nb\"", "'a\nb'"),
+    ] {
+        assert_eq!(shop.import_into(column, file, text).unwrap(), [stored], "{text}");
+    }
+    for (column, file, text, words) in [
+        ("REAL", "t.json", r#"{"id": 1, "v": 9007199254740993}"#, "--convert"),
+        ("", "t.json", r#"{"id": 1, "v": 0.12345678901234567890123}"#, "--convert"),
+        ("", "t.json", r#"{"id": 1, "v": [80, 81]}"#, "--convert"),
+        ("TEXT", "t.tsv", "id\tv\n1\t\"Hello\"\n", "--convert"),
+        ("TEXT", "t.tsv", "id\tv\n1\t\"a\n2\tb\"\n", "quotes join lines"),
+    ] {
+        let refusal = shop.import_into(column, file, text).expect_err(text);
+        assert!(refusal.contains(words), "{refusal}");
+    }
+}
+
+#[test]
+fn a_row_that_the_table_would_refuse_is_found_before_any_is_written() {
+    let shop = Shop::open();
+    let rows = String::from_iter((1..=5000).map(|id| format!("{id},{id}\n")));
+    for (column, words) in [
+        ("INT CHECK (v < 5000)", "CHECK constraint failed"),
+        ("INT, g AS (nullif(v, 5000)) NOT NULL", "NOT NULL constraint failed"),
+    ] {
+        let refusal = shop.import_into(column, "t.csv", &format!("id,v\n{rows}")).unwrap_err();
+        assert!(refusal.contains(words) && refusal.contains("(5000, 5000)"), "{refusal}");
+    }
+}
+
+#[test]
+fn a_header_that_begins_like_sql_is_still_a_header() {
+    let shop = Shop::open();
+    for (name, delimiter) in [("begin", ","), ("begin", ";"), ("set", "\t"), ("create", ",")] {
+        shop.create(&format!("id INTEGER PRIMARY KEY, v, \"{name}\""));
+        let text = format!("{name},id,v\nx,1,a\n").replace(',', delimiter);
+        fs::write(shop.dir.path().join("rows"), text).unwrap();
+        shop.run(&["import", "rows", "--table", "t"]).unwrap();
+        assert_eq!(shop.values(), ["'a'"]);
     }
 }
 

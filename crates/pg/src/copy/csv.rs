@@ -2,19 +2,26 @@
 
 use anyhow::{Result, anyhow};
 use bytes::Bytes;
-use meshrow_store::Record;
+use meshrow_api::Value;
 
-use super::fields::Fields;
+use super::fields::{Field, Fields};
 use super::input::{Data, Target};
 use super::{Format, Header, Options};
 use crate::parameter::Parameter;
-use crate::types::Type;
 
 /// A file whose first line names its columns.
 pub struct Csv {
     pub names: Vec<String>,
+    /// Each of those is in quotes.
+    pub quotes_names: bool,
     bytes: Bytes,
     options: Options,
+}
+
+/// A value that is not NULL.
+pub struct CsvField {
+    pub text: String,
+    pub is_quoted: bool,
 }
 
 impl Csv {
@@ -31,36 +38,57 @@ impl Csv {
                 quotes_whole_fields: true,
                 ..Options::of(Format::Csv)
             };
-            Self { names: names(&bytes, &options), bytes: bytes.clone(), options }
+            let header = header(&bytes, &options);
+            let names = header.iter().map(|it| String::from_utf8_lossy(it.bytes.trim_ascii()));
+            let quotes_names = header.iter().all(|it| it.is_quoted);
+            Self {
+                names: names.map(Into::into).collect(),
+                quotes_names,
+                bytes: bytes.clone(),
+                options,
+            }
         };
         let fit = |it: &Self| (it.names.iter().filter(|it| is_column(it)).count(), it.names.len());
         b"|\t;,".map(with).into_iter().max_by_key(fit).expect("there are delimiters")
     }
 
-    /// Gives `take` each row. `kinds` has the type to read for each name, and none for text as it is.
+    pub fn delimiter(&self) -> u8 {
+        self.options.delimiter
+    }
+
+    /// Gives `take` each row and its line, for as long as it says so. Says whether it took all.
     pub fn read(
-        self,
-        kinds: &[Option<Type>],
-        mut take: impl FnMut(Record) -> Result<()>,
-    ) -> Result<()> {
-        let target = |(name, kind): (String, &Option<Type>)| {
-            let parameter = kind.map_or(Parameter::Unknown, |it| Parameter::Exact(it, it.oid()));
+        &self,
+        mut take: impl FnMut(u64, Vec<Option<CsvField>>) -> Result<bool>,
+    ) -> Result<bool> {
+        let target = |name: &String| {
+            let (name, parameter) = (name.clone(), Parameter::Unknown);
             // So a row of bare delimiters is always left out.
             Target { name, parameter, not_null: true, zone: Default::default() }
         };
-        let targets = self.names.into_iter().zip(kinds).map(target).collect();
-        let data = Data { bytes: self.bytes, options: self.options, targets };
-        data.read_part(0, 1).try_for_each(|it| take(it.map_err(|it| anyhow!(it.message))?))
+        let targets = self.names.iter().map(target).collect();
+        let data = Data { bytes: self.bytes.clone(), options: self.options.clone(), targets };
+        for row in data.read_with_fields(0, 1) {
+            let (line, (values, fields)) = row.map_err(|it| anyhow!(it.message))?;
+            let field = |(value, field): (Value, Field)| match value {
+                Value::Text(text) => Some(CsvField { text, is_quoted: field.is_quoted }),
+                _ => None,
+            };
+            if !take(line, values.into_iter().zip(fields).map(field).collect())? {
+                return Ok(false);
+            }
+        }
+        Ok(true)
     }
 }
 
-fn names(bytes: &[u8], options: &Options) -> Vec<String> {
+/// The first row that is not blank, without any blank fields at its end.
+fn header<'a>(bytes: &'a [u8], options: &'a Options) -> Vec<Field<'a>> {
     let mut fields = Fields::new(bytes, options);
-    while let Ok(Some(row)) = fields.next_row() {
+    while let Ok(Some(mut row)) = fields.next_row() {
         if let Some(last) = row.iter().rposition(|it| !it.bytes.trim_ascii().is_empty()) {
-            let names =
-                row[..=last].iter().map(|it| String::from_utf8_lossy(it.bytes.trim_ascii()));
-            return names.map(Into::into).collect();
+            row.truncate(last + 1);
+            return row;
         }
     }
     Vec::new()

@@ -12,6 +12,7 @@ pub(super) struct Field<'a> {
     pub bytes: Cow<'a, [u8]>,
     /// It is written just as `NULL` is.
     pub is_null: bool,
+    pub is_quoted: bool,
 }
 
 pub(super) struct Fields<'a> {
@@ -92,7 +93,9 @@ impl<'a> Fields<'a> {
             bytes.to_mut().extend(rest);
         }
         let spelt = &start[..start.len() - self.rest.len()];
-        Ok(Field { bytes, is_null: spelt.len() == null.len() && spelt.iter().eq(null.as_bytes()) })
+        let is_null = spelt.len() == null.len() && spelt.iter().eq(null.as_bytes());
+        let is_quoted = format == Format::Csv && spelt.first() == Some(&self.options.quote);
+        Ok(Field { bytes, is_null, is_quoted })
     }
 
     fn plain(&mut self) -> &'a [u8] {
@@ -157,7 +160,8 @@ impl<'a> Fields<'a> {
         let field = |_| {
             let length = self.number(4)?;
             let is_null = length == u32::MAX as usize;
-            Ok(Field { bytes: self.take(if is_null { 0 } else { length })?.into(), is_null })
+            let bytes = self.take(if is_null { 0 } else { length })?.into();
+            Ok(Field { bytes, is_null, is_quoted: false })
         };
         (0..count).map(field).collect::<Result<_>>().map(Some)
     }

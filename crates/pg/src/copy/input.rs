@@ -22,6 +22,8 @@ const SORTED_BYTES: usize = 4 << 20;
 /// A thread for each core but one reads such data, up to this many.
 const MOST_THREADS: usize = 4;
 
+type Row<'a> = (Vec<Value>, Vec<Field<'a>>);
+
 /// A column that is filled.
 #[derive(Debug)]
 pub(crate) struct Target {
@@ -110,6 +112,15 @@ impl Data {
         part: usize,
         count: usize,
     ) -> impl Iterator<Item = Result<Record>> + Send {
+        self.read_with_fields(part, count).map(|it| it.map(|(line, (values, _))| (line, values)))
+    }
+
+    /// The same, each with its line and with the fields that its values come from.
+    pub(super) fn read_with_fields(
+        &self,
+        part: usize,
+        count: usize,
+    ) -> impl Iterator<Item = Result<(u64, Row<'_>)>> + Send {
         let mut fields = Fields::new(&self.bytes, &self.options);
         let mut header = self.options.header;
         let left_at = |part| self.bytes.len() - self.bytes.len() * part / count;
@@ -125,12 +136,12 @@ impl Data {
     }
 
     /// It takes only a row at whose start a `wanted` number of bytes is left.
-    fn next_values(
+    fn next_values<'a>(
         &self,
-        fields: &mut Fields,
+        fields: &mut Fields<'a>,
         header: &mut Header,
         wanted: &RangeInclusive<usize>,
-    ) -> Result<Option<Vec<Value>>> {
+    ) -> Result<Option<Row<'a>>> {
         let mut follows_blank = false;
         while let Some(left) = Some(fields.left()).filter(|left| left >= wanted.start())
             && let Some(row) = fields.next_row()?
@@ -149,9 +160,9 @@ impl Data {
             match std::mem::take(header) {
                 Header::Absent if left > *wanted.end() => {}
                 Header::Absent => {
-                    let values = self.values(row)?;
+                    let values = self.values(&row)?;
                     if !self.is_filler(&values) {
-                        return Ok(Some(values));
+                        return Ok(Some((values, row)));
                     }
                 }
                 header => self.check_header(&row, header)?,
@@ -202,11 +213,11 @@ impl Data {
         Ok(())
     }
 
-    fn values(&self, row: Vec<Field>) -> Result<Vec<Value>> {
+    fn values(&self, row: &[Field]) -> Result<Vec<Value>> {
         let (options, is_csv) = (&self.options, self.options.format == Format::Csv);
         let is_blank = |field: &Field| is_csv && field.bytes.trim_ascii().is_empty();
         if !row.get(self.targets.len()..).is_some_and(|extra| extra.iter().all(is_blank)) {
-            return Err(self.miscount(&row));
+            return Err(self.miscount(row));
         }
         let value = |(field, target): (&Field, &Target)| {
             let is_null = field.is_null && !options.force_not_null.has(&target.name)

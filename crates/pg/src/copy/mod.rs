@@ -7,7 +7,7 @@ mod input;
 mod output;
 mod sorted;
 
-pub use self::csv::Csv;
+pub use self::csv::{Csv, CsvField};
 pub(crate) use input::{Receiver, Target};
 pub(crate) use output::Encoder;
 

@@ -1,0 +1,81 @@
+//! Tries a file's rows on a private copy of the fleet's table, so that no constraint stops an import halfway.
+
+use anyhow::{Result, bail};
+use meshrow_schema::lexer::{Token, tokenize, tokens};
+use meshrow_schema::{Catalog, quote};
+use meshrow_values::from_sqlite;
+use rusqlite::types::ValueRef;
+use rusqlite::{Connection, params_from_iter};
+
+use super::changes::show;
+use super::source::{Table, list};
+
+pub struct Trial<'t> {
+    table: &'t Table,
+    conn: Connection,
+    insert: String,
+    clear: String,
+}
+
+impl<'t> Trial<'t> {
+    /// Nothing if the table has no rule beyond its columns' types. No rule reads two columns, so the
+    /// rows that the fleet has do not matter.
+    pub fn of(
+        table: &'t Table,
+        catalog: &Catalog,
+        target: &meshrow_schema::Table,
+    ) -> Result<Option<Self>> {
+        let indexes =
+            catalog.indexes.iter().filter(|it| it.table.eq_ignore_ascii_case(&target.name));
+        let computes = |sql: &&str| {
+            let is_more = |it: &Token| it.is_any(&["(", "WHERE", "->", "->>"]);
+            tokens(sql).filter(is_more).count() > 1
+        };
+        let indexes = Vec::from_iter(indexes.map(|it| it.sql.as_str()).filter(computes));
+        let checks = tokenize(&target.sql).iter().filter(|it| it.is("CHECK")).count();
+        if indexes.is_empty()
+            && checks == target.regular_columns().len()
+            && target.columns.iter().all(|it| it.generated.is_none())
+        {
+            return Ok(None);
+        }
+        let (conn, name) = (Connection::open("")?, quote(&target.name));
+        ["BEGIN", &target.sql].iter().chain(&indexes).try_for_each(|it| conn.execute_batch(it))?;
+        let marks = vec!["?"; table.columns.len()].join(", ");
+        let mut insert = format!("INSERT INTO {name} ({}) VALUES ({marks})", list(&table.columns));
+        if !table.expected.is_empty() {
+            insert += &format!(" RETURNING {}", list(&table.expected));
+        }
+        let clear = format!("DELETE FROM {name}");
+        Ok(Some(Self { table, conn, insert, clear }))
+    }
+
+    /// `row` has the values to store, and then those that the table is [expected](Table::expected) to generate.
+    pub fn add(&self, row: &[ValueRef]) -> Result<()> {
+        let (values, expected) = row.split_at(self.table.columns.len());
+        let mut insert = self.conn.prepare_cached(&self.insert)?;
+        let generate = |row: &rusqlite::Row| {
+            Ok(Vec::from_iter((0..expected.len()).map(|at| from_sqlite(row.get_ref_unwrap(at)))))
+        };
+        let outcome = insert.query_map(params_from_iter(values), generate)?.next().transpose();
+        let generated = outcome.or_else(|error| {
+            let shown = Vec::from_iter(values.iter().take(8).map(|it| show(&from_sqlite(*it))));
+            bail!("it would refuse the row ({}): {error}. Correct or delete it", shown.join(", "))
+        })?;
+        let all = self.table.expected.iter().zip(expected).zip(generated.unwrap_or_default());
+        for ((name, given), own) in all {
+            let given = from_sqlite(*given);
+            // CSV has no types, and SQLite may give a whole real as an integer.
+            let [a, b] = [&given, &own].map(|it| it.to_string());
+            if a.trim_end_matches(".0") != b.trim_end_matches(".0") {
+                bail!(
+                    "the fleet generates column {name} as {}, so it cannot take the file's {}",
+                    show(&own),
+                    show(&given)
+                );
+            }
+        }
+        self.conn.prepare_cached(&self.clear)?.execute([])?;
+        Ok(())
+    }
+}

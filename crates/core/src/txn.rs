@@ -25,8 +25,9 @@ use crate::ids::{HlcTimestamp, Micros, OriginId, TxnId};
 
 /// The most bytes of encoded row effects in one transaction.
 pub const MAX_ROWS_BYTES: usize = 320 << 20;
-/// The most bytes in one encoded transaction.
-pub const MAX_TXN_BYTES: usize = MAX_ROWS_BYTES + (4 << 20);
+/// The most bytes in one encoded transaction that a node takes from a peer. It is all that a log's
+/// record can hold, since 0.4.0 could acknowledge that much.
+pub const MAX_TXN_BYTES: usize = 1 << 30;
 /// A longer transaction crosses the wire in fragments of this size.
 pub const FRAGMENT_BYTES: usize = 64 << 10;
 /// Up to this length, its fragments are instead short enough to go in datagrams.

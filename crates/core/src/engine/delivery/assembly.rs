@@ -8,11 +8,12 @@ use crate::engine::node::Outbox;
 use crate::engine::{Action, MAX_PUSHED_TXN_BYTES, Want};
 use crate::fleet_state::FleetState;
 use crate::ids::{Address, MILLI, Micros, OriginId, SECOND, TxnId};
-use crate::txn::{Fragment, MAX_TXN_BYTES};
+use crate::txn::{Fragment, MAX_ROWS_BYTES, MAX_TXN_BYTES};
 
 /// Pushed transactions may take half of each, so that pulled ones always find room.
 const MAX_PARTIAL: usize = 512;
-const MAX_STAGED_BYTES: usize = 4 * MAX_TXN_BYTES;
+const MAX_STAGED_BYTES: usize = 4 * (MAX_ROWS_BYTES + (4 << 20));
+const _: () = assert!(MAX_STAGED_BYTES >= MAX_TXN_BYTES);
 /// A transaction whose origin died halfway is dropped after this long without a new fragment.
 const ABANDONED: Micros = 60 * SECOND;
 /// When room is short, this long is enough.

@@ -58,6 +58,21 @@ impl Change {
         self.steps.iter().filter_map(|step| step.before.as_deref())
     }
 
+    /// How many more bytes its decree has room for. A vote carries that in one frame of 8 MiB.
+    pub fn room(&self) -> Result<usize, Error> {
+        const MOST_BYTES: usize = 15 << 19;
+        let size = |Step { sql, before, after }: &Step| {
+            sql.len() + before.iter().chain(after).map(String::len).sum::<usize>()
+        };
+        MOST_BYTES.checked_sub(self.steps.iter().map(size).sum()).ok_or_else(|| {
+            Error::TooLarge(
+                "a schema change is limited to 7.5 MiB as it is sent to peers, and each change of a \
+                 column repeats its table's whole definition. Send it in parts"
+                    .into(),
+            )
+        })
+    }
+
     /// The bytes that a decree carries.
     pub fn encode(&self) -> Vec<u8> {
         postcard::to_extend(self, vec![FORMAT]).expect("strings and integers always encode")

@@ -38,11 +38,12 @@ pub fn draft(
     let limits = Limits { run_time: limits.run_time.min(run_time), ..limits };
     let (fence, source) = (Fence::raise(shared)?, shared.source_of(request));
     let mut local = view::open(shared)?.run_after(change, request, &limits)?;
-    if local.rows.len() > MAX_MIGRATION_ROWS_BYTES {
+    let room = change.room().unwrap_or(0).min(MAX_MIGRATION_ROWS_BYTES);
+    if local.rows.len() > room {
         let error = format!(
             "a transaction that changes the schema may also change {} MiB of rows, and this one \
              changes {:.1}: commit the schema change first; nothing was written",
-            MAX_MIGRATION_ROWS_BYTES >> 20,
+            ((room * 10) >> 20) as f64 / 10.0,
             local.rows.len() as f64 / f64::from(1 << 20),
         );
         return Err(ApiError::new(Code::TooLarge, error));

@@ -261,3 +261,21 @@ fn a_write_with_a_short_timeout_does_not_sit_out_a_slow_vote() {
         assert_eq!(node.count(), id);
     });
 }
+
+#[test]
+fn a_change_that_no_vote_could_carry_is_refused_and_the_largest_that_fits_passes() {
+    let fleet = TestFleet::up(3, 1);
+    let node = fleet.n(1);
+    let columns = (0..20).map(|at| format!("c{at} NOT NULL DEFAULT '{}'", "x".repeat(25_000)));
+    let columns = Vec::from_iter(columns).join(", ");
+    node.migrate(&format!("CREATE TABLE wide (id INT PRIMARY KEY, {columns})")).ok();
+    let relax = |count| {
+        let ddl =
+            (0..count).map(|at| format!("ALTER TABLE wide ALTER COLUMN c{at} DROP NOT NULL;"));
+        node.migrate(&String::from_iter(ddl))
+    };
+    relax(18).refused(413, "too_large", "Send it in parts");
+    node.write("INSERT INTO items VALUES (1, 0)").ok();
+    let sql = "SELECT sum(\"notnull\") FROM pragma_table_info('wide') WHERE name != 'id'";
+    assert_eq!(fleet.n(2).rows_after(&relax(15).token(), sql), json!([[5]]));
+}

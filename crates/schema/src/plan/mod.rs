@@ -75,9 +75,11 @@ fn rehearse_on<S: AsRef<str>>(
             draft.statement(ddl[number].as_ref(), statement, exempt).map_err(|error| {
                 error.blame(Some(number), &describe(ddl[number].as_ref(), statement))
             })?;
+            draft.change.room()?;
         }
     }
-    draft.finish()
+    let (change, catalog) = draft.finish()?;
+    change.room().map(|_| (change, catalog))
 }
 
 /// Enough of a statement for its author to find it.
@@ -122,6 +124,7 @@ impl Draft {
         for statement in lexer::statements(&tokenize(ddl)) {
             let judged = self.statement(ddl, statement, &|_| false);
             judged.map_err(|it| it.blame(None, &describe(ddl, statement)))?;
+            self.change.room()?;
         }
         Ok(())
     }

@@ -20,5 +20,5 @@ An idle fleet makes no seal, so the discard asks for one with `Reopen`. It does 
 
 **Cost.** The list stands for as long as any member is down. After damage, the node's own former member must be retired first.
 
-**Tests.** In `stranded`: `a_discard_is_refused_while_an_absent_member_may_bring_the_write`, `a_discard_also_holds_for_a_disk_that_returns_with_the_write_afterwards` and
+**Tests.** In `stranded`: `a_replay_and_a_discard_are_refused_while_an_absent_member_may_bring_the_write`, `a_discard_also_holds_for_a_disk_that_returns_with_the_write_afterwards` and
 `an_idle_fleet_seals_for_the_discard_of_a_run_that_it_never_heard_of`. Each fails without its part.

@@ -17,4 +17,4 @@ for its files only force leaves anything out.
 **Cost.** After a fork, a write to a table that both sides had, and that was then dropped, is skipped until the table exists again.
 
 **Test.** `stranded::the_writes_of_a_fork_do_not_go_with_what_the_other_side_has_dropped` fails without the fix.
-`stranded::what_was_dropped_is_left_out_long_afterwards_and_by_force_for_an_earlier_release` guards what worked.
+`stranded::what_was_dropped_is_left_out_by_force_for_an_earlier_release` guards what worked.

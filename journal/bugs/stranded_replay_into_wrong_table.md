@@ -21,4 +21,4 @@ until the name exists again.
 
 **Test.** `stranded::the_writes_of_a_fork_go_only_to_the_tables_and_columns_that_they_named` and
 `stranded::the_writes_of_a_fork_that_an_earlier_release_kept_are_judged_by_their_sql` fail on the release before.
-`stranded::a_replay_follows_the_fleets_renames_and_leaves_out_what_it_dropped` guards what worked.
+`stranded::a_replay_follows_the_fleets_renames_and_waits_for_what_it_dropped_to_be_created_again` guards what worked.

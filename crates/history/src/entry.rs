@@ -53,15 +53,16 @@ pub struct Source {
 pub struct Held {
     /// It held all up to this time.
     floor: Micros,
-    later: BTreeMap<OriginId, Micros>,
+    /// In order of origin.
+    later: Vec<(OriginId, Micros)>,
 }
 
 impl Held {
     pub fn of(fleet_state: &FleetState) -> Self {
         let floor = fleet_state.prune_point();
         let open = fleet_state.origins().iter().map(|(id, origin)| (*id, origin.time));
-        let later = fleet_state.write_times().chain(open).filter(|it| it.1 > floor).collect();
-        Self { floor, later }
+        let later = fleet_state.write_times().chain(open).filter(|it| it.1 > floor);
+        Self { floor, later: BTreeMap::from_iter(later).into_iter().collect() }
     }
 
     pub(crate) fn origins(&self) -> usize {
@@ -69,10 +70,12 @@ impl Held {
     }
 
     fn until(&self, origin: OriginId) -> Micros {
-        self.later.get(&origin).copied().unwrap_or(self.floor)
+        self.later
+            .binary_search_by_key(&origin, |it| it.0)
+            .map_or(self.floor, |at| self.later[at].1)
     }
 
-    pub(crate) fn covers(&self, stamp: HlcTimestamp) -> bool {
+    pub fn covers(&self, stamp: HlcTimestamp) -> bool {
         stamp.time <= self.until(stamp.origin)
     }
 

@@ -59,6 +59,10 @@ pub fn run(args: Args) -> anyhow::Result<()> {
 
 fn report(done: &str, outcome: &StrandedOutcome) -> anyhow::Result<()> {
     say(format!("{done} {}", count(outcome.transactions, "transaction")))?;
+    if outcome.partial > 0 {
+        let partial = count(outcome.partial, "transaction");
+        say(format!("of {partial}, it left out the changes to dropped tables and columns"))?;
+    }
     for skipped in &outcome.reasons {
         say(format!("skipped {}: {}", skipped.token, skipped.reason))?;
     }

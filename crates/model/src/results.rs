@@ -65,6 +65,9 @@ pub struct StrandedOutcome {
     /// The oldest 10,000 of those.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub reasons: Vec<SkippedTransaction>,
+    /// How many force has replayed without their changes to dropped tables and columns.
+    #[serde(default)]
+    pub partial: u64,
     /// How many discarded ones may still take effect. Only a node of the third release discards any such.
     #[serde(default)]
     pub may_arrive: u64,

@@ -7,7 +7,8 @@
 use meshrow_core::fleet_state::FleetState;
 use meshrow_core::ids::FleetId;
 use meshrow_core::rows::{Effect, Op};
-use meshrow_schema::{Catalog, Column, Table};
+use meshrow_history::Held;
+use meshrow_schema::{Catalog, Column, Fit, Table};
 use meshrow_store::key_bytes_under;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
@@ -22,6 +23,8 @@ const OTHER_NAMES: &str = "an earlier release kept it, and its table or a column
                            another name now; name any rename with --renamed";
 const DROPPED: &str =
     "an earlier release kept it, and its table or a column seems to have been dropped since";
+const NAMELESS: &str = "a table or column that it changed was dropped before it was stranded; \
+                        --force replays the rest of it";
 
 /// The fleet and the schema under which effects were written.
 #[derive(Serialize, Deserialize)]
@@ -38,6 +41,9 @@ pub struct Basis {
     /// The effects only fitted this schema. They may have been written under other constraints.
     #[serde(default)]
     pub is_inferred: bool,
+    /// What their node held when they were stranded, if that is known. They saw no other write.
+    #[serde(default)]
+    pub held: Option<Held>,
 }
 
 impl Basis {
@@ -45,7 +51,7 @@ impl Basis {
     pub fn new(catalog: Catalog, fleet_state: &FleetState) -> Self {
         let decree = Some((fleet_state.decree_number(), fleet_state.latest_digest()));
         let (fleet, lineage) = (fleet_state.fleet(), Some(fleet_state.lineage()));
-        Self { fleet, decree, lineage, catalog, is_unproven: false, is_inferred: false }
+        Self { fleet, decree, lineage, catalog, is_unproven: false, is_inferred: false, held: None }
     }
 }
 
@@ -59,8 +65,16 @@ pub enum Source<'a> {
     },
 }
 
-/// The effect for today's schema, `None` if what it changed has been dropped, or why it is skipped.
-pub type Fit = Result<Option<Effect>, String>;
+/// A stranded effect under today's schema.
+#[derive(Default)]
+pub struct Fitted {
+    /// Absent if force has left all of it out.
+    pub effect: Option<Effect>,
+    /// Force has left out a part that was dropped, and that has no name to be created again under.
+    pub is_partial: bool,
+    /// It goes to the table and columns that it was written to, so it has met their constraints.
+    pub is_checked: bool,
+}
 
 /// Fits stranded effects to the node's present schema.
 pub struct Fitter<'a> {
@@ -79,11 +93,6 @@ impl Fitter<'_> {
             if basis.fleet == self.fleet_state.fleet() && basis.decree.is_some_and(is_agreed))
     }
 
-    /// Whether its effects are known to have met the constraints that today's schema follows from.
-    pub fn is_checked(&self, source: &Source) -> bool {
-        self.follows(source) && matches!(source, Source::Known(basis) if !basis.is_inferred)
-    }
-
     /// A hash of the row that an effect was written to, whether or not it fits.
     pub fn row_of(&self, source: &Source, effect: &Effect) -> u64 {
         let catalog = if let Source::Known(basis) = source { &basis.catalog } else { self.catalog };
@@ -92,7 +101,8 @@ impl Fitter<'_> {
         xxh3_64(&key_bytes_under(effect.table, &effect.key, collations))
     }
 
-    pub fn fit(&self, source: &Source, effect: &Effect) -> Fit {
+    /// Fails with the reason why its transaction must be skipped.
+    pub fn fit(&self, source: &Source, effect: &Effect) -> Result<Fitted, String> {
         let is_of_this_fleet = match source {
             Source::Known(basis) => basis.fleet == self.fleet_state.fleet(),
             Source::Described { is_of_this_fleet, .. } => *is_of_this_fleet,
@@ -102,97 +112,125 @@ impl Fitter<'_> {
         }
         match source {
             Source::Known(basis) if basis.is_unproven && !self.force => Err(UNPROVEN.into()),
-            Source::Known(_) if self.follows(source) => Ok(Some(effect.clone())),
-            Source::Known(basis) => {
-                let is_unforked =
-                    is_of_this_fleet && basis.lineage == Some(self.fleet_state.lineage());
-                self.by_name(&basis.catalog, effect, is_unforked)
-            }
+            Source::Known(basis) => self.by_basis(basis, effect, self.follows(source)),
             Source::Described { sql, .. } => self.by_description(sql, effect),
         }
     }
 
-    /// Unless the schema `is_unforked`, what the fleet has dropped may only have had the same id.
-    fn by_name(&self, then: &Catalog, effect: &Effect, is_unforked: bool) -> Fit {
-        let Some(old) = then.table_by_id(effect.table) else {
-            return if has_dropped(then, effect.table) { Ok(None) } else { Err(UNKNOWN.into()) };
-        };
-        let name = &old.name;
-        let new = match self.catalog.table(name) {
-            None if is_unforked && has_dropped(self.catalog, old.id) => return Ok(None),
-            None => return Err(format!("the fleet has no table {name}")),
-            Some(new) if new.id != old.id && !self.force => {
-                return Err(format!("the table {name} may have been created anew since"));
-            }
-            Some(new) => new,
-        };
-        let is_same_key =
+    /// Today's ids mean what the basis's did only if today's schema `follows` from it.
+    fn by_basis(&self, basis: &Basis, effect: &Effect, follows: bool) -> Result<Fitted, String> {
+        // A basis may be a little older than the writes, if it was saved before a crash.
+        let is_older = basis.catalog.fit(effect.table, effect.columns()) == Fit::Unknown;
+        let then = if follows && is_older { self.catalog } else { &basis.catalog };
+        let (old, is_partial) = self.rest_of(then, effect, NAMELESS)?;
+        let Some(old) = old else { return Ok(Fitted { is_partial, ..Fitted::default() }) };
+        let same = self.catalog.table_by_id(old.id).filter(|_| follows);
+        let namesake = self.catalog.table(&old.name).map(|it| (it, it.id == old.id));
+        let new = self.successor(("table", &old.name), same, namesake)?;
+        let is_same_table = same.is_some();
+        let is_same_key = || {
             old.key.iter().map(|it| &it.collation).eq(new.key.iter().map(|it| &it.collation))
-                && old.key_columns().zip(new.key_columns()).all(|(old, new)| are_alike(old, new));
-        if !is_same_key {
-            return Err(format!("the fleet's table {name} has another primary key"));
+                && old.key_columns().zip(new.key_columns()).all(|(old, new)| are_alike(old, new))
+        };
+        if !is_same_table && !is_same_key() {
+            return Err(format!("the fleet's table {} has another primary key", old.name));
         }
-        let mut cells = Vec::new();
+        let (mut cells, mut is_checked) = (Vec::new(), is_same_table && !basis.is_inferred);
         for (id, value) in &effect.cells {
-            cells
-                .extend(self.column_for(old, new, *id, is_unforked)?.map(|id| (id, value.clone())));
+            let Some(column) = old.column_by_id(*id) else { continue };
+            let same = new.column_by_id(*id).filter(|_| is_same_table);
+            is_checked &= same.is_some();
+            cells.push((self.column_for((old, column), new, same)?, value.clone()));
         }
         cells.sort_by_key(|(id, _)| *id);
+        if let Some(pair) = cells.windows(2).find(|it| it[0].0 == it[1].0) {
+            let name = &new.column_by_id(pair[0].0).expect("it was just found").name;
+            return Err(format!("two of its columns are now the fleet's {}.{name}", new.name));
+        }
         let is_void = effect.op == Op::Update && cells.is_empty();
-        Ok((!is_void).then(|| Effect { table: new.id, cells, ..effect.clone() }))
+        let (op, knew, key) = (effect.op, effect.knew, effect.key.clone());
+        let effect = (!is_void).then_some(Effect { table: new.id, op, key, cells, knew });
+        Ok(Fitted { effect, is_partial, is_checked })
     }
 
-    /// The id in `new` of the column that had `id` in `old`.
+    /// The effect's table in `catalog`, and whether a part of the effect has been dropped from that.
+    /// Only force allows such a loss, and `why` is the refusal.
+    fn rest_of<'c>(
+        &self,
+        catalog: &'c Catalog,
+        effect: &Effect,
+        why: &str,
+    ) -> Result<(Option<&'c Table>, bool), String> {
+        match catalog.fit(effect.table, effect.columns()) {
+            Fit::Whole(table) => Ok((Some(table), false)),
+            Fit::Unknown => Err(UNKNOWN.into()),
+            _ if !self.force => Err(why.into()),
+            Fit::Part(table, _) => Ok((Some(table), true)),
+            Fit::Dropped => Ok((None, true)),
+        }
+    }
+
+    /// Chooses what takes the writes to a table or column of this name. `same` is that very one, if
+    /// it is known to exist. Its `namesake` comes with whether it has the old id.
+    fn successor<T>(
+        &self,
+        (kind, name): (&str, &str),
+        same: Option<T>,
+        namesake: Option<(T, bool)>,
+    ) -> Result<T, String> {
+        match (same, namesake) {
+            (None, None) => Err(format!("the fleet has no {kind} {name}")),
+            (None, Some((_, false))) if !self.force => {
+                Err(format!("the {kind} {name} may have been created anew since"))
+            }
+            (Some(_), Some((_, false))) if !self.force => Err(format!(
+                "the {kind} {name} has been renamed, and another has its name; --force writes to the \
+                 renamed one"
+            )),
+            (Some(it), _) | (None, Some((it, _))) => Ok(it),
+        }
+    }
+
+    /// The id in `new` for a column of the table `old`.
     fn column_for(
         &self,
-        old: &Table,
+        (old, column): (&Table, &Column),
         new: &Table,
-        id: u32,
-        is_unforked: bool,
-    ) -> Result<Option<u32>, String> {
-        let Some(column) = old.column_by_id(id) else {
-            return if id < old.next_column_id { Ok(None) } else { Err(UNKNOWN.into()) };
-        };
+        same: Option<&Column>,
+    ) -> Result<u32, String> {
+        let namesake = new.column(&column.name).map(|it| (it, it.id == column.id));
         let name = format!("{}.{}", old.name, column.name);
-        let is_dropped =
-            old.id == new.id && id < new.next_column_id && new.column_by_id(id).is_none();
-        match new.column(&column.name) {
-            None if is_unforked && is_dropped => Ok(None),
-            None => Err(format!("the fleet has no column {name}")),
-            Some(now) if !are_alike(column, now) => {
-                Err(format!("the fleet's column {name} has another type"))
-            }
-            Some(now) if now.id != id && !self.force => {
-                Err(format!("the column {name} may have been created anew since"))
-            }
-            Some(now) => Ok(Some(now.id)),
+        let now = self.successor(("column", &name), same, namesake)?;
+        match same.is_some() || are_alike(column, now) {
+            true => Ok(now.id),
+            false => Err(format!("the fleet's column {name} has another type")),
         }
     }
 
     /// Today's description must say what the old one did, though it lacks dropped columns. Nothing
     /// says whether the fleet has forked since, so only force leaves out what the old one shows.
-    fn by_description(&self, sql: &str, effect: &Effect) -> Fit {
-        if has_dropped(self.catalog, effect.table) {
-            return if self.force || sql.starts_with("--") {
-                Ok(None)
-            } else {
-                Err(DROPPED.into())
-            };
-        }
-        let table = self.catalog.table_by_id(effect.table).ok_or(OTHER_NAMES)?;
+    fn by_description(&self, sql: &str, effect: &Effect) -> Result<Fitted, String> {
         let (mut then, now) = (words(sql), describe::effect(self.as_described, effect));
-        let is_same = effect.cells.iter().all(|(id, _)| *id < table.next_column_id)
-            && words(&now).all(|word| then.any(|old| old == word));
-        match is_same {
-            false => Err(OTHER_NAMES.into()),
-            true if now != sql && !self.force => Err(DROPPED.into()),
-            true => Ok(Some(effect.clone())),
+        let is_same = match self.catalog.fit(effect.table, effect.columns()) {
+            Fit::Dropped => true,
+            Fit::Unknown => false,
+            _ => words(&now).all(|word| then.any(|old| old == word)),
+        };
+        if !is_same {
+            return Err(OTHER_NAMES.into());
         }
+        let (table, is_partial) = self.rest_of(self.catalog, effect, DROPPED)?;
+        if now != sql && !self.force {
+            return Err(DROPPED.into());
+        }
+        let effect = table.map(|table| {
+            let mut effect = effect.clone();
+            effect.cells.retain(|(id, _)| table.column_by_id(*id).is_some());
+            effect
+        });
+        let effect = effect.filter(|it| it.op != Op::Update || !it.cells.is_empty());
+        Ok(Fitted { effect, is_partial, is_checked: false })
     }
-}
-
-fn has_dropped(catalog: &Catalog, table: u32) -> bool {
-    table <= catalog.last_table_id && catalog.table_by_id(table).is_none()
 }
 
 fn are_alike(old: &Column, new: &Column) -> bool {

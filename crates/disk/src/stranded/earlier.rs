@@ -44,7 +44,7 @@ fn try_to_infer_basis(dir: &Directory, replica: &Replica) -> Result<(), Error> {
     for row in select.query_map([], |row| row.try_into()).map_err(plain)? {
         let (time, origin, sql, bytes): (i64, i64, String, Vec<u8>) = row.map_err(plain)?;
         let source = Source::Described { sql: &sql, is_of_this_fleet: true };
-        let fits = |effect| matches!(fitter.fit(&source, &effect), Ok(Some(_)));
+        let fits = |effect| fitter.fit(&source, &effect).is_ok();
         *fitting.entry((time, origin)).or_insert(true) &=
             rows::decode(&bytes).is_ok_and(|it| it.into_iter().all(fits));
     }

@@ -25,6 +25,7 @@ use meshrow_core::fleet_state::FleetState;
 use meshrow_core::ids::{HlcTimestamp, Micros, OriginId};
 use meshrow_core::rows::{self, Effect, EffectReader};
 use meshrow_core::txn::Txn;
+use meshrow_history::Held;
 use meshrow_log::{Cut, Log, Reader, Record};
 use meshrow_model::StrandedTransaction;
 use meshrow_schema::Catalog;
@@ -205,7 +206,8 @@ pub fn keep_from_replica(
     (file, log, own): (&Connection, &Reader, &FleetState),
     fleet: &FleetState,
 ) -> Result<(), Error> {
-    let basis = Basis::new(Catalog::load(file).map_err(meshrow_store::Error::from)?, own);
+    let catalog = Catalog::load(file).map_err(meshrow_store::Error::from)?;
+    let basis = Basis { held: Some(Held::of(own)), ..Basis::new(catalog, own) };
     // The log may still have transactions that were stranded, and dealt with, the time before.
     let is_stranded = |txn: &Txn| own.contains(txn.id()) && !fleet.has_record_of(txn.stamp());
     keep_logged(dir, &basis, log.intact(), is_stranded)?;

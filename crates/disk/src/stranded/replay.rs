@@ -6,16 +6,17 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use meshrow_core::ids::{HlcTimestamp, Micros};
-use meshrow_core::rows::{self, EffectWriter};
+use meshrow_core::rows::{self, EffectReader, EffectWriter};
 use meshrow_core::txn::MAX_ROWS_BYTES;
+use meshrow_history::Held;
 use meshrow_model::{ApiError, Code, SkippedTransaction, StrandedOutcome};
-use meshrow_schema::Catalog;
+use meshrow_schema::{Catalog, Fit};
 use meshrow_store::{Database, Local, Spool};
 use parking_lot::Mutex;
 use rusqlite::Row;
 
 use super::bases::{self, Bases};
-use super::basis::{Fitter, Source};
+use super::basis::{Fitted, Fitter, Source};
 use super::earlier::before_renames;
 use super::rivals::Rivals;
 use super::{Fate, LISTED, Stranded, columns, give_up, plain, stamp_of, stamps};
@@ -26,6 +27,7 @@ use crate::{Error, Written};
 /// How many transactions, and about how many bytes, may wait for the writer together.
 const GROUP: (usize, usize) = (256, 4 << 20);
 const DISCARDED: &str = "it is whole only with a transaction that was discarded on another node";
+const JUST_DROPPED: &str = "a table or column that it changed was dropped during the replay";
 const FOLLOWS: &str = "it changes a row of an earlier transaction that was skipped";
 
 /// A stranded transaction on its way to the writer.
@@ -37,6 +39,10 @@ pub struct Replay {
     misfit: Option<String>,
     /// It may have been written under other constraints than today's.
     is_unchecked: bool,
+    /// Force has left out some of it.
+    is_partial: bool,
+    /// See [`Basis::held`](super::Basis::held).
+    held: Option<Held>,
     /// Its rows, by [`Fitter::row_of`].
     touched: Vec<u64>,
     /// Those of the transactions that were skipped before it. Not even force takes it past them,
@@ -77,8 +83,17 @@ impl Replay {
         if self.misfit.is_some() {
             return Ok(self.misfit.clone());
         }
+        // The schema may have changed since it was fitted.
+        let mut effects = EffectReader::new(&self.rows);
+        while let Some(effect) = effects.read().map_err(io::Error::other)? {
+            if !matches!(db.catalog().fit(effect.table, effect.columns()), Fit::Whole(_)) {
+                return Ok(Some(JUST_DROPPED.into()));
+            }
+        }
         let of_rivals = match &self.rivals {
-            Some(rivals) => rivals.lock().objection(db, (self.written, &self.rows))?,
+            Some(rivals) => {
+                rivals.lock().objection(db, (self.written, &self.rows), self.held.as_ref())?
+            }
             None => None,
         };
         let skipped = self.skipped.lock();
@@ -137,12 +152,15 @@ impl Stranded<'_> {
                 } else {
                     Key::of_replay(unit[0])
                 };
-                answers.push((unit, self.submit(replay, key?)?));
+                answers.push((unit, replay.is_partial, self.submit(replay, key?)?));
             }
             let mut done = Vec::new();
-            for (unit, answer) in answers {
+            for (unit, is_partial, answer) in answers {
                 match answer() {
-                    Ok(_) => done.extend(unit),
+                    Ok(_) => {
+                        done.extend(unit);
+                        outcome.partial += if is_partial { unit.len() as u64 } else { 0 };
+                    }
                     Err(error) if error.code == Code::Conflict => {
                         note_skipped(&mut outcome, unit, &error)
                     }
@@ -271,12 +289,17 @@ impl Stranded<'_> {
                 let (bytes, sql, basis): (Vec<u8>, String, Option<i64>) = row.map_err(plain)?;
                 let described = Source::Described { sql: &sql, is_of_this_fleet: basis.is_none() };
                 let source = basis.and_then(|id| bases.get(&id)).map_or(described, Source::Known);
-                replay.is_unchecked |= !fitter.is_checked(&source);
+                if let (None, Source::Known(basis)) = (&replay.held, &source) {
+                    replay.held.clone_from(&basis.held);
+                }
                 for effect in rows::decode(&bytes).map_err(io::Error::other)? {
                     replay.touched.push(fitter.row_of(&source, &effect));
                     match fitter.fit(&source, &effect) {
-                        Ok(Some(effect)) => writer.write(effect, &mut buffer),
-                        Ok(None) => {}
+                        Ok(Fitted { effect, is_partial, is_checked }) => {
+                            replay.is_partial |= is_partial;
+                            replay.is_unchecked |= !is_checked;
+                            effect.into_iter().for_each(|it| writer.write(it, &mut buffer));
+                        }
                         Err(why) => _ = replay.misfit.get_or_insert(why),
                     }
                 }

@@ -13,6 +13,7 @@ use meshrow_core::fleet_state::FleetState;
 use meshrow_core::ids::{HlcTimestamp, Micros, OriginId, TxnId};
 use meshrow_core::rows::{Effect, EffectReader, Knew, Op};
 use meshrow_core::txn::Txn;
+use meshrow_history::Held;
 use meshrow_log::{Position, Reader};
 use meshrow_schema::Catalog;
 use meshrow_store::{Database, key_bytes};
@@ -35,17 +36,18 @@ pub struct Rivals {
     /// The latest unbroken versions of each origin in the log.
     runs: HashMap<OriginId, Run>,
     read_to: Position,
-    /// The log has every change after this time that the node held when it was read.
-    complete_after: Micros,
+    /// For each origin, the log has every change after this one that the node held when it was read.
+    complete_after: Vec<HlcTimestamp>,
     /// The node then held every change up to this time.
     settled: Micros,
     /// Replays, which are not the fleet's changes, each with the stamp that it first had.
     replays: HashMap<HlcTimestamp, HlcTimestamp>,
 }
 
-#[derive(Clone, Copy, Default)]
+#[derive(Default)]
 struct Changes {
-    changed: HlcTimestamp,
+    /// The latest of each origin.
+    changed: Vec<HlcTimestamp>,
     deleted: HlcTimestamp,
     /// The latest stamp that a replay of it first had.
     replayed: HlcTimestamp,
@@ -100,9 +102,9 @@ impl Rivals {
         }
         let missing_until = |(origin, wrote): (OriginId, Micros)| {
             let run = self.runs.get(&origin).filter(|run| run.last == fleet_state.version(origin));
-            run.map_or(wrote, |run| run.after.min(wrote))
+            HlcTimestamp { origin, time: run.map_or(wrote, |run| run.after.min(wrote)) }
         };
-        self.complete_after = fleet_state.write_times().map(missing_until).max().unwrap_or(0);
+        self.complete_after = fleet_state.write_times().map(missing_until).collect();
         (self.read_to, self.settled) =
             (end, fleet_state.report().settled.max(fleet_state.prune_point()));
         Ok(())
@@ -122,7 +124,10 @@ impl Rivals {
                     changes.replayed = changes.replayed.max(written);
                     return Ok(());
                 }
-                changes.changed = changes.changed.max(stamp);
+                match changes.changed.iter_mut().find(|it| it.origin == stamp.origin) {
+                    Some(latest) => *latest = stamp.max(*latest),
+                    None => changes.changed.push(stamp),
+                }
                 if effect.op == Op::Delete {
                     changes.deleted = changes.deleted.max(stamp);
                 }
@@ -131,26 +136,36 @@ impl Rivals {
         })
     }
 
-    /// Says why the effects written at `written` should not be replayed now, if so.
+    /// Says why the effects written at `written` should not be replayed now, if so. A change
+    /// that their node had not `held` may be the later one, whatever the clocks said.
     pub fn objection(
         &self,
         db: &mut Database,
         (written, effects): (HlcTimestamp, &[u8]),
+        held: Option<&Held>,
     ) -> Result<Option<&'static str>, Error> {
         let pruned = db.pruned();
+        let is_unseen = |stamp| held.is_some_and(|held| !held.covers(stamp));
+        let unknown = || {
+            self.complete_after.iter().map(|it| HlcTimestamp { time: it.time.min(pruned), ..*it })
+        };
         // What came after the log was read may have been pruned already.
-        let known_after =
-            if pruned > self.settled { pruned } else { pruned.min(self.complete_after) };
+        let known_after = match pruned > self.settled {
+            true => pruned,
+            false => unknown().map(|it| it.time).max().unwrap_or(0),
+        };
+        let (lacks_unseen, none) = (unknown().any(is_unseen), Changes::default());
         let (mut objection, live, mut own_deletes) = (None, db.catalog().clone(), HashSet::new());
         for_each_row(&live, effects, |row, effect| {
             if objection.is_some() {
                 return Ok(());
             }
-            let logged = self.rows.get(&row).copied().unwrap_or_default();
+            let logged = self.rows.get(&row).unwrap_or(&none);
             let versions = db.inspect(effect.table, &effect.key)?.1;
             let is_rival = |stamp: &HlcTimestamp| !self.replays.contains_key(stamp);
-            let changed =
-                versions.stamps().filter(is_rival).fold(logged.changed, HlcTimestamp::max);
+            let mut changed =
+                versions.stamps().filter(is_rival).chain(logged.changed.iter().copied());
+            let is_changed = changed.any(|stamp| stamp > written || is_unseen(stamp));
             let deleted = Some(versions.life.deleted).filter(is_rival).unwrap_or_default();
             let deleted = deleted.max(logged.deleted);
             // The time up to which its author knew of this key's deletes.
@@ -164,8 +179,8 @@ impl Rivals {
             own_deletes.extend((effect.op == Op::Delete).then_some(row));
             objection = match () {
                 () if effect.op == Op::Insert && deleted.time > knew => Some(REVIVES),
-                () if changed > written => Some(OVERWRITES),
-                () if known_after > knew.min(written.time) => Some(UNKNOWN),
+                () if is_changed => Some(OVERWRITES),
+                () if lacks_unseen || known_after > knew.min(written.time) => Some(UNKNOWN),
                 () => (logged.replayed > written).then_some(OVERTAKEN),
             };
             Ok(())

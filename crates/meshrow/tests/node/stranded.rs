@@ -230,40 +230,138 @@ fn with_a_write_stranded_behind(ddl: &[&str]) -> TestFleet {
     fleet
 }
 
+/// Checks that a replay takes no part of the one transaction, and keeps it in the list.
+#[track_caller]
+fn assert_skipped(node: &Http, force: bool, reason: &str) {
+    let (replayed, reasons) = replay(node, force);
+    assert!(replayed == 0 && reasons.contains(reason), "{replayed} replayed, {reasons}");
+    assert_eq!(node.status()["stranded"], 1);
+}
+
 #[test]
-fn a_replay_follows_the_fleets_renames_and_leaves_out_what_it_dropped() {
+fn a_replay_follows_the_fleets_renames_and_waits_for_what_it_dropped_to_be_created_again() {
     let fleet = with_a_write_stranded_behind(&[
         "ALTER TABLE items DROP COLUMN old",
         "ALTER TABLE items RENAME COLUMN value TO worth",
         "ALTER TABLE items RENAME TO things",
         "DROP TABLE gone",
-        "CREATE TABLE gone (id INTEGER PRIMARY KEY)",
     ]);
     let node = fleet.n(2);
-    assert_eq!(replay(&node, false).0, 1);
-    assert_eq!(
-        node.rows("SELECT *, (SELECT count(*) FROM gone) FROM things"),
-        json!([[1, "kept", 0]])
-    );
+    assert_skipped(&node, false, "no column items.old");
+    assert_skipped(&node, true, "no column items.old");
+    node.migrate("ALTER TABLE things ADD COLUMN old").ok();
+    assert_skipped(&node, false, "column items.old may have been created anew");
+    assert_skipped(&node, true, "no table gone");
+    node.migrate("CREATE TABLE gone (id INTEGER PRIMARY KEY CHECK (id > 1))").ok();
+    assert_skipped(&node, true, "CHECK");
+    assert_eq!(node.rows("SELECT * FROM things"), json!([]));
+    node.migrate("DROP TABLE gone; CREATE TABLE gone (id INTEGER PRIMARY KEY)").ok();
+    assert_eq!(replay(&node, true).0, 1);
+    assert_eq!(node.rows("SELECT * FROM things, gone"), json!([[1, "kept", "left out", 1]]));
 }
 
 #[test]
-fn what_was_dropped_is_left_out_long_afterwards_and_by_force_for_an_earlier_release() {
-    for is_of_earlier_release in [false, true] {
-        let fleet =
-            with_a_write_stranded_behind(&["ALTER TABLE items DROP COLUMN old", "DROP TABLE gone"]);
-        let (node, dir) = (fleet.n(2), fleet.node("n2").unwrap().dir);
-        if is_of_earlier_release {
-            forget_bases(&dir);
-        } else {
-            // As if the fleet no longer remembered that decree.
-            let forget = "UPDATE basis_texts SET text = json_set(text, '$.decree', NULL)";
-            let file = rusqlite::Connection::open(dir.join("stranded.db")).unwrap();
-            file.execute_batch(forget).unwrap();
-        }
-        assert_eq!(replay(&node, is_of_earlier_release).0, 1);
-        assert_eq!(node.rows("SELECT * FROM items"), json!([[1, "kept"]]));
+fn only_force_replays_a_write_whose_tables_name_has_passed_to_another() {
+    let create = "CREATE TABLE new (id INTEGER PRIMARY KEY)";
+    let cases = [
+        ("DROP TABLE gone", "table gone may have been created anew", "gone"),
+        ("ALTER TABLE gone RENAME TO former", "another has its name", "former"),
+    ];
+    for (ddl, reason, target) in cases {
+        let fleet = with_a_write_stranded_behind(&[create, ddl, "ALTER TABLE new RENAME TO gone"]);
+        let node = fleet.n(2);
+        assert_skipped(&node, false, reason);
+        assert_eq!((node.count(), replay(&node, true).0), (0, 1));
+        assert_eq!(node.rows(&format!("SELECT value FROM items, {target}")), json!([["kept"]]));
     }
+}
+
+#[test]
+fn what_was_dropped_is_left_out_only_by_force_and_only_if_its_name_is_not_known() {
+    let changes = [
+        // As if the fleet no longer remembered that decree.
+        "json_set(text, '$.decree', NULL)",
+        // As if the node had heard of the drops before its writes were stranded.
+        "json_remove(text, '$.catalog.tables[1]', '$.catalog.tables[0].columns[2]')",
+    ];
+    let fleet =
+        with_a_write_stranded_behind(&["ALTER TABLE items DROP COLUMN old", "DROP TABLE gone"]);
+    let (node, dir) = (fleet.n(2), fleet.node("n2").unwrap().dir);
+    let change_basis = |to: &str| {
+        let file = rusqlite::Connection::open(dir.join("stranded.db")).unwrap();
+        file.execute_batch(&format!("UPDATE basis_texts SET text = {to}")).unwrap();
+    };
+    change_basis(changes[0]);
+    assert_skipped(&node, true, "no column items.old");
+    change_basis(changes[1]);
+    assert_skipped(&node, false, "dropped before it was stranded");
+    let outcome = node.post("/v1/stranded/replay?force=true", "").ok();
+    assert_eq!((&outcome["transactions"], &outcome["partial"]), (&json!(1), &json!(1)));
+    assert_eq!(node.rows("SELECT * FROM items"), json!([[1, "kept"]]));
+}
+
+#[test]
+fn what_was_dropped_is_left_out_by_force_for_an_earlier_release() {
+    let fleet =
+        with_a_write_stranded_behind(&["ALTER TABLE items DROP COLUMN old", "DROP TABLE gone"]);
+    let node = fleet.n(2);
+    forget_bases(&fleet.node("n2").unwrap().dir);
+    assert_skipped(&node, false, "seems to have been dropped");
+    let outcome = node.post("/v1/stranded/replay?force=true", "").ok();
+    assert_eq!((&outcome["transactions"], &outcome["partial"]), (&json!(1), &json!(1)));
+    assert_eq!(node.rows("SELECT * FROM items"), json!([[1, "kept"]]));
+}
+
+#[test]
+fn a_drop_during_a_replay_leaves_every_later_transaction_in_the_list() {
+    const WRITES: u64 = 3000;
+    let fleet = TestFleet::up(3, 1);
+    let (peer, node) = (fleet.n(0), fleet.n(2));
+    node.rows_after(&peer.migrate("ALTER TABLE items ADD COLUMN old").token(), "SELECT 1");
+    fleet.partition("n2").unwrap();
+    for id in 0..WRITES {
+        node.write(&format!("INSERT INTO items VALUES ({id}, 0, 0)")).ok();
+    }
+    strand(&fleet, WRITES);
+    let cursor = crate::history::cursor_of(&node);
+    let (replayed, reasons) = std::thread::scope(|scope| {
+        let replaying = scope.spawn(|| replay(&node, true));
+        while node.count() == 0 && !replaying.is_finished() {}
+        peer.migrate("ALTER TABLE items DROP COLUMN old").ok();
+        replaying.join().unwrap()
+    });
+    let lines = crate::history::feed_lines(&node, &format!("from={cursor}"));
+    let before = lines.take_while(|line| line.get("schema").is_none());
+    assert_eq!(before.filter(|it| it.get("row").is_some()).count() as u64, replayed, "{reasons}");
+    assert_eq!(node.status()["stranded"], WRITES - replayed);
+}
+
+#[test]
+fn a_replay_skips_a_row_that_the_fleet_changed_unseen_whatever_the_clocks_said() {
+    let fleet = with_n2_cut_off();
+    // With a slow clock, the fleet's later edit would have just this order of stamps.
+    fleet.n(0).write("UPDATE items SET value = 'unseen' WHERE id = 1").ok();
+    fleet.n(2).write("UPDATE items SET value = 'stranded' WHERE id = 1").ok();
+    strand(&fleet, 1);
+    assert_skipped(&fleet.n(2), false, "changed one of its rows");
+}
+
+#[test]
+fn a_replay_is_refused_while_a_member_that_may_have_later_edits_is_away() {
+    let fleet = TestFleet::up(5, 1);
+    let (node, away) = (fleet.n(2), fleet.n(3));
+    fleet.n(0).write("INSERT INTO items VALUES (1, 0)").ok();
+    fleet.converge();
+    fleet.partition("n2").unwrap();
+    node.write("UPDATE items SET value = 'stranded'").ok();
+    strand(&fleet, 1);
+    fleet.converge();
+    fleet.partition("n3").unwrap();
+    away.write("UPDATE items SET value = 'later'").ok();
+    node.post("/v1/stranded/replay", "").refused(409, "conflict", "start or retire n3");
+    fleet.heal().unwrap();
+    eventually("n3 answers", || node.post("/v1/stranded/replay", "").status == 200);
+    assert_skipped(&node, false, "changed one of its rows");
 }
 
 /// Forks n2 off by force, gives its next table and column the ids of others, and strands its writes.
@@ -515,9 +613,12 @@ fn with_a_stranded_delete_on_an_absent_member() -> TestFleet {
 }
 
 #[test]
-fn a_discard_is_refused_while_an_absent_member_may_bring_the_write() {
+fn a_replay_and_a_discard_are_refused_while_an_absent_member_may_bring_the_write() {
     let fleet = with_a_stranded_delete_on_an_absent_member();
-    fleet.n(2).post("/v1/stranded/discard", "").refused(409, "conflict", "start or retire n3");
+    for verb in ["replay", "discard"] {
+        let reply = fleet.n(2).post(&format!("/v1/stranded/{verb}"), "");
+        reply.refused(409, "conflict", "start or retire n3");
+    }
     assert_eq!(fleet.n(2).status()["stranded"], 1);
     fleet.start("n3").unwrap();
     eventually("what a member holds is kept", || fleet.n(0).count() == 0);

@@ -2,7 +2,7 @@
 
 use std::time::{Duration, Instant};
 
-use meshrow_api::words::count;
+use meshrow_api::words::{count, some_of};
 use meshrow_api::{ApiError, Code, Stranded, StrandedOutcome};
 use meshrow_core::control::{Decree, Span};
 use meshrow_core::fleet_state::FleetState;
@@ -16,12 +16,18 @@ use super::{Node, WriteOptions, unblock};
 use crate::gate::Gate;
 use crate::host::Running;
 
-/// How long a replay waits to hold what the voters do, and how often it looks.
+/// How long a replay waits to hold what others do, and how often it looks.
 const PATIENCE: Duration = Duration::from_secs(10);
 const LOOK_EVERY: Duration = Duration::from_millis(50);
-/// How long a discard waits for a seal, and how long if a member that the seal needs seems to be down.
+/// How long a replay or a discard waits for a seal, and how long if a member that the seal needs seems to be down.
 const SEAL_TIME: Duration = Duration::from_secs(40);
 const ABSENCE_TIME: Duration = Duration::from_secs(3);
+
+#[derive(Clone, Copy, PartialEq)]
+enum Purpose {
+    Replay,
+    Discard,
+}
 
 impl Node {
     pub async fn stranded(&self) -> Result<Stranded, ApiError> {
@@ -37,6 +43,9 @@ impl Node {
         self.admit(Gate::admits_writes)?;
         if !force {
             self.catch_up_with_voters().await?;
+            if !self.await_left_out(Purpose::Replay).await?.is_empty() {
+                self.catch_up_with_all().await?;
+            }
         }
         let (node, runtime) = (self.clone(), Handle::current());
         unblock(move || {
@@ -70,10 +79,31 @@ impl Node {
         Err(ApiError::new(Code::NoMajority, error))
     }
 
+    /// The same for what every member has written. A replay would beat an edit that comes late.
+    async fn catch_up_with_all(&self) -> Result<(), ApiError> {
+        let began = Instant::now();
+        loop {
+            let unasked = self.catch_up_with_members().await?;
+            if unasked.is_empty() {
+                return Ok(());
+            }
+            if began.elapsed() >= PATIENCE {
+                let names =
+                    some_of(unasked.iter().map(|it| format!("{} ({})", it.node, it.reason)));
+                let error = format!(
+                    "nothing was replayed, because it could overwrite the edits of members that do \
+                     not answer. First start or retire {names}"
+                );
+                return Err(ApiError::new(Code::Conflict, error));
+            }
+            tokio::time::sleep(4 * LOOK_EVERY).await;
+        }
+    }
+
     /// Gives up all that is listed, here and on every other node that lists it.
     pub async fn discard_stranded(&self) -> Result<StrandedOutcome, ApiError> {
         self.admit(Gate::admits_writes)?;
-        let stamps = self.await_left_out().await?;
+        let stamps = self.await_left_out(Purpose::Discard).await?;
         let transactions = stamps.len() as u64;
         if transactions > 0 && self.0.disk.with_fleet_state(FleetState::has_format_4) {
             let decree = Decree::Discard(Span::around(&stamps));
@@ -85,7 +115,7 @@ impl Node {
     }
 
     /// Gives the stranded transactions, once a seal has shown that none of them can still arrive.
-    async fn await_left_out(&self) -> Result<Vec<HlcTimestamp>, ApiError> {
+    async fn await_left_out(&self, purpose: Purpose) -> Result<Vec<HlcTimestamp>, ApiError> {
         let (began, disk) = (Instant::now(), self.0.disk.clone());
         let stamps = unblock(move || disk.stranded_stamps()).await?;
         let mut open = stamps.clone();
@@ -94,6 +124,8 @@ impl Node {
             let (me, absent) = seen.await.ok_or_else(|| self.not_ready())?;
             let fleet_state = self.0.disk.with_fleet_state(FleetState::clone);
             open.retain(|write| !fleet_state.has_left_out(*write, me));
+            // One that has arrived leaves the list, and needs no replay.
+            open.retain(|write| purpose == Purpose::Discard || !fleet_state.has_record_of(*write));
             if open.is_empty() {
                 return Ok(stamps);
             }
@@ -103,7 +135,7 @@ impl Node {
                 return Err(ApiError::new(Code::Conflict, error));
             }
             if began.elapsed() >= if absent.is_empty() { SEAL_TIME } else { ABSENCE_TIME } {
-                return Err(may_arrive(open.len(), &absent));
+                return Err(may_arrive(purpose, open.len(), &absent));
             }
             let reopen = Decree::Reopen { after: fleet_state.decree_number() };
             if absent.is_empty() && fleet_state.allows(&reopen) {
@@ -122,13 +154,14 @@ fn absent_members(running: &Running) -> Vec<String> {
     absent.map(|(id, member)| format!("{} ({id})", member.member_info.name)).collect()
 }
 
-fn may_arrive(transactions: usize, absent: &[String]) -> ApiError {
+fn may_arrive(purpose: Purpose, transactions: usize, absent: &[String]) -> ApiError {
     let remedy = match absent {
         [] => "The fleet has yet to hear from every member: try again in a few minutes".into(),
         _ => format!("First start or retire {}", absent.join(", ")),
     };
+    let done = if purpose == Purpose::Replay { "replayed" } else { "discarded" };
     let error = format!(
-        "nothing was discarded: {} would still take effect if another member has a copy. {remedy}",
+        "nothing was {done}: {} would still take effect if another member has a copy. {remedy}",
         count(transactions as u64, "transaction")
     );
     ApiError::new(Code::Conflict, error)

@@ -13,7 +13,7 @@ use crate::catch_up::await_seal;
 use crate::grants::{As, TAIL, node_with_tokens};
 use crate::harness::{Http, StopOnDrop, TestFleet, eventually, numbers};
 
-fn lines(node: &Http, params: &str) -> impl Iterator<Item = Value> + use<> {
+pub fn lines(node: &Http, params: &str) -> impl Iterator<Item = Value> + use<> {
     lines_for("", node, params)
 }
 

@@ -9,6 +9,7 @@ use std::process::Command;
 
 use serde_json::Value;
 
+pub use self::feed::{cursor_of, lines as feed_lines};
 use crate::harness::{BINARY, Http, Reply};
 
 /// A reply's token as history prints it.

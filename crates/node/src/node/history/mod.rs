@@ -10,7 +10,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures_util::StreamExt;
-use meshrow_api::{ApiError, Code, History, HistoryEntry, HistoryGap, Purged};
+use meshrow_api::{ApiError, Code, History, HistoryEntry, HistoryGap, Purged, Unasked};
 use meshrow_core::ids::{HlcTimestamp, Micros, OriginId};
 use meshrow_history::{Filter, Listed, Span, Spans};
 use meshrow_store::{Caller, Schema};
@@ -134,6 +134,12 @@ impl Node {
             }
         }
         Ok(purged)
+    }
+
+    /// Gets every write that the members have acknowledged, and gives those that did not answer.
+    pub(super) async fn catch_up_with_members(&self) -> Result<Vec<Unasked>, ApiError> {
+        let now = HlcTimestamp { time: self.now(), ..HlcTimestamp::default() };
+        Ok(self.catch_up_with(&self.holders(), now, None).await?.history.unasked)
     }
 
     async fn survey(

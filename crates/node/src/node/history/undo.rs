@@ -321,7 +321,7 @@ impl Node {
 
     /// Gets every write that these members have acknowledged, and lists the undos since `stamp`. Each
     /// answers only once it holds `after`, so whatever it writes next is stamped later.
-    async fn catch_up_with(
+    pub(super) async fn catch_up_with(
         &self,
         holders: &[Holder],
         stamp: HlcTimestamp,

@@ -35,7 +35,7 @@ The fleet remembers only the end of a closed origin, and not its last write. Eac
 The first idea was that "since" means a later stamp. But a large `DELETE` runs for seconds on a private view, and is stamped at its end. Peers' updates in that time have earlier stamps, were visible everywhere, and are not in its old values.
 A delete on a cut-off node is the same. So each entry has what its node held before it ran, sampled seldom enough to take about 300 bytes a second. Everything beyond that is a rival, and the undo aims at the row as it would be without the transaction.
 
-A rival with an earlier stamp may itself have lost to a write that the transaction saw. So the search goes back once more, to the earliest rival's stamp. Where inserts and deletes disagree with what the transaction found, the row is left alone and listed.
+A rival with an earlier stamp may itself have lost to a write that the transaction saw. So the search goes back once more, to the earliest rival's stamp. The rivals' inserts and deletes are merged by the conflict rule, which gives [the row to aim at](bugs/undo_keeps_the_mistake_where_a_peer_reinserted.md).
 
 ## The undo is ordinary SQL
 
@@ -46,10 +46,9 @@ It is a script of guarded statements, each run once for each row, as `COPY` is. 
 We first accepted that an undo beats concurrent edits, as any transaction does. In the incident under load, that lost 7 of 6,308 edits to the deleted routes: those on their way when the undo got its stamp. With the stamp taken at the end of a slow run, it would be seconds' worth.
 
 Dropping the undo's effects on such rows at its commit would still lose those in flight, and its pages are written by then. An earlier stamp would break its origin's order.
-So afterwards the holder asks each member for its last write, once that member holds the undo. No later write can lose to it. The holder then writes back what the undo has overwritten, and checks that write in the same way, up to five times.
+So afterwards the holder asks each member for its last write, once that member holds the undo. No later write can lose to it. The holder then writes back what the undo has overwritten, and checks that write in the same way.
 
-An independent check, run by a model, killed the holder just after the undo's commit. The repeat then did nothing, and 66 edits stayed overwritten. The holder now notes on disk that an undo is unfinished, and the writer saves an undo's entry before its commit.
-After a power cut that entry can still be missing, and the reply then says that edits may have been overwritten.
+An independent check, run by a model, killed the holder just after the undo's commit. The repeat then did nothing, and 66 edits stayed overwritten. The holder now notes on disk that an undo is unfinished, and the writer syncs an undo's entry before its commit. It does [the same for each follow-up](bugs/undo_leaves_edits_overwritten.md).
 
 ## What it costs
 

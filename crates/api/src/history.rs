@@ -125,4 +125,7 @@ pub struct FeedGap {
     pub from: String,
     /// A query with this token sees all that was skipped.
     pub after: String,
+    /// It skips no transaction: a table was renamed, and every node would end the feed here.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub renamed: bool,
 }

@@ -4,29 +4,30 @@ use std::collections::HashMap;
 use std::time::Duration;
 
 use meshrow_api::{FeedGap, FeedLine, RowChange, TransactionHead};
+use tokio::task::JoinSet;
 use tokio::time::Instant;
 
 use crate::client::PROMPT;
-use crate::lines::Lines;
+use crate::lines::{Lines, joined};
 use crate::{Client, Error};
 
 const RETRY_PAUSE: Duration = Duration::from_millis(200);
 
 /// Every transaction of the fleet, whole and in each origin's order. It reconnects by itself, and
-/// gives no transaction twice.
+/// gives no transaction twice unless a gap lies between.
 #[derive(Debug)]
 pub struct Changes {
-    /// The first is in use.
-    nodes: Vec<Client>,
+    /// The first is in use. Each comes with whether it has met a gap after the cursor.
+    nodes: Vec<(Client, bool)>,
     tables: Vec<String>,
     cursor: Option<String>,
     lines: Option<Lines>,
+    /// The attempt to connect, if one is under way. As a task, it outlasts a call that is cancelled.
+    opening: JoinSet<Result<Lines, Error>>,
     open: Option<Transaction>,
     /// What has been given, which may be more than the cursor covers.
     versions: HashMap<String, u64>,
     schema_version: u64,
-    /// How many nodes have failed to go on from the cursor.
-    failures: usize,
     retry_at: Option<Instant>,
     has_connected: bool,
 }
@@ -63,7 +64,7 @@ impl Client {
     /// Follows every transaction from the first [`Changes::next`] on.
     pub fn changes(&self) -> Changes {
         let (tables, cursor, lines, open, versions, retry_at) = Default::default();
-        let nodes = vec![self.clone()];
+        let nodes = vec![(self.clone(), false)];
         Changes {
             nodes,
             tables,
@@ -72,7 +73,7 @@ impl Client {
             open,
             versions,
             schema_version: 0,
-            failures: 0,
+            opening: JoinSet::new(),
             retry_at,
             has_connected: false,
         }
@@ -91,9 +92,10 @@ impl Changes {
         self
     }
 
-    /// Adds a node to turn to when another fails or has a gap.
+    /// Adds a node to turn to when another fails or has a gap. A gap is given only once every node has
+    /// one, so the feed then waits for any that is down.
     pub fn or_on(mut self, node: Client) -> Self {
-        self.nodes.push(node);
+        self.nodes.push((node, false));
         self
     }
 
@@ -132,19 +134,21 @@ impl Changes {
                     continue;
                 }
                 Ok(FeedLine::Resume { from, after }) => {
-                    (self.cursor, self.failures) = (Some(from.clone()), 0);
+                    self.advance_to(&from);
                     return Ok(FeedEvent::Resume { from, after });
                 }
-                Ok(FeedLine::Gap(_)) if self.failures + 1 < self.nodes.len() => {
-                    self.move_on();
-                    continue;
-                }
                 Ok(FeedLine::Gap(gap)) => {
-                    (self.lines, self.cursor) = (None, Some(gap.from.clone()));
-                    (self.failures, self.schema_version) = (0, 0);
+                    self.nodes[0].1 = true;
+                    if !gap.renamed && self.nodes.iter().any(|(_, has_gap)| !has_gap) {
+                        self.move_on();
+                        continue;
+                    }
+                    self.advance_to(&gap.from);
+                    // The tables that are read next may lack some of what has been given.
+                    (self.lines, self.versions, self.schema_version) = Default::default();
                     return Ok(FeedEvent::Gap(gap));
                 }
-                Ok(FeedLine::Error(error)) => Error::interrupted(&self.nodes[0].base, error),
+                Ok(FeedLine::Error(error)) => Error::interrupted(&self.nodes[0].0.base, error),
                 Err(error) => error,
             };
             self.move_on();
@@ -154,28 +158,40 @@ impl Changes {
         }
     }
 
+    fn advance_to(&mut self, cursor: &str) {
+        self.cursor = Some(cursor.into());
+        self.nodes.iter_mut().for_each(|(_, has_gap)| *has_gap = false);
+    }
+
     fn move_on(&mut self) {
-        (self.lines, self.open, self.failures) = (None, None, self.failures + 1);
+        (self.lines, self.open) = (None, None);
         self.nodes.rotate_left(1);
     }
 
     async fn next_line(&mut self) -> Result<FeedLine, Error> {
-        let lines = match &mut self.lines {
-            Some(lines) => lines,
-            closed => {
-                tokio::time::sleep_until(self.retry_at.unwrap_or_else(Instant::now)).await;
-                let tables =
-                    Vec::from_iter(self.tables.iter().map(|name| ("table", Some(name.clone()))));
-                let node = &self.nodes[0];
-                let url = node.url(&["changes"], &tables);
-                let request = match &self.cursor {
-                    Some(cursor) => node.http.post(url).body(cursor.clone()),
-                    None => node.http.get(url),
-                };
-                closed.insert(Lines::new(node.send(request, PROMPT).await?, PROMPT))
+        loop {
+            if let Some(lines) = &mut self.lines {
+                self.has_connected = true;
+                return lines.next().await;
             }
+            match joined(&mut self.opening).await {
+                Some(lines) => self.lines = Some(lines?),
+                None => self.connect(),
+            }
+        }
+    }
+
+    fn connect(&mut self) {
+        let tables = Vec::from_iter(self.tables.iter().map(|name| ("table", Some(name.clone()))));
+        let (node, at) = (self.nodes[0].0.clone(), self.retry_at.unwrap_or_else(Instant::now));
+        let url = node.url(&["changes"], &tables);
+        let request = match &self.cursor {
+            Some(cursor) => node.http.post(url).body(cursor.clone()),
+            None => node.http.get(url),
         };
-        self.has_connected = true;
-        lines.next().await
+        self.opening.spawn(async move {
+            tokio::time::sleep_until(at).await;
+            Ok(Lines::new(node.send(request, PROMPT).await?, PROMPT))
+        });
     }
 }

@@ -4,12 +4,21 @@ use std::time::Duration;
 
 use bytes::BytesMut;
 use serde::de::DeserializeOwned;
+use tokio::task::JoinSet;
 use tokio::time::Instant;
 
 use crate::Error;
 
 /// A longer time might not fit in an `Instant`.
 const LONGEST_PATIENCE: Duration = Duration::from_secs(1 << 30);
+
+/// The outcome of an attempt to open a stream, unless none is under way. It is safe to cancel this.
+pub(crate) async fn joined<T: 'static>(opening: &mut JoinSet<T>) -> Option<T> {
+    match opening.join_next().await? {
+        Err(error) if error.is_panic() => std::panic::resume_unwind(error.into_panic()),
+        outcome => outcome.ok(),
+    }
+}
 
 #[derive(Debug)]
 pub(crate) struct Lines {

@@ -6,7 +6,7 @@ use meshrow_api::{ChangeKind, Code, QueryEvent, Statement, Value};
 use tokio::sync::watch;
 use tokio::task::JoinSet;
 
-use crate::lines::Lines;
+use crate::lines::{Lines, joined};
 use crate::progress::{NodeClock, Place};
 use crate::{Client, Error, Progress};
 
@@ -193,12 +193,8 @@ impl Subscription {
 
     async fn connect(&mut self) -> Result<Open, Error> {
         loop {
-            match self.opening.join_next().await {
-                Some(Ok(open)) => return open,
-                Some(Err(error)) if error.is_panic() => {
-                    std::panic::resume_unwind(error.into_panic())
-                }
-                _ => {}
+            if let Some(open) = joined(&mut self.opening).await {
+                return open;
             }
             // The address may lead to another node each time.
             let after = self.after.clone();

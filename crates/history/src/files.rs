@@ -179,6 +179,12 @@ impl Files {
         std::mem::take(&mut self.unsynced)
     }
 
+    /// Makes all entries so far survive a power cut.
+    pub fn sync(&mut self) -> io::Result<()> {
+        self.take_unsynced().iter().try_for_each(File::sync_data)?;
+        meshrow_log::sync_dir(&self.dir)
+    }
+
     /// Removes what is past the bounds.
     pub fn trim(&mut self) -> io::Result<()> {
         let (room, age) = (self.room(), self.bounds.age);

@@ -149,22 +149,26 @@ impl History {
         self.enqueue(entries);
     }
 
-    /// Takes the entries of a batch that is not yet committed, and saves them at once. It is for an undo,
-    /// which cannot be finished after a kill without its own entry.
+    /// Takes the entries of a batch that is not yet committed, and syncs them at once. It is for an undo,
+    /// which cannot be finished after a kill or a power cut without its own entry.
     pub fn add_ahead(&self, entries: Vec<Entry>) {
         self.enqueue(entries);
-        self.save_queued(&mut self.files.lock()).unwrap_or_else(|error| complain(&error));
+        let files = &mut *self.files.lock();
+        self.save_queued(files)
+            .and_then(|()| files.sync())
+            .unwrap_or_else(|error| complain(&error));
     }
 
-    /// What the node held when it planned an undo of `target`, if that undo was cut short.
+    /// What the node held when it planned an undo of `target`, if that undo may have overwritten
+    /// writes that it has yet to put back.
     pub fn unfinished_undo(&self, target: HlcTimestamp) -> Option<Held> {
         self.runs.lock().unfinished_undos.get(&target).cloned()
     }
 
     /// Sets that, or clears it. This blocks.
-    pub fn set_unfinished_undo(&self, target: HlcTimestamp, held: Option<Held>) {
+    pub fn set_unfinished_undo(&self, target: HlcTimestamp, held: Option<Held>) -> io::Result<()> {
         self.runs.lock().set_unfinished_undo(target, held);
-        self.save_runs().unwrap_or_else(|error| complain(&error));
+        self.save_runs()
     }
 
     fn enqueue(&self, mut entries: Vec<Entry>) {

@@ -1,5 +1,7 @@
 //! Finds transactions in one node's history.
 
+use std::collections::HashMap;
+
 use meshrow_core::fleet_state::FleetState;
 use meshrow_core::ids::{HlcTimestamp, Micros, OriginId};
 use meshrow_core::rows::{Effect, EffectReader, Value};
@@ -9,6 +11,7 @@ use meshrow_store::{Caller, Schema, key_bytes_under};
 use serde::{Deserialize, Serialize};
 
 use crate::tally::Tally;
+use crate::undo::follow_up_to;
 use crate::{Entry, History, Spans, unreadable};
 
 /// Which transactions to list.
@@ -120,6 +123,11 @@ impl Rows<'_> {
 }
 
 impl Entry {
+    /// The transaction that it undoes. A follow-up undoes none.
+    fn undoes(&self) -> Option<HlcTimestamp> {
+        self.source.undoes.filter(|it| *it != follow_up_to(*it))
+    }
+
     /// What a caller may know of it. `watch` is shown each of its effects.
     pub fn describe(
         &self,
@@ -139,7 +147,7 @@ impl Entry {
             client: self.source.client.clone(),
             tables: tally.named(catalog, caller),
             undoable: self.before.is_some(),
-            undoes: self.source.undoes.map(|it| it.to_string()),
+            undoes: self.undoes().map(|it| it.to_string()),
         })
     }
 }
@@ -168,7 +176,7 @@ impl History {
                 && entry.stamp.time <= filter.until)
                 && entry.rows.len() as u64 >= filter.min_rows
                 && filter.client.as_ref().is_none_or(|it| *it == entry.source.client)
-                && (!filter.only_undos || entry.source.undoes.is_some())
+                && (!filter.only_undos || entry.undoes().is_some())
                 && fleet_state.has_record_of(entry.stamp);
             if !is_candidate {
                 continue;
@@ -193,6 +201,19 @@ impl History {
     pub fn find(&self, stamp: HlcTimestamp, now: Micros) -> Option<Entry> {
         let all = self.newest_first(stamp.time.saturating_sub(1), now);
         all.filter(|entry| entry.stamp == stamp).max_by_key(|entry| entry.before.is_some())
+    }
+
+    /// An undo and its follow-ups that `has_committed`, oldest first. This blocks.
+    pub fn with_follow_ups(
+        &self,
+        undo: HlcTimestamp,
+        has_committed: impl Fn(HlcTimestamp) -> bool,
+        now: Micros,
+    ) -> Vec<HlcTimestamp> {
+        let later =
+            self.newest_first(undo.time, now).filter_map(|it| Some((it.source.undoes?, it.stamp)));
+        let next = HashMap::<_, _>::from_iter(later.filter(|it| has_committed(it.1)));
+        std::iter::successors(Some(undo), |last| next.get(&follow_up_to(*last)).copied()).collect()
     }
 
     /// All entries later than `after`, and some others.

@@ -11,13 +11,13 @@ use serde::{Deserialize, Serialize};
 
 use crate::{Held, Span};
 
-const MAX_UNFINISHED_UNDOS: usize = 16;
+const MAX_UNFINISHED_UNDOS: usize = 64;
 
 #[derive(Default, Serialize, Deserialize)]
 pub(crate) struct Runs {
     /// For each, the times of its last write and of its last transaction, as of the latest start.
     ends: BTreeMap<OriginId, (Micros, Micros)>,
-    /// By the transaction that each undoes.
+    /// By the transaction that each undoes, or by [`follow_up_to`](crate::undo::follow_up_to).
     pub unfinished_undos: BTreeMap<HlcTimestamp, Held>,
 }
 

@@ -63,7 +63,10 @@ fn report(undo: &Undo, args: &Args) -> anyhow::Result<()> {
         }
     }
     undo.notes.iter().for_each(|note| remark(format!("note: {note}")));
-    warn_of(&undo.unasked, "so the undo can overwrite edits that have yet to spread from there");
+    warn_of(
+        &undo.unasked,
+        "so the undo can overwrite its edits until you repeat it once that node is back",
+    );
     Ok(say(match (&undo.already_undone, &undo.token, changes(&undo.tables)) {
         (Some(earlier), ..) => format!("nothing to do: {earlier} has undone it already"),
         _ if undo.tables.is_empty() => "nothing to do".to_owned(),

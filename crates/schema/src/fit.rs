@@ -3,7 +3,7 @@
 //! Only a write that crossed a schema change may lose its dropped parts in silence. Whatever reads
 //! old changes for a user must refuse or report those.
 
-use crate::{Catalog, Table};
+use crate::{Catalog, Column, Table, defaults};
 
 /// What has become of the table and the columns that a row change names.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -16,6 +16,13 @@ pub enum Fit<'a> {
     Dropped,
     /// No such id has been given, so the change is of a later schema or of another fleet's.
     Unknown,
+}
+
+impl Table {
+    /// An expression for what a row has in a column that was added after the row was written.
+    pub fn first_default(&self, column: &Column) -> String {
+        column.first_default.clone().unwrap_or_else(|| defaults::as_expression(self, column))
+    }
 }
 
 impl Catalog {

@@ -161,11 +161,12 @@ impl Rivals {
                 return Ok(());
             }
             let logged = self.rows.get(&row).unwrap_or(&none);
-            let versions = db.inspect(effect.table, &effect.key)?.1;
+            let (now, versions) = db.inspect(effect.table, &effect.key)?;
             let is_rival = |stamp: &HlcTimestamp| !self.replays.contains_key(stamp);
             let mut changed =
                 versions.stamps().filter(is_rival).chain(logged.changed.iter().copied());
-            let is_changed = changed.any(|stamp| stamp > written || is_unseen(stamp));
+            let is_changed =
+                changed.any(|stamp| stamp > written || now.is_some() && is_unseen(stamp));
             let deleted = Some(versions.life.deleted).filter(is_rival).unwrap_or_default();
             let deleted = deleted.max(logged.deleted);
             // The time up to which its author knew of this key's deletes.

@@ -1,13 +1,15 @@
 //! Decides what an undo does to one row.
 //!
-//! An undo keeps what others have written, even if they wrote the same value:
+//! An undo aims at the row as it would be without the transaction. So it keeps what others have
+//! written, even if they wrote the same value, and brings back what lost to the transaction:
 //!
-//! - A deleted row is inserted again, with any update that was made before its node saw the delete.
-//!   The key is left alone if another transaction also deleted it, or has inserted it since.
+//! - A deleted row is inserted again, as the writes that were made without seeing the delete would
+//!   have left it. The key is left alone if another transaction also deleted it, or has inserted it
+//!   since.
 //! - An updated cell gets its old value, or that of an unseen write that lost to this one. It is
 //!   left alone if another transaction has written it since, or deleted the row.
-//! - An inserted row is deleted, unless another transaction has written or deleted it since, or
-//!   also inserted it.
+//! - An inserted row is deleted, unless another transaction has written it since. If another also
+//!   inserted it and lost, it gets that one's values.
 
 use std::collections::BTreeMap;
 use std::collections::hash_map::Entry::{Occupied, Vacant};
@@ -19,7 +21,7 @@ use meshrow_schema::{Table, all_of, quote};
 use meshrow_store::{OldRow, bound, owned};
 use rusqlite::{Connection, OptionalExtension, Statement, params_from_iter};
 
-use super::rivals::Rivals;
+use super::rivals::{Event, Outcome};
 
 pub(super) type Cells = BTreeMap<ColumnId, Value>;
 
@@ -31,6 +33,9 @@ pub(super) struct Change<'c> {
     before: Option<Cells>,
     /// The cells that it wrote, unless it left no row.
     pub after: Option<Cells>,
+    /// What a row that it inserted has in the columns that were added later.
+    unwritten: Cells,
+    pub events: Vec<Event>,
 }
 
 #[derive(Default)]
@@ -60,7 +65,8 @@ impl<'c> Change<'c> {
         first: &Effect,
         old: impl Iterator<Item = OldRow<'a>>,
     ) -> Option<Self> {
-        let mut change = Self { table, key: first.key.clone(), before: None, after: None };
+        let (before, after, unwritten, events) = Default::default();
+        let mut change = Self { table, key: first.key.clone(), before, after, unwritten, events };
         if first.op != Op::Insert {
             let before = change.before.insert(Cells::new());
             for (id, value) in
@@ -72,7 +78,10 @@ impl<'c> Change<'c> {
         change.before.as_ref().is_none_or(|it| !it.is_empty()).then_some(change)
     }
 
-    pub fn follow(&mut self, effect: &Effect) {
+    /// `stamp` is the transaction's.
+    pub fn follow(&mut self, stamp: HlcTimestamp, effect: &Effect) {
+        let Effect { op, knew, .. } = *effect;
+        self.events.extend((op != Op::Update).then_some(Event { stamp, op, knew }));
         if effect.op == Op::Delete {
             self.after = None;
             return;
@@ -92,40 +101,89 @@ impl<'c> Change<'c> {
         cells.map(|(_, value)| value.as_ref().identity().2.len()).sum()
     }
 
+    /// Gives each whole row, its own or a rival's, a value in the columns that were added later.
+    pub fn complete(&mut self, rivals: &mut Outcome, tables: &mut Tables) -> rusqlite::Result<()> {
+        let table = self.table;
+        if rivals.by(Op::Insert).is_some() {
+            let lacked = tables.first_defaults(table, |id| rivals.cell(id).is_none())?;
+            lacked.into_iter().for_each(|cell| rivals.insert(cell));
+        }
+        if self.events.is_empty() {
+            return Ok(());
+        }
+        if let Some(before) = &mut self.before {
+            before.extend(tables.first_defaults(table, |id| !before.contains_key(&id))?);
+        }
+        if let Some(after) = &self.after {
+            self.unwritten = tables.first_defaults(table, |id| !after.contains_key(&id))?;
+        }
+        Ok(())
+    }
+
+    /// The value that it left in a cell, if it left one.
+    fn written(&self, id: ColumnId) -> Option<&Value> {
+        self.after.as_ref()?.get(&id).or(self.unwritten.get(&id))
+    }
+
     /// `stamp` is the transaction's, and `now` is the row as the table has it.
-    pub fn judge(&self, stamp: HlcTimestamp, rivals: &Rivals, now: Option<&Cells>) -> Verdict {
+    pub fn judge(&self, stamp: HlcTimestamp, rivals: &Outcome, now: Option<&Cells>) -> Verdict {
         let event = rivals.event.map(|it| it.stamp);
-        let latest = rivals.cells.iter().map(|it| it.stamp).max().filter(|at| *at > stamp);
-        match (&self.before, &self.after, now) {
-            (None, None, _) => Verdict::default(),
-            _ if event > Some(stamp) || !self.has_seen(rivals) => leave(event),
-            (_, Some(_), None) | (_, None, Some(_)) => leave(None),
-            (None, Some(after), Some(now)) => {
+        let would_exist = rivals.event.map_or(self.before.is_some(), |it| it.op == Op::Insert);
+        match (&self.after, now) {
+            (None, None) if would_exist => self.restore(rivals),
+            (None, _) if self.before.is_none() => Verdict::default(),
+            (None, _) | (_, None) => leave(event),
+            (Some(_), Some(now)) if would_exist => match self.restore_cells(stamp, rivals, now) {
+                Verdict { write: None, left: None } if self.before.is_none() => leave(event),
+                verdict => verdict,
+            },
+            (Some(after), Some(now)) => {
+                let latest = rivals.cells.iter().map(|it| it.stamp).max().filter(|at| *at > stamp);
                 let is_same = after.iter().all(|(id, value)| now.get(id) == Some(value));
-                match is_same && latest.is_none() {
-                    true => Verdict { write: Some((Op::Delete, Cells::new())), left: None },
-                    false => leave(latest),
+                if !is_same || latest.is_some() || self.events.is_empty() {
+                    return leave(latest);
                 }
-            }
-            (Some(before), None, None) => restore(before, rivals),
-            (Some(before), Some(after), Some(now)) => {
-                let (mut cells, mut left) = (Cells::new(), Left::default());
-                for (id, written) in after {
-                    let (rival, is_same) = (rivals.cell(*id), now.get(id) == Some(written));
-                    let later = rival.map(|it| it.stamp).filter(|at| *at > stamp);
-                    let old =
-                        rival.filter(|_| later.is_none()).map(|it| &it.value).or(before.get(id));
-                    match old.filter(|old| *old != written) {
-                        Some(old) if is_same && later.is_none() => {
-                            _ = cells.insert(*id, old.clone())
-                        }
-                        Some(_) => left.add(*id, later),
-                        None => {}
-                    }
-                }
-                update(cells, left)
+                // If it found a row, this one goes by a rival's delete.
+                let left = self.before.as_ref().and_then(|_| leave(event).left);
+                Verdict { write: Some((Op::Delete, Cells::new())), left }
             }
         }
+    }
+
+    /// For a row that is there, and would be so without the transaction.
+    fn restore_cells(&self, stamp: HlcTimestamp, rivals: &Outcome, now: &Cells) -> Verdict {
+        let (mut cells, mut left) = (Cells::new(), Left::default());
+        for (id, written) in self.after.iter().flatten().chain(&self.unwritten) {
+            let (rival, is_same) = (rivals.cell(*id), now.get(id) == Some(written));
+            // An insert that had won would have overruled the transaction.
+            let later = rival.filter(|it| it.op == Op::Update && it.stamp > stamp);
+            let (later, found) = (later.map(|it| it.stamp), self.found(*id));
+            let old = match later {
+                None => rival.map(|it| &it.value).or(found),
+                Some(_) => found,
+            };
+            match old {
+                Some(old) if old == written => {}
+                Some(old) if is_same && later.is_none() => _ = cells.insert(*id, old.clone()),
+                _ => left.add(*id, later),
+            }
+        }
+        update(cells, left)
+    }
+
+    /// A deleted row comes back with the writes that lost to its delete.
+    fn restore(&self, rivals: &Outcome) -> Verdict {
+        let (mut cells, mut left) = (self.before.clone().unwrap_or_default(), Left::default());
+        for rival in &rivals.cells {
+            if cells.insert(rival.column, rival.value.clone()).as_ref() != Some(&rival.value) {
+                left.add(rival.column, Some(rival.stamp));
+            }
+        }
+        Verdict { write: Some((Op::Insert, cells)), left: left.if_any() }
+    }
+
+    fn found(&self, id: ColumnId) -> Option<&Value> {
+        self.before.as_ref()?.get(&id)
     }
 
     /// For an undo that has been written. It puts back what rivals wrote between its plan and its
@@ -133,61 +191,50 @@ impl<'c> Change<'c> {
     pub fn give_way(
         &self,
         (stamp, has_raced): (HlcTimestamp, impl Fn(HlcTimestamp) -> bool),
-        rivals: &Rivals,
+        rivals: &Outcome,
         now: Option<&Cells>,
     ) -> Verdict {
-        let event = rivals.event.map(|it| it.stamp).filter(|at| has_raced(*at));
+        let event = rivals.event.map(|it| it.stamp);
         let raced = || rivals.cells.iter().filter(|it| has_raced(it.stamp));
-        let is_deleted = event.is_some() && rivals.leave_a_row() == Some(false);
+        let is_deleted = rivals.by(Op::Delete).is_some();
         match (&self.before, &self.after, now) {
-            _ if event > Some(stamp) => Verdict::default(),
             (_, Some(_), Some(_)) if is_deleted && raced().all(|it| it.stamp < stamp) => {
                 Verdict { write: Some((Op::Delete, Cells::new())), ..leave(event) }
             }
-            (_, Some(after), Some(now)) => {
+            (_, Some(_), Some(now)) => {
                 let (mut cells, mut left) = (Cells::new(), Left::default());
-                for rival in raced().filter(|it| it.stamp < stamp) {
-                    let written = after.get(&rival.column);
+                for rival in raced().filter(|it| it.stamp < stamp || it.op == Op::Insert) {
+                    let written = self.written(rival.column);
                     if written.is_some() && written == now.get(&rival.column) {
                         let is_lost = written != Some(&rival.value);
                         cells.extend(is_lost.then(|| (rival.column, rival.value.clone())));
-                        left.add(rival.column, Some(rival.stamp));
+                        if is_lost || !self.table.is_key(rival.column) {
+                            left.add(rival.column, Some(rival.stamp));
+                        }
                     }
                 }
                 update(cells, left)
             }
-            (Some(before), None, None)
-                if !is_deleted && (event.is_some() || raced().count() > 0) =>
-            {
+            (Some(_), None, None) if !is_deleted && (event.is_some() || raced().count() > 0) => {
                 let by = raced().map(|it| it.stamp).max().max(event);
-                Verdict { write: restore(before, rivals).write, ..leave(by) }
+                Verdict { write: self.restore(rivals).write, ..leave(by) }
             }
             _ => Verdict::default(),
         }
     }
 
-    /// Whether it found the row as the rivals' inserts and deletes had left it.
-    fn has_seen(&self, rivals: &Rivals) -> bool {
-        let found = |id| self.before.as_ref()?.get(&id);
-        let mut inserted = rivals.cells.iter().filter(|it| it.op == Op::Insert);
-        rivals.leave_a_row().is_none_or(|is_there| is_there == self.before.is_some())
-            && inserted.all(|it| found(it.column).is_none_or(|value| *value == it.value))
+    /// What to say of a row that a later transaction has replaced or deleted.
+    pub fn overruled(&self, by: HlcTimestamp) -> Verdict {
+        if self.before.is_none() && self.after.is_none() {
+            Verdict::default()
+        } else {
+            leave(Some(by))
+        }
     }
 }
 
 fn update(cells: Cells, left: Left) -> Verdict {
     Verdict { write: (!cells.is_empty()).then_some((Op::Update, cells)), left: left.if_any() }
-}
-
-/// A deleted row comes back with the updates that raced with its delete.
-fn restore(before: &Cells, rivals: &Rivals) -> Verdict {
-    let (mut cells, mut left) = (before.clone(), Left::default());
-    for rival in &rivals.cells {
-        if cells.insert(rival.column, rival.value.clone()).as_ref() != Some(&rival.value) {
-            left.add(rival.column, Some(rival.stamp));
-        }
-    }
-    Verdict { write: Some((Op::Insert, cells)), left: left.if_any() }
 }
 
 impl Left {
@@ -215,11 +262,32 @@ pub(super) fn by_key(table: &Table, mut parameter: impl FnMut() -> String) -> Ve
 pub(super) struct Tables<'c> {
     conn: &'c Connection,
     selects: HashMap<TableId, Statement<'c>>,
+    first_defaults: HashMap<(TableId, ColumnId), Value>,
 }
 
 impl<'c> Tables<'c> {
     pub fn new(conn: &'c Connection) -> Self {
-        Self { conn, selects: HashMap::default() }
+        Self { conn, selects: HashMap::default(), first_defaults: HashMap::default() }
+    }
+
+    /// What a row has in the columns that it `lacks`, which were added after it was written.
+    fn first_defaults(
+        &mut self,
+        table: &Table,
+        lacks: impl Fn(ColumnId) -> bool,
+    ) -> rusqlite::Result<Cells> {
+        let mut cells = Cells::new();
+        for column in table.stored_columns().filter(|it| lacks(it.id)) {
+            let value = match self.first_defaults.entry((table.id, column.id)) {
+                Occupied(value) => value.into_mut(),
+                Vacant(place) => {
+                    let sql = format!("SELECT {}", table.first_default(column));
+                    place.insert(self.conn.query_row(&sql, [], |row| row.get_ref(0).map(owned))?)
+                }
+            };
+            cells.insert(column.id, value.clone());
+        }
+        Ok(cells)
     }
 
     pub fn read(&mut self, Change { table, key, .. }: &Change) -> rusqlite::Result<Option<Cells>> {

@@ -14,13 +14,13 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use foldhash::{HashMap, HashSet};
-use meshrow_core::ids::{HlcTimestamp, Micros};
-use meshrow_core::rows::{Effect, EffectReader, Value};
+use meshrow_core::ids::{HlcTimestamp, Micros, OriginId};
+use meshrow_core::rows::{Effect, EffectReader, Op, Value, ValueRef};
 use meshrow_model::{ApiError, Code};
-use meshrow_schema::{Catalog, Table};
-use meshrow_store::{Caller, OldRows, Readers, Schema, key_bytes};
+use meshrow_schema::{Catalog, Fit, Table};
+use meshrow_store::{Caller, OldRow, OldRows, Readers, Schema, key_bytes};
 
-use self::judge::Change;
+use self::judge::{Change, Verdict};
 pub use self::plan::Plan;
 use self::rivals::Rivals;
 pub use self::search::{Found, Search, Sieve};
@@ -52,6 +52,12 @@ fn for_each_row<'c>(
     Ok(())
 }
 
+/// What a follow-up gives as the transaction that it undoes. It puts back what an undo has overwritten,
+/// and `previous` is that undo or its last follow-up. No transaction has this stamp.
+pub fn follow_up_to(previous: HlcTimestamp) -> HlcTimestamp {
+    HlcTimestamp { origin: OriginId(0), ..previous }
+}
+
 /// Of these undos, each with what it undid, those that have not been undone themselves.
 pub fn standing(mut undos: Vec<(HlcTimestamp, HlcTimestamp)>) -> Vec<(HlcTimestamp, HlcTimestamp)> {
     undos.sort_by(|a, b| b.cmp(a));
@@ -64,8 +70,20 @@ pub fn standing(mut undos: Vec<(HlcTimestamp, HlcTimestamp)>) -> Vec<(HlcTimesta
 #[derive(Clone, Copy, Default)]
 struct Slot {
     effects: u32,
+    /// Its first effect was an insert.
+    is_new: bool,
     /// Where its first old values are.
     before: Option<u32>,
+}
+
+/// What each of a row's effects replaced, in order.
+fn old_rows<'a>(
+    before: &'a [u8],
+    slot: Slot,
+    repeats: Option<&'a Vec<u32>>,
+) -> impl Iterator<Item = OldRow<'a>> {
+    let places = slot.before.into_iter().chain(repeats.into_iter().flatten().copied());
+    places.filter_map(|at| OldRows::new(&before[at as usize..]).next()?.ok())
 }
 
 /// A transaction that is about to be undone.
@@ -109,18 +127,24 @@ impl Undoing {
             }
         }
         let (mut rows, mut repeats) = <(HashMap<_, Slot>, HashMap<_, Vec<_>>)>::default();
-        for_each_row(catalog, &entry.rows, |row, _, _| {
-            rows.entry(row).or_default().effects += 1;
+        for_each_row(catalog, &entry.rows, |row, _, effect| {
+            let first = Slot { is_new: effect.op == Op::Insert, ..Slot::default() };
+            rows.entry(row).or_insert(first).effects += 1;
             Ok(())
         })?;
         for old in OldRows::new(&before) {
             let old = old.map_err(unreadable)?;
-            let Some(table) = catalog.table_by_id(old.table) else { continue };
-            if old.cells.iter().any(|(id, _)| table.column_by_id(*id).is_none()) {
-                misfit.get_or_insert_with(|| {
-                    format!("a column of {} that it changed has been dropped", table.name)
-                });
-            }
+            let table = match catalog.fit(old.table, old.cells.iter().map(|cell| cell.0)) {
+                Fit::Whole(table) => table,
+                Fit::Part(table, _) => {
+                    misfit.get_or_insert_with(|| {
+                        format!("a column of {} that it changed has been dropped", table.name)
+                    });
+                    table
+                }
+                Fit::Dropped => continue,
+                Fit::Unknown => return Err(unreadable("it is of another schema than this node's")),
+            };
             let cell =
                 |id| old.cells.iter().find(|cell| cell.0 == id).map(|cell| cell.1.to_value());
             let key = Vec::from_iter(table.key.iter().filter_map(|part| cell(part.column)));
@@ -157,10 +181,25 @@ impl Undoing {
 
     /// Those of `writes` that it must be shown. This grows once, if it is shown a rival that is
     /// older than the transaction: that rival may have lost to a write which the transaction did see.
+    /// It grows further for an unseen insert, which may have lost to a still older delete.
     pub fn needs(&self, writes: &Spans) -> Spans {
         let mut needed = self.entry.source.held.lacked_of(writes);
-        needed.extend(writes.between(self.earliest_rival - 1, Micros::MAX).iter());
+        let doubts = self.rivals.iter().filter_map(|(row, it)| self.unseen_insert(row, it));
+        let after = doubts.fold(self.earliest_rival - 1, Micros::min);
+        needed.extend(writes.between(after, Micros::MAX).iter());
         needed
+    }
+
+    /// If the undo would put back values of a rival's insert, the time up to which that knew of deletes.
+    fn unseen_insert(&self, row: &RowId, rivals: &Rivals) -> Option<Micros> {
+        let outcome = rivals.outcome(&self.entry.source.held);
+        let insert = outcome.event.filter(|it| it.op == Op::Insert && !self.only_gives_way)?;
+        let slot = self.rows[row];
+        let mut found = old_rows(&self.before, slot, self.repeats.get(row)).flat_map(|it| it.cells);
+        let differs = |(id, old): (_, ValueRef)| {
+            outcome.cell(id).is_some_and(|it| it.value != old.to_value())
+        };
+        (slot.is_new || found.any(differs)).then(|| insert.knew_until())
     }
 
     /// Shows it some effects of a transaction. Showing them twice does no harm.
@@ -168,10 +207,10 @@ impl Undoing {
         if self.ignored.contains(&stamp) {
             return Ok(());
         }
-        for_each_row(self.schema.catalog(), effects, |row, _, effect| {
+        for_each_row(self.schema.catalog(), effects, |row, table, effect| {
             if self.rows.contains_key(&row) {
                 meshrow_store::budget::check(0)?;
-                self.rivals.entry(row).or_default().add(stamp, effect, self.entry.stamp);
+                self.rivals.entry(row).or_default().add(stamp, (table, effect), self.entry.stamp);
                 if !self.entry.source.held.covers(stamp) {
                     self.earliest_rival = self.earliest_rival.min(stamp.time);
                 }
@@ -188,14 +227,21 @@ impl Undoing {
         let mut judge = |changes: &mut Vec<(RowId, Change)>| {
             readers.with(|conn| {
                 let mut tables = judge::Tables::new(conn);
-                for (row, change) in changes.drain(..) {
-                    let (rivals, now) =
-                        (self.rivals.get(&row).unwrap_or(&none), tables.read(&change)?);
-                    let has_raced = |other| !self.entry.source.held.covers(other);
-                    let verdict = match self.only_gives_way {
-                        true => change.give_way((stamp, has_raced), rivals, now.as_ref()),
-                        false => change.judge(stamp, rivals, now.as_ref()),
-                    };
+                for (row, mut change) in changes.drain(..) {
+                    let (rivals, held) =
+                        (self.rivals.get(&row).unwrap_or(&none), &self.entry.source.held);
+                    let (mut outcome, now) = (rivals.outcome(held), tables.read(&change)?);
+                    change.complete(&mut outcome, &mut tables)?;
+                    let has_raced = |other| !held.covers(other);
+                    let verdict =
+                        match (rivals.overruled_by(stamp, &change.events), self.only_gives_way) {
+                            (Some(_), true) => Verdict::default(),
+                            (Some(by), false) => change.overruled(by),
+                            (None, true) => {
+                                change.give_way((stamp, has_raced), &outcome, now.as_ref())
+                            }
+                            (None, false) => change.judge(stamp, &outcome, now.as_ref()),
+                        };
                     plan.add(&change, verdict)?;
                 }
                 Ok(())
@@ -210,15 +256,12 @@ impl Undoing {
             let mut change = match open.entry(row) {
                 Occupied(change) => change.remove(),
                 Vacant(_) => {
-                    let places =
-                        slot.before.iter().chain(self.repeats.get(&row).into_iter().flatten());
-                    let old = places
-                        .filter_map(|&at| OldRows::new(&self.before[at as usize..]).next()?.ok());
+                    let old = old_rows(&self.before, *slot, self.repeats.get(&row));
                     Change::new(table, effect, old)
                         .ok_or_else(|| unreadable("a row's old values are missing"))?
                 }
             };
-            change.follow(effect);
+            change.follow(stamp, effect);
             slot.effects -= 1;
             if slot.effects > 0 {
                 meshrow_store::budget::check(0)?;

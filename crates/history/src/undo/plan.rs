@@ -6,10 +6,13 @@ use std::path::Path;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use meshrow_core::rows::{ColumnId, Op, TableId, Value};
-use meshrow_model::{self as model, ApiError, LeftAlone, Statement, StatementResult, TableChanges};
+use meshrow_core::ids::HlcTimestamp;
+use meshrow_core::rows::{ColumnId, Effect, EffectWriter, Op, TableId, Value};
+use meshrow_model::{
+    self as model, ApiError, Code, LeftAlone, Statement, StatementResult, TableChanges,
+};
 use meshrow_schema::{Table, all_of, quote};
-use meshrow_store::{Caller, Input, Line, Pin, Record, Schema, Spool};
+use meshrow_store::{Caller, Input, Limits, Line, Pin, Record, Schema, Spool};
 
 use super::judge::{Change, Left, Verdict, by_key};
 use super::{for_each_row, row_id};
@@ -44,6 +47,8 @@ pub struct Plan {
     shapes: BTreeMap<Shape, Rows>,
     /// The table and the key of each of their rows.
     keys: Spool,
+    /// Measures its effects, which so far take this many bytes.
+    size: (EffectWriter, Vec<u8>, usize),
     skip: u64,
     listed_bytes: usize,
     /// How many rows it leaves alone, in whole or in part.
@@ -55,12 +60,13 @@ impl Plan {
     pub const MAX_LISTED: usize = 10_000;
 
     pub(super) fn new(schema: Arc<Schema>, dir: Arc<Path>, skip: u64) -> Self {
-        let (shapes, left) = Default::default();
+        let (shapes, size, left) = Default::default();
         Self {
             schema,
             keys: Spool::new(dir.clone()),
             dir,
             shapes,
+            size,
             skip,
             listed_bytes: 0,
             left_rows: 0,
@@ -74,6 +80,11 @@ impl Plan {
         let Some((op, mut stored)) = verdict.write else { return Ok(()) };
         put(&mut self.keys, &(table.id, key))?;
         stored.retain(|id, _| table.column_by_id(*id).is_some());
+        let cells = stored.iter().filter(|it| op == Op::Update || !table.is_key(*it.0));
+        let cells = cells.map(|(id, value)| (*id, value.clone())).collect();
+        let (writer, encoded, bytes) = &mut self.size;
+        writer.write(Effect::new(table.id, op, key.clone(), cells), encoded);
+        *bytes += encoded.drain(..).len();
         let expected =
             after.iter().flatten().filter(|it| op == Op::Delete || stored.contains_key(it.0));
         let (expected, now): (Vec<ColumnId>, Vec<_>) =
@@ -89,6 +100,21 @@ impl Plan {
             .or_insert_with(|| Rows { op, count: 0, spool: Spool::new(self.dir.clone()) });
         rows.count += 1;
         put(&mut rows.spool, &parts)
+    }
+
+    /// Refuses it if it would not fit in one transaction. `stamp` is the one that it undoes.
+    pub fn check_size(&self, stamp: HlcTimestamp) -> Result<(), ApiError> {
+        let (bytes, limit) = (self.size.2, Limits::default().bytes);
+        if bytes <= limit {
+            return Ok(());
+        }
+        let error = format!(
+            "{stamp} cannot be undone: that would write {} MiB, and a transaction may write {} MiB. \
+             Use a backup",
+            bytes.div_ceil(1 << 20),
+            limit >> 20
+        );
+        Err(ApiError::new(Code::TooLarge, error))
     }
 
     fn leave(&mut self, table: &Table, key: &[Value], left: &Left) {

@@ -43,9 +43,7 @@ impl Node {
         self.admit(Gate::admits_writes)?;
         if !force {
             self.catch_up_with_voters().await?;
-            if !self.await_left_out(Purpose::Replay).await?.is_empty() {
-                self.catch_up_with_all().await?;
-            }
+            self.catch_up_with_all().await?;
         }
         let (node, runtime) = (self.clone(), Handle::current());
         unblock(move || {
@@ -81,9 +79,23 @@ impl Node {
 
     /// The same for what every member has written. A replay would beat an edit that comes late.
     async fn catch_up_with_all(&self) -> Result<(), ApiError> {
+        let disk = self.0.disk.clone();
+        if unblock(move || disk.stranded_stamps()).await?.is_empty() {
+            return Ok(());
+        }
+        // What this node had before a rebuild is in its list, and no seal comes until that is retired.
+        let me = self.0.engine.inspect(|it| it.member).await.ok_or_else(|| self.not_ready())?;
+        let earlier = self.0.disk.with_fleet_state(|fleet_state| {
+            let namesakes =
+                fleet_state.unretired().filter(|it| it.1.member_info.name == self.0.config.name);
+            Vec::from_iter(namesakes.map(|it| it.0).filter(|id| *id != me))
+        });
+        if earlier.is_empty() {
+            self.await_left_out(Purpose::Replay).await?;
+        }
         let began = Instant::now();
         loop {
-            let unasked = self.catch_up_with_members().await?;
+            let unasked = self.catch_up_with_members(&earlier).await?;
             if unasked.is_empty() {
                 return Ok(());
             }

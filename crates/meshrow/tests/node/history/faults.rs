@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use fastrand::Rng;
-use serde_json::json;
+use serde_json::{Value, json};
 
 use super::{assert_prints, each, history, stamp, undo};
 use crate::catch_up::{await_seal, counter, leave_only_a_snapshot, write_much};
@@ -209,4 +209,145 @@ fn after_a_snapshot_an_undo_asks_the_members_what_they_wrote_and_needs_force_if_
     let forced = undo(&holder, &format!("{token}?force")).ok();
     assert_eq!(each(&forced["left"], "key"), json!([[-2]]));
     assert_eq!(holder.rows("SELECT value FROM t WHERE id < 0"), json!([["old"], ["new"], ["old"]]));
+}
+
+#[test]
+fn an_undo_leaves_each_row_as_if_the_transaction_had_never_run_whatever_lost_to_it() {
+    const INSERT: &str = "INSERT OR IGNORE INTO @t VALUES (@k, @v, @v)";
+    const UPDATE: &str = "UPDATE @t SET a = @v WHERE k = @k";
+    const DELETE: &str = "DELETE FROM @t WHERE k = @k";
+    // What both sides have, and then what only the side of the bad transaction does.
+    let starts: [[&[&str]; 2]; 6] = [
+        [&[], &[]],
+        [&[INSERT], &[]],
+        [&[INSERT], &[DELETE]],
+        [&[], &[INSERT]],
+        [&[], &[INSERT, DELETE]],
+        [&[], &[INSERT, DELETE, INSERT]],
+    ];
+    let writes: [&[&str]; 7] = [
+        &[INSERT],
+        &[UPDATE],
+        &[DELETE],
+        &[DELETE, INSERT],
+        &[INSERT, UPDATE],
+        &[INSERT, DELETE],
+        &[INSERT, DELETE, INSERT],
+    ];
+    // Each key has its own steps: the two of its start, an earlier rival, the bad one, and a later rival.
+    let mut cases = Vec::new();
+    for [both, own] in starts {
+        for (bad, rival) in writes.iter().flat_map(|bad| writes.map(|rival| (*bad, rival))) {
+            cases.extend([[both, own, rival, bad, &[]], [both, own, &[], bad, rival]]);
+        }
+    }
+    let statements = |phase: usize, table: &str, at: usize| {
+        let of_key = |(k, case): (usize, &[&[&str]; 5])| {
+            let sql = case[phase].get(at)?.replace("@t", table).replace("@k", &k.to_string());
+            Some(sql.replace("@v", &format!("{phase}{at}")))
+        };
+        Vec::from_iter(cases.iter().enumerate().filter_map(of_key))
+    };
+    for is_one_transaction in [false, true] {
+        let fleet = TestFleet::up(3, 1);
+        let (here, there) = (fleet.n(0), fleet.n(1));
+        here.migrate(
+            "CREATE TABLE t (k INT PRIMARY KEY, a, b); CREATE TABLE twin (k INT PRIMARY KEY, a, b)",
+        )
+        .ok();
+        let run = |node: &Http, phase| {
+            let step = |at| [statements(phase, "t", at), statements(phase, "twin", at)].concat();
+            let steps = [0, 1, 2].map(step);
+            let all = if is_one_transaction { vec![steps.concat()] } else { steps.into() };
+            for statements in all.iter().filter(|it| !it.is_empty()) {
+                node.post("/v1/transactions", json!(statements)).ok();
+            }
+        };
+        run(&here, 0);
+        fleet.converge();
+        fleet.partition("n1").unwrap();
+        run(&here, 1);
+        run(&there, 2);
+        let bad = [0, 1, 2].map(|at| statements(3, "t", at)).concat();
+        let token = stamp(here.post("/v1/transactions", json!(bad)));
+        run(&there, 4);
+        fleet.heal().unwrap();
+        fleet.converge();
+        undo(&fleet.n(2), &token).ok();
+        // An inserted row stays if a later update has been made to it.
+        let differing = here.rows(
+            "SELECT k, t.a, t.b, twin.a, twin.b FROM t FULL JOIN twin USING (k)
+             WHERE (t.a, t.b) IS NOT (twin.a, twin.b)
+               AND (twin.k ISNULL AND t.a >= 40 AND t.b / 10 = 3) IS NOT TRUE",
+        );
+        let describe =
+            |row: &Value| format!("{row} {:?}", cases[row[0].as_u64().unwrap() as usize]);
+        let differing = Vec::from_iter(differing.as_array().unwrap().iter().map(describe));
+        assert!(differing.is_empty(), "{differing:#?}");
+    }
+}
+
+#[test]
+fn a_repeat_puts_back_what_the_undo_and_its_follow_up_overwrote_even_after_a_kill() {
+    let fleet = TestFleet::up(3, 1);
+    let (node, value) = (fleet.n(0), |value: &str| format!("UPDATE items SET value = '{value}'"));
+    node.write("INSERT INTO items VALUES (1, 'old')").ok();
+    let token = stamp(node.write(&value("bad")));
+    fleet.converge();
+    fleet.partition("n1").unwrap();
+    let first = fleet.n(1).write(&value("first")).token();
+    fleet.n(2).rows_after(&undo(&node, &token).token(), "SELECT 1");
+    fleet.heal().and_then(|_| fleet.partition("n2")).unwrap();
+    fleet.n(2).write(&value("second")).ok();
+    node.rows_after(&first, "SELECT 1");
+    undo(&node, &token).ok();
+    assert_eq!(node.rows("SELECT value FROM items"), json!([["first"]]));
+    fleet.kill("n0").and_then(|_| fleet.start("n0")).and_then(|_| fleet.heal()).unwrap();
+    fleet.converge();
+    assert_eq!(undo(&node, &token).ok()["unasked"], json!([]));
+    assert_eq!(node.rows("SELECT value FROM items"), json!([["second"]]));
+    assert_eq!(node.get(&format!("/v1/undo/{token}")).ok()["notes"], json!([]));
+    assert_eq!(each(&history(&node, "limit=2")["transactions"], "undoes"), json!([null, null]));
+}
+
+#[test]
+fn an_undo_fails_if_it_cannot_put_back_what_it_has_overwritten() {
+    let fleet = TestFleet::up(3, 1);
+    let node = fleet.n(0);
+    node.write("INSERT INTO items VALUES (1, 'old')").ok();
+    let token = stamp(node.write("UPDATE items SET value = 'bad'"));
+    fleet.converge();
+    fleet.partition("n1").unwrap();
+    fleet.n(1).write("UPDATE items SET value = 'edited'").ok();
+    undo(&node, &token).ok();
+    fleet.heal().unwrap();
+    fleet.converge();
+    // No follow-up is written without its note.
+    let note = fleet.node("n0").unwrap().dir.join("history/runs");
+    std::fs::remove_file(&note).and_then(|()| std::fs::create_dir(&note)).unwrap();
+    assert_prints(&node, &format!("undo {token} --yes"), 1, &["may have overwritten", "Ask again"]);
+    std::fs::remove_dir(&note).unwrap();
+    undo(&node, &token).ok();
+    assert_eq!(node.rows("SELECT value FROM items"), json!([["edited"]]));
+}
+
+#[test]
+fn a_copy_of_a_running_nodes_history_hides_none_of_its_transactions() {
+    let fleet = TestFleet::up(3, 1);
+    let (node, copy) = (fleet.n(0), fleet.n(2));
+    node.write("INSERT INTO items VALUES (1, 'old')").ok();
+    assert_eq!(each(&history(&node, "")["transactions"], "node"), json!(["n0"]));
+    fleet.converge();
+    fleet.stop("n2").unwrap();
+    let [from, to] = ["n0", "n2"].map(|name| fleet.node(name).unwrap().dir.join("history"));
+    for file in from.read_dir().unwrap().map(Result::unwrap) {
+        std::fs::copy(file.path(), to.join(file.file_name())).unwrap();
+    }
+    fleet.start("n2").unwrap();
+    let token = stamp(node.write("DELETE FROM items"));
+    fleet.converge();
+    assert_eq!(history(&copy, "node=n2")["transactions"], json!([]));
+    for _ in 0..10 {
+        copy.get(&format!("/v1/undo/{token}")).ok();
+    }
 }

@@ -262,3 +262,34 @@ fn a_consumer_that_moves_among_nodes_as_they_are_killed_gets_each_transaction_on
     });
     assert_eq!(json!(ids), nodes[1].rows("SELECT id FROM items WHERE id > 0"));
 }
+
+#[test]
+fn a_feed_whose_calls_are_cancelled_still_leaves_a_frozen_node() {
+    let fleet = TestFleet::up(3, 1);
+    let cursor = cursor_of(&fleet.n(0));
+    let token = stamp(fleet.n(0).write("INSERT INTO items VALUES (1, 0)"));
+    fleet.pause("n1").unwrap();
+    let mut changes = following([&fleet.n(1), &fleet.n(0)], &cursor);
+    let runtime = tokio::runtime::Runtime::new().unwrap();
+    eventually("it has turned to the other node", || {
+        let next = async { tokio::time::timeout(Duration::from_millis(200), changes.next()).await };
+        matches!(runtime.block_on(next), Ok(Ok(FeedEvent::Transaction(it))) if it.head.token == token)
+    });
+    fleet.resume("n1").unwrap();
+}
+
+#[test]
+fn a_node_that_is_down_is_not_taken_to_have_a_gap() {
+    let (fleet, other) = (TestFleet::up(1, 1), TestFleet::up(1, 1));
+    let (node, stranger) = (fleet.n(0), other.n(0));
+    let mut changes = following([&stranger, &node], &cursor_of(&node));
+    let token = stamp(node.write("INSERT INTO items VALUES (1, 0)"));
+    fleet.stop("n0").unwrap();
+    let runtime = tokio::runtime::Runtime::new().unwrap();
+    for _ in 0..3 {
+        let event = runtime.block_on(changes.next()).unwrap();
+        assert!(matches!(event, FeedEvent::Interrupted(_)), "{event:?}");
+    }
+    fleet.start("n0").unwrap();
+    assert_eq!(runtime.block_on(next_transaction(&mut changes)).head.token, token);
+}

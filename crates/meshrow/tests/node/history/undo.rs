@@ -6,7 +6,7 @@ use serde_json::json;
 
 use super::{assert_prints, each, history, stamp, undo};
 use crate::catch_up::await_seal;
-use crate::harness::{StopOnDrop, TestFleet, numbers};
+use crate::harness::{StopOnDrop, TestFleet, eventually, numbers};
 use crate::process::Process;
 
 #[test]
@@ -354,4 +354,46 @@ fn an_edit_to_one_cell_while_the_undo_runs_does_not_keep_the_rows_other_cells_ba
     );
     let mut left = done["left"].as_array().unwrap().iter();
     assert!(left.all(|it| it["columns"] == json!(["value"])), "{}", done["left"]);
+}
+
+#[test]
+fn a_restored_row_gets_the_defaults_that_its_twin_got_from_later_columns() {
+    let fleet = TestFleet::up(3, 1);
+    let (node, peer) = (fleet.n(0), fleet.n(1));
+    node.write("INSERT INTO items VALUES (1, 0), (2, 0), (3, 0), (4, 0)").ok();
+    fleet.converge();
+    fleet.partition("n1").unwrap();
+    peer.write("REPLACE INTO items VALUES (2, 0), (3, 0)").ok();
+    let early = stamp(node.write("DELETE FROM items WHERE id <= 2"));
+    let columns = [
+        ("a INTEGER NOT NULL DEFAULT '5'", "a DROP DEFAULT"),
+        ("b TEXT", "b SET DEFAULT 'new'"),
+        ("c TIMESTAMPTZ DEFAULT '2027-01-01 09:00+02'", "c SET DEFAULT CURRENT_TIMESTAMP"),
+        ("d BOOLEAN DEFAULT TRUE", "d SET DEFAULT FALSE"),
+    ];
+    for (column, change) in columns {
+        let sql = format!("ALTER TABLE items ADD {column}; ALTER TABLE items ALTER {change}");
+        eventually("the schema has changed", || node.migrate(&sql).status == 200);
+    }
+    let late = stamp(node.write("REPLACE INTO items (id, value, a) VALUES (3, 1, 1)"));
+    fleet.heal().unwrap();
+    fleet.converge();
+    [late, early].iter().for_each(|token| _ = undo(&node, token).ok());
+    let alike = "SELECT count(*) FROM items GROUP BY value, a, b, c, d";
+    assert_eq!(node.rows(alike), json!([[4]]), "{}", node.rows("SELECT * FROM items"));
+}
+
+#[test]
+fn an_undo_that_would_not_fit_in_a_transaction_is_refused_by_its_preview() {
+    let fleet = TestFleet::up(1, 1);
+    let node = fleet.n(0);
+    for id in 0..9 {
+        let sql = format!("INSERT INTO items VALUES ({id}, randomblob(30000000))");
+        node.write_with("timeout=120", &sql).ok();
+    }
+    let token = stamp(node.write_with("timeout=120", "DELETE FROM items"));
+    let refusal = node.get(&format!("/v1/undo/{token}"));
+    // A small disk keeps no such history.
+    assert!(["cannot be undone", "were not kept"].iter().any(|it| refusal.body.contains(it)));
+    assert_ne!(refusal.status, 200);
 }

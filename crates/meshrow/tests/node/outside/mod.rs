@@ -9,6 +9,7 @@ mod removals;
 mod second_names;
 mod setbacks;
 mod trims;
+mod undos;
 mod users;
 mod volume;
 mod wipes;

@@ -123,6 +123,7 @@ impl Consumer {
                 FeedLine::Gap(FeedGap {
                     reason: gap.reason().into(),
                     from: from.to_string(),
+                    renamed: gap == Gap::Renamed,
                     after,
                 })
             }

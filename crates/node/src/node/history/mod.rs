@@ -1,5 +1,6 @@
 //! The fleet's history, put together from what each member keeps of its own transactions.
 
+mod follow_ups;
 mod questions;
 mod rivals;
 mod undo;
@@ -11,7 +12,7 @@ use std::time::Duration;
 
 use futures_util::StreamExt;
 use meshrow_api::{ApiError, Code, History, HistoryEntry, HistoryGap, Purged, Unasked};
-use meshrow_core::ids::{HlcTimestamp, Micros, OriginId};
+use meshrow_core::ids::{HlcTimestamp, MemberId, Micros, OriginId};
 use meshrow_history::{Filter, Listed, Span, Spans};
 use meshrow_store::{Caller, Schema};
 use tokio::sync::{Mutex, Semaphore};
@@ -137,9 +138,14 @@ impl Node {
     }
 
     /// Gets every write that the members have acknowledged, and gives those that did not answer.
-    pub(super) async fn catch_up_with_members(&self) -> Result<Vec<Unasked>, ApiError> {
+    pub(super) async fn catch_up_with_members(
+        &self,
+        except: &[MemberId],
+    ) -> Result<Vec<Unasked>, ApiError> {
         let now = HlcTimestamp { time: self.now(), ..HlcTimestamp::default() };
-        Ok(self.catch_up_with(&self.holders(), now, None).await?.history.unasked)
+        let mut holders = self.holders();
+        holders.retain(|it| !except.contains(&it.id));
+        Ok(self.catch_up_with(&holders, now, None).await?.history.unasked)
     }
 
     async fn survey(
@@ -151,13 +157,24 @@ impl Node {
         let (question, mut survey) =
             (Question::List(filter.clone(), caller.into(), after), Survey::default());
         let History { transactions, more, unasked, .. } = &mut survey.history;
+        let makers = self.0.disk.with_fleet_state(|it| {
+            let is_member = |id| it.member(id).is_some() && !it.is_replaced(id);
+            let runs = it.origins().iter().filter(|(_, run)| is_member(run.member));
+            HashMap::<_, _>::from_iter(runs.map(|(origin, run)| (*origin, run.member)))
+        });
         let mut answers = self.ask_holders::<Listed>(holders, &question);
         while let Some((holder, answer)) = answers.next().await {
             let Ok(listed) = answer.map_err(|failure| unasked.push(holder.unasked(failure))) else {
                 continue;
             };
+            // A copy of a running member's directory has that member's earlier entries too.
+            let is_own = |entry: &HistoryEntry| {
+                let maker =
+                    entry.token.parse().ok().and_then(|it: HlcTimestamp| makers.get(&it.origin));
+                filter.only_undos || maker.is_none_or(|id| *id == holder.id)
+            };
             let named = |entry| HistoryEntry { node: holder.name.clone(), ..entry };
-            transactions.extend(listed.transactions.into_iter().map(named));
+            transactions.extend(listed.transactions.into_iter().filter(is_own).map(named));
             // Each node that has published a migration has an entry for it.
             transactions.sort_by(|a, b| {
                 (Reverse(a.time), &a.token, !a.undoable).cmp(&(

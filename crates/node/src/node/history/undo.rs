@@ -4,12 +4,12 @@ use std::fmt::Display;
 use std::sync::Arc;
 
 use futures_util::StreamExt;
-use meshrow_api::words::{self, some_of};
+use meshrow_api::words::some_of;
 use meshrow_api::{ApiError, Code, HistoryEntry, TableChanges, Undo, WriteReply};
 use meshrow_core::ids::HlcTimestamp;
 use meshrow_core::token::Token;
 use meshrow_history::undo::{Plan, Undoing, standing};
-use meshrow_history::{Filter, Held, Listed};
+use meshrow_history::{Filter, Listed};
 use meshrow_store::{Caller, Line, Script};
 use serde::{Deserialize, Serialize};
 use tokio::sync::Notify;
@@ -20,9 +20,6 @@ use crate::node::acknowledge::Saved;
 use crate::node::cancel::Cancel;
 use crate::node::{internal, unblock};
 use crate::{Node, WriteOptions};
-
-/// How often an undo looks for writes that it has overwritten.
-const MAX_ROUNDS: usize = 5;
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct UndoOptions {
@@ -36,16 +33,16 @@ pub struct UndoOptions {
     pub skip: u64,
 }
 
-fn rows(tables: &[TableChanges]) -> u64 {
+pub(super) fn rows(tables: &[TableChanges]) -> u64 {
     tables.iter().map(TableChanges::rows).sum()
 }
 
 /// Nothing if it changed no row.
-fn token_of(reply: WriteReply) -> Option<String> {
+pub(super) fn token_of(reply: WriteReply) -> Option<String> {
     reply.version.map(|_| reply.token)
 }
 
-fn stamp_in(token: &Option<String>) -> Option<HlcTimestamp> {
+pub(super) fn stamp_in(token: &Option<String>) -> Option<HlcTimestamp> {
     token.as_ref()?.parse::<Token>().ok()?.write
 }
 
@@ -114,15 +111,19 @@ impl Node {
         });
         let (holders, token, mut unasked) = (self.holders(), stamp.to_string(), Vec::new());
         let (mut answers, mut found) = (self.ask_holders::<Listed>(&holders, &question), None);
+        let mut is_claimed = false;
         while let Some((holder, answer)) = answers.next().await {
             match answer {
                 Ok(listed) => match listed.transactions.iter().find(|it| it.token == token) {
-                    Some(HistoryEntry { undoable: true, .. }) => return Ok(holder.clone()),
-                    Some(_) => found = Some(holder.clone()),
-                    None if is_known && listed.origins.contains(&stamp.origin) => {
-                        return Err(gone(stamp));
+                    Some(HistoryEntry { undoable: true, .. })
+                        if member.is_none_or(|id| id == holder.id) =>
+                    {
+                        return Ok(holder.clone());
                     }
-                    None => {}
+                    Some(it) if it.undoable || found.is_none() => found = Some(holder.clone()),
+                    Some(_) => {}
+                    // A copy of its node's directory claims the origin too, so ask on.
+                    None => is_claimed |= listed.origins.contains(&stamp.origin),
                 },
                 Err(failure) if member.is_none_or(|id| id == holder.id) => {
                     unasked.push(holder.unasked(failure))
@@ -131,6 +132,7 @@ impl Node {
             }
         }
         found.ok_or_else(|| match () {
+            () if is_known && is_claimed && (member.is_none() || unasked.is_empty()) => gone(stamp),
             () if !unasked.is_empty() => {
                 let names =
                     some_of(unasked.iter().map(|it| format!("{} ({})", it.node, it.reason)));
@@ -187,11 +189,9 @@ impl Node {
         let unfinished = self.0.disk.history().unfinished_undo(stamp);
         if undo.already_undone.is_some() {
             match unfinished {
-                Some(held) if options.apply => {
-                    self.finish(&mut undo, (stamp, held), survey, &caller).await
-                }
+                Some(_) if options.apply => self.finish(&mut undo, stamp, survey, &caller).await?,
                 Some(_) => undo.notes.push(
-                    "that undo was cut short: apply it again to put back what it overwrote".into(),
+                    "that undo may have overwritten edits: apply it again to put them back".into(),
                 ),
                 None => {}
             }
@@ -219,10 +219,11 @@ impl Node {
 
         let (mut plan, lines) = self.plan_undo(undoing, options.skip, &caller).await?;
         undo.tables = plan.changes(None);
+        plan.check_size(stamp)?;
         let planned = rows(&undo.tables);
         if options.apply && planned > 0 {
-            self.set_unfinished(stamp, Some(held.clone())).await;
-            let reply = self.write_lines(lines, Some(stamp), &caller).await?;
+            self.set_unfinished(stamp, Some(held)).await?;
+            let reply = self.write_lines(lines, stamp, &caller).await?;
             (undo.tables, undo.token) = (plan.changes(Some(&reply.results)), token_of(reply));
         }
         let overtaken = planned - rows(&undo.tables);
@@ -241,7 +242,7 @@ impl Node {
         .await
         .unwrap_or_default();
         if options.apply && planned > 0 {
-            self.finish(&mut undo, (stamp, held), survey, &caller).await;
+            self.finish(&mut undo, stamp, survey, &caller).await?;
         } else if unfinished.is_some() {
             undo.notes.push(
                 "an earlier undo was cut short, and may have overwritten edits made while it ran"
@@ -249,74 +250,6 @@ impl Node {
             );
         }
         Ok(undo)
-    }
-
-    async fn finish(
-        &self,
-        undo: &mut Undo,
-        (target, held): (HlcTimestamp, Held),
-        survey: Survey,
-        caller: &Caller,
-    ) {
-        match self.give_way(undo, held, survey, caller).await {
-            Ok(()) => self.set_unfinished(target, None).await,
-            Err(error) => undo
-                .notes
-                .push(format!("it may have overwritten edits made while it ran, since {error}")),
-        }
-    }
-
-    async fn set_unfinished(&self, target: HlcTimestamp, held: Option<Held>) {
-        let disk = self.0.disk.clone();
-        let _ = unblock(move || {
-            disk.history().set_unfinished_undo(target, held);
-            Ok(())
-        })
-        .await;
-    }
-
-    /// An undo beats the writes that are made while it runs, since its stamp is later. This writes
-    /// those again, and then any that it has overwritten in turn.
-    async fn give_way(
-        &self,
-        undo: &mut Undo,
-        mut held: Held,
-        mut survey: Survey,
-        caller: &Caller,
-    ) -> Result<(), ApiError> {
-        let mut token = undo.token.clone().or(undo.already_undone.clone());
-        for _ in 0..MAX_ROUNDS {
-            let Some(stamp) = stamp_in(&token) else {
-                return Ok(());
-            };
-            let holders = Vec::from_iter(survey.answered.into_iter().map(|it| it.0));
-            survey = self.catch_up_with(&holders, stamp, Some(stamp)).await?;
-            undo.unasked.extend(survey.history.unasked.iter().cloned());
-            let disk = self.0.disk.clone();
-            let undoing = self.search_history(move |schema| {
-                let lost = || ApiError::new(Code::TokenExpired, "its own history was not kept");
-                let entry = disk.history().find(stamp, disk.now()).ok_or_else(lost)?;
-                Ok(Undoing::new(entry, schema.clone(), Caller::unlimited(), &[])?
-                    .only_giving_way(held))
-            });
-            let (undoing, unknown, now_held) = self.find_rivals(undoing.await?, &survey).await?;
-            if !unknown.is_empty() {
-                return Err(ApiError::new(Code::Conflict, survey.explain(&unknown)));
-            }
-            let (mut plan, lines) = self.plan_undo(undoing, 0, caller).await?;
-            undo.left_rows += plan.left_rows;
-            undo.left.append(&mut plan.left);
-            undo.left.truncate(Plan::MAX_LISTED);
-            if lines.is_empty() {
-                return Ok(());
-            }
-            let reply = self.write_lines(lines, None, caller).await?;
-            let rows = words::count(rows(&plan.changes(Some(&reply.results))), "row");
-            undo.notes
-                .push(format!("a further transaction put back {rows} that others wrote meanwhile"));
-            (token, held) = (token_of(reply), now_held);
-        }
-        Err(ApiError::new(Code::Conflict, "others kept writing the same rows"))
     }
 
     /// Gets every write that these members have acknowledged, and lists the undos since `stamp`. Each
@@ -333,7 +266,7 @@ impl Node {
         self.wait_for(&acknowledged, Some(CATCH_UP_TIME)).await.map(|()| survey)
     }
 
-    async fn plan_undo(
+    pub(super) async fn plan_undo(
         &self,
         undoing: Undoing,
         skip: u64,
@@ -347,15 +280,16 @@ impl Node {
         .await
     }
 
-    async fn write_lines(
+    pub(super) async fn write_lines(
         &self,
         new: Vec<Arc<Line>>,
-        undoes: Option<HlcTimestamp>,
+        undoes: HlcTimestamp,
         caller: &Caller,
     ) -> Result<WriteReply, ApiError> {
         // The undo waits for copies once, after its last write.
         let options =
             WriteOptions { caller: caller.clone(), strict: Some(false), ..WriteOptions::default() };
-        self.commit(Script { new, undoes, ..Script::default() }, &options, &Notify::new()).await
+        let script = Script { new, undoes: Some(undoes), ..Script::default() };
+        self.commit(script, &options, &Notify::new()).await
     }
 }

@@ -1,0 +1,138 @@
+//! Puts back what an undo has overwritten.
+//!
+//! An undo beats the writes that are made while it runs, since its stamp is later. A *follow-up*
+//! writes those again, and may overwrite others in turn. Before each of these transactions, the node
+//! notes on disk what it holds. So a repeat of the undo can check them all, whatever cut it short.
+
+use meshrow_api::{ApiError, Code, Undo, words};
+use meshrow_core::ids::HlcTimestamp;
+use meshrow_history::Held;
+use meshrow_history::undo::{Plan, Undoing, follow_up_to};
+use meshrow_store::Caller;
+
+use super::Survey;
+use super::undo::{rows, stamp_in, token_of};
+use crate::Node;
+use crate::node::unblock;
+
+/// The most follow-ups that one request writes.
+const MAX_FOLLOW_UPS: usize = 8;
+
+/// An undo or a follow-up.
+#[derive(Clone, Copy)]
+struct Link {
+    stamp: HlcTimestamp,
+    /// Its note is kept under this.
+    undoes: HlcTimestamp,
+}
+
+impl Node {
+    /// Finishes the undo of `target`.
+    pub(super) async fn finish(
+        &self,
+        undo: &mut Undo,
+        target: HlcTimestamp,
+        survey: Survey,
+        caller: &Caller,
+    ) -> Result<(), ApiError> {
+        let Some(first) = stamp_in(&undo.token).or(stamp_in(&undo.already_undone)) else {
+            return self.set_unfinished(target, None).await;
+        };
+        let mut links = Vec::new();
+        match self.give_way(undo, (target, first, &mut links), survey, caller).await {
+            // A repeat can put back the edits of those who did not answer.
+            Ok(()) if !undo.unasked.is_empty() => return Ok(()),
+            Ok(()) => {}
+            Err(error) => {
+                let error = format!(
+                    "the undo is written as {first}, but may have overwritten edits made while it \
+                     ran, since {error}. Ask again to finish it"
+                );
+                return Err(ApiError::new(Code::UnknownOutcome, error));
+            }
+        }
+        for link in links {
+            // A note that stays only makes a repeat look again.
+            let _ = self.set_unfinished(link.undoes, None).await;
+        }
+        Ok(())
+    }
+
+    pub(super) async fn set_unfinished(
+        &self,
+        undoes: HlcTimestamp,
+        held: Option<Held>,
+    ) -> Result<(), ApiError> {
+        let (disk, is_needed) = (self.0.disk.clone(), held.is_some());
+        unblock(move || match disk.history().set_unfinished_undo(undoes, held) {
+            Err(error) if is_needed => {
+                Err(ApiError::new(Code::Internal, format!("history/ cannot be written: {error}")))
+            }
+            _ => Ok(()),
+        })
+        .await
+    }
+
+    /// Checks the undo `first` and each of its follow-ups, which it adds to `links`.
+    async fn give_way(
+        &self,
+        undo: &mut Undo,
+        (target, first, links): (HlcTimestamp, HlcTimestamp, &mut Vec<Link>),
+        mut survey: Survey,
+        caller: &Caller,
+    ) -> Result<(), ApiError> {
+        let disk = self.0.disk.clone();
+        let written = self.search_history(move |_| {
+            let has_committed = |stamp| disk.with_fleet_state(|it| it.has_record_of(stamp));
+            Ok(disk.history().with_follow_ups(first, has_committed, disk.now()))
+        });
+        let next = |links: &[Link]| links.last().map_or(target, |it| follow_up_to(it.stamp));
+        for stamp in written.await? {
+            links.push(Link { stamp, undoes: next(links) });
+        }
+        let (most, mut checked) = (links.len() + MAX_FOLLOW_UPS, 0);
+        while let Some(&link) = links.get(checked) {
+            let holders = Vec::from_iter(survey.answered.into_iter().map(|it| it.0));
+            survey = self.catch_up_with(&holders, link.stamp, Some(link.stamp)).await?;
+            if let Some(lost) = survey.history.unasked.first() {
+                let error = format!("{} has stopped answering ({})", lost.node, lost.reason);
+                return Err(ApiError::new(Code::NotReady, error));
+            }
+            let (undoing, unknown, held) =
+                self.find_rivals(self.recall(link).await?, &survey).await?;
+            if !unknown.is_empty() {
+                return Err(ApiError::new(Code::Conflict, survey.explain(&unknown)));
+            }
+            let (mut plan, lines) = self.plan_undo(undoing, 0, caller).await?;
+            undo.left_rows += plan.left_rows;
+            undo.left.append(&mut plan.left);
+            undo.left.truncate(Plan::MAX_LISTED);
+            checked += 1;
+            if lines.is_empty() {
+                continue;
+            }
+            if links.len() == most {
+                return Err(ApiError::new(Code::Overloaded, "others kept writing the same rows"));
+            }
+            let undoes = next(links);
+            self.set_unfinished(undoes, Some(held)).await?;
+            let reply = self.write_lines(lines, undoes, caller).await?;
+            let rows = words::count(rows(&plan.changes(Some(&reply.results))), "row");
+            undo.notes
+                .push(format!("a further transaction put back {rows} that others wrote meanwhile"));
+            links.extend(stamp_in(&token_of(reply)).map(|stamp| Link { stamp, undoes }));
+        }
+        Ok(())
+    }
+
+    async fn recall(&self, Link { stamp, undoes }: Link) -> Result<Undoing, ApiError> {
+        let disk = self.0.disk.clone();
+        self.search_history(move |schema| {
+            let lost = || ApiError::new(Code::TokenExpired, "its own history was not kept");
+            let entry = disk.history().find(stamp, disk.now()).ok_or_else(lost)?;
+            let held = disk.history().unfinished_undo(undoes).ok_or_else(lost)?;
+            Ok(Undoing::new(entry, schema.clone(), Caller::unlimited(), &[])?.only_giving_way(held))
+        })
+        .await
+    }
+}

@@ -28,6 +28,8 @@ pub(super) struct Figures {
 
 #[derive(Clone)]
 pub(crate) struct Sizes {
+    /// The caller may not read every table.
+    pub is_limited: bool,
     pub tables: Vec<TableSize>,
     pub at: Instant,
     took: Duration,
@@ -76,7 +78,7 @@ impl Node {
         }
         let mut sizes = figures.sizes.lock().clone()?;
         sizes.tables.retain(|table| caller.may_read(&table.name));
-        Some(sizes)
+        Some(Sizes { is_limited: !caller.reads_all(), ..sizes })
     }
 
     /// What each token has written on this node. Tables that the caller may not read have no name.
@@ -108,5 +110,5 @@ fn measure(readers: &Readers) -> meshrow_store::Result<Sizes> {
         tables.push(TableSize { name: table.name.clone(), rows: rows as u64, bytes: bytes as u64 });
     }
     tables.sort_by_key(|table| std::cmp::Reverse(table.bytes));
-    Ok(Sizes { tables, at: Instant::now(), took: began.elapsed() })
+    Ok(Sizes { is_limited: false, tables, at: Instant::now(), took: began.elapsed() })
 }

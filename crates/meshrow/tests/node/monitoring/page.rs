@@ -161,3 +161,27 @@ fn a_token_opens_the_page_from_either_field_and_shows_only_its_tables() {
     browser.shows("limited", &["routes\t0\t"]);
     Browser::open(&url(format!("ops{TAIL}:"))).shows("alone", &["Has only this node", "certs"]);
 }
+
+#[test]
+#[ignore = "needs chromium on PATH"]
+fn the_verdicts_stay_true_while_selected_and_while_a_node_is_cut_off_or_paused() {
+    let fleet = TestFleet::up(3, 3);
+    let mut browser = Browser::open(&fleet.n(0).url);
+    let command = format!("meshrow query --url {} ", fleet.n(0).url);
+    browser.shows("healthy", &["All 3 nodes answer", &command]);
+    browser.run("getSelection().selectAllChildren(verdicts)");
+    fleet.partition("n2").unwrap();
+    let text = browser.shows("third-cut-off", &["1 of 3 cannot be reached", "may lack"]);
+    assert!(!text.contains("up to date"), "{text}");
+    fleet.pause("n0").unwrap();
+    browser.shows("paused", &["This node has yet to answer"]);
+    fleet.resume("n0").unwrap();
+}
+
+#[test]
+#[ignore = "needs chromium on PATH"]
+fn the_page_tells_a_token_for_metrics_that_it_sees_no_table() {
+    let (node, _dir) = node_with_tokens();
+    let mut browser = Browser::open(&node.http.url.replace("//", &format!("//prom{TAIL}:@")));
+    assert!(!browser.shows("metrics", &["This token cannot see any table"]).contains("CREATE"));
+}

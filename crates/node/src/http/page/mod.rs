@@ -33,6 +33,7 @@ pub(super) fn render(status: &Status, sizes: Option<&Sizes>) -> String {
             body {
                 header #heading { (heading(status)) }
                 section #verdicts { (verdicts::verdicts(status)) }
+                section #notes { (verdicts::notes(status)) }
                 dl #figures { (figures(status)) }
                 section #lag { h2 { "Lag into this node" } (chart::lag(&status.lag)) }
                 section #regions {
@@ -41,13 +42,19 @@ pub(super) fn render(status: &Status, sizes: Option<&Sizes>) -> String {
                 }
                 section #tables { @if let Some(sizes) = sizes { (tables(sizes)) } }
                 footer #footer {
-                    "Member " (status.member) " of fleet " (status.fleet) " · "
+                    @if status.format > 0 { "Member " (status.member) " of fleet " (status.fleet) " · " }
+                    "Give commands " code { (url()) } " · "
                     a href="v1/status" { "JSON" } " · " a href="metrics" { "metrics" }
                 }
             }
         }
     };
     page.into_string()
+}
+
+/// The flag that sends a command to this node. Only the script knows how the reader reaches it.
+fn url() -> Markup {
+    html! { "--url " span.url { "URL" } }
 }
 
 fn millis(ms: u64) -> String {
@@ -84,7 +91,7 @@ fn figures(status: &Status) -> Markup {
     let figures = [
         ("nodes up", format!("{up} of {}", 1 + status.peers.len())),
         (lag_label.as_str(), lag),
-        ("stale by at most", stale.unwrap_or_else(|| "unknown".into())),
+        ("behind most voters by up to", stale.unwrap_or_else(|| "unknown".into())),
         ("row changes a second", format!("{:.places$}", status.rows_per_second)),
         ("backlog", status.backlog.to_string()),
         ("delete markers", status.markers.to_string()),
@@ -125,14 +132,16 @@ fn tile(region: &Region, status: &Status) -> Markup {
     }
 }
 
-fn tables(Sizes { tables, at, .. }: &Sizes) -> Markup {
+fn tables(Sizes { tables, at, is_limited, .. }: &Sizes) -> Markup {
     // It is meant to be pasted into a shell.
     let is_plain = |name: &&str| name.chars().all(|it| it.is_ascii_alphanumeric() || it == '_');
     let example = tables.iter().map(|it| &*it.name).find(is_plain).unwrap_or("name");
     html! {
         h2 { "Tables" small { "as of " (span(at.elapsed().as_secs())) " ago" } }
-        @if tables.is_empty() {
-            p { small { "None to show. Create one with " code { "meshrow exec 'CREATE TABLE …'" } } }
+        @if tables.is_empty() && *is_limited {
+            p { small { "This token cannot see any table." } }
+        } @else if tables.is_empty() {
+            p { small { "None to show. Create one with " code { "meshrow exec " (url()) " 'CREATE TABLE …'" } } }
         } @else {
             table {
                 tr { th { "name" } th { "rows" } th { "with indexes" } }
@@ -140,8 +149,9 @@ fn tables(Sizes { tables, at, .. }: &Sizes) -> Markup {
             }
             p { small {
                 @if tables.len() > MAX_TABLES { "These are the largest of " (tables.len()) ". " }
-                "Read one with " code { "meshrow query 'SELECT * FROM \"" (example) "\" LIMIT 10'" }
-                ", and see who wrote to it with " code { "meshrow history --table " (example) }
+                @if *is_limited { "This token sees only the tables that it may read. " }
+                "Read one with " code { "meshrow query " (url()) " 'SELECT * FROM \"" (example) "\" LIMIT 10'" }
+                ", and see who wrote to it with " code { "meshrow history " (url()) " --table " (example) }
             } }
         }
     }

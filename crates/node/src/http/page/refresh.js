@@ -1,11 +1,22 @@
-// Keeps the status page current. It replaces only the parts that have changed, leaves alone any in
-// which text is selected, and goes on trying while the node does not answer.
+// Keeps the status page current. It replaces only the parts that have changed, leaves alone any but
+// the verdicts in which text is selected, and goes on trying while the node does not answer.
 
 const EVERY_MS = 2000;
+const LATE_MS = 2000;
 const PATIENCE_MS = 10000;
 
 /** @type {number} */
 let heardAt = Date.now();
+
+/**
+ * @param {Document} page
+ * @returns {void}
+ */
+function nameNode(page) {
+  for (const place of page.querySelectorAll(".url")) {
+    place.textContent = location.origin;
+  }
+}
 
 /**
  * @param {Document} fresh
@@ -13,10 +24,11 @@ let heardAt = Date.now();
  */
 function show(fresh) {
   const selection = getSelection();
+  nameNode(fresh);
   for (const part of fresh.querySelectorAll("body > [id]")) {
     const old = document.getElementById(part.id);
     const isSelected = old && selection?.type === "Range" && selection.containsNode(old, true);
-    if (old && !isSelected && !old.isEqualNode(part)) {
+    if (old && (!isSelected || part.id === "verdicts") && !old.isEqualNode(part)) {
       old.replaceWith(part);
     }
   }
@@ -43,12 +55,23 @@ async function load() {
 const silence = document.body.insertBefore(document.createElement("p"), document.body.firstChild);
 Object.assign(silence, { className: "note bad silence", role: "alert", hidden: true });
 
-/** @returns {Promise<void>} */
-async function refresh() {
-  const cause = await load();
+/**
+ * @param {string} cause Why the page is out of date, or nothing.
+ * @returns {void}
+ */
+function warn(cause) {
   const age = Math.round((Date.now() - heardAt) / 1000);
   silence.hidden = !cause;
   silence.textContent = cause && `${cause} What follows is ${age} s old.`;
+}
+
+/** @returns {Promise<void>} */
+async function refresh() {
+  const late = setInterval(warn, LATE_MS, "This node has yet to answer.");
+  const cause = await load();
+  clearInterval(late);
+  warn(cause);
   setTimeout(refresh, EVERY_MS);
 }
+nameNode(document);
 setTimeout(refresh, EVERY_MS);

@@ -10,6 +10,16 @@ const MAX_NAMES: usize = 40;
 type Verdict = (&'static str, String);
 
 pub(super) fn verdicts(status: &Status) -> Markup {
+    html! {
+        div.verdicts {
+            @for (subject, (tone, text)) in [("The fleet", of_fleet(status)), ("This node", of_node(status))] {
+                p.note.(tone) { b { (subject) } (text) }
+            }
+        }
+    }
+}
+
+pub(super) fn notes(status: &Status) -> Markup {
     let down = status.peers.iter().filter(|peer| !peer.alive).map(|peer| peer.label().to_owned());
     let behind = status.peers.iter().filter(|peer| peer.is_behind());
     let behind = behind.map(|peer| format!("{} ({})", peer.label(), peer.behind));
@@ -19,11 +29,6 @@ pub(super) fn verdicts(status: &Status) -> Markup {
         ("slow", "Holding back pruning", status.pruning_held_by.clone()),
     ];
     html! {
-        div.verdicts {
-            @for (subject, (tone, text)) in [("The fleet", of_fleet(status)), ("This node", of_node(status))] {
-                p.note.(tone) { b { (subject) } (text) }
-            }
-        }
         @for (tone, label, names) in lists.iter().filter(|list| !list.2.is_empty()) {
             p.note.(tone) { b { (label) } (listed(names)) }
         }
@@ -56,11 +61,19 @@ fn of_node(status: &Status) -> Verdict {
             });
             ("slow", format!("Answers clients, but may lack other nodes' writes {since}"))
         }
+        _ if status.peers.iter().any(|peer| !peer.alive) => (
+            "slow",
+            "Keeps up with most voters, but may lack writes of the nodes that it cannot reach"
+                .into(),
+        ),
         _ if !status.warnings.is_empty() => (
             "slow",
-            format!("Is up to date, and has {}", count(status.warnings.len() as u64, "warning")),
+            format!(
+                "Is up to date with most voters, and has {}",
+                count(status.warnings.len() as u64, "warning")
+            ),
         ),
-        _ => ("good", "Answers clients, and is up to date".into()),
+        _ => ("good", "Answers clients, and is up to date with most voters".into()),
     };
     let reason =
         status.reason.as_ref().map(|reason| format!(": {}", without_force(reason, status)));
@@ -92,9 +105,14 @@ fn of_fleet(status: &Status) -> Verdict {
         () if status.is_stale() => {
             ("slow", "No node is known to be down, but this view is stale".into())
         }
-        () if behind > 0 => ("slow", format!("All nodes answer, with {behind} of {nodes} behind")),
+        () if status.peers.iter().any(|peer| peer.name.is_empty()) => {
+            ("slow", "Has a node that is no member yet, and so answers no clients".into())
+        }
+        () if behind > 0 => {
+            ("slow", format!("All nodes answer their peers, with {behind} of {nodes} behind"))
+        }
         () if nodes == 1 => ("good", "Has only this node".into()),
-        () => ("good", format!("All {nodes} nodes answer")),
+        () => ("good", format!("All {nodes} nodes answer their peers")),
     }
 }
 

@@ -56,6 +56,7 @@ pub enum Event {
     Status(Status),
     Crowding(Crowding),
     Fault(Fault),
+    Swept(Swept),
     Settle(Settle),
     Contents(Contents),
 }
@@ -375,6 +376,8 @@ pub enum FaultKind {
     DestroyAfterStrict,
     FleetRestart,
     LargeTransaction,
+    /// The node updated all of a large table, beside small updates and changes to its columns.
+    Sweep,
     /// A retirement took `--force`, as the manual says that it would.
     Force,
     /// A strict write was confirmed among three nodes, which then died together.
@@ -425,6 +428,20 @@ pub struct Settle {
 pub struct Scan {
     pub sent: Time,
     pub hashes: BTreeMap<NodeId, Result<u64, Failure>>,
+}
+
+/// What a node held of the table `swept` after a sweep.
+#[derive(Debug, Clone, Default, Serialize, Deserialize)]
+pub struct Swept {
+    pub node: NodeId,
+    pub at: Time,
+    /// How many the table is filled with.
+    pub rows: u32,
+    pub rows_found: u32,
+    /// Those that have the word that they were inserted with.
+    pub sound: u32,
+    /// How many different sweeps were the last to update a row.
+    pub sweeps: u32,
 }
 
 /// The tables at the end of the run: one event for each different outcome.

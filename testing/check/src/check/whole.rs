@@ -5,6 +5,9 @@
 //! only if its first row does. A large transaction's rows are inserted together and deleted together, so all
 //! of those probed are there or none, and none only if a transaction that could delete them is held.
 //!
+//! The table `swept` is filled at once, and each sweep updates all of it. So a node has all of its rows or none, and
+//! all show one sweep, even if that one's client hung up.
+//!
 //! A schema change and the row that its transaction inserts must show together.
 //!
 //! At a live query's boundary, each middle row must be joined to its last row. A reply that cannot be
@@ -14,7 +17,7 @@ use std::collections::HashSet;
 
 use super::Finding;
 use crate::{
-    history::LARGE_PROBES,
+    history::{LARGE_PROBES, Swept},
     model::{Ending, Holder, Model, Txn, View, seconds},
 };
 
@@ -34,6 +37,7 @@ pub fn check(model: &Model, finding: &mut Finding) {
         }
     }
     check_migrations(model, finding);
+    check_sweeps(model, finding);
     let writes = model.txns().flat_map(|txn| &txn.attempts);
     let writes =
         writes.filter_map(|write| Some((write.node, write.sent, write.reply.as_ref().err()?)));
@@ -64,6 +68,18 @@ pub fn check(model: &Model, finding: &mut Finding) {
     finding.needs(moving.count(), "reads while transactions were arriving");
     finding
         .note(large.iter().filter(|txn| model.endings[0].holds(txn)).count(), "large transactions");
+}
+
+fn check_sweeps(model: &Model, finding: &mut Finding) {
+    for &Swept { node, at, rows, rows_found, sound, sweeps } in &model.swept {
+        if rows_found > 0 && (rows_found, sound, sweeps) != (rows, rows, 1) {
+            let (node, at) = (&model.names[node], seconds(at));
+            finding.violation(format_args!(
+                "{node} had {rows_found} of {rows} swept rows at {at}: {sound} sound, from {sweeps} sweeps"
+            ));
+        }
+    }
+    finding.note(model.swept.iter().filter(|it| it.rows_found > 0).count(), "reads after sweeps");
 }
 
 fn check_migrations(model: &Model, finding: &mut Finding) {

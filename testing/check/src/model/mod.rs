@@ -19,7 +19,7 @@ pub use view::{Ending, Holder, View};
 
 use crate::history::{
     Boundary, Crowding, Echo, Event, FORMAT, Failure, Id, Migration, NEWEST, NodeId, Read, SECOND,
-    Schema, Settle, Staleness, Time, Via, Wait,
+    Schema, Settle, Staleness, Swept, Time, Via, Wait,
 };
 
 #[derive(Default)]
@@ -46,6 +46,7 @@ pub struct Model {
     answers: HashMap<Id, (NodeId, usize)>,
     /// Where in `boundaries` those that have a token are.
     steps: HashMap<Id, usize>,
+    pub swept: Vec<Swept>,
     pub settles: Vec<Settle>,
     pub endings: Vec<Ending>,
     pub timeline: Timeline,
@@ -98,6 +99,7 @@ impl Model {
                 Event::Wait(wait) => model.waits.push(wait),
                 Event::Staleness(staleness) => model.stalenesses.push(staleness),
                 Event::Crowding(second) => model.crowding.push(second),
+                Event::Swept(swept) => model.swept.push(swept),
                 Event::Settle(settle) => model.settles.push(settle),
                 Event::Contents(contents) => model.endings.push(Ending::new(contents)),
                 _ => {}

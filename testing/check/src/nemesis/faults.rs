@@ -8,7 +8,7 @@ use meshrow_fleet::{Cut, LinkSettings, Verb, split_names};
 use super::Nemesis;
 use crate::{
     history::{FaultKind, NodeId},
-    record::Target,
+    record::{Target, sweeper},
 };
 
 const HOUR_MS: i64 = 3_600_000;
@@ -31,6 +31,8 @@ pub enum Passing {
     SkewYear,
     Join,
     Large,
+    /// Updates all of a large table beside small updates and changes to its columns, and sometimes hangs up
+    Sweep,
     FleetRestart,
 }
 
@@ -70,6 +72,12 @@ impl Nemesis<'_> {
             Passing::SkewYear => self.skew(FaultKind::SkewYear, one, 365 * 24 * HOUR_MS),
             Passing::Join => self.join(),
             Passing::Large => self.large(running[0]),
+            Passing::Sweep => {
+                self.note(FaultKind::Sweep, one, self.recorder.log.now(), String::new());
+                let (node, other) = (self.node(running[0]), self.node(running[1]));
+                self.runtime.block_on(sweeper::run(&self.recorder, &node, &other));
+                Ok(())
+            }
             Passing::FleetRestart => {
                 self.note(FaultKind::FleetRestart, &[], self.recorder.log.now(), String::new());
                 let all: Vec<_> = running.iter().chain(&self.paused).copied().collect();

@@ -91,8 +91,13 @@ pub async fn ask_both_sides(recorder: &Recorder, larger: &Node, smaller: &Node) 
 
 /// Says whether the node acknowledged it.
 async fn add_column(recorder: &Recorder, node: &Node) -> bool {
-    let (id, sent) = (recorder.next_id(), recorder.log.now());
-    let statements = vec![recorder.workload.signature(id)];
+    change(recorder, node, recorder.next_id(), Vec::new()).await
+}
+
+/// The same for a change that does `more` than sign.
+pub async fn change(recorder: &Recorder, node: &Node, id: Id, more: Vec<String>) -> bool {
+    let sent = recorder.log.now();
+    let statements = [vec![recorder.workload.signature(id)], more].concat();
     let reply = post(recorder, node, &statements, Some(id)).await.map(drop);
     let (node, done, is_made) = (node.id, recorder.log.now(), reply.is_ok());
     let change =

@@ -6,6 +6,7 @@ mod postgres;
 mod reader;
 mod settle;
 mod subscriber;
+pub(crate) mod sweeper;
 mod tokens;
 mod writer;
 

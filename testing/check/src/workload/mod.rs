@@ -19,6 +19,7 @@
 //! Some also insert their id into `migrated`, in the same transaction.
 
 mod steps;
+mod sweeps;
 
 use std::hash::{DefaultHasher, Hash, Hasher};
 
@@ -36,7 +37,7 @@ use crate::{
 const ONCE_ROWS: u32 = 24;
 /// Counting this far takes longer than a client may hold its node's writer.
 const SLOW_COUNT: u32 = 300_000;
-pub const TABLES: [&str; 5] = ["opened", "closed", "contest", "once", "large"];
+pub const TABLES: [&str; 6] = ["opened", "closed", "contest", "once", "large", "swept"];
 
 pub struct Workload {
     /// Starts the name of everything that the run creates.
@@ -118,6 +119,7 @@ impl Workload {
             "contest (k INTEGER PRIMARY KEY, a INTEGER, b INTEGER)",
             "once (id INTEGER PRIMARY KEY, stream INTEGER, touched INTEGER)",
             "large (id INTEGER, i INTEGER, filler BLOB, PRIMARY KEY (id, i))",
+            "swept (k INTEGER PRIMARY KEY, word TEXT, sweep INTEGER, n INTEGER)",
             "changes (k INTEGER PRIMARY KEY)",
             "migrated (id INTEGER PRIMARY KEY)",
         ];

@@ -8,7 +8,7 @@ use meshrow_check::{
     check::Promise::{self, *},
     history::{
         Counters, Echo, Edit, Event, Failure, FaultKind, Id, SECOND, Schema, Seen, Staleness,
-        Status, Via, Wait,
+        Status, Swept, Via, Wait,
     },
 };
 use script::{Script, error, schema};
@@ -29,6 +29,27 @@ fn an_acknowledged_write_may_go_with_its_disk_but_not_with_a_crash() {
         let mut script = Script::new();
         script.write(0);
         script.restart(0, meanwhile);
+        assert_eq!(script.end(&[]), broken);
+    }
+}
+
+#[test]
+fn a_sweep_must_leave_every_row_sound_and_swept_alike() {
+    for ((rows_found, sound, sweeps), broken) in [
+        ((100, 100, 1), &NONE[..]),
+        ((0, 0, 0), &NONE),
+        ((99, 99, 1), &[Whole]),
+        ((100, 99, 1), &[Whole]),
+        ((100, 100, 2), &[Whole]),
+    ] {
+        let mut script = Script::new();
+        script.add(Event::Swept(Swept {
+            rows: 100,
+            rows_found,
+            sound,
+            sweeps,
+            ..Swept::default()
+        }));
         assert_eq!(script.end(&[]), broken);
     }
 }

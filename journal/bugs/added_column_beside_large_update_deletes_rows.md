@@ -18,4 +18,4 @@
 
 **Cost.** A large write whose table is altered beside it may merge its rows twice. Each merged row change has its columns' ids compared with one number.
 
-**Tests.** `crates/disk/tests/disk/altered.rs` adds and drops columns beside a large write. `crates/store/tests/store/misfits.rs` has each kind of mismatch. [Another entry](lost_rows_go_unnoticed.md) is about the nodes that were damaged already.
+**Tests.** `crates/disk/tests/disk/altered.rs` adds and drops columns beside a large write. `crates/store/tests/store/misfits.rs` has each kind of mismatch. The checker finds the bug when it is planted as `rows-without-schema`. [Another entry](lost_rows_go_unnoticed.md) is about the nodes that were damaged already.

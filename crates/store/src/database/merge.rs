@@ -125,18 +125,21 @@ impl Merge {
 /// Writes rows of one table. Those that the page editor declines go the usual way, one at a time.
 fn write_rows(db: &mut Database, mut rows: &[RowWrite]) -> Result<()> {
     while let Some(table) = rows.first().and_then(|row| db.replica.table(row.table)) {
-        let layout = &*table.layout;
+        let (layout, mut missing) = (&*table.layout, 0);
         db.direct.edit((&db.conn, &layout.name), &mut table.plan, |editor, pages, plan| {
             editor.alone(|editor| {
                 while let Some(row) = rows.first()
-                    && edit((editor, pages), (plan, layout), *row)? != Outcome::Declined
+                    && let outcome = edit((editor, pages), (plan, layout), *row)?
+                    && outcome != Outcome::Declined
                 {
+                    missing += u64::from(row.op == Op::Update && outcome == Outcome::Missing);
                     rows = &rows[1..];
                     pages.keep_small()?;
                 }
                 Ok(Outcome::Done)
             })
         })?;
+        db.replica.missing_rows += missing;
         let Some(declined) = rows.split_off_first() else { break };
         db.replica.write(&db.conn, &declined.to_effect())?;
     }

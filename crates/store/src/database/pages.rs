@@ -138,6 +138,7 @@ impl Database {
         self.change_pages(keeps_schema, news, |db| publication.commit(&db.conn, keeps_schema))?;
         self.replica.versions.swap(&mut fork.replica.versions);
         self.lost_inserts += fork.lost_inserts;
+        self.replica.missing_rows += fork.replica.missing_rows;
         Ok(())
     }
 

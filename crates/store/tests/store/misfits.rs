@@ -70,11 +70,16 @@ fn no_merge_skips_a_table_or_column_that_is_yet_to_come() {
 
 #[test]
 fn an_update_counts_its_row_as_missing_only_if_nothing_deleted_that() {
-    let [mut node, mut peer] = with_a_row();
-    node.apply(&[&peer.write(2, &["INSERT INTO t (k) VALUES (2)"])]);
-    let update = peer.write(4, &["UPDATE t SET a = 'new'"]);
-    node.write(3, &["DELETE FROM t WHERE k = 2"]);
-    node.batch(|db| db.execute("DELETE FROM t WHERE k = 1", Vec::new())).unwrap();
-    node.apply(&[&update]);
-    assert_eq!(node.db.missing_rows(), 1);
+    for is_in_snapshot in [false, true] {
+        let [mut node, mut peer] = with_a_row();
+        node.apply(&[&peer.write(2, &["INSERT INTO t (k) VALUES (2)"])]);
+        let update = peer.write(4, &["UPDATE t SET a = 'new'"]);
+        node.write(3, &["DELETE FROM t WHERE k = 2"]);
+        node.batch(|db| db.execute("DELETE FROM t WHERE k = 1", Vec::new())).unwrap();
+        match is_in_snapshot {
+            true => node.absorb(&peer, |stamp| stamp == update.stamp),
+            false => node.apply(&[&update]),
+        }
+        assert_eq!(node.db.missing_rows(), 1);
+    }
 }

@@ -216,6 +216,8 @@ impl Replica {
     /// Runs an effect that the merge rule has already settled.
     pub fn write(&mut self, conn: &Connection, effect: &Effect) -> Result<()> {
         let Effect { table, op, key, cells, .. } = effect;
-        self.table_for(*table, key)?.write(conn, *op, key, cells).map(drop)
+        let found = self.table_for(*table, key)?.write(conn, *op, key, cells)?;
+        self.missing_rows += u64::from(*op == Op::Update && !found);
+        Ok(())
     }
 }

@@ -7,7 +7,7 @@ use serde_json::{Value, json};
 
 use super::{assert_prints, each, history, stamp, undo};
 use crate::catch_up::{await_seal, counter, leave_only_a_snapshot, write_much};
-use crate::harness::{Http, TestFleet, converges, numbers};
+use crate::harness::{Http, TestFleet, converges, eventually, numbers};
 
 /// Each round has a table's keys to itself. The first two thirds have rows when it begins.
 const KEYS: u64 = 90;
@@ -304,7 +304,7 @@ fn a_repeat_puts_back_what_the_undo_and_its_follow_up_overwrote_even_after_a_kil
     assert_eq!(node.rows("SELECT value FROM items"), json!([["first"]]));
     fleet.kill("n0").and_then(|_| fleet.start("n0")).and_then(|_| fleet.heal()).unwrap();
     fleet.converge();
-    assert_eq!(undo(&node, &token).ok()["unasked"], json!([]));
+    eventually("all have answered", || undo(&node, &token).json()["unasked"] == json!([]));
     assert_eq!(node.rows("SELECT value FROM items"), json!([["second"]]));
     assert_eq!(node.get(&format!("/v1/undo/{token}")).ok()["notes"], json!([]));
     assert_eq!(each(&history(&node, "limit=2")["transactions"], "undoes"), json!([null, null]));
@@ -318,9 +318,10 @@ fn an_undo_fails_if_it_cannot_put_back_what_it_has_overwritten() {
     let token = stamp(node.write("UPDATE items SET value = 'bad'"));
     fleet.converge();
     fleet.partition("n1").unwrap();
-    fleet.n(1).write("UPDATE items SET value = 'edited'").ok();
+    let edit = fleet.n(1).write("UPDATE items SET value = 'edited'").token();
     undo(&node, &token).ok();
     fleet.heal().unwrap();
+    node.rows_after(&edit, "SELECT 1");
     fleet.converge();
     // No follow-up is written without its note.
     let note = fleet.node("n0").unwrap().dir.join("history/runs");

@@ -6,10 +6,12 @@
 
 **Cause.** A simple insert's token names only itself. The insert depends on the write that `after` names, but not on what that write had read. Three other replies ignored `after` altogether: a repeated idempotency key and a repeated migration gave their first token, and DDL that changed nothing gave an old decree's. A strict insert also waited for copies of its narrow token only.
 
-**Fix.** [The one function that acknowledges](strict_undo_succeeds_without_copies.md) gives any request with `after` the node's whole position. The node has waited for the passed tokens, so that covers them.
+**Fix.** A request with `after` gets the node's whole position. The node has waited for the passed tokens, so that covers them. A keyed write's saved reply has a hash of its `after`, and only a repeat that passes other tokens gets a later one.
+
+**A first attempt** widened every such token as [the reply was made](strict_undo_succeeds_without_copies.md). A true repeat then got another token than its first try, which the checker reported as a second run. So the writer now makes a transaction's token, and saves it.
 
 **Considered.** Making the insert depend on all that the passed token found. That would put up to one dependency for each node into the log and the broadcast, and would do nothing for a repeat, which writes no transaction.
 
-**Cost.** An insert with `after` gets a token as long as an update's: about 4 characters for each node that writes. A repeat with `after` gets the first results, but a later token. Requests without `after` are unchanged.
+**Cost.** An insert with `after` gets a token as long as an update's: about 4 characters for each node that writes. A repeated schema change with `after` gets a later token than its first try, since the fleet keeps no such hash for it. Requests without `after` are unchanged.
 
-**Tests.** `every_reply_has_a_token_that_covers_the_one_that_was_passed` and `an_inserts_token_covers_what_the_write_before_it_had_read`, in `crates/meshrow/tests/node/acknowledgements.rs`. Each fails on 0.4.0.
+**Tests.** `every_reply_has_a_token_that_covers_the_one_that_was_passed` and `an_inserts_token_covers_what_the_write_before_it_had_read`, in `crates/meshrow/tests/node/acknowledgements.rs`. Each fails on 0.4.0. `a_repeat_that_passes_the_same_token_gets_the_first_reply` guards against the first attempt.

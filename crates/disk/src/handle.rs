@@ -197,7 +197,10 @@ impl Disk {
             _ => Work::Client,
         };
         let work = as_work(request.clone(), run_time);
-        let (is_blind, source) = (blind::is_blind(&request), self.shared.source_of(&request));
+        // A client keeps only its last token, so that must cover those that it passed.
+        let is_blind = after.is_empty() && blind::is_blind(&request);
+        let source = self.shared.source_of(&request);
+        let key = key.map(|key| key.map(|it| it.with_after(&after)));
         let terms = key.map(|key| Terms { key, after, is_blind, source, fence: None });
         let queued = terms.and_then(|terms| self.shared.submit(work, terms));
         async move {

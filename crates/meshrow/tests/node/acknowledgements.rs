@@ -387,3 +387,13 @@ fn a_strict_replay_keeps_its_list_until_the_writes_have_their_copies() {
     assert_eq!((fleet.n(0).count(), fleet.n(1).count()), (1, 1));
     assert_eq!(node.status()["stranded"], 0);
 }
+
+#[test]
+fn a_repeat_that_passes_the_same_token_gets_the_first_reply() {
+    let fleet = TestFleet::up(2, 1);
+    let after = format!("after={}", fleet.n(0).write("INSERT INTO items VALUES (1, 0)").token());
+    let send = || fleet.n(1).write_keyed("key", &after, "INSERT INTO items VALUES (2, 0)").token();
+    let first = send();
+    fleet.n(1).rows_after(&fleet.n(0).write(DELETE).token(), "SELECT 1");
+    assert_eq!(send(), first);
+}

@@ -33,6 +33,7 @@ impl Default for Writes {
 /// What a request has saved on this node, or found saved.
 #[derive(Clone, Copy)]
 pub(super) enum Saved<'a> {
+    /// The writer has given it a token that covers `after`, and gives a repeat the same.
     Transaction(&'a Written),
     /// The schema that the decree with this number made.
     Schema(u64),
@@ -101,7 +102,7 @@ impl Pending<'_> {
             Saved::Transaction(written) => written.txn.filter(|_| written.changed),
             _ => None,
         };
-        let token = match self.covering_after(saved) {
+        let token = match saved {
             saved if self.is_strict() => {
                 let token = self.token_of(saved);
                 Box::pin(self.confirm(txn, &token, cancel)).await?;
@@ -118,28 +119,12 @@ impl Pending<'_> {
         })
     }
 
-    /// A refusal that names a committed write gives a token too.
-    pub fn refuse(&self, error: ApiError) -> ApiError {
-        let named = error.token.as_ref().and_then(|it| it.parse::<Token>().ok());
-        let Some(named) = named.filter(|_| !self.options.after.is_empty()) else { return error };
-        ApiError { token: Some(self.token_of(Saved::Everything(named.write)).to_string()), ..error }
-    }
-
-    /// A client keeps only its last token, so that must cover the one that it passed. The node has
-    /// waited for that one, and so its own position does.
-    fn covering_after<'s>(&self, saved: Saved<'s>) -> Saved<'s> {
-        match saved {
-            saved if self.options.after.is_empty() => saved,
-            Saved::Transaction(written) => Saved::Everything(written.client_token().write),
-            Saved::Schema(_) => Saved::Everything(None),
-            Saved::Everything(_) => saved,
-        }
-    }
-
     fn token_of(&self, saved: Saved<'_>) -> Token {
         let disk = &self.node.0.disk;
         match saved {
             Saved::Transaction(written) => written.client_token(),
+            // The node has waited for the tokens that were passed, so its position covers them.
+            Saved::Schema(_) if !self.options.after.is_empty() => self.node.position().into(),
             // It names the decree, and not the transaction in which this node published it.
             Saved::Schema(number) => {
                 disk.with_fleet_state(|it| it.position_of_schema(number)).into()

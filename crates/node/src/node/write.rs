@@ -120,8 +120,7 @@ impl Node {
         let pending = self.pending(options)?;
 
         let answer = submit(options.timeout.unwrap_or(Duration::MAX));
-        let written = cancel.answer(answer, options.timeout).await;
-        let written = written.map_err(|error| pending.refuse(error))?;
+        let written = cancel.answer(answer, options.timeout).await?;
         let reply = pending.acknowledge(Saved::Transaction(&written), cancel).await?;
         Ok(WriteReply { results: written.results, time: started.elapsed().as_secs_f64(), ..reply })
     }

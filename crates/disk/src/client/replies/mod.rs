@@ -14,7 +14,7 @@ use meshrow_core::control::MigrationKey;
 use meshrow_core::fleet_state::FleetState;
 use meshrow_core::ids::{HlcTimestamp, MemberId, Micros, TxnId};
 use meshrow_core::rows::Value;
-use meshrow_core::token::Position;
+use meshrow_core::token::{Position, Token};
 use meshrow_core::txn::Txn;
 use meshrow_model::{ApiError, Code};
 use meshrow_store::{Database, OwnQueue, Statements};
@@ -55,6 +55,9 @@ const REPLIES: OwnQueue = OwnQueue {
 pub struct Key {
     text: String,
     fingerprint: u128,
+    /// The tokens that the request passed.
+    #[serde(skip)]
+    after: Vec<Token>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -95,7 +98,17 @@ fn fingerprint(statements: impl Serialize) -> Result<u128, ApiError> {
 impl Key {
     pub fn new(text: String, statements: &Statements) -> Result<Self, ApiError> {
         check_length(&text)?;
-        Ok(Self { text, fingerprint: fingerprint(statements.given())? })
+        Ok(Self { text, fingerprint: fingerprint(statements.given())?, after: Vec::new() })
+    }
+
+    pub fn with_after(self, after: &[Token]) -> Self {
+        Self { after: after.to_vec(), ..self }
+    }
+
+    /// It ends the note, and tells a true repeat from one that passes other tokens.
+    fn hash_of_after(&self) -> [u8; 8] {
+        xxh3_64(String::from_iter(self.after.iter().map(|it| format!("{it},"))).as_bytes())
+            .to_le_bytes()
     }
 
     /// The key under which a stranded transaction is written again.
@@ -120,7 +133,7 @@ impl Key {
 
     /// The key under which a write with this tag is kept, if it came back from a peer.
     fn of_regained(tag: u64) -> Self {
-        Self { text: format!("{REGAINED_PREFIX}{tag:016x}"), fingerprint: 0 }
+        Self { text: format!("{REGAINED_PREFIX}{tag:016x}"), fingerprint: 0, after: Vec::new() }
     }
 
     /// The keys under which this key's write, which had this stamp, may have been written again.
@@ -178,12 +191,21 @@ impl Key {
             Found::Position(found) if changed => (fleet_state.has_record_of(token), Some(found)),
             Found::Position(found) => (fleet_state.covers(&found.clone().into()), Some(found)),
         };
+        // The first token covers only what the first request passed.
+        let is_wider = !self.after.is_empty() && !bytes.ends_with(&self.hash_of_after());
+        if is_wider && !self.after.iter().all(|it| fleet_state.covers(it)) {
+            let error = "this node started again, and lacks what `after` names";
+            return Ok(Some(Err(ApiError::new(Code::NotReady, error))));
+        }
+        let found = if is_wider { Some(fleet_state.position()) } else { found };
         let found = found.map(crate::Found::new);
         let written = Written { results, txn, token, changed, bytes: 0, found, repeated: true };
         if !is_kept {
             for key in self.of_its_replay(db, token)? {
                 if let Some(Ok(replayed)) = key.earlier_reply(None, db, fleet_state)? {
-                    return Ok(Some(Ok(Written { results: written.results, ..replayed })));
+                    let passed = (!self.after.is_empty()).then(|| fleet_state.position());
+                    let found = passed.map(crate::Found::new).or(replayed.found);
+                    return Ok(Some(Ok(Written { results: written.results, found, ..replayed })));
                 }
             }
             let error = format!(
@@ -233,7 +255,11 @@ impl Key {
         let results = serde_json::to_string(&written.results).map_err(io::Error::from)?;
         let note = Note { key: self, txn: written.txn, token: written.token, results };
         let found = written.client_token().found.map_or(Found::Nothing, Found::Position);
-        Ok(postcard::to_stdvec(&(note, Coverage { changed: written.changed, found }))?)
+        let mut bytes = postcard::to_stdvec(&(note, Coverage { changed: written.changed, found }))?;
+        if !self.after.is_empty() {
+            bytes.extend(self.hash_of_after());
+        }
+        Ok(bytes)
     }
 }
 

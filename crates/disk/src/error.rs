@@ -15,6 +15,17 @@ pub enum Error {
     Unusable { path: PathBuf, source: io::Error },
     #[error("{} is in use by another Meshrow process", .0.display())]
     Locked(PathBuf),
+    #[error(
+        "{} leads to the log of {with}; give a copied directory a log of its own, as `cp -aL` does",
+        log.display()
+    )]
+    SharedLog { log: PathBuf, with: String },
+    #[error(
+        "{} has the log of a directory that is gone. To go back to the backup, move that log's files \
+         away too. To keep its later writes, start the node once and stop it, and then restore",
+        .0.display()
+    )]
+    StrayLog(PathBuf),
     #[error("the data directory has format {0}, which is newer than this version of Meshrow reads")]
     NewerFormat(u32),
     #[error("{} was not made by Meshrow; move it away, or use another directory", .0.display())]

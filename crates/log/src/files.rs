@@ -6,6 +6,9 @@ use std::path::{Path, PathBuf};
 
 use bytes::Bytes;
 
+/// A file in the log's folder that belongs to the folder, and stays when the log is moved or removed.
+pub const OWNER: &str = "owner";
+
 /// Makes the creations, renames and removals in a directory durable.
 pub fn sync_dir(dir: &Path) -> io::Result<()> {
     File::open(dir)?.sync_all()
@@ -75,7 +78,7 @@ pub fn remove_log(dir: &Path) -> io::Result<()> {
 /// The oldest segment comes first, so that what a removal leaves is always the end of the log.
 fn files_of_log(dir: &Path) -> io::Result<Vec<PathBuf>> {
     let mut files = dir.read_dir()?.map(|it| Ok(it?.path())).collect::<io::Result<Vec<_>>>()?;
-    files.retain(|path| path.is_file());
+    files.retain(|path| path.is_file() && !path.ends_with(OWNER));
     files.sort();
     Ok(files)
 }

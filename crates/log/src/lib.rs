@@ -26,7 +26,7 @@ use meshrow_core::ids::TxnId;
 
 pub use cut::Cut;
 pub use faults::Faults;
-pub use files::{map, move_log, move_path, remove_log, replace_file, sync_dir};
+pub use files::{OWNER, map, move_log, move_path, remove_log, replace_file, sync_dir};
 pub use format::MAX_RECORD;
 pub use reader::{Pulled, Reader, Replay};
 pub use scan::Findings;

@@ -12,7 +12,7 @@ use meshrow_store::{Blanked, Database};
 use xxhash_rust::xxh3::Xxh3;
 
 use crate::client::replies;
-use crate::directory::{DB, LOG};
+use crate::directory::{DB, LOG, identity};
 use crate::recovery::set_aside::{self, Files};
 use crate::snapshot::{Moment, check_room};
 use crate::writer::replica::Bookmarks;
@@ -105,6 +105,11 @@ impl Directory {
             path: backup.to_owned(),
             cause: error.to_string(),
         })?;
+        let has = |name| self.path().join(name).exists();
+        if !has(DB) && !has(identity::FILE) && self.has_log()? {
+            // It would bring back the very writes that the operator may want to be rid of.
+            return Err(Error::StrayLog(self.log_path()));
+        }
         if let Some(why) = self.why_tables_are_lost()? {
             stranded::given_up::by_identity(self, &Default::default())?;
             set_aside::put(self, Files::Both, &why)?;

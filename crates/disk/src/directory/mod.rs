@@ -8,6 +8,7 @@
 //!   inode number, any birth time and generation, and last `crc`, the CRC-32 of the text before
 //!   that field. Format 1 has no counts, versions or `crc`.
 //! - `identity.spare`: The same bytes. It is read only if `identity` is there and damaged.
+//! - `log/owner`: The directory's path, if `log/` is a link or on another disk.
 //! - `key`: The 32 bytes of the node's private X25519 key, then its name and its peer address on
 //!   two lines. A node makes a new key unless one of those is its own.
 //! - `vote`: The member id and its vote on the next decree in postcard; how far a boot has put its
@@ -38,6 +39,7 @@
 pub(crate) mod backup;
 pub(crate) mod fleet_state_tail;
 pub(crate) mod identity;
+mod log_owner;
 pub(crate) mod saved_fleet_state;
 pub(crate) mod vote;
 
@@ -71,6 +73,7 @@ pub(crate) const DB_FILES: [&str; 5] =
 pub struct Directory {
     path: PathBuf,
     lock: File,
+    log_lock: Option<File>,
     /// The node that runs on it now, which may not be the one that last did.
     pub(crate) node: Option<MemberInfo>,
     /// The thread that last began to write the identity file anew.
@@ -81,7 +84,7 @@ impl Drop for Directory {
     /// Closing the file is not enough while a child process that was just forked shares it.
     fn drop(&mut self) {
         self.identity_refresh.get_mut().take().map(std::thread::JoinHandle::join);
-        let _ = self.lock.unlock();
+        self.log_lock.iter().chain([&self.lock]).for_each(|lock| _ = lock.unlock());
     }
 }
 
@@ -98,7 +101,9 @@ impl Directory {
             Err(TryLockError::WouldBlock) => return Err(Error::Locked(path)),
             Err(TryLockError::Error(source)) => return Err(unusable(source)),
         }
-        let dir = Self { path, lock, node: None, identity_refresh: Default::default() };
+        let mut dir =
+            Self { path, lock, log_lock: None, node: None, identity_refresh: Default::default() };
+        dir.log_lock = log_owner::claim(&dir.path)?;
         Identity::load(&dir)?;
         remove_leftovers(&dir.scratch()).map_err(unusable)?;
         dir.path.parent().map(meshrow_log::sync_dir);

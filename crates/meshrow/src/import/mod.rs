@@ -178,7 +178,7 @@ fn table_to_fill<'a>(args: &Args, live: &'a Catalog) -> anyhow::Result<&'a meshr
 fn check_backup(path: &Path) -> anyhow::Result<()> {
     let (file, mut header) = (File::open(path)?, [0; 28]);
     let is_changed = file.read_exact_at(&mut header, 0).is_ok()
-        && (header[JOURNAL_MODE_AT] == 1 || !path.ends_with("data.db"))
+        && (header[JOURNAL_MODE_AT] == 1 || !path.canonicalize()?.ends_with("data.db"))
         && header[CHANGE_COUNT_AT..] != 1u32.to_be_bytes();
     if is_changed || file.metadata()?.len() % 512 != 0 {
         meshrow_node::check_backup(&file)?;

@@ -3,6 +3,7 @@
 use std::fs;
 use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
+use std::process::{Command, Stdio};
 
 use serde_json::json;
 
@@ -16,7 +17,7 @@ fn directory_and_backup(temp: &Path) -> (PathBuf, String) {
     node.http.await_health();
     node.http.migrate(ITEMS).ok();
     node.http.write("INSERT INTO items VALUES (1, 'a sound value'), (2, 'another')").ok();
-    let mut back_up = std::process::Command::new(BINARY);
+    let mut back_up = Command::new(BINARY);
     assert!(back_up.args(["backup", "--url", &node.http.url, &backup]).status().unwrap().success());
     node.http.write("INSERT INTO items VALUES (3, 'after the backup')").ok();
     assert!(node.terminate().success());
@@ -136,6 +137,86 @@ fn a_backup_and_the_log_replace_a_file_that_was_emptied_or_removed() {
         node.http.await_health();
         assert_eq!(node.http.rows("SELECT id FROM items"), json!([[1], [2], [3]]));
     }
+}
+
+/// The same, with its log in `temp/fast-disk`, and a start since then.
+fn with_linked_log(temp: &Path) -> (PathBuf, String, Process) {
+    let (dir, backup) = directory_and_backup(temp);
+    fs::rename(dir.join("log"), temp.join("fast-disk")).unwrap();
+    std::os::unix::fs::symlink("../fast-disk", dir.join("log")).unwrap();
+    let node = Process::start(&dir, &[]);
+    node.http.await_health();
+    (dir, backup, node)
+}
+
+#[track_caller]
+fn is_refused(verb: &str, dir: &Path, args: &[&str], words: &str) {
+    let output = meshrow(verb, dir, args).stderr(Stdio::piped()).output().unwrap();
+    let said = String::from_utf8_lossy(&output.stderr);
+    assert!(!output.status.success() && said.contains(words), "{said}");
+}
+
+#[test]
+fn a_copy_that_leads_to_the_same_log_is_refused_but_a_moved_directory_is_not() {
+    let temp = tempfile::tempdir().unwrap();
+    let (dir, _, mut node) = with_linked_log(temp.path());
+    let (copy, moved) = (temp.path().join("copy"), temp.path().join("moved"));
+    assert!(node.terminate().success());
+    assert!(Command::new("cp").arg("-a").args([&dir, &copy]).status().unwrap().success());
+    is_refused("init", &copy, &["--from-existing"], "cp -aL");
+    is_refused("node", &copy, &[], "cp -aL");
+
+    fs::rename(&dir, &moved).unwrap();
+    let node = Process::start(&moved, &[]);
+    node.http.await_health();
+    assert_eq!(node.http.rows("SELECT id FROM items"), json!([[1], [2], [3]]));
+    // Another container cannot see the directory that has the log.
+    fs::write(moved.join("log/owner"), "/out/of/sight").unwrap();
+    is_refused("init", &copy, &["--from-existing"], "a running node");
+}
+
+#[test]
+fn a_restore_into_a_new_directory_does_not_replay_the_log_that_the_old_one_left() {
+    let temp = tempfile::tempdir().unwrap();
+    let (dir, backup, mut node) = with_linked_log(temp.path());
+    assert!(node.terminate().success());
+    fs::rename(&dir, temp.path().join("old")).and_then(|()| fs::create_dir(&dir)).unwrap();
+    std::os::unix::fs::symlink("../fast-disk", dir.join("log")).unwrap();
+    is_refused("restore", &dir, &[&backup, "--new-fleet"], "move that log's files away");
+
+    fs::rename(temp.path().join("fast-disk"), temp.path().join("old-log")).unwrap();
+    fs::create_dir(temp.path().join("fast-disk")).unwrap();
+    assert!(succeeds("restore", &dir, &[&backup, "--new-fleet"]));
+    let node = Process::start(&dir, &[]);
+    node.http.await_health();
+    assert_eq!(node.http.rows("SELECT id FROM items"), json!([[1], [2]]));
+}
+
+#[test]
+fn a_killed_nodes_file_is_imported_whole_through_a_link_and_refused_as_a_bare_copy() {
+    let temp = tempfile::tempdir().unwrap();
+    let (dir, _) = directory_and_backup(temp.path());
+    let node = Process::start(&dir, &[]);
+    node.http.await_health();
+    node.http.write("UPDATE items SET value = 'latest'").ok();
+    let (link, copy) = (temp.path().join("link.db"), temp.path().join("copy.db"));
+    std::os::unix::fs::symlink(dir.join("data.db"), &link).unwrap();
+    let target = Process::start(&temp.path().join("target"), &[]);
+    target.http.await_health();
+    let imports = |file: &Path| {
+        let mut import = Command::new(BINARY);
+        import.args(["import", "--url", &target.http.url]).arg(file).status().unwrap().success()
+    };
+    let is_imported_whole = || {
+        assert!(imports(&link));
+        assert_eq!(target.http.rows("SELECT DISTINCT value FROM items"), json!([["latest"]]));
+        target.http.migrate("DROP TABLE items").ok();
+    };
+    is_imported_whole();
+    drop(node);
+    is_imported_whole();
+    fs::copy(&link, &copy).unwrap();
+    assert!(!imports(&copy));
 }
 
 #[test]

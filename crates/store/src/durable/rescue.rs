@@ -51,10 +51,20 @@ pub fn rescue(path: &Path, copy: &Path, keeps_damage: bool) -> Result<Option<Res
     let size = Some(header::get(&header, header::PAGE_SIZE) as usize)
         .filter(|size| *size >= 2048 && size.is_power_of_two());
     let size = size.ok_or_else(|| Error::Damaged("its header is wrong".into()))?;
+    // SQLite too looks for the other files beside the one that a link leads to.
+    let path = &fs::canonicalize(path)?;
+    let original = if_there(File::open(beside(path, "-wal")))?;
+    let is_bare = original.is_none() && Folder::of(path).list()?.is_empty();
+    if is_bare && seal::needs_wal(&header) && !keeps_damage {
+        let why = "its node had not closed it, and its latest writes are in a data.db-wal that is not \
+                   beside it. Import it from the node's directory, or pass --ignore-checksum to take \
+                   the older rows that it holds";
+        return Err(Error::Damaged(why.into()));
+    }
     let wal = beside(copy, "-frames");
     io::copy(&mut file, &mut File::create_new(copy)?)?;
     let mut frames = File::create_new(&wal)?;
-    if let Some(mut original) = if_there(File::open(beside(path, "-wal")))? {
+    if let Some(mut original) = original {
         io::copy(&mut original, &mut frames)?;
     }
     let files = (&Mapped::open(copy)?, &Mapped::open(&wal)?);

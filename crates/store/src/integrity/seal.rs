@@ -112,6 +112,11 @@ pub(crate) fn hide(header: &mut [u8]) {
     header[CHANGES] = !header[CHANGES_COPY];
 }
 
+/// Whether a node had the file open, so that its log may have later commits.
+pub(crate) fn needs_wal(header: &[u8]) -> bool {
+    header[READ_VERSION] == NEEDS_WAL
+}
+
 pub(crate) fn is_guarded(header: &[u8]) -> bool {
     is_sealed(header) && [STANDS_ALONE, NEEDS_WAL].contains(&header[READ_VERSION])
 }

@@ -2,7 +2,6 @@
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 
 use anyhow::{Context, Result, bail, ensure};
 use meshrow_store::{Caller, Grants, Role, Tables};
@@ -15,17 +14,16 @@ const MIN_TOKEN_BYTES: usize = 16;
 pub struct User {
     pub caller: Caller,
     pub token: String,
-    is_removed: AtomicBool,
 }
 
 impl User {
     /// Whether a reload has removed or changed its line.
     pub fn is_removed(&self) -> bool {
-        self.is_removed.load(SeqCst)
+        self.caller.is_removed()
     }
 
     pub(crate) fn remove(&self) {
-        self.is_removed.store(true, SeqCst);
+        self.caller.remove();
     }
 
     pub(crate) fn has_token(&self, token: &str) -> bool {
@@ -71,7 +69,7 @@ fn user(name: &str, role: &str, token: &str, words: &[&str]) -> Result<User> {
         "a token needs at least {MIN_TOKEN_BYTES} printable ASCII characters"
     );
     let caller = Caller::new(name, role, grants(role, words)?);
-    Ok(User { caller, token: token.into(), is_removed: false.into() })
+    Ok(User { caller, token: token.into() })
 }
 
 fn grants(role: Role, words: &[&str]) -> Result<Grants> {

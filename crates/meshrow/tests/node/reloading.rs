@@ -1,6 +1,8 @@
 //! SIGHUP, and the record in the log.
 
 use std::fs;
+use std::io::{BufRead, BufReader, Write};
+use std::net::TcpStream;
 use std::process::Command;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 
@@ -159,4 +161,39 @@ fn the_log_holds_no_constant_however_it_is_quoted() {
     node.terminate();
     let log = node.log.take().unwrap().join().unwrap();
     assert!(log.contains("ADD COLUMN a TEXT") && !log.contains("hunter2"), "{log}");
+}
+
+/// As behind a proxy, the connection has carried another token too, and so it stays open.
+#[test]
+fn a_request_that_began_before_its_token_was_removed_does_not_run() {
+    let (node, dir) = node_with_tokens();
+    let ops = As(&node.http, "ops");
+    let begin = |(path, body): (&str, Value)| {
+        let mut socket = TcpStream::connect(node.http.url.trim_start_matches("http://")).unwrap();
+        let head = |who| format!("HTTP/1.1\r\nHost: a\r\nAuthorization: Bearer {who}{TAIL}\r\n");
+        let (body, expect) = (body.to_string(), "Expect: 100-continue\r\nContent-Length");
+        write!(socket, "GET /v1/members {}\r\n", head("prom")).unwrap();
+        write!(socket, "POST {path} {}{expect}: {}\r\n\r\n", head("ops"), body.len()).unwrap();
+        let mut lines = BufReader::new(socket.try_clone().unwrap()).lines().map(Result::unwrap);
+        lines.find(|line| line.contains("100 Continue")).unwrap();
+        move || {
+            socket.write_all(body.as_bytes()).unwrap();
+            let status = lines.find(|line| line.starts_with("HTTP/1.1")).unwrap();
+            assert!(status.contains("401"), "{body}: {status}");
+        }
+    };
+    let requests = [
+        ("/v1/transactions", json!(["DELETE FROM routes"])),
+        ("/v1/migrations", json!(["DROP TABLE health"])),
+        ("/v1/queries", json!("SELECT * FROM certs")),
+        ("/v1/subscriptions", json!("SELECT * FROM certs")),
+    ]
+    .map(begin);
+
+    let path = dir.path().join("tokens");
+    fs::write(&path, fs::read_to_string(&path).unwrap().replace("ops", "new")).unwrap();
+    hang_up(&node);
+    eventually("the token is gone", || ops.query("SELECT 1").status == 401);
+    requests.into_iter().for_each(|mut finish| finish());
+    assert!(As(&node.http, "new").query("SELECT host FROM routes").body.contains("a.example"));
 }

@@ -104,6 +104,7 @@ pub(super) async fn changes(
     let (head, body) = request.into_parts();
     let params = Params::of(&head.uri, &["from", "table"])?;
     let posted = Some(body::text(body).await?).filter(|_| head.method == Method::POST);
+    caller.check_current()?;
     let from = match (params.get("from", "", |text| Some(text.to_owned()))?, posted) {
         (Some(_), Some(_)) => {
             return Err(ApiError::new(

@@ -14,7 +14,7 @@ impl Node {
         start: Start,
         options: &ReadOptions,
     ) -> Result<Listener, ApiError> {
-        self.wait_for(&options.after, options.timeout).await?;
+        self.await_start(&options.caller, &options.after, options.timeout).await?;
         let caller = options.caller.clone();
         let checked = self
             .read_aside(None, move |readers, _, _| Checked::new(statement, readers, &caller))
@@ -29,7 +29,7 @@ impl Node {
         start: Start,
         options: &ReadOptions,
     ) -> Result<Listener, ApiError> {
-        self.wait_for(&options.after, options.timeout).await?;
+        self.await_start(&options.caller, &options.after, options.timeout).await?;
         let caller = options.caller.clone();
         let checked = self
             .read_aside(None, move |readers, _, _| Checked::several(statements, readers, &caller))
@@ -39,7 +39,7 @@ impl Node {
 
     /// A change from which a subscription's stream includes the writes in `options.after`.
     pub async fn stream_position(&self, id: &str, options: &ReadOptions) -> Result<u64, ApiError> {
-        self.wait_for(&options.after, options.timeout).await?;
+        self.await_start(&options.caller, &options.after, options.timeout).await?;
         self.gated(self.0.live.for_caller(&options.caller).position(id)).await
     }
 

@@ -102,7 +102,7 @@ impl Node {
         new_sink: impl Fn(Spool) -> S,
     ) -> Result<S, ApiError> {
         crate::threads::note_read();
-        self.wait_for(&options.after, options.timeout).await?;
+        self.await_start(&options.caller, &options.after, options.timeout).await?;
         let (reads, readers) = (&self.0.reads, self.readers()?);
         let shape = Shape::of(&statement.sql);
         let is_small =
@@ -198,6 +198,17 @@ impl Node {
     /// Waits until this node holds all that these tokens cover.
     pub async fn wait_for(&self, tokens: &[Token], wait: Option<Duration>) -> Result<(), ApiError> {
         if tokens.is_empty() { Ok(()) } else { Box::pin(self.wait_for_each(tokens, wait)).await }
+    }
+
+    /// Waits for the writes that a client's work must follow. Its token must still be good then.
+    pub(super) async fn await_start(
+        &self,
+        caller: &Caller,
+        after: &[Token],
+        wait: Option<Duration>,
+    ) -> Result<(), ApiError> {
+        self.wait_for(after, wait).await?;
+        caller.check_current()
     }
 
     async fn wait_for_each(

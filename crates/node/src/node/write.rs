@@ -115,7 +115,7 @@ impl Node {
     ) -> Result<WriteReply, ApiError> {
         let started = Instant::now();
         crate::threads::note_write();
-        cancel.unless(self.wait_for(&options.after, options.timeout)).await??;
+        cancel.unless(self.await_start(&options.caller, &options.after, options.timeout)).await??;
         self.admit(Gate::admits_writes)?;
         let pending = self.pending(options)?;
 

@@ -108,7 +108,7 @@ impl Node {
     ) -> Result<WriteReply, ApiError> {
         let started = Instant::now();
         crate::record::asked_for_schema_change(&options.caller, &order.ddl);
-        cancel.unless(self.wait_for(&options.after, options.timeout)).await??;
+        cancel.unless(self.await_start(&options.caller, &options.after, options.timeout)).await??;
         order.deadline = Instant::now() + allowed(options.timeout, DECREE_TIME);
         // A fleet whose nodes are strict by default must be able to get its schema before its third member.
         let is_waived = self.0.config.strict

@@ -6,7 +6,10 @@ mod reach;
 use std::collections::BTreeSet;
 use std::num::NonZeroU64;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{
+    AtomicBool, AtomicU64,
+    Ordering::{Relaxed, SeqCst},
+};
 use std::time::Instant;
 
 use meshrow_model::{ApiError, Code};
@@ -86,6 +89,7 @@ struct Holder {
     role: Role,
     grants: Grants,
     rate: Option<Rate>,
+    is_removed: AtomicBool,
     /// For the schema that it last used.
     reach: RwLock<Option<Arc<Reach>>>,
 }
@@ -105,6 +109,7 @@ impl Caller {
             role,
             rate: grants.rows_per_second.map(|rows| Rate::new(rows, Instant::now())),
             grants,
+            is_removed: false.into(),
             reach: RwLock::default(),
         })))
     }
@@ -144,6 +149,25 @@ impl Caller {
 
     pub fn may_write(&self, table: &str) -> bool {
         self.role() >= Role::Write && self.may_read(table) && self.grants().write.contains(table)
+    }
+
+    /// Whether a reload has removed or changed its token's line.
+    pub fn is_removed(&self) -> bool {
+        self.0.as_ref().is_some_and(|it| it.is_removed.load(SeqCst))
+    }
+
+    pub fn remove(&self) {
+        self.0.iter().for_each(|it| it.is_removed.store(true, SeqCst));
+    }
+
+    /// A request may begin its work long after it was let in.
+    pub fn check_current(&self) -> Result<(), ApiError> {
+        match self.is_removed() {
+            true => {
+                Err(ApiError::new(Code::Unauthorized, "this token has been removed or changed"))
+            }
+            false => Ok(()),
+        }
     }
 
     pub fn check_role(&self, needed: Role) -> Result<(), ApiError> {

@@ -23,6 +23,7 @@ enum State {
 
 thread_local! {
     static STATE: Cell<State> = const { Cell::new(State::Running) };
+    static READINGS: Cell<u64> = const { Cell::new(0) };
     /// Where SQLite applies the modifiers.
     static CALENDAR: Cell<Option<Connection>> = const { Cell::new(None) };
 }
@@ -54,8 +55,14 @@ pub fn stop(time: Option<SystemTime>) -> Stopped {
     Stopped { before, on_this_thread: PhantomData }
 }
 
+/// How often the SQL on this thread has asked for the time.
+pub fn readings() -> u64 {
+    READINGS.get()
+}
+
 /// The time for the SQL that runs on this thread.
 pub fn now() -> SystemTime {
+    READINGS.with(|readings| readings.update(|count| count + 1));
     match STATE.get() {
         State::Running => SystemTime::now(),
         State::Stopped(time) => time,

@@ -84,6 +84,20 @@ impl Query {
         view: &View,
         changes: Option<&Changes>,
         report: Report,
+        listing: Option<&mut Lines>,
+    ) -> Result<bool> {
+        let before = meshrow_values::clock::readings();
+        let outcome = self.advance_by_any_plan(view, changes, report, listing);
+        // A date function may get 'now' from any value, which the query's text does not show.
+        self.plan.inputs.volatile |= meshrow_values::clock::readings() != before;
+        outcome
+    }
+
+    fn advance_by_any_plan(
+        &mut self,
+        view: &View,
+        changes: Option<&Changes>,
+        report: Report,
         mut listing: Option<&mut Lines>,
     ) -> Result<bool> {
         let place = listing.as_deref().map(Lines::place);

@@ -191,6 +191,25 @@ async fn a_query_that_reads_the_clock_changes_without_a_write() {
 }
 
 #[tokio::test]
+async fn a_query_that_a_value_sends_to_the_clock_changes_without_a_write() {
+    for sql in [
+        "SELECT julianday(app) FROM services",
+        "SELECT julianday(app) FROM services WHERE id = 1 ORDER BY 1",
+        "SELECT sum(julianday(app)) FROM services HAVING count(*) > 0",
+    ] {
+        let mut node = node();
+        let mut early = node.subscribe(sql).await;
+        node.write("INSERT INTO services VALUES (1, 'now')");
+        early.changes().await;
+        for mut client in [early, node.subscribe(format!("{sql} LIMIT 9")).await] {
+            let before = client.result();
+            client.changes().await;
+            assert!(client.rows.len() == 1 && client.result() != before, "{sql}");
+        }
+    }
+}
+
+#[tokio::test]
 async fn updates_name_each_changed_key_and_whether_its_row_is_there() {
     let mut node = node();
     let mut client = Client::new(node.live.updates("CHECKS", true).await.unwrap());

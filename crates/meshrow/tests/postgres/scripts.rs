@@ -58,6 +58,7 @@ scripts!(
     names,
     numerics,
     settings,
+    strings,
     tools,
     types,
     views

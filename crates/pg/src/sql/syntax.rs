@@ -25,8 +25,13 @@ pub(crate) fn check_size(tokens: &[Token]) -> Result<()> {
 
 /// PostgreSQL parses a whole query string first, so nothing commits before a syntax error in it.
 pub(crate) fn check_ahead(source: &str, statements: &[&[Token]], schema: &Catalog) -> Result<()> {
+    // Before a commit, only what is quick to find and is certain: a first word that is no verb.
+    let has_no_verb = |tokens: &&&[Token]| {
+        check_verb(&tokens[0]).is_err_and(|error| error.state == state::SYNTAX)
+            && matches!(Command::parse(tokens, schema), Ok(Command::Read { .. }))
+    };
     let later = statements.iter().skip_while(|it| !it[0].is_any(&["COMMIT", "END"])).skip(1);
-    for tokens in later {
+    for tokens in statements.iter().filter(has_no_verb).chain(later) {
         let command = match Command::parse(tokens, schema) {
             Ok(
                 it

@@ -108,9 +108,15 @@ impl Translator<'_> {
         }
     }
 
+    /// What stands in `ARRAY[…]`. An array there would not be an element, but a further dimension.
+    pub(super) fn array_items(&mut self, items: &[Expr]) -> Result<Vec<Term>> {
+        let items = self.terms(items)?;
+        if items.iter().any(is_array) { unsupported("an array inside ARRAY[]") } else { Ok(items) }
+    }
+
     /// `ARRAY[…]`. A cast around it gives the type of its elements.
     pub(super) fn array(&mut self, items: &[Expr], cast: Option<Type>) -> Result<Term> {
-        let items = self.terms(items)?;
+        let items = self.array_items(items)?;
         let items = match cast.and_then(Type::element) {
             Some(to) => {
                 items.into_iter().map(|it| self.convert(it, to, Context::Explicit)).collect()

@@ -4,7 +4,7 @@ use meshrow_api::Value;
 use meshrow_schema::TypeName;
 use meshrow_schema::quote_text;
 use meshrow_values::clock;
-use sqlparser::ast::DataType;
+use sqlparser::ast::{CharacterLength, DataType};
 
 use super::padding::Padding;
 use super::term::{Kind, Origin, Term};
@@ -14,6 +14,8 @@ use crate::parameter::Parameter;
 use crate::types::{Type, declared_as, usual_spelling};
 
 const MANY_PARAMETERS: usize = 500;
+/// A cast to `char(n)` spells out its spaces.
+const MAX_PADDING: u64 = 256;
 const SQL_NAMES: [&str; 9] =
     ["bigint", "boolean", "character", "dec", "decimal", "float", "int", "integer", "smallint"];
 
@@ -207,6 +209,11 @@ impl Translator<'_> {
     }
 
     pub(super) fn cast(&mut self, term: Term, target: &DataType) -> Result<Term> {
+        if let Some(length) = char_length(target).filter(|_| !self.is_stored) {
+            let text = self.convert(term, Type::Text, Context::Explicit)?.sql;
+            let sql = format!("substr({text} || '{:length$}', 1, {length})", "");
+            return Ok(Term::new(sql, Type::Text).padded(Padding::Loose));
+        }
         let (kind, sizes) = cast_target(target)?;
         let term = self.convert(term, kind, Context::Explicit)?;
         let term = match (kind, &sizes[..]) {
@@ -219,6 +226,18 @@ impl Translator<'_> {
             _ => rounded(term, &sizes),
         };
         Ok(term.padded(Padding::of(&usual_spelling(&target.to_string()))))
+    }
+}
+
+/// The `n` of `char(n)`, which is 1 if it is left out.
+pub(super) fn char_length(target: &DataType) -> Option<usize> {
+    let (DataType::Char(size) | DataType::Character(size)) = target else { return None };
+    match *size {
+        None => Some(1),
+        Some(CharacterLength::IntegerLength { length: length @ 1..=MAX_PADDING, unit: None }) => {
+            Some(length as usize)
+        }
+        Some(_) => None,
     }
 }
 

@@ -2,6 +2,7 @@
 
 use sqlparser::ast::{self, ArrayElemTypeDef, DataType, Expr, InTarget, Query};
 
+use super::arrays::is_array;
 use super::casts::{cast_target, common_kind};
 use super::expressions::{bare, negate};
 use super::operators::{no_operator, wider};
@@ -214,10 +215,15 @@ impl Translator<'_> {
         if is_compared && rows.iter().any(meets_char) {
             return unsupported("IN of rows that compare a VARCHAR with a CHAR");
         }
+        let padding = |at: usize| Padding::of_choice(rows.iter().map(|row| &row[at]));
+        let paddings = Vec::from_iter((0..first.len()).map(padding));
         let unified = |row: Vec<Term>| {
             let unified = |(at, term): (usize, Term)| {
                 let term = match is_compared {
                     true => self.beside_char(first[at].padding, untyped::beside(&first[at], term)),
+                    false if paddings[at].is_char() => {
+                        return self.as_choice(term, kinds[at], paddings[at]);
+                    }
                     false => term.with_spaces(),
                 };
                 self.coerce_to_kind(term, kinds[at])
@@ -266,6 +272,9 @@ impl Translator<'_> {
             }
             return self.is_element(subject, &array);
         }
+        if is_array(&subject) {
+            return unsupported("an array before ANY");
+        }
         let element_kind = match element.map(cast_target).transpose()? {
             Some((kind, sizes)) if sizes.is_empty() => kind,
             Some(_) => return unsupported("an array of a type with a size"),
@@ -289,7 +298,7 @@ impl Translator<'_> {
                     .map(|name| self.coerce(Term::constant(name, Kind::Unknown), element_kind))
                     .collect::<Result<_>>()?
             }
-            Expr::Array(ast::Array { elem, named: true }) => self.terms(elem)?,
+            Expr::Array(ast::Array { elem, named: true }) => self.array_items(elem)?,
             Expr::Value(value) => match &value.value {
                 ast::Value::Placeholder(name) => {
                     return self.is_in_parameter(

@@ -6,7 +6,7 @@ use sqlparser::ast::{
     UnaryOperator,
 };
 
-use super::casts::{Context, cast_target};
+use super::casts::{Context, cast_target, char_length};
 use super::operators::{check_grouping, sqlite_regroups, symbol};
 use super::padding::Padding;
 use super::term::{Kind, Term};
@@ -107,6 +107,13 @@ impl Translator<'_> {
             Expr::CompoundIdentifier(parts) => self.column(parts),
             Expr::Value(value) => self.value(&value.value),
             Expr::TypedString(typed) => {
+                // Unlike a cast to that type, it would keep its whole length.
+                if matches!(
+                    typed.data_type,
+                    ast::DataType::Char(None) | ast::DataType::Character(None)
+                ) {
+                    return unsupported("CHAR before a string");
+                }
                 self.differs(|| "a type before a string".into());
                 let text = self.value(&typed.value.value)?;
                 self.cast(text, &typed.data_type)
@@ -311,6 +318,9 @@ impl Translator<'_> {
         let weak = || match bare(whole) {
             Expr::Cast { data_type, .. }
             | Expr::TypedString(ast::TypedString { data_type, .. }) => {
+                if char_length(data_type).is_some() {
+                    return Some("bpchar");
+                }
                 let is_varchar = data_type.to_string().to_ascii_lowercase().contains("char");
                 let name = cast_target(data_type).ok()?.0.short_name();
                 Some(if is_varchar && name == "text" { "varchar" } else { name })

@@ -49,8 +49,8 @@ impl Padding {
     }
 
     /// That of a value that may be any one of these.
-    pub fn of_choice<'t>(terms: impl IntoIterator<Item = &'t Term> + Copy) -> Self {
-        let common = Self::common(terms);
+    pub fn of_choice<'t>(terms: impl IntoIterator<Item = &'t Term> + Clone) -> Self {
+        let common = Self::common(terms.clone());
         let is_other = |term: &Term| term.padding != common && term.sql != "NULL";
         match common {
             Self::Fixed(_) if terms.into_iter().any(is_other) => Self::Loose,

@@ -152,7 +152,8 @@ impl Translator<'_> {
                 let alias = self.alias();
                 let column = |(at, term): (usize, &Term)| {
                     let name = format!("column{}", at + 1);
-                    Column::new(name.clone(), Term::new(format!("{alias}.{name}"), term.kind))
+                    let value = Term::new(format!("{alias}.{name}"), term.kind);
+                    Column::new(name, value.padded(term.padding))
                 };
                 let columns = rows[0].iter().enumerate().map(column).collect();
                 let rows: Vec<_> = rows.iter().map(|row| list(row, nameless)).collect();

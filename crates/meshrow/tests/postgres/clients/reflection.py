@@ -6,6 +6,7 @@ from ipaddress import ip_address
 
 import asyncpg
 import sqlalchemy
+from sqlalchemy.ext.asyncio import create_async_engine
 
 SCHEMA = """
     CREATE TABLE hosts (
@@ -27,6 +28,18 @@ def sqlalchemy_reflects(url: str) -> None:
     assert index["column_sorting"] == {"name": ("desc",)}
 
 
+async def sqlalchemy_reflects_through_asyncpg(url: str) -> None:
+    engine = create_async_engine(url.replace("postgresql:", "postgresql+asyncpg:"))
+    tables = sqlalchemy.MetaData()
+    async with engine.connect() as conn:
+        await conn.run_sync(tables.reflect)
+    await engine.dispose()
+    [table] = tables.tables.values()
+    assert table.columns.keys() == ["id", "name", "ip", "ports"]
+    assert {it.name for it in table.constraints} == {"hosts_pkey", "hosts_name_check"}
+    assert [it.name for it in table.indexes] == ["by_name"]
+
+
 async def asyncpg_sends_an_array(url: str) -> None:
     conn = await asyncpg.connect(url)
     given = (1, "a", ip_address("10.0.0.1"), [80, None])
@@ -37,4 +50,5 @@ async def asyncpg_sends_an_array(url: str) -> None:
 
 
 sqlalchemy_reflects(sys.argv[1])
+asyncio.run(sqlalchemy_reflects_through_asyncpg(sys.argv[1]))
 asyncio.run(asyncpg_sends_an_array(sys.argv[1]))

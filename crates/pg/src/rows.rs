@@ -10,7 +10,7 @@ use std::sync::Arc;
 
 use bytes::{Buf, Bytes};
 use meshrow_api::{ApiError, Code, Value, ValueRef};
-use meshrow_store::{Column, RowSink, Spool};
+use meshrow_store::{Column, RowSink, Spool, budget};
 use meshrow_values::{
     Array, Interval, Zone, is_regular, numeric_to_binary, opaque_to_binary, print_float,
     time_to_binary,
@@ -21,6 +21,8 @@ use crate::types::{Field, Type, by_affinity};
 
 /// The largest integer up to which a real holds every one.
 const EXACT_IN_REAL: u64 = 1 << 53;
+/// About what an element of an array takes in binary, however short its text.
+const BINARY_ELEMENT_BYTES: usize = 8;
 
 /// How a client wants a result.
 #[derive(Clone, Debug, Default)]
@@ -223,6 +225,13 @@ impl Slot {
             }
             None => return Err(self.mismatch(kind, own)),
         };
+        let _room = match (value, kind) {
+            (ValueRef::Text(text), Type::Array(_)) if self.binary => {
+                let elements = memchr::memchr_iter(b',', text.as_bytes()).count();
+                Some(budget::reserve_to_encode(BINARY_ELEMENT_BYTES * elements)?)
+            }
+            _ => None,
+        };
         sized(out, 0, |out| match (value, self.binary) {
             // It comes as its OID and its name.
             (ValueRef::Text(both), _) if kind.is_reference() => {
@@ -297,16 +306,25 @@ fn binary_text(text: &str, kind: Type) -> Cow<'_, [u8]> {
 }
 
 fn binary_array(text: &str, kind: Type) -> Option<Vec<u8>> {
-    let (Array { lengths, elements }, element) = (Array::of(text, kind).ok()?, kind.element()?);
-    let head = [lengths.len() as u32, elements.contains(&Value::Null).into(), element.oid()];
-    let bounds = lengths.iter().flat_map(|&it| [it as u32, matches!(kind, Type::Array(_)).into()]);
-    let mut out: Vec<_> = head.into_iter().chain(bounds).flat_map(u32::to_be_bytes).collect();
-    for value in &elements {
-        match value.as_ref() {
-            ValueRef::Null => out.extend((-1i32).to_be_bytes()),
-            value => sized(&mut out, 0, |out| encode(value, element, true, out)),
+    let (element, mut out, mut has_null) = (kind.element()?, Vec::new(), false);
+    let put = |value: Value| match value.as_ref() {
+        ValueRef::Null => {
+            has_null = true;
+            out.extend((-1i32).to_be_bytes());
         }
-    }
+        value => sized(&mut out, 0, |out| encode(value, element, true, out)),
+    };
+    let is_array = matches!(kind, Type::Array(_));
+    let lengths = if is_array {
+        Array::visit(text, element, &Zone::default(), put).ok()?
+    } else {
+        let Array { lengths, elements } = Array::of(text, kind).ok()?;
+        elements.into_iter().for_each(put);
+        lengths
+    };
+    let head = [lengths.len() as u32, has_null.into(), element.oid()];
+    let bounds = lengths.iter().flat_map(|&it| [it as u32, is_array.into()]);
+    out.splice(..0, head.into_iter().chain(bounds).flat_map(u32::to_be_bytes));
     Some(out)
 }
 

@@ -15,28 +15,85 @@ pub struct Array {
     pub elements: Vec<Value>,
 }
 
+/// What an array's text is made of.
+enum Piece {
+    /// A brace or a comma.
+    Sign(char),
+    Element(Value),
+}
+
+/// Gives `take` each piece, and keeps none. It returns the length of each dimension.
+fn read(
+    text: &str,
+    kind: Type,
+    zone: &Zone,
+    mut take: impl FnMut(Piece) -> Result<()>,
+) -> Result<Vec<usize>> {
+    if text.trim_ascii().starts_with('[') {
+        return Err(Error::unsupported("an array with bounds of its own"));
+    }
+    let (mut rest, mut outcome) = (text.trim_ascii(), Ok(()));
+    let mut typed = |piece| match piece {
+        _ if outcome.is_err() => {}
+        Piece::Element(Value::Text(text)) if kind != Type::Text => {
+            outcome = parse(&text, kind, zone).map(Piece::Element).and_then(&mut take);
+        }
+        piece => outcome = take(piece),
+    };
+    let lengths = dimension(&mut rest, &mut typed, 1).filter(|_| rest.is_empty());
+    let lengths = lengths.ok_or_else(|| match text.contains('\\') {
+        true => {
+            Error::unsupported("an array that is malformed, or has a backslash outside quotes,")
+        }
+        false => Error::invalid("array", text),
+    })?;
+    outcome.map(|()| lengths)
+}
+
+/// The array as PostgreSQL prints it.
+pub(crate) fn respell(text: &str, kind: Type) -> Result<String> {
+    let mut out = String::with_capacity(text.len());
+    read(text, kind, &Zone::default(), |piece| {
+        match piece {
+            Piece::Sign(sign) => out.push(sign),
+            Piece::Element(value) => out += &print_element(&value, kind)?,
+        }
+        Ok(())
+    })?;
+    Ok(out)
+}
+
+fn print_element(element: &Value, kind: Type) -> Result<String> {
+    let Some(text) = text_of(element, kind)? else { return Ok("NULL".to_owned()) };
+    let is_special = |it: char| "{},\"\\ \t\n\r\x0b\x0c".contains(it);
+    let is_plain = !text.is_empty() && !text.eq_ignore_ascii_case("NULL");
+    Ok(match is_plain && !text.contains(is_special) {
+        true => text,
+        false => format!("\"{}\"", text.replace('\\', r"\\").replace('"', "\\\"")),
+    })
+}
+
 impl Array {
     /// Reads an array such as `{1,"a b",NULL}`.
     pub fn parse(text: &str, kind: Type, zone: &Zone) -> Result<Self> {
-        if text.trim_ascii().starts_with('[') {
-            return Err(Error::unsupported("an array with bounds of its own"));
-        }
-        let (mut rest, mut elements) = (text.trim_ascii(), Vec::new());
-        let lengths = dimension(&mut rest, &mut elements, 1).filter(|_| rest.is_empty());
-        let lengths = lengths.ok_or_else(|| match text.contains('\\') {
-            true => {
-                Error::unsupported("an array that is malformed, or has a backslash outside quotes,")
-            }
-            false => Error::invalid("array", text),
-        })?;
-        for element in &mut elements {
-            if let Value::Text(text) = element
-                && kind != Type::Text
-            {
-                *element = parse(text, kind, zone)?;
-            }
-        }
+        let mut elements = Vec::new();
+        let lengths = Self::visit(text, kind, zone, |element| elements.push(element))?;
         Ok(Self { lengths, elements })
+    }
+
+    /// The same, but it hands over one element at a time, and returns the lengths.
+    pub fn visit(
+        text: &str,
+        kind: Type,
+        zone: &Zone,
+        mut take: impl FnMut(Value),
+    ) -> Result<Vec<usize>> {
+        read(text, kind, zone, |piece| {
+            if let Piece::Element(value) = piece {
+                take(value);
+            }
+            Ok(())
+        })
     }
 
     /// Reads a value of `kind`, which is an array or a vector.
@@ -54,15 +111,7 @@ impl Array {
     }
 
     pub fn print(&self, kind: Type) -> Result<String> {
-        let print = |element: &Value| {
-            let Some(text) = text_of(element, kind)? else { return Ok("NULL".to_owned()) };
-            let is_special = |it: char| "{},\"\\ \t\n\r\x0b\x0c".contains(it);
-            let is_plain = !text.is_empty() && !text.eq_ignore_ascii_case("NULL");
-            Ok(match is_plain && !text.contains(is_special) {
-                true => text,
-                false => format!("\"{}\"", text.replace('\\', r"\\").replace('"', "\\\"")),
-            })
-        };
+        let print = |element| print_element(element, kind);
         let mut items = self.elements.iter().map(print).collect::<Result<Vec<_>>>()?;
         for &length in self.lengths.iter().rev() {
             items = items.chunks(length.max(1)).map(|it| format!("{{{}}}", it.join(","))).collect();
@@ -146,23 +195,26 @@ pub(crate) fn series(first: i64, last: i64, step: i64) -> Result<Value> {
 }
 
 /// Takes what is in the braces that start `rest`, and gives its lengths.
-fn dimension(rest: &mut &str, elements: &mut Vec<Value>, depth: usize) -> Option<Vec<usize>> {
+fn dimension(rest: &mut &str, take: &mut impl FnMut(Piece), depth: usize) -> Option<Vec<usize>> {
     *rest = rest.strip_prefix('{').filter(|_| depth <= MAX_DIMENSIONS)?.trim_ascii_start();
+    take(Piece::Sign('{'));
     if *rest == "}" && depth == 1 {
+        take(Piece::Sign('}'));
         *rest = "";
         return Some(Vec::new());
     }
     let mut first = None;
     for count in 1.. {
         let inner = match rest.starts_with('{') {
-            true => dimension(rest, elements, depth + 1)?,
-            false => element(rest).map(|it| elements.push(it)).map(|()| Vec::new())?,
+            true => dimension(rest, take, depth + 1)?,
+            false => element(rest).map(|it| take(Piece::Element(it))).map(|()| Vec::new())?,
         };
         if *first.get_or_insert_with(|| inner.clone()) != inner {
             return None;
         }
         let (sign, after) = rest.trim_ascii_start().split_at_checked(1)?;
         *rest = after.trim_ascii_start();
+        take(Piece::Sign(sign.chars().next()?));
         if sign != "," {
             return (sign == "}").then(|| [vec![count], inner].concat());
         }

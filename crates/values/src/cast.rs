@@ -73,7 +73,7 @@ pub fn parse(text: &str, kind: Type, zone: &Zone) -> Result<Value> {
             let numbers = Array::of(text, kind)?.elements;
             Ok(Vec::from_iter(numbers.iter().map(Value::to_string)).join(" ").into())
         }
-        Type::Array(&element) => Array::of(text, kind)?.print(element).map(Value::Text),
+        Type::Array(&element) => crate::array::respell(text, element).map(Value::Text),
     }
 }
 

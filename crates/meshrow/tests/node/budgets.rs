@@ -416,3 +416,39 @@ fn the_most_feed_consumers_stay_within_the_budget_whether_they_read_or_not() {
     drop(stalled);
     node.assert_unharmed();
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_malformed_file_for_copy_is_refused_within_the_budget() {
+    let node = Confined::start();
+    let client = node.connect().await.unwrap();
+    for (first, repeated, mebibytes, last, expected) in [
+        ("", "1,a,", 40, "", "22P04"),
+        ("0,5\" disk\n", "1,abcde\n", 300, "", "22P04"),
+        ("0,5\" disk\n", "1,abcde\n", 300, "2,3\" disk\n", "54000"),
+        ("0,", "abcd", 300, "\n", "54000"),
+    ] {
+        let piece = bytes::Bytes::from(repeated.repeat((1 << 20) / repeated.len()));
+        let pieces = [first.into()].into_iter().chain(vec![piece; mebibytes]).chain([last.into()]);
+        let mut sink = Box::pin(client.copy_in("COPY items FROM STDIN CSV").await.unwrap());
+        for piece in pieces {
+            futures_util::SinkExt::send(&mut sink, piece).await.unwrap();
+        }
+        assert_eq!(state(sink.as_mut().finish().await), expected);
+    }
+    node.assert_unharmed();
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_long_array_stays_within_the_budget() {
+    let node = Confined::start();
+    let client = node.connect().await.unwrap();
+    client.batch_execute("CREATE TABLE lists (id int PRIMARY KEY, list int[])").await.unwrap();
+    let row = bytes::Bytes::from(format!("1\t{{{}1}}\n", "1,".repeat(10_000_000)));
+    let mut sink = Box::pin(client.copy_in("COPY lists FROM STDIN").await.unwrap());
+    futures_util::SinkExt::send(&mut sink, row).await.unwrap();
+    assert_eq!(sink.as_mut().finish().await.unwrap(), 1);
+    for sql in ["SELECT list FROM lists", "SELECT cardinality(list) FROM lists"] {
+        assert_eq!(state(client.query(sql, &[]).await), "54000", "{sql}");
+    }
+    node.assert_unharmed();
+}

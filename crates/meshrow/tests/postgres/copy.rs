@@ -219,3 +219,41 @@ async fn a_file_that_is_too_long_for_the_writer_must_keep_its_tables_constraints
     assert_eq!(copy_in(&client, sql, rows.as_bytes()).await.unwrap(), 110_000);
     assert_eq!(text(&client, "SELECT * FROM total").await, "6049945200");
 }
+
+#[tokio::test]
+async fn options_mean_what_they_do_to_postgresql() {
+    let (_cluster, client) = Cluster::start(1).await;
+    let sql = |options| format!("COPY things (id, at) FROM STDIN (FORMAT csv, {options})");
+    for (options, data, expected) in [
+        ("ENCODING 'UNICODE'", &b"a,b\nc,d\n"[..], "a|b,c|d"),
+        ("ENCODING 'LATIN9'", b"a,\xa4\n", "a|€"),
+        ("ENCODING 'EUC_JP'", b"a,\xa4\xa2\x8f\xa2\xc3\n", "a|あ￤"),
+        ("NULL $$none$$", b"a,none\n", "a|NULL"),
+        ("NULL None", b"a,none\nb,None\n", "a|NULL,b|None"),
+        ("NULL 00", b"a,0\nb,00\n", "a|NULL,b|00"),
+        ("FORCE_NULL (at), FORCE_NOT_NULL (at)", b"a,\nb,\"\"\n", "a|,b|NULL"),
+    ] {
+        copy_in(&client, &sql(options), data).await.unwrap();
+        assert_eq!(text(&client, "SELECT id, at FROM things ORDER BY id").await, expected);
+        client.batch_execute("DELETE FROM things").await.unwrap();
+    }
+    for (options, expected) in
+        [("FORCE_NULL (ta)", "42703"), ("FORCE_NOT_NULL (n)", "42703"), ("FORMAT text", "42601")]
+    {
+        assert_eq!(state(client.batch_execute(&sql(options)).await), expected);
+    }
+    let out = client.batch_execute("COPY things TO STDOUT CSV FORCE QUOTE ta").await;
+    assert_eq!(state(out), "42703");
+}
+
+#[tokio::test]
+async fn a_first_value_that_begins_like_a_byte_order_mark_comes_back_whole() {
+    let (_cluster, client) = Cluster::start(1).await;
+    client.batch_execute("INSERT INTO things (id) VALUES ('\u{feff}a')").await.unwrap();
+    for format in ["", "CSV"] {
+        let data = copy_out(&client, &format!("COPY things (id) TO STDOUT {format}")).await;
+        client.batch_execute("DELETE FROM things").await.unwrap();
+        copy_in(&client, &format!("COPY things (id) FROM STDIN {format}"), &data).await.unwrap();
+        assert_eq!(text(&client, "SELECT id FROM things").await, "\u{feff}a");
+    }
+}

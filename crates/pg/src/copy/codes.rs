@@ -3,7 +3,7 @@
 
 use std::ops::RangeInclusive;
 
-use encoding_rs::{BIG5, Encoding, GB18030, KOI8_U};
+use encoding_rs::{BIG5, EUC_JP, Encoding, GB18030, KOI8_U};
 
 use super::Options;
 use crate::error::{Result, fail};
@@ -18,10 +18,11 @@ const GB18030_SIGNS: [u16; 20] = [
     0xfe59, 0xfe61, 0xfe66, 0xfe67, 0xfe6d, 0xfe7e, 0xfe90, 0xfea0,
 ];
 
-/// Decoded text of an encoding with one byte for each character, as PostgreSQL reads it.
+/// Decoded text, as PostgreSQL reads it.
 pub(super) fn corrected(text: String, options: &Options) -> String {
     let pairs: Vec<_> = match options.encoding {
         encoding if encoding == KOI8_U => vec![('ў', '╝'), ('Ў', '╬')],
+        encoding if encoding == EUC_JP => vec![('¦', '￤')],
         encoding if options.has_controls => {
             let controls: Vec<u8> = (0x80..=0x9f).collect();
             let (signs, _) = encoding.decode_without_bom_handling(&controls);

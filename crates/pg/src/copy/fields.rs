@@ -2,11 +2,17 @@
 
 use std::borrow::Cow;
 
+use meshrow_store::budget;
+
 use super::{Format, Options, SIGNATURE};
 use crate::error::{Result, fail};
 
 /// Most quoted fields are shorter.
 const USUAL_BYTES: usize = 256;
+/// A row that is longer than this asks the budget for its memory.
+pub(super) const LONG_BYTES: usize = 64 << 10;
+/// As in binary data. It is more than a table has, or a spreadsheet leaves empty.
+const MAX_FIELDS: usize = u16::MAX as usize;
 
 pub(super) struct Field<'a> {
     pub bytes: Cow<'a, [u8]>,
@@ -25,6 +31,10 @@ pub(super) struct Fields<'a> {
     stops: [bool; 256],
     /// The fields in the last row.
     width: usize,
+    /// The bytes that were left when the last row began.
+    left_at_row: usize,
+    /// The row is only passed over, so no field is copied.
+    skips: bool,
 }
 
 /// The byte that begins a quotation or an escape.
@@ -36,7 +46,16 @@ impl<'a> Fields<'a> {
     pub fn new(data: &'a [u8], options: &'a Options) -> Self {
         let ends = [options.delimiter, special(options), b'\r', b'\n'];
         let stops = std::array::from_fn(|byte| ends.contains(&(byte as u8)));
-        Self { rest: data, options, line: 0, lines_passed: 0, stops, width: 0 }
+        Self {
+            rest: data,
+            options,
+            line: 0,
+            lines_passed: 0,
+            stops,
+            width: 0,
+            left_at_row: 0,
+            skips: false,
+        }
     }
 
     /// The bytes that are yet to be read.
@@ -44,8 +63,16 @@ impl<'a> Fields<'a> {
         self.rest.len()
     }
 
+    /// Says whether there was one.
+    pub fn skip_row(&mut self) -> Result<bool> {
+        self.skips = true;
+        let row = self.next_row();
+        self.skips = false;
+        row.map(|row| row.is_some())
+    }
+
     pub fn next_row(&mut self) -> Result<Option<Vec<Field<'a>>>> {
-        self.line = self.lines_passed + 1;
+        (self.line, self.left_at_row) = (self.lines_passed + 1, self.left());
         if self.options.is_binary() {
             return self.binary_row();
         }
@@ -63,6 +90,9 @@ impl<'a> Fields<'a> {
                 [b'\r', b'\n', ..] => 2,
                 [b'\r' | b'\n', ..] => 1,
                 [] => 0,
+                _ if row.len() == MAX_FIELDS => {
+                    fail!(BAD_COPY, "a row has more than {MAX_FIELDS} fields")
+                }
                 [_, rest @ ..] => {
                     self.rest = rest;
                     continue;
@@ -82,15 +112,17 @@ impl<'a> Fields<'a> {
         while self.rest.first() == Some(&special(self.options)) {
             let sign = self.take(1)?[0];
             match format {
-                Format::Csv if quotes_whole_fields && start[0] != sign => bytes.to_mut().push(sign),
-                Format::Csv => self.quoted(bytes.to_mut())?,
-                _ => bytes.to_mut().push(self.escaped()?),
+                Format::Csv if quotes_whole_fields && start[0] != sign => {
+                    self.append(&mut bytes, &[sign])?
+                }
+                Format::Csv => self.quoted(&mut bytes)?,
+                _ => self.escaped().and_then(|byte| self.append(&mut bytes, &[byte]))?,
             }
             let rest = self.plain();
             if quotes_whole_fields && start[0] == sign && !rest.is_empty() {
                 fail!(BAD_COPY, "text follows a closing quote: write a quote inside quotes twice");
             }
-            bytes.to_mut().extend(rest);
+            self.append(&mut bytes, rest)?;
         }
         let spelt = &start[..start.len() - self.rest.len()];
         let is_null = spelt.len() == null.len() && spelt.iter().eq(null.as_bytes());
@@ -103,25 +135,43 @@ impl<'a> Fields<'a> {
         self.rest.split_off(..length.unwrap_or(self.rest.len())).unwrap_or_default()
     }
 
-    /// Reads past the closing quote.
-    fn quoted(&mut self, out: &mut Vec<u8>) -> Result<()> {
-        let Options { quote, escape, .. } = *self.options;
-        let (mut rest, start) = (self.rest, out.len());
-        out.reserve(USUAL_BYTES);
-        self.rest = loop {
-            let byte;
-            (byte, rest) = match rest {
-                [first, next, rest @ ..] if *first == escape && [quote, escape].contains(next) => {
-                    (next, rest)
-                }
-                [first, rest @ ..] if *first == quote => break rest,
-                [first, rest @ ..] => (first, rest),
-                [] => fail!(BAD_COPY, "unterminated CSV quoted field"),
-            };
-            out.push(*byte);
-        };
-        self.lines_passed += memchr::memchr_iter(b'\n', &out[start..]).count() as u64;
+    /// Adds to a field what has just been read.
+    fn append(&self, field: &mut Cow<[u8]>, more: &[u8]) -> Result<()> {
+        if self.skips {
+            return Ok(());
+        }
+        let room = if let Cow::Owned(owned) = field { owned.capacity() } else { 0 };
+        if field.len() + more.len() > room {
+            let size = (field.len() + more.len()).max(room + room / 2).max(USUAL_BYTES);
+            let row = self.left_at_row - self.left();
+            let _room = (row > LONG_BYTES).then(|| budget::reserve(row.max(size))).transpose()?;
+            let mut grown = Vec::with_capacity(size);
+            grown.extend_from_slice(field);
+            *field = Cow::Owned(grown);
+        }
+        field.to_mut().extend_from_slice(more);
         Ok(())
+    }
+
+    /// Reads past the closing quote.
+    fn quoted(&mut self, field: &mut Cow<'a, [u8]>) -> Result<()> {
+        let Options { quote, escape, .. } = *self.options;
+        loop {
+            let Some(length) = memchr::memchr2(quote, escape, self.rest) else {
+                fail!(BAD_COPY, "unterminated CSV quoted field");
+            };
+            let text = self.take(length)?;
+            self.lines_passed += memchr::memchr_iter(b'\n', text).count() as u64;
+            self.append(field, text)?;
+            let byte = match *self.rest {
+                [first, next, ..] if first == escape && [quote, escape].contains(&next) => {
+                    &self.take(2)?[1..]
+                }
+                [first, ..] if first == quote => return self.take(1).map(drop),
+                _ => self.take(1)?,
+            };
+            self.append(field, byte)?;
+        }
     }
 
     /// Reads what follows a backslash.

@@ -6,9 +6,9 @@ use std::ops::RangeInclusive;
 use bytes::Bytes;
 use encoding_rs::{Decoder, DecoderResult};
 use meshrow_api::{ApiError, Code, Value};
-use meshrow_store::{Input, Record, Spool};
+use meshrow_store::{Input, Record, Spool, budget};
 
-use super::fields::{Field, Fields};
+use super::fields::{Field, Fields, LONG_BYTES};
 use super::sorted::Sorted;
 use super::{Format, Header, Options, codes};
 use crate::error::{Error, Result, fail, state};
@@ -21,6 +21,8 @@ const MAX_BYTES: usize = 1 << 30;
 const SORTED_BYTES: usize = 4 << 20;
 /// A thread for each core but one reads such data, up to this many.
 const MOST_THREADS: usize = 4;
+/// A row is in memory this many times: as values, encoded, and on its way to the disk.
+const COPIES: usize = 3;
 
 type Row<'a> = (Vec<Value>, Vec<Field<'a>>);
 
@@ -142,6 +144,11 @@ impl Data {
         header: &mut Header,
         wanted: &RangeInclusive<usize>,
     ) -> Result<Option<Row<'a>>> {
+        while *header == Header::Absent && fields.left() > *wanted.end() {
+            if !fields.skip_row()? {
+                return Ok(None);
+            }
+        }
         let mut follows_blank = false;
         while let Some(left) = Some(fields.left()).filter(|left| left >= wanted.start())
             && let Some(row) = fields.next_row()?
@@ -158,14 +165,19 @@ impl Data {
                 *header = Header::Absent;
             }
             match std::mem::take(header) {
-                Header::Absent if left > *wanted.end() => {}
+                Header::Absent if left > *wanted.end() => {
+                    return self.next_values(fields, header, wanted);
+                }
                 Header::Absent => {
                     let values = self.values(&row)?;
                     if !self.is_filler(&values) {
                         return Ok(Some((values, row)));
                     }
                 }
-                header => self.check_header(&row, header)?,
+                found => {
+                    self.check_header(&row, found)?;
+                    return self.next_values(fields, header, wanted);
+                }
             }
         }
         Ok(None)
@@ -201,12 +213,13 @@ impl Data {
             _ => pairs().all(|(a, b)| is(a, b) || !self.targets.iter().any(|other| is(a, other))),
         };
         if !is_right {
-            let found: Vec<_> = row.iter().map(|it| String::from_utf8_lossy(&it.bytes)).collect();
+            let shown = |it: &Field| format!("{:.200}", String::from_utf8_lossy(&it.bytes));
+            let found: Vec<_> = row.iter().map(shown).collect();
             let wanted: Vec<_> = self.targets.iter().map(|it| it.name.as_str()).collect();
             let (found, wanted) = (found.join(", "), wanted.join(", "));
             fail!(
                 BAD_COPY,
-                "the header has ({found}), where the columns are ({wanted}): \
+                "the header has ({found:.2000}), where the columns are ({wanted}): \
                  list the file's columns after the table's name"
             );
         }
@@ -219,9 +232,15 @@ impl Data {
         if !row.get(self.targets.len()..).is_some_and(|extra| extra.iter().all(is_blank)) {
             return Err(self.miscount(row));
         }
+        let bytes: usize = row.iter().map(|field| field.bytes.len()).sum();
+        let _room = (bytes > LONG_BYTES).then(|| budget::reserve(COPIES * bytes)).transpose()?;
         let value = |(field, target): (&Field, &Target)| {
-            let is_null = field.is_null && !options.force_not_null.has(&target.name)
-                || *field.bytes == *options.null.as_bytes() && options.force_null.has(&target.name);
+            let is_null = match field.is_null {
+                true => !options.force_not_null.has(&target.name),
+                false => {
+                    *field.bytes == *options.null.as_bytes() && options.force_null.has(&target.name)
+                }
+            };
             // Some programs put every value in quotes, and a missing number too.
             let is_number = matches!(
                 target.parameter,
@@ -268,11 +287,9 @@ fn is(field: &Field, target: &Target) -> bool {
 
 impl Input for Data {
     fn records(&self) -> Box<dyn Iterator<Item = Result<Record, ApiError>> + '_> {
-        // It has been read once without an error.
-        Box::new(
-            self.read_part(0, 1)
-                .map(|it| it.map_err(|it| ApiError::new(Code::Internal, it.message))),
-        )
+        // It has been read once without an error, so only memory can be lacking.
+        let lack = |error: Error| ApiError::new(Code::Overloaded, error.message);
+        Box::new(self.read_part(0, 1).map(move |it| it.map_err(lack)))
     }
 }
 

@@ -11,6 +11,8 @@ pub use self::csv::{Csv, CsvField};
 pub(crate) use input::{Receiver, Target};
 pub(crate) use output::Encoder;
 
+use crate::error::{Error, Result};
+
 /// It begins binary data, before the flags and the length of an extension.
 const SIGNATURE: &[u8] = b"PGCOPY\n\xff\r\n\0";
 
@@ -83,6 +85,21 @@ impl Options {
             force_null: Columns::Named(Vec::new()),
             force_not_null: Columns::Named(Vec::new()),
         }
+    }
+
+    /// Refuses an option that names a column which is not among these.
+    pub fn check_columns(&self, columns: &[String]) -> Result<()> {
+        let copied = Columns::Named(columns.to_vec());
+        for option in [&self.force_quote, &self.force_null, &self.force_not_null] {
+            if let Columns::Named(names) = option
+                && let Some(name) = names.iter().find(|name| !copied.has(name))
+            {
+                let message =
+                    format!("an option names \"{name}\", which is no column of this COPY");
+                return Err(Error::new("42703", message));
+            }
+        }
+        Ok(())
     }
 
     pub fn is_binary(&self) -> bool {

@@ -5,6 +5,8 @@ use crate::types::Field;
 
 /// A message's type and length.
 const MESSAGE_HEAD: usize = 5;
+/// At the start of the data, `COPY FROM` would drop this character as a byte order mark.
+const MARK: &[u8] = "\u{feff}".as_bytes();
 
 pub(crate) struct Encoder<'a> {
     options: &'a Options,
@@ -58,7 +60,13 @@ impl<'a> Encoder<'a> {
         out
     }
 
-    fn escape(&self, cell: &[u8], out: &mut Vec<u8>) {
+    fn escape(&self, mut cell: &[u8], out: &mut Vec<u8>) {
+        if out.is_empty()
+            && let Some(rest) = cell.strip_prefix(MARK)
+        {
+            out.extend(br"\357\273\277");
+            cell = rest;
+        }
         for &byte in cell {
             match byte {
                 8..=13 => out.extend([b'\\', b"btnvfr"[usize::from(byte - 8)]]),
@@ -72,6 +80,7 @@ impl<'a> Encoder<'a> {
     fn quote(&self, cell: &[u8], forced: bool, out: &mut Vec<u8>) {
         let Options { delimiter, quote, escape, ref null, .. } = *self.options;
         let is_special = |byte: &u8| [delimiter, quote, b'\r', b'\n'].contains(byte);
+        let forced = forced || out.is_empty() && cell.starts_with(MARK);
         if !(forced || cell == null.as_bytes() || cell == b"\\." || cell.iter().any(is_special)) {
             return out.extend(cell);
         }

@@ -64,6 +64,7 @@ impl Session {
         if columns.is_empty() {
             return Err(Error::new("42P01", format!("no such table: {table}")));
         }
+        options.check_columns(&columns)?;
         let values: Vec<_> = (1..=columns.len()).map(|number| format!("${number}")).collect();
         // A client that named no columns must not fail because one is renamed before its commit.
         // But with no list, an `INSERT` would give values to generated columns too.
@@ -128,6 +129,7 @@ impl Session {
         let layout = Layout { announced, formats: vec![format.into()], ..Layout::of(&read) };
         let mut rows = self.execute(&read, Vec::new(), layout, false).await?.rows;
         let (fields, count, wire) = (rows.fields.clone(), rows.count, &mut self.link.wire);
+        options.check_columns(&Vec::from_iter(fields.iter().map(|it| it.name.clone())))?;
         let formats = vec![format.into(); fields.len()];
         wire.send(CopyOutResponse::new(format, fields.len() as i16, formats))?;
 

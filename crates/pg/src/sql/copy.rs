@@ -1,5 +1,7 @@
 //! The syntax of `COPY`, with its options in parentheses or in the older form without them.
 
+use std::collections::HashSet;
+
 use meshrow_schema::lexer::{Kind, Token, closing, items, render, starts_with};
 
 use crate::copy::{Columns, Format, Header, Options};
@@ -82,6 +84,10 @@ fn options(tokens: &[Token]) -> Result<Options> {
         }
         _ => older_settings(tokens),
     };
+    let mut seen = HashSet::new();
+    if let Some((name, _)) = settings.iter().find(|(name, _)| !seen.insert(name)) {
+        fail!(SYNTAX, "COPY has the option {name} twice");
+    }
     let format = match settings.iter().find(|(name, _)| name == "FORMAT") {
         None => Format::Text,
         Some((_, value)) => match text(value)?.to_ascii_lowercase().as_str() {
@@ -151,7 +157,7 @@ fn set(options: &mut Options, name: &str, value: &[Token]) -> Result<()> {
         "DELIMITER" if is_text => options.delimiter = byte()?,
         "NULL" if is_text => options.null = text(value)?,
         "ENCODING" if is_text => {
-            let name = text(value)?;
+            let name = label(&text(value)?);
             options.encoding = encoding(&name)?;
             let page = options.encoding.name().strip_prefix("windows-");
             options.has_controls = page.is_some_and(|number| !name.contains(number));
@@ -176,11 +182,29 @@ fn header(value: &[Token]) -> Result<Header> {
     })
 }
 
+/// The web's label for what PostgreSQL means by this name of an encoding. Other names stay.
+fn label(name: &str) -> String {
+    let bare = name.to_ascii_lowercase().replace(|it: char| !it.is_ascii_alphanumeric(), "");
+    let page = bare.strip_prefix("windows").or(bare.strip_prefix("win"));
+    match bare.as_str() {
+        "utf8" | "unicode" | "sqlascii" => "utf-8".into(),
+        "latin7" => "iso885913".into(),
+        "latin8" => "iso885914".into(),
+        "latin9" => "iso885915".into(),
+        "latin10" | "iso885916" => "iso-8859-16".into(),
+        "koi8r" => "koi8-r".into(),
+        "koi8u" => "koi8-u".into(),
+        "eucjp" => "euc-jp".into(),
+        "euckr" => "euc-kr".into(),
+        "win866" | "windows866" | "alt" => "866".into(),
+        _ if let Some(number) = page.filter(|it| !it.is_empty()) => format!("windows-{number}"),
+        _ if bare.starts_with("latin") || bare.starts_with("iso8859") && bare.len() < 10 => bare,
+        _ => name.into(),
+    }
+}
+
 fn encoding(name: &str) -> Result<&'static encoding_rs::Encoding> {
-    // PostgreSQL's WIN1252 is everyone else's windows-1252.
-    let labels = [name.to_owned(), name.to_ascii_lowercase().replace("win", "windows-")];
-    let known = |label: &String| encoding_rs::Encoding::for_label_no_replacement(label.as_bytes());
-    match labels.iter().find_map(known) {
+    match encoding_rs::Encoding::for_label_no_replacement(name.as_bytes()) {
         Some(encoding) => Ok(encoding),
         None => fail!(BAD_SETTING, "COPY does not know the encoding \"{name}\""),
     }
@@ -188,7 +212,12 @@ fn encoding(name: &str) -> Result<&'static encoding_rs::Encoding> {
 
 fn text(value: &[Token]) -> Result<String> {
     match value {
-        [only] => Ok(only.unquoted()),
+        [word] if word.kind == Kind::Word => Ok(word.text.to_ascii_lowercase()),
+        [only] if matches!(only.kind, Kind::String | Kind::Quoted) => Ok(only.unquoted()),
+        [number] if number.kind == Kind::Number => {
+            Ok(number.text.parse::<i32>().map_or(number.text.into(), |it| it.to_string()))
+        }
+        [only] if let Some(text) = string_value(only.text) => Ok(text),
         [mark, string] if mark.is("E") && string.kind == Kind::String => {
             match string_value(&format!("E{}", string.text)) {
                 Some(text) => Ok(text),

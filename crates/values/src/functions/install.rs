@@ -115,6 +115,21 @@ fn integer_arithmetic(call: &Context) -> Option<Result<Value>> {
     Some(numeric::on_integers(str::from_utf8(operator).ok()?, left, right, kind))
 }
 
+/// The functions that keep each element of an array by itself.
+const ON_ARRAYS: [&str; 9] = [
+    "pg_json_of",
+    "pg_json_of_array",
+    "pg_json_to_array",
+    "pg_json_chain",
+    "pg_json_position",
+    "pg_json_among",
+    "pg_json_zip",
+    "pg_json_without",
+    "pg_json_join",
+];
+/// There an element takes as much memory as so many bytes of text do.
+const ELEMENT_BYTES: usize = 32;
+
 fn room_for<Room>(
     call: &Context,
     name: &str,
@@ -124,6 +139,9 @@ fn room_for<Room>(
         // Each bad byte becomes a character of three.
         ValueRef::Text(bytes) if bytes.len() > SHORT_BYTES && str::from_utf8(bytes).is_err() => {
             3 * bytes.len()
+        }
+        ValueRef::Text(bytes) if bytes.len() > SHORT_BYTES && ON_ARRAYS.contains(&name) => {
+            bytes.len() + ELEMENT_BYTES * bytes.iter().filter(|&&it| it == b',').count()
         }
         ValueRef::Text(bytes) | ValueRef::Blob(bytes) => bytes.len(),
         _ => 0,

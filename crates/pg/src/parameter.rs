@@ -42,6 +42,16 @@ impl Parameter {
         }
     }
 
+    /// Whether these bytes are text that PostgreSQL refuses, since it has a NUL character.
+    pub fn has_nul(self, bytes: &[u8], binary: bool) -> bool {
+        let is_text = match self {
+            Self::Exact(kind, _) => !binary || matches!(kind, Type::Text | Type::Name),
+            Self::List(..) => !binary,
+            _ => false,
+        };
+        is_text && memchr::memchr(0, bytes).is_some()
+    }
+
     /// `announced` says that the client has been told [`oid`](Self::oid).
     pub fn decode(self, bytes: &[u8], binary: bool, announced: bool, zone: &Zone) -> Result<Value> {
         match (self, binary) {

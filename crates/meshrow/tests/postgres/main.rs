@@ -16,6 +16,7 @@ mod exact;
 mod meanings;
 mod migrations;
 mod options;
+mod portals;
 mod programs;
 mod protocol;
 mod schema_changes;

@@ -423,3 +423,10 @@ async fn an_address_is_never_sent_as_text_which_a_driver_would_take_for_its_byte
     assert_eq!((std::net::IpAddr::from([10, 0, 0, 1]), vec!["a", "b"]), (row.get(0), row.get(1)));
     assert_eq!(state(client.query_one(select, &[&2_i64]).await), "42804");
 }
+
+#[tokio::test]
+async fn a_parameter_of_text_cannot_hold_a_nul() {
+    let (_cluster, client) = Cluster::start(1).await;
+    let insert = "INSERT INTO things (id) VALUES ($1)";
+    assert_eq!(state(client.execute(insert, &[&"a\0b"]).await), "22021");
+}

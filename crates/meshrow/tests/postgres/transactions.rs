@@ -439,3 +439,21 @@ async fn a_slow_statement_ends_as_soon_as_its_transaction_cannot_commit() {
     let (outcome, ()) = tokio::join!(client.batch_execute(endless), overtake);
     assert_eq!(state(outcome), "40001");
 }
+
+#[tokio::test]
+async fn a_token_holds_in_a_transaction_that_has_a_snapshot() {
+    let (cluster, writer) = Cluster::start(1).await;
+    let reader = cluster.connect("n0").await;
+    let balance = "SELECT balance FROM accounts WHERE id + 0 = 1";
+    let firsts = ["SELECT 1", "INSERT INTO things (n) SELECT 1 UNION SELECT 2", balance];
+    for (new, first) in firsts.into_iter().enumerate() {
+        crate::send(&reader, &format!("BEGIN ISOLATION LEVEL REPEATABLE READ; {first}")).await;
+        writer.batch_execute(&format!("UPDATE accounts SET balance = {new}")).await.unwrap();
+        crate::catch_up(&reader, &writer).await;
+        match first == balance {
+            true => assert_eq!(state(reader.simple_query(balance).await), "40001"),
+            false => assert_eq!(text(&reader, balance).await, new.to_string()),
+        }
+        reader.batch_execute("ROLLBACK").await.unwrap();
+    }
+}

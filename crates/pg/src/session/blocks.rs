@@ -78,6 +78,7 @@ impl Session {
     pub(super) fn roll_back(&mut self) {
         if let Some(transaction) = self.transaction.take() {
             self.settings = transaction.settings_before;
+            self.extended.close_portals();
         }
     }
 

@@ -120,6 +120,8 @@ impl Session {
             Command::Release(name) => self.block()?.release(name).map(|()| "RELEASE")?,
             Command::RollbackTo(name) => {
                 self.settings = self.block()?.roll_back_to(name)?;
+                let count = self.block()?.cursors.declared;
+                self.extended.roll_back_to(count);
                 "ROLLBACK"
             }
             Command::Deallocate(name) => {
@@ -133,6 +135,7 @@ impl Session {
                 }
                 self.extended.deallocate(None)?;
                 self.close_cursors(None);
+                self.extended.close_portals();
                 self.token.clear();
                 self.reading = self.server.node.begin_reading();
                 self.reset_settings().map(|()| "DISCARD ALL")?
@@ -185,6 +188,10 @@ impl Session {
         if changed.after != self.settings.after {
             // Reads never go backwards, so waiting once is enough.
             self.link.attend(self.server.node.wait_for(&changed.after, changed.timeout)).await?;
+            // A snapshot may be older. The next one is checked against what the client has seen.
+            if let Some(transaction) = &mut self.transaction {
+                (transaction.moment, transaction.rehearsal) = (None, None);
+            }
         }
         if !(local && last && self.transaction.is_none()) {
             let server = self.server.clone();

@@ -30,6 +30,7 @@ impl Session {
             self.transaction = Some(transaction);
             return outcome.map(|_| Vec::new());
         }
+        self.extended.close_portals();
         let saved = outcome.as_ref().map_or_else(|error| error.token.is_some(), |_| true);
         self.settings =
             if saved { transaction.settings_after } else { transaction.settings_before };

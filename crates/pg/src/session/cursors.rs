@@ -17,7 +17,7 @@ const MAX_CURSORS: usize = 100;
 #[derive(Default)]
 pub(super) struct Cursors {
     open: Vec<Cursor>,
-    /// How many there have been.
+    /// How many there have been, with the portals, and without those that were rolled back.
     pub declared: u64,
 }
 
@@ -36,6 +36,12 @@ impl Cursors {
     /// Closes all but the first `count` that were declared.
     pub fn roll_back_to(&mut self, count: u64) {
         self.open.retain(|it| it.number <= count);
+        self.declared = count;
+    }
+
+    pub fn next_number(&mut self) -> u64 {
+        self.declared += 1;
+        self.declared
     }
 
     pub fn keep_held(&mut self, committed: Self) {
@@ -111,6 +117,7 @@ impl Session {
             }
             CursorCommand::Close(None) => {
                 self.close_cursors(None);
+                self.extended.close_portals();
                 Ok(Outcome::done("CLOSE CURSOR ALL"))
             }
         }
@@ -132,8 +139,7 @@ impl Session {
         budget::check_to_keep()?;
         let rows = Box::pin(self.execute(query, values, Layout::of(query), false)).await?.rows;
         let cursors = &mut self.begin().cursors;
-        cursors.declared += 1;
-        let (name, number) = (name.to_owned(), cursors.declared);
+        let (name, number) = (name.to_owned(), cursors.next_number());
         cursors.open.push(Cursor {
             name,
             number,

@@ -25,6 +25,8 @@ const MAX_PORTALS: usize = 100;
 pub(super) struct Extended {
     statements: Names<Statement>,
     portals: Names<Portal>,
+    /// The portal of a query that has just been bound, and has not run.
+    waiting: Option<String>,
 }
 
 struct Statement {
@@ -51,8 +53,10 @@ struct Portal {
     layout: Layout,
     /// Its description goes out with its rows.
     owes_description: bool,
+    /// Its place among the cursors of the transaction that was open when it was bound, or 0.
+    number: u64,
     /// What is left to send, once it has run.
-    outcome: Option<Outcome>,
+    outcome: Option<Result<Outcome>>,
 }
 
 impl Portal {
@@ -70,6 +74,11 @@ impl Extended {
 
     pub fn close_portals(&mut self) {
         self.portals.clear();
+    }
+
+    /// Closes the portals that came after a transaction's first `count` cursors.
+    pub fn roll_back_to(&mut self, count: u64) {
+        self.portals.retain(|portal| portal.number <= count);
     }
 
     /// Forgets one statement, or all.
@@ -174,15 +183,50 @@ impl Session {
 
     async fn bind(&mut self, mut bind: Bind) -> Result<()> {
         let name = bind.portal_name.take().unwrap_or_default();
-        let portal = self.portal(bind).await?;
+        let mut portal = self.portal(bind).await?;
         if self.extended.portals.len() >= MAX_PORTALS && !name.is_empty() {
             fail!(TOO_LARGE, "a session is limited to {MAX_PORTALS} open portals");
         }
         if !name.is_empty() {
             meshrow_store::budget::check_to_keep()?;
         }
+        portal.number = self.transaction.as_mut().map_or(0, |it| it.cursors.next_number());
+        let is_query = matches!(portal.prepared.command, Command::Read { .. } | Command::Catalog);
+        self.extended.waiting = is_query.then(|| name.clone());
         self.extended.portals.insert(name, portal);
         self.link.wire.send(BindComplete::new())
+    }
+
+    /// A query sees what there was when it was bound. So it runs before the `next` request, unless
+    /// that one describes it, runs it or ends it.
+    pub(super) async fn run_waiting_portal(&mut self, next: &Request) -> Result<()> {
+        let Some(waiting) = &self.extended.waiting else { return Ok(()) };
+        let is_own =
+            |name: &Option<String>| name.as_deref().unwrap_or_default().bytes().eq(waiting.bytes());
+        let is_needed = match next {
+            Request::Describe(it) if it.target_type != b'S' && is_own(&it.name) => return Ok(()),
+            Request::Execute(it) => !is_own(&it.name),
+            Request::Close(it) => it.target_type == b'S' || !is_own(&it.name),
+            Request::Bind(it) => !is_own(&it.portal_name),
+            Request::Sync(_) => self.block().is_ok(),
+            Request::Terminate(_) => false,
+            _ => true,
+        };
+        match self.extended.waiting.take().filter(|_| is_needed) {
+            Some(name) => Box::pin(self.run_ahead(name)).await,
+            None => Ok(()),
+        }
+    }
+
+    /// The query's own failure waits for `Execute`, where clients expect it.
+    async fn run_ahead(&mut self, name: String) -> Result<()> {
+        let Some(mut portal) = self.extended.portals.remove(&name) else { return Ok(()) };
+        portal.outcome = Some(match self.run_portal(&mut portal, false).await {
+            Err(error) if error.fatal || error.state == state::CANCELLED => return Err(error),
+            outcome => outcome,
+        });
+        self.extended.portals.insert(name, portal);
+        Ok(())
     }
 
     async fn portal(&mut self, mut bind: Bind) -> Result<Portal> {
@@ -203,6 +247,9 @@ impl Session {
             .map_err(|error| if is_outdated { result_changed() } else { error })?;
         let decode = |at: usize| match &bind.parameters[at] {
             None => Ok(Value::Null),
+            Some(bytes) if prepared.parameters[at].has_nul(bytes, is_binary(formats, at)) => {
+                fail!(BAD_ENCODING, "${}: text holds a NUL character", at + 1)
+            }
             Some(bytes) => prepared.parameters[at]
                 .decode(bytes, is_binary(formats, at), announced, &prepared.reading.zone)
                 .map_err(|it| Error { message: format!("${}: {}", at + 1, it.message), ..it }),
@@ -216,19 +263,21 @@ impl Session {
             values,
             layout,
             owes_description: false,
+            number: 0,
             outcome: None,
         })
     }
 
     /// Binds a portal that has not run to its statement as that is translated now.
-    async fn bind_again(&mut self, old: Portal) -> Result<Portal> {
-        let Layout { announced, formats, .. } = old.layout;
-        let mut new = self.portal(old.bind).await?;
+    async fn bind_again(&mut self, old: &mut Portal) -> Result<Portal> {
+        let Layout { announced, formats, .. } = old.layout.clone();
+        let bind = std::mem::replace(&mut old.bind, Bind::new(None, None, vec![], vec![], vec![]));
+        let mut new = self.portal(bind).await?;
         if (announced || formats.len() > 1) && new.prepared.fields != old.prepared.fields {
             return Err(result_changed());
         }
         new.layout = Layout { announced, formats, ..new.layout };
-        Ok(Portal { owes_description: old.owes_description, ..new })
+        Ok(Portal { owes_description: old.owes_description, number: old.number, ..new })
     }
 
     async fn describe_statement(&mut self, name: &str) -> Result<()> {
@@ -257,8 +306,8 @@ impl Session {
         }
         portal.layout.announced = true;
         let fields = match &portal.outcome {
-            Some(outcome) => outcome.rows.fields.clone(),
-            None => portal.layout.expected.as_deref().unwrap_or_default().to_vec(),
+            Some(Ok(outcome)) => outcome.rows.fields.clone(),
+            _ => portal.layout.expected.as_deref().unwrap_or_default().to_vec(),
         };
         let (formats, planned) = (portal.layout.formats.clone(), portal.prepared.fields.clone());
         let (statement, source) = (portal.statement().to_owned(), portal.source.clone());
@@ -292,30 +341,36 @@ impl Session {
         Ok(layout)
     }
 
-    async fn execute_portal(&mut self, execute: Execute) -> Result<()> {
-        let name = execute.name.unwrap_or_default();
-        let mut portal = self.extended.portals.remove(&name).ok_or_else(|| no_portal(&name))?;
+    async fn run_portal(&mut self, portal: &mut Portal, last: bool) -> Result<Outcome> {
         self.check_not_failed(&portal.prepared.command)?;
         let mut tried = None;
-        let mut outcome = loop {
-            if let Some(outcome) = portal.outcome.take() {
-                break outcome;
-            }
-            let last = matches!(self.link.wire.peek().await?, Request::Sync(_));
-            let (layout, values) = (self.layout_of(&portal)?, std::mem::take(&mut portal.values));
+        loop {
+            let (layout, values) = (self.layout_of(portal)?, std::mem::take(&mut portal.values));
             match self.execute(&portal.prepared, values, layout, last).await {
                 Ok(outcome) => {
                     if last {
                         self.end_implicit_transaction().await?;
                     }
                     portal.bind.parameters.clear();
-                    break outcome;
+                    return Ok(outcome);
                 }
-                Err(error) if self.extended.statement_of(&portal).is_none() => return Err(error),
+                Err(error) if self.extended.statement_of(portal).is_none() => return Err(error),
                 Err(error) => {
                     Box::pin(self.try_again(&mut tried, &portal.prepared.command, error)).await?;
-                    portal = Box::pin(self.bind_again(portal)).await?;
+                    *portal = Box::pin(self.bind_again(portal)).await?;
                 }
+            }
+        }
+    }
+
+    async fn execute_portal(&mut self, execute: Execute) -> Result<()> {
+        let name = execute.name.unwrap_or_default();
+        let mut portal = self.extended.portals.remove(&name).ok_or_else(|| no_portal(&name))?;
+        let mut outcome = match portal.outcome.take() {
+            Some(outcome) => self.check_not_failed(&portal.prepared.command).and(outcome)?,
+            None => {
+                let last = matches!(self.link.wire.peek().await?, Request::Sync(_));
+                self.run_portal(&mut portal, last).await?
             }
         };
         if std::mem::take(&mut portal.owes_description) {
@@ -336,7 +391,7 @@ impl Session {
         if !self.link.deliver(&mut outcome, limit.unwrap_or(u64::MAX)).await? {
             self.link.wire.send(PortalSuspended::new())?;
         }
-        portal.outcome = Some(outcome);
+        portal.outcome = Some(Ok(outcome));
         self.extended.portals.insert(name, portal);
         Ok(())
     }

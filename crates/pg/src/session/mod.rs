@@ -192,8 +192,10 @@ impl Session {
             self.begin_statement();
             self.commit_follows = false;
             let ends_exchange = matches!(request, Request::Sync(_) | Request::Query(_));
+            let ahead = self.run_waiting_portal(&request).await;
             let outcome = match request {
                 Request::Terminate(_) => return Ok(()),
+                _ if ahead.is_err() => ahead,
                 Request::Sync(_) => self.end_implicit_transaction().await,
                 Request::Flush(_) => self.link.wire.flush().await,
                 _ if failure.is_some() => continue,

@@ -36,6 +36,11 @@ impl<T> Names<T> {
         if name.is_empty() { self.unnamed.take() } else { self.named.remove(name) }
     }
 
+    pub fn retain(&mut self, keeps: impl Fn(&T) -> bool) {
+        self.unnamed.take_if(|it| !keeps(it));
+        self.named.retain(|_, it| keeps(it));
+    }
+
     pub fn clear(&mut self) {
         self.unnamed = None;
         self.named.clear();

@@ -347,6 +347,18 @@ fn a_replay_skips_a_row_that_the_fleet_changed_unseen_whatever_the_clocks_said()
 }
 
 #[test]
+#[should_panic = "1 replayed"]
+fn known_issue_a_write_with_no_note_of_what_its_node_held_is_judged_by_stamps_alone() {
+    let fleet = with_n2_cut_off();
+    fleet.n(0).write("UPDATE items SET value = 'unseen' WHERE id = 1").ok();
+    fleet.n(2).write("UPDATE items SET value = 'stranded' WHERE id = 1").ok();
+    strand(&fleet, 1);
+    let file = rusqlite::Connection::open(fleet.node("n2").unwrap().dir.join("stranded.db"));
+    file.unwrap().execute("UPDATE basis_texts SET text = json_remove(text, '$.held')", []).unwrap();
+    assert_skipped(&fleet.n(2), false, "changed one of its rows");
+}
+
+#[test]
 fn a_replay_is_refused_while_a_member_that_may_have_later_edits_is_away() {
     let fleet = TestFleet::up(5, 1);
     let (node, away) = (fleet.n(2), fleet.n(3));

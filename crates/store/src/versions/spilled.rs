@@ -164,14 +164,20 @@ impl Spilled {
         is_in_order: bool,
     ) -> Result<Option<RowVersions>> {
         let older = self.runs.iter().take_while(|run| run.newest < time).count();
-        let mut versions = None;
-        for (at, run) in self.runs.iter_mut().enumerate().rev() {
-            let is_beaten = at < older && (op == Op::Update || run.is_bare);
-            if !is_beaten && !run.is_gone() {
-                versions = join(versions, run.get(&mut self.blocks, key, is_in_order)?);
+        let mut look = |is_beaten: &dyn Fn(&Run) -> bool| -> Result<_> {
+            let mut versions = None;
+            for (at, run) in self.runs.iter_mut().enumerate().rev() {
+                if !(at < older && is_beaten(run) || run.is_gone()) {
+                    versions = join(versions, run.get(&mut self.blocks, key, is_in_order)?);
+                }
             }
+            Ok(versions)
+        };
+        match look(&|run| op == Op::Update || run.is_bare)? {
+            // That a key is dead may be outdated by an insert in a run that was left out.
+            Some(versions) if op != Op::Update && versions.is_tombstone() => look(&|_| false),
+            versions => Ok(versions),
         }
-        Ok(versions)
     }
 
     /// Gives the undated entries a time, and if it `rewrites` them stores that in each.

@@ -189,3 +189,19 @@ fn a_rehearsal_follows_others_commits_until_one_meets_its_own_rows() {
     let mut later = rehearsals.begin(None, &[], far(), &Arc::default()).unwrap();
     assert_eq!(rehearse(&mut later, "UPDATE t SET w = w + 1 RETURNING w").unwrap(), "6 6 6");
 }
+
+/// A fork that restores a missing row notes it as dead, with no delete for the next insert to name.
+#[test]
+fn a_row_that_was_restored_as_missing_can_be_inserted_and_deleted_while_versions_spill() {
+    let [mut peer, mut node] = fleet("CREATE TABLE t (k INTEGER PRIMARY KEY)");
+    node.db.set_recent_versions_limit(0);
+    let (missing, other) = (
+        peer.db.original(1, vec![1.into()]).unwrap(),
+        peer.write(1, &["INSERT INTO t VALUES (2)"]),
+    );
+    node.batch(|db| db.restore(missing).and_then(|()| db.apply_rows(other.stamp, &other.rows)))
+        .unwrap();
+    node.apply(&[&peer.write(2, &["INSERT INTO t VALUES (1)"])]);
+    node.apply(&[&peer.write(3, &["DELETE FROM t WHERE k = 1"])]);
+    assert_eq!(node.rows("t"), ["2"]);
+}

@@ -29,9 +29,7 @@ The slow write's statements are compiled before its view opens, which gives a pl
 - **An update or delete that judges each row by itself** is run again for just the keys that passers touched, on a later view, and its earlier effects on those keys are dropped. That is PostgreSQL's recheck under
   `READ COMMITTED`, but it also takes in rows that are new or have begun to match, so the result is serial. Rounds shrink, and such passers wait during the last.
 - **An insert** reads only the keys that it writes. Passers' keys are compared with its own at the end. On a match it runs once more, and this time they wait.
-- **A passer that changes what it scans** can still count as later, if it touches nothing that the slow write writes. This is what lets writes pass `INSERT INTO archive SELECT`.
-  A reader may then see a state that no serial order has, so serializable transactions are left out.
-- Anything else waits, as all did before.
+- Anything else waits, as all did before. That includes a write that changes what the slow one scans. It once passed by counting as later, which [showed readers no serial order](bugs/slow_delete_is_not_serial.md).
 
 We first meant to validate only at the commit. Knowing the plan ahead is better: a conflict that will last holds its writer at once, and does not waste a whole run first.
 

@@ -29,6 +29,8 @@ These are the longest waits of small writes in ms, on three nodes with 400,000 r
 
 ## Writes to other rows
 
+**This was removed,** since [readers saw no serial order](bugs/slow_delete_is_not_serial.md). The table's second and third cases wait again.
+
 A write that changes what the slow one has scanned cannot come before it. It can come after it, if it would have done the same then. SQLite does not say which rows a statement read, but
 that is seldom needed. An insert reads only the rows that it writes. An update or delete that judges each row by itself does the same afterwards if the two changed different rows, and the slow write
 cannot have made another row match. That holds if it writes no column of the condition, or if the condition names one key whose row was found.
@@ -61,8 +63,8 @@ What was wrong with them is that a long one kept the WAL from starting over. Now
 
 ## What still waits
 
-1. A write to a row that a scanning slow write changes, as under a row lock. So does one that scans what it writes, even by a `SELECT` of one key or by `RETURNING`, since only an update's or delete's own condition is read.
-2. Once a passer has had a row done again, none can count as later, and the other way round.
+1. A write that changes what a slow write scans.
+2. A write to a row that the slow write reads, once a peer's write or an error in a round has made that start again.
 3. A statement that a block has shown its client does not run again.
 4. A third slow write, and any that needs over a second. A statement that is slow in a transaction with DDL holds all of its node's writes, as does a heavy change in such a transaction.
 5. The writer appends a large transaction to the log and syncs it. With the last round before that, an update of a million rows held some writes for 120 to 180 ms. A segment that is written ahead, and then only renamed, would end most of that. **Start here.**

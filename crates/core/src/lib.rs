@@ -48,6 +48,7 @@ pub mod replica;
 pub mod rows;
 pub mod sorted_map;
 pub mod state;
+pub mod threshold;
 pub mod timeline;
 pub mod token;
 pub mod transfer;

@@ -1,4 +1,4 @@
-//! The tests and seeds that may catch a bug in the protocol or in the page editor.
+//! The tests and seeds that may catch a bug in the protocol, the page editor or a write's shortcuts.
 
 use std::fmt;
 use std::path::{Path, PathBuf};
@@ -24,7 +24,9 @@ pub enum Check {
     Sim(String),
     /// `pages PATH`: one of the page editor's tests.
     Pages(String),
-    /// `seed NUMBER`: one of its random runs.
+    /// `serial PATH`: the test of transactions against plain SQLite.
+    Serial(String),
+    /// `seed NUMBER`: one of the simulator's random runs.
     Seed(String),
 }
 
@@ -36,8 +38,11 @@ impl TryFrom<String> for Check {
             Some(("core", test)) => Ok(Self::Core(test.into())),
             Some(("sim", test)) => Ok(Self::Sim(test.into())),
             Some(("pages", test)) => Ok(Self::Pages(test.into())),
+            Some(("serial", test)) => Ok(Self::Serial(test.into())),
             Some(("seed", seed)) => Ok(Self::Seed(seed.into())),
-            _ => Err("expected `core PATH`, `sim PATH`, `pages PATH` or `seed NUMBER`"),
+            _ => Err(
+                "expected `core PATH`, `sim PATH`, `pages PATH`, `serial PATH` or `seed NUMBER`",
+            ),
         }
     }
 }
@@ -48,6 +53,7 @@ impl fmt::Display for Check {
             Self::Core(test) => write!(f, "core {test}"),
             Self::Sim(test) => write!(f, "sim {test}"),
             Self::Pages(test) => write!(f, "pages {test}"),
+            Self::Serial(test) => write!(f, "serial {test}"),
             Self::Seed(seed) => write!(f, "seed {seed}"),
         }
     }
@@ -59,6 +65,7 @@ pub struct Programs {
     sim: PathBuf,
     sweep: PathBuf,
     pages: PathBuf,
+    serial: PathBuf,
 }
 
 impl Catcher for Programs {
@@ -67,10 +74,10 @@ impl Catcher for Programs {
 
     fn build(copy: Source) -> Result<Self> {
         let command = "test --no-run -p meshrow-core -p meshrow-sim -p meshrow-pages \
-                       --lib --test sim --test pages";
-        let [core, sim, sweep, pages] =
-            copy.build(command, ["meshrow_core", "sim", "meshrow-sim", "pages"])?;
-        Ok(Self { core, sim, sweep, pages })
+                       -p meshrow-disk --lib --test sim --test pages --test serial";
+        let [core, sim, sweep, pages, serial] =
+            copy.build(command, ["meshrow_core", "sim", "meshrow-sim", "pages", "serial"])?;
+        Ok(Self { core, sim, sweep, pages, serial })
     }
 
     /// Tries the check that the mutant names, and every other one only if that misses the bug.
@@ -101,7 +108,8 @@ impl Programs {
         let sim = tests(&self.sim).into_iter().filter(|it| !it.starts_with("seeds::"));
         let seeds = SEEDS.into_iter().flatten().map(|seed| Check::Seed(seed.to_string()));
         let pages = tests(&self.pages).into_iter().map(Check::Pages);
-        core.chain(pages).chain(sim.map(Check::Sim)).chain(seeds).collect()
+        let serial = tests(&self.serial).into_iter().map(Check::Serial);
+        core.chain(pages).chain(sim.map(Check::Sim)).chain(serial).chain(seeds).collect()
     }
 
     fn passes(&self, check: &Check, mutant: &str) -> bool {
@@ -109,6 +117,7 @@ impl Programs {
             Check::Core(test) => (&self.core, "--exact", test),
             Check::Sim(test) => (&self.sim, "--exact", test),
             Check::Pages(test) => (&self.pages, "--exact", test),
+            Check::Serial(test) => (&self.serial, "--exact", test),
             Check::Seed(seed) => (&self.sweep, "--replay", seed),
         };
         let mut command = Command::new(program);

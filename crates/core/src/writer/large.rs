@@ -19,12 +19,13 @@ use super::{Replication, SORTED_BYTES, Schedule, Storage, Write};
 use crate::control::{Control, Decree, Seal};
 use crate::fleet_state::Verdict;
 use crate::ids::{OriginId, TxnId};
+use crate::threshold::{Path, Threshold};
 use crate::txn::Txn;
 
 /// A copy costs more in all. It is worth that only if another origin has written this lately.
 const LATELY: Duration = Duration::from_secs(1);
 /// ...or if the effects have this size, so that the first write to come would wait too long.
-const HUGE_BYTES: usize = 4 * super::LARGE_BYTES;
+const HUGE_BYTES: Threshold<usize> = Path::Forks.at(4 * super::LARGE_BYTES, 64);
 
 #[derive(Default)]
 pub(super) struct Large {
@@ -135,7 +136,7 @@ impl<W: Write> Schedule<W> {
         };
         !self.large.waiting.iter().any(|job| match job {
             Replication::Apply(txn) if txn.id().origin == id.origin => {
-                txn.rows().len() >= HUGE_BYTES
+                txn.rows().len() >= HUGE_BYTES.get()
             }
             Replication::Apply(txn) => txn.control().is_none(),
             Replication::Author(_) => job.is_long(),
@@ -207,7 +208,7 @@ fn is_worth_a_copy<S: Storage>(storage: &mut S, txn: &Txn) -> bool {
     storage.is_large(txn)
         && storage.fleet_state().check(txn) == Verdict::Ready
         && (txn.control().is_some()
-            || txn.rows().len() >= HUGE_BYTES
+            || txn.rows().len() >= HUGE_BYTES.get()
             || storage.schedule(|schedule| schedule.large.would_hold_up_others(origin, now)))
 }
 

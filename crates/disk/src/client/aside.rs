@@ -12,6 +12,7 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use meshrow_core::ids::HlcTimestamp;
+use meshrow_core::threshold::{Path, Threshold};
 use meshrow_model::{ApiError, Code};
 use meshrow_store::budget::{STACK_BYTES, cpu_time};
 use meshrow_store::{Error, Limits, Local, Passing, Request, SlowWrite, timed_out};
@@ -25,7 +26,7 @@ use crate::writer::queue::Work;
 use crate::writer::replica::Replica;
 
 /// How long a client's statements may hold the writer without changing rows.
-pub const TURN: Duration = Duration::from_millis(20);
+pub const TURN: Threshold<Duration> = Path::Slow.at(Duration::from_millis(20), Duration::ZERO);
 /// How often the writer looks whether a write has run out of time, or lost its client.
 pub const LOOK_EVERY: Duration = Duration::from_millis(50);
 /// A thread that was given up on runs until its function call returns.
@@ -177,7 +178,7 @@ impl State {
         let Self { cancel, passing, .. } = self;
         let write = SlowWrite { request, limits, cancel, passing, path, open: &open };
         let Some(mut own) = own else {
-            let (rows, bytes) = (limits.rows.min(LARGE.0), limits.bytes.min(LARGE.1));
+            let (rows, bytes) = (limits.rows.min(LARGE.get().0), limits.bytes.min(LARGE.get().1));
             let limits = Limits { rows, bytes, work: Some(SECOND_TIME), ..limits };
             return Ok((SlowWrite { limits, ..write }.run()?, None));
         };

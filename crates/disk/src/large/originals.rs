@@ -7,13 +7,14 @@ use std::sync::Arc;
 
 use meshrow_core::ids::Micros;
 use meshrow_core::rows::{TableId, Value};
+use meshrow_core::threshold::{Path, Threshold};
 use meshrow_store::Database;
 
 use super::Link;
 use crate::Error;
 
 /// The writer looks up this many rows at a time.
-const LOT_ROWS: usize = 1000;
+const LOT_ROWS: Threshold<usize> = Path::Forks.at(1000, 2);
 
 /// It holds back the node's pruning until it is dropped.
 pub(super) struct Originals {
@@ -36,7 +37,7 @@ impl Originals {
         fork: &mut Database,
         keys: &[(TableId, Vec<Value>)],
     ) -> Result<(), Error> {
-        for lot in keys.chunks(LOT_ROWS).map(<[_]>::to_vec) {
+        for lot in keys.chunks(LOT_ROWS.get()).map(<[_]>::to_vec) {
             let originals = self.link.on_writer(|writer| {
                 let each = lot.into_iter().map(|(id, key)| writer.replica.db.original(id, key));
                 Ok(each.collect::<Result<Vec<_>, _>>())

@@ -13,6 +13,7 @@ use meshrow_core::engine::Event;
 use meshrow_core::ids::HlcTimestamp;
 use meshrow_core::preview::{self, Recipe};
 use meshrow_core::rows::{Knew, TableId, Value, put_knew};
+use meshrow_core::threshold::{Path, Threshold};
 use meshrow_core::txn::Txn;
 use meshrow_log::Reader;
 use meshrow_store::{Commit, Durability, Forker, Local, Spool};
@@ -26,7 +27,8 @@ use crate::threads::shared::Shared;
 use crate::writer::replica::Replica;
 
 /// The writer takes in fewer rows than this, and fewer bytes, sooner than a fork could be made.
-pub const LARGE: (u64, usize) = (8000, 8 << 20);
+pub const LARGE: Threshold<(u64, usize)> = Path::Forks.at((8000, 8 << 20), (3, 8 << 20));
+const PREVIEW_BYTES: Threshold<usize> = Path::Previews.at(preview::LEAST_BYTES, 0);
 
 #[allow(clippy::large_enum_variant, reason = "both are mostly one database")]
 enum Fork {
@@ -123,7 +125,7 @@ impl Own {
     fn send_preview(&mut self, rows: &[u8]) -> io::Result<()> {
         let Some((Fork::Behind(Staged { db, donor, .. }), _)) = &self.fork else { return Ok(()) };
         let Link { shared, origin } = &self.link;
-        if rows.len() >= preview::LEAST_BYTES
+        if rows.len() >= PREVIEW_BYTES.get()
             && donor.has_format_4()
             && donor.members().nth(1).is_some()
         {
@@ -150,7 +152,7 @@ fn beside<T: Send + 'static>(
 impl Forker for Own {
     fn begin(&mut self, local: &mut Local, repeats_keys: bool) {
         let (shared, since) = (&self.link.shared, Instant::now());
-        if local.row_count < LARGE.0 && local.rows.len() < LARGE.1
+        if local.row_count < LARGE.get().0 && local.rows.len() < LARGE.get().1
             || !has_room(shared, local.rows.len())
         {
             return;

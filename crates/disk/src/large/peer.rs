@@ -50,8 +50,8 @@ pub(super) fn note_loss(error: &Error) {
 pub fn are_many(rows: &[u8]) -> bool {
     let mut effects = EffectReader::new(rows);
     rows.len() >= LARGE_BYTES
-        || rows.len() as u64 >= 3 * LARGE.0
-            && (0..LARGE.0).all(|_| matches!(effects.read(), Ok(Some(_))))
+        || rows.len() as u64 >= 3 * LARGE.get().0
+            && (0..LARGE.get().0).all(|_| matches!(effects.read(), Ok(Some(_))))
 }
 
 /// At the worst each page is set aside, changed in the fork, and then written to the WAL. Of a very

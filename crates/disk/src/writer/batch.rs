@@ -329,7 +329,7 @@ impl<'a> Batch<'a> {
         let local = match work {
             Work::Client(request, timeout) => {
                 let (run_time, began) = (limits.run_time.min(timeout), Instant::now());
-                let limits = Limits { run_time, turn: Some(aside::TURN), ..limits };
+                let limits = Limits { run_time, turn: Some(aside::TURN.get()), ..limits };
                 match run_own(self.room, db, |db| db.run_request(&request, stamp, &limits)) {
                     Err(meshrow_store::Error::Slow) => {
                         return Ok(self.set_aside(

@@ -16,6 +16,7 @@ use std::time::{Duration, Instant};
 use meshrow_core::author::Author;
 use meshrow_core::ids::{MemberId, Micros, OriginId};
 use meshrow_core::replica::mark::Assurance;
+use meshrow_core::threshold::{Path, Threshold};
 use parking_lot::MutexGuard;
 
 use self::lone_client::LoneClient;
@@ -46,7 +47,7 @@ const PRUNE_STEP: usize = 1000;
 const PRUNE_REST: u32 = 7;
 /// The delay between a seal and pruning. The first write after pruning depends on the seal, so
 /// peers should have the seal by then.
-const PRUNE_AFTER: Duration = Duration::from_secs(1);
+const PRUNE_AFTER: Threshold<Duration> = Path::Pruning.at(Duration::from_secs(1), Duration::ZERO);
 /// Finding how far to prune takes a look at every member, so a large fleet does it less often.
 const LOOK_GAP_FOR_ORIGIN: Duration = Duration::from_micros(50);
 
@@ -218,7 +219,7 @@ impl<'a> Writer<'a> {
             let prunable = fleet_state.prunable();
             self.look_at = now + LOOK_GAP_FOR_ORIGIN * fleet_state.origins().len() as u32;
             if self.prunable < prunable {
-                (self.prunable, self.prune_at) = (prunable, now + PRUNE_AFTER);
+                (self.prunable, self.prune_at) = (prunable, now + PRUNE_AFTER.get());
             }
         }
         if self.next_pruning().is_some_and(|due| due <= now) {

@@ -8,6 +8,7 @@ use std::sync::Arc;
 use std::{io, slice};
 
 use memmap2::{MmapOptions, MmapRaw};
+use meshrow_core::threshold::{self, Threshold};
 
 use super::descriptors;
 use super::disk::{Claim, check_growth};
@@ -15,7 +16,7 @@ use super::statement::{Refusal, is_confined, refuse};
 use crate::file::mapped::overwrites_in_place;
 
 /// New blocks go to the file when they take this much.
-const TAIL_BYTES: usize = 1 << 20;
+const TAIL_BYTES: Threshold<usize> = threshold::Path::Spilling.at(1 << 20, 1);
 /// The file is mapped in parts of this size, so that no block ever moves.
 const MAP_BYTES: usize = 64 << 20;
 
@@ -50,7 +51,7 @@ impl PageFile {
 
     /// Adds a block, and gives its number.
     pub fn push(&mut self, block: &[u8]) -> io::Result<u32> {
-        if self.tail.len() == TAIL_BYTES {
+        if self.tail.len() >= TAIL_BYTES.get() {
             self.write_tail(block.len())?;
         }
         self.tail.extend_from_slice(block);
@@ -70,7 +71,9 @@ impl PageFile {
         };
         let at = self.sums.len() * size;
         match is_confined() {
-            true => self.claim.cover((at + TAIL_BYTES) as u64, || rustix::fs::fstatvfs(file))?,
+            true => {
+                self.claim.cover((at + self.tail.len()) as u64, || rustix::fs::fstatvfs(file))?
+            }
             false => check_growth(file)?,
         }
         if at == self.maps.len() * MAP_BYTES {

@@ -21,7 +21,7 @@ impl Database {
         let calculator = Calculator { sandbox: &mut self.sandbox, conn: &self.conn };
         let (direct, tables) =
             (self.direct.clone(), (Source::Replica(&mut self.replica), calculator));
-        let is_long = planned.iter().map(|it| it.plan.rows()).sum::<usize>() >= MANY_ROWS;
+        let is_long = planned.iter().map(|it| it.plan.rows()).sum::<usize>() >= MANY_ROWS.get();
         let run = || self.keyed.run(&planned, tables, (limits, request.caller()), &self.dir);
         let ran = if is_long { direct.in_bulk(None, run) } else { run() }?;
         let Some((local, _)) = ran else { return Ok(None) };

@@ -22,6 +22,7 @@ use foldhash::HashMap;
 use meshrow_core::fleet_state::FleetState;
 use meshrow_core::ids::{HlcTimestamp, Micros};
 use meshrow_core::rows::{RowVersions, TableId, Value};
+use meshrow_core::threshold::{self, Threshold};
 use meshrow_core::writer::SORTED_BYTES;
 use meshrow_model::{Code, Statement, StatementResult};
 use meshrow_schema::{Catalog, Change};
@@ -54,7 +55,7 @@ use crate::workspace::passing::Passings;
 use crate::{Error, Limits, Passing, Result, Schema, View, file};
 
 /// A transaction of this many rows may have neighbouring keys, and gains by sorting its changes to indexes.
-const MANY_ROWS: usize = 64;
+const MANY_ROWS: Threshold<usize> = threshold::Path::Sorting.at(64, 2);
 
 /// What a client's transaction did.
 #[derive(Debug, Default)]
@@ -410,7 +411,7 @@ impl Database {
         self.replica.set_checked(local.is_unchecked);
         let mut record =
             || self.replica.record(Some(&self.conn), view.as_mut(), stamp, rows, &self.dir);
-        let is_long = local.row_count >= MANY_ROWS as u64;
+        let is_long = local.row_count >= MANY_ROWS.get() as u64;
         let recorded = if is_long { self.direct.in_bulk(None, record) } else { record() };
         self.replica.set_checked(false);
         let Recorded { rows, row_count, deps } =

@@ -2,6 +2,7 @@
 
 use bytes::Bytes;
 use meshrow_core::ids::HlcTimestamp;
+use meshrow_core::threshold::{Path, Threshold};
 use meshrow_core::writer::{LARGE_BYTES, SORTED_BYTES};
 
 use super::{Database, Step};
@@ -13,6 +14,9 @@ const CACHE_PER_EFFECT_BYTE: usize = 80;
 /// The usual cache is enough for fewer bytes of effects.
 const LEAST_BULK_BYTES: usize = 16 << 10;
 const MOST_CACHE_BYTES: usize = 32 << 20;
+/// Effects of these sizes are merged in the order of their keys, and in bulk.
+const SORTED: Threshold<usize> = Path::Sorting.at(SORTED_BYTES, 16);
+const IN_BULK: Threshold<usize> = Path::Sorting.at(LARGE_BYTES, 48);
 
 impl Database {
     /// Sets whether merged rows are written into the pages directly. Call it between batches.
@@ -27,8 +31,8 @@ impl Database {
     pub fn apply_rows(&mut self, stamp: HlcTimestamp, rows: &Bytes) -> Result<u64> {
         self.assert_in_batch();
         let applied = match rows.len() {
-            ..SORTED_BYTES => self.replica.apply(&self.conn, stamp, rows),
-            SORTED_BYTES..LARGE_BYTES => {
+            len if len < SORTED.get() => self.replica.apply(&self.conn, stamp, rows),
+            len if len < IN_BULK.get() => {
                 return Ok(self.apply_together(&[(stamp, rows)])?.iter().sum());
             }
             _ => {

@@ -57,6 +57,7 @@ use std::path::Path;
 use std::sync::atomic::{AtomicPtr, Ordering};
 use std::time::Duration;
 
+use meshrow_core::threshold::{self, Threshold};
 use rusqlite::config::DbConfig;
 use rusqlite::{Connection, OpenFlags, OptionalExtension, ffi};
 
@@ -225,7 +226,9 @@ pub(crate) fn set_extra_cache(conn: &Connection, bytes: usize) -> Result<()> {
 
 /// How much to sort at a time. Each such run is written whole, between two looks at the disk.
 pub(crate) fn run_bytes(wanted: usize, dir: &Path) -> usize {
-    (crate::budget::free_disk(dir) / 32).clamp(512 << 10, wanted as u64) as usize
+    const MOST: Threshold<usize> = threshold::Path::Spilling.at(usize::MAX, 128);
+    let bytes = (crate::budget::free_disk(dir) / 32).clamp(512 << 10, wanted as u64) as usize;
+    bytes.min(MOST.get())
 }
 
 /// For building an index. Each of the sorter's threads takes

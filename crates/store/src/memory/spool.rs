@@ -6,12 +6,13 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use meshrow_core::rows::{Effect, EffectWriter};
+use meshrow_core::threshold::{self, Threshold};
 
 use crate::budget::{self, Claim, ScratchFile};
 
-const MEMORY_BYTES: usize = 1 << 20;
+const MEMORY_BYTES: Threshold<usize> = threshold::Path::Spilling.at(1 << 20, 48);
 /// While memory is short, a reply moves to a file at this size already.
-const LEAST_MEMORY_BYTES: usize = 32 << 10;
+const LEAST_MEMORY_BYTES: Threshold<usize> = threshold::Path::Spilling.at(32 << 10, 48);
 /// Most effects are shorter.
 const EFFECT_BYTES: usize = 128;
 
@@ -57,11 +58,10 @@ impl Spool {
     /// Lets `fill` append to the end.
     pub fn append(&mut self, fill: impl FnOnce(&mut Vec<u8>)) -> io::Result<()> {
         fill(&mut self.buffer);
-        match self.buffer.len() {
-            ..LEAST_MEMORY_BYTES => Ok(()),
-            ..MEMORY_BYTES if !self.for_reply || budget::check_to_keep().is_ok() => Ok(()),
-            _ => self.spill(),
-        }
+        let len = self.buffer.len();
+        let has_room = || !self.for_reply || budget::check_to_keep().is_ok();
+        let is_kept = len < LEAST_MEMORY_BYTES.get() || len < MEMORY_BYTES.get() && has_room();
+        if is_kept { Ok(()) } else { self.spill() }
     }
 
     /// Appends an effect, with no copy of a long value.
@@ -86,7 +86,7 @@ impl Spool {
         let mut buffer = std::mem::take(&mut self.buffer);
         self.write_out(&buffer)?;
         buffer.clear();
-        buffer.shrink_to(2 * MEMORY_BYTES);
+        buffer.shrink_to(2 * MEMORY_BYTES.get());
         self.buffer = buffer;
         Ok(())
     }

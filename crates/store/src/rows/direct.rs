@@ -6,6 +6,7 @@
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 
+use meshrow_core::threshold::{self, Threshold};
 use meshrow_pages::{Editor, Indexes, Outcome, Sorting, Table, ValueRef};
 use rusqlite::Connection;
 
@@ -16,7 +17,7 @@ use crate::{Error, Result, file};
 /// Index changes that wait to be sorted may take this much memory.
 const MOST_PENDING_BYTES: usize = 8 << 20;
 /// If they may wait in a file, they go to its sorter in lots of this size, and that has this much memory.
-const LOT_BYTES: usize = 128 << 10;
+const LOT_BYTES: Threshold<usize> = threshold::Path::Spilling.at(128 << 10, 32);
 const SORTED_BYTES: usize = 16 << 20;
 
 static IS_ON: AtomicBool = AtomicBool::new(true);
@@ -313,7 +314,7 @@ impl Direct {
     pub fn bound_indexes(&self) -> Result<()> {
         let state = &mut *self.0.lock();
         match &state.scratch {
-            Some(dir) if state.editor.pending_bytes() >= LOT_BYTES => {
+            Some(dir) if state.editor.pending_bytes() >= LOT_BYTES.get() => {
                 let sorting =
                     || Sorting { memory: file::run_bytes(SORTED_BYTES, dir), dir: dir.clone() };
                 state.editor.set_aside(sorting).map_err(failure)

@@ -4,6 +4,7 @@ use std::mem::replace;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use meshrow_core::threshold::{Path, Threshold};
 use meshrow_model::Statement;
 
 /// Every node spends time on a changed row, so the origin may too, for this many.
@@ -18,7 +19,7 @@ const LIST_BYTES: usize = 16 << 10;
 const TIME_FOR_LISTED_BYTE: Duration = Duration::from_micros(1);
 
 /// While no rival waits, a turn goes on for this much longer, which is about what moving it would cost.
-const OVERTIME: Duration = Duration::from_millis(100);
+const OVERTIME: Threshold<Duration> = Path::Slow.at(Duration::from_millis(100), Duration::ZERO);
 
 /// Nothing can stop a function call, so during a turn values are kept this small.
 const VALUE_BYTES: usize = 1 << 20;
@@ -96,7 +97,7 @@ impl Turn {
 
     /// Lets it go into overtime while none of these waits.
     pub fn unless_alone(self, rivals: Option<Arc<dyn Rivals>>) -> Self {
-        Self { rivals: rivals.map(|rivals| (rivals, OVERTIME)), ..self }
+        Self { rivals: rivals.map(|rivals| (rivals, OVERTIME.get())), ..self }
     }
 
     /// Allows for the size of a statement that is about to run, and gives that size.

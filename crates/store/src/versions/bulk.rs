@@ -3,14 +3,15 @@
 //! That is the same as if each had spilled at once. So it is right only for a key that the queue lacks.
 
 use meshrow_core::rows::{RowVersions, put_varint};
+use meshrow_core::threshold::{Path, Threshold};
 
 use super::{Versions, recent};
 use crate::Result;
 
 /// A run begins after this many keys in order, so that unsorted changes make no short ones.
-const STREAK: usize = 2048;
+const STREAK: Threshold<usize> = Path::Sorting.at(2048, 2);
 /// Entries reach the file in lots of this size, since each turn of SQLite's stops the direct editor.
-const LOT_BYTES: usize = 1 << 20;
+const LOT_BYTES: Threshold<usize> = Path::Spilling.at(1 << 20, 64);
 /// This part of a full queue is enough to hold many of the transaction's keys.
 const CROWDED_DIVISOR: usize = 4;
 
@@ -27,7 +28,7 @@ pub(super) struct Bulk {
 
 impl Bulk {
     pub fn is_in_order(&self) -> bool {
-        self.streak >= STREAK
+        self.streak >= STREAK.get()
     }
 }
 
@@ -69,7 +70,7 @@ impl Versions {
             put_varint(&mut bulk.lot, part.len() as u64);
             bulk.lot.extend_from_slice(part);
         }
-        if bulk.lot.len() >= LOT_BYTES {
+        if bulk.lot.len() >= LOT_BYTES.get() {
             self.write_lot()?;
         }
         Ok(true)

@@ -23,6 +23,7 @@ mod upgrade;
 
 use meshrow_core::ids::{HlcTimestamp, Micros};
 use meshrow_core::rows::{Op, RowVersions, ValueRef};
+use meshrow_core::threshold::{Path, Threshold};
 use rusqlite::Connection;
 
 use self::bulk::Bulk;
@@ -42,9 +43,9 @@ pub(crate) const SCHEMA: [&str; 2] = [recent::SCHEMA, blocks::SCHEMA];
 /// The key in `_meshrow_meta` of the time up to which versions may have been forgotten.
 const PRUNED: &str = "pruned";
 /// About a million changes: three minutes of a fleet that makes 6,000 a second.
-pub(crate) const RECENT_BYTES: usize = 48 << 20;
+pub(crate) const RECENT_BYTES: Threshold<usize> = Path::Spilling.at(48 << 20, 512);
 /// The open batch's entries go to the queue early when they are this large.
-const OPEN_BYTES: usize = 1 << 20;
+const OPEN_BYTES: Threshold<usize> = Path::Spilling.at(1 << 20, 128);
 /// This part of a full queue spills at a time, which takes the writer 3 to 12 ms.
 const SPILL_DIVISOR: usize = 64;
 /// A join packs its run if that is this many times the queue's size. Packed entries take half the room,
@@ -91,7 +92,7 @@ impl Versions {
             bulk: None,
             pruned: read_pruned(conn)?,
             save: Prepared::new(conn, file::PUT_META)?,
-            recent_limit: RECENT_BYTES,
+            recent_limit: RECENT_BYTES.get(),
             may_pack: false,
         })
     }
@@ -129,7 +130,7 @@ impl Versions {
         if !self.put_in_run(key, &versions)? {
             self.open.put(key, &versions);
         }
-        if self.open.bytes() >= OPEN_BYTES {
+        if self.open.bytes() >= OPEN_BYTES.get() {
             self.flush()?;
         }
         Ok(())

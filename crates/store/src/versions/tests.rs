@@ -230,7 +230,7 @@ fn undated_versions_in_bulk_end_as_if_they_had_had_their_stamp_all_along() {
         let (dir, rng) = (tempfile::tempdir().unwrap(), &mut Rng::with_seed(seed));
         let conn = file::open(&dir.path().join("data.db")).unwrap().unwrap();
         conn.execute_batch("BEGIN").unwrap();
-        let recent_limit = [20_000, 200_000, RECENT_BYTES][seed as usize % 3];
+        let recent_limit = [20_000, 200_000, RECENT_BYTES.get()][seed as usize % 3];
         let versions = Versions { recent_limit, ..Versions::open(&conn).unwrap() };
         let (mut trio, has_format_4) = (Trio(versions, Default::default()), seed < 6);
         trio.merge_others(rng, 1..3000);

@@ -5,6 +5,7 @@
 
 use meshrow_core::ids::Micros;
 use meshrow_core::rows::RowVersions;
+use meshrow_core::threshold::{Path, Threshold};
 
 use super::{Versions, decode};
 use crate::Result;
@@ -12,7 +13,7 @@ use crate::Result;
 /// No transaction that can be decoded has this time.
 pub const UNDATED: Micros = Micros::MAX / 2 + 1;
 /// This much of the queue takes a few milliseconds to write again.
-const QUICK_BYTES: usize = 1 << 20;
+const QUICK_BYTES: Threshold<usize> = Path::Spilling.at(1 << 20, 64);
 
 /// Gives one entry after another a time in place of [`UNDATED`].
 pub(super) struct Dater {
@@ -54,7 +55,7 @@ pub(super) fn may_be_in(entries: &[u8]) -> bool {
 impl Versions {
     /// Whether [`date`](Self::date) would take long, unless the queue is spilled first.
     pub fn is_slow_to_date(&self) -> bool {
-        self.recent.undated_bytes() > QUICK_BYTES
+        self.recent.undated_bytes() > QUICK_BYTES.get()
     }
 
     /// Gives the transaction a time that is later than all others. Releases before the fleet's format 4

@@ -11,14 +11,16 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use meshrow_core::rows::TableId;
+use meshrow_core::threshold::{Path, Threshold};
 use parking_lot::Mutex;
 
 use super::passing::Access;
 use crate::{Follower, Local};
 
 /// The CPU time that makes a statement slow: this, and more than making each of its effects again takes.
-const SLOW: Duration = Duration::from_millis(20);
-const TIME_FOR_EFFECT: Duration = Duration::from_micros(100);
+const SLOW: Threshold<Duration> = Path::Memos.at(Duration::from_millis(20), Duration::ZERO);
+const TIME_FOR_EFFECT: Threshold<Duration> =
+    Path::Memos.at(Duration::from_micros(100), Duration::ZERO);
 const MAX_BYTES: usize = 1 << 20;
 /// Each earlier statement is compiled once more, to see whether it bears on the slow one.
 const MAX_EARLIER: usize = 256;
@@ -61,7 +63,7 @@ impl Memo {
     pub(super) fn is_worth_keeping(local: &Local, cpu_time: Duration, earlier: usize) -> bool {
         local.rows.len() <= MAX_BYTES
             && earlier <= MAX_EARLIER
-            && cpu_time >= SLOW + TIME_FOR_EFFECT * local.row_count as u32
+            && cpu_time >= SLOW.get() + TIME_FOR_EFFECT.get() * local.row_count as u32
     }
 
     pub(super) fn keep(&self, kept: Kept) {

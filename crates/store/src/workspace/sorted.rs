@@ -7,13 +7,14 @@ use std::path::Path;
 use std::sync::Arc;
 
 use meshrow_core::rows::{Effect, EffectReader, EffectWriter, Op, put_alone};
+use meshrow_core::threshold::{self, Threshold};
 use meshrow_pages::{Sorter, Sorting};
 
 use crate::rows::layout::Layout;
 use crate::{Local, Result, Spool, file};
 
 /// Fewer effects gain little.
-const LEAST_EFFECTS: u64 = 4096;
+const LEAST_EFFECTS: Threshold<u64> = threshold::Path::Sorting.at(4096, 2);
 /// Longer ones have pages of their own, and would take the sorter's memory.
 const MOST_EFFECT_BYTES: usize = 64 << 10;
 const MEMORY_BYTES: usize = 16 << 20;
@@ -46,7 +47,7 @@ fn sort_groups(
     layouts: &[Arc<Layout>],
     dir: &Path,
 ) -> Result<bool> {
-    if local.row_count < LEAST_EFFECTS {
+    if local.row_count < LEAST_EFFECTS.get() {
         return Ok(false);
     }
     let mut keys_ascend = true;

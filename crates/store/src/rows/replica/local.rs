@@ -8,6 +8,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use meshrow_core::ids::{HlcTimestamp, Micros};
 use meshrow_core::rows::{EffectReader, Knew, Op, RowVersions, put_knew};
+use meshrow_core::threshold::{self, Threshold};
 use meshrow_core::writer::SORTED_BYTES;
 use rusqlite::Connection;
 
@@ -19,6 +20,8 @@ use crate::{Error, Result, Spool, View};
 const COPY_BYTES: usize = 1 << 20;
 /// About what a transaction takes to say what it knew.
 const KNEW_BYTES: usize = 20;
+/// A fork merges effects of this size in bulk.
+const BULK_BYTES: Threshold<usize> = threshold::Path::Sorting.at(SORTED_BYTES, 16);
 
 /// A transaction of this node, as peers must get it.
 pub(crate) struct Recorded {
@@ -57,7 +60,7 @@ impl Replica {
         dir: &Arc<Path>,
     ) -> Result<Recorded> {
         let record = |replica: &mut Self| replica.record(Some(conn), view, stamp, rows, dir);
-        if rows.len() < SORTED_BYTES { record(self) } else { self.in_bulk(Some(dir), record) }
+        if rows.len() < BULK_BYTES.get() { record(self) } else { self.in_bulk(Some(dir), record) }
     }
 
     /// Notes the versions of a transaction of this node. If it has yet to change the tables, pass

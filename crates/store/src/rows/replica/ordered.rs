@@ -5,6 +5,7 @@
 
 use meshrow_core::ids::HlcTimestamp;
 use meshrow_core::rows::{Effect, EffectReader, Op, Value, put_alone_plainly};
+use meshrow_core::threshold::{Path, Threshold};
 use rusqlite::Connection;
 
 use super::Replica;
@@ -12,7 +13,7 @@ use crate::{Result, bound, budget};
 
 /// About how much memory the changes that are sorted together may take. Scattered keys have most
 /// pages of their table written once for each window, so a large transaction needs few windows.
-const WINDOW_BYTES: usize = 32 << 20;
+const WINDOW_BYTES: Threshold<usize> = Path::Spilling.at(32 << 20, 256);
 /// What a window may take while memory is short.
 const NARROW_BYTES: usize = 1 << 20;
 /// Changed pages would in the end push every other out of the cache. They are written out after this many changes.
@@ -57,7 +58,7 @@ impl Window {
 
     fn is_full(&self) -> bool {
         let size = self.bytes.len() + size_of_val(&self.changes[..]);
-        size > WINDOW_BYTES || size > NARROW_BYTES && budget::check(size).is_err()
+        size > WINDOW_BYTES.get() || size > NARROW_BYTES && budget::check(size).is_err()
     }
 }
 

@@ -10,6 +10,7 @@ use foldhash::HashSet;
 use meshrow_core::rows::{
     Effect, EffectReader, EffectWriter, Knew, Op, TableId, put_alone, put_knew,
 };
+use meshrow_core::threshold::{self, Threshold};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::Keys;
@@ -17,7 +18,7 @@ use crate::rows::layout::Layout;
 use crate::{Result, Spool};
 
 /// A chunk ends at either size.
-const CHUNK_EFFECTS: usize = 64;
+const CHUNK_EFFECTS: Threshold<usize> = threshold::Path::Sorting.at(64, 2);
 const CHUNK_BYTES: usize = 256 << 10;
 /// A spool takes long bytes in parts of this size.
 const PART_BYTES: usize = 1 << 20;
@@ -75,7 +76,10 @@ impl Splice {
                 note_knew(&mut knew, effect);
                 hashes.push(xxh3_64(self.key_of(effect)));
                 count += 1;
-                if count == end || hashes.len() == CHUNK_EFFECTS || body.end - start > CHUNK_BYTES {
+                if count == end
+                    || hashes.len() == CHUNK_EFFECTS.get()
+                    || body.end - start > CHUNK_BYTES
+                {
                     self.chunks.push(Chunk {
                         statement,
                         lead: std::mem::replace(&mut lead, as_lead(effect)),

@@ -165,8 +165,8 @@ impl Query {
             return Some(Self { sql: format!("{with} {rows}"), ..self });
         }
         // As a subquery, a compound or a list of rows may give one row's affinity to another's value.
-        let joint = if rest.first()?.is("VALUES") { "," } else { "VALUES" };
-        let is_compound = outermost(rest).any(|(_, it)| it.is(joint))
+        let is_compound = rest.first()?.is("VALUES") && outermost(rest).any(|(_, it)| it.is(","))
+            || rest[1..].iter().any(|it| it.is("VALUES"))
             || tokens.iter().any(|it| it.is_any(&["UNION", "INTERSECT", "EXCEPT"]));
         // A transaction's statement must draw its random numbers in the same order each time.
         let draws = |sql: &str| sql.to_ascii_lowercase().contains("random");

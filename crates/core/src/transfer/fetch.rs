@@ -161,7 +161,11 @@ impl Fetch {
     }
 
     pub fn is_downloading(&self, image: ImageId) -> bool {
-        self.image() == Some(image) && !matches!(self.stage, Stage::Installing)
+        self.image() == Some(image) && !self.is_installing()
+    }
+
+    pub fn is_installing(&self) -> bool {
+        matches!(self.stage, Stage::Installing)
     }
 
     pub fn is_asking(&self, peer: Address) -> bool {

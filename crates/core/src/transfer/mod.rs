@@ -516,7 +516,9 @@ impl Transfer {
 
     /// An [`Output::Install`] has ended, well or badly.
     pub fn on_finished(&mut self, image: ImageId) {
-        (self.fetch, self.avoid, self.changes_failed) = (None, Some(image), false);
+        // The engine hears of an install first, and may have started the next fetch already.
+        self.fetch.take_if(|fetch| fetch.is_installing());
+        (self.avoid, self.changes_failed) = (Some(image), false);
         // It lacks what was just installed.
         self.own.iter_mut().for_each(Source::retire);
     }

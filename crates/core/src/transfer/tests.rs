@@ -493,3 +493,18 @@ fn an_ask_that_crosses_its_offer_does_not_end_the_image_of_a_donor_that_has_just
     transfer.on_message(2 * MILLI, address(1), ask, &held);
     assert!(std::iter::from_fn(|| transfer.poll()).all(|it| matches!(it, Output::Send(..))));
 }
+
+#[test]
+fn a_fetch_that_starts_before_the_last_install_is_reported_goes_on() {
+    let mut net = Net::new(&[0, 0], 1, 0, 0);
+    let (donors, site) = net.surroundings(1);
+    let Node { transfer, held, .. } = &mut net.nodes[1];
+    transfer.start(0, donors, site, false, held);
+    transfer.on_finished(7);
+    // Nobody answers, so it must end by telling the engine, which would otherwise wait for ever.
+    let mut outputs = (1..600).flat_map(|second| {
+        transfer.tick(second * SECOND);
+        Vec::from_iter(std::iter::from_fn(|| transfer.poll()))
+    });
+    assert!(outputs.any(|it| matches!(it, Output::Failed)));
+}

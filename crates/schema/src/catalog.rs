@@ -234,6 +234,11 @@ impl Catalog {
         (tables.collect(), views)
     }
 
+    /// The length of its [statements](Self::statements).
+    pub fn text_bytes(&self) -> usize {
+        self.statements().map(str::len).sum()
+    }
+
     /// The statements that build this schema in an empty database.
     pub fn statements(&self) -> impl Iterator<Item = &str> {
         let tables = self.tables.iter().map(|table| table.sql.as_str());

@@ -279,3 +279,15 @@ fn a_change_that_no_vote_could_carry_is_refused_and_the_largest_that_fits_passes
     let sql = "SELECT sum(\"notnull\") FROM pragma_table_info('wide') WHERE name != 'id'";
     assert_eq!(fleet.n(2).rows_after(&relax(15).token(), sql), json!([[5]]));
 }
+
+#[test]
+fn a_short_change_passes_however_large_the_schema_is() {
+    let fleet = TestFleet::up(1, 1);
+    let node = fleet.n(0);
+    let columns = Vec::from_iter((0..500).map(|at| format!("c{at} TIMESTAMP"))).join(", ");
+    let tables = (0..18).map(|at| format!("CREATE TABLE t{at} (id INT PRIMARY KEY, {columns});"));
+    node.migrate(&String::from_iter(tables)).ok();
+    node.migrate("DROP TABLE t0").ok();
+    node.write("INSERT INTO t1 (id, c0) VALUES (1, '2027-01-01')").ok();
+    assert_eq!(node.rows("SELECT count(*) FROM t1"), json!([[1]]));
+}

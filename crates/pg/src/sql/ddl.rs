@@ -105,8 +105,10 @@ pub(crate) fn check_stored(
 fn checked_view(request: Request, sql: &str) -> Result<String> {
     check_query(request)?;
     let is_marked = needs_mark(request).map_err(|it| read_otherwise(&it))?;
-    let bind =
-        || budget::compiling(sql.len(), || with_postgres_names(&request.schema.catalog, sql));
+    let catalog = &request.schema.catalog;
+    let bind = || {
+        budget::compiling(sql.len() + catalog.text_bytes(), || with_postgres_names(catalog, sql))
+    };
     let sql = block_in_place(|| budget::confine(bind))?
         .map_err(|error| Error::new(state::NOT_SUPPORTED, error.to_string()))?;
     check_distinct_names(&sql, request)?;

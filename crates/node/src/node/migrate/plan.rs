@@ -98,7 +98,8 @@ impl Node {
 async fn plan(catalog: Catalog, ddl: Arc<[String]>) -> Result<Change, ApiError> {
     use meshrow_schema::Error;
     unblock(move || {
-        let text_bytes = ddl.iter().map(String::len).sum();
+        // Planning compiles the whole schema first.
+        let text_bytes = catalog.text_bytes() + ddl.iter().map(String::len).sum::<usize>();
         let plan = || budget::compiling(text_bytes, || meshrow_schema::plan(&catalog, &ddl));
         budget::confine(plan)?.map_err(|error| match error {
             Error::Refused { statement, reason } => {

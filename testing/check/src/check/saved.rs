@@ -63,12 +63,7 @@ pub fn check(model: &Model, finding: &mut Finding) {
 }
 
 fn check_retries(model: &Model, txn: &Txn, finding: &mut Finding) {
-    // A repeat's token must cover `after` anew, so then only the stamp with which it begins stays the same.
-    let is_widened = txn.attempts[0].after.is_some();
-    let tokens = txn.attempts.iter().filter_map(|write| write.token());
-    let tokens: HashSet<_> = tokens
-        .map(|token| token.split_once('.').filter(|_| is_widened).map_or(token, |it| it.0))
-        .collect();
+    let tokens: HashSet<_> = txn.attempts.iter().filter_map(|write| write.token()).collect();
     if txn.life.is_some() && tokens.len() > 1 {
         finding.violation(format_args!(
             "{} ran twice under one key: {tokens:?}",

@@ -53,7 +53,10 @@ pub(super) fn pack(preview: &Txn, mut spool: Spool) -> io::Result<Txn> {
 
 fn unpack(packed: &Txn, mut spool: Spool) -> io::Result<Txn> {
     let rows = zstd::Decoder::with_buffer(&packed.rows()[..])?;
-    io::copy(&mut rows.take(MAX_ROWS_BYTES as u64), &mut spool)?;
+    io::copy(&mut rows.take(MAX_ROWS_BYTES as u64 + 1), &mut spool)?;
+    if spool.len() > MAX_ROWS_BYTES {
+        return Err(io::ErrorKind::FileTooLarge.into());
+    }
     with_rows(packed, spool)
 }
 

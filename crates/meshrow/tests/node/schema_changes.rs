@@ -285,8 +285,10 @@ fn a_short_change_passes_however_large_the_schema_is() {
     let fleet = TestFleet::up(1, 1);
     let node = fleet.n(0);
     let columns = Vec::from_iter((0..500).map(|at| format!("c{at} TIMESTAMP"))).join(", ");
-    let tables = (0..18).map(|at| format!("CREATE TABLE t{at} (id INT PRIMARY KEY, {columns});"));
-    node.migrate(&String::from_iter(tables)).ok();
+    let table = |at| format!("CREATE TABLE t{at} (id INT PRIMARY KEY, {columns});");
+    for first in [0, 6, 12] {
+        node.migrate(&String::from_iter((first..first + 6).map(table))).ok();
+    }
     node.migrate("DROP TABLE t0").ok();
     node.write("INSERT INTO t1 (id, c0) VALUES (1, '2027-01-01')").ok();
     assert_eq!(node.rows("SELECT count(*) FROM t1"), json!([[1]]));

@@ -153,7 +153,8 @@ impl Workspace {
             self.conn.execute_batch("PRAGMA main.journal_mode = OFF")?;
         }
         let mut local = self.run_with(request, limits, cancel, queries)?;
-        let are_distinct = sorted::sort(&mut local, statements, &self.layouts, &self.dir)?;
+        let are_distinct =
+            sorted::sort(&mut local, statements, &self.layouts, limits.bytes, &self.dir)?;
         self.own("BEGIN")?;
         queries.check_inserts(&self.conn, &local.rows, are_distinct)?;
         let view = |seen| View::new(seen, self.dir, Arc::new(Fork(self.overlay)));

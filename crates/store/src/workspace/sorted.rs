@@ -32,9 +32,10 @@ pub(super) fn sort(
     local: &mut Local,
     statements: Statements,
     layouts: &[Arc<Layout>],
+    most_bytes: usize,
     dir: &Path,
 ) -> Result<bool> {
-    let are_distinct = sort_groups(local, statements, layouts, dir)?;
+    let are_distinct = sort_groups(local, statements, layouts, most_bytes, dir)?;
     if statements == Statements::Mingled {
         local.ends.clear();
     }
@@ -45,6 +46,7 @@ fn sort_groups(
     local: &mut Local,
     statements: Statements,
     layouts: &[Arc<Layout>],
+    most_bytes: usize,
     dir: &Path,
 ) -> Result<bool> {
     if local.row_count < LEAST_EFFECTS.get() {
@@ -77,6 +79,10 @@ fn sort_groups(
     while let Some((_, alone)) = sorted.next()? {
         if let Some((effect, _)) = EffectReader::new(alone).read_with_body()? {
             out.add_effect(&mut writer, effect)?;
+        }
+        // A value that repeats its neighbour's takes one byte, so another order can be far longer.
+        if out.len() > most_bytes {
+            return Ok(false);
         }
     }
     local.rows = out.finish()?;

@@ -205,3 +205,20 @@ fn a_row_that_was_restored_as_missing_can_be_inserted_and_deleted_while_versions
     node.apply(&[&peer.write(3, &["DELETE FROM t WHERE k = 1"])]);
     assert_eq!(node.rows("t"), ["2"]);
 }
+
+/// A value that repeats the previous row's takes one byte, and sorting parts such neighbours.
+#[test]
+fn sorting_takes_no_write_past_the_limit_on_its_size() {
+    let [mut node] = fleet(DDL);
+    node.write(1, &["INSERT INTO t VALUES (-1, 0, 0)"]);
+    let rows = "SELECT i % 5000 * 2 + (i > 5000), 1, printf('%200d', i > 5000) FROM n";
+    let sql = format!("{} INSERT INTO t {rows}", numbers(10_000));
+    let request = Request::Statements(statements(&[&sql]).into());
+    let bytes_within = |bytes| {
+        let (workspace, limits) =
+            (Workspace::open(&node.path()).unwrap(), Limits { bytes, ..Limits::default() });
+        workspace.run_once(&request, &limits, &Arc::default()).unwrap().rows.len()
+    };
+    assert!(bytes_within(8 << 20) > 1 << 20, "it grows where it may");
+    assert!(bytes_within(1 << 20) <= 1 << 20);
+}

@@ -14,6 +14,7 @@ mod inbound;
 mod inbox;
 mod key;
 mod log_limit;
+mod names;
 mod outbound;
 mod outbox;
 mod record;
@@ -36,12 +37,7 @@ use std::{
 use bytes::Bytes;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use serde::{Deserialize, Serialize};
-use tokio::{
-    net::TcpSocket,
-    runtime::Handle,
-    sync::{Semaphore, watch},
-    task::JoinSet,
-};
+use tokio::{net::TcpSocket, runtime::Handle, sync::watch, task::JoinSet};
 
 pub use counters::Counters;
 pub use datagram::MAX_DATAGRAM_FRAME;
@@ -49,6 +45,7 @@ pub use handshake::WIRE_VERSION;
 pub use inbox::{Event, Events};
 pub use key::{Key, PublicKey};
 pub use meshrow_address::Address;
+pub use names::Names;
 pub use secret::{EmptySecret, Secret};
 pub use shaping::Links;
 pub use trust::{Judge, Refusal};
@@ -66,8 +63,6 @@ const MAX_LABEL: usize = 255;
 const MAX_PREFIX: usize = 64;
 /// A frame that was meant for a datagram is dropped rather than wait behind this many bytes.
 const MAX_DIVERTED: usize = 2 << 20;
-/// Each lookup of a name takes a thread for as long as the resolver is silent.
-const MAX_LOOKUPS: usize = 32;
 const LISTEN_BACKLOG: u32 = 4096;
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -148,7 +143,7 @@ struct Shared {
     tally: Arc<Tally>,
     log_limit: LogLimit,
     stream_ids: RandomState,
-    lookups: Semaphore,
+    names: Names,
     refusal: Mutex<Option<(Address, String)>>,
     /// The latest word of a peer's judge, until it is taken.
     verdict: Mutex<Option<Refusal>>,
@@ -230,7 +225,7 @@ impl Transport {
             tally,
             log_limit: LogLimit::default(),
             stream_ids: RandomState::new(),
-            lookups: Semaphore::new(MAX_LOOKUPS),
+            names: Names::default(),
             refusal: Mutex::default(),
             verdict: Mutex::default(),
         });

@@ -6,7 +6,7 @@ use snow::TransportState;
 use socket2::SockRef;
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt},
-    net::{TcpStream, lookup_host, tcp::WriteHalf},
+    net::{TcpStream, tcp::WriteHalf},
     sync::Notify,
     time::{Instant, sleep, timeout, timeout_at},
 };
@@ -59,6 +59,8 @@ pub(crate) async fn serve(shared: Arc<Shared>, route: Route, wake: Arc<Notify>) 
         }
     }
 }
+
+type Dialled = Result<(TcpStream, (TransportState, Identity, Proof)), HandshakeError>;
 
 struct Sender<'a> {
     shared: &'a Shared,
@@ -140,11 +142,30 @@ impl Sender<'_> {
         Ok((stream, cipher, peer, proof))
     }
 
-    async fn dial(
+    /// A name is looked up each time, and its addresses are tried in turn.
+    async fn dial(&self, datagrams: Option<Offer>, challenge: Challenge) -> Dialled {
+        let sockets = match self.route.to {
+            Address::Ip(socket) => vec![socket],
+            Address::Name(name, port) => self.shared.names.look_up(name.as_str(), port).await?,
+        };
+        let mut error = HandshakeError::from(io::Error::other("its name has no address"));
+        for socket in sockets {
+            match self.dial_at(socket, datagrams.clone(), challenge).await {
+                Ok(session) => return Ok(session),
+                // What a listener said tells more than a failure of the network.
+                Err(_) if error.heading().is_some() => {}
+                Err(latest) => error = latest,
+            }
+        }
+        Err(error)
+    }
+
+    async fn dial_at(
         &self,
+        to: SocketAddr,
         datagrams: Option<Offer>,
         challenge: Challenge,
-    ) -> Result<(TcpStream, (TransportState, Identity, Proof)), HandshakeError> {
+    ) -> Dialled {
         let (timeouts, secrets) = (self.shared.timeouts, self.shared.secrets());
         let hello = Hello {
             advertised: self.shared.advertised,
@@ -154,7 +175,7 @@ impl Sender<'_> {
             datagrams,
         };
         for secret in secrets.iter() {
-            let mut stream = self.connect().await?;
+            let mut stream = self.connect_to(to).await?;
             let handshake = timeout(
                 timeouts.handshake,
                 handshake::initiate(&mut stream, self.shared, secret, &hello, challenge),
@@ -165,25 +186,6 @@ impl Sender<'_> {
             }
         }
         Err(HandshakeError::WrongSecret)
-    }
-
-    /// A name is looked up each time, and its addresses are tried in turn.
-    async fn connect(&self) -> io::Result<TcpStream> {
-        let sockets = match self.route.to {
-            Address::Ip(socket) => return self.connect_to(socket).await,
-            Address::Name(name, port) => {
-                let _turn = self.shared.lookups.acquire().await;
-                lookup_host((name.as_str(), port)).await?
-            }
-        };
-        let mut error = io::Error::other("its name has no address");
-        for socket in sockets {
-            match self.connect_to(socket).await {
-                Ok(stream) => return Ok(stream),
-                Err(latest) => error = latest,
-            }
-        }
-        Err(error)
     }
 
     async fn connect_to(&self, to: SocketAddr) -> io::Result<TcpStream> {

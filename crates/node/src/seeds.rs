@@ -5,12 +5,14 @@ use std::net::{IpAddr, SocketAddr};
 use std::str::FromStr;
 use std::time::Duration;
 
+use futures_util::StreamExt;
+use futures_util::stream::FuturesUnordered;
 use meshrow_core::ids::Address;
+use meshrow_net::Names;
 use serde::Deserialize;
-use tokio::time::{sleep, timeout};
+use tokio::time::sleep;
 
 const DEFAULT_PORT: u16 = 7481;
-const LOOKUP_TIMEOUT: Duration = Duration::from_secs(5);
 const FIRST_PAUSE: Duration = Duration::from_secs(1);
 const LONGEST_PAUSE: Duration = Duration::from_secs(30);
 
@@ -59,36 +61,35 @@ impl Seed {
     pub(crate) fn address(&self) -> Option<Address> {
         Some(SocketAddr::new(self.host.parse().ok()?, self.port).into())
     }
-
-    async fn look_up(&self) -> std::io::Result<Vec<Address>> {
-        let lookup = tokio::net::lookup_host((self.host.as_str(), self.port));
-        Ok(timeout(LOOKUP_TIMEOUT, lookup).await??.map(Address::Ip).collect())
-    }
 }
 
 /// Looks the names up again and again, and reports every seed's addresses when they change.
 ///
-/// A name that fails keeps its last answer, so a DNS outage takes no seed away.
+/// No name waits for another. One that fails keeps its last answer, so a DNS outage takes no seed away.
 pub(crate) async fn follow(seeds: Vec<Seed>, mut report: impl FnMut(Vec<Address>)) {
     let (fixed, names): (Vec<_>, Vec<_>) = seeds.iter().partition(|seed| seed.address().is_some());
     let fixed: BTreeSet<_> = fixed.into_iter().filter_map(Seed::address).collect();
     let mut answers = HashMap::new();
     let mut reported = fixed.clone();
-    let mut pause = FIRST_PAUSE;
-    while !names.is_empty() {
-        for name in &names {
-            match name.look_up().await {
-                Ok(addresses) => drop(answers.insert(name, addresses)),
-                Err(error) => tracing::warn!(seed = name.host, %error, "cannot look up a seed"),
-            }
-            let current: BTreeSet<_> = answers.values().flatten().chain(&fixed).copied().collect();
-            if current != reported {
-                report(current.iter().copied().collect());
-                reported = current;
-            }
-        }
+    let resolver = Names::default();
+    let look_up = async |name: Seed, pause| {
         sleep(pause).await;
-        pause = (pause * 2).min(LONGEST_PAUSE);
+        (resolver.look_up(&name.host, name.port).await, name, pause)
+    };
+    let mut lookups: FuturesUnordered<_> =
+        names.into_iter().map(|name| look_up(name.clone(), Duration::ZERO)).collect();
+    while let Some((answer, name, pause)) = lookups.next().await {
+        match answer {
+            Ok(sockets) => drop(answers.insert(name.clone(), sockets)),
+            Err(error) => tracing::warn!(seed = name.host, %error, "cannot look up a seed"),
+        }
+        let found = answers.values().flatten().copied().map(Address::Ip);
+        let current: BTreeSet<_> = found.chain(fixed.iter().copied()).collect();
+        if current != reported {
+            report(current.iter().copied().collect());
+            reported = current;
+        }
+        lookups.push(look_up(name, (pause * 2).clamp(FIRST_PAUSE, LONGEST_PAUSE)));
     }
 }
 

@@ -115,6 +115,7 @@ async fn live<F: Future<Output = ()> + Send + 'static>(
     tracing::info!(name = member_info.name, http = member_info.http, pg, peer = %member_info.address, "listening");
 
     let (link, inputs) = Link::channel();
+    let member = directory.member();
     let disk = start_disk(&config, directory, clock.clone(), link.clone())?;
     let node =
         Node::new(config.clone(), disk.clone(), link.clone(), transport.clone(), clients.clone());
@@ -139,7 +140,7 @@ async fn live<F: Future<Output = ()> + Send + 'static>(
         node.hand_over(hurried).await
     };
     let outcome = tokio::select! {
-        Err(error) = Host::new(node.clone(), transport, member_info, clock).run(frames, inputs) => Err(error).context("the engine has no timer"),
+        Err(error) = Host::new(node.clone(), transport, (member, member_info), clock).run(frames, inputs) => Err(error).context("the engine has no timer"),
         outcome = shutdown => outcome,
     };
     disk.stop().context("the data directory could not be synced, and is left as by a crash")?;

@@ -172,10 +172,16 @@ impl Engine {
         self.strict.stop_confirming(is_abandoned);
     }
 
-    /// Tells a member that an operator has retired it by force. It must give way, even if it has
-    /// itself retired this node.
+    /// Tells a member that an operator has retired it by force. If that is a choice between the
+    /// sides of a fork, the member must give way.
     pub fn overrule(&mut self, now: Now, member: MemberId, address: Address) {
         self.fork.overrule(&mut self.node, now, member, address);
+    }
+
+    /// Sees to it that this run never asks to be admitted, and says whether it is in time for that. An
+    /// empty directory learns of its admission only with its snapshot.
+    pub fn give_up_joining(&mut self) -> bool {
+        self.node.durable.member(self.node.member).is_none() && self.startup.give_up_joining()
     }
 
     /// Makes a node that is not a member catch up as far as [`State::Joining`], and never ask to join.

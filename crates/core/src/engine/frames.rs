@@ -89,8 +89,8 @@ impl Engine {
                 }
             }
             Message::GiveWay { member: overruled, at } => {
-                if overruled == self.node.member && self.node.durable.is_retired(member) {
-                    self.fork.on_order_to_give_way(&mut self.node, steady, from, at);
+                if overruled == self.node.member {
+                    self.fork.on_order_to_give_way(&mut self.node, steady, (from, member), at);
                 }
             }
             Message::Line(line) => self.on_line(now, (from, member), line),

@@ -63,7 +63,7 @@ impl Engine {
         }
     }
 
-    /// Keeps the two sides of a fork apart until one retires the other's members. No rule can pick
+    /// Keeps the two sides of a fork apart until an operator has chosen one. No rule can pick
     /// the side to keep: either may be a month of the fleet's work, or one forgotten disk.
     fn may_exchange(
         &mut self,
@@ -74,10 +74,18 @@ impl Engine {
     ) -> bool {
         let forked = self.fork.is_forked_from(&self.node, (from, sender), summary);
         let retired = self.node.durable.is_retired(sender);
-        if (forked || retired) && self.node.is_ready() {
-            self.node.out.send(from, Message::Disowned { member: sender, retired });
+        let is_ready = summary.standing == Standing::Ready;
+        let lacks_force = self.node.durable.lineage().0 > summary.decree;
+        self.node.is_rival_copy |= retired && is_ready && (forked || lacks_force);
+        self.node.is_rival_copy &=
+            self.is_adrift(now) && !self.node.durable.has_history(self.node.member);
+        if forked && self.node.is_ready() {
+            self.node.out.send(from, Message::Disowned { member: sender, retired: false });
         }
-        if forked && !retired && summary.standing == Standing::Ready {
+        if retired && self.node.is_ready() {
+            self.node.out.send(from, Message::Disowned { member: sender, retired: true });
+        }
+        if forked && !retired && is_ready {
             self.on_disowned(now, from, false);
         }
         // Whoever is to start again needs the other side's summary, to ask for its snapshot.
@@ -87,15 +95,19 @@ impl Engine {
             || summary.standing == Standing::Outsider
     }
 
+    /// Whether this is a copied disk, and nobody who shares its decrees answers. It then goes with those
+    /// who do answer, unless its side has retired them.
+    fn is_adrift(&self, now: Now) -> bool {
+        !self.node.durable.has_started(self.node.member)
+            && self.startup.gate.as_ref().is_some_and(|gate| gate.is_friendless(now.steady))
+    }
+
     pub(super) fn on_disowned(&mut self, now: Now, from: Address, retired: bool) {
-        // A copied disk is on no side. If nobody shares its decrees, it goes with those who answer.
-        let adrift = !self.node.durable.has_started(self.node.member)
-            && self.startup.gate.as_ref().is_some_and(|gate| gate.is_friendless(now.steady));
         if retired && self.leaving.expects_retirement() {
             // It pulls the decree, which says whether the fleet has all that it held.
             return;
         }
-        if retired || adrift {
+        if retired || self.is_adrift(now) {
             // The snapshot's fleet state will show that this node's state cannot be kept.
             return self.anti_entropy.demand_snapshot(now.steady, from);
         }
@@ -123,8 +135,13 @@ impl Engine {
     /// A peer says that this node's member is retired, or else has passed other decrees.
     pub(super) fn on_rejection(&mut self, now: Now, peer: (Address, MemberId), retired: bool) {
         let (from, sender) = peer;
-        if !self.node.durable.is_retired(sender) || self.fork.gives_way_to(from) {
+        if self.fork.gives_way_to() == Some(sender) {
             self.on_disowned(now, from, retired);
+        } else if !self.node.durable.is_retired(sender) {
+            let is_member = self.node.durable.has_started(self.node.member)
+                && self.node.state != State::Expelled;
+            let is_void = is_member && self.fork.is_on_other_side(peer);
+            self.on_disowned(now, from, retired && !is_void);
         }
         // In one line of decrees, whoever knows of the later retirement knows of the earlier.
         if !retired

@@ -59,7 +59,8 @@ impl FleetState {
         let forked = self.has_forked_beyond(donor) || donor.has_forked_beyond(self);
         // A copy of a disk is on no side, nor is an original that has given way to its clone.
         let is_adrift = !self.has_started(me) || expelled && !self.closed_out;
-        if donor.is_retired(me) && !self.is_retired(me) || forked && is_adrift {
+        let is_retired_there = donor.is_retired(me) && !self.is_retired(me);
+        if is_retired_there && (!forked || expelled) || forked && is_adrift {
             // Decrees and seals that only this side passed do not count.
             return Install::Replace;
         }

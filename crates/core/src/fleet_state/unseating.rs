@@ -24,6 +24,12 @@ impl FleetState {
         self.decreed.forced
     }
 
+    /// Whether a member is known to have applied the latest forced decree, if there is any. It can then
+    /// have forked only by force of its own side.
+    pub fn has_followed_force(&self, member: MemberId) -> bool {
+        self.members.get(&member).map_or(0, |it| it.report().decree) >= self.decreed.forced.0
+    }
+
     /// The members that force may have unseated since the seal before last, with those decrees' numbers.
     pub fn unseated(&self) -> impl Iterator<Item = (MemberId, u64)> {
         let unseated = self.decreed.unseated.iter().map(|(id, number)| (*id, *number));

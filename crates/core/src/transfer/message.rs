@@ -50,6 +50,11 @@ impl Manifest {
             },
         };
         match plan {
+            Install::Merge(_) | Install::Replace
+                if held.has_started(me) && !expelled && self.is_force_by_hearsay(held) =>
+            {
+                Install::Refuse("the donor is no member, and holds a forced decree")
+            }
             // A member's reports would bring the branch to the donor before it pruned.
             Install::Merge(_)
                 if !held.has_started(me) && held.holds_branch_unknown_to(&self.fleet_state) =>
@@ -73,6 +78,15 @@ impl Manifest {
             }
             plan => plan,
         }
+    }
+
+    /// Whether it would bring a forced decree from a node that has never been a member, such as a
+    /// restored backup. The side that used force may be gone for good, and its voters with it.
+    fn is_force_by_hearsay(&self, held: &FleetState) -> bool {
+        let donor = &self.fleet_state;
+        donor.lineage().0 > held.decree_number()
+            && !donor.has_history(self.owner)
+            && !donor.is_retired(self.owner)
     }
 
     /// Whether the retired member `me` should keep its state and join as a new member, as a copy would.

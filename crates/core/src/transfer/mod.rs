@@ -48,6 +48,8 @@ pub struct Site {
     pub region: String,
     /// The live peers of its region.
     pub neighbours: Vec<Address>,
+    /// A member on the other side of a fork, if an operator has ordered this node over to that side.
+    pub gives_way_to: Option<MemberId>,
 }
 
 /// The most that a node sends of images, in bytes a second. Zero means no limit.
@@ -375,7 +377,9 @@ impl Transfer {
     fn on_offer(&mut self, now: Micros, from: Address, offer: Box<Manifest>, held: &FleetState) {
         let Some(fetch) = self.fetch.as_mut().filter(|fetch| fetch.is_asking(from)) else { return };
         // The node may have stepped down since the fetch began.
-        let expelled = fetch.expelled || self.state == State::Expelled;
+        let is_overruled = offer.fleet_state.is_retired(self.me)
+            && fetch.site.gives_way_to.is_some_and(|it| offer.fleet_state.member(it).is_some());
+        let expelled = fetch.expelled || self.state == State::Expelled || is_overruled;
         let plan = offer.plan(held, self.me, expelled);
         if plan != Install::Replace {
             self.accusation.iter_mut().for_each(|it| it.on_dissent(now, offer.owner));

@@ -166,8 +166,12 @@ impl Net {
         let neighbours = (0..known).filter(near).map(address).collect();
         let mut donors: Vec<_> = (0..self.donors).collect();
         donors.sort_by_key(|donor| (!near(donor), (donor + at) % self.donors));
-        let site =
-            Site { address: address(at), region: self.nodes[at].region.to_string(), neighbours };
+        let site = Site {
+            address: address(at),
+            region: self.nodes[at].region.to_string(),
+            neighbours,
+            gives_way_to: None,
+        };
         (donors.into_iter().map(address).collect(), site)
     }
 

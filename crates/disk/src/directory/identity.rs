@@ -92,6 +92,13 @@ fn generation(file: &File) -> Option<u32> {
     (code == 0).then_some(words[0])
 }
 
+impl Directory {
+    /// The member that it last ran as, if that can be read. Recovery may yet make it another.
+    pub fn member(&self) -> Option<MemberId> {
+        Some(Identity::load(self).ok()??.member)
+    }
+}
+
 impl Identity {
     /// Gives `None` if the file is missing, or it and its spare are damaged.
     pub fn load(dir: &Directory) -> Result<Option<Self>, Error> {

@@ -8,10 +8,10 @@ use std::time::Duration;
 use meshrow_fleet::{Cut, Verb};
 use serde_json::json;
 
-use crate::harness::{BINARY, Http, TestFleet, eventually};
+use crate::harness::{BINARY, Http, TestFleet, await_reports, eventually};
 use crate::joining::{await_reason, await_warning, dir, launch, mark_of, run, secret, take_image};
 use crate::members::await_voters;
-use crate::process::{Process, any_peer_port};
+use crate::process::{Process, any_peer_port, meshrow};
 
 fn members(fleet: &TestFleet) -> Vec<serde_json::Value> {
     fleet.all().iter().map(|node| node.status()["member"].clone()).collect()
@@ -298,6 +298,58 @@ fn a_fork_whose_sides_have_retired_each_other_is_reported_and_the_operator_picks
     eventually("it is back", || forced.query("", "SELECT * FROM kept").status == 200);
     assert_eq!(forced.status()["stranded"], 1);
     kept.await_identical();
+}
+
+#[test]
+fn a_majority_that_was_forced_out_keeps_its_side_until_the_operator_names_its_members() {
+    let fleet = TestFleet::up(3, 1);
+    await_voters(&fleet, 3);
+    let (majority, forced) = ([fleet.n(0), fleet.n(1)], fleet.n(2));
+    fleet.partition("n2").unwrap();
+    fork_off(&forced);
+    forced.migrate("CREATE TABLE chosen (id INTEGER PRIMARY KEY)").ok();
+    let token = majority[0].migrate("CREATE TABLE own (id INTEGER PRIMARY KEY)").token();
+    fleet.heal().unwrap();
+    for (name, node) in ["n0", "n1"].into_iter().zip(&majority) {
+        await_warning(node, "to keep this node's side");
+        assert_eq!(node.rows_after(&token, "SELECT count(*) FROM own"), json!([[0]]));
+        retire_by_force(&forced, name);
+        eventually("it has given way", || node.query("", "SELECT * FROM chosen").status == 200);
+    }
+}
+
+#[test]
+fn a_node_that_is_restored_from_a_backup_of_a_lost_fork_leaves_the_fleet_alone() {
+    for has_own_decree in [true, false] {
+        let fleet = TestFleet::up(3, 1);
+        await_voters(&fleet, 3);
+        let (kept, forced, before) = (fleet.n(0), fleet.n(2), members(&fleet));
+        let (home, backup) = (dir(&fleet, "n2"), fleet.dir().join("fork.db").display().to_string());
+        fleet.partition("n2").unwrap();
+        fork_off(&forced);
+        forced.migrate("CREATE TABLE forked (id INTEGER PRIMARY KEY)").ok();
+        let saved = Command::new(BINARY).args(["backup", "--url", &forced.url, &backup]).status();
+        assert!(saved.unwrap().success());
+        fleet.kill("n2").and_then(|_| fleet.heal()).unwrap();
+        if has_own_decree {
+            kept.migrate("CREATE TABLE own (id INTEGER PRIMARY KEY)").ok();
+        }
+        let token = kept.write("INSERT INTO items VALUES (1, 'kept')").token();
+
+        fs::remove_dir_all(&home).unwrap();
+        assert!(meshrow("restore", &home, &[&backup]).status().unwrap().success());
+        launch(&fleet, "n2");
+        await_reason(&forced, "a side of the fleet that used force");
+        await_reports(&[fleet.n(0), fleet.n(1)]);
+        kept.migrate("CREATE TABLE later (id INTEGER PRIMARY KEY)").ok();
+        fleet.run(Verb::Wipe { names: "n2".into(), wait: Some(Duration::ZERO) }).unwrap();
+        forced.await_health();
+        for node in fleet.all() {
+            assert_eq!(node.rows_after(&token, "SELECT value FROM items"), json!([["kept"]]));
+            assert_eq!(node.query("", "SELECT * FROM forked").status, 400);
+        }
+        assert_eq!(members(&fleet)[..2], before[..2]);
+    }
 }
 
 #[test]

@@ -5,6 +5,7 @@ use std::process::Command;
 use std::time::Duration;
 
 use meshrow_fleet::Verb;
+use rustix::process::{Pid, Resource, Rlimit, prlimit};
 use serde_json::json;
 
 use crate::harness::{BINARY, Http, TestFleet, await_reports, eventually};
@@ -214,4 +215,46 @@ fn force_without_a_majority_names_the_silent_members_that_it_was_not_told_of() {
     let status = Command::new(BINARY).args(command).env("MESHROW_URL", &node.url).status();
     assert!(status.unwrap().success());
     assert_eq!(node.members().len(), 3);
+}
+
+#[test]
+fn a_running_member_whose_disk_fails_is_not_retired_without_force() {
+    let fleet = TestFleet::up(4, 1);
+    await_voters(&fleet, 4);
+    let (node, failing) = (fleet.n(0), fleet.n(3));
+    let pid = Pid::from_raw(fleet.node("n3").unwrap().pid.unwrap() as i32);
+    let limit_files =
+        |current| prlimit(pid, Resource::Fsize, Rlimit { current, maximum: None }).unwrap();
+    fleet.partition("n3").unwrap();
+    failing.write("INSERT INTO items VALUES (1, 'unsent')").ok();
+    limit_files(Some(0));
+    failing.write("INSERT INTO items VALUES (2, 'refused')");
+    eventually("its storage has failed", || failing.status()["state"] == "read_only");
+    fleet.heal().unwrap();
+    eventually("it seems down", || node.members().iter().any(|it| it["alive"] == false));
+    for query in ["", "?disk_lost=true"] {
+        let retire = format!("/v1/members/n3/retire{query}");
+        node.post(&retire, "").refused(409, "conflict", "is running");
+    }
+    limit_files(None);
+    eventually("its write has spread", || node.count() > 0);
+}
+
+#[test]
+fn with_leave_on_stop_a_newcomer_that_is_stopped_during_its_snapshot_does_not_pass_for_gone() {
+    let fleet = TestFleet::up_with(3, 1, &["--leave-on-stop", "--snapshot-mbit=10"]);
+    await_voters(&fleet, 3);
+    let node = fleet.n(0);
+    for id in 0..24 {
+        node.write(&format!("INSERT INTO items VALUES ({id}, randomblob(250000))")).ok();
+    }
+    assert_eq!(fleet.stop("n2").unwrap().clean_stops, 1);
+    eventually("two are left", || node.members().len() == 2);
+    fs::remove_dir_all(dir(&fleet, "n2")).unwrap();
+    launch(&fleet, "n2");
+    eventually("it is admitted", || node.members().len() == 3);
+    // On a slow machine it may run out of time, but it must then say so.
+    if fleet.stop("n2").unwrap().clean_stops == 1 {
+        eventually("it has left", || node.members().len() == 2);
+    }
 }

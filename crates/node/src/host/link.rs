@@ -178,6 +178,15 @@ impl Link {
         .await
     }
 
+    /// Whether the fleet is certain not to count this node as a member, now or later in this run.
+    pub async fn stay_out(&self) -> bool {
+        let stays_out = self.ask(|Running { engine, member, is_first_run, .. }, reply| {
+            let is_retired = engine.fleet_state().is_retired(*member);
+            let _ = reply.send(is_retired || *is_first_run && engine.give_up_joining());
+        });
+        stays_out.await == Some(true)
+    }
+
     /// Tells a member that was retired by force to give way, if it is on the other side of a fork.
     pub fn overrule(&self, member: MemberId, address: Address) {
         self.send(Input::Call(Box::new(move |running| {

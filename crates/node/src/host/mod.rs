@@ -11,6 +11,7 @@ use std::io;
 use meshrow_core::control::MemberInfo;
 use meshrow_core::engine::{
     Action, Boot, Channel, Engine, Event, FOREIGN, FORKED, Lane, REPLACED_GRACE, State,
+    answer_roll_call,
 };
 use meshrow_core::ids::{Address, FleetId, MILLI, MemberId, Micros, NodeKey, SECOND};
 use meshrow_core::wire::Envelope;
@@ -43,6 +44,8 @@ pub(crate) struct Host {
     seeds: Vec<Address>,
     /// `None` while the directory is not open.
     running: Option<Running>,
+    /// Whose directory this is, even while it is not open.
+    member: Option<MemberId>,
     /// The member that the directory was, if it has had to join anew.
     former_member: Option<MemberId>,
     next_warning: Micros,
@@ -60,7 +63,12 @@ pub(crate) struct Host {
 }
 
 impl Host {
-    pub fn new(node: Node, transport: Transport, member_info: MemberInfo, clock: Clock) -> Self {
+    pub fn new(
+        node: Node,
+        transport: Transport,
+        (member, member_info): (Option<MemberId>, MemberInfo),
+        clock: Clock,
+    ) -> Self {
         let seeds = node.config().seeds.iter().filter_map(Seed::address).collect();
         Self {
             node,
@@ -69,6 +77,7 @@ impl Host {
             clock,
             seeds,
             running: None,
+            member,
             former_member: None,
             next_warning: 0,
             has_applied: false,
@@ -163,6 +172,11 @@ impl Host {
     }
 
     fn on_transport(&mut self, event: meshrow_net::Event) {
+        if let (meshrow_net::Event::Frame { from, bytes, .. }, None) = (&event, &self.running)
+            && let Some(answer) = self.member.and_then(|it| answer_roll_call(it, bytes))
+        {
+            self.transport.send(*from, meshrow_net::Lane::Live, answer);
+        }
         if !self.is_guarded {
             return;
         }
@@ -268,8 +282,9 @@ impl Host {
         if let Some(rebuilding) = rebuilding {
             engine.postpone_joining(rebuilding.fleet);
         }
-        self.prefix = None;
-        self.running = Some(Running::new(engine, member, origin, run, self.clock.clone()));
+        (self.prefix, self.member) = (None, Some(member));
+        let running = Running::new(engine, member, origin, run, self.clock.clone());
+        self.running.insert(running).is_first_run = new_member;
         self.perform_all();
     }
 

@@ -35,6 +35,8 @@ pub(crate) struct Running {
     pub(super) confirming: Waiting<(bool, usize)>,
     pub(super) reaching: Waiting<Reached>,
     pub(super) has_been_ready: bool,
+    /// No earlier engine has had this member's id.
+    pub(super) is_first_run: bool,
     /// The keys, the decrees or the ticket may have changed since the transport got its judge.
     pub is_judge_outdated: bool,
     pub(super) deciding: Waiting<Result<u64, Refusal>>,
@@ -57,6 +59,7 @@ impl Running {
             confirming: Waiting::new(),
             reaching: Waiting::new(),
             has_been_ready: false,
+            is_first_run: false,
             is_judge_outdated: true,
             deciding: Waiting::new(),
         }

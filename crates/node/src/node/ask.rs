@@ -31,6 +31,8 @@ enum Message {
     // Earlier releases drop these.
     AskHistory { id: u64, member: MemberId, question: Bytes },
     History { id: u64, answer: Result<Bytes, String> },
+    AskName { id: u64 },
+    Name { id: u64, name: String },
 }
 
 #[derive(Default)]
@@ -59,6 +61,13 @@ impl Node {
         match self.ask(at, |id| Message::AskDigest { id, member }).await {
             Some(Message::Digest { digest, .. }) => digest,
             _ => Err(format!("it does not answer at {at}")),
+        }
+    }
+
+    pub(super) async fn name_at(&self, at: Address) -> Option<String> {
+        match self.ask(at, |id| Message::AskName { id }).await? {
+            Message::Name { name, .. } => Some(name),
+            _ => None,
         }
     }
 
@@ -120,6 +129,7 @@ impl Node {
             Message::AskHistory { id, question, .. } => {
                 Message::History { id, answer: self.clone().answer_on_history(question).await }
             }
+            Message::AskName { id } => Message::Name { id, name: self.0.config.name.clone() },
             _ => return None,
         })
     }
@@ -128,7 +138,11 @@ impl Node {
     pub(crate) fn on_operator_message(&self, from: Address, payload: &[u8]) {
         let questions = &self.0.questions;
         match postcard::from_bytes(payload) {
-            Ok(question @ (Message::AskDigest { id, .. } | Message::AskHistory { id, .. })) => {
+            Ok(
+                question @ (Message::AskDigest { id, .. }
+                | Message::AskHistory { id, .. }
+                | Message::AskName { id }),
+            ) => {
                 self.0.engine.carry(from, encode(&Message::Working { id }));
                 let mut answering = questions.answering.lock();
                 if answering.len() < MAX_ANSWERING && answering.insert(id) {
@@ -138,6 +152,7 @@ impl Node {
             Ok(
                 reply @ (Message::Working { id }
                 | Message::Digest { id, .. }
+                | Message::Name { id, .. }
                 | Message::History { id, .. }),
             ) => {
                 if let Some(asker) = questions.asked.lock().get(&id) {

@@ -5,7 +5,6 @@ use std::time::{Duration, Instant};
 use meshrow_api::{ApiError, Code, Retired};
 use meshrow_core::consensus::Refusal;
 use meshrow_core::engine::State;
-use meshrow_core::fleet_state::FleetState;
 
 use super::Node;
 use super::decree::DECREE_TIME;
@@ -35,17 +34,15 @@ impl Node {
     }
 
     /// A node that is still starting may be a member, and even the last. So it first goes on starting.
+    /// So does one that has asked to join, since it may have been admitted without knowing.
     pub(super) async fn leave_at_stop(&self) -> Result<(), Refusal> {
-        let standing = |Running { engine, member, .. }: &Running| {
-            (engine.fleet_state().member(*member).is_some(), engine.state())
-        };
         let deadline = Instant::now() + LEAVE_TIME;
         loop {
             let left = deadline.saturating_duration_since(Instant::now());
-            match self.0.engine.inspect(standing).await {
-                _ if self.has_left() => return Ok(()),
-                Some((false, _)) => return Ok(()),
-                Some((_, State::Ready)) => return self.0.engine.leave(left).await.map(drop),
+            let stays_out = self.0.engine.stay_out().await;
+            match self.0.engine.inspect(|running| running.engine.state()).await {
+                _ if stays_out || self.has_left() => return Ok(()),
+                Some(State::Ready) => return self.0.engine.leave(left).await.map(drop),
                 _ if left.is_zero() => return Err(Refusal::Busy),
                 _ => tokio::time::sleep(Duration::from_millis(20)).await,
             }
@@ -53,7 +50,7 @@ impl Node {
     }
 
     pub(super) fn explain(&self, refusal: Refusal) -> ApiError {
-        if !self.0.disk.with_fleet_state(FleetState::has_format_4) {
+        if !self.0.disk.with_fleet_state(|it| it.is_empty() || it.has_format_4()) {
             let why = "nothing changed: leaving needs the fleet's format 4, so first upgrade every node. \
                        Or stop this one, and retire it from another";
             return ApiError::new(Code::Conflict, why);

@@ -9,6 +9,7 @@ use meshrow_core::control::Decree;
 use meshrow_core::engine::MAX_CALLED;
 use meshrow_core::fleet_state::{FleetState, Member};
 use meshrow_core::ids::{Address, MemberId};
+use tokio::task::JoinSet;
 
 use super::Node;
 use super::decree::DECREE_TIME;
@@ -91,11 +92,30 @@ impl Node {
         self.0.engine.inspect(look).await.unwrap_or_default()
     }
 
-    /// If `who` is the id of a node on the other side of a fork that is no member here, tells it to
-    /// give way.
+    /// The node on the other side of a fork that has this id, or a name that no member has here. Names
+    /// are asked for, since a seal forgets those of retired members.
+    async fn find_on_other_side(&self, who: &str) -> Option<(MemberId, Address)> {
+        let mut names = JoinSet::new();
+        let other_side = self.other_side().await;
+        let by_id = other_side.iter().find(|(id, _)| id.to_string() == who);
+        let is_taken = |held: &FleetState| {
+            held.unretired().any(|(id, it)| it.member_info.name == who || id.to_string() == who)
+        };
+        if by_id.is_some() || self.0.disk.with_fleet_state(is_taken) {
+            return by_id.map(|(id, address)| (*id, *address));
+        }
+        for peer in other_side {
+            let node = self.clone();
+            names.spawn(async move { (node.name_at(peer.1).await, peer) });
+        }
+        let mut named = names.join_all().await;
+        named.retain(|(name, _)| name.as_deref() == Some(who));
+        named.pop().filter(|_| named.is_empty()).map(|(_, peer)| peer)
+    }
+
+    /// If `who` is a node on the other side of a fork that is no member here, tells it to give way.
     async fn overrule_again(&self, who: &str) -> Result<Option<Retired>, ApiError> {
-        let named = self.other_side().await.into_iter().find(|(id, _)| id.to_string() == who);
-        let Some((id, address)) = named else { return Ok(None) };
+        let Some((id, address)) = self.find_on_other_side(who).await else { return Ok(None) };
         let (is_member, is_retired, stamp) = (self.0.disk)
             .with_fleet_state(|it| (it.member(id).is_some(), it.is_retired(id), it.decree_stamp()));
         if is_member {
@@ -117,7 +137,7 @@ impl Node {
             return Err(ApiError::new(Code::Conflict, message));
         }
         self.0.engine.overrule(id, address);
-        Ok(Some(Retired { id: who.into(), name: who.into(), token: stamp.to_string() }))
+        Ok(Some(Retired { id: id.to_string(), name: who.into(), token: stamp.to_string() }))
     }
 
     /// Gives a member that has just stopped the time to seem so. The engine then asks others for it.

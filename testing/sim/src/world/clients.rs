@@ -8,7 +8,7 @@ use meshrow_core::rows::{self, ColumnId, Effect, Knew, Op, TableId, Value};
 use meshrow_core::txn::Txn;
 
 use super::writer::Job;
-use super::{Trip, World, trace};
+use super::{Trip, World, address, trace};
 use crate::history::{End, Write, held_of, holdings, witness};
 use crate::network::Host;
 use crate::verdict::{Bug, Check};
@@ -236,7 +236,19 @@ impl World {
     pub fn retire(&mut self, host: Host, member: MemberId) -> Option<u64> {
         self.history.dismissed.insert(member);
         let disk = self.machines[host].disk.as_ref()?;
-        self.propose(host, disk.fleet_state.retirement(member, disk.member)?, None)
+        let request =
+            self.propose(host, disk.fleet_state.retirement(member, disk.member)?, None)?;
+        self.forced_out.insert(request, member);
+        Some(request)
+    }
+
+    /// What `--force` does once the member is retired. It matters only in a fork.
+    pub fn overrule(&mut self, host: Host, member: MemberId) {
+        let is_there = |it: &Host| self.disk(*it).member == member;
+        if let Some(there) = self.living().into_iter().find(is_there) {
+            let now = self.clocks(host);
+            self.run_mut(host).engine.overrule(now, member, address(there));
+        }
     }
 
     /// Asks as an operator does who gives no `--force`.
@@ -352,6 +364,9 @@ impl World {
                         Check::Decrees,
                         format!("n{host} said that {decree:?} is decree {number}"),
                     );
+                }
+                if let Some(member) = self.forced_out.remove(&request) {
+                    self.overrule(host, member);
                 }
             }
             Err(Refusal::Undecided) => {}

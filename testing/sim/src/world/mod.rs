@@ -179,6 +179,8 @@ pub struct World {
     pub settings: Settings,
     /// The replies to decrees, by request.
     pub outcomes: BTreeMap<u64, Outcome>,
+    /// The members that an operator is retiring by force, by request.
+    forced_out: BTreeMap<u64, MemberId>,
     /// When set, every frame is kept here with its sender.
     pub tap: Option<Vec<(Host, Bytes)>>,
     /// The latest that the operator was given.
@@ -223,6 +225,7 @@ impl World {
             counts: Counts::new(),
             settings,
             outcomes: BTreeMap::new(),
+            forced_out: BTreeMap::new(),
             tap: None,
             ticket: None,
             images: BTreeMap::new(),

@@ -260,3 +260,43 @@ fn voters_that_all_propose_over_slow_links_soon_let_one_win() {
         outcome.unwrap_or_else(|violation| panic!("seed {seed}: {violation}"));
     }
 }
+
+#[test]
+fn a_voter_whose_leaving_would_end_the_majority_is_refused_and_goes_on_writing() {
+    for (size, down) in [(3, 1), (5, 2)] {
+        play(size, |world| {
+            world.until("seated", |world| world.disk(0).fleet_state.voters().len() == size)?;
+            (1..=down).for_each(|host| world.kill(host));
+            world.run(10 * SECOND)?;
+            let request = world.leave(0);
+            for key in 0..8 {
+                world.run(SECOND / 2)?;
+                world.commit(0, Upsert(1, key))?;
+            }
+            assert_eq!(world.reply_to(request)?, Some(Err(Refusal::TooFewLeft)));
+            world.start(1)?;
+            world.run(5 * SECOND)?;
+            must_leave(world, &[0])
+        });
+    }
+}
+
+#[test]
+fn a_suspended_member_is_not_retired_once_half_of_the_fleet_has_fallen_silent() {
+    for before_the_limit in [30 * SECOND, 4 * SECOND] {
+        play_with(9, &with_limit(), |world| {
+            world.until("seated", |world| world.disk(0).fleet_state.voters().len() == 7)?;
+            world.run(10 * SECOND)?;
+            let (voters, others) = (hosts_that_vote(world, true), hosts_that_vote(world, false));
+            world.isolate(&others[..1]);
+            world.commit(others[0], Upsert(1, 7))?;
+            world.run(LIMIT - before_the_limit)?;
+            world.isolate(&[&voters[4..], &others[1..]].concat());
+            world.run(LIMIT)?;
+            world.converge()?;
+            assert!(world.history.retired.is_empty());
+            assert_eq!(world.holders(7), world.living());
+            Ok(())
+        });
+    }
+}

@@ -1,10 +1,10 @@
 //! Force, used while the majority is only cut off.
 
 use meshrow_core::consensus::Refusal;
-use meshrow_core::ids::SECOND;
+use meshrow_core::ids::{MemberId, SECOND};
 use meshrow_sim::network::Host;
 use meshrow_sim::world::Statement::Upsert;
-use meshrow_sim::world::{Settings, World, address};
+use meshrow_sim::world::{Restore, Settings, World, address};
 
 use crate::stage::{Outcome, Stage, play, play_with};
 
@@ -42,6 +42,104 @@ fn the_sides_of_a_fork_stay_apart_until_either_retires_the_other() {
             world.converge()?;
             assert_eq!(world.disk(dropped[0]).schema, schema);
             assert!(world.disk(dropped[0]).stranded.contains(&write));
+            Ok(())
+        });
+    }
+}
+
+/// The last host is cut off, and retires all the others by force.
+fn force_all_out(world: &mut World) -> Outcome<Vec<MemberId>> {
+    world
+        .until("idle", |world| world.hosts().all(|it| !world.disk(it).fleet_state.awaits_seal()))?;
+    let others = Vec::from_iter((0..4).map(|host| world.disk(host).member));
+    world.isolate(&[4]);
+    let request = world.force(4);
+    assert!(matches!(world.reply_to(request)?, Some(Ok(_))));
+    others.iter().try_for_each(|member| world.must_retire(4, *member))?;
+    Ok(others)
+}
+
+fn members(world: &World) -> Vec<MemberId> {
+    world.living().into_iter().map(|host| world.disk(host).member).collect()
+}
+
+#[test]
+fn a_side_that_was_forced_out_and_has_its_own_decrees_gives_way_only_when_it_is_told_to() {
+    for (decrees, keeps_majority) in [(1, true), (1, false), (20, true), (20, false)] {
+        play(5, |world| {
+            let (before, others) = (members(world), force_all_out(world)?);
+            (0..decrees).try_for_each(|_| world.must_change_schema(0))?;
+            let write = world.commit(0, Upsert(1, 7))?;
+            world.heal();
+            world.run(40 * SECOND)?;
+            assert_eq!(members(world), before);
+            assert!(world.hosts().all(|host| world.knows_of_a_fork(host)));
+            match keeps_majority {
+                true => world.must_retire(0, before[4])?,
+                false => others.into_iter().for_each(|member| world.overrule(4, member)),
+            }
+            world.converge()?;
+            assert_eq!(world.disk(0).stranded.contains(&write), !keeps_majority);
+            Ok(())
+        });
+    }
+}
+
+#[test]
+fn members_that_were_forced_out_and_have_no_decree_of_their_own_come_back_by_themselves() {
+    play(5, |world| {
+        (0..4).for_each(|host| world.kill(host));
+        world.run(5 * SECOND)?;
+        let request = world.force(4);
+        assert!(matches!(world.reply_to(request)?, Some(Ok(_))));
+        let before = members(world);
+        before[..4].iter().try_for_each(|member| world.must_retire(4, *member))?;
+        world.converge()?;
+        assert!((0..4).all(|host| world.disk(host).member != before[host]));
+        Ok(())
+    });
+}
+
+#[test]
+fn a_side_that_used_force_does_not_give_way_to_a_retirement_without_force() {
+    play(5, |world| {
+        let before = members(world);
+        world.isolate(&[4]);
+        let request = world.force(4);
+        assert!(matches!(world.reply_to(request)?, Some(Ok(_))));
+        world.must_change_schema(4)?;
+        let request = world.retire_with_care(0, before[4]);
+        assert!(matches!(world.reply_to(request)?, Some(Ok(_))));
+        world.heal();
+        world.run(40 * SECOND)?;
+        assert_eq!(members(world), before);
+        world.overrule(0, before[4]);
+        Ok(())
+    });
+}
+
+#[test]
+fn a_backup_of_a_side_that_used_force_and_is_gone_overrules_no_member() {
+    for has_own_decree in [true, false] {
+        play(5, |world| {
+            let others = force_all_out(world)?;
+            if has_own_decree {
+                world.must_change_schema(0)?;
+                world.commit(0, Upsert(1, 7))?;
+            }
+            let (mut backup, restored) = (world.destroy(4).unwrap(), world.add_host());
+            let gone = backup.member;
+            backup.log.clear();
+            world.restore(restored, backup, Restore::Detected);
+            world.heal();
+            world.run(60 * SECOND)?;
+            assert_eq!(members(world)[..4], others);
+            assert!(!world.answers(restored));
+            world.must_retire(0, gone)?;
+            world.commit(0, Upsert(1, 8))?;
+            world.prune(0)?;
+            assert_eq!(members(world)[..4], others);
+            world.destroy(restored);
             Ok(())
         });
     }

@@ -144,6 +144,9 @@ fn the_side_that_used_force_stays_stale_past_a_seal_that_rests_on_earlier_report
         world.until("sealed", |world| world.disk(3).fleet_state.prune_point() > before)?;
         world.run(6 * SECOND)?;
         assert!((3..5).all(|host| world.staleness(host).unwrap() > 6 * SECOND));
+        // If both sides have sealed, one of them must be chosen once they have met.
+        world.heal();
+        world.run(10 * SECOND)?;
         members.into_iter().try_for_each(|member| world.must_retire(3, member))
     });
 }

@@ -1,9 +1,8 @@
 //! Keeps track of the other side of a fork, and lets an operator choose the side to keep.
 //!
 //! A fleet has *forked* if two groups of members have passed different decrees under one number. A
-//! side normally gives way when it learns that the other has retired it. But a node believes no
-//! member that it has retired itself. So if each side has retired the other, the operator's latest
-//! order decides.
+//! retirement on one side then binds nobody on the other. A node gives way only to an operator's
+//! *order*, which comes of retiring it by force. If both sides have one, the latest decides.
 
 use std::collections::BTreeMap;
 
@@ -16,7 +15,7 @@ use crate::wire::{Message, Purpose, Standing, VersionVector};
 const MEMORY: Micros = 30 * SECOND;
 /// How often one of those peers is asked again. It may be in no roster.
 const ASK_GAP: Micros = SECOND;
-/// How long an order to give way holds, if no snapshot comes of it.
+/// How long an order to give way is repeated, and how long it holds if no snapshot comes of it.
 const ORDER_LIFE: Micros = 600 * SECOND;
 const MAX_PEERS: usize = 1024;
 
@@ -28,7 +27,9 @@ pub struct Fork {
     /// The time of day at which this node's side was last chosen, by an order here or a retirement.
     chosen_at: Micros,
     /// The peer that this node is to give way to, and until when.
-    order: Option<(Address, Micros)>,
+    order: Option<((Address, MemberId), Micros)>,
+    /// The members that are to give way to this node: the time of day of each order, and until when.
+    overruled: BTreeMap<MemberId, (Micros, Micros)>,
 }
 
 impl Fork {
@@ -37,9 +38,13 @@ impl Fork {
         self.chosen_at = self.chosen_at.max(at);
     }
 
-    /// Whether an operator has ordered this node over to the side of `peer`.
-    pub fn gives_way_to(&self, peer: Address) -> bool {
-        self.order.is_some_and(|it| it.0 == peer)
+    /// The member to whose side an operator has ordered this node.
+    pub fn gives_way_to(&self) -> Option<MemberId> {
+        self.order.map(|((_, member), _)| member)
+    }
+
+    pub fn is_on_other_side(&self, (from, sender): (Address, MemberId)) -> bool {
+        self.peers.get(&from).is_some_and(|(member, _)| *member == sender)
     }
 }
 
@@ -48,10 +53,20 @@ impl Fork {
         self.peers.iter().map(|(address, (member, _))| (*member, *address))
     }
 
+    /// An operator who forces a side away from members takes them for destroyed, and so makes no choice
+    /// between two sides. That takes a retirement once the fork is known, or on the side that they left.
     pub fn overrule(&mut self, node: &mut Node, now: Now, member: MemberId, address: Address) {
         let at = node.clocks().wall(now.steady);
         (self.chosen_at, self.order) = (at, None);
-        if node.durable.has_landmarks() {
+        let is_choice = !self.peers.is_empty() || node.durable.has_followed_force(member);
+        if is_choice && node.durable.has_landmarks() {
+            self.overruled.insert(member, (at, now.steady + ORDER_LIFE));
+            self.repeat_order(node, (address, member));
+        }
+    }
+
+    fn repeat_order(&self, node: &mut Node, (address, member): (Address, MemberId)) {
+        if let Some(&(at, _)) = self.overruled.get(&member) {
             node.out.send(address, Message::GiveWay { member, at });
         }
     }
@@ -60,12 +75,14 @@ impl Fork {
         &mut self,
         node: &mut Node,
         now: Micros,
-        from: Address,
+        peer: (Address, MemberId),
         at: Micros,
     ) {
-        if at > self.chosen_at {
-            self.order = Some((from, now + ORDER_LIFE));
-            node.send_summary(from, Some(Purpose::Exchange), None);
+        if at > self.chosen_at && self.is_on_other_side(peer) {
+            self.overruled.clear();
+            if self.order.replace((peer, now + ORDER_LIFE)).is_none() {
+                node.send_summary(peer.0, Some(Purpose::Exchange), None);
+            }
         }
     }
 
@@ -76,7 +93,7 @@ impl Fork {
         peer: (Address, MemberId),
         its: &VersionVector,
     ) {
-        let (from, sender) = peer;
+        let (from, _) = peer;
         if is_far_ahead_of(node, its) && node.is_ready() && node.durable.has_landmarks() {
             let line = node.durable.line_at(its.decree);
             line.into_iter().for_each(|line| node.out.send(from, Message::Line(line)));
@@ -84,7 +101,9 @@ impl Fork {
         let is_forked = node.durable.has_forked_from(its.decree, its.decree_digest);
         if is_forked && its.standing == Standing::Ready {
             self.note_other_side(node, now, peer);
-        } else if self.peers.get(&from).is_some_and(|(member, _)| *member != sender) {
+        } else if !self.is_on_other_side(peer)
+            || node.durable.decree_digest(its.decree) == Some(its.decree_digest)
+        {
             self.peers.remove(&from);
         }
     }
@@ -93,12 +112,13 @@ impl Fork {
     pub fn is_forked_from(
         &self,
         node: &Node,
-        (from, sender): (Address, MemberId),
+        peer: (Address, MemberId),
         its: &VersionVector,
     ) -> bool {
-        let has_said_so = || self.peers.get(&from).is_some_and(|(member, _)| *member == sender);
-        node.durable.has_forked_from(its.decree, its.decree_digest)
-            || is_far_ahead_of(node, its) && has_said_so()
+        match node.durable.decree_digest(its.decree) {
+            Some(ours) => ours != its.decree_digest,
+            None => self.is_on_other_side(peer),
+        }
     }
 
     pub fn note_other_side(
@@ -110,6 +130,7 @@ impl Fork {
         if self.peers.len() < MAX_PEERS || self.peers.contains_key(&from) {
             self.peers.insert(from, (member, now));
         }
+        self.repeat_order(node, (from, member));
         if node.durable.is_retired(member) {
             // Other peers have been reported as their frames were dropped.
             node.out.act(Action::Rejected { from, reason: FORKED });
@@ -117,16 +138,17 @@ impl Fork {
     }
 
     pub fn watch_other_side(&mut self, node: &mut Node, now: Micros) {
-        let Fork { peers, ask_at, order, .. } = self;
+        let Fork { peers, ask_at, order, overruled, .. } = self;
         if now < *ask_at {
             return;
         }
         *ask_at = now + ASK_GAP;
         peers.retain(|_, (_, at)| now < *at + MEMORY);
+        overruled.retain(|_, (_, until)| now < *until);
         order.take_if(|(_, until)| *until <= now);
         let stalest = peers.iter().min_by_key(|(_, (_, at))| *at).map(|(peer, _)| *peer);
         let latest = peers.iter().max_by_key(|(_, (_, at))| *at).map(|(peer, _)| *peer);
-        for peer in [order.map(|it| it.0).or(stalest), latest].into_iter().flatten() {
+        for peer in [order.map(|((peer, _), _)| peer).or(stalest), latest].into_iter().flatten() {
             node.send_summary(peer, Some(Purpose::Exchange), None);
         }
     }

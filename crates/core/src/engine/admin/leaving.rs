@@ -1,7 +1,8 @@
 //! Lets this node leave its fleet: it gives [notice](crate::fleet_state), or withdraws it.
 
-use crate::consensus::Consensus;
-use crate::consensus::Refusal;
+use std::collections::BTreeSet;
+
+use crate::consensus::{Candidate, Consensus, Presence, Refusal, desired_voters, majority};
 use crate::control::{Control, Decree, Leaver};
 use crate::engine::acks::handover::Handover;
 use crate::engine::node::Node;
@@ -11,7 +12,7 @@ use crate::wire::Purpose;
 
 /// How long the voters have to show that they can decide, and to call a notice off.
 const VOTE_TIME: Micros = 5 * SECOND;
-/// How long it waits for another member to take its seat, while all that are up are leaving too.
+/// How long it waits while too few members are up, and staying, for it to give up its seat.
 const NOBODY_STAYS: Micros = 3 * SECOND;
 const STEP: Micros = 100 * MILLI;
 
@@ -36,7 +37,7 @@ struct Wish {
 enum Step {
     /// A notice stops its node's writes until the voters decide, so they must be in reach first.
     CallingVoters,
-    /// Since when another member has last been seen to stay.
+    /// When it last seemed able to give up its seat.
     Waiting(Micros),
     CallingOff(Refusal),
 }
@@ -133,16 +134,17 @@ impl Leaving {
         match &mut wish.step {
             Step::CallingVoters => {}
             Step::Waiting(since) => {
-                if may_hand_over(node) {
+                let obstacle = obstacle_to_leaving(node);
+                if obstacle.is_none() {
                     *since = now;
                 }
                 if now >= wish.expires.min(*since + NOBODY_STAYS) {
-                    let why = if *since < now { Refusal::NobodyStays } else { Refusal::Busy };
+                    let why = obstacle.unwrap_or(Refusal::Busy);
                     (wish.step, wish.expires) = (Step::CallingOff(why), now + VOTE_TIME);
-                } else if standing.is_none() {
-                    self.give_notice(node);
-                } else {
+                } else if standing.is_some() {
                     ask_a_voter(node);
+                } else if obstacle.is_none() {
+                    self.give_notice(node);
                 }
             }
             Step::CallingOff(why) => match standing {
@@ -185,8 +187,21 @@ fn ask_a_voter(node: &mut Node) {
     }
 }
 
-/// Whether it has no seat, or some member that is up could take that.
-fn may_hand_over(node: &Node) -> bool {
-    let stays = |id| id != node.member && !node.durable.is_leaving(id) && node.is_running(id);
-    !node.durable.voters().contains(&node.member) || node.durable.members().any(|it| stays(it.0))
+/// A voter must first lose its seat, and no decree seats voters of which too few are running.
+fn obstacle_to_leaving(node: &Node) -> Option<Refusal> {
+    let (held, running) = (&node.durable, node.running_members());
+    let voters = BTreeSet::from_iter(held.voters().iter().copied());
+    if !voters.contains(&node.member) {
+        return None;
+    }
+    let presence = |id| if running.contains(&id) { Presence::Up } else { Presence::Away };
+    let staying: Vec<_> = (held.members())
+        .filter(|(id, _)| *id != node.member && !held.is_leaving(*id))
+        .map(|(id, it)| Candidate { id, region: &it.member_info.region, presence: presence(id) })
+        .collect();
+    if staying.iter().all(|it| it.presence != Presence::Up) {
+        return Some(Refusal::NobodyStays);
+    }
+    let seated = desired_voters(&voters, &staying);
+    (seated.intersection(&running).count() < majority(seated.len())).then_some(Refusal::TooFewLeft)
 }

@@ -159,8 +159,13 @@ impl Maintenance {
 
     /// These members' silence so far proves nothing, so it is timed afresh.
     pub fn forget_silence(&mut self, of: impl Fn(MemberId) -> bool) {
-        self.silence.forget(&of);
         self.down_since.retain(|member, _| !of(*member));
+        self.spare(of);
+    }
+
+    /// The same as far as retirement goes. Their processes run, but may be of no use as voters.
+    pub fn spare(&mut self, of: impl Fn(MemberId) -> bool) {
+        self.silence.forget(&of);
         self.replaced_since.retain(|(member, ..), _| !of(*member));
     }
 

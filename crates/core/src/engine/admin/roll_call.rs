@@ -5,9 +5,12 @@
 //! silence counts only while a majority of the voters keeps answering that same question.
 //!
 //! The question is the one that `meshrow wait` sends, with an empty token, so any running member
-//! answers at once.
+//! answers at once. One whose storage has failed has no engine. It may lose its seat, but it is not
+//! gone, so its host [answers](answer_roll_call) the calls that would retire it.
 
 use std::collections::{BTreeMap, BTreeSet};
+
+use bytes::Bytes;
 
 use crate::consensus::Consensus;
 use crate::consensus::{Condition, Refusal};
@@ -21,7 +24,8 @@ use crate::engine::{Action, CHORE};
 use crate::fleet_state::FleetState;
 use crate::ids::{MILLI, MemberId, Micros, SECOND};
 use crate::token::Token;
-use crate::wire::reach::Subject;
+use crate::wire::reach::{self, Subject};
+use crate::wire::{Envelope, Message};
 
 const ROUND: Micros = 250 * MILLI;
 /// A roll call fails once it has gone this long without answers from a majority of the voters.
@@ -32,6 +36,18 @@ const LONGEST: Micros = 60 * SECOND;
 pub const MAX_CALLED: usize = GROUP;
 /// How many peers are asked besides the voters: of the member's region, and as many of this node's nearest.
 const PEERS: usize = 16;
+/// The upper half of the ticket of a roll call that comes before a retirement.
+const TO_RETIRE: u64 = 0x7265_7469;
+
+/// What a process that holds the directory of `member`, and has no engine, answers to a frame.
+pub fn answer_roll_call(member: MemberId, frame: &[u8]) -> Option<Bytes> {
+    let Envelope { fleet, message, .. } = Envelope::decode(frame).ok()?;
+    let Message::Reach(reach::Message::Ask { subject, .. }) = message else { return None };
+    let is_called =
+        subject.ticket >> 32 == TO_RETIRE && subject.token()? == Token { write: None, found: None };
+    let held = reach::Message::Held { ticket: subject.ticket, by: vec![member], admission: 0 };
+    is_called.then(|| Envelope { fleet, member, message: Message::Reach(held) }.encode())
+}
 
 /// What goes to the voters if the members prove silent.
 #[derive(Debug)]
@@ -163,7 +179,8 @@ impl RollCalls {
             ask_at: now,
             hopeful_at: now,
         };
-        self.0.insert(node.rng.u64(..), call);
+        let (ticket, retires) = (node.rng.u64(..), !call.proposal.decree.retirees().is_empty());
+        self.0.insert(if retires { TO_RETIRE << 32 | ticket >> 32 } else { ticket }, call);
     }
 
     /// Whether a chore waits for a roll call.
@@ -234,14 +251,28 @@ fn end_roll_call(
     verdict: Result<(), Refusal>,
 ) {
     let request = proposal.request;
+    let retirees = proposal.decree.retirees();
     match verdict {
+        Ok(()) if request == CHORE && has_half_fallen_silent(node, &retirees) => {}
         Ok(()) if node.has_voice() => proposal.submit(consensus, now),
         _ if request != CHORE => {
             let result = Err(verdict.err().unwrap_or(Refusal::Busy));
             node.out.act(Action::Decided { request, result });
         }
+        Err(Refusal::Running(member)) if !retirees.is_empty() => {
+            maintenance.spare(|id| id == member)
+        }
         Err(Refusal::Running(member)) => maintenance.forget_silence(|id| id == member),
         Err(Refusal::NoMajority { .. }) => maintenance.forget_silence(|_| true),
         _ => {}
     }
+}
+
+/// Whether these would be retired for their silence, though half of the fleet has since fallen silent.
+fn has_half_fallen_silent(node: &Node, retirees: &[MemberId]) -> bool {
+    let (held, running) = (&node.durable, node.running_members());
+    let is_silent = |id: &MemberId| *id != node.member && !running.contains(id);
+    let started = held.members().filter(|(_, it)| it.started.is_some()).map(|(id, _)| id);
+    retirees.iter().any(|id| !held.is_replaced(*id))
+        && !held.keeps_most_without(&Vec::from_iter(started.filter(is_silent)))
 }

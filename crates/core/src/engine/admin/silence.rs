@@ -32,6 +32,10 @@ impl Silence {
             Some((id, known.copied().unwrap_or((now, heard))))
         };
         self.since = silent.take_while(|_| self.limit.is_some()).filter_map(timed).collect();
+        if !held.keeps_most_without(&Vec::from_iter(self.since.keys().copied())) {
+            // This node may be on the side that is cut off, so the time counts against nobody.
+            self.since.clear();
+        }
     }
 
     pub fn forget(&mut self, of: impl Fn(MemberId) -> bool) {
@@ -45,8 +49,7 @@ impl Silence {
     pub fn suspension(&self, now: Micros, held: &FleetState) -> Option<Decree> {
         let due = self.silent_for(now, SUSPEND_AFTER.min(self.limit? / 2));
         let due: Vec<_> = due.filter(|id| !held.is_suspended(*id)).take(MAX_CALLED).collect();
-        let is_due =
-            !due.is_empty() && held.keeps_most_without(&Vec::from_iter(self.silent_for(now, 0)));
+        let is_due = !due.is_empty();
         Some(Decree::Suspend(due)).filter(|it| is_due && held.allows(it))
     }
 

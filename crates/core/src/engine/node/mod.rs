@@ -28,6 +28,9 @@ pub struct Node {
     pub state: State,
     /// Only start-up changes this.
     pub trust: DiskTrust,
+    /// Its directory is a copy, such as a restored backup, and only members that its side has forced out
+    /// answer. That side may be gone, or this may be all that is left of it, so neither takes the other's state.
+    pub is_rival_copy: bool,
     pub clone_detector: CloneDetector,
     pub overlay: Overlay,
     /// Live peers, nearest first.
@@ -60,6 +63,7 @@ impl Node {
             } else {
                 DiskTrust::Proven
             },
+            is_rival_copy: false,
             clone_detector: CloneDetector::new(member, origin, member_info.address, fleet_state),
             overlay: Overlay::new(member_info.address, &member_info.region, rng.u64(..), now),
             nearest: Vec::new(),

@@ -2,6 +2,7 @@
 
 use crate::engine::State;
 use crate::engine::node::Node;
+use crate::fleet_state::FleetState;
 use crate::ids::Address;
 use crate::wire::abridged::WORTH_ABRIDGING;
 use crate::wire::{Message, Purpose, Reply, Standing, Tag, VersionVector};
@@ -35,6 +36,9 @@ impl Node {
     }
 
     pub fn summary(&self, is_ready: bool) -> VersionVector {
+        if self.is_rival_copy {
+            return VersionVector::of(&FleetState::default(), Standing::Outsider);
+        }
         let standing = match self.state {
             State::Expelled => Standing::Outsider,
             _ if !self.durable.has_history(self.member) => Standing::Outsider,

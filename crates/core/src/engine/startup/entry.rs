@@ -24,6 +24,13 @@ impl Startup {
         self.seeds.agreed = fleet;
         self.join_at = Micros::MAX;
     }
+
+    pub fn give_up_joining(&mut self) -> bool {
+        if self.join_at == 0 {
+            self.join_at = Micros::MAX;
+        }
+        self.join_at == Micros::MAX
+    }
 }
 
 impl Starter<'_> {
@@ -216,6 +223,7 @@ impl Starter<'_> {
             .and_then(|()| self.advance_move(now, &passage).map_or(Ok(()), Err));
         let obstacle = match (passage, may_start, self.node.clone_detector.former_address()) {
             (Passage::Expelled, ..) => return State::Expelled,
+            (Passage::Closed(_), ..) if self.node.is_rival_copy => Obstacle::RivalCopy,
             (_, Err(obstacle), _) | (Passage::Closed(obstacle), ..) => obstacle,
             (Passage::Open { alone: false }, _, Some(former)) => Obstacle::Moved(former),
             (Passage::Open { alone }, ..) => {

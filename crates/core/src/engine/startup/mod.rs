@@ -62,7 +62,7 @@ pub struct Startup {
     /// Present until the run has written its start.
     pub gate: Option<Gate>,
     pub seeds: Seeds,
-    /// When it may next ask to be admitted.
+    /// When it may next ask to be admitted. It is zero until it has asked.
     join_at: Micros,
     /// When it may next ask the writer for its start.
     start_at: Micros,

@@ -18,6 +18,10 @@ pub enum Obstacle {
         "its seed {0} belongs to another fleet than its data; empty its directory, or correct the seeds"
     )]
     ForeignSeed(Address),
+    #[error(
+        "its data comes from a side of the fleet that used force, and only members which that side retired answer; start that side's members, or empty its directory to join these"
+    )]
+    RivalCopy,
     #[error("it is catching up with its peers")]
     Behind,
     #[error("it is checking that its peers hold every write that it does")]

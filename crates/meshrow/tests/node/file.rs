@@ -1,10 +1,11 @@
 //! The SQLite file, read by a stock `sqlite3` in another process.
 
 use std::io::{BufRead, BufReader, Lines, Write};
+use std::os::unix::fs::FileExt;
 use std::process::{Child, ChildStdout, Command, Stdio};
 
 use crate::catch_up::{leave_only_a_snapshot, write_much};
-use crate::harness::{TestFleet, converges, eventually};
+use crate::harness::{TestFleet, converges, eventually, numbers};
 
 /// One read-only connection, which is never opened again.
 struct Shell {
@@ -81,6 +82,41 @@ fn one_stock_connection_stays_current_through_restarts_a_schema_change_and_a_sna
     spread(peer.write("UPDATE items SET note = 'last' WHERE id = 0").token());
     assert_eq!(file.ask("SELECT * FROM items WHERE id = 0"), "0|2|last");
     assert_eq!(file.ask("PRAGMA integrity_check"), "ok");
+}
+
+#[test]
+fn an_open_connection_reads_the_right_tables_after_the_wal_is_repaired() {
+    let fleet = TestFleet::up(3, 1);
+    let (node, names) = (fleet.n(0), Vec::from_iter((0..40).map(|it| format!("t{it}"))));
+    let path = node.status()["db_path"].as_str().unwrap().to_owned();
+    node.write(&format!(
+        "{} INSERT INTO items SELECT i, hex(randomblob(50)) FROM n",
+        numbers(25_000)
+    ))
+    .ok();
+    node.post("/v1/compact", "").ok();
+    for id in (1..20_000).step_by(1000) {
+        node.write(&format!("UPDATE items SET value = hex(randomblob(50)) WHERE id = {id}")).ok();
+    }
+    // This is built in the background, so a replay gives the later tables other pages.
+    node.migrate("CREATE INDEX few ON items (value) WHERE id <= 100").ok();
+    for name in &names {
+        node.migrate(&format!("CREATE TABLE {name} (name TEXT PRIMARY KEY)")).ok();
+        node.write(&format!("INSERT INTO {name} VALUES ('{name}')")).ok();
+    }
+    let mut file = Shell::open(&path);
+    let cookie = file.ask("SELECT schema_version FROM t0, pragma_schema_version");
+
+    fleet.kill("n0").unwrap();
+    let wal = std::fs::File::options().write(true).open(format!("{path}-wal")).unwrap();
+    wal.write_all_at(b"damage", 50_000).unwrap();
+    fleet.start("n0").unwrap();
+    let indexed = "SELECT value FROM items INDEXED BY few WHERE id <= 100";
+    eventually("the index is built", || fleet.n(0).query("", indexed).status == 200);
+    for name in &names {
+        assert_eq!(&file.ask(&format!("SELECT name FROM {name}")), name);
+    }
+    assert_ne!(file.ask("PRAGMA schema_version"), cookie);
 }
 
 #[test]

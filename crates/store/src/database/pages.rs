@@ -2,8 +2,10 @@
 
 use std::path::Path;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 
 use rusqlite::Connection;
+use rusqlite::config::DbConfig::SQLITE_DBCONFIG_DEFENSIVE;
 
 use super::Database;
 use crate::durable::{Checkpointer, Durability, Pages, Publication};
@@ -28,7 +30,22 @@ impl Database {
     /// While the file is hidden, every read by another program fails, on open connections too. It
     /// stays so through restarts, and a new file begins so. Call it between batches.
     pub fn set_hidden(&mut self, is_hidden: bool) -> Result<()> {
+        if !is_hidden && self.live()?.checksums().is_hidden.load(Relaxed) {
+            self.renew_schema_cookie()?;
+        }
         self.live()?.set_hidden(&self.conn, is_hidden)
+    }
+
+    /// A connection keeps its tables' root pages for as long as SQLite's schema cookie is the same. A
+    /// hidden file may have gone back, and counted up to the same cookie with other pages. Nothing says
+    /// which cookies were shown before that, so the next is random.
+    fn renew_schema_cookie(&mut self) -> Result<()> {
+        self.capture.detach(&self.conn)?;
+        self.conn.set_db_config(SQLITE_DBCONFIG_DEFENSIVE, false)?;
+        let set = self.conn.pragma_update(None, "schema_version", fastrand::i32(1 << 20..15 << 27));
+        self.conn.set_db_config(SQLITE_DBCONFIG_DEFENSIVE, true)?;
+        set?;
+        self.reload_schema()
     }
 
     /// From now on the file can be read without its write-ahead log only while it is closed. That lasts

@@ -42,6 +42,7 @@ pub mod engine;
 pub mod fleet_state;
 pub mod ids;
 pub mod lane;
+pub mod mapped;
 pub mod overlay;
 pub mod preview;
 pub mod replica;

@@ -22,6 +22,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::control::Control;
 use crate::ids::{HlcTimestamp, Micros, OriginId, TxnId};
+use crate::mapped;
 
 /// The most bytes of encoded row effects in one transaction.
 pub const MAX_ROWS_BYTES: usize = 320 << 20;
@@ -111,7 +112,7 @@ impl Txn {
         let rows = bytes.split_off(bytes.len() - rest.len());
         let Head { id, time, deps, control } = head;
         let control = control.map(|control| Box::new(control.upgraded()));
-        Ok(Self { id, time, deps, control, head: bytes, rows })
+        Ok(Self { id, time, deps, control, head: mapped::into_memory(bytes), rows })
     }
 
     pub fn id(&self) -> TxnId {
@@ -167,7 +168,9 @@ impl Txn {
             let data = if start >= head {
                 self.rows.slice(rows)
             } else {
-                [&self.head[start..end.min(head)], &self.rows[rows]].concat().into()
+                [&self.head[start..end.min(head)], &mapped::in_memory(&self.rows[rows])]
+                    .concat()
+                    .into()
             };
             Fragment { id: self.id, index, total: total as u32, data }
         })
@@ -225,11 +228,9 @@ enum WireFragment {
 
 impl From<Fragment> for WireFragment {
     fn from(fragment: Fragment) -> Self {
-        if fragment.count() == 1 {
-            return Self::Whole(fragment.data);
-        }
-        let Fragment { id, index, total, data } = fragment;
-        Self::Part { id, index, total, data }
+        let (count, Fragment { id, index, total, data }) = (fragment.count(), fragment);
+        let data = mapped::into_memory(data);
+        if count == 1 { Self::Whole(data) } else { Self::Part { id, index, total, data } }
     }
 }
 

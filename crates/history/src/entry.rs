@@ -18,6 +18,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use meshrow_core::fleet_state::FleetState;
 use meshrow_core::ids::{HlcTimestamp, Micros, OriginId};
+use meshrow_core::mapped;
 use serde::{Deserialize, Serialize};
 
 use crate::{Span, Spans};
@@ -133,6 +134,7 @@ impl Encoder {
         let parts = [&self.head[..], &entry.rows, entry.before.as_deref().unwrap_or_default()];
         let (len, mut sum) = (parts.iter().map(|it| it.len()).sum(), crc32fast::Hasher::new());
         parts.iter().for_each(|part| sum.update(part));
+        parts.into_iter().for_each(mapped::confirm);
         out.write_all(&u32::try_from(len).map_err(io::Error::other)?.to_le_bytes())?;
         out.write_all(&sum.finalize().to_le_bytes())?;
         parts.iter().try_for_each(|part| out.write_all(part))?;

@@ -2,6 +2,7 @@
 
 use bytes::Bytes;
 use meshrow_api::{self as api, ApiError, ChangeKind, Code, QueryEvent};
+use meshrow_core::mapped::Watch;
 use meshrow_store::Spool;
 use rusqlite::types::ValueRef;
 use serde::Serialize;
@@ -115,6 +116,7 @@ impl Lines {
     pub fn rewind(&mut self, (len, count): (usize, u64), spool: Spool) -> Result<()> {
         let old = std::mem::replace(&mut self.spool, spool).finish()?;
         self.count = count;
+        let _watch = Watch::over(&old[..len]);
         let mut pieces = old[..len].chunks(64 << 10);
         Ok(pieces.try_for_each(|piece| self.spool.append(|out| out.extend_from_slice(piece)))?)
     }

@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use meshrow_api::{ApiError, Code, QueryEvent};
+use meshrow_core::mapped;
 use meshrow_store::Feed;
 use tokio::sync::{oneshot, watch};
 use tokio::time::Instant;
@@ -177,7 +178,7 @@ impl Listener {
         if self.start.boundaries {
             let boundary = self.boundary();
             if changes.len() <= JOINED_BYTES {
-                return [changes, boundary].concat().into();
+                return [mapped::into_memory(changes), boundary].concat().into();
             }
             self.ready.push_back(boundary);
         }

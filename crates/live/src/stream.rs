@@ -7,6 +7,7 @@ use std::time::Instant;
 
 use bytes::Bytes;
 use meshrow_api::ApiError;
+use meshrow_core::mapped;
 use meshrow_store::Caller;
 use parking_lot::Mutex;
 use tokio::sync::{oneshot, watch};
@@ -181,7 +182,9 @@ impl Log {
         }
         let Chunk { after, lines, .. } = &self.chunks[next - 1];
         let seen = lines.split_inclusive(|byte| *byte == b'\n').take((last - after) as usize);
-        let lines = lines.slice(seen.map(<[u8]>::len).sum::<usize>()..);
+        let seen = seen.map(<[u8]>::len).sum::<usize>();
+        mapped::confirm(&lines[..seen]);
+        let lines = lines.slice(seen..);
         Ok(Some((lines, self.chunks.get(next).map_or(self.last, |chunk| chunk.after))))
     }
 

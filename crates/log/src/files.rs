@@ -97,7 +97,8 @@ pub(crate) fn begin_writing_out(_: &File, _: u64) {}
 
 /// Maps part of a file, so that large values cost page cache and no heap.
 ///
-/// The range must lie in a file that only this process writes, and never change again.
+/// The range must lie in a file that only this process writes, and never change again. Check the
+/// result, and read it as [`meshrow_core::mapped`] says.
 #[allow(unsafe_code)]
 pub fn map(file: &File, offset: u64, len: usize) -> io::Result<Bytes> {
     if file.metadata()?.len() < offset + len as u64 {
@@ -106,5 +107,5 @@ pub fn map(file: &File, offset: u64, len: usize) -> io::Result<Bytes> {
     // SAFETY: the range exists, and callers map only finished bytes of files in the locked data
     // directory, which are never rewritten or truncated. Unlinking keeps a mapping valid.
     let mapping = unsafe { memmap2::MmapOptions::new().offset(offset).len(len).map(file)? };
-    Ok(Bytes::from_owner(mapping))
+    Ok(meshrow_core::mapped::adopt(mapping))
 }

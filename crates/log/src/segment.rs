@@ -6,6 +6,7 @@ use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 
 use bytes::Bytes;
+use meshrow_core::mapped;
 
 use crate::format::{self, RECORD_HEADER, RecordHeader, SEGMENT_HEADER};
 use crate::{Error, Position, Record, files};
@@ -92,7 +93,7 @@ impl Segment {
         if crc32fast::hash(&payload) != header.body_crc {
             return Err(Error::Damaged(at));
         }
-        let note = payload.split_off(header.payload_len as usize);
+        let note = mapped::into_memory(payload.split_off(header.payload_len as usize));
         Ok((Record { id: header.id, payload, note }, header.record_len()))
     }
 

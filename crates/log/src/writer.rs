@@ -8,6 +8,7 @@ use std::time::{Duration, Instant};
 use std::{fs, io, mem, panic, thread};
 
 use meshrow_core::ids::TxnId;
+use meshrow_core::mapped;
 
 use crate::brake::Brake;
 use crate::format::{self, BLOCK, MAX_RECORD, RecordHeader, SEGMENT_HEADER};
@@ -174,10 +175,13 @@ impl Log {
             body_crc: format::crc_of(body()),
             synced: self.synced as u32,
         };
+        // Or damage would be written under a checksum that matches it.
+        mapped::attempt(|| body().for_each(mapped::confirm)).map_err(io::Error::other)?;
         self.batch.push((id, offset as u32, header.payload_len));
         self.push(&header.encode(self.id(), at))?;
         for part in body() {
             self.push(part)?;
+            mapped::confirm(part);
         }
         Ok(at)
     }

@@ -31,6 +31,30 @@ pub struct Sorter {
     runs: Vec<Run>,
 }
 
+/// Writes a run, and takes the checksum of each block.
+struct Summing<'a> {
+    file: &'a File,
+    len: usize,
+    sums: Vec<u32>,
+}
+
+impl Write for Summing<'_> {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        let (block, room) = (self.len / BUFFER_BYTES, BUFFER_BYTES - self.len % BUFFER_BYTES);
+        let part = &bytes[..bytes.len().min(room)];
+        self.file.write_all(part)?;
+        self.sums.resize(block + 1, 0);
+        let mut hasher = crc32fast::Hasher::new_with_initial(self.sums[block]);
+        hasher.update(part);
+        (self.sums[block], self.len) = (hasher.finalize(), self.len + part.len());
+        Ok(part.len())
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        Ok(())
+    }
+}
+
 struct Item {
     /// The key's first bytes, which settle most comparisons without a cache miss.
     prefix: [u64; 3],
@@ -76,15 +100,18 @@ impl Sorter {
             Some(file) => file,
             None => self.file.insert(tempfile::tempfile_in(&self.sorting.dir)?.into()),
         };
-        let mut out = BufWriter::with_capacity(BUFFER_BYTES, &**file);
+        let mut out =
+            BufWriter::with_capacity(BUFFER_BYTES, Summing { file, len: 0, sums: Vec::new() });
         for Item { at, .. } in self.items.drain(..) {
             let [key, value] = lengths(&self.pairs[at..]);
             out.write_all(&self.pairs[at..][..HEADER + key + value])?;
         }
         let start = self.runs.last().map_or(0, |run| run.left.end);
-        self.runs.push(Run { file: file.clone(), left: start..start + self.pairs.len() as u64 });
+        let Summing { len, sums, .. } = out.into_inner()?;
+        let (left, sums) = (start..start + len as u64, sums.into_iter());
+        self.runs.push(Run { file: file.clone(), left, sums });
         self.pairs.clear();
-        out.flush()
+        Ok(())
     }
 
     pub fn finish(mut self) -> io::Result<Sorted> {
@@ -104,16 +131,21 @@ impl Sorter {
     }
 }
 
-/// A sorted part of the file.
+/// A sorted part of the file. Each read must have room for a whole block, which is checked.
 struct Run {
     file: Arc<File>,
     left: Range<u64>,
+    sums: std::vec::IntoIter<u32>,
 }
 
 impl Read for Run {
     fn read(&mut self, out: &mut [u8]) -> io::Result<usize> {
-        let len = out.len().min((self.left.end - self.left.start) as usize);
+        let len = BUFFER_BYTES.min((self.left.end - self.left.start) as usize);
         self.file.read_exact_at(&mut out[..len], self.left.start)?;
+        if len > 0 && self.sums.next() != Some(crc32fast::hash(&out[..len])) {
+            let why = "a temporary file does not match its checksum, so the disk may be failing";
+            return Err(io::Error::other(why));
+        }
         self.left.start += len as u64;
         Ok(len)
     }
@@ -172,6 +204,17 @@ impl Sorted {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_flipped_bit_in_a_run_is_an_error() {
+        let mut sorter = Sorter::new(Sorting { memory: 1 << 20, dir: std::env::temp_dir() });
+        (0..30_000_u32).for_each(|at| sorter.push(&at.to_be_bytes(), &[6; 88]).unwrap());
+        sorter.file.as_ref().unwrap().write_all_at(&[7], 300_050).unwrap();
+        let mut sorted = sorter.finish().unwrap();
+        while let Ok(pair) = sorted.next() {
+            assert_eq!(pair.unwrap().1, [6; 88]);
+        }
+    }
 
     #[test]
     fn pairs_come_out_by_key_and_then_as_they_went_in_however_little_memory_there_is() {

@@ -10,6 +10,7 @@ use std::sync::Arc;
 
 use bytes::{Buf, Bytes};
 use meshrow_api::{ApiError, Code, Value, ValueRef};
+use meshrow_core::mapped;
 use meshrow_store::{Column, RowSink, Spool, budget};
 use meshrow_values::{
     Array, Interval, Zone, is_regular, numeric_to_binary, opaque_to_binary, print_float,
@@ -63,6 +64,7 @@ impl Rows {
             at + 1 + u32::from_be_bytes(length) as usize
         };
         let end = (0..limit).fold(0, next);
+        mapped::confirm(self.messages.get(..end).unwrap_or(&self.messages));
         self.count -= limit;
         (self.messages.split_to(end), limit)
     }

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use bytes::BytesMut;
 use meshrow_api::ApiError;
+use meshrow_core::mapped;
 use meshrow_node::bring_along;
 use meshrow_store::budget::{self, Reservation};
 use pgwire::messages::data::{FieldDescription, RowDescription};
@@ -184,14 +185,17 @@ impl Wire {
         self.send(RowDescription::new(fields.iter().enumerate().map(describe).collect()))
     }
 
-    /// Sends messages that are encoded already. Many go straight from where they are.
+    /// Sends messages that are encoded already. They may be mapped.
     pub async fn send_encoded(&mut self, messages: &[u8]) -> Result<()> {
         if messages.len() < BUFFER_BYTES {
-            self.output.extend_from_slice(messages);
+            self.output.extend_from_slice(&mapped::in_memory(messages));
             return self.make_room().await;
         }
         self.flush().await?;
-        Ok(self.socket.write_all(messages).await?)
+        for piece in messages.chunks(mapped::PIECE_BYTES) {
+            self.socket.write_all(&mapped::in_memory(piece)).await?;
+        }
+        Ok(())
     }
 
     /// Keeps a long pipeline's replies from piling up.

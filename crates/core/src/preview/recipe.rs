@@ -9,6 +9,7 @@ use xxhash_rust::xxh3::xxh3_128;
 
 use super::RECIPES;
 use crate::ids::TxnId;
+use crate::mapped::Watch;
 use crate::txn::{MAX_ROWS_BYTES, Txn};
 
 /// Stretches are found by samples of this length, which lie this far apart in the preview.
@@ -44,6 +45,7 @@ fn common(a: &[u8], b: &[u8]) -> usize {
 impl Recipe {
     /// Gives nothing if the two have too little in common.
     pub fn new(preview: &Txn, rows: &Bytes) -> Option<Self> {
+        let _watch = Watch::over(rows);
         let (old, mut parts) = (&preview.rows()[..], Vec::new());
         let samples = (0..old.len()).step_by(STRIDE).rev();
         let samples: HashMap<&[u8; SAMPLE], _> =

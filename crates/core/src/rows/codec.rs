@@ -40,6 +40,7 @@ use super::{
     ColumnId, Effect, EffectRef, Knew, LongValue, Op, TableId, Value, ValueRef, put_varint,
     take_varint,
 };
+use crate::mapped::Watch;
 
 const SAME_SHAPE: u64 = 0;
 // No shape starts with one of these. Each holds for all inserts and deletes up to the next.
@@ -187,8 +188,12 @@ impl KeylessWriter {
 }
 
 /// Decodes one transaction's effects, one at a time, reusing its buffers.
+///
+/// The input may be [mapped](crate::mapped), so drop the reader before anything that it gave is
+/// committed or sent.
 #[derive(Default)]
 pub struct EffectReader<'a> {
+    watch: Watch,
     input: &'a [u8],
     len: usize,
     /// One for each op, since those of one op are much alike and so can reuse each other's memory.
@@ -200,13 +205,16 @@ pub struct EffectReader<'a> {
 
 impl<'a> EffectReader<'a> {
     pub fn new(input: &'a [u8]) -> Self {
-        let (effects, op, knew) = Default::default();
-        Self { input, len: input.len(), effects, op, knew, started: false }
+        let mut reader = Self::default();
+        reader.restart(input);
+        reader
     }
 
     /// Goes on with another transaction, in the same buffers.
     pub fn restart(&mut self, input: &'a [u8]) {
         (self.input, self.len, self.knew, self.started) = (input, input.len(), Knew::Own, false);
+        self.watch = Watch::over(input);
+        self.watch.set_read(0);
     }
 
     /// The same, for one that lives longer or less long.
@@ -225,7 +233,7 @@ impl<'a> EffectReader<'a> {
     }
 
     /// Like [`read`](Self::read), but copies no long value. It lists each in `long`, with its place
-    /// among the key's and then the cells' values, and leaves a null there.
+    /// among the key's and then the cells' values, and leaves a null there. The effect is confirmed.
     pub fn read_around(
         &mut self,
         long: &mut Vec<(usize, LongValue<'a>)>,
@@ -237,7 +245,9 @@ impl<'a> EffectReader<'a> {
             *value = Value::Null;
             Some(())
         });
-        Ok(read?.map(|(effect, _)| &*effect))
+        let is_there = read?.is_some();
+        self.watch.confirm();
+        Ok(is_there.then(|| &self.effects[self.op as usize]))
     }
 
     #[inline]
@@ -246,11 +256,14 @@ impl<'a> EffectReader<'a> {
         take: impl FnMut(usize, &mut &'a [u8], &mut Value) -> Option<()>,
     ) -> Result<Option<(&mut Effect, Range<usize>)>, DecodeError> {
         let Some(&first) = self.input.first() else { return Ok(None) };
+        // If it fails, the cause may be anywhere.
+        self.watch.set_read(self.len);
         if let KNEW_OWN | KNEW_DELETE | KNEW_NOTHING = first {
             self.knew = take_knew(&mut self.input).ok_or(DecodeError)?;
         }
         let start = self.len - self.input.len();
         self.advance(take).ok_or(DecodeError)?;
+        self.watch.set_read(self.len - self.input.len());
         let effect = &mut self.effects[self.op as usize];
         effect.knew = if self.op == Op::Update { Knew::Own } else { self.knew };
         Ok(Some((effect, start..self.len - self.input.len())))

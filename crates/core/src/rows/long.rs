@@ -3,6 +3,7 @@
 use std::borrow::Cow;
 
 use super::codec::HEX_PAIRS;
+use crate::mapped::in_memory;
 
 /// UTF-8 has at most this many bytes after a character's first.
 const MOST_FOLLOWERS: usize = 3;
@@ -28,8 +29,10 @@ impl<'a> LongValue<'a> {
             let end = size + ahead.take_while(|byte| *byte & 0xc0 == 0x80).count();
             rest.split_off(..end.min(rest.len())).filter(|it| !it.is_empty())
         });
-        let unpack = |packed: &[u8]| packed.iter().flat_map(|it| HEX_PAIRS[*it as usize]).collect();
-        plain.map(Cow::from).chain(self.packed.chunks(size.div_ceil(2)).map(unpack))
+        let unpack = |packed: &[u8]| {
+            in_memory(packed).iter().flat_map(|it| HEX_PAIRS[*it as usize]).collect()
+        };
+        plain.map(in_memory).chain(self.packed.chunks(size.div_ceil(2)).map(unpack))
     }
 }
 

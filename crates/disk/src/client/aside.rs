@@ -12,6 +12,7 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use meshrow_core::ids::HlcTimestamp;
+use meshrow_core::mapped;
 use meshrow_core::threshold::{Path, Threshold};
 use meshrow_model::{ApiError, Code};
 use meshrow_store::budget::{STACK_BYTES, cpu_time};
@@ -99,7 +100,12 @@ impl Aside {
         let state = aside.state.clone();
         let run = move || {
             let own = (!is_second).then_some(own);
-            let local = state.run(&shared, &request, run_time, own).map_err(|error| match error {
+            let local = mapped::attempt(|| state.run(&shared, &request, run_time, own));
+            let local = local.unwrap_or_else(|damage| {
+                tracing::error!("a write is refused: {damage}");
+                Err(Error::Storage(format!("{damage}; nothing was written")))
+            });
+            let local = local.map_err(|error| match error {
                 Error::Blocked => error,
                 // A failure in a workspace is none of the writer's.
                 error => Error::Client(error.into()),

@@ -11,6 +11,7 @@ use std::time::Instant;
 use bytes::Bytes;
 use meshrow_core::fleet_state::FleetState;
 use meshrow_core::ids::Address;
+use meshrow_core::mapped;
 use meshrow_core::transfer::{CHUNK_BYTES, ImageId, Manifest, Message, Route};
 use meshrow_store::{Blanked, PageSnapshot};
 
@@ -123,6 +124,7 @@ pub fn recent_log(log: &meshrow_log::Reader, fleet_state: &FleetState) -> Vec<u8
     for txn in txns {
         tail.extend_from_slice(&(txn.len() as u32).to_le_bytes());
         tail.extend_from_slice(&txn);
+        mapped::confirm(&txn);
     }
     tail
 }

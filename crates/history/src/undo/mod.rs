@@ -15,6 +15,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use foldhash::{HashMap, HashSet};
 use meshrow_core::ids::{HlcTimestamp, Micros, OriginId};
+use meshrow_core::mapped::Watch;
 use meshrow_core::rows::{Effect, EffectReader, Op, Value, ValueRef};
 use meshrow_model::{ApiError, Code};
 use meshrow_schema::{Catalog, Fit, Table};
@@ -132,6 +133,7 @@ impl Undoing {
             rows.entry(row).or_insert(first).effects += 1;
             Ok(())
         })?;
+        let _watch = Watch::over(&before);
         for old in OldRows::new(&before) {
             let old = old.map_err(unreadable)?;
             let table = match catalog.fit(old.table, old.cells.iter().map(|cell| cell.0)) {
@@ -247,7 +249,7 @@ impl Undoing {
                 Ok(())
             })
         };
-        let mut bytes = 0;
+        let (mut bytes, _watch) = (0, Watch::over(&self.before));
         for_each_row(self.schema.catalog(), &self.entry.rows, |row, table, effect| {
             if self.only_gives_way && !self.rivals.contains_key(&row) {
                 return Ok(());

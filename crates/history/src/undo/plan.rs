@@ -7,6 +7,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use meshrow_core::ids::HlcTimestamp;
+use meshrow_core::mapped::Watch;
 use meshrow_core::rows::{ColumnId, Effect, EffectWriter, Op, TableId, Value};
 use meshrow_model::{
     self as model, ApiError, Code, LeftAlone, Statement, StatementResult, TableChanges,
@@ -143,7 +144,8 @@ impl Plan {
             Ok(())
         })?;
         let keys = std::mem::replace(&mut self.keys, Spool::new(self.dir.clone())).finish();
-        let mut rest = &keys.map_err(unreadable)?[..];
+        let keys = keys.map_err(unreadable)?;
+        let (mut rest, _watch) = (&keys[..], Watch::over(&keys));
         while let Ok(((id, key), after)) = postcard::take_from_bytes::<(_, Vec<Value>)>(rest) {
             let table = schema.catalog().table_by_id(id).expect("its rows were read");
             if !written.contains(&row_id(table, &key)) {
@@ -231,8 +233,9 @@ struct Parameters(Bytes);
 
 impl Input for Parameters {
     fn records(&self) -> Box<dyn Iterator<Item = Result<Record, ApiError>> + '_> {
-        let (mut rest, mut number) = (&self.0[..], 0);
+        let (mut rest, mut number, watch) = (&self.0[..], 0, Watch::over(&self.0));
         Box::new(std::iter::from_fn(move || {
+            let _kept = &watch;
             rest.first()?;
             let read = postcard::take_from_bytes::<[Vec<Value>; 3]>(std::mem::take(&mut rest));
             Some(read.map_err(unreadable).map(|(parts, after)| {

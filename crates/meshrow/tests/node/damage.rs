@@ -1,5 +1,6 @@
 //! Damage is found, stays on its node, and is repaired with no operator.
 
+mod mapped;
 mod rescue;
 mod salvage;
 mod unnoticed;

@@ -1,6 +1,7 @@
 //! The HTTP interface: HTTP/1.1 and HTTP/2, with or without TLS.
 
 mod body;
+mod confirmed;
 mod connection;
 mod guard;
 mod history;

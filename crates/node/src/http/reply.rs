@@ -34,7 +34,7 @@ impl IntoResponse for Failure {
 }
 
 pub(super) fn with_type(content_type: &'static str, body: impl Into<Body>) -> Response {
-    let mut response = Response::new(body.into());
+    let mut response = Response::new(super::confirmed::body(body.into()));
     response.headers_mut().insert(CONTENT_TYPE, HeaderValue::from_static(content_type));
     response
 }

@@ -6,6 +6,7 @@ use std::ops::RangeInclusive;
 use bytes::Bytes;
 use encoding_rs::{Decoder, DecoderResult};
 use meshrow_api::{ApiError, Code, Value};
+use meshrow_core::mapped::Watch;
 use meshrow_store::{Input, Record, Spool, budget};
 
 use super::fields::{Field, Fields, LONG_BYTES};
@@ -127,7 +128,9 @@ impl Data {
         let mut header = self.options.header;
         let left_at = |part| self.bytes.len() - self.bytes.len() * part / count;
         let left = left_at(part + 1) + usize::from(part + 1 < count)..=left_at(part);
+        let watch = Watch::over(&self.bytes);
         std::iter::from_fn(move || {
+            let _kept = &watch;
             let values = self.next_values(&mut fields, &mut header, &left).transpose()?;
             let place = |error: Error| Error {
                 message: format!("{}, in line {}", error.message, fields.line),

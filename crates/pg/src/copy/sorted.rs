@@ -4,6 +4,7 @@ use std::{io, panic, thread};
 
 use bytes::Bytes;
 use meshrow_api::{ApiError, Code, Value, ValueRef};
+use meshrow_core::mapped::Watch;
 use meshrow_core::rows::{put_varint, take_varint};
 use meshrow_store::budget::STACK_BYTES;
 use meshrow_store::{Borrower, Input, Record, Spool};
@@ -47,13 +48,17 @@ impl Sorted {
             ended.map(|it| it.unwrap_or_else(|it| panic::resume_unwind(it))).collect::<Result<_>>()
         })?;
         let (sorted, mut starts) = (Self { parts, starts: Bytes::new(), width }, spool());
-        let mut next = 0;
+        let (mut next, _watches) = (0, sorted.watches());
         while sorted.part_from(next).is_some() {
             for (_, start) in sorted.sort_lot(&mut next).ok_or_else(unreadable)? {
                 starts.append(|out| out.extend(start.to_le_bytes())).map_err(spool_failed)?;
             }
         }
         Ok(Self { starts: starts.finish().map_err(spool_failed)?, ..sorted })
+    }
+
+    fn watches(&self) -> Vec<Watch> {
+        self.parts.iter().chain([&self.starts]).map(|it| Watch::over(it)).collect()
     }
 
     /// The rest of the part in which this place is.
@@ -112,7 +117,11 @@ impl Input for Sorted {
             let values = (0..self.width).map(|_| take_value(&mut rest).map(Value::from));
             Some((line, values.collect::<Option<_>>()?))
         };
-        Box::new(self.rows().map(move |row| row.and_then(record).ok_or_else(unreadable)))
+        let watches = self.watches();
+        Box::new(self.rows().map(move |row| {
+            let _kept = &watches;
+            row.and_then(record).ok_or_else(unreadable)
+        }))
     }
 
     fn known_len(&self) -> usize {
@@ -120,7 +129,7 @@ impl Input for Sorted {
     }
 
     fn lend(&self, take: &mut Borrower<'_>) -> meshrow_store::Result<()> {
-        let mut values = Vec::new();
+        let (mut values, _watches) = (Vec::new(), self.watches());
         for row in self.rows() {
             let mut rest = row.unwrap_or_default().1;
             values.clear();

@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use meshrow_core::mapped;
 use meshrow_node::Role;
 use meshrow_node::block_in_place;
 use meshrow_schema::lexer::quote;
@@ -137,7 +138,7 @@ impl Session {
         let mut encoder = Encoder::new(options, &fields);
         encoder.header().map(|header| wire.send(data(header))).transpose()?;
         while rows.count > 0 {
-            wire.send(data(encoder.row(&rows.take(1).0)))?;
+            wire.send(data(encoder.row(&mapped::into_memory(rows.take(1).0))))?;
             wire.make_room().await?;
         }
         encoder.trailer().map(|trailer| wire.send(data(trailer))).transpose()?;

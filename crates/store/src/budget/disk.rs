@@ -7,6 +7,8 @@ use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
+use bytes::Bytes;
+use meshrow_core::mapped;
 use meshrow_model::{ApiError, Code};
 use rustix::fs::StatVfs;
 
@@ -182,12 +184,24 @@ impl ScratchFile {
         self.sums.read(out, at, |out: &mut [u8], at| self.file.read_exact_at(out, at))
     }
 
-    /// Maps the file and checks it. Keep the claim for as long as the map.
+    /// Maps the file and checks it. Read the result as [`mapped`] says.
     #[allow(unsafe_code)]
-    pub(crate) fn into_map(self) -> io::Result<(memmap2::Mmap, Claim)> {
+    pub(crate) fn into_map(self) -> io::Result<Bytes> {
         // SAFETY: the file has no name and this was its only writer, so it never changes again.
         let map = unsafe { memmap2::Mmap::map(&self.file) }?;
-        self.sums.check(&map).map(|()| (map, self.claim))
+        let bytes = mapped::adopt(Finished { map, _claim: self.claim });
+        self.sums.check(&bytes).map(|()| bytes)
+    }
+}
+
+struct Finished {
+    map: memmap2::Mmap,
+    _claim: Claim,
+}
+
+impl AsRef<[u8]> for Finished {
+    fn as_ref(&self) -> &[u8] {
+        &self.map
     }
 }
 

@@ -1,4 +1,4 @@
-//! Starts the program again when a mapped page cannot be read, or a mapped file is removed.
+//! Starts the program again when a mapped page cannot be read or has changed, or a mapped file is removed.
 //!
 //! The kernel reports a bad sector under a memory map as `SIGBUS`, in the middle of whatever was
 //! reading. There is nothing right to give that code in the page's place, so the node must stop.
@@ -68,6 +68,9 @@ fn end() -> ! {
 }
 
 pub(crate) fn explain_bus_errors() {
+    meshrow_core::mapped::on_damage(|address| {
+        give_up(address, "it no longer matches its checksum, so the disk may be failing")
+    });
     // SAFETY: a zeroed `sigaction` is valid, and the handler has the form that its flag asks for.
     unsafe {
         let mut action: libc::sigaction = std::mem::zeroed();
@@ -89,10 +92,14 @@ extern "C" fn on_bus_error(signal: c_int, info: *mut libc::siginfo_t, _: *mut c_
     };
     // A fault of this kind interrupts a read of a mapped file, which the allocator never makes, so it
     // is free to be called.
+    give_up(address, "the disk has failed there, or another program has cut the file short");
+}
+
+fn give_up(address: usize, why: &str) -> ! {
     let maps = std::fs::read_to_string("/proc/self/maps").unwrap_or_default();
     let place = maps.lines().find_map(|line| locate(line, address));
     let cause = format!(
-        "error: cannot read {}: the disk has failed there, or another program has cut the file short",
+        "error: cannot read {}: {why}",
         place.as_deref().unwrap_or("a file in the data directory")
     );
     restart(&cause, || {});

@@ -5,27 +5,17 @@ use std::path::Path;
 use std::sync::Arc;
 
 use bytes::Bytes;
+use meshrow_core::mapped;
 use meshrow_core::rows::{Effect, EffectWriter};
 use meshrow_core::threshold::{self, Threshold};
 
-use crate::budget::{self, Claim, ScratchFile};
+use crate::budget::{self, ScratchFile};
 
 const MEMORY_BYTES: Threshold<usize> = threshold::Path::Spilling.at(1 << 20, 48);
 /// While memory is short, a reply moves to a file at this size already.
 const LEAST_MEMORY_BYTES: Threshold<usize> = threshold::Path::Spilling.at(32 << 10, 48);
 /// Most effects are shorter.
 const EFFECT_BYTES: usize = 128;
-
-struct Finished {
-    map: memmap2::Mmap,
-    _claim: Claim,
-}
-
-impl AsRef<[u8]> for Finished {
-    fn as_ref(&self) -> &[u8] {
-        &self.map
-    }
-}
 
 /// Collects bytes in memory, and past 1 MiB in a nameless file that goes when they do.
 pub struct Spool {
@@ -102,18 +92,18 @@ impl Spool {
         Ok(())
     }
 
-    /// Everything written. If it is large, it is mapped from the file and takes no heap.
+    /// Everything written. If it is large, it is [mapped] from the file and takes no heap.
     pub fn finish(mut self) -> io::Result<Bytes> {
         let Some(mut file) = self.file.take() else { return Ok(self.buffer.into()) };
         file.write_all_at(&self.buffer, self.spilled as u64)?;
-        let (map, claim) = file.into_map()?;
-        Ok(Bytes::from_owner(Finished { map, _claim: claim }))
+        file.into_map()
     }
 }
 
 impl Write for Spool {
     fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
         self.append(|buffer| buffer.extend_from_slice(bytes))?;
+        mapped::confirm(bytes);
         Ok(bytes.len())
     }
 

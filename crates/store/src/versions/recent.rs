@@ -12,6 +12,7 @@ use foldhash::quality::RandomState;
 use hashbrown::HashTable;
 use hashbrown::hash_table::Entry;
 use meshrow_core::ids::Micros;
+use meshrow_core::mapped::{confirm, is_mapped};
 use meshrow_core::rows::{RowVersions, ValueRef, take_varint};
 use rusqlite::Connection;
 use rusqlite::types::ValueRef::{Blob, Integer};
@@ -42,6 +43,8 @@ const READ_AHEAD: usize = 8;
 pub(super) struct Chunk {
     newest: Micros,
     bytes: Bytes,
+    /// Each entry is then confirmed whenever it is looked at.
+    is_mapped: bool,
 }
 
 /// Where a key's latest entry is.
@@ -72,7 +75,7 @@ pub(super) struct Recent {
 impl Chunk {
     /// `bytes` are entries, of which none is later than `newest`.
     pub fn new(newest: Micros, bytes: &[u8]) -> Self {
-        Self { newest, bytes: Bytes::copy_from_slice(bytes) }
+        Self { newest, bytes: Bytes::copy_from_slice(bytes), is_mapped: false }
     }
 
     pub fn len(&self) -> usize {
@@ -80,13 +83,20 @@ impl Chunk {
     }
 
     fn key(&self, offset: u32) -> Option<&[u8]> {
+        if self.is_mapped {
+            return self.entry(offset).map(|it| it.0);
+        }
         let mut rest = self.bytes.get(offset as usize..)?;
         let len = take_varint(&mut rest)? as usize;
         rest.get(..len)
     }
 
     fn entry(&self, offset: u32) -> Option<(&[u8], &[u8], u32)> {
-        entry(&self.bytes, offset)
+        let found = entry(&self.bytes, offset);
+        if self.is_mapped {
+            confirm(self.bytes.get(offset as usize..found.map_or(self.len(), |it| it.2 as usize))?);
+        }
+        found
     }
 
     fn keys_from(&self, offset: u32) -> impl Iterator<Item = &[u8]> {
@@ -307,7 +317,8 @@ fn read_chunks(conn: &Connection) -> Result<(i64, Vec<Chunk>)> {
     }
     let Some(spool) = spool else { return Ok((first_id, heap)) };
     let mut bytes = spool.finish()?;
-    let chunk = |(newest, len)| Chunk { newest, bytes: bytes.split_to(len) };
+    let is_mapped = is_mapped(&bytes);
+    let chunk = |(newest, len)| Chunk { newest, bytes: bytes.split_to(len), is_mapped };
     Ok((first_id, found.into_iter().map(chunk).collect()))
 }
 

@@ -1,6 +1,7 @@
 //! Gives the queue's [undated](super::super::undated) entries their time.
 
 use meshrow_core::ids::Micros;
+use meshrow_core::mapped;
 use meshrow_core::rows::{ValueRef, put_varint};
 
 use super::super::undated::Dater;
@@ -37,6 +38,7 @@ impl Recent {
             }
             offset = next;
         }
+        mapped::confirm(&old);
         // Entries only shrink, so no slot moves to an offset that is yet to be sought.
         for ((shard, hash), from, to) in moved {
             let is_it = |it: &Slot| (it.hash, it.chunk, it.offset) == (hash, id as u32, from);

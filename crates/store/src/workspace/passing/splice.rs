@@ -7,6 +7,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use foldhash::HashSet;
+use meshrow_core::mapped;
 use meshrow_core::rows::{
     Effect, EffectReader, EffectWriter, Knew, Op, TableId, put_alone, put_knew,
 };
@@ -40,6 +41,7 @@ impl Chunk {
     fn effects(&self) -> Result<Vec<Effect>> {
         let first = self.knew.map(|(first, _)| saying(first)).unwrap_or_default();
         let whole = [&self.lead[..], &first, &self.bytes].concat();
+        mapped::confirm(&self.bytes);
         let (mut reader, mut effects) = (EffectReader::new(&whole), Vec::new());
         if !self.lead.is_empty() {
             reader.read()?;

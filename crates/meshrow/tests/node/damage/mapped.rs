@@ -1,0 +1,96 @@
+//! A bit flips in a file after the node has checked and mapped it.
+
+use std::fs;
+use std::io::{Read, Write};
+use std::net::TcpStream;
+use std::path::PathBuf;
+use std::thread;
+
+use serde_json::json;
+
+use super::flip_in;
+use crate::harness::{TestFleet, converges, numbers};
+use crate::history::cursor_of;
+
+/// It is too far into a reply for the sockets' buffers to reach.
+const LATE: &str = "row-00399000.";
+const FLIPPED: &str = "sow-00399000.";
+
+fn insert() -> String {
+    let value = "printf('row-%08d.%.60c', i, 'x')";
+    format!("{} INSERT INTO items SELECT i, {value} FROM n", numbers(400_000))
+}
+
+/// A file that `n0` has mapped, whose name has this end, and which has this text.
+fn mapped_file(fleet: &TestFleet, (end, text): (&str, &str)) -> Option<PathBuf> {
+    let process = PathBuf::from(format!("/proc/{}", fleet.node("n0").unwrap().pid.unwrap()));
+    let maps = fs::read_to_string(process.join("maps")).unwrap();
+    let lines = maps.lines().filter(|line| line.contains(" r--s ") && line.ends_with(end));
+    let mut paths = lines.map(|it| process.join("map_files").join(it.split(' ').next().unwrap()));
+    paths.find(|path| fs::read(path).is_ok_and(|it| String::from_utf8_lossy(&it).contains(text)))
+}
+
+/// Sends a request, flips the late value while the reply waits to be read, and then reads it.
+fn assert_reply_lacks_a_flip(fleet: &TestFleet, target: &str, body: &str, file: (&str, &str)) {
+    let mut stream = TcpStream::connect(fleet.n(0).url.trim_start_matches("http://")).unwrap();
+    let head = "host: localhost\r\nconnection: close\r\ncontent-type: application/json";
+    write!(stream, "{target} HTTP/1.1\r\n{head}\r\ncontent-length: {}\r\n\r\n{body}", body.len())
+        .unwrap();
+    let mut piece = vec![0; 1 << 20];
+    stream.read_exact(&mut piece).unwrap();
+    flip_in(&mapped_file(fleet, file).unwrap(), LATE.as_bytes(), 0, 1);
+    let mut reply = String::new();
+    while let Ok(len @ 1..) = stream.read(&mut piece) {
+        reply = reply.split_off(reply.len().saturating_sub(LATE.len()));
+        reply += &String::from_utf8_lossy(&piece[..len]);
+        assert!(!reply.contains(FLIPPED), "the client got the flipped value");
+        assert!(!reply.contains(LATE), "the flip came too late");
+    }
+}
+
+#[test]
+#[ignore = "needs root, to reach a file without a name"]
+fn a_flip_in_a_long_reply_never_reaches_its_client() {
+    let fleet = TestFleet::up(1, 1);
+    fleet.n(0).write(&insert()).ok();
+    let query = json!("SELECT value FROM items").to_string();
+    assert_reply_lacks_a_flip(&fleet, "POST /v1/queries", &query, ("(deleted)", r#"{"eoq""#));
+    fleet.n(0).await_health();
+    assert_eq!(fleet.n(0).count(), 400_000);
+}
+
+#[test]
+#[ignore = "needs root, to reach a file without a name"]
+fn a_flip_in_a_long_record_of_the_log_never_reaches_the_feed() {
+    let fleet = TestFleet::up(1, 1).without_images();
+    let start = cursor_of(&fleet.n(0));
+    fleet.n(0).write(&insert()).ok();
+    let target = format!("GET /v1/changes?from={start}");
+    assert_reply_lacks_a_flip(&fleet, &target, "", (".log", LATE));
+}
+
+#[test]
+#[ignore = "needs root, to reach a file without a name"]
+fn a_flip_in_the_rows_of_a_large_write_reaches_no_node() {
+    let fleet = TestFleet::up(2, 1).without_images();
+    let node = fleet.n(0);
+    let reply = thread::scope(|scope| {
+        let write = scope.spawn(|| node.write(&insert()));
+        let mut file = None;
+        while file.is_none() {
+            assert!(!write.is_finished(), "the write mapped no file");
+            thread::sleep(std::time::Duration::from_millis(10));
+            fleet.pause("n0").unwrap();
+            file = mapped_file(&fleet, ("(deleted)", LATE));
+            file.iter().for_each(|path| flip_in(path, LATE.as_bytes(), 0, 1));
+            fleet.resume("n0").unwrap();
+        }
+        write.join().unwrap()
+    });
+    converges("it takes writes", || node.write("REPLACE INTO items VALUES (0, 0)").status == 200);
+    fleet.converge();
+    for node in fleet.all() {
+        let rows = node.rows("SELECT substr(value, 1, 13) FROM items WHERE id = 399000");
+        assert!(rows == json!([[LATE]]) || rows == json!([]) && reply.status != 200, "{rows}");
+    }
+}

@@ -1,4 +1,4 @@
-//! The tests and seeds that may catch a bug in the protocol, the page editor or a write's shortcuts.
+//! The tests and seeds that may catch a bug in the protocol, the page editor, the pager or a write's shortcuts.
 
 use std::fmt;
 use std::path::{Path, PathBuf};
@@ -26,6 +26,8 @@ pub enum Check {
     Pages(String),
     /// `serial PATH`: the test of transactions against plain SQLite.
     Serial(String),
+    /// `store PATH`: one of the store's tests.
+    Store(String),
     /// `seed NUMBER`: one of the simulator's random runs.
     Seed(String),
 }
@@ -39,10 +41,9 @@ impl TryFrom<String> for Check {
             Some(("sim", test)) => Ok(Self::Sim(test.into())),
             Some(("pages", test)) => Ok(Self::Pages(test.into())),
             Some(("serial", test)) => Ok(Self::Serial(test.into())),
+            Some(("store", test)) => Ok(Self::Store(test.into())),
             Some(("seed", seed)) => Ok(Self::Seed(seed.into())),
-            _ => Err(
-                "expected `core PATH`, `sim PATH`, `pages PATH`, `serial PATH` or `seed NUMBER`",
-            ),
+            _ => Err("expected `core|sim|pages|serial|store PATH` or `seed NUMBER`"),
         }
     }
 }
@@ -54,6 +55,7 @@ impl fmt::Display for Check {
             Self::Sim(test) => write!(f, "sim {test}"),
             Self::Pages(test) => write!(f, "pages {test}"),
             Self::Serial(test) => write!(f, "serial {test}"),
+            Self::Store(test) => write!(f, "store {test}"),
             Self::Seed(seed) => write!(f, "seed {seed}"),
         }
     }
@@ -66,6 +68,7 @@ pub struct Programs {
     sweep: PathBuf,
     pages: PathBuf,
     serial: PathBuf,
+    store: PathBuf,
 }
 
 impl Catcher for Programs {
@@ -74,23 +77,24 @@ impl Catcher for Programs {
 
     fn build(copy: Source) -> Result<Self> {
         let command = "test --no-run -p meshrow-core -p meshrow-sim -p meshrow-pages \
-                       -p meshrow-disk --lib --test sim --test pages --test serial";
-        let [core, sim, sweep, pages, serial] =
-            copy.build(command, ["meshrow_core", "sim", "meshrow-sim", "pages", "serial"])?;
-        Ok(Self { core, sim, sweep, pages, serial })
+                       -p meshrow-disk -p meshrow-store --lib --test sim --test pages \
+                       --test serial --test store";
+        let [core, sim, sweep, pages, serial, store] = copy
+            .build(command, ["meshrow_core", "sim", "meshrow-sim", "pages", "serial", "store"])?;
+        Ok(Self { core, sim, sweep, pages, serial, store })
     }
 
     /// Tries the check that the mutant names, and every other one only if that misses the bug.
     fn is_caught(&self, Mutant { name, area, caught_by, .. }: &Mutant<Check>) -> bool {
         if self.catches(caught_by, name) {
-            println!("{name:30}{caught_by}");
+            println!("{name:29} {caught_by}");
             return true;
         }
-        println!("{name:30}is not caught by {caught_by}. Trying all checks, which is slow.");
+        println!("{name:29} is not caught by {caught_by}. Trying all checks, which is slow.");
         let found = self.checks().into_iter().par_bridge().find_any(|it| self.catches(it, name));
         match &found {
-            Some(check) => println!("{name:30}set caught_by = \"{check}\" in bugs/{area}.toml"),
-            None => println!("{name:30}NOT CAUGHT"),
+            Some(check) => println!("{name:29} set caught_by = \"{check}\" in bugs/{area}.toml"),
+            None => println!("{name:29} NOT CAUGHT"),
         }
         found.is_some()
     }
@@ -109,7 +113,13 @@ impl Programs {
         let seeds = SEEDS.into_iter().flatten().map(|seed| Check::Seed(seed.to_string()));
         let pages = tests(&self.pages).into_iter().map(Check::Pages);
         let serial = tests(&self.serial).into_iter().map(Check::Serial);
-        core.chain(pages).chain(sim.map(Check::Sim)).chain(serial).chain(seeds).collect()
+        let store = tests(&self.store).into_iter().map(Check::Store);
+        core.chain(pages)
+            .chain(store)
+            .chain(sim.map(Check::Sim))
+            .chain(serial)
+            .chain(seeds)
+            .collect()
     }
 
     fn passes(&self, check: &Check, mutant: &str) -> bool {
@@ -118,6 +128,7 @@ impl Programs {
             Check::Sim(test) => (&self.sim, "--exact", test),
             Check::Pages(test) => (&self.pages, "--exact", test),
             Check::Serial(test) => (&self.serial, "--exact", test),
+            Check::Store(test) => (&self.store, "--exact", test),
             Check::Seed(seed) => (&self.sweep, "--replay", seed),
         };
         let mut command = Command::new(program);

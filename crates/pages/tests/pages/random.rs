@@ -25,7 +25,7 @@ fn without_row_numbers(report: &str) -> Vec<&str> {
 #[test]
 fn the_editor_leaves_the_rows_that_sql_does_in_a_sound_file() {
     let (mut made, mut declined) = (0, 0);
-    for seed in seeds(0..60) {
+    for seed in seeds(0..150) {
         let mut twins = Twins::new(seed, &[], 600);
         (0..8).for_each(|_| twins.round());
         let found = integrity_by_program(&twins.path());
@@ -42,7 +42,7 @@ fn the_editor_leaves_the_rows_that_sql_does_in_a_sound_file() {
 
 #[test]
 fn damaged_pages_give_errors_and_never_a_panic() {
-    for seed in seeds(0..40) {
+    for seed in seeds(0..100) {
         let mut twins = Twins::new(seed, &[], 300);
         (0..3).for_each(|_| twins.round());
         (0..20).for_each(|_| twins.damage());

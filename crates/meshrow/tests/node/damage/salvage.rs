@@ -304,7 +304,7 @@ fn a_new_fleet_strands_the_logged_writes_that_a_snapshot_parts_from_its_backup()
     write_until_both_logs_are_cut(&fleet, [0, 1]);
     come_back(&fleet);
     // It takes two if its donor still has an older image, which it made for the other peer.
-    assert!(node.status()["counters"]["snapshots_installed"].as_u64().unwrap() > 0);
+    assert!(matches!(node.status()["counters"]["snapshots_installed"].as_u64(), Some(1 | 2)));
     node.write("UPDATE items SET value = 'after the snapshot' WHERE id = 0").ok();
     fleet.stop("n2").unwrap();
 
@@ -538,5 +538,5 @@ fn head_start_leaves_a_member() -> bool {
 #[test]
 fn a_head_start_with_a_retired_members_unsent_write_leaves_no_member_behind() {
     // It depends on the order of the fleet's reports. The simulator stages the worst.
-    assert!(!head_start_leaves_a_member(), "it has left a member behind");
+    assert!(!(0..16).any(|_| head_start_leaves_a_member()), "it has left a member behind");
 }

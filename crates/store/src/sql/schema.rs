@@ -140,9 +140,12 @@ impl Schema {
     fn is_same_table(&self, old: &Table, new: &Table, words: &Words) -> bool {
         // What the transaction makes itself gets its id only at the commit.
         let committed = self.base.as_ref().unwrap_or(&self.catalog).table_by_id(old.id);
-        let is_same = |old: &Column, new: &Column| {
+        let is_one = |old: &Column, new: &Column| {
             let is_own = committed.is_none_or(|table| table.column_by_id(old.id).is_none());
-            (is_own && old.name == new.name || !is_own && old.id == new.id)
+            is_own && old.name == new.name || !is_own && old.id == new.id
+        };
+        let is_same = |old: &Column, new: &Column| {
+            is_one(old, new)
                 && (&old.declared_type, &old.default, old.generated, old.not_null)
                     == (&new.declared_type, &new.default, new.generated, new.not_null)
         };
@@ -151,8 +154,19 @@ impl Schema {
             let pair = old.column(&column.name).zip(new.column(&column.name));
             !is_used || pair.is_some_and(|(old, new)| is_same(old, new))
         };
-        let goes_by_place = words.has_wildcard
-            || words.unlisted.as_ref().is_some_and(|name| name.eq_ignore_ascii_case(&old.name));
+        let is_target = words.target.as_ref().is_some_and(|it| it.eq_ignore_ascii_case(&old.name));
+        let goes_by_place = words.has_wildcard || is_target && !words.lists_columns;
+        // A statement's random values are one stream, so one draw more or fewer shifts the rest.
+        let may_draw = |column: &Column| column.default.as_ref().is_some_and(|it| it.contains('('));
+        let keeps_default = |old: &Column| match new.columns.iter().find(|new| is_one(old, new)) {
+            Some(new) => old.default == new.default,
+            None => !may_draw(old),
+        };
+        let keeps_defaults = || {
+            let is_added = |new: &&Column| !old.columns.iter().any(|old| is_one(old, new));
+            old.columns.iter().all(keeps_default)
+                && !new.columns.iter().filter(is_added).any(may_draw)
+        };
         let keeps_places = || {
             old.columns.len() == new.columns.len()
                 && old.columns.iter().zip(&new.columns).all(|(old, new)| is_same(old, new))
@@ -160,6 +174,7 @@ impl Schema {
         (committed.is_none() || old.id == new.id)
             && old.columns.iter().chain(&new.columns).all(keeps_meaning)
             && (!goes_by_place || keeps_places())
+            && (!is_target || keeps_defaults())
     }
 }
 
@@ -176,14 +191,16 @@ struct Words<'a> {
     tokens: Vec<Token<'a>>,
     /// It may use columns without naming them: through `*`, `NATURAL` or `IN table`.
     has_wildcard: bool,
-    /// The table that it inserts into with no list of columns.
-    unlisted: Option<String>,
+    /// The table that it inserts into.
+    target: Option<String>,
+    /// It says which of that table's columns it fills.
+    lists_columns: bool,
 }
 
 impl<'a> Words<'a> {
     fn read(&mut self, sql: &'a str) {
         let blank = Token { kind: Kind::Symbol, text: "", offset: 0 };
-        let (mut last, mut target, mut is_in_target) = (blank, None, false);
+        let (mut last, mut is_in_target) = (blank, false);
         for token in lexer::tokens(sql) {
             let may_be_name = token.is_name() || token.kind == Kind::String;
             self.has_wildcard |= token.is("NATURAL")
@@ -192,9 +209,9 @@ impl<'a> Words<'a> {
                 || may_be_name && last.is("IN");
             // `INTO [schema .] table [AS alias]` is followed by the list, if there is one.
             if last.is("INTO") || is_in_target && last.is(".") {
-                (target, is_in_target) = (Some(token.unquoted()), true);
+                (self.target, is_in_target) = (Some(token.unquoted()), true);
             } else if is_in_target && !last.is("AS") && !token.is_any(&[".", "AS"]) {
-                (self.unlisted, is_in_target) = (target.take().filter(|_| !token.is("(")), false);
+                (self.lists_columns, is_in_target) = (token.is("("), false);
             }
             if may_be_name && self.names.insert(token.unquoted().to_ascii_lowercase()) {
                 self.tokens.push(token);
@@ -325,6 +342,29 @@ mod tests {
                 fits,
                 "{sql}, after {change}"
             );
+        }
+    }
+
+    #[test]
+    fn an_insert_fits_only_while_the_columns_that_it_leaves_out_get_the_same_values() {
+        let ddl = "CREATE TABLE w (k INT PRIMARY KEY, old DEFAULT (random()), \
+                   token DEFAULT (random()), n DEFAULT 1, plain)";
+        for (change, fits) in [
+            ("DROP old", false),
+            ("ALTER token DROP DEFAULT", false),
+            ("ALTER n SET DEFAULT 9", false),
+            ("ALTER plain SET DEFAULT 9", false),
+            ("ADD z; ALTER TABLE w ALTER z SET DEFAULT (random())", false),
+            ("ADD z DEFAULT 5", true),
+            ("DROP plain", true),
+            ("DROP n", true),
+            ("RENAME token TO secret", true),
+        ] {
+            let old = Schema::new(after(&[ddl]));
+            let new = Schema::new(after(&[ddl, &format!("ALTER TABLE w {change}")]));
+            let fit = |sql: &str| new.fit(&sql.into(), Some(&old), Caller::unlimited()).is_ok();
+            assert_eq!(fit("INSERT INTO w (k) VALUES (1), (2)"), fits, "{change}");
+            assert!(fit("DELETE FROM w") && fit("INSERT INTO t (k) SELECT k FROM w"), "{change}");
         }
     }
 

@@ -23,6 +23,6 @@ Fleets that 0.4.0 had really damaged were then upgraded. In a fleet of three, 17
 
 **Considered.** Letting the node that has a row win a tie against one that lacks it. But bugs have also brought deleted rows back, and after pruning nothing tells the two apart.
 
-**Cost.** In a tie both sides fail health, so a pair that differs leaves its load balancer until an operator acts. An upgraded or restored node reads its tables twice, and makes two peers read theirs once, at up to a third of a core. Rows that all nodes lack, because all are copies of the damaged one, cannot be noticed.
+**Cost.** In a tie both sides failed health, which [was a bug](one_bad_row_fails_whole_fleet.md). An upgraded or restored node reads its tables twice, and makes two peers read theirs once, at up to a third of a core. Rows that all nodes lack, because all are copies of the damaged one, cannot be noticed.
 
 **Tests.** `crates/meshrow/tests/node/audit.rs`. Its five tests of this fail on 0.4.0.

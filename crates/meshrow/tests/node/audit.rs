@@ -1,9 +1,12 @@
 //! How soon the audit finds rows that differ, what it does about them, and what it cannot tell.
 
+use std::time::{Duration, Instant};
+
+use rusqlite::Connection;
 use serde_json::json;
 
 use crate::catch_up::{await_seal, counter};
-use crate::harness::{TestFleet, eventually, numbers};
+use crate::harness::{Http, TestFleet, eventually, numbers};
 
 /// At its usual pace the audit compares this many rows in 200 s.
 const MANY: u64 = 400_000;
@@ -61,28 +64,189 @@ fn schema_changes_do_not_keep_it_from_the_end_of_a_table() {
     let mut changes = 0..;
     eventually("the row is back", || {
         fleet.n(0).migrate(&format!("CREATE VIEW v{} AS SELECT 1", changes.next().unwrap())).ok();
-        std::thread::sleep(std::time::Duration::from_millis(500));
+        std::thread::sleep(Duration::from_millis(500));
         fleet.n(1).count() == 14_000
     });
 }
 
-#[test]
-fn two_nodes_that_differ_fail_health_until_the_rows_agree_again() {
-    let fleet = filled(2, 3);
-    fleet.n(0).write("DELETE FROM items WHERE id = 3").ok();
-    fleet.all().iter().for_each(await_seal);
-    fleet.tamper("n1", "DELETE FROM items WHERE id = 2");
-    for node in fleet.all() {
-        eventually("it fails health", || node.get("/v1/health").status == 503);
-        node.get("/v1/health").refused(503, "not_ready", "start that one again with an empty");
-        assert!(node.status()["warnings"].to_string().contains("1 rows of items differ"));
+fn is_healthy(node: &Http) -> bool {
+    node.get("/v1/health").status == 200
+}
+
+fn await_warning(node: &Http) {
+    eventually("it warns", || node.status()["warnings"].to_string().contains("items differ"));
+}
+
+/// Watches them for longer than a doubt takes to show.
+fn assert_they_stay_healthy(nodes: &[Http]) {
+    let began = Instant::now();
+    while began.elapsed() < Duration::from_secs(16) {
+        for health in nodes.iter().map(|node| node.get("/v1/health")) {
+            assert!(!health.body.contains("rows differ"), "{}", health.body);
+        }
+        std::thread::sleep(Duration::from_millis(200));
     }
+    nodes.iter().for_each(|node| node.await_health());
+}
+
+/// It has pruned a delete, so a node can join it only by a snapshot.
+fn pruned(nodes: usize, rows: u64) -> TestFleet {
+    let fleet = filled(nodes, rows + 1).without_images();
+    fleet.n(0).write(&format!("DELETE FROM items WHERE id > {rows}")).ok();
+    fleet.all().iter().for_each(await_seal);
+    fleet
+}
+
+/// What a snapshot leaves in a file.
+const UNCHECK: &str = "REPLACE INTO _meshrow_meta VALUES ('unchecked', randomblob(8))";
+
+/// Makes these nodes unchecked copies and takes a row from `damaged`, before any can be checked.
+fn damage_among_copies(fleet: &TestFleet, damaged: &str, copies: &[&str]) {
+    fleet.partition(damaged).unwrap();
+    fleet.tamper(damaged, "DELETE FROM items WHERE id = 2");
+    copies.iter().for_each(|name| fleet.tamper(name, UNCHECK));
+    fleet.heal().unwrap();
+}
+
+#[test]
+fn a_donor_that_loses_a_row_fails_health_and_its_copies_do_not() {
+    let fleet = pruned(3, 2);
+    damage_among_copies(&fleet, "n0", &["n1", "n2"]);
+    eventually("it fails health", || fleet.n(0).get("/v1/health").body.contains("rows differ"));
+    fleet.n(0).get("/v1/health").refused(503, "not_ready", "again with an empty directory");
+    assert_they_stay_healthy(&fleet.all()[1..]);
+    fleet.wipe("n0").unwrap();
+    for node in fleet.all() {
+        eventually("all is well", || is_healthy(&node) && node.status()["diverged"] == false);
+        assert_eq!(node.count(), 2);
+    }
+}
+
+#[test]
+fn among_unchecked_copies_only_the_damaged_one_fails_health() {
+    let fleet = pruned(3, 2);
+    damage_among_copies(&fleet, "n2", &["n0", "n1", "n2"]);
+    eventually("it fails health", || fleet.n(2).get("/v1/health").body.contains("rows differ"));
+    assert_they_stay_healthy(&fleet.all()[..2]);
+}
+
+#[test]
+fn two_nodes_that_differ_warn_until_the_rows_agree_again() {
+    let fleet = pruned(2, 2);
+    fleet.tamper("n1", "DELETE FROM items WHERE id = 2");
+    fleet.all().iter().for_each(await_warning);
+    assert_they_stay_healthy(&fleet.all());
     fleet.n(0).write("DELETE FROM items WHERE id = 2").ok();
     fleet.n(0).write("INSERT INTO items VALUES (2, 2)").ok();
     for node in fleet.all() {
-        node.await_health();
-        assert_eq!((node.count(), &node.status()["diverged"]), (2, &json!(false)));
+        eventually("the warning ends", || node.status()["diverged"] == false && node.count() == 2);
     }
+}
+
+#[test]
+fn if_every_node_has_lost_a_row_one_stays_healthy_and_no_log_has_a_key_or_value() {
+    let fleet = TestFleet::up(3, 1);
+    // Nothing is pruned from here on, so each has proof of its own loss.
+    fleet.kill("n2").unwrap();
+    let nodes = [fleet.n(0), fleet.n(1)];
+    let insert = "INSERT INTO items VALUES (7070707070, 'private'), (7070707071, 'private')";
+    nodes[1].rows_after(&nodes[0].write(insert).token(), "SELECT 1");
+    for at in 0..2 {
+        fleet.tamper(&format!("n{at}"), &format!("DELETE FROM items WHERE id = 707070707{at}"));
+    }
+    let fails = |node: &Http| node.get("/v1/health").body.contains("rows differ");
+    nodes.iter().for_each(await_warning);
+    eventually("one fails health", || nodes.iter().any(fails));
+    assert_they_stay_healthy(&[fleet.n(usize::from(fails(&nodes[0])))]);
+    for name in ["n0", "n1"] {
+        let log = std::fs::read_to_string(fleet.node(name).unwrap().log).unwrap();
+        assert!(log.contains("rows of items differ"), "{log}");
+        assert!(!log.contains("707070707") && !log.contains("private"), "{log}");
+    }
+}
+
+#[test]
+#[should_panic = "the damaged node is healthy"]
+fn known_issue_that_nothing_tells_which_of_two_nodes_has_the_wrong_row() {
+    let fleet = pruned(2, 2);
+    fleet.tamper("n1", "UPDATE items SET value = 'wrong'");
+    await_warning(&fleet.n(1));
+    std::thread::sleep(Duration::from_secs(16));
+    assert!(
+        fleet.n(1).get("/v1/health").body.contains("rows differ"),
+        "the damaged node is healthy"
+    );
+}
+
+#[test]
+fn a_mended_row_still_wins_over_an_older_write() {
+    let fleet = filled(5, 1);
+    let (writer, damaged, apart) = (fleet.n(0), fleet.n(1), fleet.n(4));
+    writer.migrate("ALTER TABLE items ADD other").ok();
+    fleet.converge();
+    fleet.partition("n4").unwrap();
+    for (node, value) in [(&apart, "earlier"), (&writer, "later")] {
+        node.write(&format!("UPDATE items SET value = '{value}'")).ok();
+        node.write(&format!("INSERT INTO items VALUES (2, '{value}', 0)")).ok();
+    }
+    eventually("it has both rows", || damaged.count() == 2);
+    // With three of its four peers it could mend the rows before an update has missed them.
+    fleet.stop("n3").unwrap();
+    fleet.tamper("n1", "DELETE FROM items");
+    damaged.rows_after(&writer.write("UPDATE items SET other = 1").token(), "SELECT 1");
+    fleet.start("n3").unwrap();
+    eventually("the rows are back", || counter(&damaged, "rows_mended") == 2);
+    let token = apart.write("INSERT INTO items VALUES (3, 0, 0)").token();
+    fleet.heal().unwrap();
+    eventually("it has the older writes", || damaged.count() == 3);
+    let rows = damaged.rows_after(&token, "SELECT value, other FROM items WHERE id < 3");
+    assert_eq!((rows, counter(&damaged, "rows_mended")), (json!([["later", 1], ["later", 1]]), 2));
+}
+
+#[test]
+fn rows_that_change_faster_than_they_can_be_compared_are_mended() {
+    let fleet = TestFleet::up(3, 3);
+    for column in ["a", "b"] {
+        fleet.n(0).migrate(&format!("ALTER TABLE items ADD {column}")).ok();
+    }
+    fleet.n(0).write("INSERT INTO items VALUES (1, 'right', 0, 0), (2, 'right', 0, 0)").ok();
+    fleet.converge();
+    std::thread::scope(|scope| {
+        // Each writes until its sender is dropped.
+        let _writing = [(fleet.n(0), "a"), (fleet.n(2), "b")].map(|(node, column)| {
+            let (sender, stop) = std::sync::mpsc::channel::<()>();
+            scope.spawn(move || {
+                while stop.try_recv() == Err(std::sync::mpsc::TryRecvError::Empty) {
+                    node.write(&format!("UPDATE items SET {column} = {column} + 1")).ok();
+                }
+            });
+            sender
+        });
+        fleet.tamper("n1", "DELETE FROM items WHERE id = 1; UPDATE items SET value = 'wrong'");
+        eventually("both are mended", || {
+            fleet.n(1).rows("SELECT value FROM items") == json!([["right"], ["right"]])
+        });
+    });
+    fleet.converge();
+    let mended = fleet.all().into_iter().map(|node| counter(&node, "rows_mended"));
+    assert_eq!(Vec::from_iter(mended), [0, 2, 0]);
+}
+
+#[test]
+fn a_copy_is_checked_though_its_peer_misses_a_question_in_each_pass() {
+    let fleet = pruned(2, 20_000);
+    fleet.tamper("n1", UNCHECK);
+    let file = Connection::open(fleet.n(1).status()["db_path"].as_str().unwrap()).unwrap();
+    let sql = "SELECT length(value) FROM _meshrow_meta WHERE key = 'unchecked'";
+    // A pass asks for 8 s. The pause outlasts a rest and the wait for an answer.
+    let is_checked = (0..20).any(|_| {
+        std::thread::sleep(Duration::from_secs(5));
+        fleet.pause("n0").unwrap();
+        std::thread::sleep(Duration::from_millis(5_500));
+        fleet.resume("n0").unwrap();
+        file.query_row(sql, [], |row| row.get(0)) == Ok(0)
+    });
+    assert!(is_checked);
 }
 
 #[test]

@@ -11,9 +11,10 @@ use crate::host::Running;
 use crate::vitals::{self, STALL_TIME};
 
 /// It names no table or key, since health needs no token.
-const IN_DOUBT: &str = "some of its rows differ from its peers', and too few of those agree to mend \
-                        them. Status names the rows. Run `meshrow verify`, decide which node is \
-                        wrong, and start that one again with an empty directory";
+const IN_DOUBT: &str = "some of its rows differ from its peers', and it cannot mend them. Status \
+                        names the rows. Start any members that are down. If that does not help, \
+                        check with `meshrow verify` that this node is the wrong one, and start it \
+                        again with an empty directory";
 
 impl Node {
     /// The node's state and its reason. It never waits long, even while the engine is stalled.

@@ -564,12 +564,18 @@ impl Database {
         self.replica.inspect(&self.conn, table, key)
     }
 
-    /// Sets a row to what `inspect` should have given. Its versions keep their stamps. Any later
-    /// failure loses the whole batch.
-    pub fn mend(&mut self, table: TableId, key: &[Value], row: Option<Vec<Value>>) -> Result<()> {
+    /// Sets a row to what `inspect` should have given. Its versions keep their stamps, unless others
+    /// are given. Any later failure loses the whole batch.
+    pub fn mend(
+        &mut self,
+        table: TableId,
+        key: &[Value],
+        row: Option<Vec<Value>>,
+        versions: Option<RowVersions>,
+    ) -> Result<()> {
         self.assert_in_batch();
         self.batch.push(Step::Unrepeatable);
-        self.replica.mend(&self.conn, table, key, row)
+        self.replica.mend(&self.conn, table, key, row, versions)
     }
 
     /// How many updates have found that a row which its versions know of is gone. That is always damage.

@@ -91,7 +91,7 @@ fn a_row_that_was_restored_while_updates_came_takes_later_changes() {
     let table = node.db.catalog().tables[0].id;
     for key in [1, 2].map(|key| [Value::Integer(key)]) {
         let (row, versions) = origin.db.inspect(table, &key).unwrap();
-        node.batch(|db| db.mend(table, &key, row.clone())).unwrap();
+        node.batch(|db| db.mend(table, &key, row.clone(), None)).unwrap();
         assert_eq!(node.db.inspect(table, &key).unwrap(), (row, versions));
     }
     assert_eq!(node.db.tombstones(), 0);

@@ -37,7 +37,7 @@ fn a_row_with_another_length_or_key_mends_nothing() {
     let [mut node, _] = with_a_row();
     for row in [&[1, 0][..], &[1, 0, 0, 0], &[2, 0, 0]] {
         let row = row.iter().copied().map(Value::Integer).collect();
-        assert!(node.batch(|db| db.mend(1, &[1.into()], Some(row))).is_err());
+        assert!(node.batch(|db| db.mend(1, &[1.into()], Some(row), None)).is_err());
         assert_eq!(node.rows("t"), ["1 'a' 'b'"]);
     }
 }

@@ -59,6 +59,15 @@ impl Disputes {
         Some(format!("{found}, first at ({key}), and cannot be mended; run `meshrow verify`"))
     }
 
+    pub fn has_doubts(&self) -> bool {
+        self.0.iter().any(|it| it.doubted.is_some())
+    }
+
+    /// Leaves only the warning.
+    pub fn drop_doubts(&mut self) {
+        self.0.iter_mut().for_each(|it| it.doubted = None);
+    }
+
     pub fn fails_health(&self) -> bool {
         self.0.iter().any(|it| it.doubted.is_some_and(|since| since.elapsed() >= GRACE))
     }

@@ -1,14 +1,13 @@
 //! The questions by which nodes compare their rows, and how a node answers them.
 
-use meshrow_core::ids::{HlcTimestamp, Micros};
-use meshrow_core::rows::{ColumnId, TableId, Value};
+use meshrow_core::rows::{RowVersions, TableId, Value};
 use meshrow_schema::Catalog;
-use meshrow_store::{Bound, Ranges, Readers, hash_row};
+use meshrow_store::{Bound, Ranges, Readers};
 use rusqlite::Connection;
 use serde::{Deserialize, Deserializer, Serialize};
 
 use super::copy;
-use crate::writer::replica::Replica;
+use super::shown::{Shown, show};
 use crate::{Error, Run};
 
 /// About how many rows one comparison covers.
@@ -17,7 +16,7 @@ const RANGE_ROWS: usize = 4096;
 pub const BUCKETS: usize = 64;
 /// The most rows that one answer lists or shows, and about the most bytes of them.
 pub const MAX_ROWS: usize = 2 * RANGE_ROWS;
-const MAX_BYTES: usize = 2 << 20;
+pub const MAX_BYTES: usize = 2 << 20;
 
 pub type Key = Vec<Value>;
 
@@ -54,62 +53,44 @@ fn true_if_absent<'de, D: Deserializer<'de>>(rest: D) -> Result<bool, D::Error> 
 
 #[derive(Debug, Serialize, Deserialize)]
 pub enum Answer {
-    Sums { until: Bound, sums: Vec<u64> },
+    Sums {
+        until: Bound,
+        sums: Vec<u64>,
+    },
     List(Vec<(u64, Key)>),
-    Show(Vec<Shown>),
+    /// The rest ends the frame. Earlier releases neither send nor read it.
+    Show(Vec<Shown>, #[serde(deserialize_with = "empty_if_absent")] Rest),
 }
 
-/// One key on one node.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Shown {
-    pub history: History,
-    /// `None` if there is no row.
-    pub hash: Option<u64>,
-    /// The row, if it was asked for, and the answer had room for it and [vouches](Self::withhold) for it.
-    pub row: Option<Vec<Value>>,
+/// The fields of each [`Shown`] that it does not encode itself.
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub struct Rest {
+    versions: Vec<Option<Vec<u8>>>,
+    has_doubts: bool,
 }
 
-impl Shown {
-    pub fn contradicts(&self, other: &Self) -> bool {
-        self.history == other.history && self.hash != other.hash
-    }
-
-    /// Between two prune points, no row can contradict another.
-    pub fn is_pruned_like(&self, other: &Self) -> bool {
-        self.history.prune_point == other.history.prune_point
-    }
-
-    pub fn is_whole(&self) -> bool {
-        self.hash.is_some() == self.row.is_some()
-    }
-
-    /// Makes it one that is not whole, and so cannot be copied.
-    fn withhold(&mut self) {
-        self.row = self.hash.is_none().then(Vec::new);
-    }
+fn empty_if_absent<'de, D: Deserializer<'de>>(rest: D) -> Result<Rest, D::Error> {
+    Ok(Rest::deserialize(rest).unwrap_or_default())
 }
 
-/// Which changes made a row. Nodes with one prune point have one history up to it, so where this
-/// is equal the rows must be, whatever else is on its way.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct History {
-    prune_point: Micros,
-    life: Option<HlcTimestamp>,
-    deleted: Option<HlcTimestamp>,
-    assigned: Vec<(ColumnId, HlcTimestamp)>,
-}
-
-impl History {
-    fn stamps(&self) -> impl Iterator<Item = HlcTimestamp> {
-        self.life.into_iter().chain(self.deleted).chain(self.assigned.iter().map(|it| it.1))
+impl Answer {
+    fn showing(shown: Vec<Shown>, has_doubts: bool) -> Self {
+        let encode = |versions: &RowVersions| {
+            let mut bytes = Vec::new();
+            versions.encode(&mut bytes);
+            bytes
+        };
+        let versions = shown.iter().map(|it| it.versions.as_ref().map(encode)).collect();
+        Self::Show(shown, Rest { versions, has_doubts })
     }
 
-    /// Whether `whole` has each of its changes.
-    fn is_part_of(&self, whole: &Self) -> bool {
-        self.prune_point == whole.prune_point
-            && (self.life.is_none() || self.life == whole.life)
-            && (self.deleted.is_none() || self.deleted == whole.deleted)
-            && self.assigned.iter().all(|it| whole.assigned.contains(it))
+    pub fn into_shown(self) -> Option<Vec<Shown>> {
+        let Self::Show(mut shown, Rest { versions, has_doubts }) = self else { return None };
+        for (shown, bytes) in shown.iter_mut().zip(versions) {
+            shown.versions = bytes.and_then(|it| RowVersions::decode(&it));
+            shown.has_doubts = has_doubts;
+        }
+        Some(shown)
     }
 }
 
@@ -167,54 +148,14 @@ pub fn list(
     })
 }
 
-fn size(values: &[Value]) -> usize {
-    values.iter().map(|value| 9 + value.as_ref().identity().2.len()).sum()
+/// Whether the rows that were listed for these buckets still have these sums.
+pub fn add_up(rows: &[(u64, Key)], buckets: u64, sums: &[u64]) -> bool {
+    let asked = (0..BUCKETS).zip(sums).filter(|(at, _)| buckets >> at & 1 == 1).map(|it| *it.1);
+    rows.iter().map(|row| row.0).fold(0, u64::wrapping_add) == asked.fold(0, u64::wrapping_add)
 }
 
-/// Runs on the writer, which alone sees rows and versions at one moment.
-fn show(
-    replica: &mut Replica,
-    subject: Subject,
-    keys: &[Key],
-    with_rows: bool,
-) -> Option<Vec<Shown>> {
-    let prune_point = replica.fleet_state.prune_point();
-    if replica.db.catalog().version != subject.schema || replica.fleet_state.is_closed_out() {
-        return None;
-    }
-    let (mut room, mut buffer) = (MAX_BYTES, Vec::new());
-    let show = |key: &Key| {
-        let (row, versions) = replica.db.inspect(subject.table, key).ok()?;
-        let life = Some(versions.life.since).filter(|since| since.time > prune_point);
-        let deleted = Some(versions.life.deleted).filter(|at| at.time > prune_point);
-        let mut assigned = versions.assigned;
-        assigned.retain(|(_, stamp)| stamp.time > prune_point);
-        assigned.sort_unstable();
-        let hash = row.as_ref().map(|row| hash_row(row.iter().map(Value::as_ref), &mut buffer));
-        let row = row.filter(|row| with_rows && size(row) <= room).inspect(|row| room -= size(row));
-        Some(Shown { history: History { prune_point, life, deleted, assigned }, hash, row })
-    };
-    keys.iter().take(MAX_ROWS).map(show).collect()
-}
-
-/// The same, to compare with a peer's. A node that has lost a row may have lost some of its versions too. So if it
-/// holds all the changes that made the peer's row, and knows of no others, its row counts as made by those.
-pub fn show_beside(
-    replica: &mut Replica,
-    subject: Subject,
-    keys: &[Key],
-    theirs: &[Shown],
-    with_rows: bool,
-) -> Option<Vec<Shown>> {
-    let mut shown = show(replica, subject, keys, with_rows)?;
-    for (own, Shown { history, .. }) in shown.iter_mut().zip(theirs) {
-        if own.history.is_part_of(history)
-            && history.stamps().all(|it| replica.fleet_state.holds(it))
-        {
-            own.history.clone_from(history);
-        }
-    }
-    Some(shown).filter(|it| it.len() == theirs.len())
+pub fn size<'v>(values: impl IntoIterator<Item = &'v Value>) -> usize {
+    values.into_iter().map(|value| 9 + value.as_ref().identity().2.len()).sum()
 }
 
 pub fn answer(
@@ -222,6 +163,7 @@ pub fn answer(
     readers: &Readers,
     subject: Subject,
     question: Question,
+    has_doubts: bool,
 ) -> Result<Option<Answer>, Error> {
     Ok(match question {
         Question::Sums { after } => {
@@ -240,7 +182,7 @@ pub fn answer(
             if unchecked.is_some() {
                 shown.iter_mut().flatten().for_each(Shown::withhold);
             }
-            shown.map(Answer::Show)
+            shown.map(|it| Answer::showing(it, has_doubts))
         }
     })
 }
@@ -248,6 +190,28 @@ pub fn answer(
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn shown_rows_are_understood_by_and_from_earlier_releases() {
+        #[derive(Serialize, Deserialize)]
+        enum Released {
+            Sums,
+            List,
+            Show(Vec<Shown>),
+        }
+        let versions = Some(RowVersions::forgotten(true));
+        let shown =
+            vec![Shown { hash: Some(7), versions: versions.clone(), ..Shown::default() }; 2];
+        let last = |frame: &[u8]| {
+            let shown = postcard::from_bytes::<Answer>(frame).ok()?.into_shown()?.pop()?;
+            Some((shown.hash?, shown.versions))
+        };
+        let frame = postcard::to_stdvec(&Released::Show(shown.clone())).unwrap();
+        assert_eq!(last(&frame), Some((7, None)));
+        let longer = postcard::to_stdvec(&Answer::showing(shown, false)).unwrap();
+        assert_eq!(last(&longer), Some((7, versions)));
+        assert!(longer.starts_with(&frame) && postcard::from_bytes::<Released>(&longer).is_ok());
+    }
 
     #[test]
     fn a_question_to_show_is_understood_by_and_from_earlier_releases() {

@@ -4,7 +4,7 @@
 //! seconds each node compares the hash of one range of rows with one peer. Rows often differ just
 //! because changes are in flight. A row has diverged only if both nodes built it from the same
 //! changes. If a *panel* of peers then outvotes this node, it takes their row and saves its own.
-//! If too few agree, the node fails health unless its own side is the larger.
+//! If too few agree, the node fails health only if there is proof against it.
 
 pub mod copy;
 mod disputes;
@@ -12,6 +12,7 @@ mod message;
 mod panel;
 mod place;
 mod settle;
+mod shown;
 pub mod undo;
 
 use std::collections::{BTreeSet, HashSet};
@@ -43,6 +44,8 @@ const QUICK_REST: u32 = 2;
 /// The next pass is with another peer after this long, since two may share their damage.
 const KEEP_PEER: Duration = Duration::from_secs(600);
 const ANSWER_TIME: Duration = Duration::from_secs(3);
+/// A pass that would check a copy tries a range this many more times before it gives its peer up.
+const RETRIES: u32 = 5;
 /// After this many peers in a row do not answer, the list is drawn up again.
 const MAX_SILENCES: u32 = 32;
 
@@ -65,6 +68,8 @@ struct Audit<'a> {
     stopped: bool,
     place: Place,
     disputes: Disputes,
+    /// What peers are told. It holds while a dispute is taken out for review.
+    has_doubts: bool,
     reviewed: Instant,
     /// The writer's count when it was last heeded.
     missing_rows: u64,
@@ -93,6 +98,7 @@ pub fn run(run: &Run, inputs: Receiver<Input>) {
         stopped: false,
         place: Place::load(&run.shared.db_path, has_tables),
         disputes: Disputes::default(),
+        has_doubts: false,
         reviewed: Instant::now(),
         missing_rows: 0,
         agrees: false,
@@ -137,7 +143,7 @@ impl Audit<'_> {
             return Ok(());
         }
         self.begin_check()?;
-        let mut silences = 0;
+        let (mut silences, mut has_begun) = (0, false);
         loop {
             let catalog = self.readers.with(|conn| Ok(Catalog::load(conn)?))?;
             self.heed_missing_rows();
@@ -149,9 +155,12 @@ impl Audit<'_> {
             // A table that cannot be read must not keep the others waiting.
             let compared = compared.inspect_err(|_| self.place.advance(Bound::new()))?;
             silences = if compared.is_some() { 0 } else { silences + 1 };
+            has_begun |= compared.is_some();
+            let would_check = has_begun && self.agrees && self.check.is_some();
             let rest = match compared {
+                None if would_check && silences <= RETRIES => REST,
                 None => {
-                    self.agrees = false;
+                    self.agrees &= !has_begun;
                     self.peers.rotate_left(1);
                     REST
                 }
@@ -233,7 +242,8 @@ impl Audit<'_> {
         self.publish();
     }
 
-    fn publish(&self) {
+    fn publish(&mut self) {
+        self.has_doubts = self.disputes.has_doubts();
         let mut stats = self.run.shared.stats.lock();
         (stats.divergence, stats.is_in_doubt) =
             (self.disputes.warning(), self.disputes.fails_health());
@@ -298,11 +308,22 @@ impl Audit<'_> {
         if buckets == 0 {
             return Ok(Some(Compared { until, mended: 0 }));
         }
-        let question = Question::List { after: after.clone(), until: until.clone(), buckets };
-        let (Some(Answer::List(theirs)), Some(own)) = (
-            self.ask(peer, subject, question),
-            message::list(&self.readers, subject, (after, &until), buckets)?,
-        ) else {
+        let mut list = |buckets| {
+            let question = Question::List { after: after.clone(), until: until.clone(), buckets };
+            match self.ask(peer, subject, question)? {
+                Answer::List(rows) => Some((buckets, rows)),
+                _ => None,
+            }
+        };
+        let listed = match list(buckets) {
+            // A row that has changed since is in another bucket, and a busy one would always escape.
+            Some((_, rows)) if buckets != u64::MAX && !message::add_up(&rows, buckets, &sums) => {
+                list(u64::MAX)
+            }
+            listed => listed,
+        };
+        let Some((buckets, theirs)) = listed else { return Ok(None) };
+        let Some(own) = message::list(&self.readers, subject, (after, &until), buckets)? else {
             return Ok(None);
         };
         // A peer of an earlier release would show it the very rows that it is pulling.
@@ -344,7 +365,13 @@ impl Audit<'_> {
                 Ok(Message::Answer(id, answer)) if awaited == Some((from, id)) => return answer,
                 Ok(Message::Question(id, subject, question)) => {
                     let answer = match self.is_active() {
-                        true => message::answer(self.run, &self.readers, subject, question),
+                        true => message::answer(
+                            self.run,
+                            &self.readers,
+                            subject,
+                            question,
+                            self.has_doubts,
+                        ),
                         false => Ok(None),
                     };
                     let answer = answer.map_err(|error| self.on_error(error)).unwrap_or_default();

@@ -4,7 +4,7 @@ use std::collections::HashMap;
 
 use meshrow_core::ids::Address;
 
-use super::message::Shown;
+use super::shown::Shown;
 
 /// The most peers whose word is taken.
 pub const SEATS: usize = 7;
@@ -38,8 +38,10 @@ pub fn judge(own: &Shown, opinions: &[&Shown], seats: usize) -> Verdict {
         opinions.iter().filter(move |it| it.history == own.history && it.hash == hash)
     };
     let rivals = opinions.iter().enumerate().filter(|(_, it)| it.contradicts(own));
+    let rivals = rivals.filter(|(_, it)| !it.is_plainly_lost());
     let rivals = rivals.map(|(at, it)| (at, side_of(it).filter(|it| it.is_whole()).count(), it));
-    let Some((index, against, rival)) = rivals.max_by_key(|it| (it.1, it.2.is_whole())) else {
+    let best = rivals.max_by_key(|it| (it.1, it.2.is_whole(), it.2.versions.is_some()));
+    let Some((index, against, rival)) = best else {
         return Verdict::Upheld;
     };
     let with = 1 + side_of(own).count();
@@ -52,26 +54,29 @@ pub fn judge(own: &Shown, opinions: &[&Shown], seats: usize) -> Verdict {
     }
 }
 
-/// Whether some other row has as good a claim as this node's: as many independent copies, or more of any kind.
-/// It `is_copy` if its own file is [unchecked](super::copy).
-pub fn is_in_doubt(own: &Shown, is_copy: bool, opinions: &[&Shown]) -> bool {
-    let count = |side: &Shown| {
-        let all = opinions.iter().filter(|it| it.history == own.history && it.hash == side.hash);
-        (all.clone().filter(|it| it.is_whole()).count(), all.count())
-    };
-    let (independent, all) = count(own);
-    let mut rivals = opinions.iter().filter(|it| it.contradicts(own)).map(|it| count(it));
-    rivals.any(|rival| rival.0 >= independent + usize::from(!is_copy) || rival.1 > all + 1)
+/// Whether there is proof against this node: it has plainly lost a row that a peer has, or more nodes have some
+/// other row than can have its own. So of any nodes that hear each other, some are never in doubt.
+pub fn is_in_doubt(own: &Shown, opinions: &[&Shown]) -> bool {
+    let rivals = || opinions.iter().filter(|it| it.contradicts(own) && !it.is_plainly_lost());
+    let may_agree = 1 + opinions.len() - rivals().count();
+    rivals().any(|rival| {
+        let side = || rivals().filter(|it| it.hash == rival.hash);
+        // An unchecked copy that agrees with a checked node may only have that one's fault, so it breaks no tie.
+        let may_echo = side().any(|it| it.is_whole() != rival.is_whole());
+        own.is_plainly_lost() || side().count() - usize::from(may_echo) > may_agree
+    })
 }
 
 #[cfg(test)]
 mod tests {
+    use meshrow_core::rows::RowVersions;
+
+    use super::super::shown::History;
     use super::*;
 
     /// This node holds row 0.
     fn verdict(rows: &[u64], seats: usize) -> Verdict {
-        let shown =
-            |hash| Shown { history: Default::default(), hash: Some(hash), row: Some(Vec::new()) };
+        let shown = |hash| Shown { hash: Some(hash), row: Some(Vec::new()), ..Shown::default() };
         let opinions: Vec<_> = rows.iter().copied().map(shown).collect();
         judge(&shown(0), &Vec::from_iter(&opinions), seats)
     }
@@ -91,22 +96,46 @@ mod tests {
         assert_eq!(verdict(&[1, 0], 2), Verdict::Upheld);
     }
 
-    #[test]
-    fn a_node_is_in_doubt_unless_its_side_is_the_larger() {
-        // Each peer has a row, and says whether it is an independent copy.
-        let doubts = |is_copy, peers: &[(u64, bool)]| {
-            let shown = |&(hash, is_whole): &(u64, bool)| Shown {
-                history: Default::default(),
-                hash: Some(hash),
-                row: is_whole.then(Vec::new),
-            };
-            let opinions = Vec::from_iter(peers.iter().map(shown));
-            is_in_doubt(&shown(&(0, true)), is_copy, &Vec::from_iter(&opinions))
+    /// Each peer has a row, and says whether it is checked.
+    fn doubts(own: u64, peers: &[(u64, bool)]) -> bool {
+        let shown = |&(hash, is_whole): &(u64, bool)| Shown {
+            hash: Some(hash),
+            row: is_whole.then(Vec::new),
+            ..Shown::default()
         };
-        assert!(doubts(false, &[(1, true)]) && !doubts(false, &[(1, true), (0, true)]));
-        assert!(doubts(false, &[(1, true), (0, false)]), "only its own copy sides with it");
-        assert!(doubts(true, &[(1, true)]) && !doubts(false, &[(1, false)]));
-        assert!(doubts(false, &[(1, false), (1, false)]), "their rows may be too long to show");
+        let opinions = Vec::from_iter(peers.iter().map(shown));
+        is_in_doubt(&shown(&(own, true)), &Vec::from_iter(&opinions))
+    }
+
+    #[test]
+    fn a_node_is_in_doubt_only_if_another_side_is_the_larger() {
+        assert!(!doubts(0, &[(1, true)]) && !doubts(0, &[(1, true), (0, false)]));
+        assert!(doubts(0, &[(1, true), (1, true)]) && doubts(0, &[(1, false), (1, false)]));
+        assert!(!doubts(0, &[(1, true), (1, false)]), "it may be a wrong row and its copy");
+        assert!(doubts(0, &[(1, true), (1, false), (1, false)]));
+    }
+
+    #[test]
+    fn no_fleet_is_in_doubt_as_a_whole() {
+        for (nodes, case) in (2..=5).flat_map(|n| (0..6_u64.pow(n)).map(move |case| (n, case))) {
+            let digits = (0..nodes).map(|at| case / 6_u64.pow(at) % 6);
+            let fleet = Vec::from_iter(digits.map(|it| (it / 2, it % 2 == 0)));
+            let is_in_doubt = |at| {
+                let mut peers = fleet.clone();
+                doubts(peers.remove(at).0, &peers)
+            };
+            assert!(!(0..fleet.len()).all(is_in_doubt), "{fleet:?}");
+        }
+    }
+
+    #[test]
+    fn an_insert_that_is_still_remembered_outweighs_any_number_that_lack_its_row() {
+        let mut versions = RowVersions::default();
+        versions.life.since.time = 1;
+        let lost = Shown { history: History::new(&versions, 0), ..Shown::default() };
+        let kept = Shown { hash: Some(1), row: Some(Vec::new()), ..lost.clone() };
+        assert!(is_in_doubt(&lost, &[&kept]) && !is_in_doubt(&kept, &[&lost, &lost]));
+        assert_eq!(judge(&kept, &[&lost, &lost], 2), Verdict::Upheld);
     }
 
     #[test]

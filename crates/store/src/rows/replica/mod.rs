@@ -185,12 +185,16 @@ impl Replica {
         id: TableId,
         key: &[Value],
         row: Option<Vec<Value>>,
+        versions: Option<RowVersions>,
     ) -> Result<()> {
         let (table, mut encoded) = (self.table_for(id, key)?, Vec::new());
         table.layout.encode_key(key, &mut encoded);
         let (old, live) = (table.read(conn, key)?.unwrap_or_default(), row.is_some());
         let old: Vec<_> = table.layout.columns.iter().map(|column| column.id).zip(old).collect();
         table.set(conn, key, row)?;
+        if let Some(versions) = versions {
+            return self.versions.put(&encoded, versions);
+        }
         // An update that found no row, or found one that should not be there, noted that.
         let known = self.versions.get(&encoded, HlcTimestamp::default(), Op::Update)?;
         let Some(mut versions) = known.filter(|it| it.life.live != live) else { return Ok(()) };

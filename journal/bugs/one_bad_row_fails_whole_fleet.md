@@ -1,0 +1,24 @@
+# One lost row failed the health of a whole fleet
+
+**Found by** an independent test, run by a model. [An earlier fix](lost_rows_go_unnoticed.md) brought it in, and no release has it.
+
+**How it showed.** Four nodes joined by a snapshot, and their donor then lost a row. All five gave 503. So did a damaged fleet of 0.4.0, 20 s after its upgrade.
+
+**Cause.** A node failed health unless it could prove itself right, and an unchecked copy counted for nothing. So any tie failed both sides, and one damaged joiner could fail all the others.
+
+**Fix.** A node fails only on proof against it:
+
+- More nodes have some other row than can have its own. Peers that cannot be compared count for it. A copy beside a checked node breaks no tie, since it may have that node's fault.
+- Or it lacks a row whose insert is still remembered, with no later delete. Nodes that lack such a row also overrule nobody.
+
+Each node might be wrong in a row of its own. So an answer now says whether its node has doubts, and a node keeps its own only while some peer has none.
+
+In both of the finder's cases, the donor alone now gives 503.
+
+**Considered.** Letting the copies mend their donor. They might all be copies of one damaged joiner, and 0.4.0 does not record donors.
+
+**Still open.** In a tie over a value, or over a row whose versions are pruned, the damaged node stays healthy and both sides warn. Either could be the damaged one with the very same files, so no rule can fail only the right one.
+`known_issue_that_nothing_tells_which_of_two_nodes_has_the_wrong_row` is expected to fail.
+
+**Tests.** In `crates/meshrow/tests/node/audit.rs`: `a_donor_that_loses_a_row_fails_health_and_its_copies_do_not` and the three after it. `two_nodes_that_differ_warn_until_the_rows_agree_again` replaces a test
+that required both nodes of a pair to fail. `no_fleet_is_in_doubt_as_a_whole` tries every split of up to five nodes.

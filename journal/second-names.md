@@ -63,13 +63,15 @@ If a program has deleted a stopped node's WAL, as the last read-write connection
 
 ## What remains
 
-A single read through a second name that begins while the node is stopped, and lasts past its start and a checkpoint, can be torn. So can one beside another program's checkpoint of a killed node's WAL, which copies a readable page 1 first. It has read the header already, so only its lock could tell of it. We found no way that does not harm proper readers:
+A read through a second name may begin while the node is stopped. A starting node therefore looks in `/proc` for a process that has a lock on the file, but has neither the WAL nor its index open. It waits for that read, and its health names the process. `a_read_through_a_hard_link_stays_whole_when_the_node_starts` shows this.
+
+The node cannot see the open files of another user or another container. Such a read can still be torn, as `known_issue_that_another_users_read_through_a_hard_link_is_torn_by_a_start` shows. So can one beside another program's checkpoint of a killed node's WAL, which copies a readable page 1 first. It has read the header already, so only its lock could tell of it. We found no way that does not harm proper readers:
 
 | Option | Why not |
 |---|---|
 | Wait at the start until nobody holds that lock | Every idle connection that has the WAL holds the same one, so a node could not restart beside any. |
 | Wait unless somebody holds a lock on the WAL's index | A proper reader on a read-only mount holds none while the node is stopped. And one proper reader would hide the other kind. |
-| Look at the holders in `/proc` | Another container's processes are not there, and those are the ones with such mounts. |
+| Look at `/proc/locks` | Built first. It skips entries while other locks come and go, and it omits other containers too. |
 | Keep a closed file unreadable too | The last connection to close checkpoints the WAL, which makes it readable again. A copy of a stopped node's file would no longer open. |
 | Start on a copy of the file | Open connections would keep the old one. |
 

@@ -13,7 +13,9 @@ a new segment that continues them, and opens the directory again. It stays the s
 **A first attempt** only synced the tables and reported damage. Nothing was lost, but the node came back as a new member. A fleet of one
 then needed an operator, and a cut-off node stopped answering.
 
-**What remains.** A power cut within that second loses what only the removed files held. A check at each commit would not close the gap,
-since the earlier writes in those files are lost just the same.
+**Within that second,** the node still acknowledged writes that a power cut lost. Each commit now asks whether the log's file has a name,
+and syncs the tables if it has none. That costs one system call for each batch. `a_write_just_after_the_log_is_removed_outlives_a_power_cut` shows it.
+
+**What remains.** The removal destroys the only synced copy of the latest earlier writes. A power cut before the next commit or check loses those.
 
 **Test.** `outside::removals` has a fleet of one and a cut-off node. Both tests fail on the release before.

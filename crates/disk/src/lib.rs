@@ -148,6 +148,8 @@ pub struct Stats {
     pub held_read: Option<String>,
     /// A warning, if commits have repeatedly waited for the disk.
     pub stalls: Option<String>,
+    /// A warning, if the scrub has found damage in the log.
+    pub log_damage: Option<String>,
     /// Names each index and generated column that raises an error on some row.
     pub uncomputable: Vec<String>,
     /// The indexes that it has yet to build.

@@ -95,6 +95,18 @@ pub(crate) fn begin_writing_out(file: &File, from: u64) {
 #[cfg(not(target_os = "linux"))]
 pub(crate) fn begin_writing_out(_: &File, _: u64) {}
 
+/// It does not ask for the file's times. Linux would then keep them exact, and each sync would write the inode.
+#[cfg(target_os = "linux")]
+pub(crate) fn has_no_name(file: &File) -> bool {
+    use rustix::fs::{AtFlags, StatxFlags, statx};
+    statx(file, "", AtFlags::EMPTY_PATH, StatxFlags::NLINK).is_ok_and(|it| it.stx_nlink == 0)
+}
+
+#[cfg(not(target_os = "linux"))]
+pub(crate) fn has_no_name(file: &File) -> bool {
+    rustix::fs::fstat(file).is_ok_and(|it| it.st_nlink == 0)
+}
+
 /// Maps part of a file, so that large values cost page cache and no heap.
 ///
 /// The range must lie in a file that only this process writes, and never change again. Check the

@@ -284,6 +284,11 @@ impl Log {
         self.sync_file().map(|()| (began, began.elapsed()))
     }
 
+    /// Whether the file being written has been removed, so that it will not outlast the process.
+    pub fn is_removed(&self) -> bool {
+        files::has_no_name(&self.active.file)
+    }
+
     /// Says so if syncs have kept stalling lately, and why that may be.
     pub fn stall_warning(&self) -> Option<String> {
         self.stalls.warning()

@@ -48,9 +48,9 @@ pub use changes::{
 };
 pub use database::{Amendments, Database, Local, Merge, Original, OwnQueue, SchemaHistory};
 pub use durable::{
-    Blanked, Companions, DirectInstall, Durability, Exposure, PageScan, PageSnapshot, Publication,
-    Rescued, Usage, consolidate, disconnect_orphans, disconnect_readers, has_lost_name, repair,
-    rescue, unseal,
+    Admission, Blanked, Companions, DirectInstall, Durability, Exposure, PageScan, PageSnapshot,
+    Publication, Rescued, Usage, consolidate, disconnect_orphans, disconnect_readers,
+    has_lost_name, is_hidden, repair, replace_spare_pages, rescue, unseal,
 };
 pub use error::{Error, Result};
 pub use file::copy::WriteBehind;

@@ -129,6 +129,7 @@ fn as_found(dir: &Directory) -> Result<Readers, Error> {
     let no_member = || refuse("this directory has yet to join the fleet");
     let identity = Identity::load(dir)?.ok_or_else(no_member)?;
     let (log_id, log) = Log::peek(&dir.log_path())?.ok_or_else(no_member)?;
+    let is_hidden = meshrow_store::is_hidden(&dir.db_path())?;
     let readers = Readers::as_found(&dir.db_path())?;
     let bookmarks = readers.with(|conn| Ok(Bookmarks::from_meta(|key| read_meta(conn, key))))??;
     let Bookmarks { applied, saved } = bookmarks.ok_or_else(no_member)?;
@@ -160,5 +161,5 @@ fn as_found(dir: &Directory) -> Result<Readers, Error> {
     if saved.log_id != log_id || !log.history(applied).is_ok_and(has_all) {
         return Err(refuse("the log has writes that data.db lacks"));
     }
-    Ok(readers)
+    if is_hidden { Err(refuse("the repair of data.db is not finished")) } else { Ok(readers) }
 }

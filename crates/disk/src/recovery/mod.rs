@@ -132,6 +132,7 @@ fn pair(
     scan: PageScan,
 ) -> Result<(Replica, Option<Position>), Error> {
     let mut db = Database::open_with(&dir.db_path(), scan)?;
+    db.fill_emptied_indexes()?;
     replies::create_table(&mut db)?;
     let bookmarks = Bookmarks::read(&db)?;
     if bookmarks.is_none() {

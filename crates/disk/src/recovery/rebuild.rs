@@ -25,9 +25,17 @@ pub fn recheck(dir: &Directory, options: &Options, reason: &str) -> Result<Recov
 
 /// Opens a directory that failed with [`Error::Damaged`].
 pub fn rebuild(dir: &Directory, options: &Options, reason: &str) -> Result<Recovered, Error> {
-    if holds(save_fleet_state_from_its_tail(dir, options))? {
+    let replaced = meshrow_store::replace_spare_pages(&dir.db_path())?;
+    if holds(save_fleet_state_from_its_tail(dir, options))? || replaced > 0 {
         match recover_in_place(dir, options) {
             Err(Error::Damaged(_)) => {}
+            Ok(mut recovered) if replaced > 0 => {
+                recovered.warning.get_or_insert(format!(
+                    "damaged pages of data.db were replaced ({replaced} in all). They held no rows, \
+                     but the disk may be failing"
+                ));
+                return Ok(recovered);
+            }
             other => return other,
         }
     }

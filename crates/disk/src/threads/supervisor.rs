@@ -5,8 +5,8 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use meshrow_core::ids::OriginId;
-use meshrow_store::Readers;
 use meshrow_store::budget::STACK_BYTES;
+use meshrow_store::{Admission, Readers};
 
 use crate::directory::vote;
 use crate::integrity::{audit, scrub};
@@ -29,6 +29,8 @@ pub const ROOM: usize = 4 << 20;
 pub fn run(dir: &Directory, shared: &Arc<Shared>) -> Result<(), Error> {
     let (mut failure, mut retry) = (None, FIRST_RETRY);
     let (mut readers, mut has_opened) = (Readers::open(&shared.db_path), false);
+    // Other programs may open the file for as long as those readers answer.
+    let mut admission = None;
     loop {
         if !matches!(failure, Some(Error::Damaged(_))) && dir.check_in_place().is_ok() {
             full::reclaim(dir, shared);
@@ -41,17 +43,18 @@ pub fn run(dir: &Directory, shared: &Arc<Shared>) -> Result<(), Error> {
             return failure.map_or(Ok(()), Err);
         }
         let began = Instant::now();
-        let opened = open(dir, shared, failure.as_ref(), &mut readers);
+        let opened = open(dir, shared, failure.as_ref(), &mut readers, &mut admission);
         if opened.is_ok() && !std::mem::replace(&mut has_opened, true) {
             meshrow_store::allow_restart(true);
         }
         let Err(error) = opened.and_then(|it| serve(dir, shared, it, readers.renewed())) else {
-            failure = None;
+            (failure, admission) = (None, None);
             continue;
         };
         if matches!(error, Error::Damaged(_)) {
             // A wrong index gives wrong answers, and recovery may go back before it goes on.
             std::mem::replace(&mut readers, Readers::open(&shared.db_path)).withdraw();
+            admission = None;
         }
         announce_failure(shared, error.to_string());
         failure = Some(error);
@@ -83,6 +86,7 @@ fn open(
     shared: &Shared,
     failure: Option<&Error>,
     readers: &mut Readers,
+    admission: &mut Option<Admission>,
 ) -> Result<Recovered, Error> {
     dir.check_in_place()?;
     let options = &shared.options.log;
@@ -91,13 +95,20 @@ fn open(
         None if !meshrow_store::has_restarted() => recovery::recover_quickly(dir, options),
         _ => recovery::recover_in_place(dir, options),
     };
-    if let Err(Error::Damaged(reason)) = in_place {
-        std::mem::replace(readers, Readers::open(&shared.db_path)).withdraw();
-        return rebuild::rebuild(dir, options, &reason);
-    }
-    let mut recovered = in_place?;
-    if failure.is_some() {
-        recovered.replica.log.probe(ROOM)?;
+    let recovered = match in_place {
+        Err(Error::Damaged(reason)) => {
+            std::mem::replace(readers, Readers::open(&shared.db_path)).withdraw();
+            *admission = None;
+            rebuild::rebuild(dir, options, &reason)?
+        }
+        Ok(mut recovered) if failure.is_some() => {
+            recovered.replica.log.probe(ROOM)?;
+            recovered
+        }
+        other => other?,
+    };
+    if admission.is_none() {
+        *admission = Some(recovered.replica.db.keep_admission()?);
     }
     Ok(recovered)
 }

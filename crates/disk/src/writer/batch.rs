@@ -226,6 +226,12 @@ impl Storage for Batch<'_> {
                 self.replica.commit_prepared(ready, news)
             }
             None => self.replica.commit(),
+        }?;
+        // Until the scrub has started a new log, only the tables can keep a write.
+        if !txns.is_empty() && self.replica.log.is_removed() {
+            self.replica.settle()
+        } else {
+            Ok(())
         }
     }
 }

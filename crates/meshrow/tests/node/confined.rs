@@ -139,8 +139,13 @@ impl SmallDisk {
         format!("/proc/{}/root{}", self.holder.id(), self.dir.path().display()).into()
     }
 
+    /// Where it is for the commands that [enter](Self::enter).
+    pub fn path(&self) -> &std::path::Path {
+        self.dir.path()
+    }
+
     /// Runs `command` where it sees the disk.
-    fn enter(&self, command: &Command) -> Command {
+    pub fn enter(&self, command: &Command) -> Command {
         let mut inside = Command::new("nsenter");
         inside.args(["--user", "--mount", "--preserve-credentials", "--target"]);
         inside

@@ -3,6 +3,7 @@
 mod mapped;
 mod rescue;
 mod salvage;
+mod scrub;
 mod unnoticed;
 
 use std::fs::{self, File};

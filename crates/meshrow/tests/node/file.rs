@@ -4,6 +4,8 @@ use std::io::{BufRead, BufReader, Lines, Write};
 use std::os::unix::fs::FileExt;
 use std::process::{Child, ChildStdout, Command, Stdio};
 
+use meshrow_fleet::Verb;
+
 use crate::catch_up::{leave_only_a_snapshot, write_much};
 use crate::harness::{TestFleet, converges, eventually, numbers};
 
@@ -117,6 +119,76 @@ fn an_open_connection_reads_the_right_tables_after_the_wal_is_repaired() {
         assert_eq!(&file.ask(&format!("SELECT name FROM {name}")), name);
     }
     assert_ne!(file.ask("PRAGMA schema_version"), cookie);
+}
+
+const SUM: &str = "SELECT count(*) || ' ' || sum(unicode(value)) FROM items";
+
+/// Gives each of 4,000 rows this letter.
+fn fill(fleet: &TestFleet, letter: char) {
+    let rows = format!("SELECT i, printf('%.500c', '{letter}') FROM n");
+    fleet.n(0).write(&format!("{} REPLACE INTO items {rows}", numbers(4000))).ok();
+}
+
+/// Starts `n0` under a read that has yet to look at the rows, which had the letter `b`.
+fn assert_read_stays_whole_through_a_start(fleet: &TestFleet, mut file: Shell) {
+    fleet.run(Verb::Start { names: "n0".into(), wait: Default::default() }).unwrap();
+    let (node, mut is_up) = (fleet.n(0), false);
+    eventually("it starts, or says why not", || {
+        let health = node.get("/v1/health");
+        is_up = health.status == 200;
+        is_up || health.body.contains("another program")
+    });
+    if is_up {
+        // The last of these are copied into the file itself.
+        ('c'..='z').for_each(|letter| fill(fleet, letter));
+    }
+    assert_eq!(file.ask(&format!("{SUM}; COMMIT")), format!("4000 {}", 4000 * 'b' as u32));
+    node.await_health();
+}
+
+fn begin_read(path: &str) -> Shell {
+    let mut file = Shell::open(path);
+    file.ask("BEGIN; SELECT min(id) FROM items");
+    file
+}
+
+#[test]
+fn a_read_stays_whole_while_the_node_repairs_the_wal() {
+    let fleet = TestFleet::up(2, 1).without_images();
+    let path = fleet.n(0).status()["db_path"].as_str().unwrap().to_owned();
+    fill(&fleet, 'a');
+    fleet.n(0).post("/v1/compact", "").ok();
+    fill(&fleet, 'a');
+    fill(&fleet, 'b');
+    let file = begin_read(&path);
+    fleet.kill("n0").unwrap();
+    // The read needs only later frames.
+    let wal = std::fs::File::options().write(true).open(format!("{path}-wal")).unwrap();
+    wal.write_all_at(b"damage", 50_000).unwrap();
+    assert_read_stays_whole_through_a_start(&fleet, file);
+}
+
+#[test]
+fn a_read_stays_whole_after_a_stop_that_was_killed_as_it_emptied_the_wal() {
+    let fleet = TestFleet::up(1, 1);
+    let path = fleet.n(0).status()["db_path"].as_str().unwrap().to_owned();
+    fill(&fleet, 'b');
+    let mut idle = Shell::open(&path);
+    idle.ask(SUM);
+    fleet.stop("n0").unwrap();
+    std::fs::write(format!("{path}-wal"), []).unwrap();
+    assert_read_stays_whole_through_a_start(&fleet, begin_read(&path));
+}
+
+#[test]
+fn a_read_through_a_hard_link_stays_whole_when_the_node_starts() {
+    let fleet = TestFleet::up(1, 1);
+    let path = fleet.n(0).status()["db_path"].as_str().unwrap().to_owned();
+    fill(&fleet, 'b');
+    fleet.stop("n0").unwrap();
+    let link = fleet.dir().join("link.db");
+    std::fs::hard_link(path, &link).unwrap();
+    assert_read_stays_whole_through_a_start(&fleet, begin_read(link.to_str().unwrap()));
 }
 
 #[test]

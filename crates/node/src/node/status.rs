@@ -59,6 +59,7 @@ impl Node {
                 .chain(disk.unsalvaged)
                 .chain(disk.held_read)
                 .chain(disk.stalls)
+                .chain(disk.log_damage)
                 .chain(disk.uncomputable.into_iter().map(of_rows))
                 .chain(fleet.warnings)
                 .collect(),

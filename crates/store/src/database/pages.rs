@@ -8,7 +8,7 @@ use rusqlite::Connection;
 use rusqlite::config::DbConfig::SQLITE_DBCONFIG_DEFENSIVE;
 
 use super::Database;
-use crate::durable::{Checkpointer, Durability, Pages, Publication};
+use crate::durable::{Admission, Checkpointer, Durability, Pages, Publication};
 use crate::{
     Arrived, Commit, Companions, DirectInstall, Error, Exposure, Frozen, PageSnapshot, Result,
     pager, workspace,
@@ -20,6 +20,11 @@ impl Database {
         // Each still adds a frame to the log, and an idle node has no batches to checkpoint them.
         self.tend()?;
         self.live()?.stills.take(&self.conn, &self.path, scratch)
+    }
+
+    /// There may be only one at a time.
+    pub fn keep_admission(&self) -> Result<Admission> {
+        Ok(Admission::of(&self.live()?.fence)?)
     }
 
     pub fn companions(&mut self) -> Result<Companions> {

@@ -2,9 +2,10 @@
 
 use std::io;
 use std::path::Path;
+use std::sync::atomic::Ordering::Relaxed;
 
 use meshrow_pages::{Outcome, Pages, PagesMut, Sorting, build_index};
-use meshrow_schema::computed;
+use meshrow_schema::{computed, quote};
 
 use super::Database;
 use crate::budget::free_disk;
@@ -18,6 +19,24 @@ const PAGES: u32 = 1024;
 const STEPS: i32 = 100_000;
 
 impl Database {
+    /// Finishes what [`replace_spare_pages`](crate::replace_spare_pages) may have begun. Call it
+    /// before any other use of a file.
+    pub fn fill_emptied_indexes(&mut self) -> Result<()> {
+        if !self.live()?.checksums().is_hidden.load(Relaxed) {
+            return Ok(());
+        }
+        let list = "SELECT name FROM main.sqlite_schema AS it WHERE type = 'index'
+                    AND (SELECT ncell FROM temp.dbstat('main') WHERE name = it.name) = 0";
+        let empty: Vec<String> =
+            self.conn.prepare(list)?.query_map([], |row| row.get(0))?.collect::<Result<_, _>>()?;
+        for name in empty {
+            self.begin()?;
+            self.connection().execute_batch(&format!("REINDEX main.{}", quote(&name)))?;
+            self.commit()?;
+        }
+        Ok(())
+    }
+
     /// Does so in the open batch, or suspends the index if a row makes it raise. It stops once its sort has
     /// taken half of the free disk.
     pub(super) fn rebuild_index(&mut self, name: &str) -> Result<()> {

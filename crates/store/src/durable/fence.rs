@@ -27,12 +27,13 @@ use crate::file::mapped::Mapped;
 use crate::integrity::checksums::LOCK_BYTE;
 use crate::{Error, Result};
 
-/// The bytes that stand for SQLite's locks, as a start and a length. The last three are in the log's index.
+/// The bytes that stand for SQLite's locks, as a start and a length. The last four are in the log's index.
 const PENDING: (usize, usize) = (LOCK_BYTE, 1);
 const RESERVED: (usize, usize) = (LOCK_BYTE + 1, 1);
 const SHARED: (usize, usize) = (LOCK_BYTE + 2, 510);
 const WRITE_AND_CHECKPOINT: (usize, usize) = (120, 2);
 const READ_WITHOUT_WAL: (usize, usize) = (123, 1);
+const READS: (usize, usize) = (123, 5);
 const IN_USE: (usize, usize) = (128, 1);
 /// A read takes the first page as it begins, so one that has lasted this long has it already.
 const TIME_TO_BEGIN_READ: Duration = Duration::from_millis(500);
@@ -120,13 +121,11 @@ impl Fence {
     /// have a commit that the file lacks.
     pub fn await_reads_without_wal(&self) -> io::Result<()> {
         let (Some(index), started) = (&self.index, Instant::now()) else { return Ok(()) };
-        let holder = || {
-            // The command sees a kept lock, and no other of this process's own connections.
+        let is_held = || {
             self.main.locks().reads.let_go(0);
-            lock_call(index, libc::F_GETLK, libc::F_WRLCK, READ_WITHOUT_WAL)
+            is_held_by_another(index, READ_WITHOUT_WAL)
         };
-        while i32::from(holder()?.l_type) != libc::F_UNLCK && started.elapsed() < TIME_TO_BEGIN_READ
-        {
+        while is_held()? && started.elapsed() < TIME_TO_BEGIN_READ {
             std::thread::sleep(PAUSE);
         }
         Ok(())
@@ -174,12 +173,31 @@ impl Fence {
         read.map_or(0, |()| index::frames_shown(&header))
     }
 
-    /// Makes reads fail until [`forget_index`](Self::forget_index), if any connection has the file
-    /// open. Says whether one has.
-    pub fn stop_readers(&self) -> io::Result<bool> {
+    /// Makes new reads fail until [`forget_index`](Self::forget_index), if any connection has the file
+    /// open. Says whether one has. Nothing can stop a read that is open, so this fails unless those end soon.
+    pub fn stop_readers(&self) -> Result<bool> {
+        set_lock(self.main.file(), libc::F_UNLCK, RESERVED)?;
         let has_readers = self.has_readers()?;
         self.index.iter().filter(|_| has_readers).try_for_each(|index| spoil_index(index))?;
+        let started = Instant::now();
+        while self.index.as_ref().map_or(Ok(false), |index| is_held_by_another(index, READS))? {
+            if started.elapsed() > BUSY_WAIT {
+                let why = "data.db cannot be repaired until another program ends its read";
+                return Err(Error::Storage(why.into()));
+            }
+            (0..READS.1).for_each(|slot| _ = self.main.locks().reads.let_go(slot));
+            std::thread::sleep(PAUSE);
+        }
         Ok(has_readers)
+    }
+
+    /// Whether another program is reading the file, or has its log open. A connection of this process
+    /// must have done so, since its lock stands in for the fence's meanwhile.
+    pub fn is_shared(&self) -> Result<bool> {
+        set_lock(self.main.file(), libc::F_UNLCK, SHARED)?;
+        let is_held = is_held_by_another(self.main.file(), SHARED);
+        wait_for(self.main.file(), libc::F_RDLCK, SHARED)?;
+        Ok(is_held?)
     }
 
     /// Whether any connection has the log's index open.
@@ -207,13 +225,57 @@ impl Drop for Fence {
     fn drop(&mut self) {
         self.main.locks().lends.store(false, SeqCst);
         self.main.locks().reads.turn_off();
-        let index = self.index.as_deref().map(|index| (index, WRITE_AND_CHECKPOINT));
-        for (file, bytes) in index.into_iter().chain([(self.main.file(), (0, 0))]) {
-            // Unlocking whole locks of an open file cannot fail.
-            let _ = set_lock(file, libc::F_UNLCK, bytes);
+        // The kernel may drop the pages that a sync could not write.
+        let is_sound = || {
+            !self.main.checksums().met_damage()
+                && !self.main.has_failed_to_sync()
+                && Mapped::open(&beside(&self.path, "-wal"))
+                    .is_ok_and(|it| !it.has_failed_to_sync())
+        };
+        if !(self.main.locks().is_kept.load(SeqCst) && is_sound()) {
+            unlock(&self.main, self.index.as_deref());
         }
         self.main.locks().claimed.store(false, SeqCst);
     }
+}
+
+/// While it lives, programs that were let in stay so, even if the file is closed and cannot be opened
+/// again. They read what was last shown. That ends as soon as the file may be unsound.
+pub struct Admission {
+    main: Mapped,
+    index: Option<Arc<File>>,
+    /// It remembers a failed sync.
+    _wal: Mapped,
+}
+
+impl Admission {
+    pub(crate) fn of(fence: &Fence) -> io::Result<Self> {
+        let _wal = Mapped::open(&beside(&fence.path, "-wal"))?;
+        fence.main.locks().is_kept.store(true, SeqCst);
+        Ok(Self { main: fence.main.clone(), index: fence.index.clone(), _wal })
+    }
+}
+
+impl Drop for Admission {
+    fn drop(&mut self) {
+        self.main.locks().is_kept.store(false, SeqCst);
+        if !self.main.locks().claimed.load(SeqCst) {
+            unlock(&self.main, self.index.as_deref());
+        }
+    }
+}
+
+fn unlock(main: &Mapped, index: Option<&File>) {
+    let index = index.map(|index| (index, WRITE_AND_CHECKPOINT));
+    for (file, bytes) in index.into_iter().chain([(main.file(), (0, 0))]) {
+        // Unlocking whole locks of an open file cannot fail.
+        let _ = set_lock(file, libc::F_UNLCK, bytes);
+    }
+}
+
+/// It also sees the locks of this process's descriptors, but not those of its connections.
+fn is_held_by_another(file: &File, bytes: (usize, usize)) -> io::Result<bool> {
+    Ok(i32::from(lock_call(file, libc::F_GETLK, libc::F_WRLCK, bytes)?.l_type) != libc::F_UNLCK)
 }
 
 fn is_empty(path: &Path) -> io::Result<bool> {

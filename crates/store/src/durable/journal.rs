@@ -128,6 +128,7 @@ pub(super) struct Journal {
     pub number: u64,
     /// Its length.
     pub bytes: u64,
+    pub records: usize,
     file: File,
     buffer: Vec<u8>,
     runs: Vec<u8>,
@@ -141,7 +142,7 @@ impl Journal {
         let file = File::create_new(folder.path(number))?;
         sync_dir(&folder.dir)?;
         let (buffer, runs) = Default::default();
-        Ok(Self { number, bytes: 0, file, buffer, runs, hasher: Xxh3Default::new() })
+        Ok(Self { number, bytes: 0, records: 0, file, buffer, runs, hasher: Xxh3Default::new() })
     }
 
     pub fn is_missing_from(&self, folder: &Folder) -> bool {
@@ -186,6 +187,7 @@ impl Journal {
         self.buffer.extend_from_slice(&self.hasher.digest().to_le_bytes());
         self.hasher.reset();
         self.write()?;
+        self.records += 1;
         self.file.sync_data()
     }
 

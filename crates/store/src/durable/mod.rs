@@ -37,9 +37,11 @@ mod repair;
 mod rescue;
 mod saved_checksums;
 pub(crate) mod second_names;
+mod spare_pages;
 mod state;
 mod still;
 mod wal;
+mod without_wal;
 
 use std::ops::Range;
 use std::path::Path;
@@ -55,8 +57,8 @@ use rusqlite::Connection;
 pub(crate) use self::ahead::Ahead;
 pub use self::companions::Companions;
 pub use self::direct_install::DirectInstall;
+pub use self::fence::{Admission, disconnect_readers, has_lost_name};
 pub(crate) use self::fence::{Fence, set_lock};
-pub use self::fence::{disconnect_readers, has_lost_name};
 use self::frames::Frames;
 use self::gaps::Gaps;
 use self::growth::Growth;
@@ -71,9 +73,10 @@ pub(crate) use self::publication::Pages;
 pub use self::publication::{Durability, Publication};
 pub(crate) use self::recorder::Recorder;
 pub use self::remnants::Blanked;
-pub use self::repair::{PageScan, consolidate, repair, unseal};
+pub use self::repair::{PageScan, consolidate, is_hidden, repair, unseal};
 pub(crate) use self::repair::{Purpose, Repaired, lock_and_repair};
 pub use self::rescue::{Rescued, rescue};
+pub use self::spare_pages::replace_spare_pages;
 pub(crate) use self::state::ask_for;
 pub(crate) use self::still::Stills;
 pub use self::still::{Exposure, PageSnapshot};
@@ -237,7 +240,7 @@ impl Checkpointer {
 
     pub fn companions(&self, database: &Path) -> Companions {
         let (index, recorder) = (self.fence.index.clone(), Arc::downgrade(&self.recorder));
-        Companions { database: database.to_owned(), index, recorder }
+        Companions { database: database.to_owned(), index, recorder, records: Default::default() }
     }
 
     /// How long some reader has kept the log from starting over.
@@ -302,6 +305,10 @@ impl Checkpointer {
         }
         self.fence.await_reads_without_wal()?;
         second_names::turn_on(&self.main)?;
+        if self.fence.is_shared()? {
+            let companions = self.fence.index.as_deref().into_iter().chain([self.wal.file()]);
+            without_wal::await_reads(self.main.file(), companions)?;
+        }
         if !self.main.bytes(0, seal::HEADER_BYTES)?.is_some_and(seal::is_sealed) {
             // Only a sealed header can be guarded, and a checkpoint brings the first.
             self.finish(self.frames.load(Ordering::Relaxed))?;

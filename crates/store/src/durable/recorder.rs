@@ -134,6 +134,11 @@ impl Recorder {
         settle(&self.folder, &self.main, Some(&self.wal))
     }
 
+    /// The number of the journal being written, and how many whole records it has.
+    pub(super) fn progress(&self) -> (u64, usize) {
+        (self.journal.number, self.journal.records)
+    }
+
     pub(super) fn has_lost_journal(&self) -> bool {
         self.journal.is_missing_from(&self.folder)
     }

@@ -76,6 +76,13 @@ pub fn repair(path: &Path) -> Result<()> {
     Ok(())
 }
 
+/// Whether a closed file is hidden from other programs.
+pub fn is_hidden(path: &Path) -> Result<bool> {
+    let main = Mapped::open(path)?;
+    lock_and_repair(path, Purpose::Read, PageScan::Recent)?;
+    Ok(main.checksums().is_hidden.load(Relaxed))
+}
+
 /// Syncs a closed file and removes its journals. Then it empties the write-ahead log, and says
 /// whether reads and the disk allowed that. Opening the file would first need as much room again as
 /// that log takes.
@@ -89,7 +96,7 @@ pub fn consolidate(path: &Path) -> Result<bool> {
     write_again(&main, unsynced.into_iter())?;
     settle(&Folder::of(path), &main, wal.as_ref())?;
     let emptied = file::connect_unsynced(path).and_then(|conn| file::empty_wal(&conn));
-    let is_empty = wal.is_none_or(|wal| wal.file().metadata().is_ok_and(|it| it.len() == 0));
+    let is_empty = wal.is_none_or(|wal| wal.file().metadata().is_ok_and(|it| it.len() <= 1));
     fence.keep_wal()?;
     Ok(emptied.is_ok() && is_empty)
 }
@@ -116,7 +123,7 @@ pub fn unseal(path: &Path) -> Result<()> {
     Ok(fence::remove(path)?)
 }
 
-fn header(main: Option<&Mapped>) -> io::Result<Option<&[u8]>> {
+pub(super) fn header(main: Option<&Mapped>) -> io::Result<Option<&[u8]>> {
     Ok(main.map(|main| main.bytes(0, seal::HEADER_BYTES)).transpose()?.flatten())
 }
 
@@ -245,7 +252,14 @@ fn bring_back(
     if fence.frames_shown() as usize > kept && seal::is_sealed(first) {
         Drain::of(path).note_setback();
         if fence.stop_readers()? {
-            commit_hidden(path, wal.as_ref().zip(frames[..kept].last()), kept, first, &latest)?;
+            commit_hidden(
+                path,
+                wal.as_ref().zip(frames[..kept].last()),
+                kept,
+                first,
+                &latest,
+                &[],
+            )?;
             fence.forget_index()?;
             return bring_back(path, main, fence, size, purpose, scan);
         }
@@ -258,6 +272,8 @@ fn bring_back(
     }
     let is_wrong = |page: &u32| !in_frames[*page as usize] && found.get(*page) != latest.get(*page);
     let wrong: Vec<_> = named.iter().map(|(page, _)| *page).filter(is_wrong).collect();
+    let is_rewritten = !wrong.is_empty() || kept < frames.len();
+    let has_stopped_readers = is_rewritten && fence.stop_readers()?;
     for lot in wrong.chunks(MEND_BYTES / page_size) {
         let pages = mended(Some(main), lot, &records, &hashes, page_size)?.ok_or_else(broken)?;
         second_names::set_needs_wal(main, true)?;
@@ -289,8 +305,10 @@ fn bring_back(
     });
     main.checksums().is_hidden.store(seal::is_hidden(first), Relaxed);
     if let Some(wal) = wal_file.as_ref().filter(|_| kept < frames.len()) {
-        wal.shrink(0, || wal.file().set_len(0))?;
+        wal.shrink(0, || wal.file().set_len(main.guard().is_on().into()))?;
         wal.file().sync_data()?;
+    }
+    if kept < frames.len() || has_stopped_readers {
         fence.forget_index()?;
     }
     if purpose == Purpose::Read {
@@ -330,28 +348,34 @@ fn untouched(
     saved
 }
 
-/// Ends the log, after the `kept` frames that lead to `state`, with a commit that only hides the
-/// file. `last` is the last of those frames.
-fn commit_hidden(
+/// Ends the log, after the `kept` frames that lead to `state`, with a commit that hides the file, and
+/// replaces the `changed` pages. `last` is the last of those frames.
+pub(super) fn commit_hidden(
     path: &Path,
     last: Option<(&Wal<'_>, &Frame<'_>)>,
     kept: usize,
     first: &[u8],
     state: &State,
+    changed: &[(u32, Vec<u8>)],
 ) -> io::Result<()> {
     let (path, pages, mut page) = (beside(path, "-wal"), seal::pages(first), first.to_vec());
+    let mut state = state.clone();
+    changed.iter().for_each(|(page, bytes)| state.set(*page, checksum(bytes)));
     let total = checksums::total(&state.checksums, pages, first.len());
     seal::put(&mut page, total, seal::commits(first).wrapping_add(1), seal::UNKNOWN_VERSION);
     File::options().create(true).append(true).open(&path)?;
     let (file, mut frame) = (Mapped::open(&path)?, Vec::new());
     let mut fresh = None;
-    let (wal, sum) = match last {
+    let (wal, mut sum) = match last {
         Some((wal, last)) => (wal, last.sum()),
         None => {
             let wal = &*fresh.insert(Wal::start(&file, first.len())?);
             (wal, wal.first_sum())
         }
     };
+    for (page, bytes) in changed {
+        sum = wal.encode(sum, *page, 0, bytes, &mut frame);
+    }
     wal.encode(sum, 1, pages, &page, &mut frame);
     file.file().write_all_at(&frame, wal.offset(kept as u32) as u64)
 }
@@ -391,7 +415,7 @@ fn unsealed_choice(
 }
 
 /// Takes the log back from its second name, if another program has deleted it.
-fn open_wal(path: &Path, folder: &Folder) -> io::Result<Option<Mapped>> {
+pub(super) fn open_wal(path: &Path, folder: &Folder) -> io::Result<Option<Mapped>> {
     let (wal, link) = (beside(path, "-wal"), folder.wal_link());
     let len = |path: &Path| if_there(path.metadata()).map(|it| it.map_or(0, |it| it.len()));
     if len(&wal)? <= 1 && len(&link)? > 1 {
@@ -439,11 +463,11 @@ pub(super) fn settle(folder: &Folder, main: &Mapped, wal: Option<&Mapped>) -> Re
 }
 
 #[allow(unsafe_code)]
-fn map(journal: &Path) -> io::Result<Mmap> {
+pub(super) fn map(journal: &Path) -> io::Result<Mmap> {
     let file = File::open(journal)?;
     // A crash may have left its last record written but not synced.
     file.sync_data()?;
-    // SAFETY: a journal is only appended to, by a writer that has stopped.
+    // SAFETY: a journal is only appended to, and is never cut.
     unsafe { Mmap::map(&file) }
 }
 

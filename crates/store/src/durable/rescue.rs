@@ -14,16 +14,16 @@ use meshrow_pages::{Kind, LoosePage, header};
 
 use super::journal::{self, Folder, if_there};
 use super::remnants::link;
-use super::repair::{Choice, last_hashes, newest_whole, patches};
+use super::repair::{Choice, Record, last_hashes, newest_whole, patches};
 use super::state::{State, Verdict};
-use super::wal::{Wal, beside};
+use super::wal::{Frame, Wal, beside};
 use super::{fence, patch, saved_checksums};
 use crate::file::mapped::Mapped;
-use crate::integrity::checksums::{LOCK_BYTE, checksum, from_hash};
+use crate::integrity::checksums::{Checksum, LOCK_BYTE, checksum, from_hash};
 use crate::integrity::seal;
 use crate::{Error, Result};
 
-const INDEX_LEAF: u8 = 10;
+pub(super) const INDEX_LEAF: u8 = 10;
 /// The length of a record of `NULL`s. It fits into the place of any cell that overflows.
 const NULLS_BYTES: u8 = 127;
 
@@ -92,16 +92,8 @@ fn rebuild(
     let (found, hashes) = (State::scan(main, size, &[], |_| false)?.0, last_hashes(&records));
     let checksums = saved_checksums::load(&folder.saved_checksums())?;
     let saved = State::of_file(checksums, found.first.clone());
-    let state = |base: &State, Choice { mended, with_wal }| {
-        let mut state = base.clone();
-        if let Some(mut first) = state.first.clone().filter(|_| mended) {
-            let named = (0..).zip(&hashes).filter_map(|(page, hash)| Some((page, (*hash)?)));
-            named.for_each(|(page, hash)| state.set(page, from_hash(hash)));
-            let own = patches(&records).filter(|patch| patch.page == 1);
-            own.for_each(|patch| _ = patch::apply(patch.runs, &mut first));
-            state.first = Some(first);
-        }
-        state.with(if with_wal { &frames } else { &[] }, &in_wal)
+    let state = |base: &State, choice: Choice| {
+        choice.lead_from(base, (&records, &hashes), (&frames, &in_wal))
     };
     let proofs = [&saved, &found].into_iter().filter_map(|base| {
         let choice = newest_whole(|choice| state(base, choice).verdict())?;
@@ -133,6 +125,26 @@ fn rebuild(
     };
     seal::remove(pages[0]);
     Ok(rescued)
+}
+
+impl Choice {
+    /// What `base` becomes with these journals and frames, each of which comes with its hashes.
+    pub(super) fn lead_from(
+        self,
+        base: &State,
+        (records, hashes): (&[Record<'_>], &[Option<u64>]),
+        (frames, in_wal): (&[Frame<'_>], &[Checksum]),
+    ) -> State {
+        let mut state = base.clone();
+        if let Some(mut first) = state.first.clone().filter(|_| self.mended) {
+            let named = (0..).zip(hashes).filter_map(|(page, hash)| Some((page, (*hash)?)));
+            named.for_each(|(page, hash)| state.set(page, from_hash(hash)));
+            let own = patches(records).filter(|patch| patch.page == 1);
+            own.for_each(|patch| _ = patch::apply(patch.runs, &mut first));
+            state.first = Some(first);
+        }
+        state.with(if self.with_wal { frames } else { &[] }, in_wal)
+    }
 }
 
 #[allow(unsafe_code)]

@@ -50,7 +50,9 @@ struct Shared {
 pub(crate) struct Locks {
     /// Whether it has a [`Fence`](crate::durable::Fence).
     pub claimed: AtomicBool,
-    /// Whether that holds the write and checkpoint locks, for the process's connections to borrow.
+    /// Whether an [`Admission`](crate::Admission) keeps that fence's locks after it.
+    pub is_kept: AtomicBool,
+    /// Whether the fence holds the write and checkpoint locks, for the process's connections to borrow.
     pub lends: AtomicBool,
     /// Whether each of those two is borrowed.
     pub borrowed: [AtomicBool; 2],

@@ -29,17 +29,20 @@ const STRUCTURE: Pass = Pass {
     rest_per_gib: Duration::from_secs(6 * 3600),
     least_rest: Duration::from_secs(60),
 };
+/// Between two reads of the log and the patches it rests this many times as long as the last took.
+const LOG_REST_TIMES: u32 = 200;
 const LOOK_EVERY: Duration = Duration::from_secs(1);
 
 /// `is_unchecked` if the start left pages unread, which then come first.
 pub fn run(run: &Run, mut is_unchecked: bool) {
-    let Ok(removals) = Removals::watch(run) else { return };
+    let Ok(mut removals) = Removals::watch(run) else { return };
     // On Linux this concerns only the calling thread.
     #[cfg(target_os = "linux")]
     let _ = rustix::process::nice(10);
     let (mut alarm, began) = (Alarm::listen(), Instant::now());
     // Nodes that start together do not check together, and one that restarts often still checks.
     let mut passes = [PAGES, STRUCTURE].map(|pass| (pass, began, fastrand::f64()));
+    let mut log_is_due = began + PAGES.least_rest;
     while run.is_current() {
         if is_unchecked {
             is_unchecked = run.check_unread_pages().is_err();
@@ -48,6 +51,12 @@ pub fn run(run: &Run, mut is_unchecked: bool) {
         let is_alarmed = alarm.wait(LOOK_EVERY);
         if let Err(error) = removals.check() {
             return run.shared.fail(run.origin, error);
+        }
+        if let Some(since) = Some(Instant::now()).filter(|now| *now >= log_is_due) {
+            if let Err(error) = removals.read_log_and_patches() {
+                return run.shared.fail(run.origin, error);
+            }
+            log_is_due = Instant::now() + PAGES.least_rest.max(since.elapsed() * LOG_REST_TIMES);
         }
         let gib = run.shared.stats.lock().db_bytes as f64 / f64::from(1 << 30);
         for (pass, since, share) in &mut passes {

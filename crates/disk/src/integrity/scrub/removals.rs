@@ -1,9 +1,10 @@
 //! Notices that one of the node's open files has been removed or replaced. The node could go on
-//! writing to it, and nothing that it wrote would outlast the process.
+//! writing to it, and nothing that it wrote would outlast the process. It also looks for damage in the
+//! log and the patches, which are seldom read until a recovery needs them.
 
 use std::os::unix::fs::MetadataExt;
 
-use meshrow_log::Reader;
+use meshrow_log::{Position, Reader, Record};
 use meshrow_store::{Companions, has_lost_name};
 
 use crate::directory::{LOG, if_there};
@@ -16,6 +17,8 @@ pub struct Removals<'a> {
     inode: Option<u64>,
     log: Reader,
     companions: Companions,
+    /// The last damage in the log that the tables no longer depend on.
+    settled: Position,
 }
 
 impl<'a> Removals<'a> {
@@ -24,7 +27,7 @@ impl<'a> Removals<'a> {
         let (log, companions) = run.on_writer(|writer| {
             Ok((writer.replica.log.reader().clone(), writer.replica.db.companions()?))
         })?;
-        Ok(Self { run, inode, log, companions })
+        Ok(Self { run, inode, log, companions, settled: 0 })
     }
 
     /// Fails if the directory must be opened again.
@@ -46,6 +49,26 @@ impl<'a> Removals<'a> {
         // No write comes between this and the failure.
         self.run.on_writer(|writer| stand_alone(writer).and(Err(error)))
     }
+
+    /// Makes the tables do without whichever is damaged. Fails if the directory must be opened again.
+    pub fn read_log_and_patches(&mut self) -> Result<(), Error> {
+        let records = self.log.intact().take_while(|_| self.run.is_current());
+        if let Some(at) = records.filter_map(damage).last().filter(|at| *at > self.settled) {
+            let warning = format!("the log is damaged at {at}; that part is not served");
+            tracing::warn!("{warning}");
+            self.run.on_writer(|writer| writer.replica.settle())?;
+            (self.settled, self.run.shared.stats.lock().log_damage) = (at, Some(warning));
+        }
+        // Closing the file syncs it, and removes its patches.
+        match self.companions.has_damaged_patches() {
+            Ok(true) => Err(Error::Storage("data.db-patches is damaged".into())),
+            _ => Ok(()),
+        }
+    }
+}
+
+fn damage(read: Result<Record, meshrow_log::Error>) -> Option<Position> {
+    if let Err(meshrow_log::Error::Damaged(at)) = read { Some(at) } else { None }
 }
 
 /// Syncs the tables, which have every write, and gives the log a new file that continues them.

@@ -21,13 +21,16 @@ fn insert() -> String {
     format!("{} INSERT INTO items SELECT i, {value} FROM n", numbers(400_000))
 }
 
-/// A file that `n0` has mapped, whose name has this end, and which has this text.
-fn mapped_file(fleet: &TestFleet, (end, text): (&str, &str)) -> Option<PathBuf> {
+/// Flips the late value in each file that `n0` has mapped, whose name has this end, and which has this
+/// text. Says whether there was one.
+fn flip_mapped(fleet: &TestFleet, (end, text): (&str, &str)) -> bool {
     let process = PathBuf::from(format!("/proc/{}", fleet.node("n0").unwrap().pid.unwrap()));
     let maps = fs::read_to_string(process.join("maps")).unwrap();
     let lines = maps.lines().filter(|line| line.contains(" r--s ") && line.ends_with(end));
-    let mut paths = lines.map(|it| process.join("map_files").join(it.split(' ').next().unwrap()));
-    paths.find(|path| fs::read(path).is_ok_and(|it| String::from_utf8_lossy(&it).contains(text)))
+    let paths = lines.map(|it| process.join("map_files").join(it.split(' ').next().unwrap()));
+    let has_text =
+        |path: &PathBuf| fs::read(path).is_ok_and(|it| String::from_utf8_lossy(&it).contains(text));
+    paths.filter(has_text).inspect(|path| flip_in(path, LATE.as_bytes(), 0, 1)).count() > 0
 }
 
 /// Sends a request, flips the late value while the reply waits to be read, and then reads it.
@@ -38,7 +41,7 @@ fn assert_reply_lacks_a_flip(fleet: &TestFleet, target: &str, body: &str, file: 
         .unwrap();
     let mut piece = vec![0; 1 << 20];
     stream.read_exact(&mut piece).unwrap();
-    flip_in(&mapped_file(fleet, file).unwrap(), LATE.as_bytes(), 0, 1);
+    assert!(flip_mapped(fleet, file));
     let mut reply = String::new();
     while let Ok(len @ 1..) = stream.read(&mut piece) {
         reply = reply.split_off(reply.len().saturating_sub(LATE.len()));
@@ -76,13 +79,12 @@ fn a_flip_in_the_rows_of_a_large_write_reaches_no_node() {
     let node = fleet.n(0);
     let reply = thread::scope(|scope| {
         let write = scope.spawn(|| node.write(&insert()));
-        let mut file = None;
-        while file.is_none() {
+        let mut is_flipped = false;
+        while !is_flipped {
             assert!(!write.is_finished(), "the write mapped no file");
             thread::sleep(std::time::Duration::from_millis(10));
             fleet.pause("n0").unwrap();
-            file = mapped_file(&fleet, ("(deleted)", LATE));
-            file.iter().for_each(|path| flip_in(path, LATE.as_bytes(), 0, 1));
+            is_flipped = flip_mapped(&fleet, ("(deleted)", LATE));
             fleet.resume("n0").unwrap();
         }
         write.join().unwrap()

@@ -1,6 +1,7 @@
 //! Work that needs more room than the disk has waits, and the node goes on.
 
 use std::path::Path;
+use std::process::Command;
 
 use rustix::process::{Signal, kill_process};
 use serde_json::json;
@@ -137,4 +138,25 @@ fn a_stream_of_large_transactions_waits_before_it_fills_the_disk() {
     disk.clear();
     converges("it has all", || node.http.count() == 300_001);
     assert_storage_never_failed(node);
+}
+
+#[test]
+#[ignore = "mounts a small disk"]
+fn other_programs_can_open_the_file_while_the_disk_is_full() {
+    let disk = SmallDisk::of(120);
+    let node = disk.start(&[]);
+    node.http.migrate(ITEMS).ok();
+    node.http.write("INSERT INTO items VALUES (1, 'kept')").ok();
+    let (mut reads, insert) = (0, "REPLACE INTO items VALUES (2, randomblob(200000))");
+    // The node gives some room back each time that it tries to open its files.
+    eventually("it has been read many times", || {
+        disk.leave(0);
+        node.http.write(insert);
+        let mut shell = Command::new("sqlite3");
+        shell.args(["-readonly", "-cmd", ".timeout 5000"]).arg(disk.path().join("node/data.db"));
+        let output = disk.enter(shell.arg("SELECT value FROM items LIMIT 1")).output().unwrap();
+        assert_eq!(output.stdout, b"kept\n", "{output:?}");
+        reads += u32::from(node.http.status()["state"] == "read_only");
+        reads == 20
+    });
 }

@@ -7,8 +7,10 @@ use serde_json::json;
 use tempfile::tempdir;
 
 use super::Program;
-use super::wipes::{VALUE, is_error, start_with};
+use super::volume::Volume;
+use super::wipes::{VALUE, is_error, start_with, with_value};
 use crate::harness::{Http, TestFleet, converges, eventually};
+use crate::process::{Process, meshrow};
 
 fn files_in(folder: &Path) -> Vec<PathBuf> {
     folder.read_dir().into_iter().flatten().flatten().map(|entry| entry.path()).collect()
@@ -29,10 +31,31 @@ fn a_fleet_of_one_whose_log_or_patches_are_removed_starts_new_ones_and_loses_not
         eventually("it answers", || node.http.query("", VALUE).body.contains("old"));
         set_value(&node.http, "new");
         drop(node);
-        let node = crate::process::Process::start(temp.path(), &[]);
+        let node = Process::start(temp.path(), &[]);
         node.http.await_health();
         assert_eq!(node.http.rows(VALUE), json!([["new"]]));
     }
+}
+
+#[test]
+#[ignore = "needs root, to mount a disk"]
+fn a_write_just_after_the_log_is_removed_outlives_a_power_cut() {
+    let (temp, secret) = (tempdir().unwrap(), "--secret=0123456789abcdef");
+    let volume = Volume::new(temp.path());
+    let dir = &volume.path.join("node");
+    assert!(meshrow("init", dir, &[secret]).status().unwrap().success());
+    let node = with_value(Process::start(dir, &[secret]), "old");
+    // A fleet of one syncs its tables at each commit anyway.
+    let args = [secret, "--name=peer", "--seed", &node.peer];
+    Process::start(&temp.path().join("peer"), &args).http.await_health();
+    fs::remove_dir_all(dir.join("log")).unwrap();
+    fs::File::open(dir).unwrap().sync_all().unwrap();
+    set_value(&node.http, "new");
+    volume.cut_power();
+    drop(node);
+    volume.remount();
+    let db = meshrow_store::Database::open(&dir.join("data.db")).unwrap();
+    assert_eq!(db.connection().query_row(VALUE, [], |row| row.get(0)), Ok("new".to_owned()));
 }
 
 #[test]

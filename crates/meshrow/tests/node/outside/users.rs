@@ -125,6 +125,20 @@ fn known_issue_that_another_users_program_reads_a_file_that_was_wiped_while_the_
     assert!(is_error(&answer_to_another_user_after_a_wipe()), "it still reads the deleted file");
 }
 
+/// The node cannot see which files that program has open.
+#[test]
+#[ignore = "needs root, to run the node as another user"]
+#[should_panic = "the read is torn"]
+fn known_issue_that_another_users_read_through_a_hard_link_is_torn_by_a_start() {
+    let (home, other) = (Home::new(), tempfile::tempdir().unwrap());
+    home.start_with("old").terminate();
+    fs::hard_link(home.dir.join("data.db"), other.path().join("data.db")).unwrap();
+    let mut program = Program::open_in_mode(other.path(), "ro");
+    program.ask("BEGIN; SELECT count(*) FROM sqlite_schema");
+    home.start_with("new").terminate();
+    assert_ne!(program.ask(VALUE), "new", "the read is torn");
+}
+
 /// Whether the program finds that its file has moved, and then what it reads.
 fn answer_to_another_user_after_a_wipe() -> String {
     let home = Home::new();

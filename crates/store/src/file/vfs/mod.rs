@@ -354,7 +354,9 @@ unsafe extern "C" fn truncate(file: *mut sqlite3_file, len: i64) -> c_int {
         if code != SQLITE_OK {
             return code;
         }
-        let len = len as u64;
+        // Reads of a guarded file would take an empty log for a missing one, and do without it.
+        let is_guarded = state.main.guard().is_on() && state.main.locks().lends.load(SeqCst);
+        let len = (len as u64).max((state.is_wal && is_guarded).into());
         let Ok(found) = state.mapped.file().metadata() else { return ffi::SQLITE_IOERR_FSTAT };
         // The kernel would stop page faults even for the length that the file has.
         if found.len() != len {

@@ -1,0 +1,66 @@
+//! Finds reads that began on a closed file, without its write-ahead log. No checkpoint waits for those.
+//!
+//! Such a read holds the same lock as any idle connection, so only its process's open files tell them
+//! apart. Those of another user or another container cannot be seen.
+
+use std::fs::{self, File, Metadata};
+use std::io;
+use std::os::unix::fs::MetadataExt;
+use std::path::{Path, PathBuf};
+use std::time::{Duration, Instant};
+
+use crate::file::BUSY_WAIT;
+use crate::{Error, Result};
+
+const PAUSE: Duration = Duration::from_millis(10);
+
+type FileId = (u64, u64);
+
+fn id(file: Metadata) -> FileId {
+    (file.dev(), file.ino())
+}
+
+/// Fails unless they end soon. No new one may be able to begin. `companions` are the log and its index.
+pub(super) fn await_reads<'a>(
+    main: &File,
+    companions: impl Iterator<Item = &'a File>,
+) -> Result<()> {
+    let (main, started) = (id(main.metadata()?), Instant::now());
+    let companions = companions.map(|it| it.metadata().map(id)).collect::<io::Result<Vec<_>>>()?;
+    let is_reading = |pid: &u32| {
+        let files = open_files(*pid);
+        files.iter().any(|(link, info)| is_locked(info) && target(link) == Some(main))
+            && !files.iter().filter_map(|(link, _)| target(link)).any(|it| companions.contains(&it))
+    };
+    let processes = fs::read_dir("/proc").into_iter().flatten().flatten();
+    let pids = processes.filter_map(|it| it.file_name().to_str()?.parse().ok());
+    let mut readers = Vec::from_iter(pids.filter(is_reading));
+    while let Some(pid) = readers.first() {
+        if started.elapsed() > BUSY_WAIT {
+            return Err(Error::Storage(format!(
+                "another program (process {pid}) is reading data.db without this node's \
+                 data.db-wal, and must end its read"
+            )));
+        }
+        std::thread::sleep(PAUSE);
+        readers.retain(is_reading);
+    }
+    Ok(())
+}
+
+/// For each of a process's open files, the link to it and the path of its description.
+fn open_files(pid: u32) -> Vec<(PathBuf, PathBuf)> {
+    let process = PathBuf::from(format!("/proc/{pid}"));
+    let all = fs::read_dir(process.join("fd")).into_iter().flatten().flatten();
+    let files = all.filter(|it| it.path().read_link().is_ok_and(|name| name.is_absolute()));
+    files.map(|it| (it.path(), process.join("fdinfo").join(it.file_name()))).collect()
+}
+
+fn target(link: &Path) -> Option<FileId> {
+    link.metadata().ok().map(id)
+}
+
+/// `/proc/locks` would be quicker, but it skips entries while other locks come and go.
+fn is_locked(description: &Path) -> bool {
+    fs::read_to_string(description).is_ok_and(|it| it.contains("\nlock:"))
+}

@@ -53,6 +53,14 @@ impl Run {
         self.shared.shown.mark.lock().elsewhere.clone()
     }
 
+    /// Hides the file while this member's notice to leave stands.
+    pub fn set_notice(&self, is_given: bool) {
+        if is_given || self.shared.is_ready.load(Relaxed) {
+            let task = if is_given { hide_file } else { show_file };
+            self.enqueue(|queue| queue.tasks.push_back(Box::new(task)));
+        }
+    }
+
     /// Takes an action if it concerns only the disk, and otherwise hands it back. It never blocks.
     pub fn perform(&self, action: Action) -> Option<Action> {
         match action {
@@ -216,7 +224,8 @@ fn go_on_as(writer: &mut Writer, member: MemberId) -> Result<(), Error> {
 
 /// A node that answers lets other programs read a file that it had hidden.
 fn show_file(writer: &mut Writer) -> Result<(), Error> {
-    Ok(writer.replica.db.set_hidden(false)?)
+    let is_leaving = writer.replica.fleet_state.is_leaving(writer.member);
+    Ok(writer.replica.db.set_hidden(is_leaving)?)
 }
 
 /// The file of a node that has left gets no more writes, and a reader could not tell.

@@ -31,6 +31,8 @@ pub(crate) struct Gate {
     alone: bool,
     is_joining: bool,
     is_evicted: bool,
+    /// It may be retired at any moment, and `wait` then no longer waits for it.
+    has_given_notice: bool,
     /// Its member has left the fleet, and it waits to be stopped.
     left: Option<Retired>,
     joined_at: Option<Instant>,
@@ -109,6 +111,10 @@ impl Gate {
         self.is_evicted = true;
     }
 
+    pub fn set_notice(&mut self, is_given: bool) {
+        self.has_given_notice = is_given;
+    }
+
     pub fn leave(&mut self, member: Retired) {
         self.left = Some(member);
     }
@@ -136,7 +142,7 @@ impl Gate {
     }
 
     pub fn admits_reads(&self) -> bool {
-        self.caught_up && !self.stopping && self.left.is_none()
+        self.caught_up && !self.stopping && !self.has_given_notice && self.left.is_none()
     }
 
     pub fn admits_writes(&self) -> bool {
@@ -150,6 +156,11 @@ impl Gate {
             _ if self.stopping => (State::Stopping, "it is shutting down".into()),
             _ if self.left.is_some() => {
                 (State::Stopping, "it has left its fleet; stop it, and delete its directory".into())
+            }
+            (Some(Ready) | None, _) if self.has_given_notice => {
+                let why =
+                    "it has asked to leave its fleet, and answers nothing until the voters decide";
+                (State::Stopping, why.into())
             }
             (Some(Ready), _) if self.alone => {
                 (State::Alone, "no peer has answered it since it started".into())

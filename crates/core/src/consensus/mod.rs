@@ -197,6 +197,11 @@ impl Consensus {
         self.voter.recovered()
     }
 
+    /// Whether its vote will count in every later slot too.
+    pub fn has_all_votes(&self) -> bool {
+        self.voter.has_all_votes()
+    }
+
     /// Whether this node has accepted a decree that can change the voters, and has yet to apply it.
     pub fn may_change_voters(&self, fleet_state: &FleetState) -> bool {
         let vote = &self.voter.vote;

@@ -102,6 +102,10 @@ impl Voter {
         self.trust == Trust::All || self.trust == Trust::Slot(self.vote.slot)
     }
 
+    pub fn has_all_votes(&self) -> bool {
+        matches!(self.trust, Trust::All)
+    }
+
     /// Forgets the vote on a slot that the fleet state has passed.
     pub fn enter(&mut self, slot: u64) {
         if self.vote.slot < slot {

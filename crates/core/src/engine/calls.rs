@@ -125,19 +125,20 @@ impl Engine {
     }
 
     /// Whether a member seems to be running. Of those at one address, only the last to start can be.
-    pub fn is_running(&self, id: MemberId) -> bool {
-        self.node.is_running(id)
+    /// A replacement that has yet to start is told apart only by asking, so call this repeatedly.
+    pub fn is_running(&mut self, now: Micros, id: MemberId) -> bool {
+        self.node.is_running(id) && !self.admissions.has_lost_address(&mut self.node, now, id)
+    }
+
+    /// Whether its notice to leave stands. The fleet may then have stopped counting it, unknown to it.
+    pub fn has_given_notice(&self) -> bool {
+        self.leaving.has_given_notice(&self.node)
     }
 
     /// The members that the overlay takes to be running. Of those that have had one address, only
     /// the last to start can be.
     pub fn running_members(&self) -> BTreeSet<MemberId> {
         self.node.running_members()
-    }
-
-    /// Whether it is about to take over a seat, so that no other voter should stop yet.
-    pub fn awaits_seat(&self) -> bool {
-        self.startup.awaits_seat(&self.node, &self.timers)
     }
 
     /// Whether it has served clients for a long time without being proven. Until it is, it cannot

@@ -67,6 +67,7 @@ impl Engine {
             there.any(|(_, it)| it.started.is_some_and(|start| time < start.time + SECOND))
         };
         let is_alive = |peer| self.node.overlay.is_alive(peer) || is_urgent && is_fresh(peer);
+        self.maintenance.has_all_votes = self.consensus.has_all_votes();
         if self.consensus.is_idle()
             && !self.roll_calls.has_chore()
             && self.node.has_voice()

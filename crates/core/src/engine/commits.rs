@@ -32,6 +32,7 @@ impl Engine {
                     Some(Decree::Seal(_) | Decree::Move(_) | Decree::Leave(_) | Decree::Suspend(_))
                 ) || matches!(txn.control(), Some(Control::Found { .. } | Control::Start { .. }));
             if txn.control().is_some() {
+                self.leaving.on_control(&mut self.node, txn);
                 self.handover.on_control(txn, &self.node.durable, self.node.origin);
             }
             if decree.is_some() {

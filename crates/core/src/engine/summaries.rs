@@ -18,6 +18,7 @@ impl Engine {
         ask: Option<Tag>,
         reply: Option<Reply>,
     ) {
+        self.admissions.on_summary(now.steady, (from, sender));
         if !self.may_exchange(now, from, sender, &summary) {
             return;
         }

@@ -9,7 +9,8 @@ use super::FleetState;
 use crate::control::Span;
 use crate::ids::{HlcTimestamp, MemberId};
 
-/// How many discarded spans are remembered.
+/// How many discarded spans are remembered before format 5. From then on all are, since a retired
+/// disk may return at any time.
 const REMEMBERED: usize = 1024;
 
 impl FleetState {
@@ -31,8 +32,9 @@ impl FleetState {
     }
 
     pub(super) fn discard(&mut self, spans: &[Span]) {
+        let remembered = if self.has_format_5() { usize::MAX } else { REMEMBERED };
         let discarded = &mut self.decreed.discarded;
         discarded.extend(spans);
-        discarded.drain(..discarded.len().saturating_sub(REMEMBERED));
+        discarded.drain(..discarded.len().saturating_sub(remembered));
     }
 }

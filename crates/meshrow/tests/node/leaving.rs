@@ -116,6 +116,12 @@ fn a_whole_fleet_that_stops_with_leave_on_stop_comes_back_by_itself() {
         node.await_health();
         eventually("it has every row", || node.count() == 5);
     }
+    for name in all.split(',') {
+        let file = fleet.node(name).unwrap().dir.join("data.db");
+        let read =
+            || rusqlite::Connection::open(&file)?.execute_batch("SELECT 1 FROM items LIMIT 0");
+        eventually("its file is shown", || read().is_ok());
+    }
     await_pruning(&fleet.n(0));
 }
 
@@ -177,4 +183,46 @@ fn a_silent_member_is_retired_and_three_that_fell_silent_together_are_not() {
     fleet.kill("n7").unwrap();
     await_pruning(&node);
     assert_eq!(names(&node), ["n0", "n1", "n2", "n3", "n4", "n5", "n6"]);
+}
+
+#[test]
+fn with_leave_on_stop_a_node_that_keeps_stranded_writes_stays_a_member() {
+    let fleet = TestFleet::up_with(3, 1, &["--leave-on-stop"]);
+    await_voters(&fleet, 3);
+    let (node, keeper) = (fleet.n(0), fleet.n(2));
+    fleet.partition("n2").unwrap();
+    keeper.write("INSERT INTO items VALUES (1, 'stranded')").ok();
+    node.post("/v1/members/n2/retire?force=true", "").ok();
+    await_pruning(&node);
+    fleet.heal().unwrap();
+    eventually("its write is stranded", || keeper.status()["stranded"] == 1);
+    keeper.await_health();
+    let member = keeper.status()["member"].clone();
+    assert_eq!(fleet.stop("n2").unwrap().clean_stops, 0);
+    fleet.start("n2").unwrap();
+    keeper.await_health();
+    assert_eq!(keeper.status()["member"], member);
+}
+
+#[test]
+fn a_node_answers_no_read_while_the_fleet_may_take_it_for_gone() {
+    // Between regions, there is time to cut it off before it hears of the decree.
+    let fleet = TestFleet::up(5, 5);
+    await_voters(&fleet, 5);
+    let (node, leaver) = (fleet.n(0), fleet.n(4));
+    node.write("INSERT INTO items VALUES (1, 'old')").ok();
+    fleet.converge();
+    std::thread::scope(|scope| {
+        scope.spawn(|| leaver.post("/v1/leave", ""));
+        eventually("it has given notice", || {
+            names_where(&node, |it| it["leaving"] != true).len() == 4
+        });
+        fleet.partition("n4").unwrap();
+        eventually("it has left", || names(&node).len() == 4);
+        node.write("DELETE FROM items").ok();
+        leaver.query("", "SELECT * FROM items").refused(503, "not_ready", "its fleet");
+        let file = rusqlite::Connection::open(fleet.node("n4").unwrap().dir.join("data.db"));
+        assert!(file.unwrap().execute_batch("SELECT 1 FROM items LIMIT 0").is_err());
+        fleet.heal().unwrap();
+    });
 }

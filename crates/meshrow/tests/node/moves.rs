@@ -223,16 +223,17 @@ fn a_fleet_of_the_third_release_is_upgraded_by_moving_each_node_in_turn() {
             let name = format!("--advertise=localhost:{}", fleet.node("n0").unwrap().peer.port());
             await_reason(&start_elsewhere(&fleet, 0, 1, &[&name]).http, "format 4");
         }
-        let node = start_elsewhere(&fleet, index, index, &[]);
+        let held = start_elsewhere(&fleet, index, index, &[]);
+        await_reason(&held.http, "--trust-disk");
+        drop(held);
+        let node = start_elsewhere(&fleet, index, index, &["--trust-disk"]);
         node.http.await_health();
-        assert!(!voters(&node.http).contains(&json!(former[index])));
+        await_decree(&node.http);
+        assert_eq!(id_of(&node.http), former[index]);
+        assert_eq!((node.http.members().len(), voters(&node.http).len()), (3, 3));
         node
     });
     let node = &moved[0].http;
-    for id in former {
-        let path = format!("/v1/members/{id}/retire?force=true");
-        eventually("it is retired", || node.post(&path, "").status == 200);
-    }
     eventually("it has the new format", || {
         node.status()["format"] == meshrow_core::fleet_state::FORMAT && node.count() == 3
     });

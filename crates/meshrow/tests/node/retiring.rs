@@ -258,3 +258,17 @@ fn with_leave_on_stop_a_newcomer_that_is_stopped_during_its_snapshot_does_not_pa
         eventually("it has left", || node.members().len() == 2);
     }
 }
+
+#[test]
+fn a_lost_disk_is_retired_while_its_replacement_still_fetches_a_snapshot() {
+    let fleet = TestFleet::up_with(3, 1, &["--snapshot-mbit=1"]);
+    await_voters(&fleet, 3);
+    let (node, lost) = (fleet.n(0), fleet.n(2).status()["member"].clone());
+    for id in 0..48 {
+        node.write(&format!("INSERT INTO items VALUES ({id}, randomblob(250000))")).ok();
+    }
+    fleet.run(Verb::Wipe { names: "n2".into(), wait: Some(Duration::ZERO) }).unwrap();
+    eventually("it is replaced", || node.members().iter().all(|it| it["id"] != lost));
+    let lost = lost.as_str().unwrap();
+    node.post(&format!("/v1/members/{lost}/retire?disk_lost=true"), "").ok();
+}

@@ -178,6 +178,13 @@ impl Link {
         .await
     }
 
+    pub async fn is_running(&self, member: MemberId) -> Option<bool> {
+        self.ask(move |running, reply| {
+            let _ = reply.send(running.engine.is_running(running.clock.now().steady, member));
+        })
+        .await
+    }
+
     /// Whether the fleet is certain not to count this node as a member, now or later in this run.
     pub async fn stay_out(&self) -> bool {
         let stays_out = self.ask(|Running { engine, member, is_first_run, .. }, reply| {

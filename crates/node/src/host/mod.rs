@@ -309,6 +309,14 @@ impl Host {
             running.has_been_ready = true;
             self.node.show_members(Sighting::of(running));
         }
+        // Reads end before any peer is sent the notice. A retirement ends that too, but lets none in again.
+        let is_given = running.engine.has_given_notice();
+        if running.has_given_notice != Some(is_given) && running.engine.state() != State::Expelled {
+            self.node.change_gate(|gate| gate.set_notice(is_given));
+            if running.has_given_notice.replace(is_given).is_some() || is_given {
+                running.run.set_notice(is_given);
+            }
+        }
         let mut has_left = false;
         let actions = std::iter::from_fn(|| running.engine.poll());
         let mut actions = actions.inspect(|action| running.hops.on_action(action)).peekable();

@@ -35,6 +35,8 @@ pub(crate) struct Running {
     pub(super) confirming: Waiting<(bool, usize)>,
     pub(super) reaching: Waiting<Reached>,
     pub(super) has_been_ready: bool,
+    /// What the gate and the disk were last told of this member's notice to leave.
+    pub(super) has_given_notice: Option<bool>,
     /// No earlier engine has had this member's id.
     pub(super) is_first_run: bool,
     /// The keys, the decrees or the ticket may have changed since the transport got its judge.
@@ -59,6 +61,7 @@ impl Running {
             confirming: Waiting::new(),
             reaching: Waiting::new(),
             has_been_ready: false,
+            has_given_notice: None,
             is_first_run: false,
             is_judge_outdated: true,
             deciding: Waiting::new(),

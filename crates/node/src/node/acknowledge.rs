@@ -124,7 +124,7 @@ impl Pending<'_> {
         match saved {
             Saved::Transaction(written) => written.client_token(),
             // The node has waited for the tokens that were passed, so its position covers them.
-            Saved::Schema(_) if !self.options.after.is_empty() => self.node.position().into(),
+            Saved::Schema(_) if !self.options.after.is_empty() => self.node.position(),
             // It names the decree, and not the transaction in which this node published it.
             Saved::Schema(number) => {
                 disk.with_fleet_state(|it| it.position_of_schema(number)).into()

@@ -11,7 +11,6 @@ use meshrow_core::ids::MemberId;
 use super::Node;
 use crate::gate::Gate;
 use crate::host::Running;
-use crate::vitals::STALL_TIME;
 
 pub(super) const DECREE_TIME: Duration = Duration::from_secs(10);
 
@@ -19,12 +18,6 @@ impl Node {
     /// Gives a voter that has just started the time to recover its votes. An operator takes health to
     /// mean that the next may restart, and voters that have yet to recover cannot help each other.
     pub(super) async fn await_votes(&self) {
-        let awaits_seat = || self.0.engine.inspect(|running| running.engine.awaits_seat());
-        while !self.0.disk.with_fleet_state(FleetState::has_format_4)
-            && tokio::time::timeout(STALL_TIME, awaits_seat()).await == Ok(Some(true))
-        {
-            tokio::time::sleep(Duration::from_millis(10)).await;
-        }
         let Some(patience) = self.0.gate.borrow().left_for_recovery() else { return };
         let is_recovering = |running: &Running| running.engine.is_recovering_votes();
         let recovered = async {

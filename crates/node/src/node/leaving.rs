@@ -42,6 +42,7 @@ impl Node {
             let stays_out = self.0.engine.stay_out().await;
             match self.0.engine.inspect(|running| running.engine.state()).await {
                 _ if stays_out || self.has_left() => return Ok(()),
+                _ if self.left_behind().is_some() => return Err(Refusal::Busy),
                 Some(State::Ready) => return self.0.engine.leave(left).await.map(drop),
                 _ if left.is_zero() => return Err(Refusal::Busy),
                 _ => tokio::time::sleep(Duration::from_millis(20)).await,

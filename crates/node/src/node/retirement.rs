@@ -143,8 +143,7 @@ impl Node {
     /// Gives a member that has just stopped the time to seem so. The engine then asks others for it.
     async fn await_silence(&self, id: MemberId, name: &str) -> Result<(), ApiError> {
         let deadline = Instant::now() + SILENCE_TIME;
-        let is_running = move |running: &Running| running.engine.is_running(id);
-        while self.0.engine.inspect(is_running).await == Some(true) {
+        while self.0.engine.is_running(id).await == Some(true) {
             if deadline <= Instant::now() {
                 return Err(still_running(name));
             }

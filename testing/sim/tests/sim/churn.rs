@@ -300,3 +300,84 @@ fn a_suspended_member_is_not_retired_once_half_of_the_fleet_has_fallen_silent() 
         });
     }
 }
+
+#[test]
+fn a_rebooted_member_that_is_left_as_the_only_voter_decides_though_another_is_down() {
+    play(9, |world| {
+        world.until("seated", |world| world.disk(0).fleet_state.voters().len() == 7)?;
+        let (voters, others) = (hosts_that_vote(world, true), hosts_that_vote(world, false));
+        world.reboot(others[0]);
+        world.start(others[0])?;
+        world.kill(others[1]);
+        world.run(15 * SECOND)?;
+        must_leave(world, &voters)?;
+        world.must_change_schema(others[0])
+    });
+}
+
+/// Evicts a member, so that peers talk to no retired one. Gives a member that has no seat.
+fn evict_one(world: &mut World) -> Outcome<Host> {
+    world.until("seated", |world| world.disk(0).fleet_state.voters().len() == 7)?;
+    world.run(5 * SECOND)?;
+    let others = hosts_that_vote(world, false);
+    let evicted = world.destroy(others[1]).unwrap().member;
+    world.run(10 * SECOND)?;
+    let request = world.evict(others[0], evicted);
+    assert!(matches!(world.reply_to(request)?, Some(Ok(_))));
+    world.run(5 * SECOND).map(|()| others[0])
+}
+
+#[test]
+fn a_leaver_that_is_forced_out_does_not_take_one_peers_copy_for_its_leaving() {
+    play_with(9, &Settings { has_keys: true, ..Settings::default() }, |world| {
+        let host = evict_one(world)?;
+        let (member, voters) = (world.disk(host).member, hosts_that_vote(world, true));
+        let request = world.leave(host);
+        world.just_until(|it| it.disk(host).fleet_state.is_leaving(member))?;
+        world.isolate(&[host, voters[0]]);
+        world.run(5 * SECOND)?;
+        assert!(!is_retired(world, member));
+        world.must_retire(voters[1], member)?;
+        world.destroy(voters[0]);
+        world.heal();
+        assert_eq!(world.reply_to(request)?, Some(Err(Refusal::Undecided)));
+        world.issue_ticket()
+    });
+}
+
+#[test]
+fn a_leaver_knows_that_it_has_left_though_peers_no_longer_talk_to_it() {
+    play_with(9, &Settings { has_keys: true, ..Settings::default() }, |world| {
+        let host = evict_one(world)?;
+        must_leave(world, &hosts_that_vote(world, true)[..2])?;
+        must_leave(world, &[host])
+    });
+}
+
+#[test]
+#[should_panic(expected = "nothing was pruned")]
+fn known_issue_pruning_stalls_while_the_silences_of_members_overlap() {
+    play_with(14, &with_limit(), |world| {
+        let write = world.commit(0, Upsert(1, 1))?;
+        for host in 8..14 {
+            world.destroy(host);
+            world.run(LIMIT * 3 / 4)?;
+        }
+        assert!(world.history.retired.len() >= 3);
+        assert!(world.disk(0).fleet_state.prune_point() >= write.time, "nothing was pruned");
+        Ok(())
+    });
+}
+
+#[test]
+fn a_discard_stays_final_however_many_follow() {
+    play(3, |world| {
+        let write = |time| HlcTimestamp { time, ..HlcTimestamp::default() };
+        for time in 1..1100 {
+            let request = world.discard(0, write(2 * time));
+            assert!(matches!(world.reply_to(request)?, Some(Ok(_))));
+        }
+        assert!(world.disk(0).fleet_state.is_discarded(write(2)));
+        Ok(())
+    });
+}

@@ -283,6 +283,12 @@ impl Handover {
         self.stop.as_ref().map(|stop| stop.progress).unwrap_or_default()
     }
 
+    pub fn is_held_by(&self, member: MemberId, txn: TxnId) -> bool {
+        self.seen
+            .iter()
+            .any(|(id, known)| *id == member && known.version(txn.origin) >= txn.version)
+    }
+
     pub fn held_by_peers(&self, node: &Node) -> BTreeMap<OriginId, u64> {
         let seen = &self.seen;
         let latest = |origin| seen.iter().map(|(_, known)| known.version(origin)).max();

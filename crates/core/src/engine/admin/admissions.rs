@@ -26,6 +26,8 @@ pub struct Admissions {
     waiting: BTreeMap<Address, Request<Candidate>>,
     pub(super) moves: MoveRequests,
     pub is_proposing: bool,
+    /// Who last answered at the addresses that [`Self::has_lost_address`] asked about, and when.
+    tenants: BTreeMap<Address, (MemberId, Micros)>,
     /// The latest eviction that this node knew of when it took those requests.
     eviction: u64,
 }
@@ -113,6 +115,20 @@ impl Admissions {
         let voters = node.durable.voters();
         let seat = voters.iter().position(|voter| *voter == node.member)?;
         Some(voters[..seat].iter().filter(|voter| self.is_up(node, **voter)).count())
+    }
+
+    /// Whether a member is replaced, and another has just answered at its address. It asks again, since
+    /// the old directory may be back.
+    pub fn has_lost_address(&mut self, node: &mut Node, now: Micros, id: MemberId) -> bool {
+        let replaced = node.durable.member(id).filter(|_| node.durable.is_replaced(id));
+        let Some(address) = replaced.map(|it| it.member_info.address) else { return false };
+        node.send_summary(address, Some(Purpose::Exchange), None);
+        let (tenant, at) = *self.tenants.entry(address).or_insert((id, now));
+        tenant != id && now < at + SECOND
+    }
+
+    pub fn on_summary(&mut self, now: Micros, (from, sender): (Address, MemberId)) {
+        self.tenants.entry(from).and_modify(|it| *it = (sender, now));
     }
 
     /// Whether a member seems to be running. An address that answers may be a candidate's by now.

@@ -7,7 +7,8 @@ use crate::control::{Control, Decree, Leaver};
 use crate::engine::acks::handover::Handover;
 use crate::engine::node::Node;
 use crate::engine::{Action, LEAVE, STAY, State};
-use crate::ids::{MILLI, Micros, SECOND};
+use crate::ids::{MILLI, Micros, SECOND, TxnId};
+use crate::txn::Txn;
 use crate::wire::Purpose;
 
 /// How long the voters have to show that they can decide, and to call a notice off.
@@ -19,8 +20,10 @@ const STEP: Micros = 100 * MILLI;
 #[derive(Debug, Default)]
 pub struct Leaving {
     wish: Option<Wish>,
-    /// The decree that this run's latest notice names, and the version that it has or follows.
-    notice: Option<(u64, u64)>,
+    /// The decree that this run's latest notice names.
+    notice: Option<u64>,
+    /// That notice's transaction, once it is written.
+    written: Option<TxnId>,
     is_calling_off: bool,
     has_left: bool,
     step_at: Micros,
@@ -50,6 +53,12 @@ impl Leaving {
     /// Whether the node has no use for a snapshot, if it is told that it is retired.
     pub fn expects_retirement(&self) -> bool {
         self.has_left || self.wish.is_some() && self.notice.is_some()
+    }
+
+    /// A notice counts from the moment at which the writer is asked for it.
+    pub fn has_given_notice(&self, node: &Node) -> bool {
+        let is_asked = self.notice.is_some_and(|it| !node.durable.is_called_off(it));
+        node.durable.is_leaving(node.member) || self.wish.is_some() && is_asked
     }
 
     pub fn leave(
@@ -89,6 +98,26 @@ impl Leaving {
         }
     }
 
+    /// A voter shows leavers that it has their notices before it votes, since it may not talk to them later.
+    pub fn on_control(&mut self, node: &mut Node, txn: &Txn) {
+        let (held, id) = (&node.durable, txn.id());
+        let author = match txn.control() {
+            Some(Control::Notice { .. }) if id.origin == node.origin => {
+                return self.written = Some(id);
+            }
+            Some(Control::Notice { .. }) => held.origins().get(&id.origin).map(|it| it.member),
+            Some(Control::Decree { decree: Decree::Voters(_), .. }) => None,
+            _ => return,
+        };
+        if held.voters().contains(&node.member) {
+            let is_told = |id| id != node.member && author.is_none_or(|it| it == id);
+            let leavers = held.members().filter(|(id, _)| is_told(*id) && held.is_leaving(*id));
+            for leaver in Vec::from_iter(leavers.map(|(_, it)| it.member_info.address)) {
+                node.send_summary(leaver, None, None);
+            }
+        }
+    }
+
     pub fn on_leavers(&mut self, node: &mut Node, batch: &[Leaver]) {
         if batch.iter().any(|it| it.notice.origin == node.origin) {
             self.depart(node);
@@ -117,19 +146,15 @@ impl Leaving {
         self.step_at = now + STEP;
         if node.state == State::Expelled && self.wish.is_some() {
             // After an eviction, peers talk to no retired member, so it may never see the decree.
-            let is_taken =
-                |(_, version)| handover.held_by_peers(node).get(&node.origin) > Some(&version);
-            return match self.notice {
-                Some(it) if is_taken(it) && node.durable.is_leaving(node.member) => {
-                    self.depart(node)
-                }
+            return match self.written {
+                Some(notice) if is_with_most_voters(node, handover, notice) => self.depart(node),
                 _ => self.end_wish(node, Err(Refusal::Undecided)),
             };
         }
         let Some(mut wish) = self.wish.take() else {
             return self.call_off(node, consensus, now, node.durable.stay(node.member));
         };
-        let standing = self.notice.filter(|it| !node.durable.is_called_off(it.0));
+        let standing = self.notice.filter(|it| !node.durable.is_called_off(*it));
         let mut refusal = None;
         match &mut wish.step {
             Step::CallingVoters => {}
@@ -150,9 +175,7 @@ impl Leaving {
             Step::CallingOff(why) => match standing {
                 None => refusal = Some(why.clone()),
                 Some(_) if now >= wish.expires => refusal = Some(Refusal::Undecided),
-                Some((after, _)) => {
-                    self.call_off(node, consensus, now, Some(Decree::Stay { after }))
-                }
+                Some(after) => self.call_off(node, consensus, now, Some(Decree::Stay { after })),
             },
         }
         self.wish = Some(wish);
@@ -161,7 +184,7 @@ impl Leaving {
 
     fn give_notice(&mut self, node: &mut Node) {
         let decree = node.durable.decree_number();
-        self.notice = Some((decree, node.durable.version(node.origin)));
+        (self.notice, self.written) = (Some(decree), None);
         node.out.act(Action::Author(Control::Notice { decree }));
     }
 
@@ -177,6 +200,14 @@ impl Leaving {
             consensus.propose(now, STAY, stay, VOTE_TIME);
         }
     }
+}
+
+fn is_with_most_voters(node: &Node, handover: &Handover, notice: TxnId) -> bool {
+    let held = &node.durable;
+    let staying = held.voters().iter().filter(|id| !held.is_leaving(**id));
+    let holders = staying.filter(|id| handover.is_held_by(**id, notice)).count();
+    let seats = held.voters().iter().filter(|id| **id != node.member).count();
+    held.is_leaving(node.member) && holders >= majority(seats)
 }
 
 /// Pushes stop at a retirement, so it may have to pull its own.

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use super::silence::Silence;
 use crate::consensus::{Candidate, Presence, desired_voters};
 use crate::control::{Decree, MemberInfo, Report};
-use crate::fleet_state::FleetState;
+use crate::fleet_state::{FleetState, MAX_VOTERS};
 use crate::ids::{Address, HlcTimestamp, MILLI, MemberId, Micros, SECOND};
 
 /// A voter that has been down for this long gives its seat to a member that is up.
@@ -62,6 +62,8 @@ pub struct Maintenance {
     retire_at: Micros,
     /// The number of the first decree that this run published.
     pub first_published: Option<u64>,
+    /// Whether this run has recovered its votes.
+    pub has_all_votes: bool,
     /// When this run first knew of each replacement, and of the replaced member's latest
     /// transaction. Wall clocks could cut a grace short.
     replaced_since: BTreeMap<(MemberId, u64, Micros), Micros>,
@@ -90,6 +92,7 @@ impl Maintenance {
             seal_at: 0,
             retire_at: 0,
             first_published: None,
+            has_all_votes: false,
             replaced_since: BTreeMap::new(),
             down_since: BTreeMap::new(),
             silence: Silence::new(silence_limit),
@@ -242,7 +245,10 @@ impl Maintenance {
         let is_awaited = |it: &Decree| {
             matches!(it, Decree::Suspend(_) | Decree::Resume(_)) || fleet_state.has_leavers()
         };
-        let chore = chore.filter(|it| self.has_turn(now, fleet_state, is_awaited(it)))?;
+        let chore = chore.filter(|it| {
+            matches!(it, Decree::Voters(seated) if *seated == [self.me])
+                || self.has_turn(now, fleet_state, is_awaited(it))
+        })?;
         match chore {
             Decree::Retire { .. } => self.retire_at = now + RETIREMENT_GAP,
             Decree::Seal(_) => self.seal_at = now + report_period(fleet_state),
@@ -301,6 +307,15 @@ impl Maintenance {
             return None;
         }
         let mut seated = Vec::from_iter(desired);
+        // A sole voter may need every member to recover its votes. So it first sits beside those who are
+        // leaving, and unseats them itself once it has recovered.
+        match seated[..] {
+            [sole] if !current.contains(&sole) => {
+                seated.extend(current.iter().take(MAX_VOTERS - 1));
+            }
+            [sole] if sole != self.me || !self.has_all_votes => return None,
+            _ => {}
+        }
         if let [_, _] = seated[..] {
             // A sole voter stays the first of its pair.
             seated.sort_by_key(|id| !current.contains(id));

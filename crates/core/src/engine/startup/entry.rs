@@ -119,7 +119,6 @@ impl Starter<'_> {
         if state != State::Expelled {
             self.seek_vouchers(now.steady);
         }
-        self.take_over_seat(now.steady);
     }
 
     pub fn move_to(&mut self, state: State) {

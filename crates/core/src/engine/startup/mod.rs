@@ -12,7 +12,6 @@
 mod doubt;
 mod entry;
 mod gate;
-mod heir;
 mod moved;
 mod obstacle;
 mod peers;
@@ -55,7 +54,7 @@ pub struct Startup {
     is_member: bool,
     /// Whether the directory held a fleet's data when this run began.
     pub came_with_data: bool,
-    /// The member that this directory was, while that one may have a seat to give up.
+    /// The member that this directory was, if it has had to join anew.
     pub former_member: Option<MemberId>,
     /// Whether it answers although no peer has been heard since it started.
     pub alone: bool,

@@ -87,7 +87,11 @@ impl Starter<'_> {
             (Passage::Closed(Obstacle::Behind), _) => Obstacle::Behind,
             _ if !held.has_history(self.node.member) => self.give_up_id(Action::JoinAnew),
             _ if self.startup.answering().is_empty() => Obstacle::MayBeClone(home),
-            _ if held.has_format_4() && !held.is_replaced(self.node.member) => {
+            // Were it to join anew, nothing would keep an earlier release from seating its old member.
+            _ if !held.has_format_4() && !held.is_replaced(self.node.member) => {
+                Obstacle::MayBeClone(home)
+            }
+            _ if !held.is_replaced(self.node.member) => {
                 self.ask_to_move(now, home);
                 Obstacle::MayBeClone(home)
             }

@@ -15,6 +15,9 @@ use crate::{Catalog, Error, Generated, Table, oldest};
 const MARK: &str = "/* guarded */";
 const OPEN: &str = "/* guard */";
 const CLOSE: &str = "/* end */";
+/// Starts a comment that holds text which [a dump](crate::loadable) keeps from its loader.
+const HIDDEN: &str = "/* in Meshrow: ";
+const ESCAPES: [(&str, &str); 4] = [("%", "%25"), ("*", "%2A"), ("\r", "%0D"), ("\n", "%0A")];
 
 /// `sql` with the mark before each of these tokens of it, which are in order.
 pub(crate) fn marked<'t>(sql: &str, firsts: impl IntoIterator<Item = &'t Token<'t>>) -> String {
@@ -44,23 +47,55 @@ fn with_insertions(sql: &str, texts: impl IntoIterator<Item = (usize, String)>) 
     all + &sql[copied..]
 }
 
-fn with_guards(sql: &str, guards: Guards) -> String {
+pub(crate) fn with_guards(sql: &str, guards: Guards) -> String {
     with_insertions(sql, guards.into_iter().map(|(at, text)| (at, format!("{OPEN}{text}{CLOSE}"))))
 }
 
-/// Statements from a file's `sqlite_schema`, as the catalog has them.
+/// Text that is `new` to SQLite, and `old` [without guards](without_guards).
+pub(crate) fn replacement(old: &str, new: &str) -> String {
+    let escaped = ESCAPES.iter().fold(old.to_owned(), |text, it| text.replace(it.0, it.1));
+    let hidden = if old.is_empty() { escaped } else { format!("{HIDDEN}{escaped} */") };
+    if new.is_empty() { hidden } else { format!("{hidden}{OPEN}{new}{CLOSE}") }
+}
+
+/// `sql`, which may have guards, with a [`replacement`] for some tokens.
+pub(crate) fn with_replaced(sql: &str, new: impl Fn(&Token) -> Option<String>) -> String {
+    let (mut all, mut end, mut is_inside) = (String::new(), 0, false);
+    for token in tokens(sql) {
+        let gap = &sql[std::mem::replace(&mut end, token.end())..token.offset];
+        is_inside = gap.rfind(OPEN) > gap.rfind(CLOSE) || is_inside && !gap.contains(CLOSE);
+        let new = new(&token).map(|it| if is_inside { it } else { replacement(token.text, &it) });
+        all.extend([gap, new.as_deref().unwrap_or(token.text)]);
+    }
+    all + &sql[end..]
+}
+
+/// White space and comments, with the text that they hide in place of its comments.
+fn revealed(mut gap: &str) -> String {
+    let mut all = String::new();
+    while let Some((before, rest)) = gap.split_once(HIDDEN)
+        && let Some((hidden, after)) = rest.split_once(" */")
+    {
+        all += before;
+        all += &ESCAPES.iter().rfold(hidden.to_owned(), |text, it| text.replace(it.1, it.0));
+        gap = after;
+    }
+    all + gap
+}
+
+/// Statements from a file's `sqlite_schema` or from a dump, as the catalog has them.
 pub fn without_guards(sql: &str) -> String {
     let (mut plain, mut end, mut is_inside) = (String::new(), 0, false);
     let texts = tokens(sql).map(|it| (it.offset, it.text)).chain([(sql.len(), "")]);
     for (offset, text) in texts {
         let mut gap = &sql[end..offset];
         while let Some((before, after)) = gap.split_once(if is_inside { CLOSE } else { OPEN }) {
-            plain.extend((!is_inside).then_some(before));
+            plain.extend((!is_inside).then(|| revealed(before)));
             (gap, is_inside) = (after, !is_inside);
         }
         // A tool may drop the comment that ends a statement.
         is_inside &= text != ";";
-        plain.extend([gap, text].into_iter().filter(|_| !is_inside));
+        plain.extend((!is_inside).then(|| revealed(gap) + text));
         end = offset + text.len();
     }
     plain

@@ -9,7 +9,7 @@
 //! | `plan`, `scratch`, `inspect` | Trying DDL on an empty copy of the schema |
 //! | `rules`, `expression`, `sizes` | Which DDL is refused, and why |
 //! | `forms`, `normalise` | Converting times, UUIDs and booleans to their stored forms |
-//! | `oldest`, `guards` | Keeping the file readable by older versions of SQLite |
+//! | `oldest`, `guards`, `loadable` | Keeping the file and its dumps readable by older versions of SQLite |
 //! | `lexer`, `syntax`, `text` | Tokenising SQL, and finding the parts of DDL |
 //! | `fit`, `names` | Reading row changes that were made under an earlier schema |
 //! | `released`, `tidy` | Reading what earlier releases stored |
@@ -27,6 +27,7 @@ mod forms;
 mod guards;
 mod inspect;
 pub mod lexer;
+mod loadable;
 mod names;
 mod normalise;
 mod oldest;
@@ -51,6 +52,7 @@ pub use fit::Fit;
 pub use forms::{RANDOM_UUID, TypeName};
 pub use guards::without_guards;
 pub use lexer::{all_of, quote, quote_text};
+pub use loadable::Loadable;
 pub use names::{NamedTable, Names};
 pub use normalise::{MEMBERS_COLUMNS, Normaliser, syntax_error, with_plain_clock};
 pub use oldest::OLDEST_SQLITE;

@@ -59,9 +59,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     let bar = meshrow_progress::stage(format!("Writing {}", count(tables, "table")), Some(tables));
     let mut out = BufWriter::with_capacity(256 << 10, destination.writer());
     let notes = match args.format {
-        Format::Sqlite => {
-            sqlite::write(&file, &catalog, &mut out, || bar.inc(1)).map(|()| Vec::new())
-        }
+        Format::Sqlite => sqlite::write(&file, &catalog, &mut out, || bar.inc(1)),
         Format::Postgres => meshrow_pg::export(&file, &catalog, &mut out, || bar.inc(1)),
     };
     let notes = notes.and_then(|notes| Ok(out.flush().map(|()| notes)?));

@@ -3,19 +3,21 @@
 use std::io::Write;
 
 use anyhow::{Context, Result};
-use meshrow_schema::{Catalog, Table, quote};
+use meshrow_schema::{Catalog, Column, Loadable, Table, quote};
 use rusqlite::Connection;
 use rusqlite::types::ValueRef;
 
 /// An `INSERT` ends at either size. One of many rows loads faster.
 const STATEMENT: (usize, usize) = (200, 64 << 10);
 
+/// Gives notes on what only Meshrow gets back.
 pub fn write(
     file: &Connection,
     catalog: &Catalog,
     out: &mut impl Write,
     on_table: impl Fn(),
-) -> Result<()> {
+) -> Result<Vec<String>> {
+    let mut schema = Loadable::new(file, catalog);
     writeln!(
         out,
         "-- A dump by Meshrow. Load it with `meshrow import FILE` or `sqlite3 -bail NEW.db < FILE`."
@@ -23,21 +25,29 @@ pub fn write(
     // The rows have passed their checks, which would take most of the time of loading them.
     writeln!(out, "PRAGMA ignore_check_constraints = ON;\nBEGIN;")?;
     for table in &catalog.tables {
-        writeln!(out, "\n{};", table.sql)?;
-        insert(file, table, out).with_context(|| format!("it stopped in {}", table.name))?;
+        let stopped = || format!("it stopped in {}", table.name);
+        let (sql, columns) = schema.table(table).with_context(stopped)?;
+        writeln!(out, "\n{sql};")?;
+        insert(file, table, &columns, out).with_context(stopped)?;
         for index in catalog.indexes.iter().filter(|it| it.table == table.name) {
-            writeln!(out, "{};", index.sql)?;
+            writeln!(out, "{};", schema.index(index, table).with_context(stopped)?)?;
         }
         on_table();
     }
     for view in &catalog.views {
-        writeln!(out, "\n{};", view.sql)?;
+        writeln!(out, "\n{};", schema.view(view)?)?;
     }
-    Ok(writeln!(out, "\nCOMMIT;\nPRAGMA ignore_check_constraints = OFF;")?)
+    writeln!(out, "\nCOMMIT;\nPRAGMA ignore_check_constraints = OFF;")?;
+    Ok(schema.notes)
 }
 
-fn insert(file: &Connection, table: &Table, out: &mut impl Write) -> Result<()> {
-    let columns = Vec::from_iter(table.stored_columns().map(|it| quote(&it.name)));
+fn insert(
+    file: &Connection,
+    table: &Table,
+    columns: &[&Column],
+    out: &mut impl Write,
+) -> Result<()> {
+    let columns = Vec::from_iter(columns.iter().map(|it| quote(&it.name)));
     let (name, list) = (quote(&table.name), columns.join(", "));
     let mut select = file.prepare(&format!("SELECT {list} FROM {name} NOT INDEXED"))?;
     let (mut rows, mut tuples, mut count) = (select.query([])?, Vec::new(), 0);

@@ -197,6 +197,12 @@ impl Column<'_> {
 
     /// What the column would hold, if that is not the value itself.
     fn store(&mut self, scratch: &Connection, cell: ValueRef) -> Result<Option<Value>> {
+        // A boolean column may hold -0.0, which is 0 to its constraint.
+        if self.form == Some(Type::Bool)
+            && cell.as_f64().is_ok_and(|it| it.total_cmp(&-0.0).is_eq())
+        {
+            return Ok(None);
+        }
         let (old, new, is_same) = if let Some(kind) = self.form {
             let old = from_sqlite(cell);
             let Ok(new) = normalise(&old, kind) else {

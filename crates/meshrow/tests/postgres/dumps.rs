@@ -10,7 +10,7 @@ use rusqlite::Connection;
 use crate::Cluster;
 use crate::differential::wire::Postgres;
 
-fn piped(command: &mut Command, input: &[u8]) -> Output {
+pub fn piped(command: &mut Command, input: &[u8]) -> Output {
     let pipes = command.stdin(Stdio::piped()).stdout(Stdio::piped()).stderr(Stdio::piped());
     let mut child = pipes.spawn().unwrap();
     let mut stdin = child.stdin.take().unwrap();
@@ -21,17 +21,17 @@ fn piped(command: &mut Command, input: &[u8]) -> Output {
 }
 
 #[track_caller]
-fn printed(output: Output) -> Vec<u8> {
+pub fn printed(output: Output) -> Vec<u8> {
     assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
     output.stdout
 }
 
-fn meshrow(cluster: &Cluster, args: &[&str], input: &[u8]) -> Output {
+pub fn meshrow(cluster: &Cluster, args: &[&str], input: &[u8]) -> Output {
     let mut command = Command::new(env!("CARGO_BIN_EXE_meshrow"));
     piped(command.args(args).env("MESHROW_URL", cluster.fleet.node("n0").unwrap().http), input)
 }
 
-fn sqlite3(file: &Path, input: &[u8]) -> Vec<u8> {
+pub fn sqlite3(file: &Path, input: &[u8]) -> Vec<u8> {
     printed(piped(Command::new("sqlite3").arg("-bail").arg(file), input))
 }
 
@@ -54,7 +54,7 @@ async fn filled() -> Cluster {
 }
 
 /// The schema's names, and every value of every table and view with its type and its bits.
-fn contents(file: &Path) -> Vec<String> {
+pub fn contents(file: &Path) -> Vec<String> {
     let conn = Connection::open(file).unwrap();
     let objects =
         "SELECT name, type FROM sqlite_schema WHERE tbl_name NOT GLOB '_meshrow_*' ORDER BY 1";
@@ -76,14 +76,14 @@ fn contents(file: &Path) -> Vec<String> {
     all
 }
 
-fn contents_of(cluster: &Cluster) -> Vec<String> {
+pub fn contents_of(cluster: &Cluster) -> Vec<String> {
     let mut file = tempfile::NamedTempFile::new().unwrap();
     file.write_all(&printed(meshrow(cluster, &["backup", "-"], b""))).unwrap();
     contents(file.path())
 }
 
 #[track_caller]
-fn assert_same(found: &[String], expected: &[String]) {
+pub fn assert_same(found: &[String], expected: &[String]) {
     assert_eq!(found.iter().zip(expected).find(|(a, b)| a != b), None);
     assert_eq!(found.len(), expected.len());
 }

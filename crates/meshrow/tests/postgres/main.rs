@@ -11,6 +11,7 @@ mod copy;
 mod definitions;
 mod dialect;
 mod differential;
+mod dump_cases;
 mod dumps;
 mod exact;
 mod meanings;

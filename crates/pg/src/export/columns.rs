@@ -14,6 +14,8 @@ use crate::types::{CHAR_OID, Type};
 
 /// The largest integer up to which a real holds every one.
 const EXACT_IN_REAL: u64 = 1 << 53;
+/// Those that PostgreSQL takes for a `varchar` or a `char`.
+const LENGTHS: std::ops::RangeInclusive<i64> = 1..=10 << 20;
 
 /// What a column's values have been so far.
 #[derive(Default)]
@@ -31,6 +33,7 @@ pub(super) struct Survey {
     /// Text with a NUL, or that is not UTF-8.
     has_odd_text: bool,
     has_blob: bool,
+    has_end_space: bool,
     /// In bytes.
     pub longest: usize,
 }
@@ -45,6 +48,11 @@ impl Survey {
         // The constraint allows more places than a `TIMESTAMP(3)` has.
         let is_held = is_regular && declared.as_ref().is_some_and(|it| it.modifier < 0);
         let declared = declared.and_then(|it| Some((Type::of_oid(it.oid)?, it)));
+        let declared = declared.filter(|(kind, it)| {
+            kind.element().unwrap_or(*kind) != Type::Text
+                || it.modifier < 0
+                || LENGTHS.contains(&(it.modifier - MODIFIER_OFFSET))
+        });
         Self { declared, was_declared, is_key, is_held, ..Self::default() }
     }
 
@@ -64,11 +72,15 @@ impl Survey {
             ValueRef::Blob(_) => self.has_blob = true,
         }
         self.longest = self.longest.max(value.as_bytes().map_or(8, <[u8]>::len));
-        // PostgreSQL would take two spellings of an address, say, for one key.
-        let is_respelt = |kind| self.is_key && value.as_str().is_ok_and(|it| !is_regular(it, kind));
+        // PostgreSQL would store an address, say, in its own spelling, and take two such keys for one.
+        let is_respelt = |kind: Type| {
+            (self.is_key || kind.is_opaque())
+                && value.as_str().is_ok_and(|it| !is_regular(it, kind))
+        };
         self.declared.take_if(|(kind, described)| {
             !fits(value, *kind, described) || *kind != Type::Text && is_respelt(*kind)
         });
+        self.has_end_space |= value.as_bytes().is_ok_and(|it| it.ends_with(b" "));
     }
 
     pub fn kind(&self) -> Type {
@@ -102,7 +114,10 @@ impl Survey {
 
     /// Whether PostgreSQL takes each value for what SQLite does.
     pub fn keeps_meaning(&self) -> bool {
+        let is_padded =
+            self.has_end_space && self.declared.as_ref().is_some_and(|it| it.1.oid == CHAR_OID);
         self.kind() != Type::Numeric
+            && !is_padded
             && (self.is_as_declared() || !self.is_mixed() && !self.has_odd_text)
     }
 
@@ -161,8 +176,22 @@ fn text_fits(text: &str, kind: Type, &Described { oid, modifier, .. }: &Describe
             is_regular(text, kind) && (modifier < 0 || places() <= modifier)
         }
         Type::Uuid | Type::Date => is_regular(text, kind),
+        // Of two members with one key, it keeps the one that SQLite does not read.
+        Type::Jsonb => parse(text, kind, &Zone::default())
+            .is_ok_and(|kept| kept.as_str().map_or(0, members) == members(text)),
         _ => (kind.is_json() || kind.is_opaque()) && parse(text, kind, &Zone::default()).is_ok(),
     }
+}
+
+/// How many members all the objects in a valid JSON text have.
+fn members(json: &str) -> usize {
+    let (mut is_quoted, mut is_escaped) = (false, false);
+    let is_colon = |&byte: &u8| {
+        is_quoted ^= byte == b'"' && !is_escaped;
+        is_escaped = byte == b'\\' && !is_escaped;
+        byte == b':' && !is_quoted
+    };
+    json.bytes().filter(is_colon).count()
 }
 
 /// The text that PostgreSQL reads as this value, which is not NULL.
@@ -185,11 +214,31 @@ fn print(value: ValueRef, kind: Type, out: &mut Vec<u8>) {
             out.extend(if kind == Type::Timestamptz { &b"+00"[..] } else { b"" });
         }
         ValueRef::Integer(number) => drop(write!(out, "{number}")),
+        // A boolean's constraint lets -0.0 pass.
+        ValueRef::Real(0.0) if kind == Type::Bool => out.push(b'0'),
         ValueRef::Real(f64::INFINITY) => out.extend(b"Infinity"),
         ValueRef::Real(f64::NEG_INFINITY) => out.extend(b"-Infinity"),
         ValueRef::Real(number) if kind == Type::Float4 => drop(write!(out, "{:?}", number as f32)),
         ValueRef::Real(number) => drop(write!(out, "{number:?}")),
     }
+}
+
+/// The most bytes that a row of `bytes` takes in PostgreSQL with this value added, once its long values
+/// have been moved out of it.
+pub(super) fn grown(bytes: usize, value: ValueRef, kind: Type) -> usize {
+    let (size, alignment) = match (value, kind) {
+        (ValueRef::Null, _) => (0, 1),
+        (_, Type::Bool) => (1, 1),
+        (_, Type::Int2) => (2, 2),
+        (_, Type::Int4 | Type::Float4 | Type::Date) => (4, 4),
+        (_, Type::Int8 | Type::Float8 | Type::Time | Type::Timestamp | Type::Timestamptz) => (8, 8),
+        (_, Type::Uuid) => (16, 1),
+        (ValueRef::Text(text) | ValueRef::Blob(text), Type::Text | Type::Bytes) => {
+            if text.len() < 24 { (text.len() + 1, 1) } else { (24, 4) }
+        }
+        _ => (24, 4),
+    };
+    bytes.next_multiple_of(alignment) + size
 }
 
 /// Adds one field of `COPY`'s text format.

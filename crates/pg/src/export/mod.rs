@@ -1,16 +1,18 @@
 //! Writes a database as a script for `psql`.
 //!
 //! Every value goes. An expression goes only if the translator finds that PostgreSQL reads it as
-//! SQLite does, and each one that stays behind gets a note. `journal/dumps.md` gives the reasons.
+//! SQLite does, and each one that stays behind gets a note. Since SQLite's rows may be beyond that
+//! finding, the script also [tries](trials) each on them. `journal/dumps.md` gives the reasons.
 
 mod columns;
 mod spelling;
 mod tables;
+mod trials;
 
 use std::io::Write;
 use std::sync::Arc;
 
-use anyhow::{Context, Result, anyhow};
+use anyhow::{Context, Result, anyhow, ensure};
 use meshrow_schema::lexer::{Token, tokenize};
 use meshrow_schema::{Catalog, View, quote, with_plain_clock};
 use rusqlite::Connection;
@@ -22,6 +24,8 @@ use crate::schema::Schema;
 use crate::sql::check_query;
 use crate::translate::query_of;
 
+/// What a page of PostgreSQL's holds of one row, beside the longest header.
+const MAX_ROW_BYTES: usize = 7936;
 const START: &str = "-- A dump by Meshrow. Load it with: psql URL -f FILE
 \\set ON_ERROR_STOP on
 SET client_encoding = 'UTF8';
@@ -29,6 +33,7 @@ SET standard_conforming_strings = on;
 SET search_path = public;
 SET TimeZone = 'UTC';
 SET statement_timeout = 0;
+SET extra_float_digits = 1;
 BEGIN;";
 
 /// Writes the objects of `catalog` with their rows in `file`, and says what differs from them.
@@ -65,15 +70,21 @@ pub fn export(
 
     writeln!(out, "{START}")?;
     for table in &mut tables {
-        writeln!(out, "\n{}", table.create(&model, &mut notes))?;
-        copy(file, table, out)?;
-        on_table();
-        match table.add_key(&mut names) {
-            Ok(sql) => writeln!(out, "{sql}")?,
-            Err(note) => notes.push(note),
+        let (definitions, name) = (table.define(&model, &mut notes), table.full_name());
+        if table.columns.iter().any(|it| it.generation.is_some()) {
+            writeln!(out, "\n{}", tables::create("UNLOGGED TABLE", trials::ROWS, &definitions))?;
+            copy(file, table, trials::ROWS, out)?;
+            writeln!(out, "{}", trials::generated_columns(table, definitions, &mut notes))?;
+        } else {
+            writeln!(out, "\n{}", tables::create("TABLE", &name, &definitions))?;
+            copy(file, table, &name, out)?;
         }
+        on_table();
+        table.checks(&model, &mut notes).iter().try_for_each(|sql| writeln!(out, "{sql}"))?;
+        writeln!(out, "{}", table.add_key(&mut names, &mut notes))?;
         for index in catalog.indexes.iter().filter(|it| it.table == table.table.name) {
-            match table.index(index, &named(&index.name, &mut names, &mut notes), &model) {
+            let name = named(&index.name, &mut names, &mut notes);
+            match table.index(index, &name, &model, &mut notes) {
                 Some(sql) => writeln!(out, "{sql}")?,
                 None => notes.push(format!("this is left out: {}", index.sql)),
             }
@@ -114,23 +125,25 @@ fn named(name: &str, names: &mut Names, notes: &mut Vec<String>) -> String {
     new
 }
 
-fn copy(file: &Connection, table: &Exported, out: &mut impl Write) -> Result<()> {
-    let fields = Vec::from_iter(table.columns.iter().filter(|it| !it.is_computed));
-    writeln!(
-        out,
-        "COPY {} ({}) FROM stdin;",
-        table.full_name(),
-        tables::list(fields.iter().copied())
-    )?;
+fn copy(file: &Connection, table: &Exported, target: &str, out: &mut impl Write) -> Result<()> {
+    let fields = Vec::from_iter(&table.columns);
+    writeln!(out, "COPY {target} ({}) FROM stdin;", tables::list(&table.columns))?;
     let kinds = Vec::from_iter(fields.iter().map(|it| it.survey.kind()));
     let mut select = file.prepare(&tables::select(table.table, &fields))?;
     let (mut rows, mut line) = (select.query([])?, Vec::new());
     while let Some(row) = rows.next()? {
         line.clear();
+        let mut bytes = 0;
         for (at, &kind) in kinds.iter().enumerate() {
+            bytes = columns::grown(bytes, row.get_ref_unwrap(at), kind);
             columns::write_field(row.get_ref_unwrap(at), kind, &mut line);
             line.push(if at + 1 == kinds.len() { b'\n' } else { b'\t' });
         }
+        ensure!(
+            bytes <= MAX_ROW_BYTES,
+            "a row of {} has more values than PostgreSQL can store in one",
+            table.table.name
+        );
         out.write_all(&line)?;
     }
     Ok(writeln!(out, "\\.")?)

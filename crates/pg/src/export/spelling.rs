@@ -63,6 +63,10 @@ impl Spellings {
     }
 
     pub fn write(&self, tokens: &[Token]) -> Option<String> {
+        // PostgreSQL's shifts wrap around at the width of the type.
+        if tokens.iter().any(|it| it.is_any(&["<<", ">>"])) {
+            return None;
+        }
         let qualifiers = tokens.windows(2).filter(|it| it[1].is("."));
         let qualifiers: HashSet<_> = qualifiers.map(|it| it[0].text.to_ascii_lowercase()).collect();
         let mut replaced = HashMap::new();

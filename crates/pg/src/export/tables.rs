@@ -9,6 +9,7 @@ use rusqlite::Connection;
 
 use super::columns::Survey;
 use super::spelling::{Names, Spellings};
+use super::trials;
 use crate::names;
 use crate::prepared::Request;
 use crate::schema::Schema;
@@ -32,8 +33,8 @@ pub(super) struct Field<'t> {
     pub name: String,
     pub survey: Survey,
     has_collation: bool,
-    /// PostgreSQL computes it, and so takes no values for it.
-    pub is_computed: bool,
+    /// The expression by which PostgreSQL is to compute it.
+    pub generation: Option<String>,
 }
 
 impl Field<'_> {
@@ -114,7 +115,7 @@ impl<'t> Exported<'t> {
                     table.is_key(column.id),
                 ),
                 has_collation: collation.is_some_and(|it| !it.eq_ignore_ascii_case("BINARY")),
-                is_computed: false,
+                generation: None,
             }
         };
         let described = table.columns.iter().zip(Described::of_table(table, schema));
@@ -213,8 +214,8 @@ impl<'t> Exported<'t> {
         self.expression(tokens, declared, model).filter(|_| !is_stable)
     }
 
-    /// Gives its `CREATE TABLE`, and settles which columns PostgreSQL computes.
-    pub fn create(&mut self, model: &Schema, notes: &mut Vec<String>) -> String {
+    /// Gives the definition of each column as an ordinary one, and settles which PostgreSQL is to compute.
+    pub fn define(&mut self, model: &Schema, notes: &mut Vec<String>) -> Vec<String> {
         let (table, mut lines) = (self.table, Vec::new());
         for at in 0..self.columns.len() {
             let it @ Field { column, name, survey, .. } = &self.columns[at];
@@ -239,52 +240,77 @@ impl<'t> Exported<'t> {
                 is_sound.then(|| self.immutable(tokens, Some(&survey.type_name()), model)).flatten()
             });
             match (&generation, column.default.as_deref().map(|sql| (it.default(sql), sql))) {
-                (Some(Some(sql)), _) => line += &format!(" GENERATED ALWAYS AS {sql} STORED"),
                 (Some(None), _) => note("has its values, but is no longer generated"),
                 (_, Some((Some(sql), _))) => line += &format!(" DEFAULT {sql}"),
                 (_, Some((None, sql))) => note(&format!("loses its default, {sql}")),
-                (None, None) => {}
+                (_, None) => {}
             }
             let is_required = column.not_null || table.is_key(column.id);
             lines.push(line + if is_required { " NOT NULL" } else { "" });
-            self.columns[at].is_computed = generation.flatten().is_some();
+            self.columns[at].generation = generation.flatten();
         }
+        lines
+    }
+
+    /// The statements that add its checks, once it has its rows.
+    pub fn checks(&self, model: &Schema, notes: &mut Vec<String>) -> Vec<String> {
+        let (table, mut statements) = (self.table, Vec::new());
         let mut names = Names::new(&[names::of_key(table)]);
         for check in table.named_checks() {
-            match self.expression(&tokenize(&check.expression), None, model) {
-                Some(sql) => lines
-                    .push(format!("CONSTRAINT {} CHECK {sql}", quote(&names.like(&check.name)))),
-                None => {
-                    notes.push(format!("table {} loses CHECK ({})", table.name, check.expression))
-                }
-            }
+            let loss = format!("table {} loses CHECK ({})", table.name, check.expression);
+            let Some(sql) = self.expression(&tokenize(&check.expression), None, model) else {
+                notes.push(loss);
+                continue;
+            };
+            let name = quote(&names.like(&check.name));
+            let add =
+                format!("ALTER TABLE {} ADD CONSTRAINT {name} CHECK {sql};", self.full_name());
+            notes.extend(trials::may_fail(&sql).then(|| trials::foretold(&loss)));
+            statements.push(trials::attempt(&add, "", &loss));
         }
-        format!("CREATE TABLE {} (\n    {}\n);", self.full_name(), lines.join(",\n    "))
+        statements
     }
 
-    pub fn add_key(&self, names: &mut Names) -> Result<String, String> {
+    /// Only the rows can show whether PostgreSQL takes some keys.
+    pub fn add_key(&self, names: &mut Names, notes: &mut Vec<String>) -> String {
+        let (table, own) = (self.full_name(), &self.table.name);
+        let name = quote(&names.like(&names::of_key(self.table)));
+        let mut sql = format!(
+            "ALTER TABLE {table} ADD CONSTRAINT {name} PRIMARY KEY ({});",
+            list(self.key())
+        );
+        if !fits_index(self.key()) {
+            // Nothing else turns a row of any types into bytes, and an index may call it only so.
+            let function = format!("public.{name}");
+            let types = Vec::from_iter(self.key().map(|it| it.survey.type_name())).join(", ");
+            let parameters = Vec::from_iter((1..=self.key().count()).map(|at| format!("${at}")));
+            let hashed = format!(
+                "CREATE FUNCTION {function}({types}) RETURNS bytea IMMUTABLE \
+                 RETURN sha256(record_send(ROW({})));\n    \
+                 CREATE UNIQUE INDEX {name} ON {table} ({function}({}));\n    ",
+                parameters.join(", "),
+                list(self.key())
+            );
+            let loss = format!("table {own} has a unique index on a hash in place of its long key");
+            notes.push(trials::foretold(&loss));
+            sql = trials::attempt(&sql, &hashed, &loss);
+        }
         // There `1` and `'1'` would be one key.
         if self.key().any(|it| it.survey.is_mixed() && !it.survey.kind().is_number()) {
-            return Err(format!(
-                "table {} loses its key, whose values are of several types",
-                self.table.name
-            ));
+            let loss = format!("table {own} loses its key, whose values are of several types");
+            notes.push(trials::foretold(&loss));
+            sql = trials::attempt(&sql, "", &loss);
         }
-        if !fits_index(self.key()) {
-            return Err(format!(
-                "table {} loses its key, which is too long for PostgreSQL",
-                self.table.name
-            ));
-        }
-        let name = quote(&names.like(&names::of_key(self.table)));
-        Ok(format!(
-            "ALTER TABLE {} ADD CONSTRAINT {name} PRIMARY KEY ({});",
-            self.full_name(),
-            list(self.key())
-        ))
+        sql
     }
 
-    pub fn index(&self, index: &Index, name: &str, model: &Schema) -> Option<String> {
+    pub fn index(
+        &self,
+        index: &Index,
+        name: &str,
+        model: &Schema,
+        notes: &mut Vec<String>,
+    ) -> Option<String> {
         let tokens = &tokenize(&index.sql);
         let open = tokens.iter().position(|it| it.is("("))?;
         let (inside, condition) = tokens[open + 1..].split_at(closing(tokens, open)? - open - 1);
@@ -310,9 +336,13 @@ impl<'t> Exported<'t> {
             }
             None => String::new(),
         };
-        fits_index(self.read_by(inside)).then(|| {
-            format!("CREATE INDEX {} ON {} ({terms}){condition};", quote(name), self.full_name())
-        })
+        fits_index(self.read_by(inside)).then_some(())?;
+        let parts = format!("({terms}){condition}");
+        let create = format!("CREATE INDEX {} ON {} {parts};", quote(name), self.full_name());
+        let loss = format!("index {} is left out", index.name);
+        let may_fail = trials::may_fail(&parts);
+        notes.extend(may_fail.then(|| trials::foretold(&loss)));
+        Some(if may_fail { trials::attempt(&create, "", &loss) } else { create })
     }
 
     /// An index changes no answer, so some terms will do whose values differ a little.
@@ -337,6 +367,10 @@ impl<'t> Exported<'t> {
                 .find_map(|it| self.immutable(term, Some(it), model)),
         }
     }
+}
+
+pub(super) fn create(kind: &str, name: &str, definitions: &[String]) -> String {
+    format!("CREATE {kind} {name} (\n    {}\n);", definitions.join(",\n    "))
 }
 
 fn fits_index<'a>(fields: impl Iterator<Item = &'a Field<'a>>) -> bool {

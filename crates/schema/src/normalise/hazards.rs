@@ -10,8 +10,8 @@ use std::ops::Range;
 
 use super::flow::{Id, Nature, Role};
 use super::portable::{
-    ARITHMETIC, CLOCKS, COMPARISONS, Class, EDITS, MEASURES, Survey, is_among, is_long_decimal,
-    is_old_time, survey_of, survey_of_view,
+    ARITHMETIC, CLOCKS, COMPARISONS, Class, EDITS, EXACT_PLACES, MEASURES, Survey, is_among,
+    is_long_decimal, is_old_time, survey_of, survey_of_view,
 };
 use super::trace::Operation;
 use crate::lexer::{Kind, Token, calls, outermost, render, tokenize};
@@ -27,7 +27,7 @@ const ANY_OLDER: &str = "date('2000-01-01 24:00') = '2000-01-01'";
 const OLD: &str = "(0.1 + 0.2) || '' = '0.3'";
 /// This holds before 3.45, by which sums and JSON's keys had become what they are.
 const VERY_OLD: &str = r#"json_type('{"\u0061":0}', '$.a') IS NULL"#;
-const FAIL: &str = "json_type('0', 'this value needs SQLite 3.55')";
+pub(crate) const FAIL: &str = "json_type('0', 'this value needs SQLite 3.55')";
 /// An old program that does not trust the schema can open no file whose tables call JSON functions.
 const FAIL_WITHOUT_JSON: &str = "abs(-9223372036854775807 - 1)";
 
@@ -87,6 +87,18 @@ pub(crate) fn in_column(table: &Table, column: &Column, expression: Tokens) -> O
     .filter(|guards| guards.is_empty() || !has_layers())
 }
 
+/// Guards that fail on the node itself, for the values on which an older SQLite would fail or might
+/// give another result for the bare expression.
+pub(crate) fn on_trial(table: &Table, expression: Tokens, affinity: Affinity) -> Option<Guards> {
+    let collates = tokenize(&table.sql).iter().any(|it| it.is("COLLATE"));
+    let guards = survey_of(table, expression, affinity, |survey| {
+        Guard { collates, is_trial: true, ..Guard::new(survey, FAIL) }.finish()
+    })??;
+    let armed =
+        |text| [ANY_OLDER, OLD, VERY_OLD].iter().fold(text, |it: String, age| it.replace(age, "1"));
+    Some(guards.into_iter().map(|(at, text)| (at, armed(text))).collect())
+}
+
 /// Fails in every older SQLite, whatever the values.
 pub(crate) fn around_column(table: &Table, expression: Tokens) -> Guards {
     let end = expression[expression.len() - 1].end();
@@ -106,30 +118,6 @@ fn failure_in(table: &Table) -> &'static str {
     if has_json { FAIL } else { FAIL_WITHOUT_JSON }
 }
 
-/// Whether a real is not the nearest one to any decimal of 15 digits that all versions print alike.
-fn is_long(real: &str) -> String {
-    format!(
-        "NOT (abs({real}) < 1e7 AND {real} = round({real} * 1e8) / 1e8 \
-         OR abs({real}) < 1e12 AND {real} = round({real} * 1e3) / 1e3)"
-    )
-}
-
-/// Whether `number` is a real that another version may not read from `text`.
-fn is_misread(number: &str, text: &str) -> String {
-    format!("{OLD} AND typeof({number}) = 'real' AND (length({text}) > 15 OR {})", is_long(number))
-}
-
-/// Whether versions may differ as they give `value` this affinity.
-fn converts_otherwise(value: &str, to: Affinity) -> String {
-    match to {
-        Affinity::Text => format!("{OLD} AND typeof({value}) = 'real' AND {}", is_long(value)),
-        _ => format!(
-            "typeof({value}) <> 'real' AND {}",
-            is_misread(&format!("({value} + 0)"), value)
-        ),
-    }
-}
-
 struct Guard<'g, 's> {
     survey: &'g Survey<'s>,
     failure: &'static str,
@@ -141,11 +129,48 @@ struct Guard<'g, 's> {
     /// What goes before and after some tokens, the innermost first.
     wraps: Vec<(Range<usize>, String, String)>,
     bytes: usize,
+    /// The guards are for [`on_trial`]. They cannot look at what the older version has computed, nor mend it.
+    is_trial: bool,
 }
 
 impl<'g, 's> Guard<'g, 's> {
     fn new(survey: &'g Survey<'s>, failure: &'static str) -> Self {
-        Self { survey, failure, indexes: Vec::new(), collates: false, wraps: Vec::new(), bytes: 0 }
+        let (indexes, collates, wraps, bytes, is_trial) = Default::default();
+        Self { survey, failure, indexes, collates, wraps, bytes, is_trial }
+    }
+
+    /// Whether a real is not the nearest one to any decimal of 15 digits that all versions print alike.
+    fn is_long(&self, real: &str) -> String {
+        if self.is_trial {
+            return format!(
+                "NOT (abs({real}) < 1e11 AND {real} = round({real} * 1e{EXACT_PLACES}) / 1e{EXACT_PLACES})"
+            );
+        }
+        format!(
+            "NOT (abs({real}) < 1e7 AND {real} = round({real} * 1e8) / 1e8 \
+         OR abs({real}) < 1e12 AND {real} = round({real} * 1e3) / 1e3)"
+        )
+    }
+
+    /// Whether `number` is a real that another version may not read from `text`.
+    fn is_misread(&self, number: &str, text: &str) -> String {
+        format!(
+            "{OLD} AND typeof({number}) = 'real' AND (length({text}) > 15 OR {})",
+            self.is_long(number)
+        )
+    }
+
+    /// Whether versions may differ as they give `value` this affinity.
+    fn converts_otherwise(&self, value: &str, to: Affinity) -> String {
+        match to {
+            Affinity::Text => {
+                format!("{OLD} AND typeof({value}) = 'real' AND {}", self.is_long(value))
+            }
+            _ => format!(
+                "typeof({value}) <> 'real' AND {}",
+                self.is_misread(&format!("({value} + 0)"), value)
+            ),
+        }
     }
 
     fn finish(mut self) -> Option<Guards> {
@@ -240,7 +265,7 @@ impl<'g, 's> Guard<'g, 's> {
 
     fn conversions(&self, values: &[Id], to: Affinity) -> Option<Vec<String>> {
         let doubtful = values.iter().filter(|&&id| self.survey.classes[id].converted(to).is_some());
-        doubtful.map(|&id| Some(converts_otherwise(&self.copy(id)?, to))).collect()
+        doubtful.map(|&id| Some(self.converts_otherwise(&self.copy(id)?, to))).collect()
     }
 
     /// Multiplying by a power of two is exact, so an integer can vouch for a decimal.
@@ -252,6 +277,7 @@ impl<'g, 's> Guard<'g, 's> {
             scaled += " * 1024";
         }
         match value {
+            _ if scaled != text && self.is_trial => None,
             _ if scaled != text => {
                 self.fail_if(at..at + 1, &[format!("{scaled} <> {}", value as i64)])
             }
@@ -280,6 +306,9 @@ impl<'g, 's> Guard<'g, 's> {
             }
             ("json_valid", &[value]) => {
                 let value = self.copy(value)?;
+                if self.is_trial {
+                    return self.validity_on_trial(&value, self.site(*result));
+                }
                 // Older versions give 0 for NULL.
                 let end = format!(", CASE WHEN {ANY_OLDER} AND {value} IS NULL THEN 0 END)");
                 self.check_free(self.site(*result))?;
@@ -300,7 +329,13 @@ impl<'g, 's> Guard<'g, 's> {
                         && self.survey.of_column(**id).is_none()
                 };
                 let passed = operands.iter().filter(is_passed).filter_map(|&id| self.copy(id));
-                passed.map(|it| format!("{it} GLOB '[[{{\"]*'")).chain(printed?).collect()
+                let all = operands.iter().filter(|_| self.is_trial).filter_map(|&id| self.copy(id));
+                let blobs = all.map(|it| format!("typeof({it}) = 'blob'"));
+                passed
+                    .map(|it| format!("{it} GLOB '[[{{\"]*'"))
+                    .chain(printed?)
+                    .chain(blobs)
+                    .collect()
             }
             ("substr" | "substring", [text, places @ ..]) => {
                 let mut tests = self.conversions(&[*text], Affinity::Text)?;
@@ -326,6 +361,22 @@ impl<'g, 's> Guard<'g, 's> {
         self.fail_if(self.site(*result), &tests)
     }
 
+    /// Older versions give 0 for NULL, which is the same where it only picks a branch.
+    fn validity_on_trial(&mut self, value: &str, site: Range<usize>) -> Option<()> {
+        let (before, after) = self.survey.reader.tokens.split_at(site.start);
+        let picks = |[first, second, next]: [&str; 3]| {
+            matches!(before, [.., a, b] if a.is(first) && b.is(second))
+                && after.get(site.len()).is_some_and(|it| it.is(next))
+        };
+        let mut tests = vec![format!(
+            "typeof({value}) = 'blob' OR length({value}) > 2000 AND NOT json_valid({value})"
+        )];
+        if !picks(["CASE", "WHEN", "THEN"]) && !picks(["iif", "(", ","]) {
+            tests.push(format!("{value} IS NULL"));
+        }
+        self.fail_if(site, &tests)
+    }
+
     /// Its operands stay bare, for their affinities and their indexes.
     fn comparison(&mut self, at: usize, operands: &[Id], result: Id) -> Option<()> {
         let (survey, site) = (self.survey, self.site(result));
@@ -345,7 +396,7 @@ impl<'g, 's> Guard<'g, 's> {
                     "EXISTS (WITH _meshrow_in (x) AS {} SELECT 1 FROM _meshrow_in \
                      WHERE {} OR {large}abs(x * 1.0) > 1e15)",
                     render(query),
-                    converts_otherwise("x", to)
+                    self.converts_otherwise("x", to)
                 ));
             }
         }
@@ -379,7 +430,7 @@ impl<'g, 's> Guard<'g, 's> {
                  OR {copy} * 16 <> round({copy} * 16) \
                  AND abs({copy} * 1e{places} - round({copy} * 1e{places})) \
                  > 0.5 - abs({copy} * 1e{places}) / 1e14)",
-                is_long(&self.copy(result)?)
+                self.is_long(&self.copy(result)?)
             )),
             Some(_) => tests.push("1".into()),
         }
@@ -390,6 +441,8 @@ impl<'g, 's> Guard<'g, 's> {
         let (copy, mut tests) =
             (self.copy(document)?, self.conversions(&[document], Affinity::Text)?);
         tests.push(format!("typeof({copy}) = 'blob'"));
+        // Older versions fail on JSON5.
+        tests.extend(self.is_trial.then(|| format!("NOT json_valid({copy})")));
         for &path in paths {
             let is_plain = |path: &String| match path.strip_prefix('$') {
                 Some(steps) => !steps.contains('\\'),
@@ -417,7 +470,7 @@ impl<'g, 's> Guard<'g, 's> {
             }
             if is_among(word, "->> json_extract") {
                 let text = format!("{copy} -> {}", self.copy(path)?);
-                tests.push(is_misread(&self.copy(result)?, &text));
+                tests.push(self.is_misread(&self.copy(result)?, &text));
                 let odd = [r"\u0000", r"\u[dD][89abAB]??\u[^dD]"];
                 tests.extend(odd.map(|it| format!("{copy} GLOB '*{it}*'")));
             }
@@ -449,7 +502,7 @@ impl<'g, 's> Guard<'g, 's> {
                     let is_name = self.survey.reader.flow.values[id].role == Role::Name;
                     let (test, cut) = (
                         format!("substr({copy}, 20, 5) GLOB '.999[0-9]'"),
-                        if is_name { &cut } else { self.failure },
+                        if is_name && !self.is_trial { &cut } else { self.failure },
                     );
                     self.replace_if(self.site(id), &test, cut)?;
                     let head = format!("replace(substr({copy}, 1, 19), 'T', ' ')");

@@ -30,7 +30,7 @@ pub(super) const EDITS: &str = "char group_concat hex lower ltrim replace rtrim 
 pub(super) const MEASURES: &str = "glob instr length like unicode";
 pub(super) const CLOCKS: &str = "date datetime strftime time unixepoch";
 /// Older versions read a decimal with two roundings, which agree with one up to this many places.
-const EXACT_PLACES: usize = 4;
+pub(super) const EXACT_PLACES: usize = 4;
 
 const PRINTS: &str = "a fraction's digits";
 const UNREAD: &str = "so involved an expression";

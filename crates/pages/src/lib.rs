@@ -24,7 +24,9 @@ pub mod wal;
 
 pub use rusqlite::types::ValueRef;
 
-pub use self::btree::{Builder, Cursor, Entry, Kind, LoosePage, Signposts, Tree, clear_tree};
+pub use self::btree::{
+    Builder, Cursor, Entry, Kind, LoosePage, Signposts, Tree, clear_tree, tree_pages,
+};
 pub use self::editor::{Editor, Found, Indexes, Outcome};
 pub use self::error::{Error, Result};
 pub use self::free::{LOCK_BYTE, Trunk};

@@ -1,8 +1,10 @@
 //! A tree's page that a scan of the file has met, with no path to it. It may be damaged.
 
+use std::io;
+
 use super::Kind;
-use super::page::{CELLS, CONTENT, FIRST_BLOCK, Format, LEAST_BLOCK};
-use crate::header;
+use super::page::{CELLS, CONTENT, FIRST_BLOCK, Format, LEAST_BLOCK, RIGHT};
+use crate::{header, record};
 
 /// Its methods take the bytes that it was made from.
 pub struct LoosePage {
@@ -16,12 +18,45 @@ fn get16(bytes: &[u8], at: usize) -> Option<usize> {
     Some(u16::from_be_bytes(*bytes.get(at..)?.first_chunk()?).into())
 }
 
-impl LoosePage {
-    /// Every page that is not a tree's begins with a page's number. Below this one, that cannot be
-    /// taken for a tree's header.
-    pub const MOST_PAGES: u64 = 1 << 25;
+fn get32(bytes: &[u8], at: usize) -> Option<u32> {
+    Some(u32::from_be_bytes(*bytes.get(at..)?.first_chunk()?))
+}
 
-    /// Gives `None` if it is no tree's.
+/// Says by its number whether each of a file's `count` pages is a tree's. `read` gives a page's usable bytes.
+/// It reads the schema, the inner pages and one leaf below each, and leaves out what damage hides.
+pub fn tree_pages(
+    count: usize,
+    read: impl Fn(u32) -> io::Result<Vec<u8>>,
+) -> io::Result<Vec<bool>> {
+    let mut found = vec![false; count + 1];
+    // Each entry has siblings, and whether they are the schema's.
+    let mut left = vec![(vec![1], true)];
+    while let Some((mut siblings, is_schema)) = left.pop() {
+        siblings.retain(|&page| {
+            page > 0 && found.get_mut(page as usize).is_some_and(|it| !std::mem::replace(it, true))
+        });
+        for page in siblings {
+            let bytes = read(page)?;
+            let Some(node) = LoosePage::of(page, &bytes) else { continue };
+            if !node.format.is_leaf {
+                left.push((node.children(&bytes), is_schema));
+            } else if is_schema {
+                for cell in 0..node.cells {
+                    let row = node.record(&bytes, cell, count, &read)?;
+                    let root = record::values(&row).nth(3).and_then(|it| it.as_i64().ok());
+                    left.extend(root.map(|root| (vec![root as u32], false)));
+                }
+            } else {
+                break;
+            }
+        }
+    }
+    Ok(found)
+}
+
+impl LoosePage {
+    /// Gives `None` if it is no tree's. Every other page begins with a page's number, and one from
+    /// 2²⁵ on may pass for a tree's header. [`tree_pages`] tells those apart.
     pub fn of(number: u32, bytes: &[u8]) -> Option<Self> {
         let start = if number == 1 { header::BYTES } else { 0 };
         let format = |kind| Format { kind, is_leaf: bytes[start] >= 8, page_size: bytes.len() };
@@ -43,6 +78,31 @@ impl LoosePage {
     pub fn overflow(&self, bytes: &[u8], cell: usize) -> Option<(u32, usize)> {
         let rest = self.format.parse(bytes.get(self.body_at(bytes, cell)?..)?)?.rest;
         (rest.bytes > 0).then_some((rest.first, rest.bytes))
+    }
+
+    fn children(&self, bytes: &[u8]) -> Vec<u32> {
+        let places = (0..self.cells).filter_map(|cell| Some(self.body_at(bytes, cell)? - 4));
+        places.chain([self.start + RIGHT]).filter_map(|at| get32(bytes, at)).collect()
+    }
+
+    /// A cell's record, up to any damage, in a file of `count` pages.
+    fn record(
+        &self,
+        bytes: &[u8],
+        cell: usize,
+        count: usize,
+        read: impl Fn(u32) -> io::Result<Vec<u8>>,
+    ) -> io::Result<Vec<u8>> {
+        let cell = self.body_at(bytes, cell).and_then(|at| self.format.parse(bytes.get(at..)?));
+        let Some(cell) = cell else { return Ok(Vec::new()) };
+        let (mut record, mut next) = (cell.local.to_vec(), cell.rest.first);
+        let len = (record.len() + cell.rest.bytes).min(count * bytes.len());
+        while record.len() < len && next > 0 {
+            let page = read(next)?;
+            next = get32(&page, 0).unwrap_or(0);
+            record.extend(page.iter().skip(4).take(len - record.len()));
+        }
+        Ok(record)
     }
 
     /// Blanks the gap before the cells, and the free blocks among them. It stops at any damage.

@@ -20,7 +20,7 @@ pub use self::builder::Builder;
 pub use self::clear::clear_tree;
 pub use self::cursor::Cursor;
 pub(crate) use self::edit::Position;
-pub use self::loose::LoosePage;
+pub use self::loose::{LoosePage, tree_pages};
 pub use self::signpost::Signposts;
 pub(crate) use self::warm::WINDOW;
 use crate::order::Part;

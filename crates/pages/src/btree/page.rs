@@ -16,7 +16,7 @@ pub(super) const FIRST_BLOCK: usize = 1;
 pub(super) const CELLS: usize = 3;
 pub(super) const CONTENT: usize = 5;
 const FRAGMENTS: usize = 7;
-const RIGHT: usize = 8;
+pub(super) const RIGHT: usize = 8;
 
 /// A free block begins with the next one's offset and its own length. No cell is smaller, and any
 /// smaller hole is a *fragment*.

@@ -45,7 +45,7 @@ pub struct PageSnapshot {
 }
 
 impl PageSnapshot {
-    fn new(conn: &Connection, path: &Path, scratch: &Path) -> Result<Self> {
+    pub(super) fn new(conn: &Connection, path: &Path, scratch: &Path) -> Result<Self> {
         let number = |pragma| conn.pragma_query_value(None, pragma, |row| row.get::<_, u32>(0));
         let main = Mapped::open(path)?;
         Ok(Self {
@@ -172,7 +172,7 @@ impl PageSnapshot {
     }
 
     /// Pruning leaves up to a third of a file free, and full of old bytes.
-    fn blank_free_pages(&self) -> io::Result<()> {
+    pub(super) fn blank_free_pages(&self) -> io::Result<()> {
         let mut next = header::get(&self.page(1)?, header::FIRST_TRUNK);
         let mut seen = foldhash::HashSet::default();
         while self.place(next).is_some() && seen.insert(next) {

@@ -9,6 +9,8 @@ use meshrow_model::{ApiError, Code};
 pub enum Error {
     #[error("{} has been used by a node: restore into an empty directory", .0.display())]
     Occupied(PathBuf),
+    #[error("{} was left half restored: run {remedy}", path.display())]
+    Unfinished { path: PathBuf, remedy: &'static str },
     #[error("{} is not a usable backup: {cause}", path.display())]
     BadBackup { path: PathBuf, cause: String },
     #[error("cannot use the directory {}: {source}", path.display())]

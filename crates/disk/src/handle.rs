@@ -48,6 +48,7 @@ impl Disk {
         options: Options,
         notify: impl Fn(Notice) + Send + 'static,
     ) -> Result<Self, Error> {
+        dir.check_finished()?;
         recovery::check_usable(&dir)?;
         let shared = Arc::new(Shared::new(dir.db_path(), options, Box::new(notify)));
         fence::restore(&shared);

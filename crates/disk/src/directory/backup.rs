@@ -5,18 +5,12 @@ use std::fs::File;
 use std::io::{self, Read, Seek, Write};
 use std::ops::Range;
 use std::os::unix::fs::FileExt;
-use std::path::Path;
 
-use meshrow_log::Log;
-use meshrow_store::{Blanked, Database};
+use meshrow_store::Blanked;
 use xxhash_rust::xxh3::Xxh3;
 
-use crate::client::replies;
-use crate::directory::{DB, LOG, identity};
-use crate::recovery::set_aside::{self, Files};
 use crate::snapshot::{Moment, check_room};
-use crate::writer::replica::Bookmarks;
-use crate::{Directory, Error, Run, recovery, stranded};
+use crate::{Error, Run};
 
 /// The trailer is this, and then the XXH3-128 of all before it.
 const MAGIC: &[u8; 16] = b"Meshrow backup\n\0";
@@ -90,96 +84,4 @@ pub fn check_backup(file: &File) -> io::Result<u64> {
         return refuse("it does not match its checksum, so it has been damaged or changed");
     }
     Ok(len - TRAILER_BYTES)
-}
-
-impl Directory {
-    /// Puts a backup in this empty directory. Like any copy, it joins its fleet as a new member.
-    ///
-    /// It may also be a directory whose SQLite file is damaged or lost. If its log continues the backup, that
-    /// brings back the writes made since.
-    pub fn restore(&self, backup: &Path) -> Result<(), Error> {
-        recovery::check_usable(self)?;
-        let folder = self.scratch_folder()?;
-        let staged = folder.path().join(DB);
-        let bookmarks = copy_and_check(backup, &staged).map_err(|error| Error::BadBackup {
-            path: backup.to_owned(),
-            cause: error.to_string(),
-        })?;
-        let has = |name| self.path().join(name).exists();
-        if !has(DB) && !has(identity::FILE) && self.has_log()? {
-            // It would bring back the very writes that the operator may want to be rid of.
-            return Err(Error::StrayLog(self.log_path()));
-        }
-        if let Some(why) = self.why_tables_are_lost()? {
-            stranded::given_up::by_identity(self, &Default::default())?;
-            set_aside::put(self, Files::Both, &why)?;
-        }
-        let damaged = set_aside::folders(self)?.pop();
-        let is_used = self.db_path().exists() || self.has_log()?;
-        if is_used && !(damaged.is_some() && recovery::holds_nothing(self)?) {
-            return Err(Error::Occupied(self.path().to_owned()));
-        }
-        let continued = damaged.filter(|folder| continues(&folder.join(LOG), &bookmarks));
-        // This seals it, so that no change goes unnoticed before the node starts.
-        let mut db = Database::open(&staged)?;
-        if continued.is_none() {
-            // They may be another node's. This directory's own come back from what it set aside.
-            replies::create_table(&mut db)?;
-            replies::forget_all(db.connection())?;
-        }
-        // It is older than what this node may have shown.
-        db.set_hidden(true)?;
-        db.close()?;
-        set_aside::discard_live_files(self)?;
-        if let Some(folder) = continued {
-            tracing::info!("the log in {} has the writes since the backup", folder.display());
-            set_aside::move_files(Files::Log, &folder, self.path())?;
-        }
-        meshrow_log::move_path(&staged, &self.db_path())?;
-        Ok(meshrow_log::sync_dir(self.path())?)
-    }
-
-    /// Why the SQLite file is of no use, if it is damaged, or is missing or blank beside a log.
-    fn why_tables_are_lost(&self) -> Result<Option<String>, Error> {
-        let has_tables = || -> Result<bool, Error> {
-            let mut db = Database::open(&self.db_path())?;
-            db.check_and_reindex()?;
-            Ok(Bookmarks::read(&db)?.is_some())
-        };
-        match self.db_path().exists().then(has_tables).transpose() {
-            Err(Error::Damaged(why)) => Ok(Some(why)),
-            Err(error) => Err(error),
-            Ok(Some(true)) => Ok(None),
-            Ok(_) => Ok(self.has_log()?.then(|| "data.db is missing or empty".into())),
-        }
-    }
-
-    fn has_log(&self) -> Result<bool, Error> {
-        match Log::peek(&self.log_path()).map_err(Error::from) {
-            Err(Error::Damaged(_)) => Ok(true),
-            log => Ok(log?.is_some()),
-        }
-    }
-}
-
-fn continues(log: &Path, backup: &Bookmarks) -> bool {
-    let log = Log::open(log, meshrow_log::Options::default()).ok().flatten();
-    log.is_some_and(|(log, _)| {
-        log.id() == backup.saved.log_id && log.reader().replay(backup.applied).is_ok()
-    })
-}
-
-/// Checks a copy of a backup, and cuts its checksum off. The copy has the mode of any new file.
-fn copy_and_check(backup: &Path, path: &Path) -> Result<Bookmarks, Box<dyn std::error::Error>> {
-    let mut file = File::create_new(path)?;
-    io::copy(&mut File::open(backup)?, &mut file)?;
-    file.set_len(check_backup(&file)?)?;
-    drop(file);
-    let db = Database::open_scratch(path)?;
-    let bookmarks = Bookmarks::read(&db)?.ok_or("for another SQLite file, use `meshrow import`")?;
-    if bookmarks.applied != bookmarks.saved.position {
-        return Err("it was copied from a running node, and not made by `meshrow backup`".into());
-    }
-    meshrow_store::check_trees(db.connection())?;
-    Ok(bookmarks)
 }

@@ -18,6 +18,7 @@
 //! - `undecided`: For each of this node's migrations whose outcome it has yet to learn, the number
 //!   of the schema that it changes, in postcard, then a CRC-32. A file that fails that check stands
 //!   for one on any schema.
+//! - `restoring`: JSON: the stage that an unfinished restore has reached.
 //! - `replies.db`: SQLite. Table `replies` has the latest idempotency keys in order, each with its
 //!   reply, shortened if that is over 512 bytes, and an XXH3-64 of both that is seeded with the
 //!   fleet's id.
@@ -40,6 +41,7 @@ pub(crate) mod backup;
 pub(crate) mod fleet_state_tail;
 pub(crate) mod identity;
 mod log_owner;
+mod restore;
 pub(crate) mod saved_fleet_state;
 pub(crate) mod vote;
 
@@ -179,6 +181,7 @@ impl Directory {
 
     /// Whether the directory has never held any of a fleet's data.
     pub fn is_empty(&self) -> Result<bool, Error> {
+        self.check_finished()?;
         Ok(set_aside::folders(self)?.is_empty() && recovery::holds_nothing(self)?)
     }
 }

@@ -35,6 +35,7 @@ impl Directory {
     /// Founds a new fleet with the tables that this directory holds, for when no other member of
     /// its old fleet is left. Members of the old fleet cannot join the new one.
     pub fn found_from_existing(&self, member_info: MemberInfo, wall: Micros) -> Result<(), Error> {
+        let has_begun = self.is_founding()?;
         if recovery::holds_nothing(self)? && !set_aside::take_back(self)? {
             return Err(Error::NoData(self.path().to_owned()));
         }
@@ -55,6 +56,9 @@ impl Directory {
             Err(Error::Damaged(why)) => self.open_without_log(&why)?,
             Err(error) => return Err(error),
         };
+        if !has_begun {
+            self.begin_founding()?;
+        }
         stranded::disown(self)?;
         forget_history(&mut db)?;
         // The log begins after the first transaction, so that a joiner cannot take it for the
@@ -62,7 +66,8 @@ impl Directory {
         let (member, mut fleet_state) = (MemberId(random_id()?), FleetState::default());
         fleet_state.apply(&first_txn(member, member_info, wall)?);
         let log = Log::create(&self.log_path(), random_id()?, Options::default())?;
-        self.save_founder(member, &mut Replica::tie(db, log, fleet_state)?)
+        self.save_founder(member, &mut Replica::tie(db, log, fleet_state)?)?;
+        self.end_stages()
     }
 
     fn save_founder(&self, member: MemberId, replica: &mut Replica) -> Result<(), Error> {

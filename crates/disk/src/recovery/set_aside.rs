@@ -60,6 +60,12 @@ fn new_folder(dir: &Directory) -> io::Result<PathBuf> {
 
 /// Moves files out of the way, and gives their folder.
 pub fn put(dir: &Directory, files: Files, reason: &str) -> io::Result<PathBuf> {
+    let folder = prepare(dir, reason)?;
+    move_aside(dir, files, &folder).map(|()| folder)
+}
+
+/// Makes a folder for files that are about to be moved aside.
+pub fn prepare(dir: &Directory, reason: &str) -> io::Result<PathBuf> {
     let folder = new_folder(dir)?;
     // A full disk costs only the explanation, and the member's id.
     let _ = fs::write(folder.join(REASON), reason);
@@ -68,14 +74,14 @@ pub fn put(dir: &Directory, files: Files, reason: &str) -> io::Result<PathBuf> {
     let _ = fs::hard_link(dir.path().join(identity::FILE), folder.join(identity::FILE));
     let _ = fs::copy(dir.path().join(identity::SPARE), folder.join(identity::SPARE));
     meshrow_log::sync_dir(&dir.path().join(FOLDER))?;
-    move_aside(dir, files, &folder)?;
     Ok(folder)
 }
 
 /// A log that is a link or a mount point stays on its own disk, since this one may have no room for it.
+/// It goes on from where an earlier call stopped.
 pub fn move_aside(dir: &Directory, files: Files, folder: &Path) -> io::Result<()> {
     let (log, moved) = (dir.log_path(), folder.join(LOG));
-    let moves_log = files != Files::Tables && log.exists();
+    let moves_log = files != Files::Tables && log.exists() && !moved.exists();
     if moves_log && (log.is_symlink() || fs::rename(&log, &moved).is_err()) {
         let place = tempfile::Builder::new().prefix("set-aside-").tempdir_in(&log)?.keep();
         fs::set_permissions(&place, log.metadata()?.permissions())?;

@@ -8,6 +8,8 @@
 
 **Fix.** `import` runs `integrity_check` on each table before it writes anything. It refuses a table in which two parts of the file disagree on a value.
 
-**What remains.** A table with an index on a function or collation that only its own program has gets `quick_check`. A foreign file has no checksums, so a flipped value that no index repeats cannot be seen.
+**A second fix.** SQLite cannot run that check on a table with an index on a function or collation that only its own program has. There `import` compares a hash of each index's columns with the table's.
 
-**Test.** `import_refuses_a_key_that_differs_between_a_table_and_its_index`.
+**What remains.** A foreign file has no checksums, so a flipped value that no index repeats cannot be seen.
+
+**Tests.** `import_refuses_a_key_that_differs_between_a_table_and_its_index` and `import_finds_a_flipped_bit_beside_an_index_that_only_the_files_program_can_compute`.

@@ -15,6 +15,6 @@
 **A second fix.** A backup that someone had switched to WAL mode passed for a node's own file, once a checkpoint had cut its checksum off. Only a file that is named `data.db` passes now,
 so a renamed copy of a node's file needs the flag. Rows in a `-wal` beside the file were suspected of being left out, and are not.
 
-**Limits.** A backup that was both switched and named `data.db` still passes.
+**A third fix.** A backup that was both switched and named `data.db` still passed. The file must now lie beside a node's `identity`. `import_refuses_a_changed_backup_that_has_the_name_and_the_mode_of_a_nodes_file` shows it.
 
 **Test.** `import_brings_back_a_backups_rows_as_they_were_and_leaves_newer_columns` fails without either fix.

@@ -27,6 +27,10 @@ pub const INCREMENTAL_HEADER: &str = "meshrow-incremental";
 /// The request header that makes a retried write safe.
 pub const IDEMPOTENCY_KEY_HEADER: &str = "idempotency-key";
 
+/// With this request header, each row of a query ends in two more cells for each text that is not UTF-8:
+/// its column's number from 0, and its bytes.
+pub const TEXT_BYTES_HEADER: &str = "meshrow-text-bytes";
+
 /// The HTTP status that carries a code.
 pub fn http_status(code: Code) -> u16 {
     match code {

@@ -3,7 +3,8 @@
 use std::time::Duration;
 
 use meshrow_api::{
-    ApiError, IDEMPOTENCY_KEY_HEADER, MigrationReply, SchemaReply, Statement, Waited, WriteReply,
+    ApiError, IDEMPOTENCY_KEY_HEADER, MigrationReply, SchemaReply, Statement, TEXT_BYTES_HEADER,
+    Waited, WriteReply,
 };
 use reqwest::header::HeaderValue;
 use reqwest::{RequestBuilder, Response, StatusCode, Url, header};
@@ -123,7 +124,8 @@ impl Client {
     ) -> Result<Rows, Error> {
         let settings = [("after", options.after.clone()), timeout_setting(options.timeout)];
         let request = self.http.post(self.url(&["queries"], &settings)).json(&statement.into());
-        let patience = patience(options.timeout);
+        let (request, patience) =
+            (request.header(TEXT_BYTES_HEADER, "true"), patience(options.timeout));
         Rows::start(Lines::new(self.send(request, patience).await?, patience)).await
     }
 

@@ -12,12 +12,16 @@ pub struct Rows {
     columns: Vec<String>,
     seconds: Option<f64>,
     token: Option<String>,
+    /// The cells that followed the last row's own.
+    text_bytes: Vec<Value>,
 }
 
 impl Rows {
     pub(crate) async fn start(mut lines: Lines) -> Result<Self, Error> {
         match lines.next().await? {
-            QueryEvent::Columns(columns) => Ok(Self { lines, columns, seconds: None, token: None }),
+            QueryEvent::Columns(columns) => {
+                Ok(Self { lines, columns, seconds: None, token: None, text_bytes: Vec::new() })
+            }
             QueryEvent::Error(error) => Err(Error::Query(error)),
             _ => Err(Error::reply(lines.url(), "a result must start with its columns")),
         }
@@ -33,7 +37,10 @@ impl Rows {
             return Ok(None);
         }
         match self.lines.next().await? {
-            QueryEvent::Row(_, cells) => Ok(Some(cells)),
+            QueryEvent::Row(_, mut cells) => {
+                self.text_bytes = cells.split_off(self.columns.len().min(cells.len()));
+                Ok(Some(cells))
+            }
             QueryEvent::EndOfQuery { time, token, .. } => {
                 (self.seconds, self.token) = (Some(time), token);
                 self.lines.finish().await;
@@ -42,6 +49,14 @@ impl Rows {
             QueryEvent::Error(error) => Err(Error::Query(error)),
             _ => Err(Error::reply(self.lines.url(), "a result must hold only rows")),
         }
+    }
+
+    /// The column and the bytes of each text in the last row that is not UTF-8. The row shows it with U+FFFD.
+    pub fn text_bytes(&self) -> impl Iterator<Item = (usize, &[u8])> {
+        self.text_bytes.chunks(2).filter_map(|pair| {
+            let [Value::Integer(at), Value::Blob(bytes)] = pair else { return None };
+            Some((usize::try_from(*at).ok().filter(|at| *at < self.columns.len())?, &bytes[..]))
+        })
     }
 
     /// All the rows that are left.

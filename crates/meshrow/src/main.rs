@@ -2,6 +2,7 @@
 
 mod backup;
 mod bench;
+mod cell;
 mod changes;
 mod compact;
 mod completions;
@@ -21,6 +22,7 @@ mod stranded;
 mod target;
 mod terminal;
 mod undo;
+mod variables;
 mod verify;
 mod wait;
 mod watch;
@@ -135,9 +137,13 @@ fn keep_to_utc() {
 fn main() -> ExitCode {
     keep_to_utc();
     meshrow_store::configure();
-    let matches = Cli::command().get_matches();
+    let mut program = Cli::command();
+    let matches = program.get_matches_mut();
     let cli = Cli::from_arg_matches(&matches).unwrap_or_else(|error| error.exit());
-    let outcome = refuse_dashes(&matches).and_then(|()| run(cli.command));
+    let outcome =
+        variables::refuse_misspelt(&program, matches.subcommand_name().unwrap_or_default())
+            .and_then(|()| refuse_dashes(&matches))
+            .and_then(|()| run(cli.command));
     let is_heard = meshrow_node::log_queue::flush();
     let (remark, status) = match outcome {
         Ok(()) => return ExitCode::SUCCESS,

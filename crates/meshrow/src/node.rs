@@ -36,8 +36,11 @@ pub struct RestoreArgs {
 pub fn restore(args: RestoreArgs) -> anyhow::Result<()> {
     let config = args.node.resolve()?;
     start_logs(config.log_format)?;
-    meshrow_node::restore(&config, &InputFile::named(&args.file)?.path)?;
-    if args.new_fleet { meshrow_node::init_from_existing(&config) } else { Ok(()) }
+    let backup = InputFile::named(&args.file)?;
+    match args.new_fleet {
+        true => meshrow_node::restore_as_new_fleet(&config, &backup.path),
+        false => meshrow_node::restore(&config, &backup.path),
+    }
 }
 
 pub fn run(args: Args) -> anyhow::Result<()> {
@@ -59,7 +62,7 @@ pub fn init(args: InitArgs) -> anyhow::Result<()> {
 
 /// Logs to standard error, at the levels in `MESHROW_LOG`.
 fn start_logs(format: LogFormat) -> anyhow::Result<()> {
-    let levels = match std::env::var("MESHROW_LOG") {
+    let levels = match std::env::var(crate::variables::LOG) {
         Ok(levels) => levels.parse().map_err(|error| anyhow::anyhow!("MESHROW_LOG: {error}"))?,
         Err(_) => Targets::new().with_default(LevelFilter::INFO),
     };

@@ -5,6 +5,7 @@ use std::io::{self, BufWriter, Write};
 use meshrow_client::Value;
 use unicode_width::UnicodeWidthStr;
 
+use crate::cell::{Cell, NotUtf8};
 use crate::terminal::{Out, remark};
 
 /// A table's columns are sized for this many rows, and the rest are printed as they come.
@@ -58,16 +59,25 @@ impl<W: Write> Printer<W> {
         match format {
             Format::Table => {}
             Format::Json => printer.number_repeated_names(),
-            Format::Csv | Format::RawCsv => printer.csv_line(&printer.header())?,
+            Format::Csv | Format::RawCsv => printer.csv_line(&exact(printer.header(), []))?,
         }
         Ok(printer)
     }
 
     pub fn row(&mut self, cells: Vec<Value>) -> io::Result<()> {
+        self.exact_row(cells, [])
+    }
+
+    /// The same, given the column and the bytes of each text that is not UTF-8.
+    pub fn exact_row<'b>(
+        &mut self,
+        cells: Vec<Value>,
+        text_bytes: impl IntoIterator<Item = (usize, &'b [u8])>,
+    ) -> io::Result<()> {
         self.count += 1;
         match self.format {
-            Format::Csv | Format::RawCsv => self.csv_line(&cells),
-            Format::Json => self.json_object(&cells),
+            Format::Csv | Format::RawCsv => self.csv_line(&exact(cells, text_bytes)),
+            Format::Json => self.json_object(&exact(cells, text_bytes)),
             Format::Table if self.count > MEASURED_ROWS => self.table_line(&cells),
             Format::Table => {
                 self.held.push(cells);
@@ -125,8 +135,8 @@ impl<W: Write> Printer<W> {
         writeln!(self.out)
     }
 
-    fn csv_line(&mut self, cells: &[Value]) -> io::Result<()> {
-        let field = |cell: &Value| match cell {
+    fn csv_line(&mut self, cells: &[Cell]) -> io::Result<()> {
+        let mut plain = |cell: &Value| match cell {
             Value::Null => String::new(),
             Value::Text(text) if self.format == Format::Csv && is_formula(text) => {
                 self.has_marked = true;
@@ -140,11 +150,15 @@ impl<W: Write> Printer<W> {
             }
             other => other.to_string(),
         };
+        let field = |cell: &Cell| match cell {
+            Cell::Plain(value) => plain(value),
+            Cell::NotUtf8(text) => text.to_csv(),
+        };
         let line = cells.iter().map(field).collect::<Vec<_>>().join(",");
         writeln!(self.out, "{line}")
     }
 
-    fn json_object(&mut self, cells: &[Value]) -> io::Result<()> {
+    fn json_object(&mut self, cells: &[Cell]) -> io::Result<()> {
         self.out.write_all(if self.count == 1 { b"[{" } else { b",\n{" })?;
         for (at, (name, cell)) in self.columns.iter().zip(cells).enumerate() {
             self.out.write_all(if at == 0 { b"" } else { b"," })?;
@@ -168,13 +182,26 @@ impl<W: Write> Printer<W> {
     }
 }
 
+fn exact<'b>(
+    values: Vec<Value>,
+    text_bytes: impl IntoIterator<Item = (usize, &'b [u8])>,
+) -> Vec<Cell> {
+    let mut cells = Vec::from_iter(values.into_iter().map(Cell::Plain));
+    for (at, bytes) in text_bytes {
+        cells[at] = Cell::NotUtf8(NotUtf8 { bytes: bytes.into() });
+    }
+    cells
+}
+
 fn csv_text(text: &str, is_quoted: fn(&str) -> bool) -> String {
     if is_quoted(text) { format!("\"{}\"", text.replace('"', "\"\"")) } else { text.to_owned() }
 }
 
 /// To psql, a line with just `\.` ends the data. Some spreadsheets also split at `;` or a tab.
 fn breaks_csv(text: &str) -> bool {
-    ["", r"\."].contains(&text) || text.contains([',', ';', '\t', '"', '\n', '\r'])
+    ["", r"\."].contains(&text)
+        || text.contains([',', ';', '\t', '"', '\n', '\r'])
+        || NotUtf8::of_csv(text).is_some()
 }
 
 /// In `raw-csv`, quotes also tell text from a number, a blob or NULL that is spelt alike.

@@ -33,7 +33,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         let out = std::io::BufWriter::new(std::io::stdout().lock());
         let mut printer = Printer::new(out, args.format, rows.columns())?;
         while let Some(row) = rows.next().await? {
-            printer.row(row)?;
+            printer.exact_row(row, rows.text_bytes())?;
         }
         printer.finish([])?;
         if args.print_token {

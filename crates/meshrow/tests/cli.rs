@@ -401,3 +401,14 @@ fn stored_escapes_reach_no_terminal_through_errors_or_the_schema() {
     let shown = String::from_utf8(on_terminal.stdout).unwrap();
     assert!(shown.contains("[2J") && !shown.contains(ESCAPE), "{shown:?}");
 }
+
+#[test]
+fn a_misspelt_variable_is_refused() {
+    let dir = tempfile::tempdir().unwrap();
+    let init = |variable| {
+        Command::new(BINARY).current_dir(&dir).arg("init").env(variable, "true").output().unwrap()
+    };
+    let refusal = String::from_utf8(init("MESHROW_STRCIT").stderr).unwrap();
+    assert!(refusal.contains("write MESHROW_STRICT"), "{refusal}");
+    assert!(init("MESHROW_SERVICE_HOST").status.success());
+}

@@ -11,6 +11,7 @@ use meshrow_values::{Type, Zone, is_regular};
 use rusqlite::Connection;
 
 use super::changes::show;
+use crate::cell::{Cell, NotUtf8};
 use crate::output::{as_number, needs_quotes};
 use crate::terminal::remark;
 
@@ -70,7 +71,14 @@ impl<'t> Cells<'t> {
         }
     }
 
-    pub fn of_csv(&mut self, field: &CsvField, style: Style) -> Result<Value> {
+    pub fn of_csv(&mut self, field: &CsvField, style: Style) -> Result<Cell> {
+        match NotUtf8::of_csv(&field.text).filter(|_| !field.is_quoted) {
+            Some(text) => Ok(Cell::NotUtf8(text)),
+            None => self.plain_of_csv(field, style).map(Cell::Plain),
+        }
+    }
+
+    fn plain_of_csv(&mut self, field: &CsvField, style: Style) -> Result<Value> {
         let (text, is_text) = (field.text.as_str(), field.is_quoted && style.quotes_only_text);
         let is_plain = self.kind.is_none_or(|kind| kind == Type::Text);
         if let Some(kind) = self.kind.filter(|it| it.is_number() || it.has_one_form())
@@ -116,8 +124,15 @@ impl<'t> Cells<'t> {
         Ok(())
     }
 
+    pub fn of_json(&mut self, raw: &str, style: Style, conn: &Connection) -> Result<Cell> {
+        match NotUtf8::of_json(raw) {
+            Some(text) => Ok(Cell::NotUtf8(text)),
+            None => self.plain_of_json(raw, style, conn).map(Cell::Plain),
+        }
+    }
+
     /// An export's value is read as a parameter over HTTP is. Any other is held to its column's type.
-    pub fn of_json(&mut self, raw: &str, style: Style, conn: &Connection) -> Result<Value> {
+    fn plain_of_json(&mut self, raw: &str, style: Style, conn: &Connection) -> Result<Value> {
         if let Some(bytes) = byte_list(raw) {
             let advice = "If it is a blob, move it with meshrow dump";
             return match self.kind {
@@ -164,6 +179,10 @@ impl<'t> Cells<'t> {
         // This is how JSON spells an infinity.
         if kind.is_float() && ["9e999", "-9e999"].contains(&text) {
             return Ok(Value::Real(text.parse()?));
+        }
+        // SQLite keeps it even in a column of integers or booleans, as after `round(-0.3)`.
+        if text == "-0.0" && (kind.is_number() || kind == Type::Bool) {
+            return Ok(Value::Real(-0.0));
         }
         let value = parse(text, kind)?;
         let is_same = kind == Type::Bool || kind.is_number() && is_same_number(text, &value);

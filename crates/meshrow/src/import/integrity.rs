@@ -1,8 +1,14 @@
 //! What SQLite's own check finds wrong with a table.
 
-use rusqlite::Connection;
+use std::hash::{DefaultHasher, Hash, Hasher};
+use std::path::Path;
 
-use super::source::is_damage;
+use meshrow_schema::lexer::{outermost, render, tokenize};
+use meshrow_schema::quote;
+use rusqlite::Connection;
+use rusqlite::types::ValueRef;
+
+use super::source::{connect, is_damage, list};
 
 /// Words of the findings that show two parts of the file to disagree on a value.
 const WRONG_VALUE: [&str; 6] = [
@@ -24,13 +30,17 @@ pub struct Findings {
 }
 
 impl Findings {
-    pub fn of(conn: &Connection, table: &str) -> Self {
+    /// `conn` has the file at `path` open.
+    pub fn of(conn: &Connection, path: &Path, table: &str) -> Self {
         let mut found: Vec<String> = Vec::new();
-        let mut run =
-            |check| conn.pragma(None, check, table, |row| row.get(0).map(|it| found.push(it)));
-        let outcome = match run("integrity_check") {
+        let mut run = |conn: &Connection, check| {
+            conn.pragma(None, check, table, |row| row.get(0).map(|it| found.push(it)))
+        };
+        let outcome = match run(conn, "integrity_check") {
             // An index may use a function or a collation that only the file's own program has.
-            Err(error) if !is_damage(&error) => run("quick_check"),
+            Err(error) if !is_damage(&error) => with_any_collation(path)
+                .and_then(|conn| run(&conn, "quick_check").map(|()| conn))
+                .and_then(|conn| compare_indexes(&conn, table, &mut found)),
             outcome => outcome,
         };
         // Other findings are about constraints, which the fleet checks for itself.
@@ -50,4 +60,67 @@ impl Findings {
             lost_rows: of_pages.chain(of_counts).next().map(Into::into).or(failure),
         }
     }
+}
+
+/// Has stand-ins for the file's collations, which do for checks that heed no order.
+fn with_any_collation(path: &Path) -> rusqlite::Result<Connection> {
+    let conn = connect(path)?;
+    conn.collation_needed(|conn, name| conn.create_collation(name, str::cmp))?;
+    Ok(conn)
+}
+
+/// Compares the columns that each index repeats with the table's, and words what it finds as SQLite does.
+fn compare_indexes(
+    conn: &Connection,
+    table: &str,
+    found: &mut Vec<String>,
+) -> rusqlite::Result<()> {
+    const INDEXES: &str = "SELECT name, ifnull(sql, '') FROM sqlite_schema
+        WHERE type = 'index' AND tbl_name = ?";
+    const COLUMNS: &str = "SELECT ifnull(name, '_rowid_') FROM pragma_index_xinfo(?)
+        WHERE cid = -1 OR cid IN (SELECT cid FROM pragma_table_xinfo(?) WHERE hidden != 2)";
+    for index in conn.prepare(INDEXES)?.query_map([table], |row| row.try_into())? {
+        let (name, sql): (String, String) = index?;
+        let mut columns = conn.prepare(COLUMNS)?;
+        let columns = columns.query_map([&name, table], |row| row.get(0))?;
+        let columns = list(&columns.collect::<Result<Vec<_>, _>>()?);
+        let tokens = tokenize(&sql);
+        let start = outermost(&tokens).find(|it| it.1.is("WHERE")).map_or(tokens.len(), |it| it.0);
+        let (table, condition) = (quote(table), render(&tokens[start..]));
+        let read =
+            |way: &str| digest(conn, &format!("SELECT {columns} FROM {table} {way} {condition}"));
+        match (read("NOT INDEXED"), read(&format!("INDEXED BY {}", quote(&name)))) {
+            (Ok(own), Ok(other)) if own.0 != other.0 => found.push(format!("{WRONG_COUNT}{name}")),
+            (Ok(own), Ok(other)) if own != other => {
+                found.push(format!("values differ from index {name}"))
+            }
+            (Err(error), _) | (_, Err(error)) if is_damage(&error) => return Err(error),
+            // A condition on a private function does not say which rows the index should have.
+            _ => {}
+        }
+    }
+    Ok(())
+}
+
+/// The count of a query's rows, and the sum of their hashes.
+fn digest(conn: &Connection, sql: &str) -> rusqlite::Result<(u64, u64)> {
+    let mut query = conn.prepare(sql)?;
+    let width = query.column_count();
+    let hash = |row: &rusqlite::Row| {
+        let mut hash = DefaultHasher::new();
+        for at in 0..width {
+            match row.get_ref(at)? {
+                ValueRef::Null => 0_u8.hash(&mut hash),
+                ValueRef::Integer(number) => number.hash(&mut hash),
+                // SQLite may keep a whole real as an integer in one place only.
+                ValueRef::Real(real) if real as i64 as f64 == real => (real as i64).hash(&mut hash),
+                ValueRef::Real(real) => real.to_bits().hash(&mut hash),
+                ValueRef::Text(bytes) => (1_u8, bytes).hash(&mut hash),
+                ValueRef::Blob(bytes) => (2_u8, bytes).hash(&mut hash),
+            }
+        }
+        Ok(hash.finish())
+    };
+    let mut hashes = query.query_map([], hash)?;
+    hashes.try_fold((0, 0_u64), |(count, sum), hash| Ok((count + 1, sum.wrapping_add(hash?))))
 }

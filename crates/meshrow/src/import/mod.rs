@@ -173,12 +173,14 @@ fn table_to_fill<'a>(args: &Args, live: &'a Catalog) -> anyhow::Result<&'a meshr
 }
 
 /// A backup ends in its checksum, where any other SQLite file is a whole number of pages. A write cuts
-/// that off. It then differs from a node's own file by its name or by having no WAL, and from a copy by
+/// that off. It then differs from a node's own file by its place or by having no WAL, and from a copy by
 /// `VACUUM INTO` in its count of changes.
 fn check_backup(path: &Path) -> anyhow::Result<()> {
     let (file, mut header) = (File::open(path)?, [0; 28]);
+    let real = path.canonicalize()?;
+    let is_in_place = real.ends_with("data.db") && real.with_file_name("identity").exists();
     let is_changed = file.read_exact_at(&mut header, 0).is_ok()
-        && (header[JOURNAL_MODE_AT] == 1 || !path.canonicalize()?.ends_with("data.db"))
+        && (header[JOURNAL_MODE_AT] == 1 || !is_in_place)
         && header[CHANGE_COUNT_AT..] != 1u32.to_be_bytes();
     if is_changed || file.metadata()?.len() % 512 != 0 {
         meshrow_node::check_backup(&file)?;

@@ -8,12 +8,12 @@ use anyhow::{Context, Result, anyhow, bail, ensure};
 use meshrow_client::api::Value;
 use meshrow_pg::{Csv, CsvField};
 use meshrow_schema::{Column, Table, quote};
-use meshrow_values::as_sqlite;
 use rusqlite::{Connection, ErrorCode, params_from_iter};
 use serde_json::value::RawValue;
 
 use super::cells::{Cells, Style};
 use super::script::start_of;
+use crate::cell::{Cell, NotUtf8};
 
 const HEADER_BYTES: usize = 256 << 10;
 const EXTENSIONS: [&str; 5] = ["csv", "tsv", "json", "jsonl", "ndjson"];
@@ -98,12 +98,13 @@ fn stage_csv(conn: &Connection, filling: Filling, csv: Csv) -> Result<()> {
              part of the values, save the file as CSV"
         );
         let value = |(field, cells): (&Option<CsvField>, &mut Cells)| {
-            let value = field.as_ref().map_or(Ok(Value::Null), |it| cells.of_csv(it, style));
+            let value =
+                field.as_ref().map_or(Ok(Cell::Plain(Value::Null)), |it| cells.of_csv(it, style));
             value
                 .map_err(|error| anyhow!("column {:?}: {error}, in line {line}", cells.column.name))
         };
         let values = row.iter().zip(&mut cells).map(value).collect::<Result<Vec<_>>>()?;
-        let is_filler = values.len() > 1 && values.iter().all(|it| *it == Value::Null);
+        let is_filler = values.len() > 1 && values.iter().all(|it| *it == Cell::Plain(Value::Null));
         if !is_filler {
             add(conn, &sql, &values).with_context(|| format!("line {line}"))?;
         }
@@ -126,7 +127,8 @@ fn is_export(text: &str, items: &[&RawValue]) -> bool {
         let object: Object = serde_json::from_str(item.get()).ok()?;
         let mut length = 1;
         for (name, raw) in object {
-            let value: Value = serde_json::from_str(raw.get()).ok()?;
+            let plain = || serde_json::from_str(raw.get()).ok().map(Cell::Plain);
+            let value = NotUtf8::of_json(raw.get()).map(Cell::NotUtf8).or_else(plain)?;
             (serde_json::to_string(&value).ok()? == raw.get()).then_some(())?;
             length += serde_json::to_string(&name).ok()?.len() + raw.get().len() + 2;
         }
@@ -225,11 +227,8 @@ fn insert(table: &Table, columns: &[&Column]) -> String {
     format!("INSERT INTO {} ({names}) VALUES ({values})", quote(&table.name))
 }
 
-fn add(conn: &Connection, sql: &str, values: &[Value]) -> Result<()> {
-    match conn
-        .prepare_cached(sql)?
-        .execute(params_from_iter(values.iter().map(|it| as_sqlite(it.as_ref()))))
-    {
+fn add(conn: &Connection, sql: &str, values: &[Cell]) -> Result<()> {
+    match conn.prepare_cached(sql)?.execute(params_from_iter(values.iter().map(Cell::as_sqlite))) {
         Err(rusqlite::Error::SqliteFailure(code, Some(message)))
             if code.code == ErrorCode::ConstraintViolation =>
         {

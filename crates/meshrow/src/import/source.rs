@@ -5,7 +5,7 @@ use std::sync::{Mutex, PoisonError};
 
 use anyhow::{Context, Result, ensure};
 use meshrow_client::api::Value;
-use meshrow_schema::{Catalog, quote};
+use meshrow_schema::{Catalog, TableText, quote};
 use rusqlite::types::ValueRef;
 use rusqlite::{Connection, ErrorCode, OpenFlags};
 
@@ -103,10 +103,11 @@ impl Source {
             }
             // A node may not have built an index yet.
             let sql = meshrow_schema::computed::resumed(&sql).unwrap_or(sql);
+            let sql = meshrow_schema::without_guards(&sql);
             if kind == "table" {
-                tables.push(Table::describe(&conn, &table, state)?);
+                tables.push(Table::describe(&conn, &table, &sql, state)?);
             }
-            objects.push(Object { table, sql: meshrow_schema::without_guards(&sql) });
+            objects.push(Object { table, sql });
         }
         for name in only {
             let found = tables.iter().any(|table| table.name.eq_ignore_ascii_case(name));
@@ -186,7 +187,7 @@ pub fn list(names: &[String]) -> String {
     Vec::from_iter(names.iter().map(|it| quote(it))).join(", ")
 }
 
-fn connect(path: &Path) -> rusqlite::Result<Connection> {
+pub fn connect(path: &Path) -> rusqlite::Result<Connection> {
     let flags = OpenFlags::SQLITE_OPEN_READ_ONLY | OpenFlags::SQLITE_OPEN_NO_MUTEX;
     let conn = Connection::open_with_flags(path, flags)?;
     // Reading a table in key order may jump all over the file.
@@ -201,7 +202,9 @@ fn check(path: &Path, tables: &mut [Table]) -> Result<()> {
     std::thread::scope(|scope| {
         for conn in conns {
             let tables = std::iter::from_fn(next);
-            scope.spawn(move || tables.for_each(|it| it.findings = Findings::of(&conn, &it.name)));
+            scope.spawn(move || {
+                tables.for_each(|it| it.findings = Findings::of(&conn, path, &it.name))
+            });
         }
     });
     Ok(())
@@ -257,7 +260,7 @@ impl Table {
         Ok(())
     }
 
-    fn describe(conn: &Connection, name: &str, state: State) -> Result<Self> {
+    fn describe(conn: &Connection, name: &str, sql: &str, state: State) -> Result<Self> {
         let list = |what: &str, filter: &str| -> rusqlite::Result<Vec<String>> {
             let sql = format!("SELECT {what} FROM pragma_table_xinfo(?) WHERE {filter}");
             conn.prepare(&sql)?.query_map([name], |row| row.get(0))?.collect()
@@ -276,6 +279,13 @@ impl Table {
             findings: Findings::default(),
             from: format!("{} WHERE 1", quote(name)),
         };
+        // A dump gives some generated columns to its loader as ordinary ones.
+        let texts = TableText::of(sql).map(|it| it.columns).unwrap_or_default();
+        for (name, text) in list("name", "1 ORDER BY cid")?.iter().zip(texts) {
+            if let Some(at) = text.generation.and(table.columns.iter().position(|it| it == name)) {
+                table.generated.push((table.columns.remove(at), table.types.remove(at)));
+            }
+        }
         if matches!(state, State::HasGaps) {
             table.skip_gaps(conn)?;
         }

@@ -287,3 +287,21 @@ fn statements_can_come_from_a_file_that_powershell_saved() {
     shop.run(&["exec", "--file", "a.sql"]).unwrap();
     assert_eq!(shop.node.http.rows("SELECT id FROM goods"), json!([[1]]));
 }
+
+#[test]
+fn text_that_is_not_utf8_and_a_negative_zero_survive_every_export() {
+    const TEXTS: &str = r#"(1, CAST(x'ff' AS TEXT)), (2, CAST(x'61002ce9' AS TEXT)), (3, char(65533)),
+        (4, '\xff::text'), (5, '{"text_not_utf8":[255]}')"#;
+    let shop = Shop::open();
+    let zeros = ["", "INTEGER", "REAL", "BOOLEAN", "JSON"].map(|column| (column, "(1, -0.0)"));
+    for (column, rows) in [("TEXT", TEXTS), ("", TEXTS)].into_iter().chain(zeros) {
+        shop.create(&format!("id INTEGER PRIMARY KEY, v {column}"));
+        shop.node.http.write(&format!("INSERT INTO t VALUES {rows}")).ok();
+        let read = || shop.node.http.rows("SELECT v, typeof(v), hex(v) FROM t").to_string();
+        let before = read();
+        for format in ["json", "raw-csv", "csv"] {
+            assert_eq!(shop.reload(format, &[]), Ok(()), "{column} as {format}");
+            assert_eq!(read(), before, "{column} as {format}");
+        }
+    }
+}

@@ -8,7 +8,7 @@ use rusqlite::Connection;
 use serde_json::json;
 
 use crate::harness::{BINARY, TestFleet, numbers};
-use crate::process::Process;
+use crate::process::{self, Process};
 
 /// Runs a command in `dir`, and gives its remarks, or its error if it fails.
 fn meshrow(dir: &Path, words: &str) -> Result<String, String> {
@@ -312,5 +312,72 @@ fn import_copies_the_rows_before_a_zeroed_page_and_the_other_tables() {
         assert!(error.unwrap_err().contains("may be missing:\n  t"));
         let copied = "SELECT count(*) BETWEEN 490 AND 555, (SELECT count(*) FROM sound) FROM t";
         assert_eq!(fleet.n(0).rows(copied), json!([[1, 1]]));
+    }
+}
+
+#[test]
+fn import_refuses_a_changed_backup_that_has_the_name_and_the_mode_of_a_nodes_file() {
+    let (fleet, temp) = (TestFleet::up(1, 1), tempfile::tempdir().unwrap());
+    let run = |verb| meshrow(temp.path(), &format!("{verb} data.db --url {}", fleet.n(0).url));
+    run("backup").unwrap();
+    let change = "PRAGMA journal_mode = WAL; INSERT INTO items VALUES (1, 1)";
+    Connection::open(temp.path().join("data.db")).unwrap().execute_batch(change).unwrap();
+    assert!(run("import").unwrap_err().contains("written to"));
+}
+
+#[test]
+fn import_finds_a_flipped_bit_beside_an_index_that_only_the_files_program_can_compute() {
+    let (fleet, temp) = (TestFleet::up(1, 1), tempfile::tempdir().unwrap());
+    fleet.n(0).migrate("CREATE TABLE t (k TEXT PRIMARY KEY, v TEXT, r REAL)").ok();
+    fleet.n(0).migrate("CREATE INDEX i ON t (v)").ok();
+    for (name, index) in [("a.db", "(v COLLATE own, r) WHERE r > 1"), ("b.db", "(own(v), v)")] {
+        let file = temp.path().join(name);
+        let conn = Connection::open(&file).unwrap();
+        conn.create_collation("own", |a: &str, b: &str| b.cmp(a)).unwrap();
+        let flags = rusqlite::functions::FunctionFlags::SQLITE_DETERMINISTIC;
+        conn.create_scalar_function("own", 1, flags, |_| Ok(1)).unwrap();
+        conn.execute_batch(&format!(
+            "CREATE TABLE t (k TEXT PRIMARY KEY, v TEXT, r REAL); CREATE INDEX i ON t {index};
+             INSERT INTO t VALUES ('a', 'b', 1), ('m.key', 'm.val', 2), ('z', 'y', 2.5)"
+        ))
+        .unwrap();
+        let import =
+            || meshrow(temp.path(), &format!("import {name} --replace --url {}", fleet.n(0).url));
+        import().unwrap();
+        let sound = fs::read(&file).unwrap();
+        for text in [b"m.key", b"m.val"] {
+            let mut bytes = sound.clone();
+            bytes[sound.windows(5).position(|it| it == text).unwrap()] ^= 1;
+            fs::write(&file, bytes).unwrap();
+            assert!(import().unwrap_err().contains("a value in t is wrong"), "{index}");
+        }
+    }
+}
+
+#[test]
+fn a_restore_that_is_cut_short_starts_no_node_and_can_be_run_again() {
+    let (fleet, temp) = (TestFleet::up(1, 1), tempfile::tempdir().unwrap());
+    fleet.n(0).write(&format!("{} INSERT INTO items SELECT i, i FROM n", numbers(5000))).ok();
+    meshrow(temp.path(), &format!("backup saved.db --url {}", fleet.n(0).url)).unwrap();
+    // The first ends as it copies the backup, and the second as it founds the fleet.
+    for (name, fault) in [("early", "ulimit -f 16"), ("late", "mkdir late; ln -s ../away late/log")]
+    {
+        let (words, dir) =
+            (format!("restore saved.db --new-fleet --dir {name}"), temp.path().join(name));
+        let script = ["-c", &format!("{fault}; exec \"$0\" {words}"), BINARY];
+        assert!(!Command::new("sh").current_dir(&temp).args(script).status().unwrap().success());
+        fs::create_dir_all(temp.path().join("away")).unwrap();
+
+        let node = process::meshrow("node", &dir, &[]);
+        let log = Command::new("timeout").args(["60", BINARY]).args(node.get_args()).output();
+        let log = String::from_utf8(log.unwrap().stderr).unwrap();
+        assert!(log.contains("half restored"), "{log}");
+
+        meshrow(temp.path(), &words).unwrap();
+        let node = Process::start(&dir, &[]);
+        node.http.await_health();
+        assert_eq!(node.http.count(), 5000);
+        drop(node);
+        fs::remove_dir_all(temp.path().join("away")).unwrap();
     }
 }

@@ -17,11 +17,16 @@ pub(super) struct Lines {
     spool: Spool,
     rows: u64,
     started: Instant,
+    wants_text_bytes: bool,
 }
 
 impl Lines {
     pub fn new(spool: Spool) -> Self {
-        Self { spool, rows: 0, started: Instant::now() }
+        Self { spool, rows: 0, started: Instant::now(), wants_text_bytes: false }
+    }
+
+    pub fn with_text_bytes(self, wants_text_bytes: bool) -> Self {
+        Self { wants_text_bytes, ..self }
     }
 
     pub fn finish(mut self, token: Option<&str>) -> Result<Bytes, ApiError> {
@@ -58,6 +63,10 @@ impl RowSink for Lines {
             put_list(out, columns, |out, column| put_text(out, column.name));
             out.extend_from_slice(b"}\n");
         })
+    }
+
+    fn wants_text_bytes(&self) -> bool {
+        self.wants_text_bytes
     }
 
     fn row(&mut self, cells: &[ValueRef<'_>]) -> Result<(), ApiError> {

@@ -10,7 +10,9 @@ use axum::routing::{get, post};
 use axum::{Extension, Router};
 use bytes::Bytes;
 use futures_util::StreamExt;
-use meshrow_api::{ApiError, Code, IDEMPOTENCY_KEY_HEADER, SchemaReply, Statement, WriteReply};
+use meshrow_api::{
+    ApiError, Code, IDEMPOTENCY_KEY_HEADER, SchemaReply, Statement, TEXT_BYTES_HEADER, WriteReply,
+};
 use tokio_util::io::ReaderStream;
 
 use super::body::{self, MAX_OTHER_BYTES, MAX_TRANSACTION_BYTES};
@@ -153,7 +155,7 @@ async fn migrate(
 async fn query(State(app): State<App>, Extension(caller): Who, request: Request) -> Reply {
     let (head, body) = request.into_parts();
     let (statement, _room) = body::statement(body).await?;
-    let lines = Asking::new(caller, &head.uri)?.answer(&app.node, statement).await?;
+    let lines = Asking::new(caller, &head.uri, &head.headers)?.answer(&app.node, statement).await?;
     Ok(reply::with_type(reply::NDJSON, lines))
 }
 
@@ -161,20 +163,23 @@ async fn query(State(app): State<App>, Extension(caller): Who, request: Request)
 pub(super) struct Asking {
     options: ReadOptions,
     wants_token: bool,
+    wants_text_bytes: bool,
 }
 
 impl Asking {
-    pub fn new(caller: Caller, uri: &Uri) -> Result<Self, ApiError> {
+    pub fn new(caller: Caller, uri: &Uri, headers: &HeaderMap) -> Result<Self, ApiError> {
         let params = Params::of(uri, &["after", "timeout", "token"])?;
         let wants_token = params.flag("token")?.unwrap_or(true);
         let (after, timeout) = (params.after()?, params.timeout()?);
-        Ok(Self { options: ReadOptions { caller, after, timeout, time: None }, wants_token })
+        let options = ReadOptions { caller, after, timeout, time: None };
+        Ok(Self { options, wants_token, wants_text_bytes: headers.contains_key(TEXT_BYTES_HEADER) })
     }
 
     pub async fn answer(&self, node: &Node, statement: Statement) -> Result<Bytes, ApiError> {
         node.wait_for(&self.options.after, self.options.timeout).await?;
         let reading = node.begin_reading();
-        let lines = node.query(statement, None, &self.options, Lines::new).await?;
+        let new_sink = |spool| Lines::new(spool).with_text_bytes(self.wants_text_bytes);
+        let lines = node.query(statement, None, &self.options, new_sink).await?;
         let token = if self.wants_token { node.read_token(reading)? } else { None };
         lines.finish(token.as_deref())
     }

@@ -23,6 +23,10 @@ pub trait RowSink {
     fn columns(&mut self, columns: &[Column<'_>]) -> Result<(), ApiError>;
     /// Bytes of text that are not UTF-8 arrive as U+FFFD.
     fn row(&mut self, cells: &[ValueRef<'_>]) -> Result<(), ApiError>;
+    /// Whether a row is to end in two more cells for each such text: its column's number, and its bytes.
+    fn wants_text_bytes(&self) -> bool {
+        false
+    }
 }
 
 /// The name of a write's only result, if that is there just to check each row. Its rows are not kept.

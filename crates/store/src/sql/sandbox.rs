@@ -585,7 +585,7 @@ fn send_row(run: &Run<'_>, sink: &mut dyn RowSink) -> Result<(), ApiError> {
             ValueRef::Real(number) => model::ValueRef::Real(number),
             ValueRef::Text(bytes) => {
                 model::ValueRef::Text(str::from_utf8(bytes).unwrap_or_else(|_| {
-                    mended.push((index, String::from_utf8_lossy(bytes).into_owned()));
+                    mended.push((index, String::from_utf8_lossy(bytes), bytes));
                     ""
                 }))
             }
@@ -598,7 +598,12 @@ fn send_row(run: &Run<'_>, sink: &mut dyn RowSink) -> Result<(), ApiError> {
         return sink.row(&cells);
     }
     let mut cells = cells.to_vec();
-    mended.iter().for_each(|(index, text)| cells[*index] = model::ValueRef::Text(text));
+    for (index, text, bytes) in &mended {
+        cells[*index] = model::ValueRef::Text(text);
+        if sink.wants_text_bytes() {
+            cells.extend([model::ValueRef::Integer(*index as i64), model::ValueRef::Blob(bytes)]);
+        }
+    }
     sink.row(&cells)
 }
 

@@ -233,8 +233,10 @@ pub(super) fn grown(bytes: usize, value: ValueRef, kind: Type) -> usize {
         (_, Type::Int4 | Type::Float4 | Type::Date) => (4, 4),
         (_, Type::Int8 | Type::Float8 | Type::Time | Type::Timestamp | Type::Timestamptz) => (8, 8),
         (_, Type::Uuid) => (16, 1),
-        (ValueRef::Text(text) | ValueRef::Blob(text), Type::Text | Type::Bytes) => {
-            if text.len() < 24 { (text.len() + 1, 1) } else { (24, 4) }
+        (ValueRef::Text(text) | ValueRef::Blob(text), Type::Text | Type::Bytes)
+            if text.len() < 24 =>
+        {
+            (text.len() + 1, 1)
         }
         _ => (24, 4),
     };

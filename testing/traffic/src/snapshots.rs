@@ -243,7 +243,7 @@ impl Place {
     /// Makes a merged image the node's state, unless the writer is in the middle of a batch.
     pub fn install(&mut self, node: &mut Node, world: &World) -> Option<Event> {
         let image = node.snapshots.ready.take_if(|_| node.writer.batch.is_none())?;
-        node.snapshots.transfer.on_finished(image);
+        node.snapshots.transfer.on_finished(image, false);
         let (manifest, me) = (node.snapshots.inbound.take()?, history::member(node.id));
         let sequel = std::mem::take(&mut node.snapshots.sequel);
         let merged = merged_fleet_state(&node.writer.fleet_state, &manifest, me);

@@ -137,7 +137,7 @@ pub struct Transfer {
     /// Until when an expelled node waits for each transaction that an offer lacked, and the most
     /// that an offer has had of its origin.
     awaited: BTreeMap<TxnId, (Micros, u64)>,
-    /// An image of changes was begun and never finished, so the next search is for pages.
+    /// An image of changes was begun and never installed, so the next search is for pages.
     changes_failed: bool,
     /// A donor that the last search waited for in vain.
     stuck: Option<Address>,
@@ -518,11 +518,12 @@ impl Transfer {
         }
     }
 
-    /// An [`Output::Install`] has ended, well or badly.
-    pub fn on_finished(&mut self, image: ImageId) {
+    /// An [`Output::Install`] has ended. It `has_failed` if the node still lacks what the image has.
+    pub fn on_finished(&mut self, image: ImageId, has_failed: bool) {
         // The engine hears of an install first, and may have started the next fetch already.
         self.fetch.take_if(|fetch| fetch.is_installing());
-        (self.avoid, self.changes_failed) = (Some(image), false);
+        self.avoid = Some(image);
+        self.changes_failed &= has_failed;
         // It lacks what was just installed.
         self.own.iter_mut().for_each(Source::retire);
     }

@@ -236,7 +236,7 @@ impl Net {
                 Output::Install(image) => {
                     assert_eq!((node.stored, node.installed_at), (CHUNKS, None));
                     node.installed_at = Some(now);
-                    node.transfer.on_finished(image);
+                    node.transfer.on_finished(image, false);
                 }
                 Output::Failed => self.plan(SECOND, at, Happening::Start),
                 Output::Drop(_) => {}
@@ -493,7 +493,7 @@ fn an_ask_that_crosses_its_offer_does_not_end_the_image_of_a_donor_that_has_just
     transfer.on_message(0, address(1), ask.clone(), &held);
     let Some(Output::Make(image)) = transfer.poll() else { panic!("it makes no image") };
     transfer.on_made(MILLI, Manifest::of_pages(image, held.clone(), 1, 1));
-    transfer.on_finished(image + 1);
+    transfer.on_finished(image + 1, false);
     transfer.on_message(2 * MILLI, address(1), ask, &held);
     assert!(std::iter::from_fn(|| transfer.poll()).all(|it| matches!(it, Output::Send(..))));
 }
@@ -504,7 +504,7 @@ fn a_fetch_that_starts_before_the_last_install_is_reported_goes_on() {
     let (donors, site) = net.surroundings(1);
     let Node { transfer, held, .. } = &mut net.nodes[1];
     transfer.start(0, donors, site, false, held);
-    transfer.on_finished(7);
+    transfer.on_finished(7, false);
     // Nobody answers, so it must end by telling the engine, which would otherwise wait for ever.
     let mut outputs = (1..600).flat_map(|second| {
         transfer.tick(second * SECOND);

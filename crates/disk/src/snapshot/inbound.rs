@@ -136,7 +136,10 @@ impl<'scope> Snapshots<'scope, '_> {
             }
             return;
         }
-        self.transfer.on_finished(image);
+        let committed = &self.context.run.shared.committed;
+        let has_failed = outcome.is_err()
+            && (self.replaces || self.offered.is_ahead_anywhere(&committed.lock().fleet_state));
+        self.transfer.on_finished(image, has_failed);
         leftover::forget(self.context.dir);
         memory::give_back();
         match outcome {
@@ -146,10 +149,7 @@ impl<'scope> Snapshots<'scope, '_> {
                 self.context.run.shared.stats.lock().snapshot_error = None;
             }
             Err(error) => {
-                let shared = &self.context.run.shared;
-                if self.replaces
-                    || self.offered.is_ahead_anywhere(&shared.committed.lock().fleet_state)
-                {
+                if has_failed {
                     self.complain("install", &error);
                 } else {
                     tracing::info!("dropped a snapshot, since pulls had brought all of it");

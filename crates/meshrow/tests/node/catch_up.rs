@@ -563,3 +563,29 @@ fn a_starting_node_takes_the_changes_of_peers_that_missed_a_seal_and_wrote_past_
     fleet.start("n1,n2").unwrap();
     fleet.converge();
 }
+
+/// An image of changes cannot carry that many, and this one is so small that it has arrived before its merge fails.
+#[test]
+fn a_node_that_has_missed_more_schema_changes_than_peers_keep_catches_up() {
+    let fleet = TestFleet::up(3, 1).without_images();
+    await_voters(&fleet, 3);
+    let node = fleet.n(0);
+    node.write("INSERT INTO items VALUES (0, zeroblob(30000000)), (1, 0), (2, 0)").ok();
+    node.write("DELETE FROM items WHERE id = 2").ok();
+    fleet.converge();
+    fleet.all().iter().for_each(await_seal);
+    fleet.stop("n2").unwrap();
+    // They keep 4 MiB of them.
+    for letter in 'a'..='l' {
+        let default = letter.to_string().repeat(500_000);
+        node.migrate(&format!("ALTER TABLE items ALTER value SET DEFAULT '{default}'")).ok();
+    }
+    for _ in 0..130 {
+        node.write("REPLACE INTO items VALUES (1, zeroblob(1000000))").ok();
+    }
+    leave_only_a_snapshot(&fleet);
+    fleet.run(Verb::Start { names: "n2".into(), wait: Duration::ZERO }).unwrap();
+    fleet.n(2).await_health();
+    assert_eq!(fleet.n(2).rows("SELECT value FROM items WHERE id = 1"), json!([[99]]));
+    assert!(counter(&fleet.n(2), "snapshots_installed") > 0);
+}

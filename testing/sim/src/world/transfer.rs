@@ -100,7 +100,7 @@ impl World {
             }
             Chore::Publish => {
                 let Some(image) = self.run_mut(host).snapshots.drafted.take() else { return };
-                self.with_transfer(host, |transfer, _, _| transfer.on_finished(image));
+                self.with_transfer(host, |transfer, _, _| transfer.on_finished(image, false));
                 let inbound = self.run_mut(host).snapshots.inbound.take();
                 if !inbound.is_some_and(|inbound| self.install(host, inbound)) {
                     self.count("snapshot: overtaken before its install");

@@ -195,11 +195,11 @@ impl Lane {
 
     /// Brings subscriptions up to a new snapshot: first those that have taken least of late.
     fn serve(&mut self, mut changes: Changes, ticks: bool) -> Result<()> {
-        let view = self.snapshot(&mut changes)?;
-        if changes.schema || changes.anything {
+        let mut view = self.snapshot(&mut changes)?;
+        if view.load_suspended()? || changes.schema || changes.anything {
             for (slot, subscription) in &mut self.subscriptions {
                 subscription.missed |= changes.anything;
-                subscription.notice_schema(&view.catalog);
+                subscription.notice_schema(&view);
                 self.waiting.extend(subscription.is_due().then_some(slot));
             }
         }

@@ -7,7 +7,6 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use meshrow_api::{ApiError, ChangeKind, Code, QueryEvent, Statement};
 use meshrow_core::rows::TableId;
-use meshrow_schema::Catalog;
 use meshrow_store::bound;
 
 use crate::changes::Changes;
@@ -144,15 +143,15 @@ impl Subscription {
     }
 
     /// Has the queries planned again that a schema change bears on.
-    pub fn notice_schema(&mut self, catalog: &Catalog) {
+    pub fn notice_schema(&mut self, view: &View) {
         self.missed |= !self.is_query();
-        self.stale.extend(self.outdated(catalog));
+        self.stale.extend(self.outdated(view));
     }
 
-    fn outdated(&self, catalog: &Catalog) -> Vec<usize> {
+    fn outdated(&self, view: &View) -> Vec<usize> {
         let statements = self.statements();
         let is_outdated = |at: &usize| {
-            self.queries.get(*at).is_none_or(|it| it.plan.is_outdated(&statements[*at], catalog))
+            self.queries.get(*at).is_none_or(|it| it.plan.is_outdated(&statements[*at], view))
         };
         (0..statements.len()).filter(is_outdated).collect()
     }
@@ -220,7 +219,7 @@ impl Subscription {
             }
             self.table = found;
         }
-        for at in self.outdated(&view.catalog) {
+        for at in self.outdated(view) {
             let statement = view.schema.convert_for(&self.statements()[at], &self.stream.caller)?;
             let plan = Plan::new(&statement, view)?;
             match self.queries.get_mut(at) {

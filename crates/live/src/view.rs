@@ -6,12 +6,12 @@ use std::time::{Duration, Instant};
 
 use meshrow_api::ApiError;
 use meshrow_core::rows::Value;
-use meshrow_schema::{Catalog, Table, quote};
+use meshrow_schema::{Catalog, Index, Table, computed, quote};
 pub use meshrow_store::budget::cpu_time;
 use meshrow_store::{Lease, MemberRow, ReadKind, Readers, Schema, bound, budget, owned};
 use parking_lot::Mutex;
 use rusqlite::limits::Limit;
-use rusqlite::{Connection, Row};
+use rusqlite::{Connection, Row, StatementStatus};
 
 use crate::error::{Result, Stop, storage};
 
@@ -27,6 +27,10 @@ pub struct View {
     pub schema: Arc<Schema>,
     /// The schema's, with the members table.
     pub catalog: Catalog,
+    /// The catalog's indexes that SQLite cannot use, since they are unbuilt or fail on a row.
+    pub suspended: Vec<Index>,
+    /// SQLite's schema may have changed since [`View::load_suspended`]. A mere row can do that.
+    may_have_new_schema: bool,
     pub readers: Readers,
     /// The snapshot holds all that was committed before this.
     pub moment: Instant,
@@ -71,6 +75,8 @@ impl View {
             conn,
             schema: Arc::default(),
             catalog: Catalog::default(),
+            suspended: Vec::new(),
+            may_have_new_schema: true,
             readers: readers.clone(),
             moment: Instant::now(),
             members: Arc::default(),
@@ -95,8 +101,17 @@ impl View {
         meshrow_store::pin_members(self.members.clone());
         self.end_read()?;
         self.conn.prepare_cached("BEGIN")?.execute([])?;
-        self.conn.prepare_cached("SELECT 1 FROM sqlite_schema LIMIT 1")?.exists([])?;
+        self.may_have_new_schema |= self.probe_schema()?;
         Ok(())
+    }
+
+    /// Reads the file, and says whether SQLite had to compile that read. It does after any change to
+    /// the schema. This connection may not ask for the schema's number.
+    fn probe_schema(&self) -> Result<bool> {
+        let mut probe = self.conn.prepare_cached("SELECT 1 FROM sqlite_schema LIMIT 1 -- probe")?;
+        let is_new = probe.reset_status(StatementStatus::Run) == 0;
+        probe.exists([])?;
+        Ok(probe.reset_status(StatementStatus::RePrepare) > 0 || is_new)
     }
 
     pub fn release(&self) -> Result<()> {
@@ -108,6 +123,15 @@ impl View {
             self.conn.prepare_cached("COMMIT")?.execute([])?;
         }
         Ok(())
+    }
+
+    /// Says whether an index has come into use, or gone out of it.
+    pub fn load_suspended(&mut self) -> Result<bool> {
+        if !std::mem::take(&mut self.may_have_new_schema) {
+            return Ok(false);
+        }
+        let suspended = computed::indexes(&self.conn, true).map_err(storage)?;
+        Ok(std::mem::replace(&mut self.suspended, suspended) != self.suspended)
     }
 
     pub fn load_catalog(&mut self) -> Result<()> {

@@ -76,9 +76,9 @@ impl Plan {
             view.conn.prepare(written)?.column_names().map(str::to_owned).collect();
         let (sql, params) = text::number_parameters(tokens, &statement.params);
         let sql = whole_view(&sql, &view.catalog).unwrap_or(sql);
-        let mut inputs = Inputs::of(&statement.sql, &params, &view.catalog);
+        let mut inputs = Inputs::of(&statement.sql, &params, view);
         // The `*` of a whole view reads only what the view does.
-        inputs.columns = Inputs::of(&sql, &params, &view.catalog).columns;
+        inputs.columns = Inputs::of(&sql, &params, view).columns;
         let (identity, parts) = ((0..columns.len()).collect(), Vec::new());
         let (totals, keyed, doubt) = Default::default();
         let mut plan = Self { columns, sql, params, inputs, parts, totals, keyed, doubt, identity };
@@ -107,8 +107,8 @@ impl Plan {
     }
 
     /// Whether the schema has changed in a way that bears on it.
-    pub fn is_outdated(&self, statement: &Statement, catalog: &Catalog) -> bool {
-        Inputs::of(&statement.sql, &self.params, catalog).schema != self.inputs.schema
+    pub fn is_outdated(&self, statement: &Statement, view: &View) -> bool {
+        Inputs::of(&statement.sql, &self.params, view).schema != self.inputs.schema
     }
 
     fn refine(&mut self, parsed: &Parsed, view: &View, aggregates: &HashSet<String>) {

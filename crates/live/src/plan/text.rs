@@ -8,6 +8,7 @@ use meshrow_core::rows::{TableId, Value};
 use meshrow_schema::lexer::{Kind, Token, closing, items, render_with, tokenize};
 use meshrow_schema::{Catalog, Table};
 
+use crate::view::View;
 use crate::watches::Columns;
 
 /// The statement with a number on each parameter, so that its pieces can be moved about, and the values.
@@ -54,12 +55,13 @@ pub struct Inputs {
     pub columns: Vec<Columns>,
     /// It may say in which order its rows come.
     pub ordered: bool,
-    /// Differs after any schema change that may bear on the query.
+    /// Differs after any schema change that may bear on the query, and when one of its indexes
+    /// comes into use or goes out of it.
     pub schema: u64,
 }
 
 impl Inputs {
-    pub fn of(sql: &str, params: &[Value], catalog: &Catalog) -> Self {
+    pub fn of(sql: &str, params: &[Value], View { catalog, suspended, .. }: &View) -> Self {
         let now = |value: &Value| matches!(value, Value::Text(text) if means_now(text));
         let tokens = tokenize(sql);
         let (tables, views) = catalog.named_in(&tokens);
@@ -79,12 +81,13 @@ impl Inputs {
             |name: &String| ["sqlite_", "pragma_"].iter().any(|it| name.starts_with(it));
 
         let mut schema = DefaultHasher::new();
-        (texts, names.iter().any(reads_schema).then_some(catalog.version)).hash(&mut schema);
+        let all = || (catalog.version, Vec::from_iter(suspended.iter().map(|it| &it.name)));
+        (texts, names.iter().any(reads_schema).then(all)).hash(&mut schema);
         for table in &tables {
             (table.id, &table.sql, table.next_column_id).hash(&mut schema);
             let indexes =
                 catalog.indexes.iter().filter(|it| it.table.eq_ignore_ascii_case(&table.name));
-            indexes.for_each(|index| index.sql.hash(&mut schema));
+            indexes.for_each(|index| (&index.sql, suspended.contains(index)).hash(&mut schema));
         }
         Self {
             tables: tables.iter().map(|table| table.id).collect(),

@@ -4,6 +4,7 @@ mod as_written;
 mod costs;
 mod harness;
 mod incremental;
+mod indexes;
 mod members;
 mod nested;
 mod property;

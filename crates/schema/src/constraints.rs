@@ -26,7 +26,8 @@ pub(crate) fn span(definition: Tokens, first: usize, last: usize) -> Range<usize
 }
 
 impl Table {
-    /// One that its author did not name is named after the table and its column, as they are called now.
+    /// One that its author did not name is named after the table and its column. A change that would
+    /// alter that name writes it into the definition.
     pub fn named_checks(&self) -> Vec<Check<'_>> {
         let (tokens, mut checks) = (tokenize(&self.sql), Vec::new());
         let definitions = TableSyntax::parse(&tokens).map(|it| Vec::from_iter(it.definitions()));

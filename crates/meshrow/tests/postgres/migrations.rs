@@ -199,3 +199,22 @@ async fn a_node_that_is_killed_during_its_vote_refuses_writes_until_it_knows() {
         assert!(step < 5, "no write was refused");
     }
 }
+
+#[tokio::test]
+async fn a_transactions_own_index_is_no_conflict_though_it_orders_rows_otherwise() {
+    let (_cluster, client) = Cluster::start(1).await;
+    let backfill = "UPDATE accounts SET balance = 10 - id WHERE balance > 0 RETURNING id";
+    let (create, drop) = ("CREATE INDEX i ON accounts (balance)", "DROP INDEX i");
+    let reversed = "CREATE INDEX i ON accounts (balance DESC)";
+    let indexes = in_sqlite("SELECT sql FROM sqlite_schema WHERE name = 'i'");
+    for (steps, index) in [
+        (&[backfill, "SELECT id, balance FROM accounts WHERE balance > 0", create][..], create),
+        (&[backfill, drop, reversed, backfill, drop, create], create),
+        (&[backfill, drop, "DROP INDEX things_by_n", "ALTER TABLE things DROP n", backfill], ""),
+        (&[create, backfill], create),
+        (&[backfill, drop], ""),
+    ] {
+        crate::send(&client, &format!("BEGIN; {}; COMMIT", steps.join(";"))).await;
+        assert_eq!(text(&client, &indexes).await, index);
+    }
+}

@@ -90,7 +90,8 @@ impl Session {
         };
         // A schema change cannot be tried twice.
         if !ddl.is_empty() {
-            let script = script(locks.all(steps), None);
+            let script =
+                Script { previewed: transaction.previewed(), ..script(locks.all(steps), None) };
             let (ddl, base) = (ddl.clone(), transaction.base());
             let reply = Box::pin(node.migrate_and_commit(ddl, base, script, &options, cancel));
             return reply.await.map_err(if writes { Error::from } else { Error::of_ddl });

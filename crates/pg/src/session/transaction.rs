@@ -62,6 +62,8 @@ pub(super) struct Transaction {
     pub has_answered_ddl: bool,
     /// What came before each of those.
     before_ddl: Vec<Place>,
+    /// Which of them is the first that followed a write.
+    first_late_ddl: Option<usize>,
     draft: Option<Drafted>,
     savepoints: Vec<Savepoint>,
     traces: Traces,
@@ -133,6 +135,7 @@ impl Transaction {
             ddl: Vec::new(),
             has_answered_ddl: false,
             before_ddl: Vec::new(),
+            first_late_ddl: None,
             draft: None,
             savepoints: Vec::new(),
             traces: Traces::default(),
@@ -288,7 +291,12 @@ impl Transaction {
 
     /// The change that a rehearsal must make first.
     pub fn change(&self) -> Option<Arc<Change>> {
-        self.draft.as_ref().map(|drafted| drafted.change.clone()).filter(|it| !it.is_empty())
+        self.previewed().filter(|it| !it.is_empty())
+    }
+
+    /// The same, even if it does nothing.
+    pub fn previewed(&self) -> Option<Arc<Change>> {
+        self.draft.as_ref().map(|drafted| drafted.change.clone())
     }
 
     /// Checks one more DDL statement. `live` matters only for the first.
@@ -300,6 +308,9 @@ impl Transaction {
             None => (live.clone(), None),
         };
         (self.moment, self.rehearsal) = (None, None);
+        if self.has_writes() {
+            self.first_late_ddl.get_or_insert(self.ddl.len());
+        }
         self.ddl.push(sql.to_owned());
         let added = self.redraft(base.clone(), draft).and_then(|()| self.check_order(sql));
         if added.is_err() {
@@ -316,7 +327,7 @@ impl Transaction {
     }
 
     /// At the commit the schema changes first. That comes to the same if the DDL only creates, or
-    /// leaves alone all that the statements before it named.
+    /// leaves alone all that the statements before it named. They [keep their indexes](Draft::keep_indexes).
     fn check_order(&self, sql: &str) -> Result<()> {
         let creates = sql.get(..6).is_some_and(|verb| verb.eq_ignore_ascii_case("CREATE"));
         let mut earlier = Step::last_stage(&self.steps).iter().chain(self.locks.guarded_from(0));
@@ -333,11 +344,17 @@ impl Transaction {
     /// `draft`, if given, lacks only the last statement.
     fn redraft(&mut self, base: Arc<Schema>, draft: Option<Draft>) -> Result<()> {
         self.draft = None;
+        self.first_late_ddl.take_if(|at| *at >= self.ddl.len());
         let Some(last) = self.ddl.len().checked_sub(1) else { return Ok(()) };
         let build = |catalog: &Catalog| {
-            let missing = &self.ddl[if draft.is_some() { last } else { 0 }..];
+            let missing = self.ddl.iter().enumerate().skip(if draft.is_some() { last } else { 0 });
             let mut draft = draft.map_or_else(|| Draft::new(catalog), Ok)?;
-            missing.iter().try_for_each(|sql| draft.add(sql))?;
+            for (at, sql) in missing {
+                if Some(at) == self.first_late_ddl {
+                    draft.keep_indexes()?;
+                }
+                draft.add(sql)?;
+            }
             draft.preview().map(|preview| (draft, preview))
         };
         let (draft, (change, catalog)) =

@@ -100,8 +100,7 @@ impl Draft {
                 return Some((span.clone(), String::new()));
             }
             let is_unnamed = tokenize(&table.sql[it.span.clone()])[0].is("CHECK");
-            is_unnamed
-                .then(|| (it.span.start..it.span.start, format!(" CONSTRAINT {}", quote(&it.name))))
+            is_unnamed.then(|| named(it, &it.name))
         });
         self.redefine(&table, edits.collect())?;
 
@@ -121,6 +120,19 @@ impl Draft {
             }
         }
         Ok(())
+    }
+
+    /// An unnamed check is called after its table and its column. If the change that has made `table`
+    /// out of `old` would give one another name, this writes the old name into its definition.
+    pub(super) fn keep_check_names(&mut self, old: &Table, table: &str) -> Result<(), Error> {
+        let new = self.table(table)?.clone();
+        let [before, after] = [(old, &new), (&new, old)].map(|(one, other)| {
+            let is_shared =
+                |it: &Check| it.owner.is_none_or(|it| other.column_by_id(it.id).is_some());
+            Vec::from_iter(one.named_checks().into_iter().filter(is_shared))
+        });
+        let renamed = before.iter().zip(&after).filter(|(was, is)| was.name != is.name);
+        self.redefine(&new, renamed.map(|(was, is)| named(is, &was.name)).collect())
     }
 
     /// The default as it is stored, if a new column could have it.
@@ -197,6 +209,11 @@ impl Draft {
         self.change.steps.push(step);
         Ok(())
     }
+}
+
+/// The edit that gives an unnamed check a name.
+fn named(check: &Check, name: &str) -> (Range<usize>, String) {
+    (check.span.start..check.span.start, format!(" CONSTRAINT {}", quote(name)))
 }
 
 /// The place of each `DEFAULT` in a column's definition, and that of its value's last token.

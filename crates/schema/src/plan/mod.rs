@@ -1,6 +1,7 @@
 //! Turns DDL into a [`Change`] by rehearsing it on an empty copy of the schema.
 
 pub(crate) mod columns;
+mod preview;
 mod readers;
 mod views;
 
@@ -8,6 +9,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use rusqlite::Connection;
 
+use self::preview::Kept;
 pub(crate) use self::readers::doubt_in_column;
 use self::views::Alteration;
 use crate::change::Step;
@@ -104,6 +106,8 @@ pub struct Draft {
     new_views: BTreeMap<String, ddl::TypedConstants>,
     /// Whether views are [bound](crate::views), and what is new is [guarded](crate::guards).
     binds: bool,
+    /// See [`Draft::keep_indexes`].
+    kept: Option<Kept>,
 }
 
 impl Draft {
@@ -112,7 +116,7 @@ impl Draft {
         let change =
             Change { base: catalog.version, nonce: 0, steps: Vec::new(), notes: Vec::new() };
         let (catalog, old) = (catalog.clone(), catalog.clone());
-        Ok(Self { conn, catalog, change, old, new_views: BTreeMap::new(), binds: true })
+        Ok(Self { conn, catalog, change, old, new_views: BTreeMap::new(), binds: true, kept: None })
     }
 
     /// Checks more DDL. After an error the draft must be dropped.
@@ -127,18 +131,6 @@ impl Draft {
             self.change.room()?;
         }
         Ok(())
-    }
-
-    /// The catalog so far, and a change to try statements under. That change builds no index where
-    /// it need not, so it must not be agreed on: [`plan`] gives that one, and checks the views.
-    pub fn preview(&mut self) -> Result<(Change, Catalog), Error> {
-        inspect::refresh_statements(&self.conn, &mut self.catalog)?;
-        let is = |step: &Step, verb| lexer::starts_with(&tokenize(&step.sql), &[verb, "INDEX"]);
-        let mut change = self.change.clone();
-        if !change.steps.iter().any(|step| is(step, "DROP")) {
-            change.steps.retain(|step| !is(step, "CREATE"));
-        }
-        Ok((change, self.catalog.clone()))
     }
 
     fn statement(&mut self, source: &str, tokens: Tokens, exempt: Exempt) -> Result<(), Error> {
@@ -336,13 +328,15 @@ impl Draft {
         if exempt(&name) {
             return self.run(sql, Some(name), Some(after));
         }
+        let old = self.catalog.table(&name).cloned();
         self.keeping_views((&name, &alteration), &sql, |draft| match alteration {
             Alteration::Add(_) => {
                 let constrained = forms::constrain(tokens, &[definition])?;
                 draft.add_column(&constrained, name.clone(), tokens.len() - definition.len())
             }
-            _ => draft.run(sql.clone(), Some(name.clone()), Some(after)),
-        })
+            _ => draft.run(sql.clone(), Some(name.clone()), Some(after.clone())),
+        })?;
+        old.map_or(Ok(()), |old| self.keep_check_names(&old, &after))
     }
 
     /// The column's definition starts at the token `start`.

@@ -133,6 +133,8 @@ pub struct Script {
     pub locks: Vec<String>,
     /// Its client has seen results besides those of the steps, which its token must cover too.
     pub has_looked: bool,
+    /// The schema change that its steps first ran after, whose indexes may not be the final ones.
+    pub previewed: Option<Arc<Change>>,
     /// The transaction whose inverse it is.
     pub undoes: Option<HlcTimestamp>,
     /// The rows that its runs so far have counted against its caller's rate.

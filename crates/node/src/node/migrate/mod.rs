@@ -255,7 +255,15 @@ impl Node {
         let (disk, change) = (self.0.disk.clone(), change.clone());
         let (again, run_time) = (script.cloned(), options.timeout.unwrap_or(Duration::MAX));
         let drafting = unblock(move || match again {
-            Some(script) => disk.draft(&change, script, run_time),
+            Some(script) => disk.draft(&change, script.clone(), run_time).or_else(|error| {
+                // Its own indexes may have put rows in another order than the client saw.
+                match script.previewed.clone().filter(|it| it.differs_only_in_indexes(&change)) {
+                    Some(previewed) if error.code == Code::Conflict => {
+                        disk.draft(&previewed, script, run_time)
+                    }
+                    _ => Err(error),
+                }
+            }),
             None => Ok(Draft { results: Vec::new(), rows: None, fence: disk.fence()? }),
         });
         // The fence waits for the writer, and that counts too.

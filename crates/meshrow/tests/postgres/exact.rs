@@ -221,6 +221,36 @@ const SETTINGS: Cases = &[
     ("SET lock_timeout = 'soon'", "22023"),
 ];
 
+const SPACES: Cases = &[
+    ("SELECT id>-1, id>=-1, id<>-1, id<=+1, id>-+-2, id*-1, id/-1 FROM t", "t|t|t|t|f|-1|-1"),
+    ("SELECT id FROM t WHERE id>-1 AND id<>-1", "1"),
+    ("SELECT '[1, 2]'::jsonb->>-1, '[1, 2]'::jsonb->-2", "2|1"),
+    ("SELECT a<@a, a<@ARRAY['b'], a<@$${a}$$ FROM (SELECT ARRAY['a'] AS a) q", "t|f|t"),
+    ("INSERT INTO t (id, f) SELECT 2, 0 ON CONFLICT (id) DO NOTHING RETURNING id", "2"),
+    ("INSERT INTO t (id) SELECT id FROM t UNION SELECT 3 ON CONFLICT DO NOTHING RETURNING id", "3"),
+];
+
+const CHECK_NAMES: Cases = &[
+    (
+        "CREATE TABLE k (id int PRIMARY KEY, n int CHECK (n > 0)); ALTER TABLE k RENAME n TO m;
+         ALTER TABLE k ADD n int CHECK (n > 0); ALTER TABLE k DROP CONSTRAINT k_n_check;
+         INSERT INTO k VALUES (1, -1, 1) RETURNING m",
+        "-1",
+    ),
+    (
+        "CREATE TABLE k (id int PRIMARY KEY, n int CHECK (n > 0)); ALTER TABLE k RENAME n TO m;
+         ALTER TABLE k ADD n int CHECK (n > 0); ALTER TABLE k DROP m;
+         ALTER TABLE k DROP CONSTRAINT IF EXISTS k_n_check; INSERT INTO k VALUES (1, -1)",
+        "23514",
+    ),
+    (
+        "CREATE TABLE k (id int PRIMARY KEY, n date CHECK (n > '2020-01-01'), CHECK (id > 0));
+         ALTER TABLE k RENAME TO l; ALTER TABLE l DROP CONSTRAINT k_n_check;
+         ALTER TABLE l DROP CONSTRAINT k_id_check; INSERT INTO l VALUES (0, '2019-1-1') RETURNING n",
+        "2019-01-01",
+    ),
+];
+
 fn answer(client: &mut Client, sql: &str) -> String {
     let line = |row: Vec<Option<String>>| row.into_iter().flatten().collect::<Vec<_>>().join("|");
     match client.simple(sql) {
@@ -276,7 +306,7 @@ fn the_expected_answers_are_those_of_postgresql() {
     let server = Postgres::start();
     let mut client = server.connect();
     client.simple(SCHEMA).unwrap();
-    [UPSERTS, CHARS, ZONES, VIEWS, RARER, SETTINGS]
+    [UPSERTS, CHARS, ZONES, VIEWS, RARER, SETTINGS, SPACES, CHECK_NAMES]
         .into_iter()
         .for_each(|cases| check(&mut client, cases));
     check_parameters(&mut client);
@@ -553,6 +583,62 @@ fn a_statement_that_would_take_long_to_prepare_is_refused() {
         format!("SELECT {}", nest("date(")),
     ] {
         assert_eq!(answer(&mut client, &sql), "54000");
+    }
+}
+
+#[test]
+fn an_operator_needs_no_space_before_a_sign_or_a_parameter() {
+    let (_cluster, mut client) = start();
+    check(&mut client, SPACES);
+    let found = client.extended("SELECT ARRAY['a']<@$1", &[(0, "{a,b}".to_owned())], false);
+    assert_eq!(found.unwrap().rows, [[Some("t".to_owned())]]);
+}
+
+#[test]
+fn an_unnamed_check_keeps_its_first_name() {
+    check(&mut start().1, CHECK_NAMES);
+}
+
+#[test]
+fn a_view_sends_an_array_constant_as_an_array() {
+    let (_cluster, mut client) = start();
+    let table =
+        "CREATE TABLE a (id int PRIMARY KEY, tags text[]); INSERT INTO a VALUES (1, '{a,b}')";
+    client.simple(table).unwrap();
+    for value in [
+        "coalesce(tags, '{}'::text[])",
+        "'{a}'::text[]",
+        "nullif(tags, '{}'::text[])",
+        "CASE WHEN id = 1 THEN '{c}'::text[] ELSE tags END",
+    ] {
+        let query = format!("SELECT {value} FROM a");
+        let direct = client.simple(&query).unwrap();
+        client.simple(&format!("DROP VIEW IF EXISTS w; CREATE VIEW w AS {query}")).unwrap();
+        let viewed = client.simple("SELECT * FROM w").unwrap();
+        assert_eq!((viewed.columns, viewed.rows), (direct.columns, direct.rows), "{value}");
+    }
+}
+
+#[test]
+fn every_aggregate_finds_distinct_values_by_the_columns_collation() {
+    let (_cluster, mut client) = start();
+    let table = "CREATE TABLE s (id INT PRIMARY KEY, n TEXT COLLATE NOCASE);
+        INSERT INTO s VALUES (1, 'a'), (2, 'A'), (3, 'B'), (4, NULL)";
+    client.simple(&in_sqlite(table)).unwrap();
+    for (call, expected) in [
+        ("count(DISTINCT n)", "2"),
+        ("string_agg(DISTINCT n, '')", "aB"),
+        ("array_agg(DISTINCT n)", "{a,B,NULL}"),
+        ("array_agg(DISTINCT n::text ORDER BY n::text DESC)", "{NULL,B,a}"),
+        ("json_agg(DISTINCT n)", r#"[\"a\", \"B\", null]"#),
+        ("jsonb_agg(DISTINCT n)", r#"[\"a\", \"B\", null]"#),
+        ("json_agg(DISTINCT n) FILTER (WHERE id = 0) IS NULL", "t"),
+    ] {
+        for source in ["s", "(SELECT * FROM s) q"] {
+            let sql = format!("SELECT {call} FROM {source}");
+            // Either spelling may stand for both.
+            assert_eq!(answer(&mut client, &sql).replace('A', "a"), expected, "{sql}");
+        }
     }
 }
 

@@ -94,8 +94,10 @@ pub(super) fn operand_start(tokens: &[Token], end: usize) -> usize {
 }
 
 /// What goes before and after an operand to cast it.
-fn sqlite_cast(name: &str) -> (String, String) {
+fn sqlite_cast(name: &str, is_stored_array: bool) -> (String, String) {
     let target = match by_affinity(name) {
+        // SQLite ignores the brackets. They give a view's column its type.
+        _ if is_stored_array && ["text", "varchar", "character"].contains(&name) => "TEXT[]",
         _ if ["numeric", "decimal"].contains(&name) => "NUMERIC",
         Some(Type::Int8 | Type::Bool) => "INTEGER",
         Some(Type::Float8) => "REAL",
@@ -165,7 +167,9 @@ impl<'t> Rewrite<'t> {
                     Some((end, start)) if end == at => start,
                     _ => operand_start(tokens, at - 1),
                 };
-                let (before, after) = sqlite_cast(&name);
+                let is_stored_array =
+                    tokens[at + length].text == "[]" && starts_with(tokens, &["CREATE", "VIEW"]);
+                let (before, after) = sqlite_cast(&name, is_stored_array);
                 if let Some(literal) = typed_literal(&tokens[at - 1], &name) {
                     self.replace(at - 1..at, literal);
                 }

@@ -75,6 +75,9 @@ fn first_postgres_token(
         [b'[', next, ..] if *next != b']' && previous.is_some_and(takes_brackets) => {
             Some((Some(Kind::Symbol), 1))
         }
+        [b'@', ..] if previous.is_some_and(|it| it.is("<") && it.end() == offset) => {
+            Some((Some(Kind::Symbol), 1))
+        }
         [b'$', next, ..] if !next.is_ascii_digit() => {
             let is_letter = |it: &u8| it.is_ascii_alphanumeric() || matches!(it, b'_' | 0x80..);
             let length = 1 + rest.bytes().skip(1).take_while(is_letter).count();

@@ -95,6 +95,8 @@ impl Translator<'_> {
         {
             return Ok(inside.chosen_by(call(name, &inside.sql)));
         }
+        // A column may ignore case, and a function around it would hide that from `DISTINCT`.
+        let keeps_collation = |it: &Term| is_distinct && it.is(Type::Text) && !it.sql.contains('(');
         let term = match (name, &arguments[..]) {
             ("row_number" | "rank" | "dense_rank", []) => Term::new(call(name, ""), Type::Int8),
             ("count", [value]) => Term::new(call(name, &value.collated()), Type::Int8),
@@ -112,7 +114,13 @@ impl Translator<'_> {
                 value.chosen_by(call(name, &value.collated()))
             }
             ("array_agg", [value]) if value.kind != Kind::Unknown => {
-                self.array_agg(value.clone(), call)?
+                self.array_agg(value.clone(), keeps_collation(value), call)?
+            }
+            ("json_agg" | "jsonb_agg", [value])
+                if keeps_collation(value) && !value.padding.is_char() =>
+            {
+                let array = self.array_agg(value.clone(), true, call)?;
+                self.json_of_texts(name, array)?
             }
             ("json_agg" | "jsonb_agg", [value]) => {
                 self.json_agg(name, value, |item| joined(item, "', '"))?

@@ -147,9 +147,11 @@ impl Translator<'_> {
     pub(super) fn array_agg(
         &mut self,
         value: Term,
+        keeps_collation: bool,
         call: impl Fn(&str, &str) -> String,
     ) -> Result<Term> {
-        let (text, kind) = self.as_element(value)?;
+        let (text, kind) = self.as_element(value.clone())?;
+        let text = if keeps_collation { value.sql } else { text };
         Ok(array_from(
             &format!("nullif({} COLLATE BINARY, '[]')", call("json_group_array", &text)),
             kind,

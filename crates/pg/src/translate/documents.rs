@@ -87,6 +87,14 @@ impl Translator<'_> {
         self.document(name, format!("('[' || {items} || ']')"))
     }
 
+    /// What the aggregate of this name gives for the elements of an array of text.
+    pub(super) fn json_of_texts(&mut self, name: &str, array: Term) -> Result<Term> {
+        // Like the aggregate, `jsonb` has a space after each comma.
+        let compact = self.as_json(array)?;
+        let spaced = self.document("jsonb", compact)?;
+        self.document(name, spaced.sql)
+    }
+
     /// An array of keys, as a list.
     fn keys(&mut self, keys: Term, is_flattened: bool) -> Result<String> {
         let keys = self.coerce(keys, TEXTS)?;

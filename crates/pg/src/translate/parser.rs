@@ -108,7 +108,46 @@ fn text_of(source: &str, tokens: Tokens) -> Result<String> {
     {
         rewrite.append(at + 2, " 1");
     }
+    for at in glued_signs(tokens) {
+        rewrite.append(at - 1, " ");
+    }
+    // The parser would take `ON` for the last result's alias.
+    if let Some(at) = conflict_after_results(tokens) {
+        rewrite.replace(at..at + 1, " WHERE true ON");
+    }
     Ok(rewrite.render())
+}
+
+/// Each `+` and `-` that the parser would take for the end of an operator, as in `n>-1`. PostgreSQL
+/// does so only if the operator has a character that standard SQL's lack.
+fn glued_signs(tokens: Tokens) -> Vec<usize> {
+    let (mut signs, mut end) = (Vec::new(), 0);
+    let has_only = |token: &Token, all: &str| token.text.chars().all(|it| all.contains(it));
+    let is_glued = |a: &Token, b: &Token| {
+        a.end() == b.offset && [a, b].iter().all(|it| has_only(it, "+-*/<>=~!@#%^&|?"))
+    };
+    for operator in tokens.chunk_by(is_glued) {
+        end += operator.len();
+        if operator.iter().all(|it| has_only(it, "+-*/<>=")) {
+            let count = operator[1..].iter().rev().take_while(|it| it.is_any(&["+", "-"])).count();
+            signs.extend(end - count..end);
+        }
+    }
+    signs
+}
+
+/// The place of an `ON CONFLICT` that follows a query's list of results at once.
+fn conflict_after_results(tokens: Tokens) -> Option<usize> {
+    const CLAUSES: &[&str] = &[
+        "SELECT", "VALUES", "FROM", "WHERE", "GROUP", "HAVING", "ORDER", "LIMIT", "OFFSET", "FETCH",
+    ];
+    let (on, _) =
+        outermost(tokens).find(|(at, _)| starts_with(&tokens[*at..], &["ON", "CONFLICT"]))?;
+    let starts_clause = |(at, word): &(usize, &Token)| {
+        word.is_any(CLAUSES)
+            && !tokens[..*at].last().is_some_and(|it| it.is_any(&["DISTINCT", "AS", "."]))
+    };
+    outermost(&tokens[..on]).filter(starts_clause).last()?.1.is("SELECT").then_some(on)
 }
 
 /// Whether the query that these end with gives rows that stand for no single stored row.

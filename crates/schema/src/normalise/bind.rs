@@ -250,6 +250,10 @@ impl Editor<'_> {
                 before.iter().rfind(|it| !it.is("("))?.is("ELSE").then(|| self.firm_name(last))?
             }
             _ if !first.is_name() || first.is_any(&["NOT", "NULL", "TRUE", "FALSE"]) => None,
+            // The port casts only constants, and those are named after their type.
+            _ if first.is("CAST") => {
+                text.rsplit(|it| it.is("AS")).next()?.first().map(Token::folded)
+            }
             _ => {
                 let rest = &words[usize::from(starts_with(&words, &["FILTER"]))..];
                 let has_named_window = text[text.len().saturating_sub(2)].is("OVER");

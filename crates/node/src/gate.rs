@@ -8,10 +8,6 @@ use meshrow_core::engine;
 /// How long a new member's health waits for empty seats among the voters to be filled.
 const SEATING: Duration = Duration::from_secs(5);
 
-/// Before format 4, a disk that has moved joins anew and then takes its old member's seat. A change of
-/// voters that was proposed meanwhile is tried for another 5 s, and gives that seat back if it passes.
-const CONTESTED: Duration = Duration::from_secs(10);
-
 /// How long a voter's health waits for it to recover its votes, which it cannot while too many are down.
 const RECOVERY: Duration = Duration::from_secs(3);
 
@@ -84,10 +80,6 @@ impl Gate {
 
     pub fn has_just_joined(&self) -> bool {
         self.joined_at.is_some_and(|at| at.elapsed() < SEATING)
-    }
-
-    pub fn may_lose_seat(&self) -> bool {
-        self.joined_at.is_some_and(|at| at.elapsed() < CONTESTED)
     }
 
     /// How much longer health waits for a voter that has just started to recover its votes.

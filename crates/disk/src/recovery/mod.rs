@@ -103,7 +103,7 @@ fn recover_with(dir: &Directory, options: &Options, scan: PageScan) -> Result<Re
     let rebuilding = set_aside::awaits_replay(dir)?.filter(|_| !is_member);
     let is_latest =
         is_member && mark::peek(dir, member, &replica.fleet_state).covers(&replica.fleet_state);
-    replica.db.set_hidden(!is_latest)?;
+    replica.db.set_hidden(!is_latest || replica.fleet_state.is_leaving(member))?;
     replica.db.admit_readers()?;
     stranded::cuts::judge(dir, &mut replica, member, is_latest)?;
     Identity::save(dir, member, &mut replica)?;

@@ -65,23 +65,9 @@ impl Node {
     fn hindrance(&self) -> Option<(State, String)> {
         // An operator takes health to mean that the fleet can now spare another node.
         let has_just_joined = self.0.gate.borrow().has_just_joined();
-        let may_lose_seat = self.0.gate.borrow().may_lose_seat();
-        let is_seating = |held: &FleetState| {
-            has_just_joined && held.has_empty_seats() || may_lose_seat && !held.has_format_4()
-        };
-        if self.0.disk.with_fleet_state(is_seating) {
+        if has_just_joined && self.0.disk.with_fleet_state(FleetState::has_empty_seats) {
             let reason = "it has joined, and the fleet is seating its voters";
             return Some((State::Starting, reason.into()));
-        }
-        let is_leaving = |held: &FleetState| {
-            held.members().any(|(id, it)| {
-                held.is_leaving(id) && it.member_info.address == self.0.transport.advertised()
-            })
-        };
-        if self.0.disk.with_fleet_state(|held| held.has_leavers() && is_leaving(held)) {
-            let reason =
-                "it has asked to leave its fleet, and takes no write until the voters decide";
-            return Some((State::ReadOnly, reason.into()));
         }
         let disk = self.0.disk.stats();
         let stuck = disk.stuck.or(disk.is_in_doubt.then(|| IN_DOUBT.into()));

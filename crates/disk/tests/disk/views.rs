@@ -267,12 +267,12 @@ fn a_second_slow_write_passes_the_first_unless_no_serial_order_allows_it() {
 }
 
 #[test]
-fn a_slow_write_lets_the_wal_start_over_and_still_sees_its_own_commit() {
+fn a_slow_write_lets_the_wal_start_over_and_keeps_its_view_through_own_and_peers_writes() {
     let pair = Pair::new();
-    let (host, mut written) = (&pair.here, 10..);
-    host.change_schema("CREATE TABLE blobs (k INTEGER PRIMARY KEY, v)");
-    host.change_schema("CREATE TABLE filler (k INTEGER PRIMARY KEY, v)");
-    host.write("INSERT INTO blobs VALUES (1, zeroblob(100000))").unwrap();
+    let (host, mut written, mut held) = (&pair.here, 10.., None);
+    host.change_schema("CREATE TABLE blobs (k INTEGER PRIMARY KEY, v, filler)");
+    host.write("INSERT INTO blobs (k, v) VALUES (1, zeroblob(100000)), (2, zeroblob(100000))")
+        .unwrap();
     pair.rows();
     // SQLite counts in the WAL's header how often it has started over.
     let salt = || {
@@ -281,13 +281,14 @@ fn a_slow_write_lets_the_wal_start_over_and_still_sees_its_own_commit() {
     };
     let meanwhile = || {
         let before = salt();
-        pair.peer_writes(&["DELETE FROM blobs"]);
+        pair.peer_writes(&["DELETE FROM blobs WHERE k = 1"]);
         wait_until("the WAL has started over", || {
-            let key = written.next().filter(|it| *it < 400).expect("the WAL has passed 400 MB");
-            host.write(&format!("REPLACE INTO filler VALUES ({key} % 4, randomblob(1e6))"))
-                .unwrap();
+            written.next().filter(|it| *it < 400).expect("the WAL has passed 400 MB");
+            // It rewrites a row that the slow write has yet to read, and uses the old pages again.
+            host.write("UPDATE blobs SET filler = randomblob(1e6 + random() % 1e5)").unwrap();
             salt() != before
         });
+        held = Some(host.disk.write(vec!["DELETE FROM blobs".into()], None));
     };
     let run = |disk: &Disk, mut script: Script| {
         let sql =
@@ -296,7 +297,9 @@ fn a_slow_write_lets_the_wal_start_over_and_still_sees_its_own_commit() {
         block_on(disk.run_script(script, Duration::MAX, Vec::new()))
     };
     racing(&host.disk, &[], run, meanwhile).unwrap();
-    assert_eq!((host.rows(), host.number("SELECT sum(v) FROM t")), (1, 1));
+    block_on(held.unwrap()).unwrap();
+    assert_eq!((host.rows(), host.number("SELECT sum(v) FROM t")), (2, 2));
+    assert_eq!(host.number("SELECT count(*) FROM blobs"), 0);
 }
 
 #[test]

@@ -79,6 +79,8 @@ struct Origin {
     fleet_state: FleetState,
     /// The old values of the last slow write.
     before: Option<bytes::Bytes>,
+    /// How much of those it keeps.
+    before_bytes: usize,
 }
 
 impl Origin {
@@ -88,7 +90,7 @@ impl Origin {
         let (name, region, http) = Default::default();
         let info = MemberInfo { name, region, address: ([127, 0, 0, 1], 1).into(), http };
         fleet_state.apply(&author.clone().found(1, FleetId(1), MemberId(1), info));
-        Self { node, twin, author, fleet_state, before: None }
+        Self { node, twin, author, fleet_state, before: None, before_bytes: 1 << 20 }
     }
 
     fn migrate(&mut self, ddl: &str) {
@@ -138,6 +140,7 @@ impl Origin {
     fn write_slowly(&mut self, request: &Request, meanwhile: impl FnMut(&mut Self)) -> Answer {
         let (passing, path) = (Arc::<Passing>::default(), &self.node.path());
         self.node.db.heed(passing.clone());
+        let limits = Limits { before_bytes: self.before_bytes, ..Limits::default() };
         let shared = RefCell::new((self, meanwhile));
         let open = || {
             let (origin, meanwhile) = &mut *shared.borrow_mut();
@@ -147,8 +150,7 @@ impl Origin {
             meanwhile(origin);
             Ok(workspace)
         };
-        let (limits, cancel) =
-            (Limits { before_bytes: 1 << 20, ..Limits::default() }, &Arc::default());
+        let cancel = &Arc::default();
         let local =
             SlowWrite { request, limits, cancel, passing: &passing, path, open: &open }.run();
         let (origin, mut meanwhile) = shared.into_inner();
@@ -424,15 +426,23 @@ fn a_slow_write_with_quick_statements_outlasts_a_new_column() {
 }
 
 #[test]
-fn a_slow_write_that_starts_again_holds_up_only_writes_to_its_own_rows() {
-    let (mut origin, mut passed) = (Origin::new(), Vec::new());
-    origin.write(&FILL).unwrap().unwrap();
-    let upsert =
-        |k| [format!("INSERT INTO t VALUES ({k}, 0, 0) ON CONFLICT DO UPDATE SET a = a + 1")];
-    let both = |it: &mut Origin| passed.push([3, 4].map(|k| it.write(&upsert(k)).is_some()));
-    origin.write_slowly(&request(&upsert(3)), both).unwrap();
-    // At the very end its old values are fixed, so no write may change a column that it writes.
-    assert_eq!(passed, [[true, true], [false, true], [false, false]]);
+fn a_slow_write_that_starts_again_holds_up_only_its_own_rows_and_at_last_the_columns_of_its_undo() {
+    for keeps_old in [false, true] {
+        let (mut origin, mut passed) = (Origin::new(), Vec::new());
+        origin.before_bytes *= usize::from(keeps_old);
+        origin.write(&FILL).unwrap().unwrap();
+        let upsert =
+            |k| [format!("INSERT INTO t VALUES ({k}, 0, 0) ON CONFLICT DO UPDATE SET a = a + 1")];
+        let meanwhile = |it: &mut Origin| {
+            let keys = [3, 4, 10 + passed.len()];
+            passed.push(keys.map(|k| it.write(&upsert(k)).is_some()));
+        };
+        origin.write_slowly(&request(&upsert(3)), meanwhile).unwrap();
+        // At the very end any old values are fixed, so no write may change a column that it writes.
+        assert_eq!(passed, [[true; 3], [false, true, true], [false, !keeps_old, true]]);
+        let other = if keeps_old { "4 7 4 8" } else { "4 8 4 9" };
+        assert_eq!(origin.node.rows("t WHERE k IN (3, 4)"), ["3 2 1 3", other]);
+    }
 }
 
 #[test]
@@ -454,7 +464,16 @@ fn a_slow_write_that_is_passed_sees_all_of_a_peers_transaction_or_none() {
                     origin.hear(&peer);
                 }
                 let has_passed = origin.write(&["UPDATE t SET a = a WHERE k = 2"]).is_some();
-                assert!(has_passed || views > peers_view);
+                // A peer that changes what it scans makes it start again, with no more rounds. Otherwise writes to
+                // what it reads wait only from its last round on.
+                let starts_again = slow[0].contains("FROM u") && views > peers_view;
+                assert!(if starts_again { !has_passed } else { has_passed || views > 2 });
+                let unread = "UPDATE u SET a = a WHERE k = 6";
+                assert!(
+                    slow[0].contains("FROM u")
+                        || slow.len() > 1
+                        || origin.write(&[unread]).is_some()
+                );
             };
             origin.write_slowly(&request(slow), meanwhile).unwrap();
             let found = origin.write(&[format!("SELECT {holds} FROM t")]).unwrap();

@@ -16,6 +16,10 @@ fn for_null<'t>(target: &Option<&'t Target>) -> Option<&'t str> {
     target.filter(|it| it.not_null)?.exact_default.as_deref()
 }
 
+fn or_default(default: &str) -> (String, String) {
+    (" coalesce(".into(), format!(", {default})"))
+}
+
 impl Reader<'_> {
     /// For an `INSERT` that gives these `values` to the `given` columns, whose `list` may have no
     /// tokens. Its query has just been read.
@@ -78,9 +82,7 @@ impl Reader<'_> {
             enclosure.is_needed = true;
             return;
         }
-        let sites = self.flow.arms(value).map(|arm| self.flow.values[arm].place());
-        let sites = Vec::from_iter(sites.filter(|site| !site.is_empty()));
-        sites.into_iter().for_each(|site| self.default_null(site, default));
+        self.calls.extend(self.flow.arms(value).map(|arm| (arm, or_default(default))));
     }
 
     /// For the value or the row that an `UPDATE OR REPLACE` assigns to these columns.
@@ -104,7 +106,7 @@ impl Reader<'_> {
     }
 
     fn default_null(&mut self, site: Range<usize>, default: &str) {
-        let (before, after) = (" coalesce(".into(), format!(", {default})"));
+        let (before, after) = or_default(default);
         self.additions.push((site, Edit { before, instead: None, after }));
     }
 

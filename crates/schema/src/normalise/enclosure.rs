@@ -5,11 +5,13 @@
 
 use std::ops::Range;
 
-use super::flow::{Id, Nature, Role};
+use super::flow::{Id, Nature, Role, Value};
 use super::queries::{Output, Star, StarColumn, Unlisted};
 use super::reader::Reader;
-use super::rewrite::{Edits, edit_at};
+use super::rewrite::{Edits, edit_at, excerpt};
 use crate::error::refuse;
+use crate::lexer::outermost;
+use crate::syntax::Tokens;
 use crate::{Error, quote};
 
 /// The name that an enclosed query gets.
@@ -21,12 +23,17 @@ pub(super) struct Shape {
     pub site: Range<usize>,
     /// Each `SELECT` up to its last result, and each row of a `VALUES` up to its last value.
     pub lists: Vec<Range<usize>>,
-    /// The end of its last arm, if it has several.
-    pub compound_end: Option<usize>,
+    /// The end of its last arm.
+    pub arms_end: usize,
+    pub is_compound: bool,
     /// It has `DISTINCT`.
     pub is_distinct: bool,
     /// It has `UNION` without `ALL`, `INTERSECT` or `EXCEPT`.
     pub merges: bool,
+    /// Its last arm follows a `UNION` without `ALL`.
+    pub ends_with_union: bool,
+    /// Only its first row is used.
+    pub gives_one_row: bool,
 }
 
 impl Shape {
@@ -43,6 +50,42 @@ pub(super) struct Enclosure {
     pub width: usize,
     /// It must be enclosed even if nothing is converted.
     pub is_needed: bool,
+}
+
+/// Every edit around a value in its own place must pass here. It is refused if the value's query would miss its
+/// affinity or its collation. With `retypes` it is to be compared in a stored form, which has no collation.
+pub(super) fn check_in_place(value: &Value, text: Tokens, retypes: bool) -> Result<(), Error> {
+    check_affinity(value, text, retypes)?;
+    // A JSON list's column has the default collation, which only another arm's could displace.
+    let is_listed = value.nature == Nature::Given && !value.has_parts();
+    let has_collation =
+        is_cast(text) || value.role == Role::Name && (value.is_in_compound || !is_listed);
+    if value.is_collated && has_collation && !retypes {
+        refuse!(
+            "{} must be converted, and its query also merges, groups or sorts rows by it. \
+                 Select it from a subquery that does that",
+            excerpt(text)
+        );
+    }
+    Ok(())
+}
+
+fn check_affinity(value: &Value, text: Tokens, retypes: bool) -> Result<(), Error> {
+    let is_subquery = value.has_parts() && text.first().is_some_and(|it| it.is("("));
+    let is_column = value.role == Role::Name;
+    let is_plain = value.nature.is_stored() || !retypes;
+    if value.alias_uses > 0 && (is_cast(text) || is_plain && (is_column || is_subquery)) {
+        refuse!(
+            "{} must be converted, and its query also uses it by its alias. Repeat the \
+                 expression in place of the alias",
+            excerpt(text)
+        );
+    }
+    Ok(())
+}
+
+fn is_cast(text: Tokens) -> bool {
+    text.first().is_some_and(|it| it.is("CAST"))
 }
 
 impl Reader<'_> {
@@ -110,33 +153,46 @@ impl Enclosure {
         let site = self.shape.site.clone();
         // SQLite gives a subquery's column one affinity, and a REAL one turns its integers into reals.
         // It gives none if an arm has a call there, or to a result behind a `+`.
-        if let Some(end) = self.shape.compound_end {
+        let (end, values) =
+            (self.shape.arms_end, self.results.iter().map(|&id| &reader.flow.values[id]));
+        let mixed = Vec::from_iter(values.filter(|it| it.belies_affinity));
+        let is_sorted = reader.tokens[end..site.end].first().is_some_and(|it| it.is("ORDER"));
+        let adds_arm = self.shape.is_compound || !mixed.is_empty() && !is_sorted;
+        if adds_arm {
             let calls = vec!["abs(NULL)"; self.width].join(", ");
-            edit_at(edits, site.start..end).after += &format!(" UNION ALL SELECT {calls} WHERE 0 ");
+            // SQLite does not sort a query for one row if its last operator is `UNION`.
+            let operator = if self.shape.ends_with_union { "UNION" } else { "UNION ALL" };
+            edit_at(edits, site.start..end).after +=
+                &format!(" {operator} SELECT {calls} WHERE 0 ");
             // So each of its sort terms becomes a result's number.
             let terms = reader.repeats.iter().filter(|it| (end..site.end).contains(&it.0.start));
             terms.for_each(|it| _ = edit_at(edits, it.0.clone()));
         }
-        for &id in self.results.iter().filter(|_| self.shape.compound_end.is_none()) {
-            let own = reader.flow.values[id].place();
-            let text = &reader.tokens[own.clone()];
-            let has_arms = text.iter().any(|it| it.is_any(&["UNION", "VALUES"]));
-            if has_arms && reader.is_subquery(id) {
-                if reader.flow.values[id].alias_uses > 0 {
-                    refuse!(
-                        "a result that is a compound subquery cannot be both stored and used by \
-                         its alias. Repeat the subquery in place of the alias"
-                    );
-                }
-                edit_at(edits, own).wrap((" +".into(), " ".into()));
+        for value in mixed.into_iter().filter(|_| !adds_arm) {
+            if value.site.is_empty() {
+                refuse!("the columns of this * cannot be converted. List them by name");
             }
+            // A `+` keeps the collation.
+            check_affinity(value, &reader.tokens[value.place()], false)?;
+            edit_at(edits, value.place()).wrap((" +".into(), " ".into()));
         }
-        let names = Vec::from_iter((0..self.width).map(place)).join(", ");
-        // Without the condition, an `ON CONFLICT` would be read as a join's.
-        edit_at(edits, site).wrap((
-            format!(" WITH {ENCLOSED} ({names}) AS ("),
-            format!(") SELECT {list} FROM {ENCLOSED} WHERE 1 "),
-        ));
+        let has_limit = outermost(&reader.tokens[site.clone()]).any(|(_, it)| it.is("LIMIT"));
+        let limit = if self.shape.gives_one_row && !has_limit { " LIMIT 1" } else { "" };
+        let names = Vec::from_iter((0..self.width).map(place));
+        let has_later_rows =
+            outermost(&reader.tokens[site.clone()]).skip(1).any(|(_, it)| it.is("VALUES"));
+        // Without the last condition, an `ON CONFLICT` would be read as a join's.
+        edit_at(edits, site).wrap(if has_later_rows {
+            // After a `WITH`, SQLite gives those rows a collation, which displaces a later arm's.
+            let head = format!("SELECT abs(NULL) AS {} WHERE 0", names.join(", abs(NULL) AS "));
+            (
+                format!(" SELECT {list} FROM ({head} UNION ALL SELECT * FROM ("),
+                format!("{limit})) WHERE 1 "),
+            )
+        } else {
+            let before = format!(" WITH {ENCLOSED} ({}) AS (", names.join(", "));
+            (before, format!("{limit}) SELECT {list} FROM {ENCLOSED} WHERE 1 "))
+        });
         Ok(())
     }
 }

@@ -252,6 +252,8 @@ impl Reader<'_> {
             let outputs = self.subquery(false)?;
             let (stays, value) =
                 (self.has_reused_result(&outputs), self.result(&outputs, start..self.at));
+            self.flow.values[value].belies_affinity = self.shape.lists.len() > 1
+                || outputs.iter().any(|it| self.flow.values[it.value].belies_affinity);
             if stays {
                 self.flow.values[value].role = Role::Tested;
             }
@@ -275,6 +277,7 @@ impl Reader<'_> {
         self.expect(")")?;
         let nature = if is_integer { Nature::NUMBER } else { Nature::Computed };
         let result = self.computed(start, nature, &[value]);
+        self.casts.insert(result, value);
         Ok(self.note_operation(start, &[value], result))
     }
 

@@ -143,6 +143,14 @@ pub(super) struct Value {
     pub is_reused: bool,
     /// How many expressions have its alias.
     pub alias_uses: u32,
+    /// It is a result that its query compares with other rows', to merge, group or sort them.
+    pub is_collated: bool,
+    /// It is a result of one arm among several.
+    pub is_in_compound: bool,
+    /// It is a compound subquery, or names one. That has one arm's affinity, and may have another's value.
+    pub belies_affinity: bool,
+    /// It names a date, whose text a function or an operator reads.
+    pub is_read_as_date: bool,
 }
 
 impl Value {
@@ -190,6 +198,11 @@ impl Flow {
             stands_in: false,
             is_reused: false,
             alias_uses: 0,
+            is_collated: false,
+            is_in_compound: false,
+            belies_affinity: (role == Role::Name || site.is_empty())
+                && parts.iter().any(|&it| self.values[it].belies_affinity),
+            is_read_as_date: false,
         });
         self.values.len() - 1
     }
@@ -247,6 +260,27 @@ impl Flow {
         self.values[id].is_reused || self.arms(id).any(|arm| self.values[arm].is_reused)
     }
 
+    /// Notes that a result's query compares it with other rows', in every arm.
+    pub fn collate(&mut self, id: Id) {
+        self.walk(id, |it| {
+            !std::mem::replace(&mut it.is_collated, true)
+                && it.role == Role::Choice
+                && it.site.is_empty()
+        });
+    }
+
+    /// The names that are read as dates, though another use has given those dates a time.
+    pub fn dates_to_restore(&self) -> Vec<&Value> {
+        // A value comes after its parts.
+        let (mut has_time, mut found) = (Vec::with_capacity(self.values.len()), Vec::new());
+        for (id, value) in self.values.iter().enumerate() {
+            let inherits = self.parts(id).any(|part| has_time[part]);
+            has_time.push(inherits || value.compared.is_some_and(|it| it.kind > Type::Date));
+            found.extend((inherits && value.is_read_as_date).then_some(value));
+        }
+        found
+    }
+
     /// Visits a value, and the parts of each value for which `visit` says so.
     fn walk(&mut self, id: Id, mut visit: impl FnMut(&mut Value) -> bool) {
         let (mut next, mut pending) = (Some(id), Vec::new());
@@ -268,7 +302,7 @@ impl Flow {
         if self.nature(id).kind().is_none() {
             self.keep_text(id);
         } else if self.nature(id).fits(Type::Date) && self.values[id].role == Role::Name {
-            self.keep_date(id);
+            self.values[id].is_read_as_date = true;
         }
     }
 

@@ -64,12 +64,14 @@ impl Reader<'_> {
             };
             if let Some(output) = output.filter(|_| site.len() == 1) {
                 it.flow.values[output.value].is_reused = true;
+                it.flow.collate(output.value);
             }
             // A term that is only an alias does not depend on its result's affinity.
             if site.len() == 1 && it.flow.values[own].role == Role::Name {
                 let result = it.flow.parts(own).find(|&id| it.flow.values[id].alias_uses > 0);
                 if let Some(id) = result.filter(|&id| outputs.iter().any(|it| it.value == id)) {
                     it.flow.values[id].alias_uses -= 1;
+                    it.flow.collate(id);
                 }
             }
             let output = output.filter(|_| is_single);

@@ -214,16 +214,23 @@ impl Reader<'_> {
             while it.eat_any(&["UNION", "INTERSECT", "EXCEPT"]) {
                 compares |= !it.tokens[it.at - 1].is("UNION");
                 shape.merges |= !it.eat(&["ALL"]);
+                shape.ends_with_union = it.tokens[it.at - 1].is("UNION");
                 it.scopes.pop();
                 arms.push(it.arm(false, &mut shape)?);
-                shape.compound_end = Some(it.at);
             }
+            (shape.arms_end, shape.is_compound) = (it.at, arms.len() > 1);
             it.spend(arms.len() * arms[0].len())?;
             let mut outputs = arms[0].clone();
             for (at, output) in outputs.iter_mut().enumerate().filter(|_| arms.len() > 1) {
                 let values: Vec<_> = arms.iter().filter_map(|it| Some(it.get(at)?.value)).collect();
                 output.value = it.flow.choice(0..0, &values);
                 it.flow.values[output.value].is_reused = it.sees(&["ORDER", "BY"]);
+                for arm in Vec::from_iter(it.flow.arms(output.value)) {
+                    it.flow.values[arm].is_in_compound = true;
+                }
+                if shape.merges || it.sees(&["ORDER", "BY"]) {
+                    it.flow.collate(output.value);
+                }
                 if shape.merges {
                     it.flow.sort_by(output.value, !compares);
                 }
@@ -252,6 +259,7 @@ impl Reader<'_> {
         })?;
         for output in outputs.iter().filter(|_| is_distinct) {
             self.flow.sort_by(output.value, true);
+            self.flow.collate(output.value);
         }
         self.clause("WHERE")?;
         if self.eat(&["GROUP", "BY"]) {

@@ -3,6 +3,7 @@
 //! It need not reject all that SQLite rejects. This file parses writes. `queries`, `sources` and
 //! `ordering` parse a `SELECT`, and `expressions` the rest.
 
+use std::collections::HashMap;
 use std::ops::Range;
 
 use meshrow_values::{Type, normalise};
@@ -41,8 +42,13 @@ pub(super) struct Reader<'t> {
     pub named: Vec<Named>,
     /// That of the last query which has been read to its end.
     pub shape: Shape,
-    /// The edits that convert nothing, such as those that give a write its defaults.
+    /// The edits that convert nothing, such as those that give a write its defaults. None goes around a
+    /// query's result.
     pub additions: Vec<(Range<usize>, Edit)>,
+    /// The calls that go around single values without converting them: the text before each, and after it.
+    pub calls: Vec<(Id, (String, String))>,
+    /// Each cast's operand.
+    pub casts: HashMap<Id, Id>,
     /// The arguments of the functions that make JSON of their arguments.
     pub embedded: Vec<Id>,
     /// The result columns that take their names from their text.
@@ -86,6 +92,8 @@ impl<'t> Reader<'t> {
             named: Vec::new(),
             shape: Shape::default(),
             additions: Vec::new(),
+            calls: Vec::new(),
+            casts: HashMap::new(),
             embedded: Vec::new(),
             unnamed,
             joins_date_to_time: false,
@@ -367,6 +375,7 @@ impl<'t> Reader<'t> {
         }
         self.expect("(")?;
         let outputs = self.subquery(false)?;
+        self.shape.gives_one_row = true;
         Ok(self.enclose(&outputs, self.shape.drops_duplicates()))
     }
 

@@ -9,6 +9,7 @@ use meshrow_model::Params;
 use meshrow_values::{Type, is_inexact_key, normalise, time_bound};
 
 use super::clock::{Clock, Wording, sharpen};
+use super::enclosure::check_in_place;
 use super::flow::{Comparison, Nature, Role, Storage, Value};
 use super::queries::Unlisted;
 use super::reader::Reader;
@@ -188,6 +189,13 @@ pub(super) fn rewrite(
         if reader.flow.is_ddl { Wording::Portable } else { Wording::Exact },
         &mut edits,
     );
+    let to_date = (" replace(".into(), ", ' 00:00:00', '')".into());
+    let dates = reader.flow.dates_to_restore().into_iter().map(|it| (it, &to_date));
+    let calls = reader.calls.iter().map(|(id, call)| (&reader.flow.values[*id], call));
+    for (value, call) in dates.chain(calls).filter(|it| !it.0.site.is_empty()) {
+        check_in_place(value, &reader.tokens[value.place()], false)?;
+        edit_at(&mut edits, value.place()).wrap(call.clone());
+    }
     for (site, Edit { before, instead, after }) in &reader.additions {
         let edit = edits.entry((site.start, Reverse(site.end))).or_default();
         edit.wrap((before.clone(), after.clone()));
@@ -319,15 +327,8 @@ impl Rewriter<'_> {
                 }
             }
         }
-        // Most such results are converted around their queries.
-        let has_affinity = value.role == Role::Name && value.nature.is_stored()
-            || text.first().is_some_and(|it| it.is("CAST"));
-        if value.alias_uses > 0 && has_affinity && !edit.is_empty() {
-            refuse!(
-                "{} must be converted, and its query also uses it by its alias. Repeat the \
-                 expression in place of the alias",
-                excerpt(text)
-            );
+        if !edit.is_empty() {
+            check_in_place(value, text, compared.is_some())?;
         }
         Ok(edit)
     }
@@ -416,7 +417,7 @@ fn in_ddl(step: Step, value: &Value, text: Tokens) -> Result<(String, String), E
     )
 }
 
-fn excerpt(text: Tokens) -> String {
+pub(super) fn excerpt(text: Tokens) -> String {
     render(&text[..text.len().min(20)]).chars().take(100).collect()
 }
 

@@ -62,10 +62,8 @@ pub fn init(args: InitArgs) -> anyhow::Result<()> {
 
 /// Logs to standard error, at the levels in `MESHROW_LOG`.
 fn start_logs(format: LogFormat) -> anyhow::Result<()> {
-    let levels = match std::env::var(crate::variables::LOG) {
-        Ok(levels) => levels.parse().map_err(|error| anyhow::anyhow!("MESHROW_LOG: {error}"))?,
-        Err(_) => Targets::new().with_default(LevelFilter::INFO),
-    };
+    let levels = log_levels(std::env::var(crate::variables::LOG).unwrap_or_default().trim());
+    let levels = levels.map_err(|error| anyhow::anyhow!("MESHROW_LOG: {error}"))?;
     log_queue::start()?;
     let lines = tracing_subscriber::fmt::layer()
         .with_writer(|| log_queue::Lines)
@@ -76,4 +74,15 @@ fn start_logs(format: LogFormat) -> anyhow::Result<()> {
         LogFormat::Json => logs.with(lines.json().flatten_event(true)).init(),
     }
     Ok(())
+}
+
+fn log_levels(text: &str) -> anyhow::Result<Targets> {
+    if text.is_empty() {
+        return Ok(Targets::new().with_default(LevelFilter::INFO));
+    }
+    // A misspelt level would pass for a target, and silence all others.
+    for word in text.split(',').filter(|it| !it.contains('=') && !it.starts_with("meshrow")) {
+        word.parse::<LevelFilter>()?;
+    }
+    Ok(text.parse()?)
 }

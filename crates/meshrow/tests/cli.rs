@@ -412,3 +412,13 @@ fn a_misspelt_variable_is_refused() {
     assert!(refusal.contains("write MESHROW_STRICT"), "{refusal}");
     assert!(init("MESHROW_SERVICE_HOST").status.success());
 }
+
+#[test]
+fn no_wrong_log_level_silences_the_log() {
+    let dir = tempfile::tempdir().unwrap();
+    for (levels, words) in [("warning", "error: MESHROW_LOG"), ("", "founded")] {
+        let mut init = Command::new(BINARY);
+        let output = init.current_dir(&dir).arg("init").env("MESHROW_LOG", levels).output();
+        assert!(String::from_utf8(output.unwrap().stderr).unwrap().contains(words), "{levels}");
+    }
+}

@@ -43,7 +43,10 @@ pub fn find(
 ) -> Result<Vec<Change>> {
     let forms = target.regular_columns();
     let is_required = |it: &&meshrow_schema::Column| {
-        it.not_null && it.default.is_none() && it.generated.is_none() && table.rows > 0
+        it.not_null
+            && it.default.as_ref().is_none_or(|it| it.eq_ignore_ascii_case("NULL"))
+            && it.generated.is_none()
+            && table.rows > 0
     };
     if let Some(own) = target.columns.iter().filter(is_required).find(|it| !table.has(&it.name)) {
         bail!(

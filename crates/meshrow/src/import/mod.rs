@@ -74,7 +74,9 @@ pub fn run(args: Args) -> anyhow::Result<()> {
             bar.set_message(table.name.clone());
             let before = copied;
             let columns: Vec<_> = table.columns.iter().map(|name| quote(name)).collect();
-            let head = format!("INSERT INTO {} ({})", quote(&table.name), columns.join(", "));
+            // In the clause that overwrites, a table of this name would hide the new row.
+            let alias = if table.name.eq_ignore_ascii_case("excluded") { " AS own" } else { "" };
+            let head = format!("INSERT INTO {}{alias} ({})", quote(&table.name), columns.join(", "));
             let tail = live.table(&table.name).map(|it| overwriting(table, it));
             let tail = tail.filter(|_| args.replace).unwrap_or_default();
             let mut sender = Sender::new(&client);
@@ -193,6 +195,12 @@ fn check_backup(path: &Path) -> anyhow::Result<()> {
 fn check_values(source: &Source, live: &Catalog, convert: bool) -> anyhow::Result<Vec<String>> {
     let mut all = Vec::new();
     for table in &source.tables {
+        let is_view = live.views.iter().any(|it| it.name.eq_ignore_ascii_case(&table.name));
+        ensure!(
+            !is_view,
+            "{} is a view in the fleet. Drop it, or leave it out with --table",
+            table.name
+        );
         let ddl = source.objects.iter().find(|it| it.table == table.name).map(|it| &it.sql);
         // A table that cannot replicate is refused when it is created.
         let planned = Catalog::from_ddl(ddl.as_slice()).unwrap_or_default();

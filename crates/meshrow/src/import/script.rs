@@ -12,7 +12,18 @@ use rusqlite::hooks::{AuthAction, AuthContext, Authorization};
 use rusqlite::limits::Limit;
 
 const CHUNK_BYTES: usize = 1 << 20;
-const HEEDED_PRAGMAS: [&str; 2] = ["ignore_check_constraints", "writable_schema"];
+/// Those that can change which rows a script leaves.
+const HEEDED_PRAGMAS: &[&str] = &[
+    "case_sensitive_like",
+    "defer_foreign_keys",
+    "foreign_keys",
+    "ignore_check_constraints",
+    "legacy_alter_table",
+    "query_only",
+    "recursive_triggers",
+    "reverse_unordered_selects",
+    "writable_schema",
+];
 
 /// The text of a file's first `bytes`.
 pub fn start_of(path: &Path, bytes: usize) -> Result<String> {
@@ -77,7 +88,9 @@ pub fn open(database: &Path) -> Result<Connection> {
     )?;
     conn.set_limit(Limit::SQLITE_LIMIT_ATTACHED, 0)?;
     conn.authorizer(Some(|context: AuthContext| match context.action {
-        AuthAction::Pragma { pragma_name, .. } if !HEEDED_PRAGMAS.contains(&pragma_name) => {
+        AuthAction::Pragma { pragma_name, .. }
+            if !HEEDED_PRAGMAS.contains(&&*pragma_name.to_ascii_lowercase()) =>
+        {
             Authorization::Ignore
         }
         _ => Authorization::Allow,
@@ -89,7 +102,7 @@ pub fn open(database: &Path) -> Result<Connection> {
 fn run_statements(conn: &Connection, text: &str, is_last: bool) -> Result<usize, (usize, String)> {
     let run = |head: &[Token], end: usize| {
         let outcome = match conn.execute_batch(&text[head[0].offset..end]) {
-            _ if head[0].is("ROLLBACK") => {
+            _ if head[0].is("ROLLBACK") && !head.iter().any(|it| it.is("TO")) => {
                 Err("it ends in ROLLBACK, as a dump does that has failed".to_owned())
             }
             Err(rusqlite::Error::SqlInputError { msg, .. }) => Err(format!("{msg:.300}")),

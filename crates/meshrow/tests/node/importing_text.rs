@@ -305,3 +305,14 @@ fn text_that_is_not_utf8_and_a_negative_zero_survive_every_export() {
         }
     }
 }
+
+#[test]
+#[should_panic(expected = "the values have changed")]
+fn known_issue_that_csv_for_spreadsheets_does_not_come_back_the_same() {
+    let shop = Shop::open();
+    shop.create("id INTEGER PRIMARY KEY, v");
+    shop.node.http.write("INSERT INTO t VALUES (1, '=1+1'), (2, '7')").ok();
+    let before = shop.values();
+    shop.reload("csv", &[]).unwrap();
+    assert_eq!(shop.values(), before, "the values have changed");
+}

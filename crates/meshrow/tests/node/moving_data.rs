@@ -368,11 +368,7 @@ fn a_restore_that_is_cut_short_starts_no_node_and_can_be_run_again() {
         assert!(!Command::new("sh").current_dir(&temp).args(script).status().unwrap().success());
         fs::create_dir_all(temp.path().join("away")).unwrap();
 
-        let node = process::meshrow("node", &dir, &[]);
-        let log = Command::new("timeout").args(["60", BINARY]).args(node.get_args()).output();
-        let log = String::from_utf8(log.unwrap().stderr).unwrap();
-        assert!(log.contains("half restored"), "{log}");
-
+        assert_starts_no_node(&dir);
         meshrow(temp.path(), &words).unwrap();
         let node = Process::start(&dir, &[]);
         node.http.await_health();
@@ -380,4 +376,72 @@ fn a_restore_that_is_cut_short_starts_no_node_and_can_be_run_again() {
         drop(node);
         fs::remove_dir_all(temp.path().join("away")).unwrap();
     }
+}
+
+/// Gives the outcome of importing a script with `--replace`.
+fn import_script(fleet: &TestFleet, script: &str) -> Result<String, String> {
+    let temp = tempfile::tempdir().unwrap();
+    fs::write(temp.path().join("old.sql"), script).unwrap();
+    meshrow(temp.path(), &format!("import old.sql --replace --url {}", fleet.n(0).url))
+}
+
+#[test]
+fn an_imported_script_has_its_pragmas_and_savepoints_heeded() {
+    let fleet = TestFleet::up(1, 1);
+    let script = "PRAGMA Foreign_Keys = ON; PRAGMA case_sensitive_like = ON;
+        CREATE TABLE owners (name PRIMARY KEY); INSERT INTO owners VALUES ('a'), ('A');
+        CREATE TABLE items (id INTEGER PRIMARY KEY, value REFERENCES owners ON DELETE CASCADE);
+        INSERT INTO items VALUES (1, 'a'), (2, 'A'); DELETE FROM owners WHERE name LIKE 'a';";
+    for end in ["", "SAVEPOINT s; DELETE FROM items; ROLLBACK TO s; RELEASE s"] {
+        import_script(&fleet, &format!("{script}{end}")).unwrap();
+        assert_eq!(fleet.n(0).rows("SELECT * FROM items"), json!([[2, "A"]]));
+    }
+}
+
+#[test]
+fn an_imported_script_overwrites_a_table_named_excluded() {
+    let fleet = TestFleet::up(1, 1);
+    for value in [1, 2] {
+        let table = "CREATE TABLE Excluded (k PRIMARY KEY, v)";
+        import_script(&fleet, &format!("{table}; INSERT INTO excluded VALUES (0, {value})"))
+            .unwrap();
+        assert_eq!(fleet.n(0).rows("SELECT v FROM excluded"), json!([[value]]));
+    }
+}
+
+#[test]
+fn an_imported_script_writes_nothing_if_a_later_table_cannot_take_its_rows() {
+    let fleet = TestFleet::up(1, 1);
+    fleet.n(0).migrate("CREATE VIEW seen AS SELECT 1 AS k").ok();
+    fleet.n(0).migrate("CREATE TABLE wider (k PRIMARY KEY, v NOT NULL DEFAULT NULL)").ok();
+    for name in ["seen", "wider"] {
+        let script = format!(
+            "CREATE TABLE items (id INTEGER PRIMARY KEY); INSERT INTO items VALUES (1);
+             CREATE TABLE {name} (k PRIMARY KEY); INSERT INTO {name} VALUES (1)"
+        );
+        assert!(import_script(&fleet, &script).unwrap_err().contains("nothing was imported"));
+        assert_eq!(fleet.n(0).count(), 0);
+    }
+}
+
+#[test]
+fn an_interrupted_founding_does_not_rejoin_its_old_fleet() {
+    let temp = tempfile::tempdir().unwrap();
+    let (dir, again) = (temp.path().join("node"), "init --from-existing --dir node");
+    meshrow(temp.path(), "init --dir node").unwrap();
+    // The new log begins as a file of this name, once the versions have been forgotten.
+    let obstacle = dir.join("log/0000000000000000.tmp");
+    fs::create_dir(&obstacle).unwrap();
+    meshrow(temp.path(), again).unwrap_err();
+    fs::remove_dir(obstacle).unwrap();
+    assert_starts_no_node(&dir);
+    meshrow(temp.path(), again).unwrap();
+    Process::start(&dir, &[]).http.await_health();
+}
+
+fn assert_starts_no_node(dir: &Path) {
+    let node = process::meshrow("node", dir, &[]);
+    let log = Command::new("timeout").args(["60", BINARY]).args(node.get_args()).output();
+    let log = String::from_utf8(log.unwrap().stderr).unwrap();
+    assert!(log.contains("half restored"), "{log}");
 }

@@ -12,4 +12,4 @@ the value's affinity or collation.
 **Cost.** Such an upsert is refused if it takes `json_each`'s `value` and also uses it by an alias, or merges it with another arm. `json(excluded.c)` avoids that.
 
 **Test.** `copied::an_upsert_that_builds_json_stores_what_sqlite_stores_or_is_refused` compares random upserts with plain SQLite.
-After the fix, 20,000 of its seeds passed, as did 600 new seeds of `crates/disk/tests/serial` (700000..700600). Those took about 5 s each on a busy machine.
+After the fix, 20,000 of its seeds passed, as did 1,000 new seeds of `crates/disk/tests/serial` (within 700000..701100). Those took about 5 s each on a busy machine.

@@ -19,6 +19,7 @@ use tokio::io::AsyncWriteExt;
 use tokio::sync::watch;
 use tokio::time::timeout;
 
+use super::confirmed::take_piece;
 use super::connection::Connection;
 use super::reply::{self, Failure, JSON, NDJSON};
 use super::routes::{Asking, QUERIES, TRANSACTIONS, transaction_options};
@@ -226,10 +227,12 @@ impl<'a> Shortcut<'a> {
         self.put(&["content-length: ", itoa::Buffer::new().format(body.len()), "\r\ndate: "]);
         with_date(|date| self.put(&[date, "\r\n\r\n"]));
         if body.len() <= MOST_BYTES {
-            self.out.extend_from_slice(&std::mem::take(&mut body));
+            self.out.extend_from_slice(&take_piece(&mut body).ok()?);
         }
         stream.write_all(&self.out).await.ok()?;
-        stream.write_all(&body).await.ok()?;
+        while !body.is_empty() {
+            stream.write_all(&take_piece(&mut body).ok()?).await.ok()?;
+        }
         stream.flush().await.ok()?;
         if is_last {
             return stream.shutdown().await.ok().and(None);

@@ -42,9 +42,8 @@ pub fn tree_pages(
                 left.push((node.children(&bytes), is_schema));
             } else if is_schema {
                 for cell in 0..node.cells {
-                    let row = node.record(&bytes, cell, count, &read)?;
-                    let root = record::values(&row).nth(3).and_then(|it| it.as_i64().ok());
-                    left.extend(root.map(|root| (vec![root as u32], false)));
+                    let root = node.root_in(&bytes, cell, count, &read)?;
+                    left.extend(root.map(|(root, _)| (vec![root], false)));
                 }
             } else {
                 break;
@@ -80,9 +79,27 @@ impl LoosePage {
         (rest.bytes > 0).then_some((rest.first, rest.bytes))
     }
 
-    fn children(&self, bytes: &[u8]) -> Vec<u32> {
+    /// The pages below it in its tree.
+    pub fn children(&self, bytes: &[u8]) -> Vec<u32> {
+        if self.format.is_leaf {
+            return Vec::new();
+        }
         let places = (0..self.cells).filter_map(|cell| Some(self.body_at(bytes, cell)? - 4));
         places.chain([self.start + RIGHT]).filter_map(|at| get32(bytes, at)).collect()
+    }
+
+    /// The root page that a cell of the schema names, and whether that is an index's.
+    pub fn root_in(
+        &self,
+        bytes: &[u8],
+        cell: usize,
+        count: usize,
+        read: impl Fn(u32) -> io::Result<Vec<u8>>,
+    ) -> io::Result<Option<(u32, bool)>> {
+        let row = self.record(bytes, cell, count, read)?;
+        let mut values = record::values(&row);
+        let is_index = values.next().is_some_and(|it| it.as_str() == Ok("index"));
+        Ok(values.nth(2).and_then(|it| it.as_i64().ok()).map(|root| (root as u32, is_index)))
     }
 
     /// A cell's record, up to any damage, in a file of `count` pages.

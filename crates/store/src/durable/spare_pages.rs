@@ -117,10 +117,11 @@ fn survey<'a>(sound: &impl Sound<'a>, pages: u32) -> Option<Survey> {
     };
     let mut objects = Vec::new();
     mark(walk(sound, 1, pages, |leaf, bytes| {
-        let object = |cell| object(&record(sound, leaf, bytes, cell)?);
+        let read = |page| Ok(sound(page).ok_or(io::ErrorKind::InvalidData)?.to_vec());
+        let object = |cell| leaf.root_in(bytes, cell, pages as usize, read).ok()?;
         (0..leaf.cells).try_for_each(|cell| object(cell).map(|it| objects.push(it)))
     })?)?;
-    for (is_index, root) in objects.into_iter().filter(|(_, root)| *root > 0) {
+    for (root, is_index) in objects.into_iter().filter(|(root, _)| *root > 0) {
         match walk(sound, root, pages, |_, _| Some(())) {
             Some(tree) => mark(tree)?,
             None if is_index => spoilt_roots.push(root),
@@ -146,7 +147,7 @@ fn walk<'a>(
         for cell in 0..node.cells {
             all.extend(overflow(sound, &node, bytes, cell)?);
         }
-        match children(&node, page, bytes) {
+        match node.children(bytes) {
             children if children.is_empty() => visit_leaf(&node, bytes)?,
             children => due.extend(children),
         }
@@ -164,46 +165,6 @@ fn overflow<'a>(
     let (mut next, len) = node.overflow(bytes, cell).unwrap_or_default();
     let step = |_| sound(next).map(|page| std::mem::replace(&mut next, link(page)));
     (0..len.div_ceil(bytes.len() - 4)).map(step).collect()
-}
-
-/// A row of the schema. Other bytes may follow it.
-fn record<'a>(
-    sound: &impl Sound<'a>,
-    leaf: &LoosePage,
-    bytes: &[u8],
-    cell: usize,
-) -> Option<Vec<u8>> {
-    let mut body = bytes.get(leaf.body_at(bytes, cell)?..)?;
-    let (len, _rowid) = (take_number(&mut body)?, take_number(&mut body)?);
-    let outside = leaf.overflow(bytes, cell).map_or(0, |(_, len)| len);
-    let mut record = body.get(..len.checked_sub(outside)?)?.to_vec();
-    for page in overflow(sound, leaf, bytes, cell)? {
-        record.extend_from_slice(&sound(page)?[4..]);
-    }
-    Some(record)
-}
-
-/// Whether a row of the schema is an index, and its root page. That follows its type and two names.
-fn object(record: &[u8]) -> Option<(bool, u32)> {
-    let mut types = record;
-    let [start, kind, name, table, root] = [(); 5].map(|()| take_number(&mut types));
-    let mut values = record.get(start?..)?;
-    let mut text = |code: usize| values.split_off(..code.checked_sub(13)? / 2);
-    let (kind, ..) = (text(kind?)?, text(name?)?, text(table?)?);
-    let root = match root? {
-        len @ 0..=4 => header::get(values.get(..len)?, 0..len),
-        // The constant 0.
-        8 => 0,
-        _ => return None,
-    };
-    Some((kind == b"index", root))
-}
-
-/// SQLite's variable-length integer, if it is below 2^56.
-fn take_number(input: &mut &[u8]) -> Option<usize> {
-    let last = input.iter().take(8).position(|byte| *byte < 0x80)?;
-    let digits = input.split_off(..=last)?.iter();
-    Some(digits.fold(0, |number, byte| number << 7 | usize::from(byte & 0x7f)))
 }
 
 fn empty_index(size: usize) -> Vec<u8> {
@@ -226,13 +187,4 @@ fn list_as_free(free: &[u32], first: &mut [u8]) -> Vec<(u32, Vec<u8>)> {
     header::set(first, header::FIRST_TRUNK, next);
     header::set(first, header::FREE_PAGES, free.len() as u32);
     trunks
-}
-
-/// The pages below this one in its tree. A leaf's flags have the bit 8.
-fn children(node: &LoosePage, page: u32, bytes: &[u8]) -> Vec<u32> {
-    const LAST_CHILD: usize = 8;
-    let start = if page == 1 { header::BYTES } else { 0 };
-    let places = (0..node.cells).filter_map(|cell| node.body_at(bytes, cell)?.checked_sub(4));
-    let places = places.chain([start + LAST_CHILD]).take_while(|_| bytes[start] & 8 == 0);
-    places.map(|at| link(&bytes[at..])).collect()
 }

@@ -135,7 +135,7 @@ impl PageSnapshot {
         Ok(())
     }
 
-    /// Checks every page that is in use. `pause` is called after each part, and may end the check
+    /// Checks every page. `pause` is called after each part, and may end the check
     /// by giving false.
     pub fn verify(&self, mut pause: impl FnMut() -> bool) -> Result<()> {
         let (mut part, mut asked) = (vec![0; WRITE_BYTES], 0);
@@ -143,8 +143,26 @@ impl PageSnapshot {
             let until = offset as usize + READ_AHEAD;
             ask_for(&self.main, std::mem::replace(&mut asked, until)..until);
             self.read(offset, &mut part).map_err(damage_or_failure)?;
+            let pages =
+                ((offset / self.page_bytes()) as u32 + 1..).take(part.len() / self.page_size);
+            pages.filter(|page| self.is_free(*page)).try_for_each(|page| self.verify_free(page))?;
         }
         Ok(())
+    }
+
+    /// A free page is not set aside, so it is checked as the file has it now.
+    fn verify_free(&self, page: u32) -> Result<()> {
+        let (checksums, mut bytes) = (self.main.checksums(), vec![0; self.page_size]);
+        let (_writing, at) = (checksums.writing.lock(), u64::from(page - 1) * self.page_bytes());
+        match self.main.file().read_exact_at(&mut bytes, at) {
+            Err(error) if error.kind() == io::ErrorKind::UnexpectedEof => return Ok(()),
+            other => other?,
+        }
+        let is_sound = checksums.is_page_sound(page, Some(&bytes), None);
+        if is_sound || self.spoiled.get().is_some() || self.checksum_of(page).is_none() {
+            return Ok(());
+        }
+        Err(Error::Damaged(format!("the free page {page} does not match its checksum")))
     }
 
     /// Fails if a copy of this many of the log's pages would take room that their checkpoint needs.

@@ -1,7 +1,7 @@
 //! A bit flips in a file after the node has checked and mapped it.
 
 use std::fs;
-use std::io::{Read, Write};
+use std::io::{BufRead, BufReader, Read, Write};
 use std::net::TcpStream;
 use std::path::PathBuf;
 use std::thread;
@@ -33,12 +33,18 @@ fn flip_mapped(fleet: &TestFleet, (end, text): (&str, &str)) -> bool {
     paths.filter(has_text).inspect(|path| flip_in(path, LATE.as_bytes(), 0, 1)).count() > 0
 }
 
-/// Sends a request, flips the late value while the reply waits to be read, and then reads it.
-fn assert_reply_lacks_a_flip(fleet: &TestFleet, target: &str, body: &str, file: (&str, &str)) {
-    let mut stream = TcpStream::connect(fleet.n(0).url.trim_start_matches("http://")).unwrap();
-    let head = "host: localhost\r\nconnection: close\r\ncontent-type: application/json";
-    write!(stream, "{target} HTTP/1.1\r\n{head}\r\ncontent-length: {}\r\n\r\n{body}", body.len())
-        .unwrap();
+fn connect(fleet: &TestFleet) -> TcpStream {
+    TcpStream::connect(fleet.n(0).url.trim_start_matches("http://")).unwrap()
+}
+
+fn send(stream: &mut TcpStream, target: &str, body: &str) {
+    let head = format!("{target} HTTP/1.1\r\nhost: localhost\r\ncontent-type: application/json");
+    let request = format!("{head}\r\ncontent-length: {}\r\n\r\n{body}", body.len());
+    stream.write_all(request.as_bytes()).unwrap();
+}
+
+/// Flips the late value while a reply waits to be read, and then reads that.
+fn assert_reply_lacks_a_flip(fleet: &TestFleet, mut stream: TcpStream, file: (&str, &str)) {
     let mut piece = vec![0; 1 << 20];
     stream.read_exact(&mut piece).unwrap();
     assert!(flip_mapped(fleet, file));
@@ -56,8 +62,16 @@ fn assert_reply_lacks_a_flip(fleet: &TestFleet, target: &str, body: &str, file: 
 fn a_flip_in_a_long_reply_never_reaches_its_client() {
     let fleet = TestFleet::up(1, 1);
     fleet.n(0).write(&insert()).ok();
-    let query = json!("SELECT value FROM items").to_string();
-    assert_reply_lacks_a_flip(&fleet, "POST /v1/queries", &query, ("(deleted)", r#"{"eoq""#));
+    // A connection's later requests take another path than its first.
+    for earlier in [0, 3] {
+        let mut stream = connect(&fleet);
+        for _ in 0..earlier {
+            send(&mut stream, "POST /v1/queries", r#""SELECT 1""#);
+            assert!(BufReader::new(&stream).lines().any(|line| line.unwrap().contains("eoq")));
+        }
+        send(&mut stream, "POST /v1/queries", r#""SELECT value FROM items""#);
+        assert_reply_lacks_a_flip(&fleet, stream, ("(deleted)", &format!("[\"{LATE}")));
+    }
     fleet.n(0).await_health();
     assert_eq!(fleet.n(0).count(), 400_000);
 }
@@ -68,8 +82,9 @@ fn a_flip_in_a_long_record_of_the_log_never_reaches_the_feed() {
     let fleet = TestFleet::up(1, 1).without_images();
     let start = cursor_of(&fleet.n(0));
     fleet.n(0).write(&insert()).ok();
-    let target = format!("GET /v1/changes?from={start}");
-    assert_reply_lacks_a_flip(&fleet, &target, "", (".log", LATE));
+    let mut stream = connect(&fleet);
+    send(&mut stream, &format!("GET /v1/changes?from={start}"), "");
+    assert_reply_lacks_a_flip(&fleet, stream, (".log", LATE));
 }
 
 #[test]

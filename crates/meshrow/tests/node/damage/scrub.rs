@@ -40,7 +40,7 @@ fn await_warning(fleet: &TestFleet, words: &str) {
 }
 
 #[test]
-fn a_flip_in_a_free_page_costs_nothing() {
+fn a_flip_in_a_free_page_is_found_and_costs_nothing() {
     let fleet = stopped_alone();
     let path = dir_of(&fleet, "n0").join("data.db");
     let bytes = fs::read(&path).unwrap();
@@ -52,7 +52,6 @@ fn a_flip_in_a_free_page_costs_nothing() {
     let flip = |at: usize| file.write_all_at(&[bytes[at] ^ 1], at as u64).unwrap();
     fleet.start("n0").unwrap();
     flip(place(word(trunk + 8)) + 99);
-    fleet.stop("n0").and_then(|_| fleet.start("n0")).unwrap();
     await_warning(&fleet, "held no rows");
     assert_whole(&fleet);
 }

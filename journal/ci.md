@@ -57,7 +57,7 @@ seemed to have run out of time. Each is fixed, with a test. That one of them cau
 The test now prints the reply. It also accepts the documented refusal of a read that held back too many writes from every long read, and no longer from the endless sort alone. In return, some subscription must succeed.
 
 The test of the lag alert failed once in CI, and in 1 of 20 more runs. There the node measured 0.6 s on a link of 1.2 s, for as long as we watched. We infer that a round trip spanned the sudden change of the delay, and set the clocks
-half of it apart. The two directions still add up to the round trip, so both ends now write, and either may fire the alert.
+half of it apart. That was [a bug](bugs/lopsided_round_trip_moves_the_clock.md).
 
 CI's two suites used to run side by side, which made 64 tests on 32 cores. They now take turns.
 

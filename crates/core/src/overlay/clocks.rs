@@ -104,7 +104,9 @@ impl Clocks {
             return;
         }
         let read_at = now - round_trip / 2;
-        self.peers.insert(peer, (theirs.wall.wrapping_sub(read_at) as i64, now));
+        let expected = self.peers.get(&peer).map_or(self.timeline.offset, |(offset, _)| *offset);
+        let offset = likely_offset(theirs.wall.wrapping_sub(read_at) as i64, round_trip, expected);
+        self.peers.insert(peer, (offset, now));
         self.judge(now);
         // Nodes that go by one time of day must level at one time, or their stamps would differ.
         if let Some((time, level_at)) = theirs.ahead
@@ -234,4 +236,14 @@ impl Clocks {
             .filter(|lead| *lead > WORTH_A_WARNING && now < self.leapt_at + LEAD_WARNING_LIFE);
         own.into_iter().chain(peers).chain(lead.map(ClockWarning::StampsAhead)).collect()
     }
+}
+
+/// A peer read its clock at some moment of the `round_trip`, and `halfway` is its offset if that was
+/// the middle. But a slow trip may have been slow only one way, as when a delay jumps or a process
+/// stalls. So if such a trip roughly allows the `expected` offset, that moves no further than it must.
+fn likely_offset(halfway: i64, round_trip: Micros, expected: i64) -> i64 {
+    let doubt = (round_trip / 2) as i64;
+    let nearest = expected.clamp(halfway.saturating_sub(doubt), halfway.saturating_add(doubt));
+    let is_explained = round_trip > TOLERANCE && nearest.abs_diff(expected) <= TOLERANCE / 2;
+    if is_explained { nearest } else { halfway }
 }

@@ -150,3 +150,34 @@ fn clocks_that_are_stepped_one_by_one_take_stamps_no_further_than_the_step() {
         assert!(fleet.leads().windows(2).all(|pair| pair[0] == pair[1]), "{:?}", fleet.leads());
     }
 }
+
+/// How far off a node's time is, once two right clocks have each answered with these delays there and back.
+fn error_after(skew: i64, delays: &[(Micros, Micros)]) -> i64 {
+    let (mut clocks, mut now) = (Clocks::default(), SECOND);
+    clocks.read_own(now, (EPOCH + now).saturating_add_signed(skew));
+    for (there, back) in delays {
+        let reading = Reading { wall: EPOCH + now + there * MILLI, ahead: None };
+        now += (there + back) * MILLI;
+        for peer in [1, 2] {
+            clocks.read_peer(now, ([10, 0, 0, peer], 1).into(), reading, (there + back) * MILLI);
+        }
+    }
+    (clocks.wall(now) as i64 - (EPOCH + now) as i64) / MILLI as i64
+}
+
+#[test]
+fn a_round_trip_that_is_slow_one_way_moves_no_time_of_day() {
+    for lopsided in [(50, 1250), (1250, 50), (1, 1900), (1900, 1)] {
+        assert_eq!(error_after(0, &[lopsided]), 0);
+        for skew in [0, HOUR, -HOUR] {
+            assert_eq!(error_after(skew, &[(50, 50), lopsided, (1250, 1250)]), 0);
+        }
+    }
+}
+
+#[test]
+fn a_wrong_clock_is_overruled_over_slow_links_and_more_exactly_once_they_are_quick() {
+    assert_eq!(error_after(HOUR, &[(900, 900)]), 0);
+    assert_eq!(error_after(HOUR, &[(1, 1900), (200, 200)]), 0);
+    assert_eq!(error_after(510 * MILLI as i64, &[(240, 240)]), 0);
+}

@@ -152,14 +152,12 @@ fn a_wrong_row_and_slow_links_fire_alerts_and_every_panel_of_the_dashboard_has_d
     fleet
         .set_links(meshrow_fleet::LinkSettings { delay_scale: Some(25.), ..Default::default() })
         .unwrap();
-    // A round trip that spans the change can set two clocks apart, which hides the lag in one direction.
-    eventually("LagHigh fires at one end of the link", || {
-        for sql in ["REPLACE INTO items VALUES (2, 0)", "nonsense"] {
-            (0..2).for_each(|at| _ = fleet.n(at).write(sql));
-        }
-        let fired = prometheus.fired();
-        fired.contains("LagHigh n0") || fired.contains("LagHigh n1")
-    });
+    let work = || {
+        ["REPLACE INTO items VALUES (2, 0)", "nonsense"]
+            .into_iter()
+            .for_each(|sql| _ = fleet.n(0).write(sql))
+    };
+    prometheus.await_alerts(&["LagHigh n1"], work);
     let dashboard =
         DASHBOARD.replace("$job", "edge").replace("$node", ".*").replace("$__rate_interval", "1m");
     let dashboard: Value = dashboard.parse().unwrap();

@@ -131,10 +131,16 @@ impl Backpressure {
 
     /// `held` is the version that the member holds, unless it has reasons of its own to be behind.
     pub fn on_answer(&mut self, now: Micros, from: Address, held: Option<u64>) {
+        let lacks_since = held.and_then(|version| Some(self.mark_after(version)?.at));
         let Some(Member { answer, .. }) = self.asked.get_mut(&from) else { return };
         *answer = held.map(|version| {
-            let unmoved = answer.filter(|last| last.version >= version);
-            Answer { version, at: now, moved_at: unmoved.map_or(now, |last| last.moved_at) }
+            let moved_at = match *answer {
+                Some(last) if last.version >= version => last.moved_at,
+                Some(_) => now,
+                // One that is back from a partition applies nothing until it has merged a snapshot.
+                None => lacks_since.filter(|at| at + STALLED <= now).unwrap_or(now),
+            };
+            Answer { version, at: now, moved_at }
         });
         self.review(now);
     }
@@ -146,10 +152,14 @@ impl Backpressure {
         self.backlog = (now, all.get(most - 1).copied().unwrap_or_default());
     }
 
+    fn mark_after(&self, version: u64) -> Option<&Mark> {
+        self.marks.get(self.marks.partition_point(|it| it.version <= version))
+    }
+
     fn backlog_of(&self, member: &Member, now: Micros) -> Option<Backlog> {
         let counts = |it: &Answer| it.at < it.moved_at + STALLED && now < it.at + SILENT;
         let answer = member.answer.filter(counts)?;
-        let next = self.marks.get(self.marks.partition_point(|it| it.version <= answer.version))?;
+        let next = self.mark_after(answer.version)?;
         let is_excused =
             next.large_ends_at.is_some_and(|end| self.written_bytes < end + AFTER_LARGE_BYTES);
         (!is_excused).then(|| Backlog {
@@ -263,6 +273,18 @@ mod tests {
         let later = STALLED + SILENT;
         assert!(!answer(later, &[]));
         assert!(answer(later, &[Some(3); 2]) && !answer(later, &[Some(100); 2]));
+    }
+
+    #[test]
+    fn members_that_return_from_a_partition_slow_nobody_until_they_apply_this_nodes_writes() {
+        let (mut pressure, asked) = after_a_second(2, 1000);
+        for (after, held, is_slowed) in [(0, 9, false), (SECOND, 9, false), (2 * SECOND, 10, true)]
+        {
+            asked
+                .iter()
+                .for_each(|from| pressure.on_answer(60 * SECOND + after, *from, Some(held)));
+            assert_eq!(excess_millis(&pressure) > 0, is_slowed);
+        }
     }
 
     #[test]

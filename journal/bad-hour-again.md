@@ -54,7 +54,7 @@ In the calm act the excess was **11.0** at p50 and **51** at p99, where the bare
 
 ## Why the bursts still miss
 
-At the worst moment of the first and third bursts, 60 and 42 nodes were over 10,000 transactions behind. Ten seconds after each, at most four were.
+At the worst moment of the first and third bursts, 60 and 42 nodes were over 10,000 transactions behind. Ten seconds after each, at most four were. `known_issue_that_a_burst_from_many_nodes_leaves_the_slowest_seconds_behind` shows such lag in simulated time.
 
 | Small writes' lag, p90 and p99 | First burst | Second | Third |
 |---|---|---|---|

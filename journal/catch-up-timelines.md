@@ -56,7 +56,7 @@ Old is 1135f295, and new is f3669675 less a few commits of other work. They ran 
 | Halves: most memory, MB | 219; 314; 310 | 228; 218; 238 |
 | Halves: acknowledgement at p99, ms | 98; 16; 374 | 184; 262; 21 |
 
-So halves took over 30 s once with each program. Writes had not paused, but on slow cores the promise has no slack.
+So halves took over 30 s once with each program. Writes had not paused, but on slow cores the promise has no slack. `known_issue_that_starved_halves_which_both_wrote_for_hours_take_over_30_s_to_match` shows that in simulated time, from the measured speed of a merge.
 
 We also ran both in turn on a second machine, with new seeds and fleets of four nodes, three fleets at once. Its host withheld a third to a half of the CPU, and **no gain showed**.
 
@@ -83,7 +83,7 @@ Neither was timed on a quiet machine, where both might gain.
 
 ## What to try next
 
-1. Time the second table on a quiet machine, and log when the throttle acts. A node is excused from counting as late only once its draft is ready, so a side that is still merging may slow the side that has finished.
+1. Time the second table on a quiet machine, and log when the throttle acts. [One cause](bugs/merging_side_throttles_the_other.md) of needless throttling is fixed.
 2. The side that installs last finds seconds of the other's writes waiting, beside a checkpoint that takes most of a core. By reading, they depend on its own latest writes, which the draft has but its sequel does not know of.
 3. A donor needs 6 CPU-seconds to pack 1.25 GB, which is longer than the link takes. It also reads the whole file before its offer.
 4. Ten seconds for halves needs under half the CPU. Trimming steps will not give that.

@@ -52,7 +52,7 @@ The benchmark named the shared disk as a bottleneck in nine of c2e3777's 24 phas
 
 ### What this does not show
 
-We know how much CPU the host held back only for a whole turn. So we can only infer that it caused the two bad runs. Even so, they show that a node has little slack. 20,000 reads a second take 1.4 of its three cores, and once it loses some of the rest, reads and large work both queue for seconds.
+We know how much CPU the host held back only for a whole turn. So we can only infer that it caused the two bad runs. Even so, they show that a node has little slack. 20,000 reads a second take 1.4 of its three cores, and once it loses some of the rest, reads and large work both queue for seconds. `known_issue_that_a_node_starved_of_cpu_shows_heavy_writes_seconds_late` shows the late writes in simulated time. No test shows the late reads, which depend on the machine.
 
 **Reads were slower than in 0.3.0,** in five phases of eight, even if the new code's calmest run is set against 0.3.0's two quiet ones. They were also slower than in the rehearsal below. [The threads for clients and their locks](short-of-cores.md) changed in between, so we cannot rule out a regression. Time 1135f295 and c2e3777 in turn on a quiet machine first.
 

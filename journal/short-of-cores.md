@@ -103,6 +103,7 @@ Memory reached **406 MB**, against a target of 256.
 **From the index on, the reading node was overloaded for about 25 s.** The likely cause is the WAL. A new index goes through it whole, and each lookup of a page searches one table for every 4,096 frames that
 the file lacks. In a smaller run, an index of 1 GB left 600,000 such frames, none of which counted as copied four seconds later. With only 30,000, that search was already 12% of the reads' CPU. So reads then
 want more cores than there are, and leave little to the checkpoint that would cure it. We have no profile of that moment itself.
+`known_issue_that_a_new_index_makes_the_wal_as_long_as_itself` shows the long WAL, but not the slow reads.
 
 ## The second paths stay
 

@@ -18,6 +18,7 @@ most of the table, so nearly every row change wrote a page of its own. An insert
 | 250,000 changed keys and two indexes: until the peers have them, s | 12.2 (11.7 to 12.3) | 12.0 (11.2 to 14.3) |
 
 **What is left.** Peers now get a [preview](../previews.md) once the statements have run, and merge it while the origin does. A peer that is much slower than the origin can still miss the promise
-with the very largest transactions. So can one that gets no preview, as when a transaction deletes rows and inserts them again. No test shows that, since its outcome depends on the machine's speed.
+with the very largest transactions. So can one that gets no preview, as when a transaction deletes rows and inserts them again. The miss depends on the machine's speed,
+so `known_issue_that_peers_cannot_begin_early_on_a_transaction_that_inserts_deleted_rows_again` shows only that no preview is sent.
 
 **Test.** `a_large_transaction_of_scattered_keys_writes_each_page_about_once` in the store's suite counts the page writes. It fails without the fix.

@@ -14,6 +14,8 @@ That also gives the right time under a wrong clock. The uptime follows the mark,
 **A limit.** After a boot there is no uptime, and a node waits for peers, who bring the time. With `trust_disk` it does not wait. Days without power and a clock that is days ahead then leave the same disk and
 the same clock, so any rule is wrong for one. It counts on from its newest stamp, since a clock that is a year ahead would [move every node's stamps](../clocks.md).
 
+`known_issue_a_trusted_disk_that_boots_cut_off_after_days_switched_off_stamps_too_early` shows that, and is expected to fail.
+
 **Cost.** An idle fleet writes about one small transaction an hour.
 
 **Test.** `a_right_clock_that_reboots_cut_off_after_idle_days_keeps_edits_in_order` in the simulator's suite.

@@ -16,4 +16,4 @@ A lack of memory holds nothing for good. The memory budget does not apply to pee
 **What is left.** A row that is already near 900 MB can still pass 1 GB if columns are added, and filled by nodes that have seen none of its long values. So can one that earlier releases fill.
 Shares that fall with a column's position would close the first gap, but would give a table's later columns far less than an equal share.
 
-**Test.** `a_value_may_take_only_its_columns_share_of_the_largest_row`, in the store's suite.
+**Test.** `a_value_may_take_only_its_columns_share_of_the_largest_row`, in the store's suite. `known_issue_that_added_columns_let_a_row_merge_past_1_gb` shows that the shares can add up to more, and is expected to fail.

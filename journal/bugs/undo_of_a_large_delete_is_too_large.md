@@ -10,4 +10,4 @@
 
 **Not fixed.** Such a delete still cannot be undone. An undo is one transaction, and peers take none of over 320 MiB. `history` lists it as `undoable`, which says only that its old values were kept.
 
-**Test.** `an_undo_that_would_not_fit_in_a_transaction_is_refused_by_its_preview`.
+**Test.** `an_undo_that_would_not_fit_in_a_transaction_is_refused_by_its_preview`. `known_issue_that_a_delete_of_over_256_mib_cannot_be_undone_though_its_old_values_are_kept` is expected to fail.

@@ -28,3 +28,5 @@ It now does so for any write of over 64 KiB that a neighbour lacks. In a stream 
 
 **What is left,** by reading. The seal still lies behind the write if the node that is short of disk is no neighbour of the voter, or the write is shorter. So do that voter's other decrees.
 The node's own neighbours now put off pruning, but others do not. That node fails health meanwhile, and says why. To end this, a decree would have to travel outside its publisher's order.
+`known_issue_a_seal_behind_a_short_write_that_a_node_has_no_room_for_holds_up_other_origins` and
+`known_issue_a_schema_change_behind_a_write_that_a_node_has_no_room_for_holds_up_other_origins` show it in the simulator, and are expected to fail.

@@ -163,3 +163,35 @@ fn a_large_transaction_reaches_many_regions_in_little_more_than_the_time_of_one_
         "{report:?}"
     );
 }
+
+/// Nodes merge at a third of their measured speed, as when they are starved of CPU.
+#[test]
+#[should_panic(expected = "the halves match after")]
+fn known_issue_that_starved_halves_which_both_wrote_for_hours_take_over_30_s_to_match() {
+    let catch_up = CatchUp { merge_mb: CatchUp::default().merge_mb / 3, ..CatchUp::default() };
+    let small = setup(Scenario::Split);
+    let report =
+        run(&Setup { catch_up, nodes: 4, regions: 2, rows: 4_000_000, seconds: 100, ..small });
+    let sides = report.reunion.unwrap().seconds;
+    let last = sides.iter().map(|[_, last]| last.unwrap()).fold(0.0, f64::max);
+    assert!(last <= 30.0, "the halves match after {last} s");
+}
+
+#[test]
+#[should_panic(expected = "slow nodes are behind by")]
+fn known_issue_that_a_burst_from_many_nodes_leaves_the_slowest_seconds_behind() {
+    let slow = setup(Scenario::Slow);
+    let report = run(&Setup { peak: Some(4000), row_micros: 40, seconds: 10, ..slow });
+    assert!(report.lag_p99.unwrap() < 1000, "{report:?}");
+    let lag = report.lag_while_ill[1].unwrap();
+    assert!(lag < 2000.0, "slow nodes are behind by {lag} ms");
+}
+
+#[test]
+#[should_panic(expected = "starved nodes are behind by")]
+fn known_issue_that_a_node_starved_of_cpu_shows_heavy_writes_seconds_late() {
+    let report = run(&Setup { nodes: 20, row_micros: 130, ..setup(Scenario::Stolen) });
+    let lag = report.lag_while_ill[1].unwrap();
+    assert!(report.lag_p50.unwrap() < 250, "{report:?}");
+    assert!(lag < 2000.0, "starved nodes are behind by {lag} ms");
+}

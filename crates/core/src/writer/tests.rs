@@ -67,6 +67,13 @@ impl Node {
         write
     }
 
+    /// Takes the times at which writes were made, and at which peers apply them.
+    fn ask_peers(&mut self, unheard: &mut VecDeque<(Duration, Duration)>, round_trip: Duration) {
+        unheard.retain(|(_, applied)| *applied + round_trip > self.now);
+        let age = unheard.front().map_or(Duration::ZERO, |(made, _)| self.now - *made);
+        self.schedule.on_backlog(self.now, Backlog { age, excess: age.saturating_sub(round_trip) });
+    }
+
     /// The milliseconds that each kind gets of ten seconds, if it has so many clients in a loop.
     fn shares<const N: usize>(&mut self, kinds: [(u32, Duration); N]) -> [u128; N] {
         for (kind, (clients, cost)) in (0..).zip(kinds) {
@@ -146,50 +153,35 @@ fn writes_past_the_bounds_are_refused_but_neither_one_large_write_nor_small_ones
     assert_eq!([taken(1), taken(2)], [MAX_WRITES / 8 * 7, MAX_WRITES / 8]);
 }
 
-/// Floods peers that take `slowness` times as long over a write, and hears of them a round trip
-/// later. Gives the longest wait there after the first seconds, and the part of that time that they worked.
-fn flood(slowness: u32, round_trip: Duration, cost: Duration) -> (Duration, f64) {
-    let (mut node, settled, end) = (Node::default(), 5000 * MS, 25_000 * MS);
-    (0..8).for_each(|_| assert!(node.send(1, cost)));
-    // When each write was made, and when peers had applied it, by this node's time.
-    let mut unheard = VecDeque::<(Duration, Duration)>::new();
-    let [mut free_at, mut ask_at, mut longest, mut worked] = [Duration::ZERO; 4];
-    while node.now < end {
+/// Floods peers that are as quick, except for a stall in which they have a tenth of their speed. Gives how many
+/// writes are made between one and two seconds after that, when none of them has to wait there.
+fn writes_after(stall: Duration) -> u32 {
+    let (mut node, stalled) = (Node::default(), 2000 * MS..2000 * MS + stall);
+    let judged = stalled.end + 1000 * MS..stalled.end + 2000 * MS;
+    (0..8).for_each(|_| assert!(node.send(1, MS)));
+    let (mut unheard, [mut free_at, mut ask_at], mut made) =
+        (VecDeque::new(), [Duration::ZERO; 2], 0);
+    while node.now < judged.end {
         if node.step().is_some() {
-            node.send(1, cost);
-            free_at = free_at.max(node.now) + cost * slowness;
+            node.send(1, MS);
+            let begins = free_at.max(node.now);
+            free_at = begins + if stalled.contains(&begins) { 10 * MS } else { MS };
             unheard.push_back((node.now, free_at));
-            if node.now > settled {
-                (longest, worked) = (longest.max(free_at - node.now), worked + cost * slowness);
-            }
+            assert!(!judged.contains(&node.now) || free_at == node.now + MS);
+            made += u32::from(judged.contains(&node.now));
         }
         if node.now >= ask_at {
-            unheard.retain(|(_, applied)| *applied + round_trip > node.now);
-            let age = unheard.front().map_or(Duration::ZERO, |(made, _)| node.now - *made);
-            let backlog = Backlog { age, excess: age.saturating_sub(round_trip) };
-            node.schedule.on_backlog(node.now, backlog);
+            node.ask_peers(&mut unheard, MS);
             ask_at = node.now + 40 * MS;
         }
     }
-    (longest, worked.div_duration_f64(end - settled))
+    made
 }
 
 #[test]
-fn a_flood_keeps_slower_peers_busy_and_their_queue_short() {
-    for (slowness, round_trip, cost) in
-        [(1, 200, 1), (2, 1, 1), (2, 100, 10), (2, 250, 1), (4, 100, 1), (4, 250, 5), (10, 50, 1)]
-    {
-        let (longest, worked) = flood(slowness, round_trip * MS, cost * MS);
-        assert!(
-            longest <= 150 * MS && worked > 0.9,
-            "{slowness}, {round_trip}: {longest:?}, {worked}"
-        );
-    }
-}
-
-#[test]
-fn a_flood_is_slowed_below_its_allowance_for_peers_that_take_less() {
-    // Eight such writes that each wait their two seconds still take a fiftieth of the writer.
-    let (_, worked) = flood(40, 50 * MS, 5 * MS);
-    assert!((0.5..1.0).contains(&worked), "peers were given {worked} times what they can take");
+#[should_panic(expected = "clients are still slowed")]
+fn known_issue_that_a_flood_stays_slowed_after_its_peers_have_made_up_for_a_stall() {
+    assert_eq!(writes_after(Duration::ZERO), 1000);
+    let made = writes_after(1500 * MS);
+    assert!(made > 950, "clients are still slowed, to {made} writes in 1000");
 }

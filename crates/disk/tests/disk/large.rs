@@ -1,10 +1,11 @@
 //! Large work, and what may pass it.
 
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
+use meshrow_core::control::Control;
 use meshrow_core::engine::{Action, Event};
-use meshrow_core::ids::{OriginId, TxnId};
+use meshrow_core::ids::{MemberId, OriginId, TxnId};
 use meshrow_core::rows::{Effect, Knew, Op, Value, encode};
 use meshrow_core::txn::Txn;
 use meshrow_disk::{Notice, Options};
@@ -12,7 +13,7 @@ use meshrow_model::Statement;
 use meshrow_store::{Database, Limits};
 use tempfile::tempdir;
 
-use crate::host::{Host, block_on_within, crash_into, take_image, wait_within};
+use crate::host::{Host, block_on_within, crash_into, member_info, take_image, wait_within};
 
 const ROWS: i64 = 100_000;
 /// It only ends a test that hangs. One step here takes seconds of CPU, on a thread that gives way to all others.
@@ -442,4 +443,50 @@ fn a_heavy_change_that_was_begun_before_its_vote_keeps_the_writes_since() {
     [&empty, &host].into_iter().for_each(|it| it.change_schema(ddl));
     assert_eq!(host.number("SELECT sum(k) FROM t INDEXED BY i WHERE v >= 'passes'"), 3);
     assert_eq!((host.disk.stats().begun_early, checked_schema(&host)), (1, checked_schema(&empty)));
+}
+
+/// So a peer begins only once the origin has finished, and takes as long again.
+#[test]
+#[should_panic(expected = "peers get no preview")]
+fn known_issue_that_peers_cannot_begin_early_on_a_transaction_that_inserts_deleted_rows_again() {
+    let dir = tempdir().unwrap();
+    let host = Host::found(dir.path(), Options::default());
+    host.author(Control::Join { member: MemberId(7), member_info: member_info("b") });
+    let insert = |first: i64| {
+        slowly(&format!(
+            "WITH RECURSIVE n(i) AS (SELECT {first} UNION ALL SELECT i + 1 FROM n)
+             INSERT INTO t SELECT i, hex(randomblob(200)) FROM n LIMIT 12000"
+        ))
+    };
+    let write = |statements| block_on(host.disk.write(statements, None)).unwrap().token.time;
+    let previewed_at = || {
+        host.expect(|event| match event {
+            Event::Preview(txn) if txn.id().is_preview() => Some(txn.stamp().time),
+            _ => None,
+        })
+    };
+    write(insert(0));
+    previewed_at();
+    let replaced_at = write([vec!["DELETE FROM t".into()], insert(0)].concat());
+    // This one's preview ends the wait.
+    write(insert(ROWS));
+    assert!(previewed_at() <= replaced_at, "peers get no preview");
+}
+
+/// Until a checkpoint has copied them, each read searches all of those frames.
+#[test]
+#[should_panic(expected = "the whole index went through the WAL")]
+fn known_issue_that_a_new_index_makes_the_wal_as_long_as_itself() {
+    let dir = tempdir().unwrap();
+    drop(filled(dir.path()));
+    let host = Host::start(dir.path(), Options::default());
+    let used = "SELECT (page_count - freelist_count) * page_size
+                FROM pragma_page_count, pragma_freelist_count, pragma_page_size";
+    let wal = || dir.path().join("data.db-wal").metadata().unwrap().len() as i64;
+    let (before, wal_before) = (host.number(used), wal());
+    host.change_schema("CREATE INDEX i ON t (v)");
+    wait_until("it is built", || host.disk.stats().rearranged == 1);
+    let index = host.number(used) - before;
+    assert!(wal_before < index / 2);
+    assert!(wal() < index, "the whole index went through the WAL");
 }

@@ -247,6 +247,24 @@ fn a_value_may_take_only_its_columns_share_of_the_largest_row() {
     node.write(3, &["UPDATE t SET later = 1"]);
 }
 
+/// To merge such a row would take gigabytes, so this adds up the values that nodes accept.
+#[test]
+#[should_panic(expected = "values can merge into a row of")]
+fn known_issue_that_added_columns_let_a_row_merge_past_1_gb() {
+    let (first, added) = (299, 50);
+    let columns: String = (0..first).map(|at| format!(", c{at}")).collect();
+    let ddl = format!("CREATE TABLE t (k PRIMARY KEY{columns})");
+    let ([mut node], _) = starting_from(&ddl, "INSERT INTO t (k) VALUES (1)");
+    let accepted = |node: &mut Node, time, column: &str, bytes: u64| {
+        let write = format!("UPDATE t SET {column} = zeroblob({bytes})");
+        node.run(time, &[write.as_str().into()], Default::default()).map_or(0, |_| bytes)
+    };
+    let early = accepted(&mut node, 2, "c298", 3_000_000);
+    node.migrate(&String::from_iter((0..added).map(|at| format!("ALTER TABLE t ADD d{at};"))));
+    let row = first * early + added * accepted(&mut node, 3, "d49", 2_500_000);
+    assert!(row <= 1_000_000_000, "values can merge into a row of {row} bytes");
+}
+
 /// Otherwise a peer takes longer over such a transaction than its origin may, and copies match too late.
 #[test]
 fn a_large_transaction_of_scattered_keys_writes_each_page_about_once() {

@@ -2,9 +2,9 @@
 
 use meshrow_core::ids::SECOND;
 use meshrow_sim::world::Statement::{Delete, Upsert};
-use meshrow_sim::world::{Restore, World};
+use meshrow_sim::world::{Restore, Settings, World};
 
-use crate::stage::{Outcome, Stage, play};
+use crate::stage::{Outcome, Stage, play, play_with};
 
 const HOUR: i64 = 3600 * SECOND as i64;
 
@@ -192,6 +192,23 @@ fn a_right_clock_that_reboots_cut_off_after_idle_days_keeps_edits_in_order() {
         let older = world.commit(0, Upsert(1, 7))?;
         world.run(3 * SECOND)?;
         assert!(world.commit(2, Upsert(1, 7))? > older);
+        Ok(())
+    });
+}
+
+#[test]
+#[should_panic(expected = "the later edit loses")]
+fn known_issue_a_trusted_disk_that_boots_cut_off_after_days_switched_off_stamps_too_early() {
+    play_with(3, &Settings { trusts_disks: true, ..Settings::default() }, |world| {
+        world.commit(2, Upsert(1, 7))?;
+        world.crash(2);
+        world.machines.iter_mut().for_each(|machine| machine.skew = 72 * HOUR);
+        world.run(15 * SECOND)?;
+        world.isolate(&[2]);
+        world.start(2)?;
+        let older = world.commit(0, Upsert(1, 7))?;
+        world.run(3 * SECOND)?;
+        assert!(world.commit(2, Upsert(1, 7))? > older, "the later edit loses");
         Ok(())
     });
 }

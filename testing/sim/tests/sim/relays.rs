@@ -353,3 +353,35 @@ fn known_issue_a_backlog_that_takes_a_link_twelve_seconds_reaches_many_regions_l
         spreads(world, last, 30, usize::MAX)
     });
 }
+
+/// A node has no room for a voter's short write. Then that voter does `next`, and another node writes.
+fn write_beside_a_node_without_room(next: impl Fn(&mut World, usize) -> Outcome) {
+    play((6, 2), 100 * MB as u64, |world| {
+        let [sealer, light, short] = seal_beside_thin_links(world)?;
+        let cut = world.isolate(&[short]);
+        let wide = write(world, sealer, 1, 1000, MILLI)?;
+        world.machines[short].unappliable = Some(wide);
+        world.network.heal(cut);
+        next(world, sealer)?;
+        for _ in 0..20 {
+            world.history.tokens.forget_issued();
+            let small = world.commit(light, Upsert(1, 1))?;
+            world.run(3 * SECOND)?;
+            assert!(world.disk(short).fleet_state.holds(small), "a small write waits");
+        }
+        assert!(!world.disk(short).fleet_state.holds(wide));
+        Ok(())
+    });
+}
+
+#[test]
+#[should_panic(expected = "a small write waits")]
+fn known_issue_a_seal_behind_a_short_write_that_a_node_has_no_room_for_holds_up_other_origins() {
+    write_beside_a_node_without_room(|_, _| Ok(()));
+}
+
+#[test]
+#[should_panic(expected = "a small write waits")]
+fn known_issue_a_schema_change_behind_a_write_that_a_node_has_no_room_for_holds_up_other_origins() {
+    write_beside_a_node_without_room(|world, voter| world.must_change_schema(voter));
+}

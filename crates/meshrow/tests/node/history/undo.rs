@@ -383,8 +383,8 @@ fn a_restored_row_gets_the_defaults_that_its_twin_got_from_later_columns() {
     assert_eq!(node.rows(alike), json!([[4]]), "{}", node.rows("SELECT * FROM items"));
 }
 
-#[test]
-fn an_undo_that_would_not_fit_in_a_transaction_is_refused_by_its_preview() {
+/// Deletes 270 MB of rows, and gives the status and the body of its undo's preview.
+fn preview_of_a_large_delete() -> (u16, String) {
     let fleet = TestFleet::up(1, 1);
     let node = fleet.n(0);
     for id in 0..9 {
@@ -392,8 +392,21 @@ fn an_undo_that_would_not_fit_in_a_transaction_is_refused_by_its_preview() {
         node.write_with("timeout=120", &sql).ok();
     }
     let token = stamp(node.write_with("timeout=120", "DELETE FROM items"));
-    let refusal = node.get(&format!("/v1/undo/{token}"));
+    let preview = node.get(&format!("/v1/undo/{token}"));
+    (preview.status, preview.body)
+}
+
+#[test]
+fn an_undo_that_would_not_fit_in_a_transaction_is_refused_by_its_preview() {
+    let (status, body) = preview_of_a_large_delete();
     // A small disk keeps no such history.
-    assert!(["cannot be undone", "were not kept"].iter().any(|it| refusal.body.contains(it)));
-    assert_ne!(refusal.status, 200);
+    assert!(["cannot be undone", "were not kept"].iter().any(|it| body.contains(it)));
+    assert_ne!(status, 200);
+}
+
+#[test]
+#[should_panic(expected = "cannot be undone")]
+fn known_issue_that_a_delete_of_over_256_mib_cannot_be_undone_though_its_old_values_are_kept() {
+    let (status, body) = preview_of_a_large_delete();
+    assert_eq!(status, 200, "{body}");
 }

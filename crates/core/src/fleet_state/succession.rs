@@ -212,6 +212,18 @@ impl FleetState {
         own.map(|(origin, held)| (*origin, held.version)).collect()
     }
 
+    /// If `later` may hold writes of `member` that this lacks, a time before all of them.
+    pub fn may_lack_writes_since(&self, member: MemberId, later: &Self) -> Option<Micros> {
+        let runs = || self.origins.iter().filter(|(_, held)| held.member == member);
+        let lacks_a_run =
+            later.member(member).and_then(|it| it.started).is_some_and(|it| !self.holds(it));
+        let lacks_an_end = runs().any(|(origin, held)| match later.origins.get(origin) {
+            Some(theirs) => theirs.wrote.time > held.time,
+            None => later.version(*origin) > held.version,
+        });
+        runs().map(|(_, held)| held.time).min().filter(|_| lacks_a_run || lacks_an_end)
+    }
+
     /// What stands between a peer and the transactions that this directory holds and it lacks.
     /// `theirs` gives the peer's version of an origin, or `None` if it may have closed that.
     pub fn hindrance(&self, theirs: impl Fn(OriginId) -> Option<u64>) -> Hindrance {

@@ -198,8 +198,9 @@ impl Ready {
         staged.follow(live.log.reader())?;
         let mut later = UsedKeys::since_copy(live.db.connection(), staged.db.connection())?;
         staged.db.begin()?;
-        later.save(&mut staged.db)?;
-        staged.keys.clone().save(&mut staged.db)?;
+        let clock = live.fleet_state.clock().max(staged.donor.clock());
+        later.save(&mut staged.db, clock)?;
+        staged.keys.clone().save(&mut staged.db, clock)?;
         staged.db.commit()?;
         self.write_ahead()
     }

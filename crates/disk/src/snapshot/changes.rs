@@ -38,7 +38,7 @@ pub fn make(
         return Ok(());
     }
     let tail = make::recent_log(context.log, &fleet_state);
-    let has_format_4 = fleet_state.has_format_4();
+    let (has_format_4, has_format_5) = (fleet_state.has_format_4(), fleet_state.has_format_5());
     let manifest = Manifest::of_changes(id, fleet_state, base.clone());
     run.tell_snapshots(Input::Made(Box::new(manifest)));
 
@@ -53,7 +53,7 @@ pub fn make(
     out.write_all(&tail)?;
     drop(tail);
     if has_format_4 {
-        UsedKeys::of(&file)?.write_to(&mut out)?;
+        UsedKeys::of(&file)?.write_to(&mut out, has_format_5)?;
         SchemaHistory::of(&file)?.write_to(&mut out)?;
     }
     meshrow_store::write_changes(&file, |stamp| !held.holds(stamp), &mut out)?;

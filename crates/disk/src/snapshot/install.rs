@@ -98,7 +98,10 @@ pub fn merge_changes(
     db.make_room_to_merge()?;
     let recent = changes::read_recent(&mut image)?;
     let (keys, schema) = match manifest.fleet_state.has_format_4() {
-        true => (UsedKeys::read_from(&mut image)?, SchemaHistory::read_from(&mut image)?),
+        true => (
+            UsedKeys::read_from(&mut image, manifest.fleet_state.has_format_5())?,
+            SchemaHistory::read_from(&mut image)?,
+        ),
         false => Default::default(),
     };
     db.follow_schema(&schema)?;
@@ -255,7 +258,7 @@ impl Handover for Files<'_, '_> {
         let Staged { db, keys, .. } = &mut ready.staged;
         let lacked = self.recent.iter().filter(|txn| !replica.fleet_state.contains(txn.id()));
         db.begin()?;
-        keys.regain(self.writer.member, db)?;
+        keys.regain(self.writer.member, (&replica.fleet_state, fleet_state), db)?;
         // A donor of an earlier release has only these.
         for note in
             lacked.filter_map(|txn| replies::note_of_regained(fleet_state, self.writer.member, txn))

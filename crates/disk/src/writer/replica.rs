@@ -178,7 +178,7 @@ impl Replica {
                 self.tail.write(&mut self.db, (id, self.saved), self.applied..end)?;
                 self.db.put_meta(APPLIED, &postcard::to_stdvec(&end)?)?;
             }
-            self.keys.save(&mut self.db)?;
+            self.keys.save(&mut self.db, self.fleet_state.clock())?;
             Ok(self.db.write_ahead()?)
         })
     }
@@ -196,7 +196,7 @@ impl Replica {
     /// Commits a batch that has applied the log up to `position`, and saves the fleet state.
     pub fn commit_with_fleet_state(&mut self, position: Position) -> Result<(), Error> {
         Bookmarks::write_at(&mut self.db, self.log.id(), position, &self.fleet_state)?;
-        self.keys.save(&mut self.db)?;
+        self.keys.save(&mut self.db, self.fleet_state.clock())?;
         self.save = true;
         self.commit_at(position)?;
         // The tail is not told of what is replayed, so the commit of the rest must save the fleet
@@ -221,7 +221,7 @@ impl Replica {
         let (position, fork) = (self.log.end(), &mut ready.staged.db);
         assert_eq!(self.log.reader().end(), position, "a batch is shown only once it is synced");
         fork.begin()?;
-        self.keys.save(fork)?;
+        self.keys.save(fork, self.fleet_state.clock())?;
         Bookmarks::write(fork, &self.log, &self.fleet_state)?;
         fork.commit()?;
         ready.show(&mut self.db, news)?;

@@ -74,6 +74,51 @@ fn a_disk_that_was_rolled_back_beyond_the_logs_learns_all_its_keys_from_a_snapsh
     }));
 }
 
+/// Stands in for a million keyed writes on the peers.
+fn fill_the_lists_of_keys(fleet: &TestFleet) {
+    for peer in ["n0", "n1"] {
+        fleet.stop(peer).unwrap();
+        let mut db = meshrow_store::Database::open(&dir(fleet, peer).join("data.db")).unwrap();
+        let add = "INSERT INTO _meshrow_keys
+                   SELECT coalesce(max(total), 0) + 1000, zeroblob(12000) FROM _meshrow_keys";
+        db.begin().unwrap();
+        (0..1000).for_each(|_| assert_eq!(db.execute(add, Vec::new()).unwrap(), 1));
+        db.commit().and_then(|()| db.close()).unwrap();
+        fleet.start(peer).unwrap();
+    }
+    let token = fleet.n(0).write_keyed("last", "", "INSERT INTO items VALUES (-1, 0)").token();
+    fleet.n(1).rows_after(&token, "SELECT 1");
+}
+
+#[test]
+fn a_disk_that_was_rolled_back_beyond_the_list_of_keys_runs_no_key_that_it_cannot_judge() {
+    let fleet = rolled_back_past_two_keys(BEYOND_THE_LOGS, 1, fill_the_lists_of_keys);
+    let node = fleet.n(2);
+    for _ in 0..2 {
+        node.write_keyed("early", "", RAISE).refused(409, "conflict", "cannot tell a new key");
+        fleet.kill("n2").and_then(|_| fleet.start("n2")).unwrap();
+    }
+    let token = node.write(RAISE).token();
+    assert_eq!(fleet.n(0).rows_after(&token, "SELECT value FROM items WHERE id = 0"), json!([[3]]));
+    fleet.n(0).write_keyed("new", "", RAISE).ok();
+    fleet.wipe("n2").unwrap();
+    node.await_health();
+    node.write_keyed("new", "", RAISE).ok();
+}
+
+#[test]
+fn a_node_that_was_only_away_beyond_the_list_of_keys_takes_new_ones() {
+    let fleet = TestFleet::up(3, 1);
+    fleet.n(2).write_keyed("own", "strict=true&timeout=90", "INSERT INTO items VALUES (0, 0)").ok();
+    fleet.kill("n2").unwrap();
+    fill_the_lists_of_keys(&fleet);
+    write_until_both_logs_are_cut(&fleet, [0, 1]);
+    fleet.start("n2").unwrap();
+    fleet.n(2).await_health();
+    assert!(counter(&fleet.n(2), "snapshots_installed") > 0);
+    fleet.n(2).write_keyed("new", "", RAISE).ok();
+}
+
 #[test]
 fn a_node_that_catches_up_by_a_snapshot_can_pass_on_the_keys_of_writes_that_it_never_saw() {
     let fleet = TestFleet::up(3, 1);
@@ -89,6 +134,6 @@ fn a_node_that_catches_up_by_a_snapshot_can_pass_on_the_keys_of_writes_that_it_n
     fleet.converge();
     assert!(counter(&fleet.n(2), "snapshots_installed") > 0);
     let file = rusqlite::Connection::open(dir(&fleet, "n2").join("data.db")).unwrap();
-    let keys = "SELECT sum(length(entries)) / 12 FROM _meshrow_keys";
+    let keys = "SELECT sum(length(entries) / 12) FROM _meshrow_keys";
     assert_eq!(file.query_row(keys, [], |row| row.get(0)), Ok(2));
 }

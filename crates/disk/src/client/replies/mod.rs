@@ -35,6 +35,10 @@ pub const MAX_KEY_BYTES: usize = 255;
 const REPLAY_PREFIX: &str = "meshrow-stranded-";
 const REPLAYS_PREFIX: &str = "meshrow-stranded-until-";
 const REGAINED_PREFIX: &str = "meshrow-regained-";
+const UNJUDGED: &str = "this node's disk was rolled back further than the fleet remembers idempotency \
+    keys, so it cannot tell a new key from one that it has used; look whether such a write is there, and \
+    if not send it to another node. To mend this node, run `meshrow member leave` on it, and start it \
+    with an empty directory";
 
 const TABLES: &str = "
     CREATE TABLE IF NOT EXISTS _meshrow_replies (
@@ -136,6 +140,12 @@ impl Key {
         Self { text: format!("{REGAINED_PREFIX}{tag:016x}"), fingerprint: 0, after: Vec::new() }
     }
 
+    /// Stands among the replies for the keys that a rolled-back disk could not regain, and is kept as long
+    /// as they would be. No client can send it.
+    fn of_forgotten() -> Self {
+        Self { text: String::new(), fingerprint: 0, after: Vec::new() }
+    }
+
     /// The keys under which this key's write, which had this stamp, may have been written again.
     fn of_its_replay(&self, db: &Database, stamp: HlcTimestamp) -> Result<Vec<Self>, Error> {
         let mut keys = Vec::from_iter(Self::of_replay(stamp));
@@ -153,10 +163,12 @@ impl Key {
     /// Says `false` only if there is no [earlier reply](Self::earlier_reply), which is quicker to tell.
     pub fn may_be_used(&self, db: &mut Database) -> Result<bool, Error> {
         let regained = Self::of_regained(self.tag());
-        Ok(db.may_have(&REPLIES, &self.text)? || db.may_have(&REPLIES, &regained.text)?)
+        Ok(db.may_have(&REPLIES, &self.text)?
+            || db.may_have(&REPLIES, &regained.text)?
+            || db.may_have(&REPLIES, &Self::of_forgotten().text)?)
     }
 
-    /// The answer for a request with this key, and these `statements`, if the key was used before.
+    /// The answer for a request with this key, and these `statements`, if the key may have been used.
     pub fn earlier_reply(
         &self,
         statements: Option<&Statements>,
@@ -167,7 +179,15 @@ impl Key {
             db.connection().prepare_cached("SELECT note FROM _meshrow_replies WHERE key = ?")?;
         let found = find.query_row([&self.text], |row| row.get::<_, Vec<u8>>(0)).optional()?;
         if found.is_none() && !find.exists([Self::of_regained(self.tag()).text])? {
-            return Ok(None);
+            // A replay is also checked against the rows, and no other node could take it.
+            if self.text.starts_with(REPLAY_PREFIX) || !find.exists([Self::of_forgotten().text])? {
+                return Ok(None);
+            }
+            let error = format!(
+                "the write with the Idempotency-Key {:?} was not run now: {UNJUDGED}",
+                self.text
+            );
+            return Ok(Some(Err(ApiError::new(Code::Conflict, error))));
         }
         let bytes = found.unwrap_or_default();
         if bytes.is_empty() {

@@ -1,13 +1,14 @@
 //! The hashes of the idempotency keys that the whole fleet has used last.
 //!
 //! A disk that was rolled back further than its peers' logs reach takes a snapshot, and never sees the
-//! transactions that it had lost. So every node keeps this list, and every snapshot carries it.
+//! transactions that it had lost. So every node keeps this list, and every snapshot carries it. If the
+//! list does not reach back to all that the disk had lost, the node can judge no key that it does not know.
 
 use std::collections::HashSet;
 use std::io::{self, Read, Write};
 
 use meshrow_core::fleet_state::FleetState;
-use meshrow_core::ids::MemberId;
+use meshrow_core::ids::{MemberId, Micros};
 use meshrow_core::rows::Value;
 use meshrow_core::txn::Txn;
 use meshrow_store::{Database, OwnQueue};
@@ -19,7 +20,10 @@ use crate::Error;
 const KEPT: i64 = 1_000_000;
 /// The most entries in one row of the table.
 const ROW: usize = 1024;
-/// Each row has some entries, under the count of all so far.
+/// The key in `_meshrow_meta` of the latest [gap](UsedKeys::gap) that a snapshot has brought.
+const GAP: &str = "keys_gap";
+/// Each row has some entries, under the count of all so far. They are followed by a time that none of
+/// all those is later than, unless version 0.4.0 wrote the row.
 pub(super) const TABLE: &str =
     "CREATE TABLE IF NOT EXISTS _meshrow_keys (total INTEGER PRIMARY KEY, entries BLOB NOT NULL)";
 const KEYS: OwnQueue = OwnQueue {
@@ -33,9 +37,23 @@ const KEYS: OwnQueue = OwnQueue {
 /// The low half of a member's id, and the [tag](Key::tag) of a key that it used.
 type Entry = [u8; 12];
 
-/// Oldest first.
 #[derive(Clone, Default)]
-pub struct UsedKeys(Vec<Entry>);
+pub struct UsedKeys {
+    /// Oldest first.
+    entries: Vec<Entry>,
+    /// The time of the latest transaction that was [noted](Self::note).
+    latest: Micros,
+    /// Keys that were used up to this time may be missing.
+    gap: Micros,
+}
+
+fn time_in(bytes: &[u8]) -> Option<Micros> {
+    bytes.try_into().ok().map(Micros::from_le_bytes)
+}
+
+fn saved_gap(file: &Connection) -> meshrow_store::Result<Micros> {
+    Ok(meshrow_store::read_meta(file, GAP)?.and_then(|it| time_in(&it)).unwrap_or(0))
+}
 
 fn prefix(member: MemberId) -> [u8; 4] {
     (member.0 as u32).to_le_bytes()
@@ -50,14 +68,22 @@ impl UsedKeys {
             let mut entry = Entry::default();
             entry[..4].copy_from_slice(&prefix(origin.member));
             entry[4..].copy_from_slice(&tag.to_le_bytes());
-            self.0.push(entry);
+            self.entries.push(entry);
+            self.latest = self.latest.max(txn.stamp().time);
         }
     }
 
-    /// Moves them to the end of the file's list, in the open batch.
-    pub fn save(&mut self, db: &mut Database) -> meshrow_store::Result<()> {
-        for row in std::mem::take(&mut self.0).chunks(ROW) {
-            db.push(&KEYS, row.len() as i64, vec![Value::Blob(row.concat())])?;
+    /// Moves them to the end of the file's list, in the open batch. No key that either list was read
+    /// with is later than `clock`.
+    pub fn save(&mut self, db: &mut Database, clock: Micros) -> meshrow_store::Result<()> {
+        let Self { entries, latest, gap } = std::mem::take(self);
+        for row in entries.chunks(ROW) {
+            let bytes = [row.as_flattened(), &clock.max(latest).to_le_bytes()].concat();
+            db.push(&KEYS, row.len() as i64, vec![Value::Blob(bytes)])?;
+        }
+        if gap > 0 {
+            let gap = saved_gap(db.connection())?.max(gap.min(clock));
+            db.put_meta(GAP, &gap.to_le_bytes())?;
         }
         Ok(())
     }
@@ -65,14 +91,18 @@ impl UsedKeys {
     /// A file of an earlier release has none.
     pub fn of(file: &Connection) -> Result<Self, Error> {
         match file.table_exists(None, "_meshrow_keys")? {
-            true => Self::after(file, 0),
+            true => {
+                let keys = Self::after(file, 0)?;
+                Ok(Self { gap: keys.gap.max(saved_gap(file)?), ..keys })
+            }
             false => Ok(Self::default()),
         }
     }
 
     /// Gives a donor's file the list of the `live` one, and returns what only the donor's had.
     pub fn swap_in(live: &Connection, donors: &mut Database) -> Result<Self, Error> {
-        let lacked = Self::of(donors.connection())?.without(&Self::of(live)?);
+        let mut lacked = Self::of(donors.connection())?.without(&Self::of(live)?);
+        lacked.gap = lacked.gap.max(saved_gap(live)?);
         let txn = donors.connection().unchecked_transaction()?;
         txn.execute_batch(&format!("{TABLE}; DELETE FROM _meshrow_keys"))?;
         let mut select = live.prepare("SELECT * FROM _meshrow_keys")?;
@@ -90,24 +120,43 @@ impl UsedKeys {
     }
 
     fn after(file: &Connection, total: i64) -> Result<Self, Error> {
-        let mut select = file.prepare("SELECT entries FROM _meshrow_keys WHERE total > ?")?;
-        let mut entries = Vec::new();
-        for row in select.query_map([total], |row| row.get::<_, Vec<u8>>(0))? {
-            entries.extend_from_slice(row?.as_chunks().0);
+        let mut select = file.prepare("SELECT * FROM _meshrow_keys WHERE total > ?")?;
+        let (mut entries, mut first_time, mut last_total) = (Vec::new(), None, total);
+        for row in select.query_map([total], |row| <(i64, Vec<u8>)>::try_from(row))? {
+            let (so_far, bytes) = row?;
+            let (some, rest) = bytes.as_chunks();
+            entries.extend_from_slice(some);
+            (first_time, last_total) = (first_time.or(time_in(rest)), so_far);
         }
-        Ok(Self(entries))
+        let has_dropped = last_total - total > entries.len() as i64;
+        let gap = if has_dropped { first_time.unwrap_or(Micros::MAX) } else { 0 };
+        Ok(Self { entries, latest: 0, gap })
     }
 
     pub fn without(mut self, other: &Self) -> Self {
-        let known = HashSet::<_>::from_iter(&other.0);
-        self.0.retain(|entry| !known.contains(entry));
+        let known = HashSet::<_>::from_iter(&other.entries);
+        self.entries.retain(|entry| !known.contains(entry));
         self
     }
 
-    /// Keeps those of `member` with its replies, in the open batch, so that no repeat runs.
-    pub fn regain(&self, member: MemberId, db: &mut Database) -> Result<(), Error> {
-        let own =
-            self.0.iter().filter_map(|entry| entry.strip_prefix(&prefix(member))?.first_chunk());
+    /// Keeps those of `member` with its replies, in the open batch, so that no repeat runs. A
+    /// snapshot takes its disk from `held` to `next`.
+    pub fn regain(
+        &self,
+        member: MemberId,
+        (held, next): (&FleetState, &FleetState),
+        db: &mut Database,
+    ) -> Result<(), Error> {
+        // Before format 4, some nodes kept no list.
+        let gap = if held.has_format_4() { self.gap } else { Micros::MAX };
+        if held.may_lack_writes_since(member, next).is_some_and(|since| since < gap) {
+            tracing::warn!("{}", super::UNJUDGED);
+            super::save(db, &postcard::to_stdvec(&Key::of_forgotten())?)?;
+        }
+        let own = self
+            .entries
+            .iter()
+            .filter_map(|entry| entry.strip_prefix(&prefix(member))?.first_chunk());
         for tag in own {
             let key = Key::of_regained(u64::from_le_bytes(*tag));
             super::save(db, &postcard::to_stdvec(&key)?)?;
@@ -115,12 +164,13 @@ impl UsedKeys {
         Ok(())
     }
 
-    pub fn write_to(&self, image: &mut impl Write) -> io::Result<()> {
-        image.write_all(&(self.0.len() as u32).to_le_bytes())?;
-        image.write_all(self.0.as_flattened())
+    pub fn write_to(&self, image: &mut impl Write, has_format_5: bool) -> io::Result<()> {
+        image.write_all(&(self.entries.len() as u32).to_le_bytes())?;
+        image.write_all(self.entries.as_flattened())?;
+        if has_format_5 { image.write_all(&self.gap.to_le_bytes()) } else { Ok(()) }
     }
 
-    pub fn read_from(image: &mut impl Read) -> io::Result<Self> {
+    pub fn read_from(image: &mut impl Read, has_format_5: bool) -> io::Result<Self> {
         let mut count = [0; 4];
         image.read_exact(&mut count)?;
         let count = u32::from_le_bytes(count) as usize;
@@ -129,7 +179,11 @@ impl UsedKeys {
         }
         let mut entries = vec![Entry::default(); count];
         image.read_exact(entries.as_flattened_mut())?;
-        Ok(Self(entries))
+        let mut gap = if count < KEPT as usize { 0 } else { Micros::MAX }.to_le_bytes();
+        if has_format_5 {
+            image.read_exact(&mut gap)?;
+        }
+        Ok(Self { entries, latest: 0, gap: Micros::from_le_bytes(gap) })
     }
 }
 
@@ -137,18 +191,47 @@ impl UsedKeys {
 mod tests {
     use super::*;
 
-    #[test]
-    fn the_list_keeps_its_latest_entries_and_still_fits_an_image() {
+    fn file() -> (tempfile::TempDir, Database) {
         let temp = tempfile::tempdir().unwrap();
         let mut db = Database::open(&temp.path().join("data.db")).unwrap();
         crate::client::replies::create_table(&mut db).unwrap();
-        let entry = |number: u128| *number.to_le_bytes().first_chunk().unwrap();
-        let all: Vec<Entry> = (0..KEPT as u128 + 5000).map(entry).collect();
-        db.begin().and_then(|()| UsedKeys(all.clone()).save(&mut db)).unwrap();
-        db.commit().unwrap();
+        (temp, db)
+    }
+
+    fn numbered(numbers: std::ops::Range<i64>) -> UsedKeys {
+        let entry = |number| *i128::from(number).to_le_bytes().first_chunk().unwrap();
+        UsedKeys { entries: numbers.map(entry).collect(), ..UsedKeys::default() }
+    }
+
+    fn save(mut keys: UsedKeys, db: &mut Database, clock: Micros) {
+        db.begin().and_then(|()| keys.save(db, clock)).and_then(|()| db.commit()).unwrap();
+    }
+
+    fn sent_by(db: &Database, has_format_5: bool) -> UsedKeys {
         let mut image = Vec::new();
-        UsedKeys::of(db.connection()).unwrap().write_to(&mut image).unwrap();
-        let UsedKeys(kept) = UsedKeys::read_from(&mut &image[..]).unwrap();
-        assert!(all.ends_with(&kept) && kept.len() >= KEPT as usize);
+        UsedKeys::of(db.connection()).unwrap().write_to(&mut image, has_format_5).unwrap();
+        UsedKeys::read_from(&mut &image[..], has_format_5).unwrap()
+    }
+
+    #[test]
+    fn the_list_keeps_its_latest_entries_and_still_fits_an_image() {
+        let ((_temp, mut db), all) = (file(), numbered(0..KEPT + 5000));
+        save(all.clone(), &mut db, 1);
+        let kept = sent_by(&db, true).entries;
+        assert!(all.entries.ends_with(&kept) && kept.len() >= KEPT as usize);
+    }
+
+    #[test]
+    fn a_list_says_until_when_it_may_lack_keys_and_so_does_one_that_took_from_it() {
+        let ((_temp, mut db), (_other, mut taker)) = (file(), file());
+        save(numbered(0..10), &mut db, 100);
+        save(numbered(10..20), &mut db, 200);
+        assert_eq!([true, false].map(|it| sent_by(&db, it).gap), [0, 0]);
+        save(numbered(20..KEPT + 10), &mut db, 300);
+        assert_eq!([true, false].map(|it| sent_by(&db, it).gap), [200, Micros::MAX]);
+        save(sent_by(&db, true), &mut taker, 400);
+        assert_eq!(sent_by(&taker, true).gap, 200);
+        let (_third, mut donors) = file();
+        assert_eq!(UsedKeys::swap_in(taker.connection(), &mut donors).unwrap().gap, 200);
     }
 }

@@ -21,7 +21,12 @@ member now replays its peers' logs for as long as those reach back, which is 64 
 | Keep each member's latest 200,000 | 2 GB at 900 nodes, and a page for each member in each commit. One list takes 12 MB, and one row a commit |
 | Collect the keys when the log is trimmed | Each snapshot would have to read up to 1 GiB of log for the rest |
 
-The list is a stated limit, as a node's own 200,000 are. If every one of 2,000 transactions a second has a key, it reaches back 8 minutes. Its cost in CPU has not been measured.
+If every one of 2,000 transactions a second has a key, the list reaches back 8 minutes. Its cost in CPU has not been measured.
+
+**Beyond the list.** A retry of an older key still ran twice. Found by reading, and staged with filled lists. Each row of the list now ends with a time, so a snapshot says up to when keys may be missing.
+If the disk may have lost writes from before then, it saves a reply under the empty key, and gives 409 for every key that it does not know. That lasts until its directory is emptied, since no later moment makes such a key safe.
+We considered going by whether the two lists overlap, but merges reorder them. It costs 8 bytes for each commit with keys, and one more lookup for a new key. A full list of 0.4.0 has no times, so it counts as missing everything.
+The test is `a_disk_that_was_rolled_back_beyond_the_list_of_keys_runs_no_key_that_it_cannot_judge`.
 
 **Clones.** A cloned directory answers with the keys that its original had used. That stays: it holds those writes, so running them again would be wrong, and a directory that has only moved cannot be told from it.
 

@@ -212,6 +212,11 @@ impl FleetState {
         own.map(|(origin, held)| (*origin, held.version)).collect()
     }
 
+    /// The name of a member's node, even if it is retired.
+    pub fn name_of(&self, member: MemberId) -> Option<&str> {
+        Some(&self.members.get(&member)?.member_info.name)
+    }
+
     /// If `later` may hold writes of `member` that this lacks, a time before all of them.
     pub fn may_lack_writes_since(&self, member: MemberId, later: &Self) -> Option<Micros> {
         let runs = || self.origins.iter().filter(|(_, held)| held.member == member);

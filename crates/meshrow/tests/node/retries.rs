@@ -7,7 +7,7 @@ use serde_json::json;
 use crate::catch_up::{counter, write_much};
 use crate::damage::write_until_both_logs_are_cut;
 use crate::harness::{TestFleet, eventually};
-use crate::joining::{dir, take_image};
+use crate::joining::{dir, run, take_image};
 
 const RAISE: &str = "UPDATE items SET value = value + 1 WHERE id = 0";
 
@@ -74,16 +74,21 @@ fn a_disk_that_was_rolled_back_beyond_the_logs_learns_all_its_keys_from_a_snapsh
     }));
 }
 
+/// Changes the file of a stopped node.
+fn edit(fleet: &TestFleet, name: &str, statements: &[&'static str]) {
+    let mut db = meshrow_store::Database::open(&dir(fleet, name).join("data.db")).unwrap();
+    db.begin().unwrap();
+    statements.iter().for_each(|sql| assert_eq!(db.execute(sql, Vec::new()).unwrap(), 1));
+    db.commit().and_then(|()| db.close()).unwrap();
+}
+
 /// Stands in for a million keyed writes on the peers.
 fn fill_the_lists_of_keys(fleet: &TestFleet) {
     for peer in ["n0", "n1"] {
         fleet.stop(peer).unwrap();
-        let mut db = meshrow_store::Database::open(&dir(fleet, peer).join("data.db")).unwrap();
         let add = "INSERT INTO _meshrow_keys
                    SELECT coalesce(max(total), 0) + 1000, zeroblob(12000) FROM _meshrow_keys";
-        db.begin().unwrap();
-        (0..1000).for_each(|_| assert_eq!(db.execute(add, Vec::new()).unwrap(), 1));
-        db.commit().and_then(|()| db.close()).unwrap();
+        edit(fleet, peer, &[add; 1000]);
         fleet.start(peer).unwrap();
     }
     let token = fleet.n(0).write_keyed("last", "", "INSERT INTO items VALUES (-1, 0)").token();
@@ -117,6 +122,51 @@ fn a_node_that_was_only_away_beyond_the_list_of_keys_takes_new_ones() {
     fleet.n(2).await_health();
     assert!(counter(&fleet.n(2), "snapshots_installed") > 0);
     fleet.n(2).write_keyed("new", "", RAISE).ok();
+}
+
+#[test]
+fn a_node_that_comes_back_as_a_new_member_runs_none_of_its_keys_again() {
+    let fleet = TestFleet::up(3, 1);
+    let (node, home, copy) = (fleet.n(2), dir(&fleet, "n2"), fleet.dir().join("copy"));
+    node.write("INSERT INTO items VALUES (0, 0)").ok();
+    fleet.stop("n2").unwrap();
+    run("cp", "-aT", &home, &copy);
+    fleet.start("n2").unwrap();
+    node.write_keyed("early", "strict=true&timeout=90", RAISE).ok();
+    fleet.kill("n2").unwrap();
+    fs::remove_dir_all(&home).and_then(|()| fs::rename(&copy, &home)).unwrap();
+    fleet.start("n2").unwrap();
+    node.write_keyed("early", "", RAISE).refused(409, "conflict", "committed already");
+    node.write_keyed("late", "strict=true&timeout=90", RAISE).ok();
+    fleet.wipe("n2").unwrap();
+    node.await_health();
+    fleet.kill("n2").and_then(|_| fleet.start("n2")).unwrap();
+    assert_knows_both_keys(&fleet);
+}
+
+#[test]
+#[should_panic(expected = "it ran again")]
+fn known_issue_a_new_member_runs_a_key_again_that_has_left_the_list() {
+    let fleet = TestFleet::up(3, 1);
+    fleet.n(2).write_keyed("own", "strict=true&timeout=90", "INSERT INTO items VALUES (0, 0)").ok();
+    write_until_both_logs_are_cut(&fleet, [0, 1]);
+    fill_the_lists_of_keys(&fleet);
+    fleet.wipe("n2").unwrap();
+    fleet.n(2).await_health();
+    assert_ne!(fleet.n(2).write_keyed("own", "", RAISE).status, 200, "it ran again");
+}
+
+/// With enough such keys, those that it took back would push out all its replies.
+#[test]
+fn a_snapshot_gives_an_intact_node_back_no_key_that_it_has_dropped() {
+    let fleet = TestFleet::up(3, 1);
+    fleet.n(2).write_keyed("old", "strict=true&timeout=90", "INSERT INTO items VALUES (0, 0)").ok();
+    fleet.stop("n2").unwrap();
+    edit(&fleet, "n2", &["DELETE FROM _meshrow_keys", "DELETE FROM _meshrow_replies"]);
+    write_until_both_logs_are_cut(&fleet, [0, 1]);
+    fleet.start("n2").unwrap();
+    assert!(counter(&fleet.n(2), "snapshots_installed") > 0);
+    fleet.n(2).write_keyed("old", "", RAISE).ok();
 }
 
 #[test]

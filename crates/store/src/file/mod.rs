@@ -41,7 +41,8 @@
 //! place.
 //!
 //! `_meshrow_keys` lists the whole fleet's latest 1,000,000 keys. Each is 12 bytes: the low 4 of
-//! its member's id, and its XXH3-64. A row has up to 1,024, under the count of all so far. Then
+//! the XXH3-64 of its node's name (before format 5, of its member's id), and its own XXH3-64.
+//! A row has up to 1,024, under the count of all so far. Then
 //! come 8 bytes, except in rows of 0.4.0: a time that no key so far is later than. `keys_gap` in
 //! `_meshrow_meta` is the time up to which the lists that came in snapshots may have lacked keys.
 //! A reply under the empty key says that this node may have used some of those.

@@ -8,9 +8,10 @@
 pub mod spare;
 pub mod used;
 
+use std::collections::HashSet;
 use std::io;
 
-use meshrow_core::control::MigrationKey;
+use meshrow_core::control::{Control, MigrationKey};
 use meshrow_core::fleet_state::FleetState;
 use meshrow_core::ids::{HlcTimestamp, MemberId, Micros, TxnId};
 use meshrow_core::rows::Value;
@@ -144,6 +145,15 @@ impl Key {
     /// as they would be. No client can send it.
     fn of_forgotten() -> Self {
         Self { text: String::new(), fingerprint: 0, after: Vec::new() }
+    }
+
+    /// Stands for all that the fleet's list has of the node with this name. No client can send it either.
+    fn of_inherited(name: &str) -> Self {
+        Self { fingerprint: 1 << 32 | u128::from(used::owner_named(name)), ..Self::of_forgotten() }
+    }
+
+    fn inherits_from(&self) -> Option<u32> {
+        (self.text.is_empty() && self.fingerprint != 0).then_some(self.fingerprint as u32)
     }
 
     /// The keys under which this key's write, which had this stamp, may have been written again.
@@ -283,11 +293,30 @@ impl Key {
     }
 }
 
-/// The note for a keyed write of `member` that its disk has lost, and now gets from a peer.
+/// The note for a keyed write of `member`'s node that its disk has lost, and now gets from a peer. A
+/// member's first start has one too, which takes over the keys that the node used as other members.
 pub fn note_of_regained(fleet_state: &FleetState, member: MemberId, txn: &Txn) -> Option<Vec<u8>> {
-    let tag = txn.tag()?;
-    fleet_state.origins().get(&txn.id().origin).filter(|origin| origin.member == member)?;
-    postcard::to_stdvec(&Key::of_regained(tag)).ok()
+    if let Some(Control::Start { member: starter, member_info }) = txn.control() {
+        let is_first = *starter == member && !fleet_state.has_started(member);
+        return is_first
+            .then(|| postcard::to_stdvec(&Key::of_inherited(&member_info.name)).ok())?;
+    }
+    let (tag, author) = (txn.tag()?, fleet_state.origins().get(&txn.id().origin)?.member);
+    let is_former = || {
+        (fleet_state.is_replaced(author) || fleet_state.is_retired(author))
+            && fleet_state.name_of(author).is_some_and(|it| fleet_state.name_of(member) == Some(it))
+    };
+    (author == member || is_former()).then(|| postcard::to_stdvec(&Key::of_regained(tag)).ok())?
+}
+
+fn known_tags(db: &Database) -> Result<HashSet<u64>, Error> {
+    let tag = |text: String| {
+        let regained =
+            text.strip_prefix(REGAINED_PREFIX).and_then(|it| u64::from_str_radix(it, 16).ok());
+        regained.unwrap_or_else(|| Key { text, ..Key::of_forgotten() }.tag())
+    };
+    let mut select = db.connection().prepare("SELECT key FROM _meshrow_replies")?;
+    Ok(select.query_map([], |row| row.get(0).map(tag))?.collect::<Result<_, _>>()?)
 }
 
 /// What the fleet remembers of a migration's idempotency key.
@@ -334,8 +363,11 @@ pub fn save(db: &mut Database, note: &[u8]) -> Result<(), Error> {
     if note.is_empty() {
         return Ok(());
     }
-    let key = postcard::take_from_bytes::<Key>(note)?.0.text;
-    db.push(&REPLIES, 1, vec![key.into(), Value::Blob(note.to_vec())])?;
+    let key = postcard::take_from_bytes::<Key>(note)?.0;
+    if let Some(owner) = key.inherits_from() {
+        return used::UsedKeys::of(db.connection())?.hand_to(&[owner], db);
+    }
+    db.push(&REPLIES, 1, vec![key.text.into(), Value::Blob(note.to_vec())])?;
     if note.len() > SMALL_BYTES { make_room_for(db, note) } else { Ok(()) }
 }
 

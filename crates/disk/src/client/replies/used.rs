@@ -13,6 +13,7 @@ use meshrow_core::rows::Value;
 use meshrow_core::txn::Txn;
 use meshrow_store::{Database, OwnQueue};
 use rusqlite::Connection;
+use xxhash_rust::xxh3::xxh3_64;
 
 use super::Key;
 use crate::Error;
@@ -34,7 +35,7 @@ const KEYS: OwnQueue = OwnQueue {
     kept: KEPT,
 };
 
-/// The low half of a member's id, and the [tag](Key::tag) of a key that it used.
+/// A node's [`Owner`], and the [tag](Key::tag) of a key that it used.
 type Entry = [u8; 12];
 
 #[derive(Clone, Default)]
@@ -55,8 +56,11 @@ fn saved_gap(file: &Connection) -> meshrow_store::Result<Micros> {
     Ok(meshrow_store::read_meta(file, GAP)?.and_then(|it| time_in(&it)).unwrap_or(0))
 }
 
-fn prefix(member: MemberId) -> [u8; 4] {
-    (member.0 as u32).to_le_bytes()
+/// A hash of a node's name, which outlasts its members. Before format 5, the low half of its member's id.
+type Owner = u32;
+
+pub(super) fn owner_named(name: &str) -> Owner {
+    xxh3_64(name.as_bytes()) as Owner
 }
 
 impl UsedKeys {
@@ -66,7 +70,9 @@ impl UsedKeys {
             && let Some(origin) = fleet_state.origins().get(&txn.id().origin)
         {
             let mut entry = Entry::default();
-            entry[..4].copy_from_slice(&prefix(origin.member));
+            let name = fleet_state.name_of(origin.member).filter(|_| fleet_state.has_format_5());
+            let owner = name.map_or(origin.member.0 as Owner, owner_named);
+            entry[..4].copy_from_slice(&owner.to_le_bytes());
             entry[4..].copy_from_slice(&tag.to_le_bytes());
             self.entries.push(entry);
             self.latest = self.latest.max(txn.stamp().time);
@@ -147,19 +153,29 @@ impl UsedKeys {
         (held, next): (&FleetState, &FleetState),
         db: &mut Database,
     ) -> Result<(), Error> {
+        // An intact disk lacks only keys that it has dropped for their age.
+        let Some(since) = held.may_lack_writes_since(member, next) else { return Ok(()) };
         // Before format 4, some nodes kept no list.
-        let gap = if held.has_format_4() { self.gap } else { Micros::MAX };
-        if held.may_lack_writes_since(member, next).is_some_and(|since| since < gap) {
+        if since < self.gap || !held.has_format_4() {
             tracing::warn!("{}", super::UNJUDGED);
             super::save(db, &postcard::to_stdvec(&Key::of_forgotten())?)?;
         }
-        let own = self
-            .entries
-            .iter()
-            .filter_map(|entry| entry.strip_prefix(&prefix(member))?.first_chunk());
-        for tag in own {
-            let key = Key::of_regained(u64::from_le_bytes(*tag));
-            super::save(db, &postcard::to_stdvec(&key)?)?;
+        let names = [held, next].into_iter().filter_map(|it| it.name_of(member));
+        self.hand_to(&Vec::from_iter(names.map(owner_named).chain([member.0 as Owner])), db)
+    }
+
+    /// Adds the keys of these owners to the replies, but for those that the node has, or has dropped.
+    pub(super) fn hand_to(&self, owners: &[Owner], db: &mut Database) -> Result<(), Error> {
+        let tag_of = |entry: &Entry| {
+            let (owner, tag) = (entry.first_chunk()?, entry.last_chunk()?);
+            owners.contains(&Owner::from_le_bytes(*owner)).then(|| u64::from_le_bytes(*tag))
+        };
+        let tags = Vec::from_iter(self.entries.iter().filter_map(tag_of));
+        let known = super::known_tags(db)?;
+        let is_full = known.len() >= super::REPLIES_KEPT as usize;
+        let dropped = tags.iter().position(|tag| is_full && known.contains(tag)).unwrap_or(0);
+        for tag in tags[dropped..].iter().filter(|tag| !known.contains(tag)) {
+            super::save(db, &postcard::to_stdvec(&Key::of_regained(*tag))?)?;
         }
         Ok(())
     }

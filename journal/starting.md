@@ -1,6 +1,6 @@
 # One rule for starting
 
-**In short.** A disk that was rolled back to an old image looks intact, and our dozen rules for spotting one had begun to lose data themselves. One rule replaced them: after a boot, a node answers nothing until peers have brought it up to date. The price is that a region which loses power while it is cut off must wait for its link.
+**In short.** A disk that was rolled back to an old image looks intact, and our dozen rules for spotting one had begun to lose data themselves. One rule replaced them: after a boot, a node answers nothing until peers have brought it up to date. The price is that a machine which boots in a region that is cut off must wait for its link.
 
 ## The problem
 
@@ -65,6 +65,22 @@ a delay of 4 s before a snapshot, and two are above. Beyond the model, 9 of 8,05
 
 After those fixes, 3,000 new seeds with images were clean, and one of 500 with moves
 [was slow](bugs/rare_starts_outlast_the_promise.md).
+
+## Most voters since the boot
+
+One proven member's word was not enough: it might be as old as the image. We first taught the simulator that a booted node must answer with every write that most voters held at its boot.
+The rule above failed that in 57 of 120 seeds with images. A booted node now writes its start only once it has caught up with most voters, or with a peer that has done so since.
+
+| Question | Answer | Why |
+|---|---|---|
+| How does a peer prove that? | By the staleness that it already reports | It needs no new message, and peers of 0.4.0 answer too |
+| Does a voter's own seat count? | Only beside voters that have booted too | Of five, an image and two stale voters would show a row that a strict write had deleted. But two of three must serve after a power cut |
+| How is a boot known? | The peer says so in its reply, from format 5 on | A stale voter whose process is restarting looks just like one that has booted. Until the upgrade ends, a voter counts as booted unless it has said that it is proven |
+
+**Cost.** A machine that boots in a cut-off region waits, even beside running members. So does a voter that boots while a bare majority is up, such as one of three while another is down,
+and two of three that boot with no link between them. A node that reaches the voters only through a peer answers a few seconds later.
+
+The guards against an image's branch stay, since nodes of 0.4.0 still begin such runs. Their histories, and four in seven seeds of images beside one member, boot by that release's rule.
 
 ## Moves
 

@@ -27,10 +27,12 @@ A node whose fleet is still in format 1 now starts as before once a peer answers
 **Half is not all.** With no mark, a disk answered as soon as half had, though they might be as old as it was. It now gives the rest of its region and the voters 3 s. And if any peer holds
 a transaction of its own that it lacks, it knows that it was rolled back, and waits for its whole region or a majority of the voters. A boot beside a silent peer so takes 3 s.
 
-**Still open.** An image that reaches half of its region or of the voters and nobody newer shows old rows, if none of them holds anything that it wrote after the image. Those disks and all
-that reaches them are those of a region that was cut off and then lost power, which must serve with no distant one. Waiting for all of the region would not close it, since all may have been cut off,
-and one dead node would then keep its neighbours down. `--wait-for-voters` narrows it.
+**A voucher that was as old.** Under [the rule of 0.4.0](../starting.md), one proven member let a booted node serve, though that member might have been cut off since before the image.
+The node now first catches up with most voters, or with a peer whose own staleness shows that it has done so since the boot. [The journal](../starting.md#most-voters-since-the-boot) has the options and the cost.
 
-**Tests.** `joining::a_disk_that_is_rolled_back_unseen_and_boots_cut_off_waits_or_if_trusted_lists_its_writes` on real processes, and `doubles::images` in the
-simulator, both with the mark and without. Random runs draw boots, and check whom a disk in doubt has heard from.
-`known_issue_a_booted_image_that_reaches_only_peers_as_old_shows_old_rows` is expected to fail, and shows what is open.
+**Still open.** An image shows old rows if it boots together with voters that are as old, and makes up a majority with them. Their disks, and all that reaches them, are those of a fleet that
+lost power and a minority, which must serve. `--wait-for-voters` closes that. An image can also lack a write that it once showed, if only a minority of the voters has it, and those are out of reach.
+
+**Tests.** `joining::a_disk_that_is_rolled_back_unseen_and_boots_cut_off_waits_or_if_trusted_lists_its_writes` and `booting::an_image_that_boots_beside_peers_that_are_as_old_shows_no_deleted_row` on real processes,
+and `doubles::images` and `doubles::stale_peers` in the simulator. Random runs draw boots, and check that a booted node has every write that most voters held.
+`known_issue_an_image_shows_old_rows_if_most_voters_are_as_old_and_boot_with_it` is expected to fail, and shows what is open.

@@ -8,7 +8,7 @@
 | 2020001840 | A rolled-back disk waits in a fleet that has lost most of its members. We did not trace whom it waits for |
 | 1020002791 | An old image is cast out, and finds no donor that it may use. It restarts, waits 8 s to be cast out again, and has its snapshot only after 30 s |
 
-**Fix.** [The rule for starting](../starting.md) replaced the waits of these histories. `a_booted_node_does_not_wait_for_voters_whose_disks_are_lost` scripts the first.
+**Fix.** [The rule for starting](../starting.md) replaced the waits of these histories. `a_booted_node_waits_for_most_voters_only_until_their_disks_are_known_to_be_lost` scripts the first.
 
 **With moves.** About 1 in 500 seeds with moves admitted newcomers late (8146000442, 8146001058 and 8146001406 at 9c001b5e). Most voters had restarted together, so a request had waited past every voter's turn, and all seven proposed it. An attempt takes three round trips, nearly a second on far links with slow disks, and a proposer that was outbid rested for 0.4 to 1.6 s. So each attempt was outbid before its end: one slot reached round 64, and took 11 s.
 

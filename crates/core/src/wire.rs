@@ -227,6 +227,11 @@ pub enum Purpose {
     Witness,
     /// An exchange in which both summaries are abridged. Since format 4.
     Routine,
+    /// Takes the place of `Exchange` or `Witness` in the answer to a starting node, if the sender's
+    /// machine has booted too. Since format 5.
+    AfterBoot {
+        is_witness: bool,
+    },
 }
 
 /// What a summary's sender makes of the summary that it answers.

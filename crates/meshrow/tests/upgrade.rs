@@ -92,6 +92,51 @@ fn a_fleet_of_the_fourth_release_stays_one_fleet_throughout_its_upgrade() {
     });
 }
 
+/// Each machine boots for its upgrade. Then all lose power, and return without the first.
+#[test]
+#[ignore = "needs the fourth release's program"]
+fn a_fleet_of_the_fourth_release_serves_after_boots_and_power_cuts_throughout_its_upgrade() {
+    let fourth = std::env::var_os("MESHROW_FOURTH").expect("MESHROW_FOURTH is not set");
+    let dir = tempfile::tempdir().unwrap();
+    let program = dir.path().join("meshrow");
+    point(&program, fourth.as_ref());
+    let fleet = Fleet::up(Options::new(&program, dir.path().join("fleet")).size(3, 1)).unwrap();
+    let nodes: Vec<_> = fleet.nodes().unwrap().iter().map(|node| Http::new(&node.http)).collect();
+    nodes[0].migrate(ITEMS).ok();
+    let all_vote =
+        |node: &Http| node.members().iter().filter(|it| it["voter"] == true).count() == 3;
+    eventually("all vote", || nodes.iter().all(all_vote));
+    let members: Vec<_> = nodes.iter().map(|node| node.status()["member"].clone()).collect();
+    let cut_power = |index: usize| {
+        fleet.kill(&format!("n{index}")).unwrap();
+        let (user, member) =
+            (rustix::process::geteuid().as_raw(), members[index].as_str().unwrap());
+        std::fs::remove_file(format!("/dev/shm/meshrow-{user}-{member}")).unwrap();
+    };
+    let start = |indexes: std::ops::Range<usize>, upgraded: usize| {
+        for index in indexes.clone() {
+            point(&program, if index >= upgraded { BINARY.as_ref() } else { fourth.as_ref() });
+            fleet.run(Verb::Start { names: format!("n{index}"), wait: Duration::ZERO }).unwrap();
+            eventually("it listens", || matches!(nodes[index].get("/v1/health").status, 200 | 503));
+        }
+        nodes[indexes].iter().for_each(Http::await_health);
+    };
+    for index in (0..3).rev() {
+        cut_power(index);
+        start(index..index + 1, index);
+        (0..3).for_each(cut_power);
+        start(1..3, index);
+        nodes[2].write(&format!("INSERT INTO items VALUES ({index}, 0)")).ok();
+        start(0..1, index);
+        nodes[2].write_with("strict=true&timeout=90", "UPDATE items SET value = value + 1").ok();
+    }
+    nodes[0].await_identical();
+    for (node, member) in nodes.iter().zip(&members) {
+        assert_eq!((node.count(), &node.status()["member"]), (3, member));
+        eventually("the fleet writes the new format", || node.status()["format"] == FORMAT);
+    }
+}
+
 #[test]
 #[ignore = "needs the third release's program"]
 fn a_fleet_of_the_third_release_stays_one_fleet_throughout_its_upgrade() {

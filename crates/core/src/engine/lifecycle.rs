@@ -13,6 +13,11 @@ const CHORES: Micros = 500 * MILLI;
 const STARTING_CHORES: Micros = 50 * MILLI;
 
 impl Engine {
+    /// Lets the simulator stand in for a node of version 0.4.0, which takes a stale peer's word after a boot.
+    pub fn skip_voters_after_boot(&mut self) {
+        self.node.reboot = None;
+    }
+
     pub(super) fn tick_lifecycle(&mut self, now: Now) {
         let steady = now.steady;
         if self.timers.chores_at <= steady {

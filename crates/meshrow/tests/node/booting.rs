@@ -1,9 +1,12 @@
 //! Machines that boot, and so have lost their marks.
 
 use std::fs;
+use std::time::{Duration, Instant};
+
+use meshrow_fleet::Cut;
 
 use crate::harness::{Http, TestFleet, eventually};
-use crate::joining::{await_reason, dir, launch, mark_of, secret};
+use crate::joining::{await_reason, dir, launch, mark_of, secret, take_image};
 use crate::members::await_voters;
 use crate::process::Process;
 
@@ -17,14 +20,16 @@ fn cut_power(fleet: &TestFleet, nodes: impl IntoIterator<Item = usize> + Clone) 
     marks.iter().for_each(|mark| fs::remove_file(mark).unwrap());
 }
 
-/// The one that does not return is a voter.
-fn serve_after_a_power_cut_without_one_node(size: usize) {
+/// Those that do not return are voters.
+fn serve_after_a_power_cut(size: usize, lost: usize) {
     let fleet = TestFleet::up(size, size / 3);
     await_voters(&fleet, size.min(7));
     fleet.n(0).write("INSERT INTO items VALUES (100, 'before')").ok();
     fleet.converge();
-    let voter = fleet.n(0).members().into_iter().find(|it| it["voter"] == true).unwrap();
-    let rest: Vec<_> = (0..size).filter(|index| voter["name"] != names([*index])).collect();
+    let voters = fleet.n(0).members().into_iter().filter(|it| it["voter"] == true);
+    let lost: Vec<_> = voters.take(lost).collect();
+    let rest: Vec<_> =
+        (0..size).filter(|index| lost.iter().all(|it| it["name"] != names([*index]))).collect();
     cut_power(&fleet, 0..size);
     launch(&fleet, &names(rest.clone()));
     let rest: Vec<_> = rest.into_iter().map(|index| fleet.n(index)).collect();
@@ -33,26 +38,70 @@ fn serve_after_a_power_cut_without_one_node(size: usize) {
         assert_eq!(node.rows("SELECT value FROM items WHERE id = 100")[0][0], "before");
         node.write(&format!("INSERT INTO items VALUES ({id}, 'after')")).ok();
     }
-    eventually("all have every row", || rest.iter().map(Http::count).all(|it| it == size as u64));
+    eventually("all have every row", || {
+        rest.iter().map(Http::count).all(|it| it == rest.len() as u64 + 1)
+    });
 }
 
 #[test]
 fn three_nodes_serve_after_a_power_cut_from_which_one_does_not_return() {
-    serve_after_a_power_cut_without_one_node(3);
+    serve_after_a_power_cut(3, 1);
 }
 
 #[test]
 fn seven_nodes_serve_after_a_power_cut_from_which_one_does_not_return() {
-    serve_after_a_power_cut_without_one_node(7);
+    serve_after_a_power_cut(7, 1);
 }
 
 #[test]
 fn twelve_nodes_serve_after_a_power_cut_from_which_one_does_not_return() {
-    serve_after_a_power_cut_without_one_node(12);
+    serve_after_a_power_cut(12, 1);
 }
 
 #[test]
-fn a_booted_node_waits_for_a_running_member_and_then_restarts_without_one() {
+fn a_fleet_serves_after_a_power_cut_from_which_three_voters_of_seven_do_not_return() {
+    serve_after_a_power_cut(7, 3);
+    serve_after_a_power_cut(12, 3);
+}
+
+#[test]
+fn an_image_that_boots_beside_peers_that_are_as_old_shows_no_deleted_row() {
+    let fleet = TestFleet::up(5, 1);
+    await_voters(&fleet, 5);
+    let (node, home, image) = (fleet.n(4), dir(&fleet, "n4"), fleet.dir().join("image"));
+    node.write("INSERT INTO items VALUES (1, 'deleted')").ok();
+    fleet.converge();
+    fleet.partition("n2,n3").unwrap();
+    take_image(&fleet, "n4", &image);
+    node.write_with("strict=true&timeout=90", "DELETE FROM items").ok();
+    cut_power(&fleet, [4]);
+    fleet.kill("n0,n1").and_then(|_| fleet.heal()).unwrap();
+    fs::remove_dir_all(&home).and_then(|()| fs::rename(&image, &home)).unwrap();
+    launch(&fleet, "n4");
+    await_reason(&node, "(silent: n");
+    // Longer than it would wait for slow peers.
+    let until = Instant::now() + Duration::from_secs(8);
+    eventually("it has had its time", || {
+        assert_ne!(node.query("", "SELECT * FROM items").status, 200);
+        Instant::now() > until
+    });
+    launch(&fleet, "n0");
+    node.await_health();
+    assert_eq!(node.count(), 0);
+}
+
+#[test]
+fn a_booted_node_serves_on_the_word_of_one_peer_that_is_in_touch_with_the_voters() {
+    let fleet = TestFleet::up(3, 1);
+    await_voters(&fleet, 3);
+    fleet.cut(Cut { from: vec!["n2".into()], to: vec!["n0".into()], ..Cut::default() }).unwrap();
+    cut_power(&fleet, [2]);
+    launch(&fleet, "n2");
+    fleet.n(2).await_health();
+}
+
+#[test]
+fn a_booted_node_waits_for_most_voters_and_then_restarts_without_any() {
     let fleet = TestFleet::up(5, 1);
     await_voters(&fleet, 5);
     let node = fleet.n(4);
@@ -62,8 +111,11 @@ fn a_booted_node_waits_for_a_running_member_and_then_restarts_without_one() {
     await_reason(&node, "to vouch for it");
     node.query("", "SELECT 1").refused(503, "not_ready", "");
     fleet.heal().unwrap();
+    eventually("it has heard the running member", || !node.get("/v1/health").body.contains("n3"));
+    await_reason(&node, "to vouch for it");
+    launch(&fleet, "n0,n1");
     node.await_health();
-    fleet.kill("n3,n4").unwrap();
+    fleet.kill("n0,n1,n3,n4").unwrap();
     launch(&fleet, "n4");
     node.await_health();
     node.write("INSERT INTO items VALUES (1, 'alone')").ok();

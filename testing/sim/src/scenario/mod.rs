@@ -114,6 +114,7 @@ impl Scenario {
         settings.reboots = [0, 30, 100][(seed / 4 % 3) as usize];
         // In a small fleet a trusted clone may become the only voter, and that is as good as force.
         settings.trusts_images = size >= 4 && (seed / 12).is_multiple_of(3) && seed < BRANCHES_FROM;
+        settings.takes_stale_word = (GUARANTORS_FROM..MOVES_FROM).contains(&seed) && seed % 7 < 4;
         let anchor = rng.usize(..size);
         if trace > 0 {
             println!("{size} nodes, anchor n{anchor}, {settings:?}");

@@ -8,7 +8,7 @@ use meshrow_core::control::Decree;
 use meshrow_core::engine::{STRICT_COPIES, State};
 use meshrow_core::ids::{HlcTimestamp, MemberId, Micros, SECOND};
 
-use super::model::Vouchers;
+use super::model::{AtBoot, Vouchers};
 use super::{World, trace};
 use crate::disk::Disk;
 use crate::history::{Copy, End, Holdings, Passed, holdings, intersect, lacking};
@@ -34,6 +34,11 @@ pub struct Startup {
     /// Where summaries have come from, and which member of its fleet sent them, if any.
     pub senders: BTreeSet<(Host, Option<MemberId>)>,
     pub vouchers: Vouchers,
+    /// Present from a member's boot until it writes its start.
+    pub at_boot: Option<AtBoot>,
+    /// What most voters held at that boot, and it had yet to commit when it asked for its start.
+    pub owed: Holdings,
+    pub had_mark: bool,
     /// It has heard from a node that knows that its clone has gone on in its name.
     pub is_told_of_clone: bool,
     /// Since when it has had all that it needs to recover its votes, and has not.
@@ -62,6 +67,9 @@ impl World {
             heard_at: self.now(),
             senders: BTreeSet::new(),
             vouchers: Vouchers::default(),
+            at_boot: None,
+            owed: Holdings::new(),
+            had_mark: false,
             is_told_of_clone: false,
             in_touch_since: None,
         }
@@ -116,7 +124,9 @@ impl World {
             None if has_moved => None,
             None => Some("no peer has been running".to_owned()),
         };
-        if let Some(detail) = stale {
+        let owed =
+            lacking(&held, &startup.owed).map(|it| it + ", which most voters held as it booted");
+        if let Some(detail) = stale.or(owed) {
             self.violate(Check::NoStaleAnswers, format!("n{host} answers though {detail}"));
         }
         self.count(if alone { "node: serves alone" } else { "node: serves after catching up" });

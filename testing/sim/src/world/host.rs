@@ -42,7 +42,7 @@ pub struct Run {
     pub forcing: bool,
     pub snapshots: Snapshots,
     pub startup: Startup,
-    started: Micros,
+    pub started: Micros,
     tick_at: Micros,
     busy_ticks: u32,
 }
@@ -257,6 +257,7 @@ impl World {
             Action::Author(draft) => {
                 if matches!(draft, Control::Start { .. }) {
                     self.check_at_home(host);
+                    self.note_what_voters_held(host);
                 }
                 self.submit(host, Job::Author(draft))
             }

@@ -103,12 +103,17 @@ impl World {
             Assurance::None if is_member => {
                 past.has_booted = true;
                 past.has_lost_power |= !has_stopped;
+                match self.settings.takes_stale_word {
+                    true => self.run_mut(host).engine.skip_voters_after_boot(),
+                    false => self.run_mut(host).startup.at_boot = Some(self.at_boot(host)),
+                }
             }
             _ => {}
         }
         if assurance.mark().is_some() {
             self.history.restarted.insert(member);
         }
+        self.run_mut(host).startup.had_mark = assurance.mark().is_some();
         let is_assured = self.run_mut(host).startup.is_assured;
         let past = &mut self.disk_mut(host).past;
         past.is_unvouched = is_member
@@ -257,7 +262,18 @@ impl World {
         } else {
             fleet_state.voters().len()
         };
-        voters.1 > 0 && voters.0 + own < majority(seats) && !living.iter().any(can_vouch)
+        let has_booted = |(id, _): &(MemberId, &Member)| {
+            (fleet_state.voters() == [*me] || fleet_state.voters().contains(id))
+                && living.iter().any(|it| {
+                    is_at(it, id) && self.disk(*it).past.served && self.has_just_booted(*it)
+                })
+        };
+        let lacks_voters =
+            self.machines[host].run.as_ref().is_some_and(|it| it.startup.at_boot.is_some())
+                && seats >= voters.0 + majority(seats)
+                && others().filter(has_booted).count() + own < majority(seats);
+        voters.1 > 0
+            && (lacks_voters || voters.0 + own < majority(seats) && !living.iter().any(can_vouch))
     }
 
     /// Whether a voter has booted, and seen a sign that it may have lost votes that no other can

@@ -74,6 +74,8 @@ pub struct Settings {
     pub replaced_grace: Micros,
     pub silence_limit: Option<Micros>,
     pub waits_for_voters: bool,
+    /// Nodes boot as those of version 0.4.0 do. The others must survive the runs that images then begin.
+    pub takes_stale_word: bool,
     /// How many in a hundred of the crashes and restored disks take the machine's memory with them.
     pub reboots: u64,
     /// The operator vouches for every old or cloned disk, which the protocol must then survive.
@@ -105,6 +107,7 @@ impl Default for Settings {
             replaced_grace: REPLACED_GRACE,
             silence_limit: None,
             waits_for_voters: false,
+            takes_stale_word: false,
             reboots: 0,
             trusts_images: true,
             trusts_disks: false,

@@ -3,11 +3,12 @@
 use std::collections::BTreeSet;
 
 use meshrow_core::consensus::majority;
-use meshrow_core::engine::State;
+use meshrow_core::engine::{Now, State};
 use meshrow_core::ids::MemberId;
 
 use super::{World, address, trace};
 use crate::disk::Disk;
+use crate::history::{Holdings, Write};
 use crate::network::Host;
 use crate::verdict::Check;
 
@@ -20,7 +21,77 @@ pub struct Vouchers {
     proven: BTreeSet<MemberId>,
 }
 
+/// How things stood when a member's machine booted.
+pub struct AtBoot {
+    /// The other disks, each with its lineage and what it held.
+    disks: Vec<(Host, u64, Holdings)>,
+    decree: u64,
+    /// The members that it has heard from since, and that had just booted too.
+    booted: BTreeSet<MemberId>,
+}
+
 impl World {
+    pub(super) fn at_boot(&self, host: Host) -> AtBoot {
+        let others = self.living().into_iter().filter(|it| *it != host);
+        AtBoot {
+            disks: others.map(|it| (it, self.disk(it).past.lineage, self.held(it))).collect(),
+            decree: self.history.decrees.values().map(|it| it.number).max().unwrap_or(0),
+            booted: BTreeSet::new(),
+        }
+    }
+
+    /// A member is about to start. After a boot, it must answer with every write that most voters held then.
+    /// Its own seat counts as a holder, unless most voters have lost power and lack the write.
+    pub(super) fn note_what_voters_held(&mut self, host: Host) {
+        let Some(AtBoot { mut disks, decree, booted }) = self.run_mut(host).startup.at_boot.take()
+        else {
+            return;
+        };
+        let (living, history) = (self.living(), &self.history);
+        disks.retain(|(it, lineage, _)| {
+            living.contains(it) && self.disk(*it).past.lineage == *lineage
+        });
+        let (Disk { member: me, fleet_state, .. }, held) = (self.disk(host), self.held(host));
+        let is_held_by_most = |write: &Write, voters: &[MemberId]| {
+            let holds = |id: &&MemberId| {
+                disks.iter().any(|(it, _, then)| {
+                    self.disk(*it).member == **id && *id != me && write.is_in(then)
+                })
+            };
+            let (holders, most) = (voters.iter().filter(holds).count(), majority(voters.len()));
+            let without = voters.iter().filter(|id| *id == me || booted.contains(id) && !holds(id));
+            let own = voters.contains(me) && without.count() < most;
+            holders > 0 && holders + usize::from(own) >= most
+        };
+        let since = history.decrees.values().filter(|it| it.number >= decree);
+        let voter_sets: Vec<_> =
+            since.map(|it| &it.voters[..]).chain([fleet_state.voters()]).collect();
+        // A branch, or the rest of an ended origin, is taken only once the fleet has agreed to keep it.
+        let is_open = |origin| !fleet_state.is_ended(origin) && !fleet_state.is_closed(origin);
+        let may_be_branch = |write: &Write| {
+            let mut pasts = living.iter().map(|it| &self.disk(*it).past);
+            fleet_state.version(write.id.origin) == 0
+                && !pasts.any(|it| it.lineage == write.lineage && !it.tampered)
+        };
+        let lacked = history.writes.values().filter(|write| {
+            !write.is_in(&held)
+                && is_open(write.id.origin)
+                && !may_be_branch(write)
+                && voter_sets.iter().all(|voters| is_held_by_most(write, voters))
+        });
+        self.run_mut(host).startup.owed = lacked.map(|it| (it.id.origin, it.serial)).collect();
+    }
+
+    /// Whether the node is unproven, or began with no mark and has not been fresh since.
+    pub(super) fn has_just_booted(&self, host: Host) -> bool {
+        self.machines[host].run.as_ref().is_some_and(|run| {
+            let now = Now { steady: self.now() - run.started, wall: self.wall(host) };
+            !run.engine.disk_trust().is_proven()
+                || !run.startup.had_mark
+                    && run.engine.staleness(now).is_none_or(|it| it > now.steady)
+        })
+    }
+
     /// Disks change only while their nodes are stopped, so a look at each start misses nothing.
     pub(super) fn note_fault_model(&mut self) {
         let disks = || self.living().into_iter().map(|host| (host, self.disk(host)));
@@ -80,9 +151,16 @@ impl World {
         let (Some(sender), Some(run)) = (&self.machines[from].run, &self.machines[to].run) else {
             return;
         };
+        if run.state == State::Ready {
+            return;
+        }
         let Disk { member, fleet_state, .. } = self.disk(from);
-        if run.state != State::Ready && fleet_state.version(run.origin) > 0 {
-            let (member, is_proven) = (*member, sender.engine.disk_trust().is_proven());
+        let (member, is_proven) = (*member, sender.engine.disk_trust().is_proven());
+        let holds_start = fleet_state.version(run.origin) > 0;
+        if run.startup.at_boot.is_some() && self.has_just_booted(from) {
+            self.run_mut(to).startup.at_boot.iter_mut().for_each(|it| it.booted.extend([member]));
+        }
+        if holds_start {
             let vouchers = &mut self.run_mut(to).startup.vouchers;
             vouchers.takers.insert(member);
             vouchers.proven.extend(is_proven.then_some(member));

@@ -3,6 +3,7 @@
 mod branches;
 mod images;
 mod marks;
+mod stale_peers;
 mod vouchers;
 
 use meshrow_core::control::MemberInfo;

@@ -86,8 +86,11 @@ fn departures_break_no_promise() {
     assert_sound(scenario::DEPARTURES_FROM, 40, &paths);
 }
 
-/// Many of these seeds roll back most of the voters, and no rule can make up for that.
-fn assert_sound_inside_the_model(from: u64, path: &str) {
+/// Many of these seeds roll back most of the voters, and no rule can make up for that. Of those beyond the
+/// fault model, just the `known` ones fail, each with its check.
+fn assert_sound_inside_the_model(from: u64, path: &str, known: &[(u64, Check)]) {
+    let (has_own_seeds, mut failed, mut beyond) =
+        (meshrow_seeds::range(0..40) == (0..40), Vec::new(), 0);
     let (mut seeds, mut inside, mut is_reached) = (meshrow_seeds::range(0..40), 0, false);
     let end = seeds.end + 400;
     while inside < 15 || !is_reached {
@@ -106,10 +109,17 @@ fn assert_sound_inside_the_model(from: u64, path: &str) {
             Check::Health,
         ];
         assert!(!sweep.failures.values().any(|it| always.contains(&it.check)), "{sweep}");
+        for (seed, violation) in &sweep.failures {
+            println!("seed {seed} fails beyond the fault model: {violation}");
+            failed.push((seed - from, violation.check));
+        }
+        beyond += sweep.beyond_model.len();
         inside += seeds.clone().count() - sweep.beyond_model.len();
         is_reached |= sweep.counts.contains_key(path);
         seeds = seeds.end..seeds.end + 20;
     }
+    println!("{} of {beyond} seeds beyond the fault model fail", failed.len());
+    assert!(!has_own_seeds || failed == known, "{failed:?} fail beyond the model, not {known:?}");
 }
 
 #[test]
@@ -117,12 +127,17 @@ fn disks_that_boot_from_images_together_break_no_promise() {
     assert_sound_inside_the_model(
         scenario::BRANCHES_FROM,
         "fault: several disks boot from images together",
+        &[],
     );
 }
 
 #[test]
 fn a_minority_that_boots_from_images_breaks_no_promise() {
-    assert_sound_inside_the_model(scenario::MINORITIES_FROM, "fault: a minority boots from images");
+    assert_sound_inside_the_model(
+        scenario::MINORITIES_FROM,
+        "fault: a minority boots from images",
+        &[],
+    );
 }
 
 #[test]
@@ -130,6 +145,7 @@ fn images_that_boot_beside_one_member_break_no_promise() {
     assert_sound_inside_the_model(
         scenario::GUARANTORS_FROM,
         "node: an image serves beside one member",
+        &[],
     );
 }
 

@@ -11,11 +11,21 @@ fn two_of_three_voters_that_restart_without_a_link_between_them_recover_through_
     for (reboots, is_two_way) in [(100, true), (100, false), (0, true)] {
         play_with(3, &Settings { trusts_images: false, reboots, ..Settings::default() }, |world| {
             world.until("seated", |world| world.disk(2).fleet_state.voters().len() == 3)?;
-            world.network.cut([0].into(), [1].into(), is_two_way);
             (0..2).for_each(|host| world.crash(host));
+            if reboots > 0 {
+                // A machine that has booted must hear from both others once. Neither has begun to recover by then.
+                (0..2).for_each(|host| world.boot(host));
+                world.just_until(|world| (0..2).all(|host| world.is_about_to_start(host)))?;
+            }
+            world.network.cut([0].into(), [1].into(), is_two_way);
             (0..2).for_each(|host| world.boot(host));
             world.run(20 * SECOND)?;
-            (0..3).try_for_each(|host| world.must_change_schema(2 - host))
+            (0..3).rev().try_for_each(|host| {
+                world.until("one schema", |world| {
+                    world.disk(host).schema == world.disk((host + 1).min(2)).schema
+                })?;
+                world.must_change_schema(host)
+            })
         });
     }
 }

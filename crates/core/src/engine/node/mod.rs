@@ -18,6 +18,13 @@ use crate::replica::trust::DiskTrust;
 use crate::timeline::Timeline;
 use crate::txn::Fragment;
 
+/// A member's run that began with no mark, and has not been [fresh](super::acks::freshness) since.
+pub struct Reboot {
+    pub at: Micros,
+    /// Whom it may ask how fresh they are, while it is starting.
+    pub peers: Vec<Address>,
+}
+
 pub struct Node {
     pub member: MemberId,
     pub origin: OriginId,
@@ -31,6 +38,7 @@ pub struct Node {
     /// Its directory is a copy, such as a restored backup, and only members that its side has forced out
     /// answer. That side may be gone, or this may be all that is left of it, so neither takes the other's state.
     pub is_rival_copy: bool,
+    pub reboot: Option<Reboot>,
     pub clone_detector: CloneDetector,
     pub overlay: Overlay,
     /// Live peers, nearest first.
@@ -64,6 +72,8 @@ impl Node {
                 DiskTrust::Proven
             },
             is_rival_copy: false,
+            reboot: (fleet_state.has_history(member) && boot.assurance.mark().is_none())
+                .then(|| Reboot { at: now, peers: Vec::new() }),
             clone_detector: CloneDetector::new(member, origin, member_info.address, fleet_state),
             overlay: Overlay::new(member_info.address, &member_info.region, rng.u64(..), now),
             nearest: Vec::new(),

@@ -1,14 +1,14 @@
 //! Whom a member must hear from before it writes its start, if its disk may be an old image.
 //!
-//! Usually its [vouchers](super::vouchers) are enough. But a voucher can itself be behind. So a
-//! disk that is known to be old also waits until it has what it lost, or has heard from a majority
-//! of the voters.
+//! A [voucher](super::vouchers) can itself be behind. So after a boot the node first catches up with
+//! most voters, or with a peer that has done so since. A disk that is known to be old waits until it
+//! has what it lost, or has itself heard from a majority of the other voters.
 
 use super::gate::ALONE;
 use super::vouchers::Group;
 use super::{Obstacle, Starter};
 use crate::consensus::majority;
-use crate::ids::{Address, Micros, SECOND};
+use crate::ids::{Address, MemberId, Micros, SECOND};
 use crate::replica::mark::Mark;
 use crate::replica::trust::DiskTrust;
 
@@ -43,12 +43,41 @@ impl Starter<'_> {
         if lack.is_some() || self.node.trust.is_vouched() {
             return lack;
         }
+        if self.lacks_voters_after_boot() {
+            return Some(Obstacle::Unvouched(self.silent(voters)));
+        }
         let slow = self.silent([self.region(), voters].concat());
         if !slow.is_empty() && waited < PATIENCE {
             return Some(Obstacle::Unvouched(slow));
         }
         // A sole voter would decide at once, and members that joined after its image may yet call.
         (held.voters() == [self.node.member] && waited < ALONE).then_some(Obstacle::Listening)
+    }
+
+    /// Whether most voters may have held a write that it still lacks. Its own disk may have been one
+    /// of those, and have lost the write. But voters that have all lost power must be able to go on
+    /// without a minority.
+    fn lacks_voters_after_boot(&self) -> bool {
+        let (seats, others) = (self.node.durable.voters(), self.other_voters());
+        let heard = Vec::from_iter(others.iter().map(|it| it.0).filter(|id| self.has_heard(*id)));
+        if self.node.reboot.is_none() || heard.len() == others.len() {
+            return false;
+        }
+        // A sole voter has only the other members to go by.
+        let count = if seats == [self.node.member] { 1 + others.len() } else { seats.len() };
+        let booted = heard.iter().filter(|id| self.has_booted(**id)).count();
+        count.saturating_sub(heard.len()) >= majority(count)
+            && booted + usize::from(seats.contains(&self.node.member)) < majority(count)
+    }
+
+    fn has_booted(&self, id: MemberId) -> bool {
+        let held = &self.node.durable;
+        if !held.has_format_5() {
+            // Peers cannot say so yet.
+            return !self.startup.vouchers.is_proven(id);
+        }
+        let says_so = |id| self.startup.gate.as_ref().is_some_and(|gate| gate.has_booted(id));
+        says_so(id) || held.stand_in_for(id).is_some_and(says_so)
     }
 
     /// The members that it may have to wait for, and that have yet to answer.
@@ -63,8 +92,12 @@ impl Starter<'_> {
                 && self.node.durable.voters().contains(&id)
                 && !gate.is_running(id)
         };
+        let is_short = !is_vouched && self.lacks_voters_after_boot();
+        let may_boot =
+            |id| is_short && self.node.durable.voters().contains(&id) && !self.has_booted(id);
         let asked = self.region().into_iter().chain(self.other_voters());
-        let unheard = asked.filter(|(id, _)| !self.has_heard(*id) || awaits_start(*id));
+        let unheard =
+            asked.filter(|(id, _)| !self.has_heard(*id) || awaits_start(*id) || may_boot(*id));
         let mut addresses: Vec<_> = unheard.map(|(_, member)| member.member_info.address).collect();
         addresses.sort_unstable();
         addresses.dedup();

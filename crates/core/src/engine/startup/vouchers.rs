@@ -43,6 +43,10 @@ pub struct Vouchers {
 }
 
 impl Vouchers {
+    pub fn is_proven(&self, peer: MemberId) -> bool {
+        self.proven.contains(&peer)
+    }
+
     pub fn on_summary(&mut self, peer: MemberId, summary: &VersionVector, run: OriginId) {
         if summary.standing != Standing::Outsider && summary.version(run) > 0 {
             self.takers.entry(peer).or_insert_with(|| summary.clone()).lower_to(summary);
@@ -205,6 +209,7 @@ impl Starter<'_> {
         }
         let since = asked.map_or(now, |(first, _)| first);
         self.startup.vouchers.asked = Some((since, now));
+        self.node.reboot.iter_mut().for_each(|it| it.peers = self.startup.answering());
         // Its neighbours may all have booted too, and one far member be the only proven one.
         let more = if trust.is_vouched() || now < since + SECOND { 1 } else { ASKED_IN_TURN };
         self.startup.vouchers.turn += more;

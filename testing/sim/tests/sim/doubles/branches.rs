@@ -48,8 +48,9 @@ fn boot_from(world: &mut World, images: Vec<(Host, Disk)>) -> Outcome {
 type Voucher = (Host, CutId);
 
 /// Takes images, and pauses and retires a member that knows no more than they do. So it will vouch for
-/// them, and the fleet will refuse their runs. It reaches only them.
+/// them, and the fleet will refuse their runs. It reaches only them, and they boot as version 0.4.0 does.
 fn images_and_voucher(world: &mut World, hosts: &[Host]) -> Outcome<(Vec<(Host, Disk)>, Voucher)> {
+    world.settings.takes_stale_word = true;
     let voucher = world.add_machine(&meshrow_geo::regions()[1]);
     world.start(voucher)?;
     world.run(30 * SECOND)?;
@@ -134,14 +135,20 @@ fn a_region_that_lost_power_confirms_strict_writes_once_its_link_is_back() {
 }
 
 #[test]
-fn a_region_that_is_cut_off_serves_if_one_machine_kept_running_and_confirms_if_two_did() {
+fn in_a_region_that_is_cut_off_only_the_machines_that_kept_running_serve() {
     for kept in [1, 2] {
         play(6, |world, region| {
-            world.isolate(&region);
+            let cut = world.isolate(&region);
             region[kept..].iter().for_each(|host| world.crash(*host));
-            start_all(world, &region)?;
+            region.into_iter().for_each(|host| world.boot(host));
+            world.run(20 * SECOND)?;
+            assert_eq!(region.map(|host| world.answers(host)), [true, kept == 2, false]);
+            assert!(!world.commit_strict(region[0], Upsert(1, 6))?);
+            world.network.heal(cut);
+            world.run(3 * SECOND)?;
+            world.isolate(&region);
             for host in region {
-                assert_eq!(world.commit_strict(host, Upsert(1, 7))?, kept == 2);
+                assert!(world.commit_strict(host, Upsert(1, 7))?);
             }
             Ok(())
         });
@@ -400,6 +407,7 @@ fn two_images_that_follow_each_other_do_not_pass_in_a_newcomers_snapshot() {
 #[test]
 fn images_for_which_only_one_member_has_vouched_confirm_no_strict_write() {
     play(6, |world, region @ [x, y, origin]| {
+        world.settings.takes_stale_word = true;
         let cut = world.isolate(&[origin]);
         world.run(SECOND)?;
         let images = images_of(world, &[x, y]);

@@ -285,8 +285,7 @@ fn a_booted_disk_that_is_shown_to_be_old_does_not_go_by_half_of_its_peers() {
 }
 
 #[test]
-#[should_panic(expected = "it shows a deleted row")]
-fn known_issue_a_booted_image_that_reaches_only_peers_as_old_shows_old_rows() {
+fn a_booted_image_that_reaches_only_peers_as_old_shows_no_old_row() {
     boot_beside_stale_peers(false, 20 * SECOND);
 }
 

@@ -32,6 +32,13 @@ fn add_region<const N: usize>(world: &mut World) -> Outcome<[Host; N]> {
     world.run(40 * SECOND).map(|()| region)
 }
 
+/// It has then caught up with the voters, and nobody has vouched for it.
+fn boot_until_its_start(world: &mut World, host: Host) -> Outcome {
+    world.reboot(host);
+    world.boot(host);
+    world.just_until(|world| world.is_about_to_start(host))
+}
+
 fn trust(world: &World, host: Host) -> DiskTrust {
     world.disk(host).vote.as_ref().unwrap().trust
 }
@@ -85,9 +92,8 @@ fn a_region_that_loses_power_while_cut_off_serves_nothing_until_its_link_returns
 #[test]
 fn one_proven_member_lets_a_node_serve_and_that_outlasts_a_restart() {
     play(5, |world| {
+        boot_until_its_start(world, 4)?;
         world.isolate(&[3, 4]);
-        world.reboot(4);
-        world.boot(4);
         world.just_until(|world| world.answers(4))?;
         world.isolate(&[4]);
         world.kill(4);
@@ -100,11 +106,14 @@ fn one_proven_member_lets_a_node_serve_and_that_outlasts_a_restart() {
 #[test]
 fn a_node_that_serves_unproven_vouches_for_nobody() {
     play(7, |world| {
+        boot_until_its_start(world, 5)?;
+        let cut = world.isolate(&[5, 6]);
+        world.network.cut([5].into(), (0..5).collect(), true);
+        world.until("answering", |world| world.answers(5))?;
+        world.kill(6);
+        world.network.heal(cut);
+        boot_until_its_start(world, 6)?;
         world.isolate(&[5, 6]);
-        world.reboot(5);
-        world.start(5)?;
-        world.reboot(6);
-        world.boot(6);
         world.run(20 * SECOND)?;
         assert!(world.answers(5) && !world.answers(6));
         Ok(())
@@ -142,7 +151,7 @@ fn a_node_that_waits_for_voters_serves_only_once_it_is_proven() {
     });
 }
 
-/// The voters are down, and its neighbours serve unproven.
+/// It had caught up with the voters before they went down, and its neighbours serve unproven.
 #[test]
 fn a_booted_node_finds_the_one_distant_proven_member() {
     play(10, |world| {
@@ -152,9 +161,16 @@ fn a_booted_node_finds_the_one_distant_proven_member() {
             world.hosts().filter(|it| !voters.contains(&world.disk(*it).member)).collect();
         let proven = near.pop().unwrap();
         near.retain(|it| !far.contains(it));
-        world.hosts().filter(|it| *it != proven).for_each(|host| world.reboot(host));
-        start_all(world, &near)?;
-        world.reboot(near[0]);
+        for &host in &near {
+            boot_until_its_start(world, host)?;
+            let cut = world.isolate(&[host]);
+            world.run(SECOND)?;
+            world.kill(host);
+            world.network.heal(cut);
+            assert_eq!(trust(world, host), DiskTrust::Unvouched);
+        }
+        world.hosts().filter(|it| *it != proven).for_each(|host| world.kill(host));
+        start_all(world, &near[1..])?;
         world.start(near[0])
     });
 }
@@ -180,6 +196,7 @@ fn an_image_shows_no_old_row_beside_stale_peers_that_have_booted_too() {
 
 /// n6 boots from an image beside `stale`, which have missed its last write. It inserts 8.
 fn branch_beside(world: &mut World, stale: &[Host], before_boot: impl Fn(&mut World)) -> Outcome {
+    world.settings.takes_stale_word = true;
     let (image, cut) = (world.disk(6).clone(), world.isolate(stale));
     world.commit(6, Upsert(1, 7))?;
     world.run(100 * MILLI)?;
@@ -262,6 +279,7 @@ fn an_image_keeps_that_run_however_long_its_snapshot_takes() {
 #[test]
 fn an_image_takes_back_a_lost_write_in_order_to_catch_up_with_its_vouchers() {
     play(7, |world| {
+        world.settings.takes_stale_word = true;
         let (image, cut) = (world.disk(6).clone(), world.isolate(&[5]));
         world.commit(6, Upsert(1, 7))?;
         world.run(100 * MILLI)?;
@@ -338,10 +356,14 @@ fn a_retired_image_steps_down_in_time_though_only_one_member_is_left() {
 }
 
 #[test]
-fn a_booted_node_does_not_wait_for_voters_whose_disks_are_lost() {
+fn a_booted_node_waits_for_most_voters_only_until_their_disks_are_known_to_be_lost() {
     play(7, |world| {
         world.reboot(6);
-        (0..4).for_each(|host| drop(world.destroy(host)));
+        (0..4).for_each(|host| world.wipe(host));
+        world.boot(6);
+        world.run(20 * SECOND)?;
+        assert!(!world.answers(6));
+        (0..4).for_each(|host| world.boot(host));
         world.start(6)
     });
 }
@@ -350,6 +372,7 @@ fn a_booted_node_does_not_wait_for_voters_whose_disks_are_lost() {
 #[test]
 fn the_fleet_takes_no_branch_that_has_missed_a_pruned_delete() {
     play(7, |world| {
+        world.settings.takes_stale_word = true;
         let (image, cut) = (world.disk(6).clone(), world.isolate(&[5]));
         world.must_retire(0, world.disk(5).member)?;
         world.commit(0, Upsert(1, 8))?;

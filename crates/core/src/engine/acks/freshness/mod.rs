@@ -41,6 +41,7 @@ pub struct Freshness {
     /// Answers whose positions have not been reached, oldest first.
     ahead: BTreeMap<MemberId, VecDeque<(Said, Awaited)>>,
     ask_at: Micros,
+    asked_after_boot: Micros,
     look_at: Option<Micros>,
 }
 
@@ -130,11 +131,22 @@ impl Freshness {
 
     pub fn tick(&mut self, node: &mut Node, consensus: &Consensus, now: Now) {
         self.look(now, as_witness(node, consensus), &node.durable);
+        self.review_reboot(node, now);
         if now.steady < self.ask_at {
             return;
         }
         self.ask_at = now.steady + if node.is_ready() { PERIOD } else { LOOK };
+        let question = Question { run: node.origin.0 as u32, asked_at: self.clock.at(now) };
         if !node.is_ready() {
+            if let Some(reboot) = &node.reboot
+                && now.steady >= reboot.at.max(self.asked_after_boot) + PERIOD / 2
+            {
+                self.asked_after_boot = now.steady;
+                reboot
+                    .peers
+                    .iter()
+                    .for_each(|it| node.out.send(*it, Message::AskPosition(question)));
+            }
             return;
         }
         let head = node.head_of_group().filter(|head| *head != node.member);
@@ -142,8 +154,6 @@ impl Freshness {
             && self.staleness(node, consensus, now).is_some_and(|it| it < RELIES_WITHIN);
         let mut asked = BTreeSet::from_iter(head.into_iter().chain(self.doubted_voters(node)));
         asked.extend(node.durable.voters().iter().filter(|it| !relies && **it != node.member));
-        let asked_at = self.clock.at(now);
-        let question = Question { run: node.origin.0 as u32, asked_at };
         for member in asked.into_iter().filter_map(|id| node.durable.member(id)) {
             node.out.send(member.member_info.address, Message::AskPosition(question));
         }
@@ -197,6 +207,14 @@ impl Freshness {
         }
         answers.push_back((Said { asked_at, decree, stale }, Awaited::new(position.into())));
         freshness.look(now, me, &node.durable);
+        if node.reboot.is_some() {
+            freshness.look_at = Some(now.steady);
+        }
+    }
+
+    fn review_reboot(&self, node: &mut Node, now: Now) {
+        let stale = self.fresh_at.map(|at| self.clock.at(now).saturating_sub(at));
+        node.reboot.take_if(|it| stale.is_some_and(|stale| stale <= now.steady - it.at));
     }
 }
 

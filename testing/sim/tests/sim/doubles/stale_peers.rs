@@ -1,0 +1,113 @@
+//! A machine that boots takes a peer's word only if one of the two has since caught up with most voters.
+
+use meshrow_core::ids::SECOND;
+use meshrow_sim::network::Host;
+use meshrow_sim::world::Statement::{Delete, Upsert};
+use meshrow_sim::world::{Restore, Settings, World};
+
+use crate::stage::{Outcome, Stage, play_with};
+
+fn play(size: usize, history: impl Fn(&mut World) -> Outcome) {
+    let settings = Settings { trusts_images: false, ..Settings::default() };
+    play_with(size, &settings, |world| {
+        world.commit(0, Upsert(1, 7))?;
+        world.run(30 * SECOND).and_then(|()| history(world))
+    });
+}
+
+/// `host` boots from before its delete, and reaches only the `stale` peers, which have missed that.
+fn boot_beside(
+    world: &mut World,
+    host: Host,
+    stale: &[Host],
+    their_fate: fn(&mut World, Host),
+) -> Outcome {
+    let (image, cut) = (world.disk(host).clone(), world.isolate(stale));
+    world.commit(host, Delete(1, 7))?;
+    world.run(SECOND)?;
+    world.restore(host, image, Restore::Undetected);
+    world.reboot(host);
+    let side = [stale, &[host]].concat();
+    world.isolate(&side);
+    world.network.heal(cut);
+    stale.iter().for_each(|peer| their_fate(world, *peer));
+    side.into_iter().for_each(|it| world.boot(it));
+    world.run(20 * SECOND)?;
+    assert!(!world.answers(host), "it shows a deleted row");
+    world.network.heal_all();
+    world.just_until(|world| world.answers(host))?;
+    assert!(!world.holders(7).contains(&host));
+    Ok(())
+}
+
+#[test]
+fn an_image_waits_beside_stale_peers_that_run_on_or_restart() {
+    for (size, stale) in [(3, &[1][..]), (5, &[2, 3]), (7, &[3, 4, 5]), (10, &[0, 7, 8])] {
+        for fate in [|_: &mut World, _| {}, World::kill] {
+            play(size, |world| boot_beside(world, size - 1, stale, fate));
+        }
+    }
+}
+
+/// They look like a fleet that has lost power, and a minority with it.
+#[test]
+#[should_panic(expected = "it shows a deleted row")]
+fn known_issue_an_image_shows_old_rows_if_most_voters_are_as_old_and_boot_with_it() {
+    play(5, |world| boot_beside(world, 4, &[2, 3], World::reboot));
+}
+
+#[test]
+fn a_leap_of_the_booted_machines_clock_does_not_make_a_stale_peer_fresh() {
+    play(5, |world| {
+        world.isolate(&[3, 4]);
+        world.run(5 * SECOND)?;
+        world.reboot(4);
+        world.boot(4);
+        world.run(SECOND)?;
+        world.machines[4].skew += 60 * SECOND as i64;
+        world.run(20 * SECOND)?;
+        assert!(!world.answers(4));
+        Ok(())
+    });
+}
+
+#[test]
+fn a_booted_node_that_reaches_one_peer_which_is_in_touch_with_the_voters_catches_up_and_serves() {
+    for size in [3, 7] {
+        play(size, |world| {
+            world.reboot(0);
+            world.commit(2, Delete(1, 7))?;
+            world.run(SECOND)?;
+            world.network.cut([0].into(), (2..size).collect(), true);
+            world.boot(0);
+            world.run(6 * SECOND)?;
+            assert!(world.answers(0) && world.holders(7).is_empty());
+            Ok(())
+        });
+    }
+}
+
+#[test]
+fn a_fleet_serves_after_a_power_cut_without_any_minority_of_its_voters() {
+    for (size, lost) in [(3, 1), (4, 1), (5, 2), (7, 3), (12, 3)] {
+        for (gap, trusts_first) in [(0, false), (20 * SECOND, false), (0, true)] {
+            play(size, |world| {
+                let votes = |it: &Host| {
+                    world.disk(0).fleet_state.voters().contains(&world.disk(*it).member)
+                };
+                let lost: Vec<_> = world.hosts().filter(votes).take(lost).collect();
+                let rest: Vec<_> = world.hosts().filter(|it| !lost.contains(it)).collect();
+                world.hosts().for_each(|host| world.reboot(host));
+                world.machines[rest[0]].is_trusted = trusts_first;
+                for &host in &rest {
+                    world.run(gap)?;
+                    world.boot(host);
+                }
+                world.run(8 * SECOND)?;
+                assert!(rest.iter().all(|host| world.answers(*host)));
+                world.reboot(rest[1]);
+                world.start(rest[1])
+            });
+        }
+    }
+}

@@ -57,3 +57,20 @@ async fn a_join_is_incremental_just_while_no_bad_row_suspends_its_index() {
     settle(&node, &mut client, join).await;
     node.listen(join, required).await.unwrap();
 }
+
+#[test]
+#[should_panic = "the nodes differ"]
+fn known_issue_that_a_node_which_still_builds_an_index_meets_rows_in_another_order() {
+    let mut nodes = [1, 2].map(|it| Node::new(it, "CREATE TABLE t (id INT PRIMARY KEY, g INT, p)"));
+    for node in &mut nodes {
+        node.write(&format!(
+            "{} INSERT INTO t SELECT i, -i, zeroblob(200) FROM n",
+            numbers(30_000)
+        ));
+        node.migrate("CREATE INDEX i ON t (g)");
+    }
+    nodes[0].db.build_indexes().unwrap();
+    let [built, building] =
+        nodes.map(|it| it.query(&"SELECT id FROM t WHERE g < 0 LIMIT 1".into()));
+    assert_eq!(built, building, "the nodes differ");
+}

@@ -293,3 +293,29 @@ fn a_short_change_passes_however_large_the_schema_is() {
     node.write("INSERT INTO t1 (id, c0) VALUES (1, '2027-01-01')").ok();
     assert_eq!(node.rows("SELECT count(*) FROM t1"), json!([[1]]));
 }
+
+#[test]
+fn a_statement_that_names_an_unbuilt_index_is_no_mistake() {
+    let fleet = TestFleet::up(2, 1);
+    let (origin, peer) = (fleet.n(0), fleet.n(1));
+    let rows = "INSERT INTO items SELECT i, hex(randomblob(20)) FROM n";
+    origin.write(&format!("{} {rows}", numbers(200_000))).ok();
+    fleet.converge();
+    let first_reply = |ask: &dyn Fn() -> crate::harness::Reply| {
+        let mut last = None;
+        eventually("it has the index", || !last.insert(ask()).body.contains("no such index"));
+        last.unwrap()
+    };
+    std::thread::scope(|scope| {
+        scope.spawn(|| origin.migrate("CREATE INDEX i ON items (value)").ok());
+        scope.spawn(|| {
+            let reply =
+                first_reply(&|| peer.write("DELETE FROM items INDEXED BY i WHERE value = ''"));
+            if reply.status != 200 {
+                reply.refused(429, "overloaded", "still building index i");
+            }
+        });
+        let count = "SELECT count(*) FROM items INDEXED BY i WHERE value > ''";
+        assert_eq!(first_reply(&|| peer.query("", count)).rows(), json!([[200_000]]));
+    });
+}

@@ -22,6 +22,7 @@ mod reload;
 mod retirement;
 mod status;
 mod stranded;
+mod unbuilt;
 mod undecided;
 mod verdict;
 mod verify;

@@ -12,6 +12,7 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::timeout;
 
 use super::pace::{Pace, Shape};
+use super::unbuilt::lacks_index;
 use super::{Node, Urgency, allowed, is_large};
 
 const RUN_TIME: Duration = Duration::from_secs(60);
@@ -121,7 +122,9 @@ impl Node {
             let outcome = readers.query_briefly(query, quota, &mut sink);
             let gave_up = outcome.as_ref().is_err_and(|error| error.code == Code::Timeout);
             reads.pace.record(shape, outcome.as_ref().map_or(Some(!gave_up), |kept| *kept));
-            if !gave_up {
+            if outcome.as_ref().is_err_and(lacks_index) {
+                break;
+            } else if !gave_up {
                 return outcome.map(|_| sink);
             }
             tries += 1;
@@ -139,6 +142,7 @@ impl Node {
         new_sink: impl Fn() -> S,
     ) -> Result<S, ApiError> {
         let (mut time, mut stops) = (allowed(options.timeout, RUN_TIME), 0);
+        let mut has_waited = false;
         loop {
             let (node, query, began) = (self.clone(), query.clone(), Instant::now());
             let (mut sink, now, caller) = (new_sink(), options.time, options.caller.clone());
@@ -153,6 +157,12 @@ impl Node {
             match read.await {
                 Err(error) if error.code == Code::StartOver => {
                     (time, stops) = (time.saturating_sub(began.elapsed()), stops + 1);
+                }
+                Err(error) if lacks_index(&error) && !has_waited => {
+                    if !self.await_builds(time.saturating_sub(began.elapsed())).await {
+                        return Err(error);
+                    }
+                    (time, has_waited) = (time.saturating_sub(began.elapsed()), true);
                 }
                 outcome => return outcome,
             }
@@ -180,6 +190,7 @@ impl Node {
         let read = self.unblock_as(urgency, move || {
             let _thread = thread;
             read(&node.readers()?, Instant::now() + run_time, cancel)
+                .map_err(|it| node.blame_unbuilt(it))
         });
         // A function call cannot be stopped, but its client need not wait for it.
         tokio::time::timeout(run_time + OVERTIME, read).await.unwrap_or_else(|_| Err(timed_out()))

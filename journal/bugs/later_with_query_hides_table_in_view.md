@@ -9,4 +9,6 @@ The same happens with `WITH "B"` beside a table `b`. Outside a view both are rig
 
 **Fix.** The port reads a new view by PostgreSQL's scopes, and [renames each `WITH` query](../views.md) whose name also stands for something else there.
 
-**Test.** The script `views` in the PostgreSQL suite.
+A view that 0.3.0 stored cannot be mended, since one that was written in SQLite's dialect has the same text and is right. So the port refuses to read a view in which the two scopes differ, until it is created again there.
+
+**Tests.** The script `views` in the PostgreSQL suite, and `stored_sql::the_postgresql_port_refuses_an_old_view_in_which_a_with_query_hides_a_table`.

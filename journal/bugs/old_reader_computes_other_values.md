@@ -17,7 +17,7 @@ are ones on which versions differ. So an old program still reads ordinary rows. 
 - A generated column cannot call `sqlite_version()`, so a guard tells an old reader by a constant that it computes otherwise, such as `date('2000-01-01 24:00')`. That is false on the node, which therefore computes none of the rest.
 - A guard inside a view could hide an index or a collation from the node. Such a view gets one guard around the whole, and no old program can read it.
 - An index needs none, since it holds the node's values.
-- What an earlier release created stays as it is, so that an upgrade breaks no reader. The changelog says to create it again.
+- What an earlier release created gets its guards [after the upgrade](old_views_mislead_readers_of_the_file.md).
 
 **Rejected.** Refusing them would end `ADD COLUMN v AS (meta ->> 'v')` and `sum()` in views, also for fleets in which nothing reads the file. Wrapping them all in a function that old versions
 lack would break readers whose values were all right. A list of known differences would miss the unknown ones, so an operation that we have not compared always fails.

@@ -27,7 +27,6 @@ never let one finish on a busy table, and misses a mark that is passed as a para
 puts it in place of SQLite's wherever that meets a timestamp column. A stored view asks for the last microsecond of the current millisecond, which any SQLite can say. In SQLite 3.40 such a
 view missed none of 2,000 fresh rows, where `CURRENT_TIMESTAMP` missed all. A later check of every interface found that `DEFAULT (datetime('now'))` still had whole seconds in PostgreSQL's dialect.
 
-**Limits.** Other programs' own queries keep their coarse clock. So do old views in the file, until they are created again. Nodes do not rewrite those by themselves, since the new text
-depends on the tables' types at that moment, and nodes could differ. [The manual](../../docs/reference/types.md#the-current-time) lists the other places with whole seconds.
+**Limits.** Other programs' own queries keep their coarse clock. Old views in the file are [renewed after the upgrade](old_views_mislead_readers_of_the_file.md). [The manual](../../docs/reference/types.md#the-current-time) lists the other places with whole seconds.
 
 **Tests.** Those of `clock`, in the schema and PostgreSQL suites.

@@ -5,6 +5,7 @@
 #[allow(dead_code)]
 #[path = "node/harness.rs"]
 mod harness;
+mod stored_sql;
 
 use harness::{BINARY, Http};
 use meshrow_fleet::{Fleet, Options};

@@ -124,6 +124,7 @@ async fn live<F: Future<Output = ()> + Send + 'static>(
     clients.first.spawn(node.clone().sample_rate());
     tokio::spawn(node.clone().follow_members());
     tokio::spawn(node.clone().settle_votes());
+    tokio::spawn(node.clone().renew_schema());
     tokio::spawn(node.clone().reload_at_each(hang_ups));
     let serving = clients.first.spawn(http::serve(listener, node.clone()));
     let pg = pg_listener.map(|listener| postgres(node.clone(), listener)).transpose();

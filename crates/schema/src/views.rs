@@ -4,7 +4,7 @@ use crate::error::refuse;
 use crate::lexer::tokenize;
 use crate::normalise::bind::{Binder, Binding, NO_CONDITION};
 use crate::scratch::Scratch;
-use crate::{Catalog, Error, oldest};
+use crate::{Catalog, Error, View, oldest};
 
 /// What every view gets. Its `*` and the names of its results stay as SQLite treats them. An
 /// alias's expression may be copied into a subquery, so columns come twice.
@@ -32,10 +32,26 @@ pub(crate) fn are_alike(conn: &Scratch, old: &str, new: &str) -> bool {
 /// A `CREATE VIEW` statement with the names that it would have in PostgreSQL: those of its results,
 /// those that its `*` stands for, and those that its `WITH` queries hide.
 pub fn with_postgres_names(catalog: &Catalog, view: &str) -> Result<String, Error> {
+    let read = read_by(catalog, view);
+    as_in_postgres(&Scratch::new(&read)?, &read, view)
+}
+
+/// The part of the catalog that a view needs.
+fn read_by(catalog: &Catalog, view: &str) -> Catalog {
     let (tables, views) = catalog.named_in(&tokenize(view));
     let (tables, views) = (tables.into_iter().cloned(), views.into_iter().cloned());
-    let read = Catalog { tables: tables.collect(), views: views.collect(), ..Catalog::default() };
-    as_in_postgres(&Scratch::new(&read)?, &read, view)
+    Catalog { tables: tables.collect(), views: views.collect(), ..Catalog::default() }
+}
+
+impl View {
+    /// Whether SQLite reads one of its `WITH` queries where PostgreSQL would read a table or a view.
+    pub fn hides_a_table(&self, catalog: &Catalog) -> Result<bool, Error> {
+        let has_with = tokenize(&self.sql).iter().any(|it| it.is("WITH"));
+        let rename = || Binder::new(catalog, &self.sql).bind(&self.sql, Binding::PostgresScopes);
+        let Some(renamed) = has_with.then(rename).flatten() else { return Ok(false) };
+        let conn = Scratch::new(&read_by(catalog, &self.sql))?;
+        Ok(conn.reads_alike(&renamed, &renamed) && !conn.reads_alike(&self.sql, &renamed))
+    }
 }
 
 pub(crate) fn as_in_postgres(

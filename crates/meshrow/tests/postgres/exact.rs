@@ -251,6 +251,14 @@ const CHECK_NAMES: Cases = &[
     ),
 ];
 
+const TO_TEXT: Cases = &[(
+    "CREATE TABLE k (id int PRIMARY KEY, u uuid, d date, at timestamp); CREATE INDEX i ON k (d DESC);
+     INSERT INTO k VALUES (1, 'ABCDEF8724364587856451e415501559', '2027-1-5', '2027-1-5 9:00:00.50');
+     COMMIT; BEGIN; ALTER TABLE k ALTER u TYPE text, ALTER d TYPE text, ALTER at TYPE text;
+     INSERT INTO k VALUES (2, 'A', '007', '1.50'); COMMIT; SELECT * FROM k WHERE d < '3' ORDER BY d",
+    "2|A|007|1.50,1|abcdef87-2436-4587-8564-51e415501559|2027-01-05|2027-01-05 09:00:00.5",
+)];
+
 fn answer(client: &mut Client, sql: &str) -> String {
     let line = |row: Vec<Option<String>>| row.into_iter().flatten().collect::<Vec<_>>().join("|");
     match client.simple(sql) {
@@ -306,7 +314,7 @@ fn the_expected_answers_are_those_of_postgresql() {
     let server = Postgres::start();
     let mut client = server.connect();
     client.simple(SCHEMA).unwrap();
-    [UPSERTS, CHARS, ZONES, VIEWS, RARER, SETTINGS, SPACES, CHECK_NAMES]
+    [UPSERTS, CHARS, ZONES, VIEWS, RARER, SETTINGS, SPACES, CHECK_NAMES, TO_TEXT]
         .into_iter()
         .for_each(|cases| check(&mut client, cases));
     check_parameters(&mut client);
@@ -659,7 +667,12 @@ fn known_issue_that_some_statements_which_fail_in_postgresql_are_answered() {
 }
 
 #[test]
-fn known_issue_that_only_a_varchar_can_become_text() {
+fn a_type_that_is_stored_as_its_text_can_become_text() {
+    check(&mut start().1, TO_TEXT);
+}
+
+#[test]
+fn known_issue_that_a_number_cannot_become_text() {
     let (_cluster, mut client) = start();
     assert_eq!(answer(&mut client, "ALTER TABLE t ALTER f TYPE text"), "0A000");
 }

@@ -462,6 +462,7 @@ impl Translator<'_> {
             };
         };
         let described = self.schema.view_columns(stored).map_err(Stop::Refused)?;
+        self.check_scopes(stored)?;
         let (sql, mut columns) = self.view(stored, described.unwrap_or_default(), alias);
         for Column { name, is_bare, .. } in &mut columns {
             *is_bare = view.is_some_and(|view| names::is_bare_in_view(catalog, view, name));

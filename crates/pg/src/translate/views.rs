@@ -67,6 +67,24 @@ pub(crate) fn needs_translation(
 }
 
 impl<'a> Translator<'a> {
+    /// Refuses a view whose names mean something else to SQLite. 0.3.0 stored such views, and nothing
+    /// tells them from those that were written in SQLite's dialect, so they cannot be mended.
+    pub(super) fn check_scopes(&self, name: &str) -> Result<()> {
+        let catalog = &self.schema.catalog;
+        for view in catalog.named_in(&tokenize(&quote(name))).1 {
+            if !view.is_marked()
+                && view.hides_a_table(catalog).map_err(|it| Stop::Refused(it.into()))?
+            {
+                return unsupported(format_args!(
+                    "reading the view {} before you create it again in this dialect, since a WITH \
+                     query hides a table there,",
+                    view.name
+                ));
+            }
+        }
+        Ok(())
+    }
+
     /// What to select from, and its columns under `alias`.
     pub(super) fn view(
         &mut self,

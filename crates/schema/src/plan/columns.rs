@@ -12,9 +12,10 @@ use crate::constraints::span;
 use crate::error::refuse;
 use crate::lexer::{closing, outermost, render, starts_with, tokenize};
 use crate::rules::{Judge, is_checked_json};
-use crate::syntax::{Cursor, TableSyntax, Tokens, has_words};
+use crate::syntax::{Cursor, IndexSyntax, TableSyntax, Tokens, has_words};
 use crate::{
-    Check, Column, Error, Table, TypeName, computed, forms, inspect, oldest, postgres_mark, quote,
+    Affinity, Check, Column, Error, Table, TypeName, View, computed, forms, inspect, oldest,
+    postgres_mark, quote,
 };
 
 pub(super) const FIXED: &str = "a column's type and constraints cannot change in this way, since \
@@ -54,10 +55,43 @@ impl Draft {
             let insert = format!("INSERT INTO {} DEFAULT VALUES", quote(&table.name));
             Ok(self.conn.prepare(&insert).map(drop)?)
         } else if cursor.eat(&["TYPE"]) || cursor.eat(&["SET", "DATA", "TYPE"]) {
-            self.redefine(&table, widened(column, definition, &render(cursor.rest))?)
+            let edits = widened(&table, column, definition, &render(cursor.rest))?;
+            if has_form_of_text(&column.declared_type) {
+                self.check_form_unused(&table, column)?;
+            }
+            self.redefine(&table, edits)
         } else {
             refuse!("{FIXED}")
         }
+    }
+
+    /// An expression was converted for its columns' types, and SQLite compares by their affinities.
+    fn check_form_unused(&mut self, table: &Table, column: &Column) -> Result<(), Error> {
+        inspect::refresh_statements(&self.conn, &mut self.catalog)?;
+        let reads = |sql: &str| table.columns_behind(sql).contains(&column);
+        let mut expressions =
+            Vec::from_iter(table.named_checks().into_iter().map(|it| it.expression));
+        expressions.extend(table.columns.iter().filter_map(|it| table.generation(&it.name)));
+        for index in self.catalog.indexes.iter().filter(|it| it.table == table.name) {
+            let tokens = tokenize(&index.sql);
+            let IndexSyntax { terms, condition, .. } = IndexSyntax::of(&tokens)?;
+            expressions
+                .extend(terms.into_iter().filter(|it| it.len() > 1).chain([condition]).map(render));
+        }
+        let reads_table = |view: &View| {
+            self.catalog.named_in(&tokenize(&view.sql)).0.iter().any(|it| it.id == table.id)
+        };
+        let is_computed = |default: &String| !default.starts_with('\'');
+        let user = match () {
+            () if table.is_key(column.id) => "the primary key",
+            () if column.default.as_ref().is_some_and(is_computed) => "its default",
+            () if expressions.iter().any(|it| reads(it)) => {
+                "a check, an index or a generated column"
+            }
+            () if self.catalog.views.iter().any(reads_table) => "a view",
+            () => return Ok(()),
+        };
+        refuse!("column {} cannot change to TEXT while {user} relies on its type", column.name)
     }
 
     /// `cursor` is after `DROP CONSTRAINT`.
@@ -190,18 +224,24 @@ impl Draft {
             let gap = if sql[span.end..].starts_with([' ', ',', ')']) { "" } else { " " };
             sql.replace_range(sql[..span.start].trim_end().len()..span.end, &(text + gap));
         }
-        if sql == table.sql {
-            return Ok(());
-        }
+        if sql == table.sql { Ok(()) } else { self.restate(table, sql) }
+    }
+
+    /// Gives a table another statement, under which it stores its rows as before.
+    pub(super) fn restate(&mut self, table: &Table, sql: String) -> Result<(), Error> {
         Connection::open_in_memory()?.execute(&sql, [])?;
         let step = Step { sql, before: Some(table.name.clone()), after: Some(table.name.clone()) };
         computed::run_step(&self.conn, &step, None)?;
         inspect::follow_step(&self.conn, &mut self.catalog, &step)?;
         let stored_as = |it: &Table| {
-            (
-                it.key.clone(),
-                Vec::from_iter(it.columns.iter().map(|c| (it.affinity(c), c.generated))),
-            )
+            let tokens = tokenize(&it.sql);
+            let definitions = TableSyntax::parse(&tokens).map(|it| it.columns).unwrap_or_default();
+            let kinds = it.columns.iter().zip(definitions).map(|(column, definition)| {
+                let is_text = has_form_of_text(&column.declared_type)
+                    && forms::held_form(definition).is_some();
+                (if is_text { Affinity::Text } else { it.affinity(column) }, column.generated)
+            });
+            (it.key.clone(), Vec::from_iter(kinds))
         };
         if stored_as(self.table(&table.name)?) != stored_as(table) {
             refuse!("{FIXED}");
@@ -248,11 +288,24 @@ fn width(declared: &str) -> Option<(bool, i64)> {
     })
 }
 
-pub(crate) fn is_widening(from: &str, to: &str) -> bool {
-    width(from).zip(width(to)).is_some_and(|(from, to)| from.0 == to.0 && from.1 <= to.1)
+/// Whether its one stored form is the text that PostgreSQL makes of a value, and is never a number.
+fn has_form_of_text(declared: &str) -> bool {
+    matches!(forms::form_of(declared), Some(Type::Uuid | Type::Date | Type::Timestamp))
 }
 
-fn widened(column: &Column, definition: Tokens, declared: &str) -> Result<Edits, Error> {
+pub(crate) fn is_widening(from: &str, to: &str) -> bool {
+    let is_text = has_form_of_text(from)
+        || ["clob", "nvarchar", "varying character"].contains(&&*TypeName::parse(from).name);
+    is_text && width(to) == Some((true, i64::MAX))
+        || width(from).zip(width(to)).is_some_and(|(from, to)| from.0 == to.0 && from.1 <= to.1)
+}
+
+fn widened(
+    table: &Table,
+    column: &Column,
+    definition: Tokens,
+    declared: &str,
+) -> Result<Edits, Error> {
     if !is_widening(&column.declared_type, declared) {
         refuse!("{FIXED}");
     }
@@ -261,7 +314,8 @@ fn widened(column: &Column, definition: Tokens, declared: &str) -> Result<Edits,
     // The mark holds an integer to its range, and tells the PostgreSQL port to compute a check.
     let written = forms::as_written(definition);
     if let [first, .., last] = &definition[written.len()..] {
-        let is_needed = has_words(written, &["CHECK"]) || width(declared) != Some((false, 8));
+        let is_needed = table.postgres_columns().contains(&column)
+            && (has_words(written, &["CHECK"]) || width(declared) != Some((false, 8)));
         let mark = is_needed.then(|| format!(" {}", postgres_mark(&column.name, declared, false)));
         edits.push((first.offset..last.end(), mark.unwrap_or_default()));
     }

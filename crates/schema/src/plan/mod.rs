@@ -3,6 +3,7 @@
 pub(crate) mod columns;
 mod preview;
 mod readers;
+mod renewal;
 mod views;
 
 use std::collections::{BTreeMap, BTreeSet};

@@ -29,6 +29,9 @@ fn a_statement_and_a_file_make_the_same_change() {
             "a character varying(4) NOT NULL",
         ),
         ("a VARCHAR(3)", "ALTER a SET DATA TYPE TEXT", "a TEXT"),
+        ("a NVARCHAR(3)", "ALTER a TYPE TEXT", "a TEXT"),
+        ("a UUID NOT NULL", "ALTER a TYPE TEXT", "a TEXT NOT NULL"),
+        ("a DATE DEFAULT '2027-01-05'", "ALTER a TYPE TEXT", "a TEXT DEFAULT '2027-01-05'"),
         (
             "a SMALLINT CONSTRAINT postgres_smallint CHECK (\"a\" BETWEEN -32768 AND 32767)",
             "ALTER a TYPE BIGINT",
@@ -87,5 +90,21 @@ fn a_step_that_drops_a_constraint_is_destructive_and_one_that_changes_a_default_
             [destructive],
             "{column}"
         );
+    }
+}
+
+#[test]
+fn a_column_does_not_become_text_while_the_schema_relies_on_its_type() {
+    for rest in [
+        "(a DATE PRIMARY KEY)",
+        "(k PRIMARY KEY, a DATE CHECK (a > '2020-01-01'))",
+        "(k PRIMARY KEY, a DATE, g AS (a > '2020-01-01'))",
+        "(k PRIMARY KEY, a DATE); CREATE INDEX i ON t (k) WHERE a > '2020-01-01'",
+        "(k PRIMARY KEY, a DATE); CREATE VIEW v AS SELECT * FROM t",
+        "(k PRIMARY KEY, a TIMESTAMP DEFAULT CURRENT_TIMESTAMP)",
+    ] {
+        let old = after(&[&format!("CREATE TABLE t {rest}")]).unwrap();
+        let error = plan(&old, &["ALTER TABLE t ALTER a TYPE TEXT"]).expect_err(rest).to_string();
+        assert!(error.contains("relies on its type"), "{rest}: {error}");
     }
 }

@@ -1,7 +1,7 @@
 //! Where a program with an older SQLite must compute a value itself, it gets the node's or an error.
 
 use fastrand::Rng;
-use meshrow_schema::{apply, diff, plan_unjudged, without_guards};
+use meshrow_schema::{Change, apply, diff, plan_unjudged, without_guards};
 
 use crate::readers::{COLUMNS, File, VALUES, expression};
 
@@ -180,4 +180,29 @@ fn a_view_of_an_earlier_release_is_guarded_only_once_it_is_created_again() {
     assert_eq!(file.differences("g", "v", &["k = 1".into()]), "1\n");
     file.migrate(&format!("DROP VIEW v; {view}"));
     assert_eq!(file.differences("g", "v", &["k = 1".into()]), "");
+}
+
+#[test]
+fn one_renewal_mends_an_old_schema_and_a_new_schema_needs_none() {
+    let ddl =
+        "CREATE TABLE s (k INT PRIMARY KEY, w REAL, seen TIMESTAMP, g AS (w || ''), h AS (k + 1));
+        CREATE INDEX by_g ON s (g);
+        CREATE VIEW a AS SELECT k, (w / 3) || '', seen <= CURRENT_TIMESTAMP FROM s;
+        CREATE VIEW b AS SELECT * FROM a;
+        CREATE VIEW c AS SELECT g FROM s WHERE seen > datetime('now', '-1000 years')";
+    assert_eq!(Change::renewal(&crate::Node::with(ddl).catalog()).unwrap(), None);
+    let file = File::new();
+    let node = &file.node;
+    apply(&node.conn, &plan_unjudged(&node.catalog(), &[ddl]).unwrap()).unwrap();
+    node.run("INSERT INTO s VALUES (1, 0.1 + 0.2, '2020-01-01 00:00:00')");
+    let shown = || {
+        ["s", "b", "c", "pragma_table_info('b')", "pragma_integrity_check"]
+            .map(|it| node.rows(&format!("SELECT * FROM {it}")))
+    };
+    let before = shown();
+    apply(&node.conn, &Change::renewal(&node.catalog()).unwrap().unwrap()).unwrap();
+    file.tidy();
+    assert_eq!(shown(), before);
+    assert_eq!(Change::renewal(&node.catalog()).unwrap(), None);
+    assert_eq!(diff(&node.catalog(), ddl).unwrap().ddl(), [""; 0]);
 }

@@ -9,6 +9,7 @@
 
 mod causes;
 mod plan;
+mod renewal;
 
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -40,6 +41,8 @@ const POLL_EVERY: Duration = Duration::from_millis(20);
 /// A client's request for a schema change.
 struct Order {
     ddl: Arc<[String]>,
+    /// It has no DDL, and asks for the [`renewal`].
+    renews: bool,
     key: Option<MigrationKey>,
     if_version: Option<u64>,
     /// The schema on which a transaction has already run it.
@@ -107,7 +110,9 @@ impl Node {
         cancel: &mut Cancel<'_>,
     ) -> Result<WriteReply, ApiError> {
         let started = Instant::now();
-        crate::record::asked_for_schema_change(&options.caller, &order.ddl);
+        if !order.renews {
+            crate::record::asked_for_schema_change(&options.caller, &order.ddl);
+        }
         cancel.unless(self.await_start(&options.caller, &options.after, options.timeout)).await??;
         order.deadline = Instant::now() + allowed(options.timeout, DECREE_TIME);
         // A fleet whose nodes are strict by default must be able to get its schema before its third member.
@@ -329,6 +334,7 @@ impl Order {
         }
         Ok(Self {
             ddl: ddl.into(),
+            renews: false,
             key: None,
             if_version: None,
             ran_on: None,

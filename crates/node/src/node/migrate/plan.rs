@@ -1,11 +1,9 @@
 //! Plans a migration against this node's schema, or finds that its idempotency key was used before.
 
-use std::sync::Arc;
-
 use meshrow_api::{ApiError, Code};
 use meshrow_core::control::MigrationKey;
 use meshrow_core::fleet_state::FleetState;
-use meshrow_schema::{Catalog, Change};
+use meshrow_schema::{Catalog, Change, Error};
 use meshrow_store::{SCHEMA_CHANGED, budget};
 use tokio::time::sleep;
 
@@ -69,13 +67,12 @@ impl Node {
         // The client was told that its DDL had run, so what only a newer schema refuses is a conflict.
         let is_rerun =
             order.ran_on.as_ref().is_some_and(|it| it.catalog().version != catalog.version);
-        let mut change =
-            plan(catalog, order.ddl.clone()).await.map_err(|error| match error.code {
-                Code::BadSql if is_rerun => {
-                    ApiError { statement: Some(0), ..ApiError::new(Code::Conflict, SCHEMA_CHANGED) }
-                }
-                _ => error,
-            })?;
+        let mut change = plan(catalog, order).await.map_err(|error| match error.code {
+            Code::BadSql if is_rerun => {
+                ApiError { statement: Some(0), ..ApiError::new(Code::Conflict, SCHEMA_CHANGED) }
+            }
+            _ => error,
+        })?;
         if change.redefines_tables() && !self.0.disk.with_fleet_state(FleetState::has_format_4) {
             let error = "nothing changed: changing a column or dropping a CHECK needs the fleet's \
                          format 4. First upgrade or retire every member of an earlier release";
@@ -95,12 +92,25 @@ impl Node {
     }
 }
 
-async fn plan(catalog: Catalog, ddl: Arc<[String]>) -> Result<Change, ApiError> {
-    use meshrow_schema::Error;
+async fn plan(catalog: Catalog, order: &Order) -> Result<Change, ApiError> {
+    let (ddl, renews) = (order.ddl.clone(), order.renews);
+    plan_with(catalog, ddl.iter().map(String::len).sum(), move |catalog| {
+        let renewal = if renews { Change::renewal(catalog)? } else { None };
+        renewal.map_or_else(|| meshrow_schema::plan(catalog, &ddl), Ok)
+    })
+    .await
+}
+
+/// Runs a planner on another thread, within the budget of memory.
+pub(super) async fn plan_with<T: Send + 'static>(
+    catalog: Catalog,
+    ddl_bytes: usize,
+    planner: impl FnOnce(&Catalog) -> Result<T, Error> + Send + 'static,
+) -> Result<T, ApiError> {
     unblock(move || {
         // Planning compiles the whole schema first.
-        let text_bytes = catalog.text_bytes() + ddl.iter().map(String::len).sum::<usize>();
-        let plan = || budget::compiling(text_bytes, || meshrow_schema::plan(&catalog, &ddl));
+        let text_bytes = catalog.text_bytes() + ddl_bytes;
+        let plan = || budget::compiling(text_bytes, || planner(&catalog));
         budget::confine(plan)?.map_err(|error| match error {
             Error::Refused { statement, reason } => {
                 ApiError { statement, ..ApiError::new(Code::BadSql, reason) }

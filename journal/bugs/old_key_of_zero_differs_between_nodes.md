@@ -1,0 +1,11 @@
+# A key of `0` that 0.3.0 wrote over `-0.0` differed between nodes
+
+**Found by** reading.
+
+**How it showed.** After an upgrade, the origin still had `0` and its peers `-0.0`.
+
+**Cause.** 0.3.0 did not send the new spelling, and the fix in 0.4.0 reached only later writes.
+
+**Fix.** It needed no code of its own. The audit compares every row right after an upgrade, and gives the origin the spelling that most nodes have. A fleet of two has no majority, so there the user must still [settle it](../../docs/operating/recover.md#rows-that-differ).
+
+**Tests.** `stored_sql::an_upgrade_gives_all_nodes_one_spelling_of_a_key_of_zero`.

@@ -12,7 +12,7 @@ The scripts are not in this repository. *The audit* is one of them. Like [the ch
 | Importing CSV joined two rows at a quote within a value. With JSON, `--replace` reset the cells that an object lacked | Fixed in 7b68fdb9, before any release had these imports |
 | The keyed repeat of a schema change that had passed got 408, if its node was running a slow write | Fixed in 7af01571 |
 | `meshrow compact` replied only after up to 60 s beside overlapping reads | It waits less since a2ac374a |
-| A node did not catch up for 55 s, [as below](#a-slow-catch-up-beside-a-held-read) | Open |
+| A node did not catch up for 55 s, [as below](#a-slow-catch-up-beside-a-held-read) | Its likely cause is fixed |
 | If another program runs `PRAGMA wal_checkpoint` on `data.db`, a read through a hard link can be torn after a kill | Not fixed. The manual now forbids both |
 | With `log/` on a full disk of its own, a refusal named the free room of the other disk | Not checked again |
 
@@ -56,8 +56,8 @@ Earlier runs, on a busy machine and earlier commits, failed five times. Two met 
 
 A node misses 261 schema changes and 40 transactions of 0.9 MB. It returns while its clients write, and another program holds a read of `data.db` open. It sometimes tries to merge a peer's changes, which fails since too few schema changes are kept. Usually it then takes a snapshot of pages, and has caught up after 11 to 14 s.
 
-In 5 of about 100 tries, one of them on 1135f295, it took none. Three were still behind when we stopped at 55 s. The one that we followed was healthy, warned of the held read, and caught up 17 s after that read ended, which was 5.5 s after its writes paused. We infer that it had pulled the whole backlog, and that each large transaction then waited 2 s for the read (`HELD_PATIENCE` in `disk/src/large/staged.rs`).
+In 5 of about 100 tries, one of them on 1135f295, it took none. Three were still behind when we stopped at 55 s. The one that we followed was healthy, warned of the held read, and caught up 17 s after that read ended, which was 5.5 s after its writes paused. We infer that it had pulled the whole backlog, and that each large transaction then waited 2 s for the read (`HELD_PATIENCE` in `disk/src/large/staged.rs`). [That wait is gone](bugs/each_large_transaction_waits_for_a_held_read.md).
 
 ## Next
 
-Confirm that cause, and let large work wait only once for the same read. Then teach `meshrow-check` to abandon large writes, since none of its runs could have found the deleted row.
+Teach `meshrow-check` to abandon large writes, since none of its runs could have found the deleted row.

@@ -6,7 +6,6 @@ These come from reading the code, or were seen once or twice. None has a test or
 |---|---|---|
 | Hang | A cloud disk with a cap on operations stopped commits for 10 s in 0.2.0. [The remedy](../capped-disk.md) has run only on an imitated one. | [writer](../writer.md) |
 | Hang | The checker's promise of local answers has failed on starved machines. | [checker](../checker.md) |
-| Hang | While another program holds a read of `data.db` open, a node that replays dozens of large transactions has stayed behind for over 55 s. | [checks](../checks-of-0.4.0.md#a-slow-catch-up-beside-a-held-read) |
 | Hang | A full copy-on-write file system wedges a node. A large subscription may never start under load. | [disk use](../disk-use.md) |
 | Hang | A key of 60 MB makes a node drop frames for its peers. The rows still spread. | |
 | Hang | On a link that works one way, a push that is lost, as on a link of under 30 Mbit/s, holds up its origin's later writes until the fault ends. | [one-way links](one_way_link_loses_pushes.md) |

@@ -30,3 +30,8 @@ It now does so for any write of over 64 KiB that a neighbour lacks. In a stream 
 The node's own neighbours now put off pruning, but others do not. That node fails health meanwhile, and says why. To end this, a decree would have to travel outside its publisher's order.
 `known_issue_a_seal_behind_a_short_write_that_a_node_has_no_room_for_holds_up_other_origins` and
 `known_issue_a_schema_change_behind_a_write_that_a_node_has_no_room_for_holds_up_other_origins` show it in the simulator, and are expected to fail.
+
+**Rejected on paper.** Neither of these would help with a schema change, on which writes really do depend.
+
+- A write could depend on its receiver being settled up to the prune point, in place of the seal. But an admission or a restart voids reports, so a write that was ready could stop being so.
+- A node could prune only once every member has reported the seal. That takes a fourth round of reports, and the fleet state would have to keep the seal before the latest.

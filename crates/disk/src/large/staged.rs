@@ -124,6 +124,9 @@ impl Staged {
             look_at += HELD_PAUSE * u32::from(looks);
             let (publication, staged) = link.on_writer(move |writer| {
                 let live = &mut writer.replica.db;
+                // Another program's read may never end, so all large work together waits only once for it.
+                let is_patient =
+                    is_patient && live.wal_held_from_outside_for() < Some(HELD_PATIENCE);
                 // The read may have been this work's own. If each kept the WAL from starting over, it would only grow.
                 let is_held =
                     is_patient && live.wal_held_for().is_some() && live.usage()?.wal > LONG_WAL;

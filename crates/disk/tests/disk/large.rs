@@ -445,6 +445,29 @@ fn a_heavy_change_that_was_begun_before_its_vote_keeps_the_writes_since() {
     assert_eq!((host.disk.stats().begun_early, checked_schema(&host)), (1, checked_schema(&empty)));
 }
 
+#[test]
+fn large_transactions_do_not_each_wait_for_a_read_that_another_program_holds() {
+    let dir = tempdir().unwrap();
+    let peer = Host::found(dir.path(), Options::default()).opened.origin;
+    let other = Host::start(dir.path(), Options::default()).opened.origin;
+    let host = Host::start(dir.path(), Options::default());
+    let outside = meshrow_store::open_to_read(host.disk.db_path()).unwrap();
+    outside.execute_batch("BEGIN; SELECT count(*) FROM t").unwrap();
+    for key in 1..=50 {
+        host.write(&format!("INSERT INTO t VALUES (-{key}, zeroblob(550000))")).unwrap();
+    }
+    let is_quick = |round: i64| {
+        let keys = Vec::from_iter(round * 8000..(round + 1) * 8000);
+        let small = next(&host, (other, 0), Op::Insert, &[-100 - round], "");
+        let (large, began) = (next(&host, (peer, 0), Op::Insert, &keys, ""), Instant::now());
+        let forks = host.disk.stats().prepared;
+        commit_order(&host, &[small, large]);
+        began.elapsed() < Duration::from_secs(2) && host.disk.stats().prepared > forks
+    };
+    // The wait alone takes that long, so only one that is spared it can be quick.
+    assert_eq!((0..30).filter(|round| is_quick(*round)).take(5).count(), 5);
+}
+
 /// So a peer begins only once the origin has finished, and takes as long again.
 #[test]
 #[should_panic(expected = "peers get no preview")]

@@ -15,6 +15,11 @@ impl Database {
         self.checkpointer.as_ref()?.held_for()
     }
 
+    /// The same for one read of another program, if that was still open a moment ago.
+    pub fn wal_held_from_outside_for(&self) -> Option<Duration> {
+        self.checkpointer.as_ref()?.held_from_outside_for()
+    }
+
     /// Whether reads are waiting for a checkpoint. Then call [`tend`](Self::tend) every few
     /// milliseconds, even if there is nothing to write.
     pub fn is_awaited(&self) -> bool {

@@ -1,8 +1,9 @@
 //! When the checkpointer asks the [`Drain`] for a gap among long reads, and when it gives up.
 
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
+use super::Checkpointer;
 use crate::read::drain::{Drain, Progress};
 
 /// A log that reads have kept from starting over gets a gap at this length.
@@ -12,6 +13,17 @@ const TRIES: u32 = 3;
 /// Both the reads that are open and those that begin meanwhile must end within this time.
 const PATIENCE: Duration = Duration::from_millis(500);
 const PATIENCE_AT_LIMIT: Duration = Duration::from_secs(4);
+/// An attempt that is older says nothing of whether a read is still open.
+const SIGHTING_LIFE: Duration = Duration::from_secs(1);
+
+/// A read that was in the way while the node had no long one of its own.
+#[derive(Clone, Copy)]
+struct OutsideRead {
+    /// How far it lets the log be copied.
+    frame: u32,
+    first_seen: Instant,
+    last_seen: Instant,
+}
 
 pub(super) struct Gaps {
     pub drain: Arc<Drain>,
@@ -24,11 +36,12 @@ pub(super) struct Gaps {
     stuck_at: Option<u32>,
     /// The log's length at the last look.
     seen: u64,
+    outside: Option<OutsideRead>,
 }
 
 impl Gaps {
     pub fn new(drain: Arc<Drain>) -> Self {
-        Self { drain, tries: 0, next_at: 0, stuck_at: None, seen: 0 }
+        Self { drain, tries: 0, next_at: 0, stuck_at: None, seen: 0, outside: None }
     }
 
     pub fn is_open(&self) -> bool {
@@ -56,6 +69,11 @@ impl Gaps {
 
     /// Notes an attempt that a read was in the way of, and says whether to make another at once.
     pub fn on_held(&mut self, copied: u32) -> bool {
+        let now = Instant::now();
+        let known = self.outside.filter(|it| it.frame == copied).map(|it| it.first_seen);
+        let first_seen = known.or((!self.drain.has_leases()).then_some(now));
+        self.outside =
+            first_seen.map(|first_seen| OutsideRead { frame: copied, first_seen, last_seen: now });
         match self.tries {
             0 => {
                 let is_due = self.seen >= self.next_at.max(FIRST_GAP_BYTES.min(self.drain.limit()));
@@ -85,7 +103,16 @@ impl Gaps {
 
     pub fn on_started_over(&mut self) {
         (self.tries, self.next_at, self.stuck_at, self.seen) = (0, 0, None, 0);
+        self.outside = None;
         self.drain.open();
+    }
+}
+
+impl Checkpointer {
+    /// How long one read of another program has been in the way, if it still was a moment ago.
+    pub fn held_from_outside_for(&self) -> Option<Duration> {
+        let read = self.gaps.outside.filter(|it| it.last_seen.elapsed() < SIGHTING_LIFE)?;
+        Some(read.last_seen - read.first_seen)
     }
 }
 

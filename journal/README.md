@@ -18,7 +18,7 @@ These shape everything else, so start here.
 | A large statement stops SQLite's only writer | [Run it on a private copy, and show it in one step](large-work.md) | Free disk, and a slower large statement |
 | One client's flood delays everyone | [Share the writer by cost, and slow the heaviest clients](fair-by-cost.md) | Bulk work yields to small writes |
 | Replaying hours of changes takes too long | [Send each changed row once, and merge it](reunions.md) | Both nodes spend much CPU for some seconds |
-| A disk that was rolled back looks intact | [After a boot, answer only once peers have vouched](starting.md) | A cut-off region that loses power must wait |
+| A disk that was rolled back looks intact | [After a boot, answer only once peers have vouched](starting.md) | A machine that boots in a cut-off region must wait |
 | PostgreSQL and SQLite read the same SQL differently | [Translate each statement, or refuse it](one-translator.md) | Only a part of PostgreSQL's dialect works |
 
 ## The journal's words
@@ -97,7 +97,7 @@ Within a row, later entries build on earlier ones or replace them, so **read the
 | Question | Entries |
 |---|---|
 | How do we find bugs? | [Simulator](simulator.md), [Replica](replica.md), [Checker](checker.md), [CI](ci.md), [Single failures](single-failures.md) |
-| What did reviews find? | [Assumptions](assumptions.md), [Hidden failures](hidden-failures.md), [Exceptions](exceptions.md), [Refused in 0.3.0](refused-in-0.3.0.md), [Checks of 0.4.0](checks-of-0.4.0.md) |
+| What did reviews find? | [Assumptions](assumptions.md), [Hidden failures](hidden-failures.md), [Exceptions](exceptions.md), [Refused in 0.3.0](refused-in-0.3.0.md), [Checks of 0.4.0](checks-of-0.4.0.md), [Checks of 0.5.0](checks-of-0.5.0.md) |
 | Can a newcomer learn from the manual? | [Manual](manual.md) |
 | How is the code laid out? | [Names](names.md), [Layers](layers.md) |
 | How do we measure? | [Baseline](baseline.md), [Bad hour](bad-hour.md) |

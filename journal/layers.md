@@ -134,7 +134,7 @@ Cargo allows none between crates. Between a crate's top-level modules, `history`
 
 1. Break the cycle in `disk`: move `Shared`, `Replica` and `Moment` below the folders that use them. Then do `store`.
 2. Split `bring_back` in `store/src/durable/repair.rs`. At 159 lines it is the longest function.
-3. Once 0.3.0 need not be upgraded directly, delete `startup/heir.rs` and the other branches for moves
+3. Once 0.3.0 need not be upgraded directly, delete the branches for moves
    before format 4.
 4. Send a trusted disk that has moved through `moved.rs` too. The clone detector could then drop its
    wait for the former address. That changes behaviour, so it needs sweeps with moves.

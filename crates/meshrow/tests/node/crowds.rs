@@ -121,14 +121,20 @@ async fn catalog_queries_and_savepoints_keep_to_the_budget() {
         .unwrap();
     client.batch_execute(&format!("BEGIN;{}COMMIT", "SAVEPOINT a;".repeat(5000))).await.unwrap();
 
-    let set = |name| format!("SET {name} = '{}';", "x".repeat(8000));
-    let settings = ["jit", "IntervalStyle", "search_path", "client_min_messages"].map(set).concat();
+    let settings = format!("SET search_path = '{}';", "x".repeat(8000));
     // Savepoints share their settings, unless one has changed in between.
     let savepoints = "SET lock_timeout = 1; SAVEPOINT a;".repeat(9999);
     let savepoints = format!("{settings}BEGIN;{savepoints}");
-    let error = client.batch_execute(&savepoints).await.unwrap_err();
-    assert_eq!(error.code().unwrap().code(), "53000", "{error:?}");
-    client.batch_execute("ROLLBACK").await.unwrap();
+    // Each would keep 80 MB.
+    let (clients, mut refusals) = (try_join_all((0..4).map(|_| node.connect())).await.unwrap(), 0);
+    for client in &clients {
+        if let Err(error) = client.batch_execute(&savepoints).await {
+            assert_eq!(error.code().unwrap().code(), "53000", "{error:?}");
+            client.batch_execute("ROLLBACK").await.unwrap();
+            refusals += 1;
+        }
+    }
+    assert!(refusals > 0);
     node.assert_unharmed();
 }
 

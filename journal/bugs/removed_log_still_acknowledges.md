@@ -16,6 +16,6 @@ then needed an operator, and a cut-off node stopped answering.
 **Within that second,** the node still acknowledged writes that a power cut lost. Each commit now asks whether the log's file has a name,
 and syncs the tables if it has none. That costs one system call for each batch. `a_write_just_after_the_log_is_removed_outlives_a_power_cut` shows it.
 
-**What remains.** The removal destroys the only synced copy of the latest earlier writes. A power cut before the next commit or check loses those.
+**What remains.** The removal destroys the only synced copy of the latest earlier writes. A power cut before the next commit or check loses those, as `known_issue_that_a_write_just_before_the_log_is_removed_dies_in_a_power_cut` shows.
 
 **Test.** `outside::removals` has a fleet of one and a cut-off node. Both tests fail on the release before.

@@ -425,6 +425,16 @@ fn an_imported_script_writes_nothing_if_a_later_table_cannot_take_its_rows() {
 }
 
 #[test]
+#[should_panic = "it stopped halfway"]
+fn known_issue_that_a_value_of_over_64_mib_stops_an_import_halfway() {
+    let fleet = TestFleet::up(1, 1);
+    let script = "CREATE TABLE items (id INTEGER PRIMARY KEY); INSERT INTO items VALUES (1);
+                  CREATE TABLE long (k PRIMARY KEY, v); INSERT INTO long VALUES (1, zeroblob(68000000))";
+    import_script(&fleet, script).unwrap_err();
+    assert_eq!(fleet.n(0).count(), 0, "it stopped halfway");
+}
+
+#[test]
 fn an_interrupted_founding_does_not_rejoin_its_old_fleet() {
     let temp = tempfile::tempdir().unwrap();
     let (dir, again) = (temp.path().join("node"), "init --from-existing --dir node");

@@ -40,22 +40,39 @@ fn a_fleet_of_one_whose_log_or_patches_are_removed_starts_new_ones_and_loses_not
 #[test]
 #[ignore = "needs root, to mount a disk"]
 fn a_write_just_after_the_log_is_removed_outlives_a_power_cut() {
+    assert_eq!(value_after_a_removal_and_a_power_cut(Some("new")).as_deref(), Some("new"));
+}
+
+#[test]
+#[ignore = "needs root, to mount a disk"]
+#[should_panic = "the write is lost"]
+fn known_issue_that_a_write_just_before_the_log_is_removed_dies_in_a_power_cut() {
+    // The node may happen to notice the removal in time.
+    let survives = |_| value_after_a_removal_and_a_power_cut(None).as_deref() == Some("old");
+    assert!((0..10).all(survives), "the write is lost");
+}
+
+/// The node writes `old` just before the removal, and any `later` value just after it.
+fn value_after_a_removal_and_a_power_cut(later: Option<&str>) -> Option<String> {
     let (temp, secret) = (tempdir().unwrap(), "--secret=0123456789abcdef");
     let volume = Volume::new(temp.path());
     let dir = &volume.path.join("node");
     assert!(meshrow("init", dir, &[secret]).status().unwrap().success());
-    let node = with_value(Process::start(dir, &[secret]), "old");
+    let node = with_value(Process::start(dir, &[secret]), "first");
     // A fleet of one syncs its tables at each commit anyway.
     let args = [secret, "--name=peer", "--seed", &node.peer];
     Process::start(&temp.path().join("peer"), &args).http.await_health();
+    set_value(&node.http, "old");
     fs::remove_dir_all(dir.join("log")).unwrap();
     fs::File::open(dir).unwrap().sync_all().unwrap();
-    set_value(&node.http, "new");
+    if let Some(value) = later {
+        set_value(&node.http, value);
+    }
     volume.cut_power();
     drop(node);
     volume.remount();
     let db = meshrow_store::Database::open(&dir.join("data.db")).unwrap();
-    assert_eq!(db.connection().query_row(VALUE, [], |row| row.get(0)), Ok("new".to_owned()));
+    db.connection().query_row(VALUE, [], |row| row.get(0)).ok()
 }
 
 #[test]

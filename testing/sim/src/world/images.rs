@@ -113,7 +113,7 @@ impl World {
         if assurance.mark().is_some() {
             self.history.restarted.insert(member);
         }
-        self.run_mut(host).startup.had_mark = assurance.mark().is_some();
+        self.run_mut(host).startup.is_past_boot = assurance.mark().is_some();
         let is_assured = self.run_mut(host).startup.is_assured;
         let past = &mut self.disk_mut(host).past;
         past.is_unvouched = is_member

@@ -87,7 +87,7 @@ impl World {
         self.machines[host].run.as_ref().is_some_and(|run| {
             let now = Now { steady: self.now() - run.started, wall: self.wall(host) };
             !run.engine.disk_trust().is_proven()
-                || !run.startup.had_mark
+                || !run.startup.is_past_boot
                     && run.engine.staleness(now).is_none_or(|it| it > now.steady)
         })
     }

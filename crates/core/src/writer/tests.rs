@@ -153,6 +153,51 @@ fn writes_past_the_bounds_are_refused_but_neither_one_large_write_nor_small_ones
     assert_eq!([taken(1), taken(2)], [MAX_WRITES / 8 * 7, MAX_WRITES / 8]);
 }
 
+/// Floods peers that take `slowness` times as long over a write, and hears of them a round trip
+/// later. Gives the longest wait there after the first seconds, and the part of that time that they worked.
+fn flood(slowness: u32, round_trip: Duration, cost: Duration) -> (Duration, f64) {
+    let (mut node, settled, end) = (Node::default(), 5000 * MS, 25_000 * MS);
+    (0..8).for_each(|_| assert!(node.send(1, cost)));
+    // When each write was made, and when peers had applied it, by this node's time.
+    let mut unheard = VecDeque::<(Duration, Duration)>::new();
+    let [mut free_at, mut ask_at, mut longest, mut worked] = [Duration::ZERO; 4];
+    while node.now < end {
+        if node.step().is_some() {
+            node.send(1, cost);
+            free_at = free_at.max(node.now) + cost * slowness;
+            unheard.push_back((node.now, free_at));
+            if node.now > settled {
+                (longest, worked) = (longest.max(free_at - node.now), worked + cost * slowness);
+            }
+        }
+        if node.now >= ask_at {
+            node.ask_peers(&mut unheard, round_trip);
+            ask_at = node.now + 40 * MS;
+        }
+    }
+    (longest, worked.div_duration_f64(end - settled))
+}
+
+#[test]
+fn a_flood_keeps_slower_peers_busy_and_their_queue_short() {
+    for (slowness, round_trip, cost) in
+        [(1, 200, 1), (2, 1, 1), (2, 100, 10), (2, 250, 1), (4, 100, 1), (4, 250, 5), (10, 50, 1)]
+    {
+        let (longest, worked) = flood(slowness, round_trip * MS, cost * MS);
+        assert!(
+            longest <= 150 * MS && worked > 0.9,
+            "{slowness}, {round_trip}: {longest:?}, {worked}"
+        );
+    }
+}
+
+#[test]
+fn a_flood_is_slowed_below_its_allowance_for_peers_that_take_less() {
+    // Eight such writes that each wait their two seconds still take a fiftieth of the writer.
+    let (_, worked) = flood(40, 50 * MS, 5 * MS);
+    assert!((0.5..1.0).contains(&worked), "peers were given {worked} times what they can take");
+}
+
 /// Floods peers that are as quick, except for a stall in which they have a tenth of their speed. Gives how many
 /// writes are made between one and two seconds after that, when none of them has to wait there.
 fn writes_after(stall: Duration) -> u32 {

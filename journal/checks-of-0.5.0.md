@@ -46,9 +46,19 @@ These were seen once, or came from reading.
 | A head start with a retired member's write | Back to 16 tries. It passes |
 | Salvage across a snapshot | Allows one or two snapshots, in place of any number |
 | The alert on lag | Restored, after [a fix](bugs/lopsided_round_trip_moves_the_clock.md) |
+| Images that boot together | Each failure beyond the fault model is printed, and compared with a list, which is empty |
 | Showing a large write together, beside a third writer | Not restored. The old form fails: two nodes show it 380 ms apart, where 150 are allowed. By reading, a node stops holding the write back once another origin's rows wait behind it |
 
 The other tests that were eased before 0.4.0 are as that release left them.
+
+## New seeds
+
+After the change to starting, the simulator ran 10,120 new seeds, of which over 2,100 decree a move.
+
+- Two failed inside the fault model. 72011057 was the simulator's own bug, and is fixed. In 7072000273 votes are recovered too slowly, with or without the change. That is open.
+- Of 2,107 beyond the model, nine failed. In six the new check demanded an image's branch, so we narrowed it, after tracing two of them. One fails without the change too, one has a trusted clone, and 5072000123 is not traced.
+
+The test against plain SQLite passed 1,000 new seeds.
 
 ## What the fixes cost
 

@@ -89,7 +89,7 @@ impl Starter<'_> {
             _ if self.startup.answering().is_empty() => Obstacle::MayBeClone(home),
             // Were it to join anew, nothing would keep an earlier release from seating its old member.
             _ if !held.has_format_4() && !held.is_replaced(self.node.member) => {
-                Obstacle::MayBeClone(home)
+                Obstacle::MoveTooEarly(home)
             }
             _ if !held.is_replaced(self.node.member) => {
                 self.ask_to_move(now, home);

@@ -166,8 +166,13 @@ impl History {
     }
 
     /// Sets that, or clears it. This blocks.
-    pub fn set_unfinished_undo(&self, target: HlcTimestamp, held: Option<Held>) -> io::Result<()> {
-        self.runs.lock().set_unfinished_undo(target, held);
+    pub fn set_unfinished_undo(
+        &self,
+        target: HlcTimestamp,
+        held: Option<Held>,
+        now: Micros,
+    ) -> io::Result<()> {
+        self.runs.lock().set_unfinished_undo(target, held, self.expired_until(now));
         self.save_runs()
     }
 

@@ -11,8 +11,6 @@ use serde::{Deserialize, Serialize};
 
 use crate::{Held, Span};
 
-const MAX_UNFINISHED_UNDOS: usize = 64;
-
 #[derive(Default, Serialize, Deserialize)]
 pub(crate) struct Runs {
     /// For each, the times of its last write and of its last transaction, as of the latest start.
@@ -34,11 +32,15 @@ impl Runs {
         self.ends.insert(origin, (0, 0));
     }
 
-    pub fn set_unfinished_undo(&mut self, target: HlcTimestamp, held: Option<Held>) {
-        self.unfinished_undos.remove(&target);
-        if self.unfinished_undos.len() == MAX_UNFINISHED_UNDOS {
-            self.unfinished_undos.pop_first();
-        }
+    /// An undo without a note counts as finished. So the only others to go are those whose
+    /// transactions have `expired`, for which a repeat is refused.
+    pub fn set_unfinished_undo(
+        &mut self,
+        target: HlcTimestamp,
+        held: Option<Held>,
+        expired: Micros,
+    ) {
+        self.unfinished_undos.retain(|it, _| *it != target && it.time > expired);
         self.unfinished_undos.extend(held.map(|held| (target, held)));
     }
 
@@ -49,5 +51,19 @@ impl Runs {
     /// The times in which they are known to have written nothing.
     pub fn silences(&self) -> impl Iterator<Item = Span> {
         self.ends.iter().map(|(&origin, &(after, until))| Span { origin, after, until })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_note_of_an_unfinished_undo_stays_until_its_transaction_expires() {
+        let (mut runs, at) = (Runs::default(), |time| HlcTimestamp { origin: OriginId(1), time });
+        (1..=1000).for_each(|time| runs.set_unfinished_undo(at(time), Some(Held::default()), 0));
+        assert_eq!(runs.unfinished_undos.len(), 1000);
+        runs.set_unfinished_undo(at(1000), None, 998);
+        assert_eq!(Vec::from_iter(runs.unfinished_undos.into_keys()), [at(999)]);
     }
 }

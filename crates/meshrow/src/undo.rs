@@ -67,11 +67,15 @@ fn report(undo: &Undo, args: &Args) -> anyhow::Result<()> {
         &undo.unasked,
         "so the undo can overwrite its edits until you repeat it once that node is back",
     );
-    Ok(say(match (&undo.already_undone, &undo.token, changes(&undo.tables)) {
+    let token = undo.token.as_ref().and_then(|it| it.split('.').next());
+    Ok(say(match (&undo.already_undone, token, changes(&undo.tables)) {
+        (Some(earlier), Some(token), _) => {
+            format!("finished by {token}, which put back edits that {earlier} had overwritten")
+        }
         (Some(earlier), ..) => format!("nothing to do: {earlier} has undone it already"),
         _ if undo.tables.is_empty() => "nothing to do".to_owned(),
         (_, Some(token), changes) => {
-            format!("undone by {}: {changes}", token.split('.').next().unwrap_or(token))
+            format!("undone by {token}: {changes}")
         }
         (_, None, changes) => format!("with --yes, the undo would be: {changes}"),
     })?)

@@ -65,8 +65,7 @@ impl<'c> Change<'c> {
         first: &Effect,
         old: impl Iterator<Item = OldRow<'a>>,
     ) -> Option<Self> {
-        let (before, after, unwritten, events) = Default::default();
-        let mut change = Self { table, key: first.key.clone(), before, after, unwritten, events };
+        let mut change = Self::finding(table, first, None);
         if first.op != Op::Insert {
             let before = change.before.insert(Cells::new());
             for (id, value) in
@@ -76,6 +75,12 @@ impl<'c> Change<'c> {
             }
         }
         change.before.as_ref().is_none_or(|it| !it.is_empty()).then_some(change)
+    }
+
+    /// The same, given the cells that it found.
+    pub fn finding(table: &'c Table, first: &Effect, before: Option<Cells>) -> Self {
+        let (after, unwritten, events) = Default::default();
+        Self { table, key: first.key.clone(), before, after, unwritten, events }
     }
 
     /// `stamp` is the transaction's.
@@ -188,15 +193,17 @@ impl<'c> Change<'c> {
 
     /// For an undo that has been written. It puts back what rivals wrote between its plan and its
     /// stamp, as if it had come first. `has_raced` tells those from the ones that its plan knew.
+    /// An update from before the row was `born` was made to an earlier row, and brings none back.
     pub fn give_way(
         &self,
         (stamp, has_raced): (HlcTimestamp, impl Fn(HlcTimestamp) -> bool),
-        rivals: &Outcome,
+        (rivals, born): (&Outcome, Option<HlcTimestamp>),
         now: Option<&Cells>,
     ) -> Verdict {
         let event = rivals.event.map(|it| it.stamp);
         let raced = || rivals.cells.iter().filter(|it| has_raced(it.stamp));
         let is_deleted = rivals.by(Op::Delete).is_some();
+        let is_edited = raced().any(|it| Some(it.stamp) > born);
         match (&self.before, &self.after, now) {
             (_, Some(_), Some(_)) if is_deleted && raced().all(|it| it.stamp < stamp) => {
                 Verdict { write: Some((Op::Delete, Cells::new())), ..leave(event) }
@@ -215,7 +222,7 @@ impl<'c> Change<'c> {
                 }
                 update(cells, left)
             }
-            (Some(_), None, None) if !is_deleted && (event.is_some() || raced().count() > 0) => {
+            (Some(_), None, None) if !is_deleted && (event.is_some() || is_edited) => {
                 let by = raced().map(|it| it.stamp).max().max(event);
                 Verdict { write: self.restore(rivals).write, ..leave(by) }
             }

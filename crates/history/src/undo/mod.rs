@@ -21,7 +21,7 @@ use meshrow_model::{ApiError, Code};
 use meshrow_schema::{Catalog, Fit, Table};
 use meshrow_store::{Caller, OldRow, OldRows, Readers, Schema, key_bytes};
 
-use self::judge::{Change, Verdict};
+use self::judge::{Cells, Change, Verdict};
 pub use self::plan::Plan;
 use self::rivals::Rivals;
 pub use self::search::{Found, Search, Sieve};
@@ -100,6 +100,11 @@ pub struct Undoing {
     rivals: HashMap<RowId, Rivals>,
     earliest_rival: Micros,
     only_gives_way: bool,
+    /// See [`Self::giving_way`] for these two.
+    cancelled: HashSet<HlcTimestamp>,
+    undone: Option<Bytes>,
+    /// When each row was last inserted by a cancelled transaction before this one.
+    births: HashMap<RowId, HlcTimestamp>,
     /// What it changed that the schema no longer has.
     pub misfit: Option<String>,
 }
@@ -170,15 +175,45 @@ impl Undoing {
             rivals,
             earliest_rival,
             only_gives_way: false,
+            cancelled: HashSet::default(),
+            undone: None,
+            births: HashMap::default(),
             misfit,
         })
     }
 
     /// For an undo that was planned when the node `held` this much. The plan then only puts back what
     /// others have written in the meantime, and that undo has overwritten.
-    pub fn only_giving_way(mut self, held: Held) -> Self {
-        self.entry.source.held = Arc::new(held);
-        Self { only_gives_way: true, ..self }
+    ///
+    /// The `cancelled` transactions have been taken back, or took others back, so they hide no
+    /// rival's write. If the undo's old values were not kept, `undone` is asked for the effects that
+    /// it took back, since the rows that it deleted were as those had inserted them.
+    pub fn giving_way(
+        mut entry: Entry,
+        schema: Arc<Schema>,
+        (held, cancelled): (Held, &[HlcTimestamp]),
+        undone: impl FnOnce() -> Option<Bytes>,
+    ) -> Result<Self, ApiError> {
+        let undone = entry.before.is_none().then(|| undone().unwrap_or_default());
+        entry.before.get_or_insert_default();
+        entry.source.held = Arc::new(held);
+        let undoing = Self::new(entry, schema, Caller::unlimited(), &[])?;
+        let cancelled = cancelled.iter().copied().collect();
+        Ok(Self { only_gives_way: true, cancelled, undone, ..undoing })
+    }
+
+    /// The rows with rivals that these effects inserted.
+    fn inserted_by(&self, effects: &[u8]) -> Result<HashMap<RowId, Cells>, ApiError> {
+        let mut changes = HashMap::default();
+        for_each_row(self.schema.catalog(), effects, |row, table, effect| {
+            if effect.op == Op::Insert && self.rivals.contains_key(&row) {
+                meshrow_store::budget::check(0)?;
+                changes.insert(row, Change::finding(table, effect, None));
+            }
+            changes.entry(row).and_modify(|it| it.follow(self.entry.stamp, effect));
+            Ok(())
+        })?;
+        Ok(changes.into_iter().filter_map(|(row, it)| Some((row, it.after?))).collect())
     }
 
     /// Those of `writes` that it must be shown. This grows once, if it is shown a rival that is
@@ -210,12 +245,18 @@ impl Undoing {
             return Ok(());
         }
         for_each_row(self.schema.catalog(), effects, |row, table, effect| {
-            if self.rows.contains_key(&row) {
-                meshrow_store::budget::check(0)?;
+            if !self.rows.contains_key(&row) {
+                return Ok(());
+            }
+            meshrow_store::budget::check(0)?;
+            if !self.cancelled.contains(&stamp) {
                 self.rivals.entry(row).or_default().add(stamp, (table, effect), self.entry.stamp);
                 if !self.entry.source.held.covers(stamp) {
                     self.earliest_rival = self.earliest_rival.min(stamp.time);
                 }
+            } else if effect.op == Op::Insert && stamp < self.entry.stamp {
+                let born = self.births.entry(row).or_default();
+                *born = stamp.max(*born);
             }
             Ok(())
         })
@@ -226,6 +267,7 @@ impl Undoing {
         let mut plan = Plan::new(self.schema.clone(), readers.dir().into(), skip);
         let (mut open, mut whole) = (HashMap::<_, Change>::default(), Vec::new());
         let (stamp, none) = (self.entry.stamp, Rivals::default());
+        let inserted = self.undone.as_ref().map(|it| self.inserted_by(it)).transpose()?;
         let mut judge = |changes: &mut Vec<(RowId, Change)>| {
             readers.with(|conn| {
                 let mut tables = judge::Tables::new(conn);
@@ -240,10 +282,19 @@ impl Undoing {
                             (Some(_), true) => Verdict::default(),
                             (Some(by), false) => change.overruled(by),
                             (None, true) => {
-                                change.give_way((stamp, has_raced), &outcome, now.as_ref())
+                                let born = self.births.get(&row).copied();
+                                change.give_way((stamp, has_raced), (&outcome, born), now.as_ref())
                             }
                             (None, false) => change.judge(stamp, &outcome, now.as_ref()),
                         };
+                    if matches!(verdict.write, Some((Op::Insert, _)))
+                        && outcome.by(Op::Insert).is_none()
+                        && inserted.as_ref().is_some_and(|it| !it.contains_key(&row))
+                    {
+                        let error = "the rows that it deleted were too large to keep";
+                        let error = ApiError::new(Code::TokenExpired, error);
+                        return Err(meshrow_store::Error::Client(error));
+                    }
                     plan.add(&change, verdict)?;
                 }
                 Ok(())
@@ -257,6 +308,10 @@ impl Undoing {
             let slot = self.rows.get_mut(&row).expect("every row has been counted");
             let mut change = match open.entry(row) {
                 Occupied(change) => change.remove(),
+                Vacant(_) if inserted.is_some() && effect.op != Op::Insert => {
+                    let found = inserted.as_ref().and_then(|it| it.get(&row)).cloned();
+                    Change::finding(table, effect, Some(found.unwrap_or_default()))
+                }
                 Vacant(_) => {
                     let old = old_rows(&self.before, *slot, self.repeats.get(&row));
                     Change::new(table, effect, old)

@@ -5,9 +5,9 @@ use std::collections::BTreeMap;
 use fastrand::Rng;
 use serde_json::{Value, json};
 
-use super::{assert_prints, each, history, stamp, undo};
+use super::{assert_prints, each, history, repeat, stamp, undo};
 use crate::catch_up::{await_seal, counter, leave_only_a_snapshot, write_much};
-use crate::harness::{Http, TestFleet, converges, eventually, numbers};
+use crate::harness::{Http, TestFleet, converges, numbers};
 
 /// Each round has a table's keys to itself. The first two thirds have rows when it begins.
 const KEYS: u64 = 90;
@@ -304,7 +304,7 @@ fn a_repeat_puts_back_what_the_undo_and_its_follow_up_overwrote_even_after_a_kil
     assert_eq!(node.rows("SELECT value FROM items"), json!([["first"]]));
     fleet.kill("n0").and_then(|_| fleet.start("n0")).and_then(|_| fleet.heal()).unwrap();
     fleet.converge();
-    eventually("all have answered", || undo(&node, &token).json()["unasked"] == json!([]));
+    repeat(&node, &token, 0);
     assert_eq!(node.rows("SELECT value FROM items"), json!([["second"]]));
     assert_eq!(node.get(&format!("/v1/undo/{token}")).ok()["notes"], json!([]));
     assert_eq!(each(&history(&node, "limit=2")["transactions"], "undoes"), json!([null, null]));

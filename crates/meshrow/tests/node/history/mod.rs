@@ -3,6 +3,7 @@
 mod faults;
 mod feed;
 mod listing;
+mod repeats;
 mod undo;
 
 use std::process::Command;
@@ -10,7 +11,7 @@ use std::process::Command;
 use serde_json::Value;
 
 pub use self::feed::{cursor_of, lines as feed_lines};
-use crate::harness::{BINARY, Http, Reply};
+use crate::harness::{BINARY, Http, Reply, eventually};
 
 /// A reply's token as history prints it.
 #[track_caller]
@@ -30,6 +31,19 @@ fn history(node: &Http, params: &str) -> Value {
 
 fn undo(node: &Http, token_and_params: &str) -> Reply {
     node.post(&format!("/v1/undo/{token_and_params}"), "")
+}
+
+/// Repeats an undo until only `absent` members do not answer. A link that has just healed may
+/// still lose one question, and no other failure is expected.
+fn repeat(node: &Http, token: &str, absent: usize) {
+    eventually("the members have answered", || {
+        let reply = undo(node, token);
+        if reply.status != 200 {
+            reply.refused(500, "unknown_outcome", "has stopped answering");
+            return false;
+        }
+        reply.ok()["unasked"].as_array().unwrap().len() == absent
+    });
 }
 
 /// A command's exit status, and all that it prints.

@@ -27,11 +27,11 @@ struct Link {
 }
 
 impl Node {
-    /// Finishes the undo of `target`.
+    /// Finishes the undo of `target`. It ignored the `cancelled` transactions, which include that one.
     pub(super) async fn finish(
         &self,
         undo: &mut Undo,
-        target: HlcTimestamp,
+        (target, cancelled): (HlcTimestamp, &[HlcTimestamp]),
         survey: Survey,
         caller: &Caller,
     ) -> Result<(), ApiError> {
@@ -39,16 +39,21 @@ impl Node {
             return self.set_unfinished(target, None).await;
         };
         let mut links = Vec::new();
-        match self.give_way(undo, (target, first, &mut links), survey, caller).await {
+        match self.give_way(undo, (target, first, &mut links), cancelled, survey, caller).await {
             // A repeat can put back the edits of those who did not answer.
             Ok(()) if !undo.unasked.is_empty() => return Ok(()),
             Ok(()) => {}
             Err(error) => {
+                // History that is gone stays gone. But only a request that wrote nothing is refused.
+                let (code, advice) = match (error.code, &undo.token) {
+                    (Code::TokenExpired, None) => (error.code, "They cannot be put back"),
+                    _ => (Code::UnknownOutcome, "Ask again to finish it"),
+                };
                 let error = format!(
                     "the undo is written as {first}, but may have overwritten edits made while it \
-                     ran, since {error}. Ask again to finish it"
+                     ran, since {error}. {advice}"
                 );
-                return Err(ApiError::new(Code::UnknownOutcome, error));
+                return Err(ApiError::new(code, error));
             }
         }
         for link in links {
@@ -64,7 +69,7 @@ impl Node {
         held: Option<Held>,
     ) -> Result<(), ApiError> {
         let (disk, is_needed) = (self.0.disk.clone(), held.is_some());
-        unblock(move || match disk.history().set_unfinished_undo(undoes, held) {
+        unblock(move || match disk.history().set_unfinished_undo(undoes, held, disk.now()) {
             Err(error) if is_needed => {
                 Err(ApiError::new(Code::Internal, format!("history/ cannot be written: {error}")))
             }
@@ -78,6 +83,7 @@ impl Node {
         &self,
         undo: &mut Undo,
         (target, first, links): (HlcTimestamp, HlcTimestamp, &mut Vec<Link>),
+        cancelled: &[HlcTimestamp],
         mut survey: Survey,
         caller: &Caller,
     ) -> Result<(), ApiError> {
@@ -98,8 +104,11 @@ impl Node {
                 let error = format!("{} has stopped answering ({})", lost.node, lost.reason);
                 return Err(ApiError::new(Code::NotReady, error));
             }
-            let (undoing, unknown, held) =
-                self.find_rivals(self.recall(link).await?, &survey).await?;
+            // The last link that wrote a cell answers for it, so only later links are rivals.
+            let mut cancelled = cancelled.to_vec();
+            cancelled.extend(links[..checked].iter().map(|it| it.stamp));
+            let undoing = self.recall(link, cancelled).await?;
+            let (undoing, unknown, held) = self.find_rivals(undoing, &survey).await?;
             if !unknown.is_empty() {
                 return Err(ApiError::new(Code::Conflict, survey.explain(&unknown)));
             }
@@ -120,18 +129,27 @@ impl Node {
             let rows = words::count(rows(&plan.changes(Some(&reply.results))), "row");
             undo.notes
                 .push(format!("a further transaction put back {rows} that others wrote meanwhile"));
-            links.extend(stamp_in(&token_of(reply)).map(|stamp| Link { stamp, undoes }));
+            let token = token_of(reply);
+            links.extend(stamp_in(&token).map(|stamp| Link { stamp, undoes }));
+            if undo.already_undone.is_some() && token.is_some() {
+                undo.token = token;
+            }
         }
         Ok(())
     }
 
-    async fn recall(&self, Link { stamp, undoes }: Link) -> Result<Undoing, ApiError> {
+    async fn recall(
+        &self,
+        Link { stamp, undoes }: Link,
+        cancelled: Vec<HlcTimestamp>,
+    ) -> Result<Undoing, ApiError> {
         let disk = self.0.disk.clone();
         self.search_history(move |schema| {
             let lost = || ApiError::new(Code::TokenExpired, "its own history was not kept");
             let entry = disk.history().find(stamp, disk.now()).ok_or_else(lost)?;
             let held = disk.history().unfinished_undo(undoes).ok_or_else(lost)?;
-            Ok(Undoing::new(entry, schema.clone(), Caller::unlimited(), &[])?.only_giving_way(held))
+            let undone = || disk.history().find(undoes, disk.now()).map(|it| it.rows);
+            Undoing::giving_way(entry, schema.clone(), (held, &cancelled), undone)
         })
         .await
     }

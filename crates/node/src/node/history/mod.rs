@@ -30,11 +30,17 @@ const CATCH_UP_TIME: Duration = Duration::from_secs(30);
 pub(super) struct Turns {
     searching: Arc<Semaphore>,
     undoing: Mutex<()>,
+    /// For asking each member to undo.
+    asking: Mutex<HashMap<MemberId, Arc<Mutex<()>>>>,
 }
 
 impl Default for Turns {
     fn default() -> Self {
-        Self { searching: Arc::new(Semaphore::new(MAX_SEARCHES)), undoing: Mutex::default() }
+        Self {
+            searching: Arc::new(Semaphore::new(MAX_SEARCHES)),
+            undoing: Mutex::default(),
+            asking: Mutex::default(),
+        }
     }
 }
 

@@ -79,7 +79,7 @@ impl Node {
         let (apply, defaults) = (options.apply, WriteOptions::default());
         let pending = apply.then(|| self.pending(&defaults)).transpose()?;
         let question = Question::Undo(stamp, options, caller.into());
-        let undo: Undo = match self.ask_holder::<String>(&holder, &question).await {
+        let undo: Undo = match self.ask_in_turn(holder.clone(), question, caller).await? {
             Ok(json) => serde_json::from_str(&json).map_err(internal)?,
             Err(Failure::Refused(error)) => return Err(error),
             Err(Failure::Unheard(why)) => {
@@ -97,6 +97,25 @@ impl Node {
             pending.acknowledge(saved_by(&undo), &mut Cancel::default()).await?;
         }
         Ok(undo)
+    }
+
+    /// A holder runs one undo at a time, and cannot tell that a token has been removed here. So
+    /// undos wait on this node, which checks the token when the turn comes.
+    async fn ask_in_turn(
+        &self,
+        holder: Holder,
+        question: Question,
+        caller: &Caller,
+    ) -> Result<Result<String, Failure>, ApiError> {
+        let queue = self.0.history.asking.lock().await.entry(holder.id).or_default().clone();
+        let (turn, node) = (queue.lock_owned().await, self.clone());
+        caller.check_current()?;
+        // The holder goes on if the client leaves, so the turn must last too.
+        let answer = tokio::spawn(async move {
+            let _turn = turn;
+            node.ask_holder(&holder, &question).await
+        });
+        answer.await.map_err(internal)
     }
 
     async fn holder_of(&self, stamp: HlcTimestamp) -> Result<Holder, ApiError> {
@@ -187,9 +206,13 @@ impl Node {
         let unasked = survey.history.unasked.clone();
         let mut undo = Undo { transaction, already_undone, unasked, ..Undo::default() };
         let unfinished = self.0.disk.history().unfinished_undo(stamp);
+        undoing.ignored.extend(&options.ignore);
+        let cancelled = Vec::from_iter(undoing.ignored.iter().copied());
         if undo.already_undone.is_some() {
             match unfinished {
-                Some(_) if options.apply => self.finish(&mut undo, stamp, survey, &caller).await?,
+                Some(_) if options.apply => {
+                    self.finish(&mut undo, (stamp, &cancelled), survey, &caller).await?
+                }
                 Some(_) => undo.notes.push(
                     "that undo may have overwritten edits: apply it again to put them back".into(),
                 ),
@@ -197,7 +220,6 @@ impl Node {
             }
             return Ok(undo);
         }
-        undoing.ignored.extend(&options.ignore);
         let mut object = |what: String, remedy: &str| match options.force {
             true => {
                 undo.notes.push(what);
@@ -242,7 +264,7 @@ impl Node {
         .await
         .unwrap_or_default();
         if options.apply && planned > 0 {
-            self.finish(&mut undo, stamp, survey, &caller).await?;
+            self.finish(&mut undo, (stamp, &cancelled), survey, &caller).await?;
         } else if unfinished.is_some() {
             undo.notes.push(
                 "an earlier undo was cut short, and may have overwritten edits made while it ran"

@@ -1,0 +1,143 @@
+//! Undos that run while a member is away, and the repeats that finish them.
+
+use std::fs;
+use std::io::Write;
+use std::net::TcpStream;
+
+use rustix::process::{Signal, kill_process};
+use serde_json::json;
+
+use super::{assert_prints, command, history, repeat, stamp, undo};
+use crate::grants::{As, TAIL};
+use crate::harness::{Http, ITEMS, TestFleet, eventually};
+use crate::process::Process;
+
+fn await_answers(node: &Http) {
+    eventually("all answer", || history(node, "limit=1")["unasked"] == json!([]));
+}
+
+#[test]
+fn an_undo_finishes_though_the_rows_that_it_deleted_are_too_large_to_keep() {
+    let fleet = TestFleet::up_with(3, 1, &["--history-mb=1"]);
+    let node = fleet.n(0);
+    node.migrate("CREATE TABLE certs (id INTEGER PRIMARY KEY, pem, owner)").ok();
+    let insert = "WITH RECURSIVE n(i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n WHERE i < 6500)
+                  INSERT INTO certs SELECT i, printf('%.100c', 'x'), NULL FROM n";
+    undo(&node, &stamp(node.write(insert))).ok();
+
+    let token = stamp(node.write(insert));
+    fleet.converge();
+    fleet.partition("n1").unwrap();
+    fleet.n(1).write("UPDATE certs SET owner = 'ann' WHERE id = 7").ok();
+    undo(&node, &token).ok();
+    fleet.heal().unwrap();
+    repeat(&node, &token, 0);
+    assert_eq!(node.rows("SELECT id, length(pem), owner FROM certs"), json!([[7, 100, "ann"]]));
+}
+
+#[test]
+fn repeats_put_back_the_edits_of_members_that_return_one_after_the_other() {
+    let fleet = TestFleet::up(3, 1);
+    let node = fleet.n(0);
+    node.write("INSERT INTO items VALUES (1, 'old')").ok();
+    let bad = json!(["UPDATE items SET value = 'bad'", "INSERT INTO items VALUES (2, 'bad')"]);
+    let token = stamp(node.post("/v1/transactions", bad));
+    fleet.converge();
+    fleet.partition("n0").unwrap();
+    let first = fleet.n(1).write("UPDATE items SET value = 'first'").token();
+    fleet.n(2).rows_after(&first, "SELECT 1");
+    fleet.kill("n1").unwrap();
+    fleet.n(2).write("UPDATE items SET value = 'second' WHERE id = 1").ok();
+    fleet.n(2).write("DELETE FROM items WHERE id = 2").ok();
+    fleet.kill("n2").and_then(|_| fleet.heal()).unwrap();
+    undo(&node, &token).ok();
+    fleet.start("n1").unwrap();
+    repeat(&node, &token, 1);
+    assert_eq!(node.rows("SELECT * FROM items"), json!([[1, "first"], [2, "first"]]));
+    fleet.start("n2").unwrap();
+    repeat(&node, &token, 0);
+    assert_eq!(node.rows("SELECT * FROM items"), json!([[1, "second"]]));
+}
+
+#[test]
+fn a_repeat_puts_back_an_edit_that_two_undos_overwrote_and_names_its_write() {
+    let fleet = TestFleet::up(3, 1);
+    let node = fleet.n(0);
+    node.write("INSERT INTO items VALUES (1, 'old')").ok();
+    let [older, newer] =
+        [1, 2].map(|it| stamp(node.write(&format!("UPDATE items SET value = {it}"))));
+    fleet.converge();
+    fleet.partition("n1").unwrap();
+    fleet.n(1).write("UPDATE items SET value = 'edited'").ok();
+    undo(&node, &newer).ok();
+    undo(&node, &older).ok();
+    fleet.heal().unwrap();
+    await_answers(&node);
+    repeat(&node, &newer, 0);
+    let (status, text) = command(&node, &format!("undo {older} --yes"));
+    assert_eq!(node.rows("SELECT value FROM items"), json!([["edited"]]), "{text}");
+    let latest = history(&node, "limit=1");
+    let written = latest["transactions"][0]["token"].as_str().unwrap();
+    assert!(status == 0 && text.contains(&format!("finished by {written}")), "{text}");
+    assert_prints(&node, &format!("undo {older} --yes"), 0, &["nothing to do"]);
+}
+
+#[test]
+fn a_repeat_puts_back_edits_that_lost_to_the_mistake_but_revives_no_row() {
+    let fleet = TestFleet::up(3, 1);
+    let node = fleet.n(0);
+    node.write("INSERT INTO items VALUES (1, 'old'), (2, 'old'), (3, 'old'), (4, 'old')").ok();
+    fleet.converge();
+    fleet.partition("n1").unwrap();
+    node.write("DELETE FROM items WHERE id = 3").ok();
+    let edits = json!([
+        "DELETE FROM items WHERE id = 4",
+        "UPDATE items SET value = 'edited'",
+        "INSERT INTO items VALUES (5, 'new')"
+    ]);
+    fleet.n(1).post("/v1/transactions", edits).ok();
+    let bad = json!([
+        "UPDATE items SET value = 'bad' WHERE id = 1",
+        "DELETE FROM items WHERE id IN (2, 4)",
+        "INSERT INTO items VALUES (3, 'bad'), (5, 'bad')"
+    ]);
+    let token = stamp(node.post("/v1/transactions", bad));
+    undo(&node, &token).ok();
+    fleet.heal().unwrap();
+    repeat(&node, &token, 0);
+    assert_eq!(node.rows("SELECT * FROM items"), json!([[1, "edited"], [2, "edited"], [5, "new"]]));
+}
+
+/// Each undo first waits some seconds for the member that is down, so the others queue.
+#[test]
+fn undos_that_wait_their_turn_do_not_run_once_their_token_is_removed() {
+    let dir = tempfile::tempdir().unwrap();
+    let (path, prom) = (dir.path().join("tokens"), format!("prom metrics prom{TAIL}"));
+    fs::write(&path, format!("{prom}\nops admin ops{TAIL}")).unwrap();
+    let flags = ["--secret=the secret of the fleet", "--tokens-file", path.to_str().unwrap()];
+    let mut init = crate::process::meshrow("init", &dir.path().join("a"), &flags);
+    assert!(init.status().unwrap().success());
+    let node = Process::start(&dir.path().join("a"), &flags);
+    node.http.await_health();
+    let (ops, new) = (As(&node.http, "ops"), As(&node.http, "new"));
+    ops.post("/v1/migrations?timeout=60", json!([ITEMS])).ok();
+    let seed = format!("--seed={}", node.peer);
+    Process::start(&dir.path().join("b"), &[flags[0], "--name=b", &seed]).http.await_health();
+    let tokens =
+        [0, 1, 2, 3, 4].map(|id| ops.write(&format!("INSERT INTO items VALUES ({id}, 0)")).token());
+    let sockets = tokens.map(|token| {
+        let mut socket = TcpStream::connect(node.http.url.trim_start_matches("http://")).unwrap();
+        let head = |who| format!("HTTP/1.1\r\nHost: a\r\nAuthorization: Bearer {who}{TAIL}\r\n");
+        write!(socket, "GET /v1/members {}\r\n", head("prom")).unwrap();
+        write!(socket, "POST /v1/undo/{token} {}Connection: close\r\n\r\n", head("ops")).unwrap();
+        socket
+    });
+    let rows = |who: &As| who.query("SELECT id FROM items").body.matches("{\"row\"").count();
+    eventually("the first is undone", || rows(&ops) < 5);
+    fs::write(&path, format!("{prom}\nnew admin new{TAIL}")).unwrap();
+    kill_process(node.pid(), Signal::HUP).unwrap();
+    let replies = sockets.map(|socket| std::io::read_to_string(socket).unwrap());
+    let refused = replies.iter().filter(|it| it.contains("has been removed")).count();
+    assert!(refused > 0, "all of them ran");
+    assert_eq!(rows(&new), refused);
+}

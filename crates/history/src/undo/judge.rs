@@ -193,17 +193,17 @@ impl<'c> Change<'c> {
 
     /// For an undo that has been written. It puts back what rivals wrote between its plan and its
     /// stamp, as if it had come first. `has_raced` tells those from the ones that its plan knew.
-    /// An update from before the row was `born` was made to an earlier row, and brings none back.
+    /// `revives` tells which of their updates bring back a row that it deleted.
     pub fn give_way(
         &self,
         (stamp, has_raced): (HlcTimestamp, impl Fn(HlcTimestamp) -> bool),
-        (rivals, born): (&Outcome, Option<HlcTimestamp>),
+        (rivals, revives): (&Outcome, impl Fn(HlcTimestamp) -> bool),
         now: Option<&Cells>,
     ) -> Verdict {
         let event = rivals.event.map(|it| it.stamp);
         let raced = || rivals.cells.iter().filter(|it| has_raced(it.stamp));
         let is_deleted = rivals.by(Op::Delete).is_some();
-        let is_edited = raced().any(|it| Some(it.stamp) > born);
+        let is_edited = raced().any(|it| revives(it.stamp));
         match (&self.before, &self.after, now) {
             (_, Some(_), Some(_)) if is_deleted && raced().all(|it| it.stamp < stamp) => {
                 Verdict { write: Some((Op::Delete, Cells::new())), ..leave(event) }

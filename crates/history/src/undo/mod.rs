@@ -268,6 +268,7 @@ impl Undoing {
         let (mut open, mut whole) = (HashMap::<_, Change>::default(), Vec::new());
         let (stamp, none) = (self.entry.stamp, Rivals::default());
         let inserted = self.undone.as_ref().map(|it| self.inserted_by(it)).transpose()?;
+        let is_follow_up = self.entry.source.undoes.is_some_and(|it| it == follow_up_to(it));
         let mut judge = |changes: &mut Vec<(RowId, Change)>| {
             readers.with(|conn| {
                 let mut tables = judge::Tables::new(conn);
@@ -282,8 +283,15 @@ impl Undoing {
                             (Some(_), true) => Verdict::default(),
                             (Some(by), false) => change.overruled(by),
                             (None, true) => {
+                                // A follow-up deletes only for a rival, whose delete beats updates.
+                                // An update from before the row was born was made to an earlier row.
                                 let born = self.births.get(&row).copied();
-                                change.give_way((stamp, has_raced), (&outcome, born), now.as_ref())
+                                let revives = |update| !is_follow_up && Some(update) > born;
+                                change.give_way(
+                                    (stamp, has_raced),
+                                    (&outcome, revives),
+                                    now.as_ref(),
+                                )
                             }
                             (None, false) => change.judge(stamp, &outcome, now.as_ref()),
                         };

@@ -141,3 +141,43 @@ fn undos_that_wait_their_turn_do_not_run_once_their_token_is_removed() {
     assert!(refused > 0, "all of them ran");
     assert_eq!(rows(&new), refused);
 }
+
+#[test]
+fn a_late_update_does_not_revive_a_row_that_a_repeat_deleted_for_another_member() {
+    let fleet = TestFleet::up(3, 1);
+    let node = fleet.n(0);
+    node.write("INSERT INTO items VALUES (1, 'old')").ok();
+    fleet.converge();
+    fleet.partition("n2").and_then(|_| fleet.partition("n1")).unwrap();
+    let token = stamp(node.write("DELETE FROM items"));
+    fleet.n(1).write("DELETE FROM items").ok();
+    undo(&node, &token).ok();
+    let edit = fleet.n(2).write("UPDATE items SET value = 'edited'").ok();
+    assert_eq!(edit["results"][0]["rows_affected"], 1);
+    fleet.kill("n2").and_then(|_| fleet.heal()).unwrap();
+    repeat(&node, &token, 1);
+    assert_eq!(node.rows("SELECT * FROM items"), json!([]));
+    fleet.start("n2").unwrap();
+    repeat(&node, &token, 0);
+    assert_eq!(node.rows("SELECT * FROM items"), json!([]), "the row came back");
+}
+
+/// The restored row gets a long default, so the undo is far larger than the delete.
+#[test]
+#[should_panic(expected = "the edit stays overwritten")]
+fn known_issue_that_an_undo_too_large_for_the_history_cannot_put_edits_back() {
+    let fleet = TestFleet::up_with(3, 1, &["--history-mb=1"]);
+    let node = fleet.n(0);
+    node.write("INSERT INTO items VALUES (1, 'old')").ok();
+    let token = stamp(node.write("DELETE FROM items"));
+    let default = "x".repeat(600_000);
+    node.migrate(&format!("ALTER TABLE items ADD COLUMN note DEFAULT '{default}'")).ok();
+    fleet.converge();
+    fleet.partition("n1").unwrap();
+    fleet.n(1).write("INSERT INTO items VALUES (1, 'edited', NULL)").ok();
+    undo(&node, &token);
+    fleet.heal().unwrap();
+    repeat(&node, &token, 0);
+    let value = node.rows("SELECT value FROM items WHERE id = 1");
+    assert_eq!(value, json!([["edited"]]), "the edit stays overwritten");
+}

@@ -15,6 +15,7 @@ pub(crate) mod unbuilt;
 
 use std::collections::hash_map::Entry;
 use std::path::{Path, PathBuf};
+use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Weak};
 
 use bytes::Bytes;
@@ -243,6 +244,9 @@ impl Database {
         path: &Path,
     ) -> Result<Self> {
         let direct = Direct::new(&conn, pager)?;
+        if checkpointer.as_ref().is_some_and(|it| it.checksums().is_hidden.load(Relaxed)) {
+            reindex::fill_own_indexes(&conn)?;
+        }
         file::upgrade(&conn)?;
         file::forget_statistics(&conn)?;
         let mut database = Self {

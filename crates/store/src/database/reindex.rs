@@ -6,6 +6,7 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use meshrow_pages::{Outcome, Pages, PagesMut, Sorting, build_index};
 use meshrow_schema::{computed, quote};
+use rusqlite::Connection;
 
 use super::Database;
 use crate::budget::free_disk;
@@ -18,6 +19,19 @@ const SORTED_BYTES: usize = 32 << 20;
 const PAGES: u32 = 1024;
 const STEPS: i32 = 100_000;
 
+/// The indexes with no entries, of the tables whose names match a pattern.
+fn empty_indexes(conn: &Connection, tables: &str) -> Result<Vec<String>> {
+    let list = "SELECT name FROM main.sqlite_schema AS it WHERE type = 'index' AND tbl_name GLOB ?
+                AND (SELECT ncell FROM temp.dbstat('main') WHERE name = it.name) = 0";
+    Ok(conn.prepare(list)?.query_map([tables], |row| row.get(0))?.collect::<Result<_, _>>()?)
+}
+
+/// The part of [`Database::fill_emptied_indexes`] that cannot wait, since opening a file reads these tables.
+pub(super) fn fill_own_indexes(conn: &Connection) -> Result<()> {
+    let fill = |name: &String| Ok(conn.execute_batch(&format!("REINDEX main.{}", quote(name)))?);
+    empty_indexes(conn, "_meshrow_*")?.iter().try_for_each(fill)
+}
+
 impl Database {
     /// Finishes what [`replace_spare_pages`](crate::replace_spare_pages) may have begun. Call it
     /// before any other use of a file.
@@ -25,11 +39,7 @@ impl Database {
         if !self.live()?.checksums().is_hidden.load(Relaxed) {
             return Ok(());
         }
-        let list = "SELECT name FROM main.sqlite_schema AS it WHERE type = 'index'
-                    AND (SELECT ncell FROM temp.dbstat('main') WHERE name = it.name) = 0";
-        let empty: Vec<String> =
-            self.conn.prepare(list)?.query_map([], |row| row.get(0))?.collect::<Result<_, _>>()?;
-        for name in empty {
+        for name in empty_indexes(&self.conn, "*")? {
             self.begin()?;
             self.connection().execute_batch(&format!("REINDEX main.{}", quote(&name)))?;
             self.commit()?;

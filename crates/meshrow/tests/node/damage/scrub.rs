@@ -76,6 +76,31 @@ fn a_flip_in_an_index_is_mended_whether_or_not_its_page_has_patches() {
     assert_whole(&fleet);
 }
 
+/// Opening the file reads the list of its versions and tombstones through that index.
+#[test]
+fn a_flip_in_the_index_of_the_files_own_records_is_mended_as_it_opens() {
+    let fleet = stopped_alone();
+    let path = dir_of(&fleet, "n0").join("data.db");
+    let ask = |sql: &str| -> u32 {
+        Database::open(&path).unwrap().connection().query_row(sql, [], |row| row.get(0)).unwrap()
+    };
+    let count = "SELECT count(*) FROM _meshrow_meta WHERE key > ''";
+    let records = ask(count);
+    let end = ask("SELECT rootpage * page_size FROM sqlite_schema, pragma_page_size
+                   WHERE name = 'sqlite_autoindex__meshrow_meta_1'");
+    let flipped = [fs::read(&path).unwrap()[end as usize - 1] ^ 1];
+    File::options()
+        .write(true)
+        .open(&path)
+        .unwrap()
+        .write_all_at(&flipped, (end - 1).into())
+        .unwrap();
+    assert_eq!(meshrow_store::replace_spare_pages(&path).unwrap(), 1);
+    assert_eq!(ask(count), records);
+    fleet.start("n0").unwrap();
+    assert_whole(&fleet);
+}
+
 #[test]
 fn flips_in_the_log_and_the_patches_are_found_before_they_are_needed() {
     let fleet = TestFleet::up(1, 1).without_images();

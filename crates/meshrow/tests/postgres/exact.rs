@@ -228,6 +228,8 @@ const SPACES: Cases = &[
     ("SELECT a<@a, a<@ARRAY['b'], a<@$${a}$$ FROM (SELECT ARRAY['a'] AS a) q", "t|f|t"),
     ("INSERT INTO t (id, f) SELECT 2, 0 ON CONFLICT (id) DO NOTHING RETURNING id", "2"),
     ("INSERT INTO t (id) SELECT id FROM t UNION SELECT 3 ON CONFLICT DO NOTHING RETURNING id", "3"),
+    ("INSERT INTO t (id) SELECT 4 UNION (SELECT 1) ON CONFLICT DO NOTHING RETURNING id", "4"),
+    ("SELECT id FROM t WHERE id IN ((SELECT 1) UNION (SELECT 9)) FOR UPDATE", "1"),
 ];
 
 const CHECK_NAMES: Cases = &[
@@ -600,6 +602,12 @@ fn an_operator_needs_no_space_before_a_sign_or_a_parameter() {
     check(&mut client, SPACES);
     let found = client.extended("SELECT ARRAY['a']<@$1", &[(0, "{a,b}".to_owned())], false);
     assert_eq!(found.unwrap().rows, [[Some("t".to_owned())]]);
+}
+
+#[test]
+fn a_distinct_list_of_floats_is_refused_since_zero_has_two_spellings() {
+    let sql = "SELECT array_agg(DISTINCT x) FROM (VALUES ('0'::float8), ('-0'::float8)) v (x)";
+    assert_eq!(answer(&mut start().1, sql), "0A000");
 }
 
 #[test]

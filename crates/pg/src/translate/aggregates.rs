@@ -84,7 +84,10 @@ impl Translator<'_> {
         }
         // A list keeps each value's text, and equal values of these kinds have several.
         let has_spellings = |it: &Term| {
-            it.is(Type::Numeric) || it.is(Type::Interval) || it.padding == Padding::Loose
+            [Type::Numeric, Type::Interval, Type::Float4, Type::Float8]
+                .into_iter()
+                .any(|kind| it.is(kind))
+                || it.padding == Padding::Loose
         };
         if is_distinct && LISTS.contains(&name) && arguments.iter().any(has_spellings) {
             return unsupported(format_args!("DISTINCT in {}", signature(name, &arguments)));

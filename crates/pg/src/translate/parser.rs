@@ -139,7 +139,19 @@ fn glued_signs(tokens: Tokens) -> Vec<usize> {
 /// The place of an `ON CONFLICT` that follows a query's list of results at once.
 fn conflict_after_results(tokens: Tokens) -> Option<usize> {
     const CLAUSES: &[&str] = &[
-        "SELECT", "VALUES", "FROM", "WHERE", "GROUP", "HAVING", "ORDER", "LIMIT", "OFFSET", "FETCH",
+        "SELECT",
+        "VALUES",
+        "FROM",
+        "WHERE",
+        "GROUP",
+        "HAVING",
+        "ORDER",
+        "LIMIT",
+        "OFFSET",
+        "FETCH",
+        "UNION",
+        "INTERSECT",
+        "EXCEPT",
     ];
     let (on, _) =
         outermost(tokens).find(|(at, _)| starts_with(&tokens[*at..], &["ON", "CONFLICT"]))?;
@@ -158,6 +170,10 @@ fn merges_rows(tokens: Tokens) -> bool {
         let next_is = |words: &[&str]| tokens.get(at + 1).is_some_and(|it| it.is_any(words));
         let is_name = tokens[..at].last().is_some_and(|it| it.is_any(&[".", "AS"]));
         let is_call = next_is(&["("]) && aggregates::is_listed(&token.text.to_ascii_lowercase());
+        // Its first arm may have been in parentheses of its own.
+        if let Some((is_query, _)) = levels.last_mut() {
+            *is_query |= !is_name && token.is_any(&["UNION", "INTERSECT", "EXCEPT"]);
+        }
         if token.is("(") {
             levels.push((next_is(&["SELECT", "WITH", "VALUES"]), false));
         } else if token.is(")") {

@@ -1,6 +1,8 @@
 //! Shutting a machine out, and joining afterwards.
 
 use std::fs;
+use std::io::Write;
+use std::net::TcpStream;
 use std::process::Command;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
@@ -20,10 +22,14 @@ fn member(node: &Http, args: &[&str]) -> String {
 
 /// A node with the fleet's secret, in the directory of this name.
 fn outsider(fleet: &TestFleet, name: &str, more: &[&str]) -> Process {
+    outsider_in(fleet, name, name, more)
+}
+
+pub fn outsider_in(fleet: &TestFleet, dir: &str, name: &str, more: &[&str]) -> Process {
     let seeds = Vec::from_iter(fleet.nodes().unwrap().iter().map(|it| it.peer.to_string()));
     let secret = format!("--secret-file={}", fleet.dir().join("secret").display());
     let flags = ["--name", name, "--seed", &seeds.join(","), &secret];
-    Process::start(&fleet.dir().join(name), &[&flags, more].concat())
+    Process::start(&fleet.dir().join(dir), &[&flags, more].concat())
 }
 
 #[track_caller]
@@ -174,4 +180,29 @@ fn a_retired_machine_is_evicted_by_its_name_or_id_and_does_not_join_again() {
         assert!(!has_text(&fleet, &format!("n{at}"), "the later key"));
     }
     assert_eq!(first.members().len(), 3);
+}
+
+#[test]
+fn an_eviction_takes_the_member_that_the_machine_became_unknown_to_the_asked_node() {
+    let fleet = TestFleet::up(5, 1);
+    let (first, asked) = (fleet.n(0), fleet.n(3));
+    fleet.stop("n4").unwrap();
+    eventually("n4 is retired", || first.post("/v1/members/n4/retire", "").status == 200);
+    eventually("n3 knows of that", || asked.members().len() == 4);
+    fleet.partition("n3").unwrap();
+    fleet.start("n4").unwrap();
+    eventually("n4 has joined again", || first.members().len() == 5);
+    eventually("the fleet has a write of its new member", || {
+        fleet.n(4).write("INSERT INTO items VALUES (random(), 0)");
+        first.count() > 0
+    });
+    // The request is in the node's hands before any news can be.
+    let mut socket = TcpStream::connect(asked.url.trim_start_matches("http://")).unwrap();
+    let head = "Host: localhost\r\nConnection: close\r\nContent-Length: 0";
+    write!(socket, "POST /v1/members/n4/evict HTTP/1.1\r\n{head}\r\n\r\n").unwrap();
+    assert_eq!(asked.members().len(), 4);
+    fleet.heal().unwrap();
+    let reply = std::io::read_to_string(socket).unwrap();
+    assert!(reply.starts_with("HTTP/1.1 200"), "{reply}");
+    assert_eq!(asked.members().len(), 4, "{reply}");
 }

@@ -30,24 +30,28 @@ impl Node {
                 "evicting needs the fleet's format 4: first upgrade or retire every member of an earlier release",
             ));
         }
-        self.await_keys().await;
-        let members = self.0.disk.with_fleet_state(|it| of_one_machine(it, who))?;
+        self.await_keys(who).await;
+        let mut members = self.0.disk.with_fleet_state(|it| of_one_machine(it, who))?;
         if members.iter().any(|(id, _)| *id == me) {
             return Err(refusal(
                 "a node cannot evict itself, nor a member with its key: ask another node",
             ));
         }
         for (member, name) in &members {
-            let decree = Decree::Evict { member: *member, heir: me };
-            if let Word::Force(gone) = word {
-                self.retire_by_force(decree, gone).await?;
-                continue;
-            }
-            let _turn = self.turn_to_propose(Instant::now() + DECREE_TIME).await?;
-            if word == Word::None && !self.0.disk.with_fleet_state(|it| it.can_spare(*member)) {
-                return Err(may_hold_last_copy(name));
-            }
-            self.decided(self.0.engine.propose(decree, DECREE_TIME).await)?;
+            self.evict_member(*member, name, me, word).await?;
+        }
+        // Only now is this node sure to know of every admission that came before the eviction.
+        self.await_keys(&members[0].1).await;
+        while let Some((id, name)) = self.0.disk.with_fleet_state(|it| left_over(it, &members)) {
+            self.evict_member(id, &name, me, word).await.map_err(|mut refusal| {
+                refusal.error = format!(
+                    "the key of {who} is revoked, but it had joined again as {id}, which you must \
+                     evict too; for that, {}",
+                    refusal.error
+                );
+                refusal
+            })?;
+            members.insert(0, (id, name));
         }
         let (id, name) = members[0].clone();
         Ok(self.0.disk.with_fleet_state(|it| {
@@ -57,12 +61,37 @@ impl Node {
         }))
     }
 
-    async fn await_keys(&self) {
-        let lacks_any = |Running { engine, .. }: &Running| {
-            engine.running_members().iter().any(|id| engine.fleet_state().key_of(*id).is_none())
+    async fn evict_member(
+        &self,
+        member: MemberId,
+        name: &str,
+        heir: MemberId,
+        word: Word<'_>,
+    ) -> Result<(), ApiError> {
+        let decree = Decree::Evict { member, heir };
+        if let Word::Force(gone) = word {
+            return self.retire_by_force(decree, gone).await;
+        }
+        let _turn = self.turn_to_propose(Instant::now() + DECREE_TIME).await?;
+        if word == Word::None && !self.0.disk.with_fleet_state(|it| it.can_spare(member)) {
+            return Err(may_hold_last_copy(name));
+        }
+        self.decided(self.0.engine.propose(decree, DECREE_TIME).await).map(drop)
+    }
+
+    /// Waits for the keys of the members that run, or have this name.
+    async fn await_keys(&self, name: &str) {
+        let name = name.to_owned();
+        let lacks_any = move |Running { engine, .. }: &Running| {
+            let held = engine.fleet_state();
+            let lacks = |id: MemberId| held.key_of(id).is_none();
+            engine.running_members().iter().any(|id| lacks(*id))
+                || held.members().any(|(id, it)| it.member_info.name == name && lacks(id))
         };
         let deadline = Instant::now() + KEY_TIME;
-        while self.0.engine.inspect(lacks_any).await == Some(true) && Instant::now() < deadline {
+        while self.0.engine.inspect(lacks_any.clone()).await == Some(true)
+            && Instant::now() < deadline
+        {
             tokio::time::sleep(KEY_TIME / 100).await;
         }
     }
@@ -147,6 +176,15 @@ fn of_retired_machine(
     Ok(rejoined
         .filter(|it| !it.is_empty())
         .unwrap_or_else(|| vec![(id, name.unwrap_or(who).into())]))
+}
+
+/// A member that has the key of one of the `evicted`, and is not among them.
+fn left_over(
+    fleet_state: &FleetState,
+    evicted: &[(MemberId, String)],
+) -> Option<(MemberId, String)> {
+    let keys = evicted.iter().filter_map(|(id, _)| fleet_state.key_of(*id));
+    keys.flat_map(|key| with_key(fleet_state, key)).find(|it| !evicted.contains(it))
 }
 
 fn with_key(fleet_state: &FleetState, key: NodeKey) -> Vec<(MemberId, String)> {

@@ -9,7 +9,7 @@ use meshrow_core::control::{Control, Decree};
 use meshrow_core::fleet_state::FleetState;
 use meshrow_core::ids::MemberId;
 use meshrow_core::txn::Txn;
-use meshrow_schema::lexer::{self, Kind};
+use meshrow_schema::lexer;
 use meshrow_store::Caller;
 use parking_lot::Mutex;
 
@@ -20,6 +20,9 @@ const FAILED_LOGINS_PER_SECOND: u64 = 10;
 const STATEMENT_WORDS: usize = 200;
 const CHANGE_CHARACTERS: usize = 4096;
 const BEFORE_EXPRESSIONS: &[&str] = &["DEFAULT", "CHECK", "AS", "WHERE", "USING"];
+const BEFORE_NAMES: &str = "TABLE INDEX VIEW TRIGGER EXISTS COLUMN ADD ALTER DROP RENAME TO ON .";
+const OTHER_KEYWORDS: &str = "IF NOT NULL UNIQUE PRIMARY KEY SET TYPE VIRTUAL TEMP TEMPORARY OR REPLACE \
+    INT INTEGER BIGINT TEXT VARCHAR REAL NUMERIC BLOB BYTEA BOOLEAN JSON JSONB UUID TIMESTAMP )";
 
 /// `name` is left out unless it is a token's, since people type passwords there.
 pub fn failed_login(interface: &str, from: Option<SocketAddr>, name: Option<&str>) {
@@ -48,27 +51,26 @@ pub(crate) fn asked_for_schema_change(caller: &Caller, ddl: &[String]) {
 }
 
 /// A default, a check or a query may hold a secret, and SQLite takes even a bare word there for a
-/// string. So this keeps only the words that say what changes, and gives `?` for each expression.
+/// string. The statement may also be malformed, so that nobody can tell where a string ends. So this
+/// keeps known keywords and the names that they introduce, and ends with `?` at anything else.
 fn without_constants(sql: &str) -> String {
     let tokens = Vec::from_iter(lexer::tokens(sql).take(STATEMENT_WORDS));
-    if !tokens.first().is_some_and(|verb| verb.is_any(&["CREATE", "ALTER", "DROP"])) {
+    let Some(verb) = tokens.first().filter(|it| it.is_any(&["CREATE", "ALTER", "DROP"])) else {
         return "?".into();
-    }
-    let mut has_columns = lexer::starts_with(&tokens, &["CREATE", "TABLE"]);
-    let (mut kept, mut depth, mut is_masked) = (Vec::new(), 0, false);
-    for token in &tokens {
-        depth += i32::from(token.is("("));
-        let parts_columns = has_columns && depth == 1 && token.is_any(&["(", ",", ")"]);
-        depth -= i32::from(token.is(")"));
-        if parts_columns {
-            kept.push(token.text);
-            is_masked = false;
-        } else if !is_masked {
-            let is_plain = matches!(token.kind, Kind::Word | Kind::Quoted) || token.is(".");
-            is_masked = !is_plain || token.is_any(BEFORE_EXPRESSIONS);
-            has_columns &= !is_masked || depth > 0;
-            kept.extend(is_plain.then_some(token.text).into_iter().chain(is_masked.then_some("?")));
+    };
+    let mut awaits_columns = lexer::starts_with(&tokens, &["CREATE", "TABLE"]);
+    let (mut kept, mut awaits_name) = (vec![verb.text], false);
+    for token in &tokens[1..] {
+        let is_among = |words: &str| words.split(' ').any(|word| token.is(word));
+        let is_name = awaits_name && token.is_name();
+        let opens_columns = token.is("(") && std::mem::take(&mut awaits_columns);
+        awaits_name = opens_columns || token.is(",") || is_among(BEFORE_NAMES);
+        let is_last = token.is_any(BEFORE_EXPRESSIONS);
+        if is_last || !(is_name || awaits_name || is_among(OTHER_KEYWORDS)) {
+            kept.extend(is_last.then_some(token.text).into_iter().chain(["?"]));
+            break;
         }
+        kept.push(token.text);
     }
     kept.join(" ")
 }
@@ -132,13 +134,16 @@ mod tests {
             ("ALTER TABLE t ALTER c SET DEFAULT se-cret", "ALTER TABLE t ALTER c SET DEFAULT ?"),
             (
                 "CREATE TABLE t (a INT PRIMARY KEY, b DEFAULT [secret], c CHECK (c IN (se, cret)))",
-                "CREATE TABLE t ( a INT PRIMARY KEY , b DEFAULT ? , c CHECK ? )",
+                "CREATE TABLE t ( a INT PRIMARY KEY , b DEFAULT ?",
             ),
             ("CREATE TABLE t (a DEFAULT 'se, cret", "CREATE TABLE t ( a DEFAULT ?"),
             ("CREATE TABLE t AS SELECT f(\"se\", cret)", "CREATE TABLE t AS ?"),
             ("CREATE TABLE t (a) AS SELECT (se, cret)", "CREATE TABLE t ( a ) AS ?"),
             ("CREATE INDEX i ON t (a = \"secret\") WHERE b", "CREATE INDEX i ON t ?"),
             ("CREATE VIEW v AS SELECT \"secret\"", "CREATE VIEW v AS ?"),
+            ("CREATE TABLE t (c CHECK (c IN (se, cret)))", "CREATE TABLE t ( c CHECK ?"),
+            ("CREATE TABLE t (a TEXT COMMENT \"secret\")", "CREATE TABLE t ( a TEXT ?"),
+            ("ALTER ROLE x SET password TO secret", "ALTER ?"),
             ("SELECT \"secret\"", "?"),
         ] {
             assert_eq!(without_constants(sql), recorded);

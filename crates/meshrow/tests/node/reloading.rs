@@ -163,6 +163,23 @@ fn the_log_holds_no_constant_however_it_is_quoted() {
     assert!(log.contains("ADD COLUMN a TEXT") && !log.contains("hunter2"), "{log}");
 }
 
+#[test]
+fn the_log_holds_no_constant_of_a_refused_statement() {
+    let (mut node, _dir) = node_with_tokens();
+    for ddl in [
+        "CREATE TABLE t (id INT PRIMARY KEY, a TEXT DEFAULT $$x, hunter2$$)",
+        r"CREATE TABLE t (id INT PRIMARY KEY, a TEXT DEFAULT E'it\'s, hunter2')",
+        "CREATE TABLE t (id INT PRIMARY KEY, a TEXT DEFAULT 'it's, hunter2')",
+        "ALTER TABLE t ADD a TEXT DEFALT hunter2",
+        "CREATE USER x PASSWORD \"hunter2\"",
+    ] {
+        assert_ne!(As(&node.http, "ops").post("/v1/migrations", json!([ddl])).status, 200);
+    }
+    node.terminate();
+    let log = node.log.take().unwrap().join().unwrap();
+    assert!(log.contains("CREATE TABLE t") && !log.contains("hunter2"), "{log}");
+}
+
 /// As behind a proxy, the connection has carried another token too, and so it stays open.
 #[test]
 fn a_request_that_began_before_its_token_was_removed_does_not_run() {

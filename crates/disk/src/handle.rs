@@ -295,9 +295,14 @@ impl Disk {
         self.with_stranded(|stranded| Ok(stranded.stamps()?))
     }
 
-    /// Forgets these stranded transactions. This blocks.
-    pub fn discard_stranded(&self, stamps: &[HlcTimestamp]) -> Result<(), ApiError> {
-        self.with_stranded(|stranded| Ok(stranded.discard(stamps)?))
+    /// Forgets these stranded transactions once `announce` has passed, unless one has taken effect. No
+    /// replay runs meanwhile. This blocks.
+    pub fn discard_stranded(
+        &self,
+        stamps: &[HlcTimestamp],
+        announce: impl FnOnce() -> Result<(), ApiError>,
+    ) -> Result<(), ApiError> {
+        self.with_stranded(|stranded| stranded.discard(stamps, announce))
     }
 
     fn with_stranded<'a, T: Default>(

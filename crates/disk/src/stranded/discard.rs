@@ -1,7 +1,10 @@
 //! Dropping stranded transactions, on an operator's word here or on another node.
 
+use std::collections::HashSet;
+
 use meshrow_core::fleet_state::FleetState;
 use meshrow_core::ids::HlcTimestamp;
+use meshrow_model::{ApiError, Code};
 
 use super::{Fate, Stranded, plain, stamp_of, stamps};
 use crate::Error;
@@ -12,8 +15,21 @@ impl Stranded<'_> {
         stamps(&self.conn, -1).map_err(plain)
     }
 
-    pub fn discard(&self, stamps: &[HlcTimestamp]) -> Result<(), Error> {
-        self.forget(stamps, Fate::Discarded).map_err(plain)
+    pub fn discard(
+        &self,
+        stamps: &[HlcTimestamp],
+        announce: impl FnOnce() -> Result<(), ApiError>,
+    ) -> Result<(), ApiError> {
+        self.forget(&self.already_replayed()?, Fate::Replayed).map_err(plain)?;
+        let listed: HashSet<_> = self.stamps()?.into_iter().collect();
+        let fleet = self.shared.committed.lock().fleet_state.clone();
+        if !stamps.iter().all(|it| listed.contains(it) || fleet.is_discarded(*it)) {
+            let error = "nothing was discarded: some of these writes have been replayed or \
+                         delivered, and have taken effect. See `meshrow stranded list` for what is left";
+            return Err(ApiError::new(Code::Conflict, error));
+        }
+        announce()?;
+        Ok(self.forget(stamps, Fate::Discarded).map_err(plain)?)
     }
 
     /// Drops what the fleet has discarded. What is left of a transaction that the log had lost is whole

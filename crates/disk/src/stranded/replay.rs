@@ -175,12 +175,42 @@ impl Stranded<'_> {
                 self.submit(nothing, Key::of_replays(all[0], span)?)?()?;
             }
             if !done.is_empty() {
-                acknowledge()?;
+                acknowledge().map_err(|mut error| {
+                    if units.peek().is_some() {
+                        error.error += ". The replay stopped partway: run it again for the rest";
+                    }
+                    error
+                })?;
             }
             self.forget(&done, Fate::Replayed).map_err(plain)?;
             outcome.transactions += done.len() as u64;
         }
         Ok(outcome)
+    }
+
+    /// Those that a replay has written, and left in the list because it was killed or unconfirmed.
+    pub(super) fn already_replayed(&self) -> Result<Vec<HlcTimestamp>, ApiError> {
+        let look_up = |keys: Vec<Key>| {
+            self.shared.on_writer(move |writer| {
+                let (db, fleet_state) = (&writer.replica.db, &writer.replica.fleet_state);
+                keys.iter().map(|key| key.has_taken_effect(db, fleet_state)).collect()
+            })
+        };
+        let all = self.stamps()?;
+        let Some(&first) = all.first() else { return Ok(all) };
+        if self.count_whole().map_err(plain)? < all.len() {
+            let joined = Key::of_replays(first, self.span().map_err(plain)?)?;
+            let found: Vec<bool> = look_up(vec![joined])?;
+            if found[0] {
+                return Ok(all);
+            }
+        }
+        let mut replayed = Vec::new();
+        for group in all.chunks(GROUP.0) {
+            let keys = group.iter().map(|it| Key::of_replay(*it)).collect::<Result<_, _>>()?;
+            replayed.extend(group.iter().zip(look_up(keys)?).filter(|it| it.1).map(|it| *it.0));
+        }
+        Ok(replayed)
     }
 
     /// A keyed write that the fleet lacks, of an origin that this file knows nothing of, was in an

@@ -24,6 +24,7 @@ use crate::client::replies;
 
 const OVERWRITES: &str = "the fleet has changed one of its rows since";
 const REVIVES: &str = "the fleet has deleted a row that it inserts";
+const MISSES: &str = "a row that it updates was deleted, or its insert was skipped";
 const UNKNOWN: &str = "this node no longer knows what the fleet has changed since";
 const OVERTAKEN: &str = "a later transaction on one of its rows has been replayed";
 
@@ -156,6 +157,7 @@ impl Rivals {
         };
         let (lacks_unseen, none) = (unknown().any(is_unseen), Changes::default());
         let (mut objection, live, mut own_deletes) = (None, db.catalog().clone(), HashSet::new());
+        let mut own_inserts = HashSet::new();
         for_each_row(&live, effects, |row, effect| {
             if objection.is_some() {
                 return Ok(());
@@ -165,8 +167,7 @@ impl Rivals {
             let is_rival = |stamp: &HlcTimestamp| !self.replays.contains_key(stamp);
             let mut changed =
                 versions.stamps().filter(is_rival).chain(logged.changed.iter().copied());
-            let is_changed =
-                changed.any(|stamp| stamp > written || now.is_some() && is_unseen(stamp));
+            let is_changed = changed.any(|stamp| stamp > written || is_unseen(stamp));
             let deleted = Some(versions.life.deleted).filter(is_rival).unwrap_or_default();
             let deleted = deleted.max(logged.deleted);
             // The time up to which its author knew of this key's deletes.
@@ -178,11 +179,14 @@ impl Rivals {
                 _ => written.time,
             };
             own_deletes.extend((effect.op == Op::Delete).then_some(row));
+            own_inserts.extend((effect.op == Op::Insert).then_some(row));
+            let is_gone = now.is_none() && !own_inserts.contains(&row);
             objection = match () {
                 () if effect.op == Op::Insert && deleted.time > knew => Some(REVIVES),
                 () if is_changed => Some(OVERWRITES),
                 () if lacks_unseen || known_after > knew.min(written.time) => Some(UNKNOWN),
-                () => (logged.replayed > written).then_some(OVERTAKEN),
+                () if logged.replayed > written => Some(OVERTAKEN),
+                () => (effect.op == Op::Update && is_gone).then_some(MISSES),
             };
             Ok(())
         })?;

@@ -348,7 +348,10 @@ fn a_retired_node_revives_nothing_and_keeps_its_writes_until_they_are_replayed()
     assert_eq!(listed[0]["changes"][0], "UPDATE items SET value = 'it''s mine' WHERE id = 1");
     assert_eq!(listed[1]["changes"], json!(["INSERT INTO items (id, value) VALUES (4, x'04')"]));
 
-    assert_eq!(node.post("/v1/stranded/replay", "").ok()["transactions"], 3);
+    // The first updates a row that the fleet has deleted, so only force takes the rest of it.
+    assert_eq!(node.post("/v1/stranded/replay", "").ok()["transactions"], 2);
+    assert_eq!(node.rows("SELECT * FROM items WHERE id < 4"), json!([[2, "b"]]));
+    assert_eq!(node.post("/v1/stranded/replay?force=true", "").ok()["transactions"], 1);
     assert_eq!(node.post("/v1/stranded/replay", "").ok()["transactions"], 0);
     fleet.converge();
     assert_eq!(

@@ -47,6 +47,7 @@ mod poison;
 mod process;
 mod proxy;
 mod reloading;
+mod replays;
 mod restarts;
 mod restores;
 mod retiring;

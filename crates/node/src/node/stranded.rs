@@ -6,7 +6,7 @@ use meshrow_api::words::{count, some_of};
 use meshrow_api::{ApiError, Code, Stranded, StrandedOutcome};
 use meshrow_core::control::{Decree, Span};
 use meshrow_core::fleet_state::FleetState;
-use meshrow_core::ids::HlcTimestamp;
+use meshrow_core::ids::{HlcTimestamp, MemberId, NodeKey};
 use tokio::runtime::Handle;
 
 use super::acknowledge::Saved;
@@ -85,11 +85,8 @@ impl Node {
         }
         // What this node had before a rebuild is in its list, and no seal comes until that is retired.
         let me = self.0.engine.inspect(|it| it.member).await.ok_or_else(|| self.not_ready())?;
-        let earlier = self.0.disk.with_fleet_state(|fleet_state| {
-            let namesakes =
-                fleet_state.unretired().filter(|it| it.1.member_info.name == self.0.config.name);
-            Vec::from_iter(namesakes.map(|it| it.0).filter(|id| *id != me))
-        });
+        let key = NodeKey(self.0.transport.public_key().0);
+        let earlier = self.0.disk.with_fleet_state(|it| earlier_selves(it, me, key));
         if earlier.is_empty() {
             self.await_left_out(Purpose::Replay).await?;
         }
@@ -117,12 +114,17 @@ impl Node {
         self.admit(Gate::admits_writes)?;
         let stamps = self.await_left_out(Purpose::Discard).await?;
         let transactions = stamps.len() as u64;
-        if transactions > 0 && self.0.disk.with_fleet_state(FleetState::has_format_4) {
-            let decree = Decree::Discard(Span::around(&stamps));
-            self.decided(self.0.engine.propose(decree, DECREE_TIME).await)?;
-        }
-        let disk = self.0.disk.clone();
-        unblock(move || disk.discard_stranded(&stamps)).await?;
+        let (node, runtime) = (self.clone(), Handle::current());
+        unblock(move || {
+            node.0.disk.discard_stranded(&stamps, || {
+                if transactions > 0 && node.0.disk.with_fleet_state(FleetState::has_format_4) {
+                    let decree = Decree::Discard(Span::around(&stamps));
+                    node.decided(runtime.block_on(node.0.engine.propose(decree, DECREE_TIME)))?;
+                }
+                Ok(())
+            })
+        })
+        .await?;
         Ok(StrandedOutcome { transactions, ..Default::default() })
     }
 
@@ -157,6 +159,16 @@ impl Node {
             tokio::time::sleep(4 * LOOK_EVERY).await;
         }
     }
+}
+
+/// The members that this directory has been. Another machine may have its name or address, and a copy
+/// that runs elsewhere has its key.
+fn earlier_selves(fleet_state: &FleetState, me: MemberId, key: NodeKey) -> Vec<MemberId> {
+    let address_of = |id| fleet_state.member(id).map(|it| it.member_info.address);
+    let was_here = |id: &MemberId| {
+        *id != me && fleet_state.key_of(*id) == Some(key) && address_of(*id) == address_of(me)
+    };
+    fleet_state.replaced().map(|(id, _)| id).filter(was_here).collect()
 }
 
 /// The names and ids of the members that a seal waits for, and that do not seem to run.

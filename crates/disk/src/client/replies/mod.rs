@@ -259,6 +259,14 @@ impl Key {
         Ok(Some(Ok(written)))
     }
 
+    /// Whether a write with this key is part of the fleet's history, even if its reply is lost.
+    pub fn has_taken_effect(&self, db: &Database, fleet_state: &FleetState) -> Result<bool, Error> {
+        let lost = "SELECT 1 FROM _meshrow_replies WHERE key = ? AND length(note) = 0 OR key = ?";
+        let keys = [&self.text, &Self::of_regained(self.tag()).text];
+        let is_lost = db.connection().prepare_cached(lost)?.exists(keys)?;
+        Ok(is_lost || matches!(self.earlier_reply(None, db, fleet_state)?, Some(Ok(_))))
+    }
+
     /// Refuses statements that are not those which the key was `saved` with, by any release.
     fn check_repeats(
         &self,

@@ -67,11 +67,19 @@ fn the_log_keeps_unsent_writes_past_its_bound_and_lets_them_go_once_a_peer_has_t
 #[test]
 fn unsent_writes_that_only_a_damaged_file_has_are_stranded_and_replayed_only_by_force() {
     let fleet = fleet_with_a_damaged_backlog();
+    let member = fleet.n(0).members().into_iter().find(|it| it["name"] == "n2").unwrap();
+    let damaged = member["id"].as_str().unwrap().to_owned();
     // As on a disk that had no room for it.
     fs::remove_file(dir_of(&fleet, "n2").join("log/0000000000000000.log")).ok();
     come_back(&fleet);
     let node = fleet.n(2);
     eventually("it is listed", || node.get("/v1/stranded").body.contains("unsent"));
+    // The disk that was wiped before this one may, for all the node knows, return with edits.
+    let reply = node.post("/v1/stranded/replay", "");
+    if let Some((_, wiped)) = reply.body.split_once("its earlier disk ") {
+        assert_ne!(wiped[..16], damaged, "it waits for the disk that it has");
+        node.post(&format!("/v1/members/{}/retire?disk_lost=true", &wiped[..16]), "").ok();
+    }
     let outcome = node.post("/v1/stranded/replay", "").ok();
     assert!(outcome.to_string().contains("read from a damaged file"), "{outcome}");
     assert_eq!(node.rows(UNSENT), json!([]));

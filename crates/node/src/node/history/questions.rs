@@ -63,7 +63,11 @@ pub(super) enum Failure {
 impl Holder {
     pub fn unasked(&self, failure: Failure) -> Unasked {
         let (Failure::Unheard(reason) | Failure::Refused(ApiError { error: reason, .. })) = failure;
-        let reason = if self.is_replaced { format!("its earlier disk: {reason}") } else { reason };
+        let reason = if self.is_replaced {
+            format!("its earlier disk {}: {reason}", self.id)
+        } else {
+            reason
+        };
         Unasked { node: self.name.clone(), reason }
     }
 }

@@ -12,4 +12,4 @@
 
 **Limits.** Writes that 0.4.0 stranded, or that were salvaged from a damaged directory, have no such note. They are still judged by stamps. A rebuilt node does not wait for its own earlier disk, nor for a seal until that is retired.
 
-**Tests.** In `stranded`: `a_replay_is_refused_while_a_member_that_may_have_later_edits_is_away`, `a_replay_skips_a_row_that_the_fleet_changed_unseen_whatever_the_clocks_said` and `a_replay_and_a_discard_are_refused_while_an_absent_member_may_bring_the_write`.
+**Tests.** In `replays` and `stranded`: `a_replay_is_refused_while_a_member_that_may_have_later_edits_is_away`, `a_replay_skips_a_row_that_the_fleet_changed_unseen_whatever_the_clocks_said` and `a_replay_and_a_discard_are_refused_while_an_absent_member_may_bring_the_write`.

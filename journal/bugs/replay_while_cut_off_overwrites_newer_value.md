@@ -10,4 +10,4 @@ succeeded, and after the heal every node had the old value.
 **Fix.** Without force it first waits until the node holds all that a majority of the voters held when it was asked, and refuses after 10 s.
 A replay takes up to about 2 s longer. A write that has yet to reach those voters is concurrent with the replay, as with any other write.
 
-**Test.** `stranded::a_node_that_is_cut_off_replays_nothing_without_force`. It fails on the release before.
+**Test.** `replays::a_node_that_is_cut_off_replays_nothing_without_force`. It fails on the release before.

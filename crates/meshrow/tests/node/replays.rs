@@ -3,7 +3,7 @@
 use serde_json::json;
 
 use crate::harness::{TestFleet, eventually};
-use crate::stranded::{strand, with_n2_cut_off};
+use crate::stranded::{assert_skipped, strand, with_n2_cut_off};
 
 #[test]
 fn a_plain_replay_follows_the_renames_of_a_table_and_its_column() {
@@ -78,4 +78,37 @@ fn a_discard_does_not_claim_what_an_unconfirmed_replay_has_written() {
         assert_eq!(node.post("/v1/stranded/discard", "").ok()["transactions"], 0);
         assert_eq!(fleet.n(0).count(), 1);
     }
+}
+
+#[test]
+fn a_replay_is_refused_while_a_member_that_may_have_later_edits_is_away() {
+    let fleet = TestFleet::up(5, 1);
+    let (node, away) = (fleet.n(2), fleet.n(3));
+    fleet.n(0).write("INSERT INTO items VALUES (1, 0)").ok();
+    fleet.converge();
+    fleet.partition("n2").unwrap();
+    node.write("UPDATE items SET value = 'stranded'").ok();
+    strand(&fleet, 1);
+    fleet.converge();
+    fleet.partition("n3").unwrap();
+    away.write("UPDATE items SET value = 'later'").ok();
+    node.post("/v1/stranded/replay", "").refused(409, "conflict", "start or retire n3");
+    fleet.heal().unwrap();
+    eventually("n3 answers", || node.post("/v1/stranded/replay", "").status == 200);
+    assert_skipped(&node, false, "changed one of its rows");
+}
+
+#[test]
+fn a_node_that_is_cut_off_replays_nothing_without_force() {
+    let fleet = with_n2_cut_off();
+    let (peer, node) = (fleet.n(0), fleet.n(2));
+    node.write("UPDATE items SET value = 'old' WHERE id = 1").ok();
+    strand(&fleet, 1);
+    fleet.converge();
+    fleet.partition("n2").unwrap();
+    peer.write("UPDATE items SET value = 'new' WHERE id = 1").ok();
+    node.post("/v1/stranded/replay", "").refused(503, "no_majority", "nothing was replayed");
+    fleet.heal().unwrap();
+    fleet.converge();
+    assert_eq!(node.rows("SELECT value FROM items WHERE id = 1"), json!([["new"]]));
 }

@@ -232,7 +232,7 @@ fn with_a_write_stranded_behind(ddl: &[&str]) -> TestFleet {
 
 /// Checks that a replay takes no part of the one transaction, and keeps it in the list.
 #[track_caller]
-fn assert_skipped(node: &Http, force: bool, reason: &str) {
+pub fn assert_skipped(node: &Http, force: bool, reason: &str) {
     let (replayed, reasons) = replay(node, force);
     assert!(replayed == 0 && reasons.contains(reason), "{replayed} replayed, {reasons}");
     assert_eq!(node.status()["stranded"], 1);
@@ -358,24 +358,6 @@ fn known_issue_a_write_with_no_note_of_what_its_node_held_is_judged_by_stamps_al
     assert_skipped(&fleet.n(2), false, "changed one of its rows");
 }
 
-#[test]
-fn a_replay_is_refused_while_a_member_that_may_have_later_edits_is_away() {
-    let fleet = TestFleet::up(5, 1);
-    let (node, away) = (fleet.n(2), fleet.n(3));
-    fleet.n(0).write("INSERT INTO items VALUES (1, 0)").ok();
-    fleet.converge();
-    fleet.partition("n2").unwrap();
-    node.write("UPDATE items SET value = 'stranded'").ok();
-    strand(&fleet, 1);
-    fleet.converge();
-    fleet.partition("n3").unwrap();
-    away.write("UPDATE items SET value = 'later'").ok();
-    node.post("/v1/stranded/replay", "").refused(409, "conflict", "start or retire n3");
-    fleet.heal().unwrap();
-    eventually("n3 answers", || node.post("/v1/stranded/replay", "").status == 200);
-    assert_skipped(&node, false, "changed one of its rows");
-}
-
 /// Forks n2 off by force, gives its next table and column the ids of others, and strands its writes.
 fn with_writes_of_a_fork() -> TestFleet {
     let fleet = with_n2_cut_off();
@@ -477,21 +459,6 @@ fn after_a_new_founding_only_force_replays_what_the_old_fleet_stranded() {
         assert_eq!(replay(&node.http, true).0, 1);
         assert_eq!(node.http.rows("SELECT value FROM items WHERE id = 1"), json!([["stale"]]));
     }
-}
-
-#[test]
-fn a_node_that_is_cut_off_replays_nothing_without_force() {
-    let fleet = with_n2_cut_off();
-    let (peer, node) = (fleet.n(0), fleet.n(2));
-    node.write("UPDATE items SET value = 'old' WHERE id = 1").ok();
-    strand(&fleet, 1);
-    fleet.converge();
-    fleet.partition("n2").unwrap();
-    peer.write("UPDATE items SET value = 'new' WHERE id = 1").ok();
-    node.post("/v1/stranded/replay", "").refused(503, "no_majority", "nothing was replayed");
-    fleet.heal().unwrap();
-    fleet.converge();
-    assert_eq!(node.rows("SELECT value FROM items WHERE id = 1"), json!([["new"]]));
 }
 
 #[test]

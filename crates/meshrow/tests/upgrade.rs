@@ -369,3 +369,102 @@ fn every_node_stores_one_schema_at_each_step_of_the_upgrade_from_the_third_relea
     }
     assert!(change(0, "ALTER TABLE a RENAME v TO w").contains("DEFAULT '1.1'"));
 }
+
+/// Makes a fleet of the fourth release, and upgrades either its last voter or all the others. Those
+/// others then leave at once. `check` gets the node that stays, and the others.
+fn leave_a_mixed_fleet(size: usize, are_leavers_old: bool, check: impl FnOnce(&Http, &[Http])) {
+    let fourth = std::env::var_os("MESHROW_FOURTH").expect("MESHROW_FOURTH is not set");
+    let dir = tempfile::tempdir().unwrap();
+    let program = dir.path().join("meshrow");
+    point(&program, fourth.as_ref());
+    let fleet = Fleet::up(Options::new(&program, dir.path().join("fleet")).size(size, 3)).unwrap();
+    let mut nodes: Vec<_> = fleet.nodes().unwrap().iter().map(|it| Http::new(&it.http)).collect();
+    nodes[0].migrate(ITEMS).ok();
+    let all_vote =
+        |node: &Http| node.members().iter().filter(|it| it["voter"] == true).count() == size;
+    eventually("all vote", || nodes.iter().all(all_vote));
+    let last = (0..size).max_by_key(|at| nodes[*at].status()["member"].to_string()).unwrap();
+    point(&program, BINARY.as_ref());
+    for index in (0..size).filter(|at| (*at == last) == are_leavers_old) {
+        let name = format!("n{index}");
+        fleet.stop(&name).and_then(|_| fleet.start(&name)).unwrap();
+        nodes[index].await_health();
+    }
+    let stays = nodes.remove(last);
+    let token = stays.write("INSERT INTO items VALUES (1, 0)").token();
+    for node in &nodes {
+        assert_eq!(node.rows_after(&token, "SELECT id FROM items"), json!([[1]]));
+    }
+    std::thread::scope(|scope| {
+        for node in &nodes {
+            scope.spawn(|| node.post("/v1/leave", "").ok());
+        }
+    });
+    check(&stays, &nodes);
+}
+
+#[test]
+#[ignore = "needs the fourth release's program"]
+fn the_last_nodes_of_the_fourth_release_learn_that_they_have_left() {
+    leave_a_mixed_fleet(3, true, |stays, leavers| {
+        for node in leavers {
+            node.query("", "SELECT * FROM items").refused(503, "not_ready", "has left");
+        }
+        // They may only have won a race, so the format must also be seen to wait.
+        let left = Instant::now();
+        stays.write("DELETE FROM items").ok();
+        eventually("a seal follows", || stays.status()["markers"] == 0);
+        assert!(stays.status()["format"] == 4 || left.elapsed() > Duration::from_secs(20));
+        eventually("the format changes", || stays.status()["format"] == FORMAT);
+    });
+}
+
+/// Behind six leavers, its turn to unseat them would come only as their time runs out.
+#[test]
+#[ignore = "needs the fourth release's program"]
+fn six_upgraded_voters_leave_one_of_the_fourth_release() {
+    leave_a_mixed_fleet(7, false, |stays, _| {
+        eventually("one is left", || stays.members().len() == 1);
+    });
+}
+
+/// It could never take that side's snapshot, and would fall behind its own side while it waited.
+#[test]
+#[ignore = "needs the fourth release's program"]
+#[should_panic(expected = "it waits for a snapshot")]
+fn known_issue_a_node_of_the_fourth_release_ignores_the_side_of_a_fork_that_has_a_newer_format() {
+    let fourth = std::env::var_os("MESHROW_FOURTH").expect("MESHROW_FOURTH is not set");
+    let dir = tempfile::tempdir().unwrap();
+    let program = dir.path().join("meshrow");
+    point(&program, fourth.as_ref());
+    let fleet = Fleet::up(Options::new(&program, dir.path().join("fleet")).size(3, 1)).unwrap();
+    let nodes: Vec<_> = fleet.nodes().unwrap().iter().map(|node| Http::new(&node.http)).collect();
+    nodes[0].migrate(ITEMS).ok();
+    let all_vote =
+        |node: &Http| node.members().iter().filter(|it| it["voter"] == true).count() == 3;
+    eventually("all vote", || nodes.iter().all(all_vote));
+    point(&program, BINARY.as_ref());
+    for (name, node) in [("n1", &nodes[1]), ("n2", &nodes[2])] {
+        fleet.stop(name).and_then(|_| fleet.start(name)).unwrap();
+        node.await_health();
+    }
+    fleet.partition("n2").unwrap();
+    let force = ["member", "retire", "n0", "n1", "--force", "--url", &nodes[2].url];
+    assert!(std::process::Command::new(BINARY).args(force).status().unwrap().success());
+    nodes[0].migrate("CREATE TABLE more (id INTEGER PRIMARY KEY)").ok();
+    nodes[0].write("INSERT INTO items VALUES (1, 0)").ok();
+    eventually("one side changes its format", || nodes[2].status()["format"] == FORMAT);
+    fleet.heal().unwrap();
+    let warns = |node: &Http| node.status()["warnings"].to_string().contains("forked");
+    eventually("all know of the fork", || nodes.iter().all(warns));
+    let met = Instant::now();
+    eventually("it has heard more of the other side", || {
+        assert!(nodes[0].status()["snapshot"].is_null(), "it waits for a snapshot");
+        met.elapsed() > Duration::from_secs(5)
+    });
+    nodes[1].post("/v1/members/n2/retire?force=true", "").ok();
+    eventually("the fork is mended", || {
+        let reply = nodes[2].query("", "SELECT id FROM items");
+        reply.status == 200 && reply.rows() == json!([[1]])
+    });
+}

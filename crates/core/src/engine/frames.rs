@@ -45,6 +45,7 @@ impl Engine {
             self.node.clone_detector.on_own_frame(steady, from);
         }
         self.node.overlay.heard(steady, from);
+        self.leaving.on_heard(member);
         self.on_message(now, (from, member), message);
     }
 

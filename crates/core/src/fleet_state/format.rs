@@ -8,7 +8,7 @@ use serde::ser::SerializeTuple;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use super::{FleetState, Member};
-use crate::ids::OriginId;
+use crate::ids::{MemberId, OriginId};
 
 /// The newest format of transactions and messages that this program understands.
 /// Format 1 is that of version 0.1.0.
@@ -45,12 +45,24 @@ impl FleetState {
     /// The newest format that every member understands, if the fleet does not write it yet.
     /// A replaced disk is most likely gone. If it returns with an older program, it must be upgraded.
     pub fn next_format(&self) -> Option<u32> {
-        let understood = |member: &Member| {
-            let latest = member.started.and_then(|start| self.origins.get(&start.origin));
-            latest.map_or(0, |origin| origin.understands)
-        };
-        let common = self.answerable().map(|(_, member)| understood(member)).min()?;
+        let common = self.answerable().map(|(_, member)| self.understood_by(member)).min()?;
         (common > self.format()).then_some(common)
+    }
+
+    /// Whether a member's latest run has not said that it understands this program's format.
+    pub fn may_run_older_release(&self, id: MemberId) -> bool {
+        self.format() < FORMAT
+            && self.members.get(&id).is_some_and(|it| self.understood_by(it) < FORMAT)
+    }
+
+    /// Whether such a member has left by its own notice since the last seal.
+    pub fn has_older_leaver(&self) -> bool {
+        self.decreed.departures.left.iter().any(|id| self.may_run_older_release(*id))
+    }
+
+    fn understood_by(&self, member: &Member) -> u32 {
+        let latest = member.started.and_then(|start| self.origins.get(&start.origin));
+        latest.map_or(0, |origin| origin.understands)
     }
 }
 

@@ -221,8 +221,28 @@ fn a_node_answers_no_read_while_the_fleet_may_take_it_for_gone() {
         eventually("it has left", || names(&node).len() == 4);
         node.write("DELETE FROM items").ok();
         leaver.query("", "SELECT * FROM items").refused(503, "not_ready", "its fleet");
+        leaver.get("/v1/backup").refused(503, "not_ready", "its fleet");
         let file = rusqlite::Connection::open(fleet.node("n4").unwrap().dir.join("data.db"));
         assert!(file.unwrap().execute_batch("SELECT 1 FROM items LIMIT 0").is_err());
         fleet.heal().unwrap();
+    });
+}
+
+#[test]
+fn a_node_goes_on_answering_if_a_voter_that_its_leave_needs_has_just_hung() {
+    let fleet = TestFleet::up(3, 1);
+    await_voters(&fleet, 3);
+    fleet.converge();
+    let leaver = fleet.n(2);
+    fleet.pause("n1").unwrap();
+    // By the end of a decree, the last frames of n1 have arrived.
+    leaver.migrate("CREATE TABLE more (id INTEGER PRIMARY KEY)").ok();
+    std::thread::scope(|scope| {
+        let leave = scope.spawn(|| leaver.post("/v1/leave", ""));
+        eventually("the leave is refused", || {
+            assert_eq!(leaver.count(), 0);
+            leave.is_finished()
+        });
+        assert_ne!(leave.join().unwrap().status, 200);
     });
 }

@@ -17,6 +17,7 @@ impl Node {
     /// A whole backup, in a file without a name. Keep the guard as long as the file, so that unread
     /// backups cannot fill the disk.
     pub async fn backup(&self) -> Result<(File, OwnedMutexGuard<()>), ApiError> {
+        self.admit(Gate::admits_reads)?;
         self.copy_file("no backup was made", Run::backup).await
     }
 

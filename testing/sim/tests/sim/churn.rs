@@ -381,3 +381,23 @@ fn a_discard_stays_final_however_many_follow() {
         Ok(())
     });
 }
+
+/// It answers no client while its notice stands.
+#[test]
+#[should_panic(expected = "its notice still stands")]
+fn known_issue_a_leaver_that_restarts_while_one_voter_of_three_is_down_cannot_stay() {
+    play(3, |world| {
+        world.until("seated", |world| world.disk(0).fleet_state.voters().len() == 3)?;
+        world.run(5 * SECOND)?;
+        let member = world.disk(0).member;
+        world.leave(0);
+        world.just_until(|it| it.disk(0).fleet_state.is_leaving(member))?;
+        world.kill(1);
+        world.run(SECOND)?;
+        world.kill(0);
+        world.start(0)?;
+        world.run(60 * SECOND)?;
+        assert!(!world.disk(0).fleet_state.is_leaving(member), "its notice still stands");
+        world.start(1)
+    });
+}

@@ -7,7 +7,7 @@ use crate::control::{Control, Decree, Leaver};
 use crate::engine::acks::handover::Handover;
 use crate::engine::node::Node;
 use crate::engine::{Action, LEAVE, STAY, State};
-use crate::ids::{MILLI, Micros, SECOND, TxnId};
+use crate::ids::{MILLI, MemberId, Micros, SECOND, TxnId};
 use crate::txn::Txn;
 use crate::wire::Purpose;
 
@@ -34,6 +34,8 @@ struct Wish {
     request: u64,
     step: Step,
     expires: Micros,
+    /// The members that have been heard from since the request.
+    heard: BTreeSet<MemberId>,
 }
 
 #[derive(Debug)]
@@ -75,11 +77,18 @@ impl Leaving {
             () if node.durable.members().nth(1).is_none() => Refusal::NobodyStays,
             () => {
                 let expires = now.saturating_add(timeout);
-                self.wish = Some(Wish { request, step: Step::CallingVoters, expires });
+                let heard = BTreeSet::new();
+                self.wish = Some(Wish { request, step: Step::CallingVoters, expires, heard });
                 return consensus.catch_up(now, LEAVE, VOTE_TIME.min(timeout));
             }
         };
         node.out.act(Action::Decided { request, result: Err(refusal) });
+    }
+
+    pub fn on_heard(&mut self, member: MemberId) {
+        if let Some(wish) = &mut self.wish {
+            wish.heard.insert(member);
+        }
     }
 
     /// One of the two requests that it makes of consensus has ended.
@@ -159,7 +168,7 @@ impl Leaving {
         match &mut wish.step {
             Step::CallingVoters => {}
             Step::Waiting(since) => {
-                let obstacle = obstacle_to_leaving(node);
+                let obstacle = successors(node).err();
                 if obstacle.is_none() {
                     *since = now;
                 }
@@ -169,7 +178,7 @@ impl Leaving {
                 } else if standing.is_some() {
                     ask_a_voter(node);
                 } else if obstacle.is_none() {
-                    self.give_notice(node);
+                    self.give_notice_once_heard(node, &wish.heard);
                 }
             }
             Step::CallingOff(why) => match standing {
@@ -180,6 +189,19 @@ impl Leaving {
         }
         self.wish = Some(wish);
         refusal.into_iter().for_each(|refusal| self.end_wish(node, Err(refusal)));
+    }
+
+    /// Failure detection lags, and a notice ends reads until a decree answers it. So most of the voters
+    /// that would remain must first show that they still run.
+    fn give_notice_once_heard(&mut self, node: &mut Node, heard: &BTreeSet<MemberId>) {
+        let seated = successors(node).unwrap_or_default();
+        if seated.is_empty() || seated.intersection(heard).count() >= majority(seated.len()) {
+            return self.give_notice(node);
+        }
+        let silent = seated.difference(heard).filter_map(|id| node.durable.member(*id));
+        for address in Vec::from_iter(silent.map(|it| it.member_info.address)) {
+            node.send_summary(address, Some(Purpose::Exchange), None);
+        }
     }
 
     fn give_notice(&mut self, node: &mut Node) {
@@ -218,12 +240,13 @@ fn ask_a_voter(node: &mut Node) {
     }
 }
 
-/// A voter must first lose its seat, and no decree seats voters of which too few are running.
-fn obstacle_to_leaving(node: &Node) -> Option<Refusal> {
+/// The voters that must be seated for this node to lose its seat, if it has one. No decree seats
+/// voters of which too few are running.
+fn successors(node: &Node) -> Result<BTreeSet<MemberId>, Refusal> {
     let (held, running) = (&node.durable, node.running_members());
     let voters = BTreeSet::from_iter(held.voters().iter().copied());
     if !voters.contains(&node.member) {
-        return None;
+        return Ok(BTreeSet::new());
     }
     let presence = |id| if running.contains(&id) { Presence::Up } else { Presence::Away };
     let staying: Vec<_> = (held.members())
@@ -231,8 +254,11 @@ fn obstacle_to_leaving(node: &Node) -> Option<Refusal> {
         .map(|(id, it)| Candidate { id, region: &it.member_info.region, presence: presence(id) })
         .collect();
     if staying.iter().all(|it| it.presence != Presence::Up) {
-        return Some(Refusal::NobodyStays);
+        return Err(Refusal::NobodyStays);
     }
     let seated = desired_voters(&voters, &staying);
-    (seated.intersection(&running).count() < majority(seated.len())).then_some(Refusal::TooFewLeft)
+    if seated.intersection(&running).count() < majority(seated.len()) {
+        return Err(Refusal::TooFewLeft);
+    }
+    Ok(seated)
 }

@@ -22,6 +22,9 @@ const WORD_GAP: Micros = 5 * MILLI;
 const RETIREMENT_GAP: Micros = 2 * SECOND;
 /// How long a voter leaves a chore to each voter that is ahead of it, beyond the time between seals.
 const TURN: Micros = 3 * SECOND;
+/// How long a new format waits for a leaver of an older release, which can learn of its decree only
+/// in the old format. It is longer than that leaver goes on asking.
+const FAREWELL: Micros = 30 * SECOND;
 /// A fleet that writes nothing still reports this often. A node that restarts with no peer in reach
 /// has only its newest stamp to check its clock against.
 const LONGEST_IDLE: Micros = 3600 * SECOND;
@@ -60,6 +63,7 @@ pub struct Maintenance {
     newest: (Micros, Micros),
     seal_at: Micros,
     retire_at: Micros,
+    format_at: Micros,
     /// The number of the first decree that this run published.
     pub first_published: Option<u64>,
     /// Whether this run has recovered its votes.
@@ -91,6 +95,7 @@ impl Maintenance {
             newest: (0, 0),
             seal_at: 0,
             retire_at: 0,
+            format_at: 0,
             first_published: None,
             has_all_votes: false,
             replaced_since: BTreeMap::new(),
@@ -204,6 +209,9 @@ impl Maintenance {
         fleet_state: &FleetState,
         is_alive: impl Fn(Address) -> bool,
     ) -> Option<Decree> {
+        if fleet_state.has_older_leaver() {
+            self.format_at = now + FAREWELL;
+        }
         if !fleet_state.voters().contains(&self.me) {
             self.down_since.clear();
             self.silence.forget(|_| true);
@@ -239,7 +247,9 @@ impl Maintenance {
             .or_else(|| self.silence.suspension(now, fleet_state))
             .or_else(|| self.overdue_retirement(now, fleet_state))
             .or_else(|| self.better_voters(now, fleet_state))
-            .or_else(|| fleet_state.next_format().map(Decree::Format))
+            .or_else(|| {
+                fleet_state.next_format().filter(|_| now >= self.format_at).map(Decree::Format)
+            })
             .or_else(|| self.seal(now, fleet_state));
         self.untended.take_if(|_| chore.is_none());
         let is_awaited = |it: &Decree| {
@@ -312,6 +322,13 @@ impl Maintenance {
         match seated[..] {
             [sole] if !current.contains(&sole) => {
                 seated.extend(current.iter().take(MAX_VOTERS - 1));
+            }
+            // An older release waits for its turn, so it is put first. A pair keeps its order.
+            [sole]
+                if fleet_state.may_run_older_release(sole)
+                    && matches!(fleet_state.voters(), [first, _, _, ..] if *first != sole) =>
+            {
+                seated.extend(current.iter().filter(|id| **id != sole));
             }
             [sole] if sole != self.me || !self.has_all_votes => return None,
             _ => {}

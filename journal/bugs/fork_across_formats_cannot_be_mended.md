@@ -1,0 +1,11 @@
+# A fork across formats could not be mended
+
+**Found by** an independent test, run by a model.
+
+**How it showed.** A fleet forked during its upgrade, and the side that used force switched to format 5. Once the sides met, the other side, which needed a voter of 0.4.0, often passed no decree. That included the one that mends a fork.
+
+**Cause.** 0.4.0 believes any peer that says that it is retired, even from the other side of a fork. It then waits for that peer's snapshot, which is too new for it, and falls behind its own side.
+
+**Still open.** Upgrading that voter frees it. The side with the newer format could keep quiet about the retirement until an operator has chosen that side. That has not been tried.
+
+**Test.** `known_issue_a_node_of_the_fourth_release_ignores_the_side_of_a_fork_that_has_a_newer_format` in `crates/meshrow/tests/upgrade.rs`.

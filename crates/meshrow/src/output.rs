@@ -91,6 +91,8 @@ impl<W: Write> Printer<W> {
         rows.into_iter().try_for_each(|cells| self.row(cells))?;
         match self.format {
             Format::Table if self.count < MEASURED_ROWS => self.release_table()?,
+            // By this space, `import` tells one row of ours from any program's compact JSON.
+            Format::Json if self.count == 1 => writeln!(self.out, " ]")?,
             Format::Json => writeln!(self.out, "{}]", if self.count == 0 { "[" } else { "" })?,
             _ => {}
         }

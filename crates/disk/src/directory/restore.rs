@@ -97,7 +97,7 @@ impl Directory {
         let remedy = match stage {
             Stage::Founding { backup: None } => "`meshrow init --from-existing` again",
             Stage::Founding { .. } => "`meshrow restore --new-fleet` again, with the same backup",
-            _ => "`meshrow restore` again, with the same backup",
+            _ => "the same command again: `meshrow restore`, with `--new-fleet` if it had that",
         };
         Error::Unfinished { path: self.path().to_owned(), remedy }
     }

@@ -40,7 +40,7 @@ impl Findings {
             // An index may use a function or a collation that only the file's own program has.
             Err(error) if !is_damage(&error) => with_any_collation(path)
                 .and_then(|conn| run(&conn, "quick_check").map(|()| conn))
-                .and_then(|conn| compare_indexes(&conn, table, &mut found)),
+                .and_then(|lenient| compare_indexes(&lenient, conn, table, &mut found)),
             outcome => outcome,
         };
         // Other findings are about constraints, which the fleet checks for itself.
@@ -70,8 +70,10 @@ fn with_any_collation(path: &Path) -> rusqlite::Result<Connection> {
 }
 
 /// Compares the columns that each index repeats with the table's, and words what it finds as SQLite does.
+/// `conn` has stand-ins for collations, and `plain` has none.
 fn compare_indexes(
     conn: &Connection,
+    plain: &Connection,
     table: &str,
     found: &mut Vec<String>,
 ) -> rusqlite::Result<()> {
@@ -87,6 +89,12 @@ fn compare_indexes(
         let tokens = tokenize(&sql);
         let start = outermost(&tokens).find(|it| it.1.is("WHERE")).map_or(tokens.len(), |it| it.0);
         let (table, condition) = (quote(table), render(&tokens[start..]));
+        // A condition on a private function or collation does not say which rows the index should have.
+        if !condition.is_empty()
+            && plain.prepare(&format!("SELECT 1 FROM {table} NOT INDEXED {condition}")).is_err()
+        {
+            continue;
+        }
         let read =
             |way: &str| digest(conn, &format!("SELECT {columns} FROM {table} {way} {condition}"));
         match (read("NOT INDEXED"), read(&format!("INDEXED BY {}", quote(&name)))) {
@@ -95,7 +103,6 @@ fn compare_indexes(
                 found.push(format!("values differ from index {name}"))
             }
             (Err(error), _) | (_, Err(error)) if is_damage(&error) => return Err(error),
-            // A condition on a private function does not say which rows the index should have.
             _ => {}
         }
     }

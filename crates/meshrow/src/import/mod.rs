@@ -9,6 +9,7 @@ mod script;
 mod sender;
 mod source;
 mod trial;
+mod twins;
 
 use std::fs::File;
 use std::os::unix::fs::FileExt;
@@ -64,6 +65,9 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         source.fit_to(&live);
         check_empty(&client, &source, &live, args.replace).await?;
         let changes = check_values(&source, &live, args.convert).context("nothing was imported")?;
+        if args.replace && !args.convert {
+            twins::check(&client, &source, &live).await.context("nothing was imported")?;
+        }
         let indexes = objects::create_missing(&client, &source, &live, args.replace).await?;
         changes.iter().for_each(|change| remark(format!("Converting {change}")));
         let total = source.tables.iter().map(|table| table.rows).sum();
@@ -128,8 +132,8 @@ fn open(args: &Args, live: &Catalog, path: &Path, copy: &Path) -> anyhow::Result
     if has_records || records::is_text(path)? {
         let table = table_to_fill(args, live)?;
         let filling = Filling { table, replaces: args.replace, converts: args.convert };
-        records::stage(decode_text(std::fs::read(path)?)?, filling, copy)?;
-        return Source::open(copy, &[], State::JustMade);
+        let notation = Some(records::stage(decode_text(std::fs::read(path)?)?, filling, copy)?);
+        return Ok(Source { notation, ..Source::open(copy, &[], State::JustMade)? });
     }
     let advice = "Pass --ignore-checksum to import what it holds all the same";
     let rescued = meshrow_store::rescue(path, copy, args.ignore_checksum)?;

@@ -52,26 +52,38 @@ impl<'t> Filling<'t> {
     }
 }
 
-pub fn stage(text: String, filling: Filling, database: &Path) -> Result<()> {
+#[derive(Clone, Copy, PartialEq)]
+pub enum Notation {
+    Csv,
+    Json,
+}
+
+pub fn stage(text: String, filling: Filling, database: &Path) -> Result<Notation> {
     let conn = super::script::open(database)?;
     conn.execute_batch("BEGIN")?;
     let _bar = meshrow_progress::stage("Reading the file".into(), None);
-    match text.trim_start().as_bytes() {
+    let notation = match text.trim_start().as_bytes() {
         [b'[', ..] => {
             let items: Vec<&RawValue> = serde_json::from_str(&text)?;
             let style = Style { is_export: is_export(&text, &items), ..Style::default() };
             stage_objects(&conn, filling, style, || {
                 items.iter().map(|it| serde_json::from_str(it.get()))
             })?;
+            Notation::Json
         }
         [b'{', ..] => {
             stage_objects(&conn, filling, Style::default(), || {
                 serde_json::Deserializer::from_str(&text).into_iter()
             })?;
+            Notation::Json
         }
-        _ => stage_csv(&conn, filling, Csv::new(text, |it| filling.table.column(it).is_some()))?,
-    }
-    Ok(conn.execute_batch("COMMIT")?)
+        _ => {
+            stage_csv(&conn, filling, Csv::new(text, |it| filling.table.column(it).is_some()))?;
+            Notation::Csv
+        }
+    };
+    conn.execute_batch("COMMIT")?;
+    Ok(notation)
 }
 
 fn stage_csv(conn: &Connection, filling: Filling, csv: Csv) -> Result<()> {
@@ -122,7 +134,9 @@ fn joins_rows(row: &[Option<CsvField>]) -> bool {
 }
 
 /// Whether an array is spelt just as `meshrow query` prints one: a row to a line, and no spaces.
+/// Many programs print a single row so, and therefore `query` puts a space after one.
 fn is_export(text: &str, items: &[&RawValue]) -> bool {
+    let end = if items.len() == 1 { " ]" } else { "]" };
     let is_printed = |(line, item): (&str, &&RawValue)| {
         let object: Object = serde_json::from_str(item.get()).ok()?;
         let mut length = 1;
@@ -132,12 +146,10 @@ fn is_export(text: &str, items: &[&RawValue]) -> bool {
             (serde_json::to_string(&value).ok()? == raw.get()).then_some(())?;
             length += serde_json::to_string(&name).ok()?.len() + raw.get().len() + 2;
         }
-        (line.strip_suffix([',', ']'])? == item.get() && length == item.get().len()).then_some(())
+        let row = line.strip_suffix(',').or_else(|| line.strip_suffix(end))?;
+        (row == item.get() && length == item.get().len()).then_some(())
     };
-    // Many programs print one row so, but few end it with a line feed.
-    text.starts_with('[')
-        && (items.len() > 1 || text.ends_with('\n'))
-        && text[1..].lines().zip(items).all(|pair| is_printed(pair).is_some())
+    text.starts_with('[') && text[1..].lines().zip(items).all(|pair| is_printed(pair).is_some())
 }
 
 /// A column that only some of the objects have gets its default in the others.

@@ -24,6 +24,14 @@ const HEEDED_PRAGMAS: &[&str] = &[
     "reverse_unordered_selects",
     "writable_schema",
 ];
+/// Those whose answers a statement may put into rows, through a function such as `pragma_table_info`.
+const READING_PRAGMAS: &str = "application_id foreign_key_check foreign_key_list index_info index_list \
+    index_xinfo integrity_check quick_check table_info table_list table_xinfo user_version";
+
+fn is_heeded(pragma: &str) -> bool {
+    let mut all = HEEDED_PRAGMAS.iter().copied().chain(READING_PRAGMAS.split(' '));
+    all.any(|it| it.eq_ignore_ascii_case(pragma))
+}
 
 /// The text of a file's first `bytes`.
 pub fn start_of(path: &Path, bytes: usize) -> Result<String> {
@@ -88,9 +96,8 @@ pub fn open(database: &Path) -> Result<Connection> {
     )?;
     conn.set_limit(Limit::SQLITE_LIMIT_ATTACHED, 0)?;
     conn.authorizer(Some(|context: AuthContext| match context.action {
-        AuthAction::Pragma { pragma_name, .. }
-            if !HEEDED_PRAGMAS.contains(&&*pragma_name.to_ascii_lowercase()) =>
-        {
+        // One without a value changes no setting.
+        AuthAction::Pragma { pragma_name, pragma_value: Some(_) } if !is_heeded(pragma_name) => {
             Authorization::Ignore
         }
         _ => Authorization::Allow,

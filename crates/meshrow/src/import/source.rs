@@ -10,6 +10,7 @@ use rusqlite::types::ValueRef;
 use rusqlite::{Connection, ErrorCode, OpenFlags};
 
 use super::integrity::Findings;
+use super::records::Notation;
 
 const BATCH_BYTES: usize = 1 << 20;
 /// With SQLite's 2,000 columns in one more row, this stays under its limit on parameters.
@@ -42,7 +43,9 @@ pub enum State {
 
 /// A file, with one read held open so that all tables are from the same moment.
 pub struct Source {
-    conn: Connection,
+    pub conn: Connection,
+    /// That of the text from which it was made, unless that was a script.
+    pub notation: Option<Notation>,
     pub objects: Vec<Object>,
     pub tables: Vec<Table>,
     /// The tables that were taken for bookkeeping.
@@ -117,7 +120,7 @@ impl Source {
         if matches!(state, State::Unknown) {
             check(path, &mut tables)?;
         }
-        Ok(Self { conn, objects, tables, left_out })
+        Ok(Self { conn, notation: None, objects, tables, left_out })
     }
 
     /// Also reads the generated columns that are ordinary ones in the fleet, and the other way round.

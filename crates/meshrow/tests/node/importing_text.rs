@@ -316,3 +316,62 @@ fn known_issue_that_csv_for_spreadsheets_does_not_come_back_the_same() {
     shop.reload("csv", &[]).unwrap();
     assert_eq!(shop.values(), before, "the values have changed");
 }
+
+#[test]
+fn one_row_of_compact_json_is_not_taken_for_an_export() {
+    let shop = Shop::open();
+    let import =
+        |column, raw| shop.import_into(column, "t.json", &format!("[{{\"id\":1,\"v\":{raw}}}]\n"));
+    for (column, raw) in [("TEXT", "[22,80]"), ("TEXT", "[]"), ("JSON", "[1]")] {
+        assert_eq!(import(column, raw).unwrap(), [format!("'{raw}'")]);
+    }
+    assert!(import("INT", "\"abc\"").unwrap_err().contains("abc"));
+}
+
+#[test]
+fn a_key_that_the_table_has_under_another_reading_is_not_stored_twice() {
+    let shop = Shop::open();
+    let import = |key: &str, flags: &[&str]| {
+        fs::write(shop.dir.path().join("t.csv"), format!("id,v\n{key},new\n")).unwrap();
+        shop.run(&[&["import", "t.csv", "--replace"], flags].concat())
+    };
+    for (kind, stored, doubtful, exact) in [
+        ("", "'1001'", "1001", "\"1001\""),
+        ("BLOB", "x'61'", "a", r"\x61"),
+        ("INET", "'10.0.0.1'", "10.0.0.1/32", "10.0.0.1"),
+    ] {
+        shop.create(&format!("id {kind} PRIMARY KEY, v"));
+        shop.node.http.write(&format!("INSERT INTO t VALUES ({stored}, 'old')")).ok();
+        assert!(import(doubtful, &[]).expect_err(doubtful).contains("stored twice"));
+        assert_eq!(shop.values(), ["'old'"]);
+        import(exact, &[]).unwrap();
+        assert_eq!(shop.values(), ["'new'"]);
+        import(doubtful, &["--convert"]).unwrap();
+        import(&format!("{doubtful},new\n{exact}"), &[]).unwrap();
+        assert_eq!(shop.values(), ["'new'"; 2]);
+    }
+}
+
+#[test]
+fn a_script_reads_its_schema_through_pragmas() {
+    let script =
+        "CREATE TABLE t (id INTEGER PRIMARY KEY, v); PRAGMA user_version = 7; PRAGMA page_size;
+        INSERT INTO t SELECT cid, name FROM pragma_table_info('t');
+        INSERT INTO t SELECT 2, user_version FROM pragma_user_version;";
+    assert_eq!(Shop::open().import_into("", "t.sql", script).unwrap(), ["'id'", "'v'", "7"]);
+}
+
+#[test]
+fn a_condition_on_a_private_collation_is_no_damage() {
+    let shop = Shop::open();
+    let conn = rusqlite::Connection::open(shop.dir.path().join("own.db")).unwrap();
+    conn.create_collation("own", |a: &str, b: &str| a.to_lowercase().cmp(&b.to_lowercase()))
+        .unwrap();
+    let script = "CREATE TABLE t (id INTEGER PRIMARY KEY, v TEXT COLLATE own);
+        CREATE INDEX i ON t (id) WHERE v = 'abc'; INSERT INTO t VALUES (1, 'abc'), (2, 'ABC')";
+    conn.execute_batch(script).unwrap();
+    shop.create("id INTEGER PRIMARY KEY, v TEXT");
+    shop.node.http.migrate("CREATE INDEX i ON t (v)").ok();
+    shop.run(&["import", "own.db"]).unwrap();
+    assert_eq!(shop.values(), ["'abc'", "'ABC'"]);
+}

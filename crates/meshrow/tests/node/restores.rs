@@ -238,3 +238,13 @@ fn a_node_whose_log_is_behind_a_link_rebuilds_with_its_unsent_writes() {
     assert_eq!(fleet.n(2).rows("SELECT value FROM items WHERE id = 1"), json!([["unsent"]]));
     assert!(dir.join("log").is_symlink());
 }
+
+#[test]
+fn the_advice_after_a_restore_that_stopped_while_copying_keeps_its_flag() {
+    let temp = tempfile::tempdir().unwrap();
+    fs::write(temp.path().join("restoring"), "\"copying\"").unwrap();
+    let node = meshrow("node", temp.path(), &[]);
+    let log = Command::new("timeout").args(["60", BINARY]).args(node.get_args()).output();
+    let log = String::from_utf8(log.unwrap().stderr).unwrap();
+    assert!(log.contains("the same command") && log.contains("--new-fleet"), "{log}");
+}

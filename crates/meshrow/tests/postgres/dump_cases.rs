@@ -95,3 +95,91 @@ fn postgresql_loads_rows_on_which_its_own_expressions_types_or_keys_fail() {
         assert_eq!(found, format!("{expected}\n1\n"), "{rest}");
     }
 }
+
+#[test]
+fn another_sqlite_loads_the_nodes_match_of_a_blob_and_its_rounding() {
+    let cluster = with(
+        "CREATE TABLE t (k INTEGER PRIMARY KEY, v, r, a AS (v LIKE '1%') STORED,
+            b AS (v NOT GLOB '1*') STORED, c AS (round(r)) STORED)",
+        "INSERT INTO t VALUES (1, '1a', 0.4)",
+    );
+    let dump = || printed(meshrow(&cluster, &["dump"], b""));
+    assert!(!String::from_utf8(dump()).unwrap().contains("in Meshrow:"));
+    let insert = "INSERT INTO t VALUES (2, x'3161', 0.49999999999999994)";
+    printed(meshrow(&cluster, &["exec", insert], b""));
+    let folder = tempfile::tempdir().unwrap();
+    let file = folder.path().join("loaded.db");
+    sqlite3(&file, &dump());
+    assert_eq!(sqlite3(&file, b"SELECT a, b, c FROM t WHERE k = 2;"), b"1|0|0.0\n");
+}
+
+#[test]
+#[ignore = "needs MESHROW_FOURTH"]
+fn the_fourth_release_refuses_a_dump_whose_schema_it_would_change() {
+    let cluster = with(
+        "CREATE TABLE t (k INT PRIMARY KEY, v TEXT, g TEXT AS (concat(v, ':80')) STORED)",
+        "INSERT INTO t VALUES (1, 'a')",
+    );
+    let (dump, other) = (printed(meshrow(&cluster, &["dump"], b"")), Cluster::empty(1, &[]));
+    let mut fourth =
+        Command::new(std::env::var_os("MESHROW_FOURTH").expect("MESHROW_FOURTH is not set"));
+    fourth.args(["import", "-"]).env("MESHROW_URL", other.fleet.node("n0").unwrap().http);
+    let output = piped(&mut fourth, &dump);
+    let complaint = String::from_utf8_lossy(&output.stderr);
+    assert!(!output.status.success() && complaint.contains("0.5.0 or later"), "{complaint}");
+}
+
+fn load_into(postgres: &Postgres, cluster: &Cluster, query: &str) -> (String, String) {
+    let dump = printed(meshrow(cluster, &["dump", "--format", "postgres"], b""));
+    let clear = b"DROP SCHEMA public CASCADE; CREATE SCHEMA public;\n";
+    let input = [clear, &dump[..], query.as_bytes()].concat();
+    let output = piped(Command::new("psql").args([&postgres.url(), "-XAtq"]), &input);
+    let warnings = String::from_utf8_lossy(&output.stderr).into_owned();
+    (String::from_utf8(printed(output)).unwrap(), warnings)
+}
+
+#[test]
+#[ignore = "needs PostgreSQL"]
+fn postgresql_gets_wide_rows_that_it_can_store() {
+    let postgres = Postgres::start();
+    for (count, kind) in [(400, "JSON"), (400, "JSONB"), (1010, "BIGINT")] {
+        let columns = String::from_iter((0..count).map(|at| format!(", c{at} {kind} DEFAULT 1")));
+        let table = format!("CREATE TABLE t (k PRIMARY KEY{columns})");
+        let cluster = with(&table, "INSERT INTO t (k) VALUES (1)");
+        assert_eq!(load_into(&postgres, &cluster, "SELECT c399 FROM t").0, "1\n", "{kind}");
+    }
+}
+
+#[test]
+#[ignore = "needs PostgreSQL"]
+fn postgresql_loads_the_rest_beside_a_view_that_it_does_not_take() {
+    let cluster = with(
+        "CREATE TABLE t (k TEXT PRIMARY KEY, v TEXT);
+         CREATE VIEW nested AS SELECT * FROM (SELECT v FROM t);
+         CREATE VIEW aliased AS SELECT k day FROM t;
+         CREATE VIEW grouped AS SELECT k, v FROM t GROUP BY k;
+         CREATE VIEW above AS SELECT v FROM grouped;
+         CREATE VIEW sound AS SELECT v FROM t WHERE v <> '$$'",
+        "INSERT INTO t VALUES (hex(randomblob(4000)), 'a')",
+    );
+    let (rows, warnings) = load_into(&Postgres::start(), &cluster, "SELECT * FROM sound");
+    assert_eq!(rows, "a\n");
+    assert!(warnings.contains("view grouped is left out"), "{warnings}");
+}
+
+#[test]
+#[ignore = "needs the sqlite3 program, in the oldest version that the manual names"]
+#[should_panic(expected = "the view gives other values")]
+fn known_issue_that_a_view_has_no_guard_for_a_match_of_a_blob_or_for_rounding() {
+    let cluster = with(
+        "CREATE TABLE t (k INTEGER PRIMARY KEY, v, r);
+         CREATE VIEW w AS SELECT v LIKE '1%' AS a, round(r) AS b FROM t",
+        "INSERT INTO t VALUES (1, x'3161', 0.49999999999999994)",
+    );
+    let folder = tempfile::tempdir().unwrap();
+    let file = folder.path().join("loaded.db");
+    sqlite3(&file, &printed(meshrow(&cluster, &["dump"], b"")));
+    let output = piped(Command::new("sqlite3").arg("-bail").arg(file), b"SELECT * FROM w;");
+    let is_right = !output.status.success() || output.stdout == b"1|0.0\n";
+    assert!(is_right, "the view gives other values");
+}

@@ -223,24 +223,56 @@ fn print(value: ValueRef, kind: Type, out: &mut Vec<u8>) {
     }
 }
 
-/// The most bytes that a row of `bytes` takes in PostgreSQL with this value added, once its long values
-/// have been moved out of it.
-pub(super) fn grown(bytes: usize, value: ValueRef, kind: Type) -> usize {
-    let (size, alignment) = match (value, kind) {
-        (ValueRef::Null, _) => (0, 1),
-        (_, Type::Bool) => (1, 1),
-        (_, Type::Int2) => (2, 2),
-        (_, Type::Int4 | Type::Float4 | Type::Date) => (4, 4),
-        (_, Type::Int8 | Type::Float8 | Type::Time | Type::Timestamp | Type::Timestamptz) => (8, 8),
-        (_, Type::Uuid) => (16, 1),
-        (ValueRef::Text(text) | ValueRef::Blob(text), Type::Text | Type::Bytes)
-            if text.len() < 24 =>
-        {
-            (text.len() + 1, 1)
-        }
-        _ => (24, 4),
-    };
-    bytes.next_multiple_of(alignment) + size
+/// Bounds on the bytes that a row takes in PostgreSQL, once its long values have been moved out of it.
+#[derive(Default)]
+pub(super) struct RowSize {
+    least: usize,
+    most: usize,
+    columns: usize,
+    has_null: bool,
+}
+
+impl RowSize {
+    /// `printed` is the length of the value's [field](write_field).
+    pub fn add(&mut self, value: ValueRef, kind: Type, printed: usize) {
+        /// A longer value is compressed, or gives way to a pointer.
+        const LONGEST: usize = 24;
+        let length = match value {
+            ValueRef::Text(bytes) | ValueRef::Blob(bytes) => bytes.len(),
+            _ if kind == Type::Bytes => printed.saturating_sub(3) / 2,
+            _ => printed,
+        };
+        let exact = |size, alignment| [(size, alignment); 2];
+        let at_least = |size| [(size, 1), (LONGEST, 4)];
+        let [least, most] = match kind {
+            _ if value == ValueRef::Null => exact(0, 1),
+            Type::Bool => exact(1, 1),
+            Type::Int2 => exact(2, 2),
+            Type::Int4 | Type::Float4 | Type::Date => exact(4, 4),
+            Type::Int8 | Type::Float8 | Type::Time | Type::Timestamp | Type::Timestamptz => {
+                exact(8, 8)
+            }
+            Type::Uuid => exact(16, 1),
+            Type::MacAddress => exact(6, 4),
+            Type::Text | Type::Bytes | Type::Json if length < LONGEST => exact(length + 1, 1),
+            Type::Text | Type::Bytes | Type::Json => at_least(13),
+            Type::Inet | Type::Cidr => at_least(7),
+            Type::Numeric => at_least(3),
+            _ => at_least(5),
+        };
+        self.least = self.least.next_multiple_of(least.1) + least.0;
+        self.most = self.most.next_multiple_of(most.1) + most.0;
+        self.columns += 1;
+        self.has_null |= value == ValueRef::Null;
+    }
+
+    /// Nothing if only loading the row can show it.
+    pub fn fits(&self) -> Option<bool> {
+        const PAGE: usize = 8160;
+        let nulls = if self.has_null { self.columns.div_ceil(8) } else { 0 };
+        let room = PAGE - (23 + nulls).next_multiple_of(8);
+        (self.most <= room || self.least > room).then_some(self.most <= room)
+    }
 }
 
 /// Adds one field of `COPY`'s text format.

@@ -24,8 +24,6 @@ use crate::schema::Schema;
 use crate::sql::check_query;
 use crate::translate::query_of;
 
-/// What a page of PostgreSQL's holds of one row, beside the longest header.
-const MAX_ROW_BYTES: usize = 7936;
 const START: &str = "-- A dump by Meshrow. Load it with: psql URL -f FILE
 \\set ON_ERROR_STOP on
 SET client_encoding = 'UTF8';
@@ -73,11 +71,11 @@ pub fn export(
         let (definitions, name) = (table.define(&model, &mut notes), table.full_name());
         if table.columns.iter().any(|it| it.generation.is_some()) {
             writeln!(out, "\n{}", tables::create("UNLOGGED TABLE", trials::ROWS, &definitions))?;
-            copy(file, table, trials::ROWS, out)?;
+            copy(file, table, trials::ROWS, out, &mut notes)?;
             writeln!(out, "{}", trials::generated_columns(table, definitions, &mut notes))?;
         } else {
             writeln!(out, "\n{}", tables::create("TABLE", &name, &definitions))?;
-            copy(file, table, &name, out)?;
+            copy(file, table, &name, out, &mut notes)?;
         }
         on_table();
         table.checks(&model, &mut notes).iter().try_for_each(|sql| writeln!(out, "{sql}"))?;
@@ -98,8 +96,9 @@ pub fn export(
             left.iter().any(|other| other.0.view != it.view && read.contains(&other.0.view));
         !waits && spelt.as_ref().is_some_and(|it| is_alike(it, &model))
     }) {
-        let sql = left.remove(at).1.as_ref().map_or("", |it| &it.sql);
-        writeln!(out, "\n{sql};")?;
+        if let Some(view) = left.remove(at).1 {
+            writeln!(out, "\n{}", trials::view(view))?;
+        }
     }
     notes.extend(
         left.iter().map(|(it, _)| format!("this is left out: {}", with_plain_clock(&it.view.sql))),
@@ -125,26 +124,40 @@ fn named(name: &str, names: &mut Names, notes: &mut Vec<String>) -> String {
     new
 }
 
-fn copy(file: &Connection, table: &Exported, target: &str, out: &mut impl Write) -> Result<()> {
+fn copy(
+    file: &Connection,
+    table: &Exported,
+    target: &str,
+    out: &mut impl Write,
+    notes: &mut Vec<String>,
+) -> Result<()> {
     let fields = Vec::from_iter(&table.columns);
     writeln!(out, "COPY {target} ({}) FROM stdin;", tables::list(&table.columns))?;
     let kinds = Vec::from_iter(fields.iter().map(|it| it.survey.kind()));
     let mut select = file.prepare(&tables::select(table.table, &fields))?;
-    let (mut rows, mut line) = (select.query([])?, Vec::new());
+    let (mut rows, mut line, mut is_sure) = (select.query([])?, Vec::new(), true);
     while let Some(row) = rows.next()? {
         line.clear();
-        let mut bytes = 0;
+        let mut size = columns::RowSize::default();
         for (at, &kind) in kinds.iter().enumerate() {
-            bytes = columns::grown(bytes, row.get_ref_unwrap(at), kind);
-            columns::write_field(row.get_ref_unwrap(at), kind, &mut line);
+            let (value, start) = (row.get_ref_unwrap(at), line.len());
+            columns::write_field(value, kind, &mut line);
+            size.add(value, kind, line.len() - start);
             line.push(if at + 1 == kinds.len() { b'\n' } else { b'\t' });
         }
         ensure!(
-            bytes <= MAX_ROW_BYTES,
+            size.fits() != Some(false),
             "a row of {} has more values than PostgreSQL can store in one",
             table.table.name
         );
+        is_sure &= size.fits().is_some();
         out.write_all(&line)?;
+    }
+    if !is_sure {
+        notes.push(format!(
+            "a row of {} may have more values than PostgreSQL can store in one, and then psql will fail",
+            table.table.name
+        ));
     }
     Ok(writeln!(out, "\\.")?)
 }

@@ -4,7 +4,7 @@
 //! PostgreSQL itself can show that it computes the node's value for every row.
 
 use meshrow_schema::lexer::{Kind, Token, calls, tokenize};
-use meshrow_schema::{quote, quote_text};
+use meshrow_schema::{View, quote, quote_text};
 
 use super::tables::{Exported, create};
 
@@ -33,6 +33,16 @@ pub(super) fn attempt(statements: &str, fallback: &str, loss: &str) -> String {
         "{statements}\nEXCEPTION WHEN data_exception OR integrity_constraint_violation OR program_limit_exceeded THEN\n    \
          {fallback}RAISE WARNING '%: %', {}, SQLERRM;",
         quote_text(loss)
+    ))
+}
+
+/// Creates a view, or warns that this PostgreSQL does not take it.
+pub(super) fn view(view: &View) -> String {
+    block(&format!(
+        "EXECUTE {};\nEXCEPTION WHEN syntax_error_or_access_rule_violation OR data_exception \
+         OR feature_not_supported OR program_limit_exceeded THEN\n    RAISE WARNING '%: %', {}, SQLERRM;",
+        quote_text(&view.sql),
+        quote_text(&format!("view {} is left out", view.name))
     ))
 }
 

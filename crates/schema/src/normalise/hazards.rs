@@ -184,6 +184,9 @@ impl<'g, 's> Guard<'g, 's> {
             if survey.doubt(at, operation).is_some() {
                 self.operation(at, operation)?;
             }
+            if self.is_trial {
+                self.quirks(at, operation)?;
+            }
         }
         if let Some((id, affinity)) = survey.result {
             let tests = self.conversions(&[id], affinity)?;
@@ -357,6 +360,24 @@ impl<'g, 's> Guard<'g, 's> {
             _ if is_among(word, ARITHMETIC) => self.conversions(operands, Affinity::Numeric)?,
             _ if [EDITS, NEWER_EDITS, MEASURES].iter().any(|it| is_among(word, it)) => printed?,
             _ => vec!["1".into()],
+        };
+        self.fail_if(self.site(*result), &tests)
+    }
+
+    /// Debian's SQLite matches no blob with a pattern, and older versions round by adding a half.
+    fn quirks(&mut self, at: usize, Operation { operands, result }: &Operation) -> Option<()> {
+        let tests = match (&*self.survey.word(at), &operands[..]) {
+            ("like" | "glob", _) => {
+                let is_blob = |&id: &Id| Some(format!("typeof({}) = 'blob'", self.copy(id)?));
+                operands.iter().map(is_blob).collect::<Option<_>>()?
+            }
+            ("round", &[value, ..]) => {
+                let size = format!("abs({} * 1.0)", self.copy(value)?);
+                vec![format!(
+                    "{size} < 4503599627370496 AND round({size}) <> CAST({size} + 0.5 AS INT)"
+                )]
+            }
+            _ => return Some(()),
         };
         self.fail_if(self.site(*result), &tests)
     }

@@ -146,6 +146,7 @@ impl Engine {
         }
         // In one line of decrees, whoever knows of the later retirement knows of the earlier.
         if !retired
+            || self.fork.is_on_other_side(peer)
             || self.node.durable.is_retired(sender)
                 && self.node.durable.member(self.node.member).is_some()
         {

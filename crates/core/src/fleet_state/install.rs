@@ -17,6 +17,10 @@ pub enum Install {
     Refuse(&'static str),
 }
 
+impl Install {
+    pub(crate) const FORKED: &str = "the donor passed other decrees than this node";
+}
+
 impl Decreed {
     /// Whether each decree that it names is one that it counts.
     fn is_well_formed(&self) -> bool {
@@ -65,7 +69,7 @@ impl FleetState {
             return Install::Replace;
         }
         if forked {
-            return Install::Refuse("the donor passed other decrees than this node");
+            return Install::Refuse(Install::FORKED);
         }
         if let Some(why) = self.contradiction_in(donor).filter(|_| !expelled) {
             return Install::Refuse(why);

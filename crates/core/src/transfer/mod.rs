@@ -105,6 +105,8 @@ pub enum Output {
     },
     /// The image shows that this node's state cannot be kept, so it must stop answering.
     LeftOut,
+    /// Tell the engine, as `Event::Forked`.
+    Forked(Address, MemberId),
     /// The node is retired, but its state can be kept: do as for the engine's `Action::JoinAnew`.
     Rejoin,
     /// Every chunk is stored. Install the image, then call [`Transfer::on_finished`].
@@ -388,6 +390,13 @@ impl Transfer {
             _ if offer.db_bytes == 0 || offer.db_bytes > offer.total_bytes => false,
             // A relay may offer an expelled node the image that it made itself.
             _ if self.own.as_ref().is_some_and(|own| own.id == offer.id) => false,
+            // A node of 0.4.0 that has retired this one says only that, and nothing of the fork.
+            Install::Refuse(Install::FORKED) if offer.fleet_state.is_retired(self.me) => {
+                let owner = offer.fleet_state.member(offer.owner);
+                self.out
+                    .extend(owner.map(|it| Output::Forked(it.member_info.address, offer.owner)));
+                false
+            }
             Install::Refuse(_) => false,
             Install::Merge(_) => offer.fleet_state.is_ahead_anywhere(held),
             Install::Replace

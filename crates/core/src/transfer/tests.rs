@@ -240,7 +240,9 @@ impl Net {
                 }
                 Output::Failed => self.plan(SECOND, at, Happening::Start),
                 Output::Drop(_) => {}
-                Output::LeftOut | Output::Rejoin => panic!("an empty node was left out"),
+                Output::LeftOut | Output::Forked(..) | Output::Rejoin => {
+                    panic!("an empty node was left out")
+                }
             }
         }
         let node = &mut self.nodes[at];

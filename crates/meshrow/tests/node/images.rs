@@ -1,6 +1,7 @@
 //! Disk images that are cloned or restored, and voters that restart or lose files together.
 
 use std::fs;
+use std::os::unix::fs::symlink;
 use std::process::Command;
 use std::thread::sleep;
 use std::time::Duration;
@@ -316,6 +317,71 @@ fn a_majority_that_was_forced_out_keeps_its_side_until_the_operator_names_its_me
         retire_by_force(&forced, name);
         eventually("it has given way", || node.query("", "SELECT * FROM chosen").status == 200);
     }
+}
+
+/// Leaves n2 cut off with the table `chosen`, and the others with the table `own`.
+fn fork_with_two_schemas(fleet: &TestFleet) {
+    fleet.partition("n2").unwrap();
+    fork_off(&fleet.n(2));
+    fleet.n(2).migrate("CREATE TABLE chosen (id INTEGER PRIMARY KEY)").ok();
+    let token = fleet.n(0).migrate("CREATE TABLE own (id INTEGER PRIMARY KEY)").token();
+    fleet.n(1).rows_after(&token, "SELECT * FROM own");
+}
+
+fn order_over(fleet: &TestFleet, index: usize) {
+    await_warning(&fleet.n(2), "to keep this node's side");
+    retire_by_force(&fleet.n(2), fleet.n(index).status()["member"].as_str().unwrap());
+    eventually("it has given way", || {
+        fleet.n(index).query("", "SELECT * FROM chosen").status == 200
+    });
+}
+
+#[test]
+fn a_forked_node_that_waits_after_a_boot_can_be_ordered_to_give_way() {
+    let fleet = TestFleet::up(3, 1);
+    await_voters(&fleet, 3);
+    fork_with_two_schemas(&fleet);
+    let mark = mark_of(&fleet.n(0));
+    fleet.kill("n0,n1").and_then(|_| fleet.heal()).unwrap();
+    fs::remove_file(mark).unwrap();
+    launch(&fleet, "n0");
+    order_over(&fleet, 0);
+}
+
+#[test]
+#[ignore = "needs the fourth release's program"]
+fn a_node_that_the_fourth_release_has_forced_out_warns_of_the_fork_and_takes_its_order() {
+    let dir = tempfile::tempdir().unwrap();
+    let program = dir.path().join("meshrow");
+    symlink(std::env::var("MESHROW_FOURTH").expect("MESHROW_FOURTH is not set"), &program).unwrap();
+    let fleet = TestFleet::of_program(program.to_str().unwrap(), 3, 1, &[]);
+    await_voters(&fleet, 3);
+    fs::remove_file(&program).and_then(|()| symlink(BINARY, &program)).unwrap();
+    fleet.kill("n0").and_then(|_| fleet.start("n0")).unwrap();
+    fork_with_two_schemas(&fleet);
+    fleet.kill("n1").and_then(|_| fleet.heal()).unwrap();
+    await_warning(&fleet.n(0), "to keep this node's side");
+    order_over(&fleet, 0);
+}
+
+#[test]
+#[should_panic = "the majority has stopped answering"]
+fn known_issue_that_after_an_eviction_a_majority_that_was_forced_out_gives_way_unasked() {
+    let fleet = TestFleet::up(4, 1);
+    await_voters(&fleet, 4);
+    let node = fleet.n(0);
+    let token = node.post("/v1/members/n3/evict", "").token();
+    fleet.n(2).rows_after(&token, "SELECT 1");
+    fork_with_two_schemas(&fleet);
+    fleet.heal().unwrap();
+    eventually("it warns of the fork", || {
+        assert_eq!(
+            node.query("", "SELECT * FROM own").status,
+            200,
+            "the majority has stopped answering"
+        );
+        node.get("/v1/status").body.contains("to keep this node's side")
+    });
 }
 
 #[test]

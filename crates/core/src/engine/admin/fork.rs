@@ -93,13 +93,15 @@ impl Fork {
         peer: (Address, MemberId),
         its: &VersionVector,
     ) {
-        let (from, _) = peer;
+        let (from, sender) = peer;
         if is_far_ahead_of(node, its) && node.is_ready() && node.durable.has_landmarks() {
             let line = node.durable.line_at(its.decree);
             line.into_iter().for_each(|line| node.out.send(from, Message::Line(line)));
         }
         let is_forked = node.durable.has_forked_from(its.decree, its.decree_digest);
-        if is_forked && its.standing == Standing::Ready {
+        // One that was retired here may never become ready, unless it is ordered to give way.
+        let is_stuck = its.standing == Standing::Starting && node.durable.is_retired(sender);
+        if is_forked && (its.standing == Standing::Ready || is_stuck) {
             self.note_other_side(node, now, peer);
         } else if !self.is_on_other_side(peer)
             || node.durable.decree_digest(its.decree) == Some(its.decree_digest)

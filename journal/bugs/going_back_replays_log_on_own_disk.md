@@ -11,3 +11,5 @@
 **Cost.** After the loss of a lone node's data disk, but not of its log's, the node must be started once before the restore.
 
 **Test.** `restores::a_restore_into_a_new_directory_does_not_replay_the_log_that_the_old_one_left`, which fails on 0.4.0.
+
+**The first advice** led to another refusal if the log was whole, as an independent test showed. The message now names `init --from-existing` for that case.

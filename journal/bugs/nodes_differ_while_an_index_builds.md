@@ -11,3 +11,5 @@
 **Still open.** A query without `ORDER BY` meets rows in the new order on the nodes that have finished, and in the old order on the others. Making every such query wait would stop reads for the whole build. A fix needs two decrees: each node builds the index but hides it from queries, and a second decree shows it once all live nodes are done. We have not tried that.
 
 **Tests.** `schema_changes::a_statement_that_names_an_unbuilt_index_is_no_mistake`, in the node suite. `indexes::known_issue_that_a_node_which_still_builds_an_index_meets_rows_in_another_order`, in the suite of live queries, shows what is open.
+
+**Also open.** Inside a PostgreSQL transaction, `INDEXED BY` still gets `42000` during the build. An independent test showed that, and the suite has no test of it.

@@ -12,3 +12,5 @@
 **Tests.** `a_read_stays_whole_after_a_stop_that_was_killed_as_it_emptied_the_wal` and `a_read_stays_whole_while_the_node_repairs_the_wal`.
 
 **Cost.** A program that never ends its read keeps a damaged node from coming back. A plain restart does not wait.
+
+**An idle connection** counts as a read if it has neither the node's WAL nor its index, as an independent test showed. The node cannot tell them apart, so health says that the program must close the file.

@@ -24,7 +24,8 @@ pub enum Error {
     SharedLog { log: PathBuf, with: String },
     #[error(
         "{} has the log of a directory that is gone. To go back to the backup, move that log's files \
-         away too. To keep its later writes, start the node once and stop it, and then restore",
+         away too. To keep its later writes, start the node once and stop it, and then restore. \
+         If that says that the directory has been used, run `meshrow init --from-existing` instead",
         .0.display()
     )]
     StrayLog(PathBuf),

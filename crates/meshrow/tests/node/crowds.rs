@@ -134,7 +134,7 @@ async fn catalog_queries_and_savepoints_keep_to_the_budget() {
             refusals += 1;
         }
     }
-    assert!(refusals > 0);
+    assert!((1..4).contains(&refusals));
     node.assert_unharmed();
 }
 

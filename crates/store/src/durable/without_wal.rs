@@ -39,7 +39,7 @@ pub(super) fn await_reads<'a>(
         if started.elapsed() > BUSY_WAIT {
             return Err(Error::Storage(format!(
                 "another program (process {pid}) is reading data.db without this node's \
-                 data.db-wal, and must end its read"
+                 data.db-wal, and must close the file"
             )));
         }
         std::thread::sleep(PAUSE);

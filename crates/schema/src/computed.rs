@@ -12,7 +12,7 @@ use rusqlite::config::DbConfig::SQLITE_DBCONFIG_DEFENSIVE;
 use rusqlite::{Connection, ErrorCode};
 
 use crate::change::Step;
-use crate::lexer::{Token, render, starts_with, tokenize};
+use crate::lexer::{Kind, Token, render, starts_with, tokenize};
 use crate::syntax::{IndexSyntax, TableSyntax};
 use crate::weight::is_large;
 use crate::{Column, Error, Generated, Index, Table, quote};
@@ -230,7 +230,7 @@ impl Table {
 
     /// The columns that `sql` may read, also through those that are generated.
     pub fn columns_behind(&self, sql: &str) -> Vec<&Column> {
-        let mut pending: Vec<_> = tokenize(sql).iter().map(Token::unquoted).collect();
+        let mut pending = possible_names(sql);
         let mut found = Vec::new();
         while let Some(name) = pending.pop() {
             let Some(column) = self.column(&name).filter(|it| !found.contains(it)) else {
@@ -238,8 +238,16 @@ impl Table {
             };
             found.push(column);
             let expression = self.generation(&name).unwrap_or_default();
-            pending.extend(tokenize(&expression).iter().map(Token::unquoted));
+            pending.extend(possible_names(&expression));
         }
         found
     }
+}
+
+/// A string can name a column after a dot or in an index's list, but never by itself in an expression.
+fn possible_names(sql: &str) -> Vec<String> {
+    let tokens = tokenize(sql);
+    let strings_count = tokens.iter().any(|it| it.is_any(&["CREATE", "."]));
+    let names = tokens.iter().filter(|it| strings_count || it.kind != Kind::String);
+    names.map(Token::unquoted).collect()
 }

@@ -206,3 +206,19 @@ fn one_renewal_mends_an_old_schema_and_a_new_schema_needs_none() {
     assert_eq!(Change::renewal(&node.catalog()).unwrap(), None);
     assert_eq!(diff(&node.catalog(), ddl).unwrap().ddl(), [""; 0]);
 }
+
+#[test]
+fn a_json_key_is_not_taken_for_the_column_of_its_name() {
+    let stored_with = |key: &str| {
+        let file = File::new();
+        let ddl = format!(
+            "CREATE TABLE s (k PRIMARY KEY, meta TEXT, region TEXT AS (meta ->> '{key}') VIRTUAL)"
+        );
+        apply(&file.node.conn, &meshrow_schema::plan(&file.node.catalog(), &[ddl]).unwrap())
+            .unwrap();
+        file.tidy();
+        let sql = "SELECT sql FROM sqlite_schema WHERE name = 's'";
+        file.node.conn.query_row(sql, [], |row| row.get::<_, String>(0)).unwrap()
+    };
+    assert_eq!(stored_with("region"), stored_with("zzzzzz").replace("zzzzzz", "region"));
+}

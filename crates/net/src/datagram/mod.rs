@@ -218,6 +218,8 @@ impl Datagrams {
     ) -> bool {
         let (state, mut now) = (&mut *lock(&self.state), None);
         let more = buffers.read(socket, |packet, age| {
+            // An age was measured just now, and this thread may have been held up since the last packet.
+            now.take_if(|_| !age.is_zero());
             let now = *now.get_or_insert_with(Instant::now);
             if state.receive(packet, now, age, &self.tally, &mut deliver).is_none() {
                 self.tally.datagrams_refused.add(1);

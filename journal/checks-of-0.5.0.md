@@ -2,7 +2,7 @@
 
 **In short.** Independent tests, run by models that wrote none of the code, found 40 bugs in 0.4.0, and later ones found more. Each has its file in [`bugs/`](bugs). This entry has what belongs to no one bug: the leads, the eased tests, and the timings.
 
-The first fixes of the audit, of rewritten SQL, of undo and of eviction each caused a new bug. Their own tests passed, and only a second independent test showed it.
+Every group of fixes caused at least one new bug, often in a fleet that mixes releases. Its own tests passed, and only a second independent test showed the bug.
 
 ## Leads
 

@@ -227,11 +227,6 @@ pub enum Purpose {
     Witness,
     /// An exchange in which both summaries are abridged. Since format 4.
     Routine,
-    /// Takes the place of `Exchange` or `Witness` in the answer to a starting node, if the sender's
-    /// machine has booted too. Since format 5.
-    AfterBoot {
-        is_witness: bool,
-    },
 }
 
 /// What a summary's sender makes of the summary that it answers.
@@ -244,12 +239,20 @@ pub struct Reply {
     pub newest: Option<OriginId>,
     /// How many of the asker's transactions it lacks that could be late, if the asker holds any.
     pub lacks: Option<u64>,
+    /// Tells a starting node whether the sender's machine may have lost power with it. It must end its
+    /// frame, where version 0.4.0 neither writes nor reads it.
+    #[serde(skip_serializing_if = "Option::is_none", deserialize_with = "if_present")]
+    pub has_booted: Option<bool>,
+}
+
+fn if_present<'de, D: serde::Deserializer<'de>>(rest: D) -> Result<Option<bool>, D::Error> {
+    Ok(Option::deserialize(rest).unwrap_or(None))
 }
 
 impl Reply {
     /// Says nothing about the asker.
     pub fn bare(tag: Tag) -> Self {
-        Self { tag, yours: Vec::new(), newest: None, lacks: None }
+        Self { tag, yours: Vec::new(), newest: None, lacks: None, has_booted: None }
     }
 }
 

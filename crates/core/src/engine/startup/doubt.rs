@@ -72,12 +72,10 @@ impl Starter<'_> {
 
     fn has_booted(&self, id: MemberId) -> bool {
         let held = &self.node.durable;
-        if !held.has_format_5() {
-            // Peers cannot say so yet.
-            return !self.startup.vouchers.is_proven(id);
-        }
-        let says_so = |id| self.startup.gate.as_ref().is_some_and(|gate| gate.has_booted(id));
-        says_so(id) || held.stand_in_for(id).is_some_and(says_so)
+        let word_of = |id| self.startup.gate.as_ref()?.has_booted(id);
+        let word = word_of(id).max(held.stand_in_for(id).and_then(word_of));
+        // A peer of version 0.4.0 does not say.
+        word.unwrap_or_else(|| !held.has_format_5() && !self.startup.vouchers.is_proven(id))
     }
 
     /// The members that it may have to wait for, and that have yet to answer.

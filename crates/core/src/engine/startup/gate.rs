@@ -69,8 +69,8 @@ struct Target {
     goal: VersionVector,
     latest: VersionVector,
     is_witness: bool,
-    /// See [`Purpose::AfterBoot`].
-    has_booted: bool,
+    /// See [`Reply::has_booted`].
+    has_booted: Option<bool>,
     /// See [`Reply::lacks`].
     lacks: Option<u64>,
     /// Whether what it holds of frozen origins is left for later.
@@ -161,10 +161,7 @@ impl Gate {
             return;
         }
         let is_full = self.running().count() >= ENOUGH_OPINIONS;
-        let (is_witness, has_booted) = match reply.tag.purpose {
-            Purpose::AfterBoot { is_witness } => (is_witness, true),
-            purpose => (purpose == Purpose::Witness, false),
-        };
+        let is_witness = reply.tag.purpose == Purpose::Witness;
         match self.targets.get_mut(&from).filter(|target| target.member == member) {
             Some(target)
                 if target.latest.standing == summary.standing
@@ -173,7 +170,7 @@ impl Gate {
                 target.goal.lower_to(summary);
                 (target.latest, target.latest_at) = (summary.clone(), now);
                 target.lacks = reply.lacks;
-                target.has_booted |= has_booted;
+                target.has_booted = target.has_booted.max(reply.has_booted);
             }
             None if is_full && !is_witness => {}
             known => {
@@ -182,7 +179,7 @@ impl Gate {
                     goal: summary.clone(),
                     latest: summary.clone(),
                     is_witness: is_witness || known.as_ref().is_some_and(|it| it.is_witness),
-                    has_booted: has_booted || known.as_ref().is_some_and(|it| it.has_booted),
+                    has_booted: reply.has_booted.max(known.as_ref().and_then(|it| it.has_booted)),
                     lacks: reply.lacks.or(known.and_then(|it| it.lacks)),
                     skips_frozen: summary.standing == Standing::Starting,
                     first_at: now,
@@ -201,8 +198,9 @@ impl Gate {
         self.targets.values().any(|target| target.member == member)
     }
 
-    pub fn has_booted(&self, member: MemberId) -> bool {
-        self.targets.values().any(|target| target.member == member && target.has_booted)
+    /// `None` if the member has not said.
+    pub fn has_booted(&self, member: MemberId) -> Option<bool> {
+        self.targets.values().filter(|it| it.member == member).filter_map(|it| it.has_booted).max()
     }
 
     pub fn is_running(&self, member: MemberId) -> bool {

@@ -42,7 +42,8 @@ impl Starter<'_> {
         let ask_back = (self.startup.gate.is_some() && !is_reply).then_some(purpose);
         if ask.is_some() || ask_back.is_some() {
             let reply = ask.map(|tag| Reply {
-                tag: self.with_news_of_boot(tag, summary),
+                tag,
+                has_booted: self.news_of_boot(summary),
                 yours: self.node.durable.holdings_of(sender),
                 newest: self.node.durable.member(sender).and_then(|it| Some(it.started?.origin)),
                 lacks: (!summary.held.is_empty() && !self.node.clone_detector.has_refusers())
@@ -73,16 +74,9 @@ impl Starter<'_> {
         }
     }
 
-    /// Tells a starting peer if this machine may have lost power with it.
-    fn with_news_of_boot(&self, mut tag: Tag, asker: &VersionVector) -> Tag {
-        if (self.node.reboot.is_some() || !self.node.trust.is_proven())
-            && asker.standing == Standing::Starting
-            && self.node.durable.has_format_5()
-            && matches!(tag.purpose, Purpose::Exchange | Purpose::Witness)
-        {
-            tag.purpose = Purpose::AfterBoot { is_witness: tag.purpose == Purpose::Witness };
-        }
-        tag
+    fn news_of_boot(&self, asker: &VersionVector) -> Option<bool> {
+        (asker.standing == Standing::Starting)
+            .then(|| self.node.reboot.is_some() || !self.node.trust.is_proven())
     }
 
     /// `reply` is the peer's answer to a question of this run.

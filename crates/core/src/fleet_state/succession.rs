@@ -226,7 +226,15 @@ impl FleetState {
             Some(theirs) => theirs.wrote.time > held.time,
             None => later.version(*origin) > held.version,
         });
-        runs().map(|(_, held)| held.time).min().filter(|_| lacks_a_run || lacks_an_end)
+        // An earlier run whose writes are all here may have ended long before any that is lacking.
+        let latest = runs().map(|(_, held)| held.time).max()?;
+        let cut_short = runs().filter(|(origin, held)| {
+            later.origins.get(*origin).is_none_or(|theirs| theirs.wrote.time > held.time)
+        });
+        let unknown =
+            later.origins.iter().filter(|it| it.1.member == member && self.version(*it.0) == 0);
+        let times = cut_short.map(|it| it.1.time).chain(unknown.map(|it| it.1.started));
+        (lacks_a_run || lacks_an_end).then(|| times.fold(latest, Micros::min))
     }
 
     /// What stands between a peer and the transactions that this directory holds and it lacks.

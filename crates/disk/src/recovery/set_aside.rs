@@ -157,6 +157,11 @@ pub fn replay(dir: &Directory, replica: &mut Replica) -> Result<Option<MemberId>
         };
         restore_replies(&folder, replica)?;
         former = former.or(member_of(&folder, whole_log, &replica.fleet_state)?);
+        if let Some(member) = former {
+            replica.begin()?;
+            spare::restore_listed(&mut replica.db, &replica.fleet_state, member)?;
+            replica.commit()?;
+        }
         replica.settle()?;
         meshrow_log::replace_file(&folder.join(REPLAYED), &[])?;
     }

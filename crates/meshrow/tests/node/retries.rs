@@ -1,14 +1,18 @@
 //! Keyed writes that are repeated after their node's disk was rolled back.
 
 use std::fs;
+use std::os::unix::fs::FileExt;
 
 use serde_json::json;
 
 use crate::catch_up::{counter, write_much};
 use crate::damage::write_until_both_logs_are_cut;
-use crate::harness::{TestFleet, eventually};
-use crate::joining::{dir, run, take_image};
+use crate::harness::{TestFleet, converges, eventually};
+use crate::joining::{dir, mark_of, run, secret, take_image};
+use crate::members::await_voters;
+use crate::process::Process;
 
+const INSERT: &str = "INSERT INTO items VALUES (0, 0)";
 const RAISE: &str = "UPDATE items SET value = value + 1 WHERE id = 0";
 
 fn log_bytes(fleet: &TestFleet, name: &str) -> u64 {
@@ -142,6 +146,83 @@ fn a_node_that_comes_back_as_a_new_member_runs_none_of_its_keys_again() {
     node.await_health();
     fleet.kill("n2").and_then(|_| fleet.start("n2")).unwrap();
     assert_knows_both_keys(&fleet);
+}
+
+#[test]
+fn a_rolled_back_node_knows_the_keys_that_it_used_under_another_name() {
+    let fleet = TestFleet::up(3, 1);
+    let (node, home, image) = (fleet.n(2), dir(&fleet, "n2"), fleet.dir().join("image"));
+    await_voters(&fleet, 3);
+    let (mark, peer) = (mark_of(&node), fleet.node("n2").unwrap().peer.to_string());
+    take_image(&fleet, "n2", &image);
+    fleet.stop("n2").unwrap();
+    let mut renamed = Process::start(&home, &[&secret(&fleet), "--name", "other", "--peer", &peer]);
+    renamed.http.await_health();
+    renamed.http.write_keyed("own", "strict=true&timeout=90", INSERT).ok();
+    renamed.terminate();
+    fleet.start("n2").unwrap();
+    node.write_with("strict=true&timeout=90", RAISE).ok();
+    fleet.kill("n2").unwrap();
+    fs::remove_file(mark).unwrap();
+    fs::remove_dir_all(&home).and_then(|()| fs::rename(&image, &home)).unwrap();
+    write_until_both_logs_are_cut(&fleet, [0, 1]);
+    fleet.start("n2").unwrap();
+    node.write_keyed("own", "", RAISE).refused(409, "conflict", "committed already");
+}
+
+#[test]
+fn a_replaced_disk_learns_a_key_that_a_snapshot_brings_after_its_first_start() {
+    let fleet = TestFleet::up(7, 1);
+    await_voters(&fleet, 7);
+    let node = fleet.n(6);
+    fleet.converge();
+    fleet.partition("n4,n5,n6").unwrap();
+    let token = node.write_keyed("own", "", "INSERT INTO items VALUES (-1, 0)").token();
+    (4..6).for_each(|peer| _ = fleet.n(peer).rows_after(&token, "SELECT 1"));
+    fleet.kill("n4,n5,n6").and_then(|_| fleet.heal()).unwrap();
+    fleet.partition("n4,n5").and_then(|_| fleet.start("n4,n5")).unwrap();
+    // The seeds that the fleet would draw for it may be the two that are cut off.
+    let [peer, seed] = ["n6", "n0"].map(|it| fleet.node(it).unwrap().peer.to_string());
+    let links = format!("--links={}", fleet.dir().join("links.toml").display());
+    let flags: [&str; 7] = [&secret(&fleet), &links, "--name=n6", "--peer", &peer, "--seed", &seed];
+    let replaced = Process::start(&fleet.dir().join("empty"), &flags);
+    let node = &replaced.http;
+    node.await_health();
+    write_until_both_logs_are_cut(&fleet, [4, 5]);
+    fleet.heal().unwrap();
+    converges("it has the write", || {
+        let reply = node.query("", "SELECT count(*) FROM items WHERE id = -1");
+        reply.status == 200 && reply.rows() == json!([[1]])
+    });
+    node.write_keyed("own", "", RAISE).refused(409, "conflict", "committed already");
+}
+
+/// Repeats a key once both files that had it were damaged. The node is down `meanwhile`.
+fn repeat_after_damage(meanwhile: fn(&TestFleet)) {
+    let fleet = TestFleet::up(3, 1);
+    fleet.n(2).write_keyed("own", "strict=true&timeout=90", INSERT).ok();
+    write_until_both_logs_are_cut(&fleet, [2, 0]);
+    fleet.converge();
+    fleet.stop("n2").unwrap();
+    for name in ["data.db", "replies.db"] {
+        let file = fs::File::options().write(true).open(dir(&fleet, "n2").join(name)).unwrap();
+        file.write_all_at(&[0; 4096], 0).unwrap();
+    }
+    meanwhile(&fleet);
+    fleet.start("n2").unwrap();
+    assert_eq!(fleet.n(2).write_keyed("own", "", RAISE).status, 409, "it ran again");
+    fleet.n(2).write_keyed("new", "", RAISE).ok();
+}
+
+#[test]
+fn a_node_that_has_lost_both_copies_of_its_keys_takes_them_from_the_list() {
+    repeat_after_damage(|_| {});
+}
+
+#[test]
+#[should_panic(expected = "it ran again")]
+fn known_issue_a_key_runs_again_if_both_copies_are_damaged_and_it_has_left_the_list() {
+    repeat_after_damage(fill_the_lists_of_keys);
 }
 
 #[test]

@@ -42,6 +42,8 @@
 //!
 //! `_meshrow_keys` lists the whole fleet's latest 1,000,000 keys. Each is 12 bytes: the low 4 of
 //! the XXH3-64 of its node's name (before format 5, of its member's id), and its own XXH3-64.
+//! A change of name has an entry under the member's id, with the old name's 4 bytes, 2 of the new
+//! run's origin, and `ff ff`.
 //! A row has up to 1,024, under the count of all so far. Then
 //! come 8 bytes, except in rows of 0.4.0: a time that no key so far is later than. `keys_gap` in
 //! `_meshrow_meta` is the time up to which the lists that came in snapshots may have lacked keys.

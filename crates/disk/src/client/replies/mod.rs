@@ -305,7 +305,9 @@ impl Key {
 /// member's first start has one too, which takes over the keys that the node used as other members.
 pub fn note_of_regained(fleet_state: &FleetState, member: MemberId, txn: &Txn) -> Option<Vec<u8>> {
     if let Some(Control::Start { member: starter, member_info }) = txn.control() {
-        let is_first = *starter == member && !fleet_state.has_started(member);
+        // Until format 5 the list has no names, and version 0.4.0 may yet replay the note as a reply.
+        let is_first =
+            *starter == member && !fleet_state.has_started(member) && fleet_state.has_format_5();
         return is_first
             .then(|| postcard::to_stdvec(&Key::of_inherited(&member_info.name)).ok())?;
     }
@@ -428,3 +430,6 @@ pub fn copy(from: &Connection, to: &mut Database) -> Result<(), Error> {
     }
     Ok(txn.commit()?)
 }
+
+#[cfg(test)]
+mod tests;

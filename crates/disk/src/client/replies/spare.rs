@@ -7,13 +7,15 @@ use std::collections::BTreeMap;
 use std::fs;
 use std::path::Path;
 
-use meshrow_core::ids::FleetId;
+use meshrow_core::fleet_state::FleetState;
+use meshrow_core::ids::{FleetId, MemberId};
 use meshrow_core::rows::Value;
 use meshrow_store::Database;
 use rusqlite::{Connection, ErrorCode, OptionalExtension, Row};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use super::{Key, REPLIES_KEPT, shortened};
+use super::used::UsedKeys;
+use super::{Key, REPLIES_KEPT, known_tags, shortened};
 use crate::Error;
 
 const FILE: &str = "replies.db";
@@ -115,6 +117,19 @@ pub fn restore(db: &mut Database, fleet: FleetId, old: Old) -> Result<(), Error>
     let Old::Damaged(old) = old else { return Ok(()) };
     // Only the keys are taken, since nothing vouches for a reply.
     readable_keys(old).into_iter().try_for_each(|key| add_oldest(db, (key, Vec::new())))
+}
+
+/// Gives a rebuilt file, in its open batch, those of `member`'s latest keys that only the fleet's list
+/// still has. They push out no reply.
+pub fn restore_listed(db: &mut Database, held: &FleetState, member: MemberId) -> Result<(), Error> {
+    let (list, known) = (UsedKeys::of(db.connection())?, known_tags(db)?);
+    let tags = list.tags_of(&list.owners_for(member, &[held]));
+    for tag in tags.iter().rev().take(REPLIES_KEPT as usize).filter(|it| !known.contains(it)) {
+        let key = Key::of_regained(*tag);
+        let note = postcard::to_stdvec(&key)?;
+        add_oldest(db, (key.text, note))?;
+    }
+    Ok(())
 }
 
 /// A damaged file's keys, newest first. It has each three times, and a copy that the other two

@@ -7,6 +7,7 @@
 use std::collections::HashSet;
 use std::io::{self, Read, Write};
 
+use meshrow_core::control::Control;
 use meshrow_core::fleet_state::FleetState;
 use meshrow_core::ids::{MemberId, Micros};
 use meshrow_core::rows::Value;
@@ -63,15 +64,43 @@ pub(super) fn owner_named(name: &str) -> Owner {
     xxh3_64(name.as_bytes()) as Owner
 }
 
+/// The top of a tag that is no key's, but says that a member gave up the name in the tag's low half. Such
+/// an entry outlasts the keys under that name. A key that looks like one only adds a name that nobody has.
+const RENAMED: u64 = 0xffff << 48;
+
+fn parts(entry: &Entry) -> (Owner, u64) {
+    let [a, b, c, d, tag @ ..] = *entry;
+    (Owner::from_le_bytes([a, b, c, d]), u64::from_le_bytes(tag))
+}
+
+/// What the list gains by a transaction that `fleet_state` is about to apply.
+fn listed_for(fleet_state: &FleetState, txn: &Txn) -> Option<(Owner, u64)> {
+    let name_of = |member| fleet_state.name_of(member).filter(|_| fleet_state.has_format_5());
+    if let Some(Control::Start { member, member_info }) = txn.control() {
+        let former = name_of(*member).filter(|it| *it != member_info.name)?;
+        let run = u64::from(txn.id().origin.0 as u16) << 32;
+        return Some((member.0 as Owner, RENAMED | run | u64::from(owner_named(former))));
+    }
+    let (tag, member) = (txn.tag()?, fleet_state.origins().get(&txn.id().origin)?.member);
+    Some((name_of(member).map_or(member.0 as Owner, owner_named), tag))
+}
+
+/// The members that `member`'s node was before, and of which `next` holds more than `held`.
+fn late_namesakes(member: MemberId, held: &FleetState, next: &FleetState) -> Vec<MemberId> {
+    let name_of = |id| next.name_of(id).or_else(|| held.name_of(id));
+    let runs = held.origins().iter().chain(next.origins().iter());
+    runs.filter(|(origin, _)| next.version(**origin) > held.version(**origin))
+        .map(|(_, run)| run.member)
+        .filter(|id| next.is_replaced(*id) || next.is_retired(*id))
+        .filter(|id| name_of(*id).is_some_and(|it| name_of(member) == Some(it)))
+        .collect()
+}
+
 impl UsedKeys {
     /// Adds the key of a transaction that `fleet_state` is about to apply, if it has one.
     pub fn note(&mut self, fleet_state: &FleetState, txn: &Txn) {
-        if let Some(tag) = txn.tag()
-            && let Some(origin) = fleet_state.origins().get(&txn.id().origin)
-        {
+        if let Some((owner, tag)) = listed_for(fleet_state, txn) {
             let mut entry = Entry::default();
-            let name = fleet_state.name_of(origin.member).filter(|_| fleet_state.has_format_5());
-            let owner = name.map_or(origin.member.0 as Owner, owner_named);
             entry[..4].copy_from_slice(&owner.to_le_bytes());
             entry[4..].copy_from_slice(&tag.to_le_bytes());
             self.entries.push(entry);
@@ -153,24 +182,39 @@ impl UsedKeys {
         (held, next): (&FleetState, &FleetState),
         db: &mut Database,
     ) -> Result<(), Error> {
-        // An intact disk lacks only keys that it has dropped for their age.
-        let Some(since) = held.may_lack_writes_since(member, next) else { return Ok(()) };
+        let since = held.may_lack_writes_since(member, next);
+        let namesakes = late_namesakes(member, held, next);
+        // An intact disk lacks only keys that it has dropped for their age. But a fleet forgets which
+        // runs a retired member had, so that one cannot know that it is intact.
+        if since.is_none() && namesakes.is_empty() && !next.is_retired(member) {
+            return Ok(());
+        }
         // Before format 4, some nodes kept no list.
-        if since < self.gap || !held.has_format_4() {
+        if since.is_some_and(|since| since < self.gap || !held.has_format_4()) {
             tracing::warn!("{}", super::UNJUDGED);
             super::save(db, &postcard::to_stdvec(&Key::of_forgotten())?)?;
         }
-        let names = [held, next].into_iter().filter_map(|it| it.name_of(member));
-        self.hand_to(&Vec::from_iter(names.map(owner_named).chain([member.0 as Owner])), db)
+        let mut owners = self.owners_for(member, &[held, next]);
+        owners.extend(namesakes.iter().map(|id| id.0 as Owner));
+        self.hand_to(&owners, db)
+    }
+
+    /// What a member's keys may be listed under: its id, and each name that it has had.
+    pub(super) fn owners_for(&self, member: MemberId, states: &[&FleetState]) -> Vec<Owner> {
+        let id = member.0 as Owner;
+        let names = states.iter().filter_map(|it| it.name_of(member)).map(owner_named);
+        let renames = self.tags_of(&[id]).into_iter().filter(|tag| tag & RENAMED == RENAMED);
+        names.chain(renames.map(|tag| tag as Owner)).chain([id]).collect()
+    }
+
+    /// Oldest first.
+    pub(super) fn tags_of(&self, owners: &[Owner]) -> Vec<u64> {
+        self.entries.iter().map(parts).filter(|it| owners.contains(&it.0)).map(|it| it.1).collect()
     }
 
     /// Adds the keys of these owners to the replies, but for those that the node has, or has dropped.
     pub(super) fn hand_to(&self, owners: &[Owner], db: &mut Database) -> Result<(), Error> {
-        let tag_of = |entry: &Entry| {
-            let (owner, tag) = (entry.first_chunk()?, entry.last_chunk()?);
-            owners.contains(&Owner::from_le_bytes(*owner)).then(|| u64::from_le_bytes(*tag))
-        };
-        let tags = Vec::from_iter(self.entries.iter().filter_map(tag_of));
+        let tags = self.tags_of(owners);
         let known = super::known_tags(db)?;
         let is_full = known.len() >= super::REPLIES_KEPT as usize;
         let dropped = tags.iter().position(|tag| is_full && known.contains(tag)).unwrap_or(0);

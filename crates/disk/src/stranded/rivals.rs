@@ -157,7 +157,7 @@ impl Rivals {
         };
         let (lacks_unseen, none) = (unknown().any(is_unseen), Changes::default());
         let (mut objection, live, mut own_deletes) = (None, db.catalog().clone(), HashSet::new());
-        let mut own_inserts = HashSet::new();
+        let (mut own_inserts, mut missed) = (HashSet::new(), HashSet::new());
         for_each_row(&live, effects, |row, effect| {
             if objection.is_some() {
                 return Ok(());
@@ -180,17 +180,22 @@ impl Rivals {
             };
             own_deletes.extend((effect.op == Op::Delete).then_some(row));
             own_inserts.extend((effect.op == Op::Insert).then_some(row));
-            let is_gone = now.is_none() && !own_inserts.contains(&row);
+            if effect.op == Op::Update {
+                missed.extend((now.is_none() && !own_inserts.contains(&row)).then_some(row));
+            } else if held.is_some() {
+                // This leaves nothing of an earlier update, which so needs no row. Only `held`
+                // proves that it was not the fleet that deleted the row, unseen.
+                missed.remove(&row);
+            }
             objection = match () {
                 () if effect.op == Op::Insert && deleted.time > knew => Some(REVIVES),
                 () if is_changed => Some(OVERWRITES),
                 () if lacks_unseen || known_after > knew.min(written.time) => Some(UNKNOWN),
-                () if logged.replayed > written => Some(OVERTAKEN),
-                () => (effect.op == Op::Update && is_gone).then_some(MISSES),
+                () => (logged.replayed > written).then_some(OVERTAKEN),
             };
             Ok(())
         })?;
-        Ok(objection)
+        Ok(objection.or((!missed.is_empty()).then_some(MISSES)))
     }
 
     /// Notes that the transaction at `stamp` is the one from `written` again.

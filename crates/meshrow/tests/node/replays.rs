@@ -1,9 +1,14 @@
 //! What a replay or a discard of stranded writes must know before it acts.
 
+use std::fs;
+use std::os::unix::fs::symlink;
+
 use serde_json::json;
 
-use crate::harness::{TestFleet, eventually};
-use crate::stranded::{assert_skipped, strand, with_n2_cut_off};
+use crate::harness::{BINARY, TestFleet, await_reports, eventually};
+use crate::stranded::{
+    assert_skipped, strand, with_a_stranded_delete_on_an_absent_member, with_n2_cut_off,
+};
 
 #[test]
 fn a_plain_replay_follows_the_renames_of_a_table_and_its_column() {
@@ -111,4 +116,69 @@ fn a_node_that_is_cut_off_replays_nothing_without_force() {
     fleet.heal().unwrap();
     fleet.converge();
     assert_eq!(node.rows("SELECT value FROM items WHERE id = 1"), json!([["new"]]));
+}
+
+#[test]
+fn a_joined_replay_takes_the_update_of_a_row_that_it_goes_on_to_delete() {
+    let fleet = with_n2_cut_off();
+    let node = fleet.n(2);
+    for sql in [
+        "INSERT INTO items VALUES (11, 0)",
+        "INSERT INTO items VALUES (12, 0), (13, 0)",
+        "UPDATE items SET value = 1 WHERE id > 10",
+        "DELETE FROM items WHERE id = 11",
+        "REPLACE INTO items VALUES (12, 2)",
+    ] {
+        node.write(sql).ok();
+    }
+    strand(&fleet, 5);
+    // As if the log had let go of the first, of which the tables have nothing left.
+    let forget =
+        "DELETE FROM effects WHERE time = (SELECT min(time) FROM whole); DELETE FROM whole";
+    let file = rusqlite::Connection::open(fleet.node("n2").unwrap().dir.join("stranded.db"));
+    file.unwrap().execute_batch(forget).unwrap();
+    let outcome = node.post("/v1/stranded/replay", "").ok();
+    assert_eq!(outcome["transactions"], 4, "{outcome}");
+    assert_eq!(node.rows("SELECT * FROM items WHERE id > 10"), json!([[12, 2], [13, 1]]));
+}
+
+#[test]
+#[should_panic = "a write that is in effect was reported as discarded"]
+fn known_issue_that_a_discard_claims_a_write_that_another_node_has_replayed() {
+    let fleet = with_a_stranded_delete_on_an_absent_member();
+    let (node, other) = (fleet.n(2), fleet.n(3));
+    eventually("n3 is retired", || fleet.n(0).post("/v1/members/n3/retire", "").status == 200);
+    await_reports(&[0, 1, 2, 4].map(|index| fleet.n(index)));
+    assert_eq!(node.post("/v1/stranded/replay", "").ok()["transactions"], 1);
+    fleet.start("n3").unwrap();
+    eventually("n3 lists it too", || other.status()["stranded"] == 1);
+    other.await_health();
+    fleet.converge();
+    let reply = other.post("/v1/stranded/discard", "");
+    assert_eq!(other.count(), 0, "the delete is in effect");
+    let is_claimed = reply.status == 200 && reply.ok()["transactions"] == 1;
+    assert!(!is_claimed, "a write that is in effect was reported as discarded");
+}
+
+#[test]
+#[ignore = "needs the third release's program"]
+fn a_replay_beside_the_third_release_names_the_members_to_upgrade() {
+    let third = std::env::var("MESHROW_THIRD").expect("MESHROW_THIRD is not set");
+    let dir = tempfile::tempdir().unwrap();
+    let program = dir.path().join("meshrow");
+    symlink(fs::canonicalize(third).unwrap(), &program).unwrap();
+    let fleet = TestFleet::of_program(program.to_str().unwrap(), 3, 1, &[]);
+    let node = fleet.n(2);
+    fleet.stop("n2").unwrap();
+    fs::remove_file(&program).and_then(|()| symlink(BINARY, &program)).unwrap();
+    fleet.start("n2").unwrap();
+    node.await_health();
+    fleet.partition("n2").unwrap();
+    node.write("INSERT INTO items VALUES (1, 0)").ok();
+    eventually("n2 is retired", || fleet.n(0).post("/v1/members/n2/retire", "").status == 200);
+    fleet.heal().unwrap();
+    eventually("its write is stranded", || node.status()["stranded"] == 1);
+    node.await_health();
+    node.post("/v1/stranded/replay", "").refused(409, "conflict", "First upgrade n0");
+    assert_eq!(node.status()["stranded"], 1);
 }

@@ -574,7 +574,7 @@ fn writes_that_the_third_release_stranded_still_follow_renames() {
 }
 
 /// Five nodes with one row. n2's delete of it is stranded, and n3, which is down, holds that too.
-fn with_a_stranded_delete_on_an_absent_member() -> TestFleet {
+pub fn with_a_stranded_delete_on_an_absent_member() -> TestFleet {
     let fleet = TestFleet::up(5, 1);
     let token = fleet.n(0).write("INSERT INTO items VALUES (1, 0)").token();
     fleet.n(2).rows_after(&token, "SELECT 1");

@@ -3,7 +3,7 @@
 use std::time::{Duration, Instant};
 
 use meshrow_api::words::{count, some_of};
-use meshrow_api::{ApiError, Code, Stranded, StrandedOutcome};
+use meshrow_api::{ApiError, Code, Stranded, StrandedOutcome, Unasked};
 use meshrow_core::control::{Decree, Span};
 use meshrow_core::fleet_state::FleetState;
 use meshrow_core::ids::{HlcTimestamp, MemberId, NodeKey};
@@ -97,13 +97,8 @@ impl Node {
                 return Ok(());
             }
             if began.elapsed() >= PATIENCE {
-                let names =
-                    some_of(unasked.iter().map(|it| format!("{} ({})", it.node, it.reason)));
-                let error = format!(
-                    "nothing was replayed, because it could overwrite the edits of members that do \
-                     not answer. First start or retire {names}"
-                );
-                return Err(ApiError::new(Code::Conflict, error));
+                let outdated = self.0.engine.inspect(outdated_members).await;
+                return Err(unanswered(&unasked, &outdated.unwrap_or_default()));
             }
             tokio::time::sleep(4 * LOOK_EVERY).await;
         }
@@ -176,6 +171,36 @@ fn absent_members(running: &Running) -> Vec<String> {
     let up = running.engine.running_members();
     let absent = running.engine.fleet_state().unretired().filter(|(id, _)| !up.contains(id));
     absent.map(|(id, member)| format!("{} ({id})", member.member_info.name)).collect()
+}
+
+/// The names of the members that run a release which cannot say what it has written.
+fn outdated_members(running: &Running) -> Vec<String> {
+    let (up, fleet_state) = (running.engine.running_members(), running.engine.fleet_state());
+    let outdated = fleet_state
+        .unretired()
+        .filter(|(id, it)| up.contains(id) && fleet_state.may_lack_format_4(it));
+    outdated.map(|(_, member)| member.member_info.name.clone()).collect()
+}
+
+fn unanswered(unasked: &[Unasked], outdated: &[String]) -> ApiError {
+    let (old, silent): (Vec<_>, Vec<_>) =
+        unasked.iter().partition(|it| outdated.contains(&it.node));
+    let mut causes = Vec::new();
+    if !old.is_empty() {
+        let names = some_of(old.iter().map(|it| it.node.clone()));
+        causes.push(format!(
+            "run a release before 0.4.0, which cannot be asked for them. First upgrade {names}"
+        ));
+    }
+    if !silent.is_empty() {
+        let names = some_of(silent.iter().map(|it| format!("{} ({})", it.node, it.reason)));
+        causes.push(format!("do not answer. First start or retire {names}"));
+    }
+    let error = format!(
+        "nothing was replayed, because it could overwrite the edits of members that {}",
+        causes.join(". Others ")
+    );
+    ApiError::new(Code::Conflict, error)
 }
 
 fn may_arrive(purpose: Purpose, transactions: usize, absent: &[String]) -> ApiError {

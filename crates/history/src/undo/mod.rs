@@ -105,6 +105,11 @@ pub struct Undoing {
     undone: Option<Bytes>,
     /// When each row was last inserted by a cancelled transaction before this one.
     births: HashMap<RowId, HlcTimestamp>,
+    /// Its cancelled follow-ups, with what the node held when it planned each. The rivals that one
+    /// knew were put back and then taken back on purpose, so in its rows they do not count again.
+    pub undone_follow_ups: HashMap<HlcTimestamp, Held>,
+    /// The last of those that wrote each row.
+    settled: HashMap<RowId, HlcTimestamp>,
     /// What it changed that the schema no longer has.
     pub misfit: Option<String>,
 }
@@ -178,6 +183,8 @@ impl Undoing {
             cancelled: HashSet::default(),
             undone: None,
             births: HashMap::default(),
+            undone_follow_ups: HashMap::default(),
+            settled: HashMap::default(),
             misfit,
         })
     }
@@ -230,13 +237,13 @@ impl Undoing {
     /// If the undo would put back values of a rival's insert, the time up to which that knew of deletes.
     fn unseen_insert(&self, row: &RowId, rivals: &Rivals) -> Option<Micros> {
         let outcome = rivals.outcome(&self.entry.source.held);
-        let insert = outcome.event.filter(|it| it.op == Op::Insert && !self.only_gives_way)?;
+        let insert = outcome.event.filter(|it| it.op == Op::Insert)?;
         let slot = self.rows[row];
         let mut found = old_rows(&self.before, slot, self.repeats.get(row)).flat_map(|it| it.cells);
         let differs = |(id, old): (_, ValueRef)| {
             outcome.cell(id).is_some_and(|it| it.value != old.to_value())
         };
-        (slot.is_new || found.any(differs)).then(|| insert.knew_until())
+        (self.only_gives_way || slot.is_new || found.any(differs)).then(|| insert.knew_until())
     }
 
     /// Shows it some effects of a transaction. Showing them twice does no harm.
@@ -254,6 +261,9 @@ impl Undoing {
                 if !self.entry.source.held.covers(stamp) {
                     self.earliest_rival = self.earliest_rival.min(stamp.time);
                 }
+            } else if self.undone_follow_ups.contains_key(&stamp) {
+                let last = self.settled.entry(row).or_default();
+                *last = stamp.max(*last);
             } else if effect.op == Op::Insert && stamp < self.entry.stamp {
                 let born = self.births.entry(row).or_default();
                 *born = stamp.max(*born);
@@ -273,8 +283,9 @@ impl Undoing {
             readers.with(|conn| {
                 let mut tables = judge::Tables::new(conn);
                 for (row, mut change) in changes.drain(..) {
-                    let (rivals, held) =
-                        (self.rivals.get(&row).unwrap_or(&none), &self.entry.source.held);
+                    let rivals = self.rivals.get(&row).unwrap_or(&none);
+                    let settled = self.settled.get(&row).map(|by| &self.undone_follow_ups[by]);
+                    let held = settled.unwrap_or(&self.entry.source.held);
                     let (mut outcome, now) = (rivals.outcome(held), tables.read(&change)?);
                     change.complete(&mut outcome, &mut tables)?;
                     let has_raced = |other| !held.covers(other);

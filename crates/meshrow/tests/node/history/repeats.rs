@@ -181,3 +181,104 @@ fn known_issue_that_an_undo_too_large_for_the_history_cannot_put_edits_back() {
     let value = node.rows("SELECT value FROM items WHERE id = 1");
     assert_eq!(value, json!([["edited"]]), "the edit stays overwritten");
 }
+
+#[test]
+fn a_repeat_does_not_write_an_insert_that_lost_to_a_delete() {
+    let fleet = TestFleet::up(3, 1);
+    let node = fleet.n(0);
+    fleet.converge();
+    fleet.partition("n1").unwrap();
+    node.write("INSERT INTO items VALUES (1, 'first'), (2, 'first'), (3, 'first')").ok();
+    node.write("DELETE FROM items").ok();
+    node.write("INSERT INTO items VALUES (1, 'winner'), (3, 'winner')").ok();
+    fleet.n(1).write("INSERT INTO items VALUES (1, 'skipped'), (2, 'skipped'), (3, 'bad')").ok();
+    let bad = json!(["UPDATE items SET value = 'bad'", "INSERT INTO items VALUES (2, 'bad')"]);
+    let token = stamp(node.post("/v1/transactions", bad));
+    undo(&node, &token).ok();
+    fleet.heal().unwrap();
+    repeat(&node, &token, 0);
+    assert_eq!(node.rows("SELECT * FROM items"), json!([[1, "winner"], [3, "winner"]]));
+}
+
+#[test]
+fn a_repeat_does_not_redo_a_follow_up_that_was_undone_but_puts_back_newer_edits() {
+    let fleet = TestFleet::up(3, 1);
+    let node = fleet.n(0);
+    node.write("INSERT INTO items VALUES (1, 'old'), (2, 'old'), (3, 'old')").ok();
+    let bad = json!(["UPDATE items SET value = 'bad'", "INSERT INTO items VALUES (4, 'bad')"]);
+    let token = stamp(node.post("/v1/transactions", bad));
+    fleet.converge();
+    fleet.partition("n0").unwrap();
+    let first = fleet.n(1).write("UPDATE items SET value = 'first' WHERE id <> 3").token();
+    fleet.n(2).rows_after(&first, "SELECT 1");
+    fleet.kill("n1").unwrap();
+    fleet.n(2).write("UPDATE items SET value = 'second' WHERE id IN (2, 3)").ok();
+    fleet.kill("n2").and_then(|_| fleet.heal()).unwrap();
+    undo(&node, &token).ok();
+    fleet.start("n1").unwrap();
+    repeat(&node, &token, 1);
+    assert_eq!(node.rows("SELECT id FROM items WHERE value = 'first'"), json!([[1], [2], [4]]));
+    let latest = history(&node, "limit=1");
+    undo(&node, latest["transactions"][0]["token"].as_str().unwrap()).ok();
+    fleet.start("n2").unwrap();
+    repeat(&node, &token, 0);
+    assert_eq!(node.rows("SELECT * FROM items"), json!([[1, "old"], [2, "second"], [3, "second"]]));
+}
+
+/// Each undo first waits some seconds for the member that is down, so the others queue.
+#[test]
+fn undos_that_wait_their_turn_are_refused_together_once_their_origin_is_silent() {
+    let fleet = TestFleet::up(3, 1);
+    let (origin, node) = (fleet.n(0), &fleet.n(1));
+    let tokens = [0, 1, 2, 3, 4]
+        .map(|id| stamp(origin.write(&format!("INSERT INTO items VALUES ({id}, 0)"))));
+    fleet.converge();
+    fleet.kill("n2").unwrap();
+    let replies = std::thread::scope(|scope| {
+        let asking = tokens.map(|token| scope.spawn(move || undo(node, &token).body));
+        eventually("the first is undone", || {
+            node.rows("SELECT count(*) FROM items") != json!([[5]])
+        });
+        fleet.kill("n0").unwrap();
+        asking.map(|it| it.join().unwrap())
+    });
+    let count = |code| replies.iter().filter(|it| it.contains(code)).count();
+    assert!(count("unknown_outcome") <= 1 && count("not_ready") > 0, "{replies:?}");
+}
+
+#[test]
+#[should_panic(expected = "the row stays revived")]
+fn known_issue_that_a_repeat_keeps_a_deleted_row_that_another_absent_member_updated_later() {
+    let fleet = TestFleet::up(3, 1);
+    let node = fleet.n(0);
+    node.write("INSERT INTO items VALUES (1, 'old')").ok();
+    fleet.converge();
+    fleet.partition("n2").and_then(|_| fleet.partition("n1")).unwrap();
+    fleet.n(1).write("DELETE FROM items").ok();
+    let token = stamp(node.write("DELETE FROM items"));
+    undo(&node, &token).ok();
+    fleet.n(2).write("UPDATE items SET value = 'edited'").ok();
+    fleet.heal().unwrap();
+    fleet.converge();
+    repeat(&node, &token, 0);
+    assert_eq!(node.rows("SELECT * FROM items"), json!([]), "the row stays revived");
+}
+
+#[test]
+#[should_panic(expected = "the edit stays overwritten")]
+fn known_issue_that_a_repeat_forgets_what_its_undo_ignored() {
+    let fleet = TestFleet::up(3, 1);
+    let node = fleet.n(0);
+    node.write("INSERT INTO items VALUES (1, 'old')").ok();
+    let first = stamp(node.write("UPDATE items SET value = 'bad'"));
+    fleet.converge();
+    fleet.partition("n1").unwrap();
+    fleet.n(1).write("UPDATE items SET value = 'edited'").ok();
+    let second = stamp(node.write("UPDATE items SET value = 'bad'"));
+    undo(&node, &format!("{first}?ignore={second}")).ok();
+    assert_eq!(node.rows("SELECT value FROM items"), json!([["old"]]));
+    fleet.heal().unwrap();
+    repeat(&node, &first, 0);
+    let value = node.rows("SELECT value FROM items");
+    assert_eq!(value, json!([["edited"]]), "the edit stays overwritten");
+}

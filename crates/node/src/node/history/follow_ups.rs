@@ -107,7 +107,7 @@ impl Node {
             // The last link that wrote a cell answers for it, so only later links are rivals.
             let mut cancelled = cancelled.to_vec();
             cancelled.extend(links[..checked].iter().map(|it| it.stamp));
-            let undoing = self.recall(link, cancelled).await?;
+            let undoing = self.recall(link, links[checked + 1..].to_vec(), cancelled).await?;
             let (undoing, unknown, held) = self.find_rivals(undoing, &survey).await?;
             if !unknown.is_empty() {
                 return Err(ApiError::new(Code::Conflict, survey.explain(&unknown)));
@@ -141,6 +141,7 @@ impl Node {
     async fn recall(
         &self,
         Link { stamp, undoes }: Link,
+        later: Vec<Link>,
         cancelled: Vec<HlcTimestamp>,
     ) -> Result<Undoing, ApiError> {
         let disk = self.0.disk.clone();
@@ -149,7 +150,13 @@ impl Node {
             let entry = disk.history().find(stamp, disk.now()).ok_or_else(lost)?;
             let held = disk.history().unfinished_undo(undoes).ok_or_else(lost)?;
             let undone = || disk.history().find(undoes, disk.now()).map(|it| it.rows);
-            Undoing::giving_way(entry, schema.clone(), (held, &cancelled), undone)
+            let mut undoing =
+                Undoing::giving_way(entry, schema.clone(), (held, &cancelled), undone)?;
+            for link in later.iter().filter(|it| cancelled.contains(&it.stamp)) {
+                let held = disk.history().unfinished_undo(link.undoes).ok_or_else(lost)?;
+                undoing.undone_follow_ups.insert(link.stamp, held);
+            }
+            Ok(undoing)
         })
         .await
     }

@@ -31,7 +31,7 @@ pub(super) struct Turns {
     searching: Arc<Semaphore>,
     undoing: Mutex<()>,
     /// For asking each member to undo.
-    asking: Mutex<HashMap<MemberId, Arc<Mutex<()>>>>,
+    asking: Mutex<HashMap<MemberId, Arc<Mutex<undo::LastSilence>>>>,
 }
 
 impl Default for Turns {

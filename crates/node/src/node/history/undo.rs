@@ -2,6 +2,7 @@
 
 use std::fmt::Display;
 use std::sync::Arc;
+use std::time::Instant;
 
 use futures_util::StreamExt;
 use meshrow_api::words::some_of;
@@ -32,6 +33,9 @@ pub struct UndoOptions {
     /// How many of the rows that are left alone to pass over in the list.
     pub skip: u64,
 }
+
+/// When a member last failed to answer an undo, and why.
+pub(super) type LastSilence = Option<(Instant, String)>;
 
 pub(super) fn rows(tables: &[TableChanges]) -> u64 {
     tables.iter().map(TableChanges::rows).sum()
@@ -108,12 +112,21 @@ impl Node {
         caller: &Caller,
     ) -> Result<Result<String, Failure>, ApiError> {
         let queue = self.0.history.asking.lock().await.entry(holder.id).or_default().clone();
-        let (turn, node) = (queue.lock_owned().await, self.clone());
+        let queued = Instant::now();
+        let (mut turn, node) = (queue.lock_owned().await, self.clone());
         caller.check_current()?;
+        if let Some((_, why)) = turn.as_ref().filter(|it| it.0 > queued) {
+            let name = &holder.name;
+            let error = format!("the undo was not sent, since {name} is out of reach ({why})");
+            return Err(ApiError::new(Code::NotReady, error));
+        }
         // The holder goes on if the client leaves, so the turn must last too.
         let answer = tokio::spawn(async move {
-            let _turn = turn;
-            node.ask_holder(&holder, &question).await
+            let answer = node.ask_holder(&holder, &question).await;
+            if let Err(Failure::Unheard(why)) = &answer {
+                *turn = Some((Instant::now(), why.clone()));
+            }
+            answer
         });
         answer.await.map_err(internal)
     }

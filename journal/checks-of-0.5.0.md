@@ -58,6 +58,8 @@ After the change to starting, the simulator ran 10,120 new seeds, of which over 
 - Two failed inside the fault model. 72011057 was the simulator's own bug, and is fixed. In 7072000273 votes are recovered too slowly, with or without the change. That is open.
 - Of 2,107 beyond the model, nine failed. In six the new check demanded an image's branch, so we narrowed it, after tracing two of them. One fails without the change too, one has a trusted clone, and 5072000123 is not traced.
 
+A further 1,000 ran on a7f59e88, and one failed inside the model. In 5081000185 a booted node answers without a write that most voters held at its boot. That is open, and not traced.
+
 The test against plain SQLite passed 1,000 new seeds.
 
 ## What the fixes cost

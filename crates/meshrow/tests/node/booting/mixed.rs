@@ -113,18 +113,19 @@ fn known_issue_a_booted_voter_waits_if_the_rest_of_a_bare_majority_is_proven_and
 #[test]
 #[ignore = "needs the fourth release's program"]
 fn an_image_waits_beside_a_stale_upgraded_peer_that_restarts() {
-    boot_an_image_beside(BINARY);
+    boot_an_image_beside(BINARY, 20);
 }
 
 #[test]
 #[ignore = "needs the fourth release's program"]
 #[should_panic(expected = "it shows a deleted row")]
 fn known_issue_an_image_shows_old_rows_beside_a_stale_peer_that_restarts_and_is_not_upgraded() {
-    boot_an_image_beside(&fourth());
+    boot_an_image_beside(&fourth(), 80);
 }
 
-/// The only peer in reach has missed the delete, and restarts with `program`.
-fn boot_an_image_beside(program: &str) {
+/// The only peer in reach has missed the delete, and restarts with `program`. The image must then
+/// wait for `watched` seconds.
+fn boot_an_image_beside(program: &str, watched: u64) {
     let mixed = Mixed::up(3);
     mixed.fleet.kill("n2").unwrap();
     mixed.launch(2, BINARY).await_health();
@@ -133,9 +134,9 @@ fn boot_an_image_beside(program: &str) {
         mixed.nodes[0].rows_after(&node.write("DELETE FROM items").token(), "SELECT 1");
     });
     mixed.fleet.kill("n0").unwrap();
-    for (index, program) in [(2, BINARY), (1, program)] {
+    for (index, program, seconds) in [(2, BINARY, 8), (1, program, watched)] {
         mixed.launch(index, program);
-        assert!(!serves_within(&mixed.nodes[2], 8), "it shows a deleted row");
+        assert!(!serves_within(&mixed.nodes[2], seconds), "it shows a deleted row");
     }
     mixed.launch(0, &fourth());
     mixed.nodes[2].await_health();

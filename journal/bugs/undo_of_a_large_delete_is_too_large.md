@@ -6,8 +6,10 @@
 
 **Cause.** A delete sends only keys, so it can replace more than one transaction may write. History keeps up to 512 MiB of old values, and only the writer checked the size.
 
-**Fix.** The plan measures its effects, and both the preview and the undo refuse one of over 256 MiB with the reason.
+**Fix.** From format 5 on, peers take all that a log's record can hold. So an undo may write 956 MiB, still as one transaction, and history keeps no more old values than that for one.
 
-**Not fixed.** Such a delete still cannot be undone. An undo is one transaction, and peers take none of over 320 MiB. `history` lists it as `undoable`, which says only that its old values were kept.
+The plan measures its effects, and the preview refuses what the undo would. That leaves an undo of over 256 MiB while a member still runs 0.4.0, and one that the defaults of later columns take past 956 MiB.
 
-**Test.** `an_undo_that_would_not_fit_in_a_transaction_is_refused_by_its_preview`. `known_issue_that_a_delete_of_over_256_mib_cannot_be_undone_though_its_old_values_are_kept` is expected to fail.
+**An earlier attempt** only had the preview refuse it.
+
+**Tests.** `a_delete_of_over_256_mib_is_undone_by_one_transaction_that_peers_take` and `an_undo_that_would_not_fit_in_a_transaction_is_refused_by_its_preview`.

@@ -1,13 +1,13 @@
-# An undo that is too large for the history cannot put edits back
-
-**Open.**
+# An undo that was too large for the history could not put edits back
 
 **Found by** reading. The test below then showed it.
 
-**How it shows.** With `--history-mb 1`, a row is deleted, a column with a default of 600 KB is added, and a cut-off member inserts the row again. The undo overwrites that, and gets `unknown_outcome`. A repeat succeeds, with a note that edits may have been overwritten, and does not put them back. With `--history-mb 64` it does.
+**How it showed.** With `--history-mb 1`, a row was deleted, a column with a default of 600 KB was added, and a cut-off member inserted the row again. The undo overwrote that, and no repeat put it back.
 
-**Cause.** The history keeps no entry whose effects alone fill half of its room. The check for overwritten edits reads the undo's effects from that entry.
+**Cause.** The history kept no entry whose effects alone filled half of its room. The check for overwritten edits reads the undo's effects from that entry. A smaller entry could push out the transaction that it undid, and a full queue could drop any.
 
-**Fix.** None has been tried. Keeping the entry could push out the transaction that it undoes, which a repeat needs too. Such an undo could instead be refused before it is written, or its effects could be kept beside its note.
+**Fix.** An undo's entry is always kept. Until the undo is finished, a large one has a file of its own, which does not count against the room. Afterwards it counts, or goes if it would push out most others. An undo is refused beforehand if the disk has no room for that file.
 
-**Test.** `known_issue_that_an_undo_too_large_for_the_history_cannot_put_edits_back`.
+**Cost.** `history/` can exceed `--history-mb` by the size of the unfinished undos.
+
+**Test.** `an_undo_too_large_for_the_history_puts_edits_back`.

@@ -2,6 +2,8 @@
 
 use std::time::Duration;
 
+use crate::undo::MAX_UNDO_BYTES;
+
 /// How much history a node keeps. It keeps none if either is zero.
 #[derive(Clone, Copy, Debug)]
 pub struct Bounds {
@@ -16,8 +18,9 @@ impl Default for Bounds {
 }
 
 impl Bounds {
-    /// The most bytes of old values that are worth capturing for one transaction.
+    /// The most bytes of old values that are worth capturing for one transaction. No undo could
+    /// write more again.
     pub fn before_bytes(&self) -> usize {
-        if self.age.is_zero() { 0 } else { (self.bytes / 2).min(2 << 30) as usize }
+        if self.age.is_zero() { 0 } else { (self.bytes / 2).min(MAX_UNDO_BYTES as u64) as usize }
     }
 }

@@ -8,9 +8,13 @@
 //!   cell, then a zero. A cell is its column's id plus one, its length times four plus its kind
 //!   (integer, real, text, blob), and its bytes. These numbers are LEB128, and a real of no bytes
 //!   is NULL.
+//! - `history/NUMBER-STAMP.history`: The same, with only a large undo of that stamp, until it is
+//!   finished.
 //! - `history/runs`: A CRC-32, and then in postcard each origin that has run here, with the times
-//!   of its last write and its last transaction.
+//!   of its last write and its last transaction. Then what the node held for each unfinished undo,
+//!   and, since 0.5.0, what each ignored.
 
+use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::io::{self, Write};
 use std::sync::Arc;
@@ -37,6 +41,9 @@ pub struct Entry {
     pub rows: Bytes,
     /// The values that it replaced, as [`meshrow_store::OldRows`] reads them, if they were kept.
     pub before: Option<Bytes>,
+    /// With what its source held, this covers the inserts of all rows that it updated. It is kept
+    /// since format 5.
+    pub built_on: Option<Held>,
 }
 
 /// Where a transaction came from.
@@ -66,6 +73,18 @@ impl Held {
         Self { floor, later: BTreeMap::from_iter(later).into_iter().collect() }
     }
 
+    /// An [`Entry::built_on`], for a transaction of origin `own` whose source held this much. The
+    /// rows that it updated came from these `inserts`, or from those that were `pruned`.
+    pub fn beyond(&self, own: OriginId, inserts: &[HlcTimestamp], pruned: Micros) -> Self {
+        let is_new =
+            |it: &&HlcTimestamp| it.origin != own && it.time > pruned && !self.covers(**it);
+        let mut later =
+            Vec::from_iter(inserts.iter().filter(is_new).map(|it| (it.origin, it.time)));
+        later.sort_by_key(|&(origin, time)| (origin, Reverse(time)));
+        later.dedup_by_key(|it| it.0);
+        Self { floor: if pruned > self.floor { pruned } else { 0 }, later }
+    }
+
     pub(crate) fn origins(&self) -> usize {
         self.later.len()
     }
@@ -93,8 +112,16 @@ struct Head<'a, H> {
     client: &'a str,
     /// Absent if it is that of the record before.
     held: Option<H>,
-    undoes: Option<HlcTimestamp>,
+    ties: Ties<H>,
     before_bytes: Option<usize>,
+}
+
+/// Version 0.4.0 reads the first two as an `Option`.
+#[derive(Serialize, Deserialize)]
+enum Ties<H> {
+    None,
+    Undoes(HlcTimestamp),
+    BuiltOn(H, Option<HlcTimestamp>),
 }
 
 impl Entry {
@@ -126,7 +153,10 @@ impl Encoder {
             since_previous: entry.stamp.time - entry.previous,
             client,
             held: (!is_same).then_some(&**held),
-            undoes: *undoes,
+            ties: match &entry.built_on {
+                Some(inserts) => Ties::BuiltOn(inserts, *undoes),
+                None => undoes.map_or(Ties::None, Ties::Undoes),
+            },
             before_bytes: entry.before.as_ref().map(Bytes::len),
         };
         self.head.clear();
@@ -152,12 +182,18 @@ pub(crate) fn decode(mut file: Bytes) -> impl Iterator<Item = Entry> {
         let (head, rest) = postcard::take_from_bytes::<Head<Held>>(body).ok()?;
         let (rows, before) = rest.split_at(rest.len().checked_sub(head.before_bytes.unwrap_or(0))?);
         head.held.into_iter().for_each(|new| held = Arc::new(new));
+        let (built_on, undoes) = match head.ties {
+            Ties::None => (None, None),
+            Ties::Undoes(target) => (None, Some(target)),
+            Ties::BuiltOn(inserts, undoes) => (Some(inserts), undoes),
+        };
         let entry = Entry {
             stamp: head.stamp,
             previous: head.stamp.time.checked_sub(head.since_previous)?,
-            source: Source { client: head.client.into(), held: held.clone(), undoes: head.undoes },
+            source: Source { client: head.client.into(), held: held.clone(), undoes },
             rows: file.slice_ref(rows),
             before: head.before_bytes.map(|_| file.slice_ref(before)),
+            built_on,
         };
         file = file.slice(end..);
         Some(entry)

@@ -1,4 +1,7 @@
 //! The folder of numbered files that hold the entries, oldest first.
+//!
+//! An undo cannot be finished without its own entry and that of the transaction which it undoes. So
+//! until it is finished, a large one has a file of its own, which does not count against the room.
 
 use std::collections::VecDeque;
 use std::fs::{self, DirBuilder, File};
@@ -7,6 +10,7 @@ use std::os::unix::fs::{DirBuilderExt, MetadataExt};
 use std::path::{Path, PathBuf};
 use std::time::{Instant, SystemTime};
 
+use meshrow_core::ids::HlcTimestamp;
 use meshrow_store::budget::free_disk;
 
 use crate::entry::{self, Encoder};
@@ -24,6 +28,8 @@ struct Segment {
     number: u64,
     bytes: u64,
     changed: SystemTime,
+    /// If it has only an unfinished undo, what that undoes.
+    undoes: Option<HlcTimestamp>,
 }
 
 /// The last segment, while it takes entries.
@@ -43,8 +49,20 @@ pub(crate) struct Files {
     unsynced: Vec<File>,
 }
 
-fn path(dir: &Path, number: u64) -> PathBuf {
-    dir.join(format!("{number:016x}.history"))
+impl Segment {
+    fn path(&self, dir: &Path) -> PathBuf {
+        let undoes = self.undoes.map(|stamp| format!("-{stamp}")).unwrap_or_default();
+        dir.join(format!("{:016x}{undoes}.history", self.number))
+    }
+
+    fn remove(&self, dir: &Path) -> io::Result<()> {
+        unless_missing(fs::remove_file(self.path(dir)))
+    }
+}
+
+/// An operator may remove the files at any time.
+fn unless_missing(outcome: io::Result<()>) -> io::Result<()> {
+    outcome.or_else(|it| if it.kind() == io::ErrorKind::NotFound { Ok(()) } else { Err(it) })
 }
 
 /// It holds deleted values, which readers of the node's group have no claim to.
@@ -56,8 +74,8 @@ pub(crate) fn create_folder(dir: &Path) -> io::Result<()> {
 }
 
 /// A segment's entries. One that cannot be read has none, which shows as a gap.
-pub(crate) fn read(dir: &Path, number: u64) -> Vec<Entry> {
-    let bytes = File::open(path(dir, number)).and_then(|file| match file.metadata()?.len() {
+pub(crate) fn read(file: io::Result<File>) -> Vec<Entry> {
+    let bytes = file.and_then(|file| match file.metadata()?.len() {
         len if len > 2 * SEGMENT_BYTES => meshrow_log::map(&file, 0, len as usize),
         len => {
             let mut bytes = Vec::with_capacity(len as usize);
@@ -71,9 +89,14 @@ impl Files {
     pub fn open(dir: PathBuf, bounds: Bounds) -> Self {
         let describe = |file: fs::DirEntry| {
             let name = file.file_name();
-            let number = u64::from_str_radix(name.to_str()?.strip_suffix(".history")?, 16).ok()?;
+            let name = name.to_str()?.strip_suffix(".history")?;
+            let (number, undoes) = match name.split_once('-') {
+                Some((number, stamp)) => (number, Some(stamp.parse().ok()?)),
+                None => (name, None),
+            };
+            let number = u64::from_str_radix(number, 16).ok()?;
             let facts = file.metadata().ok()?;
-            Some(Segment { number, bytes: facts.len(), changed: facts.modified().ok()? })
+            Some(Segment { number, bytes: facts.len(), changed: facts.modified().ok()?, undoes })
         };
         let found = dir.read_dir().into_iter().flatten().flatten();
         let mut segments = Vec::from_iter(found.filter_map(describe));
@@ -97,15 +120,28 @@ impl Files {
         self.segments.is_empty()
     }
 
+    pub fn open_to_read(&self, number: u64) -> io::Result<File> {
+        let at = self.segments.binary_search_by_key(&number, |it| it.number);
+        File::open(self.segments[at.or(Err(io::ErrorKind::NotFound))?].path(&self.dir))
+    }
+
+    /// What counts against the room.
     fn bytes(&self) -> u64 {
-        self.segments.iter().map(|it| it.bytes).sum()
+        self.segments.iter().filter(|it| it.undoes.is_none()).map(|it| it.bytes).sum()
+    }
+
+    fn free_disk(&self) -> u64 {
+        free_disk(if self.is_empty() { self.dir.parent().unwrap_or(&self.dir) } else { &self.dir })
+    }
+
+    /// The log and the tables each take as much again.
+    pub fn can_keep_undo(&self, bytes: u64) -> bool {
+        bytes <= self.room() / 2 || self.free_disk() >= 3 * bytes + SPARED_BYTES
     }
 
     /// The most that the files may take now.
     fn room(&self) -> u64 {
-        let place =
-            if self.is_empty() { self.dir.parent().unwrap_or(&self.dir) } else { &self.dir };
-        let left = free_disk(place).saturating_add(self.bytes());
+        let left = self.free_disk().saturating_add(self.segments.iter().map(|it| it.bytes).sum());
         self.bounds.bytes.min(left.saturating_sub(SPARED_BYTES) / ROOM_DIVISOR)
     }
 
@@ -125,46 +161,44 @@ impl Files {
             self.finish()?;
         }
         let (room, now) = (self.room(), SystemTime::now());
-        let mut bytes = self.bytes();
+        let (mut bytes, full) = (self.bytes(), SEGMENT_BYTES.min(room / u64::from(SEGMENTS)));
         for entry in entries {
             // One transaction must not push out all others.
             if entry.size() as u64 > room / 2 {
                 entry.before = None;
             }
             let size = entry.size() as u64;
-            if size > room / 2 {
+            let apart = entry.source.undoes.filter(|_| size >= full);
+            if apart.is_some() {
+                self.finish()?;
+            } else if size > room / 2 {
                 continue;
-            }
-            if bytes + size > room {
+            } else if bytes + size > room {
                 self.remove_oldest(|files, _| files.bytes() + size > room)?;
                 bytes = self.bytes();
             }
             let open = match self.open {
                 Some(ref mut open) => open,
-                None => self.begin()?,
+                None => self.begin(apart)?,
             };
             let written = open.encoder.write(entry, &mut open.out)? as u64;
             let last = self.segments.back_mut().expect("an open segment is listed");
-            (last.bytes, last.changed, bytes) = (last.bytes + written, now, bytes + written);
-            if last.bytes >= SEGMENT_BYTES.min(room / u64::from(SEGMENTS)) {
+            (last.bytes, last.changed) = (last.bytes + written, now);
+            bytes += if apart.is_some() { 0 } else { written };
+            if last.bytes >= full || apart.is_some() {
                 self.finish()?;
             }
         }
         self.open.iter_mut().try_for_each(|it| it.out.flush())
     }
 
-    fn begin(&mut self) -> io::Result<&mut Open> {
+    fn begin(&mut self, undoes: Option<HlcTimestamp>) -> io::Result<&mut Open> {
         create_folder(&self.dir)?;
         self.last_number += 1;
-        let out = BufWriter::with_capacity(
-            64 << 10,
-            File::create_new(path(&self.dir, self.last_number))?,
-        );
-        self.segments.push_back(Segment {
-            number: self.last_number,
-            bytes: 0,
-            changed: SystemTime::now(),
-        });
+        let segment =
+            Segment { number: self.last_number, bytes: 0, changed: SystemTime::now(), undoes };
+        let out = BufWriter::with_capacity(64 << 10, File::create_new(segment.path(&self.dir))?);
+        self.segments.push_back(segment);
         Ok(self.open.insert(Open { out, encoder: Encoder::default(), since: Instant::now() }))
     }
 
@@ -185,11 +219,29 @@ impl Files {
         meshrow_log::sync_dir(&self.dir)
     }
 
+    /// Makes the undos that are finished count like other entries. One that would push out most
+    /// others goes instead. `is_finished` is given what each undoes.
+    pub fn release(&mut self, is_finished: impl Fn(HlcTimestamp) -> bool) -> io::Result<()> {
+        let is_due = |it: &Segment| it.undoes.is_some_and(&is_finished);
+        while let Some(at) = self.segments.iter().position(is_due) {
+            let (undo, room) = (&self.segments[at], self.room());
+            if undo.bytes > room / 2 && self.bytes() + undo.bytes > room {
+                undo.remove(&self.dir)?;
+                self.segments.remove(at);
+            } else {
+                let plain = Segment { undoes: None, ..*undo };
+                unless_missing(fs::rename(undo.path(&self.dir), plain.path(&self.dir)))?;
+                self.segments[at] = plain;
+            }
+        }
+        Ok(())
+    }
+
     /// Removes what is past the bounds.
     pub fn trim(&mut self) -> io::Result<()> {
         let (room, age) = (self.room(), self.bounds.age);
         let is_old = |it: &Segment| it.changed.elapsed().is_ok_and(|elapsed| elapsed > age);
-        self.remove_oldest(|files, oldest| files.bytes() > room || is_old(oldest))
+        self.remove_oldest(|files, oldest| files.bytes() > room || room == 0 || is_old(oldest))
     }
 
     /// Removes all entries for good, and gives their size.
@@ -205,10 +257,8 @@ impl Files {
 
     fn remove_oldest(&mut self, must_go: impl Fn(&Self, &Segment) -> bool) -> io::Result<()> {
         while let Some(oldest) = self.segments.front().filter(|it| must_go(self, it)) {
-            match fs::remove_file(path(&self.dir, oldest.number)) {
-                Err(error) if error.kind() != io::ErrorKind::NotFound => return Err(error),
-                _ => self.segments.pop_front(),
-            };
+            oldest.remove(&self.dir)?;
+            self.segments.pop_front();
             self.open.take_if(|_| self.segments.is_empty());
         }
         Ok(())

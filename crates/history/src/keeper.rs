@@ -22,10 +22,10 @@ use parking_lot::{Condvar, Mutex};
 use crate::files::{self, Files};
 use crate::runs::Runs;
 use crate::tally::Tally;
-use crate::{Bounds, Entry, Held};
+use crate::{Bounds, Entry, Held, Unfinished};
 
 const RUNS: &str = "runs";
-/// Entries are dropped while this much memory waits for the disk.
+/// Entries, but for those of undos, are dropped while this much memory waits for the disk.
 const MAX_QUEUED_BYTES: usize = 32 << 20;
 /// Of a longer entry, only this much is in memory.
 const SPOOLED_BYTES: usize = 2 << 20;
@@ -77,7 +77,7 @@ impl History {
     pub fn open(dir: PathBuf, bounds: Bounds) -> Arc<Self> {
         let runs = std::fs::read(dir.join(RUNS)).ok().and_then(|file| {
             let (sum, body) = file.split_first_chunk()?;
-            postcard::from_bytes(body).ok().filter(|_| crc32fast::hash(body).to_le_bytes() == *sum)
+            Runs::decode(body).ok().filter(|_| crc32fast::hash(body).to_le_bytes() == *sum)
         });
         Arc::new(Self {
             files: Mutex::new(Files::open(dir.clone(), bounds)),
@@ -159,21 +159,25 @@ impl History {
             .unwrap_or_else(|error| complain(&error));
     }
 
-    /// What the node held when it planned an undo of `target`, if that undo may have overwritten
-    /// writes that it has yet to put back.
-    pub fn unfinished_undo(&self, target: HlcTimestamp) -> Option<Held> {
-        self.runs.lock().unfinished_undos.get(&target).cloned()
+    /// The note of the undo of `target`, if that is unfinished.
+    pub fn unfinished_undo(&self, target: HlcTimestamp) -> Option<Unfinished> {
+        self.runs.lock().unfinished_undo(target)
     }
 
     /// Sets that, or clears it. This blocks.
     pub fn set_unfinished_undo(
         &self,
         target: HlcTimestamp,
-        held: Option<Held>,
+        note: Option<Unfinished>,
         now: Micros,
     ) -> io::Result<()> {
-        self.runs.lock().set_unfinished_undo(target, held, self.expired_until(now));
+        self.runs.lock().set_unfinished_undo(target, note, self.expired_until(now));
         self.save_runs()
+    }
+
+    /// Whether the disk has room for the entry of an undo whose effects take this many bytes.
+    pub fn can_keep_undo(&self, bytes: usize) -> bool {
+        self.files.lock().can_keep_undo(bytes as u64)
     }
 
     fn enqueue(&self, mut entries: Vec<Entry>) {
@@ -181,7 +185,7 @@ impl History {
             return;
         }
         let mut queue = self.queue.lock();
-        if queue.bytes < MAX_QUEUED_BYTES {
+        if queue.bytes < MAX_QUEUED_BYTES || entries.iter().any(|it| it.source.undoes.is_some()) {
             queue.bytes += entries.iter().map(|it| it.size().min(SPOOLED_BYTES)).sum::<usize>();
             queue.entries.append(&mut entries);
         }
@@ -208,7 +212,8 @@ impl History {
 
     /// A segment's entries that have not expired.
     pub(crate) fn read(&self, segment: u64, now: Micros) -> Vec<Entry> {
-        let mut entries = files::read(&self.dir, segment);
+        let file = self.files.lock().open_to_read(segment);
+        let mut entries = files::read(file);
         entries.retain(|entry| entry.stamp.time > self.expired_until(now));
         entries
     }
@@ -259,7 +264,7 @@ impl History {
 
     fn save_runs(&self) -> io::Result<()> {
         let _turn = self.saving_runs.lock();
-        let body = postcard::to_stdvec(&*self.runs.lock()).map_err(io::Error::other)?;
+        let body = self.runs.lock().encode().map_err(io::Error::other)?;
         files::create_folder(&self.dir)?;
         let file = [&crc32fast::hash(&body).to_le_bytes()[..], &body].concat();
         meshrow_log::replace_file(&self.dir.join(RUNS), &file)
@@ -268,7 +273,8 @@ impl History {
     /// Removes what is past the bounds, or what the disk has no room for, and syncs the rest.
     pub fn tend(&self) -> io::Result<()> {
         let mut files = self.files.lock();
-        let (trimmed, unsynced) = (files.trim(), files.take_unsynced());
+        let released = files.release(|it| !self.runs.lock().unfinished_undos.contains_key(&it));
+        let (trimmed, unsynced) = (files.trim().and(released), files.take_unsynced());
         drop(files);
         unsynced.iter().try_for_each(std::fs::File::sync_data).and(trimmed)
     }

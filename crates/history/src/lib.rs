@@ -23,6 +23,7 @@ pub use bounds::Bounds;
 pub use entry::{Entry, Held, Source};
 pub use keeper::History;
 pub use list::{Filter, Listed};
+pub use runs::Unfinished;
 pub use spans::{Span, Spans};
 
 /// The error for history whose bytes cannot be read or decoded.

@@ -217,7 +217,7 @@ impl History {
     }
 
     /// All entries later than `after`, and some others.
-    fn newest_first(&self, after: Micros, now: Micros) -> impl Iterator<Item = Entry> {
+    pub(crate) fn newest_first(&self, after: Micros, now: Micros) -> impl Iterator<Item = Entry> {
         // Stamps rise, but for a migration's, which has no previous write.
         let is_past = move |entry: &Entry| entry.stamp.time <= after && entry.previous > 0;
         let segments = self.segments().into_iter().rev();

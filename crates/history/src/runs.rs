@@ -17,9 +17,37 @@ pub(crate) struct Runs {
     ends: BTreeMap<OriginId, (Micros, Micros)>,
     /// By the transaction that each undoes, or by [`follow_up_to`](crate::undo::follow_up_to).
     pub unfinished_undos: BTreeMap<HlcTimestamp, Held>,
+    /// What each of those was told to ignore. It follows the rest, where 0.4.0 does not look.
+    #[serde(skip)]
+    pub ignored: BTreeMap<HlcTimestamp, Vec<HlcTimestamp>>,
+}
+
+/// The note of an undo that may have overwritten writes which it has yet to put back.
+#[derive(Clone, Debug, Default, PartialEq)]
+pub struct Unfinished {
+    /// What the node held when it planned the undo.
+    pub held: Held,
+    /// The transactions that it was told to ignore.
+    pub ignored: Vec<HlcTimestamp>,
 }
 
 impl Runs {
+    pub fn decode(bytes: &[u8]) -> postcard::Result<Self> {
+        match postcard::take_from_bytes(bytes)? {
+            (runs, []) => Ok(runs),
+            (runs, rest) => Ok(Self { ignored: postcard::from_bytes(rest)?, ..runs }),
+        }
+    }
+
+    pub fn encode(&self) -> postcard::Result<Vec<u8>> {
+        postcard::to_stdvec(&(self, &self.ignored))
+    }
+
+    pub fn unfinished_undo(&self, target: HlcTimestamp) -> Option<Unfinished> {
+        let held = self.unfinished_undos.get(&target)?.clone();
+        Some(Unfinished { held, ignored: self.ignored.get(&target).cloned().unwrap_or_default() })
+    }
+
     /// Those that a fleet state knows, as `member` begins to run as `origin`.
     pub fn begin(&mut self, member: MemberId, origin: OriginId, fleet_state: &FleetState) {
         let is_known = |id: &OriginId| fleet_state.is_empty() || fleet_state.version(*id) > 0;
@@ -37,11 +65,15 @@ impl Runs {
     pub fn set_unfinished_undo(
         &mut self,
         target: HlcTimestamp,
-        held: Option<Held>,
+        note: Option<Unfinished>,
         expired: Micros,
     ) {
         self.unfinished_undos.retain(|it, _| *it != target && it.time > expired);
-        self.unfinished_undos.extend(held.map(|held| (target, held)));
+        self.ignored.retain(|it, _| self.unfinished_undos.contains_key(it));
+        if let Some(Unfinished { held, ignored }) = note {
+            self.unfinished_undos.insert(target, held);
+            self.ignored.insert(target, ignored);
+        }
     }
 
     pub fn origins(&self) -> Vec<OriginId> {
@@ -61,9 +93,24 @@ mod tests {
     #[test]
     fn the_note_of_an_unfinished_undo_stays_until_its_transaction_expires() {
         let (mut runs, at) = (Runs::default(), |time| HlcTimestamp { origin: OriginId(1), time });
-        (1..=1000).for_each(|time| runs.set_unfinished_undo(at(time), Some(Held::default()), 0));
+        (1..=1000)
+            .for_each(|time| runs.set_unfinished_undo(at(time), Some(Unfinished::default()), 0));
         assert_eq!(runs.unfinished_undos.len(), 1000);
         runs.set_unfinished_undo(at(1000), None, 998);
         assert_eq!(Vec::from_iter(runs.unfinished_undos.into_keys()), [at(999)]);
+    }
+
+    #[test]
+    fn this_release_and_the_fourth_read_each_others_notes() {
+        type Fourth = (BTreeMap<OriginId, (Micros, Micros)>, BTreeMap<HlcTimestamp, Held>);
+        let at = |time| HlcTimestamp { origin: OriginId(1), time };
+        let fourth: Fourth = ([(OriginId(1), (2, 3))].into(), [(at(1), Held::default())].into());
+        let mut runs = Runs::decode(&postcard::to_stdvec(&fourth).unwrap()).unwrap();
+        assert_eq!(runs.unfinished_undo(at(1)), Some(Unfinished::default()));
+        let note = Some(Unfinished { ignored: vec![at(2)], ..Unfinished::default() });
+        runs.set_unfinished_undo(at(1), note.clone(), 0);
+        let bytes = runs.encode().unwrap();
+        assert_eq!(Runs::decode(&bytes).unwrap().unfinished_undo(at(1)), note);
+        assert_eq!(postcard::from_bytes(&bytes), Ok(fourth));
     }
 }

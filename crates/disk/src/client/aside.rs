@@ -180,7 +180,7 @@ impl State {
             renew();
             view::open(shared).map_err(Error::Client)
         };
-        let (limits, path) = (Limits { run_time, ..shared.options.limits }, &shared.db_path);
+        let (limits, path) = (Limits { run_time, ..shared.limits_for(request) }, &shared.db_path);
         let Self { cancel, passing, .. } = self;
         let write = SlowWrite { request, limits, cancel, passing, path, open: &open };
         let Some(mut own) = own else {

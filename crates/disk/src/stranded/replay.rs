@@ -9,6 +9,7 @@ use meshrow_core::ids::{HlcTimestamp, Micros};
 use meshrow_core::rows::{self, EffectReader, EffectWriter};
 use meshrow_core::txn::MAX_ROWS_BYTES;
 use meshrow_history::Held;
+use meshrow_history::undo::max_undo_bytes;
 use meshrow_model::{ApiError, Code, SkippedTransaction, StrandedOutcome};
 use meshrow_schema::{Catalog, Fit};
 use meshrow_store::{Database, Local, Spool};
@@ -291,7 +292,7 @@ impl Stranded<'_> {
         bases: &Bases,
     ) -> Result<Replay, ApiError> {
         let replay = self.spool(unit, fitter, bases)?;
-        if replay.rows.len() > MAX_ROWS_BYTES {
+        if replay.rows.len() > MAX_ROWS_BYTES.max(max_undo_bytes(fitter.fleet_state)) {
             let error = "the stranded transactions are whole only together, and are too large for \
                          one transaction: read them from stranded.db";
             return Err(ApiError::new(Code::TooLarge, error));

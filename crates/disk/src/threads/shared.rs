@@ -11,6 +11,7 @@ use meshrow_core::fleet_state::{Awaited, FleetState};
 use meshrow_core::ids::{HlcTimestamp, Micros, OriginId};
 use meshrow_core::timeline::Timeline;
 use meshrow_core::txn::Txn;
+use meshrow_history::undo::max_undo_bytes;
 use meshrow_history::{Held, History, Source};
 use meshrow_model::ApiError;
 use meshrow_store::Request;
@@ -139,6 +140,14 @@ impl Shared {
         let held = self.history.held(|| Held::of(&self.committed.lock().fleet_state));
         let undoes = if let Request::Script(script) = request { script.undoes } else { None };
         Source { client: request.caller().name().into(), held, undoes }
+    }
+
+    pub fn limits_for(&self, request: &Request) -> meshrow_store::Limits {
+        let mut limits = self.options.limits;
+        if matches!(request, Request::Script(script) if script.undoes.is_some()) {
+            limits.bytes = max_undo_bytes(&self.committed.lock().fleet_state);
+        }
+        limits
     }
 
     /// As [`Directory::scratch`](crate::Directory::scratch).

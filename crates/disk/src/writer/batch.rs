@@ -330,10 +330,10 @@ impl<'a> Batch<'a> {
             Ok(stamp) => stamp,
             Err(error) => return Ok(Done::Refused(ApiError::new(Code::NotReady, error))),
         };
-        let limits = self.shared.options.limits;
         db.set_causal_deletes(fleet_state.has_causal_deletes());
         let local = match work {
             Work::Client(request, timeout) => {
+                let limits = self.shared.limits_for(&request);
                 let (run_time, began) = (limits.run_time.min(timeout), Instant::now());
                 let limits = Limits { run_time, turn: Some(aside::TURN.get()), ..limits };
                 match run_own(self.room, db, |db| db.run_request(&request, stamp, &limits)) {
@@ -393,7 +393,10 @@ impl<'a> Batch<'a> {
         if changed {
             let previous = fleet_state.origins().get(&self.origin).map_or(0, |it| it.wrote.time);
             let (source, rows, before) = (terms.source.clone(), local.rows.clone(), local.before);
-            self.entries.push(Entry { stamp, previous, source, rows, before });
+            let built_on = fleet_state
+                .has_format_5()
+                .then(|| source.held.beyond(self.origin, &local.deps, db.pruned()));
+            self.entries.push(Entry { stamp, previous, source, rows, before, built_on });
             if terms.source.undoes.is_some() {
                 self.shared.history.add_ahead(std::mem::take(&mut self.entries));
             }

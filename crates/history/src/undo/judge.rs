@@ -193,19 +193,20 @@ impl<'c> Change<'c> {
 
     /// For an undo that has been written. It puts back what rivals wrote between its plan and its
     /// stamp, as if it had come first. `has_raced` tells those from the ones that its plan knew.
-    /// `revives` tells which of their updates bring back a row that it deleted.
+    /// `revives` tells which of their updates bring back a row that it deleted. A row that they
+    /// deleted `stays` if it may have been edited since it came back.
     pub fn give_way(
         &self,
         (stamp, has_raced): (HlcTimestamp, impl Fn(HlcTimestamp) -> bool),
         (rivals, revives): (&Outcome, impl Fn(HlcTimestamp) -> bool),
-        now: Option<&Cells>,
+        (now, stays): (Option<&Cells>, bool),
     ) -> Verdict {
         let event = rivals.event.map(|it| it.stamp);
         let raced = || rivals.cells.iter().filter(|it| has_raced(it.stamp));
         let is_deleted = rivals.by(Op::Delete).is_some();
         let is_edited = raced().any(|it| revives(it.stamp));
         match (&self.before, &self.after, now) {
-            (_, Some(_), Some(_)) if is_deleted && raced().all(|it| it.stamp < stamp) => {
+            (_, Some(_), Some(_)) if is_deleted && !stays => {
                 Verdict { write: Some((Op::Delete, Cells::new())), ..leave(event) }
             }
             (_, Some(_), Some(now)) => {

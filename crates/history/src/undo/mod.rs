@@ -4,6 +4,7 @@
 //! did not see. They come from this node's log, and beyond that from the members' histories. It then
 //! makes a [`Plan`], whose statements change a row only if it still has the values that were judged.
 
+mod edits;
 mod judge;
 mod plan;
 mod rivals;
@@ -21,8 +22,10 @@ use meshrow_model::{ApiError, Code};
 use meshrow_schema::{Catalog, Fit, Table};
 use meshrow_store::{Caller, OldRow, OldRows, Readers, Schema, key_bytes};
 
-use self::judge::{Cells, Change, Verdict};
-pub use self::plan::Plan;
+pub use self::edits::Edit;
+use self::judge::{Cells, Change, Left, Verdict};
+pub(crate) use self::plan::MAX_UNDO_BYTES;
+pub use self::plan::{Plan, max_undo_bytes};
 use self::rivals::Rivals;
 pub use self::search::{Found, Search, Sieve};
 use crate::{Entry, Held, Spans, unreadable};
@@ -110,6 +113,9 @@ pub struct Undoing {
     pub undone_follow_ups: HashMap<HlcTimestamp, Held>,
     /// The last of those that wrote each row.
     settled: HashMap<RowId, HlcTimestamp>,
+    /// Those of its [doubts](Self::doubts) that a member has settled: whether the update was made to
+    /// the row that the insert made.
+    pub known_edits: HashMap<Edit, bool>,
     /// What it changed that the schema no longer has.
     pub misfit: Option<String>,
 }
@@ -185,6 +191,7 @@ impl Undoing {
             births: HashMap::default(),
             undone_follow_ups: HashMap::default(),
             settled: HashMap::default(),
+            known_edits: HashMap::default(),
             misfit,
         })
     }
@@ -279,6 +286,7 @@ impl Undoing {
         let (stamp, none) = (self.entry.stamp, Rivals::default());
         let inserted = self.undone.as_ref().map(|it| self.inserted_by(it)).transpose()?;
         let is_follow_up = self.entry.source.undoes.is_some_and(|it| it == follow_up_to(it));
+        let edited = self.edited_again();
         let mut judge = |changes: &mut Vec<(RowId, Change)>| {
             readers.with(|conn| {
                 let mut tables = judge::Tables::new(conn);
@@ -298,11 +306,16 @@ impl Undoing {
                                 // An update from before the row was born was made to an earlier row.
                                 let born = self.births.get(&row).copied();
                                 let revives = |update| !is_follow_up && Some(update) > born;
-                                change.give_way(
+                                let edit = edited.get(&row).filter(|_| now.is_some());
+                                let mut verdict = change.give_way(
                                     (stamp, has_raced),
                                     (&outcome, revives),
-                                    now.as_ref(),
-                                )
+                                    (now.as_ref(), edit.is_some()),
+                                );
+                                let whole =
+                                    edit.map(|&by| Left { by: Some(by), ..Left::default() });
+                                verdict.left = whole.or(verdict.left);
+                                verdict
                             }
                             (None, false) => change.judge(stamp, &outcome, now.as_ref()),
                         };
@@ -313,6 +326,10 @@ impl Undoing {
                         let error = "the rows that it deleted were too large to keep";
                         let error = ApiError::new(Code::TokenExpired, error);
                         return Err(meshrow_store::Error::Client(error));
+                    }
+                    if self.only_gives_way && matches!(verdict.write, Some((Op::Delete, _))) {
+                        // The row goes with the updates that were made to old copies of it.
+                        change.after = now;
                     }
                     plan.add(&change, verdict)?;
                 }

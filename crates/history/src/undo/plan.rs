@@ -6,9 +6,10 @@ use std::path::Path;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use meshrow_core::ids::HlcTimestamp;
+use meshrow_core::fleet_state::FleetState;
 use meshrow_core::mapped::Watch;
 use meshrow_core::rows::{ColumnId, Effect, EffectWriter, Op, TableId, Value};
+use meshrow_core::txn::MAX_TXN_BYTES;
 use meshrow_model::{
     self as model, ApiError, Code, LeftAlone, Statement, StatementResult, TableChanges,
 };
@@ -18,10 +19,18 @@ use meshrow_store::{Caller, Input, Limits, Line, Pin, Record, Schema, Spool};
 use super::judge::{Change, Left, Verdict, by_key};
 use super::{for_each_row, row_id};
 use crate::tally::Tally;
-use crate::{shown, unreadable};
+use crate::{History, shown, unreadable};
 
 /// About the most bytes of keys and names that it lists as left alone.
 const MAX_LISTED_BYTES: usize = 1 << 20;
+/// This leaves room for the transaction's head, and for the deletes that its inserts name.
+pub(crate) const MAX_UNDO_BYTES: usize = MAX_TXN_BYTES - (68 << 20);
+
+/// The most bytes of effects in an undo. A delete sends only keys, so its undo can be far larger than
+/// a client's transaction. But 0.4.0 takes no larger one from a peer.
+pub fn max_undo_bytes(fleet_state: &FleetState) -> usize {
+    if fleet_state.has_format_5() { MAX_UNDO_BYTES } else { Limits::default().bytes }
+}
 
 /// Rows that one statement changes. Its parameters are the values to store, the key, and then the
 /// values that the row is expected to have still.
@@ -103,18 +112,19 @@ impl Plan {
         put(&mut rows.spool, &parts)
     }
 
-    /// Refuses it if it would not fit in one transaction. `stamp` is the one that it undoes.
-    pub fn check_size(&self, stamp: HlcTimestamp) -> Result<(), ApiError> {
-        let (bytes, limit) = (self.size.2, Limits::default().bytes);
-        if bytes <= limit {
+    /// Refuses it if its effects are over the `limit`, or `history` could not keep them.
+    pub fn check_size(&self, limit: usize, history: &History) -> Result<(), ApiError> {
+        let bytes = self.size.2;
+        let why = if bytes > MAX_UNDO_BYTES {
+            format!("an undo may write {} MiB. Use a backup", MAX_UNDO_BYTES >> 20)
+        } else if bytes > limit {
+            format!("earlier releases take {} MiB. First upgrade every member", limit >> 20)
+        } else if !history.can_keep_undo(bytes) {
+            "its node's disk lacks the room. First free three times that much".into()
+        } else {
             return Ok(());
-        }
-        let error = format!(
-            "{stamp} cannot be undone: that would write {} MiB, and a transaction may write {} MiB. \
-             Use a backup",
-            bytes.div_ceil(1 << 20),
-            limit >> 20
-        );
+        };
+        let error = format!("the undo would write {} MiB, and {why}", bytes.div_ceil(1 << 20));
         Err(ApiError::new(Code::TooLarge, error))
     }
 

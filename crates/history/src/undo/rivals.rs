@@ -41,6 +41,8 @@ pub(super) struct Rivals {
     /// Those that may yet win, each with the row that it inserted.
     events: Vec<(Event, Vec<Cell>)>,
     updates: Vec<Assigned>,
+    /// The latest update of each origin, even if others have replaced all that it wrote.
+    pub editors: Vec<HlcTimestamp>,
 }
 
 /// What the rivals would have made of the row, had the transaction never run.
@@ -71,6 +73,10 @@ impl Rivals {
         }
         let cells = effect.cells.iter().filter(|it| table.column_by_id(it.0).is_some()).cloned();
         if event.op == Op::Update {
+            match self.editors.iter_mut().find(|it| it.origin == stamp.origin) {
+                Some(latest) => *latest = stamp.max(*latest),
+                None => self.editors.push(stamp),
+            }
             for (column, value) in cells {
                 assign(&mut self.updates, Assigned { column, stamp, op: event.op, value });
             }

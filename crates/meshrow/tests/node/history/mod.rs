@@ -35,15 +35,18 @@ fn undo(node: &Http, token_and_params: &str) -> Reply {
 
 /// Repeats an undo until only `absent` members do not answer. A link that has just healed may
 /// still lose one question, and no other failure is expected.
-fn repeat(node: &Http, token: &str, absent: usize) {
+fn repeat(node: &Http, token: &str, absent: usize) -> Value {
+    let mut last = Value::Null;
     eventually("the members have answered", || {
         let reply = undo(node, token);
         if reply.status != 200 {
             reply.refused(500, "unknown_outcome", "has stopped answering");
             return false;
         }
-        reply.ok()["unasked"].as_array().unwrap().len() == absent
+        last = reply.ok();
+        last["unasked"].as_array().unwrap().len() == absent
     });
+    last
 }
 
 /// A command's exit status, and all that it prints.

@@ -164,22 +164,33 @@ fn a_late_update_does_not_revive_a_row_that_a_repeat_deleted_for_another_member(
 
 /// The restored row gets a long default, so the undo is far larger than the delete.
 #[test]
-#[should_panic(expected = "the edit stays overwritten")]
-fn known_issue_that_an_undo_too_large_for_the_history_cannot_put_edits_back() {
+fn an_undo_too_large_for_the_history_puts_edits_back() {
+    [600_000, 1_500_000].into_iter().for_each(undo_with_a_default_of);
+}
+
+fn undo_with_a_default_of(bytes: usize) {
     let fleet = TestFleet::up_with(3, 1, &["--history-mb=1"]);
     let node = fleet.n(0);
-    node.write("INSERT INTO items VALUES (1, 'old')").ok();
+    node.write("INSERT INTO items VALUES (1, 'old'), (2, 'old'), (3, 'old')").ok();
     let token = stamp(node.write("DELETE FROM items"));
-    let default = "x".repeat(600_000);
+    let default = "x".repeat(bytes / 3);
     node.migrate(&format!("ALTER TABLE items ADD COLUMN note DEFAULT '{default}'")).ok();
     fleet.converge();
     fleet.partition("n1").unwrap();
     fleet.n(1).write("INSERT INTO items VALUES (1, 'edited', NULL)").ok();
-    undo(&node, &token);
+    undo(&node, &token).ok();
+    fleet.kill("n0").and_then(|_| fleet.start("n0")).unwrap();
     fleet.heal().unwrap();
+    node.await_health();
     repeat(&node, &token, 0);
     let value = node.rows("SELECT value FROM items WHERE id = 1");
     assert_eq!(value, json!([["edited"]]), "the edit stays overwritten");
+    let folder = fleet.node("n0").unwrap().dir.join("history");
+    eventually("history is within its bound again", || {
+        let files = folder.read_dir().unwrap().flatten().flat_map(|it| it.metadata());
+        files.map(|it| it.len()).sum::<u64>() < 1 << 20
+    });
+    assert!(history(&node, "").to_string().contains(&token), "the undo pushed out the rest");
 }
 
 #[test]
@@ -247,8 +258,7 @@ fn undos_that_wait_their_turn_are_refused_together_once_their_origin_is_silent()
 }
 
 #[test]
-#[should_panic(expected = "the row stays revived")]
-fn known_issue_that_a_repeat_keeps_a_deleted_row_that_another_absent_member_updated_later() {
+fn a_repeat_deletes_a_row_again_whose_old_copy_another_absent_member_updated_later() {
     let fleet = TestFleet::up(3, 1);
     let node = fleet.n(0);
     node.write("INSERT INTO items VALUES (1, 'old')").ok();
@@ -265,8 +275,31 @@ fn known_issue_that_a_repeat_keeps_a_deleted_row_that_another_absent_member_upda
 }
 
 #[test]
-#[should_panic(expected = "the edit stays overwritten")]
-fn known_issue_that_a_repeat_forgets_what_its_undo_ignored() {
+fn a_repeat_keeps_and_lists_a_deleted_row_that_was_edited_after_it_came_back() {
+    let fleet = TestFleet::up(4, 1);
+    let (node, editor) = (fleet.n(0), fleet.n(3));
+    node.write("INSERT INTO items VALUES (1, 'old'), (2, 'old')").ok();
+    fleet.converge();
+    fleet.partition("n2").and_then(|_| fleet.partition("n1")).unwrap();
+    fleet.n(1).write("DELETE FROM items").ok();
+    let token = stamp(node.write("DELETE FROM items"));
+    editor.rows_after(&token, "SELECT 1");
+    std::thread::scope(|scope| {
+        scope.spawn(|| undo(&node, &token).ok());
+        // It comes too soon after the undo for history's sample of what its node held.
+        let edit = || editor.write("UPDATE items SET value = 'edited' WHERE id = 1").ok();
+        eventually("it is edited", || (0..100).any(|_| edit()["results"][0]["rows_affected"] == 1));
+    });
+    fleet.n(2).write("UPDATE items SET value = 'later'").ok();
+    fleet.heal().unwrap();
+    fleet.converge();
+    let reply = repeat(&node, &token, 0);
+    assert_eq!(node.rows("SELECT * FROM items"), json!([[1, "later"]]));
+    assert_eq!(reply["left"][0]["key"], json!([1]), "{reply}");
+}
+
+#[test]
+fn a_repeat_remembers_what_its_undo_ignored() {
     let fleet = TestFleet::up(3, 1);
     let node = fleet.n(0);
     node.write("INSERT INTO items VALUES (1, 'old')").ok();

@@ -383,30 +383,33 @@ fn a_restored_row_gets_the_defaults_that_its_twin_got_from_later_columns() {
     assert_eq!(node.rows(alike), json!([[4]]), "{}", node.rows("SELECT * FROM items"));
 }
 
-/// Deletes 270 MB of rows, and gives the status and the body of its undo's preview.
-fn preview_of_a_large_delete() -> (u16, String) {
+/// Each restored row gets a long default.
+#[test]
+fn an_undo_that_would_not_fit_in_a_transaction_is_refused_by_its_preview() {
     let fleet = TestFleet::up(1, 1);
     let node = fleet.n(0);
-    for id in 0..9 {
+    node.write(&format!("{} INSERT INTO items SELECT i, 0 FROM n", crate::harness::numbers(1700)))
+        .ok();
+    let token = stamp(node.write("DELETE FROM items"));
+    node.migrate(&format!("ALTER TABLE items ADD note DEFAULT '{}'", "x".repeat(600_000))).ok();
+    node.get(&format!("/v1/undo/{token}")).refused(413, "too_large", "may write 956 MiB");
+}
+
+/// Its undo is larger than any transaction that a client can make.
+#[test]
+fn a_delete_of_over_256_mib_is_undone_by_one_transaction_that_peers_take() {
+    let fleet = TestFleet::up(2, 1);
+    let node = fleet.n(0);
+    for id in 0..12 {
         let sql = format!("INSERT INTO items VALUES ({id}, randomblob(30000000))");
         node.write_with("timeout=120", &sql).ok();
     }
+    let sample = "SELECT id, length(value), hex(substr(value, -16)) FROM items";
+    let rows = node.rows(sample);
     let token = stamp(node.write_with("timeout=120", "DELETE FROM items"));
-    let preview = node.get(&format!("/v1/undo/{token}"));
-    (preview.status, preview.body)
-}
-
-#[test]
-fn an_undo_that_would_not_fit_in_a_transaction_is_refused_by_its_preview() {
-    let (status, body) = preview_of_a_large_delete();
-    // A small disk keeps no such history.
-    assert!(["cannot be undone", "were not kept"].iter().any(|it| body.contains(it)));
-    assert_ne!(status, 200);
-}
-
-#[test]
-#[should_panic(expected = "cannot be undone")]
-fn known_issue_that_a_delete_of_over_256_mib_cannot_be_undone_though_its_old_values_are_kept() {
-    let (status, body) = preview_of_a_large_delete();
-    assert_eq!(status, 200, "{body}");
+    node.get(&format!("/v1/undo/{token}")).ok();
+    let undone = undo(&node, &token).token();
+    assert_eq!(history(&node, "limit=1")["transactions"][0]["tables"][0]["inserted"], 12);
+    fleet.n(1).query(&format!("after={undone}&timeout=120"), "SELECT 1");
+    assert_eq!(fleet.n(1).rows_after(&undone, sample), rows);
 }

@@ -4,19 +4,23 @@
 //! writes those again, and may overwrite others in turn. Before each of these transactions, the node
 //! notes on disk what it holds. So a repeat of the undo can check them all, whatever cut it short.
 
-use meshrow_api::{ApiError, Code, Undo, words};
+use meshrow_api::{ApiError, Code, Unasked, Undo, words};
+use meshrow_core::fleet_state::FleetState;
 use meshrow_core::ids::HlcTimestamp;
-use meshrow_history::Held;
-use meshrow_history::undo::{Plan, Undoing, follow_up_to};
+use meshrow_history::Unfinished;
+use meshrow_history::undo::{Edit, Plan, Undoing, follow_up_to};
 use meshrow_store::Caller;
 
 use super::Survey;
+use super::questions::Question;
 use super::undo::{rows, stamp_in, token_of};
 use crate::Node;
 use crate::node::unblock;
 
 /// The most follow-ups that one request writes.
 const MAX_FOLLOW_UPS: usize = 8;
+/// The most edits in one question.
+const EDITS_AT_ONCE: usize = 20_000;
 
 /// An undo or a follow-up.
 #[derive(Clone, Copy)]
@@ -24,6 +28,10 @@ struct Link {
     stamp: HlcTimestamp,
     /// Its note is kept under this.
     undoes: HlcTimestamp,
+}
+
+fn stopped_answering(lost: &Unasked) -> ApiError {
+    ApiError::new(Code::NotReady, format!("{} has stopped answering ({})", lost.node, lost.reason))
 }
 
 impl Node {
@@ -66,10 +74,10 @@ impl Node {
     pub(super) async fn set_unfinished(
         &self,
         undoes: HlcTimestamp,
-        held: Option<Held>,
+        note: Option<Unfinished>,
     ) -> Result<(), ApiError> {
-        let (disk, is_needed) = (self.0.disk.clone(), held.is_some());
-        unblock(move || match disk.history().set_unfinished_undo(undoes, held, disk.now()) {
+        let (disk, is_needed) = (self.0.disk.clone(), note.is_some());
+        unblock(move || match disk.history().set_unfinished_undo(undoes, note, disk.now()) {
             Err(error) if is_needed => {
                 Err(ApiError::new(Code::Internal, format!("history/ cannot be written: {error}")))
             }
@@ -101,17 +109,17 @@ impl Node {
             let holders = Vec::from_iter(survey.answered.into_iter().map(|it| it.0));
             survey = self.catch_up_with(&holders, link.stamp, Some(link.stamp)).await?;
             if let Some(lost) = survey.history.unasked.first() {
-                let error = format!("{} has stopped answering ({})", lost.node, lost.reason);
-                return Err(ApiError::new(Code::NotReady, error));
+                return Err(stopped_answering(lost));
             }
             // The last link that wrote a cell answers for it, so only later links are rivals.
             let mut cancelled = cancelled.to_vec();
             cancelled.extend(links[..checked].iter().map(|it| it.stamp));
             let undoing = self.recall(link, links[checked + 1..].to_vec(), cancelled).await?;
-            let (undoing, unknown, held) = self.find_rivals(undoing, &survey).await?;
+            let (mut undoing, unknown, held) = self.find_rivals(undoing, &survey).await?;
             if !unknown.is_empty() {
                 return Err(ApiError::new(Code::Conflict, survey.explain(&unknown)));
             }
+            self.settle_doubts(&mut undoing, &survey).await?;
             let (mut plan, lines) = self.plan_undo(undoing, 0, caller).await?;
             undo.left_rows += plan.left_rows;
             undo.left.append(&mut plan.left);
@@ -124,7 +132,7 @@ impl Node {
                 return Err(ApiError::new(Code::Overloaded, "others kept writing the same rows"));
             }
             let undoes = next(links);
-            self.set_unfinished(undoes, Some(held)).await?;
+            self.set_unfinished(undoes, Some(Unfinished { held, ignored: Vec::new() })).await?;
             let reply = self.write_lines(lines, undoes, caller).await?;
             let rows = words::count(rows(&plan.changes(Some(&reply.results))), "row");
             undo.notes
@@ -133,6 +141,25 @@ impl Node {
             links.extend(stamp_in(&token).map(|stamp| Link { stamp, undoes }));
             if undo.already_undone.is_some() && token.is_some() {
                 undo.token = token;
+            }
+        }
+        Ok(())
+    }
+
+    /// Asks the members which of their updates were made to old copies of rows.
+    async fn settle_doubts(&self, undoing: &mut Undoing, survey: &Survey) -> Result<(), ApiError> {
+        if !self.0.disk.with_fleet_state(FleetState::has_format_5) {
+            return Ok(());
+        }
+        let doubts = undoing.doubts();
+        for (holder, origins) in &survey.answered {
+            let own = doubts.iter().copied().filter(|it| origins.contains(&it.update.origin));
+            let own = Vec::from_iter(own);
+            for edits in own.chunks(EDITS_AT_ONCE) {
+                let question = Question::Edits(edits.into());
+                let answer = self.ask_holder::<Vec<(Edit, bool)>>(holder, &question).await;
+                let answer = answer.map_err(|it| stopped_answering(&holder.unasked(it)))?;
+                undoing.known_edits.extend(answer);
             }
         }
         Ok(())
@@ -148,12 +175,12 @@ impl Node {
         self.search_history(move |schema| {
             let lost = || ApiError::new(Code::TokenExpired, "its own history was not kept");
             let entry = disk.history().find(stamp, disk.now()).ok_or_else(lost)?;
-            let held = disk.history().unfinished_undo(undoes).ok_or_else(lost)?;
+            let held = disk.history().unfinished_undo(undoes).ok_or_else(lost)?.held;
             let undone = || disk.history().find(undoes, disk.now()).map(|it| it.rows);
             let mut undoing =
                 Undoing::giving_way(entry, schema.clone(), (held, &cancelled), undone)?;
             for link in later.iter().filter(|it| cancelled.contains(&it.stamp)) {
-                let held = disk.history().unfinished_undo(link.undoes).ok_or_else(lost)?;
+                let held = disk.history().unfinished_undo(link.undoes).ok_or_else(lost)?.held;
                 undoing.undone_follow_ups.insert(link.stamp, held);
             }
             Ok(undoing)

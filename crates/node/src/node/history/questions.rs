@@ -8,7 +8,7 @@ use meshrow_api::{ApiError, Code, Unasked};
 use meshrow_core::ids::{Address, HlcTimestamp, MemberId};
 use meshrow_core::token::Token;
 use meshrow_history::Filter;
-use meshrow_history::undo::Search;
+use meshrow_history::undo::{Edit, Search};
 use meshrow_store::{Caller, Grants, Role};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -27,6 +27,8 @@ pub(super) enum Question {
     Undo(HlcTimestamp, UndoOptions, Permit),
     /// The answer is a number of bytes.
     Purge,
+    /// The answer is that of [`meshrow_history::History::judge_edits`]. Since format 5.
+    Edits(Vec<Edit>),
 }
 
 /// A caller as the asking node knows it. Each node has its own tokens file.
@@ -150,6 +152,10 @@ impl Node {
                     let undo = async move { self.undo_own(stamp, options, permit.into()).await };
                     let undo = tokio::spawn(undo).await.map_err(internal).flatten();
                     encode(undo.and_then(|it| serde_json::to_string(&it).map_err(internal)))
+                }
+                Question::Edits(edits) => {
+                    let judge = move |_: &_| Ok(disk.history().judge_edits(&edits, disk.now()));
+                    encode(self.search_history(judge).await)
                 }
                 Question::Purge => {
                     encode(unblock(move || disk.history().purge().map_err(internal)).await)

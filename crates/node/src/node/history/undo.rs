@@ -9,8 +9,8 @@ use meshrow_api::words::some_of;
 use meshrow_api::{ApiError, Code, HistoryEntry, TableChanges, Undo, WriteReply};
 use meshrow_core::ids::HlcTimestamp;
 use meshrow_core::token::Token;
-use meshrow_history::undo::{Plan, Undoing, standing};
-use meshrow_history::{Filter, Listed};
+use meshrow_history::undo::{Plan, Undoing, max_undo_bytes, standing};
+use meshrow_history::{Filter, Listed, Unfinished};
 use meshrow_store::{Caller, Line, Script};
 use serde::{Deserialize, Serialize};
 use tokio::sync::Notify;
@@ -220,6 +220,9 @@ impl Node {
         let mut undo = Undo { transaction, already_undone, unasked, ..Undo::default() };
         let unfinished = self.0.disk.history().unfinished_undo(stamp);
         undoing.ignored.extend(&options.ignore);
+        if let (Some(note), Some(_)) = (&unfinished, &undo.already_undone) {
+            undoing.ignored.extend(&note.ignored);
+        }
         let cancelled = Vec::from_iter(undoing.ignored.iter().copied());
         if undo.already_undone.is_some() {
             match unfinished {
@@ -254,10 +257,9 @@ impl Node {
 
         let (mut plan, lines) = self.plan_undo(undoing, options.skip, &caller).await?;
         undo.tables = plan.changes(None);
-        plan.check_size(stamp)?;
         let planned = rows(&undo.tables);
         if options.apply && planned > 0 {
-            self.set_unfinished(stamp, Some(held)).await?;
+            self.set_unfinished(stamp, Some(Unfinished { held, ignored: options.ignore })).await?;
             let reply = self.write_lines(lines, stamp, &caller).await?;
             (undo.tables, undo.token) = (plan.changes(Some(&reply.results)), token_of(reply));
         }
@@ -308,8 +310,10 @@ impl Node {
         caller: &Caller,
     ) -> Result<(Plan, Vec<Arc<Line>>), ApiError> {
         let (readers, caller) = (self.readers()?, caller.clone());
+        let disk = self.0.disk.clone();
         unblock(move || {
             let mut plan = undoing.plan(&readers, skip)?;
+            plan.check_size(disk.with_fleet_state(max_undo_bytes), disk.history())?;
             plan.take_lines(&caller).map(|lines| (plan, lines))
         })
         .await

@@ -57,6 +57,7 @@ pub enum Event {
     Crowding(Crowding),
     Fault(Fault),
     Swept(Swept),
+    Undone(Undone),
     Settle(Settle),
     Contents(Contents),
 }
@@ -442,6 +443,19 @@ pub struct Swept {
     pub sound: u32,
     /// How many different sweeps were the last to update a row.
     pub sweeps: u32,
+}
+
+/// How many rows a batch of the table `undone` has before its mistake.
+pub const UNDONE_ROWS: u32 = 60;
+
+/// What a node held of a batch of the table `undone`, once it had the mistake, a later edit and the undo.
+#[derive(Debug, Clone, Default, Serialize, Deserialize)]
+pub struct Undone {
+    pub node: NodeId,
+    pub at: Time,
+    pub rows_found: u32,
+    /// Those that have the edit, and nothing of the mistake.
+    pub sound: u32,
 }
 
 /// The tables at the end of the run: one event for each different outcome.

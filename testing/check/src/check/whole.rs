@@ -8,6 +8,8 @@
 //! The table `swept` is filled at once, and each sweep updates all of it. So a node has all of its rows or none, and
 //! all show one sweep, even if that one's client hung up.
 //!
+//! An undo takes back all of a mistake, and nothing of an edit that was made after it.
+//!
 //! A schema change and the row that its transaction inserts must show together.
 //!
 //! At a live query's boundary, each middle row must be joined to its last row. A reply that cannot be
@@ -17,7 +19,7 @@ use std::collections::HashSet;
 
 use super::Finding;
 use crate::{
-    history::{LARGE_PROBES, Swept},
+    history::{LARGE_PROBES, Swept, UNDONE_ROWS, Undone},
     model::{Ending, Holder, Model, Txn, View, seconds},
 };
 
@@ -38,6 +40,7 @@ pub fn check(model: &Model, finding: &mut Finding) {
     }
     check_migrations(model, finding);
     check_sweeps(model, finding);
+    check_undos(model, finding);
     let writes = model.txns().flat_map(|txn| &txn.attempts);
     let writes =
         writes.filter_map(|write| Some((write.node, write.sent, write.reply.as_ref().err()?)));
@@ -80,6 +83,18 @@ fn check_sweeps(model: &Model, finding: &mut Finding) {
         }
     }
     finding.note(model.swept.iter().filter(|it| it.rows_found > 0).count(), "reads after sweeps");
+}
+
+fn check_undos(model: &Model, finding: &mut Finding) {
+    for &Undone { node, at, rows_found, sound } in &model.undone {
+        if (rows_found, sound) != (UNDONE_ROWS, UNDONE_ROWS) {
+            let (node, at) = (&model.names[node], seconds(at));
+            finding.violation(format_args!(
+                "{node} had {rows_found} of {UNDONE_ROWS} rows after an undo at {at}: {sound} sound"
+            ));
+        }
+    }
+    finding.note(model.undone.len(), "reads after undos");
 }
 
 fn check_migrations(model: &Model, finding: &mut Finding) {

@@ -19,7 +19,7 @@ pub use view::{Ending, Holder, View};
 
 use crate::history::{
     Boundary, Crowding, Echo, Event, FORMAT, Failure, Id, Migration, NEWEST, NodeId, Read, SECOND,
-    Schema, Settle, Staleness, Swept, Time, Via, Wait,
+    Schema, Settle, Staleness, Swept, Time, Undone, Via, Wait,
 };
 
 #[derive(Default)]
@@ -47,6 +47,7 @@ pub struct Model {
     /// Where in `boundaries` those that have a token are.
     steps: HashMap<Id, usize>,
     pub swept: Vec<Swept>,
+    pub undone: Vec<Undone>,
     pub settles: Vec<Settle>,
     pub endings: Vec<Ending>,
     pub timeline: Timeline,
@@ -100,6 +101,7 @@ impl Model {
                 Event::Staleness(staleness) => model.stalenesses.push(staleness),
                 Event::Crowding(second) => model.crowding.push(second),
                 Event::Swept(swept) => model.swept.push(swept),
+                Event::Undone(undone) => model.undone.push(undone),
                 Event::Settle(settle) => model.settles.push(settle),
                 Event::Contents(contents) => model.endings.push(Ending::new(contents)),
                 _ => {}

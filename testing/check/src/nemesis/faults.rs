@@ -8,7 +8,7 @@ use meshrow_fleet::{Cut, LinkSettings, Verb, split_names};
 use super::Nemesis;
 use crate::{
     history::{FaultKind, NodeId},
-    record::{Target, sweeper},
+    record::{Target, sweeper, undoer},
 };
 
 const HOUR_MS: i64 = 3_600_000;
@@ -31,7 +31,8 @@ pub enum Passing {
     SkewYear,
     Join,
     Large,
-    /// Updates all of a large table beside small updates and changes to its columns, and sometimes hangs up
+    /// Updates all of a large table beside small updates and changes to its columns, and sometimes hangs up.
+    /// Meanwhile it undoes a mistake in another table
     Sweep,
     FleetRestart,
 }
@@ -75,7 +76,9 @@ impl Nemesis<'_> {
             Passing::Sweep => {
                 self.note(FaultKind::Sweep, one, self.recorder.log.now(), String::new());
                 let (node, other) = (self.node(running[0]), self.node(running[1]));
-                self.runtime.block_on(sweeper::run(&self.recorder, &node, &other));
+                let sweep = sweeper::run(&self.recorder, &node, &other);
+                let undo = undoer::run(&self.recorder, &node, &other);
+                self.runtime.block_on(async { tokio::join!(sweep, undo) });
                 Ok(())
             }
             Passing::FleetRestart => {

@@ -8,6 +8,7 @@ mod settle;
 mod subscriber;
 pub(crate) mod sweeper;
 mod tokens;
+pub(crate) mod undoer;
 mod writer;
 
 use std::{

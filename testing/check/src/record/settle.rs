@@ -105,8 +105,8 @@ async fn record_contents(
 /// `texts` holds the replies to the probe and then to a scan of each of [`TABLES`].
 fn contents(node: NodeId, texts: &[String], large_rows: u32) -> Result<Contents, Failure> {
     let tables: Vec<_> = texts.iter().map(|text| http::rows(text)).collect::<Result<_, _>>()?;
-    let [probe, opened, closed, _, _, large, _] = &tables[..] else {
-        unreachable!("seven queries were sent")
+    let [probe, opened, closed, _, _, large, _, _] = &tables[..] else {
+        unreachable!("eight queries were sent")
     };
     let probe = Probe::parse(probe.first().and_then(|row| row[0].as_str()).unwrap_or_default())?;
     let id = |cell: &Value| cell.as_u64().map(|id| id as Id);

@@ -20,6 +20,7 @@
 
 mod steps;
 mod sweeps;
+mod undos;
 
 use std::hash::{DefaultHasher, Hash, Hasher};
 
@@ -37,7 +38,7 @@ use crate::{
 const ONCE_ROWS: u32 = 24;
 /// Counting this far takes longer than a client may hold its node's writer.
 const SLOW_COUNT: u32 = 300_000;
-pub const TABLES: [&str; 6] = ["opened", "closed", "contest", "once", "large", "swept"];
+pub const TABLES: [&str; 7] = ["opened", "closed", "contest", "once", "large", "swept", "undone"];
 
 pub struct Workload {
     /// Starts the name of everything that the run creates.
@@ -120,6 +121,7 @@ impl Workload {
             "once (id INTEGER PRIMARY KEY, stream INTEGER, touched INTEGER)",
             "large (id INTEGER, i INTEGER, filler BLOB, PRIMARY KEY (id, i))",
             "swept (k INTEGER PRIMARY KEY, word TEXT, sweep INTEGER, n INTEGER)",
+            "undone (batch INTEGER, k INTEGER, word TEXT, note INTEGER, PRIMARY KEY (batch, k))",
             "changes (k INTEGER PRIMARY KEY)",
             "migrated (id INTEGER PRIMARY KEY)",
         ];

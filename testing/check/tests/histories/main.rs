@@ -8,7 +8,7 @@ use meshrow_check::{
     check::Promise::{self, *},
     history::{
         Counters, Echo, Edit, Event, Failure, FaultKind, Id, SECOND, Schema, Seen, Staleness,
-        Status, Swept, Via, Wait,
+        Status, Swept, UNDONE_ROWS, Undone, Via, Wait,
     },
 };
 use script::{Script, error, schema};
@@ -50,6 +50,21 @@ fn a_sweep_must_leave_every_row_sound_and_swept_alike() {
             sweeps,
             ..Swept::default()
         }));
+        assert_eq!(script.end(&[]), broken);
+    }
+}
+
+#[test]
+fn an_undo_must_leave_every_row_sound_and_no_other() {
+    let all = UNDONE_ROWS;
+    for ((rows_found, sound), broken) in [
+        ((all, all), &NONE[..]),
+        ((all - 1, all - 1), &[Whole]),
+        ((all, all - 1), &[Whole]),
+        ((all + 1, all), &[Whole]),
+    ] {
+        let mut script = Script::new();
+        script.add(Event::Undone(Undone { rows_found, sound, ..Undone::default() }));
         assert_eq!(script.end(&[]), broken);
     }
 }

@@ -51,6 +51,22 @@ These were seen once, or came from reading.
 
 The other tests that were eased before 0.4.0 are as that release left them.
 
+## Old scripts that no longer stage their cases
+
+Nine bugs had independent scripts that can no longer set up their case, mostly because both nodes of a pair now vote. These tests of our own cover them.
+
+| Bug | Test |
+|---|---|
+| [A stop exits with 0 with the only copy](bugs/stop_exits_0_with_only_copy.md) | `stopping::the_last_holder_of_a_schema_change_says_so` |
+| [A replay goes into another table](bugs/stranded_replay_into_wrong_table.md) | `the_writes_of_a_fork_go_only_to_the_tables_and_columns_that_they_named` |
+| [A late migration loses an update](bugs/known_migration_lost_update.md) | `a_node_that_is_killed_during_its_vote_refuses_writes_until_it_knows` |
+| [A rolled-back member blocks joins](bugs/stuck_member_blocks_joins.md) | `a_rolled_back_disk_that_is_the_member_again_takes_a_snapshot…`, in the simulator only |
+| [A damaged snapshot is merged](bugs/damaged_snapshot_reaches_tables.md) | `a_flipped_value_in_a_snapshot_that_is_merged_reaches_no_table` |
+| [A cloned voter forks the schema](bugs/cloned_voter_forks_schema.md) | `the_first_voters_clone_passes_for_a_move…`, and the simulator's `the_clones_of_a_majority_decide_nothing…` |
+| [A rolled-back sole voter decides](bugs/rolled_back_sole_voter_forks.md) | `a_pair_decides_after_any_shutdown_or_power_cut_and_only_with_both_nodes`, and the simulator's `pairs` |
+| [A fork's remedy does nothing](bugs/fork_remedy_does_nothing.md) | `a_fork_whose_sides_have_retired_each_other_is_reported…` |
+| [A shrinking file is called damaged](bugs/compact_raises_false_damage.md) | `a_file_that_shrinks_and_grows_again_under_reads_is_not_called_damaged` |
+
 ## New seeds
 
 After the change to starting, the simulator ran 10,120 new seeds, of which over 2,100 decree a move.

@@ -8,5 +8,5 @@
 
 **Fix and cost.** A disk at another address [joins as a new member](clone_evicts_original.md). So it votes only after the voters at the old addresses have admitted it.
 
-**Tests.** `images::the_only_voters_clone_waits_and_its_original_goes_on_deciding` on real processes. In the simulator,
+**Tests.** `images::the_first_voters_clone_passes_for_a_move_and_its_original_goes_on_deciding` on real processes. In the simulator,
 `doubles::images::the_clones_of_a_majority_decide_nothing_beside_their_originals`.

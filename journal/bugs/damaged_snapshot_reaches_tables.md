@@ -9,4 +9,4 @@ under sound checksums.
 
 **Fix.** It opens the image through the layer that checks each page, so the snapshot fails and is fetched again.
 
-**Test.** `damage::a_flipped_value_in_a_snapshot_whose_changes_are_merged_reaches_no_table`. It fails on the release before.
+**Test.** `damage::a_flipped_value_in_a_snapshot_that_is_merged_reaches_no_table`. It fails on the release before.

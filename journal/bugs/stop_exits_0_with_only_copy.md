@@ -8,4 +8,4 @@
 
 **Fix.** A stopping node [owes its schema too](stop_exits_0_with_last_copy.md). One that keeps stranded writes, or damaged files that it could not read in full, exits with 1 and says so.
 
-**Tests.** `stopping::the_only_holder_of_a_schema_change_says_so` and `stopping::a_node_with_stranded_writes_cannot_be_spared…`. Both fail on the release before.
+**Tests.** `stopping::the_last_holder_of_a_schema_change_says_so` and `stopping::a_node_with_stranded_writes_cannot_be_spared…`. Both fail on the release before.

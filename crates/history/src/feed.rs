@@ -64,6 +64,7 @@ impl Gap {
 }
 
 /// What a node held beyond a cursor, at one moment.
+#[derive(Default)]
 pub struct Goal {
     pub wants: Vec<Want>,
     floor: Micros,
@@ -95,7 +96,8 @@ impl Cursor {
         self.schema_number
     }
 
-    /// What to read from the log in order to reach `fleet_state`.
+    /// What to read from the log in order to reach `fleet_state`. That is nothing, while it lacks a
+    /// schema change that the cursor has passed.
     pub fn goal(&self, fleet_state: &FleetState) -> Result<Goal, Gap> {
         if fleet_state.fleet() != self.fleet {
             return Err(Gap::OtherFleet);
@@ -123,6 +125,10 @@ impl Cursor {
             }
             goal.wants.extend((after < until).then_some(Want { origin, after, until }));
             goal.ended.extend((is_closed && time <= goal.floor).then_some(origin));
+        }
+        // Such a node would give rows the names that their tables had before the consumer's schema.
+        if fleet_state.schema_number() < self.schema_number {
+            return Ok(Goal::default());
         }
         Ok(goal)
     }

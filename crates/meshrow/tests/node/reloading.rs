@@ -47,6 +47,25 @@ async fn a_removed_token_loses_its_connections_and_a_bad_file_changes_nothing() 
 }
 
 #[test]
+fn a_stream_whose_token_is_removed_within_a_line_breaks_off_and_does_not_pass_for_whole() {
+    let (node, dir) = node_with_tokens();
+    let [ops, proxy] = ["ops", "proxy"].map(|it| As(&node.http, it));
+    let request = node.http.agent.get(format!("{}/v1/changes", node.http.url));
+    let reply = request.header("Authorization", format!("Bearer proxy{TAIL}")).call().unwrap();
+    let mut lines = BufReader::new(reply.into_body().into_reader());
+    // No socket's buffers hold this row.
+    ops.write("INSERT INTO routes (id, host) VALUES (9, hex(zeroblob(15000000)))").ok();
+    while lines.fill_buf().unwrap().last_chunk() != Some(&[b'0'; 100]) {
+        lines.consume(lines.buffer().len());
+    }
+    let path = dir.path().join("tokens");
+    fs::write(&path, fs::read_to_string(&path).unwrap().replace("proxy", "new")).unwrap();
+    hang_up(&node);
+    eventually("the token is gone", || proxy.query("SELECT 1").status == 401);
+    assert!(lines.lines().any(|line| line.is_err()), "part of a row came as a line");
+}
+
+#[test]
 fn a_secret_and_a_certificate_are_rotated_under_load_and_no_request_fails() {
     const OLD: &str = "the old secret of the fleet";
     const NEW: &str = "the new secret of the fleet";

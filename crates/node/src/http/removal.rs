@@ -1,11 +1,12 @@
 //! Ends the connections and the streams of tokens that a reload has removed.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
-use axum::body::{Body, HttpBody};
+use axum::body::{Body, Bytes, HttpBody};
 use axum::http::header::CONTENT_TYPE;
 use axum::response::Response;
-use futures_util::{StreamExt, stream};
+use futures_util::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
 
 use super::reply::NDJSON;
@@ -32,7 +33,8 @@ impl Users {
     }
 }
 
-/// If the reply is a stream, has it end with its user.
+/// If the reply is a stream, has it end with its user. Between two lines it ends with an error's line.
+/// Anywhere else it breaks off, so that no client takes a part for the whole.
 pub(super) fn bound(reply: Response, user: Option<(Node, Arc<User>)>) -> Response {
     let Some((node, user)) = user.filter(|_| reply.body().size_hint().exact().is_none()) else {
         return reply;
@@ -40,7 +42,15 @@ pub(super) fn bound(reply: Response, user: Option<(Node, Arc<User>)>) -> Respons
     let has_lines = reply.headers().get(CONTENT_TYPE).is_some_and(|it| it == NDJSON);
     let (mut reloads, own) = (node.reloads(), user.clone());
     let removal = async move { drop(reloads.wait_for(|_| own.is_removed()).await) };
-    let last = std::iter::once_with(move || (has_lines && user.is_removed()).then_some(LAST_LINE));
-    let last = stream::iter(last.flatten().map(|line| Ok(line.into())));
-    reply.map(|body| Body::from_stream(body.into_data_stream().take_until(removal).chain(last)))
+    let is_between_lines = Arc::new(AtomicBool::new(has_lines));
+    let noted = is_between_lines.clone();
+    let note = move |chunk: &Bytes| noted.store(has_lines && chunk.ends_with(b"\n"), Relaxed);
+    let last = std::iter::once_with(move || {
+        let line = is_between_lines.load(Relaxed).then_some(LAST_LINE.into());
+        user.is_removed().then(|| line.ok_or_else(|| axum::Error::new("its token was removed")))
+    });
+    reply.map(|body| {
+        let chunks = body.into_data_stream().inspect_ok(note).take_until(removal);
+        Body::from_stream(chunks.chain(stream::iter(last.flatten())))
+    })
 }

@@ -199,6 +199,47 @@ fn a_limited_feed_skips_nothing_when_a_name_passes_to_another_table() {
 }
 
 #[test]
+fn a_node_that_lacks_the_schema_of_a_cursor_sends_no_rows_until_it_has_it() {
+    let fleet = TestFleet::up(3, 1);
+    let (ahead, behind) = (fleet.n(0), fleet.n(2));
+    ahead.migrate("CREATE TABLE next (id INT PRIMARY KEY)").ok();
+    fleet.converge();
+    fleet.partition("n2").unwrap();
+    behind.write("INSERT INTO next VALUES (1)").ok();
+    behind.write("INSERT INTO items (id) VALUES (2)").ok();
+    ahead.migrate("ALTER TABLE items RENAME TO old; ALTER TABLE next RENAME TO items").ok();
+    let cursor = cursor_of(&ahead);
+    let mut feeds =
+        ["table=items&", "table=old&", ""].map(|it| lines(&behind, &format!("{it}from={cursor}")));
+    for feed in &mut feeds {
+        // The second is a heartbeat.
+        feed.take(2).for_each(|line| assert!(line["resume"].is_object(), "{line}"));
+    }
+    fleet.heal().unwrap();
+    fleet.converge();
+    let last = ["INSERT INTO items VALUES (0)", "INSERT INTO old (id) VALUES (0)"];
+    behind.post("/v1/transactions", json!(last)).ok();
+    let told = feeds.map(|feed| story(feed).0.join(", "));
+    assert_eq!(told, ["items 1", "old 2", "items 1, old 2"]);
+}
+
+#[test]
+fn a_limited_feed_resumes_though_its_table_has_lost_its_name_since() {
+    let fleet = TestFleet::up(1, 1);
+    let node = fleet.n(0);
+    let cursor = cursor_of(&node);
+    node.write("INSERT INTO items (id) VALUES (1)").ok();
+    node.migrate("ALTER TABLE items RENAME TO old").ok();
+    let (told, gap) = story(lines(&node, &format!("table=Items&from={cursor}")));
+    let gap = gap.unwrap();
+    assert_eq!((told, &gap["renamed"]), (vec!["old 1".into()], &json!(true)));
+    for (table, from) in [("items", gap["from"].as_str().unwrap()), ("misspelt", &cursor)] {
+        let reply = node.get(&format!("/v1/changes?table={table}&from={from}"));
+        reply.refused(404, "not_found", "there is no table");
+    }
+}
+
+#[test]
 fn a_consumer_that_is_behind_a_dropped_column_is_told_what_it_lacks() {
     let fleet = TestFleet::up(1, 1);
     let node = fleet.n(0);

@@ -69,13 +69,8 @@ impl Node {
         tables: &[&str],
         caller: Caller,
     ) -> Result<mpsc::Receiver<Bytes>, ApiError> {
-        let readers = self.readers()?;
-        let schema = unblock(move || Ok(readers.schema()?)).await?;
-        for name in tables {
-            caller.check_read(name)?;
-            let absent = || ApiError::new(Code::NotFound, format!("there is no table {name}"));
-            schema.catalog().table(name).ok_or_else(absent)?;
-        }
+        tables.iter().try_for_each(|name| caller.check_read(name))?;
+        self.check_followed(tables, from.as_ref()).await?;
         budget::check_to_keep()?;
         let place = CONSUMERS.try_acquire().map_err(|_| {
             ApiError::new(
@@ -101,6 +96,26 @@ impl Node {
             drop(place);
         });
         Ok(receiver)
+    }
+
+    /// Refuses a name that no table has, unless one may have had it at the cursor or since.
+    async fn check_followed(&self, tables: &[&str], from: Option<&Cursor>) -> Result<(), ApiError> {
+        let number = || self.0.disk.with_fleet_state(|it| it.schema_number());
+        let readers = self.readers()?;
+        if tables.is_empty() || from.is_some_and(|it| it.schema_number() > number()) {
+            return Ok(());
+        }
+        let (schema, names) =
+            unblock(move || Ok((readers.schema()?, readers.with(SchemaHistory::names)?))).await?;
+        let is_behind = from.is_some_and(|it| it.schema_number() < number());
+        for name in tables {
+            let mut former = names.tables.iter().flat_map(|it| it.names());
+            let has_been = is_behind && former.any(|it| it.eq_ignore_ascii_case(name));
+            if !has_been && schema.catalog().table(name).is_none() {
+                return Err(ApiError::new(Code::NotFound, format!("there is no table {name}")));
+            }
+        }
+        Ok(())
     }
 
     /// A cursor and a token for all that this node holds.

@@ -46,6 +46,8 @@ pub struct Subscription {
     /// The last change that the caller has been given.
     position: Option<u64>,
     token: Option<String>,
+    /// Whether the next node must hold that token, as one that may have been behind refused the query.
+    doubts_refusal: bool,
     /// The boundary of the last step, which counts as applied at the next call.
     given: Place,
     applied: watch::Sender<Place>,
@@ -105,6 +107,7 @@ impl Subscription {
             opening: JoinSet::new(),
             position: None,
             token: None,
+            doubts_refusal: false,
             given: Place::default(),
             applied: watch::Sender::default(),
             coming: vec![Coming::default(); count],
@@ -163,6 +166,11 @@ impl Subscription {
             self.pause = (self.pause * 2).clamp(FIRST_PAUSE, LONGEST_PAUSE);
             if matches!(error, Error::Query(_)) || error.code() == Some(Code::StartOver) {
                 self.position = None;
+            } else if error.code() == Some(Code::BadSql)
+                && self.token.is_some()
+                && !self.doubts_refusal
+            {
+                self.doubts_refusal = true;
             } else if error.code() == Some(Code::TokenExpired)
                 && self.has_begun()
                 && self.after.is_some()
@@ -197,7 +205,8 @@ impl Subscription {
                 return open;
             }
             // The address may lead to another node each time.
-            let after = self.after.clone();
+            let seen = self.token.iter().filter(|_| self.doubts_refusal);
+            let after = self.after.iter().chain(seen).cloned().reduce(|a, b| format!("{a},{b}"));
             let (client, queries) = (self.client.clone(), self.queries.clone());
             let Self { pause, position, incremental, .. } = *self;
             self.opening.spawn(async move {
@@ -237,6 +246,7 @@ impl Subscription {
                     continue;
                 }
             };
+            self.doubts_refusal = false;
             let [behind, sent] = [behind, sent].map(|it| Duration::try_from_secs_f64(it?).ok());
             let delay = sent.map(|sent| clock.delay(sent)).unwrap_or_default();
             self.given = Place::new(stream.clone(), change_id.unwrap_or(0), behind, delay);

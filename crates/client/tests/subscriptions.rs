@@ -5,6 +5,7 @@ use std::time::Duration;
 use meshrow_client::{Client, Subscription, Update};
 use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader};
 use tokio::net::TcpListener;
+use tokio::task::JoinHandle;
 use tokio::time::{sleep, timeout};
 
 const PATIENCE: Duration = Duration::from_secs(60);
@@ -101,33 +102,57 @@ async fn a_reader_is_behind_by_the_time_that_its_lines_have_waited() {
     assert_eq!(progress.behind(), None);
 }
 
-#[tokio::test]
-async fn every_node_behind_a_balancer_is_asked_for_the_token_until_it_expires() {
-    let failure = |status, code| {
-        let body = format!(r#"{{"error":"no","code":"{code}"}}"#);
-        format!(
-            "HTTP/1.1 {status} X\r\nconnection: close\r\ncontent-length: {}\r\n\r\n{body}",
-            body.len()
-        )
-    };
-    let first = RESULT.replace(r#""sent":0"#, r#""token":"theirs""#);
-    let replies =
-        [first, failure(504, "token_timeout"), failure(410, "token_expired"), RESULT.into()];
+fn failure(status: u16, code: &str) -> String {
+    let body = format!(r#"{{"error":"no","code":"{code}"}}"#);
+    format!(
+        "HTTP/1.1 {status} X\r\nconnection: close\r\ncontent-length: {}\r\n\r\n{body}",
+        body.len()
+    )
+}
+
+/// A server that gives each connection the next reply, and then says which requests had `text`.
+async fn serve<const N: usize>(
+    replies: [String; N],
+    text: &'static str,
+) -> (Client, JoinHandle<Vec<bool>>) {
     let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
     let client = Client::new(&listener.local_addr().unwrap().to_string()).unwrap();
     let server = tokio::spawn(async move {
-        let mut has_token = Vec::new();
+        let mut has_text = Vec::new();
         for reply in replies {
             let mut socket = BufReader::new(listener.accept().await.unwrap().0);
             let mut request = String::new();
             socket.read_line(&mut request).await.unwrap();
-            has_token.push(request.contains("after=mine"));
+            has_text.push(request.contains(text));
             socket.write_all(reply.as_bytes()).await.unwrap();
             socket.shutdown().await.unwrap();
             let _ = socket.read_to_end(&mut Vec::new()).await;
         }
-        has_token
+        has_text
     });
+    (client, server)
+}
+
+#[tokio::test]
+async fn only_a_node_that_is_not_behind_can_end_a_subscription_by_refusing_its_query() {
+    let first = || RESULT.replace(r#""sent":0"#, r#""token":"seen""#);
+    let (no_table, late) = (|| failure(400, "bad_sql"), failure(504, "token_timeout"));
+    let replies = [first(), no_table(), late, first(), no_table(), no_table()];
+    let (client, server) = serve(replies, "after=seen").await;
+    let (mut subscription, mut kinds) = (client.subscribe("SELECT a"), String::new());
+    while let Ok(update) = timeout(PATIENCE, subscription.next()).await.unwrap() {
+        kinds.push(if matches!(update, Update::Reset { .. }) { 'R' } else { 'i' });
+    }
+    assert_eq!(kinds, "RiiRi");
+    assert_eq!(server.await.unwrap(), [false, false, true, true, false, true]);
+}
+
+#[tokio::test]
+async fn every_node_behind_a_balancer_is_asked_for_the_token_until_it_expires() {
+    let first = RESULT.replace(r#""sent":0"#, r#""token":"theirs""#);
+    let replies =
+        [first, failure(504, "token_timeout"), failure(410, "token_expired"), RESULT.into()];
+    let (client, server) = serve(replies, "after=mine").await;
     let mut subscription = client.subscribe("SELECT a").after("mine");
     for is_reset in [true, false, false, true] {
         let update = timeout(PATIENCE, subscription.next()).await.unwrap().unwrap();

@@ -1,9 +1,10 @@
 //! Finds the values of a file that the fleet's columns would not store as they are.
 
-use anyhow::{Result, bail};
+use anyhow::{Result, bail, ensure};
 use meshrow_client::api::Value;
 use meshrow_client::api::words::count;
 use meshrow_schema::{Affinity, quote};
+use meshrow_store::{MAX_ROW_BYTES, max_value_bytes};
 use meshrow_values::{Type, is_inexact_key, is_long_number, normalise, storable_json};
 use meshrow_values::{as_sqlite, from_sqlite};
 use rusqlite::types::ValueRef;
@@ -99,25 +100,30 @@ pub fn find(
             || table.key.is_empty()
             || !key.iter().flatten().map(|&at| &table.columns[at]).eq(&table.key)
     });
-    if key.is_none()
-        && trial.is_none()
-        && !columns.iter().any(|it| converts(it) || it.strict.is_some())
-    {
-        return Ok(Vec::new());
-    }
 
-    let scratch = scratch(target)?;
+    let (scratch, longest) = (scratch(target)?, max_value_bytes(target));
     let add_key = format!("INSERT INTO keys VALUES ({})", vec!["?"; target.key.len()].join(", "));
     let mut rows = statement.query([])?;
     while let Some(row) = unless_damaged(rows.next())? {
-        let mut converted = Vec::new();
+        let (mut converted, mut row_bytes) = (Vec::new(), 0);
         for (at, column) in columns.iter_mut().enumerate() {
             let cell = row.get_ref_unwrap(at);
             column.check_exact(cell)?;
             let stored = column.store(&scratch, cell)?;
-            column.check_strict(stored.as_ref().map_or(cell, |it| as_sqlite(it.as_ref())))?;
+            let value = stored.as_ref().map_or(cell, |it| as_sqlite(it.as_ref()));
+            column.check_strict(value)?;
+            let (name, bytes) = (column.name, value.as_bytes().map_or(8, <[u8]>::len));
+            ensure!(
+                bytes as u64 <= longest,
+                "column {name} holds {bytes} bytes, and the limit is {longest}. Shorten that value"
+            );
+            row_bytes += bytes;
             converted.push(stored);
         }
+        ensure!(
+            row_bytes <= MAX_ROW_BYTES,
+            "a row holds {row_bytes} bytes, and the limit is {MAX_ROW_BYTES}. Shorten or delete it"
+        );
         let stored = |&at: &usize| {
             converted[at].as_ref().map_or(row.get_ref_unwrap(at), |it| as_sqlite(it.as_ref()))
         };

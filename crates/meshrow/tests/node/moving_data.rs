@@ -425,13 +425,19 @@ fn an_imported_script_writes_nothing_if_a_later_table_cannot_take_its_rows() {
 }
 
 #[test]
-#[should_panic = "it stopped halfway"]
-fn known_issue_that_a_value_of_over_64_mib_stops_an_import_halfway() {
+fn an_import_writes_nothing_if_a_later_row_is_too_long() {
     let fleet = TestFleet::up(1, 1);
-    let script = "CREATE TABLE items (id INTEGER PRIMARY KEY); INSERT INTO items VALUES (1);
-                  CREATE TABLE long (k PRIMARY KEY, v); INSERT INTO long VALUES (1, zeroblob(68000000))";
-    import_script(&fleet, script).unwrap_err();
-    assert_eq!(fleet.n(0).count(), 0, "it stopped halfway");
+    let wide = String::from_iter((0..200).map(|at| format!(", c{at}")));
+    for (more, v, w) in [("", 68_000_000, 0), ("", 34_000_000, 34_000_000), (&wide, 0, 5_000_000)] {
+        let script = format!(
+            "CREATE TABLE items (id INTEGER PRIMARY KEY); INSERT INTO items VALUES (1);
+             CREATE TABLE long (k PRIMARY KEY, v, w{more});
+             INSERT INTO long (k, v, w) VALUES (1, zeroblob({v}), zeroblob({w}))"
+        );
+        let error = import_script(&fleet, &script).unwrap_err();
+        assert_eq!(fleet.n(0).count(), 0, "it stopped halfway");
+        assert!(error.contains("table long") && error.contains("the limit is"), "{error}");
+    }
 }
 
 #[test]

@@ -8,7 +8,7 @@ use meshrow_schema::Affinity;
 use rusqlite::types::ValueRef;
 
 use crate::rows::key::{self, Collation};
-use crate::sql::limits::SHARED_ROW_BYTES;
+use crate::sql::limits::max_value_bytes;
 use crate::sql::pitfalls;
 use crate::{Error, Result};
 
@@ -20,7 +20,6 @@ pub(crate) struct Layout {
     /// A lower id that is not among `columns` is a dropped column's.
     next_column_id: ColumnId,
     pub has_generated: bool,
-    /// Each column's share of [`SHARED_ROW_BYTES`].
     pub max_value_bytes: u64,
     pub key: Vec<KeyPart>,
     /// See [`pitfalls::guard`].
@@ -75,7 +74,7 @@ impl Layout {
             columns,
             next_column_id: table.next_column_id,
             has_generated,
-            max_value_bytes: SHARED_ROW_BYTES / table.row_growth().max(1),
+            max_value_bytes: max_value_bytes(table),
             key: Vec::new(),
             guard: pitfalls::guard(table),
             first_defaults: (table.columns.iter())

@@ -12,7 +12,12 @@ pub const MAX_STATEMENT_BYTES: usize = 8 << 20;
 pub const MAX_ROW_BYTES: usize = 64 << 20;
 /// Nodes can each fill another column of one row, and SQLite stores no row over 1 GB. So a table's
 /// columns share this equally.
-pub(crate) const SHARED_ROW_BYTES: u64 = 900_000_000;
+const SHARED_ROW_BYTES: u64 = 900_000_000;
+
+/// Each column's share of the longest row that SQLite stores.
+pub fn max_value_bytes(table: &meshrow_schema::Table) -> u64 {
+    SHARED_ROW_BYTES / table.row_growth().max(1)
+}
 
 /// Limits on one transaction.
 #[derive(Clone, Copy, Debug)]

@@ -3,6 +3,7 @@
 use std::io::{self, BufWriter, Write};
 
 use meshrow_client::Value;
+use meshrow_pg::CsvField;
 use unicode_width::UnicodeWidthStr;
 
 use crate::cell::{Cell, NotUtf8};
@@ -144,8 +145,7 @@ impl<W: Write> Printer<W> {
                 self.has_marked = true;
                 csv_text(&format!("'{text}"), breaks_csv)
             }
-            Value::Text(text) if self.format == Format::RawCsv => csv_text(text, needs_quotes),
-            Value::Text(text) => csv_text(text, breaks_csv),
+            Value::Text(text) => csv_text(text, needs_quotes),
             // As `COPY` reads it.
             Value::Blob(_) if self.format == Format::RawCsv => {
                 format!("\\x{}", cell.to_string().trim_matches(['x', '\'']))
@@ -206,12 +206,19 @@ fn breaks_csv(text: &str) -> bool {
         || NotUtf8::of_csv(text).is_some()
 }
 
-/// In `raw-csv`, quotes also tell text from a number, a blob or NULL that is spelt alike.
+/// Quotes also tell text from a number, a blob, NULL or a marked formula that is spelt alike.
 pub fn needs_quotes(text: &str) -> bool {
     breaks_csv(text)
         || as_number(text).is_some()
+        || text.strip_prefix('\'').is_some_and(is_formula)
         || text.trim_ascii().is_empty()
         || [r"\x", "x'", "X'"].iter().any(|start| text.starts_with(start))
+}
+
+/// The text for which `--format csv` prints this field, if it marks that as no formula.
+pub fn unmarked(field: &CsvField) -> Option<&str> {
+    let text = field.text.strip_prefix('\'')?;
+    (is_formula(text) && field.is_quoted == breaks_csv(&field.text)).then_some(text)
 }
 
 /// The number that is printed just so.

@@ -12,7 +12,7 @@ use rusqlite::Connection;
 
 use super::changes::show;
 use crate::cell::{Cell, NotUtf8};
-use crate::output::{as_number, needs_quotes};
+use crate::output::{as_number, needs_quotes, unmarked};
 use crate::terminal::remark;
 
 /// A shorter list of small numbers may be SQLite's binary JSON by chance: `[12]` is that of `{}`.
@@ -94,14 +94,16 @@ impl<'t> Cells<'t> {
             let advice = "If the quotes are part of the value, save the file as CSV";
             return self.doubt(&format!("\"{text}\"").into(), text.into(), advice);
         }
+        if let Some(meant) = unmarked(field).filter(|_| style.is_export) {
+            let advice = "If the ' only guards a spreadsheet, export with --format raw-csv";
+            return self.doubt(&meant.into(), self.of_text(text)?, advice);
+        }
         match (blob(text), self.kind) {
             (Some(bytes), Some(Type::Bytes)) if is_text && style.is_export => {
                 self.doubt(&text.into(), bytes?, "If it is text, import it from JSON")
             }
             (Some(bytes), Some(Type::Bytes)) => bytes,
-            (Some(Ok(bytes)), Some(Type::Text))
-                if style.is_export && !is_text && text.starts_with('\\') =>
-            {
+            (Some(Ok(bytes)), Some(Type::Text)) if style.is_export && !is_text => {
                 self.doubt(&text.into(), bytes, "If it is text, put it in quotes")
             }
             (Some(Ok(bytes)), kind) if kind != Some(Type::Text) && !field.is_quoted => Ok(bytes),

@@ -307,14 +307,27 @@ fn text_that_is_not_utf8_and_a_negative_zero_survive_every_export() {
 }
 
 #[test]
-#[should_panic(expected = "the values have changed")]
-fn known_issue_that_csv_for_spreadsheets_does_not_come_back_the_same() {
+fn csv_for_spreadsheets_comes_back_the_same_or_is_refused() {
     let shop = Shop::open();
-    shop.create("id INTEGER PRIMARY KEY, v");
-    shop.node.http.write("INSERT INTO t VALUES (1, '=1+1'), (2, '7')").ok();
-    let before = shop.values();
-    shop.reload("csv", &[]).unwrap();
-    assert_eq!(shop.values(), before, "the values have changed");
+    for (format, kind, value, is_taken) in [
+        ("csv", "", "'7'", true),
+        ("csv", "", "x'00ff'", true),
+        ("csv", "", "'x''00'''", true),
+        ("csv", "TEXT", "'''=1'", true),
+        ("raw-csv", "TEXT", "'''=1'", true),
+        ("csv", "", "'=1+1'", false),
+        ("csv", "TEXT", "'@a,b'", false),
+        ("csv", "TEXT", "x'00ff'", false),
+    ] {
+        shop.create(&format!("id INTEGER PRIMARY KEY, v {kind}"));
+        shop.node.http.write(&format!("INSERT INTO t VALUES (1, {value})")).ok();
+        let (before, outcome) = (shop.values(), shop.reload(format, &[]));
+        assert_eq!(outcome.is_ok(), is_taken, "{format} {value}: {outcome:?}");
+        match outcome {
+            Ok(()) => assert_eq!(shop.values(), before, "the values have changed"),
+            Err(error) => assert!(error.contains("--convert"), "{error}"),
+        }
+    }
 }
 
 #[test]

@@ -30,6 +30,9 @@ pub struct Cursor {
     /// Several nodes may publish one decree, and only the first counts.
     schema_number: u64,
     versions: BTreeMap<OriginId, u64>,
+    /// Each of those origins had begun by then. It follows the rest, since cursors of 0.4.0 lack it.
+    #[serde(skip)]
+    begun_by: Option<Micros>,
 }
 
 /// Why a node cannot go on from a cursor.
@@ -88,7 +91,9 @@ impl Cursor {
         let named =
             fleet_state.write_times().filter(|it| it.1 > floor || !fleet_state.is_closed(it.0));
         let versions = named.map(|(origin, _)| (origin, fleet_state.version(origin))).collect();
-        Self { fleet, floor, schema_number: fleet_state.schema_number(), versions }
+        let begun_by =
+            Some(fleet_state.origins().iter().map(|it| it.1.started).fold(floor, Ord::max));
+        Self { fleet, floor, schema_number: fleet_state.schema_number(), versions, begun_by }
     }
 
     /// The number of the decree that made the last schema which it has passed.
@@ -107,6 +112,15 @@ impl Cursor {
             .holds(HlcTimestamp { time: self.floor.saturating_add(1), origin: OriginId(0) })
         {
             return Err(Gap::NotLogged);
+        }
+        // A node knows each of the fleet's origins that began before its prune point.
+        if self.begun_by.is_some_and(|time| time < fleet_state.prune_point())
+            && self
+                .versions
+                .iter()
+                .any(|(&id, &version)| version > 1 && fleet_state.version(id) == 0)
+        {
+            return Err(Gap::Stranded);
         }
         let mut goal =
             Goal { wants: Vec::new(), floor: fleet_state.prune_point(), ended: Vec::new() };
@@ -133,10 +147,20 @@ impl Cursor {
         Ok(goal)
     }
 
+    /// Goes back wherever it is ahead of this node.
+    pub fn keep_within(&mut self, fleet_state: &FleetState) {
+        self.versions.retain(|origin, version| {
+            *version = fleet_state.version(*origin).min(*version);
+            *version > 0
+        });
+    }
+
     /// Moves past the next transaction of its origin.
     pub fn pass(&mut self, txn: &Txn) -> Step {
         let id = txn.id();
-        self.versions.insert(id.origin, id.version);
+        if self.versions.insert(id.origin, id.version).is_none() {
+            self.begun_by = self.begun_by.map(|time| time.max(txn.stamp().time));
+        }
         let mut step = Step {
             schema: None,
             stamp: txn.stamp(),
@@ -165,7 +189,8 @@ impl Cursor {
 
 impl fmt::Display for Cursor {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let mut bytes = postcard::to_stdvec(self).expect("a cursor always encodes");
+        let mut bytes =
+            postcard::to_stdvec(&(self, self.begun_by)).expect("a cursor always encodes");
         bytes.extend(crc32fast::hash(&bytes).to_le_bytes());
         write!(f, "{PREFIX}{}", BASE64_URL_SAFE_NO_PAD.encode(bytes))
     }
@@ -178,7 +203,9 @@ impl FromStr for Cursor {
         let read = || {
             let bytes = BASE64_URL_SAFE_NO_PAD.decode(text.trim().strip_prefix(PREFIX)?).ok()?;
             let (body, sum) = bytes.split_last_chunk()?;
-            postcard::from_bytes(body).ok().filter(|_| crc32fast::hash(body).to_le_bytes() == *sum)
+            let (cursor, rest) = postcard::take_from_bytes(body).ok()?;
+            let begun_by = postcard::from_bytes(rest).unwrap_or_default();
+            (crc32fast::hash(body).to_le_bytes() == *sum).then_some(Self { begun_by, ..cursor })
         };
         let error = "`from` is not a cursor of the change feed: pass the `from` of a `resume` or `gap` \
                      line as it is, and not a transaction's token";

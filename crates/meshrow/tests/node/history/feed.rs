@@ -12,6 +12,7 @@ use super::{assert_prints, command, stamp};
 use crate::catch_up::await_seal;
 use crate::grants::{As, TAIL, node_with_tokens};
 use crate::harness::{Http, StopOnDrop, TestFleet, eventually, numbers};
+use crate::leaving::await_pruning;
 
 pub fn lines(node: &Http, params: &str) -> impl Iterator<Item = Value> + use<> {
     lines_for("", node, params)
@@ -221,6 +222,42 @@ fn a_node_that_lacks_the_schema_of_a_cursor_sends_no_rows_until_it_has_it() {
     behind.post("/v1/transactions", json!(last)).ok();
     let told = feeds.map(|feed| story(feed).0.join(", "));
     assert_eq!(told, ["items 1", "old 2", "items 1, old 2"]);
+}
+
+#[test]
+fn the_cursor_of_a_renames_gap_covers_no_more_than_its_token() {
+    let fleet = TestFleet::up(3, 1);
+    let node = fleet.n(0);
+    node.migrate("CREATE TABLE next (id INT PRIMARY KEY)").ok();
+    fleet.converge();
+    fleet.partition("n2").unwrap();
+    fleet.n(2).write("INSERT INTO next VALUES (1)").ok();
+    let from = |cursor: &str| story(lines(&node, &format!("table=items&from={cursor}")));
+    let cursor = cursor_of(&fleet.n(2));
+    node.migrate("DROP TABLE items; ALTER TABLE next RENAME TO items").ok();
+    let gap = from(&cursor).1.unwrap();
+    assert_eq!(node.rows_after(gap["after"].as_str().unwrap(), "SELECT id FROM items"), json!([]));
+    fleet.heal().unwrap();
+    fleet.converge();
+    fleet.n(2).write("INSERT INTO items VALUES (0)").ok();
+    assert_eq!(from(gap["from"].as_str().unwrap()), (vec!["items 1".into()], None));
+}
+
+#[test]
+fn a_cursor_that_covers_a_run_which_the_fleet_never_heard_of_meets_a_gap() {
+    let fleet = TestFleet::up(3, 1);
+    let node = fleet.n(0);
+    fleet.partition("n2").unwrap();
+    fleet.kill("n2").and_then(|_| fleet.start("n2")).unwrap();
+    eventually("it writes", || fleet.n(2).write("REPLACE INTO items VALUES (1, 0)").status == 200);
+    let from = format!("from={}", cursor_of(&fleet.n(2)));
+    fleet.kill("n2").and_then(|_| fleet.heal()).unwrap();
+    let retire = || node.post("/v1/members/n2/retire?disk_lost=true", "").status == 200;
+    eventually("it is retired", retire);
+    await_pruning(&node);
+    node.write("INSERT INTO items VALUES (0, 0)").ok();
+    let gap = story(lines(&node, &from)).1.expect("the feed went on");
+    assert!(gap["reason"].as_str().unwrap().contains("left out"), "{gap}");
 }
 
 #[test]

@@ -132,8 +132,9 @@ impl Consumer {
             End::Left => return,
             End::Error(error) => FeedLine::Error(error.error),
             End::Gap(gap) => {
+                // After a rename the feed can go on where it is, but it must give what `after` lacks.
+                self.node.0.disk.with_fleet_state(|it| self.cursor.keep_within(it));
                 let (latest, after) = self.node.present();
-                // After a rename the feed can go on where it is.
                 let from = if gap == Gap::Renamed { &self.cursor } else { &latest };
                 FeedLine::Gap(FeedGap {
                     reason: gap.reason().into(),

@@ -54,8 +54,7 @@ pub(crate) fn refresh_statements(conn: &Connection, catalog: &mut Catalog) -> Re
         if row.get(0)? {
             catalog.views.push(View { name, sql });
         } else {
-            let sql = crate::computed::resumed(&sql).unwrap_or(sql);
-            catalog.indexes.push(Index { name, table, sql });
+            catalog.indexes.push(Index { name, table, sql: crate::hidden::declared(sql) });
         }
     }
     Ok(())

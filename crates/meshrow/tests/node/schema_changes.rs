@@ -319,3 +319,18 @@ fn a_statement_that_names_an_unbuilt_index_is_no_mistake() {
         assert_eq!(first_reply(&|| peer.query("", count)).rows(), json!([[200_000]]));
     });
 }
+
+#[test]
+fn a_version_that_was_read_while_an_index_was_built_still_holds_once_that_is_in_use() {
+    let fleet = TestFleet::up(1, 1);
+    let (node, rows) = (fleet.n(0), "INSERT INTO items SELECT i, hex(randomblob(200)) FROM n");
+    node.write(&format!("{} {rows}", numbers(20_000))).ok();
+    let version = || node.get("/v1/schema").ok()["version"].as_u64().unwrap();
+    let before = version();
+    node.migrate("CREATE INDEX i ON items (value)").ok();
+    assert_eq!(version(), before + 2);
+    let drop_at =
+        |it| node.post(&format!("/v1/migrations?if_version={it}"), json!(["DROP INDEX i"]));
+    drop_at(before).refused(409, "conflict", "the schema's version is");
+    drop_at(before + 1).ok();
+}

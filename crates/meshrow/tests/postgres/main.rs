@@ -14,6 +14,7 @@ mod differential;
 mod dump_cases;
 mod dumps;
 mod exact;
+mod indexes;
 mod meanings;
 mod migrations;
 mod options;

@@ -15,7 +15,7 @@ use super::pace::{Pace, Shape};
 use super::unbuilt::lacks_index;
 use super::{Node, Urgency, allowed, is_large};
 
-const RUN_TIME: Duration = Duration::from_secs(60);
+pub(super) const RUN_TIME: Duration = Duration::from_secs(60);
 /// How long after its deadline a query is given up on, if it has not stopped by itself.
 const OVERTIME: Duration = Duration::from_millis(50);
 const TOKEN_WAIT: Duration = Duration::from_secs(10);
@@ -159,9 +159,7 @@ impl Node {
                     (time, stops) = (time.saturating_sub(began.elapsed()), stops + 1);
                 }
                 Err(error) if lacks_index(&error) && !has_waited => {
-                    if !self.await_builds(time.saturating_sub(began.elapsed())).await {
-                        return Err(error);
-                    }
+                    self.await_index(&error, began, Some(time)).await?;
                     (time, has_waited) = (time.saturating_sub(began.elapsed()), true);
                 }
                 outcome => return outcome,
@@ -189,8 +187,9 @@ impl Node {
         let (cancel, run_time) = (guard.0.clone(), allowed(timeout, RUN_TIME));
         let read = self.unblock_as(urgency, move || {
             let _thread = thread;
-            read(&node.readers()?, Instant::now() + run_time, cancel)
-                .map_err(|it| node.blame_unbuilt(it))
+            let began = Instant::now();
+            read(&node.readers()?, began + run_time, cancel)
+                .map_err(|it| node.blame_unbuilt(it, began))
         });
         // A function call cannot be stopped, but its client need not wait for it.
         tokio::time::timeout(run_time + OVERTIME, read).await.unwrap_or_else(|_| Err(timed_out()))

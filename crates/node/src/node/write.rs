@@ -120,8 +120,10 @@ impl Node {
         let pending = self.pending(options)?;
 
         let answer = submit(options.timeout.unwrap_or(Duration::MAX));
-        let written =
-            cancel.answer(answer, options.timeout).await.map_err(|it| self.blame_unbuilt(it))?;
+        let written = cancel
+            .answer(answer, options.timeout)
+            .await
+            .map_err(|it| self.blame_unbuilt(it, started))?;
         let reply = pending.acknowledge(Saved::Transaction(&written), cancel).await?;
         Ok(WriteReply { results: written.results, time: started.elapsed().as_secs_f64(), ..reply })
     }

@@ -47,7 +47,8 @@ impl Session {
                 return Box::pin(self.read_own_changes(prepared, values, layout, check)).await;
             }
             if let Some(check) = check {
-                return Box::pin(self.read_and_remember(prepared, values, layout, check)).await;
+                let line = Arc::new(self.line(prepared, values));
+                return Box::pin(self.read_and_remember(line, layout, check, false)).await;
             }
         }
         let (time, timeout) = (self.time(), self.settings.timeout);
@@ -89,12 +90,12 @@ impl Session {
     /// snapshot, and move to a newer one only if they all give the same there.
     async fn read_and_remember(
         &mut self,
-        prepared: &Prepared,
-        values: Vec<Value>,
+        line: Arc<Line>,
         layout: Layout,
         check: Check,
+        has_waited: bool,
     ) -> Result<Outcome> {
-        let line = Arc::new(self.line(prepared, values));
+        let (began, same_layout) = (Instant::now(), layout.clone());
         let transaction = self.begin();
         let shares = transaction.isolation.is_serializable();
         let (kept, ends) = transaction.moment.take().and_then(Lease::take).unzip();
@@ -118,7 +119,13 @@ impl Session {
         let (moment, line, seen, writer) = self.link.attend(read).await?;
         let seen = match seen {
             Ok(seen) => seen,
-            Err(error) => return self.fail_with(line, error),
+            Err(error) => {
+                drop((moment, writer));
+                if !has_waited && self.await_index(&error, began).await? {
+                    return Box::pin(self.read_and_remember(line, same_layout, check, true)).await;
+                }
+                return self.fail_with(line, error);
+            }
         };
         self.begin().remember_read(line, seen, check)?;
         if shares {
@@ -126,6 +133,12 @@ impl Session {
             self.begin().moment = Some(Lease::new(moment, ends));
         }
         Ok(Outcome { rows: writer?.finish()?, tag: Tag::Select })
+    }
+
+    /// See [`meshrow_node::Node::await_index`].
+    async fn await_index(&mut self, error: &ApiError, began: Instant) -> Result<bool> {
+        let wait = self.server.node.await_index(error, began.into_std(), self.settings.timeout);
+        Box::pin(self.link.attend(wait)).await
     }
 
     /// The client may go on from a savepoint with what a failure has told it about the rows.
@@ -197,6 +210,22 @@ impl Session {
     /// Runs `line` where only this transaction's changes are added to what is committed. The inner
     /// result is the line's own.
     async fn rehearse(
+        &mut self,
+        line: Option<&Arc<Line>>,
+    ) -> Result<Result<(StatementResult, Seen), ApiError>> {
+        let began = Instant::now();
+        match self.rehearse_once(line).await? {
+            Err(error)
+                if error.error.starts_with("no such index") && self.begin().use_own_indexes() =>
+            {
+                self.rehearse_once(line).await
+            }
+            Err(error) if self.await_index(&error, began).await? => self.rehearse_once(line).await,
+            outcome => Ok(outcome),
+        }
+    }
+
+    async fn rehearse_once(
         &mut self,
         line: Option<&Arc<Line>>,
     ) -> Result<Result<(StatementResult, Seen), ApiError>> {

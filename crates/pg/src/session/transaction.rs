@@ -65,6 +65,8 @@ pub(super) struct Transaction {
     /// Which of them is the first that followed a write.
     first_late_ddl: Option<usize>,
     draft: Option<Drafted>,
+    /// A statement has said `INDEXED BY` one of its own indexes, so rehearsals must build them.
+    needs_own_indexes: bool,
     savepoints: Vec<Savepoint>,
     traces: Traces,
     pub keys: ChangedKeys,
@@ -137,6 +139,7 @@ impl Transaction {
             before_ddl: Vec::new(),
             first_late_ddl: None,
             draft: None,
+            needs_own_indexes: false,
             savepoints: Vec::new(),
             traces: Traces::default(),
             keys: ChangedKeys::default(),
@@ -299,6 +302,14 @@ impl Transaction {
         self.draft.as_ref().map(|drafted| drafted.change.clone())
     }
 
+    /// Makes rehearsals build the indexes that it has created. Says whether they lacked any.
+    pub fn use_own_indexes(&mut self) -> bool {
+        let Some(drafted) = &mut self.draft else { return false };
+        let whole = Arc::new(drafted.draft.with_all_indexes());
+        (self.needs_own_indexes, self.rehearsal) = (true, None);
+        std::mem::replace(&mut drafted.change, whole) != drafted.change
+    }
+
     /// Checks one more DDL statement. `live` matters only for the first.
     pub fn add_ddl(&mut self, live: &Arc<Schema>, sql: &str) -> Result<()> {
         self.sources.check_ddl(sql, &self.draft.as_ref().map_or(live, |it| &it.base).catalog)?;
@@ -359,6 +370,7 @@ impl Transaction {
         };
         let (draft, (change, catalog)) =
             block_in_place(|| budget::confine(|| build(&base.catalog)))??;
+        let change = if self.needs_own_indexes { draft.with_all_indexes() } else { change };
         let schema = Schema::new(base.stored.drafted(catalog));
         self.draft = Some(Drafted { base, draft, schema, change: Arc::new(change) });
         Ok(())

@@ -15,12 +15,12 @@ pub(super) struct Kept {
 }
 
 impl Step {
-    fn is_of_index(&self, verb: &str) -> bool {
+    pub(crate) fn is_of_index(&self, verb: &str) -> bool {
         starts_with(&tokenize(&self.sql), &[verb, "INDEX"])
     }
 
     fn leaves_indexes(&self) -> bool {
-        !self.is_of_index("CREATE") && !self.is_of_index("DROP")
+        !["CREATE", "DROP", "SHOW"].iter().any(|verb| self.is_of_index(verb))
     }
 }
 
@@ -54,6 +54,11 @@ impl Draft {
         }
         change.steps.extend(late.into_iter().flatten());
         Ok((change, self.catalog.clone()))
+    }
+
+    /// In place of that change, for a statement that names an index which it leaves out.
+    pub fn with_all_indexes(&self) -> Change {
+        self.change.clone()
     }
 }
 

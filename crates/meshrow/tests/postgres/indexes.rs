@@ -1,0 +1,101 @@
+//! A new index of a large table, which each node builds in its own time.
+
+use std::time::Duration;
+
+use tokio_postgres::Client;
+
+use crate::{CONVERGE_SECONDS, Cluster, catch_up, send, state, text};
+
+const CREATE: &str = "CREATE INDEX i ON t (g)";
+const FIRST: &str = "SELECT id FROM t WHERE g < 0 LIMIT 1";
+
+async fn with_large_table(nodes: usize) -> (Cluster, Client) {
+    let (cluster, client) = Cluster::start(nodes).await;
+    let fill = "SET meshrow.dialect = sqlite; CREATE TABLE t (id INT PRIMARY KEY, g INT, p);
+        WITH n (i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n WHERE i < 20000)
+        INSERT INTO t SELECT i, -i, zeroblob(300) FROM n";
+    send(&client, fill).await;
+    for node in 1..nodes {
+        catch_up(&cluster.connect(&format!("n{node}")).await, &client).await;
+    }
+    (cluster, client)
+}
+
+async fn await_answer(client: &Client, sql: &str, answer: &str) {
+    let answered = async {
+        while text(client, sql).await != answer {
+            tokio::time::sleep(Duration::from_millis(5)).await;
+        }
+    };
+    tokio::time::timeout(Duration::from_secs(2 * CONVERGE_SECONDS), answered).await.expect(sql);
+}
+
+/// A client of that node, once the node knows of the index.
+async fn on_creation(cluster: &Cluster, node: &str) -> Client {
+    let client = cluster.connect(node).await;
+    send(&client, "SET meshrow.dialect = sqlite").await;
+    await_answer(&client, "SELECT count(*) FROM sqlite_schema WHERE name = 'i'", "1").await;
+    client
+}
+
+#[tokio::test]
+async fn the_token_of_a_large_index_gives_its_order_on_every_node_even_one_that_was_away() {
+    let (cluster, client) = with_large_table(3).await;
+    assert_eq!(text(&client, FIRST).await, "1");
+    cluster.fleet.pause("n2").unwrap();
+    send(&client, CREATE).await;
+    cluster.fleet.resume("n2").unwrap();
+    for node in ["n2", "n1", "n0"] {
+        let reader = cluster.connect(node).await;
+        catch_up(&reader, &client).await;
+        assert_eq!(text(&reader, FIRST).await, "20000", "on {node}");
+    }
+}
+
+#[tokio::test]
+async fn a_large_index_comes_into_use_though_its_origin_is_killed() {
+    let (cluster, client) = with_large_table(3).await;
+    // The origin waits a while for this one.
+    cluster.fleet.pause("n2").unwrap();
+    tokio::spawn(async move { client.batch_execute(CREATE).await });
+    let reader = on_creation(&cluster, "n1").await;
+    cluster.fleet.kill("n0").unwrap();
+    cluster.fleet.resume("n2").unwrap();
+    await_answer(&reader, FIRST, "20000").await;
+}
+
+#[tokio::test]
+async fn a_transaction_waits_for_a_new_index_that_it_names() {
+    let (cluster, client) = with_large_table(3).await;
+    cluster.fleet.pause("n2").unwrap();
+    let run = async |begin, sql, answer| {
+        let client = on_creation(&cluster, "n1").await;
+        send(&client, begin).await;
+        assert_eq!(text(&client, sql).await, answer);
+        send(&client, "COMMIT").await;
+    };
+    let read = "SELECT id FROM t INDEXED BY i WHERE g < 0 LIMIT 1";
+    tokio::join!(
+        send(&client, CREATE),
+        run("BEGIN; SAVEPOINT a", "UPDATE t INDEXED BY i SET p = 1 WHERE g = -7 RETURNING id", "7"),
+        run("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT g FROM t WHERE id = 1", read, "20000"),
+        run("BEGIN; UPDATE t SET p = 2 WHERE id = 2", read, "20000"),
+    );
+    send(&client, "CREATE INDEX some ON accounts (balance) WHERE balance > 5; BEGIN").await;
+    let unfit = "DELETE FROM accounts INDEXED BY some WHERE balance = 1";
+    assert_eq!(state(client.batch_execute(unfit).await), "42000");
+}
+
+#[tokio::test]
+async fn a_transaction_can_name_an_index_that_it_has_created() {
+    let (_cluster, client) = with_large_table(1).await;
+    for (first, index) in [("SELECT 1", "i"), ("UPDATE t SET p = 1 WHERE id = 1", "j")] {
+        send(&client, &format!("BEGIN; {first}; CREATE INDEX {index} ON t (g)")).await;
+        let update = format!("UPDATE t INDEXED BY {index} SET p = '{index}' WHERE g = -7");
+        send(&client, &format!("{update}; CREATE TABLE after_{index} (k PRIMARY KEY)")).await;
+        let read = format!("SELECT id FROM t INDEXED BY {index} WHERE g < 0 LIMIT 1");
+        assert_eq!(text(&client, &read).await, "20000");
+        send(&client, "COMMIT").await;
+        assert_eq!(text(&client, &format!("SELECT id FROM t WHERE p = '{index}'")).await, "7");
+    }
+}

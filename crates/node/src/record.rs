@@ -59,13 +59,14 @@ fn without_constants(sql: &str) -> String {
         return "?".into();
     };
     let mut awaits_columns = lexer::starts_with(&tokens, &["CREATE", "TABLE"]);
-    let (mut kept, mut awaits_name) = (vec![verb.text], false);
+    let (mut kept, mut awaits_name, mut renames) = (vec![verb.text], false, false);
     for token in &tokens[1..] {
         let is_among = |words: &str| words.split(' ').any(|word| token.is(word));
         let is_name = awaits_name && token.is_name();
         let opens_columns = token.is("(") && std::mem::take(&mut awaits_columns);
         awaits_name = opens_columns || token.is(",") || is_among(BEFORE_NAMES);
-        let is_last = token.is_any(BEFORE_EXPRESSIONS);
+        let is_last = token.is_any(BEFORE_EXPRESSIONS) || token.is("TO") && !renames;
+        renames = !token.is("SET") && (renames || token.is("RENAME") && !is_name);
         if is_last || !(is_name || awaits_name || is_among(OTHER_KEYWORDS)) {
             kept.extend(is_last.then_some(token.text).into_iter().chain(["?"]));
             break;
@@ -144,6 +145,8 @@ mod tests {
             ("CREATE TABLE t (c CHECK (c IN (se, cret)))", "CREATE TABLE t ( c CHECK ?"),
             ("CREATE TABLE t (a TEXT COMMENT \"secret\")", "CREATE TABLE t ( a TEXT ?"),
             ("ALTER ROLE x SET password TO secret", "ALTER ?"),
+            ("ALTER TABLE t ALTER c SET TO \"secret\"", "ALTER TABLE t ALTER c SET TO ?"),
+            ("ALTER TABLE rename SET type TO secret", "ALTER TABLE rename SET type TO ?"),
             ("SELECT \"secret\"", "?"),
         ] {
             assert_eq!(without_constants(sql), recorded);

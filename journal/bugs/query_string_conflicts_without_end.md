@@ -10,6 +10,10 @@ commit, by when its row had always changed.
 **Fix.** The answers of a transaction that begins in the string wait for its end. After a conflict the node drops them, and runs it once more with
 its reads on the writer. Doing that the first time would have made every such read delay the node's other writes.
 
-**Cost.** That second run holds the writer for its reads, whose rows are limited to 64 MiB. A savepoint, DDL or a `SET` between the writes can still bring `40001`.
+**Cost.** That second run holds the writer for its reads, whose rows are limited to 64 MiB.
+
+**A second case.** A `SET`, `RESET`, `SHOW`, `SAVEPOINT` or `RELEASE` in the string still brought `40001`, in 6 of 6 tries beside a busy writer. The second run now carries those out as it collects the statements for the writer. If that run fails after a savepoint, the client gets `40001`, since the statements before the savepoint have not run.
+
+**Still open.** A string with DDL or `ROLLBACK TO` is not run again, and gets `40001` like any other transaction that meets a conflict.
 
 **Test.** `transactions::a_query_string_with_a_slow_plain_read_commits_however_busy_its_row_is`, in the PostgreSQL suite.

@@ -409,6 +409,8 @@ async fn a_query_string_with_a_slow_plain_read_commits_however_busy_its_row_is()
         for sql in [
             format!("{bump}; {slow}"),
             format!("BEGIN; {bump}; {slow}; DELETE FROM things; COMMIT"),
+            format!("{bump}; SET application_name = 'x'; {slow}; RESET application_name"),
+            format!("BEGIN; SAVEPOINT a; {bump}; RELEASE a; {slow}; SAVEPOINT b; COMMIT"),
         ] {
             for _ in 0..3 {
                 let answer = text(&client, &sql).await;

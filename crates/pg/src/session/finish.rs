@@ -6,8 +6,10 @@
 use std::collections::HashSet;
 use std::sync::Arc;
 
+use meshrow_api::Value;
 use meshrow_node::Role;
 use meshrow_schema::lexer::Token;
+use meshrow_store::Line;
 
 use super::transaction::Transaction;
 use super::{Outcome, Session, unhurried};
@@ -17,14 +19,29 @@ use crate::rows::Layout;
 use crate::schema::Schema;
 use crate::sql::Command;
 
+pub(super) fn touches_no_table(command: &Command) -> bool {
+    use Command::{Release, ResetAll, Savepoint, Set, SetConfig, Show};
+    matches!(
+        command,
+        Set { .. } | SetConfig { .. } | ResetAll | Show { .. } | Savepoint(_) | Release(_)
+    )
+}
+
+/// One of the statements that end a transaction.
+enum Last {
+    ForWriter(Arc<Prepared>, Arc<Line>),
+    Done(Outcome),
+}
+
 impl Session {
     /// How many statements from the first on the commit would have the writer run anyway, and
-    /// whether any of those writes. With `takes_reads`, that is so for every read.
+    /// whether any of those writes. If it `is_repeated`, that is so for every read, and for the
+    /// commands between them that touch no table.
     pub(super) fn for_the_writer(
         &self,
         statements: &[&[Token]],
         schema: &Schema,
-        takes_reads: bool,
+        is_repeated: bool,
     ) -> (usize, bool) {
         let named =
             |tokens: &[Token]| schema.catalog.named_in(tokens).0.into_iter().map(|it| it.id);
@@ -43,12 +60,13 @@ impl Session {
                 Ok(Command::Read { locking }) if tokens[0].is_any(&["SELECT", "WITH"]) => {
                     updated.extend(unseen.drain(..).flat_map(named));
                     is_locked |= locking;
-                    takes_reads
+                    is_repeated
                         || is_locked
                         || self.isolation().is_serializable()
                         || named(tokens).any(|table| updated.contains(&table))
                 }
-                _ => false,
+                Ok(command) => is_repeated && touches_no_table(&command),
+                Err(_) => false,
             })
             .count();
         (count, writes)
@@ -74,30 +92,83 @@ impl Session {
         schema: &Schema,
         explicit: bool,
     ) -> Result<Vec<Outcome>> {
-        let (mut prepared, mut lines) = (Vec::new(), Vec::new());
-        unhurried(text, || {
-            last.iter().try_for_each(|&tokens| {
-                let command = Command::parse(tokens, &schema.catalog)?;
-                let (statement, values) = self.prepare_simple(command, (text, tokens), schema)?;
-                self.enter(&statement, false)?;
-                // Which rows an upsert leaves alone, and so locks unwritten, shows only at the commit.
-                if statement.locks_rows > 0 && last.len() > 1 {
-                    self.begin().locks.tables.extend(statement.writes.clone());
-                }
-                lines.push(Arc::new(self.line(&statement, values)));
-                prepared.push(statement);
-                Ok::<_, Error>(())
-            })
-        })?;
-        self.check_may(Role::Write)?;
-        let results = self.commit(lines).await.inspect_err(|error| {
-            // As if a statement had failed, and so the COMMIT had been skipped.
-            if explicit && error.token.is_none() && error.state != state::OUTCOME_UNKNOWN {
-                self.begin().explicit = true;
+        let (mut all, mut has_savepoints) = (Vec::new(), false);
+        let results = async {
+            while let Some((it, values)) =
+                unhurried(text, || self.take_lines(text, last, schema, &mut all))?
+            {
+                has_savepoints |= matches!(it.command, Command::Savepoint(_));
+                let run = self.execute(&it, values, Layout::of(&it), false);
+                all.push(Last::Done(Box::pin(run).await?));
             }
-        })?;
-        let outcome = |(it, result): (&Arc<Prepared>, _)| self.outcome(it, result, Layout::of(it));
+            let lines = all.iter().filter_map(|it| match it {
+                Last::ForWriter(_, line) => Some(line.clone()),
+                Last::Done(_) => None,
+            });
+            let lines = lines.collect();
+            self.commit(lines).await.inspect_err(|error| {
+                // As if a statement had failed, and so the COMMIT had been skipped.
+                if explicit && has_written_nothing(error) {
+                    self.begin().explicit = true;
+                }
+            })
+        };
+        let mut results = match results.await {
+            // The client could go back to a savepoint, but the statements before that have not run.
+            // So it gets the conflict that led to this second run.
+            Err(error) if has_savepoints && has_written_nothing(&error) && !error.fatal => {
+                self.roll_back();
+                self.begin().explicit = explicit;
+                let message = format!("could not serialize access, and then: {}", error.message);
+                return Err(if error.state == state::CANCELLED {
+                    error
+                } else {
+                    Error::new(state::SERIALIZATION, message)
+                });
+            }
+            results => results?.into_iter(),
+        };
+        let outcome = |last| match last {
+            Last::ForWriter(it, _) => {
+                self.outcome(&it, &results.next().expect("each line has a result"), Layout::of(&it))
+            }
+            Last::Done(outcome) => Ok(outcome),
+        };
         let end = explicit.then(|| Ok(Outcome::done("COMMIT")));
-        prepared.iter().zip(&results).map(outcome).chain(end).collect()
+        all.into_iter().map(outcome).chain(end).collect()
     }
+
+    /// Adds to those of the `last` that have been `taken`, up to one that touches no table. It gives
+    /// that one.
+    fn take_lines(
+        &mut self,
+        text: &str,
+        last: &[&[Token]],
+        schema: &Schema,
+        taken: &mut Vec<Last>,
+    ) -> Result<Option<(Arc<Prepared>, Vec<Value>)>> {
+        for &tokens in &last[taken.len()..] {
+            let command = Command::parse(tokens, &schema.catalog)?;
+            let (statement, values) = self.prepare_simple(command, (text, tokens), schema)?;
+            if touches_no_table(&statement.command) {
+                return Ok(Some((statement, values)));
+            }
+            self.enter(&statement, false)?;
+            if matches!(statement.command, Command::Write(_)) {
+                self.check_may(Role::Write)?;
+                self.begin().has_last_writes = true;
+            }
+            // Which rows an upsert leaves alone, and so locks unwritten, shows only at the commit.
+            if statement.locks_rows > 0 && last.len() > 1 {
+                self.begin().locks.tables.extend(statement.writes.clone());
+            }
+            let line = Arc::new(self.line(&statement, values));
+            taken.push(Last::ForWriter(statement, line));
+        }
+        Ok(None)
+    }
+}
+
+fn has_written_nothing(error: &Error) -> bool {
+    error.token.is_none() && error.state != state::OUTCOME_UNKNOWN
 }

@@ -4,6 +4,7 @@ use std::mem::take;
 
 use meshrow_schema::lexer::{self, Token};
 
+use super::finish::touches_no_table;
 use super::{Outcome, Session, tokens_of, unhurried};
 use crate::error::{Result, state};
 use crate::rows::Layout;
@@ -11,7 +12,8 @@ use crate::sql::{Command, check_ahead};
 
 const WRITES: &[&str] = &["INSERT", "UPDATE", "DELETE", "REPLACE", "WITH"];
 /// Besides writes, the statements that leave nothing behind when their transaction is rolled back.
-const UNDOABLE: &[&str] = &["BEGIN", "START", "SET", "SELECT", "COMMIT", "END"];
+const UNDOABLE: &[&str] =
+    &["BEGIN", "START", "SET", "RESET", "SHOW", "SAVEPOINT", "RELEASE", "SELECT", "COMMIT", "END"];
 
 /// One `Query` message that is being answered.
 struct Query<'q> {
@@ -24,7 +26,7 @@ struct Query<'q> {
     /// Where the open transaction began, if it may still be run again. Its answers then wait.
     start: Option<usize>,
     held: Vec<Outcome>,
-    /// It has met a conflict, so this time its plain reads run with its commit too.
+    /// It has met a conflict, so this time all of its reads and writes run with its commit.
     is_repeated: bool,
 }
 
@@ -86,7 +88,8 @@ impl Session {
             let command = Command::parse(statement, &schema.catalog)?;
             let is_checked = match command {
                 Command::Read { locking } => locking || self.isolation().is_serializable(),
-                _ => matches!(command, Command::Write(_)),
+                Command::Write(_) => true,
+                _ => query.is_repeated && touches_no_table(&command),
             };
             if is_checked && at >= searched {
                 let (run, writes) =

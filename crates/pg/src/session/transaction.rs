@@ -52,7 +52,9 @@ pub(super) struct Transaction {
     pub steps: Arc<Vec<Step>>,
     /// How many of them are writes that have not been rolled back.
     writes: usize,
-    /// Some are writes that have been.
+    /// It has further writes, which will first run at the commit.
+    pub has_last_writes: bool,
+    /// Some steps are writes that have been rolled back.
     has_undone: bool,
     /// How many reads have been remembered.
     reads: usize,
@@ -131,6 +133,7 @@ impl Transaction {
             asked: None,
             steps: Arc::default(),
             writes: 0,
+            has_last_writes: false,
             has_undone: false,
             reads: 0,
             bytes: 0,
@@ -181,7 +184,7 @@ impl Transaction {
     /// Call it before the session's settings change. `SET meshrow.strict = on; UPDATE …; RESET
     /// meshrow.strict` commits after the `RESET`, and must still be strict.
     pub fn keep_options(&mut self, settings: &Settings) {
-        if self.has_changes() {
+        if self.has_changes() || self.has_last_writes {
             self.asked = Some(self.options(settings));
         }
     }

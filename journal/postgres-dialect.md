@@ -180,5 +180,4 @@ CI sends 8,000 random queries, writes and schema changes to a node and to Postgr
 TEST_SEEDS=11.. MESHROW_STATEMENTS=25000 cargo test -p meshrow --test postgres differential -- --ignored --nocapture
 ```
 
-A node accepts a few things that PostgreSQL rejects: a bad constant that no row needs, as in `SELECT 1 / 0 WHERE false`; a bad generated value in a row that `ON CONFLICT`
-leaves out; `FOR UPDATE` beside an aggregate; a `varchar[]` beside a `text[]`; `!=-` without a space; and a keyword in quotes as a function or a type.
+A node accepts [a few things](bugs/postgres_rejections_are_answered.md) that PostgreSQL rejects.

@@ -98,17 +98,29 @@ impl Schema {
     }
 
     pub fn describe(&self, sql: &str) -> Result<Description> {
+        self.with_describer(|it| it.describe(sql))
+    }
+
+    /// See [`Describer::compute`].
+    pub fn compute(&self, sql: &str) -> Result<()> {
+        self.with_describer(|it| it.compute(sql))
+    }
+
+    fn with_describer<T>(
+        &self,
+        work: impl FnOnce(&mut Describer) -> meshrow_store::Result<T>,
+    ) -> Result<T> {
         let idle = self.idle.lock().pop();
         let mut describer = match idle {
             Some(describer) => describer,
             None => block_in_place(|| Describer::new(&self.catalog))?,
         };
-        let description = describer.describe(sql);
+        let outcome = work(&mut describer);
         let mut idle = self.idle.lock();
         if idle.len() < IDLE_DESCRIBERS {
             idle.push(describer);
         }
-        Ok(description?)
+        Ok(outcome?)
     }
 }
 

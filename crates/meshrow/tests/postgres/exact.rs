@@ -7,14 +7,14 @@ use crate::dialect::{http, rows};
 use crate::differential::wire::{Client, Postgres};
 use crate::{Cluster, in_sqlite, state, text};
 
-const SCHEMA: &str = "
+pub const SCHEMA: &str = "
     CREATE TABLE t (id bigint PRIMARY KEY, c char(3), v varchar(9), f float8, word text);
     INSERT INTO t VALUES (1, 'abc', 'abc ', NULL, 'abc ');
     CREATE TABLE p (a text, b bigint DEFAULT 7, n bigint, PRIMARY KEY (a, b));
     INSERT INTO p VALUES ('x', 7, 5)";
 
 /// Each runs in a transaction that is rolled back. It gives its last rows, or its SQLSTATE.
-type Cases = &'static [(&'static str, &'static str)];
+pub type Cases = &'static [(&'static str, &'static str)];
 
 const UPSERTS: Cases = &[
     ("INSERT INTO t (id) VALUES (2), (2) ON CONFLICT (id) DO UPDATE SET f = 1", "21000"),
@@ -269,7 +269,7 @@ fn answer(client: &mut Client, sql: &str) -> String {
     }
 }
 
-fn check(client: &mut Client, cases: Cases) {
+pub fn check(client: &mut Client, cases: Cases) {
     for (sql, expected) in cases {
         assert_eq!(answer(client, &format!("BEGIN; {sql}")), *expected, "{sql}");
         client.simple("ROLLBACK").unwrap();
@@ -303,7 +303,7 @@ fn check_later_mistakes(client: &mut Client) {
     assert_eq!(answer(client, "SELECT count(*) FROM p"), "0");
 }
 
-fn start() -> (Cluster, Client) {
+pub fn start() -> (Cluster, Client) {
     let cluster = Cluster::empty(1, &[]);
     let mut client = cluster.raw("n0");
     client.simple(SCHEMA).unwrap();
@@ -665,7 +665,7 @@ fn known_issue_that_some_statements_which_fail_in_postgresql_are_answered() {
         "CREATE TABLE g (k int PRIMARY KEY, n int, m int GENERATED ALWAYS AS (n * 2) STORED);
         INSERT INTO g VALUES (1); INSERT INTO g VALUES (1, 2000000000) ON CONFLICT DO NOTHING";
     for sql in [
-        "SELECT 1 / 0 WHERE false",
+        "SELECT * FROM (SELECT 1 / 0) q WHERE false",
         "SELECT '{a}'::varchar[] = '{a}'::text[]",
         "CREATE INDEX i ON t ((10 / id)); INSERT INTO t (id) VALUES (0)",
         generated,

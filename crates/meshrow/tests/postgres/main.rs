@@ -21,6 +21,7 @@ mod options;
 mod portals;
 mod programs;
 mod protocol;
+mod rejections;
 mod schema_changes;
 mod scripts;
 mod shortcuts;

@@ -245,7 +245,8 @@ pub(super) fn char_length(target: &DataType) -> Option<usize> {
 pub(super) fn cast_target(target: &DataType) -> Result<(Type, Vec<i64>)> {
     let written = usual_spelling(&target.to_string());
     // In quotes it is the name in PostgreSQL's catalog, which has none of SQL's own.
-    if let Some(name) = written.split('"').nth(1).filter(|it| SQL_NAMES.contains(it)) {
+    let is_absent = |it: &&str| SQL_NAMES.contains(it) || it.contains(char::is_uppercase);
+    if let Some(name) = written.split('"').nth(1).filter(is_absent) {
         return rejected(state::UNDEFINED_OBJECT, format!("type \"{name}\" does not exist"));
     }
     let (name, (kind, sizes)) = (TypeName::parse(&written).name, declared_as(&written).unzip());

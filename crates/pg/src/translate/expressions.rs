@@ -50,7 +50,9 @@ impl Translator<'_> {
         let (depth, queries) = (self.scopes.len(), self.counts.queries);
         let uses = self.scopes.last().map_or(0, |it| it.uses.count());
         let operands = self.operand_count();
+        let first = self.folding.begin_term();
         let term = check_grouping(expr).and_then(|()| deeper(|| self.any_term(expr)));
+        self.folding.end_term(first, expr, term.as_ref().ok());
         let term = term.or_else(|stop| self.pass_over(stop, depth))?;
         self.audit_mends(expr, &term, operands);
         if let Some(scope) = self.scopes.last_mut() {

@@ -12,6 +12,7 @@ mod definitions;
 mod described;
 mod documents;
 mod expressions;
+mod folding;
 mod functions;
 mod grouping;
 mod lateral;
@@ -41,6 +42,7 @@ use sqlparser::ast::{Ident, ObjectName, Statement};
 use self::arrays::ArrayUses;
 pub(crate) use self::definitions::{Definitions, NewDefault, STORED_NOW};
 pub(crate) use self::described::{Described, MODIFIER_OFFSET};
+use self::folding::Folding;
 use self::scope::{Scope, WithQuery};
 use self::stored::{Audit, ViewKinds};
 pub(crate) use self::stored::{difference_in_query, view_reading};
@@ -147,6 +149,7 @@ struct Translator<'a> {
     audit: Option<Audit>,
     view_kinds: ViewKinds,
     counts: Counts,
+    folding: Folding,
     /// For the copies that the next step makes of the latest long text.
     room: Reservation,
 }
@@ -180,7 +183,16 @@ pub(crate) fn translate(
         translator.statement(statement)
     })?;
     translator.array_uses.settle(&mut translator.parameters)?;
-    let Translator { parameters, writes, takes_time, .. } = translator;
+    let Translator { parameters, writes, takes_time, folding, .. } = translator;
+    // A view's column may be a constant too.
+    if !folding.constants.is_empty() && !in_catalog && schema.catalog.named_in(tokens).1.is_empty()
+    {
+        for some in folding.constants.chunks(MAX_COLUMNS) {
+            let failure = schema.compute(&format!("SELECT {}", some.join(", "))).err();
+            let bad_value = failure.filter(|it| it.state.starts_with("22"));
+            bad_value.map_or(Ok(()), |error| Err(Stop::Refused(error)))?;
+        }
+    }
     Ok(Translation { sql, parameters, fields, writes, takes_time })
 }
 
@@ -206,6 +218,7 @@ impl<'a> Translator<'a> {
             audit: None,
             view_kinds: ViewKinds::default(),
             counts: Counts::default(),
+            folding: Folding::default(),
             room: Reservation::default(),
         }
     }
@@ -232,6 +245,7 @@ impl<'a> Translator<'a> {
                     self.statement(write).map(|(sql, fields)| (with + &sql, fields))
                 }
                 None => {
+                    self.folding.expects_query = true;
                     let mut select = self.query(query)?;
                     let (list, fields) = self.results(std::mem::take(&mut select.columns))?;
                     Ok((select.around(&list), fields))

@@ -6,7 +6,7 @@ use sqlparser::dialect::PostgreSqlDialect;
 use sqlparser::parser::{Parser, ParserError};
 use sqlparser::tokenizer::{Token as Word, Tokenizer};
 
-use super::{Result, Stop, aggregates, too_large, unsupported};
+use super::{Result, Stop, aggregates, rejected, too_large, unsupported};
 use crate::error::{Error, state};
 use crate::sql::{Rewrite, locking_clauses, starts_operand};
 
@@ -108,7 +108,7 @@ fn text_of(source: &str, tokens: Tokens) -> Result<String> {
     {
         rewrite.append(at + 2, " 1");
     }
-    for at in glued_signs(tokens) {
+    for at in glued_signs(tokens)? {
         rewrite.append(at - 1, " ");
     }
     // The parser would take `ON` for the last result's alias.
@@ -120,7 +120,7 @@ fn text_of(source: &str, tokens: Tokens) -> Result<String> {
 
 /// Each `+` and `-` that the parser would take for the end of an operator, as in `n>-1`. PostgreSQL
 /// does so only if the operator has a character that standard SQL's lack.
-fn glued_signs(tokens: Tokens) -> Vec<usize> {
+fn glued_signs(tokens: Tokens) -> Result<Vec<usize>> {
     let (mut signs, mut end) = (Vec::new(), 0);
     let has_only = |token: &Token, all: &str| token.text.chars().all(|it| all.contains(it));
     let is_glued = |a: &Token, b: &Token| {
@@ -131,9 +131,14 @@ fn glued_signs(tokens: Tokens) -> Vec<usize> {
         if operator.iter().all(|it| has_only(it, "+-*/<>=")) {
             let count = operator[1..].iter().rev().take_while(|it| it.is_any(&["+", "-"])).count();
             signs.extend(end - count..end);
+        } else if operator.len() > 1 && operator[operator.len() - 1].is_any(&["+", "-"]) {
+            let name = String::from_iter(operator.iter().map(|it| it.text));
+            if !["#-", "?-", "-|-"].contains(&&*name) {
+                return rejected("42883", format!("operator does not exist: {name}"));
+            }
         }
     }
-    signs
+    Ok(signs)
 }
 
 /// The place of an `ON CONFLICT` that follows a query's list of results at once.

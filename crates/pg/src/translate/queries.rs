@@ -108,6 +108,7 @@ fn place(key: &Expr, results: &[Column]) -> Result<Option<usize>> {
 impl Translator<'_> {
     pub(super) fn query(&mut self, query: &Query) -> Result<Select> {
         self.counts.queries += 1;
+        let constants = self.folding.begin_query();
         let (known, aggregates) = (self.with_queries.len(), self.counts.aggregates);
         let with = self.with(query.with.as_ref())?;
         let keys = match query.order_by.as_ref().map(|order| &order.kind) {
@@ -139,6 +140,7 @@ impl Translator<'_> {
         select.head.insert_str(0, &with);
         self.with_queries.truncate(known);
         self.counts.aggregates = aggregates;
+        self.folding.end_query(constants);
         self.charge(select.head.len() + select.tail.len()).map(|()| select)
     }
 

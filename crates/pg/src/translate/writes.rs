@@ -149,6 +149,8 @@ impl<'a> Translator<'a> {
             sql += &self.inserted_row(&parser::row(self.source, tokens)?, width, targets, None)?;
         }
         sql.pop();
+        // Every one of them will be computed anyway.
+        self.folding.constants.clear();
         match for_all {
             Some(key) => self.keep_all_spellings(&key, &sql, stored_columns(targets).len()),
             None => Ok(sql),

@@ -56,4 +56,10 @@ impl Describer {
     pub fn describe(&mut self, sql: &str) -> Result<Description> {
         self.sandbox.enter(&self.conn, Instant::now() + COMPILE_TIME, None)?.describe(sql)
     }
+
+    /// Runs a query of constants, to see whether it fails.
+    pub fn compute(&mut self, sql: &str) -> Result<()> {
+        let mut visit = self.sandbox.enter(&self.conn, Instant::now() + COMPILE_TIME, None)?;
+        visit.run(&sql.into(), |_| {}, &mut crate::Collected::with_limit(usize::MAX)).map(drop)
+    }
 }

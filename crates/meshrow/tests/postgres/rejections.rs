@@ -1,0 +1,52 @@
+//! Statements that PostgreSQL rejects though they have an answer, and similar ones that it takes.
+
+use crate::differential::wire::Postgres;
+use crate::exact::{Cases, SCHEMA, check, start};
+
+const SPELLINGS: Cases = &[
+    ("SELECT 2^-1", "42883"),
+    ("SELECT 2^+1", "42883"),
+    ("SELECT 2^ -1, 2^(-1)", "0.5|0.5"),
+    ("SELECT 1::\"INT4\"", "42704"),
+    ("SELECT 1::\"int4\", 1::INT4", "1|1"),
+];
+
+const CONSTANTS: Cases = &[
+    ("SELECT 1 / 0 WHERE false", "22012"),
+    ("SELECT id FROM t WHERE id = 9 AND f > 1 / (2 - 2)", "22012"),
+    ("SELECT CASE WHEN id > 0 THEN 1 ELSE 1 / 0 END FROM t", "22012"),
+    ("SELECT coalesce(id, mod(1, 0)) FROM t", "22012"),
+    ("SELECT 2147483647 + 1 FROM t LIMIT 0", "22003"),
+    ("SELECT 40000::smallint WHERE false", "22003"),
+    ("UPDATE t SET f = id + 1 / 0 WHERE id = 9", "22012"),
+    ("INSERT INTO t (id) VALUES (2) ON CONFLICT (id) DO UPDATE SET f = 1 / 0", "22012"),
+    ("SELECT CASE WHEN 1 = 1 THEN 1 ELSE 1 / 0 END, coalesce(2, 1 / 0)", "1|2"),
+    ("SELECT CASE WHEN 0 > 0 THEN 1 / 0 ELSE id END FROM t", "1"),
+    ("SELECT CASE WHEN id = NULL THEN 1 / 0 ELSE id END FROM t", "1"),
+    ("SELECT CASE WHEN id > 0 AND false THEN 1 / 0 ELSE id END FROM t", "1"),
+    ("SELECT CASE 1 WHEN 2 THEN 1 / 0 ELSE id END FROM t", "1"),
+    ("SELECT CASE WHEN a = 1 THEN 1 ELSE 1 / 0 END FROM (SELECT 1 AS a) q", "1"),
+    ("CREATE VIEW w AS SELECT 1 AS a; SELECT CASE WHEN a = 1 THEN 1 ELSE 1 / 0 END FROM w", "1"),
+    ("SELECT count(*) FROM t WHERE 1 = 0 AND 1 / 0 = id", "0"),
+    ("SELECT EXISTS (SELECT 1 / 0 FROM t)", "t"),
+    ("WITH unused AS (SELECT 1 / 0) SELECT 60 * 60", "3600"),
+];
+
+#[test]
+fn an_operator_or_a_type_that_postgresql_lacks_is_rejected() {
+    check(&mut start().1, SPELLINGS);
+}
+
+#[test]
+fn bad_arithmetic_on_constants_fails_though_no_row_needs_it() {
+    check(&mut start().1, CONSTANTS);
+}
+
+#[test]
+#[ignore = "needs PostgreSQL"]
+fn the_expected_rejections_are_those_of_postgresql() {
+    let server = Postgres::start();
+    let mut client = server.connect();
+    client.simple(SCHEMA).unwrap();
+    [SPELLINGS, CONSTANTS].into_iter().for_each(|cases| check(&mut client, cases));
+}

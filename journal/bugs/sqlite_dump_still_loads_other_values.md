@@ -6,6 +6,8 @@
 
 **Cause.** Both were taken to be alike in every SQLite. Debian builds it so that no blob matches, and older versions round by adding a half.
 
-**Fix.** The dump looks for such values, and then gives the column the node's values. The guards of views and of virtual columns in a node's own file are part of the fleet's format, and still lack these two tests. `dump_cases::known_issue_that_a_view_has_no_guard_for_a_match_of_a_blob_or_for_rounding` shows that.
+**Fix.** The dump looks for such values, and then gives the column the node's values. Views in a dump get guards that fail on those values. So do views and virtual columns in a node's own file, once the fleet has format 5. A match's guard tests how the reader's SQLite was built, and not its version. It stands beside the match, so that an index still serves.
 
-**Test.** `dump_cases::another_sqlite_loads_the_nodes_match_of_a_blob_and_its_rounding`, in the postgres suite.
+**Cost.** Where such a guard has no room, an older SQLite can no longer read the view or the column at all. One case is a virtual column with `LIKE` that lies on two further layers of virtual columns.
+
+**Tests.** In the postgres suite, `dump_cases::another_sqlite_loads_the_nodes_match_of_a_blob_and_its_rounding` and `dump_cases::a_view_has_guards_for_a_match_of_a_blob_and_for_rounding`. The last two of `guards`, in the schema suite.

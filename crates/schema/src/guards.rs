@@ -19,6 +19,34 @@ const CLOSE: &str = "/* end */";
 const HIDDEN: &str = "/* in Meshrow: ";
 const ESCAPES: [(&str, &str); 4] = [("%", "%25"), ("*", "%2A"), ("\r", "%0D"), ("\n", "%0A")];
 
+/// The guards that a format of the fleet has. Every node's file must have the same.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Guarding {
+    Format4,
+    /// It adds those for rounding to a whole number, and for matching a blob, which needs no mark.
+    Format5,
+}
+
+impl Guarding {
+    fn covers_unmarked(self, tokens: Tokens) -> bool {
+        let matches = |name: String| ["like", "glob"].contains(&&*name.to_ascii_lowercase());
+        self == Self::Format5
+            && tokens.iter().filter(|it| it.is_name()).map(Token::unquoted).any(matches)
+    }
+
+    fn covers(self, sql: &str) -> bool {
+        sql.contains(MARK) || self.covers_unmarked(&tokenize(sql))
+    }
+
+    /// The tables that may have guards.
+    fn tables(self, catalog: &Catalog) -> impl Iterator<Item = &Table> {
+        catalog.tables.iter().filter(move |table| {
+            let computes = table.columns.iter().any(|it| it.generated == Some(Generated::Virtual));
+            table.sql.contains(MARK) || computes && self.covers(&table.sql)
+        })
+    }
+}
+
 /// `sql` with the mark before each of these tokens of it, which are in order.
 pub(crate) fn marked<'t>(sql: &str, firsts: impl IntoIterator<Item = &'t Token<'t>>) -> String {
     let unmarked = firsts.into_iter().filter(|first| !is_marked(sql, first));
@@ -106,21 +134,25 @@ pub fn without_guards(sql: &str) -> String {
 }
 
 /// Puts the guards into the file.
-pub(crate) fn raise(conn: &Connection, catalog: &Catalog) -> Result<(), Error> {
-    let tables = catalog.tables.iter().filter(|it| it.sql.contains(MARK));
-    let mut texts =
-        tables.map(|it| Ok((&*it.name, guarded_table(it)?))).collect::<Result<Vec<_>, Error>>()?;
-    for view in catalog.views.iter().filter(|it| it.sql.contains(MARK)) {
-        texts.extend(guarded_view(conn, catalog, &view.sql)?.map(|it| (&*view.name, it.sql)));
+pub(crate) fn raise(conn: &Connection, catalog: &Catalog, format: Guarding) -> Result<(), Error> {
+    let tables = format.tables(catalog);
+    let mut texts = tables
+        .map(|it| Ok((&*it.name, guarded_table(it, format)?)))
+        .collect::<Result<Vec<_>, Error>>()?;
+    for view in catalog.views.iter().filter(|it| format.covers(&it.sql)) {
+        texts.extend(
+            guarded_view(conn, catalog, &view.sql, format)?.map(|it| (&*view.name, it.sql)),
+        );
     }
     store(conn, texts)
 }
 
 /// Takes them out, so that a change meets just the schema on which it was rehearsed.
 pub(crate) fn lower(conn: &Connection, catalog: &Catalog) -> Result<(), Error> {
-    let tables = catalog.tables.iter().map(|it| (&*it.name, &it.sql));
-    let all = tables.chain(catalog.views.iter().map(|it| (&*it.name, &it.sql)));
-    store(conn, all.filter(|it| it.1.contains(MARK)).map(|it| (it.0, it.1.clone())).collect())
+    let tables = Guarding::Format5.tables(catalog).map(|it| (&*it.name, &it.sql));
+    let views = catalog.views.iter().filter(|it| Guarding::Format5.covers(&it.sql));
+    let all = tables.chain(views.map(|it| (&*it.name, &it.sql)));
+    store(conn, all.map(|it| (it.0, it.1.clone())).collect())
 }
 
 fn store(conn: &Connection, texts: Vec<(&str, String)>) -> Result<(), Error> {
@@ -131,21 +163,21 @@ fn store(conn: &Connection, texts: Vec<(&str, String)>) -> Result<(), Error> {
     if changed.is_empty() { Ok(()) } else { set_stored_sql_of(conn, &changed) }
 }
 
-fn guarded_table(table: &Table) -> Result<String, Error> {
+fn guarded_table(table: &Table, format: Guarding) -> Result<String, Error> {
     let all = tokenize(&table.sql);
     let definitions = TableSyntax::parse(&all).map(|it| it.columns).unwrap_or_default();
     let mut guards = Guards::new();
     for (column, definition) in table.columns.iter().zip(definitions) {
         if let Some(expression) = clauses(definition, "AS").pop()
             && column.generated == Some(Generated::Virtual)
-            && is_marked(&table.sql, &expression[0])
+            && (is_marked(&table.sql, &expression[0]) || format.covers_unmarked(expression))
         {
             let fits = |it: &Guards| {
                 it.is_empty()
                     || guards.iter().map(|it| it.1.len()).sum::<usize>() < hazards::MAX_BYTES
                         && is_shallow(&with_guards(&table.sql, it.clone()))
             };
-            let exact = hazards::in_column(table, column, expression).filter(fits);
+            let exact = hazards::in_column(table, column, expression, format).filter(fits);
             guards.extend(exact.unwrap_or_else(|| hazards::around_column(table, expression)));
         }
     }
@@ -167,14 +199,16 @@ pub(crate) struct GuardedView {
     pub is_closed: bool,
 }
 
-/// Nothing if the view has no mark, or no room for a guard.
+/// Nothing if the view needs no guard, or has no room for one.
 pub(crate) fn guarded_view(
     conn: &Connection,
     catalog: &Catalog,
     view: &str,
+    format: Guarding,
 ) -> Result<Option<GuardedView>, Error> {
     let all = tokenize(view);
-    let Some(first) = query_start(&all).filter(|it| is_marked(view, it)) else { return Ok(None) };
+    let needs_guards = |first: &&Token| is_marked(view, first) || format.covers_unmarked(&all);
+    let Some(first) = query_start(&all).filter(needs_guards) else { return Ok(None) };
     let names =
         |view: &str| match conn.prepare(&format!("SELECT * FROM ({})", &view[first.offset..])) {
             Ok(query) => Ok(Some(query.column_names().map(str::to_owned).collect::<Vec<_>>())),
@@ -182,7 +216,7 @@ pub(crate) fn guarded_view(
             Err(error) => Err(error),
         };
     let closed = hazards::around_query(first.offset..all[all.len() - 1].end());
-    let exact = hazards::in_view(catalog, view).map(|it| (it, false));
+    let exact = hazards::in_view(catalog, view, format).map(|it| (it, false));
     for (guards, is_closed) in exact.into_iter().chain([(closed, true)]) {
         let sql = with_guards(view, guards);
         if sql == view || is_shallow(&sql) && names(&sql)? == names(view)? {

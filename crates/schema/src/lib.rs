@@ -52,7 +52,7 @@ pub use diff::{Diff, DiffStep, diff, is_blank};
 pub use error::Error;
 pub use fit::Fit;
 pub use forms::{RANDOM_UUID, TypeName};
-pub use guards::without_guards;
+pub use guards::{Guarding, without_guards};
 pub use lexer::{all_of, quote, quote_text};
 pub use loadable::Loadable;
 pub use names::{NamedTable, Names};

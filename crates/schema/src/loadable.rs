@@ -10,7 +10,7 @@ use std::ops::Range;
 use rusqlite::Connection;
 
 use crate::computed::blames_row;
-use crate::guards::{self, replacement};
+use crate::guards::{self, Guarding, replacement};
 use crate::lexer::{Kind, Token, all_of, closing, outermost, render, starts_with, tokenize};
 use crate::normalise::hazards;
 use crate::normalise::portable::doubt_in_view;
@@ -116,11 +116,13 @@ impl<'f> Loadable<'f> {
     pub fn view(&mut self, view: &View) -> Result<String, Error> {
         let (file, tokens) = (self.file, tokenize(&view.sql));
         let Some(first) = guards::query_start(&tokens) else { return Ok(view.sql.clone()) };
+        let guard = |sql: &str| guards::guarded_view(file, self.catalog, sql, Guarding::Format5);
         let guarded = match doubt_in_view(self.catalog, &view.sql) {
             _ if oldest::check(&tokens).is_err() => None,
-            None if !guards::is_marked(&view.sql, first) => Some(view.sql.clone()),
-            _ => guards::guarded_view(file, self.catalog, &guards::marked(&view.sql, [first]))?
-                .map(|it| it.sql),
+            None if !guards::is_marked(&view.sql, first) => {
+                Some(guard(&view.sql)?.map_or_else(|| view.sql.clone(), |it| it.sql))
+            }
+            _ => guard(&guards::marked(&view.sql, [first]))?.map(|it| it.sql),
         };
         let mut sql = guarded.unwrap_or_else(|| {
             self.note(format!(

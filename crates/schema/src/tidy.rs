@@ -2,7 +2,7 @@
 //!
 //! Nodes do this at different points of their histories, and must end with the same schema. So it gives
 //! the same result before and after any schema change, and doing it twice changes nothing. What it
-//! writes is part of the fleet's format 4.
+//! writes is part of the fleet's format, from 4 on.
 
 use std::collections::HashMap;
 
@@ -11,10 +11,14 @@ use rusqlite::Connection;
 use crate::computed::{edit_schema, set_stored_sql};
 use crate::lexer::tokenize;
 use crate::syntax::{TableSyntax, Tokens};
-use crate::{Catalog, Error, defaults, guards, inspect};
+use crate::{Catalog, Error, Guarding, defaults, guards, inspect};
 
 /// Whether a fleet has switched this on is for the caller to know. Gives the new catalog, if that changed.
-pub fn tidy(conn: &Connection, catalog: &Catalog) -> Result<Option<Catalog>, Error> {
+pub fn tidy(
+    conn: &Connection,
+    catalog: &Catalog,
+    format: Guarding,
+) -> Result<Option<Catalog>, Error> {
     sort(conn)?;
     let (mut known, mut tidied) = (HashMap::new(), None);
     for (at, table) in catalog.tables.iter().enumerate() {
@@ -41,7 +45,7 @@ pub fn tidy(conn: &Connection, catalog: &Catalog) -> Result<Option<Catalog>, Err
         new.tables[at] = inspect::read_table(conn, &table.name, table.id, Some(table))?;
     }
     tidied.iter().try_for_each(|it| it.store(conn))?;
-    guards::raise(conn, tidied.as_ref().unwrap_or(catalog))?;
+    guards::raise(conn, tidied.as_ref().unwrap_or(catalog), format)?;
     Ok(tidied)
 }
 
@@ -86,7 +90,7 @@ mod tests {
         for order in [[table, index, later], [table, later, index]] {
             let conn = Connection::open_in_memory().unwrap();
             conn.execute_batch(&order.join(";")).unwrap();
-            tidy(&conn, &Catalog::default()).unwrap();
+            tidy(&conn, &Catalog::default(), Guarding::Format5).unwrap();
             let names = conn.query_row("SELECT group_concat(name) FROM sqlite_schema", [], |row| {
                 row.get::<_, String>(0)
             });

@@ -61,8 +61,10 @@ impl Bookmarks {
     ) -> Result<(), Error> {
         let saved = SavedFleetState { log_id, position, fleet_state };
         // Every decree and every snapshot ends here.
-        if fleet_state.has_format_4() {
-            db.tidy_schema()?;
+        if fleet_state.has_format_5() {
+            db.tidy_schema(meshrow_schema::Guarding::Format5)?;
+        } else if fleet_state.has_format_4() {
+            db.tidy_schema(meshrow_schema::Guarding::Format4)?;
         }
         FleetStateTail::clear(db)?;
         db.put_meta(FLEET_STATE, &saved.encode()?)?;

@@ -169,8 +169,7 @@ fn postgresql_loads_the_rest_beside_a_view_that_it_does_not_take() {
 
 #[test]
 #[ignore = "needs the sqlite3 program, in the oldest version that the manual names"]
-#[should_panic(expected = "the view gives other values")]
-fn known_issue_that_a_view_has_no_guard_for_a_match_of_a_blob_or_for_rounding() {
+fn a_view_has_guards_for_a_match_of_a_blob_and_for_rounding() {
     let cluster = with(
         "CREATE TABLE t (k INTEGER PRIMARY KEY, v, r);
          CREATE VIEW w AS SELECT v LIKE '1%' AS a, round(r) AS b FROM t",

@@ -2,7 +2,7 @@
 //! an error for the values on which an older SQLite might give a different result.
 //!
 //! Each guard starts with a constant that is false on the node, so the node skips the rest. This
-//! text goes into every node's file, and so is part of the fleet's format 4.
+//! text goes into every node's file, and so is part of the fleet's format.
 
 use std::cmp::Reverse;
 use std::collections::BTreeSet;
@@ -16,7 +16,7 @@ use super::portable::{
 use super::trace::Operation;
 use crate::lexer::{Kind, Token, calls, outermost, render, tokenize};
 use crate::syntax::Tokens;
-use crate::{Affinity, Catalog, Column, Generated, Table, quote};
+use crate::{Affinity, Catalog, Column, Generated, Guarding, Table, quote};
 
 /// Texts to put in at offsets of a statement, in order.
 pub(crate) type Guards = Vec<(usize, String)>;
@@ -38,7 +38,7 @@ const BUILDERS: &str = "json_array json_group_array json_group_object json_objec
 pub(crate) const MAX_BYTES: usize = 256 << 10;
 
 /// Nothing if some part of it cannot be guarded by itself.
-pub(crate) fn in_view(catalog: &Catalog, view: &str) -> Option<Guards> {
+pub(crate) fn in_view(catalog: &Catalog, view: &str, format: Guarding) -> Option<Guards> {
     let all = tokenize(view);
     let (tables, views) = catalog.named_in(&all);
     let indexes = catalog.indexes.iter().filter(|it| tables.iter().any(|own| own.name == it.table));
@@ -52,7 +52,7 @@ pub(crate) fn in_view(catalog: &Catalog, view: &str) -> Option<Guards> {
         return None;
     }
     survey_of_view(catalog, view, |survey| {
-        Guard { indexes, collates, ..Guard::new(survey, FAIL) }.finish()
+        Guard { indexes, collates, format, ..Guard::new(survey, FAIL) }.finish()
     })?
 }
 
@@ -73,7 +73,12 @@ fn copying_layers(survey: &Survey) -> usize {
 }
 
 /// The same as [`in_view`] for a generated column.
-pub(crate) fn in_column(table: &Table, column: &Column, expression: Tokens) -> Option<Guards> {
+pub(crate) fn in_column(
+    table: &Table,
+    column: &Column,
+    expression: Tokens,
+    format: Guarding,
+) -> Option<Guards> {
     let collates = tokenize(&table.sql).iter().any(|it| it.is("COLLATE"));
     let is_virtual = |it: &&Column| it.generated == Some(Generated::Virtual);
     let is_layered = |it: &Column| {
@@ -82,7 +87,7 @@ pub(crate) fn in_column(table: &Table, column: &Column, expression: Tokens) -> O
     let has_layers =
         || table.columns_behind(&render(expression)).into_iter().filter(is_virtual).any(is_layered);
     survey_of(table, expression, table.affinity(column), |survey| {
-        Guard { collates, ..Guard::new(survey, failure_in(table)) }.finish()
+        Guard { collates, format, ..Guard::new(survey, failure_in(table)) }.finish()
     })?
     .filter(|guards| guards.is_empty() || !has_layers())
 }
@@ -131,12 +136,22 @@ struct Guard<'g, 's> {
     bytes: usize,
     /// The guards are for [`on_trial`]. They cannot look at what the older version has computed, nor mend it.
     is_trial: bool,
+    format: Guarding,
 }
 
 impl<'g, 's> Guard<'g, 's> {
     fn new(survey: &'g Survey<'s>, failure: &'static str) -> Self {
         let (indexes, collates, wraps, bytes, is_trial) = Default::default();
-        Self { survey, failure, indexes, collates, wraps, bytes, is_trial }
+        Self {
+            survey,
+            failure,
+            indexes,
+            collates,
+            wraps,
+            bytes,
+            is_trial,
+            format: Guarding::Format4,
+        }
     }
 
     /// Whether a real is not the nearest one to any decimal of 15 digits that all versions print alike.
@@ -184,7 +199,7 @@ impl<'g, 's> Guard<'g, 's> {
             if survey.doubt(at, operation).is_some() {
                 self.operation(at, operation)?;
             }
-            if self.is_trial {
+            if self.is_trial || self.format == Guarding::Format5 {
                 self.quirks(at, operation)?;
             }
         }
@@ -367,9 +382,19 @@ impl<'g, 's> Guard<'g, 's> {
     /// Debian's SQLite matches no blob with a pattern, and older versions round by adding a half.
     fn quirks(&mut self, at: usize, Operation { operands, result }: &Operation) -> Option<()> {
         let tests = match (&*self.survey.word(at), &operands[..]) {
-            ("like" | "glob", _) => {
+            (word @ ("like" | "glob"), _) => {
                 let is_blob = |&id: &Id| Some(format!("typeof({}) = 'blob'", self.copy(id)?));
-                operands.iter().map(is_blob).collect::<Option<_>>()?
+                let unknown = operands.iter().filter(|&&id| self.string(id).is_none());
+                let tests: Vec<_> = unknown.map(is_blob).collect::<Option<_>>()?;
+                if !self.is_trial && !tests.is_empty() {
+                    let test = format!("x'61' NOT {word} 'a' AND ({})", tests.join(" OR "));
+                    return self.fail_beside(self.site(*result), &test);
+                }
+                tests
+            }
+            ("round", &[value, ..]) if !self.is_trial => {
+                let size = format!("abs({} * 1.0)", self.copy(value)?);
+                vec![format!("{size} < 0.5 AND {size} + 0.5 = 1")]
             }
             ("round", &[value, ..]) => {
                 let size = format!("abs({} * 1.0)", self.copy(value)?);
@@ -424,8 +449,12 @@ impl<'g, 's> Guard<'g, 's> {
         if survey.word(at) == "case" {
             return self.fail_if(site, &tests);
         }
-        let (tests, failure) = (tests.join(" OR "), self.failure);
-        let guard = format!("CASE WHEN {ANY_OLDER} AND ({tests}) THEN {failure} ELSE 1 END");
+        self.fail_beside(site, &format!("{ANY_OLDER} AND ({})", tests.join(" OR ")))
+    }
+
+    /// Guards a condition, and leaves it where an index can serve it.
+    fn fail_beside(&mut self, site: Range<usize>, test: &str) -> Option<()> {
+        let guard = format!("CASE WHEN {test} THEN {} ELSE 1 END", self.failure);
         self.wrap(site, format!("({guard} AND"), ")")
     }
 

@@ -99,7 +99,12 @@ impl Draft {
             let Some(doubt) = doubt_in_view(new, &view.sql).filter(|_| self.binds) else {
                 continue;
             };
-            let outcome = match guards::guarded_view(&self.conn, new, &view.sql)? {
+            let outcome = match guards::guarded_view(
+                &self.conn,
+                new,
+                &view.sql,
+                crate::Guarding::Format5,
+            )? {
                 Some(guarded) if guarded.is_closed => "An older one cannot read that view",
                 Some(_) => SOME,
                 None => refuse!(

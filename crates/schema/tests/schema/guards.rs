@@ -1,7 +1,7 @@
 //! Where a program with an older SQLite must compute a value itself, it gets the node's or an error.
 
 use fastrand::Rng;
-use meshrow_schema::{Change, apply, diff, plan_unjudged, without_guards};
+use meshrow_schema::{Change, Guarding, apply, diff, plan_unjudged, tidy, without_guards};
 
 use crate::readers::{COLUMNS, File, VALUES, expression};
 
@@ -221,4 +221,42 @@ fn a_json_key_is_not_taken_for_the_column_of_its_name() {
         file.node.conn.query_row(sql, [], |row| row.get::<_, String>(0)).unwrap()
     };
     assert_eq!(stored_with("region"), stored_with("zzzzzz").replace("zzzzzz", "region"));
+}
+
+#[test]
+#[ignore = "needs the sqlite3 program, in the oldest version that the manual names"]
+fn a_match_of_a_blob_and_rounding_just_under_a_half_give_the_nodes_value_or_an_error() {
+    for value in [
+        "host LIKE 'b%'",
+        "host NOT GLOB 'b*'",
+        "like('b%', host)",
+        "NOT 'b' LIKE host ESCAPE '!'",
+        "round(weight)",
+        "round(-weight, 0)",
+    ] {
+        let file = services();
+        file.node.run("UPDATE s SET host = x'62', weight = 0.49999999999999994 WHERE k = 2");
+        file.migrate(&format!(
+            "CREATE VIEW v AS SELECT k, {value} AS g FROM s; ALTER TABLE s ADD g AS ({value})"
+        ));
+        file.migrate("ALTER TABLE s RENAME host TO name");
+        assert!(file.node.catalog().statements().all(|it| without_guards(it) == it), "{value}");
+        for source in ["v", "s"] {
+            assert_eq!(file.differences("g", source, &["k <> 2".into()]), "0\n", "{value}");
+            assert_ne!(file.differences("g", source, &["k = 2".into()]), "1\n", "{value}");
+        }
+    }
+}
+
+#[test]
+fn the_guard_of_a_match_comes_with_format_5_and_costs_the_node_no_index() {
+    let (file, view) = (services(), "CREATE VIEW v AS SELECT k FROM s WHERE host GLOB 'a*'");
+    file.node.migrate(&format!("CREATE INDEX by_host ON s (host); {view}")).unwrap();
+    let stored = || file.node.rows("SELECT sql FROM sqlite_schema WHERE name = 'v'");
+    tidy(&file.node.conn, &file.node.catalog(), Guarding::Format4).unwrap();
+    assert_eq!(stored(), [view]);
+    file.tidy();
+    assert_ne!(stored(), [view]);
+    let plan = file.node.rows("EXPLAIN QUERY PLAN SELECT * FROM v").concat();
+    assert!(plan.contains("by_host (host>?"), "{plan}");
 }

@@ -26,7 +26,7 @@ use meshrow_core::rows::{RowVersions, TableId, Value};
 use meshrow_core::threshold::{self, Threshold};
 use meshrow_core::writer::SORTED_BYTES;
 use meshrow_model::{Code, Statement, StatementResult};
-use meshrow_schema::{Catalog, Change};
+use meshrow_schema::{Catalog, Change, Guarding};
 use rusqlite::Connection;
 
 pub use self::merge::Merge;
@@ -90,7 +90,7 @@ pub struct Local {
 enum Step {
     Rows(HlcTimestamp, Bytes),
     Schema(Change),
-    Tidy,
+    Tidy(Guarding),
     Sql(&'static str, Vec<Value>),
     /// Effects from another file, too many to keep.
     Unrepeatable,
@@ -102,7 +102,7 @@ fn summarise(batch: &[Step]) -> Commit {
         match step {
             Step::Rows(_, effects) => commit.effects.push(effects.clone()),
             Step::Schema(_) => commit.schema = true,
-            Step::Sql(..) | Step::Tidy => {}
+            Step::Sql(..) | Step::Tidy(_) => {}
             Step::Unrepeatable => return Commit::of_anything(),
         }
     }
@@ -138,8 +138,8 @@ pub struct Database {
     dir: Arc<Path>,
     batch: Vec<Step>,
     is_written_ahead: bool,
-    /// Nothing has changed the schema since [`tidy_schema`](Self::tidy_schema).
-    is_tidy: bool,
+    /// Nothing has changed the schema since [`tidy_schema`](Self::tidy_schema) was given this.
+    tidied: Option<Guarding>,
     /// Of the effects that it has merged in bulk.
     bulk_bytes: usize,
     /// The row changes that clients have made or tried in this batch.
@@ -270,7 +270,7 @@ impl Database {
             dir: path.parent().unwrap_or(Path::new(".")).into(),
             batch: Vec::new(),
             is_written_ahead: false,
-            is_tidy: false,
+            tidied: None,
             bulk_bytes: 0,
             own_rows: 0,
             rivals: None,
@@ -299,7 +299,7 @@ impl Database {
         self.replica.set_layouts(&layouts, catalog.last_table_id);
         self.sandbox.forget();
         self.keyed = Keyed::default();
-        self.is_tidy = false;
+        self.tidied = None;
         self.unbuilt = unbuilt::names(&self.conn)?;
         self.hidden = meshrow_schema::hidden::names(&self.conn)?;
         self.schema = Schema::new(catalog);
@@ -522,21 +522,21 @@ impl Database {
     }
 
     /// Does what [`meshrow_schema::tidy`] says, as part of the batch.
-    pub fn tidy_schema(&mut self) -> Result<()> {
-        if !self.is_tidy {
+    pub fn tidy_schema(&mut self, format: Guarding) -> Result<()> {
+        if self.tidied != Some(format) {
             self.assert_in_batch();
-            self.tidy().map_err(Error::blame_storage)?;
-            self.batch.push(Step::Tidy);
+            self.tidy(format).map_err(Error::blame_storage)?;
+            self.batch.push(Step::Tidy(format));
         }
         Ok(())
     }
 
-    fn tidy(&mut self) -> Result<()> {
+    fn tidy(&mut self, format: Guarding) -> Result<()> {
         self.direct.begin_sql()?;
-        if let Some(catalog) = meshrow_schema::tidy(&self.conn, &self.catalog)? {
+        if let Some(catalog) = meshrow_schema::tidy(&self.conn, &self.catalog, format)? {
             self.adopt(catalog)?;
         }
-        self.is_tidy = true;
+        self.tidied = Some(format);
         Ok(())
     }
 
@@ -626,7 +626,7 @@ impl Database {
                 conn.execute_batch("DELETE FROM temp.sqlite_schema WHERE type = 'trigger'")
             })?;
         }
-        self.is_tidy = false;
+        self.tidied = None;
         self.replica.lost_inserts.clear();
         self.replica.versions.rolled_back(&self.conn)?;
         let same = Catalog::load(&self.conn).is_ok_and(|old| old == *self.catalog);
@@ -654,7 +654,7 @@ impl Database {
         match step {
             Step::Rows(stamp, rows) => self.replica.apply(&self.conn, *stamp, rows).map(drop),
             Step::Schema(change) => self.change_schema(change),
-            Step::Tidy => self.tidy(),
+            Step::Tidy(format) => self.tidy(*format),
             Step::Sql(sql, values) => self.own(sql, values).map(drop),
             Step::Unrepeatable => Err(Error::Storage("a merge was cut short".into())),
         }

@@ -8,7 +8,8 @@
 //! views, each in order of creation. A default that SQLite 3.40 would misread is then spelt as a
 //! plain literal. A view or virtual column that the catalog marks `/* guarded */` has extra text in
 //! `sqlite_schema`, each piece between `/* guard */` and `/* end */`, which fails in an older
-//! SQLite. An index that fails on some row has the false condition `'_meshrow_suspended'` in
+//! SQLite. From format 5 on, so has one that uses `LIKE` or `GLOB`.
+//! An index that fails on some row has the false condition `'_meshrow_suspended'` in
 //! `sqlite_schema`, but not in the catalog. `uncomputable/ID` in `_meshrow_meta` says that a
 //! generated column of that table has failed. `unbuilt/NAME` says that an index has that condition
 //! only until the node has built it. From format 5 on, an index that the fleet does not use yet has

@@ -50,3 +50,13 @@ fn the_expected_rejections_are_those_of_postgresql() {
     client.simple(SCHEMA).unwrap();
     [SPELLINGS, CONSTANTS].into_iter().for_each(|cases| check(&mut client, cases));
 }
+
+#[test]
+#[should_panic(expected = "a row that is left out failed the query")]
+fn known_issue_that_text_is_made_a_time_before_a_later_join_leaves_its_row_out() {
+    let (_cluster, mut client) = start();
+    let times = "CREATE TABLE e (at timestamp PRIMARY KEY); INSERT INTO e VALUES ('2027-01-05')";
+    client.simple(times).unwrap();
+    let query = "SELECT 1 FROM e CROSS JOIN t CROSS JOIN p WHERE at > word AND n = id";
+    client.simple(&crate::in_sqlite(query)).expect("a row that is left out failed the query");
+}

@@ -459,3 +459,17 @@ async fn a_token_holds_in_a_transaction_that_has_a_snapshot() {
         reader.batch_execute("ROLLBACK").await.unwrap();
     }
 }
+
+#[tokio::test]
+#[should_panic(expected = "the string was not run again")]
+async fn known_issue_that_a_query_string_with_rollback_to_gets_a_conflict() {
+    let (cluster, client) = Cluster::start(1).await;
+    let other = cluster.connect("n0").await;
+    let bump = "UPDATE accounts SET balance = balance + 1 WHERE id = 1 RETURNING balance";
+    tokio::spawn(async move { while other.batch_execute(bump).await.is_ok() {} });
+    let sql = format!("BEGIN; {bump}; SAVEPOINT a; DELETE FROM things; ROLLBACK TO a; COMMIT");
+    for _ in 0..10_000 {
+        let outcome = client.batch_execute(&sql).await;
+        assert!(outcome.is_ok() || state(outcome) != "40001", "the string was not run again");
+    }
+}

@@ -48,7 +48,10 @@ pub(crate) fn lift_constants<'a>(source: &'a str, tokens: &[Token<'a>]) -> Optio
                 let is_item = previous.is_any(&["(", ","]) && tokens[0].is("INSERT") && depth == 1;
                 let ends = next.is_none_or(|it| it.is_any(&[")", ","]) || it.kind == Kind::Word);
                 let Some((oid, value)) = constant(token).filter(|_| ends) else { continue };
-                if is_item || previous.is_any(OPERATORS) {
+                // The translator must see arithmetic on constants, which may fail.
+                let is_sum = previous.is_any(&["+", "-"])
+                    && tokens[..at - 1].last().is_some_and(|it| it.kind == Kind::Number);
+                if is_item || previous.is_any(OPERATORS) && !is_sum {
                     lifted.values.push(value);
                     lifted.types.push(oid);
                     lifted.text += &source[copied..token.offset];

@@ -36,7 +36,7 @@ struct Operand {
 enum Fate {
     /// A number that is not NULL.
     Number,
-    /// Any other constant that is not NULL.
+    /// Any other constant that is not NULL, or a parameter.
     Literal,
     Variable,
     Unknown,
@@ -86,7 +86,7 @@ impl Operand {
         let fate = match term.origin {
             Origin::Constant(_) if !term.not_null => Fate::Unknown,
             Origin::Constant(_) if is_number => Fate::Number,
-            Origin::Constant(_) => Fate::Literal,
+            Origin::Constant(_) | Origin::Parameter(_) => Fate::Literal,
             _ if matches!(expr, Expr::Identifier(_) | Expr::CompoundIdentifier(_)) => column,
             _ if !is_operation || count(Fate::Unknown) > 0 => Fate::Unknown,
             _ if count(Fate::Variable) > 0 => Fate::Variable,

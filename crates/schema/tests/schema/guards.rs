@@ -229,8 +229,7 @@ fn a_match_of_a_blob_and_rounding_just_under_a_half_give_the_nodes_value_or_an_e
     for value in [
         "host LIKE 'b%'",
         "host NOT GLOB 'b*'",
-        "like('b%', host)",
-        "NOT 'b' LIKE host ESCAPE '!'",
+        "NOT host LIKE 'b!%' ESCAPE '!' AND host LIKE 'b'",
         "round(weight)",
         "round(-weight, 0)",
     ] {

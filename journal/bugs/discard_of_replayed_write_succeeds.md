@@ -8,6 +8,6 @@
 
 **Fix.** A discard looks up the replays' keys. It takes those writes off the list as replayed, and is refused, as when a member has brought the original. It holds the list from that check until its decree has passed, so that no replay comes between. An unconfirmed replay also says if it stopped partway.
 
-**Limit.** A node knows only of its own replays, and not of those by another node that lists the same write.
+Replays by another node that lists the same write needed [a further fix](two_nodes_replay_one_write.md).
 
 **Test.** `replays::a_discard_does_not_claim_what_an_unconfirmed_replay_has_written`.

@@ -295,6 +295,18 @@ impl Disk {
         self.with_stranded(|stranded| Ok(stranded.stamps()?))
     }
 
+    /// Those of these stranded transactions that this node has replayed. A `stranded.db` that cannot
+    /// be read knows of none, like one that was deleted. This blocks.
+    pub fn replayed_here(&self, stamps: &[HlcTimestamp]) -> Vec<HlcTimestamp> {
+        Stranded::replayed_here(&self.shared, stamps).unwrap_or_default()
+    }
+
+    /// Forgets the stranded transactions that other nodes have replayed, which include those that
+    /// they have `told` of. This blocks.
+    pub fn follow_replays(&self, told: &[HlcTimestamp]) -> Result<(), ApiError> {
+        self.with_stranded(|stranded| stranded.follow_replays(told))
+    }
+
     /// Forgets these stranded transactions once `announce` has passed, unless one has taken effect. No
     /// replay runs meanwhile. This blocks.
     pub fn discard_stranded(

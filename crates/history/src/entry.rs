@@ -89,6 +89,16 @@ impl Held {
         self.later.len()
     }
 
+    /// The point of its latest seal.
+    pub fn sealed(&self) -> Micros {
+        self.floor
+    }
+
+    /// The last that it held of each origin, but for what it had sealed.
+    pub fn unsealed(&self) -> impl Iterator<Item = (OriginId, Micros)> {
+        self.later.iter().copied()
+    }
+
     fn until(&self, origin: OriginId) -> Micros {
         self.later
             .binary_search_by_key(&origin, |it| it.0)

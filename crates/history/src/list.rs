@@ -1,6 +1,7 @@
 //! Finds transactions in one node's history.
 
 use std::collections::HashMap;
+use std::sync::Arc;
 
 use meshrow_core::fleet_state::FleetState;
 use meshrow_core::ids::{HlcTimestamp, Micros, OriginId};
@@ -12,7 +13,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::tally::Tally;
 use crate::undo::follow_up_to;
-use crate::{Entry, History, Spans, unreadable};
+use crate::{Entry, Held, History, Spans, unreadable};
 
 /// Which transactions to list.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -201,6 +202,17 @@ impl History {
     pub fn find(&self, stamp: HlcTimestamp, now: Micros) -> Option<Entry> {
         let all = self.newest_first(stamp.time.saturating_sub(1), now);
         all.filter(|entry| entry.stamp == stamp).max_by_key(|entry| entry.before.is_some())
+    }
+
+    /// The origins that have run on this directory.
+    pub fn origins(&self) -> Vec<OriginId> {
+        self.runs.lock().origins()
+    }
+
+    /// What the node held before each of its transactions since `after`, even if that entry is due to
+    /// go. The newest comes first. This blocks.
+    pub fn held_since(&self, after: Micros) -> impl Iterator<Item = (HlcTimestamp, Arc<Held>)> {
+        self.newest_first(after, 0).map(|it| (it.stamp, it.source.held))
     }
 
     /// An undo and its follow-ups that `has_committed`, oldest first. This blocks.

@@ -250,6 +250,8 @@ impl Handover for Files<'_, '_> {
             (&local, replica.log.reader(), &replica.fleet_state),
             donor,
         )?;
+        let own = (Some(replica.log.reader()), Some(&replica.fleet_state));
+        stranded::Stranded::note_seen(dir, own, donor)?;
         replies::copy(&local, &mut unswapped(self.ready.as_mut()).staged.db)
     }
 

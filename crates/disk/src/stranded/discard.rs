@@ -20,7 +20,7 @@ impl Stranded<'_> {
         stamps: &[HlcTimestamp],
         announce: impl FnOnce() -> Result<(), ApiError>,
     ) -> Result<(), ApiError> {
-        self.forget(&self.already_replayed()?, Fate::Replayed).map_err(plain)?;
+        self.forget_replayed(&self.already_replayed()?).map_err(plain)?;
         let listed: HashSet<_> = self.stamps()?.into_iter().collect();
         let fleet = self.shared.committed.lock().fleet_state.clone();
         if !stamps.iter().all(|it| listed.contains(it) || fleet.is_discarded(*it)) {

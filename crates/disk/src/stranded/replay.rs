@@ -1,14 +1,17 @@
 //! Writes stranded transactions again, each as one new transaction.
 
+mod elsewhere;
+pub(super) mod seen;
+
 use std::collections::HashSet;
 use std::io::{self, Write as _};
 use std::sync::Arc;
 
 use bytes::Bytes;
+use meshrow_core::fleet_state::FleetState;
 use meshrow_core::ids::{HlcTimestamp, Micros};
 use meshrow_core::rows::{self, EffectReader, EffectWriter};
 use meshrow_core::txn::MAX_ROWS_BYTES;
-use meshrow_history::Held;
 use meshrow_history::undo::max_undo_bytes;
 use meshrow_model::{ApiError, Code, SkippedTransaction, StrandedOutcome};
 use meshrow_schema::{Catalog, Fit};
@@ -16,11 +19,12 @@ use meshrow_store::{Database, Local, Spool};
 use parking_lot::Mutex;
 use rusqlite::Row;
 
+use self::seen::Seen;
 use super::bases::{self, Bases};
 use super::basis::{Fitted, Fitter, Source};
 use super::earlier::before_renames;
 use super::rivals::Rivals;
-use super::{Fate, LISTED, Stranded, columns, give_up, plain, stamp_of, stamps};
+use super::{LISTED, Stranded, columns, give_up, plain, stamp_of, stamps};
 use crate::client::replies::{self, Key};
 use crate::writer::queue::{Terms, Work};
 use crate::{Error, Written};
@@ -42,8 +46,8 @@ pub struct Replay {
     is_unchecked: bool,
     /// Force has left out some of it.
     is_partial: bool,
-    /// See [`Basis::held`](super::Basis::held).
-    held: Option<Held>,
+    /// The first of its transactions from each origin.
+    firsts: Vec<HlcTimestamp>,
     /// Its rows, by [`Fitter::row_of`].
     touched: Vec<u64>,
     /// Those of the transactions that were skipped before it. Not even force takes it past them,
@@ -93,7 +97,7 @@ impl Replay {
         }
         let of_rivals = match &self.rivals {
             Some(rivals) => {
-                rivals.lock().objection(db, (self.written, &self.rows), self.held.as_ref())?
+                rivals.lock().objection(db, (self.written, &self.rows), &self.firsts)?
             }
             None => None,
         };
@@ -128,7 +132,7 @@ impl Stranded<'_> {
         let as_described = &before_renames(&catalog, renames)?;
         let fitter = Fitter { catalog: &catalog, as_described, fleet_state: &fleet_state, force };
         let bases = bases::load(&self.conn).map_err(plain)?;
-        let rivals = (!force).then(|| self.rivals(catalog.clone())).transpose()?;
+        let rivals = (!force).then(|| self.rivals(catalog.clone(), &fleet_state)).transpose()?;
         let rivals = rivals.map(|it| Arc::new(Mutex::new(it)));
         let (mut outcome, skipped) = (StrandedOutcome::default(), Arc::default());
         while units.peek().is_some() {
@@ -183,7 +187,7 @@ impl Stranded<'_> {
                     error
                 })?;
             }
-            self.forget(&done, Fate::Replayed).map_err(plain)?;
+            self.forget_replayed(&done).map_err(plain)?;
             outcome.transactions += done.len() as u64;
         }
         Ok(outcome)
@@ -238,8 +242,13 @@ impl Stranded<'_> {
         let listed = select.query_map([time.cast_signed()], read).and_then(Iterator::collect);
         let mut listed: Vec<_> = listed.map_err(plain)?;
         listed.retain(|(_, id)| !id.and_then(|id| bases.get(&id)).is_some_and(|it| it.is_unproven));
-        for group in listed.chunks(GROUP.0) {
-            let note = |&(written, _): &_| {
+        self.note_replayed(&Vec::from_iter(listed.iter().map(|it| it.0)))
+    }
+
+    /// Uses up the keys of their replays, so that their clients' retries succeed.
+    pub(super) fn note_replayed(&self, stamps: &[HlcTimestamp]) -> Result<(), ApiError> {
+        for group in stamps.chunks(GROUP.0) {
+            let note = |&written: &_| {
                 self.submit(Replay { written, ..Replay::default() }, Key::of_replay(written)?)
             };
             for answer in group.iter().map(note).collect::<Result<Vec<_>, _>>()? {
@@ -275,8 +284,10 @@ impl Stranded<'_> {
         Ok(count as usize)
     }
 
-    fn rivals(&self, catalog: Arc<Catalog>) -> Result<Rivals, ApiError> {
-        let mut rivals = Rivals::new(catalog);
+    fn rivals(&self, catalog: Arc<Catalog>, fleet: &FleetState) -> Result<Rivals, ApiError> {
+        let log = self.shared.on_writer(|writer| Ok(writer.replica.log.reader().clone()))?;
+        let learn = |seen: &mut Seen| _ = seen.by_log(Some(&log), &self.shared.history, fleet);
+        let mut rivals = Rivals::new(catalog, Seen::update(&self.conn, learn).map_err(plain)?);
         let mut select = self.conn.prepare("SELECT effect FROM effects").map_err(plain)?;
         for effect in select.query_map([], |row| row.get::<_, Vec<u8>>(0)).map_err(plain)? {
             rivals.watch(&effect.map_err(plain)?)?;
@@ -313,6 +324,9 @@ impl Stranded<'_> {
         let (mut writer, mut buffer) = (EffectWriter::default(), Vec::new());
         let mut replay = Replay { written: unit[0], ..Replay::default() };
         for &stamp in unit {
+            if replay.firsts.iter().all(|it| it.origin != stamp.origin) {
+                replay.firsts.push(stamp);
+            }
             if fitter.fleet_state.is_discarded(stamp) && !fitter.force {
                 replay.misfit.get_or_insert(DISCARDED.into());
             }
@@ -320,9 +334,6 @@ impl Stranded<'_> {
                 let (bytes, sql, basis): (Vec<u8>, String, Option<i64>) = row.map_err(plain)?;
                 let described = Source::Described { sql: &sql, is_of_this_fleet: basis.is_none() };
                 let source = basis.and_then(|id| bases.get(&id)).map_or(described, Source::Known);
-                if let (None, Source::Known(basis)) = (&replay.held, &source) {
-                    replay.held.clone_from(&basis.held);
-                }
                 for effect in rows::decode(&bytes).map_err(io::Error::other)? {
                     replay.touched.push(fitter.row_of(&source, &effect));
                     match fitter.fit(&source, &effect) {

@@ -13,12 +13,12 @@ use meshrow_core::fleet_state::FleetState;
 use meshrow_core::ids::{HlcTimestamp, Micros, OriginId, TxnId};
 use meshrow_core::rows::{Effect, EffectReader, Knew, Op};
 use meshrow_core::txn::Txn;
-use meshrow_history::Held;
 use meshrow_log::{Position, Reader};
 use meshrow_schema::Catalog;
 use meshrow_store::{Database, key_bytes};
 use xxhash_rust::xxh3::xxh3_64;
 
+use super::replay::seen::Seen;
 use crate::Error;
 use crate::client::replies;
 
@@ -32,6 +32,7 @@ const OVERTAKEN: &str = "a later transaction on one of its rows has been replaye
 #[derive(Default)]
 pub struct Rivals {
     catalog: Arc<Catalog>,
+    seen: Seen,
     /// By a hash of the row's key.
     rows: HashMap<u64, Changes>,
     /// The latest unbroken versions of each origin in the log.
@@ -62,8 +63,8 @@ struct Run {
 }
 
 impl Rivals {
-    pub fn new(catalog: Arc<Catalog>) -> Self {
-        Self { catalog, ..Self::default() }
+    pub fn new(catalog: Arc<Catalog>, seen: Seen) -> Self {
+        Self { catalog, seen, ..Self::default() }
     }
 
     /// Notes the rows of stranded effects. Call it for all before the log is read.
@@ -137,16 +138,16 @@ impl Rivals {
         })
     }
 
-    /// Says why the effects written at `written` should not be replayed now, if so. A change
-    /// that their node had not `held` may be the later one, whatever the clocks said.
+    /// Says why the effects written at `written` should not be replayed now, if so. `firsts` has
+    /// the first of their transactions from each origin.
     pub fn objection(
         &self,
         db: &mut Database,
         (written, effects): (HlcTimestamp, &[u8]),
-        held: Option<&Held>,
+        firsts: &[HlcTimestamp],
     ) -> Result<Option<&'static str>, Error> {
         let pruned = db.pruned();
-        let is_unseen = |stamp| held.is_some_and(|held| !held.covers(stamp));
+        let is_unseen = |stamp| firsts.iter().any(|it| !self.seen.covers(*it, stamp));
         let unknown = || {
             self.complete_after.iter().map(|it| HlcTimestamp { time: it.time.min(pruned), ..*it })
         };
@@ -182,9 +183,8 @@ impl Rivals {
             own_inserts.extend((effect.op == Op::Insert).then_some(row));
             if effect.op == Op::Update {
                 missed.extend((now.is_none() && !own_inserts.contains(&row)).then_some(row));
-            } else if held.is_some() {
-                // This leaves nothing of an earlier update, which so needs no row. Only `held`
-                // proves that it was not the fleet that deleted the row, unseen.
+            } else {
+                // This leaves nothing of an earlier update, which so needs no row.
                 missed.remove(&row);
             }
             objection = match () {

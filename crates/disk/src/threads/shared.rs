@@ -27,6 +27,9 @@ use crate::writer::queue::{Queue, Status, Terms, Work, Write};
 use crate::writer::trim::OnPeers;
 use crate::{Error, Notice, Options, Stats, Written};
 
+/// The folder of the history.
+pub const HISTORY: &str = "history";
+
 pub struct Shared {
     pub db_path: PathBuf,
     pub options: Options,
@@ -88,7 +91,7 @@ impl Shared {
     pub fn new(db_path: PathBuf, mut options: Options, notify: Box<dyn Fn(Notice) + Send>) -> Self {
         options.limits.before_bytes = options.history.before_bytes();
         Self {
-            history: History::open(db_path.with_file_name("history"), options.history),
+            history: History::open(db_path.with_file_name(HISTORY), options.history),
             log: Mutex::default(),
             advanced: Notify::new(),
             db_path,

@@ -41,7 +41,7 @@ fn a_replay_takes_no_part_of_a_transaction_whose_row_the_fleet_deleted_unseen() 
 
     // Version 0.4.0 kept no note of what the node held.
     let file = rusqlite::Connection::open(fleet.node("n2").unwrap().dir.join("stranded.db"));
-    file.unwrap().execute("UPDATE basis_texts SET text = json_remove(text, '$.held')", []).unwrap();
+    file.unwrap().execute("DROP TABLE seen", []).unwrap();
     node.post("/v1/stranded/replay", "").ok();
     assert_eq!(node.rows("SELECT * FROM items WHERE id = -1"), json!([]));
 }
@@ -143,8 +143,105 @@ fn a_joined_replay_takes_the_update_of_a_row_that_it_goes_on_to_delete() {
 }
 
 #[test]
-#[should_panic = "a write that is in effect was reported as discarded"]
-fn known_issue_that_a_discard_claims_a_write_that_another_node_has_replayed() {
+fn the_log_shows_what_a_write_had_seen_that_was_stranded_with_no_note() {
+    let fleet = with_n2_cut_off();
+    let (node, dir) = (fleet.n(2), fleet.node("n2").unwrap().dir);
+    node.write("DELETE FROM items WHERE id = 1").ok();
+    strand(&fleet, 1);
+    let file = rusqlite::Connection::open(dir.join("stranded.db"));
+    file.unwrap().execute_batch("DROP TABLE IF EXISTS seen").unwrap();
+    node.post("/v1/history/purge", "").ok();
+    assert_eq!(node.post("/v1/stranded/replay", "").ok()["transactions"], 1);
+}
+
+/// Retires n2 and n3, which are cut off, and lets them return with this many writes each.
+fn strand_both(fleet: &TestFleet, transactions: u64) {
+    for name in ["n2", "n3"] {
+        let retire = format!("/v1/members/{name}/retire");
+        eventually("it is retired", || fleet.n(0).post(&retire, "").status == 200);
+    }
+    await_reports(&[0, 1, 4].map(|index| fleet.n(index)));
+    fleet.heal().unwrap();
+    for node in [fleet.n(2), fleet.n(3)] {
+        eventually("its writes are stranded", || node.status()["stranded"] == transactions);
+        node.await_health();
+    }
+    fleet.converge();
+}
+
+fn five_with_a_row() -> TestFleet {
+    let fleet = TestFleet::up(5, 1);
+    fleet.n(0).write("INSERT INTO items VALUES (1, 0)").ok();
+    fleet.converge();
+    fleet
+}
+
+#[test]
+fn a_replay_skips_a_row_whose_edit_reached_its_node_only_after_the_write() {
+    let fleet = five_with_a_row();
+    let node = fleet.n(2);
+    fleet.partition("n2").unwrap();
+    let edit = fleet.n(0).write("UPDATE items SET value = 'unseen'").token();
+    fleet.n(3).rows_after(&edit, "SELECT 1");
+    let write = node.write("UPDATE items SET value = 'stranded'").token();
+    fleet.stop("n2").unwrap();
+    fleet.heal().and_then(|_| fleet.partition("n2,n3")).unwrap();
+    fleet.start("n2").unwrap();
+    node.rows_after(&edit, "SELECT 1");
+    fleet.n(3).rows_after(&write, "SELECT 1");
+    strand_both(&fleet, 1);
+    for node in [node, fleet.n(3)] {
+        assert_skipped(&node, false, "changed one of its rows");
+    }
+}
+
+const STRANDED: &str = "UPDATE items SET value = 'stranded'";
+
+fn with_a_write_that_two_nodes_list() -> TestFleet {
+    let fleet = five_with_a_row();
+    fleet.partition("n2,n3").unwrap();
+    fleet.n(2).rows_after(&fleet.n(3).write_keyed("key", "", STRANDED).token(), "SELECT 1");
+    strand_both(&fleet, 1);
+    fleet
+}
+
+#[test]
+fn a_write_that_two_nodes_list_is_replayed_once() {
+    for is_whole in [true, false] {
+        let fleet = with_a_write_that_two_nodes_list();
+        let (node, author) = (fleet.n(2), fleet.n(3));
+        if !is_whole {
+            let path = fleet.node("n2").unwrap().dir.join("stranded.db");
+            rusqlite::Connection::open(path).unwrap().execute_batch("DELETE FROM whole").unwrap();
+        }
+        assert_eq!(node.post("/v1/stranded/replay", "").ok()["transactions"], 1);
+        node.write("UPDATE items SET value = 'edited'").ok();
+        fleet.converge();
+        author.post("/v1/stranded/replay?force=true", "").ok();
+        author.write_keyed("key", "", STRANDED).ok();
+        assert_eq!(author.rows("SELECT value FROM items"), json!([["edited"]]));
+        assert_eq!(author.status()["stranded"], 0);
+    }
+}
+
+#[test]
+fn of_a_replay_and_a_discard_on_two_nodes_at_once_only_one_settles_the_write() {
+    let fleet = with_a_write_that_two_nodes_list();
+    let [replayed, discarded] = std::thread::scope(|scope| {
+        let settle = |(index, verb)| {
+            let node = fleet.n(index);
+            scope.spawn(move || node.post(&format!("/v1/stranded/{verb}"), ""))
+        };
+        let replies = [(2, "replay"), (3, "discard")].map(settle).map(|it| it.join().unwrap());
+        replies.map(|it| it.status == 200 && it.ok()["transactions"] == 1)
+    });
+    fleet.converge();
+    assert_ne!(replayed, discarded);
+    assert_eq!(fleet.n(0).rows("SELECT value FROM items") == json!([["stranded"]]), replayed);
+}
+
+#[test]
+fn a_discard_does_not_claim_a_write_that_another_node_has_replayed() {
     let fleet = with_a_stranded_delete_on_an_absent_member();
     let (node, other) = (fleet.n(2), fleet.n(3));
     eventually("n3 is retired", || fleet.n(0).post("/v1/members/n3/retire", "").status == 200);

@@ -347,14 +347,13 @@ fn a_replay_skips_a_row_that_the_fleet_changed_unseen_whatever_the_clocks_said()
 }
 
 #[test]
-#[should_panic = "1 replayed"]
-fn known_issue_a_write_with_no_note_of_what_its_node_held_is_judged_by_stamps_alone() {
+fn a_write_with_no_note_of_what_its_node_held_is_not_judged_by_stamps_alone() {
     let fleet = with_n2_cut_off();
     fleet.n(0).write("UPDATE items SET value = 'unseen' WHERE id = 1").ok();
     fleet.n(2).write("UPDATE items SET value = 'stranded' WHERE id = 1").ok();
     strand(&fleet, 1);
     let file = rusqlite::Connection::open(fleet.node("n2").unwrap().dir.join("stranded.db"));
-    file.unwrap().execute("UPDATE basis_texts SET text = json_remove(text, '$.held')", []).unwrap();
+    file.unwrap().execute("DROP TABLE seen", []).unwrap();
     assert_skipped(&fleet.n(2), false, "changed one of its rows");
 }
 

@@ -12,6 +12,7 @@ use tokio::runtime::Handle;
 use super::acknowledge::Saved;
 use super::cancel::Cancel;
 use super::decree::DECREE_TIME;
+use super::history::claims::{Claim, Hearing};
 use super::{Node, WriteOptions, unblock};
 use crate::gate::Gate;
 use crate::host::Running;
@@ -22,11 +23,19 @@ const LOOK_EVERY: Duration = Duration::from_millis(50);
 /// How long a replay or a discard waits for a seal, and how long if a member that the seal needs seems to be down.
 const SEAL_TIME: Duration = Duration::from_secs(40);
 const ABSENCE_TIME: Duration = Duration::from_secs(3);
+/// How long a forced replay listens for what the members have replayed.
+const FORCED_HEARING_TIME: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Copy, PartialEq)]
 enum Purpose {
     Replay,
     Discard,
+}
+
+impl Purpose {
+    fn done(self) -> &'static str {
+        if self == Self::Replay { "replayed" } else { "discarded" }
+    }
 }
 
 impl Node {
@@ -43,11 +52,11 @@ impl Node {
         self.admit(Gate::admits_writes)?;
         if !force {
             self.catch_up_with_voters().await?;
-            self.catch_up_with_all().await?;
         }
+        let claim = self.take_turn(Purpose::Replay, force).await?;
         let (node, runtime) = (self.clone(), Handle::current());
         unblock(move || {
-            let options = WriteOptions::default();
+            let (_claim, options) = (claim, WriteOptions::default());
             let pending = node.pending(&options)?;
             let acknowledge = || {
                 let mut cancel = Cancel::default();
@@ -77,30 +86,59 @@ impl Node {
         Err(ApiError::new(Code::NoMajority, error))
     }
 
-    /// The same for what every member has written. A replay would beat an edit that comes late.
-    async fn catch_up_with_all(&self) -> Result<(), ApiError> {
+    /// Gets what every member has written, since a replay would beat an edit that comes late. It then
+    /// waits until no member is settling the same writes, and forgets those that one has replayed.
+    /// With `force`, it goes on without those that do not answer.
+    async fn take_turn(&self, purpose: Purpose, force: bool) -> Result<Claim, ApiError> {
         let disk = self.0.disk.clone();
-        if unblock(move || disk.stranded_stamps()).await?.is_empty() {
-            return Ok(());
+        let stamps = unblock(move || disk.stranded_stamps()).await?;
+        // Until format 4 a discard holds only on its own node.
+        let is_local =
+            purpose == Purpose::Discard && !self.0.disk.with_fleet_state(FleetState::has_format_4);
+        if stamps.is_empty() || is_local {
+            return Ok(Claim::default());
         }
         // What this node had before a rebuild is in its list, and no seal comes until that is retired.
         let me = self.0.engine.inspect(|it| it.member).await.ok_or_else(|| self.not_ready())?;
         let key = NodeKey(self.0.transport.public_key().0);
         let earlier = self.0.disk.with_fleet_state(|it| earlier_selves(it, me, key));
-        if earlier.is_empty() {
-            self.await_left_out(Purpose::Replay).await?;
+        if earlier.is_empty() && purpose == Purpose::Replay && !force {
+            self.await_left_out(purpose).await?;
         }
-        let began = Instant::now();
+        let (began, selves) = (Instant::now(), [&earlier[..], &[me]].concat());
         loop {
-            let unasked = self.catch_up_with_members(&earlier).await?;
-            if unasked.is_empty() {
-                return Ok(());
+            let mut hearing = Hearing::default();
+            if !force {
+                hearing.unasked = self.catch_up_with_members(&earlier).await?;
             }
-            if began.elapsed() >= PATIENCE {
+            let claim = self.claim(&stamps);
+            if force {
+                let hear = self.hear_members(&stamps, &selves, &mut hearing);
+                let _ = tokio::time::timeout(FORCED_HEARING_TIME, hear).await;
+                hearing.unasked.clear();
+            } else if hearing.unasked.is_empty() {
+                self.hear_members(&stamps, &selves, &mut hearing).await?;
+            }
+            let Hearing { busy, unasked, replayed } = hearing;
+            if busy.is_empty() && unasked.is_empty() {
+                let disk = self.0.disk.clone();
+                return unblock(move || disk.follow_replays(&replayed).map(|()| claim)).await;
+            }
+            drop(claim);
+            if began.elapsed() >= PATIENCE && unasked.is_empty() {
+                let error = format!(
+                    "nothing was {}, because some of these writes are being replayed or discarded \
+                     on {}. Try again when that is done",
+                    purpose.done(),
+                    some_of(busy)
+                );
+                return Err(ApiError::new(Code::Conflict, error));
+            } else if began.elapsed() >= PATIENCE {
                 let outdated = self.0.engine.inspect(outdated_members).await;
-                return Err(unanswered(&unasked, &outdated.unwrap_or_default()));
+                return Err(unanswered(purpose, &unasked, &outdated.unwrap_or_default()));
             }
-            tokio::time::sleep(4 * LOOK_EVERY).await;
+            // Two that have heard of each other must not come back together.
+            tokio::time::sleep(LOOK_EVERY * fastrand::u32(2..20)).await;
         }
     }
 
@@ -108,9 +146,11 @@ impl Node {
     pub async fn discard_stranded(&self) -> Result<StrandedOutcome, ApiError> {
         self.admit(Gate::admits_writes)?;
         let stamps = self.await_left_out(Purpose::Discard).await?;
+        let claim = self.take_turn(Purpose::Discard, false).await?;
         let transactions = stamps.len() as u64;
         let (node, runtime) = (self.clone(), Handle::current());
         unblock(move || {
+            let _claim = claim;
             node.0.disk.discard_stranded(&stamps, || {
                 if transactions > 0 && node.0.disk.with_fleet_state(FleetState::has_format_4) {
                     let decree = Decree::Discard(Span::around(&stamps));
@@ -182,7 +222,7 @@ fn outdated_members(running: &Running) -> Vec<String> {
     outdated.map(|(_, member)| member.member_info.name.clone()).collect()
 }
 
-fn unanswered(unasked: &[Unasked], outdated: &[String]) -> ApiError {
+fn unanswered(purpose: Purpose, unasked: &[Unasked], outdated: &[String]) -> ApiError {
     let (old, silent): (Vec<_>, Vec<_>) =
         unasked.iter().partition(|it| outdated.contains(&it.node));
     let mut causes = Vec::new();
@@ -196,8 +236,13 @@ fn unanswered(unasked: &[Unasked], outdated: &[String]) -> ApiError {
         let names = some_of(silent.iter().map(|it| format!("{} ({})", it.node, it.reason)));
         causes.push(format!("do not answer. First start or retire {names}"));
     }
+    let risk = match purpose {
+        Purpose::Replay => "it could overwrite the edits of",
+        Purpose::Discard => "these writes may have been replayed by",
+    };
     let error = format!(
-        "nothing was replayed, because it could overwrite the edits of members that {}",
+        "nothing was {}, because {risk} members that {}",
+        purpose.done(),
         causes.join(". Others ")
     );
     ApiError::new(Code::Conflict, error)
@@ -208,7 +253,7 @@ fn may_arrive(purpose: Purpose, transactions: usize, absent: &[String]) -> ApiEr
         [] => "The fleet has yet to hear from every member: try again in a few minutes".into(),
         _ => format!("First start or retire {}", absent.join(", ")),
     };
-    let done = if purpose == Purpose::Replay { "replayed" } else { "discarded" };
+    let done = purpose.done();
     let error = format!(
         "nothing was {done}: {} would still take effect if another member has a copy. {remedy}",
         count(transactions as u64, "transaction")

@@ -1,5 +1,6 @@
 //! The fleet's history, put together from what each member keeps of its own transactions.
 
+pub(super) mod claims;
 mod follow_ups;
 mod questions;
 mod rivals;
@@ -32,6 +33,7 @@ pub(super) struct Turns {
     undoing: Mutex<()>,
     /// For asking each member to undo.
     asking: Mutex<HashMap<MemberId, Arc<Mutex<undo::LastSilence>>>>,
+    claims: claims::Claims,
 }
 
 impl Default for Turns {
@@ -40,6 +42,7 @@ impl Default for Turns {
             searching: Arc::new(Semaphore::new(MAX_SEARCHES)),
             undoing: Mutex::default(),
             asking: Mutex::default(),
+            claims: claims::Claims::default(),
         }
     }
 }

@@ -29,6 +29,8 @@ pub(super) enum Question {
     Purge,
     /// The answer is that of [`meshrow_history::History::judge_edits`]. Since format 5.
     Edits(Vec<Edit>),
+    /// The answer is a [`Dealings`](super::claims::Dealings). Since format 5.
+    Stranded(Vec<HlcTimestamp>),
 }
 
 /// A caller as the asking node knows it. Each node has its own tokens file.
@@ -157,6 +159,7 @@ impl Node {
                     let judge = move |_: &_| Ok(disk.history().judge_edits(&edits, disk.now()));
                     encode(self.search_history(judge).await)
                 }
+                Question::Stranded(stamps) => encode(self.dealings_with(stamps).await),
                 Question::Purge => {
                     encode(unblock(move || disk.history().purge().map_err(internal)).await)
                 }

@@ -1,0 +1,17 @@
+# Two nodes could each settle one stranded write
+
+**Found by** reading. The tests below then showed it.
+
+**How it showed.** Two retired nodes listed one write, and one replayed it. A discard on the other reported success. A forced replay there wrote it a second time, over a later edit.
+
+**Cause.** A node knew only of its own replays.
+
+**Fix.** Before a replay or a discard, a node claims its writes and asks every member about them. It waits while another has claimed any, and takes those that were replayed off its list. The retry of a keyed write succeeds on its own node from then on.
+
+**Not chosen.** A decree could record replays for good. But a forced replay must work without the voters, and a crash could part the decree from the write.
+
+**Cost.** A discard needs every member to be up or retired. A forced replay listens for up to a second.
+
+**Limits.** A forced replay goes on without the members that do not answer. Before format 5 members cannot be asked. A replay is forgotten once its node has lost `stranded.db` or left.
+
+**Tests.** In `replays`: `a_discard_does_not_claim_a_write_that_another_node_has_replayed`, `a_write_that_two_nodes_list_is_replayed_once` and `of_a_replay_and_a_discard_on_two_nodes_at_once_only_one_settles_the_write`.

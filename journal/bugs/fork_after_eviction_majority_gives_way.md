@@ -1,4 +1,4 @@
-# After an eviction, a fork's majority still gives way unasked
+# After an eviction, a fork's majority still gave way unasked
 
 **Found by** an independent test of [an earlier fix](fork_majority_gives_way_unasked.md), run by a model. 0.4.0 has the bug too.
 
@@ -6,6 +6,10 @@
 
 **Cause.** After an eviction, a node refuses retired members in the handshake. One such refusal expels the node that gets it, before the two can compare their decrees.
 
-**Open.** We have tried no fix. The refusal would have to say which line of decrees retired the node.
+**Fix.** A member shows the digests of its decrees in every handshake. A peer that has retired it on the other side of a fork still refuses it, but gives the fork as its reason. The member then warns, and goes on. The digests admit nobody, and an evicted machine is refused as before.
 
-**Test.** `known_issue_that_after_an_eviction_a_majority_that_was_forced_out_gives_way_unasked` is expected to fail.
+**What remains.** A node of 0.4.0 neither shows nor reads the digests, so it takes an upgraded node at both ends.
+
+**Cost.** About 40 bytes in each handshake. To mend such a fork, each side needs a ticket from the other.
+
+**Tests.** In `crates/meshrow/tests/node/images.rs`: `after_an_eviction_a_majority_that_was_forced_out_gives_way_only_to_an_order`, `after_an_eviction_the_side_that_was_forced_out_can_be_kept` and `an_eviction_on_one_side_of_a_fork_shuts_out_only_the_evicted`.

@@ -23,13 +23,14 @@
 //! most once in 10 s.
 //!
 //! From format 4 on, the third message goes on with a random challenge of 16 bytes. It and the
-//! second end with *credentials*, which are empty unless the node knows of an eviction or holds a
-//! ticket: its ticket's Ed25519 signature of its own key, if it has a ticket, and for each ticket
-//! that it knows of, 16 bytes of the HMAC-SHA256 of its own key under that ticket's public key. A
+//! second end with *credentials*: the node's ticket's Ed25519 signature of its own key, if it has a
+//! ticket, and for each ticket that it knows of, 16 bytes of the HMAC-SHA256 of its own key under
+//! that ticket's public key. A member adds the digests of its decrees, which 0.4.0 ignores. A
 //! dialler that does not trust the listener stops after step 2. A listener that does not trust the
 //! dialler sends in step 4, on either lane, `ff ff`, 16 bytes and its reason (postcard). Those
-//! bytes are the challenge if the reason is a retirement or an eviction, and otherwise zeros. A
-//! ticket is `ticket-FLEET-DECREE-SEED`, with its private key's seed in hexadecimal.
+//! bytes are the challenge if the reason is a retirement or an eviction, its first half if the
+//! reason is a fork, and otherwise zeros. A ticket is `ticket-FLEET-DECREE-SEED`, with its private
+//! key's seed in hexadecimal.
 //!
 //! A **record** is a `u16` length and a Noise message (text and a 16-byte tag). The records' text
 //! is a run of **frames**, each a LEB128 length and its bytes. A frame's bytes may span records;
@@ -212,16 +213,20 @@ fn with_rest<T: DeserializeOwned, R: DeserializeOwned + Default>(
     Ok((text, if rest.is_empty() { R::default() } else { postcard::from_bytes(rest)? }))
 }
 
-/// Whether a node gives up its member on this word, which must then be proved. No other refusal
-/// repeats the challenge, since whoever carries the bytes could turn it into one of these.
-fn is_final(refusal: Refusal) -> bool {
-    matches!(refusal, Refusal::Retired(_) | Refusal::Evicted)
+/// How many bytes of the challenge prove this refusal. Only one on which a node gives up its member
+/// repeats them all, since whoever carries the bytes could turn any other into such a one.
+fn proof_length(refusal: Refusal) -> usize {
+    match refusal {
+        Refusal::Retired(_) | Refusal::Evicted => size_of::<Challenge>(),
+        Refusal::Forked(_) => size_of::<Challenge>() / 2,
+        Refusal::Unknown | Refusal::SelfEvicted => 0,
+    }
 }
 
 /// The refusal in what a listener sent after its first two bytes.
 pub(crate) fn refusal_in(bytes: &[u8], challenge: Challenge) -> Option<Refusal> {
     let (repeated, refusal): (Challenge, Refusal) = postcard::from_bytes(bytes).ok()?;
-    (!is_final(refusal) || repeated == challenge).then_some(refusal)
+    repeated.starts_with(&challenge[..proof_length(refusal)]).then_some(refusal)
 }
 
 fn proved_key(noise: &HandshakeState) -> Result<PublicKey, HandshakeError> {
@@ -277,9 +282,9 @@ impl Wire<'_> {
     async fn turn_away(
         &mut self,
         refusal: Refusal,
-        challenge: Challenge,
+        mut challenge: Challenge,
     ) -> Result<(), HandshakeError> {
-        let challenge = if is_final(refusal) { challenge } else { Challenge::default() };
+        challenge[proof_length(refusal)..].fill(0);
         self.write(&postcard::to_stdvec(&(REFUSED, challenge, refusal))?).await?;
         self.stream.shutdown().await?;
         Ok(tokio::io::copy(self.stream, &mut tokio::io::sink()).await.map(drop)?)

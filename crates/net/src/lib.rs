@@ -146,7 +146,7 @@ struct Shared {
     names: Names,
     refusal: Mutex<Option<(Address, String)>>,
     /// The latest word of a peer's judge, until it is taken.
-    verdict: Mutex<Option<Refusal>>,
+    verdict: Mutex<Option<(Address, Refusal)>>,
 }
 
 impl Shared {
@@ -297,9 +297,9 @@ impl Transport {
         });
     }
 
-    /// Why a peer that this node trusts has turned it away since the last call. An
+    /// Which peer that this node trusts has turned it away since the last call, and why. An
     /// [`Event::Unreachable`] follows each such refusal.
-    pub fn take_verdict(&self) -> Option<Refusal> {
+    pub fn take_verdict(&self) -> Option<(Address, Refusal)> {
         lock(&self.shared.verdict).take()
     }
 

@@ -278,7 +278,7 @@ impl Sender<'_> {
             None => shared.log_limit.warn("cannot reach a peer", peer, error),
         }
         if let HandshakeError::Refused(refusal) = error {
-            *lock(&shared.verdict) = Some(*refusal);
+            *lock(&shared.verdict) = Some((peer, *refusal));
         }
         shared.inbox.report_unreachable(peer);
     }

@@ -24,6 +24,9 @@ pub enum Refusal {
     Evicted,
     /// The judge's own node is.
     SelfEvicted,
+    /// The peer was retired, but only on the judge's side of a fork. With the id of the judge's own
+    /// member. Only a peer that has shown its decrees gets this, which version 0.4.0 does not.
+    Forked(u64),
 }
 
 impl Refusal {
@@ -34,6 +37,11 @@ impl Refusal {
             Self::Retired(_) => format!("{judged} has been retired, {LACK}"),
             Self::Evicted => format!("{judged} has been evicted"),
             Self::SelfEvicted => format!("{judge} has been evicted"),
+            Self::Forked(_) => {
+                format!(
+                    "the fleet has forked, {judge} has retired {judged} on its own side, {LACK}"
+                )
+            }
         }
     }
 }

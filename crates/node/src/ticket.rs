@@ -10,8 +10,8 @@ use std::fmt;
 use std::str::FromStr;
 
 use anyhow::Context;
-use meshrow_core::fleet_state::{AllowList, Distrust, FleetState, HeldTicket};
-use meshrow_core::ids::{FleetId, NodeKey, TicketKey};
+use meshrow_core::fleet_state::{AllowList, Distrust, FleetState, HeldTicket, Side};
+use meshrow_core::ids::{FleetId, MemberId, NodeKey, TicketKey};
 use meshrow_net::{Judge, PublicKey, Refusal};
 use ring::hmac;
 use ring::signature::{ED25519, Ed25519KeyPair, KeyPair, UnparsedPublicKey};
@@ -82,46 +82,64 @@ fn tag(ticket: TicketKey, node: PublicKey) -> Tag {
     *hash.as_ref().first_chunk().expect("SHA-256 is longer")
 }
 
-struct ByAllowList {
-    list: AllowList,
+pub(crate) struct ByAllowList {
+    /// With the fleet state that it comes from. `None` if the fleet's secret is enough.
+    list: Option<(AllowList, FleetState)>,
+    me: MemberId,
+    /// It follows the credentials, where version 0.4.0 does not look.
+    side: Option<Side>,
     /// This node's ticket, unless that is revoked.
     held: Option<TicketKey>,
     credentials: Credentials,
 }
 
-/// The judge for the node with this key and ticket, unless the fleet's secret is enough.
+impl ByAllowList {
+    pub fn has_list(&self) -> bool {
+        self.list.is_some()
+    }
+}
+
+/// The judge for the member with this key and ticket.
 pub(crate) fn judge(
     fleet_state: &FleetState,
-    own: PublicKey,
+    (me, own): (MemberId, PublicKey),
     ticket: Option<&Ticket>,
-) -> Option<Box<dyn Judge>> {
+) -> ByAllowList {
     let held = ticket.map(|it| HeldTicket { fleet: it.fleet, decree: it.decree, key: it.key() });
-    let list = fleet_state.allow_list(NodeKey(own.0), held)?;
+    let list = fleet_state.allow_list(NodeKey(own.0), held);
+    let tickets = list.as_ref().map(AllowList::tickets).unwrap_or_default();
     let credentials = Credentials {
         signature: ticket.map(|it| it.pair().sign(&own.0).as_ref().to_vec()).unwrap_or_default(),
-        tags: list.tickets().iter().map(|ticket| tag(*ticket, own)).collect(),
+        tags: tickets.iter().map(|ticket| tag(*ticket, own)).collect(),
     };
-    let held = held.map(|it| it.key).filter(|key| list.tickets().contains(key));
-    Some(Box::new(ByAllowList { list, held, credentials }))
+    let held = held.map(|it| it.key).filter(|key| tickets.contains(key));
+    let list = list.map(|list| (list, fleet_state.clone()));
+    ByAllowList { list, me, side: fleet_state.side_of(me), held, credentials }
 }
 
 impl Judge for ByAllowList {
     fn credentials(&self) -> Vec<u8> {
-        postcard::to_stdvec(&self.credentials).expect("they are plain data")
+        postcard::to_stdvec(&(&self.credentials, self.side)).expect("they are plain data")
     }
 
     fn judge(&self, key: PublicKey, credentials: &[u8]) -> Result<(), Refusal> {
+        let Some((list, fleet_state)) = &self.list else { return Ok(()) };
+        let (Credentials { signature, tags }, side) =
+            postcard::take_from_bytes(credentials).unwrap_or_default();
+        let is_forked = || {
+            let side: Option<Side> = postcard::from_bytes(side).unwrap_or_default();
+            side.is_some_and(|it| fleet_state.is_retired_across_fork(it))
+        };
         let is_vouched = || {
-            let Credentials { signature, tags } =
-                postcard::from_bytes(credentials).unwrap_or_default();
             let knows = |ticket| tags.iter().any(|it| it.ct_eq(&tag(ticket, key)).into());
             let holds = |ticket: &TicketKey| {
                 UnparsedPublicKey::new(&ED25519, ticket.0).verify(&key.0, &signature).is_ok()
             };
-            self.held.is_some_and(knows) || self.list.tickets().iter().any(holds)
+            self.held.is_some_and(knows) || list.tickets().iter().any(holds)
         };
-        self.list.judge(NodeKey(key.0), is_vouched).map_err(|distrust| match distrust {
+        list.judge(NodeKey(key.0), is_vouched).map_err(|distrust| match distrust {
             Distrust::Unknown => Refusal::Unknown,
+            Distrust::Retired(_) if is_forked() => Refusal::Forked(self.me.0),
             Distrust::Retired(member) => Refusal::Retired(member.0),
             Distrust::Evicted => Refusal::Evicted,
             Distrust::SelfEvicted => Refusal::SelfEvicted,
@@ -133,7 +151,7 @@ impl Judge for ByAllowList {
 mod tests {
     use meshrow_core::author::Author;
     use meshrow_core::control::{Control, Decree, MemberInfo};
-    use meshrow_core::ids::{MemberId, OriginId};
+    use meshrow_core::ids::OriginId;
 
     use super::*;
 
@@ -157,9 +175,9 @@ mod tests {
         let ticket: Ticket = format!(" {ticket}\r\n").parse().unwrap();
 
         let node = |state: &FleetState, key, ticket| {
-            (PublicKey([key; 32]), judge(state, PublicKey([key; 32]), ticket).unwrap())
+            (PublicKey([key; 32]), judge(state, (MemberId(1), PublicKey([key; 32])), ticket))
         };
-        type Party = (PublicKey, Box<dyn Judge>);
+        type Party = (PublicKey, ByAllowList);
         let trusts =
             |one: &Party, other: &Party| one.1.judge(other.0, &other.1.credentials()).is_ok();
         let (member, newcomer) = (node(&state, 1, None), node(&empty, 3, Some(&ticket)));

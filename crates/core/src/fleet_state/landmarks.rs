@@ -10,6 +10,7 @@ use serde::{Deserialize, Serialize};
 
 use super::FleetState;
 use crate::control::Decree;
+use crate::ids::MemberId;
 
 pub(super) const LANDMARKS: usize = 16_384;
 
@@ -36,6 +37,15 @@ pub struct Line {
     landmark: Option<(u64, u32)>,
     /// The last of them that was forced, unless a later one was too.
     forced: Option<(u64, u32)>,
+}
+
+/// The decrees that a member has passed, none of which retires it. It shows them in its handshakes,
+/// since a peer that has retired it may take no frame from it.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Side {
+    member: MemberId,
+    digest: u64,
+    line: Line,
 }
 
 fn own_digest(decree: &Decree) -> Option<u32> {
@@ -108,6 +118,26 @@ impl FleetState {
         let differ = |a: Option<_>, b| a.zip(b).is_some_and(|(a, b)| a != b);
         self.line_at(theirs.number).is_some_and(|ours| {
             differ(ours.landmark, theirs.landmark) || differ(ours.forced, theirs.forced)
+        })
+    }
+
+    /// `None` unless the member has started, and is not retired.
+    pub fn side_of(&self, member: MemberId) -> Option<Side> {
+        let line = self.line_at(self.decree_number())?;
+        (self.has_started(member) && !self.is_retired(member)).then(|| Side {
+            member,
+            digest: self.latest_digest(),
+            line,
+        })
+    }
+
+    /// Whether that member is retired here, but on the other side of a fork, where that does not bind it.
+    pub fn is_retired_across_fork(&self, Side { member, digest, line }: Side) -> bool {
+        // With the same decrees, one that had come as far as its retirement would know of it.
+        self.decreed.retired.get(&member).is_some_and(|retirement| {
+            *retirement <= line.number
+                || self.has_forked_from(line.number, digest)
+                || self.has_left_line(line)
         })
     }
 

@@ -38,7 +38,7 @@ use self::eviction::{Evictions, Keys};
 pub use self::format::FORMAT;
 pub use self::install::Install;
 use self::landmarks::Landmarks;
-pub use self::landmarks::Line;
+pub use self::landmarks::{Line, Side};
 use self::leaving::{Departures, Notices};
 pub use self::migration::MIGRATION_KEYS;
 use self::moves::Moved;

@@ -2,6 +2,7 @@
 
 use std::fs;
 use std::os::unix::fs::symlink;
+use std::path::Path;
 use std::process::Command;
 use std::thread::sleep;
 use std::time::Duration;
@@ -364,16 +365,21 @@ fn a_node_that_the_fourth_release_has_forced_out_warns_of_the_fork_and_takes_its
     order_over(&fleet, 0);
 }
 
-#[test]
-#[should_panic = "the majority has stopped answering"]
-fn known_issue_that_after_an_eviction_a_majority_that_was_forced_out_gives_way_unasked() {
-    let fleet = TestFleet::up(4, 1);
+/// As [`fork_with_two_schemas`], after n3's eviction. The sides have met, and n0 warns of that. All
+/// nodes read their ticket from `ticket`.
+fn fork_after_an_eviction(ticket: &Path) -> TestFleet {
+    let fleet = TestFleet::up_with(4, 1, &[&format!("--ticket-file={}", ticket.display())]);
     await_voters(&fleet, 4);
     let node = fleet.n(0);
     let token = node.post("/v1/members/n3/evict", "").token();
     fleet.n(2).rows_after(&token, "SELECT 1");
     fork_with_two_schemas(&fleet);
     fleet.heal().unwrap();
+    answers_until_it_warns(&node);
+    fleet
+}
+
+fn answers_until_it_warns(node: &Http) {
     eventually("it warns of the fork", || {
         assert_eq!(
             node.query("", "SELECT * FROM own").status,
@@ -382,6 +388,47 @@ fn known_issue_that_after_an_eviction_a_majority_that_was_forced_out_gives_way_u
         );
         node.get("/v1/status").body.contains("to keep this node's side")
     });
+}
+
+fn hand_ticket(fleet: &TestFleet, path: &Path, issuer: &Http, names: &str) {
+    fs::write(path, issuer.post("/v1/tickets", "").ok()["ticket"].as_str().unwrap()).unwrap();
+    fleet.kill(names).and_then(|_| fleet.start(names)).unwrap();
+}
+
+#[test]
+fn after_an_eviction_a_majority_that_was_forced_out_gives_way_only_to_an_order() {
+    let dir = tempfile::tempdir().unwrap();
+    let ticket = dir.path().join("ticket");
+    let fleet = fork_after_an_eviction(&ticket);
+    hand_ticket(&fleet, &ticket, &fleet.n(2), "n0,n1");
+    await_warning(&fleet.n(2), "to keep this node's side");
+    for index in [0, 1] {
+        answers_until_it_warns(&fleet.n(index));
+        order_over(&fleet, index);
+    }
+}
+
+#[test]
+fn after_an_eviction_the_side_that_was_forced_out_can_be_kept() {
+    let dir = tempfile::tempdir().unwrap();
+    let ticket = dir.path().join("ticket");
+    let fleet = fork_after_an_eviction(&ticket);
+    hand_ticket(&fleet, &ticket, &fleet.n(2), "n0,n1");
+    hand_ticket(&fleet, &ticket, &fleet.n(0), "n2");
+    answers_until_it_warns(&fleet.n(0));
+    retire_by_force(&fleet.n(0), "n2");
+    eventually("it has given way", || fleet.n(2).query("", "SELECT * FROM own").status == 200);
+}
+
+#[test]
+fn an_eviction_on_one_side_of_a_fork_shuts_out_only_the_evicted() {
+    let fleet = TestFleet::up(3, 1);
+    await_voters(&fleet, 3);
+    fork_with_two_schemas(&fleet);
+    fleet.n(2).post("/v1/members/n1/evict", "").ok();
+    fleet.heal().unwrap();
+    await_reason(&fleet.n(1), "evicted");
+    answers_until_it_warns(&fleet.n(0));
 }
 
 #[test]

@@ -17,7 +17,7 @@ use meshrow_core::ids::{Address, FleetId, MILLI, MemberId, Micros, NodeKey, SECO
 use meshrow_core::wire::Envelope;
 use meshrow_disk::{Notice, Opened};
 use meshrow_net::shaping::FineTimer;
-use meshrow_net::{Events, Transport};
+use meshrow_net::{Events, Refusal, Transport};
 
 pub(crate) use self::link::{Input, Link};
 use self::mail::Mailbox;
@@ -182,13 +182,18 @@ impl Host {
         }
         if let (meshrow_net::Event::Unreachable(_), Some(running)) = (&event, &mut self.running) {
             // Such a peer sends no frame that could tell the engine.
-            let verdict = self.transport.take_verdict();
-            let is_evicted = verdict == Some(meshrow_net::Refusal::Evicted);
-            if is_evicted {
-                self.node.change_gate(Gate::evicted);
-            }
-            if is_evicted || verdict == Some(meshrow_net::Refusal::Retired(running.member.0)) {
-                running.handle(Event::LeftOut);
+            match self.transport.take_verdict() {
+                Some((_, Refusal::Evicted)) => {
+                    self.node.change_gate(Gate::evicted);
+                    running.handle(Event::LeftOut);
+                }
+                Some((_, Refusal::Retired(member))) if member == running.member.0 => {
+                    running.handle(Event::LeftOut);
+                }
+                Some((peer, Refusal::Forked(member))) => {
+                    running.handle(Event::Forked(peer, MemberId(member)));
+                }
+                _ => {}
             }
         }
         self.feed(match event {
@@ -298,7 +303,8 @@ impl Host {
     fn perform_all(&mut self) {
         let Some(running) = &mut self.running else { return };
         if std::mem::take(&mut running.is_judge_outdated) {
-            self.has_new_judge |= self.node.judge_peers_by(running.engine.fleet_state());
+            self.has_new_judge |=
+                self.node.judge_peers_by(running.engine.fleet_state(), running.member);
             if running.engine.fleet_state().is_evicted(running.member) {
                 self.node.change_gate(Gate::evicted);
             }

@@ -54,7 +54,14 @@ impl World {
         self.count("connection: refused");
         let (member, delay) = (self.disk(from).member, 4 * self.delay(from, to));
         let is_out = [Some(Distrust::Evicted), Some(Distrust::Retired(member))].contains(&its);
-        if is_out && own.is_none() {
+        if is_out
+            && own.is_none()
+            && its != Some(Distrust::Evicted)
+            && self.is_across_fork(from, to)
+        {
+            let forked = Event::Forked(address(to), self.disk(to).member);
+            self.later(from, delay, Step::Engine(forked));
+        } else if is_out && own.is_none() {
             self.count("connection: tells a node that it is out");
             self.later(from, delay, Step::Engine(Event::LeftOut));
         }
@@ -64,6 +71,11 @@ impl World {
             self.machines[from].ticket = self.ticket;
         }
         true
+    }
+
+    fn is_across_fork(&self, retired: Host, judge: Host) -> bool {
+        let side = self.disk(retired).fleet_state.side_of(self.disk(retired).member);
+        side.is_some_and(|it| self.disk(judge).fleet_state.is_retired_across_fork(it))
     }
 
     /// The operator gives one only where the manual calls for it: to a node whose key is no member's,

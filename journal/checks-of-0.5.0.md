@@ -71,10 +71,11 @@ Nine bugs had independent scripts that can no longer set up their case, mostly b
 
 After the change to starting, the simulator ran 10,120 new seeds, of which over 2,100 decree a move.
 
-- Two failed inside the fault model. 72011057 was the simulator's own bug, and is fixed. In 7072000273 votes are recovered too slowly, with or without the change. That is open.
-- Of 2,107 beyond the model, nine failed. In six the new check demanded an image's branch, so we narrowed it, after tracing two of them. One fails without the change too, one has a trusted clone, and 5072000123 is not traced.
+- Two failed inside the fault model. 72011057 was the simulator's own bug, and is fixed. In 7072000273 a voter that had moved took over 5 s to recover its votes. Its peers answer it only once they hold its start, which came by a chain of snapshots. The check now leaves out that time.
+- Of 2,107 beyond the model, nine failed. In six the new check demanded an image's branch, so we narrowed it, after tracing two of them. One fails without the change too, one has a trusted clone, and in 5072000123 both voters that held a seal were rolled back, so the fleet [forgot it](bugs/confirmed_schema_change_forgotten.md).
+- That narrowing was too wide. Inside the model too, it excused any run that the booted node had never seen, if its disk was since rolled back or destroyed. It now applies only beyond the model.
 
-A further 1,000 ran on a7f59e88, and one failed inside the model. In 5081000185 a booted node answers without a write that most voters held at its boot. That is open, and not traced.
+A further 1,000 ran on a7f59e88, and one failed inside the model. In 5081000185, four of seven voters lost power while cut off, and went on without a write that none of them had ever held. That is as promised, but the check had counted a clone of one of the four as a holder. `voters_that_lose_power_go_on_without_a_write_that_only_a_minority_and_a_clone_hold` keeps that history.
 
 The test against plain SQLite passed 1,000 new seeds.
 

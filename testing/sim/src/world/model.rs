@@ -52,6 +52,17 @@ impl World {
             living.contains(it) && self.disk(*it).past.lineage == *lineage
         });
         let (Disk { member: me, fleet_state, .. }, held) = (self.disk(host), self.held(host));
+        // A clone is not the voter, while its original is there.
+        let is_at_home = |it: Host| {
+            let member = fleet_state.member(self.disk(it).member);
+            member.is_some_and(|member| member.member_info.address == address(it))
+        };
+        disks.retain(|(it, ..)| {
+            let is_original = |other: &Host| {
+                self.disk(*other).member == self.disk(*it).member && is_at_home(*other)
+            };
+            is_at_home(*it) || !living.iter().any(is_original)
+        });
         let is_held_by_most = |write: &Write, voters: &[MemberId]| {
             let holds = |id: &&MemberId| {
                 disks.iter().any(|(it, _, then)| {
@@ -70,7 +81,8 @@ impl World {
         let is_open = |origin| !fleet_state.is_ended(origin) && !fleet_state.is_closed(origin);
         let may_be_branch = |write: &Write| {
             let mut pasts = living.iter().map(|it| &self.disk(*it).past);
-            fleet_state.version(write.id.origin) == 0
+            history.is_beyond_model
+                && fleet_state.version(write.id.origin) == 0
                 && !pasts.any(|it| it.lineage == write.lineage && !it.tampered)
         };
         let lacked = history.writes.values().filter(|write| {

@@ -52,6 +52,11 @@ impl World {
         });
     }
 
+    pub(super) fn is_fetching(&self, host: Host) -> bool {
+        let run = self.machines[host].run.as_ref();
+        run.is_some_and(|it| it.snapshots.transfer.progress(self.now() - it.started).is_some())
+    }
+
     pub(super) fn on_transfer_frame(&mut self, host: Host, from: Address, payload: &[u8]) {
         let Ok(message) = postcard::from_bytes::<Message>(payload) else { return };
         match message {

@@ -8,7 +8,7 @@ use meshrow_core::ids::{MemberId, Micros, SECOND};
 use crate::disk::Disk;
 use crate::network::Host;
 use crate::verdict::Check;
-use crate::world::World;
+use crate::world::{World, address};
 
 /// A voter that has been in touch with all the others for this long has recovered its votes.
 const RECOVER_WITHIN: Micros = 5 * SECOND;
@@ -53,6 +53,20 @@ impl World {
             && self.is_calm_for(host)
             && self.answers(host)
             && are_there()
+            && !self.awaits_address_by_snapshot(host)
+    }
+
+    /// A voter that has moved gets no answer from one that lacks its start, since it may be a clone.
+    /// Where that start must come by snapshots, those can take any time.
+    fn awaits_address_by_snapshot(&self, host: Host) -> bool {
+        let Disk { member: me, fleet_state, .. } = self.disk(host);
+        let mut voters = self.living();
+        voters.retain(|it| fleet_state.voters().contains(&self.disk(*it).member));
+        let lacks_address = |it: &Host| {
+            let known = self.disk(*it).fleet_state.member(*me);
+            known.is_some_and(|known| known.member_info.address != address(host))
+        };
+        voters.iter().any(lacks_address) && voters.iter().any(|it| self.is_fetching(*it))
     }
 
     /// A voter that has not recovered its votes. None may be left at the end of a run.

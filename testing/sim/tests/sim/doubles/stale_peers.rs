@@ -56,6 +56,27 @@ fn known_issue_an_image_shows_old_rows_if_most_voters_are_as_old_and_boot_with_i
     play(5, |world| boot_beside(world, 4, &[2, 3], World::reboot));
 }
 
+/// The simulator once took the clone for its voter, and so the write for one that most voters held.
+#[test]
+fn voters_that_lose_power_go_on_without_a_write_that_only_a_minority_and_a_clone_hold() {
+    play(3, |world| {
+        let (image, clone) = (world.disk(1).clone(), world.add_host());
+        world.isolate(&[1, 2]);
+        world.commit(0, Upsert(1, 8))?;
+        world.restore(clone, image, Restore::Undetected);
+        world.boot(clone);
+        world.run(10 * SECOND)?;
+        assert_eq!(world.holders(8), [0, clone]);
+        for host in [1, 2] {
+            world.reboot(host);
+            world.boot(host);
+        }
+        world.just_until(|world| world.answers(1) && world.answers(2))?;
+        world.destroy(clone);
+        Ok(())
+    });
+}
+
 #[test]
 fn a_leap_of_the_booted_machines_clock_does_not_make_a_stale_peer_fresh() {
     play(5, |world| {

@@ -6,6 +6,10 @@
 
 **Cause.** 0.4.0 believes any peer that says that it is retired, even from the other side of a fork. It then waits for that peer's snapshot, which is too new for it, and falls behind its own side.
 
-**Still open.** Upgrading that voter frees it. We tried having the newer side keep quiet about the retirement to a forked peer, until an operator chooses that side. After a short cut the node still waited, probably because a summary from before the fork arrived late, and showed no fork.
+**A failed attempt.** The newer side kept quiet about the retirement to a forked peer. After a short cut the node still waited, probably because a summary from before the fork arrived late, and showed no fork.
 
-**Test.** `known_issue_a_node_of_the_fourth_release_ignores_the_side_of_a_fork_that_has_a_newer_format` in `crates/meshrow/tests/upgrade.rs`.
+**Fix.** The newer side first asks a retired peer for a fresh summary, in a form that 0.4.0 reads. It tells of the retirement only if the answer shows no fork, or an operator has ordered that peer to give way.
+
+**A limit.** To join the newer side, a node of 0.4.0 must be upgraded first.
+
+**Test.** `a_node_of_the_fourth_release_ignores_the_side_of_a_fork_that_has_a_newer_format` in `crates/meshrow/tests/upgrade.rs`.

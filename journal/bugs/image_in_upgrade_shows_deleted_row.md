@@ -8,8 +8,8 @@
 
 **Fix.** [Upgraded nodes tell each other](power_cut_in_upgrade_strands_voters.md) in every format.
 
-**Still open.** A stale peer that restarts with 0.4.0 says nothing that tells it from one that has booted.
+**A second fix.** The guess still stood for peers of 0.4.0. Such a peer now counts only if it [proves a power cut](power_cut_in_upgrade_strands_voters.md).
 
-**Test.** `booting::mixed::an_image_waits_beside_a_stale_upgraded_peer_that_restarts`. `known_issue_an_image_shows_old_rows_beside_a_stale_peer_that_restarts_and_is_not_upgraded` shows what is open.
+**Tests.** `an_image_waits_beside_a_stale_upgraded_peer_that_restarts` and `an_image_waits_beside_a_stale_peer_that_restarts_and_is_not_upgraded`, in `booting::mixed`.
 
-**The test of the open case failed once in CI.** It watched the image for 8 s, and the deleted row showed only afterwards, once a current peer had been started. We infer that the stale one was slow to vouch on a busy machine, but the nodes' logs were not kept. Both tests now watch for longer, and still fail if the row shows at that later point.
+**Why the row once showed only after a current peer had returned.** That was in CI, before the second fix, and the logs were not kept. By reading, it needs no second bug. The image writes its start on the stale peer's word, and serves once any peer vouches for that start. The start ends the lost run, so the image does not wait for that run's delete, even if its voucher has it. It now writes no start before it has heard the current peer.

@@ -10,6 +10,8 @@
 
 **Cost.** The format comes about half a minute later in that case.
 
-**What remains.** A leaver of 0.4.0 that is cut off for all that time answers old rows until it is stopped or upgraded. Its leave reports a failure.
+**A second fix.** A node of 0.4.0 that was cut off for all that time, or was retired, still answered old rows after it returned. It can read no summary or snapshot of format 5. But it does give up its member on a refusal in the handshake, so its peers now refuse it there, once it has [shown that it has not forked](fork_across_formats_cannot_be_mended.md). An upgraded program shows more in its handshake, and is let in.
 
-**Test.** `the_last_nodes_of_the_fourth_release_learn_that_they_have_left` in `crates/meshrow/tests/upgrade.rs`.
+**What remains.** Version 0.3.0 knows no such refusal.
+
+**Tests.** `the_last_nodes_of_the_fourth_release_learn_that_they_have_left` and `a_retired_node_of_the_fourth_release_stops_answering_once_it_meets_the_newer_format`, in `crates/meshrow/tests/upgrade.rs`.

@@ -125,6 +125,7 @@ impl Run {
             }
             Action::Send { .. }
             | Action::KeepOpen(_)
+            | Action::TurnAway(_)
             | Action::Hindered(_)
             | Action::Confirmed { .. }
             | Action::Reached { .. }

@@ -419,6 +419,45 @@ fn the_last_nodes_of_the_fourth_release_learn_that_they_have_left() {
     });
 }
 
+#[test]
+#[ignore = "needs the fourth release's program"]
+fn a_retired_node_of_the_fourth_release_stops_answering_once_it_meets_the_newer_format() {
+    let fourth = std::env::var_os("MESHROW_FOURTH").expect("MESHROW_FOURTH is not set");
+    let dir = tempfile::tempdir().unwrap();
+    let program = dir.path().join("meshrow");
+    point(&program, fourth.as_ref());
+    let fleet = Fleet::up(Options::new(&program, dir.path().join("fleet")).size(5, 1)).unwrap();
+    let nodes: Vec<_> = fleet.nodes().unwrap().iter().map(|node| Http::new(&node.http)).collect();
+    nodes[0].migrate(ITEMS).ok();
+    let all_vote =
+        |node: &Http| node.members().iter().filter(|it| it["voter"] == true).count() == 5;
+    eventually("all vote", || nodes.iter().all(all_vote));
+    point(&program, BINARY.as_ref());
+    for name in ["n0", "n1", "n2", "n3"] {
+        fleet.stop(name).and_then(|_| fleet.start(name)).unwrap();
+    }
+    let token = nodes[0].write("INSERT INTO items VALUES (1, 0)").token();
+    nodes.iter().for_each(|it| _ = it.rows_after(&token, "SELECT 1"));
+    fleet.partition("n3,n4").unwrap();
+    for name in ["n3", "n4"] {
+        let path = format!("/v1/members/{name}/retire");
+        eventually("it is retired", || nodes[0].post(&path, "").status == 200);
+    }
+    nodes[0].write("DELETE FROM items").ok();
+    eventually("the format changes", || {
+        nodes[..3].iter().all(|it| it.status()["format"] == FORMAT)
+    });
+    fleet.heal().unwrap();
+    let is_back = |node: &Http| {
+        let reply = node.query("", "SELECT id FROM items");
+        reply.status == 200 && reply.rows() == json!([])
+    };
+    eventually("the upgraded one joins again", || is_back(&nodes[3]));
+    eventually("the other stops", || nodes[4].query("", "SELECT id FROM items").status == 503);
+    fleet.kill("n4").and_then(|_| fleet.start("n4")).unwrap();
+    eventually("it joins once it is upgraded", || is_back(&nodes[4]));
+}
+
 /// Behind six leavers, its turn to unseat them would come only as their time runs out.
 #[test]
 #[ignore = "needs the fourth release's program"]
@@ -431,8 +470,7 @@ fn six_upgraded_voters_leave_one_of_the_fourth_release() {
 /// It could never take that side's snapshot, and would fall behind its own side while it waited.
 #[test]
 #[ignore = "needs the fourth release's program"]
-#[should_panic(expected = "it waits for a snapshot")]
-fn known_issue_a_node_of_the_fourth_release_ignores_the_side_of_a_fork_that_has_a_newer_format() {
+fn a_node_of_the_fourth_release_ignores_the_side_of_a_fork_that_has_a_newer_format() {
     let fourth = std::env::var_os("MESHROW_FOURTH").expect("MESHROW_FOURTH is not set");
     let dir = tempfile::tempdir().unwrap();
     let program = dir.path().join("meshrow");

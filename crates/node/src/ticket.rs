@@ -6,6 +6,7 @@
 //! newcomer that knows no member's key can tell the fleet from a machine that was evicted before
 //! that decree.
 
+use std::collections::BTreeMap;
 use std::fmt;
 use std::str::FromStr;
 
@@ -82,7 +83,10 @@ fn tag(ticket: TicketKey, node: PublicKey) -> Tag {
     *hash.as_ref().first_chunk().expect("SHA-256 is longer")
 }
 
+#[derive(Default)]
 pub(crate) struct ByAllowList {
+    /// Retired members that are refused if they run version 0.4.0, whatever the list says.
+    pub outdated: BTreeMap<NodeKey, MemberId>,
     /// With the fleet state that it comes from. `None` if the fleet's secret is enough.
     list: Option<(AllowList, FleetState)>,
     me: MemberId,
@@ -114,7 +118,14 @@ pub(crate) fn judge(
     };
     let held = held.map(|it| it.key).filter(|key| tickets.contains(key));
     let list = list.map(|list| (list, fleet_state.clone()));
-    ByAllowList { list, me, side: fleet_state.side_of(me), held, credentials }
+    ByAllowList {
+        list,
+        me,
+        side: fleet_state.side_of(me),
+        held,
+        credentials,
+        outdated: BTreeMap::new(),
+    }
 }
 
 impl Judge for ByAllowList {
@@ -123,9 +134,13 @@ impl Judge for ByAllowList {
     }
 
     fn judge(&self, key: PublicKey, credentials: &[u8]) -> Result<(), Refusal> {
-        let Some((list, fleet_state)) = &self.list else { return Ok(()) };
         let (Credentials { signature, tags }, side) =
             postcard::take_from_bytes(credentials).unwrap_or_default();
+        // Later versions have at least a byte there.
+        if let Some(member) = self.outdated.get(&NodeKey(key.0)).filter(|_| side.is_empty()) {
+            return Err(Refusal::Retired(member.0));
+        }
+        let Some((list, fleet_state)) = &self.list else { return Ok(()) };
         let is_forked = || {
             let side: Option<Side> = postcard::from_bytes(side).unwrap_or_default();
             side.is_some_and(|it| fleet_state.is_retired_across_fork(it))

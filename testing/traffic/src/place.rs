@@ -270,6 +270,7 @@ impl Place {
                 | Action::Decided { .. }
                 | Action::Deliver { .. }
                 | Action::Left
+                | Action::TurnAway(_)
                 | Action::Rejected { .. } => None,
             };
             if let Some((at, event)) = answer {

@@ -112,3 +112,15 @@ pub struct Answer {
     pub(super) recovered: bool,
     pub(super) vote: Vote,
 }
+
+impl Message {
+    /// A question about no slot. It changes no vote, so a node may ask it before it has started.
+    pub fn probe(nonce: u64) -> Self {
+        Self::Ask(Question { nonce, slot: 0, after: 0, ballot: Ballot::default(), value: None })
+    }
+
+    /// Whether this answers that probe, for a voter that lost power and has yet to recover its votes.
+    pub fn shows_power_cut(&self, nonce: u64) -> bool {
+        matches!(self, Self::Tell(it) if it.nonce == nonce && !it.recovered && !it.run.follows_a_stop())
+    }
+}

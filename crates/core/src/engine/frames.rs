@@ -241,6 +241,7 @@ impl Engine {
         voter: MemberId,
         message: consensus::Message,
     ) {
+        self.starter().on_voters_word(member, &message);
         let is_moving = self.startup.is_moving(&self.node);
         // A member that has never started has cast no vote.
         if voter != self.node.member || !self.node.durable.has_started(voter) && !is_moving {

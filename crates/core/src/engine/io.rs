@@ -213,6 +213,9 @@ pub enum Action {
     },
     /// Keep sessions with these peers ready, in place of the last such list. It costs no frames.
     KeepOpen(Vec<Address>),
+    /// This retired member runs on in an older format. If its program is too old for the fleet's, refuse
+    /// it in the handshake. It could read no other proof of its retirement.
+    TurnAway(MemberId),
     /// Log and apply a peer's transaction, if the writer's fleet state finds it ready. The engine
     /// bounds the bytes that it has asked for and not yet seen committed.
     Apply(Txn),

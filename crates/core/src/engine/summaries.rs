@@ -2,8 +2,8 @@
 
 use crate::engine::startup::PeerVerdict;
 use crate::engine::{Action, Engine, FORKED, Now, State, surroundings};
-use crate::fleet_state::Line;
-use crate::ids::{Address, MemberId, Micros};
+use crate::fleet_state::{FleetState, Line};
+use crate::ids::{Address, MemberId, Micros, OriginId};
 use crate::wire::{Message, Purpose, Reply, Standing, Tag, VersionVector};
 
 /// How many of the nearest peers are asked whether they could give a snapshot.
@@ -21,6 +21,9 @@ impl Engine {
         self.admissions.on_summary(now.steady, (from, sender));
         if !self.may_exchange(now, from, sender, &summary) {
             return;
+        }
+        if self.node.durable.is_retired(sender) && self.node.is_ready() {
+            self.tell_of_retirement((from, sender), &summary, reply.as_ref());
         }
         self.starter().answer_summary((from, sender), &summary, ask, reply.is_some());
         let reply = reply.filter(|reply| reply.tag.is_of(self.node.origin));
@@ -42,6 +45,34 @@ impl Engine {
             self.look_for_donors(now.steady, from);
         }
         self.review_state(now);
+    }
+
+    /// A peer in an older format may run version 0.4.0, which drops this fleet's summaries and
+    /// snapshots. It would go on answering. But it also believes any peer, even across a fork. So it is
+    /// told only once an answer, which cannot be from before the two met, has shown no fork.
+    fn tell_of_retirement(
+        &mut self,
+        peer: (Address, MemberId),
+        its: &VersionVector,
+        reply: Option<&Reply>,
+    ) {
+        let ((from, member), held) = (peer, &self.node.durable);
+        let is_older = its.format < held.format() && held.has_format_5();
+        if is_older && its.standing != Standing::Outsider && !self.fork.overrules(member) {
+            // With the same decrees, one that had come as far would have this format.
+            if its.decree >= held.decree_number() || self.fork.is_forked_from(&self.node, peer, its)
+            {
+                return;
+            }
+            let tag = Tag::new(OriginId(!self.node.origin.0), Purpose::Exchange);
+            if reply.is_none_or(|it| it.tag != tag) {
+                let summary = VersionVector::of(&FleetState::default(), Standing::Outsider);
+                let question = Message::VersionVector { summary, ask: Some(tag), reply: None };
+                return self.node.out.send(from, question);
+            }
+            self.node.out.act(Action::TurnAway(member));
+        }
+        self.node.out.send(from, Message::Disowned { member, retired: true });
     }
 
     /// A retired member's own writes stay out of the fleet's history, since they are frozen. But it may
@@ -82,9 +113,6 @@ impl Engine {
             self.is_adrift(now) && !self.node.durable.has_history(self.node.member);
         if forked && self.node.is_ready() {
             self.node.out.send(from, Message::Disowned { member: sender, retired: false });
-        }
-        if retired && self.node.is_ready() {
-            self.node.out.send(from, Message::Disowned { member: sender, retired: true });
         }
         if forked && !retired && is_ready {
             self.on_disowned(now, from, false);

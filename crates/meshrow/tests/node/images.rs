@@ -390,8 +390,12 @@ fn answers_until_it_warns(node: &Http) {
     });
 }
 
-fn hand_ticket(fleet: &TestFleet, path: &Path, issuer: &Http, names: &str) {
-    fs::write(path, issuer.post("/v1/tickets", "").ok()["ticket"].as_str().unwrap()).unwrap();
+fn ticket_of(issuer: &Http) -> String {
+    issuer.post("/v1/tickets", "").ok()["ticket"].as_str().unwrap().into()
+}
+
+fn hand_ticket(fleet: &TestFleet, path: &Path, ticket: &str, names: &str) {
+    fs::write(path, ticket).unwrap();
     fleet.kill(names).and_then(|_| fleet.start(names)).unwrap();
 }
 
@@ -400,7 +404,7 @@ fn after_an_eviction_a_majority_that_was_forced_out_gives_way_only_to_an_order()
     let dir = tempfile::tempdir().unwrap();
     let ticket = dir.path().join("ticket");
     let fleet = fork_after_an_eviction(&ticket);
-    hand_ticket(&fleet, &ticket, &fleet.n(2), "n0,n1");
+    hand_ticket(&fleet, &ticket, &ticket_of(&fleet.n(2)), "n0,n1");
     await_warning(&fleet.n(2), "to keep this node's side");
     for index in [0, 1] {
         answers_until_it_warns(&fleet.n(index));
@@ -413,8 +417,9 @@ fn after_an_eviction_the_side_that_was_forced_out_can_be_kept() {
     let dir = tempfile::tempdir().unwrap();
     let ticket = dir.path().join("ticket");
     let fleet = fork_after_an_eviction(&ticket);
-    hand_ticket(&fleet, &ticket, &fleet.n(2), "n0,n1");
-    hand_ticket(&fleet, &ticket, &fleet.n(0), "n2");
+    let (ours, theirs) = (ticket_of(&fleet.n(0)), ticket_of(&fleet.n(2)));
+    hand_ticket(&fleet, &ticket, &theirs, "n0,n1");
+    hand_ticket(&fleet, &ticket, &ours, "n2");
     answers_until_it_warns(&fleet.n(0));
     retire_by_force(&fleet.n(0), "n2");
     eventually("it has given way", || fleet.n(2).query("", "SELECT * FROM own").status == 200);

@@ -25,6 +25,7 @@ pub(crate) use self::running::Running;
 use crate::clock::Clock;
 use crate::gate::Gate;
 use crate::node::Sighting;
+use crate::ticket::ByAllowList;
 use crate::{Node, Seed};
 
 /// How many inputs are handled before the thread yields, so that the transport can send.
@@ -70,6 +71,7 @@ impl Host {
         clock: Clock,
     ) -> Self {
         let seeds = node.config().seeds.iter().filter_map(Seed::address).collect();
+        transport.set_judge(Some(Box::<ByAllowList>::default()));
         Self {
             node,
             transport,
@@ -303,8 +305,11 @@ impl Host {
     fn perform_all(&mut self) {
         let Some(running) = &mut self.running else { return };
         if std::mem::take(&mut running.is_judge_outdated) {
-            self.has_new_judge |=
-                self.node.judge_peers_by(running.engine.fleet_state(), running.member);
+            self.has_new_judge |= self.node.judge_peers_by(
+                running.engine.fleet_state(),
+                running.member,
+                &running.turned_away,
+            );
             if running.engine.fleet_state().is_evicted(running.member) {
                 self.node.change_gate(Gate::evicted);
             }
@@ -354,6 +359,9 @@ impl Host {
                         Lane::Bulk => meshrow_net::Lane::Bulk,
                     };
                     self.transport.send(to, lane, frame);
+                }
+                Some(Action::TurnAway(member)) => {
+                    running.is_judge_outdated |= running.turned_away.insert(member);
                 }
                 Some(Action::Left) => has_left = true,
                 Some(Action::KeepOpen(peers)) => self.transport.keep_open(&peers),

@@ -333,7 +333,10 @@ impl World {
             Action::Deliver { from, channel: Channel::Transfer, payload } => {
                 self.on_transfer_frame(host, from, &payload)
             }
-            Action::Deliver { .. } | Action::KeepOpen(_) | Action::CatchingUp(_) => {}
+            Action::Deliver { .. }
+            | Action::KeepOpen(_)
+            | Action::TurnAway(_)
+            | Action::CatchingUp(_) => {}
             Action::Rejected { reason: FORKED, .. } if !self.history.forks.is_empty() => {
                 self.count("fork: peer ignored")
             }

@@ -43,6 +43,11 @@ impl Fork {
         self.order.map(|((_, member), _)| member)
     }
 
+    /// Whether an operator has ordered that member to this node's side.
+    pub fn overrules(&self, member: MemberId) -> bool {
+        self.overruled.contains_key(&member)
+    }
+
     pub fn is_on_other_side(&self, (from, sender): (Address, MemberId)) -> bool {
         self.peers.get(&from).is_some_and(|(member, _)| *member == sender)
     }

@@ -7,10 +7,11 @@
 use super::gate::ALONE;
 use super::vouchers::Group;
 use super::{Obstacle, Starter};
-use crate::consensus::majority;
+use crate::consensus::{self, majority};
 use crate::ids::{Address, MemberId, Micros, SECOND};
 use crate::replica::mark::Mark;
 use crate::replica::trust::DiskTrust;
+use crate::wire::Message;
 
 /// How long the rest of its region and of the voters have to show that they hold more.
 const PATIENCE: Micros = 3 * SECOND;
@@ -71,11 +72,37 @@ impl Starter<'_> {
     }
 
     fn has_booted(&self, id: MemberId) -> bool {
-        let held = &self.node.durable;
+        self.word_on_boot(id).unwrap_or_else(|| self.startup.lost_power.contains(&id))
+    }
+
+    fn word_on_boot(&self, id: MemberId) -> Option<bool> {
         let word_of = |id| self.startup.gate.as_ref()?.has_booted(id);
-        let word = word_of(id).max(held.stand_in_for(id).and_then(word_of));
-        // A peer of version 0.4.0 does not say.
-        word.unwrap_or_else(|| !held.has_format_5() && !self.startup.vouchers.is_proven(id))
+        word_of(id).max(self.node.durable.stand_in_for(id).and_then(word_of))
+    }
+
+    /// A peer of version 0.4.0 does not say whether it has booted, but a voter's answer shows a power cut.
+    pub(super) fn probe_older_voters(&mut self) {
+        if self.node.durable.has_format_5()
+            || self.startup.gate.is_none()
+            || !self.lacks_voters_after_boot()
+        {
+            return;
+        }
+        for to in self.node.durable.voters().to_vec() {
+            if let Some(voter) = self.node.durable.member(to)
+                && self.has_heard(to)
+                && self.word_on_boot(to).is_none()
+            {
+                let message = consensus::Message::probe(self.node.origin.0);
+                self.node.out.send(voter.member_info.address, Message::Consensus { to, message });
+            }
+        }
+    }
+
+    pub fn on_voters_word(&mut self, voter: MemberId, message: &consensus::Message) {
+        if message.shows_power_cut(self.node.origin.0) {
+            self.startup.lost_power.insert(voter);
+        }
     }
 
     /// The members that it may have to wait for, and that have yet to answer.

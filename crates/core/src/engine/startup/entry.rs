@@ -78,6 +78,7 @@ impl Starter<'_> {
     }
 
     pub fn ask_witnesses(&mut self) {
+        self.probe_older_voters();
         let unheard = match &self.startup.gate {
             Some(gate) if !self.node.durable.has_started(self.node.member) => {
                 gate.unheard_by_newcomer(&self.node.durable)

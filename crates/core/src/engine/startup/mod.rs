@@ -19,6 +19,8 @@ mod seeds;
 mod vacancies;
 mod vouchers;
 
+use std::collections::BTreeSet;
+
 use self::gate::Gate;
 use self::moved::MovedDisk;
 pub use self::obstacle::Obstacle;
@@ -50,6 +52,8 @@ pub struct Startup {
     shown_elsewhere: Option<Mark>,
     waits_for_voters: bool,
     vouchers: Vouchers,
+    /// The voters of version 0.4.0 that have shown a power cut.
+    lost_power: BTreeSet<MemberId>,
     tenants: Tenants,
     is_member: bool,
     /// Whether the directory held a fleet's data when this run began.
@@ -102,6 +106,7 @@ impl Startup {
             shown_elsewhere: elsewhere.filter(|it| is_member && !it.is_reached_by(fleet_state)),
             waits_for_voters: boot.waits_for_voters && !matches!(assurance, Assurance::Operator(_)),
             vouchers: Vouchers::default(),
+            lost_power: BTreeSet::new(),
             tenants: Tenants::new(),
             is_member,
             came_with_data,

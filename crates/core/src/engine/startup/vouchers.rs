@@ -43,10 +43,6 @@ pub struct Vouchers {
 }
 
 impl Vouchers {
-    pub fn is_proven(&self, peer: MemberId) -> bool {
-        self.proven.contains(&peer)
-    }
-
     pub fn on_summary(&mut self, peer: MemberId, summary: &VersionVector, run: OriginId) {
         if summary.standing != Standing::Outsider && summary.version(run) > 0 {
             self.takers.entry(peer).or_insert_with(|| summary.clone()).lower_to(summary);

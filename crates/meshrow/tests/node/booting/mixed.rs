@@ -103,11 +103,22 @@ fn a_bare_majority_of_upgraded_voters_serves_after_a_power_cut() {
 
 #[test]
 #[ignore = "needs the fourth release's program"]
-#[should_panic(expected = "it waits")]
-fn known_issue_a_booted_voter_waits_if_the_rest_of_a_bare_majority_is_proven_and_not_upgraded() {
+fn a_booted_voter_serves_if_the_rest_of_a_bare_majority_is_proven_and_not_upgraded() {
     let mixed = return_three_voters(&fourth());
     mixed.voters[3..6].iter().for_each(|it| mixed.nodes[*it].await_health());
     assert!(serves_within(mixed.launch(mixed.voters[6], BINARY), 10), "it waits");
+}
+
+#[test]
+#[ignore = "needs the fourth release's program"]
+#[should_panic(expected = "it waits")]
+fn known_issue_a_booted_voter_waits_beside_one_that_rebooted_cleanly_and_is_not_upgraded() {
+    let mixed = Mixed::up(3);
+    let marks = [1, 2].map(|it| mark_of(&mixed.nodes[it]));
+    mixed.fleet.stop("n1,n2").and_then(|_| mixed.fleet.kill("n0")).unwrap();
+    marks.iter().for_each(|mark| fs::remove_file(mark).unwrap());
+    mixed.launch(1, &fourth());
+    assert!(serves_within(mixed.launch(2, BINARY), 12), "it waits");
 }
 
 #[test]
@@ -118,8 +129,7 @@ fn an_image_waits_beside_a_stale_upgraded_peer_that_restarts() {
 
 #[test]
 #[ignore = "needs the fourth release's program"]
-#[should_panic(expected = "it shows a deleted row")]
-fn known_issue_an_image_shows_old_rows_beside_a_stale_peer_that_restarts_and_is_not_upgraded() {
+fn an_image_waits_beside_a_stale_peer_that_restarts_and_is_not_upgraded() {
     boot_an_image_beside(&fourth(), 80);
 }
 

@@ -56,6 +56,24 @@ fn known_issue_an_image_shows_old_rows_if_most_voters_are_as_old_and_boot_with_i
     play(5, |world| boot_beside(world, 4, &[2, 3], World::reboot));
 }
 
+/// They look like two voters that have lost power, one of which has a new address.
+#[test]
+#[should_panic(expected = "which most voters held as it booted")]
+fn known_issue_a_voter_that_boots_cut_off_takes_a_stale_clone_for_another_voter() {
+    play(3, |world| {
+        let (image, clone) = (world.disk(1).clone(), world.add_host());
+        world.isolate(&[0, 1]);
+        world.commit(0, Delete(1, 7))?;
+        world.run(SECOND)?;
+        world.restore(clone, image, Restore::Undetected);
+        for host in [2, clone] {
+            world.reboot(host);
+            world.boot(host);
+        }
+        world.run(20 * SECOND)
+    });
+}
+
 /// The simulator once took the clone for its voter, and so the write for one that most voters held.
 #[test]
 fn voters_that_lose_power_go_on_without_a_write_that_only_a_minority_and_a_clone_hold() {

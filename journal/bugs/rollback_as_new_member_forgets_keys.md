@@ -11,6 +11,20 @@ so recovery repeats it. A late write of a replaced member with the same name bri
 
 **Cost.** A first start reads the whole list. Nodes that share a name refuse each other's earlier keys.
 
-**Still open.** A new member does not know keys that have left the list, or that were used before format 5. Refusing unknown keys there would stop keyed writes on every replaced disk of a busy fleet.
+**Keys that had left the list** still ran twice. Other nodes can fill the list in 8 minutes, so a node that was down that long lost even the writes that it had in flight, which are the ones that clients repeat.
+Keys that leave the list now go into a second store of 1,000,000, which snapshots carry too. When that is full, the names that have most lose their oldest. So up to five names keep all of their 200,000, and each of 900 keeps at least its latest 1,100, however long it is away.
+A node that has lost both `data.db` and `replies.db` takes its keys from there too. The store takes 8 MB, and is written anew after each 250,000 keys. That commit took 60 to 210 ms on an overloaded machine.
 
-**Test.** `retries::a_node_that_comes_back_as_a_new_member_runs_none_of_its_keys_again`. `known_issue_a_new_member_runs_a_key_again_that_has_left_the_list` shows what is open.
+**Still open.** A key runs twice if it has left both: 1,000,000 keyed writes of the fleet came after it, and more than its node's share on that very node. So does one from before format 5.
+
+**Why refusing cannot close that.** Keys are opaque. Take a key of which no surviving disk has a trace. A history in which it was used, and one in which it is new, leave the same disks and send the same request.
+So a node that refuses the first refuses the second, at any later time too. It must refuse fresh keys for ever, or run some old ones, or the fleet must keep a trace of each.
+
+| Option | Why it lost |
+|---|---|
+| Keep 200,000 for every name on every node | It is the only whole fix. It takes 1.4 GB at 900 nodes, in each snapshot too, and grows with every name that was ever used |
+| Keep each node's keys on a few peers | It needs a protocol to hand them on, and fails with those peers' disks |
+| Refuse unknown keys for some time | Each replaced disk of a busy fleet takes no keyed writes meanwhile, and the old key runs afterwards |
+| A Bloom filter for each name | In 8 MB it would refuse most fresh keys at 900 nodes |
+
+**Test.** `retries::a_node_that_comes_back_as_a_new_member_runs_none_of_its_keys_again`. The three tests there whose names end in `has_left_the_list` fail without the second store. `known_issue_a_new_member_runs_a_key_again_that_is_beyond_its_share_of_the_older_keys` shows what is open.

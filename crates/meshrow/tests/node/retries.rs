@@ -220,14 +220,12 @@ fn a_node_that_has_lost_both_copies_of_its_keys_takes_them_from_the_list() {
 }
 
 #[test]
-#[should_panic(expected = "it ran again")]
-fn known_issue_a_key_runs_again_if_both_copies_are_damaged_and_it_has_left_the_list() {
+fn no_key_runs_again_if_both_copies_are_damaged_and_it_has_left_the_list() {
     repeat_after_damage(fill_the_lists_of_keys);
 }
 
 #[test]
-#[should_panic(expected = "it ran again")]
-fn known_issue_a_new_member_runs_a_key_again_that_has_left_the_list() {
+fn a_new_member_runs_no_key_again_that_has_left_the_list() {
     let fleet = TestFleet::up(3, 1);
     fleet.n(2).write_keyed("own", "strict=true&timeout=90", "INSERT INTO items VALUES (0, 0)").ok();
     write_until_both_logs_are_cut(&fleet, [0, 1]);
@@ -235,6 +233,51 @@ fn known_issue_a_new_member_runs_a_key_again_that_has_left_the_list() {
     fleet.wipe("n2").unwrap();
     fleet.n(2).await_health();
     assert_ne!(fleet.n(2).write_keyed("own", "", RAISE).status, 200, "it ran again");
+}
+
+/// It is among the node's latest 200,000, but ten other nodes have used as many.
+#[test]
+#[should_panic(expected = "it ran again")]
+fn known_issue_a_new_member_runs_a_key_again_that_is_beyond_its_share_of_the_older_keys() {
+    let fleet = TestFleet::up(3, 1);
+    fleet.n(2).write_keyed("own", "strict=true&timeout=90", INSERT).ok();
+    write_until_both_logs_are_cut(&fleet, [0, 1]);
+    let add = "WITH n(i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n LIMIT 1000),
+               own(name) AS (SELECT hex(substr(entries, 1, 4)) FROM _meshrow_keys WHERE total = 1)
+               INSERT INTO _meshrow_keys SELECT (SELECT max(total) FROM _meshrow_keys) + 1000,
+                   unhex(group_concat(iif(i % 11, printf('%08x', i % 11), name) || hex(randomblob(8)), ''))
+               FROM n, own";
+    for peer in ["n0", "n1"] {
+        fleet.stop(peer).unwrap();
+        edit(&fleet, peer, &[add; 1200]);
+        fleet.start(peer).unwrap();
+    }
+    fill_the_lists_of_keys(&fleet);
+    fleet.wipe("n2").unwrap();
+    fleet.n(2).await_health();
+    assert_ne!(fleet.n(2).write_keyed("own", "", RAISE).status, 200, "it ran again");
+}
+
+#[test]
+fn an_old_copy_of_a_directory_runs_no_key_again_that_has_left_the_list() {
+    // A snapshot of a larger file carries only the changes.
+    for megabytes in [0, 60] {
+        let fleet = TestFleet::up(3, 1);
+        let (node, home, copy) = (fleet.n(2), dir(&fleet, "n2"), fleet.dir().join("copy"));
+        write_much(&node, 1000, megabytes);
+        fleet.converge();
+        fleet.stop("n2").unwrap();
+        run("cp", "-aT", &home, &copy);
+        fleet.start("n2").unwrap();
+        node.write_keyed("own", "strict=true&timeout=90", INSERT).ok();
+        fleet.kill("n2").unwrap();
+        fs::remove_dir_all(&home).and_then(|()| fs::rename(&copy, &home)).unwrap();
+        write_until_both_logs_are_cut(&fleet, [0, 1]);
+        fill_the_lists_of_keys(&fleet);
+        fleet.start("n2").unwrap();
+        node.write_keyed("own", "", RAISE).refused(409, "conflict", "committed already");
+        node.write_keyed("new", "", RAISE).ok();
+    }
 }
 
 /// With enough such keys, those that it took back would push out all its replies.

@@ -5,6 +5,7 @@
 //! The transaction carries a hash of the key, so a disk that was rolled back learns from its peers
 //! which keys it has used.
 
+mod older;
 pub mod spare;
 pub mod used;
 

@@ -13,10 +13,11 @@ use meshrow_core::ids::{MemberId, Micros};
 use meshrow_core::rows::Value;
 use meshrow_core::txn::Txn;
 use meshrow_store::{Database, OwnQueue};
-use rusqlite::Connection;
+use rusqlite::{Connection, OptionalExtension};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::Key;
+use super::older::{self, OlderKeys};
 use crate::Error;
 
 const KEPT: i64 = 1_000_000;
@@ -26,8 +27,15 @@ const ROW: usize = 1024;
 const GAP: &str = "keys_gap";
 /// Each row has some entries, under the count of all so far. They are followed by a time that none of
 /// all those is later than, unless version 0.4.0 wrote the row.
-pub(super) const TABLE: &str =
-    "CREATE TABLE IF NOT EXISTS _meshrow_keys (total INTEGER PRIMARY KEY, entries BLOB NOT NULL)";
+///
+/// The second table has one row: the [`OlderKeys`], under the count up to which they have taken from the first.
+pub(super) const TABLE: &str = "
+    CREATE TABLE IF NOT EXISTS _meshrow_keys (total INTEGER PRIMARY KEY, entries BLOB NOT NULL);
+    CREATE TABLE IF NOT EXISTS _meshrow_older_keys (total INTEGER PRIMARY KEY, entries BLOB NOT NULL)";
+/// The older keys take this many at once, since they are written anew each time.
+const TAKEN_AT_ONCE: i64 = KEPT / 4;
+/// After saving this many, a writer looks whether that is due.
+const LOOK_EVERY: i64 = 8 * ROW as i64;
 const KEYS: OwnQueue = OwnQueue {
     table: "_meshrow_keys",
     add: "INSERT INTO _meshrow_keys
@@ -47,6 +55,56 @@ pub struct UsedKeys {
     latest: Micros,
     /// Keys that were used up to this time may be missing.
     gap: Micros,
+    older: OlderKeys,
+    /// How many may be saved before the next [look](LOOK_EVERY).
+    until_look: i64,
+}
+
+fn total_of(file: &Connection, table: &str) -> rusqlite::Result<i64> {
+    file.query_row(&format!("SELECT coalesce(max(total), 0) FROM {table}"), [], |row| row.get(0))
+}
+
+fn saved_older(file: &Connection) -> meshrow_store::Result<OlderKeys> {
+    let read = || file.query_row("SELECT entries FROM _meshrow_older_keys", [], |row| row.get(0));
+    let has_table = file.table_exists(None, "_meshrow_older_keys")?;
+    let bytes: Option<Vec<u8>> = if has_table { read().optional()? } else { None };
+    let older = bytes.map_or(Ok(OlderKeys::default()), |it| postcard::from_bytes(&it));
+    older.map_err(|error| meshrow_store::Error::Damaged(format!("the older keys: {error}")))
+}
+
+/// Adds `more` to the file's older keys in the open batch, and those that will soon leave its list.
+fn add_older(db: &mut Database, mut more: OlderKeys) -> meshrow_store::Result<()> {
+    let file = db.connection();
+    let dropped = total_of(file, "_meshrow_keys")? - KEPT;
+    // Version 0.4.0 keeps a donor's count when it swaps the list.
+    let taken = Some(total_of(file, "_meshrow_older_keys")?);
+    let mut taken = taken.filter(|it| *it <= dropped + TAKEN_AT_ONCE).unwrap_or(0);
+    if taken < dropped + 4 * LOOK_EVERY {
+        let mut select =
+            file.prepare("SELECT entries FROM _meshrow_keys WHERE total > ? AND total <= ?")?;
+        let rows = select.query_map([taken, dropped + TAKEN_AT_ONCE], |row| row.get(0))?;
+        let rows = rows.collect::<Result<Vec<Vec<u8>>, _>>()?;
+        more.add(OlderKeys::of(rows.iter().map(|it| it.as_chunks()).flat_map(
+            |(entries, rest)| {
+                entries
+                    .iter()
+                    .map(parts)
+                    .map(|(owner, tag)| (owner, tag, time_in(rest).unwrap_or(0)))
+            },
+        )));
+        taken = dropped + TAKEN_AT_ONCE;
+    }
+    if !more.is_empty() {
+        let mut older = saved_older(file)?;
+        older.add(more);
+        let bytes = postcard::to_stdvec(&older).map_err(io::Error::other)?;
+        db.execute("DELETE FROM _meshrow_older_keys", Vec::new())?;
+        db.execute(
+            "INSERT INTO _meshrow_older_keys VALUES (?, ?)",
+            vec![taken.into(), Value::Blob(bytes)],
+        )?;
+    }
+    Ok(())
 }
 
 fn time_in(bytes: &[u8]) -> Option<Micros> {
@@ -58,7 +116,7 @@ fn saved_gap(file: &Connection) -> meshrow_store::Result<Micros> {
 }
 
 /// A hash of a node's name, which outlasts its members. Before format 5, the low half of its member's id.
-type Owner = u32;
+pub(super) type Owner = u32;
 
 pub(super) fn owner_named(name: &str) -> Owner {
     xxh3_64(name.as_bytes()) as Owner
@@ -111,10 +169,16 @@ impl UsedKeys {
     /// Moves them to the end of the file's list, in the open batch. No key that either list was read
     /// with is later than `clock`.
     pub fn save(&mut self, db: &mut Database, clock: Micros) -> meshrow_store::Result<()> {
-        let Self { entries, latest, gap } = std::mem::take(self);
+        let Self { entries, latest, gap, older, until_look } = std::mem::take(self);
         for row in entries.chunks(ROW) {
             let bytes = [row.as_flattened(), &clock.max(latest).to_le_bytes()].concat();
             db.push(&KEYS, row.len() as i64, vec![Value::Blob(bytes)])?;
+        }
+        // The list is cut only at the batch's end.
+        self.until_look = until_look - entries.len() as i64;
+        if self.until_look < 0 || !older.is_empty() {
+            add_older(db, older)?;
+            self.until_look = LOOK_EVERY;
         }
         if gap > 0 {
             let gap = saved_gap(db.connection())?.max(gap.min(clock));
@@ -128,7 +192,7 @@ impl UsedKeys {
         match file.table_exists(None, "_meshrow_keys")? {
             true => {
                 let keys = Self::after(file, 0)?;
-                Ok(Self { gap: keys.gap.max(saved_gap(file)?), ..keys })
+                Ok(Self { gap: keys.gap.max(saved_gap(file)?), older: saved_older(file)?, ..keys })
             }
             false => Ok(Self::default()),
         }
@@ -139,10 +203,13 @@ impl UsedKeys {
         let mut lacked = Self::of(donors.connection())?.without(&Self::of(live)?);
         lacked.gap = lacked.gap.max(saved_gap(live)?);
         let txn = donors.connection().unchecked_transaction()?;
-        txn.execute_batch(&format!("{TABLE}; DELETE FROM _meshrow_keys"))?;
-        let mut select = live.prepare("SELECT * FROM _meshrow_keys")?;
-        for row in select.query_map([], |row| <(i64, Vec<u8>)>::try_from(row))? {
-            txn.prepare_cached("INSERT INTO _meshrow_keys VALUES (?, ?)")?.execute(row?)?;
+        for table in ["_meshrow_keys", "_meshrow_older_keys"] {
+            txn.execute_batch(&format!("{TABLE}; DELETE FROM {table}"))?;
+            let mut select = live.prepare(&format!("SELECT * FROM {table}"))?;
+            let mut insert = txn.prepare(&format!("INSERT INTO {table} VALUES (?, ?)"))?;
+            for row in select.query_map([], |row| <(i64, Vec<u8>)>::try_from(row))? {
+                insert.execute(row?)?;
+            }
         }
         txn.commit()?;
         Ok(lacked)
@@ -150,8 +217,7 @@ impl UsedKeys {
 
     /// What `file` has added since `copy` took its list.
     pub fn since_copy(file: &Connection, copy: &Connection) -> Result<Self, Error> {
-        let total = "SELECT coalesce(max(total), 0) FROM _meshrow_keys";
-        Self::after(file, copy.query_row(total, [], |row| row.get(0))?)
+        Self::after(file, total_of(copy, "_meshrow_keys")?)
     }
 
     fn after(file: &Connection, total: i64) -> Result<Self, Error> {
@@ -165,12 +231,17 @@ impl UsedKeys {
         }
         let has_dropped = last_total - total > entries.len() as i64;
         let gap = if has_dropped { first_time.unwrap_or(Micros::MAX) } else { 0 };
-        Ok(Self { entries, latest: 0, gap })
+        Ok(Self { entries, gap, ..Self::default() })
     }
 
     pub fn without(mut self, other: &Self) -> Self {
         let known = HashSet::<_>::from_iter(&other.entries);
         self.entries.retain(|entry| !known.contains(entry));
+        drop(known);
+        self.older.remove(other.older.keys());
+        for listed in [&other.entries, &self.entries] {
+            self.older.remove(listed.iter().map(parts));
+        }
         self
     }
 
@@ -189,13 +260,15 @@ impl UsedKeys {
         if since.is_none() && namesakes.is_empty() && !next.is_retired(member) {
             return Ok(());
         }
+        let mut owners = self.owners_for(member, &[held, next]);
+        owners.extend(namesakes.iter().map(|id| id.0 as Owner));
         // Before format 4, some nodes kept no list.
         if since.is_some_and(|since| since < self.gap || !held.has_format_4()) {
             tracing::warn!("{}", super::UNJUDGED);
             super::save(db, &postcard::to_stdvec(&Key::of_forgotten())?)?;
+            // That stands for the older keys too, and they could push it out of the replies.
+            return Self { entries: self.entries.clone(), ..Self::default() }.hand_to(&owners, db);
         }
-        let mut owners = self.owners_for(member, &[held, next]);
-        owners.extend(namesakes.iter().map(|id| id.0 as Owner));
         self.hand_to(&owners, db)
     }
 
@@ -209,7 +282,10 @@ impl UsedKeys {
 
     /// Oldest first.
     pub(super) fn tags_of(&self, owners: &[Owner]) -> Vec<u64> {
-        self.entries.iter().map(parts).filter(|it| owners.contains(&it.0)).map(|it| it.1).collect()
+        let listed = self.entries.iter().map(parts).filter(|it| owners.contains(&it.0));
+        let (all, mut seen) =
+            (self.older.tags_of(owners).chain(listed.map(|it| it.1)), HashSet::new());
+        all.filter(|tag| seen.insert(*tag)).collect()
     }
 
     /// Adds the keys of these owners to the replies, but for those that the node has, or has dropped.
@@ -227,7 +303,12 @@ impl UsedKeys {
     pub fn write_to(&self, image: &mut impl Write, has_format_5: bool) -> io::Result<()> {
         image.write_all(&(self.entries.len() as u32).to_le_bytes())?;
         image.write_all(self.entries.as_flattened())?;
-        if has_format_5 { image.write_all(&self.gap.to_le_bytes()) } else { Ok(()) }
+        if has_format_5 {
+            let older = postcard::to_stdvec(&self.older).map_err(io::Error::other)?;
+            image.write_all([self.gap, older.len() as u64].map(u64::to_le_bytes).as_flattened())?;
+            image.write_all(&older)?;
+        }
+        Ok(())
     }
 
     pub fn read_from(image: &mut impl Read, has_format_5: bool) -> io::Result<Self> {
@@ -240,10 +321,14 @@ impl UsedKeys {
         let mut entries = vec![Entry::default(); count];
         image.read_exact(entries.as_flattened_mut())?;
         let mut gap = if count < KEPT as usize { 0 } else { Micros::MAX }.to_le_bytes();
+        let mut older = OlderKeys::default();
         if has_format_5 {
-            image.read_exact(&mut gap)?;
+            let (mut len, mut bytes) = ([0; 8], Vec::new());
+            image.read_exact(&mut gap).and_then(|()| image.read_exact(&mut len))?;
+            image.take(u64::from_le_bytes(len).min(older::MAX_BYTES)).read_to_end(&mut bytes)?;
+            older = postcard::from_bytes(&bytes).map_err(io::Error::other)?;
         }
-        Ok(Self { entries, latest: 0, gap: Micros::from_le_bytes(gap) })
+        Ok(Self { entries, gap: Micros::from_le_bytes(gap), older, ..Self::default() })
     }
 }
 
@@ -279,6 +364,27 @@ mod tests {
         save(all.clone(), &mut db, 1);
         let kept = sent_by(&db, true).entries;
         assert!(all.entries.ends_with(&kept) && kept.len() >= KEPT as usize);
+    }
+
+    #[test]
+    fn a_quiet_nodes_keys_outlast_the_list_and_reach_those_that_take_a_snapshot() {
+        let ((_temp, mut db), mut keys) = (file(), UsedKeys::default());
+        let entry = |tag: u64| {
+            let owner = if tag.is_multiple_of(10_000) { 0 } else { 1 + tag % 899 };
+            *(u128::from(tag) << 32 | u128::from(owner)).to_le_bytes().first_chunk().unwrap()
+        };
+        for batch in 0..500 {
+            keys.entries = (batch * 5000..).take(5000).map(entry).collect();
+            db.begin().and_then(|()| keys.save(&mut db, batch)).and_then(|()| db.commit()).unwrap();
+        }
+        let ((_second, mut by_changes), (_third, mut by_pages)) = (file(), file());
+        save(sent_by(&db, true).without(&UsedKeys::default()), &mut by_changes, 500);
+        let lacked = UsedKeys::swap_in(by_changes.connection(), &mut by_pages).unwrap();
+        save(lacked, &mut by_pages, 501);
+        for file in [&db, &by_changes, &by_pages] {
+            let all = Vec::from_iter((0..2_500_000).step_by(10_000));
+            assert_eq!(sent_by(file, true).tags_of(&[0]), all);
+        }
     }
 
     #[test]

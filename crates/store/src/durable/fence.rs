@@ -194,10 +194,7 @@ impl Fence {
     /// Whether another program is reading the file, or has its log open. A connection of this process
     /// must have done so, since its lock stands in for the fence's meanwhile.
     pub fn is_shared(&self) -> Result<bool> {
-        set_lock(self.main.file(), libc::F_UNLCK, SHARED)?;
-        let is_held = is_held_by_another(self.main.file(), SHARED);
-        wait_for(self.main.file(), libc::F_RDLCK, SHARED)?;
-        Ok(is_held?)
+        Ok(holder(self.main.file())?.is_some())
     }
 
     /// Whether any connection has the log's index open.
@@ -276,6 +273,15 @@ fn unlock(main: &Mapped, index: Option<&File>) {
 /// It also sees the locks of this process's descriptors, but not those of its connections.
 fn is_held_by_another(file: &File, bytes: (usize, usize)) -> io::Result<bool> {
     Ok(i32::from(lock_call(file, libc::F_GETLK, libc::F_WRLCK, bytes)?.l_type) != libc::F_UNLCK)
+}
+
+/// One of the other processes that hold a lock on the file, or 0 if that is in another container.
+pub(super) fn holder(file: &File) -> Result<Option<u32>> {
+    set_lock(file, libc::F_UNLCK, SHARED)?;
+    let found = lock_call(file, libc::F_GETLK, libc::F_WRLCK, SHARED);
+    wait_for(file, libc::F_RDLCK, SHARED)?;
+    let held = Some(found?).filter(|it| i32::from(it.l_type) != libc::F_UNLCK);
+    Ok(held.map(|it| it.l_pid.try_into().unwrap_or(0)))
 }
 
 fn is_empty(path: &Path) -> io::Result<bool> {

@@ -1,7 +1,8 @@
 //! Finds reads that began on a closed file, without its write-ahead log. No checkpoint waits for those.
 //!
 //! Such a read holds the same lock as any idle connection, so only its process's open files tell them
-//! apart. Those of another user or another container cannot be seen.
+//! apart. Those of another user or another container cannot be seen. They are waited for too, if the
+//! file has a hard link through which they may have come.
 
 use std::fs::{self, File, Metadata};
 use std::io;
@@ -9,6 +10,9 @@ use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
+use rustix::fs::{major, minor};
+
+use super::fence;
 use crate::file::BUSY_WAIT;
 use crate::{Error, Result};
 
@@ -25,6 +29,7 @@ pub(super) fn await_reads<'a>(
     main: &File,
     companions: impl Iterator<Item = &'a File>,
 ) -> Result<()> {
+    await_unseen(main)?;
     let (main, started) = (id(main.metadata()?), Instant::now());
     let companions = companions.map(|it| it.metadata().map(id)).collect::<io::Result<Vec<_>>>()?;
     let is_reading = |pid: &u32| {
@@ -46,6 +51,33 @@ pub(super) fn await_reads<'a>(
         readers.retain(is_reading);
     }
     Ok(())
+}
+
+fn await_unseen(main: &File) -> Result<()> {
+    let started = Instant::now();
+    while main.metadata()?.nlink() > 1 && holders(main)?.into_iter().any(is_unseen) {
+        if started.elapsed() > BUSY_WAIT {
+            let why = "data.db has a hard link, and a program of another user or container may be \
+                       reading through it: close that program's connection, and remove the link";
+            return Err(Error::Storage(why.into()));
+        }
+        std::thread::sleep(PAUSE);
+    }
+    Ok(())
+}
+
+/// The processes with a lock on the file. Asking the file names only one, and the list omits other containers.
+fn holders(file: &File) -> Result<Vec<u32>> {
+    let ((device, inode), list) =
+        (id(file.metadata()?), fs::read_to_string("/proc/locks").unwrap_or_default());
+    let name = format!(" {:02x}:{:02x}:{inode} ", major(device), minor(device));
+    let listed =
+        list.lines().filter_map(|it| it.split_once(&name)?.0.rsplit(' ').next()?.parse().ok());
+    Ok(listed.chain(fence::holder(file)?).collect())
+}
+
+fn is_unseen(pid: u32) -> bool {
+    pid != std::process::id() && open_files(pid).is_empty()
 }
 
 /// For each of a process's open files, the link to it and the path of its description.

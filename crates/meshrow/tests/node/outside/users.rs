@@ -15,7 +15,7 @@ use tempfile::TempDir;
 use self::example::FileReader;
 use super::Program;
 use super::wipes::{VALUE, is_error, wipe, with_value};
-use crate::harness::BINARY;
+use crate::harness::{BINARY, eventually};
 use crate::process::{Process, meshrow};
 
 const NOBODY: u32 = 65534;
@@ -38,9 +38,13 @@ impl Home {
     }
 
     fn start_with(&self, value: &str) -> Process {
+        with_value(self.start(), value)
+    }
+
+    fn start(&self) -> Process {
         let mut command = Command::new(self.temp.path().join("meshrow"));
         command.args(meshrow("node", &self.dir, &[]).get_args()).uid(NOBODY).gid(NOBODY);
-        with_value(Process::of(command), value)
+        Process::of(command)
     }
 
     fn open_as_proxy(&self) -> Program {
@@ -128,12 +132,31 @@ fn known_issue_that_another_users_program_reads_a_file_that_was_wiped_while_the_
 /// The node cannot see which files that program has open.
 #[test]
 #[ignore = "needs root, to run the node as another user"]
-#[should_panic = "the read is torn"]
-fn known_issue_that_another_users_read_through_a_hard_link_is_torn_by_a_start() {
+fn another_users_read_through_a_hard_link_stays_whole_when_the_node_starts() {
     let (home, other) = (Home::new(), tempfile::tempdir().unwrap());
     home.start_with("old").terminate();
     fs::hard_link(home.dir.join("data.db"), other.path().join("data.db")).unwrap();
     let mut program = Program::open_in_mode(other.path(), "ro");
+    program.ask("BEGIN; SELECT count(*) FROM sqlite_schema");
+    let node = home.start();
+    eventually("it waits", || node.http.get("/v1/health").body.contains("hard link"));
+    assert_eq!(program.ask(&format!("{VALUE}; COMMIT")), "old", "the read is torn");
+    let _node = with_value(node, "new");
+    assert!(is_error(&program.ask(VALUE)));
+}
+
+/// Nothing tells that program's lock from an idle connection's.
+#[test]
+#[ignore = "needs root, to run the node as another user"]
+#[should_panic(expected = "the read is torn")]
+fn known_issue_that_another_users_read_through_a_mount_of_the_file_is_torn_by_a_start() {
+    let (home, other) = (Home::new(), tempfile::tempdir().unwrap());
+    home.start_with("old").terminate();
+    let script = r#"touch "$1" && mount --bind "$0" "$1" && shift && exec sqlite3 "$@""#;
+    let mut command = Command::new("unshare");
+    command.args(["--mount", "sh", "-c", script]);
+    command.args([&home.dir, other.path()].map(|it| it.join("data.db")));
+    let mut program = Program::open_with(&mut command, other.path(), "ro");
     program.ask("BEGIN; SELECT count(*) FROM sqlite_schema");
     home.start_with("new").terminate();
     assert_ne!(program.ask(VALUE), "new", "the read is torn");

@@ -267,7 +267,7 @@ pub fn keep_from_file(
         };
         let is_stranded = |stamp| !fleet.has_record_of(stamp);
         Ok(match basis.is_unproven {
-            true => meshrow_store::for_each_readable(file, is_stranded, add),
+            true => meshrow_store::for_each_readable(file, &basis.catalog, is_stranded, add),
             false => meshrow_store::for_each_remembered(file, is_stranded, add),
         }?)
     })

@@ -20,6 +20,7 @@ use std::io::Write;
 
 use meshrow_core::ids::{HlcTimestamp, Micros};
 use meshrow_core::rows::{CellRef, Effect, EffectRef, Knew, Op, RowVersions};
+use meshrow_schema::Catalog;
 use rusqlite::Connection;
 
 pub use self::judge::Judge;
@@ -42,7 +43,7 @@ pub fn write_changes<'a>(
     out: &mut impl Write,
 ) -> Result<()> {
     let (file, mut part) = (file.into(), PartWriter::default());
-    for_each_key(&file, Err, |rows, key, versions, pruned| {
+    for_each_key(&file, |rows, key, versions, pruned| {
         if versions.stamps().any(&mut wanted)
             && let Some(mut row) = rows.at(key, mismatch)?
         {
@@ -71,7 +72,7 @@ pub fn for_each_remembered(
     mut wanted: impl FnMut(HlcTimestamp) -> bool,
     mut visit: impl FnMut(HlcTimestamp, &Effect) -> Result<()>,
 ) -> Result<()> {
-    for_each_key(&conn.into(), Err, |rows, key, versions, pruned| {
+    for_each_key(&conn.into(), |rows, key, versions, pruned| {
         let effects = effects(rows, conn, (key, versions), &mut wanted, pruned)?;
         effects.iter().try_for_each(|(stamp, effect)| visit(*stamp, effect))
     })
@@ -80,20 +81,28 @@ pub fn for_each_remembered(
 /// The same for a damaged file. It passes over what cannot be read, and fails only if `visit` does.
 pub fn for_each_readable(
     conn: &Connection,
+    catalog: &Catalog,
     mut wanted: impl FnMut(HlcTimestamp) -> bool,
     mut visit: impl FnMut(HlcTimestamp, &Effect) -> Result<()>,
 ) -> Result<()> {
-    let mut visited = Ok(());
-    let _ = for_each_key(
-        &conn.into(),
-        |_| Ok(()),
-        |rows, key, versions, pruned| {
-            let effects = effects(rows, conn, (key, versions), &mut wanted, pruned);
-            visited = effects.iter().flatten().try_for_each(|(stamp, it)| visit(*stamp, it));
-            visited.clone()
-        },
-    );
-    visited
+    let (Ok(mut rows), Ok(mut scan)) =
+        (Rows::by_catalog(&conn.into(), catalog), Scan::of_damaged(conn))
+    else {
+        return Ok(());
+    };
+    let pruned = versions::read_pruned(conn).ok().flatten().unwrap_or(0);
+    let mut versions = RowVersions::default();
+    loop {
+        match scan.next() {
+            Ok(Some((key, encoded))) if versions.decode_from(encoded).is_some() => {
+                let effects = effects(&mut rows, conn, (key, &versions), &mut wanted, pruned);
+                effects.iter().flatten().try_for_each(|(stamp, it)| visit(*stamp, it))?;
+            }
+            Ok(Some(_)) => {}
+            Ok(None) => return Ok(()),
+            Err(_) => scan.step_over_fault(),
+        }
+    }
 }
 
 fn mismatch() -> Error {
@@ -103,17 +112,14 @@ fn mismatch() -> Error {
 /// Gives each encoded key that has versions, in order, and the time up to which the file has pruned.
 fn for_each_key(
     file: &Source,
-    on_bad_versions: fn(Error) -> Result<()>,
     mut visit: impl FnMut(&mut Rows, &[u8], &RowVersions, Micros) -> Result<()>,
 ) -> Result<()> {
     let (mut rows, mut scan) = (Rows::open(file)?, Scan::open(file.conn)?);
     let pruned = versions::read_pruned(file.conn)?.unwrap_or(0);
     let mut versions = RowVersions::default();
     while let Some((key, encoded)) = scan.next()? {
-        match versions.decode_from(encoded) {
-            Some(()) => visit(&mut rows, key, &versions, pruned)?,
-            None => on_bad_versions(versions::damaged())?,
-        }
+        versions.decode_from(encoded).ok_or_else(versions::damaged)?;
+        visit(&mut rows, key, &versions, pruned)?;
     }
     Ok(())
 }

@@ -48,8 +48,13 @@ pub(super) struct RowAt<'a> {
 }
 
 impl Rows {
-    pub fn open(Source { conn, pages }: &Source) -> Result<Self> {
-        let catalog = Catalog::load(conn).map_err(|error| Error::from(error).blame_storage())?;
+    pub fn open(file: &Source) -> Result<Self> {
+        let catalog =
+            Catalog::load(file.conn).map_err(|error| Error::from(error).blame_storage())?;
+        Self::by_catalog(file, &catalog)
+    }
+
+    pub fn by_catalog(Source { conn, pages }: &Source, catalog: &Catalog) -> Result<Self> {
         let open = |layout: Arc<Layout>| {
             let walk = pages
                 .clone()
@@ -57,7 +62,7 @@ impl Rows {
                 .and_then(|file| Walk::open(conn, &layout.name, file));
             (layout.id, (Table::new(layout), walk))
         };
-        let tables = Layout::all(&catalog)?.into_iter().map(open).collect();
+        let tables = Layout::all(catalog)?.into_iter().map(open).collect();
         Ok(Self { tables, last_table_id: catalog.last_table_id, key: Vec::new() })
     }
 

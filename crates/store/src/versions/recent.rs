@@ -333,15 +333,40 @@ pub(super) struct Sorted {
 impl Sorted {
     /// The whole queue of a file.
     pub fn read(conn: &Connection) -> Result<Self> {
-        let (chunks, mut places) = (read_chunks(conn)?.1, Vec::new());
-        for (chunk, number) in chunks.iter().zip(0..) {
-            let mut offset = 0;
-            while (offset as usize) < chunk.len() {
-                places.push((number, offset));
-                offset = chunk.entry(offset).ok_or_else(damaged)?.2;
+        let (sorted, is_whole) = Self::of_all(read_chunks(conn)?.1);
+        is_whole.then_some(sorted).ok_or_else(damaged)
+    }
+
+    /// What a damaged file's queue has before its first fault, and after its last.
+    pub fn readable(conn: &Connection) -> Self {
+        let mut chunks = std::collections::BTreeMap::new();
+        for sql in [
+            "SELECT * FROM _meshrow_recent ORDER BY id",
+            "SELECT * FROM _meshrow_recent ORDER BY id DESC",
+        ] {
+            let Ok(mut select) = Prepared::new(conn, sql) else { continue };
+            let Ok(mut run) = select.run([]) else { continue };
+            while let Ok(true) = run.step() {
+                let [id, newest, entries] = [0, 1, 2].map(|column| run.get(column).identity());
+                chunks.insert(id.1, Chunk::new(newest.1, entries.2));
             }
         }
-        Ok(Self::new(chunks, places))
+        Self::of_all(chunks.into_values().collect()).0
+    }
+
+    /// Also says whether every entry could be read.
+    fn of_all(chunks: Vec<Chunk>) -> (Self, bool) {
+        let (mut places, mut is_whole) = (Vec::new(), true);
+        for (chunk, number) in chunks.iter().zip(0..) {
+            let mut offset = 0;
+            while (offset as usize) < chunk.len()
+                && let Some((_, _, next)) = chunk.entry(offset)
+            {
+                places.push((number, std::mem::replace(&mut offset, next)));
+            }
+            is_whole &= offset as usize >= chunk.len();
+        }
+        (Self::new(chunks, places), is_whole)
     }
 
     fn new(chunks: Vec<Chunk>, places: Vec<(u32, u32)>) -> Self {

@@ -140,6 +140,22 @@ impl Scan {
         Ok(Self { blocks, runs, recent: Sorted::read(conn)? })
     }
 
+    /// The same for a damaged file, without the runs and the recent entries that cannot be read.
+    pub fn of_damaged(conn: &Connection) -> Result<Self> {
+        let (mut blocks, runs) =
+            (Blocks::open(conn)?, spilled::read_runs(conn).unwrap_or_default());
+        let opens =
+            |run: &&_| Joined::open(&mut blocks, spilled::layers([*run].into_iter()), &[]).is_ok();
+        let sound = Vec::from_iter(runs.iter().filter(opens));
+        let runs = Joined::open(&mut blocks, spilled::layers(sound.into_iter()), &[])?;
+        Ok(Self { blocks, runs, recent: Sorted::readable(conn) })
+    }
+
+    /// Goes on after a failure, without the rest of the run that it was reading.
+    pub fn step_over_fault(&mut self) {
+        self.runs.order.pop();
+    }
+
     /// The next key and its whole encoded versions.
     pub fn next(&mut self) -> Result<Option<(&[u8], &[u8])>> {
         self.runs.next_under(&mut self.blocks, &mut self.recent)

@@ -13,7 +13,10 @@ The bytes in the two blocks are gone, and no fix can bring them back. Only a sec
 
 **Cost.** A power cut in the middle of a write can now leave a warning, and a stranded write that was never acknowledged.
 
-**What remains.** Damage that erases all of the batch and its parity, and nothing else, leaves no trace if the power failed before `log/synced`
-reached the disk. A damaged record's idempotency key is lost with it.
+**A batch that was zeroed with its parity** still left no warning, as a staged power cut showed. But that batch had overwritten the parity of the one before. A segment either ends with its last batch or goes on to that one's parity,
+so zeros in the parity's place now count as a cut batch too. That costs no write. `outside::losses` stages both cases on a disk whose power is cut.
+
+**What remains.** A disk that returns the very bytes of before the batch, or a file that ends just there, leaves no trace if `log/synced` is as old. That disk equals one whose power failed a moment earlier.
+A damaged record's idempotency key is lost with it.
 
 **Tests.** `a_last_batch_that_is_damaged_after_a_power_cut_is_not_dropped_in_silence`, and the one in `stranded/cuts.rs`.

@@ -11,4 +11,4 @@
 **Test.** `a_log_of_one_segment_is_cut_when_its_disk_is_full`.
 
 **The first test probably failed for another reason.** We had blamed the header, but opening the log frees its padding, which is room enough. That test filled the disk while the node ran. When we did so slowly, the node cut
-its log to 32 bytes meanwhile, and the other program took that room too. No node can write then. The test now pauses the node while it fills the disk.
+its log to 32 bytes meanwhile, and the other program took that room too. That was [another bug](log_gives_its_room_away.md).

@@ -11,5 +11,6 @@
 **Cost.** One more row in each commit, and often one more page in the WAL, in place of one `pwrite`.
 
 **Limit.** If the commit had not reached the disk either, the damaged record was the write's only copy. The later writes are then stranded.
+`a_damaged_record_that_a_power_cut_left_as_the_only_copy_is_reported_and_the_rest_are_kept` stages that with a real cut. The node warns, through restarts too, and keeps every other write, so nothing needed a fix.
 
 **Test.** `unsent_writes_in_the_tables_outlive_a_power_cut_that_damages_their_log_records`.

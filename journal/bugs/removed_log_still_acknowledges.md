@@ -16,6 +16,12 @@ then needed an operator, and a cut-off node stopped answering.
 **Within that second,** the node still acknowledged writes that a power cut lost. Each commit now asks whether the log's file has a name,
 and syncs the tables if it has none. That costs one system call for each batch. `a_write_just_after_the_log_is_removed_outlives_a_power_cut` shows it.
 
-**What remains.** The removal destroys the only synced copy of the latest earlier writes. A power cut before the next commit or check loses those, as `known_issue_that_a_write_just_before_the_log_is_removed_dies_in_a_power_cut` shows.
+**Earlier writes** still died, since the removal destroyed their only synced copy. A running node now keeps a hard link to each segment in `log.spare/`, and syncs that link before the segment's first batch.
+Whenever the directory is opened, it puts back what `log/` has lost, with the marks of records that were given up. It puts back nothing if `data.db` or `identity` is gone too, or if other segments have taken the place.
+A clean stop removes the links. The tests are `a_write_just_before_the_log_is_removed_outlives_a_power_cut` and `a_killed_node_whose_log_is_removed_stays_the_member_and_sends_its_writes`.
+
+**Cost.** One link and one sync of a folder for each 8 MiB of log. A copy of a killed node's directory has the log twice, unless it keeps hard links.
+
+**What remains.** A log on a disk of its own can have no such links. Emptying that disk just before a power cut is the loss of a disk. Only a sync of the other disk at each commit would cover it.
 
 **Test.** `outside::removals` has a fleet of one and a cut-off node. Both tests fail on the release before.

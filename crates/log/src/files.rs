@@ -8,6 +8,8 @@ use bytes::Bytes;
 
 /// A file in the log's folder that belongs to the folder, and stays when the log is moved or removed.
 pub const OWNER: &str = "owner";
+/// Another such file. It only holds room on the disk.
+pub const RESERVE: &str = "reserve";
 
 /// Makes the creations, renames and removals in a directory durable.
 pub fn sync_dir(dir: &Path) -> io::Result<()> {
@@ -78,7 +80,7 @@ pub fn remove_log(dir: &Path) -> io::Result<()> {
 /// The oldest segment comes first, so that what a removal leaves is always the end of the log.
 fn files_of_log(dir: &Path) -> io::Result<Vec<PathBuf>> {
     let mut files = dir.read_dir()?.map(|it| Ok(it?.path())).collect::<io::Result<Vec<_>>>()?;
-    files.retain(|path| path.is_file() && !path.ends_with(OWNER));
+    files.retain(|path| path.is_file() && !path.ends_with(OWNER) && !path.ends_with(RESERVE));
     files.sort();
     Ok(files)
 }
@@ -97,14 +99,14 @@ pub(crate) fn begin_writing_out(_: &File, _: u64) {}
 
 /// It does not ask for the file's times. Linux would then keep them exact, and each sync would write the inode.
 #[cfg(target_os = "linux")]
-pub(crate) fn has_no_name(file: &File) -> bool {
+pub(crate) fn count_names(file: &File) -> Option<u64> {
     use rustix::fs::{AtFlags, StatxFlags, statx};
-    statx(file, "", AtFlags::EMPTY_PATH, StatxFlags::NLINK).is_ok_and(|it| it.stx_nlink == 0)
+    statx(file, "", AtFlags::EMPTY_PATH, StatxFlags::NLINK).ok().map(|it| it.stx_nlink.into())
 }
 
 #[cfg(not(target_os = "linux"))]
-pub(crate) fn has_no_name(file: &File) -> bool {
-    rustix::fs::fstat(file).is_ok_and(|it| it.st_nlink == 0)
+pub(crate) fn count_names(file: &File) -> Option<u64> {
+    rustix::fs::fstat(file).ok().map(|it| it.st_nlink.into())
 }
 
 /// Maps part of a file, so that large values cost page cache and no heap.

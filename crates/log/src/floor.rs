@@ -8,8 +8,10 @@ use std::path::Path;
 
 use crate::{Position, files};
 
+pub const PREFIX: &str = "given-up-";
+
 fn prefix(log_id: u64) -> String {
-    format!("given-up-{log_id:016x}-")
+    format!("{PREFIX}{log_id:016x}-")
 }
 
 pub fn read(dir: &Path, log_id: u64) -> io::Result<Position> {

@@ -16,6 +16,7 @@ mod parity;
 mod reader;
 mod scan;
 mod segment;
+mod spare;
 mod stalls;
 mod writer;
 
@@ -26,10 +27,11 @@ use meshrow_core::ids::TxnId;
 
 pub use cut::Cut;
 pub use faults::Faults;
-pub use files::{OWNER, map, move_log, move_path, remove_log, replace_file, sync_dir};
+pub use files::{OWNER, RESERVE, map, move_log, move_path, remove_log, replace_file, sync_dir};
 pub use format::MAX_RECORD;
 pub use reader::{Pulled, Reader, Replay};
 pub use scan::Findings;
+pub use spare::put_back;
 pub use writer::{Log, Options};
 
 /// A count of bytes since the log was created. It never goes back, whatever is trimmed.

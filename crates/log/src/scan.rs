@@ -108,7 +108,7 @@ fn scan_newest(
     }
     let last_batch = records.last().map_or(SEGMENT_HEADER, |(_, header)| header.synced.into());
     let (mut part, mut records) = (Part::new(segment.clone()), records.into_iter().peekable());
-    let mut synced = last_batch.max(marked).max(parity.map_or(0, |parity| parity.start));
+    let mut synced = last_batch.max(marked).max(parity.as_ref().map_or(0, |parity| parity.start));
     loop {
         while let Some((offset, header)) = records.next_if(|(at, _)| *at <= part.len.max(synced)) {
             admit(&mut part, offset, &header, findings);
@@ -118,12 +118,16 @@ fn scan_newest(
             None => break,
         }
     }
+    // The file ends with its last batch, or goes on to that one's parity. So zeros there hide something.
+    let is_erased =
+        (synced..walk.file_len).contains(&part.len) && parity.is_none_or(|it| it.end != part.len);
     if part.len < synced {
         findings.damage.push(part.end());
         part.len = synced;
     }
-    findings.torn = walk.written_to > part.len;
-    Ok((part, last_batch, walk.written_to))
+    findings.torn = walk.written_to > part.len || is_erased;
+    let written_to = walk.written_to.max(part.len);
+    Ok((part, last_batch, written_to))
 }
 
 /// The offset of each record that matches its checksums.

@@ -18,7 +18,7 @@ use crate::parity::Parity;
 use crate::scan::{self, Findings};
 use crate::segment::{self, Segment};
 use crate::stalls::Stalls;
-use crate::{Cut, Error, Faults, Position, Reader, files, floor};
+use crate::{Cut, Error, Faults, Position, Reader, files, floor, spare};
 
 /// Records are gathered into writes of about this size.
 const BUFFER: usize = 256 << 10;
@@ -46,6 +46,9 @@ impl Default for Options {
 #[derive(Debug)]
 pub struct Log {
     dir: PathBuf,
+    /// Where its files get [second names](spare), and whether the active segment has one.
+    spare: Option<PathBuf>,
+    is_linked: bool,
     options: Options,
     reader: Reader,
     active: Arc<Segment>,
@@ -106,6 +109,8 @@ impl Log {
         Ok(Self {
             mark: Mark::open_file(dir)?,
             dir: dir.to_owned(),
+            spare: None,
+            is_linked: false,
             options,
             reader: Reader::new(parts, floor::read(dir, active.log_id)?),
             active,
@@ -284,9 +289,19 @@ impl Log {
         self.sync_file().map(|()| (began, began.elapsed()))
     }
 
-    /// Whether the file being written has been removed, so that it will not outlast the process.
+    /// Gives its files second names in `folder` from now on, for [`put_back`](crate::put_back).
+    pub fn keep_spare_in(&mut self, folder: PathBuf) {
+        self.spare = Some(folder);
+        self.is_linked = self.link();
+    }
+
+    fn link(&self) -> bool {
+        self.spare.as_ref().is_some_and(|folder| spare::link(&self.dir, folder).is_ok())
+    }
+
+    /// Whether the file being written has lost a name, so that it may not outlast the process.
     pub fn is_removed(&self) -> bool {
-        files::has_no_name(&self.active.file)
+        files::count_names(&self.active.file).is_some_and(|it| it <= self.is_linked.into())
     }
 
     /// Says so if syncs have kept stalling lately, and why that may be.
@@ -342,7 +357,7 @@ impl Log {
 
     /// Seals the active segment, which must have no batch open, and starts the next.
     fn roll(&mut self, next: Segment) {
-        self.active = Arc::new(next);
+        (self.active, self.is_linked) = (Arc::new(next), self.link());
         (self.synced, self.written, self.padded) = (SEGMENT_HEADER, SEGMENT_HEADER, SEGMENT_HEADER);
         let mut parts = self.reader.parts_mut();
         parts.last_mut().map(Part::seal);
@@ -375,7 +390,9 @@ impl Log {
 
     /// Does the same for the synced records before `position`.
     pub fn give_up_to(&self, position: Position) -> Result<(), Error> {
-        Ok(floor::write(&self.dir, self.id(), position)?)
+        floor::write(&self.dir, self.id(), position)?;
+        self.link();
+        Ok(())
     }
 
     /// The position up to which `trim` must go for the log to have at most about `max_bytes`, if
@@ -393,15 +410,17 @@ impl Log {
 
     /// The same, as work for another thread. It must be over before the log is trimmed or opened again.
     pub fn trim_later(&self, position: Position) -> impl FnOnce() -> io::Result<()> + use<> {
-        let (dir, reader) = (self.dir.clone(), self.reader.clone());
+        let (dir, spare, reader) = (self.dir.clone(), self.spare.clone(), self.reader.clone());
         move || {
             let mut parts = reader.parts_mut();
             let count = parts[..parts.len() - 1].partition_point(|part| part.end() <= position);
             let removed: Vec<_> = parts.drain(..count).collect();
             drop(parts);
             let kept = reader.start();
-            for start in segment::list(&dir)?.into_iter().take_while(|&start| start < kept) {
-                fs::remove_file(segment::path(&dir, start))?;
+            for dir in [dir].into_iter().chain(spare.filter(|it| it.exists())) {
+                for start in segment::list(&dir)?.into_iter().take_while(|&start| start < kept) {
+                    fs::remove_file(segment::path(&dir, start))?;
+                }
             }
             drop(removed);
             Ok(())

@@ -9,6 +9,8 @@
 //!   that field. Format 1 has no counts, versions or `crc`.
 //! - `identity.spare`: The same bytes. It is read only if `identity` is there and damaged.
 //! - `log/owner`: The directory's path, if `log/` is a link or on another disk.
+//! - `log/reserve`: Room on the log's own disk, which the node gives up once that is full.
+//! - `log.spare/`: Hard links to the log's files, while a node runs and after a crash.
 //! - `key`: The 32 bytes of the node's private X25519 key, then its name and its peer address on
 //!   two lines. A node makes a new key unless one of those is its own.
 //! - `vote`: The member id and its vote on the next decree in postcard; how far a boot has put its
@@ -65,6 +67,7 @@ const SCRATCH: &str = "tmp";
 /// The start of the name of a [`Directory::scratch_folder`].
 const SCRATCH_FOLDER: &str = ".meshrow-";
 pub(crate) const LOG: &str = "log";
+pub(crate) const SPARE_LOG: &str = "log.spare";
 /// In the order in which they are moved. The SQLite file goes after its WAL, which is thus never
 /// left beside another one, and before its fence.
 pub(crate) const DB_FILES: [&str; 5] =
@@ -107,10 +110,21 @@ impl Directory {
             Self { path, lock, log_lock: None, node: None, identity_refresh: Default::default() };
         dir.log_lock = log_owner::claim(&dir.path)?;
         Identity::load(&dir)?;
+        dir.mend_log().map_err(unusable)?;
         remove_leftovers(&dir.scratch()).map_err(unusable)?;
         dir.path.parent().map(meshrow_log::sync_dir);
         meshrow_store::disconnect_orphans(&dir.db_path());
         Ok(dir)
+    }
+
+    /// Undoes a removal of the closed log's files, and drops their second names. A log that was removed
+    /// together with the tables or the identity stays so: that is a wipe.
+    pub(crate) fn mend_log(&self) -> io::Result<()> {
+        let spare = self.path.join(SPARE_LOG);
+        if [SPARE_LOG, DB, identity::FILE].iter().all(|name| self.path.join(name).exists()) {
+            meshrow_log::put_back(&spare, &self.log_path())?;
+        }
+        remove_if_there(&spare)
     }
 
     /// Says which node is about to run on it, so that it is held to all that this node has shown.

@@ -3,6 +3,7 @@
 //! Recovery has to write, so the node first frees what space it can from its own files. Until
 //! recovery succeeds, a fleet's only member serves reads from the file as it was found.
 
+use std::fs::{self, File};
 use std::io::{self, Write};
 use std::path::Path;
 use std::time::{Duration, Instant};
@@ -10,9 +11,10 @@ use std::time::{Duration, Instant};
 use meshrow_core::control::{Control, Decree};
 use meshrow_core::replica::mark::Assurance;
 use meshrow_core::txn::Txn;
-use meshrow_log::{Log, Record, Replay};
+use meshrow_log::{Log, RESERVE, Record, Replay};
 use meshrow_store::budget::free_disk;
 use meshrow_store::{PageScan, Readers, consolidate, read_meta};
+use rustix::fs::{FallocateFlags, fallocate};
 
 use crate::client::shown::mark;
 use crate::directory::identity::Identity;
@@ -27,6 +29,20 @@ const LEAST_FREE: u64 = 16 << 20;
 /// A read that kept the WAL from being emptied may have ended after this long. Reads pause during
 /// each new try, so the tries get rarer.
 const RECLAIM_AFTER: (Duration, Duration) = (Duration::from_secs(2), Duration::from_secs(60));
+
+/// Enough for a log that is cut as short as can be.
+const RESERVE_BYTES: u64 = 12 << 20;
+
+/// Holds room on the log's own disk, which has `free` bytes, and says whether it could afford to try.
+/// The log shrinks as another program fills that disk, so in the end it has no other room to give back.
+pub fn reserve_for_log(dir: &Directory, free: u64) -> bool {
+    let is_affordable = free >= 3 * RESERVE_BYTES;
+    let open = || File::options().create(true).append(true).open(dir.log_path().join(RESERVE));
+    if is_affordable && let Ok(file) = open() {
+        let _ = fallocate(file, FallocateFlags::KEEP_SIZE, 0, RESERVE_BYTES);
+    }
+    is_affordable
+}
 
 pub fn wal_bytes(dir: &Directory) -> u64 {
     dir.path().join("data.db-wal").metadata().map_or(0, |wal| wal.len())
@@ -57,6 +73,9 @@ pub fn reclaim(dir: &Directory, shared: &Shared) {
         Ok::<_, Error>(())
     };
     work().unwrap_or_else(|error| tracing::debug!("cannot make room on the disk: {error}"));
+    if free_disk(&dir.log_path()) < RESERVE_BYTES {
+        let _ = fs::remove_file(dir.log_path().join(RESERVE));
+    }
 }
 
 /// Removes the segments that the file, which must be synced, has. Says whether there were any.

@@ -8,7 +8,7 @@ use meshrow_core::ids::OriginId;
 use meshrow_store::budget::STACK_BYTES;
 use meshrow_store::{Admission, Readers};
 
-use crate::directory::vote;
+use crate::directory::{SPARE_LOG, vote};
 use crate::integrity::{audit, scrub};
 use crate::recovery::{self, Recovered};
 use crate::recovery::{full, rebuild};
@@ -47,7 +47,10 @@ pub fn run(dir: &Directory, shared: &Arc<Shared>) -> Result<(), Error> {
         if opened.is_ok() && !std::mem::replace(&mut has_opened, true) {
             meshrow_store::allow_restart(true);
         }
-        let Err(error) = opened.and_then(|it| serve(dir, shared, it, readers.renewed())) else {
+        let served = opened.and_then(|it| serve(dir, shared, it, readers.renewed()));
+        // Until then, cutting the closed log would free no room.
+        let mended = dir.check_in_place().map_or(Ok(()), |()| Ok(dir.mend_log()?));
+        let Err(error) = served.and(mended) else {
             (failure, admission) = (None, None);
             continue;
         };
@@ -89,6 +92,7 @@ fn open(
     admission: &mut Option<Admission>,
 ) -> Result<Recovered, Error> {
     dir.check_in_place()?;
+    dir.mend_log()?;
     let options = &shared.options.log;
     let in_place = match failure {
         Some(Error::Damaged(reason)) => rebuild::recheck(dir, options, reason),
@@ -121,6 +125,7 @@ fn serve(
     readers: Readers,
 ) -> Result<(), Error> {
     let Recovered { mut replica, member, new_member, warning, rebuilding } = recovered;
+    replica.log.keep_spare_in(dir.path().join(SPARE_LOG));
     replica.db.report_to(shared.feed.clone());
     let (origin, vote) = (OriginId(random_id()?), vote::load(dir, member)?);
     let assurance = shared.shown.mark.lock().begin(dir, member, origin, &replica.fleet_state);

@@ -291,7 +291,7 @@ impl<'a> Batch<'a> {
             self.room.postpone(txn.stamp(), db);
             self.is_full = true;
         }
-        Err(meshrow_store::Error::Unappliable(self.room.shortage()))
+        Err(meshrow_store::Error::Unappliable(self.room.shortage(txn.encoded_len())))
     }
 
     /// Gives the write back, unless its client has gone or withdrawn it, or it must wait for a fence.
@@ -496,8 +496,11 @@ fn run_own(
     db: &mut Database,
     work: impl FnOnce(&mut Database) -> meshrow_store::Result<Local>,
 ) -> meshrow_store::Result<Local> {
+    let mut bytes = 0;
+    let work = |db: &mut Database| work(db).inspect(|local| bytes = local.rows.len());
     room.fit(db, |local: &Local| local.rows.len(), work)?.ok_or_else(|| {
-        let error = format!("the transaction was refused, since {}: split it up", room.shortage());
+        let error =
+            format!("the transaction was refused, since {}: split it up", room.shortage(bytes));
         meshrow_store::Error::Client(ApiError::new(Code::TooLarge, error))
     })
 }

@@ -14,6 +14,7 @@ use meshrow_store::Database;
 use meshrow_store::budget::free_disk;
 
 use crate::Error;
+use crate::recovery::full;
 use crate::writer::Writer;
 
 /// How often the writer looks, while it has work or is waiting for room.
@@ -40,6 +41,7 @@ pub struct Room {
     logged: u64,
     /// The most that a batch may add to a log that has a disk of its own.
     for_log: u64,
+    has_reserve: bool,
     /// The lesser of the two rooms at the last try of each transaction that waits for more, and the time.
     postponed: HashMap<HlcTimestamp, (u64, Instant)>,
     /// The most that the log may keep.
@@ -55,6 +57,7 @@ impl Default for Room {
             for_batch,
             logged: 0,
             for_log: u64::MAX,
+            has_reserve: false,
             postponed,
             share,
             next_look: Instant::now(),
@@ -132,15 +135,15 @@ impl Room {
         }
     }
 
-    pub fn shortage(&self) -> String {
-        let in_log = match self.for_log {
-            u64::MAX => String::new(),
-            room => format!(", or its record more than the {} MiB on the log's disk", room >> 20),
-        };
-        format!(
-            "its pages need more of the disk than the {} MiB that they may take{in_log}",
-            self.for_batch >> 20
-        )
+    /// Why a transaction whose record has this size did not fit.
+    pub fn shortage(&self, log_bytes: usize) -> String {
+        let (for_batch, for_log) = (self.for_batch >> 20, self.for_log >> 20);
+        match self.can_log(log_bytes) {
+            true => format!(
+                "its pages need more of the disk than the {for_batch} MiB that they may take"
+            ),
+            false => format!("its record needs more than the {for_log} MiB on the log's disk"),
+        }
     }
 }
 
@@ -157,7 +160,12 @@ impl Writer<'_> {
         let left = free_disk(self.dir.path()).saturating_sub(usage.growth);
         let share_of =
             |left: u64, used| (left.saturating_add(used) / SHARE_DIVISOR).max(LEAST_SHARE);
-        let left_for_log = self.dir.free_on_log_disk();
+        let mut left_for_log = self.dir.free_on_log_disk();
+        if !self.room.has_reserve
+            && left_for_log.is_some_and(|it| full::reserve_for_log(self.dir, it))
+        {
+            (self.room.has_reserve, left_for_log) = (true, self.dir.free_on_log_disk());
+        }
         let share = share_of(left, usage.wal_file + left_for_log.map_or(log_bytes, |_| 0));
         self.room.share = left_for_log.map_or(share, |left| share_of(left, log_bytes));
         self.room.for_log =

@@ -108,7 +108,7 @@ fn a_restore_keeps_a_sound_file_that_has_pruned_writes_which_the_backup_lacks() 
     eventually("the node has pruned", || node.http.status()["markers"] == 0);
     node.http.write("INSERT INTO items VALUES (4, 0)").ok();
     drop(node);
-    fs::remove_dir_all(dir.join("log")).unwrap();
+    ["log", "log.spare"].iter().for_each(|it| fs::remove_dir_all(dir.join(it)).unwrap());
     crate::damage::lose_fleet_state_tail(&dir);
     let node = Process::start(&dir, &[]);
     eventually("health says why", || node.http.get("/v1/health").body.contains("were damaged"));

@@ -2,6 +2,7 @@
 
 mod cases;
 mod identity;
+mod losses;
 mod mounts;
 mod random;
 mod rebuilds;

@@ -135,7 +135,7 @@ fn a_log_on_a_small_disk_of_its_own_keeps_to_that_disk() {
 
     // Another program takes the rest, so only cutting the log makes room.
     (0..15).for_each(|_| drop(http.write("UPDATE items SET value = randomblob(1000000)").ok()));
-    while_paused(&node, || fill_log_disk(&dir));
+    fill_log_disk(&dir);
     for _ in 0..5 {
         eventually("it takes writes", || {
             http.write("UPDATE items SET value = randomblob(1000000)").status == 200
@@ -149,7 +149,6 @@ fn while_paused(node: &Process, work: impl FnOnce()) {
     kill_process(node.pid(), Signal::CONT).unwrap();
 }
 
-/// A node that ran meanwhile would cut its log, and lose that room too.
 fn fill_log_disk(dir: &Path) {
     let mut ballast = File::create(dir.join("log/ballast")).unwrap();
     std::io::copy(&mut std::io::repeat(1).take(1 << 30), &mut ballast).unwrap_err();
@@ -166,6 +165,7 @@ fn a_log_of_one_segment_is_cut_when_its_disk_is_full() {
         let write = "UPDATE items SET value = randomblob(1000000) WHERE id = 1";
         (0..6).for_each(|_| drop(node.http.write(write).ok()));
         node.http.write("INSERT INTO items VALUES (2, 'last')").ok();
+        fs::remove_file(dir.join("log/reserve")).unwrap();
         if is_killed {
             drop(node);
             // This frees the log's padding, as a start would that came before the disk was quite full.
@@ -183,4 +183,31 @@ fn a_log_of_one_segment_is_cut_when_its_disk_is_full() {
         node.http.await_health();
         assert_eq!(node.http.rows(&format!("{VALUE} WHERE id = 2")), json!([["last"]]));
     }
+}
+
+#[test]
+#[ignore = "needs root, to mount"]
+fn a_node_takes_writes_though_another_program_has_taken_all_that_its_log_gave_up() {
+    let memory = Memory::new();
+    let dir = memory.0.path().join("node");
+    mount("tmpfs", "size=60m", &dir.join("log"));
+    let node = start_with(&dir, "first");
+    // Such a log has nothing more to give.
+    fill_log_disk(&dir);
+    for _ in 0..30 {
+        eventually("it takes writes", || {
+            node.http.write("UPDATE items SET value = randomblob(1000000)").status == 200
+        });
+    }
+}
+
+#[test]
+#[ignore = "needs root, to mount"]
+fn a_write_that_only_the_logs_disk_has_no_room_for_is_told_of_that_disk_alone() {
+    let memory = Memory::new();
+    let dir = memory.0.path().join("node");
+    mount("tmpfs", "size=20m", &dir.join("log"));
+    let node = start_with(&dir, "first");
+    let reply = node.http.write("UPDATE items SET value = randomblob(30000000)");
+    assert!(reply.body.contains("log's disk") && !reply.body.contains("pages"), "{reply:?}");
 }

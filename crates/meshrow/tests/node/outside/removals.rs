@@ -12,6 +12,8 @@ use super::wipes::{VALUE, is_error, start_with, with_value};
 use crate::harness::{Http, TestFleet, converges, eventually};
 use crate::process::{Process, meshrow};
 
+const SECRET: &str = "--secret=0123456789abcdef";
+
 fn files_in(folder: &Path) -> Vec<PathBuf> {
     folder.read_dir().into_iter().flatten().flatten().map(|entry| entry.path()).collect()
 }
@@ -40,27 +42,35 @@ fn a_fleet_of_one_whose_log_or_patches_are_removed_starts_new_ones_and_loses_not
 #[test]
 #[ignore = "needs root, to mount a disk"]
 fn a_write_just_after_the_log_is_removed_outlives_a_power_cut() {
-    assert_eq!(value_after_a_removal_and_a_power_cut(Some("new")).as_deref(), Some("new"));
+    after_a_removal_and_a_power_cut(Some("new"), |dir| {
+        let db = meshrow_store::Database::open(&dir.join("data.db")).unwrap();
+        let value = db.connection().query_row(VALUE, [], |row| row.get::<_, String>(0));
+        assert_eq!(value.as_deref(), Ok("new"));
+    });
 }
 
 #[test]
 #[ignore = "needs root, to mount a disk"]
-#[should_panic = "the write is lost"]
-fn known_issue_that_a_write_just_before_the_log_is_removed_dies_in_a_power_cut() {
+fn a_write_just_before_the_log_is_removed_outlives_a_power_cut() {
     // The node may happen to notice the removal in time.
-    let survives = |_| value_after_a_removal_and_a_power_cut(None).as_deref() == Some("old");
-    assert!((0..10).all(survives), "the write is lost");
+    for _ in 0..10 {
+        after_a_removal_and_a_power_cut(None, |dir| {
+            let node = Process::start(dir, &[SECRET]);
+            eventually("it answers", || node.http.query("", VALUE).status == 200);
+            assert_eq!(node.http.rows(VALUE), json!([["old"]]), "the write is lost");
+        });
+    }
 }
 
 /// The node writes `old` just before the removal, and any `later` value just after it.
-fn value_after_a_removal_and_a_power_cut(later: Option<&str>) -> Option<String> {
-    let (temp, secret) = (tempdir().unwrap(), "--secret=0123456789abcdef");
+fn after_a_removal_and_a_power_cut(later: Option<&str>, check: impl FnOnce(&Path)) {
+    let temp = tempdir().unwrap();
     let volume = Volume::new(temp.path());
     let dir = &volume.path.join("node");
-    assert!(meshrow("init", dir, &[secret]).status().unwrap().success());
-    let node = with_value(Process::start(dir, &[secret]), "first");
+    assert!(meshrow("init", dir, &[SECRET]).status().unwrap().success());
+    let node = with_value(Process::start(dir, &[SECRET]), "first");
     // A fleet of one syncs its tables at each commit anyway.
-    let args = [secret, "--name=peer", "--seed", &node.peer];
+    let args = [SECRET, "--name=peer", "--seed", &node.peer];
     Process::start(&temp.path().join("peer"), &args).http.await_health();
     set_value(&node.http, "old");
     fs::remove_dir_all(dir.join("log")).unwrap();
@@ -71,8 +81,7 @@ fn value_after_a_removal_and_a_power_cut(later: Option<&str>) -> Option<String> 
     volume.cut_power();
     drop(node);
     volume.remount();
-    let db = meshrow_store::Database::open(&dir.join("data.db")).unwrap();
-    db.connection().query_row(VALUE, [], |row| row.get(0)).ok()
+    check(dir);
 }
 
 #[test]
@@ -105,4 +114,22 @@ fn programs_read_no_frozen_state_after_the_index_of_the_wal_is_removed() {
     let answer = after.ask(VALUE);
     assert!(answer == "new" || is_error(&answer), "{answer}");
     assert_eq!(Program::open(&dir).ask(VALUE), "new");
+}
+
+#[test]
+fn a_killed_node_whose_log_is_removed_stays_the_member_and_sends_its_writes() {
+    let fleet = TestFleet::up(3, 1);
+    let (node, dir) = (fleet.n(2), fleet.node("n2").unwrap().dir);
+    let member = node.status()["member"].clone();
+    fleet.partition("n2").unwrap();
+    node.write("INSERT INTO items VALUES (1, randomblob(9000000))").ok();
+    set_value(&node, "in the second segment");
+    fleet.kill("n2").unwrap();
+    fs::remove_dir_all(dir.join("log")).unwrap();
+    fleet.heal().and_then(|_| fleet.start("n2")).unwrap();
+    assert_eq!(node.status()["member"], member);
+    fleet.converge();
+    assert_eq!(fleet.n(0).rows(VALUE), json!([["in the second segment"]]));
+    fleet.stop("n2").unwrap();
+    assert!(!dir.join("log.spare").exists());
 }

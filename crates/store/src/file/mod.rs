@@ -50,6 +50,8 @@
 //! come 8 bytes, except in rows of 0.4.0: a time that no key so far is later than. `keys_gap` in
 //! `_meshrow_meta` is the time up to which the lists that came in snapshots may have lacked keys.
 //! A reply under the empty key says that this node may have used some of those.
+//! `_meshrow_older_keys` has one row, under the count up to which it has taken from that list. It is
+//! a map in postcard, from a name's 4 bytes and a time to the hashes of keys.
 
 pub(crate) mod cache;
 pub(crate) mod copy;

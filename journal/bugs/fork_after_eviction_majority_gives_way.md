@@ -8,7 +8,7 @@
 
 **Fix.** A member shows the digests of its decrees in every handshake. A peer that has retired it on the other side of a fork still refuses it, but gives the fork as its reason. The member then warns, and goes on. The digests admit nobody, and an evicted machine is refused as before.
 
-**What remains.** A node of 0.4.0 neither shows nor reads the digests, so it takes an upgraded node at both ends.
+**What remains.** A node of 0.4.0 neither shows nor reads the digests, so it takes an upgraded node at both ends. `known_issue_after_an_eviction_a_node_that_the_fourth_release_forced_out_gives_way_unasked` shows that, and is expected to fail.
 
 **Cost.** About 40 bytes in each handshake. To mend such a fork, each side needs a ticket from the other.
 

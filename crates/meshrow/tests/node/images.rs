@@ -426,6 +426,24 @@ fn after_an_eviction_the_side_that_was_forced_out_can_be_kept() {
 }
 
 #[test]
+#[ignore = "needs the fourth release's program"]
+#[should_panic(expected = "the majority has stopped answering")]
+fn known_issue_after_an_eviction_a_node_that_the_fourth_release_forced_out_gives_way_unasked() {
+    let dir = tempfile::tempdir().unwrap();
+    let program = dir.path().join("meshrow");
+    symlink(std::env::var("MESHROW_FOURTH").expect("MESHROW_FOURTH is not set"), &program).unwrap();
+    let fleet = TestFleet::of_program(program.to_str().unwrap(), 4, 1, &[]);
+    await_voters(&fleet, 4);
+    fs::remove_file(&program).and_then(|()| symlink(BINARY, &program)).unwrap();
+    fleet.kill("n0").and_then(|_| fleet.start("n0")).unwrap();
+    let token = fleet.n(0).post("/v1/members/n3/evict", "").token();
+    fleet.n(2).rows_after(&token, "SELECT 1");
+    fork_with_two_schemas(&fleet);
+    fleet.heal().unwrap();
+    answers_until_it_warns(&fleet.n(0));
+}
+
+#[test]
 fn an_eviction_on_one_side_of_a_fork_shuts_out_only_the_evicted() {
     let fleet = TestFleet::up(3, 1);
     await_voters(&fleet, 3);

@@ -73,13 +73,14 @@ impl Mapped {
         let file = File::options().read(true).write(true).open(path)?;
         // On overlayfs a file may get another number when it is first opened for writing.
         let id = id_of(file.metadata()?);
+        let overwrites_in_place = overwrites_in_place(path) && can_allocate(&file);
         let shared = Arc::new(Shared {
             id,
             file,
             maps: Mutex::default(),
             start: AtomicPtr::default(),
             len: AtomicUsize::new(0),
-            overwrites_in_place: overwrites_in_place(path),
+            overwrites_in_place,
             is_wal: path.as_os_str().as_encoded_bytes().ends_with(b"-wal"),
             sync_failed: AtomicBool::new(false),
             checksums: Checksums::default(),
@@ -251,10 +252,24 @@ impl Mapped {
     }
 }
 
+/// Also of ext2 and ext3.
+const EXT4: u32 = 0xef53;
+
+/// Whether room can be taken for a part that has yet to be written, as a write to a map needs. A file of
+/// ext3 has no extents, and so cannot do that.
+fn can_allocate(file: &File) -> bool {
+    #[cfg(target_os = "linux")]
+    if rustix::fs::fstatfs(file).is_ok_and(|it| it.f_type as u32 == EXT4) {
+        const HAS_EXTENTS: u32 = 0x8_0000;
+        return rustix::fs::ioctl_getflags(file).map_or(true, |it| it.bits() & HAS_EXTENTS != 0);
+    }
+    true
+}
+
 /// Whether changing a file's bytes needs no room. Where it does, as on Btrfs and ZFS, a write to a map
 /// would end the process once the disk is full.
 pub(crate) fn overwrites_in_place(path: &Path) -> bool {
-    const EXT4_XFS_TMPFS: [u32; 3] = [0xef53, 0x5846_5342, 0x0102_1994];
+    const EXT4_XFS_TMPFS: [u32; 3] = [EXT4, 0x5846_5342, 0x0102_1994];
     cfg!(target_os = "linux")
         && rustix::fs::statfs(path).is_ok_and(|it| EXT4_XFS_TMPFS.contains(&(it.f_type as u32)))
 }

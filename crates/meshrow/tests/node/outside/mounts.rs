@@ -10,7 +10,7 @@ use serde_json::json;
 use tempfile::{TempDir, tempdir};
 
 use super::Program;
-use super::volume::{keep_mounts_private, run, unmount};
+use super::volume::{Volume, keep_mounts_private, run, unmount};
 use super::wipes::{VALUE, is_error, start_with, with_value};
 use crate::damage::write_until_the_log_is_cut;
 use crate::harness::eventually;
@@ -210,4 +210,18 @@ fn a_write_that_only_the_logs_disk_has_no_room_for_is_told_of_that_disk_alone() 
     let node = start_with(&dir, "first");
     let reply = node.http.write("UPDATE items SET value = randomblob(30000000)");
     assert!(reply.body.contains("log's disk") && !reply.body.contains("pages"), "{reply:?}");
+}
+
+#[test]
+#[ignore = "needs root, to mount a disk"]
+fn large_work_is_published_on_a_disk_that_cannot_allocate_ahead() {
+    let temp = tempdir().unwrap();
+    let volume = Volume::made_with(temp.path(), &["-O", "^extent,^64bit"]);
+    let node = start_with(&volume.path.join("node"), "kept");
+    node.http
+        .write("INSERT INTO items VALUES (2, randomblob(5000000)), (3, randomblob(5000000))")
+        .ok();
+    node.http.write("DELETE FROM items WHERE id = 2").ok();
+    node.http.post("/v1/compact", "").ok();
+    assert_eq!(node.http.rows("SELECT id FROM items"), json!([[1], [3]]));
 }

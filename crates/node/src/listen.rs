@@ -29,6 +29,8 @@ const MAX_REFUSALS: usize = 64;
 const FEW_REFUSALS: usize = 8;
 /// How long a refused client has to send its request, which may be large, and hear why.
 const REFUSAL_TIME: Duration = Duration::from_secs(5);
+/// So many at a time may take longer, if they are still sending it.
+const MAX_SLOW_REFUSALS: usize = 16;
 /// While the node is full, a connection that has sent nothing for this long gives up its place.
 const SILENCE: Duration = Duration::from_millis(250);
 /// So does one that has not shown a right to it this long after its first byte.
@@ -46,6 +48,7 @@ tokio::task_local! {
 struct Visit {
     keeps_place: Cell<bool>,
     is_dismissed: Cell<bool>,
+    asks_for_time: Cell<bool>,
     read_in_turn: Cell<usize>,
 }
 
@@ -58,6 +61,11 @@ pub fn keep_place() {
 /// Closes the connection that is being served, as soon as its task yields.
 pub(crate) fn dismiss() {
     let _ = VISIT.try_with(|visit| visit.is_dismissed.set(true));
+}
+
+/// Lets a connection that the node has no room for finish the request that it has begun.
+pub(crate) fn ask_for_time() {
+    let _ = VISIT.try_with(|visit| visit.asks_for_time.set(true));
 }
 
 /// Whether the connection has called [`keep_place`].
@@ -90,6 +98,7 @@ pub(crate) fn for_clients(address: SocketAddr, runtime: &Handle) -> io::Result<T
 /// Lets in the connections of all client interfaces.
 pub(crate) struct Lobby {
     refusals: Arc<Semaphore>,
+    slow_refusals: Arc<Semaphore>,
     /// Changes whenever connections that have no right to their place must leave.
     crowded: watch::Sender<()>,
 }
@@ -102,12 +111,16 @@ pub struct Arrival {
 
 pub(crate) enum Ticket {
     Admitted(watch::Receiver<()>),
-    Refused(ApiError, OwnedSemaphorePermit),
+    Refused { refusal: ApiError, permit: OwnedSemaphorePermit, slow_refusals: Arc<Semaphore> },
 }
 
 impl Default for Lobby {
     fn default() -> Self {
-        Self { refusals: Arc::new(Semaphore::new(MAX_REFUSALS)), crowded: Default::default() }
+        Self {
+            refusals: Arc::new(Semaphore::new(MAX_REFUSALS)),
+            slow_refusals: Arc::new(Semaphore::new(MAX_SLOW_REFUSALS)),
+            crowded: Default::default(),
+        }
     }
 }
 
@@ -130,10 +143,9 @@ impl Lobby {
             "too many connections: this node takes them only while under {ceiling} of its files \
              and sockets are open"
         );
-        Arrival {
-            stream,
-            ticket: Ticket::Refused(ApiError::new(Code::Overloaded, message), permit),
-        }
+        let refusal = ApiError::new(Code::Overloaded, message);
+        let slow_refusals = self.slow_refusals.clone();
+        Arrival { stream, ticket: Ticket::Refused { refusal, permit, slow_refusals } }
     }
 }
 
@@ -151,15 +163,32 @@ impl Ticket {
                     give_way(serve(stream, None), crowded.changed()).await;
                 }
             }
-            Self::Refused(refusal, permit) => {
-                let crowded = timeout(REFUSAL_TIME, many_are_refused(permit.semaphore()));
+            Self::Refused { refusal, permit, slow_refusals } => {
+                let refusals = permit.semaphore().clone();
+                let crowded = timeout(REFUSAL_TIME, many_are_refused(&refusals));
                 if speaks(&stream, crowded, stopping).await {
-                    let crowded = many_are_refused(permit.semaphore());
-                    let refusing = give_way(serve(stream, Some(refusal)), crowded);
-                    let _ = timeout(REFUSAL_TIME, refusing).await;
+                    let refusing = async {
+                        tokio::select! {
+                            biased;
+                            () = serve(stream, Some(refusal)) => {}
+                            () = time_is_up(permit, &slow_refusals) => {}
+                        }
+                    };
+                    give_way(refusing, many_are_refused(&refusals)).await;
                 }
             }
         }
+    }
+}
+
+/// A refused client that is given more time hands back its `permit`, so it holds up no other.
+async fn time_is_up(permit: OwnedSemaphorePermit, slow_refusals: &Semaphore) {
+    sleep(REFUSAL_TIME).await;
+    if VISIT.with(|visit| visit.asks_for_time.get())
+        && let Ok(_place) = slow_refusals.try_acquire()
+    {
+        drop(permit);
+        std::future::pending().await
     }
 }
 

@@ -1,6 +1,5 @@
 //! The benchmark, on confined nodes of which one also gets every kind of greedy request.
 
-use std::io::{BufRead, BufReader, Read, Write};
 use std::process::{Command, Stdio};
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::thread;
@@ -20,41 +19,10 @@ fn size() -> [String; 3] {
     words.try_into().expect("MESHROW_BESIDE is `ROWS RATE SECONDS`")
 }
 
-/// A node reads a refused body for only a few seconds, which a busy machine may need to send it.
-fn status_while_sending(node: &Http, body: &str) -> u16 {
-    let (stream, mut line) = (socket(&node.url), [0; "HTTP/1.1 200".len()]);
-    let head = format!(
-        "POST /v1/transactions HTTP/1.1\r\nHost: localhost\r\nContent-Length: {}",
-        body.len()
-    );
-    (&stream).write_all(format!("{head}\r\n\r\n").as_bytes()).unwrap();
-    thread::scope(|scope| {
-        scope.spawn(|| (&stream).write_all(body.as_bytes()));
-        (&stream).read_exact(&mut line).unwrap();
-    });
-    str::from_utf8(&line[9..]).unwrap().parse().unwrap()
-}
-
-/// The rest of a failed request's reply, up to the end of its JSON.
-fn rest_of_reply(stream: impl Read) -> String {
-    let mut bytes = Vec::new();
-    BufReader::new(stream).read_until(b'}', &mut bytes).unwrap();
-    String::from_utf8(bytes).unwrap()
-}
-
-/// The other clients' writes may bring the WAL to its limit while any long read is open.
-fn held_back_writes(status: u16, body: &str) -> bool {
-    status == 408 && body.contains("held back too many")
-}
-
 /// One of each, unless `until` comes first. Every reply must be an answer or a refusal.
 fn be_greedy(node: &Confined, kind: usize, round: usize, until: Instant, subscribed: &AtomicBool) {
     let is_refused = |reply: crate::harness::Reply| {
-        let is_past_a_budget = matches!(reply.status, 400 | 413 | 429);
-        assert!(
-            is_past_a_budget || held_back_writes(reply.status, &reply.body),
-            "kind {kind}: {reply:?}"
-        );
+        assert!(matches!(reply.status, 400 | 413 | 429), "kind {kind}: {reply:?}");
     };
     let endless = "WITH RECURSIVE n(x) AS (SELECT 1 UNION ALL SELECT x + 1 FROM n)";
     let in_time = |_: &usize| Instant::now() < until;
@@ -62,16 +30,12 @@ fn be_greedy(node: &Confined, kind: usize, round: usize, until: Instant, subscri
         0 => [deep(6), exponential()].iter().for_each(|sql| is_refused(node.query("", sql))),
         1 => {
             let array = format!(r#"[["SELECT ?", [{}1]]]"#, "1,".repeat(125_000_000));
-            let status = status_while_sending(node, &array);
-            assert!(matches!(status, 400 | 413 | 429), "{status}");
+            is_refused(node.post("/v1/transactions", array));
         }
         2 => (0..3000).take_while(in_time).for_each(|number| {
-            let (status, stream) = subscribe(node, 3000 * round + number);
+            let (status, _) = subscribe(node, 3000 * round + number);
             subscribed.fetch_or(status == 200, Relaxed);
-            if !matches!(status, 200 | 429) {
-                let rest = rest_of_reply(stream);
-                assert!(held_back_writes(status, &rest), "{status}{rest}");
-            }
+            assert!(matches!(status, 200 | 429), "{status}");
         }),
         3 => is_refused(
             node.query("", &format!("{endless} SELECT hex(zeroblob(500)) || x FROM n ORDER BY 1")),

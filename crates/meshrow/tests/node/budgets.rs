@@ -381,6 +381,34 @@ fn a_client_that_is_refused_while_it_still_sends_a_large_request_hears_why() {
 }
 
 #[test]
+fn a_refused_client_hears_why_however_long_it_takes_to_send_its_request() {
+    const PARTS: usize = 150;
+    let node = Confined::start();
+    let send = |mut stream: &TcpStream, part_bytes: usize| {
+        let length = PARTS * part_bytes;
+        let head = "POST /v1/queries HTTP/1.1\r\nHost: localhost\r\nContent-Length";
+        stream.write_all(format!("{head}: {length}\r\n\r\n").as_bytes()).unwrap();
+        for _ in 0..PARTS {
+            thread::sleep(std::time::Duration::from_millis(80));
+            stream.write_all(&vec![b' '; part_bytes]).unwrap();
+        }
+        BufReader::new(stream).lines().next().unwrap().unwrap()
+    };
+    let full = Confined::start();
+    let select = || begin(&full, "/v1/queries", json!("SELECT 1"));
+    let _pooled: Vec<_> = (0..600).map(|_| select()).collect();
+    thread::scope(|scope| {
+        scope.spawn(|| assert!(send(&socket(&node.url), 200_000).contains("413")));
+        // A file that closes meanwhile makes room, which the next client rightly gets.
+        let mut admitted = Vec::new();
+        eventually("a slow client finds the node full", || {
+            admitted.push(socket(&full.url));
+            send(admitted.last().unwrap(), 100).contains("429")
+        });
+    });
+}
+
+#[test]
 fn the_most_feed_consumers_stay_within_the_budget_whether_they_read_or_not() {
     let node = Confined::start();
     let follow = || {

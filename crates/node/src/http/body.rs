@@ -22,8 +22,10 @@ const COPIES: usize = 3;
 /// About what a statement's result takes, in memory and then as JSON.
 const RESULT_BYTES: usize = 256;
 const STALL_TIME: Duration = Duration::from_secs(30);
-/// How long a refused body is still read, so that its sender sees the reply and not a reset.
-const LINGER_TIME: Duration = Duration::from_secs(10);
+/// A refused body is still read, so that its sender sees the reply and not a reset. That ends after a
+/// silence of this length, or after so many bytes.
+const LINGER_SILENCE: Duration = Duration::from_secs(10);
+const LINGER_BYTES: u64 = 16 << 30;
 
 /// Also gives room to work on it. Keep that until the request is done.
 pub(super) async fn statement(body: Body) -> Result<(Statement, Reservation), ApiError> {
@@ -166,10 +168,14 @@ async fn next_chunk(body: &mut Body) -> Result<Option<Bytes>, ApiError> {
 
 /// Reads and drops the rest of a refused request, and then `kept`.
 pub(super) fn linger(mut body: Body, kept: impl Send + 'static) {
-    tokio::spawn(timeout(LINGER_TIME, async move {
-        let _kept = kept;
-        while let Some(Ok(_)) = body.frame().await {}
-    }));
+    tokio::spawn(async move {
+        let (_kept, mut bytes) = (kept, 0);
+        while bytes < LINGER_BYTES
+            && let Ok(Some(Ok(frame))) = timeout(LINGER_SILENCE, body.frame()).await
+        {
+            bytes += frame.data_ref().map_or(0, Bytes::len) as u64;
+        }
+    });
 }
 
 fn malformed(expected: &str, error: impl fmt::Display) -> ApiError {

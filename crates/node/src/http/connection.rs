@@ -20,7 +20,7 @@ use http_body_util::BodyExt;
 use hyper::body::Incoming;
 use hyper::server::conn::{http1, http2};
 use hyper::service::{Service, service_fn};
-use hyper::{Method, Request};
+use hyper::{Method, Request, Version};
 use hyper_util::rt::{TokioExecutor, TokioIo, TokioTimer};
 use hyper_util::service::TowerToHyperService;
 use meshrow_api::ApiError;
@@ -33,7 +33,7 @@ use super::shortcut::{self, Shortcut};
 use super::unheeded::Unheeded;
 use super::wire::{Stream, Wire};
 use super::{DRAIN_TIME, body, guard, removal};
-use crate::{Node, RequestKind, keep_place, record};
+use crate::{Node, RequestKind, keep_place, listen, record};
 
 /// The most that a connection of HTTP/1 reads at once, and the limit on any request's head.
 const BUFFER_BYTES: usize = 128 << 10;
@@ -224,6 +224,10 @@ impl Connection {
                 Ok(Either::Right(self.routes.call(request)))
             }
             Some(refusal) => {
+                // Otherwise the connection ends with this request.
+                if request.version() != Version::HTTP_2 {
+                    listen::ask_for_time();
+                }
                 body::linger(Body::new(request.into_body()), tally.clone());
                 Err(refusal)
             }

@@ -373,8 +373,6 @@ fn backups_and_joiners_get_no_deleted_or_overwritten_values() {
     http.migrate(ITEMS).ok();
     write_and_remove_secrets(http, 20_000);
     eventually("a checkpoint has put old values into the file", || remnants(&file_of(http)) > 0);
-    // Before that a joiner may replay the log, which has recent values whether deleted or not.
-    eventually("history is sealed", || http.status()["prune_point"] != 0);
 
     let backup = dir.path().join("backup.db");
     let mut command = Command::new(BINARY);
@@ -396,6 +394,19 @@ fn backups_and_joiners_get_no_deleted_or_overwritten_values() {
     assert!(joiner.terminate().success());
     assert_eq!(remnants(&dir.path().join("b/data.db")), 0);
     assert!(remnants(&file_of(http)) > 0);
+}
+
+#[test]
+fn a_node_that_joins_before_the_first_seal_gets_no_deleted_values_in_its_file() {
+    let dir = tempfile::tempdir().unwrap();
+    let donor = start(&dir.path().join("a"), &[]);
+    donor.http.migrate(ITEMS).ok();
+    write_and_remove_secrets(&donor.http, 300);
+    let secret = format!("--secret-file={}", dir.path().join("a/secret").display());
+    let mut joiner = start(&dir.path().join("b"), &["--name=b", "--seed", &donor.peer, &secret]);
+    assert_eq!(joiner.http.count(), 100);
+    assert!(joiner.terminate().success());
+    assert_eq!(remnants(&dir.path().join("b/data.db")), 0);
 }
 
 #[test]

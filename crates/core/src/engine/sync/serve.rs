@@ -76,6 +76,9 @@ impl Server {
         if wants.is_empty() {
             return self.pass_on(now, from, pull, inbox, out);
         }
+        if would_replay_all_rows(&wants, held) {
+            return answer(from, pull.request, Vec::new(), Rest::Gone, out);
+        }
         if self.gone.len() > held.origins().len() {
             self.gone.retain(|origin, _| held.origins().contains_key(origin));
         }
@@ -184,6 +187,16 @@ impl Server {
         }
         answer(to, pull.request, fragments, rest, out);
     }
+}
+
+/// Whether an empty node asks for the history of a fleet that has written rows. It is to take a
+/// snapshot, as it would after the first seal, since a replay leaves deleted values in its file.
+fn would_replay_all_rows(wants: &[Want], held: &FleetState) -> bool {
+    let founder = || held.origins().iter().min_by_key(|(_, it)| it.started).map(|(id, _)| *id);
+    held.prune_point() == 0
+        && wants.iter().any(|want| want.after == 0)
+        && held.origins().values().any(|it| it.wrote.time > 0)
+        && founder().is_some_and(|id| wants.iter().any(|it| (it.origin, it.after) == (id, 0)))
 }
 
 /// The first fragments, up to the pull's budget, and whether any are left out.

@@ -10,7 +10,6 @@ use std::fs::{self, File};
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::process::Command;
-use std::sync::RwLock;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::thread;
 
@@ -54,18 +53,17 @@ pub fn write_until_the_log_is_cut(node: &Http, dir: &Path) {
     eventually("the log is cut", || !dir.join("log/0000000000000000.log").exists());
 }
 
-/// The same on the first node, until the log of the second is cut too.
+/// The same on the first node. The second gets those writes in its log, which is therefore cut too.
 pub fn write_until_both_logs_are_cut(fleet: &TestFleet, nodes: [usize; 2]) {
-    let [node, peer] = nodes.map(|index| fleet.n(index));
     let [dir, peers_dir] = nodes.map(|index| fleet.node(&format!("n{index}")).unwrap().dir);
-    write_until_the_log_is_cut(&node, &dir);
-    // What the peer took by snapshot is not in its log, which may then need more.
+    let peer = fleet.n(nodes[1]);
+    let snapshots = || peer.status()["counters"]["snapshots_installed"].clone();
+    let before = snapshots();
+    write_until_the_log_is_cut(&fleet.n(nodes[0]), &dir);
     eventually("both logs are cut", || {
-        let token = node.write("REPLACE INTO items VALUES (0, randomblob(2000000))").token();
-        peer.rows_after(&token, "SELECT 1");
+        assert_eq!(snapshots(), before, "a connected peer took a snapshot");
         !peers_dir.join("log/0000000000000000.log").exists()
     });
-    node.write("UPDATE items SET value = 0 WHERE id = 0").ok();
 }
 
 fn member(node: &Http) -> Value {
@@ -526,8 +524,6 @@ fn a_file_that_shrinks_and_grows_again_under_reads_is_not_called_damaged() {
     http.migrate("CREATE TABLE old (id INTEGER PRIMARY KEY, value)").ok();
     let append = "INSERT INTO items SELECT coalesce(max(id), 0) + 1, randomblob(400) FROM items";
     let read = format!("{} SELECT count(*) FROM n, (SELECT max(id) FROM items)", numbers(300_000));
-    let reading = RwLock::new(());
-    let read = || drop((reading.read(), http.rows(&read)));
     let repeat = |work: &dyn Fn()| {
         while !stop.load(Relaxed) {
             work();
@@ -537,18 +533,13 @@ fn a_file_that_shrinks_and_grows_again_under_reads_is_not_called_damaged() {
         let _stopper = StopOnDrop(stop);
         scope
             .spawn(|| repeat(&|| drop(http.post("/v1/transactions", json!(vec![append; 8])).ok())));
-        (0..2).for_each(|_| drop(scope.spawn(|| repeat(&read))));
+        (0..2).for_each(|_| drop(scope.spawn(|| repeat(&|| drop(http.rows(&read))))));
         for _ in 0..8 {
             let fill =
                 format!("{} INSERT INTO old SELECT i, randomblob(300) FROM n", numbers(10_000));
             http.write(&fill).ok();
             http.post("/v1/transactions", json!(["DELETE FROM old", "DELETE FROM items"])).ok();
-            let compact = scope.spawn(|| http.post("/v1/compact", "").ok());
-            // The reads keep the file from being cut, which `compact` would await for long.
-            let has_regrown = || http.count() > 15_000;
-            eventually("it has grown past the old end", || compact.is_finished() || has_regrown());
-            let _no_reads = reading.write();
-            compact.join().unwrap();
+            http.post("/v1/compact", "").ok();
         }
     });
 }

@@ -41,6 +41,8 @@ const PACE_START: Micros = SECOND;
 /// A node that answers nobody has no clients to spare, and turns much sooner.
 const LOG_DIVISOR: [u64; 2] = [4, 20];
 const LOG_SLACK: u64 = 16 << 20;
+/// A log keeps this much however small the file is, if its disk has room.
+const LEAST_LOG: u64 = 64 << 20;
 /// In the time for one byte of log, a node merges the changes of so many, or installs so many of pages.
 const MERGED_PER_BYTE: u64 = 4;
 const INSTALLED_PER_BYTE: u64 = 50;
@@ -168,6 +170,8 @@ pub struct Standpoint {
     pub is_serving: bool,
     /// Whether it is behind because live writes came faster than it could apply them.
     pub is_overrun: bool,
+    /// Whether it may lack more than the writes of the last few seconds.
+    pub lacks_old: bool,
     /// Whether it could merge a donor's changes, and would not need all of its pages.
     pub takes_changes: bool,
     /// How long a snapshot lately took it.
@@ -195,6 +199,11 @@ impl Forecast {
 
     pub fn began(&self) -> Micros {
         self.began
+    }
+
+    /// The origins of which peers have more.
+    pub fn lacked(&self) -> impl Iterator<Item = OriginId> {
+        self.left.iter().filter(|(_, (bytes, _))| *bytes > 0).map(|(origin, _)| *origin)
     }
 
     fn left_bytes(&self) -> u64 {
@@ -267,7 +276,8 @@ impl Forecast {
         // Speeds may mislead, and one snapshot must not lead to the next for ever.
         let is_late = replay > allowed.max(snapshot).max(node.last_took * 3 / 2);
         let kept = self.file_bytes / LOG_DIVISOR[usize::from(!node.is_serving)];
-        let is_long = self.left_bytes() > LOG_SLACK + kept;
+        let least = if node.is_serving && !node.lacks_old { LEAST_LOG } else { 0 };
+        let is_long = self.left_bytes() > LOG_SLACK + kept.max(least);
         let turns = is_late || is_long && snapshot < Micros::MAX;
         self.left.values().max().filter(|_| turns).map(|(_, peer)| *peer)
     }
@@ -284,6 +294,7 @@ mod tests {
         pace: UNPACED,
         is_serving: true,
         is_overrun: false,
+        lacks_old: true,
         takes_changes: true,
         last_took: 0,
     };
@@ -369,6 +380,13 @@ mod tests {
     fn a_log_that_may_be_cut_meanwhile_is_not_replayed_however_quick_that_is() {
         assert!(turns(&forecast(100 * MB, &[70 * MB], 200 * MB), [99 * MB, 0], NODE));
         assert!(!turns(&forecast(100 * MB, &[70 * MB], 400 * MB), [99 * MB, 0], NODE));
+    }
+
+    #[test]
+    fn a_few_large_writes_of_the_last_seconds_are_replayed_however_small_the_file_is() {
+        let connected = Standpoint { lacks_old: false, ..NODE };
+        let turns = |left, node| turns(&forecast(100 * MB, &[left], 9 * MB), [50 * MB, 0], node);
+        assert!(turns(45 * MB, NODE) && !turns(45 * MB, connected) && turns(90 * MB, connected));
     }
 
     #[test]

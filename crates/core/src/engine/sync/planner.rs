@@ -273,10 +273,21 @@ impl Planner {
         self.forecast.take_if(|forecast| forecast.is_over(now, &self.meter, is_digested));
         let (began, ended) = self.last_snapshot;
         let last_took = if now < ended + SNAPSHOT_MEMORY { ended - began } else { 0 };
-        let pace = Speed { bytes: inbox.paced_bytes_per_second(now).unwrap_or(0), time: SECOND };
+        let forecast = self.forecast.as_ref()?;
+        let lacks_old = forecast.lacked().any(|origin| inbox.may_be_backlog(origin));
+        let bytes = inbox.paced_bytes_per_second(now, lacks_old).unwrap_or(0);
+        let pace = Speed { bytes, time: SECOND };
         let (is_serving, is_overrun) = (around.ready, self.is_overrun(now));
-        let node = Standpoint { waiting, pace, is_serving, is_overrun, takes_changes, last_took };
-        let donor = self.forecast.as_ref()?.donor(now, &self.meter, node)?;
+        let node = Standpoint {
+            waiting,
+            pace,
+            is_serving,
+            is_overrun,
+            lacks_old,
+            takes_changes,
+            last_took,
+        };
+        let donor = forecast.donor(now, &self.meter, node)?;
         (may_save_time && self.plan(now, DONOR_GRACE, donor, Vec::new())).then_some(donor)
     }
 
@@ -414,6 +425,7 @@ mod tests {
             pace,
             is_serving,
             is_overrun: false,
+            lacks_old: true,
             takes_changes,
             last_took: 0,
         };

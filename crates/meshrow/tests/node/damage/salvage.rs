@@ -311,8 +311,7 @@ fn a_new_fleet_strands_the_logged_writes_that_a_snapshot_parts_from_its_backup()
     fleet.stop("n2").unwrap();
     write_until_both_logs_are_cut(&fleet, [0, 1]);
     come_back(&fleet);
-    // It takes two if its donor still has an older image, which it made for the other peer.
-    assert!(matches!(node.status()["counters"]["snapshots_installed"].as_u64(), Some(1 | 2)));
+    assert_eq!(node.status()["counters"]["snapshots_installed"], 1);
     node.write("UPDATE items SET value = 'after the snapshot' WHERE id = 0").ok();
     fleet.stop("n2").unwrap();
 

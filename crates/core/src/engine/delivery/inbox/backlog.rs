@@ -86,10 +86,18 @@ impl Inbox {
         self.queues.get(&origin).is_some_and(|queue| queue.is_backlog)
     }
 
-    /// The pace in bytes, if one is kept, or would be once a backlog was begun.
-    pub fn paced_bytes_per_second(&self, now: Micros) -> Option<u64> {
+    /// Whether the next transaction of this origin could be old enough to be backlog.
+    pub fn may_be_backlog(&self, origin: OriginId) -> bool {
+        let held = self.admitted.origins().get(&origin);
+        held.is_none_or(|it| it.time.saturating_add(OLD) < self.admitted.clock())
+    }
+
+    /// The pace in bytes, if one is kept, or would be once a backlog was begun. `lacks_old` says
+    /// that what is still to be pulled [may be one](Self::may_be_backlog).
+    pub fn paced_bytes_per_second(&self, now: Micros, lacks_old: bool) -> Option<u64> {
         let (Pace { rows, bytes, .. }, rate) = (&self.pace, ROWS_PER_SECOND);
-        let may_be_old = || self.pulled_bytes == 0 || self.queues.values().any(|it| it.is_backlog);
+        let may_be_old =
+            || lacks_old && self.pulled_bytes == 0 || self.queues.values().any(|it| it.is_backlog);
         match self.pace.is_kept(now) && *bytes >= FAIR_SAMPLE {
             true => (rate * bytes).checked_div(*rows),
             false => (self.has_live_writes(now) && may_be_old()).then_some(rate * USUAL_ROW_BYTES),

@@ -21,8 +21,11 @@ const CUT_TIME: Duration = Duration::from_secs(60);
 /// The same, if reads are in its way. They may go on overlapping for ever.
 const READS_TIME: Duration = Duration::from_secs(10);
 const CUT_PAUSE: Duration = Duration::from_millis(20);
-/// A longer WAL is left to the checkpoint thread, so that writes need not wait for it.
-const SHORT_WAL: u64 = 16 << 20;
+/// A longer WAL is left to the checkpoint thread, so that writes need not wait for it. With pages
+/// of 4 KiB, that thread begins just below this length.
+const SHORT_WAL: u64 = 24 << 20;
+/// Each snapshot spoils a copy, and the end of a partition may bring a few in a row.
+const TRIES: usize = 8;
 /// SQLite's instructions between looks at the disk.
 const STEPS: i32 = 1000;
 
@@ -30,9 +33,30 @@ impl Run {
     /// Rewrites the file without its unused space, while writes go on. This blocks.
     pub fn compact(&self) -> Result<Compacted, Error> {
         let length = || self.shared.db_path.metadata().map(|file| file.len());
-        let (scratch, before_bytes) = (self.shared.scratch(), length()?);
-        let no_trimming = self.shared.trimming.read();
+        let before_bytes = length()?;
+        for _ in 0..TRIES {
+            if self.install_packed_copy()? {
+                self.await_cut()?;
+                return Ok(Compacted { before_bytes, after_bytes: length()? });
+            }
+        }
+        let why = "the node keeps taking rows from peers' files; try again once it has caught up";
+        Err(Error::Storage(why.into()))
+    }
+
+    /// Gives false if the node took rows from a peer's file meanwhile, since the copy lacks those.
+    fn install_packed_copy(&self) -> Result<bool, Error> {
         let began = Unlogged::so_far(&self.shared);
+        let Err(error) = self.pack_and_install(began) else { return Ok(true) };
+        // The writer counts those rows a moment after they have spoilt the copy.
+        let is_spoilt =
+            self.on_writer(move |it| Ok(Unlogged::so_far(it.shared).rows != began.rows));
+        if matches!(is_spoilt, Ok(true)) { Ok(false) } else { Err(error) }
+    }
+
+    fn pack_and_install(&self, began: Unlogged) -> Result<(), Error> {
+        let scratch = self.shared.scratch();
+        let _no_trimming = self.shared.trimming.read();
         let Moment { pages, fleet_state, position } = Moment::take(self)?;
         let file = StagedFile::create(&scratch)?;
         file.expect_pages_of(pages.page_bytes() as usize);
@@ -56,18 +80,14 @@ impl Run {
             position,
             keys: Default::default(),
         };
-        let alone = self.shared.rearranging.write();
+        let _alone = self.shared.rearranging.write();
         let ready = staged.approach(&self.link(), Durability::Synced, || true)?;
-        self.on_writer(move |writer| take_over(writer, ready, began))??;
-        drop((alone, no_trimming));
-
-        self.await_cut()?;
-        Ok(Compacted { before_bytes, after_bytes: length()? })
+        self.on_writer(move |writer| take_over(writer, ready, began))?
     }
 
     fn await_cut(&self) -> Result<(), Error> {
         let began = Instant::now();
-        while !self.on_writer(cut)? && began.elapsed() < CUT_TIME {
+        while !self.on_writer(move |it| cut(it, began.elapsed()))? && began.elapsed() < CUT_TIME {
             std::thread::sleep(CUT_PAUSE);
         }
         Ok(())
@@ -106,9 +126,15 @@ fn take_over(
 }
 
 /// Takes checkpoints a step further, and says whether the file and its WAL have been cut, or reads prevent it.
-fn cut(writer: &mut Writer) -> Result<bool, Error> {
+fn cut(writer: &mut Writer, waited: Duration) -> Result<bool, Error> {
     let db = &mut writer.replica.db;
     db.tend()?;
-    let is_cut = db.usage()?.wal < SHORT_WAL && db.cut_wal()?;
-    Ok(is_cut || db.wal_held_for().is_some_and(|it| it > READS_TIME))
+    let is_short = db.usage()?.wal < SHORT_WAL;
+    if is_short && db.cut_wal()? || waited > READS_TIME && db.wal_held_for() > Some(READS_TIME) {
+        return Ok(true);
+    }
+    if is_short {
+        db.make_way_for_cut();
+    }
+    Ok(false)
 }

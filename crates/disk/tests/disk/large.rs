@@ -13,19 +13,9 @@ use meshrow_model::Statement;
 use meshrow_store::{Database, Limits};
 use tempfile::tempdir;
 
-use crate::host::{Host, block_on_within, crash_into, member_info, take_image, wait_within};
+use crate::host::{Host, block_on, crash_into, member_info, take_image, wait_until};
 
 const ROWS: i64 = 100_000;
-/// It only ends a test that hangs. One step here takes seconds of CPU, on a thread that gives way to all others.
-pub const PATIENCE: Duration = Duration::from_secs(300);
-
-pub fn block_on<T>(future: impl Future<Output = T>) -> T {
-    block_on_within(PATIENCE, future)
-}
-
-fn wait_until(what: &str, done: impl FnMut() -> bool) {
-    wait_within(PATIENCE, what, done);
-}
 
 /// The next transaction of an origin, which sets `v` in these rows.
 pub fn next(host: &Host, (origin, skip): (OriginId, u64), op: Op, keys: &[i64], v: &str) -> Txn {
@@ -385,16 +375,16 @@ fn commit_peers(host: &Host, txn: Txn) {
 
 #[test]
 fn the_wal_starts_over_between_large_writes_that_always_overlap() {
-    check_wal_beside_a_peer(slowly, 64 << 20);
+    check_wal_beside_a_peer(slowly);
 }
 
-/// A quick machine finishes these on the writer, whose commits may fill what is kept of the WAL.
+/// A quick machine finishes these on the writer.
 #[test]
 fn the_wal_starts_over_between_long_commits_that_always_overlap() {
-    check_wal_beside_a_peer(|sql| vec![sql.into()], 128 << 20);
+    check_wal_beside_a_peer(|sql| vec![sql.into()]);
 }
 
-fn check_wal_beside_a_peer(statements: fn(&str) -> Vec<Statement>, most_bytes: u64) {
+fn check_wal_beside_a_peer(statements: fn(&str) -> Vec<Statement>) {
     let dir = tempdir().unwrap();
     let (host, peer) = filled(dir.path());
     host.change_schema("ALTER TABLE t ADD pad");
@@ -410,7 +400,7 @@ fn check_wal_beside_a_peer(statements: fn(&str) -> Vec<Statement>, most_bytes: u
         longest = wal.metadata().unwrap().len().max(longest);
     });
     assert!(
-        host.disk.stats().prepared > 0 && longest < most_bytes,
+        host.disk.stats().prepared > 0 && longest < 64 << 20,
         "it grew to {} MiB",
         longest >> 20
     );

@@ -1,5 +1,7 @@
 //! A node's own large write, while the fleet lets that node prune.
 
+use std::time::Duration;
+
 use meshrow_core::author::Author;
 use meshrow_core::control::{Control, Decree, Report};
 use meshrow_core::engine::Event;
@@ -11,8 +13,11 @@ use meshrow_disk::Options;
 use meshrow_store::Limits;
 use tempfile::tempdir;
 
-use crate::host::{Host, member_info, wait_until, wait_within};
-use crate::large::{PATIENCE, block_on, slowly};
+use crate::host::{Host, block_on_within, member_info, wait_until, wait_within};
+use crate::large::slowly;
+
+/// It only ends a test that hangs. One step here takes seconds of CPU, on a thread that gives way to all others.
+const PATIENCE: Duration = Duration::from_secs(300);
 
 const ROWS: i64 = 24_000;
 
@@ -28,7 +33,7 @@ fn an_insert_that_lost_stays_lost_if_the_last_report_comes_during_a_large_write(
     let host = Host::found(dir.path(), Options { limits, ..Options::default() });
     let numbers = format!("WITH n(i) AS (SELECT 0 UNION ALL SELECT i + 1 FROM n LIMIT {ROWS})");
     let fill = format!("{numbers} INSERT INTO t SELECT i, format('%150d', i) FROM n");
-    block_on(host.disk.write(vec![fill.as_str().into()], None)).unwrap();
+    block_on_within(PATIENCE, host.disk.write(vec![fill.as_str().into()], None)).unwrap();
     // It keeps the fork at its merge for longer than the second that the writer waits before it prunes.
     let slow = format!("length({}v{})", "hex(".repeat(8), ")".repeat(8));
     host.change_schema(&format!("CREATE INDEX slow ON t ({slow})"));
@@ -61,12 +66,19 @@ fn an_insert_that_lost_stays_lost_if_the_last_report_comes_during_a_large_write(
 
     let (disk, forks) = (host.disk.clone(), host.disk.stats().prepared);
     std::thread::scope(|scope| {
-        scope.spawn(|| block_on(disk.write(slowly("UPDATE t SET v = v || '+'"), None)).unwrap());
+        scope.spawn(|| {
+            block_on_within(PATIENCE, disk.write(slowly("UPDATE t SET v = v || '+'"), None))
+                .unwrap()
+        });
         host.expect(|event| matches!(event, Event::Preview(_)).then_some(()));
         [insert, report].into_iter().for_each(|txn| deliver(&host, txn));
         assert!(may_prune());
         // This makes it do the peer's row again too.
-        block_on(disk.write(vec!["UPDATE t SET v = 'passer' WHERE k = 0".into()], None)).unwrap();
+        block_on_within(
+            PATIENCE,
+            disk.write(vec!["UPDATE t SET v = 'passer' WHERE k = 0".into()], None),
+        )
+        .unwrap();
     });
     assert_eq!(host.number("SELECT count(*) FROM t WHERE k = -1"), 0, "the deleted row is back");
     assert_eq!((host.rows(), host.disk.stats().prepared), (ROWS, forks + 1));

@@ -10,6 +10,7 @@ mod catch_up;
 mod churn;
 mod clocks;
 mod columns;
+mod compacting;
 mod confined;
 mod crowds;
 mod damage;

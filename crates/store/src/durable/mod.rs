@@ -98,6 +98,8 @@ const MAX_TAIL_FRAMES: u32 = 1200;
 const SLACK_FRAMES: u32 = 50_000;
 /// ...but not before this many passes after a large commit, since the first takes seconds.
 const PASSES_AFTER_LARGE: u32 = 6;
+/// For this long after a large commit the log is kept short, since another may come on top of it.
+const NEXT_LARGE_WITHIN: Duration = Duration::from_secs(10);
 /// The log's file is cut back to this length, a step at a time. A step takes a few milliseconds.
 const KEPT_WAL_BYTES: u64 = 128 << 20;
 const CUT_STEP_BYTES: u64 = 16 << 20;
@@ -148,6 +150,7 @@ pub(crate) struct Checkpointer {
     start_over_at: Instant,
     passes: u32,
     least_passes: u32,
+    expects_large_until: Instant,
     /// The frames that the last ordinary commit added.
     last_commit: Range<u32>,
     last_copied: Option<u32>,
@@ -211,6 +214,7 @@ impl Checkpointer {
             start_over_at: Instant::now(),
             passes: 0,
             least_passes: 0,
+            expects_large_until: Instant::now(),
             last_commit: 0..0,
             last_copied: None,
             running: false,
@@ -354,6 +358,7 @@ impl Checkpointer {
             (self.passes, self.least_passes) = (0, PASSES_AFTER_LARGE);
         }
         (self.last_copied, self.last_commit) = (None, frames..frames);
+        self.expects_large_until = Instant::now() + NEXT_LARGE_WITHIN;
         self.reserve_growth();
         self.frames.store(frames, Ordering::Relaxed);
     }
@@ -392,7 +397,8 @@ impl Checkpointer {
             self.gaps.give_up();
             return Ok(());
         }
-        if self.gaps.is_waiting(self.wal_bytes()) {
+        let is_left_to_cut = self.gaps.is_for_cut() && frames < START_FRAMES;
+        if self.gaps.is_waiting(self.wal_bytes()) || is_left_to_cut {
             self.start_at = self.start_at.max(frames);
             return Ok(());
         }
@@ -413,10 +419,9 @@ impl Checkpointer {
                 return Ok(());
             }
             let blocked = self.last_copied.replace(copied) == Some(copied);
-            // No pass comes closer than one commit, and large work waits for the log to start over.
-            let is_urgent = self.least_passes > 0 || self.held_since.is_some();
+            // No pass comes closer than one commit, with the empty one before it.
             if blocked
-                || is_urgent && copied >= self.last_commit.start
+                || self.is_urgent() && copied + tail >= self.last_commit.start
                 || frames.saturating_sub(copied) <= tail
                 || frames > self.start_at + SLACK_FRAMES && self.passes >= self.least_passes
             {
@@ -439,11 +444,17 @@ impl Checkpointer {
         Ok(())
     }
 
+    /// Whether large work or a read makes it worth holding the writer up, so that the log starts over.
+    fn is_urgent(&self) -> bool {
+        self.least_passes > 0
+            || self.held_since.is_some()
+            || Instant::now() < self.expects_large_until
+    }
+
     fn is_due_to_start_over(&self) -> bool {
         let is_long = self.wal_bytes() >= START_OVER_BYTES.min(self.gaps.drain.limit() / 2);
         is_long
-            || self.least_passes > 0
-            || self.held_since.is_some()
+            || self.is_urgent()
             // Long reads may need several tries, and the log grows meanwhile.
             || self.gaps.drain.has_leases()
             || Instant::now() >= self.start_over_at

@@ -2,6 +2,7 @@
 
 use std::fs;
 use std::path::Path;
+use std::time::Duration;
 
 use meshrow_store::{Database, Limits};
 use rusqlite::{Connection, OpenFlags};
@@ -50,6 +51,35 @@ fn tries_beside_overlapping_reads_add_nothing_to_the_wal_and_succeed_once_writes
     let _third = begin_read(&node);
     drop(second);
     assert!(node.db.cut_wal().unwrap());
+}
+
+/// Has more pages than the writer usually copies itself. Gives the WAL's length.
+fn commit_many_pages(node: &mut Node, time: u64, takes: Duration) -> u64 {
+    let (sql, stamp) =
+        (statements(&["REPLACE INTO t VALUES (1, randomblob(3000000))"]), node.stamp(time));
+    node.batch(|db| {
+        std::thread::sleep(takes);
+        db.run_local(&sql, stamp, &Limits::default()).unwrap();
+    });
+    // As the writer does between batches.
+    node.db.tend().unwrap();
+    node.db.usage().unwrap().wal
+}
+
+#[test]
+fn a_wal_that_a_read_has_held_starts_over_between_long_commits() {
+    let [mut node] = fleet(T);
+    let (reader, mut times) = (begin_read(&node), 1..);
+    while node.db.wal_held_for().is_none() {
+        commit_many_pages(&mut node, times.next().unwrap(), Duration::ZERO);
+        node.db.cut_wal().unwrap();
+    }
+    drop(reader);
+    // Nothing shows the end of a pass but the next commit, so each takes longer than the last.
+    let lengths = (0..20).zip(times).map(|(round, time)| {
+        commit_many_pages(&mut node, time, Duration::from_millis(10 * round * round))
+    });
+    assert!(!lengths.is_sorted(), "it never started over");
 }
 
 #[test]

@@ -10,4 +10,6 @@
 
 **Cost.** After a cut of under 5 s, a side now begins by pulling, where it took a snapshot at once. We have not timed that.
 
-**Tests.** Each test that calls `write_until_both_logs_are_cut` fails if the peer takes a snapshot. Also `a_few_large_writes_of_the_last_seconds_are_replayed_however_small_the_file_is`.
+**What remains.** With all 99 MB in one burst, one run in five on two cores still took a snapshot. We did not trace it. By reading, a peer does so if it lacks over 80 MiB, which is more than a log keeps. It may also do so if the writer had been silent for 5 s, since that looks like a cut.
+
+**Tests.** `a_connected_peer_takes_no_snapshot_for_large_writes_that_fit_into_a_log` and `a_few_large_writes_of_the_last_seconds_are_replayed_however_small_the_file_is`. `write_until_both_logs_are_cut` adds no writes any more, but waits for the peer after each.

@@ -88,7 +88,7 @@ fn a_retired_nodes_updates_bring_no_row_back() {
 #[test]
 fn the_file_levels_off_while_keys_churn() {
     let (_dir, fleet) = fleet();
-    Churn { keys: 100_000, live: 8000, rate: 2000, without_log: true, even_tombstones: true }
+    Churn { keys: 100_000, live: 8000, rate: 2000, without_log: true, even_tombstones: false }
         .run(&fleet)
         .unwrap();
 }

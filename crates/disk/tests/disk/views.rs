@@ -196,7 +196,7 @@ fn writes_pass_a_slow_one_unless_no_order_fits_and_each_runs_once_and_whole() {
     let run = |disk: &Disk, script| block_on(disk.run_script(script, Duration::MAX, Vec::new()));
     let long = racing(&host.disk, &[long], run, meanwhile).unwrap().token;
     let later = Vec::from_iter(waiting.into_iter().map(|write| block_on(write).unwrap().token));
-    assert!(later.iter().all(|it| long < *it));
+    assert!([long, later[0], later[1]].is_sorted() && long < later[2]);
     assert_eq!(host.number("SELECT sum(v) FROM t"), 403_002);
 }
 

@@ -37,9 +37,16 @@ fn be_greedy(node: &Confined, kind: usize, round: usize, until: Instant, subscri
             subscribed.fetch_or(status == 200, Relaxed);
             assert!(matches!(status, 200 | 429), "{status}");
         }),
-        3 => is_refused(
-            node.query("", &format!("{endless} SELECT hex(zeroblob(500)) || x FROM n ORDER BY 1")),
-        ),
+        3 => {
+            let reply = node
+                .query("", &format!("{endless} SELECT hex(zeroblob(500)) || x FROM n ORDER BY 1"));
+            // It runs until it meets a limit, and the other clients' writes may fill the WAL first.
+            if reply.status == 408 {
+                reply.refused(408, "timeout", "held back too many");
+            } else {
+                is_refused(reply);
+            }
+        }
         4 => {
             let _idle: Vec<_> = (0..1050).map(|_| socket(&node.url)).collect();
             thread::sleep(Duration::from_secs(2));

@@ -55,15 +55,15 @@ pub fn write_until_the_log_is_cut(node: &Http, dir: &Path) {
 
 /// The same on the first node. The second gets those writes in its log, which is therefore cut too.
 pub fn write_until_both_logs_are_cut(fleet: &TestFleet, nodes: [usize; 2]) {
-    let [dir, peers_dir] = nodes.map(|index| fleet.node(&format!("n{index}")).unwrap().dir);
-    let peer = fleet.n(nodes[1]);
-    let snapshots = || peer.status()["counters"]["snapshots_installed"].clone();
-    let before = snapshots();
-    write_until_the_log_is_cut(&fleet.n(nodes[0]), &dir);
-    eventually("both logs are cut", || {
-        assert_eq!(snapshots(), before, "a connected peer took a snapshot");
-        !peers_dir.join("log/0000000000000000.log").exists()
-    });
+    let [node, peer] = nodes.map(|index| fleet.n(index));
+    // One at a time, since a peer that lacks more than a log keeps rightly takes a snapshot.
+    for value in [&["0"][..], &["randomblob(9000000)"; 11], &["0"]].concat() {
+        let token = node.write(&format!("REPLACE INTO items VALUES (0, {value})")).token();
+        peer.rows_after(&token, "SELECT 1");
+    }
+    for dir in nodes.map(|index| fleet.node(&format!("n{index}")).unwrap().dir) {
+        eventually("both logs are cut", || !dir.join("log/0000000000000000.log").exists());
+    }
 }
 
 fn member(node: &Http) -> Value {

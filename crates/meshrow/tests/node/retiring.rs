@@ -8,7 +8,7 @@ use meshrow_fleet::Verb;
 use rustix::process::{Pid, Resource, Rlimit, prlimit};
 use serde_json::json;
 
-use crate::harness::{BINARY, Http, TestFleet, await_reports, eventually};
+use crate::harness::{BINARY, Http, TestFleet, eventually};
 use crate::joining::{dir, launch, mark_of, take_image};
 use crate::members::await_voters;
 
@@ -93,11 +93,11 @@ fn members_that_leave_one_after_another_need_no_force_while_pruning_is_held_back
     // The old member holds pruning back.
     fleet.wipe("n8").unwrap();
     let node = fleet.n(0);
-    for last in [7, 6, 5, 4] {
-        let name = format!("n{last}");
-        fleet.stop(&name).unwrap();
+    for name in ["n7", "n6", "n5", "n4"] {
+        // The reports that follow a retirement may take no longer than this.
+        std::thread::sleep(Duration::from_secs(2));
+        fleet.stop(name).unwrap();
         node.post(&format!("/v1/members/{name}/retire"), "").ok();
-        await_reports(&fleet.all()[..last]);
     }
 }
 

@@ -305,7 +305,7 @@ fn a_log_on_its_own_disk_is_set_aside_there_and_removed_after_the_rebuild() {
 
 #[test]
 fn a_new_fleet_strands_the_logged_writes_that_a_snapshot_parts_from_its_backup() {
-    let fleet = TestFleet::up(3, 1);
+    let fleet = TestFleet::up(3, 1).without_images();
     let (node, dir, backup) = (fleet.n(2), dir_of(&fleet, "n2"), fleet.dir().join("saved.db"));
     back_up(&node, &backup);
     fleet.stop("n2").unwrap();

@@ -13,5 +13,5 @@ for tokens. Using them to compare lines of decrees would show forks where there 
 
 **What is left.** If the earlier release applied over 256 decrees after the last schema change, tokens wait there until the next one. It stops pulling once it learns of the format.
 
-**Tests.** `ledger::tests::landmarks::a_node_whose_landmarks_an_earlier_release_left_out_shares_tokens_and_sees_no_fork`, and in `tests/upgrade.rs`,
+**Tests.** `ledger::tests::landmarks::a_node_whose_landmarks_an_earlier_release_left_out_shares_tokens_and_sees_no_fork`, and in `tests/upgrade_midway/`,
 `a_node_that_goes_back_to_the_previous_release_stays_its_member_and_takes_tokens_afterwards`.

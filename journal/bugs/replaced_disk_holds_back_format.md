@@ -9,4 +9,4 @@ has to retire it. Meanwhile `member retire --force` answered with success for a 
 
 **Cost.** A replaced disk that returns with an older program must be upgraded before its unsent writes spread. Its log says so, and pruning still waits for it.
 
-**Tests.** `a_replaced_disk_keeps_no_fleet_from_a_newer_format` among the ledger's, and `an_order_to_give_way_is_refused_until_the_fleet_is_upgraded` in the upgrade suite.
+**Tests.** `a_replaced_disk_keeps_no_fleet_from_a_newer_format` among the ledger's. The upgrade suite's `an_order_to_give_way…` start from 0.4.0, which has the order.

@@ -10,4 +10,4 @@ the same rows in another order there. The order of each table's indexes is the s
 **Fix.** The node cannot work out its old order, so from format 4 on every node keeps tables first, then indexes, then views. Sorting once at that decree is not enough, since a node that
 merges a peer's changes skips it. So it is done in each commit that saves the ledger after the schema has changed, which covers decrees, snapshots and replays. Only row ids change.
 
-**Test.** `a_file_that_the_previous_release_compacted_lists_its_schema_as_its_peers_do`, in `tests/upgrade.rs`.
+**Test.** `a_file_that_the_previous_release_compacted_lists_its_schema_as_its_peers_do`, in `tests/upgrade_midway/`. It now starts from 0.4.0, whose `compact` keeps the order.

@@ -6,6 +6,7 @@
 #[allow(dead_code)]
 #[path = "node/harness.rs"]
 mod harness;
+mod upgrade_midway;
 
 use std::collections::BTreeMap;
 use std::path::Path;
@@ -235,9 +236,10 @@ fn upgrade_under_load(released: &Path, check: impl Fn(&[Http], usize)) {
     nodes[0].migrate("ALTER TABLE items ADD COLUMN note").ok();
 }
 
+/// Unlike the fourth release, this one cannot be made to apply a decree of the new format every time.
 #[test]
 #[ignore = "needs the third release's program"]
-fn a_node_that_goes_back_to_the_previous_release_stays_its_member_and_takes_tokens_afterwards() {
+fn a_node_that_goes_back_to_the_third_release_stays_its_member_and_takes_tokens_afterwards() {
     let previous = third_release();
     let dir = tempfile::tempdir().unwrap();
     let program = dir.path().join("meshrow");

@@ -67,6 +67,8 @@ pub struct Settings {
     pub staging_failures: Option<u64>,
     /// Whether transactions in fragments are sent ahead as previews.
     pub previews: bool,
+    /// Whether writers take one small transaction in 16 for a large one, which cannot pass another.
+    pub inflates_small_writes: bool,
     /// Whether nodes know their regions. The delays apply either way.
     pub named_regions: bool,
     /// How many of the first hosts are seeds.
@@ -102,6 +104,7 @@ impl Default for Settings {
             log_travels_with_snapshot: true,
             staging_failures: None,
             previews: false,
+            inflates_small_writes: true,
             named_regions: true,
             seeds: usize::MAX,
             replaced_grace: REPLACED_GRACE,

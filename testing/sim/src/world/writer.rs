@@ -153,7 +153,11 @@ impl Storage for Model<'_> {
     /// Many count as large, so that much passes them.
     fn is_large(&self, txn: &Txn) -> bool {
         let is_heavy = match txn.control() {
-            None => txn.encoded_len() > FRAGMENT_BYTES || txn.id().version.is_multiple_of(16),
+            None => {
+                txn.encoded_len() > FRAGMENT_BYTES
+                    || self.world.settings.inflates_small_writes
+                        && txn.id().version.is_multiple_of(16)
+            }
             Some(Control::Decree { number, decree }) => {
                 decree.schema_change().is_some() && (number + self.host as u64).is_multiple_of(3)
             }

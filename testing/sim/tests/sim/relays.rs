@@ -64,12 +64,15 @@ fn a_transaction_too_large_to_push_is_passed_on_before_it_is_whole() {
     });
 }
 
-/// When each of two nodes shows a large write, the second behind a thin link.
+/// When each of two nodes shows a large write, the second behind a thin link, while a third goes on writing.
 fn shown_at(world: &mut World, late_dies: bool) -> Outcome<[Micros; 2]> {
-    let ([origin, late, early], mut shown) = ([0, 1, 2], [0; 2]);
+    let ([origin, late, early, light], mut shown) = ([0, 1, 2, 4], [0; 2]);
     world.network.narrow(late, 8 * MB as u64);
+    world.commit(light, Upsert(2, 1))?;
     let (large, began) = (write(world, origin, 1, 5 * MB, MILLI)?, world.now());
     while world.now() < began + 3 * SECOND {
+        world.history.tokens.forget_issued();
+        world.write(light, vec![Upsert(2, 1)], Mode::Local);
         world.run(20 * MILLI)?;
         if late_dies && world.answers(late) && world.now() > began + 300 * MILLI {
             world.crash(late);
@@ -84,10 +87,22 @@ fn shown_at(world: &mut World, late_dies: bool) -> Outcome<[Micros; 2]> {
 #[test]
 fn nodes_show_a_large_transaction_together_but_wait_little_for_one_that_dies() {
     play((6, 2), 100 * MB as u64, |world| {
+        world.settings.inflates_small_writes = false;
         let [early, late] = shown_at(world, false)?;
         assert!(late > 500 * MILLI && early.abs_diff(late) < 150 * MILLI, "{early} and {late} µs");
         let [early, _] = shown_at(world, true)?;
         assert!((1..2 * SECOND).contains(&early), "{early} µs");
+        Ok(())
+    });
+}
+
+/// Some of the third node's writes count as large here, so they cannot pass the one that is kept back.
+#[test]
+fn a_node_keeps_no_large_transaction_back_while_another_origins_rows_wait_for_it() {
+    play((6, 2), 100 * MB as u64, |world| {
+        world.network.narrow(3, 2 * MB as u64);
+        let [early, _] = shown_at(world, false)?;
+        assert!((1..SECOND).contains(&early), "{early} µs");
         Ok(())
     });
 }

@@ -5,12 +5,13 @@
 //! member again. Otherwise it joins as a copy of its old directory would, and the writes that it
 //! could not apply are stranded.
 
+use std::collections::HashMap;
 use std::os::unix::fs::symlink;
 use std::path::{Path, PathBuf};
 use std::{fs, io};
 
 use meshrow_core::fleet_state::{FleetState, Verdict};
-use meshrow_core::ids::{MemberId, Micros};
+use meshrow_core::ids::{MemberId, Micros, TxnId};
 use meshrow_core::txn::Txn;
 use meshrow_log::{Log, Options};
 use meshrow_schema::Catalog;
@@ -268,7 +269,10 @@ fn salvage_folder(dir: &Directory, folder: &Path, fleet: &FleetState) -> Result<
     // The log goes first, because it has whole transactions.
     let is_log_whole =
         stranded::keep_from_log(dir, &folder.join(LOG), newer.unwrap_or(&live), fleet);
-    let is_file_whole = old.and_then(|old| old.map_or(Ok(true), |old| old.strand(dir, fleet)));
+    let is_file_whole = old.and_then(|old| match old {
+        Some(old) => old.strand(dir, fleet),
+        None => log_follows_on(&folder.join(LOG), identity.as_ref(), fleet),
+    });
     let lacks_nothing = identity.is_some_and(|it| it.is_covered_by(fleet));
     if matches!(is_file_whole, Err(Error::Damaged(_)))
         && !(lacks_nothing && matches!(is_log_whole, Ok(true)))
@@ -279,6 +283,29 @@ fn salvage_folder(dir: &Directory, folder: &Path, fleet: &FleetState) -> Result<
         (Err(error @ Error::Storage(_)), _) | (_, Err(error @ Error::Storage(_))) => Err(error),
         (log, file) => Ok(log? && file?),
     }
+}
+
+/// Whether a log goes on from where `fleet` ends. If not, only its tables had the writes in between.
+fn log_follows_on(
+    path: &Path,
+    identity: Option<&Identity>,
+    fleet: &FleetState,
+) -> Result<bool, Error> {
+    let Some((log, _)) = Log::open(path, Options::default())? else { return Ok(true) };
+    let mut reached = HashMap::new();
+    for (is_given_up, record) in log.reader().intact_with_standing() {
+        let Some(id) = record.ok().filter(|_| !is_given_up).map(|it| it.id) else { continue };
+        let last = reached.entry(id.origin).or_insert_with(|| fleet.version(id.origin));
+        if id.version > *last + 1 {
+            return Ok(false);
+        }
+        *last = id.version.max(*last);
+    }
+    let lacks_next = |(origin, _)| {
+        let next = TxnId { origin, version: fleet.version(origin) + 1 };
+        !reached.contains_key(&origin) && identity.is_some_and(|it| it.held(next))
+    };
+    Ok(!fleet.write_times().any(lacks_next))
 }
 
 /// Strands what can still be read of a damaged file.
@@ -363,6 +390,7 @@ impl OldTables {
     fn strand(self, dir: &Directory, fleet: &FleetState) -> Result<bool, Error> {
         stranded::keep_from_file(dir, &self.conn, &self.basis, fleet)?;
         stranded::note_origins(dir, &self.fleet_state, fleet)?;
+        stranded::Stranded::note_seen(dir, (None, Some(&self.fleet_state)), fleet)?;
         has_pruned_only_what_is_in(fleet, (&self.conn, &self.fleet_state))
     }
 }

@@ -7,7 +7,6 @@
 use meshrow_core::fleet_state::FleetState;
 use meshrow_core::ids::FleetId;
 use meshrow_core::rows::{Effect, Op};
-use meshrow_history::Held;
 use meshrow_schema::{Catalog, Column, Fit, Table};
 use meshrow_store::key_bytes_under;
 use serde::{Deserialize, Serialize};
@@ -41,9 +40,6 @@ pub struct Basis {
     /// The effects only fitted this schema. They may have been written under other constraints.
     #[serde(default)]
     pub is_inferred: bool,
-    /// What their node held when they were stranded, if that is known. They saw no other write.
-    #[serde(default)]
-    pub held: Option<Held>,
 }
 
 impl Basis {
@@ -51,7 +47,7 @@ impl Basis {
     pub fn new(catalog: Catalog, fleet_state: &FleetState) -> Self {
         let decree = Some((fleet_state.decree_number(), fleet_state.latest_digest()));
         let (fleet, lineage) = (fleet_state.fleet(), Some(fleet_state.lineage()));
-        Self { fleet, decree, lineage, catalog, is_unproven: false, is_inferred: false, held: None }
+        Self { fleet, decree, lineage, catalog, is_unproven: false, is_inferred: false }
     }
 }
 

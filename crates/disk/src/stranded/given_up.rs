@@ -40,10 +40,11 @@ pub fn by_fleet_state(dir: &Directory, log: &Log, fleet_state: &FleetState) -> R
 }
 
 /// For a directory that has lost its tables. What it gave up came before its member's first start,
-/// and neither its identity nor a seal covers that.
+/// and neither its identity nor a seal covers that. If no `stranded.db` shows that it has given up
+/// anything, only what one of those shows to be left out counts.
 pub fn by_identity(dir: &Directory, options: &Options) -> Result<(), Error> {
     let has_stranded = dir.path().join(FILE).exists();
-    let Some(identity) = Identity::load(dir)?.filter(|_| has_stranded) else { return Ok(()) };
+    let Some(identity) = Identity::load(dir)? else { return Ok(()) };
     let log = match Log::open(&dir.log_path(), options.clone()) {
         Ok(Some((log, _))) if identity.is_of_log(log.id()) => log,
         Ok(_) | Err(meshrow_log::Error::Damaged(_)) => return Ok(()),
@@ -73,9 +74,11 @@ pub fn by_identity(dir: &Directory, options: &Options) -> Result<(), Error> {
     for (end, txn) in logged(&log).take_while(|it| it.0 < judged) {
         let (stamp, sealed_to) = (txn.stamp(), closed.get(&txn.id().origin));
         if !identity.held(txn.id()) && sealed_to.is_none_or(|time| *time < stamp.time) {
-            floor = end;
             // Any other may be the fleet's after all, and is stranded if the fleet lacks it.
             let is_sure = sealed_to.is_some() || identity.is_open(stamp.origin);
+            if is_sure || has_stranded {
+                floor = end;
+            }
             sure.extend((is_sure && txn.control().is_none()).then_some(stamp));
         }
     }

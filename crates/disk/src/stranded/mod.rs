@@ -25,7 +25,6 @@ use meshrow_core::fleet_state::FleetState;
 use meshrow_core::ids::{HlcTimestamp, Micros, OriginId};
 use meshrow_core::rows::{self, Effect, EffectReader};
 use meshrow_core::txn::Txn;
-use meshrow_history::Held;
 use meshrow_log::{Cut, Log, Reader, Record};
 use meshrow_model::StrandedTransaction;
 use meshrow_schema::Catalog;
@@ -207,7 +206,7 @@ pub fn keep_from_replica(
     fleet: &FleetState,
 ) -> Result<(), Error> {
     let catalog = Catalog::load(file).map_err(meshrow_store::Error::from)?;
-    let basis = Basis { held: Some(Held::of(own)), ..Basis::new(catalog, own) };
+    let basis = Basis::new(catalog, own);
     // The log may still have transactions that were stranded, and dealt with, the time before.
     let is_stranded = |txn: &Txn| own.contains(txn.id()) && !fleet.has_record_of(txn.stamp());
     keep_logged(dir, &basis, log.intact(), is_stranded)?;
@@ -288,6 +287,7 @@ pub fn keep_from_log(
     let records = log.reader().intact().chain(cut_off.map(Ok));
     let is_stranded = |txn: &Txn| !fleet.has_record_of(txn.stamp());
     let is_read = keep_logged(dir, basis, records, is_stranded)?;
+    Stranded::note_seen(dir, (Some(log.reader()), None), fleet)?;
     Ok(is_read && findings.damage.is_empty() && cuts.is_empty())
 }
 

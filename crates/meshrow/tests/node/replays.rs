@@ -216,6 +216,9 @@ fn a_write_that_two_nodes_list_is_replayed_once() {
         }
         assert_eq!(node.post("/v1/stranded/replay", "").ok()["transactions"], 1);
         node.write("UPDATE items SET value = 'edited'").ok();
+        if is_whole {
+            fs::remove_file(fleet.node("n2").unwrap().dir.join("stranded.db")).unwrap();
+        }
         fleet.converge();
         author.post("/v1/stranded/replay?force=true", "").ok();
         author.write_keyed("key", "", STRANDED).ok();
@@ -278,4 +281,50 @@ fn a_replay_beside_the_third_release_names_the_members_to_upgrade() {
     node.await_health();
     node.post("/v1/stranded/replay", "").refused(409, "conflict", "First upgrade n0");
     assert_eq!(node.status()["stranded"], 1);
+}
+
+#[test]
+fn a_write_that_an_earlier_release_discarded_stays_so_through_a_repair_without_the_list() {
+    let fleet = with_a_stranded_delete_on_an_absent_member();
+    let (node, dir) = (fleet.n(2), fleet.node("n2").unwrap().dir);
+    fleet.stop("n2").unwrap();
+    let files = dir.join("log").read_dir().unwrap().flatten();
+    let notes = files.filter(|it| it.file_name().to_string_lossy().starts_with("given-up-"));
+    notes
+        .map(|it| it.path())
+        .chain([dir.join("stranded.db")])
+        .try_for_each(fs::remove_file)
+        .unwrap();
+    fs::write(dir.join("data.db"), [7; 9000]).unwrap();
+    fleet.start("n2").unwrap();
+    node.await_health();
+    assert_eq!(node.count(), 1, "the discarded write is back");
+}
+
+#[test]
+fn a_rebuild_tells_of_unsent_writes_that_neither_the_tables_nor_the_log_still_have() {
+    let fleet = with_n2_cut_off();
+    let (node, dir) = (fleet.n(2), fleet.node("n2").unwrap().dir);
+    let [early, late] = [11, 12].map(|id| format!("INSERT INTO items VALUES ({id}, 0)"));
+    node.write_keyed("early", "", &early).ok();
+    eventually("the log has a second file", || {
+        node.write("UPDATE items SET value = randomblob(9000000) WHERE id = 1").ok();
+        let files = dir.join("log").read_dir().unwrap().flatten();
+        files.filter(|it| it.path().extension().is_some_and(|it| it == "log")).count() > 1
+    });
+    node.write_keyed("late", "", &late).ok();
+    fleet.stop("n2").unwrap();
+    for name in ["data.db", "data.db-wal", "data.db-shm", "log/0000000000000000.log"] {
+        _ = fs::remove_file(dir.join(name));
+    }
+    fleet.heal().and_then(|_| fleet.start("n2")).unwrap();
+    node.await_health();
+    eventually("it has salvaged", || node.status()["stranded"].as_u64() > Some(0));
+    assert_eq!(node.post("/v1/stranded/replay?force=true", "").ok()["skipped"], 0);
+    assert_eq!(node.rows("SELECT id FROM items WHERE id > 10"), json!([[12]]));
+    node.write_keyed("late", "", &late).ok();
+    let retry = node.write_keyed("early", "", &early);
+    let is_told = retry.status != 200 || node.count() == 12;
+    let warns = node.status()["warnings"].to_string().contains("set-aside/ may hold");
+    assert!(is_told && warns, "the loss is silent: {warns}, {}", retry.body);
 }

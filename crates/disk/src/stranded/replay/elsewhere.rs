@@ -1,7 +1,8 @@
 //! Several nodes may list one stranded transaction. Once one has replayed it, no other may replay it
 //! again, or say that it was discarded.
 //!
-//! Each node tells those that ask what it has replayed.
+//! Each node tells those that ask what it has replayed. The fleet's list of recent idempotency keys
+//! shows it too, even if that node has left or runs 0.4.0.
 
 use std::collections::HashSet;
 
@@ -9,6 +10,8 @@ use meshrow_core::ids::HlcTimestamp;
 use meshrow_model::ApiError;
 
 use crate::Error;
+use crate::client::replies::Key;
+use crate::client::replies::used::UsedKeys;
 use crate::stranded::{Fate, Stranded, columns, open, path, plain};
 use crate::threads::shared::Shared;
 
@@ -56,10 +59,11 @@ impl Stranded<'_> {
     /// Takes off the list what other nodes have replayed. They have `told` of these, and this node
     /// holds those replays.
     pub fn follow_replays(&self, told: &[HlcTimestamp]) -> Result<(), ApiError> {
-        let told = HashSet::<_>::from_iter(told);
+        let keys = self.shared.on_writer(|writer| UsedKeys::of(writer.replica.db.connection()))?;
+        let (tags, told) = (keys.tags(), HashSet::<_>::from_iter(told));
         let (own, mut replayed) = (HashSet::<_>::from_iter(self.already_replayed()?), Vec::new());
         for stamp in self.stamps()?.into_iter().filter(|it| !own.contains(it)) {
-            if told.contains(&stamp) {
+            if told.contains(&stamp) || tags.contains(&Key::of_replay(stamp)?.tag()) {
                 replayed.push(stamp);
             }
         }

@@ -81,6 +81,9 @@ impl Recorder {
         }
         if inherited_bytes == 0 {
             settle(&folder, &main, Some(&wal))?;
+        } else {
+            // The patches build on the file, and whoever copied that here may not have synced it.
+            main.sync()?;
         }
         folder.create(&beside(path, "-wal"))?;
         let mut recorder = Self {

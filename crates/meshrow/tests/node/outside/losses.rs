@@ -168,3 +168,24 @@ fn unsent_writes_that_outgrew_the_log_are_stranded_though_other_rows_versions_ar
     let site = outgrow_the_log_and_damage("_meshrow_recent");
     site.assert_outcome("set-aside/ may hold writes", &["the last", "the first"]);
 }
+
+#[test]
+#[ignore = "needs root, to mount a disk"]
+fn a_fresh_copy_of_a_killed_nodes_file_is_whole_after_a_start_and_a_power_cut() {
+    let (temp, fleet) = (tempdir().unwrap(), TestFleet::up(3, 1));
+    fleet.n(2).write("INSERT INTO items VALUES (1, randomblob(3000000))").ok();
+    fleet.stop("n2").and_then(|_| fleet.start("n2")).unwrap();
+    fleet.kill("n0,n1,n2").unwrap();
+    let volume = Volume::new(temp.path());
+    let copy = &volume.path.join("node");
+    crate::joining::run("cp", "-aT", &dir(&fleet, "n2"), copy);
+    let copied = fs::read(copy.join("identity")).unwrap();
+    let node = crate::process::Process::start(copy, &[&crate::joining::secret(&fleet)]);
+    eventually("it has opened the copy", || fs::read(copy.join("identity")).unwrap() != copied);
+    volume.cut_power();
+    drop(node);
+    volume.remount();
+    let db = meshrow_store::Database::open(&copy.join("data.db")).unwrap();
+    let length = "SELECT length(hex(value)) FROM items";
+    assert_eq!(db.connection().query_row(length, [], |row| row.get(0)), Ok(6_000_000));
+}

@@ -162,6 +162,12 @@ impl Staged {
                     let (end, record) = record?;
                     let txn =
                         Txn::decode(record.payload).map_err(|e| Error::Storage(e.to_string()))?;
+                    if replies::inherits(&record.note) {
+                        // This file gets the latest keys only at its end.
+                        return Err(Error::Storage(
+                            "the node has joined the fleet meanwhile".into(),
+                        ));
+                    }
                     install::follow(&mut tables, &self.donor, &txn)?;
                     replies::save(tables.db, &record.note)?;
                     self.position = end;

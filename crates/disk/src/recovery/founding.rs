@@ -110,5 +110,6 @@ fn first_txn(member: MemberId, member_info: MemberInfo, wall: Micros) -> Result<
 /// Versions, tombstones and saved replies all name origins that the new fleet does not have.
 fn forget_history(db: &mut Database) -> Result<(), Error> {
     replies::forget_all(db.connection())?;
+    db.connection().execute_batch("DELETE FROM _meshrow_keys; DELETE FROM _meshrow_older_keys")?;
     Ok(db.forget_versions()?)
 }

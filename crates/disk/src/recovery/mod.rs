@@ -227,7 +227,7 @@ impl Replayed for Replica {
             Err(meshrow_store::Error::Unappliable(why)) => return Err(Self::broken(&why)),
             other => other?,
         };
-        self.keys.note(&self.fleet_state, txn);
+        self.list_key(txn, note)?;
         replies::save(&mut self.db, note)
     }
 
@@ -312,6 +312,39 @@ mod tests {
         let count = "SELECT count(*) FROM _meshrow_meta WHERE key GLOB 'tail/*'";
         let entries: i64 = replica.db.connection().query_row(count, [], |it| it.get(0)).unwrap();
         assert!(entries < 15, "{entries}");
+    }
+
+    #[test]
+    fn a_replayed_first_start_inherits_a_key_that_is_replayed_with_it() {
+        let temp = tempfile::tempdir().unwrap();
+        let (dir, options) = (Directory::lock(&temp).unwrap(), Options::default());
+        let address = ([127, 0, 0, 1], 1).into();
+        let member_info =
+            MemberInfo { name: "a".into(), region: "".into(), address, http: "".into() };
+        dir.found(member_info.clone(), 5).unwrap();
+        let Recovered { mut replica, .. } = recover(&dir, &options).unwrap();
+        let (mut state, member) = (replica.fleet_state.clone(), MemberId(7));
+        let mut author = Author::new(*state.origins().keys().next().unwrap());
+        let key = replies::Key::new("own".into(), &Vec::new().into()).unwrap();
+        let mut log = |state: &mut FleetState, txn: Txn| {
+            let note = replies::note_of_regained(state, member, &txn).unwrap_or_default();
+            replica.log.append(txn.id(), &txn.encoded(), &note).unwrap();
+            state.apply(&txn);
+        };
+        let stamp = author.next_stamp(&state, 6).unwrap();
+        let keyed = author.rows(&state, stamp, &[], Bytes::new()).with_tag(key.tag());
+        log(&mut state, keyed);
+        let join =
+            author.control(&state, 7, Control::Join { member, member_info: member_info.clone() });
+        log(&mut state, join.unwrap());
+        let start =
+            Author::new(OriginId(1)).control(&state, 8, Control::Start { member, member_info });
+        log(&mut state, start.unwrap());
+        replica.log.sync().unwrap();
+        drop(replica);
+
+        let Recovered { replica, .. } = recover(&dir, &options).unwrap();
+        assert!(key.has_taken_effect(&replica.db, &replica.fleet_state).unwrap());
     }
 
     #[test]

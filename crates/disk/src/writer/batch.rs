@@ -129,8 +129,8 @@ impl Storage for Batch<'_> {
             note_locks(&mut self.replica.db, &self.replica.fleet_state, txn);
         }
         let note = self.note_of_regained(txn).unwrap_or_default();
-        replies::save(&mut self.replica.db, &note)?;
-        self.replica.record(txn, &note)
+        self.replica.record(txn, &note)?;
+        replies::save(&mut self.replica.db, &note)
     }
 
     fn author(&mut self, mut draft: Control) -> Option<Txn> {

@@ -163,9 +163,18 @@ impl Replica {
         );
         self.log.append(id, &txn.encoded(), note)?;
         self.tail.add(txn);
-        self.keys.note(&self.fleet_state, txn);
+        self.list_key(txn, note)?;
         // With this, the saved fleet state always has the file's own schema and prune point.
         self.save |= self.fleet_state.apply(txn).is_some();
+        Ok(())
+    }
+
+    /// Adds the key of the next transaction to the fleet's list. Call it before saving its note.
+    pub fn list_key(&mut self, txn: &Txn, note: &[u8]) -> Result<(), Error> {
+        self.keys.note(&self.fleet_state, txn);
+        if replies::inherits(note) {
+            self.keys.save(&mut self.db, self.fleet_state.clock())?;
+        }
         Ok(())
     }
 

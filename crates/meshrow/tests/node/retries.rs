@@ -197,6 +197,41 @@ fn a_replaced_disk_learns_a_key_that_a_snapshot_brings_after_its_first_start() {
     node.write_keyed("own", "", RAISE).refused(409, "conflict", "committed already");
 }
 
+#[test]
+fn a_directory_that_returns_knows_the_keys_that_its_node_used_on_an_empty_one() {
+    for needs_snapshot in [false, true] {
+        let fleet = TestFleet::up(3, 1);
+        let (node, home, old) = (fleet.n(2), dir(&fleet, "n2"), fleet.dir().join("old"));
+        fleet.stop("n2").unwrap();
+        fs::rename(&home, &old).unwrap();
+        fleet.start("n2").unwrap();
+        node.write_keyed("own", "strict=true&timeout=90", INSERT).ok();
+        fleet.stop("n2").unwrap();
+        fs::remove_dir_all(&home).and_then(|()| fs::rename(&old, &home)).unwrap();
+        if needs_snapshot {
+            write_until_both_logs_are_cut(&fleet, [0, 1]);
+        }
+        fleet.start("n2").unwrap();
+        node.write_keyed("own", "", RAISE).refused(409, "conflict", "committed already");
+    }
+}
+
+#[test]
+fn a_node_that_joins_a_new_fleet_inherits_no_key_of_the_old_one() {
+    let fleet = TestFleet::up(2, 1);
+    let token = fleet.n(1).write_keyed("own", "", INSERT).token();
+    fleet.n(0).rows_after(&token, "SELECT 1");
+    fleet.kill("n0,n1").unwrap();
+    let (home, secret) = (dir(&fleet, "n0"), secret(&fleet));
+    let mut found = crate::process::meshrow("init", &home, &["--from-existing", &secret]);
+    assert!(found.status().unwrap().success());
+    let founder = Process::start(&home, &[&secret]);
+    let flags: [&str; 4] = [&secret, "--name=n1", "--seed", &founder.peer];
+    let joiner = Process::start(&fleet.dir().join("empty"), &flags);
+    joiner.http.await_health();
+    joiner.http.write_keyed("own", "", RAISE).ok();
+}
+
 /// Repeats a key once both files that had it were damaged. The node is down `meanwhile`.
 fn repeat_after_damage(meanwhile: fn(&TestFleet)) {
     let fleet = TestFleet::up(3, 1);

@@ -313,11 +313,17 @@ pub fn note_of_regained(fleet_state: &FleetState, member: MemberId, txn: &Txn) -
             .then(|| postcard::to_stdvec(&Key::of_inherited(&member_info.name)).ok())?;
     }
     let (tag, author) = (txn.tag()?, fleet_state.origins().get(&txn.id().origin)?.member);
-    let is_former = || {
-        (fleet_state.is_replaced(author) || fleet_state.is_retired(author))
-            && fleet_state.name_of(author).is_some_and(|it| fleet_state.name_of(member) == Some(it))
-    };
+    // A member with its name may be this node on another disk, even if nothing has replaced it.
+    let is_former =
+        || fleet_state.name_of(author).is_some_and(|it| fleet_state.name_of(member) == Some(it));
     (author == member || is_former()).then(|| postcard::to_stdvec(&Key::of_regained(tag)).ok())?
+}
+
+/// Whether [saving](save) the note reads the fleet's list, which must then have every key so far.
+pub fn inherits(note: &[u8]) -> bool {
+    // Only such a note, and one other, begins with an empty text.
+    note.first() == Some(&0)
+        && postcard::from_bytes::<Key>(note).is_ok_and(|key| key.inherits_from().is_some())
 }
 
 fn known_tags(db: &Database) -> Result<HashSet<u64>, Error> {

@@ -143,13 +143,13 @@ fn listed_for(fleet_state: &FleetState, txn: &Txn) -> Option<(Owner, u64)> {
     Some((name_of(member).map_or(member.0 as Owner, owner_named), tag))
 }
 
-/// The members that `member`'s node was before, and of which `next` holds more than `held`.
+/// The other members that `member`'s node may have been, and of which `next` holds more than `held`.
 fn late_namesakes(member: MemberId, held: &FleetState, next: &FleetState) -> Vec<MemberId> {
     let name_of = |id| next.name_of(id).or_else(|| held.name_of(id));
     let runs = held.origins().iter().chain(next.origins().iter());
     runs.filter(|(origin, _)| next.version(**origin) > held.version(**origin))
         .map(|(_, run)| run.member)
-        .filter(|id| next.is_replaced(*id) || next.is_retired(*id))
+        .filter(|id| *id != member)
         .filter(|id| name_of(*id).is_some_and(|it| name_of(member) == Some(it)))
         .collect()
 }

@@ -409,6 +409,22 @@ fn a_refused_client_hears_why_however_long_it_takes_to_send_its_request() {
 }
 
 #[test]
+fn a_connection_outlasts_a_body_that_comes_after_its_reply() {
+    let node = Confined::start();
+    let stream = socket(&node.url);
+    let mut replies = BufReader::new(&stream);
+    for _ in 0..5 {
+        let head = "POST /v1/nothing HTTP/1.1\r\nHost: localhost\r\nContent-Length: 2\r\n\r\n";
+        (&stream).write_all(head.as_bytes()).unwrap();
+        let mut reply = Vec::new();
+        replies.read_until(b'}', &mut reply).unwrap();
+        let reply = String::from_utf8(reply).unwrap();
+        assert!(reply.contains(" 404 "), "{reply}");
+        (&stream).write_all(b"[]").unwrap();
+    }
+}
+
+#[test]
 fn the_most_feed_consumers_stay_within_the_budget_whether_they_read_or_not() {
     let node = Confined::start();
     let follow = || {

@@ -2,16 +2,23 @@
 
 use std::fmt;
 use std::marker::PhantomData;
+use std::pin::Pin;
+use std::sync::Arc;
+use std::task::{Context, Poll};
 use std::time::Duration;
 
 use axum::body::{Body, HttpBody};
 use bytes::Bytes;
 use http_body_util::BodyExt;
+use hyper::body::{Frame, Incoming, SizeHint};
 use meshrow_api::{ApiError, Code, PlainStatement, Statement};
 use meshrow_store::budget::{self, Reservation};
 use serde::de::{self, Deserialize, DeserializeOwned, Deserializer as _, SeqAccess, Visitor};
 use serde_json::Deserializer;
+use tokio::runtime::Handle;
 use tokio::time::timeout;
+
+use super::unheeded::Tally;
 
 pub(super) const MAX_TRANSACTION_BYTES: usize = 256 << 20;
 pub(super) const MAX_OTHER_BYTES: usize = 16 << 20;
@@ -86,7 +93,7 @@ async fn read_with<T: Send + 'static>(
     limit: usize,
     parse: fn(&[u8]) -> Result<T, ApiError>,
 ) -> Result<T, ApiError> {
-    let bytes = read(&mut body, limit).await.inspect_err(|_| linger(body, ()))?;
+    let bytes = read(&mut body, limit).await?;
     let is_small = bytes.len() <= SMALL_BYTES;
     let parse = move || parse_within_budget(&bytes, parse);
     if is_small { parse() } else { crate::node::unblock(parse).await }
@@ -166,16 +173,52 @@ async fn next_chunk(body: &mut Body) -> Result<Option<Bytes>, ApiError> {
     }
 }
 
-/// Reads and drops the rest of a refused request, and then `kept`.
-pub(super) fn linger(mut body: Body, kept: impl Send + 'static) {
-    tokio::spawn(async move {
-        let (_kept, mut bytes) = (kept, 0);
-        while bytes < LINGER_BYTES
-            && let Ok(Some(Ok(frame))) = timeout(LINGER_SILENCE, body.frame()).await
-        {
-            bytes += frame.data_ref().map_or(0, Bytes::len) as u64;
-        }
-    });
+/// A request's body, of which the rest is still read once it is dropped. Otherwise the connection would
+/// close without notice, under a client that is still sending or that will use it again.
+pub(super) struct Lingering(Option<(Incoming, Option<Arc<Tally>>)>);
+
+impl Lingering {
+    /// Keeps the tally until the body has ended.
+    pub fn new(body: Incoming, tally: Option<Arc<Tally>>) -> Self {
+        Self(Some((body, tally)))
+    }
+}
+
+impl HttpBody for Lingering {
+    type Data = Bytes;
+    type Error = hyper::Error;
+
+    fn poll_frame(
+        mut self: Pin<&mut Self>,
+        cx: &mut Context,
+    ) -> Poll<Option<hyper::Result<Frame<Bytes>>>> {
+        self.0.as_mut().map_or(Poll::Ready(None), |(body, _)| Pin::new(body).poll_frame(cx))
+    }
+
+    fn is_end_stream(&self) -> bool {
+        self.0.as_ref().is_none_or(|(body, _)| body.is_end_stream())
+    }
+
+    fn size_hint(&self) -> SizeHint {
+        self.0.as_ref().map(|(body, _)| body.size_hint()).unwrap_or_default()
+    }
+}
+
+impl Drop for Lingering {
+    fn drop(&mut self) {
+        let Some((mut body, tally)) = self.0.take_if(|(body, _)| !body.is_end_stream()) else {
+            return;
+        };
+        let Ok(runtime) = Handle::try_current() else { return };
+        runtime.spawn(async move {
+            let (_tally, mut bytes) = (tally, 0);
+            while bytes < LINGER_BYTES
+                && let Ok(Some(Ok(frame))) = timeout(LINGER_SILENCE, body.frame()).await
+            {
+                bytes += frame.data_ref().map_or(0, Bytes::len) as u64;
+            }
+        });
+    }
 }
 
 fn malformed(expected: &str, error: impl fmt::Display) -> ApiError {

@@ -190,7 +190,7 @@ impl Connection {
 
     fn answer(
         &self,
-        mut request: Request<Incoming>,
+        request: Request<Incoming>,
     ) -> impl Future<Output = Result<Response, Infallible>> + use<> {
         self.has_asked.store(true, Relaxed);
         let (kind, began) = (RequestKind::of_path(request.uri().path()), Instant::now());
@@ -208,6 +208,7 @@ impl Connection {
         self.is_answered.lock().clone_from(&is_answered);
         let refusal = refusal.or_else(|| guard::lack_of_room(self.full.as_ref(), &request));
         let tally = (is_public || refusal.is_some()).then(|| self.unheeded.count());
+        let mut request = request.map(|it| body::Lingering::new(it, tally.clone()));
         let routed = match refusal {
             // The router would add a tenth to a small write's cost.
             None if request.uri().path() == routes::TRANSACTIONS
@@ -224,11 +225,10 @@ impl Connection {
                 Ok(Either::Right(self.routes.call(request)))
             }
             Some(refusal) => {
-                // Otherwise the connection ends with this request.
+                // A connection of HTTP/2 would outlast this request, and be refused for ever.
                 if request.version() != Version::HTTP_2 {
                     listen::ask_for_time();
                 }
-                body::linger(Body::new(request.into_body()), tally.clone());
                 Err(refusal)
             }
         };

@@ -6,7 +6,7 @@
 
 **Cause.** The Rust client took that refusal as final, though the node was only behind.
 
-**Fix.** A subscription that has had a result asks again with its last token, so only a node that holds as much can end it. The feed's half is [fixed in the node](filtered_feed_skips_rows_on_lagging_node.md).
+**Fix.** A subscription that has had a result asks again with its last token, so only a node that holds as much can end it. After a timeout it asks without the token again, since that may cover a lost write. The feed's half is [fixed in the node](filtered_feed_skips_rows_on_lagging_node.md).
 
 **Cost.** A query whose table was really dropped takes one more request to fail.
 

@@ -8,6 +8,10 @@
 
 **Fix.** Both formats now quote alike. `import` refuses a value that may be a guarded formula or such a blob, unless it gets `--convert`. We did not strip the `'`, since another program's file may mean it.
 
-**Cost.** `csv` quotes text that looks like a number. A file whose text really starts with `'=`, `'+`, `'-` or `'@` can need `--convert`. So can a `raw-csv` export, if that text also has a comma or a quote.
+**Cost.** `csv` quotes text that looks like a number. A file whose text really starts with `'=`, `'+`, `'-` or `'@` can need `--convert`.
 
-**Test.** `csv_for_spreadsheets_comes_back_the_same_or_is_refused`. It replaces a known issue's test, which failed and asked for the formula to come back.
+**Failed attempt.** We first refused values in quotes too. An independent test, run by a model, showed that this refused sound `raw-csv` exports, which are the documented way to move a table.
+
+**Still open.** Both formats quote text that has a comma or a quote, so a guarded formula of that kind keeps its `'`.
+
+**Tests.** `csv_for_spreadsheets_comes_back_the_same_or_is_refused`. It is weaker than the known issue's test that it replaces, which asked for the formula to come back. `known_issue_that_a_formula_with_a_comma…` shows the rest.

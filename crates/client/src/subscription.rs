@@ -177,6 +177,8 @@ impl Subscription {
             {
                 self.after = None;
             } else if self.may_pass(&error) {
+                // The token may cover a write that was lost with its node.
+                self.doubts_refusal = false;
                 return Ok(vec![Update::Interrupted(error)]);
             } else {
                 return Err(error);

@@ -144,7 +144,7 @@ async fn only_a_node_that_is_not_behind_can_end_a_subscription_by_refusing_its_q
         kinds.push(if matches!(update, Update::Reset { .. }) { 'R' } else { 'i' });
     }
     assert_eq!(kinds, "RiiRi");
-    assert_eq!(server.await.unwrap(), [false, false, true, true, false, true]);
+    assert_eq!(server.await.unwrap(), [false, false, true, false, false, true]);
 }
 
 #[tokio::test]

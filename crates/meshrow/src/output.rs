@@ -215,10 +215,11 @@ pub fn needs_quotes(text: &str) -> bool {
         || [r"\x", "x'", "X'"].iter().any(|start| text.starts_with(start))
 }
 
-/// The text for which `--format csv` prints this field, if it marks that as no formula.
+/// The text for which `--format csv` prints this field, if it marks that as no formula. In quotes,
+/// the field may as well be from `raw-csv`.
 pub fn unmarked(field: &CsvField) -> Option<&str> {
     let text = field.text.strip_prefix('\'')?;
-    (is_formula(text) && field.is_quoted == breaks_csv(&field.text)).then_some(text)
+    (is_formula(text) && !field.is_quoted).then_some(text)
 }
 
 /// The number that is printed just so.

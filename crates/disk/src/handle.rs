@@ -295,6 +295,11 @@ impl Disk {
         self.with_stranded(|stranded| Ok(stranded.stamps()?))
     }
 
+    /// The members whose files this node has set aside. This blocks.
+    pub fn set_aside_members(&self) -> Vec<meshrow_core::ids::MemberId> {
+        crate::recovery::set_aside::members(&self.shared.db_path.with_file_name(""))
+    }
+
     /// Those of these stranded transactions that this node has replayed. A `stranded.db` that cannot
     /// be read knows of none, like one that was deleted. This blocks.
     pub fn replayed_here(&self, stamps: &[HlcTimestamp]) -> Vec<HlcTimestamp> {

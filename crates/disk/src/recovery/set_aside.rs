@@ -52,6 +52,12 @@ pub fn folders(dir: &Directory) -> io::Result<Vec<PathBuf>> {
     Ok(paths)
 }
 
+/// The members whose files are set aside in the directory at this path.
+pub fn members(dir: &Path) -> Vec<MemberId> {
+    let folders = dir.join(FOLDER).read_dir().into_iter().flatten().flatten();
+    folders.filter_map(|it| Some(Identity::load_from(&it.path()).ok()??.member)).collect()
+}
+
 fn new_folder(dir: &Directory) -> io::Result<PathBuf> {
     let last = folders(dir)?.pop();
     let number = last.and_then(|path| path.file_name()?.to_str()?.parse::<u32>().ok());

@@ -317,9 +317,12 @@ fn a_rebuild_tells_of_unsent_writes_that_neither_the_tables_nor_the_log_still_ha
     for name in ["data.db", "data.db-wal", "data.db-shm", "log/0000000000000000.log"] {
         _ = fs::remove_file(dir.join(name));
     }
+    // As if the fleet had not heard of its key before the cut.
+    fs::remove_file(dir.join("key")).unwrap();
     fleet.heal().and_then(|_| fleet.start("n2")).unwrap();
     node.await_health();
     eventually("it has salvaged", || node.status()["stranded"].as_u64() > Some(0));
+    node.post("/v1/stranded/replay", "").ok();
     assert_eq!(node.post("/v1/stranded/replay?force=true", "").ok()["skipped"], 0);
     assert_eq!(node.rows("SELECT id FROM items WHERE id > 10"), json!([[12]]));
     node.write_keyed("late", "", &late).ok();

@@ -101,7 +101,9 @@ impl Node {
         // What this node had before a rebuild is in its list, and no seal comes until that is retired.
         let me = self.0.engine.inspect(|it| it.member).await.ok_or_else(|| self.not_ready())?;
         let key = NodeKey(self.0.transport.public_key().0);
-        let earlier = self.0.disk.with_fleet_state(|it| earlier_selves(it, me, key));
+        let disk = self.0.disk.clone();
+        let set_aside = unblock(move || Ok(disk.set_aside_members())).await?;
+        let earlier = self.0.disk.with_fleet_state(|it| earlier_selves(it, me, key, &set_aside));
         if earlier.is_empty() && purpose == Purpose::Replay && !force {
             self.await_left_out(purpose).await?;
         }
@@ -197,11 +199,17 @@ impl Node {
 }
 
 /// The members that this directory has been. Another machine may have its name or address, and a copy
-/// that runs elsewhere has its key.
-fn earlier_selves(fleet_state: &FleetState, me: MemberId, key: NodeKey) -> Vec<MemberId> {
+/// that runs elsewhere has its key. The fleet may not know the key of one whose files were `set_aside`.
+fn earlier_selves(
+    fleet_state: &FleetState,
+    me: MemberId,
+    key: NodeKey,
+    set_aside: &[MemberId],
+) -> Vec<MemberId> {
     let address_of = |id| fleet_state.member(id).map(|it| it.member_info.address);
     let was_here = |id: &MemberId| {
-        *id != me && fleet_state.key_of(*id) == Some(key) && address_of(*id) == address_of(me)
+        let is_of_this_disk = fleet_state.key_of(*id) == Some(key) || set_aside.contains(id);
+        *id != me && is_of_this_disk && address_of(*id) == address_of(me)
     };
     fleet_state.replaced().map(|(id, _)| id).filter(was_here).collect()
 }

@@ -17,8 +17,17 @@ In both of the finder's cases, the donor alone now gives 503.
 
 **Considered.** Letting the copies mend their donor. They might all be copies of one damaged joiner, and 0.4.0 does not record donors.
 
-**Still open.** In a tie over a value, or over a row whose versions are pruned, the damaged node stays healthy and both sides warn. Either could be the damaged one with the very same files, so no rule can fail only the right one.
-`known_issue_that_nothing_tells_which_of_two_nodes_has_the_wrong_row` is expected to fail.
+**Ties.** That left both sides of a tie healthy, each with its own row. We had said that either could be the damaged one with the very same files. That overlooked the log, which has the latest
+64 MiB of writes or more under checksums of their own. In a tie, a node now merges the row's logged changes again. If the result is a peer's row, it takes that, and keeps its own in `mended.sql`.
+A change counts only if the log lacks no later one from any origin. An insert counts only if the log also has every delete that it could have lost to.
+
+The log never counts for a node's own row. A write that bad memory changed on its arrival is wrong in both.
+
+**Cost.** While a tie lasts, the node reads its whole log every 10 s or more, for at most a twentieth of the time.
+
+**Still open** if the row's last write is older than the damaged node's log. [No rule can then choose](../limits-of-the-design.md#a-tie-in-the-audit).
+`known_issue_that_nothing_tells_a_node_of_two_that_a_row_older_than_its_log_is_wrong` is expected to fail.
 
 **Tests.** In `crates/meshrow/tests/node/audit.rs`: `a_donor_that_loses_a_row_fails_health_and_its_copies_do_not` and the three after it. `two_nodes_that_differ_warn_until_the_rows_agree_again` replaces a test
 that required both nodes of a pair to fail. `no_fleet_is_in_doubt_as_a_whole` tries every split of up to five nodes.
+For ties: `in_a_tie_each_node_mends_the_rows_that_its_log_shows_to_be_wrong` and the two after it, and the unit tests of `audit/logged.rs`.

@@ -21,6 +21,7 @@
 //! | `threads` | Starting the threads, and the state that they share |
 
 mod client;
+mod coverage;
 mod directory;
 mod error;
 mod handle;

@@ -167,6 +167,11 @@ impl FleetState {
         self.end_of(stamp.origin).is_some_and(|end| stamp.time <= end.time)
     }
 
+    /// No origin that [`write_times`](Self::write_times) leaves out wrote later than this.
+    pub fn forgotten(&self) -> Micros {
+        self.decreed.forgotten
+    }
+
     /// Whether the token names a write or schema so old that nobody can tell if the fleet kept it.
     pub fn has_forgotten(&self, token: &Token) -> bool {
         let is_old = |time: Micros| time <= self.decreed.forgotten;

@@ -7,10 +7,8 @@
 use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
 
-use bytes::Bytes;
-use meshrow_core::control::Control;
 use meshrow_core::fleet_state::FleetState;
-use meshrow_core::ids::{HlcTimestamp, Micros, OriginId, TxnId};
+use meshrow_core::ids::{HlcTimestamp, Micros};
 use meshrow_core::rows::{Effect, EffectReader, Knew, Op};
 use meshrow_core::txn::Txn;
 use meshrow_log::{Position, Reader};
@@ -21,6 +19,7 @@ use xxhash_rust::xxh3::xxh3_64;
 use super::replay::seen::Seen;
 use crate::Error;
 use crate::client::replies;
+use crate::coverage::Coverage;
 
 const OVERWRITES: &str = "the fleet has changed one of its rows since";
 const REVIVES: &str = "the fleet has deleted a row that it inserts";
@@ -35,8 +34,7 @@ pub struct Rivals {
     seen: Seen,
     /// By a hash of the row's key.
     rows: HashMap<u64, Changes>,
-    /// The latest unbroken versions of each origin in the log.
-    runs: HashMap<OriginId, Run>,
+    coverage: Coverage,
     read_to: Position,
     /// For each origin, the log has every change after this one that the node held when it was read.
     complete_after: Vec<HlcTimestamp>,
@@ -53,13 +51,6 @@ struct Changes {
     deleted: HlcTimestamp,
     /// The latest stamp that a replay of it first had.
     replayed: HlcTimestamp,
-}
-
-#[derive(Clone, Copy)]
-struct Run {
-    /// Whatever is missing before it is older than this.
-    after: Micros,
-    last: u64,
 }
 
 impl Rivals {
@@ -91,34 +82,16 @@ impl Rivals {
             if let Some(written) = replies::replayed_by(&record.note) {
                 self.note_replay(txn.stamp(), written);
             }
-            self.note(txn.id(), txn.stamp(), txn.rows())?;
-            if let Some(Control::Decree { decree, .. }) = txn.control()
-                && let Some((_, Some(rows))) = decree.schema_change()
-            {
-                self.note(
-                    TxnId { origin: rows.stamp.origin, version: 1 },
-                    rows.stamp,
-                    &rows.effects,
-                )?;
-            }
+            let (stamp, effects) = self.coverage.note(&txn);
+            self.note(stamp, effects)?;
         }
-        let missing_until = |(origin, wrote): (OriginId, Micros)| {
-            let run = self.runs.get(&origin).filter(|run| run.last == fleet_state.version(origin));
-            HlcTimestamp { origin, time: run.map_or(wrote, |run| run.after.min(wrote)) }
-        };
-        self.complete_after = fleet_state.write_times().map(missing_until).collect();
+        self.complete_after = self.coverage.complete_after(fleet_state);
         (self.read_to, self.settled) =
             (end, fleet_state.report().settled.max(fleet_state.prune_point()));
         Ok(())
     }
 
-    fn note(&mut self, id: TxnId, stamp: HlcTimestamp, effects: &Bytes) -> Result<(), Error> {
-        let fresh = Run { after: if id.version == 1 { 0 } else { stamp.time }, last: id.version };
-        let run = self.runs.entry(id.origin).or_insert(fresh);
-        if id.version > run.last {
-            *run =
-                if id.version == run.last + 1 { Run { last: id.version, ..*run } } else { fresh };
-        }
+    fn note(&mut self, stamp: HlcTimestamp, effects: &[u8]) -> Result<(), Error> {
         let replayed = self.replays.get(&stamp).copied();
         for_each_row(&self.catalog, effects, |row, effect| {
             if let Some(changes) = self.rows.get_mut(&row) {

@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 use rusqlite::Connection;
 use serde_json::json;
 
-use crate::catch_up::{await_seal, counter};
+use crate::catch_up::{await_seal, counter, write_much};
 use crate::harness::{Http, TestFleet, eventually, numbers};
 
 /// At its usual pace the audit compares this many rows in 200 s.
@@ -132,7 +132,7 @@ fn among_unchecked_copies_only_the_damaged_one_fails_health() {
 
 #[test]
 fn two_nodes_that_differ_warn_until_the_rows_agree_again() {
-    let fleet = pruned(2, 2);
+    let fleet = pair_with_a_copy();
     fleet.tamper("n1", "DELETE FROM items WHERE id = 2");
     fleet.all().iter().for_each(await_warning);
     assert_they_stay_healthy(&fleet.all());
@@ -166,12 +166,64 @@ fn if_every_node_has_lost_a_row_one_stays_healthy_and_no_log_has_a_key_or_value(
 }
 
 #[test]
-#[should_panic = "the damaged node is healthy"]
-fn known_issue_that_nothing_tells_which_of_two_nodes_has_the_wrong_row() {
+fn in_a_tie_each_node_mends_the_rows_that_its_log_shows_to_be_wrong() {
+    let fleet = pruned(2, 4);
+    fleet.partition("n1").unwrap();
+    for (node, value) in [(0, "earlier"), (1, "later")] {
+        fleet.n(node).write(&format!("UPDATE items SET value = '{value}' WHERE id > 2")).ok();
+    }
+    fleet.heal().unwrap();
+    fleet.converge();
+    fleet.all().iter().for_each(await_seal);
+    let right = fleet.n(0).rows("SELECT * FROM items");
+    fleet.tamper("n0", "UPDATE items SET value = 'wrong' WHERE id IN (1, 3)");
+    fleet.tamper("n1", "REPLACE INTO items VALUES (4, 'earlier'), (5, 5)");
+    for (name, node, kept) in [("n0", fleet.n(0), "wrong"), ("n1", fleet.n(1), "earlier")] {
+        eventually("both rows are mended", || counter(&node, "rows_mended") == 2);
+        assert_eq!(node.rows("SELECT * FROM items"), right);
+        let saved = std::fs::read_to_string(fleet.node(name).unwrap().dir.join("mended.sql"));
+        assert!(saved.unwrap().contains(kept));
+        assert!(node.status()["warnings"].to_string().contains("mended.sql"));
+    }
+}
+
+#[test]
+fn in_a_tie_a_node_takes_back_a_row_whose_insert_is_in_its_log() {
     let fleet = pruned(2, 2);
+    fleet.tamper("n1", "DELETE FROM items WHERE id = 2");
+    eventually("the row is back", || fleet.n(1).count() == 2);
+    fleet.converge();
+}
+
+/// A fleet of two, whose second node has its rows from a snapshot, and so not in its log.
+fn pair_with_a_copy() -> TestFleet {
+    let fleet = filled(2, 2).without_images();
+    // A snapshot brings the end of its donor's log.
+    write_much(&fleet.n(0), 100, 5);
+    fleet.n(0).write("DELETE FROM items WHERE id > 2").ok();
+    fleet.all().iter().for_each(await_seal);
+    fleet.wipe("n1").unwrap();
+    fleet
+}
+
+#[test]
+fn a_log_that_begins_after_a_snapshot_breaks_a_tie_over_a_later_update() {
+    let fleet = pair_with_a_copy();
+    fleet.n(0).write("UPDATE items SET value = 'right'").ok();
+    fleet.converge();
+    fleet.tamper("n1", "UPDATE items SET value = 'wrong'");
+    eventually("both rows are mended", || counter(&fleet.n(1), "rows_mended") == 2);
+    assert_eq!(fleet.n(1).rows("SELECT DISTINCT value FROM items"), json!([["right"]]));
+}
+
+#[test]
+#[should_panic = "the damaged node is healthy"]
+fn known_issue_that_nothing_tells_a_node_of_two_that_a_row_older_than_its_log_is_wrong() {
+    let fleet = pair_with_a_copy();
     fleet.tamper("n1", "UPDATE items SET value = 'wrong'");
     await_warning(&fleet.n(1));
     std::thread::sleep(Duration::from_secs(16));
+    assert_eq!(counter(&fleet.n(1), "rows_mended"), 0);
     assert!(
         fleet.n(1).get("/v1/health").body.contains("rows differ"),
         "the damaged node is healthy"

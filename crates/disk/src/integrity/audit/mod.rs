@@ -4,10 +4,11 @@
 //! seconds each node compares the hash of one range of rows with one peer. Rows often differ just
 //! because changes are in flight. A row has diverged only if both nodes built it from the same
 //! changes. If a *panel* of peers then outvotes this node, it takes their row and saves its own.
-//! If too few agree, the node fails health only if there is proof against it.
+//! If too few agree, the node fails health only if there is proof against it. In a tie it asks its log.
 
 pub mod copy;
 mod disputes;
+mod logged;
 mod message;
 mod panel;
 mod place;
@@ -28,6 +29,7 @@ use meshrow_store::{Bound, Readers};
 
 use self::copy::Check;
 use self::disputes::{Dispute, Disputes};
+use self::logged::LOG_REST;
 use self::message::{Answer, BUCKETS, MAX_ROWS, Message, Question, Subject};
 use self::panel::SEATS;
 use self::place::Place;
@@ -71,6 +73,8 @@ struct Audit<'a> {
     /// What peers are told. It holds while a dispute is taken out for review.
     has_doubts: bool,
     reviewed: Instant,
+    /// When the log may next be read, to break a tie.
+    log_is_due: Instant,
     /// The writer's count when it was last heeded.
     missing_rows: u64,
     /// Whether this pass has asked one peer throughout, and found no row on which they may differ.
@@ -100,6 +104,7 @@ pub fn run(run: &Run, inputs: Receiver<Input>) {
         disputes: Disputes::default(),
         has_doubts: false,
         reviewed: Instant::now(),
+        log_is_due: Instant::now() + LOG_REST,
         missing_rows: 0,
         agrees: false,
         check: None,

@@ -50,6 +50,7 @@ impl Audit<'_> {
         let seats = self.peers.len().min(SEATS);
         let Some((own, answers)) = self.hear(peer, seats, subject, &keys)? else { return Ok(None) };
         let (mut overruled, mut disputed, mut is_in_doubt) = (Vec::new(), Vec::new(), false);
+        let mut ties = Vec::new();
         for (at, (key, own)) in keys.into_iter().zip(&own).enumerate() {
             let opinions: Vec<_> = answers.iter().filter_map(|answer| answer.get(at)).collect();
             let doubts = panel::is_in_doubt(own, &opinions);
@@ -57,11 +58,16 @@ impl Audit<'_> {
                 Verdict::Overruled(by) => overruled.push((key, opinions[by].clone())),
                 Verdict::Upheld if !doubts => {}
                 Verdict::Upheld | Verdict::Disputed => {
+                    let rivals = opinions.iter().filter(|it| !doubts && it.contradicts(own));
+                    ties.extend(rivals.map(|it| (key.clone(), own.clone(), (*it).clone())));
                     disputed.push(key);
                     is_in_doubt |= doubts;
                 }
             }
         }
+        let logged = BTreeMap::from_iter(self.break_ties(subject, ties)?);
+        disputed.retain(|key| !logged.contains_key(key));
+        overruled.extend(logged);
         let wrong = Vec::from_iter(overruled.iter().map(|(key, _)| key.clone()));
         let mended = if wrong.is_empty() { 0 } else { self.mend(subject, overruled)? };
         if mended > 0 {

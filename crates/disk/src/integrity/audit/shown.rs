@@ -85,7 +85,7 @@ impl Shown {
 /// A value that an update assigned, with that update's stamp.
 type Stamped = (Cell, HlcTimestamp);
 
-fn hash(row: &[Value]) -> u64 {
+pub fn hash(row: &[Value]) -> u64 {
     hash_row(row.iter().map(Value::as_ref), &mut Vec::new())
 }
 

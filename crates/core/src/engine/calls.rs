@@ -147,6 +147,12 @@ impl Engine {
         self.startup.awaits_proof(&self.node)
     }
 
+    /// Whether peers have shown it transactions of its own member that its disk lacked.
+    pub fn has_found_its_disk_old(&self) -> bool {
+        let detector = &self.node.clone_detector;
+        detector.is_doubted() || detector.has_other_copy(self.fleet_state())
+    }
+
     pub fn disk_trust(&self) -> DiskTrust {
         self.node.trust
     }

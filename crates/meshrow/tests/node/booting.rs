@@ -67,6 +67,30 @@ fn a_fleet_serves_after_a_power_cut_from_which_three_voters_of_seven_do_not_retu
 }
 
 #[test]
+fn an_image_that_passed_for_a_power_cut_says_so_once_it_knows_and_keeps_its_writes() {
+    let fleet = TestFleet::up(5, 1);
+    await_voters(&fleet, 5);
+    let (node, home, image) = (fleet.n(4), dir(&fleet, "n4"), fleet.dir().join("image"));
+    fleet.partition("n2,n3").unwrap();
+    take_image(&fleet, "n4", &image);
+    node.write_with("strict=true&timeout=90", "INSERT INTO items VALUES (1, 0)").ok();
+    cut_power(&fleet, 2..5);
+    fs::remove_dir_all(&home).and_then(|()| fs::rename(&image, &home)).unwrap();
+    fleet.heal().and_then(|_| fleet.partition("n2,n3,n4")).unwrap();
+    launch(&fleet, "n2,n3,n4");
+    node.await_health();
+    node.write("INSERT INTO items VALUES (2, 0)").ok();
+    fleet.heal().unwrap();
+    let says_so = |name| {
+        let log = fs::read_to_string(fleet.node(name).unwrap().log).unwrap();
+        log.lines().any(|line| line.contains("WARN") && line.contains("rolled back"))
+    };
+    eventually("it says so", || says_so("n4"));
+    eventually("both writes are kept", || fleet.n(0).count() == 2);
+    assert!(!says_so("n2") && !says_so("n0"));
+}
+
+#[test]
 fn an_image_that_boots_beside_peers_that_are_as_old_shows_no_deleted_row() {
     let fleet = TestFleet::up(5, 1);
     await_voters(&fleet, 5);

@@ -160,6 +160,7 @@ impl Host {
             }
             running.backlogs.review(now.steady, running.engine.fleet_state());
             running.log_clock_warnings(now.steady);
+            running.log_old_disk(now.steady);
             self.perform_all();
         }
         let Running { engine, run, .. } = self.running.as_ref()?;
@@ -348,6 +349,12 @@ impl Host {
                 tracing::warn!(
                     "this disk last ran at another address and could be a clone, so it joins as a new \
                      member; if the original is gone for good, run `meshrow member retire {former}`"
+                );
+            }
+            if let Action::State(State::Expelled) = action {
+                tracing::warn!(
+                    "the fleet does not take this run, because its member was retired, or its disk \
+                     rolled back or cloned"
                 );
             }
             match running.run.perform(action) {

@@ -31,6 +31,8 @@ pub(crate) struct Running {
     pub(super) hops: Hops,
     pub(super) clock: Clock,
     next_clock_warning: Micros,
+    /// When to look again whether the disk was old, unless that has been logged.
+    next_disk_check: Option<Micros>,
     next_sweep: Micros,
     pub(super) confirming: Waiting<(bool, usize)>,
     pub(super) reaching: Waiting<Reached>,
@@ -59,6 +61,7 @@ impl Running {
             hops: Hops::default(),
             clock,
             next_clock_warning: 0,
+            next_disk_check: Some(0),
             next_sweep: 0,
             confirming: Waiting::new(),
             reaching: Waiting::new(),
@@ -85,6 +88,20 @@ impl Running {
             warnings.iter().for_each(|warning| tracing::warn!("{warning}"));
             let gap = if warnings.is_empty() { SECOND / 2 } else { CLOCK_WARNING_GAP };
             self.next_clock_warning = now + gap;
+        }
+    }
+
+    pub(super) fn log_old_disk(&mut self, now: Micros) {
+        if self.next_disk_check.take_if(|at| now >= *at).is_none() {
+            return;
+        }
+        match self.engine.has_found_its_disk_old() {
+            true => tracing::warn!(
+                "peers hold transactions of this member that its disk lacked, so that disk was \
+                 rolled back, cloned or damaged; if the node answered before this, it may have \
+                 shown old rows"
+            ),
+            false => self.next_disk_check = Some(now + SECOND),
         }
     }
 

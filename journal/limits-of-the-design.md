@@ -1,0 +1,107 @@
+# Which limits are real
+
+We attacked each limit under which data can be old or lost. A limit may stay only after a fix has failed, or with a proof. A proof gives two histories that a node cannot tell apart.
+In one of them, a promise demands the very act that is wrong in the other.
+
+| Limit | Verdict | What is said afterwards | What is kept | Checked |
+|---|---|---|---|---|
+| [A subscriber reads slowly](#a-subscriber-reads-slowly) | **Fixed** on the node's machine. The rest is proved | `behind` and `sent` | Nothing is displaced | Processes |
+| [A tie in the audit](#a-tie-in-the-audit) | **Fixed** while the log has the write. The rest is proved | Status names the row | `mended.sql` | Processes |
+| [Bad memory changes a row](#bad-memory) | Proved, but for one case | Status names `mended.sql` | `mended.sql` | Processes |
+| [An image boots with stale voters](#images-that-look-like-a-power-cut) | Proved. [Its silence is **fixed**](bugs/rolled_back_disk_says_nothing.md) | Status warns at once, and the log once it is certain | Its writes merge | Processes |
+| [Most voters boot from images](#images-that-look-like-a-power-cut) | Proved | Status warns at once, and counts stranded writes | Stranded writes | Processes |
+| [Those voters then lose their seats](#not-proved) | **An open bug** | Health and status give the remedy | Stranded writes | Processes |
+| [Images of all the first voters, or of a fleet of one](#images-that-decide) | Proved | Both sides report the fork | Stranded writes, and `set-aside/` | Processes |
+| [A schema change is forgotten](#images-that-decide) | Proved | Its token never passes. Status names the lost disk | It is on no disk | Processes |
+| [An image or clone beside the other disk of a pair](#images-that-decide) | Proved | As for any fork | As for any fork | Argument only |
+| [A clone passes for a moved voter, beside an image](#images-that-decide) | Proved, if a move needs no operator | As for any fork | As for any fork | Argument only |
+| [Force while a voter is only down](#force) | Proved | Force first names the silent. Both sides report the fork | As for any fork | Processes |
+| [All copies of a strict write are retired or rolled back](#a-strict-write-loses-its-copies) | Proved | Status counts stranded writes | Stranded writes | Existing tests, read |
+| [A disk is replaced while other holders are cut off](#a-replaced-disk) | Proved | Status names the old disk. The token does not pass | The write arrives later | Processes |
+| [A program reads `data.db` itself](#a-program-reads-the-file) | Proved | Nothing can reach that program | Nothing is displaced | Existing tests, read |
+| [All clocks freeze](#frozen-clocks) | Proved | Staleness counts the freeze from the next answer | Nothing is displaced | Existing tests, read |
+| [Several images revive a row](#not-proved) | **Not proved** | Unknown | Unknown | Not run again |
+| [Two old disks clear each other](#not-proved) | **Not proved**, and not reproduced | Unknown | Unknown | Simulator |
+| [A fork goes unnoticed](#not-proved) | **An open bug** | Nothing | Unknown | Code, read |
+
+## A subscriber reads slowly
+
+We had said that the node cannot see its reader's buffer. On the node's own machine that was wrong, and [it now looks](bugs/slow_reader_is_told_it_is_current.md). Two cases remain.
+
+**The reader stops after a line was written.** In one history it reads the line at once, and in the other a minute later. They are equal up to the write. The first demands a boundary without `behind`,
+and bytes that were sent cannot be changed. The node now writes such lines for at most 0.2 s after the reader's socket begins to fill.
+
+**The lines wait out of sight,** in a proxy, in the reader's library or on another machine. A reader that has applied them takes bytes from the node just as one that has only stored them.
+Only a reply from the reader would differ, and a stream of HTTP has none. In both cases the reader can tell by `sent`.
+
+## A tie in the audit
+
+[The log now breaks a tie](bugs/one_bad_row_fails_whole_fleet.md). Suppose that the row's last write has left the logs. In one history a client wrote `a`, and the second node's row became `b`.
+In the other a client wrote `b`, and the first node's row became `a`. The rows, versions and logs are the same in both. So any rule that picks a side destroys the right row in one of them,
+and failing both sides lets one bit stop a fleet.
+
+Between the two lies a case that we did not build: only the sound node's log, or the author's history, still has the write. Telling the damaged node would take a new message.
+
+## Bad memory
+
+**The node serves the row.** In one history a write brings `b`. In the other it brings `a`, which becomes `b` before any checksum covers it. The node is in the same state, and a read may not wait for a peer.
+
+**Most peers have copied it.** In one history a write was damaged on its way into this node, so its log and row are wrong. In the other it was damaged on its way into a peer, from whose snapshot the rest took both.
+Every node's log agrees with its row. Convergence demands that the lone node yields in the first, so it yields in the second.
+
+This does not cover peers that each damaged a row alike while their logs stayed right. Their logs could clear the lone node, and are not asked.
+`known_issue_that_two_nodes_with_the_same_wrong_row_overrule_the_right_one` stages that case.
+
+## Images that look like a power cut
+
+In one history, a fleet loses power at some moment, and a minority never returns. In the other, the majority's disks are imaged at that moment, the fleet runs on, and the images later boot out of the minority's reach.
+The disks and all messages are the same. Only the clock differs, and a power cut may last any time. The first fleet must answer, so the second shows old rows.
+One image beside voters that were cut off since it was taken is the same case.
+
+In both, the nodes warn that their disks could be images, and give no `stale_seconds`.
+
+## Images that decide
+
+Each of these is, byte for byte, a history in which the fleet must decide without an operator.
+
+| History | Its twin |
+|---|---|
+| All who were voters at some time boot from images of that time, cut off from later members | That smaller fleet returns from a power cut |
+| Of a decree's two voters, one is rolled back and one wiped, while the third was down | There was no decree. Power failed, and one disk was replaced |
+| A pair's retired second disk meets an image of the first | The pair returns from a power cut |
+| A clone of a voter starts at a new address, and no disk in reach knows that the original ran on | That voter has moved |
+
+The last twin rests on our own promise that a move needs no operator. The requirements do not demand that.
+
+## Force
+
+A voter that is down and one that is destroyed both send nothing. Nor does a member that joined unseen, or one that never existed. Force must work in the second history of each pair, or a fleet that has lost most voters could never decide again.
+It is refused until the operator has named the silent members.
+
+## A strict write loses its copies
+
+In one history, three cut-off members confirm a strict write. One is rolled back, and two are retired. In the other they wrote nothing, one rebooted, and two were destroyed. The rest of the fleet sees the same.
+In the second it must prune again. A retired disk that returns after that cannot be merged, since the deletes that its writes might lose to are forgotten.
+[Two designs that merged them anyway](starting.md#options) gave wrong results. So the write is stranded, and can be replayed.
+
+## A replaced disk
+
+In one history the old disk showed a write from a member that is now silent. In the other there was no such write, and that member is destroyed. The empty node hears the same, and must join in the second.
+Nor may the old disk hold a write back until others have it, since cut-off nodes must show their own writes and each other's.
+
+## A program reads the file
+
+Stock SQLite answers from the bytes of its open files. A file in which a bit flipped can be the very file that another write would have made, as far as SQLite checks. No code of ours runs between the flip and the read.
+
+A file that was deleted while its node was down has the bytes of a stopped node's file, which must stay readable. The next node has [no name for it, and no right to another user's descriptors](file-safety.md#a-wipe-under-an-open-connection).
+
+## Frozen clocks
+
+A machine whose clocks all stood still for an hour is in the state of one that never stopped. That one must call itself fresh, and may not ask a peer before it answers.
+
+## Not proved
+
+- **Voters that answered from images lose their seats.** Once the sound voter is back, all know what happened, so no twin exists. [A fix](bugs/restored_majority_is_cast_out_for_good.md) would let a node take a snapshot and stay the member. It has not been tried.
+- **Several images revive a row, or diverge.** [Earlier sweeps](starting.md#what-the-sweeps-added) saw that in 3 of 8,051 histories beyond the fault model. The proofs above cover old answers, forks and stranded writes. They do not show that a row must come back after the heal.
+- **[Two old disks clear each other](bugs/two_doubles_cast_out_member.md)** once they have forgotten a refusal. They could remember it, so no twin exists. We staged 24 variants in the simulator, with meetings of 20 ms to 6 s and then 12 s apart. None cast a sound member out.
+- **[A fork goes unnoticed](bugs/fork_unnoticed_far_ahead.md)** if one side is 16,384 landmarks ahead, or the fleet has not reached format 3. The first is only a bound on memory, of 12 bytes for each landmark. No fix has been tried.

@@ -90,7 +90,7 @@ Next: a chore that changes the voters should lapse once they have changed, as it
 ## Pinned seeds
 
 A test that replays one seed checks another history after any change of timing. Seven planted bugs were caught only through such tests' names, by luck. We scripted each seed's history, and planted its
-fix's absence as a bug. One seed, of a clone among newcomers, already passed without its fix. So does its script, and so did every other test and 400 seeds: `lacks_members` may no longer be needed.
+fix's absence as a bug. One seed, of a clone among newcomers, already passed without its fix. So does its script, because newcomers bring the clone its retirement. `an_image_among_many_newcomers…` has no retirement, and fails without `lacks_members`: the image then answers for 7 s on average.
 
 A sweep that must reach rare paths now goes on until it has, for up to 1,000 more seeds. Before, a change of timing could leave one unreached.
 

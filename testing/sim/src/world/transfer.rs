@@ -146,6 +146,7 @@ impl World {
             }
             Output::MakeChanges { image, base, .. } => self.make_image(host, image, Some(base)),
             Output::Receive { manifest, replaces } => {
+                self.count("snapshot: begun");
                 let image = manifest.id;
                 let begun = self.begin_draft(host, manifest, replaces).ok();
                 let Snapshots { transfer, inbound, .. } = &mut self.run_mut(host).snapshots;

@@ -138,10 +138,20 @@ fn an_overrun_node_takes_no_snapshot_because_its_neighbours_have() {
 
 #[test]
 fn a_replay_that_is_still_late_asks_for_a_snapshot_again() {
+    asks_again(100_000);
+}
+
+/// Its writer is so slow that it pulls nothing more, so no answer reminds it how much is left.
+#[test]
+fn a_late_replay_asks_for_a_snapshot_again_with_no_further_answer() {
+    asks_again(20_000);
+}
+
+fn asks_again(writer_speed: u64) {
     let failures = |world: &World| world.counts.get("snapshot: failed").copied();
     play(3, |world| {
         let (last, before) = (write_apart(world, 12_000_000, 20_000)?, failures(world));
-        world.machines[2].writer_speed = Some(100_000);
+        world.machines[2].writer_speed = Some(writer_speed);
         world.network.loses_snapshots = true;
         world.until("refused", |world| failures(world) > before)?;
         world.network.loses_snapshots = false;
@@ -196,6 +206,30 @@ fn a_gap_that_only_a_restarted_node_holds_and_no_log_has_is_soon_filled() {
 /// The running nodes have missed a seal, and no log reaches back to where the other side is.
 #[test]
 fn a_starting_node_and_a_running_one_do_not_wait_for_each_others_snapshot() {
+    start_beside_an_unsealed_donor(|_, _| Ok(()));
+}
+
+/// After a transfer of changes has broken off it asks for pages, which this donor cannot give it.
+#[test]
+fn a_node_that_refuses_an_unsealed_donors_pages_takes_its_changes_in_the_same_search() {
+    let failures = |world: &World| world.counts.get("snapshot: failed").copied();
+    start_beside_an_unsealed_donor(|world, host| {
+        let begun = |world: &World| world.counts.get("snapshot: begun").copied();
+        let before = (begun(world), failures(world));
+        world.just_until(|world| begun(world) > before.0)?;
+        world.network.loses_snapshots = true;
+        world.just_until(|world| failures(world) > before.1)?;
+        world.network.loses_snapshots = false;
+        let before = failures(world);
+        assert!(!world.answers(host));
+        world.until("answering", |world| world.answers(host))?;
+        assert_eq!(failures(world), before);
+        Ok(())
+    });
+}
+
+/// `meanwhile` gets the node that has just booted.
+fn start_beside_an_unsealed_donor(meanwhile: impl Fn(&mut World, usize) -> Outcome) {
     play_with(3, &Settings { log_limit: 5, ..Settings::default() }, |world| {
         world.run(10 * SECOND)?;
         world.commit(0, Upsert(1, 0))?;
@@ -227,6 +261,7 @@ fn a_starting_node_and_a_running_one_do_not_wait_for_each_others_snapshot() {
         sealed.into_iter().for_each(|host| world.crash(host));
         [deaf, cut].into_iter().for_each(|it| world.network.heal(it));
         world.boot(sealed[0]);
+        meanwhile(world, sealed[0])?;
         world.until("merged", |world| {
             let has_all = |host| writes.iter().all(|it| world.disk(host).fleet_state.holds(*it));
             has_all(apart) && has_all(sealed[0]) && world.answers(sealed[0])

@@ -287,3 +287,35 @@ fn a_newcomer_that_took_a_rolled_back_disks_insert_revives_no_row_of_its_snapsho
         Ok(())
     });
 }
+
+/// The member is retired, and a stopped node holds back the seal that would close its runs.
+#[test]
+fn a_newcomer_that_took_a_retired_members_branch_revives_no_row_of_its_snapshot() {
+    let settings = Settings { log_limit: 3, ..Settings::default() };
+    play_with(5, &settings, |world| {
+        world.until("joined", |world| world.divergence().is_none())?;
+        world.commit(0, Upsert(1, 1))?;
+        world.run(SECOND)?;
+        let (backup, new, clone) = (world.disk(3).clone(), world.add_host(), world.add_host());
+        world.commit(3, Upsert(1, 7))?;
+        world.commit(3, Delete(1, 7))?;
+        world.restore(clone, backup.clone(), Restore::Undetected);
+        world.restore(new, backup, Restore::Detected);
+        let apart = world.isolate(&[clone, new]);
+        world.prune(0)?;
+        world.crash(4);
+        let member = world.destroy(3).unwrap().member;
+        world.must_retire(0, member)?;
+        world.start(clone)?;
+        let insert = world.commit(clone, Upsert(1, 7))?;
+        world.boot(new);
+        world.until("taken", |world| world.disk(new).fleet_state.holds(insert))?;
+        world.destroy(clone);
+        world.network.heal(apart);
+        world.run(20 * SECOND)?;
+        world.boot(4);
+        world.converge()?;
+        assert!(world.holders(7).is_empty());
+        Ok(())
+    });
+}

@@ -100,9 +100,8 @@ fn nodes_show_a_large_transaction_together_but_wait_little_for_one_that_dies() {
 #[test]
 fn a_node_keeps_no_large_transaction_back_while_another_origins_rows_wait_for_it() {
     play((6, 2), 100 * MB as u64, |world| {
-        world.network.narrow(3, 2 * MB as u64);
-        let [early, _] = shown_at(world, false)?;
-        assert!((1..SECOND).contains(&early), "{early} µs");
+        let [early, late] = shown_at(world, false)?;
+        assert!(early > 0 && early + 150 * MILLI < late, "{early} and {late} µs");
         Ok(())
     });
 }

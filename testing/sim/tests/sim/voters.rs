@@ -4,7 +4,7 @@ use meshrow_core::consensus::Refusal;
 use meshrow_core::control::Decree;
 use meshrow_core::ids::{MILLI, SECOND};
 use meshrow_core::wire::{Envelope, Message};
-use meshrow_sim::world::Statement::Upsert;
+use meshrow_sim::world::Statement::{Delete, Upsert};
 use meshrow_sim::world::{Restore, Settings, World};
 
 use crate::stage::{Stage, play, play_with};
@@ -72,6 +72,39 @@ fn a_clone_among_many_newcomers_finds_a_member_and_steps_down() {
         assert_ne!(world.disk(clone).member, member);
         Ok(())
     });
+}
+
+/// Nobody has retired it, so the newcomers bring no decree that would stop it. It must ask a member.
+#[test]
+fn an_image_among_many_newcomers_soon_asks_the_one_member_in_its_reach() {
+    let waits = std::cell::RefCell::new(Vec::new());
+    play(4, |world| {
+        world.run(10 * SECOND)?;
+        let image = world.disk(3).clone();
+        world.commit(3, Upsert(1, 7))?;
+        world.commit(3, Delete(1, 7))?;
+        world.prune(0)?;
+        world.destroy(3);
+        let newcomers = [(); 14].map(|()| world.add_host());
+        let side = [&[3][..], &newcomers].concat();
+        let cut = world.isolate(&side);
+        world.restore(3, image, Restore::Undetected);
+        world.start(3)?;
+        world.commit(3, Upsert(1, 7))?;
+        newcomers.into_iter().for_each(|host| world.boot(host));
+        world.run(40 * SECOND)?;
+        world.network.cut([1, 2].into(), side.into_iter().collect(), true);
+        world.network.cut([0].into(), newcomers.into(), true);
+        world.network.heal(cut);
+        assert!(world.answers(3));
+        let healed = world.now();
+        world.just_until(|world| !world.answers(3))?;
+        waits.borrow_mut().push(world.now() - healed);
+        Ok(())
+    });
+    // It chooses whom to ask at random, so one seed shows little.
+    let waits = waits.into_inner();
+    assert!(waits.iter().sum::<u64>() < waits.len() as u64 * 5 * SECOND, "{waits:?} µs");
 }
 
 /// To those that are left, this is the same as a wiped disk and a reboot, after which decrees must

@@ -466,3 +466,40 @@ fn known_issue_images_of_all_the_first_voters_decide_beside_a_fleet_that_has_out
         world.must_change_schema(0)
     });
 }
+
+/// The operator's word keeps them from stepping down at the first news of the seal. So they get so far
+/// that only the outsets of their runs show them to be branches.
+#[test]
+fn two_trusted_images_that_follow_each_other_do_not_pass_for_their_members() {
+    let settings = Settings { log_travels_with_snapshot: false, trusts_images: true, ..boots() };
+    play_under(&settings, 4, |world, [x, y, new]| {
+        let (images, voucher) = images_and_voucher(world, &[x, y])?;
+        let members = [x, y].map(|host| (host, world.disk(host).member));
+        world.commit(0, Upsert(1, 7))?;
+        world.commit(0, Delete(1, 7))?;
+        world.prune(0)?;
+        world.network.cut([x, y].into(), (0..4).collect(), true);
+        let renew_apart = |world: &mut World| {
+            let cut = world.isolate(&[x, y, new, voucher.0]);
+            world.wipe(new);
+            world.boot(new);
+            cut
+        };
+        let cut = renew_apart(world);
+        boot_beside(world, images, voucher)?;
+        world.commit(x, Upsert(1, 7))?;
+        world.run(6 * SECOND)?;
+        world.network.heal(cut);
+        world.run(6 * SECOND)?;
+        let cut = renew_apart(world);
+        world.run(6 * SECOND)?;
+        world.network.heal(cut);
+        world.run(15 * SECOND)?;
+        world.converge()?;
+        assert!(world.holders(7).is_empty(), "the deleted row is back");
+        for (host, member) in members {
+            assert_ne!(world.disk(host).member, member, "the fleet took n{host}'s branch");
+        }
+        Ok(())
+    });
+}

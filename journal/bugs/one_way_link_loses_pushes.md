@@ -20,4 +20,4 @@ happened after 6 s, the link works one way, and gets what was kept and all that 
 **A bug in the fix.** Another independent test, run by a model, wrote 3 MB in the first seconds of such a fault, and then a small row, which never arrived.
 All that was kept went at once, the peer's queue dropped some of it, and the gap stayed. Now it goes at 30 Mbit/s on each link, and more slowly if over eight links
 share the uplink. That costs a further second for each 3.75 MB. The pace is blind, since nothing answers: a link too slow for it and the new writes can still overflow, and then
-the rest waits until the fault ends. The test is `what_was_withheld_from_a_one_way_link_does_not_go_in_one_burst`, in the same file.
+what it dropped is [sent again](lost_push_on_one_way_link_stalls_origin.md). The test is `what_was_withheld_from_a_one_way_link_does_not_go_in_one_burst`, in the same file.

@@ -10,8 +10,6 @@ These come from reading the code, or were seen once or twice. None has a test or
 | Hang | The checker's promise of local answers has failed on starved machines. | [checker](../checker.md) |
 | Hang | A full copy-on-write file system wedges a node. A large subscription may never start under load. | [disk use](../disk-use.md) |
 | Hang | A key of 60 MB makes a node drop frames for its peers. The rows still spread. | |
-| Hang | On a link that works one way, a push that is lost, as on a link of under 30 Mbit/s, holds up its origin's later writes until the fault ends. | [one-way links](one_way_link_loses_pushes.md) |
-| Hang | A schema change that a node publishes just behind its own large write may hold up other nodes' small writes until that has spread. | [seals](large_write_of_sealer_stalls_other_origins.md) |
 | Hang | A node keeps a staged copy of a transaction of over 16 MiB while partners ask for it, so its checkpoint may fill a small disk. | [swarm](../swarm.md) |
 | Hang | In a simulated burst of 100,000 rows a second, lag stayed over 2 s once a cut between two regions had left a hole in the stream. | [fleet size](../fleet-size.md#what-is-left) |
 | Hang | If some member is always silent while others are being retired, pruning never advances. | [churn](../churn.md) |

@@ -15,6 +15,8 @@ mod members;
 mod push;
 mod rumours;
 
+use std::collections::BTreeMap;
+
 use serde::{Deserialize, Serialize};
 
 use self::clocks::Reading;
@@ -217,6 +219,11 @@ impl Overlay {
     /// The fragments for this node itself, each with the peer that brought it.
     pub fn take_arrivals(&mut self) -> impl Iterator<Item = (Address, Fragment)> {
         self.push.take_arrivals()
+    }
+
+    /// The peers that answer neither pushes nor pings, and whether pushes seem to reach each all the same.
+    pub fn unanswered(&self, now: Micros) -> BTreeMap<Address, bool> {
+        self.push.unanswered(now).filter(|(peer, _)| !self.is_alive(*peer)).collect()
     }
 
     /// Whether this node is one of its region's relays, as far as it can tell.

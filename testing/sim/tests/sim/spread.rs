@@ -1,5 +1,8 @@
 //! `wait` and `stale_seconds` say what is so, and say it soon.
 
+mod one_way;
+mod schema;
+
 use meshrow_core::ids::{MILLI, SECOND};
 use meshrow_sim::network::Host;
 use meshrow_sim::world::Statement::{Pad, Upsert};

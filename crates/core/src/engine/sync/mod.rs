@@ -8,6 +8,7 @@ mod forecast;
 pub(super) mod meeting;
 mod planner;
 mod pulls;
+pub(super) mod repeats;
 pub(super) mod serve;
 pub(super) mod spreading;
 pub(super) mod swarm;

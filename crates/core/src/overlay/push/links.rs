@@ -59,6 +59,8 @@ struct Link<T> {
     unconfirmed: VecDeque<(Micros, T)>,
     answered: bool,
     doubted: bool,
+    /// It has been given writes since it was doubted, so there seems to be no way round it.
+    is_needed: bool,
     offer: Offer,
     tick_millis: u8,
     round_trip: Option<Micros>,
@@ -89,6 +91,7 @@ impl<T> Default for Link<T> {
             unconfirmed: VecDeque::new(),
             answered: false,
             doubted: false,
+            is_needed: false,
             offer: Offer::Willing,
             round_trip: None,
             jitter: 0,
@@ -185,6 +188,13 @@ impl<T> Links<T> {
         self.links.get(&addr).is_some_and(|link| link.doubted)
     }
 
+    /// The doubted peers, in no order, and whether writes go to each over a link that works one way.
+    pub fn unanswered(&self, now: Micros) -> impl Iterator<Item = (Address, bool)> {
+        self.links.iter().filter(|(_, link)| link.doubted).map(move |(addr, link)| {
+            (*addr, link.is_needed && link.one_way_at.is_some_and(|at| now >= at))
+        })
+    }
+
     /// Whether a node is neither doubted nor declining.
     pub fn is_available(&self, addr: Address) -> bool {
         match self.links.get(&addr) {
@@ -208,6 +218,7 @@ impl<T> Links<T> {
     pub fn send(&mut self, now: Micros, to: Target, duty: Duty, batch: Batch, fallback: Option<T>) {
         let link = self.links.entry(to.addr).or_default();
         link.near = to.near;
+        link.is_needed |= link.doubted && !batch.is_empty();
         if !link.takes(now, &duty, &batch) {
             let asks = link.is_ask_due(now, &duty);
             if let Some(at) = link.one_way_at {
@@ -287,7 +298,7 @@ impl<T> Links<T> {
         (link.answered, link.doubted, link.awaited, link.offer) = (true, false, None, offer);
         (link.tick_millis, link.quickest) = (tick_millis, link.quickest.min(sample));
         link.late_since = link.late_since.or(Some(now)).filter(|_| sample > link.quickest + QUEUED);
-        link.unanswered_since = None;
+        (link.unanswered_since, link.is_needed) = (None, false);
         if sample > link.quickest + JAMMED {
             link.jammed_until = now + (sample - link.quickest).min(SECOND);
         }

@@ -331,6 +331,10 @@ impl Push {
         }
     }
 
+    pub fn unanswered(&self, now: Micros) -> impl Iterator<Item = (Address, bool)> {
+        self.links.unanswered(now)
+    }
+
     pub fn relay(&self, members: &Members) -> Option<Relay> {
         let (directory, me) = (&members.directory, members.directory.me());
         let mut home = Route::new(directory, directory.region());

@@ -157,6 +157,8 @@ impl Author {
                 }
             }
             Control::Notice { .. } => deps.extend(fleet_state.frontier()),
+            // Only a fleet state that has the decree of format 5 saves it.
+            Control::Resigns(_) => deps.push(fleet_state.decree_stamp()),
             Control::Key(key) => {
                 let member = fleet_state.origins().get(&self.origin)?.member;
                 fleet_state.awaits_key(member, *key).then_some(())?;

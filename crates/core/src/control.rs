@@ -69,6 +69,8 @@ pub enum Control {
     Notice {
         decree: u64,
     },
+    /// Whether the author's run wants no seat among the voters, since it means to leave. Since format 5.
+    Resigns(bool),
 }
 
 impl Control {

@@ -31,6 +31,9 @@ impl Engine {
                     decree,
                     Some(Decree::Seal(_) | Decree::Move(_) | Decree::Leave(_) | Decree::Suspend(_))
                 ) || matches!(txn.control(), Some(Control::Found { .. } | Control::Start { .. }));
+            if let Some(Control::Resigns(true)) = txn.control() {
+                self.timers.chores_at = self.timers.chores_at.min(now.steady);
+            }
             if txn.control().is_some() {
                 self.leaving.on_control(&mut self.node, txn);
                 self.handover.on_control(txn, &self.node.durable, self.node.origin);

@@ -39,6 +39,7 @@ impl FleetState {
             None => self.last_rows = self.last_rows.max(stamp.time),
             Some(Control::Found { .. } | Control::FoundInFormat1 { .. }) => {}
             Some(Control::Understands(format)) => origin.understands = *format,
+            Some(Control::Resigns(resigns)) => origin.resigns = *resigns,
             Some(Control::Key(key)) => self.note_key(author, (stamp, *key)),
             Some(Control::Notice { decree }) => self.note_notice(author, (stamp, *decree)),
             Some(Control::Level(at)) => self.level = self.level.max((stamp, *at)),
@@ -89,6 +90,7 @@ impl FleetState {
             claimed: 0,
             understands: 0,
             outset: None,
+            resigns: false,
         };
         self.origins.insert(stamp.origin, origin);
         if let Some(member) = self.members.get_mut(&id).filter(|m| m.started < Some(stamp)) {

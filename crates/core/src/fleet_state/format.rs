@@ -92,7 +92,7 @@ impl Serialize for FleetState {
         let mut parts = serializer.serialize_tuple(
             1 + usize::from(self.has_landmarks())
                 + 4 * usize::from(self.has_format_4())
-                + usize::from(self.has_format_5()),
+                + 2 * usize::from(self.has_format_5()),
         )?;
         parts.serialize_element(&Common(self))?;
         if self.has_landmarks() {
@@ -106,6 +106,7 @@ impl Serialize for FleetState {
         }
         if self.has_format_5() {
             parts.serialize_element(&self.decreed.former_names)?;
+            parts.serialize_element(&self.resigning_runs())?;
         }
         parts.end()
     }
@@ -113,7 +114,7 @@ impl Serialize for FleetState {
 
 impl<'de> Deserialize<'de> for FleetState {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
-        deserializer.deserialize_tuple(7, Parts)
+        deserializer.deserialize_tuple(8, Parts)
     }
 }
 
@@ -149,6 +150,7 @@ impl<'de> Visitor<'de> for Parts {
             // A node that went back to an earlier release as the format changed saved none.
             fleet_state.decreed.former_names =
                 parts.next_element().ok().flatten().unwrap_or_default();
+            fleet_state.set_resigning_runs(parts.next_element().ok().flatten().unwrap_or_default());
         }
         Ok(fleet_state)
     }

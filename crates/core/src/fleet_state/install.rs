@@ -179,6 +179,7 @@ impl FleetState {
         for (&origin, held) in self.origins.iter().filter(|(origin, _)| !donor.is_closed(**origin))
         {
             let both = merged.origins.get_or_insert_with(origin, || *held);
+            both.resigns = if held.version > both.version { held.resigns } else { both.resigns };
             (both.version, both.time) = (both.version, both.time).max((held.version, held.time));
             both.address = both.address.or(held.address);
             both.wrote = both.wrote.max(held.wrote);

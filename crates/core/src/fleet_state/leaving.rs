@@ -8,6 +8,10 @@
 //! have applied every decree that it accepted.
 //!
 //! Only a decree can withdraw a notice, since the member's retirement may already be under way.
+//!
+//! A node that waits for that decree serves no client. So from format 5 a voter first *resigns*, which
+//! asks only that it lose its seat, and gives notice once it has none. A resignation binds it to nothing,
+//! and ends with its run.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -15,7 +19,7 @@ use serde::{Deserialize, Serialize};
 
 use super::FleetState;
 use crate::control::{Decree, Leaver};
-use crate::ids::{HlcTimestamp, MemberId};
+use crate::ids::{HlcTimestamp, MemberId, OriginId};
 
 /// It keeps the decree small enough to travel like any other.
 const MAX_BATCH: usize = 512;
@@ -45,8 +49,28 @@ impl FleetState {
         self.notice_of(member).is_some()
     }
 
+    /// Whether a member has given notice or resigned.
+    pub fn wants_no_seat(&self, member: MemberId) -> bool {
+        self.is_leaving(member) || self.has_resigned(member)
+    }
+
+    pub fn has_resigned(&self, member: MemberId) -> bool {
+        let run = self.member(member).and_then(|it| self.origins.get(&it.started?.origin));
+        run.is_some_and(|it| it.resigns)
+    }
+
     pub fn has_leavers(&self) -> bool {
-        self.notices.keys().any(|member| self.is_leaving(*member))
+        self.members.keys().any(|member| self.wants_no_seat(*member))
+    }
+
+    pub(super) fn resigning_runs(&self) -> Vec<OriginId> {
+        self.origins.iter().filter(|(_, run)| run.resigns).map(|(origin, _)| *origin).collect()
+    }
+
+    pub(super) fn set_resigning_runs(&mut self, runs: Vec<OriginId>) {
+        for origin in runs {
+            self.origins.get_mut(&origin).into_iter().for_each(|run| run.resigns = true);
+        }
     }
 
     /// Whether the notices that were written knowing of no later decree than this are void.

@@ -76,6 +76,9 @@ pub struct Origin {
     /// Format 4 records it, for every run but a member's first.
     #[serde(skip)]
     outset: Option<Outset>,
+    /// Its latest [`Control::Resigns`]. Format 5 records it.
+    #[serde(skip)]
+    resigns: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -91,6 +91,7 @@ impl ReleasedOrigin {
             claimed,
             understands: 0,
             outset: None,
+            resigns: false,
         }
     }
 }

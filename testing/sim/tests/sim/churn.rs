@@ -4,7 +4,7 @@ use meshrow_core::consensus::Refusal;
 use meshrow_core::ids::{HlcTimestamp, MILLI, MemberId, Micros, SECOND};
 use meshrow_sim::network::Host;
 use meshrow_sim::verdict::Check;
-use meshrow_sim::world::Statement::Upsert;
+use meshrow_sim::world::Statement::{Delete, Upsert};
 use meshrow_sim::world::{Mode, Settings, World};
 
 use crate::stage::{Outcome, Stage, play, play_with};
@@ -369,6 +369,35 @@ fn known_issue_pruning_stalls_while_the_silences_of_members_overlap() {
     });
 }
 
+/// Why pruning must wait in the test above. Each member takes the write on the word of the one before it,
+/// whose retirement it has missed.
+#[test]
+fn a_late_write_that_passes_down_a_chain_of_silent_members_revives_no_row_and_casts_nobody_out() {
+    play_with(14, &with_limit(), |world| {
+        world.until("seated", |world| world.disk(0).fleet_state.voters().len() == 7)?;
+        let (voter, chain) = (hosts_that_vote(world, true)[0], hosts_that_vote(world, false));
+        let mut cut = world.isolate(&chain[..1]);
+        world.commit(voter, Upsert(1, 1))?;
+        world.commit(voter, Delete(1, 1))?;
+        world.commit(chain[0], Upsert(1, 1))?;
+        let late = world.commit(chain[0], Upsert(1, 2))?;
+        for pair in chain[..6].windows(2) {
+            world.run(LIMIT / 2)?;
+            world.network.heal(cut);
+            cut = world.isolate(pair);
+            world.run(LIMIT / 4)?;
+            assert!(world.disk(pair[1]).fleet_state.holds(late));
+            world.destroy(pair[0]);
+        }
+        world.commit(chain[5], Upsert(1, 3))?;
+        world.run(LIMIT / 2)?;
+        assert_eq!(world.history.retired.len(), 5);
+        world.converge()?;
+        assert_eq!((world.holders(1), world.holders(3)), (vec![], world.living()));
+        Ok(())
+    });
+}
+
 #[test]
 fn a_discard_stays_final_however_many_follow() {
     play(3, |world| {
@@ -382,7 +411,7 @@ fn a_discard_stays_final_however_many_follow() {
     });
 }
 
-/// It answers no client while its notice stands.
+/// It answers no client while its notice stands. It has lost its seat by then, so a decree needs both others.
 #[test]
 #[should_panic(expected = "its notice still stands")]
 fn known_issue_a_leaver_that_restarts_while_one_voter_of_three_is_down_cannot_stay() {
@@ -400,4 +429,34 @@ fn known_issue_a_leaver_that_restarts_while_one_voter_of_three_is_down_cannot_st
         assert!(!world.disk(0).fleet_state.is_leaving(member), "its notice still stands");
         world.start(1)
     });
+}
+
+#[test]
+fn a_leaver_goes_on_serving_if_another_voter_fails_before_it_has_lost_its_seat() {
+    for (restarts, unseated) in [(true, false), (false, false), (true, true), (false, true)] {
+        play(3, |world| {
+            world.until("seated", |world| world.disk(0).fleet_state.voters().len() == 3)?;
+            world.run(30 * SECOND)?;
+            let member = world.disk(0).member;
+            let written = |world: &World| world.disk(0).fleet_state.holdings_of(member);
+            let before = written(world);
+            world.leave(0);
+            world.just_until(|it| match unseated {
+                true => it.hosts().any(|host| it.disk(host).fleet_state.voters().len() == 2),
+                false => written(it) != before,
+            })?;
+            world.kill(1);
+            if restarts {
+                world.kill(0);
+                world.start(0)?;
+            }
+            for _ in 0..30 {
+                world.run(SECOND)?;
+                assert!(!world.disk(0).fleet_state.is_leaving(member), "it answers no client");
+            }
+            world.commit(0, Upsert(1, 1))?;
+            world.start(1)?;
+            world.until("seated again", |world| world.disk(0).fleet_state.voters().len() == 3)
+        });
+    }
 }

@@ -36,6 +36,8 @@ struct Wish {
     expires: Micros,
     /// The members that have been heard from since the request.
     heard: BTreeSet<MemberId>,
+    /// It has resigned, and has yet to call the voters that followed.
+    awaits_successors: bool,
 }
 
 #[derive(Debug)]
@@ -78,7 +80,13 @@ impl Leaving {
             () => {
                 let expires = now.saturating_add(timeout);
                 let heard = BTreeSet::new();
-                self.wish = Some(Wish { request, step: Step::CallingVoters, expires, heard });
+                self.wish = Some(Wish {
+                    request,
+                    step: Step::CallingVoters,
+                    expires,
+                    heard,
+                    awaits_successors: false,
+                });
                 return consensus.catch_up(now, LEAVE, VOTE_TIME.min(timeout));
             }
         };
@@ -161,6 +169,7 @@ impl Leaving {
             };
         }
         let Some(mut wish) = self.wish.take() else {
+            set_resigned(node, false);
             return self.call_off(node, consensus, now, node.durable.stay(node.member));
         };
         let standing = self.notice.filter(|it| !node.durable.is_called_off(*it));
@@ -178,7 +187,7 @@ impl Leaving {
                 } else if standing.is_some() {
                     ask_a_voter(node);
                 } else if obstacle.is_none() {
-                    self.give_notice_once_heard(node, &wish.heard);
+                    self.approach_notice(node, consensus, now, &mut wish);
                 }
             }
             Step::CallingOff(why) => match standing {
@@ -189,6 +198,25 @@ impl Leaving {
         }
         self.wish = Some(wish);
         refusal.into_iter().for_each(|refusal| self.end_wish(node, Err(refusal)));
+    }
+
+    /// Gives up its seat, has the new voters show that they can decide, and only then gives notice.
+    fn approach_notice(
+        &mut self,
+        node: &mut Node,
+        consensus: &mut Consensus,
+        now: Micros,
+        wish: &mut Wish,
+    ) {
+        if node.durable.has_format_5() && node.durable.voters().contains(&node.member) {
+            wish.awaits_successors = true;
+            set_resigned(node, true);
+        } else if std::mem::take(&mut wish.awaits_successors) {
+            wish.step = Step::CallingVoters;
+            consensus.catch_up(now, LEAVE, VOTE_TIME.min(wish.expires - now));
+        } else {
+            self.give_notice_once_heard(node, &wish.heard);
+        }
     }
 
     /// Failure detection lags, and a notice ends reads until a decree answers it. So most of the voters
@@ -224,6 +252,12 @@ impl Leaving {
     }
 }
 
+fn set_resigned(node: &mut Node, resigns: bool) {
+    if node.durable.has_resigned(node.member) != resigns {
+        node.out.act(Action::Author(Control::Resigns(resigns)));
+    }
+}
+
 fn is_with_most_voters(node: &Node, handover: &Handover, notice: TxnId) -> bool {
     let held = &node.durable;
     let staying = held.voters().iter().filter(|id| !held.is_leaving(**id));
@@ -250,7 +284,7 @@ fn successors(node: &Node) -> Result<BTreeSet<MemberId>, Refusal> {
     }
     let presence = |id| if running.contains(&id) { Presence::Up } else { Presence::Away };
     let staying: Vec<_> = (held.members())
-        .filter(|(id, _)| *id != node.member && !held.is_leaving(*id))
+        .filter(|(id, _)| *id != node.member && !held.wants_no_seat(*id))
         .map(|(id, it)| Candidate { id, region: &it.member_info.region, presence: presence(id) })
         .collect();
     if staying.iter().all(|it| it.presence != Presence::Up) {

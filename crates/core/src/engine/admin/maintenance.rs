@@ -308,7 +308,7 @@ impl Maintenance {
         let presence = |id| self.presence(now, id);
         let members: Vec<_> = fleet_state
             .members()
-            .filter(|(id, _)| !fleet_state.is_leaving(*id))
+            .filter(|(id, _)| !fleet_state.wants_no_seat(*id))
             .map(|(id, m)| Candidate { id, region: &m.member_info.region, presence: presence(id) })
             .collect();
         let current: BTreeSet<_> = fleet_state.voters().iter().copied().collect();

@@ -16,5 +16,4 @@ These come from reading the code, or were seen once or twice. None has a test or
 | Hang | Beyond the fault model, a node may take over 30 s after a heal to give up its state. It waits 8 s to learn that peers refuse what it holds, and then 10 s for a silent author. Seed 4000730001 of dbeb48fc takes 36 s. | [starting](../starting.md) |
 | Delay | While the sides of a partition merged on a starved machine, acknowledgements took 1.1 to 2.0 s at p99. At commit 1135f295 they took 0.3 to 1.1 s. The throttle changed in between, and is the suspect. | [timelines](../catch-up-timelines.md#old-against-new) |
 | Waste | 13 of 900 nodes took a snapshot during a retry loop, though they had never been away. | [bad hour](../bad-hour-again.md#no-stampede) |
-| Waste | A peer that falls behind a few writes of 9 MB now takes a snapshot at once. Three tests that expected those writes in its log had to write more. | [reunions](../calm-reunions.md) |
 | Delay | Beside two slow writes, a PostgreSQL block with a slow statement took 0.5 to 0.6 s to commit, and 0.05 to 0.18 s before it reused its effects. It seems to wait for one of them to end. | [running once](../running-once.md) |

@@ -1,22 +1,42 @@
-# Nodes differed while some were still building an index
+# Nodes differ while some are still building an index
 
-**Found by** reading. An independent test, run by a model, found the failure inside a transaction.
+**Found by** reading. An independent test, run by a model, found the failure inside a transaction, and another found the bugs of the failed attempt.
 
-**How it showed.** Each node builds an index of a large table in its own time, which took 70 s at 40M rows. A query without `ORDER BY` met rows in the new order on the nodes that had finished, and in the old order on the others. So `LIMIT`, `group_concat` and sums of floats differed too. `INDEXED BY` failed as a mistake until the build ended. In a PostgreSQL transaction it also failed for the transaction's own new index.
+**How it showed.** Each node builds an index of a large table in its own time, which took 70 s at 40M rows. Until it had finished, `INDEXED BY` got `bad_sql` there (`42000` in a PostgreSQL transaction), while other nodes answered. A transaction also could not name its own new index.
 
-**Cause.** A node used an index as soon as it had built it. Each node also judged for itself whether the table was large.
+**Cause.** The index is in the catalog from its decree on, but SQLite cannot use it.
 
-**Fix.** From format 5 on, the indexes in use follow from the decrees alone.
+**Fix.** A query, or a statement in an open transaction, that SQLite refuses for want of an index now waits for its own node's builds, within its timeout. A transaction builds its own new indexes once a statement names one. Another write, or a subscription, gets `overloaded`, which names the index.
 
-- The origin judges the table's size, and writes its verdict into the change.
-- A large index is created hidden. It has a condition that is always true, but that no query implies, so SQLite maintains it and never uses it. That holds for programs that read the file too.
-- The origin asks the live members whether they have built it, and then proposes a second change that removes the condition. Voters do the same, in case the origin dies.
-- A node that meets that change without the index builds it first. So a wrong guess about who is live costs only time.
+**Still open.** A query without `ORDER BY` meets rows in the new order on the nodes that have finished, and in the old order on the others. So `LIMIT`, `group_concat` and sums of floats can differ too.
 
-A query, or a statement in a transaction, waits for an index that it names. A transaction builds its own new indexes once a statement names one.
+## A failed attempt
 
-**Rejected.** Making queries wait on the nodes that still build would stop quick reads that another index serves today.
+Commit b0b1c9f5 used two decrees. The first created a large index hidden, with a condition that is always true but that no query implies. The second removed that condition once all live members had built the index. A node that met it unprepared built the index first.
 
-**Cost.** The index comes into use when the slowest live node has it, and not at all while a live node cannot build it. A silent member that is not yet known to be dead adds 5 s. A node that was away during the build stays behind for the length of its own build. The schema's version rises by two, and `if_version` accepts either. Until the fleet has format 5, nodes behave as 0.4.0 does.
+It closed the gap. With 600k rows, and one node paused 83% of the time, the nodes changed order within 14 ms of each other, against 11 s. `CREATE INDEX` took 19.5 s, against 1.7 s. But it caused six bugs:
 
-**Tests.** The module `indexes`, in the suite of live queries and in the PostgreSQL suite. In the node suite, `schema_changes::a_statement_that_names_an_unbuilt_index_is_no_mistake` and the test after it.
+1. A node that had been cut off applied no peer's write, to any table, until it had built the index. That took 9.5 s and 18.8 s for six indexes on 1.4M rows, against 0.2 s.
+2. Such a node that lacked the disk for the index stopped applying for good, since `DROP INDEX` came after the decree that it could not pass.
+3. A read with `INDEXED BY` waited for other nodes, though its own had the index: 5.1 s beside one paused node. A node that was cut off refused it for the whole partition.
+4. While the index was hidden, a join on its column lost SQLite's automatic index, and went from 0.13 s to a timeout at 10 s. On a node that was cut off, that too lasted for the whole partition.
+5. The repeat of a keyed `CREATE INDEX` got an older token than the first reply.
+6. A strict transaction's token, taken again after the second decree, covered writes that no other node held.
+
+The last two were slips. The first four follow from the design, and are worse than a difference in an order that the query did not ask for. So we undid it before any release.
+
+## Wait, lag or differ
+
+Suppose that some node uses the index at a position in the history, and another node has yet to build it. That node has three choices:
+
+- **Wait.** It applies writes, but holds the queries that the index could affect. That stops reads for the whole build, even quick ones that another index serves.
+- **Lag.** It stays before that position until it has the index. That stops it from applying its peers' writes. The attempt chose this.
+- **Differ.** It applies writes and answers, with the old plan. Meshrow chooses this, since no schema change may stop reads or the applying of writes.
+
+A second decree only moves the position. To spare every node the choice, it would have to wait for every member, so that one absent node would keep the index from the whole fleet. The other way out is an order that no plan affects, which means sorting the rows of every query that has no full `ORDER BY`. We have not tried that: it would make `LIMIT 1` read every row that matches.
+
+## Tests
+
+- In the PostgreSQL suite, the module `indexes`.
+- In the node suite, `schema_changes::a_statement_that_names_an_unbuilt_index_is_no_mistake`. The two tests after it fail with the attempt.
+- In the suite of live queries, `indexes::known_issue_that_a_node_which_still_builds_an_index_meets_rows_in_another_order` shows what is open.

@@ -155,11 +155,9 @@ pub struct Stats {
     pub uncomputable: Vec<String>,
     /// The indexes that it has yet to build.
     pub unbuilt: Vec<String>,
-    /// Those, and the ones that are hidden until its peers have built them too.
-    pub new_indexes: Vec<String>,
     /// When that list last lost some, and what it was before.
-    pub lately_new_indexes: Option<(std::time::Instant, Vec<String>)>,
-    /// Why a new index could not be built. The whole fleet waits for it, so that counts as `stuck`.
+    pub lately_unbuilt: Option<(std::time::Instant, Vec<String>)>,
+    /// Why a new index could not be built. Its queries would be planned unlike its peers', so that counts as `stuck`.
     pub index_error: Option<String>,
     /// The snapshot that is on its way.
     pub catch_up: Option<CatchUp>,

@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 
 use meshrow_api::ApiError;
 use meshrow_core::rows::Value;
-use meshrow_schema::{Catalog, Index, Table, hidden, quote};
+use meshrow_schema::{Catalog, Index, Table, computed, quote};
 pub use meshrow_store::budget::cpu_time;
 use meshrow_store::{Lease, MemberRow, ReadKind, Readers, Schema, bound, budget, owned};
 use parking_lot::Mutex;
@@ -27,7 +27,7 @@ pub struct View {
     pub schema: Arc<Schema>,
     /// The schema's, with the members table.
     pub catalog: Catalog,
-    /// The catalog's indexes that SQLite cannot use, since they are hidden, are unbuilt or fail on a row.
+    /// The catalog's indexes that SQLite cannot use, since they are unbuilt or fail on a row.
     pub suspended: Vec<Index>,
     /// SQLite's schema may have changed since [`View::load_suspended`]. A mere row can do that.
     may_have_new_schema: bool,
@@ -130,7 +130,7 @@ impl View {
         if !std::mem::take(&mut self.may_have_new_schema) {
             return Ok(false);
         }
-        let suspended = hidden::unused(&self.conn).map_err(storage)?;
+        let suspended = computed::indexes(&self.conn, true).map_err(storage)?;
         Ok(std::mem::replace(&mut self.suspended, suspended) != self.suspended)
     }
 

@@ -125,7 +125,6 @@ async fn live<F: Future<Output = ()> + Send + 'static>(
     tokio::spawn(node.clone().follow_members());
     tokio::spawn(node.clone().settle_votes());
     tokio::spawn(node.clone().renew_schema());
-    tokio::spawn(node.clone().show_built_indexes());
     tokio::spawn(node.clone().reload_at_each(hang_ups));
     let serving = clients.first.spawn(http::serve(listener, node.clone()));
     let pg = pg_listener.map(|listener| postgres(node.clone(), listener)).transpose();

@@ -3,7 +3,7 @@
 use rusqlite::Connection;
 use serde::{Deserialize, Serialize};
 
-use crate::{Catalog, Error, computed, guards, hidden, inspect};
+use crate::{Catalog, Error, computed, guards, inspect};
 
 const FORMAT: u8 = 1;
 
@@ -107,7 +107,7 @@ pub fn apply(conn: &Connection, change: &Change) -> Result<Catalog, Error> {
 /// Like [`apply`]. Given the names of the indexes that are suspended only until someone builds them, it
 /// makes each new index of a large table another such, and keeps the list up to date.
 ///
-/// A table that loses an index has all of its others built and shown, since queries may need one in its place.
+/// A table that loses an index has all of its others built, since queries may need one in its place.
 pub fn apply_lazily(
     conn: &Connection,
     change: &Change,
@@ -139,11 +139,6 @@ pub fn apply_lazily(
         }
     }
     inspect::refresh_statements(conn, &mut catalog)?;
-    for index in &catalog.indexes {
-        if catalog.table(&index.table).is_some_and(|it| unindexed.contains(&it.id)) {
-            hidden::show(conn, &index.name)?;
-        }
-    }
     catalog.version += 1;
     catalog.store(conn)?;
     Ok(catalog)

@@ -15,7 +15,7 @@ use crate::change::Step;
 use crate::lexer::{Kind, Token, render, starts_with, tokenize};
 use crate::syntax::{IndexSyntax, TableSyntax};
 use crate::weight::is_large;
-use crate::{Column, Error, Generated, Index, Table, hidden, quote};
+use crate::{Column, Error, Generated, Index, Table, quote};
 
 /// As a condition, this text is false.
 pub(crate) const SUSPENDED: &str = "'_meshrow_suspended'";
@@ -34,11 +34,6 @@ pub(crate) fn run_step(
 ) -> Result<(), Error> {
     if let Some(table) = step.before.as_ref().filter(|_| step.redefines()) {
         return set_stored_sql(conn, table, &step.sql);
-    }
-    if let Some(index) = step.shown_index() {
-        hidden::show(conn, &index)?;
-        let taken = unbuilt.and_then(|names| names.extract_if(.., |it| *it == index).last());
-        return taken.map_or(Ok(()), |it| rebuild(conn, &it));
     }
     let (tokens, widened) = (tokenize(&step.sql), step.table_if("ADD"));
     let is_index = starts_with(&tokens, &["CREATE", "INDEX"]);
@@ -98,7 +93,7 @@ fn wrapping(has_condition: bool) -> String {
     }
 }
 
-pub(crate) fn suspended(index: &str) -> Result<String, Error> {
+fn suspended(index: &str) -> Result<String, Error> {
     let tokens = tokenize(index);
     Ok(match IndexSyntax::of(&tokens)?.condition.first() {
         Some(first) => {
@@ -156,7 +151,7 @@ pub(crate) fn edit_schema(
     Ok(edited.and(closed)?)
 }
 
-/// The indexes that are in force in `conn`, or those that are suspended, each as it is when in force.
+/// The indexes that are in force in `conn`, or those that are suspended, each as it was declared.
 pub fn indexes(conn: &Connection, are_suspended: bool) -> Result<Vec<Index>, Error> {
     let all = "SELECT name, tbl_name, sql FROM main.sqlite_schema
                WHERE type = 'index' AND sql NOT NULL ORDER BY rowid";

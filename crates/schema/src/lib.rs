@@ -12,7 +12,6 @@
 //! | `oldest`, `guards`, `loadable` | Keeping the file and its dumps readable by older versions of SQLite |
 //! | `lexer`, `syntax`, `text` | Tokenising SQL, and finding the parts of DDL |
 //! | `fit`, `names` | Reading row changes that were made under an earlier schema |
-//! | `computed`, `hidden` | Indexes that no query may use for now |
 //! | `released`, `tidy` | Reading what earlier releases stored |
 
 mod catalog;
@@ -26,7 +25,6 @@ mod expression;
 mod fit;
 mod forms;
 mod guards;
-pub mod hidden;
 mod inspect;
 pub mod lexer;
 mod loadable;

@@ -4,16 +4,14 @@ use rusqlite::{Connection, OptionalExtension};
 
 use crate::change::Step;
 use crate::lexer::{starts_with, tokenize};
-use crate::{Change, Error, computed, target_of};
+use crate::{Change, Error, target_of};
 
 /// Indexing or rewriting a table of this many pages takes about 20 ms.
 const LARGE_PAGES: u32 = 1000;
 
 pub(crate) fn is_large(conn: &Connection, tree: &str) -> rusqlite::Result<bool> {
-    let page = "SELECT 1 FROM temp.dbstat('main')
-                WHERE name = (SELECT name FROM main.sqlite_schema WHERE name = ? COLLATE NOCASE)
-                LIMIT 1 OFFSET ?";
-    conn.prepare(page)?.exists((tree, LARGE_PAGES))
+    conn.prepare("SELECT 1 FROM temp.dbstat('main') WHERE name = ? LIMIT 1 OFFSET ?")?
+        .exists((tree, LARGE_PAGES))
 }
 
 impl Step {
@@ -34,11 +32,8 @@ impl Step {
 }
 
 impl Change {
-    /// Whether it drops a large table, or a column or an index of one, or must build such an index.
+    /// Whether it drops a large table, or a column or an index of one.
     pub fn is_heavy(&self, conn: &Connection) -> Result<bool, Error> {
-        if self.builds_large_index(conn)? {
-            return Ok(true);
-        }
         let mut renamed = Vec::new();
         for step in &self.steps {
             let Some(table) = step.unindexed_table(conn)?.or(step.before.clone()) else { continue };
@@ -50,19 +45,5 @@ impl Change {
             }
         }
         Ok(false)
-    }
-
-    fn builds_large_index(&self, conn: &Connection) -> Result<bool, Error> {
-        let shown = Vec::from_iter(self.steps.iter().filter_map(Step::shown_index));
-        if shown.is_empty() {
-            return Ok(false);
-        }
-        for at in 0..self.steps.len() {
-            if matches!(self.created_index(conn, at)?, Some((name, true)) if shown.contains(&name))
-            {
-                return Ok(true);
-            }
-        }
-        Ok(computed::indexes(conn, true)?.iter().any(|it| shown.contains(&it.name)))
     }
 }

@@ -71,13 +71,9 @@ fn build(link: &Link) -> Result<bool, Error> {
 
 impl Stats {
     pub(crate) fn note_unbuilt(&mut self, db: &Database) {
-        db.unbuilt_indexes().clone_into(&mut self.unbuilt);
-        let mut new = [db.unbuilt_indexes(), db.hidden_indexes()].concat();
-        new.sort();
-        new.dedup();
-        let old = std::mem::replace(&mut self.new_indexes, new);
-        if old.iter().any(|it| !self.new_indexes.contains(it)) {
-            self.lately_new_indexes = Some((Instant::now(), old));
+        let old = std::mem::replace(&mut self.unbuilt, db.unbuilt_indexes().to_vec());
+        if old.iter().any(|it| !self.unbuilt.contains(it)) {
+            self.lately_unbuilt = Some((Instant::now(), old));
         }
         self.index_error.take_if(|_| self.unbuilt.is_empty());
     }

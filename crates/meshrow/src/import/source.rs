@@ -105,7 +105,7 @@ impl Source {
                 continue;
             }
             // A node may not have built an index yet.
-            let sql = meshrow_schema::hidden::declared(sql);
+            let sql = meshrow_schema::computed::resumed(&sql).unwrap_or(sql);
             let sql = meshrow_schema::without_guards(&sql);
             if kind == "table" {
                 tables.push(Table::describe(&conn, &table, &sql, state)?);

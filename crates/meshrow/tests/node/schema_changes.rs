@@ -320,17 +320,43 @@ fn a_statement_that_names_an_unbuilt_index_is_no_mistake() {
     });
 }
 
+/// Three nodes, with enough items that they build an index in the background.
+fn with_large_table() -> TestFleet {
+    let fleet = TestFleet::up(3, 1);
+    let rows = "INSERT INTO items SELECT i, hex(zeroblob(200)) FROM n";
+    fleet.n(0).write(&format!("{} {rows}", numbers(15_000))).ok();
+    fleet.converge();
+    fleet
+}
+
 #[test]
-fn a_version_that_was_read_while_an_index_was_built_still_holds_once_that_is_in_use() {
-    let fleet = TestFleet::up(1, 1);
-    let (node, rows) = (fleet.n(0), "INSERT INTO items SELECT i, hex(randomblob(200)) FROM n");
-    node.write(&format!("{} {rows}", numbers(20_000))).ok();
-    let version = || node.get("/v1/schema").ok()["version"].as_u64().unwrap();
-    let before = version();
-    node.migrate("CREATE INDEX i ON items (value)").ok();
-    assert_eq!(version(), before + 2);
-    let drop_at =
-        |it| node.post(&format!("/v1/migrations?if_version={it}"), json!(["DROP INDEX i"]));
-    drop_at(before).refused(409, "conflict", "the schema's version is");
-    drop_at(before + 1).ok();
+fn a_returning_node_applies_later_writes_without_waiting_for_its_index() {
+    let fleet = with_large_table();
+    let (origin, away) = (fleet.n(0), fleet.n(2));
+    fleet.partition("n2").unwrap();
+    // This row would take minutes to index. Only the write after the index shortens it.
+    away.write("UPDATE items SET value = hex(zeroblob(4000000)) WHERE id = 1").ok();
+    let slow = vec![["instr(value, '0x')"; 100].join(" + "); 60].join(", ");
+    origin.migrate(&format!("CREATE INDEX i ON items ({slow}) WHERE id = 1")).ok();
+    origin.write("UPDATE items SET value = 'short' WHERE id = 1").ok();
+    fleet.heal().unwrap();
+    let length = "SELECT length(value) FROM items WHERE id = 1";
+    eventually("it has applied the later write", || away.rows(length) == json!([[5]]));
+}
+
+#[test]
+fn a_node_that_is_cut_off_uses_an_index_that_it_has_built() {
+    let fleet = with_large_table();
+    let (origin, node) = (fleet.n(0), fleet.n(1));
+    fleet.partition("n2").unwrap();
+    std::thread::scope(|scope| {
+        scope.spawn(|| origin.migrate("CREATE INDEX i ON items (value, id DESC)"));
+        let listed = "SELECT count(*) FROM sqlite_schema WHERE name = 'i'";
+        eventually("it has heard of the index", || node.rows(listed) == json!([[1]]));
+        fleet.partition("n1").unwrap();
+        for hint in ["INDEXED BY i", ""] {
+            let sql = format!("SELECT id FROM items {hint} WHERE value > '' LIMIT 1");
+            assert_eq!(node.rows(&sql), json!([[15_000]]), "{sql}");
+        }
+    });
 }

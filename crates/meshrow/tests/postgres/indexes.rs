@@ -6,9 +6,6 @@ use tokio_postgres::Client;
 
 use crate::{CONVERGE_SECONDS, Cluster, catch_up, send, state, text};
 
-const CREATE: &str = "CREATE INDEX i ON t (g)";
-const FIRST: &str = "SELECT id FROM t WHERE g < 0 LIMIT 1";
-
 async fn with_large_table(nodes: usize) -> (Cluster, Client) {
     let (cluster, client) = Cluster::start(nodes).await;
     let fill = "SET meshrow.dialect = sqlite; CREATE TABLE t (id INT PRIMARY KEY, g INT, p);
@@ -39,35 +36,11 @@ async fn on_creation(cluster: &Cluster, node: &str) -> Client {
 }
 
 #[tokio::test]
-async fn the_token_of_a_large_index_gives_its_order_on_every_node_even_one_that_was_away() {
-    let (cluster, client) = with_large_table(3).await;
-    assert_eq!(text(&client, FIRST).await, "1");
-    cluster.fleet.pause("n2").unwrap();
-    send(&client, CREATE).await;
-    cluster.fleet.resume("n2").unwrap();
-    for node in ["n2", "n1", "n0"] {
-        let reader = cluster.connect(node).await;
-        catch_up(&reader, &client).await;
-        assert_eq!(text(&reader, FIRST).await, "20000", "on {node}");
-    }
-}
-
-#[tokio::test]
-async fn a_large_index_comes_into_use_though_its_origin_is_killed() {
-    let (cluster, client) = with_large_table(3).await;
-    // The origin waits a while for this one.
-    cluster.fleet.pause("n2").unwrap();
-    tokio::spawn(async move { client.batch_execute(CREATE).await });
-    let reader = on_creation(&cluster, "n1").await;
-    cluster.fleet.kill("n0").unwrap();
-    cluster.fleet.resume("n2").unwrap();
-    await_answer(&reader, FIRST, "20000").await;
-}
-
-#[tokio::test]
 async fn a_transaction_waits_for_a_new_index_that_it_names() {
     let (cluster, client) = with_large_table(3).await;
-    cluster.fleet.pause("n2").unwrap();
+    send(&client, "UPDATE t SET p = hex(zeroblob(1000000)) WHERE id = 3").await;
+    let slow = ["instr(p, '0x')"; 100].join(" + ");
+    let create = format!("CREATE INDEX i ON t (g, CASE id WHEN 3 THEN {slow} END)");
     let run = async |begin, sql, answer| {
         let client = on_creation(&cluster, "n1").await;
         send(&client, begin).await;
@@ -76,7 +49,7 @@ async fn a_transaction_waits_for_a_new_index_that_it_names() {
     };
     let read = "SELECT id FROM t INDEXED BY i WHERE g < 0 LIMIT 1";
     tokio::join!(
-        send(&client, CREATE),
+        send(&client, &create),
         run("BEGIN; SAVEPOINT a", "UPDATE t INDEXED BY i SET p = 1 WHERE g = -7 RETURNING id", "7"),
         run("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT g FROM t WHERE id = 1", read, "20000"),
         run("BEGIN; UPDATE t SET p = 2 WHERE id = 2", read, "20000"),

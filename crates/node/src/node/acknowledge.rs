@@ -119,7 +119,7 @@ impl Pending<'_> {
         })
     }
 
-    pub fn token_of(&self, saved: Saved<'_>) -> Token {
+    fn token_of(&self, saved: Saved<'_>) -> Token {
         let disk = &self.node.0.disk;
         match saved {
             Saved::Transaction(written) => written.client_token(),

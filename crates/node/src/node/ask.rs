@@ -12,7 +12,6 @@ use tokio::sync::mpsc;
 use tokio::time::{Instant, timeout_at};
 
 use super::Node;
-use super::migrate::NewIndexes;
 
 /// Frames can be lost, so a question is repeated until it is answered.
 const REPEAT_TIME: Duration = Duration::from_secs(1);
@@ -34,8 +33,6 @@ enum Message {
     History { id: u64, answer: Result<Bytes, String> },
     AskName { id: u64 },
     Name { id: u64, name: String },
-    AskIndexes { id: u64 },
-    Indexes { id: u64, new: Option<NewIndexes> },
 }
 
 #[derive(Default)]
@@ -70,14 +67,6 @@ impl Node {
     pub(super) async fn name_at(&self, at: Address) -> Option<String> {
         match self.ask(at, |id| Message::AskName { id }).await? {
             Message::Name { name, .. } => Some(name),
-            _ => None,
-        }
-    }
-
-    /// Gives nothing if the node there is silent, or answers no reads.
-    pub(super) async fn new_indexes_at(&self, at: Address) -> Option<NewIndexes> {
-        match self.ask(at, |id| Message::AskIndexes { id }).await? {
-            Message::Indexes { new, .. } => new,
             _ => None,
         }
     }
@@ -141,9 +130,6 @@ impl Node {
                 Message::History { id, answer: self.clone().answer_on_history(question).await }
             }
             Message::AskName { id } => Message::Name { id, name: self.0.config.name.clone() },
-            Message::AskIndexes { id } => {
-                Message::Indexes { id, new: self.new_indexes().await.ok() }
-            }
             _ => return None,
         })
     }
@@ -155,7 +141,6 @@ impl Node {
             Ok(
                 question @ (Message::AskDigest { id, .. }
                 | Message::AskHistory { id, .. }
-                | Message::AskIndexes { id }
                 | Message::AskName { id }),
             ) => {
                 self.0.engine.carry(from, encode(&Message::Working { id }));
@@ -168,7 +153,6 @@ impl Node {
                 reply @ (Message::Working { id }
                 | Message::Digest { id, .. }
                 | Message::Name { id, .. }
-                | Message::Indexes { id, .. }
                 | Message::History { id, .. }),
             ) => {
                 if let Some(asker) = questions.asked.lock().get(&id) {

@@ -16,7 +16,6 @@ use self::views::Alteration;
 use crate::change::Step;
 use crate::computed::SUSPENDED;
 use crate::error::refuse;
-use crate::hidden::HIDDEN;
 use crate::lexer::{self, Kind, render, render_with, tokenize};
 use crate::normalise::ddl;
 use crate::rules::{self, Judge, Rewrites};
@@ -251,8 +250,8 @@ impl Draft {
 
     fn create_index(&mut self, tokens: Tokens, name: &str) -> Result<(), Error> {
         let sql = render(tokens);
-        if let Some(mark) = [SUSPENDED, HIDDEN].iter().find(|it| sql.contains(**it)) {
-            refuse!("the string {mark} is reserved");
+        if sql.contains(SUSPENDED) {
+            refuse!("the string {SUSPENDED} is reserved");
         }
         if let Ok(index) = IndexSyntax::of(tokens) {
             self.check_size(&index.table, tokens)?;

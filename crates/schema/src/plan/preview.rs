@@ -15,12 +15,12 @@ pub(super) struct Kept {
 }
 
 impl Step {
-    pub(crate) fn is_of_index(&self, verb: &str) -> bool {
+    fn is_of_index(&self, verb: &str) -> bool {
         starts_with(&tokenize(&self.sql), &[verb, "INDEX"])
     }
 
     fn leaves_indexes(&self) -> bool {
-        !["CREATE", "DROP", "SHOW"].iter().any(|verb| self.is_of_index(verb))
+        !self.is_of_index("CREATE") && !self.is_of_index("DROP")
     }
 }
 

@@ -133,7 +133,6 @@ pub struct Database {
     catalog: Arc<Catalog>,
     /// See [`unbuilt`].
     unbuilt: Vec<String>,
-    hidden: Vec<String>,
     path: PathBuf,
     dir: Arc<Path>,
     batch: Vec<Step>,
@@ -265,7 +264,6 @@ impl Database {
             schema: Arc::default(),
             catalog: Arc::default(),
             unbuilt: Vec::new(),
-            hidden: Vec::new(),
             path: path.to_owned(),
             dir: path.parent().unwrap_or(Path::new(".")).into(),
             batch: Vec::new(),
@@ -301,7 +299,6 @@ impl Database {
         self.keyed = Keyed::default();
         self.tidied = None;
         self.unbuilt = unbuilt::names(&self.conn)?;
-        self.hidden = meshrow_schema::hidden::names(&self.conn)?;
         self.schema = Schema::new(catalog);
         self.catalog = self.schema.catalog().clone();
         Ok(())

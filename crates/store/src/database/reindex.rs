@@ -5,7 +5,7 @@ use std::path::Path;
 use std::sync::atomic::Ordering::Relaxed;
 
 use meshrow_pages::{Outcome, Pages, PagesMut, Sorting, build_index};
-use meshrow_schema::{computed, hidden, quote};
+use meshrow_schema::{computed, quote};
 use rusqlite::Connection;
 
 use super::Database;
@@ -50,18 +50,6 @@ impl Database {
     /// Does so in the open batch, or suspends the index if a row makes it raise. It stops once its sort has
     /// taken half of the free disk.
     pub(super) fn rebuild_index(&mut self, name: &str) -> Result<()> {
-        self.direct.begin_sql()?;
-        // Its entries are the same without that condition, which would be computed for each row.
-        let was_hidden = hidden::show(&self.conn, name)?;
-        self.fill_index(name)?;
-        if was_hidden {
-            self.direct.begin_sql()?;
-            hidden::hide(&self.conn, name)?;
-        }
-        Ok(())
-    }
-
-    fn fill_index(&mut self, name: &str) -> Result<()> {
         let (dir, least) = (self.dir.clone(), free_disk(&self.dir) / 2);
         let too_large = || {
             Error::Storage(format!(

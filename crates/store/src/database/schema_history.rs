@@ -1,7 +1,6 @@
 //! The latest schema changes, kept in the file so that a peer which missed them can merge its changes.
 
 use std::io::{self, Read, Write};
-use std::ops::Range;
 
 use meshrow_schema::{Catalog, Change, Names};
 use rusqlite::Connection;
@@ -47,17 +46,6 @@ impl SchemaHistory {
         let changes = Self::of(conn)?.changes;
         let changes = changes.iter().map(|it| Change::decode(it));
         Ok(Names::new(&Catalog::load(conn)?, changes.collect::<Result<Vec<_>, _>>()?))
-    }
-
-    /// Whether the changes that were made to these versions are known to have only shown indexes.
-    pub fn only_shows_indexes(conn: &Connection, versions: Range<u64>) -> Result<bool> {
-        for base in versions {
-            let change = file::read_meta(conn, &key(base))?.map(|it| Change::decode(&it));
-            if !change.transpose()?.is_some_and(|it| it.base == base && it.only_shows_indexes()) {
-                return Ok(false);
-            }
-        }
-        Ok(true)
     }
 
     pub fn write_to(&self, out: &mut impl Write) -> io::Result<()> {

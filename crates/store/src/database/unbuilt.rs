@@ -3,7 +3,7 @@
 //! Such an index is [suspended](meshrow_schema::computed), and has a mark in `_meshrow_meta`.
 
 use meshrow_schema::lexer::tokenize;
-use meshrow_schema::{Catalog, Change, Index, computed, hidden};
+use meshrow_schema::{Catalog, Change, Index, computed};
 use rusqlite::Connection;
 
 use super::Database;
@@ -39,7 +39,7 @@ pub(super) fn apply(conn: &Connection, change: &Change) -> Result<Catalog> {
     mark_only(conn, &unbuilt).map(|()| catalog)
 }
 
-/// The same, but it builds and shows those of the tables that these statements name.
+/// The same, but it builds those of the tables that these statements name.
 pub(crate) fn apply_for<'a>(
     conn: &Connection,
     change: &Change,
@@ -51,10 +51,7 @@ pub(crate) fn apply_for<'a>(
         let (tables, _) = catalog.named_in(&tokenize(sql));
         let is_named =
             |it: &mut Index| catalog.table(&it.table).is_some_and(|it| tables.contains(&it));
-        for index in new.extract_if(.., is_named) {
-            hidden::show(conn, &index.name)?;
-            computed::rebuild(conn, &index.name)?;
-        }
+        new.extract_if(.., is_named).try_for_each(|it| computed::rebuild(conn, &it.name))?;
     }
     Ok(catalog)
 }
@@ -67,12 +64,7 @@ impl Readers {
 }
 
 impl Database {
-    /// The indexes that no node uses yet: see [`hidden`].
-    pub fn hidden_indexes(&self) -> &[String] {
-        &self.hidden
-    }
-
-    /// The indexes that this node has yet to build.
+    /// The indexes that no query uses yet.
     pub fn unbuilt_indexes(&self) -> &[String] {
         &self.unbuilt
     }

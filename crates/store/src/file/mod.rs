@@ -12,8 +12,7 @@
 //! An index that fails on some row has the false condition `'_meshrow_suspended'` in
 //! `sqlite_schema`, but not in the catalog. `uncomputable/ID` in `_meshrow_meta` says that a
 //! generated column of that table has failed. `unbuilt/NAME` says that an index has that condition
-//! only until the node has built it. From format 5 on, an index that the fleet does not use yet has
-//! the true condition `NOT '_meshrow_hidden'`, which is not in the catalog either.
+//! only until the node has built it.
 //!
 //! Keys that changed after the prune point have versions. `_meshrow_recent` is a queue with a row
 //! for each commit: its newest time, and a blob of keys and versions, each after its length. A

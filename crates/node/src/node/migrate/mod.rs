@@ -8,7 +8,6 @@
 //! behind.
 
 mod causes;
-mod indexes;
 mod plan;
 mod renewal;
 
@@ -19,13 +18,13 @@ use meshrow_api::{ApiError, Code, MigrationReply, StatementResult, WriteReply};
 use meshrow_core::consensus::Refusal;
 use meshrow_core::control::{Decree, Migration, MigrationKey, MigrationRows};
 use meshrow_core::fleet_state::FleetState;
-use meshrow_disk::{Draft, migration_key};
+use meshrow_disk::{Draft, Stats, migration_key};
+use meshrow_schema::lexer::tokens;
 use meshrow_schema::{Catalog, Change};
 use meshrow_store::{Schema, Script, Step, timed_out};
 use tokio::sync::Notify;
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 
-pub(super) use self::indexes::NewIndexes;
 use self::plan::Plan;
 use super::acknowledge::{Saved, is_too_small_for_strict};
 use super::cancel::Cancel;
@@ -128,14 +127,13 @@ impl Node {
         let turn = cancel.unless(self.turn_to_propose(order.deadline)).await??;
         let script = script.filter(|script| script.lines().next().is_some());
         let follows_all = script.is_some() || !options.after.is_empty();
-        let (mut hold, mut hides_indexes) = (FIRST_HOLD, false);
+        let mut hold = FIRST_HOLD;
         let (schema_number, mut reply) = loop {
             let (base, change) = match cancel.unless(self.plan(&order)).await?? {
                 Plan::Repeated(schema_number) => break (schema_number, WriteReply::default()),
                 Plan::Change { base, change } => (base, change),
             };
             let notes = change.notes.clone();
-            hides_indexes = change.hides_indexes();
             // Even one that does nothing today must use up its key, or its retry might do something.
             if change.is_empty() && order.key.is_none() {
                 let Some(script) = script else {
@@ -195,20 +193,42 @@ impl Node {
         };
         drop(turn);
         let saved = script.map_or(Saved::Schema(schema_number), |_| Saved::Everything(None));
-        let mut token = pending.acknowledge(saved, cancel).await?.token;
+        let token = pending.acknowledge(saved, cancel).await?.token;
         reply.notes.extend(self.await_indexes(&order, started, options, cancel).await);
-        if hides_indexes {
-            // With this token, another node uses them too.
-            let shown = match saved {
-                Saved::Schema(_) => Saved::Schema(self.schema_number()),
-                everything => everything,
-            };
-            token = pending.token_of(shown).to_string();
-        }
         if is_waived {
             reply.notes.push("the fleet has under 3 members, so this change was not strict".into());
         }
         Ok(WriteReply { time: started.elapsed().as_secs_f64(), token, ..reply })
+    }
+
+    /// Waits until this node has built the indexes that the order made, and otherwise gives a note.
+    async fn await_indexes(
+        &self,
+        order: &Order,
+        started: Instant,
+        options: &WriteOptions,
+        cancel: &mut Cancel<'_>,
+    ) -> Option<String> {
+        let is_named = |index: &String| {
+            let mut words = order.ddl.iter().flat_map(|sql| tokens(sql));
+            words.any(|word| word.unquoted().eq_ignore_ascii_case(index))
+        };
+        loop {
+            let Stats { mut unbuilt, index_error, .. } = self.0.disk.stats();
+            unbuilt.retain(is_named);
+            if unbuilt.is_empty() {
+                return None;
+            }
+            if index_error.is_some()
+                || options.timeout.is_some_and(|it| started.elapsed() > it)
+                || cancel.unless(sleep(POLL_EVERY)).await.is_err()
+            {
+                let names = unbuilt.join(", ");
+                return Some(format!(
+                    "the change is made, but this node has yet to build index {names}"
+                ));
+            }
+        }
     }
 
     /// Prepares a slow change on a fork. Returns the fork, which must live until the change is

@@ -4,7 +4,7 @@ use meshrow_api::{ApiError, Code};
 use meshrow_core::control::MigrationKey;
 use meshrow_core::fleet_state::FleetState;
 use meshrow_schema::{Catalog, Change, Error};
-use meshrow_store::{SCHEMA_CHANGED, SchemaHistory, budget};
+use meshrow_store::{SCHEMA_CHANGED, budget};
 use tokio::time::sleep;
 
 use super::{Order, POLL_EVERY};
@@ -56,9 +56,7 @@ impl Node {
             return repeated.ok_or_else(|| ApiError::new(Code::Conflict, error));
         }
         let catalog = self.catalog().await?;
-        if let Some(wanted) = order.if_version
-            && !self.is_same_schema(wanted, catalog.version).await?
-        {
+        if let Some(wanted) = order.if_version.filter(|wanted| *wanted != catalog.version) {
             let error = format!(
                 "nothing changed: the schema's version is {}, not {wanted}",
                 catalog.version
@@ -80,24 +78,8 @@ impl Node {
                          format 4. First upgrade or retire every member of an earlier release";
             return Err(ApiError::new(Code::Conflict, error));
         }
-        if self.0.disk.with_fleet_state(FleetState::has_format_5) {
-            let readers = self.readers()?;
-            let stage = move |conn: &_| Ok(change.stage_indexes(conn).map(|()| change)?);
-            change = unblock(move || Ok(readers.with(stage)?)).await?;
-            change.room().map_err(|error| ApiError::new(Code::TooLarge, error))?;
-        }
         change.nonce = fastrand::u64(..);
         Ok(Plan::Change { base, change })
-    }
-
-    /// Showing an index makes a new version, but changes no statement that a client has read.
-    async fn is_same_schema(&self, old: u64, current: u64) -> Result<bool, ApiError> {
-        if old >= current {
-            return Ok(old == current);
-        }
-        let readers = self.readers()?;
-        let look = move |conn: &_| SchemaHistory::only_shows_indexes(conn, old..current);
-        unblock(move || Ok(readers.with(look)?)).await
     }
 
     /// Resolves once a migration with this key has reached the node, so that its repeat can stop waiting.

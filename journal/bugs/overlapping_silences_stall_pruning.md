@@ -6,6 +6,10 @@
 
 **Cause.** A retirement voids all reports, and a seal needs new ones from every member. The next silent member gives none.
 
-**Not fixed.** Its earlier reports cannot count. It may have taken late writes from the retired member since, and a seal that left those out would cast it out, with its own writes stranded. A fix must freeze a member's origin at its suspension, and thaw it on its return. That has not been tried. No data is lost meanwhile.
+**Not fixed.** No data is lost meanwhile. The silent member's earlier reports cannot count, since it may have taken late writes from the retired member. It can pass those to the next member that falls silent, and so on. So a write of the first may still arrive with the last, however long the chain is, and must then meet its tombstone.
 
-**Test.** `known_issue_pruning_stalls_while_the_silences_of_members_overlap` in `testing/sim/tests/sim/churn.rs` is expected to fail.
+**Failed attempt.** The retirement of a suspended member voided no reports. Pruning then advanced. But when such a chain was staged, a seal cast out an intact member.
+
+**Rejected on paper.** A suspension could freeze the member's origin until a decree thaws it. That breaks the chain. But a member that returns while most voters are down could then not converge with its peers, which is promised.
+
+**Tests,** in `testing/sim/tests/sim/churn.rs`. `known_issue_pruning_stalls_while_the_silences_of_members_overlap` is expected to fail. Any fix must also pass `a_late_write_that_passes_down_a_chain_of_silent_members_revives_no_row_and_casts_nobody_out`.

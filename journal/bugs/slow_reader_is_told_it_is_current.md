@@ -8,16 +8,23 @@ client's `behind()` was `None`.
 **Cause.** `behind` is worked out when a line is written, and the line then waited in the reader's own socket buffer. Nothing in
 it told its age.
 
-**Fix.** Each boundary and `eoq` has `sent`, the seconds since the reply began, from which any client can tell how long the line
-has waited without a common clock. The Rust client does so, and also counts the time that a step takes to apply.
+**A first fix** gave each boundary `sent`, from which a client can tell how long the line has waited. The Rust client does so. A client that read only `behind` was still misled.
+We had held that the node cannot see the reader's buffer, since the receive window stayed at 65,536 bytes while 113,000 were waiting.
 
-A client that looks only at `behind` still cannot see the time spent in its own buffer, and the node cannot see it either. We
-measured the receive window that such a reader advertises on Linux: it stayed at 65,536 bytes while 113,000 bytes, or 33 s of
-reading, were waiting. A smaller send buffer does not help, since the lines have left it.
+**Fix.** Linux does tell how much a socket on the same machine has left unread, through the interface that `ss` uses. The node asks at most every 50 ms, and only after it has written rows or changes.
+Once a line has waited for 100 ms, it leaves boundaries out until the reader has caught up, so steps merge. It still sends one a second, whose `behind` counts the wait.
+In the finder's case, the oldest rows that were called current are now 0.7 s old. For a reader that is five times too slow at each change, they are 2.8 s old.
 
-**Cost.** About 14 bytes on each boundary, and a new field in two variants of `QueryEvent`.
+| Considered | Why it lost |
+|---|---|
+| Only add the wait to `behind` | That word queues behind the very lines that it is about |
+| Hold back the changes too | A short pause would overrun the changes that the node keeps, and the reader would have to start over |
 
-**Test.** `a_reader_is_behind_by_the_time_that_its_lines_have_waited` in `crates/client/tests/subscriptions.rs`.
+**Cost.** Up to two questions to the kernel every 50 ms for each busy stream with boundaries. The node needs a netlink socket, and logs a warning if it may not have one.
+The manual's sum of `sent` and `behind` can now count a wait twice, so it is an upper bound.
 
-**Still open** for a client that reads only `behind`. An independent attempt to break the fix, run by a model, judged that `sent` narrows the promise
-and does not keep it. `known_issue_that_a_slow_reader_is_told_that_it_is_current` shows that, and is expected to fail.
+**Tests.** `a_reader_that_is_slow_at_each_step_gets_larger_steps_and_keeps_up` and `a_reader_that_is_slow_at_each_change_is_told_that_it_is_behind` in the node's suite, and
+`a_reader_is_behind_by_the_time_that_its_lines_have_waited` in the client's.
+
+**Still open** for lines that were written before the reader slowed down, and for buffers that the node cannot see. [Neither has a fix](../limits-of-the-design.md#a-subscriber-reads-slowly).
+`known_issue_that_a_slow_reader_is_told_that_it_is_current` shows the first, and is expected to fail.

@@ -37,7 +37,8 @@ pub enum QueryEvent {
         /// Covers all that the stream has shown. `after=` takes it on any node.
         #[serde(default, skip_serializing_if = "Option::is_none")]
         token: Option<String>,
-        /// Present unless the stream is current: the seconds since it was known to equal its node.
+        /// Present unless the stream is current: the seconds since it was known to equal its node,
+        /// or for which its client has left changes unread.
         #[serde(default, skip_serializing_if = "Option::is_none")]
         behind: Option<f64>,
         /// When the node wrote this line, in seconds since the reply began. `behind` is as of then,

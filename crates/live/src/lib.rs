@@ -31,6 +31,7 @@ mod stream;
 mod subscription;
 mod totals;
 mod unheard;
+mod unread;
 mod view;
 mod watches;
 
@@ -50,6 +51,7 @@ use crate::room::{Room, Share};
 pub use crate::stream::Id;
 use crate::stream::Stream;
 use crate::subscription::{Subscription, Topic};
+pub use crate::unread::{Flow, Gauge};
 
 const MAX_SUBSCRIPTIONS: usize = 10_000;
 /// The queries in one stream.

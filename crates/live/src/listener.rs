@@ -14,6 +14,7 @@ use tokio::time::Instant;
 use crate::error::start_over;
 use crate::lines::line;
 use crate::stream::{Id, Joiner, Log, Stream};
+use crate::unread::{Gauge, LOOK, Unread};
 
 /// How long a listener that asked for boundaries goes without a line.
 const HEARTBEAT: Duration = Duration::from_secs(5);
@@ -49,6 +50,9 @@ pub struct Listener {
     /// The last change that it has been given, or that is in `ready`.
     last: u64,
     said_behind: bool,
+    unread: Unread,
+    /// Since when it has had changes with no boundary after them.
+    owed: Option<Instant>,
     /// When its reply began.
     began: Instant,
     done: bool,
@@ -69,6 +73,8 @@ impl Listener {
             result_seconds: None,
             last: 0,
             said_behind: false,
+            unread: Unread::default(),
+            owed: None,
             began: Instant::now(),
             done: false,
         }
@@ -77,6 +83,12 @@ impl Listener {
     /// Puts a token on the end of the first result, and on each boundary.
     pub fn send_tokens(&mut self, tokens: Tokens) {
         self.tokens = Some(tokens);
+    }
+
+    /// Lets it see whether its client keeps up. One that does not gets fewer and larger steps, and
+    /// `behind` counts the time for which it has left lines unread.
+    pub fn watch_client(&mut self, gauge: Gauge) {
+        self.unread.gauge = Some(gauge);
     }
 
     pub fn id(&self) -> Id {
@@ -135,10 +147,16 @@ impl Listener {
 
     /// The next whole lines. The last is always an `error` that says to start over.
     pub async fn next(&mut self) -> Option<Bytes> {
-        if self.done || !self.ready.is_empty() {
-            return self.ready.pop_front();
+        if self.done {
+            return None;
+        }
+        if let Some(rows) = self.ready.pop_front() {
+            self.unread.look();
+            self.unread.note_news();
+            return Some(rows);
         }
         if let Some(time) = self.result_seconds.take() {
+            self.unread.look();
             let (change_id, behind, sent) = (Some(self.last), self.say_behind(), self.sent());
             return Some(self.with_token(|token| QueryEvent::EndOfQuery {
                 time,
@@ -150,6 +168,9 @@ impl Listener {
         }
         let began = Instant::now();
         loop {
+            if self.boundary_is_due() {
+                return Some(self.boundary());
+            }
             let (next, ended) = {
                 let log = self.log.borrow_and_update();
                 (log.after(self.last), log.ended.clone())
@@ -157,13 +178,16 @@ impl Listener {
             let ended = ended.or_else(|| self.refusal(&self.log.borrow()));
             match (next, ended) {
                 (Ok(Some((lines, last))), _) => return Some(self.pass(lines, last)),
+                (Err(_), _) | (_, Some(_)) if self.owed.is_some() => return Some(self.boundary()),
                 (Err(error), _) | (_, Some(error)) => return Some(self.end(error)),
                 (Ok(None), None) => {}
             }
             tokio::select! {
                 biased;
                 _ = self.log.changed() => {}
+                () = tokio::time::sleep(LOOK), if self.owed.is_some() => {}
                 () = tokio::time::sleep(BEHIND), if self.start.boundaries => {
+                    self.unread.look();
                     if self.said_behind || self.behind().is_some() || began.elapsed() >= HEARTBEAT {
                         return Some(self.boundary());
                     }
@@ -172,20 +196,26 @@ impl Listener {
         }
     }
 
-    /// Moves on to the change `last`, and gives the first of the lines that lead there.
+    /// Moves on to the change `last`, and gives the lines that lead there.
     fn pass(&mut self, changes: Bytes, last: u64) -> Bytes {
         self.last = last;
-        if self.start.boundaries {
-            let boundary = self.boundary();
-            if changes.len() <= JOINED_BYTES {
-                return [mapped::into_memory(changes), boundary].concat().into();
-            }
-            self.ready.push_back(boundary);
+        self.owed = self.owed.or(self.start.boundaries.then(Instant::now));
+        let is_joined = changes.len() <= JOINED_BYTES && self.boundary_is_due();
+        self.unread.note_news();
+        match is_joined {
+            true => [mapped::into_memory(changes), self.boundary()].concat().into(),
+            false => changes,
         }
-        changes
+    }
+
+    /// A line cannot be corrected once it is written. So a slow client gets a boundary only when it
+    /// is about to read it, or when it is time to tell it that it is behind.
+    fn boundary_is_due(&mut self) -> bool {
+        self.owed.is_some_and(|since| self.unread.keeps_up() || since.elapsed() >= BEHIND)
     }
 
     fn boundary(&mut self) -> Bytes {
+        self.owed = None;
         let (change_id, behind, sent) = (self.last, self.say_behind(), self.sent());
         self.with_token(|token| QueryEvent::Boundary { change_id, token, behind, sent })
     }
@@ -201,7 +231,8 @@ impl Listener {
     }
 
     fn behind(&self) -> Option<Duration> {
-        Some(self.log.borrow().current_at(self.last).elapsed()).filter(|age| *age >= BEHIND)
+        let age = self.log.borrow().current_at(self.last).elapsed();
+        Some(age.max(self.unread.lag())).filter(|age| *age >= BEHIND)
     }
 
     fn with_token(&mut self, event: impl FnOnce(Option<String>) -> QueryEvent) -> Bytes {

@@ -1,7 +1,7 @@
 //! Live queries over HTTP, through the Rust client and in `meshrow watch`.
 
 use std::collections::BTreeMap;
-use std::io::{BufRead, BufReader};
+use std::io::{BufRead, BufReader, Write};
 use std::process::{Command, Stdio};
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
@@ -282,7 +282,61 @@ async fn one_http2_connection_carries_a_thousand_subscriptions() {
     assert!(streams.iter().all(|stream| stream.status() == 200));
 }
 
-/// The node cannot see how long a line waits in its reader's own buffer.
+/// Reads a row that changes far faster than the reader applies lines of this `kind`. Gives the age
+/// of the oldest rows that a boundary called current, and the age of the last.
+fn ages_for_a_slow_reader(kind: &str) -> (f64, f64) {
+    let fleet = TestFleet::up(1, 1);
+    let (node, began, stop) = (fleet.n(0), std::time::Instant::now(), AtomicBool::new(false));
+    let now = || began.elapsed().as_secs_f64();
+    node.write("INSERT INTO items VALUES (1, 0)").ok();
+    // The library's client reads far ahead, into a buffer that no node can see.
+    let mut socket = std::net::TcpStream::connect(node.url.replace("http://", "")).unwrap();
+    let sql = json!("SELECT value, hex(zeroblob(200)) FROM items").to_string();
+    let head = "POST /v1/subscriptions?boundaries=true HTTP/1.0\r\nhost: localhost";
+    write!(socket, "{head}\r\ncontent-length: {}\r\n\r\n{sql}", sql.len()).unwrap();
+    let lines = BufReader::new(socket).lines().map(Result::unwrap);
+    let mut events = lines.filter_map(|line| line.parse::<Value>().ok());
+    events.find(|event| event.get("eoq").is_some()).unwrap();
+    let opened = now();
+    std::thread::scope(|scope| {
+        let _stop = StopOnDrop(&stop);
+        scope.spawn(|| {
+            while !stop.load(Relaxed) {
+                node.write("UPDATE items SET value = value + 1").ok();
+                std::thread::sleep(Duration::from_millis(8));
+            }
+        });
+        let (mut oldest_current, mut age) = (0.0, f64::MAX);
+        for event in events.take_while(|_| now() < opened + 15.0) {
+            assert!(event.get("error").is_none(), "{event}");
+            if let Some(boundary) = event.get("boundary") {
+                age = now() - opened - boundary["sent"].as_f64().unwrap();
+                if boundary.get("behind").is_none() {
+                    oldest_current = age.max(oldest_current);
+                }
+            }
+            if event.get(kind).is_some() {
+                std::thread::sleep(Duration::from_millis(50));
+            }
+        }
+        (oldest_current, age)
+    })
+}
+
+#[test]
+fn a_reader_that_is_slow_at_each_step_gets_larger_steps_and_keeps_up() {
+    let (oldest_current, last) = ages_for_a_slow_reader("boundary");
+    assert!(oldest_current.max(last) < 8.0, "it fell {oldest_current} s and {last} s behind");
+}
+
+#[test]
+fn a_reader_that_is_slow_at_each_change_is_told_that_it_is_behind() {
+    let (oldest_current, last) = ages_for_a_slow_reader("change");
+    assert!(last < f64::MAX, "it got no boundary");
+    assert!(oldest_current < 8.0, "rows that were {oldest_current} s old were called current");
+}
+
+/// The first lines are written before the reader has shown that it is busy, and cannot be taken back.
 #[test]
 #[should_panic = "told that it is current"]
 fn known_issue_that_a_slow_reader_is_told_that_it_is_current() {

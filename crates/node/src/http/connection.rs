@@ -2,7 +2,6 @@
 
 use std::convert::Infallible;
 use std::future::poll_fn;
-use std::net::SocketAddr;
 use std::pin::{Pin, pin};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
@@ -28,6 +27,7 @@ use parking_lot::Mutex;
 use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 
+use super::queues::Ends;
 use super::routes::{self, App};
 use super::shortcut::{self, Shortcut};
 use super::unheeded::Unheeded;
@@ -48,7 +48,7 @@ pub(super) struct Connection {
     pub node: Node,
     pub users: removal::Users,
     routes: TowerToHyperService<Router>,
-    from: Option<SocketAddr>,
+    ends: Option<Ends>,
     /// Why the node has no room for it, if so.
     full: Option<ApiError>,
     unheeded: Arc<Unheeded>,
@@ -69,15 +69,10 @@ impl Drop for Done {
 }
 
 impl Connection {
-    pub fn new(
-        node: Node,
-        router: Router,
-        from: Option<SocketAddr>,
-        full: Option<ApiError>,
-    ) -> Self {
+    pub fn new(node: Node, router: Router, ends: Option<Ends>, full: Option<ApiError>) -> Self {
         let (users, unheeded, has_asked, is_closing, is_answered) = Default::default();
         let routes = TowerToHyperService::new(router);
-        Self { node, users, routes, from, full, unheeded, has_asked, is_closing, is_answered }
+        Self { node, users, routes, ends, full, unheeded, has_asked, is_closing, is_answered }
     }
 
     pub fn is_closing(&self) -> bool {
@@ -195,7 +190,8 @@ impl Connection {
         self.has_asked.store(true, Relaxed);
         let (kind, began) = (RequestKind::of_path(request.uri().path()), Instant::now());
         let (access, is_public) = (self.node.access(), guard::is_public(&request));
-        let on_wrong_token = || record::failed_login("http", self.from, None);
+        let from = self.ends.as_ref().map(|ends| ends.client);
+        let on_wrong_token = || record::failed_login("http", from, None);
         let (user, refusal) = match guard::admit(&access, &request, on_wrong_token) {
             Ok(user) => (user.inspect(|user| self.users.add(user)), None),
             Err(refusal) => (None, Some(*refusal)),
@@ -221,6 +217,9 @@ impl Connection {
             None => {
                 if !is_public {
                     request.extensions_mut().insert(caller.0);
+                }
+                if let Some(ends) = &self.ends {
+                    request.extensions_mut().insert(ends.clone());
                 }
                 Ok(Either::Right(self.routes.call(request)))
             }

@@ -13,6 +13,7 @@ use meshrow_live::{Listener, Start};
 
 use super::body;
 use super::params::Params;
+use super::queues::Ends;
 use super::reply::{self, Reply};
 use super::routes::{App, Who};
 use crate::{Caller, ReadOptions};
@@ -24,35 +25,38 @@ const SETTINGS: [&str; 7] =
 pub(super) async fn subscribe(
     State(app): State<App>,
     Extension(caller): Who,
+    ends: Option<Extension<Ends>>,
     request: Request,
 ) -> Reply {
     let (head, body) = request.into_parts();
     let (statement, _room) = body::statement(body).await?;
     let params = Params::of(&head.uri, &SETTINGS)?;
     let options = options(caller, &params)?;
-    stream(&app, &params, app.node.subscribe(statement, start(&params)?, &options)).await
+    stream(&app, ends, &params, app.node.subscribe(statement, start(&params)?, &options)).await
 }
 
 pub(super) async fn subscribe_all(
     State(app): State<App>,
     Extension(caller): Who,
+    ends: Option<Extension<Ends>>,
     request: Request,
 ) -> Reply {
     let (head, body) = request.into_parts();
     let (statements, _room) = body::statements(body, body::MAX_OTHER_BYTES).await?;
     let params = Params::of(&head.uri, &SETTINGS)?;
     let options = options(caller, &params)?;
-    stream(&app, &params, app.node.subscribe_all(statements, start(&params)?, &options)).await
+    stream(&app, ends, &params, app.node.subscribe_all(statements, start(&params)?, &options)).await
 }
 
 pub(super) async fn resume(
     State(app): State<App>,
     Extension(caller): Who,
+    ends: Option<Extension<Ends>>,
     Path(id): Path<String>,
     uri: Uri,
 ) -> Reply {
     let params = Params::of(&uri, &SETTINGS[..5])?;
-    stream(&app, &params, app.node.resume(&caller, &id, start(&params)?)).await
+    stream(&app, ends, &params, app.node.resume(&caller, &id, start(&params)?)).await
 }
 
 pub(super) async fn position(
@@ -68,11 +72,12 @@ pub(super) async fn position(
 pub(super) async fn updates(
     State(app): State<App>,
     Extension(caller): Who,
+    ends: Option<Extension<Ends>>,
     Path(table): Path<String>,
     uri: Uri,
 ) -> Reply {
     let params = Params::of(&uri, &["boundaries", "token"])?;
-    stream(&app, &params, app.node.updates(&caller, &table, start(&params)?.boundaries)).await
+    stream(&app, ends, &params, app.node.updates(&caller, &table, start(&params)?.boundaries)).await
 }
 
 fn options(caller: Caller, params: &Params<'_>) -> Result<ReadOptions, ApiError> {
@@ -91,6 +96,7 @@ fn start(params: &Params<'_>) -> Result<Start, ApiError> {
 
 async fn stream(
     app: &App,
+    ends: Option<Extension<Ends>>,
     params: &Params<'_>,
     listening: impl Future<Output = Result<Listener, ApiError>>,
 ) -> Reply {
@@ -107,6 +113,9 @@ async fn stream(
     };
     if wants_tokens {
         listener.send_tokens(Box::new(move || node.read_token(reading)));
+    }
+    if let Some(Extension(ends)) = ends {
+        listener.watch_client(Box::new(move || ends.flow()));
     }
     let names = [
         (QUERY_ID_HEADER, listener.id().to_string()),

@@ -10,6 +10,7 @@ mod metrics;
 mod ndjson;
 mod page;
 mod params;
+mod queues;
 mod removal;
 mod reply;
 mod routes;
@@ -26,6 +27,7 @@ use tokio::time::timeout;
 use tokio_rustls::TlsAcceptor;
 
 use self::connection::Connection;
+use self::queues::Queues;
 use crate::threads::Socket;
 use crate::{Access, Node, Vital};
 
@@ -37,6 +39,7 @@ const HANDSHAKE_TIME: Duration = Duration::from_secs(10);
 pub(crate) async fn serve(listener: TcpListener, node: Node) {
     let _vital = Vital("the HTTP listener");
     let router = routes::router(node.clone());
+    let queues = Queues::open();
     let mut reloads = node.reloads();
     let mut tls = acceptor(&node.access());
     // Each connection holds a receiver. It is woken by a reload too.
@@ -53,9 +56,9 @@ pub(crate) async fn serve(listener: TcpListener, node: Node) {
             arrival = node.accept(&listener) => arrival,
         };
         let (own, router, tls) = (node.clone(), router.clone(), tls.clone());
-        let is_stopping = is_stopping.subscribe();
+        let (queues, is_stopping) = (queues.clone(), is_stopping.subscribe());
         node.attend(arrival, move |stream, full| async move {
-            let connection = Connection::new(own, router, stream.peer_addr().ok(), full);
+            let connection = Connection::new(own, router, queues.ends(&stream), full);
             let stream = Socket::new(stream);
             let Some(tls) = tls else { return connection.attend(stream, is_stopping).await };
             if let Ok(Ok(stream)) = timeout(HANDSHAKE_TIME, tls.accept(stream)).await {

@@ -336,7 +336,7 @@ fn a_returning_node_applies_later_writes_without_waiting_for_its_index() {
     fleet.partition("n2").unwrap();
     // This row would take minutes to index. Only the write after the index shortens it.
     away.write("UPDATE items SET value = hex(zeroblob(4000000)) WHERE id = 1").ok();
-    let slow = vec![["instr(value, '0x')"; 100].join(" + "); 60].join(", ");
+    let slow = vec![format!("(value GLOB '*{}x')", "0".repeat(900)); 10].join(", ");
     origin.migrate(&format!("CREATE INDEX i ON items ({slow}) WHERE id = 1")).ok();
     origin.write("UPDATE items SET value = 'short' WHERE id = 1").ok();
     fleet.heal().unwrap();

@@ -38,8 +38,8 @@ async fn on_creation(cluster: &Cluster, node: &str) -> Client {
 #[tokio::test]
 async fn a_transaction_waits_for_a_new_index_that_it_names() {
     let (cluster, client) = with_large_table(3).await;
-    send(&client, "UPDATE t SET p = hex(zeroblob(1000000)) WHERE id = 3").await;
-    let slow = ["instr(p, '0x')"; 100].join(" + ");
+    send(&client, "UPDATE t SET p = hex(zeroblob(200000)) WHERE id = 3").await;
+    let slow = format!("p GLOB '*{}x'", "0".repeat(900));
     let create = format!("CREATE INDEX i ON t (g, CASE id WHEN 3 THEN {slow} END)");
     let run = async |begin, sql, answer| {
         let client = on_creation(&cluster, "n1").await;

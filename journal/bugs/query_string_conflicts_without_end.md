@@ -14,6 +14,6 @@ its reads on the writer. Doing that the first time would have made every such re
 
 **A second case.** A `SET`, `RESET`, `SHOW`, `SAVEPOINT` or `RELEASE` in the string still brought `40001`, in 6 of 6 tries beside a busy writer. The second run now carries those out as it collects the statements for the writer. If that run fails after a savepoint, the client gets `40001`, since the statements before the savepoint have not run.
 
-**Still open.** A string with DDL or `ROLLBACK TO` is not run again, and gets `40001` like any other transaction that meets a conflict. `transactions::known_issue_that_a_query_string_with_rollback_to_gets_a_conflict` shows that.
+**Still open.** A string with DDL or `ROLLBACK TO` is not run again, and gets `40001` like any other transaction that meets a conflict. So does one that [changes its timeout or shows its read token](later_set_times_out_earlier_statement.md) after a read or write. `transactions::known_issue_that_a_query_string_with_rollback_to_gets_a_conflict` shows one such string.
 
 **Test.** `transactions::a_query_string_with_a_slow_plain_read_commits_however_busy_its_row_is`, in the PostgreSQL suite.

@@ -473,3 +473,54 @@ async fn known_issue_that_a_query_string_with_rollback_to_gets_a_conflict() {
         assert!(outcome.is_ok() || state(outcome) != "40001", "the string was not run again");
     }
 }
+
+/// Keeps another client writing a row. Gives that write, and a read that takes a while.
+async fn contend(cluster: &Cluster) -> (&'static str, &'static str) {
+    let other = cluster.connect("n0").await;
+    let bump = "UPDATE accounts SET balance = balance + 1 WHERE id = 1 RETURNING balance";
+    tokio::spawn(async move { while other.batch_execute(bump).await.is_ok() {} });
+    let slow = "SELECT count(*) FROM (WITH RECURSIVE n (i) AS
+        (SELECT 1 UNION ALL SELECT i + 1 FROM n WHERE i < 200000) SELECT i FROM n) q";
+    (bump, slow)
+}
+
+#[tokio::test]
+async fn a_later_timeout_in_a_query_string_does_not_end_an_earlier_statement() {
+    let (cluster, client) = Cluster::start(1).await;
+    let (bump, slow) = contend(&cluster).await;
+    let slow = slow.replace("200000", "15000000");
+    let sql = format!("BEGIN; {bump}; {slow}; SET LOCAL statement_timeout = 2000; COMMIT");
+    if let outcome @ Err(_) = client.batch_execute(&sql).await {
+        assert_eq!(state(outcome), "40001");
+    }
+    assert_eq!(text(&client, "ROLLBACK; SHOW statement_timeout").await, "0");
+}
+
+#[tokio::test]
+async fn a_read_token_in_a_query_string_is_not_taken_ahead_of_its_reads() {
+    let (cluster, client) = Cluster::start(1).await;
+    let (bump, slow) = contend(&cluster).await;
+    // A second run would take it first, so some try must get its conflict.
+    let sql = format!("{bump}; {slow}; SHOW meshrow.read_token");
+    for _ in 0..100 {
+        if let outcome @ Err(_) = client.batch_execute(&sql).await {
+            return assert_eq!(state(outcome), "40001");
+        }
+    }
+    panic!("the string was run again");
+}
+
+#[tokio::test]
+async fn a_query_string_that_is_run_again_reads_each_statement_by_its_own_settings() {
+    let (cluster, client) = Cluster::start(1).await;
+    let (bump, slow) = contend(&cluster).await;
+    let read = "SELECT timestamptz '2027-01-05 09:00', 'a' LIKE 'A'";
+    let sql = format!(
+        "BEGIN; SET LOCAL statement_timeout = 600000; {bump}; {slow}; {read};
+         SET LOCAL TimeZone = 'Asia/Tokyo'; {read}; SET LOCAL meshrow.dialect = sqlite; COMMIT"
+    );
+    for _ in 0..3 {
+        let answer = text(&client, &sql).await;
+        assert!(answer.ends_with("09:00:00+00|f,2027-01-05 09:00:00+09|f"), "{answer}");
+    }
+}

@@ -17,14 +17,17 @@ use crate::error::{Error, Result, state};
 use crate::prepared::Prepared;
 use crate::rows::Layout;
 use crate::schema::Schema;
-use crate::sql::Command;
+use crate::sql::{Argument, Command};
 
 pub(super) fn touches_no_table(command: &Command) -> bool {
     use Command::{Release, ResetAll, Savepoint, Set, SetConfig, Show};
-    matches!(
-        command,
-        Set { .. } | SetConfig { .. } | ResetAll | Show { .. } | Savepoint(_) | Release(_)
-    )
+    match command {
+        // That token must cover the reads before it, so it cannot be taken ahead of them.
+        Show { name: Argument::Text(name), .. } => !name.eq_ignore_ascii_case("meshrow.read_token"),
+        _ => {
+            matches!(command, Set { .. } | SetConfig { .. } | ResetAll | Savepoint(_) | Release(_))
+        }
+    }
 }
 
 /// One of the statements that end a transaction.
@@ -98,8 +101,17 @@ impl Session {
                 unhurried(text, || self.take_lines(text, last, schema, &mut all))?
             {
                 has_savepoints |= matches!(it.command, Command::Savepoint(_));
+                let timeout = self.settings.timeout;
                 let run = self.execute(&it, values, Layout::of(&it), false);
                 all.push(Last::Done(Box::pin(run).await?));
+                // The writer has one timeout for all lines and their commit. If they need several,
+                // the client gets the conflict that led to this second run.
+                if self.settings.timeout != timeout
+                    && all.iter().any(|it| matches!(it, Last::ForWriter(..)))
+                {
+                    let message = "could not serialize access due to concurrent update";
+                    return Err(Error::new(state::SERIALIZATION, message));
+                }
             }
             let lines = all.iter().filter_map(|it| match it {
                 Last::ForWriter(_, line) => Some(line.clone()),
@@ -120,11 +132,13 @@ impl Session {
                 self.roll_back();
                 self.begin().explicit = explicit;
                 let message = format!("could not serialize access, and then: {}", error.message);
-                return Err(if error.state == state::CANCELLED {
-                    error
-                } else {
-                    Error::new(state::SERIALIZATION, message)
-                });
+                return Err(
+                    if error.state == state::CANCELLED || error.state == state::SERIALIZATION {
+                        error
+                    } else {
+                        Error::new(state::SERIALIZATION, message)
+                    },
+                );
             }
             results => results?.into_iter(),
         };

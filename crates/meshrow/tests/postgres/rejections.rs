@@ -15,6 +15,7 @@ const CONSTANTS: Cases = &[
     ("SELECT 1 / 0 WHERE false", "22012"),
     ("SELECT id FROM t WHERE id = 9 AND f > 1 / (2 - 2)", "22012"),
     ("SELECT CASE WHEN id > 0 THEN 1 ELSE 1 / 0 END FROM t", "22012"),
+    ("SELECT id FROM t WHERE CASE WHEN id = 9 THEN 1 / 0 END = 1", "22012"),
     ("SELECT coalesce(id, mod(1, 0)) FROM t", "22012"),
     ("SELECT 2147483647 + 1 FROM t LIMIT 0", "22003"),
     ("SELECT 40000::smallint WHERE false", "22003"),
@@ -40,6 +41,19 @@ fn an_operator_or_a_type_that_postgresql_lacks_is_rejected() {
 #[test]
 fn bad_arithmetic_on_constants_fails_though_no_row_needs_it() {
     check(&mut start().1, CONSTANTS);
+}
+
+#[tokio::test]
+async fn a_null_parameter_spares_the_arithmetic_in_its_branch_of_a_case() {
+    let (_cluster, client) = crate::Cluster::start(1).await;
+    client.batch_execute(SCHEMA).await.unwrap();
+    for branch in ["WHEN id = $1", "WHEN NOT (id + $1 > 0)", "id + $1 WHEN id"] {
+        let sql = format!("SELECT CASE {branch} THEN 1 / 0 ELSE id END FROM t");
+        let row = client.query_one(&sql, &[&None::<i64>]).await.expect(&sql);
+        assert_eq!(row.get::<_, i64>(0), 1, "{sql}");
+    }
+    let sql = "SELECT CASE WHEN id = $1 THEN 1 / 0 ELSE id END FROM t";
+    assert_eq!(crate::state(client.query(sql, &[&1_i64]).await.map(drop)), "22012");
 }
 
 #[test]

@@ -30,6 +30,8 @@ pub(crate) fn lift_constants<'a>(source: &'a str, tokens: &[Token<'a>]) -> Optio
     let text = String::with_capacity(last - first);
     let mut lifted = Lifted { text, types: Vec::new(), values: Vec::new() };
     let (mut copied, mut depth, mut is_open, mut is_closed) = (first, 0, false, false);
+    // In a `CASE`, the translator must know that a value is not NULL.
+    let mut cases = 0;
     for (at, token) in tokens.iter().enumerate().skip(1) {
         match token.kind {
             Kind::Parameter => return None,
@@ -40,10 +42,11 @@ pub(crate) fn lift_constants<'a>(source: &'a str, tokens: &[Token<'a>]) -> Optio
                     return tokens.iter().all(|it| it.kind != Kind::Parameter).then_some(lifted);
                 }
                 depth += i32::from(token.is("(")) - i32::from(token.is(")"));
+                cases += i32::from(token.is("CASE")) - i32::from(cases > 0 && token.is("END"));
                 is_open |= depth == 0 && token.is_any(OPENERS) && !tokens[0].is("VALUES");
                 is_closed |= is_open && (token.is_any(ENDERS) || token.is("SELECT"));
             }
-            Kind::String | Kind::Number if is_open && !is_closed => {
+            Kind::String | Kind::Number if is_open && !is_closed && cases == 0 => {
                 let (previous, next) = (&tokens[at - 1], tokens.get(at + 1));
                 let is_item = previous.is_any(&["(", ","]) && tokens[0].is("INSERT") && depth == 1;
                 let ends = next.is_none_or(|it| it.is_any(&[")", ","]) || it.kind == Kind::Word);

@@ -28,6 +28,8 @@ pub(super) struct Folding {
 
 struct Operand {
     fate: Fate,
+    /// PostgreSQL plans with the parameters' values, and one that is NULL can make all of it so.
+    has_parameter: bool,
     constants: Vec<String>,
 }
 
@@ -83,6 +85,8 @@ impl Operand {
         let is_number = term.kind.known().is_some_and(Type::is_number);
         let count = |fate| operands.iter().filter(|it| it.fate == fate).count();
         let is_operation = is_operation(expr, operands.len());
+        let has_parameter = matches!(term.origin, Origin::Parameter(_))
+            || operands.iter().any(|it| it.has_parameter);
         let fate = match term.origin {
             Origin::Constant(_) if !term.not_null => Fate::Unknown,
             Origin::Constant(_) if is_number => Fate::Number,
@@ -91,14 +95,19 @@ impl Operand {
             _ if !is_operation || count(Fate::Unknown) > 0 => Fate::Unknown,
             _ if count(Fate::Variable) > 0 => Fate::Variable,
             _ if is_number && count(Fate::Number) == operands.len() => {
-                return Self { fate: Fate::Number, constants: vec![term.sql.clone()] };
+                return Self {
+                    fate: Fate::Number,
+                    has_parameter,
+                    constants: vec![term.sql.clone()],
+                };
             }
             _ => Fate::Unknown,
         };
         if !is_operation {
             operands.truncate(surely_planned(expr, &operands));
         }
-        Self { fate, constants: operands.into_iter().flat_map(|it| it.constants).collect() }
+        let constants = operands.into_iter().flat_map(|it| it.constants).collect();
+        Self { fate, has_parameter, constants }
     }
 }
 
@@ -120,5 +129,8 @@ fn surely_planned(expr: &Expr, operands: &[Operand]) -> usize {
     // Every other operand of such a `CASE` is a result, which decides nothing.
     let step = if matches!(expr, Expr::Case { operand: None, .. }) { 2 } else { 1 };
     let mut deciding = operands.iter().enumerate().step_by(step);
-    deciding.find(|(_, it)| it.fate != Fate::Variable).map_or(operands.len(), |(at, _)| at + 1)
+    // Only in a `CASE` does a NULL make anything needless.
+    let is_case = matches!(expr, Expr::Case { .. });
+    let may_decide = |it: &Operand| it.fate != Fate::Variable || is_case && it.has_parameter;
+    deciding.find(|(_, it)| may_decide(it)).map_or(operands.len(), |(at, _)| at + 1)
 }

@@ -226,18 +226,27 @@ fn a_json_key_is_not_taken_for_the_column_of_its_name() {
 #[test]
 #[ignore = "needs the sqlite3 program, in the oldest version that the manual names"]
 fn a_match_of_a_blob_and_rounding_just_under_a_half_give_the_nodes_value_or_an_error() {
-    for value in [
+    // A column with one of these cannot be added to a table, but can be part of a new one.
+    let original = ["like('b%', host)", "NOT 'b' LIKE host ESCAPE '!'"];
+    let added = [
         "host LIKE 'b%'",
         "host NOT GLOB 'b*'",
         "NOT host LIKE 'b!%' ESCAPE '!' AND host LIKE 'b'",
         "round(weight)",
         "round(-weight, 0)",
-    ] {
-        let file = services();
+    ];
+    for value in original.into_iter().chain(added) {
+        let file = File::new();
+        if original.contains(&value) {
+            file.migrate(&SERVICES.replace(')', &format!(", g AS ({value}))")));
+        } else {
+            file.migrate(SERVICES);
+        }
+        file.node.run(ROWS);
         file.node.run("UPDATE s SET host = x'62', weight = 0.49999999999999994 WHERE k = 2");
-        file.migrate(&format!(
-            "CREATE VIEW v AS SELECT k, {value} AS g FROM s; ALTER TABLE s ADD g AS ({value})"
-        ));
+        let add = added.contains(&value).then(|| format!("; ALTER TABLE s ADD g AS ({value})"));
+        let add = add.unwrap_or_default();
+        file.migrate(&format!("CREATE VIEW v AS SELECT k, {value} AS g FROM s{add}"));
         file.migrate("ALTER TABLE s RENAME host TO name");
         assert!(file.node.catalog().statements().all(|it| without_guards(it) == it), "{value}");
         for source in ["v", "s"] {

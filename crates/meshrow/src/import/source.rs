@@ -321,13 +321,18 @@ impl Batch {
             ValueRef::Blob(blob) => (blob.into(), "CAST(? AS BLOB)"),
             // JSON cannot carry text that is not UTF-8.
             ValueRef::Text(text) => match str::from_utf8(text) {
-                Ok(text) => (text.into(), "?"),
-                Err(_) => (text.into(), "CAST(? AS TEXT)"),
+                Ok(text) if !swells_in_json(text) => (text.into(), "?"),
+                _ => (text.into(), "CAST(? AS TEXT)"),
             },
         };
         self.params.push(value);
         mark
     }
+}
+
+/// JSON spells a control character with six bytes, so a long row of them would not fit in a request.
+fn swells_in_json(text: &str) -> bool {
+    text.len() > 1 << 10 && text.bytes().filter(|it| *it < b' ').count() > text.len() / 3
 }
 
 fn hex(bytes: &[u8]) -> String {

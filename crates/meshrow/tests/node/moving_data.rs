@@ -425,6 +425,17 @@ fn an_imported_script_writes_nothing_if_a_later_table_cannot_take_its_rows() {
 }
 
 #[test]
+fn a_long_text_of_control_characters_is_imported() {
+    let fleet = TestFleet::up(1, 1);
+    let text = "('é' || char(0) || printf('%.45000000c', char(1)))";
+    let script =
+        format!("CREATE TABLE long (k PRIMARY KEY, v); INSERT INTO long VALUES (1, {text})");
+    import_script(&fleet, &script).unwrap();
+    let sql = format!("SELECT typeof(v), octet_length(v), v = {text} FROM long");
+    assert_eq!(fleet.n(0).rows(&sql), json!([["text", 45_000_003, 1]]));
+}
+
+#[test]
 fn an_import_writes_nothing_if_a_later_row_is_too_long() {
     let fleet = TestFleet::up(1, 1);
     let wide = String::from_iter((0..200).map(|at| format!(", c{at}")));

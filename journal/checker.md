@@ -304,6 +304,17 @@ The last runs were of c71b9acb, three at a time on 16 cores, with disks in memor
 
 **A planted bug that needed luck.** `half-decides` escaped five seeds on a busy machine, since two clients that choose nodes at random seldom ask both sides of one cut. `--staged split-vote` asks each side in turn, and caught it in four runs of four, in 25 s each. The first try asked only for real changes. Under load the pair refused those as `overloaded` for a minute even with the bug, which we did not trace. So the pair is also asked for a change that does nothing, and that reply is what shows the bug.
 
+**Making the checker keener, and not the bugs louder.** Five planted bugs had been given a sleep or a second edit, six needed ten times the tokens, and all had 25 seeds. Now a cut-off node is asked for schema changes, a stale node's status is read every 20 ms, sessions' tokens have their own turn, and disks that the fleet agrees to retire in `retire-holders` are wiped. The bugs of tokens show best with few writes, since the rows' own dependencies hide them otherwise. These runs were on 32 cores with a load of 40 to 190:
+
+| Bug | Runs that caught it |
+|---|---|
+| `idle-ddl-asks-nobody`, `retire-the-last-holder` | 8 of 8, 10 of 10 |
+| `fresh-while-behind`, `after-binds-no-peer` | 14 of 15 each |
+| `token-without-what-was-found`, `token-without-rows` | 6 of 6 each |
+| `old-read-token`, `old-boundary-token`, `old-session-token` | 5, 5 and 4 of 5 |
+| `rows-after-their-ddl` | 9 of 12. Only seed 1 misses it, in which few schema changes succeed |
+| `half-decides`, `acknowledge-early` | 9 of 12 and 9 of 11, but 3 of 5 each when starved. They get 15 seeds, and all others 5 |
+
 ## What it does not see
 
 A plain write that waits for the vote on its own node's change of its table, full or failing disks, power loss, `/v1/updates`, and whether a peer had *synced* a strict write when it confirmed. It never destroys a

@@ -16,7 +16,8 @@ const DEFAULTS: [[&str; 2]; 4] =
     [["--duration", "0"], ["--faults", "4"], ["--lasting", "wipe"], ["--large-rows", "2000"]];
 /// A seed fixes the faults and not their timing, and a bug is harmless in some histories. So the
 /// search goes on until one shows it, as the simulator's does.
-const SEEDS: std::ops::Range<u64> = 0..25;
+const SEEDS: std::ops::Range<u64> = 0..5;
+const SEEDS_IF_ELUSIVE: std::ops::Range<u64> = 0..15;
 
 /// `history PROMISE FLAGS…`: the promise that a run with these flags must find broken.
 #[derive(Deserialize)]
@@ -53,10 +54,11 @@ impl Catcher for Checker {
         Ok(Self { program, reports })
     }
 
-    fn is_caught(&self, Mutant { name, caught_by: run, .. }: &Mutant<Run>) -> bool {
+    fn is_caught(&self, Mutant { name, caught_by: run, is_elusive, .. }: &Mutant<Run>) -> bool {
         let violations =
             |seed| self.violations(name, run, seed).expect("the program was just built");
-        let found = SEEDS.into_iter().find_map(|seed| Some((seed, violations(seed)?)));
+        let mut seeds = if *is_elusive { SEEDS_IF_ELUSIVE } else { SEEDS };
+        let found = seeds.find_map(|seed| Some((seed, violations(seed)?)));
         match found {
             Some((seed, count)) => {
                 println!("{name:30}{}, {count} times in seed {seed}", run.promise)

@@ -32,6 +32,9 @@ pub struct Mutant<C> {
     #[serde(default)]
     also: Vec<Edit>,
     pub caught_by: C,
+    /// Whether the checker often misses it on a busy machine, and so may try more seeds.
+    #[serde(default)]
+    pub is_elusive: bool,
 }
 
 #[derive(Deserialize)]

@@ -8,10 +8,12 @@ use meshrow_fleet::{Cut, LinkSettings, Verb, split_names};
 use super::Nemesis;
 use crate::{
     history::{FaultKind, NodeId},
-    record::{Target, sweeper, undoer},
+    record::{Target, migrator, sweeper, undoer},
 };
 
 const HOUR_MS: i64 = 3_600_000;
+/// Long enough for a strict write to run out of time behind a cut.
+const ISOLATION_MS: std::ops::Range<u64> = 2000..4000;
 
 #[derive(Debug, Clone, Copy, PartialEq, clap::ValueEnum)]
 pub enum Passing {
@@ -52,7 +54,16 @@ impl Nemesis<'_> {
                 self.paused.extend(few);
                 self.apply(FaultKind::Pause, few, Verb::Pause(self.names(few)))
             }
-            Passing::Isolate => self.isolate(one),
+            Passing::Isolate => {
+                self.cut(FaultKind::Partition, one, &[])?;
+                migrator::ask_for_nothing(&self.recorder, self.node(running[0]));
+                self.linger(ISOLATION_MS);
+                Ok(())
+            }
+            // Beside other faults the larger side may be no majority, and would be asked in vain.
+            Passing::IsolatePair if running.len() > 4 && self.is_unharmed() => {
+                self.split_vote(&running[..2], running[2])
+            }
             Passing::IsolatePair => self.isolate(&running[..2]),
             Passing::RebootAlone => {
                 self.isolate(one)?;
@@ -90,10 +101,14 @@ impl Nemesis<'_> {
         }
     }
 
-    /// Holds the cut long enough for a strict write to run out of time behind it.
+    fn is_unharmed(&self) -> bool {
+        self.cuts == 0
+            && [&self.stopped, &self.paused, &self.victims].iter().all(|it| it.is_empty())
+    }
+
     pub(super) fn isolate(&mut self, nodes: &[NodeId]) -> Result<()> {
         self.cut(FaultKind::Partition, nodes, &[])?;
-        self.linger(2000..4000);
+        self.linger(ISOLATION_MS);
         Ok(())
     }
 

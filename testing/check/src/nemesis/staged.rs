@@ -83,7 +83,12 @@ impl Nemesis<'_> {
             Err(failure) if !failure.may_have_committed() => {
                 self.note(FaultKind::RetirementRefused, last, began, failure.code().into())
             }
-            _ => self.note(FaultKind::Retire, last, began, member),
+            Err(_) => self.note(FaultKind::Retire, last, began, member),
+            // The fleet says that it needs none of them. Their return would hide a loss.
+            Ok(_) => {
+                self.note(FaultKind::Retire, last, began, member);
+                holders.iter().try_for_each(|&node| self.wipe(node))?;
+            }
         }
         Ok(())
     }
@@ -172,7 +177,7 @@ impl Nemesis<'_> {
         self.restore(copy, FaultKind::CopiedDisk)
     }
 
-    fn split_vote(&mut self, pair: &[NodeId], other: NodeId) -> Result<()> {
+    pub(super) fn split_vote(&mut self, pair: &[NodeId], other: NodeId) -> Result<()> {
         self.isolate(pair)?;
         let (larger, smaller) = (self.node(other), self.node(pair[0]));
         self.runtime.block_on(ask_both_sides(&self.recorder, &larger, &smaller));

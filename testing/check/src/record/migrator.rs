@@ -75,8 +75,20 @@ pub async fn run(recorder: Arc<Recorder>, client: usize) {
     }
 }
 
+/// Asks a node that was just cut off for a change that does nothing, and does not wait for the reply.
+/// The clients that choose their nodes at random seldom do that within a cut.
+pub fn ask_for_nothing(recorder: &Arc<Recorder>, node: Arc<Node>) {
+    if recorder.load.schema_rate > 0.0 {
+        let shared = recorder.clone();
+        recorder.spawn(async move { echo(&shared, &node, &shared.workload.schema(), None).await });
+    }
+}
+
 /// Has one side of a cut change the schema. Then asks the other for changes, and for some that do nothing.
 pub async fn ask_both_sides(recorder: &Recorder, larger: &Node, smaller: &Node) {
+    if recorder.load.schema_rate == 0.0 {
+        return;
+    }
     for _ in 0..TRIES.0 {
         if add_column(recorder, larger).await {
             break;

@@ -18,6 +18,8 @@ use crate::{
 const POSTGRES: [Via; 4] = [Via::Postgres, Via::Postgres, Via::Copy, Via::Repeated];
 /// The members are listed at one status in this many.
 const MEMBERS_EVERY: usize = 5;
+/// A node that is staler than this is asked for its status more often.
+const STALE_SECONDS: f64 = 3.0;
 
 /// A probe's cell, and the reply's token.
 type Answer = Result<(String, Option<String>), Failure>;
@@ -70,8 +72,11 @@ pub async fn run(recorder: Arc<Recorder>, node: Arc<Node>) {
         let reply = answer.and_then(|(text, token)| {
             let probe = Probe::parse(&text)?;
             if let Some(token) = token.or(of_session) {
-                let is_write = matches!(via, Via::Write | Via::StrictWrite);
-                let source = if is_write { Source::WriteOfNothing } else { Source::Query };
+                let source = match via {
+                    Via::Write | Via::StrictWrite => Source::WriteOfNothing,
+                    _ if has_session => Source::Session,
+                    _ => Source::Query,
+                };
                 recorder.tokens.offer(source, (*id.insert(recorder.next_id()), token));
             }
             Ok(previous.compress(probe))
@@ -172,7 +177,8 @@ pub async fn watch_status(recorder: Arc<Recorder>, node: Arc<Node>) {
         }
         let sent = recorder.log.now();
         let reply = recorder.http.get(&node.target.url, "/v1/status").await;
-        if let Some(stale) = reply.as_ref().ok().and_then(|it| it["stale_seconds"].as_f64()) {
+        let stale = reply.as_ref().ok().and_then(|it| it["stale_seconds"].as_f64());
+        if let Some(stale) = stale {
             let (done, stale) = (recorder.log.now(), (stale * SECOND as f64) as Time);
             recorder.log.add(Event::Staleness(Staleness { node: node.id, sent, done, stale }));
         }
@@ -196,6 +202,8 @@ pub async fn watch_status(recorder: Arc<Recorder>, node: Arc<Node>) {
             *last = status;
             since = sent;
         }
-        sleep(Duration::from_millis(300)).await;
+        // A node that calls itself fresh too early is wrong only until it has caught up.
+        let is_stale = stale.is_some_and(|it| it > STALE_SECONDS);
+        sleep(Duration::from_millis(if is_stale { 20 } else { 300 })).await;
     }
 }

@@ -19,13 +19,15 @@ pub enum Source {
     Write,
     WriteOfNothing,
     Query,
+    /// What a PostgreSQL session shows after a query.
+    Session,
     Boundary,
 }
 
 #[derive(Default)]
 pub struct Tokens {
     /// By [`Source`].
-    latest: [Mutex<Option<Token>>; 4],
+    latest: [Mutex<Option<Token>>; 5],
     /// Of streams whose origin is gone. These are the writes that get lost.
     last_words: Mutex<Vec<Token>>,
 }

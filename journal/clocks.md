@@ -65,6 +65,6 @@ A wrong clock can do one kind of harm: if its node is cut off, it can decide whi
 | Has jumped or started with no peer in reach, within **48 hours** of the last time that the node knew | Its own clock | |
 | Has jumped or started further off than that | The last time that it knew, counting on from there | Warn |
 
-After a start, the last time that a node knew is its newest stamp, plus its machine's uptime since. Even an idle fleet makes a stamp every hour. After a boot, a node gets the time from the peers that it waits for. One that boots cut off with `trust_disk`, after over 360 days, cannot tell that from a wrong clock. Its edits lose to concurrent ones until it reaches a peer. A fleet of one always trusts its clock.
+After a start, the last time that a node knew is its newest stamp, plus its machine's uptime since. Even an idle fleet makes a stamp every hour. After a boot, a node gets the time from the peers that it waits for. One that boots cut off with `trust_disk`, after over 48 hours, cannot tell that from a wrong clock. Its edits lose to concurrent ones until it reaches a peer. A fleet of one always trusts its clock.
 
 If a cut-off clock was ahead by less than 48 hours, its writes move every node's stamps ahead when they arrive. Stamps then run at half speed, alike on all nodes, until the time of day has caught up. They still order edits and measure lag. Every node warns of this for an hour.

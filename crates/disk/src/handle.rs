@@ -84,6 +84,12 @@ impl Disk {
         self.shared.wall()
     }
 
+    /// Ages are counted by this, since one wrong clock can make the whole fleet's stamps leap ahead.
+    pub fn time_of_day(&self) -> Micros {
+        let steady = (self.shared.options.clock)();
+        self.shared.timeline.lock().time(steady)
+    }
+
     /// Resolves once the committed fleet state has changed after this call.
     pub fn next_commit(&self) -> impl Future<Output = ()> {
         self.shared.advanced.notified()

@@ -13,10 +13,8 @@ use crate::timeline::{AGREEMENT, Timeline};
 /// A wall clock that moves this far at once has jumped, and one this far from its peers' is wrong.
 const TOLERANCE: u64 = AGREEMENT / 2;
 /// Unless a peer confirms the wall clock, it is followed only this far from the last known time.
-/// That is more than any time zone.
+/// That is more than any time zone, and than most machines stay switched off.
 pub const JUMP_LIMIT: Micros = 48 * 3600 * SECOND;
-/// How long a machine may have been switched off. A clock that shows more has likelier the wrong year.
-const LONGEST_OFF: Micros = 360 * 24 * 3600 * SECOND;
 /// A jump is followed once peers have judged it, or have been silent for this long.
 const QUARANTINE: Micros = 3 * SECOND;
 const SAMPLE_LIFE: Micros = 120 * SECOND;
@@ -149,14 +147,6 @@ impl Clocks {
     /// Says how long the process was down, as far as a clock that nobody sets can tell.
     pub fn note_downtime(&mut self, newest: Micros, downtime: Micros) {
         self.downtime = (newest, downtime);
-    }
-
-    /// The machine has booted, and no peer answers. Only its wall clock can tell how long it was off.
-    pub fn note_boot_alone(&mut self) {
-        let off = self.last_known.filter(|it| *it < self.own).map(|it| it.abs_diff(self.own));
-        if off.is_some_and(|off| (JUMP_LIMIT..=LONGEST_OFF).contains(&off)) {
-            self.last_known = Some(self.own);
-        }
     }
 
     /// Takes in the `newest` time that the node holds, the level that its fleet has recorded, and

@@ -6,7 +6,7 @@ use std::time::{Duration, SystemTime};
 use serde_json::json;
 
 use crate::harness::{Http, TestFleet, eventually};
-use crate::joining::await_warning;
+use crate::joining::{await_warning, mark_of};
 
 const HOUR_MS: i64 = 3_600_000;
 const VALUE: &str = "SELECT value FROM items WHERE id = 1";
@@ -78,6 +78,30 @@ fn stamps_that_a_cut_off_node_took_an_hour_ahead_still_order_edits_and_measure_l
     let fleet = after_a_boot_ahead(HOUR_MS, |_| ());
     fleet.all().iter().for_each(|node| await_warning(node, "stamps are"));
     assert_time_is_kept(&fleet);
+}
+
+#[test]
+fn history_outlasts_a_cut_off_node_that_boots_days_ahead() {
+    for (hours, is_believed) in [(30, true), (30 * 24, false)] {
+        let fleet = TestFleet::up_with(3, 1, &["--trust-disk"]);
+        let (node, mark) = (fleet.n(0), mark_of(&fleet.n(2)));
+        node.write("INSERT INTO items VALUES (1, 'first')").ok();
+        let delete = node.write("DELETE FROM items").token();
+        fleet.converge();
+        fleet.partition("n2").and_then(|_| fleet.kill("n2")).unwrap();
+        std::fs::remove_file(mark).unwrap();
+        fleet.skew("n2", hours * HOUR_MS).and_then(|_| fleet.start("n2")).unwrap();
+        fleet.n(2).await_health();
+        let token = fleet.n(2).write("INSERT INTO items VALUES (2, 2)").token();
+        fleet.skew("n2", 0).and_then(|_| fleet.heal()).unwrap();
+        node.rows_after(&token, VALUE);
+        assert_eq!(lead(&node) > 24 * 3600, is_believed);
+        for path in ["/v1/history", "/v1/history?since=1h"] {
+            assert!(node.get(path).body.contains(&delete), "{path} lacks the delete");
+        }
+        eventually("it is undone", || node.post(&format!("/v1/undo/{delete}"), "").status == 200);
+        assert_eq!(node.rows(VALUE), json!([["first"]]));
+    }
 }
 
 #[test]

@@ -20,20 +20,22 @@ const DEFAULT_LIMIT: usize = 50;
 
 pub(super) async fn list(State(app): State<App>, Extension(caller): Who, uri: Uri) -> Reply {
     let known = ["table", "key", "client", "node", "since", "until", "min_rows", "limit"];
-    let (params, now) = (Params::of(&uri, &known)?, app.node.now());
-    let time = |name| {
+    let params = Params::of(&uri, &known)?;
+    let time = |name, now| {
         let expected =
             "a time such as 2027-01-05T09:00:00Z, an age such as 10m, or microseconds since 1970";
         params.get(name, expected, |text| parse_time(text, now))
     };
     let text = |name| params.get(name, "", |text| Some(text.to_owned()));
     let limit = |text: &str| text.parse().ok().filter(|it| (1..=Filter::MAX_LIMIT).contains(it));
+    // Stamps may have leapt ahead within that age, and what came before the leap must be listed too.
+    let since = time("since", app.node.time_of_day())?;
     let filter = Filter {
         table: text("table")?,
         key: params.all("key").map(str::to_owned).collect(),
         client: text("client")?,
-        after: time("since")?.map_or(app.node.history_begins(), |since| since.saturating_sub(1)),
-        until: time("until")?.unwrap_or(Micros::MAX),
+        after: since.map_or(app.node.history_begins(), |since| since.saturating_sub(1)),
+        until: time("until", app.node.now())?.unwrap_or(Micros::MAX),
         min_rows: params.number("min_rows")?.unwrap_or(0),
         only_undos: false,
         limit: params.get("limit", "from 1 to 10000", limit)?.unwrap_or(DEFAULT_LIMIT),

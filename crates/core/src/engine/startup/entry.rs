@@ -296,9 +296,6 @@ impl Starter<'_> {
             self.consensus.mark_new_member();
         }
         self.node.clone_detector.on_starting(self.inbox.admitted(), self.node.trust);
-        if alone && self.node.reboot.is_some() {
-            self.node.overlay.clocks_mut().note_boot_alone();
-        }
         self.node.set_clock(now);
         let start =
             Control::Start { member: self.node.member, member_info: self.node.member_info.clone() };

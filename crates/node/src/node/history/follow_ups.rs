@@ -77,11 +77,14 @@ impl Node {
         note: Option<Unfinished>,
     ) -> Result<(), ApiError> {
         let (disk, is_needed) = (self.0.disk.clone(), note.is_some());
-        unblock(move || match disk.history().set_unfinished_undo(undoes, note, disk.now()) {
-            Err(error) if is_needed => {
-                Err(ApiError::new(Code::Internal, format!("history/ cannot be written: {error}")))
+        unblock(move || {
+            match disk.history().set_unfinished_undo(undoes, note, disk.time_of_day()) {
+                Err(error) if is_needed => Err(ApiError::new(
+                    Code::Internal,
+                    format!("history/ cannot be written: {error}"),
+                )),
+                _ => Ok(()),
             }
-            _ => Ok(()),
         })
         .await
     }
@@ -98,7 +101,7 @@ impl Node {
         let disk = self.0.disk.clone();
         let written = self.search_history(move |_| {
             let has_committed = |stamp| disk.with_fleet_state(|it| it.has_record_of(stamp));
-            Ok(disk.history().with_follow_ups(first, has_committed, disk.now()))
+            Ok(disk.history().with_follow_ups(first, has_committed, disk.time_of_day()))
         });
         let next = |links: &[Link]| links.last().map_or(target, |it| follow_up_to(it.stamp));
         for stamp in written.await? {
@@ -174,9 +177,9 @@ impl Node {
         let disk = self.0.disk.clone();
         self.search_history(move |schema| {
             let lost = || ApiError::new(Code::TokenExpired, "its own history was not kept");
-            let entry = disk.history().find(stamp, disk.now()).ok_or_else(lost)?;
+            let entry = disk.history().find(stamp, disk.time_of_day()).ok_or_else(lost)?;
             let held = disk.history().unfinished_undo(undoes).ok_or_else(lost)?.held;
-            let undone = || disk.history().find(undoes, disk.now()).map(|it| it.rows);
+            let undone = || disk.history().find(undoes, disk.time_of_day()).map(|it| it.rows);
             let mut undoing =
                 Undoing::giving_way(entry, schema.clone(), (held, &cancelled), undone)?;
             for link in later.iter().filter(|it| cancelled.contains(&it.stamp)) {

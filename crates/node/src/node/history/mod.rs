@@ -64,9 +64,14 @@ impl Node {
         self.0.disk.now()
     }
 
+    /// As [`Self::now`], but without the lead that a wrong clock may have given to stamps.
+    pub(crate) fn time_of_day(&self) -> Micros {
+        self.0.disk.time_of_day()
+    }
+
     /// How far back history goes, by this node's setting.
     pub fn history_begins(&self) -> Micros {
-        self.0.disk.history().expired_until(self.now())
+        self.0.disk.history().expired_until(self.time_of_day())
     }
 
     /// Lists the transactions that pass the filter: every member's, or those of one `node`.

@@ -138,14 +138,14 @@ impl Node {
                         disk.history().list(
                             (&filter, &permit.into()),
                             (&fleet_state, schema),
-                            disk.now(),
+                            disk.time_of_day(),
                         )
                     });
                     encode(list.await)
                 }
                 Question::Search(search) => {
                     let found = self.search_history(move |schema| {
-                        disk.history().search(&search, schema.catalog(), disk.now())
+                        disk.history().search(&search, schema.catalog(), disk.time_of_day())
                     });
                     encode(found.await)
                 }
@@ -156,7 +156,8 @@ impl Node {
                     encode(undo.and_then(|it| serde_json::to_string(&it).map_err(internal)))
                 }
                 Question::Edits(edits) => {
-                    let judge = move |_: &_| Ok(disk.history().judge_edits(&edits, disk.now()));
+                    let judge =
+                        move |_: &_| Ok(disk.history().judge_edits(&edits, disk.time_of_day()));
                     encode(self.search_history(judge).await)
                 }
                 Question::Stranded(stamps) => encode(self.dealings_with(stamps).await),

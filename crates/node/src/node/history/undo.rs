@@ -210,7 +210,8 @@ impl Node {
         let (disk, asker, node) = (self.0.disk.clone(), caller.clone(), self.0.config.name.clone());
         let (transaction, mut undoing) = self
             .search_history(move |schema| {
-                let entry = disk.history().find(stamp, disk.now()).ok_or_else(|| gone(stamp))?;
+                let entry =
+                    disk.history().find(stamp, disk.time_of_day()).ok_or_else(|| gone(stamp))?;
                 let described =
                     HistoryEntry { node, ..entry.describe(schema.catalog(), &asker, |_| {})? };
                 Ok((described, Undoing::new(entry, schema.clone(), &asker, &undos)?))
@@ -267,7 +268,8 @@ impl Node {
         undo.left_rows = plan.left_rows + overtaken;
         let (disk, written) = (self.0.disk.clone(), stamp_in(&undo.token));
         undo.left = unblock(move || {
-            let effects = |stamp| disk.history().find(stamp, disk.now()).map(|entry| entry.rows);
+            let effects =
+                |stamp| disk.history().find(stamp, disk.time_of_day()).map(|entry| entry.rows);
             if overtaken > 0
                 && let Some(effects) = written.map_or(Some(Default::default()), effects)
             {

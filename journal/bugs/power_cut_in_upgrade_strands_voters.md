@@ -8,7 +8,7 @@
 
 **Fix.** A node says whether it has booted in every format, in two bytes at the end of its reply to a starting node. Version 0.4.0 ignores them.
 
-**A second fix.** A proven peer of 0.4.0 still did not count. We had thought that it says nothing of a boot. But each of its answers as a voter says whether its run followed a power cut, and whether it has since recovered its votes. A starting node now asks for such an answer, with a question that changes no vote. Without the second flag, a power cut of weeks ago would count.
+**A second fix.** A proven peer of 0.4.0 still did not count. We had thought that it says nothing of a boot. But each of its answers as a voter says whether its run followed a power cut, and whether it has since recovered its votes. A starting node now asks for such an answer, with a question that changes no vote. Those two flags [were not enough](image_counts_an_earlier_power_cut.md) to rule out an earlier power cut.
 
 **Still open.** After a clean stop, a voter of 0.4.0 answers alike whether or not its machine has booted. So if a bare majority reboots cleanly, an upgraded voter waits for one more, or for `--trust-disk`. Counting such a peer [let an image show deleted rows](image_in_upgrade_shows_deleted_row.md).
 

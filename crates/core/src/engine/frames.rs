@@ -155,6 +155,7 @@ impl Engine {
                 }
             }
             Message::Position(answer) => {
+                self.starter().on_position((from, member), &answer);
                 self.freshness.on_position(&self.node, &self.consensus, now, member, answer)
             }
             Message::Reach(message) => self.on_reach(steady, from, message),

@@ -11,7 +11,7 @@ use crate::consensus::{self, majority};
 use crate::ids::{Address, MemberId, Micros, SECOND};
 use crate::replica::mark::Mark;
 use crate::replica::trust::DiskTrust;
-use crate::wire::Message;
+use crate::wire::{Message, freshness};
 
 /// How long the rest of its region and of the voters have to show that they hold more.
 const PATIENCE: Micros = 3 * SECOND;
@@ -72,7 +72,8 @@ impl Starter<'_> {
     }
 
     fn has_booted(&self, id: MemberId) -> bool {
-        self.word_on_boot(id).unwrap_or_else(|| self.startup.lost_power.contains(&id))
+        let mut ids = [id].into_iter().chain(self.node.durable.stand_in_for(id));
+        self.word_on_boot(id).unwrap_or_else(|| ids.any(|it| self.startup.lost_power.contains(&it)))
     }
 
     fn word_on_boot(&self, id: MemberId) -> Option<bool> {
@@ -81,6 +82,8 @@ impl Starter<'_> {
     }
 
     /// A peer of version 0.4.0 does not say whether it has booted, but a voter's answer shows a power cut.
+    /// That may be long past, so a voter is asked only after it has shown a run that has never been fresh.
+    /// The answer then comes from that run, or from a later one.
     pub(super) fn probe_older_voters(&mut self) {
         if self.node.durable.has_format_5()
             || self.startup.gate.is_none()
@@ -88,14 +91,29 @@ impl Starter<'_> {
         {
             return;
         }
-        for to in self.node.durable.voters().to_vec() {
-            if let Some(voter) = self.node.durable.member(to)
-                && self.has_heard(to)
-                && self.word_on_boot(to).is_none()
-            {
-                let message = consensus::Message::probe(self.node.origin.0);
-                self.node.out.send(voter.member_info.address, Message::Consensus { to, message });
+        for voter in self.node.durable.voters().to_vec() {
+            if !self.has_heard(voter) || self.word_on_boot(voter).is_some() {
+                continue;
             }
+            for to in [voter].into_iter().chain(self.node.durable.stand_in_for(voter)) {
+                if let Some(address) = self.startup.never_fresh.get(&to) {
+                    let message = consensus::Message::probe(self.node.origin.0);
+                    self.node.out.send(*address, Message::Consensus { to, message });
+                }
+            }
+        }
+    }
+
+    pub fn on_position(&mut self, peer: (Address, MemberId), answer: &freshness::Answer) {
+        let is_for_this_run = answer.question.run == self.node.origin.0 as u32;
+        if is_for_this_run && answer.stale.is_none_or(|stale| stale > answer.time.steady) {
+            self.on_never_fresh(peer);
+        }
+    }
+
+    pub(super) fn on_never_fresh(&mut self, (from, member): (Address, MemberId)) {
+        if self.startup.gate.is_some() && !self.node.durable.has_format_5() {
+            self.startup.never_fresh.insert(member, from);
         }
     }
 

@@ -19,7 +19,7 @@ mod seeds;
 mod vacancies;
 mod vouchers;
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use self::gate::Gate;
 use self::moved::MovedDisk;
@@ -52,7 +52,9 @@ pub struct Startup {
     shown_elsewhere: Option<Mark>,
     waits_for_voters: bool,
     vouchers: Vouchers,
-    /// The voters of version 0.4.0 that have shown a power cut.
+    /// The peers that have shown a run which had yet to be fresh, and where each answered.
+    never_fresh: BTreeMap<MemberId, Address>,
+    /// The voters of version 0.4.0 among those that have then shown a power cut.
     lost_power: BTreeSet<MemberId>,
     tenants: Tenants,
     is_member: bool,
@@ -106,6 +108,7 @@ impl Startup {
             shown_elsewhere: elsewhere.filter(|it| is_member && !it.is_reached_by(fleet_state)),
             waits_for_voters: boot.waits_for_voters && !matches!(assurance, Assurance::Operator(_)),
             vouchers: Vouchers::default(),
+            never_fresh: BTreeMap::new(),
             lost_power: BTreeSet::new(),
             tenants: Tenants::new(),
             is_member,

@@ -115,6 +115,9 @@ impl Starter<'_> {
         if reply.is_some() && summary.standing != Standing::Outsider {
             self.timers.on_members_answer(now);
         }
+        if reply.is_some() && summary.standing == Standing::Starting {
+            self.on_never_fresh((from, sender));
+        }
         if seeks_vouchers {
             self.startup.vouchers.on_summary(sender, summary, self.node.origin);
         }

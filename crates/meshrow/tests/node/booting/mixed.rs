@@ -9,6 +9,7 @@ use meshrow_fleet::{Fleet, Options, Verb};
 
 use crate::harness::{BINARY, Http, ITEMS, eventually};
 use crate::joining::{mark_of, run};
+use crate::process::{Process, any_peer_port};
 
 /// A fleet whose nodes may each start with either program.
 struct Mixed {
@@ -131,6 +132,44 @@ fn an_image_waits_beside_a_stale_upgraded_peer_that_restarts() {
 #[ignore = "needs the fourth release's program"]
 fn an_image_waits_beside_a_stale_peer_that_restarts_and_is_not_upgraded() {
     boot_an_image_beside(&fourth(), 80);
+}
+
+#[test]
+#[ignore = "needs the fourth release's program"]
+fn an_image_waits_beside_voters_that_are_not_upgraded_and_have_been_fresh_since_their_power_cut() {
+    let mixed = Mixed::up(5);
+    mixed.fleet.kill("n2").unwrap();
+    mixed.launch(2, BINARY).await_health();
+    mixed.cut_power(&[1, 3, 4]);
+    for node in [3, 4].map(|it| mixed.launch(it, &fourth())) {
+        node.await_health();
+        eventually("it is fresh", || node.status()["stale_seconds"].is_number());
+    }
+    mixed.nodes[3].write_with("strict=true&timeout=90", "INSERT INTO items VALUES (1, 1)").ok();
+    mixed.fleet.partition("n3,n4").unwrap();
+    mixed.launch(1, &fourth()).await_health();
+    mixed.roll_back(BINARY, |node| {
+        node.write_with("strict=true&timeout=90", "DELETE FROM items").ok();
+    });
+    mixed.fleet.kill("n0,n1").and_then(|_| mixed.fleet.heal()).unwrap();
+    assert!(!serves_within(mixed.launch(2, BINARY), 20), "it shows a deleted row");
+    mixed.launch(0, &fourth());
+    mixed.nodes[2].await_health();
+    assert_eq!(mixed.nodes[2].count(), 0);
+}
+
+#[test]
+#[ignore = "needs the fourth release's program"]
+fn a_booted_voter_serves_beside_one_that_has_moved_and_is_not_upgraded() {
+    let mixed = Mixed::up(3);
+    mixed.cut_power(&[0, 1, 2]);
+    let home = mixed.fleet.node("n1").unwrap().dir;
+    let mut command = Command::new(fourth());
+    command.args(["node", "--name=n1", "--http=127.0.0.1:0", "--secret-file"]);
+    command.arg(mixed.fleet.dir().join("secret"));
+    command.args(["--peer", &any_peer_port(), "--dir"]).arg(home);
+    let _moved = Process::of(command);
+    mixed.launch(2, BINARY).await_health();
 }
 
 /// The only peer in reach has missed the delete, and restarts with `program`. The image must then

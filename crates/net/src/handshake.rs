@@ -109,6 +109,9 @@ const REFUSED: [u8; 2] = [0xff; 2];
 pub(crate) enum HandshakeError {
     #[error("{}", .0.explain("it", "this node"))]
     Distrusted(Refusal),
+    /// The dialler distrusts the listener, which runs as this member on the other side of a fork.
+    #[error("{}", Refusal::Forked(*.0).explain("it", "this node"))]
+    Forked(u64),
     #[error("{}", .0.explain("this node", "it"))]
     Refused(Refusal),
     #[error("it has a different fleet secret")]
@@ -130,7 +133,7 @@ impl HandshakeError {
     pub fn heading(&self) -> Option<&'static str> {
         match self {
             Self::WrongSecret => Some("peer with the wrong secret"),
-            Self::Distrusted(_) => Some("peer that this node does not trust"),
+            Self::Distrusted(_) | Self::Forked(_) => Some("peer that this node does not trust"),
             Self::Refused(_) => Some("peer that does not trust this node"),
             Self::Version(_) => Some("peer with another wire version"),
             Self::NotMeshrow | Self::Malformed => Some("not a Meshrow peer"),
@@ -171,7 +174,10 @@ pub(crate) async fn initiate(
     let length = noise.read_message(&answer, &mut payload)?;
     let (peer, credentials) = with_rest(&payload[..length])?;
     let proof = Proof { secret: secret.clone(), key: proved_key(&noise)?, credentials };
-    shared.judge(&proof).map_err(HandshakeError::Distrusted)?;
+    shared.judge(&proof).map_err(|refusal| match (refusal, shared.member_in(&proof)) {
+        (Refusal::Forked(_), Some(member)) => HandshakeError::Forked(member),
+        _ => HandshakeError::Distrusted(refusal),
+    })?;
     let last = postcard::to_stdvec(&(hello, challenge, shared.credentials()))?;
     wire.write(&with_length(&noise_message(&mut noise, &last)?)).await?;
     Ok((noise.into_transport_mode()?, peer, proof))

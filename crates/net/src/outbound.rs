@@ -12,7 +12,7 @@ use tokio::{
 };
 
 use crate::{
-    Address, Lane, PublicKey, Shared,
+    Address, Lane, PublicKey, Refusal, Shared,
     datagram::Offer,
     handshake::{self, Challenge, HandshakeError, Hello, Identity},
     lock,
@@ -277,8 +277,13 @@ impl Sender<'_> {
             }
             None => shared.log_limit.warn("cannot reach a peer", peer, error),
         }
-        if let HandshakeError::Refused(refusal) = error {
-            *lock(&shared.verdict) = Some((peer, *refusal));
+        match *error {
+            HandshakeError::Refused(refusal) => *lock(&shared.verdict) = Some((peer, refusal)),
+            // If each side has retired the other, no handshake gets as far as a listener's refusal.
+            HandshakeError::Forked(member) => {
+                lock(&shared.verdict).get_or_insert((peer, Refusal::Forked(member)));
+            }
+            _ => {}
         }
         shared.inbox.report_unreachable(peer);
     }

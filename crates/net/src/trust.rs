@@ -13,6 +13,11 @@ pub trait Judge: Send + Sync {
 
     /// The peer has proved that it has this key.
     fn judge(&self, key: PublicKey, credentials: &[u8]) -> Result<(), Refusal>;
+
+    /// The member that these credentials name. It is asked after a [`Refusal::Forked`].
+    fn member_in(&self, _credentials: &[u8]) -> Option<u64> {
+        None
+    }
 }
 
 /// Why a judge turns a peer away.
@@ -79,6 +84,10 @@ impl Shared {
 
     pub fn judge(&self, proof: &Proof) -> Result<(), Refusal> {
         self.trust.borrow().judge(proof)
+    }
+
+    pub fn member_in(&self, proof: &Proof) -> Option<u64> {
+        self.trust.borrow().judge.as_ref()?.member_in(&proof.credentials)
     }
 
     /// Resolves once a connection with this proof must close.

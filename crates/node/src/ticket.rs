@@ -160,6 +160,11 @@ impl Judge for ByAllowList {
             Distrust::SelfEvicted => Refusal::SelfEvicted,
         })
     }
+
+    fn member_in(&self, credentials: &[u8]) -> Option<u64> {
+        let (_, side): (Credentials, Option<Side>) = postcard::from_bytes(credentials).ok()?;
+        side.map(|it| it.member.0)
+    }
 }
 
 #[cfg(test)]

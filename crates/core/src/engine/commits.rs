@@ -24,7 +24,7 @@ impl Engine {
             if let Some(Decree::Retire { .. } | Decree::Evict { .. } | Decree::Lost { .. }) = decree
             {
                 members_changed = true;
-                self.fork.on_retirement(txn.stamp().time);
+                self.fork.on_retirement(now.steady, txn.stamp().time);
             }
             members_changed |=
                 matches!(

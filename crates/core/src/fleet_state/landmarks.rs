@@ -43,7 +43,7 @@ pub struct Line {
 /// since a peer that has retired it may take no frame from it.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Side {
-    member: MemberId,
+    pub member: MemberId,
     digest: u64,
     line: Line,
 }

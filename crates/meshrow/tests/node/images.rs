@@ -413,6 +413,48 @@ fn after_an_eviction_a_majority_that_was_forced_out_gives_way_only_to_an_order()
 }
 
 #[test]
+fn after_an_eviction_sides_that_have_retired_each_other_both_warn() {
+    let fleet = TestFleet::up(4, 1);
+    await_voters(&fleet, 4);
+    let token = fleet.n(0).post("/v1/members/n3/evict", "").token();
+    fleet.n(2).rows_after(&token, "SELECT 1");
+    fork_with_two_schemas(&fleet);
+    eventually("it is retired", || fleet.n(0).post("/v1/members/n2/retire", "").status == 200);
+    fleet.kill("n0,n2").and_then(|_| fleet.heal()).and_then(|_| fleet.start("n0,n2")).unwrap();
+    for side in [fleet.n(2), fleet.n(0)] {
+        await_warning(&side, "to keep this node's side");
+        assert_eq!(side.get("/v1/verify").json()["identical"], false);
+    }
+}
+
+#[test]
+fn an_order_to_give_way_is_obeyed_while_stamps_are_ahead() {
+    let fleet = TestFleet::up(5, 1);
+    await_voters(&fleet, 5);
+    let (kept, forced, bystander) = (fleet.n(0), fleet.n(3), fleet.n(4));
+    fleet.converge();
+    fleet.partition("n1").and_then(|_| fleet.kill("n1")).unwrap();
+    fleet.skew("n1", 7_200_000).and_then(|_| fleet.start("n1")).unwrap();
+    eventually("it writes", || fleet.n(1).write("REPLACE INTO items VALUES (1, 1)").status == 200);
+    fleet.skew("n1", 0).and_then(|_| fleet.heal()).unwrap();
+    fleet.converge();
+    await_warning(&forced, "stamps are");
+    fleet.partition("n3,n4").unwrap();
+    let path = "/v1/members/n0/retire?force=true&gone=n1,n2";
+    eventually("it decides alone", || forced.post(path, "").status == 200);
+    let token = forced.migrate("CREATE TABLE lost (id INTEGER PRIMARY KEY)").token();
+    bystander.rows_after(&token, "SELECT 1");
+    kept.migrate("CREATE TABLE kept (id INTEGER PRIMARY KEY)").ok();
+    let loser = bystander.status()["member"].as_str().unwrap().to_owned();
+    fleet.heal().unwrap();
+    [&kept, &bystander].into_iter().for_each(|it| await_warning(it, "to keep this node's side"));
+    eventually("it has given way", || {
+        kept.post(&format!("/v1/members/{loser}/retire?force=true"), "");
+        bystander.query("", "SELECT * FROM kept").status == 200
+    });
+}
+
+#[test]
 fn after_an_eviction_the_side_that_was_forced_out_can_be_kept() {
     let dir = tempfile::tempdir().unwrap();
     let ticket = dir.path().join("ticket");

@@ -54,11 +54,14 @@ impl World {
         self.count("connection: refused");
         let (member, delay) = (self.disk(from).member, 4 * self.delay(from, to));
         let is_out = [Some(Distrust::Evicted), Some(Distrust::Retired(member))].contains(&its);
-        if is_out
+        let is_told_of_fork = is_out
             && own.is_none()
             && its != Some(Distrust::Evicted)
-            && self.is_across_fork(from, to)
-        {
+            && self.is_across_fork(from, to);
+        let sees_fork = matches!(own, Some(Distrust::Retired(_)))
+            && self.machines[to].run.is_some()
+            && self.is_across_fork(to, from);
+        if is_told_of_fork || sees_fork {
             let forked = Event::Forked(address(to), self.disk(to).member);
             self.later(from, delay, Step::Engine(forked));
         } else if is_out && own.is_none() {

@@ -9,6 +9,7 @@ use std::collections::BTreeMap;
 use crate::engine::node::Node;
 use crate::engine::{Action, FORKED, Now};
 use crate::ids::{Address, MemberId, Micros, SECOND};
+use crate::timeline::AGREEMENT;
 use crate::wire::{Message, Purpose, Standing, VersionVector};
 
 /// How long a peer counts as on the other side after it last showed that.
@@ -24,8 +25,10 @@ pub struct Fork {
     /// Each peer's member, and when it last showed that it has passed other decrees.
     peers: BTreeMap<Address, (MemberId, Micros)>,
     ask_at: Micros,
-    /// The time of day at which this node's side was last chosen, by an order here or a retirement.
+    /// When this node's side was last chosen: the time of an order here, or a retirement's stamp.
     chosen_at: Micros,
+    /// When this node learned of that, by its steady clock.
+    learned_at: Micros,
     /// The peer that this node is to give way to, and until when.
     order: Option<((Address, MemberId), Micros)>,
     /// The members that are to give way to this node: the time of day of each order, and until when.
@@ -34,8 +37,8 @@ pub struct Fork {
 
 impl Fork {
     /// The operator may have asked another node, and an earlier order may still be on its way here.
-    pub(in crate::engine) fn on_retirement(&mut self, at: Micros) {
-        self.chosen_at = self.chosen_at.max(at);
+    pub(in crate::engine) fn on_retirement(&mut self, now: Micros, at: Micros) {
+        (self.chosen_at, self.learned_at) = (self.chosen_at.max(at), now);
     }
 
     /// The member to whose side an operator has ordered this node.
@@ -62,7 +65,7 @@ impl Fork {
     /// between two sides. That takes a retirement once the fork is known, or on the side that they left.
     pub fn overrule(&mut self, node: &mut Node, now: Now, member: MemberId, address: Address) {
         let at = node.clocks().wall(now.steady);
-        (self.chosen_at, self.order) = (at, None);
+        (self.chosen_at, self.learned_at, self.order) = (at, now.steady, None);
         let is_choice = !self.peers.is_empty() || node.durable.has_followed_force(member);
         if is_choice && node.durable.has_landmarks() {
             self.overruled.insert(member, (at, now.steady + ORDER_LIFE));
@@ -83,7 +86,9 @@ impl Fork {
         peer: (Address, MemberId),
         at: Micros,
     ) {
-        if at > self.chosen_at && self.is_on_other_side(peer) {
+        // A stamp may be far ahead of the time of day, but the choice came before this node knew of it.
+        let chosen_at = self.chosen_at.min(node.clocks().wall(self.learned_at) + AGREEMENT);
+        if at > chosen_at && self.is_on_other_side(peer) {
             self.overruled.clear();
             if self.order.replace((peer, now + ORDER_LIFE)).is_none() {
                 node.send_summary(peer.0, Some(Purpose::Exchange), None);

@@ -4,7 +4,6 @@ These come from reading the code, or were seen once or twice. None has a test or
 
 | Kind | What may happen | More |
 |---|---|---|
-| Wrong answer | A booted node may answer without a write that most voters held at its boot. Seed 5081000185 of a7f59e88 shows it. | [checks](../checks-of-0.5.0.md#new-seeds) |
 | Wrong answer | A node of 0.4.0 that leaves, and stays cut off until the format changes, may go on answering old rows. | [leaving](last_old_node_never_learns_that_it_left.md) |
 | Hang | A cloud disk with a cap on operations stopped commits for 10 s in 0.2.0. [The remedy](../capped-disk.md) has run only on an imitated one. | [writer](../writer.md) |
 | Hang | The checker's promise of local answers has failed on starved machines. | [checker](../checker.md) |

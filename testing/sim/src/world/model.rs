@@ -61,7 +61,7 @@ impl World {
             let is_original = |other: &Host| {
                 self.disk(*other).member == self.disk(*it).member && is_at_home(*other)
             };
-            is_at_home(*it) || !living.iter().any(is_original)
+            is_at_home(*it) || !self.disk(*it).past.is_clone || !living.iter().any(is_original)
         });
         let is_held_by_most = |write: &Write, voters: &[MemberId]| {
             let holds = |id: &&MemberId| {

@@ -66,7 +66,7 @@ impl World {
             let known = self.disk(*it).fleet_state.member(*me);
             known.is_some_and(|known| known.member_info.address != address(host))
         };
-        voters.iter().any(lacks_address) && voters.iter().any(|it| self.is_fetching(*it))
+        voters.iter().any(|it| lacks_address(it) && self.is_fetching(*it))
     }
 
     /// A voter that has not recovered its votes. None may be left at the end of a run.

@@ -26,7 +26,8 @@
 //! second end with *credentials*: the node's ticket's Ed25519 signature of its own key, if it has a
 //! ticket, and for each ticket that it knows of, 16 bytes of the HMAC-SHA256 of its own key under
 //! that ticket's public key. A member adds the digests of its decrees, which 0.4.0 ignores. A
-//! dialler that does not trust the listener stops after step 2. A listener that does not trust the
+//! dialler that does not trust the listener stops after step 2. If the reason is a fork, it stops
+//! after step 3, so that the listener can see the fork too. A listener that does not trust the
 //! dialler sends in step 4, on either lane, `ff ff`, 16 bytes and its reason (postcard). Those
 //! bytes are the challenge if the reason is a retirement or an eviction, its first half if the
 //! reason is a fork, and otherwise zeros. A ticket is `ticket-FLEET-DECREE-SEED`, with its private
@@ -174,12 +175,17 @@ pub(crate) async fn initiate(
     let length = noise.read_message(&answer, &mut payload)?;
     let (peer, credentials) = with_rest(&payload[..length])?;
     let proof = Proof { secret: secret.clone(), key: proved_key(&noise)?, credentials };
-    shared.judge(&proof).map_err(|refusal| match (refusal, shared.member_in(&proof)) {
-        (Refusal::Forked(_), Some(member)) => HandshakeError::Forked(member),
-        _ => HandshakeError::Distrusted(refusal),
-    })?;
+    let fork = match shared.judge(&proof) {
+        Ok(()) => None,
+        Err(why) => Some(shared.forked_member(why, &proof).ok_or(HandshakeError::Distrusted(why))?),
+    };
+    let datagrams = hello.datagrams.clone().filter(|_| fork.is_none());
+    let hello = Hello { datagrams, identity: hello.identity.clone(), ..*hello };
     let last = postcard::to_stdvec(&(hello, challenge, shared.credentials()))?;
     wire.write(&with_length(&noise_message(&mut noise, &last)?)).await?;
+    if let Some(member) = fork {
+        return Err(HandshakeError::Forked(member));
+    }
     Ok((noise.into_transport_mode()?, peer, proof))
 }
 
@@ -202,9 +208,13 @@ pub(crate) async fn respond(
     let last = wire.read_message().await?;
     let mut payload = vec![0; MAX_MESSAGE];
     let length = noise.read_message(&last, &mut payload)?;
-    let (hello, (challenge, credentials)) = with_rest(&payload[..length])?;
+    let (hello, (challenge, credentials)): (Hello, _) = with_rest(&payload[..length])?;
     let proof = Proof { secret, key: proved_key(&noise)?, credentials };
     if let Err(refusal) = shared.judge(&proof) {
+        if let Some(member) = shared.forked_member(refusal, &proof) {
+            shared.note_fork(hello.advertised, member);
+            shared.inbox.report_unreachable(hello.advertised);
+        }
         let _ = timeout(shared.timeouts.connect, wire.turn_away(refusal, challenge)).await;
         return Err(HandshakeError::Distrusted(refusal));
     }

@@ -298,7 +298,7 @@ impl Transport {
     }
 
     /// Which peer that this node trusts has turned it away since the last call, and why. An
-    /// [`Event::Unreachable`] follows each such refusal. A listener that this node has retired across a
+    /// [`Event::Unreachable`] follows each such refusal. A peer that this node has retired across a
     /// fork counts as having refused it for that fork.
     pub fn take_verdict(&self) -> Option<(Address, Refusal)> {
         lock(&self.shared.verdict).take()

@@ -12,7 +12,7 @@ use tokio::{
 };
 
 use crate::{
-    Address, Lane, PublicKey, Refusal, Shared,
+    Address, Lane, PublicKey, Shared,
     datagram::Offer,
     handshake::{self, Challenge, HandshakeError, Hello, Identity},
     lock,
@@ -279,10 +279,7 @@ impl Sender<'_> {
         }
         match *error {
             HandshakeError::Refused(refusal) => *lock(&shared.verdict) = Some((peer, refusal)),
-            // If each side has retired the other, no handshake gets as far as a listener's refusal.
-            HandshakeError::Forked(member) => {
-                lock(&shared.verdict).get_or_insert((peer, Refusal::Forked(member)));
-            }
+            HandshakeError::Forked(member) => shared.note_fork(peer, member),
             _ => {}
         }
         shared.inbox.report_unreachable(peer);

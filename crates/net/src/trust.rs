@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{PublicKey, Secret, Shared};
+use crate::{Address, PublicKey, Secret, Shared, lock};
 
 /// Asks more of peers than the fleet secret.
 pub trait Judge: Send + Sync {
@@ -86,8 +86,15 @@ impl Shared {
         self.trust.borrow().judge(proof)
     }
 
-    pub fn member_in(&self, proof: &Proof) -> Option<u64> {
+    /// The peer's member, if this node's judge has refused it for a fork.
+    pub fn forked_member(&self, refusal: Refusal, proof: &Proof) -> Option<u64> {
+        let Refusal::Forked(_) = refusal else { return None };
         self.trust.borrow().judge.as_ref()?.member_in(&proof.credentials)
+    }
+
+    /// If each side of a fork has retired the other, no dialler stays for a listener's refusal.
+    pub fn note_fork(&self, peer: Address, member: u64) {
+        lock(&self.verdict).get_or_insert((peer, Refusal::Forked(member)));
     }
 
     /// Resolves once a connection with this proof must close.

@@ -420,11 +420,29 @@ fn after_an_eviction_sides_that_have_retired_each_other_both_warn() {
     fleet.n(2).rows_after(&token, "SELECT 1");
     fork_with_two_schemas(&fleet);
     eventually("it is retired", || fleet.n(0).post("/v1/members/n2/retire", "").status == 200);
-    fleet.kill("n0,n2").and_then(|_| fleet.heal()).and_then(|_| fleet.start("n0,n2")).unwrap();
+    // Without n1, it is n0 that meets the other side.
+    fleet.kill("n1,n2").and_then(|_| fleet.heal()).and_then(|_| fleet.start("n2")).unwrap();
+    await_warning(&fleet.n(0), "to keep this node's side");
+    fleet.start("n1").unwrap();
     for side in [fleet.n(2), fleet.n(0)] {
         await_warning(&side, "to keep this node's side");
         assert_eq!(side.get("/v1/verify").json()["identical"], false);
     }
+}
+
+#[test]
+#[should_panic(expected = "it does not warn")]
+fn known_issue_a_node_that_has_not_met_the_other_side_of_a_fork_does_not_warn() {
+    let fleet = TestFleet::up(3, 1);
+    await_voters(&fleet, 3);
+    fork_with_two_schemas(&fleet);
+    fleet.kill("n2").and_then(|_| fleet.heal()).unwrap();
+    fleet.cut(Cut { from: vec!["n1".into()], to: vec!["n2".into()], ..Cut::default() }).unwrap();
+    fleet.start("n2").unwrap();
+    await_warning(&fleet.n(0), "to keep this node's side");
+    fleet.n(1).rows_after(&fleet.n(0).write("INSERT INTO items VALUES (1, 1)").token(), "SELECT 1");
+    let warnings = fleet.n(1).status()["warnings"].to_string();
+    assert!(warnings.contains("to keep this node's side"), "it does not warn");
 }
 
 #[test]
@@ -446,7 +464,8 @@ fn an_order_to_give_way_is_obeyed_while_stamps_are_ahead() {
     bystander.rows_after(&token, "SELECT 1");
     kept.migrate("CREATE TABLE kept (id INTEGER PRIMARY KEY)").ok();
     let loser = bystander.status()["member"].as_str().unwrap().to_owned();
-    fleet.heal().unwrap();
+    // The other node could otherwise join its side again.
+    fleet.kill("n3").and_then(|_| fleet.heal()).unwrap();
     [&kept, &bystander].into_iter().for_each(|it| await_warning(it, "to keep this node's side"));
     eventually("it has given way", || {
         kept.post(&format!("/v1/members/{loser}/retire?force=true"), "");

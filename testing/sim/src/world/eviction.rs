@@ -68,6 +68,10 @@ impl World {
             self.count("connection: tells a node that it is out");
             self.later(from, delay, Step::Engine(Event::LeftOut));
         }
+        let is_retired = matches!(its, Some(Distrust::Retired(_)));
+        if (own.is_none() || sees_fork) && is_retired && self.is_across_fork(from, to) {
+            self.later(to, delay, Step::Engine(Event::Forked(address(from), member)));
+        }
         self.later(from, delay, Step::Engine(Event::Unreachable(address(to))));
         if self.needs_ticket(from) {
             self.count("ticket: handed out");

@@ -53,7 +53,10 @@ impl Mixed {
         point(&self.dir.path().join("meshrow"), program);
         self.fleet.run(Verb::Start { names: format!("n{index}"), wait: Duration::ZERO }).unwrap();
         let node = &self.nodes[index];
-        eventually("it listens", || matches!(node.get("/v1/health").status, 200 | 503));
+        eventually("it has opened its directory", || {
+            let reply = node.get("/v1/health");
+            matches!(reply.status, 200 | 503) && !reply.body.contains("is opening")
+        });
         node
     }
 

@@ -6,12 +6,12 @@
 
 **Cause.** A node knew only of its own replays.
 
-**Fix.** Before a replay or a discard, a node claims its writes and asks every member about them. It waits while another has claimed any, and takes those that were replayed off its list. It also looks for the replays' keys in the fleet's list of recent idempotency keys, which covers a node that has left or runs 0.4.0. The retry of a keyed write succeeds on its own node from then on.
+**Fix.** Before a replay or a discard, a node claims its writes and asks every member about them. It waits while another has claimed any, and takes those that were replayed off its list. It also looks for the replays' keys in its log, which covers a node that has left or runs 0.4.0. The retry of a keyed write succeeds on its own node from then on.
 
 **Not chosen.** A decree could record replays for good. But a forced replay must work without the voters, and a crash could part the decree from the write.
 
 **Cost.** A discard needs every member to be up or retired. A forced replay listens for up to a second.
 
-**Limits.** A forced replay goes on without the members that do not answer. Before format 5 there are no claims, so two nodes that act at the same moment can both succeed. A replay is forgotten once its node has lost `stranded.db` or left, if it was a joined one or 1,000,000 keyed writes have followed it.
+**Limits.** A forced replay goes on without the members that do not answer. Before format 5 there are no claims, so two nodes that act at the same moment can both succeed. A replay is forgotten once its node has lost `stranded.db` or left, if it was a joined one or the other node's log lacks it. Before format 5, only the log shows it.
 
 **Tests.** In `replays`: `a_discard_does_not_claim_a_write_that_another_node_has_replayed`, `a_write_that_two_nodes_list_is_replayed_once` and `of_a_replay_and_a_discard_on_two_nodes_at_once_only_one_settles_the_write`.

@@ -306,15 +306,15 @@ impl Disk {
         crate::recovery::set_aside::members(&self.shared.db_path.with_file_name(""))
     }
 
-    /// Those of these stranded transactions that this node has replayed. A `stranded.db` that cannot
-    /// be read knows of none, like one that was deleted. This blocks.
-    pub fn replayed_here(&self, stamps: &[HlcTimestamp]) -> Vec<HlcTimestamp> {
+    /// Those of these stranded transactions that this node has replayed, each with its replay. A
+    /// `stranded.db` that cannot be read knows of none, like one that was deleted. This blocks.
+    pub fn replayed_here(&self, stamps: &[HlcTimestamp]) -> Vec<(HlcTimestamp, HlcTimestamp)> {
         Stranded::replayed_here(&self.shared, stamps).unwrap_or_default()
     }
 
     /// Forgets the stranded transactions that other nodes have replayed, which include those that
     /// they have `told` of. This blocks.
-    pub fn follow_replays(&self, told: &[HlcTimestamp]) -> Result<(), ApiError> {
+    pub fn follow_replays(&self, told: &[(HlcTimestamp, HlcTimestamp)]) -> Result<(), ApiError> {
         self.with_stranded(|stranded| stranded.follow_replays(told))
     }
 

@@ -8,15 +8,13 @@
 //!   cell, then a zero. A cell is its column's id plus one, its length times four plus its kind
 //!   (integer, real, text, blob), and its bytes. These numbers are LEB128, and a real of no bytes
 //!   is NULL.
-//! - `history/NUMBER-STAMP.history`: The same, with only a large undo of that stamp, until it is
-//!   finished.
 //! - `history/runs`: A CRC-32, and then in postcard each origin that has run here, with the times
 //!   of its last write and its last transaction. Then what the node held for each unfinished undo,
-//!   and, since 0.5.0, what each ignored.
+//!   and, since 0.5.0, what each ignored, and how far each origin ran here.
 
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
-use std::io::{self, Write};
+use std::io::{self, Read, Write};
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -29,6 +27,8 @@ use crate::{Span, Spans};
 
 /// A record's length and checksum.
 const FRAME_BYTES: usize = 8;
+/// More than the head of any record.
+const HEAD_BYTES: u64 = 1 << 20;
 
 /// A transaction that changed rows.
 #[derive(Clone, Debug, Default, PartialEq)]
@@ -179,6 +179,21 @@ impl Encoder {
         out.write_all(&sum.finalize().to_le_bytes())?;
         parts.iter().try_for_each(|part| out.write_all(part))?;
         Ok(FRAME_BYTES.saturating_add(len))
+    }
+}
+
+/// What a file of this length undoes, if its only record is an undo.
+pub(crate) fn sole_undo(mut file: impl Read, len: u64) -> Option<HlcTimestamp> {
+    let (mut frame, mut head) = ([0; FRAME_BYTES], Vec::new());
+    file.read_exact(&mut frame).ok()?;
+    if u64::from(u32::from_le_bytes(*frame.first_chunk()?)) + FRAME_BYTES as u64 != len {
+        return None;
+    }
+    file.take(HEAD_BYTES).read_to_end(&mut head).ok()?;
+    match postcard::from_bytes::<Head<Held>>(&head).ok()?.ties {
+        Ties::None => None,
+        Ties::Undoes(target) => Some(target),
+        Ties::BuiltOn(_, undoes) => undoes,
     }
 }
 

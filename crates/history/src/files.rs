@@ -2,6 +2,7 @@
 //!
 //! An undo cannot be finished without its own entry and that of the transaction which it undoes. So
 //! until it is finished, a large one has a file of its own, which does not count against the room.
+//! That is named like any other, since version 0.4.0 must find it too.
 
 use std::collections::VecDeque;
 use std::fs::{self, DirBuilder, File};
@@ -51,8 +52,7 @@ pub(crate) struct Files {
 
 impl Segment {
     fn path(&self, dir: &Path) -> PathBuf {
-        let undoes = self.undoes.map(|stamp| format!("-{stamp}")).unwrap_or_default();
-        dir.join(format!("{:016x}{undoes}.history", self.number))
+        dir.join(format!("{:016x}.history", self.number))
     }
 
     fn remove(&self, dir: &Path) -> io::Result<()> {
@@ -86,16 +86,18 @@ pub(crate) fn read(file: io::Result<File>) -> Vec<Entry> {
 }
 
 impl Files {
-    pub fn open(dir: PathBuf, bounds: Bounds) -> Self {
+    pub fn open(
+        dir: PathBuf,
+        bounds: Bounds,
+        is_unfinished: impl Fn(&HlcTimestamp) -> bool,
+    ) -> Self {
         let describe = |file: fs::DirEntry| {
             let name = file.file_name();
-            let name = name.to_str()?.strip_suffix(".history")?;
-            let (number, undoes) = match name.split_once('-') {
-                Some((number, stamp)) => (number, Some(stamp.parse().ok()?)),
-                None => (name, None),
-            };
-            let number = u64::from_str_radix(number, 16).ok()?;
+            let number = u64::from_str_radix(name.to_str()?.strip_suffix(".history")?, 16).ok()?;
             let facts = file.metadata().ok()?;
+            let undoes =
+                File::open(file.path()).ok().and_then(|it| entry::sole_undo(it, facts.len()));
+            let undoes = undoes.filter(&is_unfinished);
             Some(Segment { number, bytes: facts.len(), changed: facts.modified().ok()?, undoes })
         };
         let found = dir.read_dir().into_iter().flatten().flatten();
@@ -229,9 +231,7 @@ impl Files {
                 undo.remove(&self.dir)?;
                 self.segments.remove(at);
             } else {
-                let plain = Segment { undoes: None, ..*undo };
-                unless_missing(fs::rename(undo.path(&self.dir), plain.path(&self.dir)))?;
-                self.segments[at] = plain;
+                self.segments[at].undoes = None;
             }
         }
         Ok(())
@@ -262,5 +262,26 @@ impl Files {
             self.open.take_if(|_| self.segments.is_empty());
         }
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::Source;
+
+    #[test]
+    fn a_large_undo_has_a_name_that_the_fourth_release_knows_and_stays_apart_after_a_restart() {
+        let (temp, target) = (tempfile::tempdir().unwrap(), HlcTimestamp::default());
+        let bounds = Bounds { bytes: 1 << 20, ..Bounds::default() };
+        let open = || Files::open(temp.path().into(), bounds, |it| *it == target);
+        let source = Source { undoes: Some(target), ..Source::default() };
+        let undo = Entry { source, rows: vec![0; 2 << 20].into(), ..Entry::default() };
+        open().append(&mut [undo]).unwrap();
+        let (mut files, path) = (open(), temp.path().join("0000000000000001.history"));
+        files.trim().unwrap();
+        assert!(path.exists());
+        files.release(|_| true).unwrap();
+        assert!(!path.exists());
     }
 }

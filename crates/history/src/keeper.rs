@@ -79,13 +79,15 @@ impl History {
             let (sum, body) = file.split_first_chunk()?;
             Runs::decode(body).ok().filter(|_| crc32fast::hash(body).to_le_bytes() == *sum)
         });
+        let runs = runs.unwrap_or_default();
+        let files = Files::open(dir.clone(), bounds, |it| runs.unfinished_undos.contains_key(it));
         Arc::new(Self {
-            files: Mutex::new(Files::open(dir.clone(), bounds)),
+            files: Mutex::new(files),
             dir,
             bounds,
             queue: Mutex::default(),
             wake: Condvar::new(),
-            runs: Mutex::new(runs.unwrap_or_default()),
+            runs: Mutex::new(runs),
             saving_runs: Mutex::default(),
             held: Mutex::default(),
             drafted: Mutex::default(),

@@ -209,6 +209,11 @@ impl History {
         self.runs.lock().origins()
     }
 
+    /// The same, each with the time up to which its transactions were made on this directory.
+    pub fn ran_here(&self) -> Vec<(OriginId, Micros)> {
+        self.runs.lock().ran_here()
+    }
+
     /// What the node held before each of its transactions since `after`, even if that entry is due to
     /// go. The newest comes first. This blocks.
     pub fn held_since(&self, after: Micros) -> impl Iterator<Item = (HlcTimestamp, Arc<Held>)> {

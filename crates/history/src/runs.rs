@@ -20,6 +20,10 @@ pub(crate) struct Runs {
     /// What each of those was told to ignore. It follows the rest, where 0.4.0 does not look.
     #[serde(skip)]
     pub ignored: BTreeMap<HlcTimestamp, Vec<HlcTimestamp>>,
+    /// How far each had come when the next run began. It may have gone on elsewhere, if this directory
+    /// is a copy. This comes last in the file.
+    #[serde(skip)]
+    left_at: BTreeMap<OriginId, Micros>,
 }
 
 /// The note of an undo that may have overwritten writes which it has yet to put back.
@@ -35,12 +39,15 @@ impl Runs {
     pub fn decode(bytes: &[u8]) -> postcard::Result<Self> {
         match postcard::take_from_bytes(bytes)? {
             (runs, []) => Ok(runs),
-            (runs, rest) => Ok(Self { ignored: postcard::from_bytes(rest)?, ..runs }),
+            (runs, rest) => {
+                let (ignored, left_at) = postcard::from_bytes(rest)?;
+                Ok(Self { ignored, left_at, ..runs })
+            }
         }
     }
 
     pub fn encode(&self) -> postcard::Result<Vec<u8>> {
-        postcard::to_stdvec(&(self, &self.ignored))
+        postcard::to_stdvec(&(self, &self.ignored, &self.left_at))
     }
 
     pub fn unfinished_undo(&self, target: HlcTimestamp) -> Option<Unfinished> {
@@ -52,12 +59,23 @@ impl Runs {
     pub fn begin(&mut self, member: MemberId, origin: OriginId, fleet_state: &FleetState) {
         let is_known = |id: &OriginId| fleet_state.is_empty() || fleet_state.version(*id) > 0;
         self.ends.retain(|id, _| is_known(id));
+        self.left_at.retain(|id, _| self.ends.contains_key(id));
+        for id in self.ends.keys() {
+            self.left_at.entry(*id).or_insert(match fleet_state.origins().get(id) {
+                Some(run) if !fleet_state.is_retired(run.member) => run.time,
+                None if fleet_state.is_empty() => 0,
+                // It had ended before this directory stopped.
+                _ => Micros::MAX,
+            });
+        }
         for (id, run) in fleet_state.origins() {
             if run.member == member || self.ends.contains_key(id) {
+                self.left_at.entry(*id).or_insert(0);
                 self.ends.insert(*id, (run.wrote.time, run.time));
             }
         }
         self.ends.insert(origin, (0, 0));
+        self.left_at.remove(&origin);
     }
 
     /// An undo without a note counts as finished. So the only others to go are those whose
@@ -78,6 +96,11 @@ impl Runs {
 
     pub fn origins(&self) -> Vec<OriginId> {
         self.ends.keys().copied().collect()
+    }
+
+    pub fn ran_here(&self) -> Vec<(OriginId, Micros)> {
+        let until = |id| self.left_at.get(id).copied().unwrap_or(Micros::MAX);
+        self.ends.keys().map(|id| (*id, until(id))).collect()
     }
 
     /// The times in which they are known to have written nothing.

@@ -52,10 +52,11 @@ pub fn folders(dir: &Directory) -> io::Result<Vec<PathBuf>> {
     Ok(paths)
 }
 
-/// The members whose files are set aside in the directory at this path.
+/// The members whose files are set aside in the directory at this path, or were salvaged there.
 pub fn members(dir: &Path) -> Vec<MemberId> {
     let folders = dir.join(FOLDER).read_dir().into_iter().flatten().flatten();
-    folders.filter_map(|it| Some(Identity::load_from(&it.path()).ok()??.member)).collect()
+    let kept = folders.filter_map(|it| Some(Identity::load_from(&it.path()).ok()??.member));
+    kept.chain(stranded::salvaged::members(dir).unwrap_or_default()).collect()
 }
 
 fn new_folder(dir: &Directory) -> io::Result<PathBuf> {
@@ -279,7 +280,7 @@ fn salvage_folder(dir: &Directory, folder: &Path, fleet: &FleetState) -> Result<
         Some(old) => old.strand(dir, fleet),
         None => log_follows_on(&folder.join(LOG), identity.as_ref(), fleet),
     });
-    let lacks_nothing = identity.is_some_and(|it| it.is_covered_by(fleet));
+    let lacks_nothing = identity.as_ref().is_some_and(|it| it.is_covered_by(fleet));
     if matches!(is_file_whole, Err(Error::Damaged(_)))
         && !(lacks_nothing && matches!(is_log_whole, Ok(true)))
     {
@@ -287,7 +288,11 @@ fn salvage_folder(dir: &Directory, folder: &Path, fleet: &FleetState) -> Result<
     }
     match (is_log_whole, is_file_whole) {
         (Err(error @ Error::Storage(_)), _) | (_, Err(error @ Error::Storage(_))) => Err(error),
-        (log, file) => Ok(log? && file?),
+        (log, file) => {
+            // Without the note, a replay only waits until that member is retired.
+            let _ = identity.map(|it| stranded::salvaged::note(dir.path(), it.member));
+            Ok(log? && file?)
+        }
     }
 }
 

@@ -13,6 +13,7 @@ mod earlier;
 pub mod given_up;
 mod replay;
 mod rivals;
+pub mod salvaged;
 
 use std::collections::HashSet;
 use std::fs::Permissions;

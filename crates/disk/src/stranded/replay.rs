@@ -19,6 +19,7 @@ use meshrow_store::{Database, Local, Spool};
 use parking_lot::Mutex;
 use rusqlite::Row;
 
+use self::elsewhere::Replayed;
 use self::seen::Seen;
 use super::bases::{self, Bases};
 use super::basis::{Fitted, Fitter, Source};
@@ -157,13 +158,13 @@ impl Stranded<'_> {
                 } else {
                     Key::of_replay(unit[0])
                 };
-                answers.push((unit, replay.is_partial, self.submit(replay, key?)?));
+                answers.push((unit, replay.is_partial, self.submit(replay, key?, None)?));
             }
             let mut done = Vec::new();
             for (unit, is_partial, answer) in answers {
                 match answer() {
-                    Ok(_) => {
-                        done.extend(unit);
+                    Ok(replay) => {
+                        done.extend(unit.iter().map(|it| (*it, Some(replay.token))));
                         outcome.partial += if is_partial { unit.len() as u64 } else { 0 };
                     }
                     Err(error) if error.code == Code::Conflict => {
@@ -172,12 +173,12 @@ impl Stranded<'_> {
                     Err(error) => return Err(error),
                 }
             }
-            if are_joined && outcome.skipped == 0 {
-                self.note_replayed_until(span.0, &bases)?;
+            if are_joined && let Some(&(_, Some(replay))) = done.first() {
+                self.note_replayed_until(span.0, replay, &bases)?;
             }
             if units.peek().is_none() && outcome.skipped == 0 && !are_joined {
                 let nothing = Replay { written: all[0], ..Replay::default() };
-                self.submit(nothing, Key::of_replays(all[0], span)?)?()?;
+                self.submit(nothing, Key::of_replays(all[0], span)?, None)?()?;
             }
             if !done.is_empty() {
                 acknowledge().map_err(|mut error| {
@@ -194,26 +195,32 @@ impl Stranded<'_> {
     }
 
     /// Those that a replay has written, and left in the list because it was killed or unconfirmed.
-    pub(super) fn already_replayed(&self) -> Result<Vec<HlcTimestamp>, ApiError> {
+    /// Each comes with the stamp of its replay, unless that is lost.
+    pub(super) fn already_replayed(
+        &self,
+    ) -> Result<Vec<(HlcTimestamp, Option<HlcTimestamp>)>, ApiError> {
         let look_up = |keys: Vec<Key>| {
             self.shared.on_writer(move |writer| {
                 let (db, fleet_state) = (&writer.replica.db, &writer.replica.fleet_state);
-                keys.iter().map(|key| key.has_taken_effect(db, fleet_state)).collect()
+                let find = |key: &Key| {
+                    let reply = key.earlier_reply(None, db, fleet_state)?.and_then(Result::ok);
+                    Ok(key.has_taken_effect(db, fleet_state)?.then(|| reply.map(|it| it.token)))
+                };
+                keys.iter().map(find).collect::<Result<Vec<_>, Error>>()
             })
         };
         let all = self.stamps()?;
-        let Some(&first) = all.first() else { return Ok(all) };
+        let Some(&first) = all.first() else { return Ok(Vec::new()) };
         if self.count_whole().map_err(plain)? < all.len() {
             let joined = Key::of_replays(first, self.span().map_err(plain)?)?;
-            let found: Vec<bool> = look_up(vec![joined])?;
-            if found[0] {
-                return Ok(all);
+            if let Some(replay) = look_up(vec![joined])?[0] {
+                return Ok(all.into_iter().map(|it| (it, replay)).collect());
             }
         }
         let mut replayed = Vec::new();
         for group in all.chunks(GROUP.0) {
             let keys = group.iter().map(|it| Key::of_replay(*it)).collect::<Result<_, _>>()?;
-            replayed.extend(group.iter().zip(look_up(keys)?).filter(|it| it.1).map(|it| *it.0));
+            replayed.extend(group.iter().zip(look_up(keys)?).filter_map(|it| Some((*it.0, it.1?))));
         }
         Ok(replayed)
     }
@@ -234,7 +241,12 @@ impl Stranded<'_> {
 
     /// The key of a joined replay leaves out all up to `time`, so each of those gets its own. One that
     /// was read from a damaged file gets none, since a part of it may be missing.
-    fn note_replayed_until(&self, time: Micros, bases: &Bases) -> Result<(), ApiError> {
+    fn note_replayed_until(
+        &self,
+        time: Micros,
+        replay: HlcTimestamp,
+        bases: &Bases,
+    ) -> Result<(), ApiError> {
         let sql = "SELECT DISTINCT time, origin, basis
                    FROM effects LEFT JOIN basis_of USING (time, origin) WHERE time <= ?";
         let mut select = self.conn.prepare(sql).map_err(plain)?;
@@ -242,14 +254,16 @@ impl Stranded<'_> {
         let listed = select.query_map([time.cast_signed()], read).and_then(Iterator::collect);
         let mut listed: Vec<_> = listed.map_err(plain)?;
         listed.retain(|(_, id)| !id.and_then(|id| bases.get(&id)).is_some_and(|it| it.is_unproven));
-        self.note_replayed(&Vec::from_iter(listed.iter().map(|it| it.0)))
+        self.note_replayed(&Vec::from_iter(listed.iter().map(|it| (it.0, replay))))
     }
 
-    /// Uses up the keys of their replays, so that their clients' retries succeed.
-    pub(super) fn note_replayed(&self, stamps: &[HlcTimestamp]) -> Result<(), ApiError> {
-        for group in stamps.chunks(GROUP.0) {
-            let note = |&written: &_| {
-                self.submit(Replay { written, ..Replay::default() }, Key::of_replay(written)?)
+    /// Uses up the keys of their replays, so that their clients' retries succeed. No node gets such a
+    /// note without the replay.
+    fn note_replayed(&self, replayed: &[Replayed]) -> Result<(), ApiError> {
+        for group in replayed.chunks(GROUP.0) {
+            let note = |&(written, replay): &Replayed| {
+                let nothing = Replay { written, ..Replay::default() };
+                self.submit(nothing, Key::of_replay(written)?, Some(replay))
             };
             for answer in group.iter().map(note).collect::<Result<Vec<_>, _>>()? {
                 answer()?;
@@ -263,8 +277,10 @@ impl Stranded<'_> {
         &self,
         replay: Replay,
         key: Key,
+        after: Option<HlcTimestamp>,
     ) -> Result<impl FnOnce() -> Result<Written, ApiError> + use<>, ApiError> {
-        let terms = Terms { key: Some(key), is_blind: true, ..Terms::default() };
+        let after = after.into_iter().map(Into::into).collect();
+        let terms = Terms { key: Some(key), after, is_blind: true, ..Terms::default() };
         let answer = self.shared.submit(Work::Replay(replay), terms)?;
         let unknown = |_| ApiError::new(Code::UnknownOutcome, "the writer failed; replay again");
         Ok(move || answer.blocking_recv().map_err(unknown)?)
@@ -287,7 +303,8 @@ impl Stranded<'_> {
     fn rivals(&self, catalog: Arc<Catalog>, fleet: &FleetState) -> Result<Rivals, ApiError> {
         let log = self.shared.on_writer(|writer| Ok(writer.replica.log.reader().clone()))?;
         let learn = |seen: &mut Seen| _ = seen.by_log(Some(&log), &self.shared.history, fleet);
-        let mut rivals = Rivals::new(catalog, Seen::update(&self.conn, learn).map_err(plain)?);
+        let seen = Seen::update(&self.conn, learn).map_err(plain)?;
+        let mut rivals = Rivals::new(catalog, seen, self.replayed_by_tag()?);
         let mut select = self.conn.prepare("SELECT effect FROM effects").map_err(plain)?;
         for effect in select.query_map([], |row| row.get::<_, Vec<u8>>(0)).map_err(plain)? {
             rivals.watch(&effect.map_err(plain)?)?;

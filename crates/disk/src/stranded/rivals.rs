@@ -42,6 +42,8 @@ pub struct Rivals {
     settled: Micros,
     /// Replays, which are not the fleet's changes, each with the stamp that it first had.
     replays: HashMap<HlcTimestamp, HlcTimestamp>,
+    /// Those first stamps by the tags of their replays, which is how the log shows another node's.
+    tags: HashMap<u64, HlcTimestamp>,
 }
 
 #[derive(Default)]
@@ -54,8 +56,8 @@ struct Changes {
 }
 
 impl Rivals {
-    pub fn new(catalog: Arc<Catalog>, seen: Seen) -> Self {
-        Self { catalog, seen, ..Self::default() }
+    pub fn new(catalog: Arc<Catalog>, seen: Seen, tags: HashMap<u64, HlcTimestamp>) -> Self {
+        Self { catalog, seen, tags, ..Self::default() }
     }
 
     /// Notes the rows of stranded effects. Call it for all before the log is read.
@@ -79,7 +81,8 @@ impl Rivals {
         for (_, record) in records.map_while(Result::ok).take_while(|(at, _)| *at <= end) {
             let txn = Txn::decode(record.payload).ok().filter(|txn| fleet_state.contains(txn.id()));
             let Some(txn) = txn else { continue };
-            if let Some(written) = replies::replayed_by(&record.note) {
+            let by_tag = || self.tags.get(&txn.tag()?).copied();
+            if let Some(written) = replies::replayed_by(&record.note).or_else(by_tag) {
                 self.note_replay(txn.stamp(), written);
             }
             let (stamp, effects) = self.coverage.note(&txn);

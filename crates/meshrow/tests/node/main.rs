@@ -57,6 +57,7 @@ mod runs_of_queries;
 mod schema_changes;
 mod schema_files;
 mod shapes;
+mod shared_lists;
 mod space;
 mod spread;
 mod stalls;

@@ -234,11 +234,6 @@ impl UsedKeys {
         Ok(Self { entries, gap, ..Self::default() })
     }
 
-    /// Those of every node.
-    pub fn tags(&self) -> HashSet<u64> {
-        self.entries.iter().map(|it| parts(it).1).collect()
-    }
-
     pub fn without(mut self, other: &Self) -> Self {
         let known = HashSet::<_>::from_iter(&other.entries);
         self.entries.retain(|entry| !known.contains(entry));

@@ -32,7 +32,7 @@ fn raise(times: &mut Times, HlcTimestamp { origin, time }: HlcTimestamp) {
     times.entry(origin).and_modify(|it| *it = time.max(*it)).or_insert(time);
 }
 
-fn transactions(log: &Reader) -> impl Iterator<Item = Txn> {
+pub(super) fn transactions(log: &Reader) -> impl Iterator<Item = Txn> {
     log.intact().flatten().filter_map(|record| Txn::decode(record.payload).ok())
 }
 
@@ -121,8 +121,8 @@ impl Seen {
         }
     }
 
-    /// Gives the origins that have run on this node.
-    fn by_history(&mut self, history: &History, fleet: &FleetState) -> HashSet<OriginId> {
+    /// Gives the origins that have run on this node, each with the time up to which it did.
+    fn by_history(&mut self, history: &History, fleet: &FleetState) -> Times {
         let oldest = self.listed.iter().map(|it| it.time).min().unwrap_or(Micros::MAX);
         let entries = history.held_since(oldest.saturating_sub(1));
         let mut entries = Vec::from_iter(entries.filter(|it| self.listed.contains(&it.0)));
@@ -133,7 +133,9 @@ impl Seen {
             let is_agreed = fleet.has_record_of(HlcTimestamp { time: held.sealed(), ..*stamp });
             self.add(*stamp, held.unsealed().chain(is_agreed.then_some((ALL, held.sealed()))));
         }
-        entries.iter().map(|it| it.0.origin).chain(history.origins()).collect()
+        let mut local = Times::from_iter(history.ran_here());
+        entries.iter().for_each(|it| raise(&mut local, it.0));
+        local
     }
 
     /// This node's own transactions saw all that precedes them in its log. Of another node's, only
@@ -149,14 +151,17 @@ impl Seen {
                 matches!(txn.control(), Some(Control::Decree { decree: Decree::Seal(_), .. }));
             let stamp = txn.stamp();
             // A node stamps a write later than all that it holds. So this one came back to it, as
-            // after a rebuild, and its place says nothing.
-            if stamp.time <= latest && local.remove(&stamp.origin) {
+            // after a rebuild, and its place says nothing. Nor does that of one which was made after
+            // this directory was copied from its author's.
+            let until = local.get(&stamp.origin).copied();
+            if until.is_some_and(|until| stamp.time <= latest || stamp.time > until) {
+                local.remove(&stamp.origin);
                 news.entry(stamp.origin).and_modify(Times::clear);
             }
             latest = stamp.time.max(latest);
             let all_until = |time| HlcTimestamp { origin: ALL, time };
             for (author, news) in &mut news {
-                if local.contains(author) {
+                if local.contains_key(author) {
                     stamps_in(&txn).for_each(|it| raise(news, it));
                 }
                 match txn.control().filter(|_| fleet.has_record_of(stamp)) {
@@ -170,7 +175,7 @@ impl Seen {
                 }
                 if *author == stamp.origin {
                     txn.deps().iter().filter(|it| it.time > 0).for_each(|it| raise(news, *it));
-                    if self.listed.contains(&stamp) {
+                    if self.listed.contains(&stamp) || until == Some(stamp.time) {
                         self.add(stamp, news.drain());
                     }
                 }

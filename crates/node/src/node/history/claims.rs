@@ -3,7 +3,7 @@
 //! A node first claims its writes, and then asks every member about them. So of two that act at once,
 //! at least one hears of the other's claim, and one that comes later hears of the outcome.
 
-use std::collections::HashSet;
+use std::collections::{BTreeMap, BTreeSet, HashSet};
 use std::sync::{Arc, Weak};
 
 use futures_util::StreamExt;
@@ -29,7 +29,8 @@ pub(super) type Claims = parking_lot::Mutex<Vec<Weak<HashSet<HlcTimestamp>>>>;
 #[derive(Serialize, Deserialize)]
 pub(super) struct Dealings {
     is_busy: bool,
-    replayed: Vec<HlcTimestamp>,
+    /// Each with the stamp of its replay.
+    replayed: Vec<(HlcTimestamp, HlcTimestamp)>,
     /// Whoever holds these has its discards and those replays.
     outcomes: Vec<HlcTimestamp>,
 }
@@ -40,8 +41,8 @@ pub(in crate::node) struct Hearing {
     /// The names of those that have claimed some of the writes too.
     pub busy: Vec<String>,
     pub unasked: Vec<Unasked>,
-    /// This node holds the replays of these.
-    pub replayed: Vec<HlcTimestamp>,
+    /// Each with the stamp of its replay, which this node holds.
+    pub replayed: Vec<(HlcTimestamp, HlcTimestamp)>,
 }
 
 impl Node {
@@ -93,16 +94,10 @@ impl Node {
         let disk = self.0.disk.clone();
         unblock(move || {
             let replayed = if is_busy { Vec::new() } else { disk.replayed_here(&stamps) };
-            let own = if replayed.is_empty() { Vec::new() } else { disk.history().origins() };
-            let outcomes = disk.with_fleet_state(|it| {
-                let last =
-                    |&origin| Some(HlcTimestamp { origin, time: it.origins().get(&origin)?.time });
-                own.iter()
-                    .filter_map(last)
-                    .chain([it.decree_stamp()])
-                    .filter(|it| it.time > 0)
-                    .collect()
-            });
+            let replays = BTreeSet::from_iter(replayed.iter().map(|it| it.1));
+            let latest = BTreeMap::from_iter(replays.into_iter().map(|it| (it.origin, it)));
+            let decree = Some(disk.with_fleet_state(FleetState::decree_stamp));
+            let outcomes = latest.into_values().chain(decree.filter(|it| it.time > 0)).collect();
             Ok(Dealings { is_busy, replayed, outcomes })
         })
         .await

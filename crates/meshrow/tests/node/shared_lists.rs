@@ -1,0 +1,157 @@
+//! Stranded writes that another node lists too, or that another member made.
+
+use std::fs;
+use std::process::Command;
+
+use serde_json::json;
+
+use crate::harness::{TestFleet, await_reports, eventually};
+use crate::stranded::{assert_skipped, with_n2_cut_off};
+
+const INSERT: &str = "INSERT INTO items VALUES (1, 'first'), (2, 'first')";
+
+fn retire(fleet: &TestFleet, names: &[&str]) {
+    for name in names {
+        let retire = format!("/v1/members/{name}/retire");
+        eventually("it is retired", || fleet.n(0).post(&retire, "").status == 200);
+    }
+    await_reports(&[0, 1, 4].map(|index| fleet.n(index)));
+}
+
+fn await_stranded(fleet: &TestFleet, index: usize, transactions: u64) {
+    eventually("its writes are stranded", || fleet.n(index).status()["stranded"] == transactions);
+    fleet.n(index).await_health();
+}
+
+/// Retires n2 and n3, which are cut off, and lets them return with this many writes.
+fn strand(fleet: &TestFleet, [on_n2, on_n3]: [u64; 2]) {
+    retire(fleet, &["n2", "n3"]);
+    fleet.heal().unwrap();
+    await_stranded(fleet, 2, on_n2);
+    await_stranded(fleet, 3, on_n3);
+    fleet.converge();
+}
+
+fn with_an_insert_of_n3_that_only_n2_has() -> TestFleet {
+    let fleet = TestFleet::up(5, 1);
+    fleet.converge();
+    fleet.partition("n2,n3").unwrap();
+    fleet.n(2).rows_after(&fleet.n(3).write_keyed("key", "", INSERT).token(), "SELECT 1");
+    fleet
+}
+
+#[test]
+fn a_replay_that_never_reached_the_fleet_takes_nothing_off_another_list() {
+    let fleet = with_an_insert_of_n3_that_only_n2_has();
+    let (mate, author, dir) = (fleet.n(2), fleet.n(3), fleet.node("n2").unwrap().dir);
+    strand(&fleet, [1, 1]);
+    fleet.partition("n2").unwrap();
+    assert_eq!(mate.post("/v1/stranded/replay?force=true", "").ok()["transactions"], 1);
+    fleet.kill("n2").unwrap();
+    for name in ["data.db", "data.db-wal", "data.db-shm"] {
+        _ = fs::remove_file(dir.join(name));
+    }
+    fs::remove_dir_all(dir.join("log")).unwrap();
+    fleet.heal().and_then(|_| fleet.start("n2")).unwrap();
+    mate.await_health();
+    fleet.converge();
+    assert_eq!(author.post("/v1/stranded/replay?force=true", "").ok()["transactions"], 1);
+    author.write_keyed("key", "", INSERT).ok();
+    assert_eq!(author.count(), 2);
+}
+
+#[test]
+fn a_replay_that_was_stranded_too_does_not_confirm_a_discarded_write() {
+    let fleet = with_an_insert_of_n3_that_only_n2_has();
+    let author = fleet.n(3);
+    strand(&fleet, [1, 1]);
+    fleet.partition("n2,n3").unwrap();
+    fleet.n(2).post("/v1/stranded/replay?force=true", "").ok();
+    eventually("the author has the replay", || author.count() == 2);
+    strand(&fleet, [1, 2]);
+    assert_eq!(author.post("/v1/stranded/discard", "").ok()["transactions"], 2);
+    author.write_keyed("key", "", INSERT).refused(409, "conflict", "not part of the fleet's");
+}
+
+#[test]
+fn another_nodes_replay_is_no_rival_of_the_authors_later_writes() {
+    let fleet = with_an_insert_of_n3_that_only_n2_has();
+    let author = fleet.n(3);
+    fleet.partition("n3").unwrap();
+    author.write("UPDATE items SET value = 'second' WHERE id = 1").ok();
+    author.write("DELETE FROM items WHERE id = 2").ok();
+    fleet.stop("n3").unwrap();
+    retire(&fleet, &["n2", "n3"]);
+    fleet.heal().unwrap();
+    await_stranded(&fleet, 2, 1);
+    fleet.start("n3").unwrap();
+    await_stranded(&fleet, 3, 3);
+    fleet.converge();
+    assert_eq!(fleet.n(2).post("/v1/stranded/replay", "").ok()["transactions"], 1);
+    let outcome = author.post("/v1/stranded/replay", "").ok();
+    assert_eq!(author.rows("SELECT * FROM items"), json!([[1, "second"]]), "{outcome}");
+}
+
+#[test]
+fn a_copy_of_a_directory_does_not_vouch_for_what_the_original_wrote_later() {
+    let fleet = TestFleet::up(5, 1);
+    let (author, copy) = (fleet.n(2), fleet.n(3));
+    author.write("INSERT INTO items VALUES (1, 0)").ok();
+    fleet.converge();
+    fleet.stop("n3").unwrap();
+    retire(&fleet, &["n3"]);
+    let dirs = ["n2", "n3"].map(|it| fleet.node(it).unwrap().dir);
+    fs::remove_dir_all(&dirs[1]).unwrap();
+    fleet.pause("n2").unwrap();
+    assert!(Command::new("cp").arg("-a").args(&dirs).status().unwrap().success());
+    fleet.resume("n2").and_then(|_| fleet.start("n3")).unwrap();
+    copy.await_health();
+    fleet.converge();
+    fleet.partition("n2").unwrap();
+    copy.rows_after(&fleet.n(0).write("UPDATE items SET value = 'unseen'").token(), "SELECT 1");
+    let write = author.write("UPDATE items SET value = 'stranded'").token();
+    fleet.stop("n2").unwrap();
+    fleet.heal().and_then(|_| fleet.partition("n2,n3")).unwrap();
+    fleet.start("n2").unwrap();
+    copy.rows_after(&write, "SELECT 1");
+    strand(&fleet, [1, 1]);
+    assert_skipped(&copy, false, "changed one of its rows");
+}
+
+#[test]
+fn a_replay_does_not_wait_for_its_own_earlier_member_once_the_salvaged_files_are_gone() {
+    let fleet = with_n2_cut_off();
+    let (node, dir) = (fleet.n(2), fleet.node("n2").unwrap().dir);
+    eventually("the log has a second file", || {
+        node.write("UPDATE items SET value = randomblob(9000000) WHERE id = 1").ok();
+        let files = dir.join("log").read_dir().unwrap().flatten();
+        files.filter(|it| it.path().extension().is_some_and(|it| it == "log")).count() > 1
+    });
+    node.write("INSERT INTO items VALUES (11, 0)").ok();
+    fleet.stop("n2").unwrap();
+    for name in ["data.db", "data.db-wal", "data.db-shm", "log/0000000000000000.log", "key"] {
+        _ = fs::remove_file(dir.join(name));
+    }
+    fleet.heal().and_then(|_| fleet.start("n2")).unwrap();
+    node.await_health();
+    eventually("it has salvaged", || dir.join("set-aside/0001/salvaged").exists());
+    eventually("it lists writes", || node.status()["stranded"].as_u64() > Some(0));
+    fs::remove_dir_all(dir.join("set-aside")).unwrap();
+    node.post("/v1/stranded/replay", "").ok();
+}
+
+#[test]
+#[should_panic(expected = "a write that is in effect was reported as discarded")]
+fn known_issue_that_a_discard_claims_a_write_whose_replay_no_list_or_log_shows() {
+    let fleet = with_an_insert_of_n3_that_only_n2_has();
+    strand(&fleet, [1, 1]);
+    // The log does not show which writes a joined replay stands for.
+    let list = fleet.node("n2").unwrap().dir.join("stranded.db");
+    rusqlite::Connection::open(&list).unwrap().execute_batch("DELETE FROM whole").unwrap();
+    assert_eq!(fleet.n(2).post("/v1/stranded/replay", "").ok()["transactions"], 1);
+    fs::remove_file(list).unwrap();
+    fleet.converge();
+    let reply = fleet.n(3).post("/v1/stranded/discard", "");
+    assert_eq!(fleet.n(3).count(), 2);
+    assert!(reply.status != 200, "a write that is in effect was reported as discarded");
+}

@@ -14,6 +14,7 @@ We had held that the node cannot see the reader's buffer, since the receive wind
 **Fix.** Linux does tell how much a socket on the same machine has left unread, through the interface that `ss` uses. The node asks at most every 50 ms, and only after it has written rows or changes.
 Once a line has waited for 100 ms, it leaves boundaries out until the reader has caught up, so steps merge. It still sends one a second, whose `behind` counts the wait.
 In the finder's case, the oldest rows that were called current are now 0.7 s old. For a reader that is five times too slow at each change, they are 2.8 s old.
+Two faults of this fix were mended later: [its cost](paused_subscribers_slow_all_reads.md) and [its hasty recovery](steady_slow_reader_is_told_current_again.md).
 
 | Considered | Why it lost |
 |---|---|

@@ -14,7 +14,7 @@ use tokio::time::Instant;
 use crate::error::start_over;
 use crate::lines::line;
 use crate::stream::{Id, Joiner, Log, Stream};
-use crate::unread::{Gauge, LOOK, Unread};
+use crate::unread::{Gauge, Unread};
 
 /// How long a listener that asked for boundaries goes without a line.
 const HEARTBEAT: Duration = Duration::from_secs(5);
@@ -182,10 +182,11 @@ impl Listener {
                 (Err(error), _) | (_, Some(error)) => return Some(self.end(error)),
                 (Ok(None), None) => {}
             }
+            let due = self.owed.map(|since| since + BEHIND).min(self.unread.next_look());
             tokio::select! {
                 biased;
                 _ = self.log.changed() => {}
-                () = tokio::time::sleep(LOOK), if self.owed.is_some() => {}
+                () = tokio::time::sleep_until(due.unwrap_or(began)), if due.is_some() => {}
                 () = tokio::time::sleep(BEHIND), if self.start.boundaries => {
                     self.unread.look();
                     if self.said_behind || self.behind().is_some() || began.elapsed() >= HEARTBEAT {
@@ -216,6 +217,7 @@ impl Listener {
 
     fn boundary(&mut self) -> Bytes {
         self.owed = None;
+        self.unread.note_boundary();
         let (change_id, behind, sent) = (self.last, self.say_behind(), self.sent());
         self.with_token(|token| QueryEvent::Boundary { change_id, token, behind, sent })
     }

@@ -1,0 +1,13 @@
+# A steadily slow reader was told again and again that it was current
+
+**Found by** an independent test, run by a model.
+
+**How it showed.** A reader took 50 ms for each boundary. At 780 transactions a second, a third of the boundaries without `behind` had rows over 2 s old.
+
+**Cause.** Keeping up with merged steps for 500 ms counted as recovery. The node then sent every boundary until it noticed again, which was seconds of work.
+
+**Fix.** A reader that was ever slow has a ration of boundaries from one look to the next. It starts at one, and doubles only when the reader has used it up and kept up. It starts again when a line has waited for 100 ms.
+
+**Cost.** After a pause, a fast reader gets some merged steps until its ration has grown. Such a step's boundary comes up to 50 ms late.
+
+**Tests.** `a_steadily_slow_client_is_not_flooded_again` and `a_client_that_has_recovered_gets_every_boundary_again` in `crates/live/src/unread.rs`.

@@ -14,4 +14,4 @@ The peer compares those with its own, and both then report the fork. Keeping mor
 
 **Limits.** A fleet has the old limit until its upgrade is complete. A side that is over 16,384 landmarks ahead tells a fork only by the latest use of force.
 
-**Tests.** `forks::both_sides_report_a_fork_and_stay_apart_though_one_is_over_256_decrees_ahead` in the simulator, and `landmarks` among the ledger's.
+**Tests.** `forks::both_sides_report_a_fork_and_stay_apart_though_one_is_over_256_decrees_ahead` in the simulator, and `landmarks` among the ledger's. `known_issue_that_a_fork_goes_unnoticed_once_one_side_has_forgotten_where_they_parted` shows the limit.

@@ -24,4 +24,4 @@ A clean stop removes the links. The tests are `a_write_just_before_the_log_is_re
 
 **What remains.** A log on a disk of its own can have no such links. Emptying that disk just before a power cut is the loss of a disk. Only a sync of the other disk at each commit would cover it.
 
-**Test.** `outside::removals` has a fleet of one and a cut-off node. Both tests fail on the release before.
+**Test.** `outside::removals` has a fleet of one and a cut-off node. Both tests fail on the release before. `known_issue_that_a_write_is_lost_if_the_logs_own_disk_is_emptied_just_before_a_power_cut` shows what remains.

@@ -14,4 +14,4 @@
 
 **Limit.** Before format 5, or if the update's node has left or lost that history, the row is kept and listed.
 
-**Tests.** `a_repeat_deletes_a_row_again_whose_old_copy_another_absent_member_updated_later` and `a_repeat_keeps_and_lists_a_deleted_row_that_was_edited_after_it_came_back`.
+**Tests.** `a_repeat_deletes_a_row_again_whose_old_copy_another_absent_member_updated_later` and `a_repeat_keeps_and_lists_a_deleted_row_that_was_edited_after_it_came_back`. `known_issue_that_a_repeat_keeps_a_deleted_row_whose_updater_has_lost_its_history` shows the limit.

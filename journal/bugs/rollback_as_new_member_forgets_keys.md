@@ -27,4 +27,4 @@ So a node that refuses the first refuses the second, at any later time too. It m
 | Refuse unknown keys for some time | Each replaced disk of a busy fleet takes no keyed writes meanwhile, and the old key runs afterwards |
 | A Bloom filter for each name | In 8 MB it would refuse most fresh keys at 900 nodes |
 
-**Test.** `retries::a_node_that_comes_back_as_a_new_member_runs_none_of_its_keys_again`. The three tests there whose names end in `has_left_the_list` fail without the second store. `known_issue_a_new_member_runs_a_key_again_that_is_beyond_its_share_of_the_older_keys` shows what is open.
+**Test.** `retries::a_node_that_comes_back_as_a_new_member_runs_none_of_its_keys_again`. The three tests there whose names end in `has_left_the_list` fail without the second store. `known_issue_a_new_member_runs_a_key_again_that_is_beyond_its_share_of_the_older_keys` shows what is open. So does `known_issue_a_new_member_runs_a_key_again_that_is_from_before_the_upgrade`.

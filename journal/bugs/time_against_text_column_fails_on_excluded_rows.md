@@ -9,4 +9,4 @@
 **Fix.** The conversion of a column is a subquery, which SQLite tests after the other conditions on that table. Giving NULL in place of the error would
 have skipped rows in silence. A filter on a table that is joined later can still come too late, as it can for a cast in PostgreSQL. The changelog says so.
 
-**Test.** `shared_values::text_that_is_no_time_…`, in the schema suite. The last test of `rejections`, in the PostgreSQL suite, shows the later join, and is expected to fail.
+**Test.** `shared_values::text_that_is_no_time_…`, in the schema suite. `known_issue_that_text_is_made_a_time_before_a_later_join_leaves_its_row_out`, in the PostgreSQL suite, shows the later join, and is expected to fail.

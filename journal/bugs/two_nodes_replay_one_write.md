@@ -14,4 +14,4 @@
 
 **Limits.** A forced replay goes on without the members that do not answer. Before format 5 there are no claims, so two nodes that act at the same moment can both succeed. A replay is forgotten once its node has lost `stranded.db` or left, if it was a joined one or the other node's log lacks it. Before format 5, only the log shows it.
 
-**Tests.** In `replays`: `a_discard_does_not_claim_a_write_that_another_node_has_replayed`, `a_write_that_two_nodes_list_is_replayed_once` and `of_a_replay_and_a_discard_on_two_nodes_at_once_only_one_settles_the_write`.
+**Tests.** In `replays`: `a_discard_does_not_claim_a_write_that_another_node_has_replayed`, `a_write_that_two_nodes_list_is_replayed_once` and `of_a_replay_and_a_discard_on_two_nodes_at_once_only_one_settles_the_write`. `known_issue_that_force_replays_a_write_again_that_a_node_out_of_reach_has_replayed` shows the limit of force.

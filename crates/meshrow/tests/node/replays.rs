@@ -228,6 +228,22 @@ fn a_write_that_two_nodes_list_is_replayed_once() {
 }
 
 #[test]
+#[should_panic(expected = "both nodes replayed it")]
+fn known_issue_that_force_replays_a_write_again_that_a_node_out_of_reach_has_replayed() {
+    let fleet = with_a_write_that_two_nodes_list();
+    let (node, author) = (fleet.n(2), fleet.n(3));
+    fleet.partition("n3").unwrap();
+    assert_eq!(node.post("/v1/stranded/replay?force=true", "").ok()["transactions"], 1);
+    node.write("UPDATE items SET value = 'edited'").ok();
+    author.post("/v1/stranded/replay?force=true", "");
+    fleet.heal().unwrap();
+    fleet.converge();
+    let value = node.rows("SELECT value FROM items");
+    assert_ne!(value, json!([["stranded"]]), "both nodes replayed it");
+    assert_eq!(value, json!([["edited"]]));
+}
+
+#[test]
 fn of_a_replay_and_a_discard_on_two_nodes_at_once_only_one_settles_the_write() {
     let fleet = with_a_write_that_two_nodes_list();
     let [replayed, discarded] = std::thread::scope(|scope| {

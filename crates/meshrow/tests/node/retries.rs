@@ -1,13 +1,13 @@
 //! Keyed writes that are repeated after their node's disk was rolled back.
 
 use std::fs;
-use std::os::unix::fs::FileExt;
+use std::os::unix::fs::{FileExt, symlink};
 
 use serde_json::json;
 
 use crate::catch_up::{counter, write_much};
 use crate::damage::write_until_both_logs_are_cut;
-use crate::harness::{TestFleet, converges, eventually};
+use crate::harness::{BINARY, TestFleet, converges, eventually};
 use crate::joining::{dir, mark_of, run, secret, take_image};
 use crate::members::await_voters;
 use crate::process::Process;
@@ -288,6 +288,28 @@ fn known_issue_a_new_member_runs_a_key_again_that_is_beyond_its_share_of_the_old
         fleet.start(peer).unwrap();
     }
     fill_the_lists_of_keys(&fleet);
+    fleet.wipe("n2").unwrap();
+    fleet.n(2).await_health();
+    assert_ne!(fleet.n(2).write_keyed("own", "", RAISE).status, 200, "it ran again");
+}
+
+#[test]
+#[ignore = "needs the fourth release's program"]
+#[should_panic(expected = "it ran again")]
+fn known_issue_a_new_member_runs_a_key_again_that_is_from_before_the_upgrade() {
+    let fourth = std::env::var("MESHROW_FOURTH").expect("MESHROW_FOURTH is not set");
+    let temp = tempfile::tempdir().unwrap();
+    let program = temp.path().join("meshrow");
+    symlink(fs::canonicalize(fourth).unwrap(), &program).unwrap();
+    let fleet = TestFleet::of_program(program.to_str().unwrap(), 3, 1, &[]);
+    fleet.n(2).write_keyed("own", "strict=true&timeout=90", INSERT).ok();
+    fs::remove_file(&program).and_then(|()| symlink(BINARY, &program)).unwrap();
+    for name in ["n0", "n1", "n2"] {
+        fleet.stop(name).and_then(|_| fleet.start(name)).unwrap();
+    }
+    for node in fleet.all() {
+        eventually("the upgrade is complete", || node.status()["format"].as_u64() > Some(4));
+    }
     fleet.wipe("n2").unwrap();
     fleet.n(2).await_health();
     assert_ne!(fleet.n(2).write_keyed("own", "", RAISE).status, 200, "it ran again");

@@ -396,8 +396,8 @@ fn backups_and_joiners_get_no_deleted_or_overwritten_values() {
     assert!(remnants(&file_of(http)) > 0);
 }
 
-#[test]
-fn a_node_that_joins_before_the_first_seal_gets_no_deleted_values_in_its_file() {
+/// The joiner has stopped, and its directory is `b` in the result.
+fn join_just_after_a_delete() -> tempfile::TempDir {
     let dir = tempfile::tempdir().unwrap();
     let donor = start(&dir.path().join("a"), &[]);
     donor.http.migrate(ITEMS).ok();
@@ -406,7 +406,22 @@ fn a_node_that_joins_before_the_first_seal_gets_no_deleted_values_in_its_file() 
     let mut joiner = start(&dir.path().join("b"), &["--name=b", "--seed", &donor.peer, &secret]);
     assert_eq!(joiner.http.count(), 100);
     assert!(joiner.terminate().success());
+    dir
+}
+
+#[test]
+fn a_node_that_joins_before_the_first_seal_gets_no_deleted_values_in_its_file() {
+    let dir = join_just_after_a_delete();
     assert_eq!(remnants(&dir.path().join("b/data.db")), 0);
+}
+
+#[test]
+#[should_panic(expected = "its log has deleted values")]
+fn known_issue_that_a_joiners_log_has_values_that_were_deleted_before_it_came() {
+    let dir = join_just_after_a_delete();
+    let files = dir.path().join("b/log").read_dir().unwrap();
+    let found: usize = files.map(|file| remnants(&file.unwrap().path())).sum();
+    assert_eq!(found, 0, "its log has deleted values");
 }
 
 #[test]

@@ -66,6 +66,20 @@ fn neither_side_of_a_fork_takes_the_others_decrees_or_snapshot_however_far_ahead
     }
 }
 
+/// Neither side has used force, as when voters boot from old images.
+#[test]
+#[should_panic(expected = "the fork goes unnoticed")]
+fn known_issue_that_a_fork_goes_unnoticed_once_one_side_has_forgotten_where_they_parted() {
+    let [mut ahead] = fleet();
+    let mut behind = ahead.clone();
+    change_schema(&mut behind, "a");
+    change_schema(&mut ahead, "b");
+    pass_decrees(&mut ahead, LANDMARKS - 1);
+    assert!(ahead.fleet_state.has_forked_beyond(&behind.fleet_state));
+    pass_decrees(&mut ahead, 1);
+    assert!(ahead.fleet_state.has_forked_beyond(&behind.fleet_state), "the fork goes unnoticed");
+}
+
 #[test]
 fn a_fleet_state_of_format_2_has_no_landmarks_in_its_bytes_or_its_tokens() {
     let [mut node] = fleet();

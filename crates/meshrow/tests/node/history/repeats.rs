@@ -259,6 +259,21 @@ fn undos_that_wait_their_turn_are_refused_together_once_their_origin_is_silent()
 
 #[test]
 fn a_repeat_deletes_a_row_again_whose_old_copy_another_absent_member_updated_later() {
+    repeat_after_a_delete_and_an_update(|_| {});
+}
+
+#[test]
+#[should_panic(expected = "the row stays revived")]
+fn known_issue_that_a_repeat_keeps_a_deleted_row_whose_updater_has_lost_its_history() {
+    repeat_after_a_delete_and_an_update(|fleet| {
+        fleet.stop("n2").unwrap();
+        fs::remove_dir_all(fleet.node("n2").unwrap().dir.join("history")).unwrap();
+        fleet.start("n2").unwrap();
+    });
+}
+
+/// While cut off, n1 deletes a row and n2 updates it. `meanwhile` runs between their return and the repeat.
+fn repeat_after_a_delete_and_an_update(meanwhile: fn(&TestFleet)) {
     let fleet = TestFleet::up(3, 1);
     let node = fleet.n(0);
     node.write("INSERT INTO items VALUES (1, 'old')").ok();
@@ -270,6 +285,7 @@ fn a_repeat_deletes_a_row_again_whose_old_copy_another_absent_member_updated_lat
     fleet.n(2).write("UPDATE items SET value = 'edited'").ok();
     fleet.heal().unwrap();
     fleet.converge();
+    meanwhile(&fleet);
     repeat(&node, &token, 0);
     assert_eq!(node.rows("SELECT * FROM items"), json!([]), "the row stays revived");
 }

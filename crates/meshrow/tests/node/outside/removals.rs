@@ -1,8 +1,10 @@
 //! Files that are removed from the directory of a running node.
 
 use std::fs;
+use std::os::unix::fs::symlink;
 use std::path::{Path, PathBuf};
 
+use rustix::process::{Signal, kill_process};
 use serde_json::json;
 use tempfile::tempdir;
 
@@ -82,6 +84,35 @@ fn after_a_removal_and_a_power_cut(later: Option<&str>, check: impl FnOnce(&Path
     drop(node);
     volume.remount();
     check(dir);
+}
+
+#[test]
+#[ignore = "needs root, to mount a disk"]
+#[should_panic(expected = "the write is lost")]
+fn known_issue_that_a_write_is_lost_if_the_logs_own_disk_is_emptied_just_before_a_power_cut() {
+    // The node may happen to sync its tables in time.
+    for _ in 0..10 {
+        let (temp, other) = (tempdir().unwrap(), tempdir().unwrap());
+        let volume = Volume::new(temp.path());
+        let dir = &volume.path.join("node");
+        fs::create_dir(dir).and_then(|()| symlink(other.path(), dir.join("log"))).unwrap();
+        assert!(meshrow("init", dir, &[SECRET]).status().unwrap().success());
+        let node = with_value(Process::start(dir, &[SECRET]), "first");
+        let args = [SECRET, "--name=peer", "--seed", &node.peer];
+        Process::start(&temp.path().join("peer"), &args).http.await_health();
+        set_value(&node.http, "unsent");
+        // So the power fails before its next look at the log, however slow this test is.
+        kill_process(node.pid(), Signal::STOP).unwrap();
+        files_in(other.path()).into_iter().try_for_each(fs::remove_file).unwrap();
+        volume.cut_power();
+        drop(node);
+        volume.remount();
+        // Without its log it is a new member, and no peer is left to admit it.
+        assert!(meshrow("init", dir, &[SECRET, "--from-existing"]).status().unwrap().success());
+        let node = Process::start(dir, &[SECRET]);
+        eventually("it answers", || node.http.query("", VALUE).status == 200);
+        assert_eq!(node.http.rows(VALUE), json!([["unsent"]]), "the write is lost");
+    }
 }
 
 #[test]

@@ -503,3 +503,27 @@ fn two_trusted_images_that_follow_each_other_do_not_pass_for_their_members() {
         Ok(())
     });
 }
+
+#[test]
+#[should_panic(expected = "the deleted row is back")]
+fn known_issue_images_of_all_the_first_voters_bring_a_deleted_row_back() {
+    play_with(3, &boots(), |world| {
+        world.commit(0, Upsert(1, 7))?;
+        world.run(30 * SECOND)?;
+        let images = images_of(world, &[0, 1, 2]);
+        let later = [(); 4].map(|()| world.add_host());
+        start_all(world, &later)?;
+        world.commit(later[0], Delete(1, 7))?;
+        world.run(30 * SECOND)?;
+        assert_eq!(world.holders(7), []);
+        let cut = world.isolate(&[0, 1, 2]);
+        boot_from(world, images)?;
+        world.commit(0, Upsert(1, 8))?;
+        world.network.heal(cut);
+        // They seal that write by themselves, and the simulator stops at that fork.
+        let outcome = world.run(30 * SECOND);
+        let shows_it = world.holders(7).into_iter().any(|host| world.answers(host));
+        assert!(!shows_it, "the deleted row is back: {outcome:?}");
+        outcome
+    });
+}

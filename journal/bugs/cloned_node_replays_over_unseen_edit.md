@@ -10,4 +10,4 @@
 
 **Cost and limits.** Version 0.4.0 makes no such note, and drops those that it finds. So a copy that has run 0.4.0 still trusts its log for the writes that it received before its upgrade.
 
-**Tests.** `a_copy_of_a_directory_does_not_vouch_for_what_the_original_wrote_later`.
+**Tests.** `a_copy_of_a_directory_does_not_vouch_for_what_the_original_wrote_later`. Without the fix it fails only in some runs (one of four), since reports that cross can spare the edit.

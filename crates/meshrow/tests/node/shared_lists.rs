@@ -100,6 +100,9 @@ fn a_copy_of_a_directory_does_not_vouch_for_what_the_original_wrote_later() {
     fleet.converge();
     fleet.stop("n3").unwrap();
     retire(&fleet, &["n3"]);
+    fleet.stop("n2").and_then(|_| fleet.start("n2")).unwrap();
+    author.await_health();
+    fleet.n(0).rows_after(&author.write("UPDATE items SET value = 1").token(), "SELECT 1");
     let dirs = ["n2", "n3"].map(|it| fleet.node(it).unwrap().dir);
     fs::remove_dir_all(&dirs[1]).unwrap();
     fleet.pause("n2").unwrap();
@@ -110,9 +113,10 @@ fn a_copy_of_a_directory_does_not_vouch_for_what_the_original_wrote_later() {
     fleet.partition("n2").unwrap();
     copy.rows_after(&fleet.n(0).write("UPDATE items SET value = 'unseen'").token(), "SELECT 1");
     let write = author.write("UPDATE items SET value = 'stranded'").token();
-    fleet.stop("n2").unwrap();
+    // The write must reach the copy before anything with a later stamp does.
+    fleet.pause("n2,n3").unwrap();
     fleet.heal().and_then(|_| fleet.partition("n2,n3")).unwrap();
-    fleet.start("n2").unwrap();
+    fleet.resume("n2,n3").unwrap();
     copy.rows_after(&write, "SELECT 1");
     strand(&fleet, [1, 1]);
     assert_skipped(&copy, false, "changed one of its rows");

@@ -19,11 +19,11 @@ In both of the finder's cases, the donor alone now gives 503.
 
 **Ties.** That left both sides of a tie healthy, each with its own row. We had said that either could be the damaged one with the very same files. That overlooked the log, which has the latest
 64 MiB of writes or more under checksums of their own. In a tie, a node now merges the row's logged changes again. If the result is a peer's row, it takes that, and keeps its own in `mended.sql`.
-A change counts only if the log lacks no later one from any origin. An insert counts only if the log also has every delete that it could have lost to.
+A change counts only if the log lacks no later one from any origin. An insert counts only if the log also has every delete that it could have lost to, or [the row's versions say that it won](tie_unbroken_while_pruning_waits.md).
 
 The log never counts for a node's own row. A write that bad memory changed on its arrival is wrong in both.
 
-**Cost.** While a tie lasts, the node reads its whole log every 10 s or more, for at most a twentieth of the time.
+**Cost.** While a tie lasts, the node reads its whole log every 10 s or more, for at most a twentieth of the time. It [does not rest](ties_are_mended_one_range_in_ten_seconds.md) after a reading that mended rows.
 
 **Still open** if the row's last write is older than the damaged node's log. [No rule can then choose](../limits-of-the-design.md#a-tie-in-the-audit).
 `known_issue_that_nothing_tells_a_node_of_two_that_a_row_older_than_its_log_is_wrong` is expected to fail.

@@ -217,6 +217,32 @@ fn a_log_that_begins_after_a_snapshot_breaks_a_tie_over_a_later_update() {
 }
 
 #[test]
+fn a_tie_over_a_new_row_is_broken_while_pruning_waits_for_a_replaced_disk() {
+    let fleet = filled(2, 2).without_images();
+    write_much(&fleet.n(0), 100, 5);
+    fleet.all().iter().for_each(await_seal);
+    fleet.stop("n1").unwrap();
+    for _ in 0..100 {
+        fleet.n(0).write("REPLACE INTO items VALUES (3, randomblob(1000000))").ok();
+    }
+    fleet.n(0).write("DELETE FROM items WHERE id > 2").ok();
+    fleet.wipe("n1").unwrap();
+    let token = fleet.n(0).write("INSERT INTO items VALUES (-1, 'right')").token();
+    fleet.n(1).rows_after(&token, "SELECT 1");
+    fleet.tamper("n1", "UPDATE items SET value = 'wrong' WHERE id = -1");
+    eventually("the row is mended", || counter(&fleet.n(1), "rows_mended") == 1);
+    assert_eq!(fleet.n(1).rows("SELECT value FROM items WHERE id = -1"), json!([["right"]]));
+}
+
+#[test]
+fn ties_in_many_ranges_are_broken_without_a_rest_between_them() {
+    let fleet = pruned(2, 100_000);
+    fleet.tamper("n1", "UPDATE items SET value = 'wrong' WHERE id % 2500 = 0");
+    eventually("all are mended", || counter(&fleet.n(1), "rows_mended") == 40);
+    fleet.converge();
+}
+
+#[test]
 #[should_panic = "the damaged node is healthy"]
 fn known_issue_that_nothing_tells_a_node_of_two_that_a_row_older_than_its_log_is_wrong() {
     let fleet = pair_with_a_copy();

@@ -100,7 +100,8 @@ impl Audit<'_> {
         let judge = |((key, own, theirs), now): (Tie, Shown)| {
             let changes = rows.get(&key_bytes(table, &key))?;
             let rest = now.row.as_deref().or(theirs.row.as_deref());
-            let row = written(&key_columns, changes, from, now.hash.is_some())?
+            let kept = now.versions.as_ref();
+            let row = written(&key_columns, changes, from, now.hash.is_some(), kept)?
                 .map(|cells| fill(table, cells, rest));
             let is_right = now.hash == own.hash && row.as_deref().map(hash) == theirs.hash;
             is_right.then_some((key, Shown { row, ..theirs }))
@@ -116,24 +117,23 @@ fn weight(effect: &Effect) -> usize {
 type Cells = BTreeMap<ColumnId, Value>;
 
 /// What the changes prove, if none is missing `from` that stamp on: some of the row's cells, or that
-/// there is no row.
+/// there is no row. `kept` are the versions that the node has for it.
 fn written(
     key_columns: &[ColumnId],
     changes: &Changes,
     from: HlcTimestamp,
     has_row: bool,
+    kept: Option<&RowVersions>,
 ) -> Option<Option<Cells>> {
     let (mut versions, mut cells) = (RowVersions::forgotten(true), Cells::new());
+    let mut may_have_lost = false;
     for (stamp, effect) in changes.iter().filter(|(stamp, _)| *stamp >= from) {
         let knew = match (effect.op, effect.knew) {
             (Op::Insert, Knew::Delete(tombstone)) => tombstone.time,
             (Op::Insert, Knew::Nothing { pruned }) => pruned,
             _ => stamp.time,
         };
-        // It may have lost to a delete that the log lacks.
-        if knew < from.time {
-            return None;
-        }
+        may_have_lost |= knew < from.time;
         let read = |column| Ok::<_, Infallible>(cells.get(&column).cloned());
         let Ok(write) = versions.merge(*stamp, effect, 0, read);
         if effect.op == Op::Insert && matches!(write, Write::Whole | Write::Under(_)) {
@@ -145,6 +145,11 @@ fn written(
             Write::Only(some) => cells.extend(some),
             Write::Nothing | Write::Remove => {}
         }
+    }
+    // An insert may have lost to a delete that the log lacks, unless the versions name the same winner.
+    let winner = |it: &RowVersions| (it.life.since, it.life.live);
+    if may_have_lost && kept.map(winner) != Some(winner(&versions)) {
+        return None;
     }
     // An update does not show that its row exists, since it may have crossed a delete.
     let is_known = versions.life.since.time > 0 || has_row && !cells.is_empty();
@@ -169,7 +174,7 @@ mod tests {
             let cells = vec![(1, Value::Integer(time as i64))];
             (at(time), Effect { op, knew, cells, ..Effect::default() })
         };
-        let row = written(&[], &changes.iter().map(change).collect(), at(from), has_row)?;
+        let row = written(&[], &changes.iter().map(change).collect(), at(from), has_row, None)?;
         Some(row.map(|cells| cells[&1].clone()))
     }
 
@@ -188,5 +193,17 @@ mod tests {
         assert_eq!(value(&[insert], 2, false), Some(Some(Value::Integer(7))));
         assert_eq!(value(&[insert], 5, false), None);
         assert_eq!(value(&[delete, insert], 2, true), Some(None));
+    }
+
+    #[test]
+    fn such_an_insert_counts_only_if_the_versions_say_that_it_won() {
+        let at = |time| HlcTimestamp { time, origin: OriginId(1) };
+        let insert = Effect { knew: Knew::Nothing { pruned: 2 }, ..Effect::default() };
+        let changes = vec![(at(7), insert)];
+        for (since, live, counts) in [(7, true, true), (4, true, false), (7, false, false)] {
+            let mut kept = RowVersions::forgotten(true);
+            (kept.life.since, kept.life.live) = (at(since), live);
+            assert_eq!(written(&[], &changes, at(5), true, Some(&kept)).is_some(), counts);
+        }
     }
 }

@@ -67,12 +67,17 @@ impl Audit<'_> {
         }
         let logged = BTreeMap::from_iter(self.break_ties(subject, ties)?);
         disputed.retain(|key| !logged.contains_key(key));
+        let has_log_helped = !logged.is_empty();
         overruled.extend(logged);
         let wrong = Vec::from_iter(overruled.iter().map(|(key, _)| key.clone()));
         let mended = if wrong.is_empty() { 0 } else { self.mend(subject, overruled)? };
         if mended > 0 {
             tracing::warn!("{found}, for no change that explains it; mended {mended} from peers");
             self.place.hurry();
+            if has_log_helped {
+                // Damage seldom stops at the end of a range.
+                self.log_is_due = Instant::now();
+            }
         } else if !wrong.is_empty() {
             disputed.extend(wrong);
             is_in_doubt = true;

@@ -1,22 +1,22 @@
 # Which limits are real
 
 We attacked each limit under which data can be old or lost. A limit may stay only after a fix has failed, or with a proof. A proof gives two histories that a node cannot tell apart.
-In one of them, a promise demands the very act that is wrong in the other.
+In one of them, a promise demands the very act that is wrong in the other. Where only a choice of ours demands that act, the limit is a trade-off, and is named so.
 
 | Limit | Verdict | What is said afterwards | What is kept | Checked |
 |---|---|---|---|---|
-| [A subscriber reads slowly](#a-subscriber-reads-slowly) | **Fixed** on the node's machine. The rest is proved | `behind` and `sent` | Nothing is displaced | Processes |
-| [A tie in the audit](#a-tie-in-the-audit) | **Fixed** while the log has the write. The rest is proved | Status names the row | `mended.sql` | Processes |
+| [A subscriber reads slowly](#a-subscriber-reads-slowly) | **Fixed** on the node's machine, once changes have waited. Unread heartbeats are **not proved**. The rest is | `behind` and `sent` | Nothing is displaced | Processes |
+| [A tie in the audit](#a-tie-in-the-audit) | **Fixed** while the damaged node's log has the write. Proved once no node has it. **Not built** in between | Status names the row | `mended.sql` | Processes |
 | [Bad memory changes a row](#bad-memory) | Proved, but for one case | Status names `mended.sql` | `mended.sql` | Processes |
-| [An image boots with stale voters](#images-that-look-like-a-power-cut) | Proved. [Its silence is **fixed**](bugs/rolled_back_disk_says_nothing.md) | Status warns at once, and the log once it is certain | Its writes merge | Processes |
-| [Most voters boot from images](#images-that-look-like-a-power-cut) | Proved | Status warns at once, and counts stranded writes | Stranded writes | Processes |
+| [An image boots with stale voters](#images-that-look-like-a-power-cut) | A trade-off. Its silence is [**fixed**](bugs/rolled_back_disk_says_nothing.md) if it lost transactions of its own, and otherwise [**open**](bugs/image_without_own_writes_stays_silent.md) | Status warns after about 3 s, and the log once it is certain | Its writes merge | Processes |
+| [Most voters boot from images](#images-that-look-like-a-power-cut) | A trade-off | Status warns after about 3 s, and counts stranded writes | Stranded writes | Processes |
 | [Those voters then lose their seats](#not-proved) | **An open bug** | Health and status give the remedy | Stranded writes | Processes |
 | [Images of all the first voters, or of a fleet of one](#images-that-decide) | Proved | Both sides report the fork | Stranded writes, and `set-aside/` | Processes |
-| [A schema change is forgotten](#images-that-decide) | Proved | Its token never passes. Status names the lost disk | It is on no disk | Processes |
+| [A schema change is forgotten](#images-that-decide) | A trade-off | Its token never passes. Status names the lost disk | It is on no disk | Processes |
 | [An image or clone beside the other disk of a pair](#images-that-decide) | Proved | As for any fork | As for any fork | Argument only |
 | [A clone passes for a moved voter, beside an image](#images-that-decide) | Proved, if a move needs no operator | As for any fork | As for any fork | Argument only |
 | [Force while a voter is only down](#force) | Proved | Force first names the silent. Both sides report the fork | As for any fork | Processes |
-| [All copies of a strict write are retired or rolled back](#a-strict-write-loses-its-copies) | Proved | Status counts stranded writes | Stranded writes | Existing tests, read |
+| [All copies of a strict write are retired or rolled back](#a-strict-write-loses-its-copies) | Proved for a return after pruning. **Not proved** for an earlier one | Status counts stranded writes | Stranded writes | Existing tests, read |
 | [A disk is replaced while other holders are cut off](#a-replaced-disk) | Proved | Status names the old disk. The token does not pass | The write arrives later | Processes |
 | [A program reads `data.db` itself](#a-program-reads-the-file) | Proved | Nothing can reach that program | Nothing is displaced | Existing tests, read |
 | [All clocks freeze](#frozen-clocks) | Proved | Staleness counts the freeze from the next answer | Nothing is displaced | Existing tests, read |
@@ -26,10 +26,12 @@ In one of them, a promise demands the very act that is wrong in the other.
 
 ## A subscriber reads slowly
 
-We had said that the node cannot see its reader's buffer. On the node's own machine that was wrong, and [it now looks](bugs/slow_reader_is_told_it_is_current.md). Two cases remain.
+We had said that the node cannot see its reader's buffer. On the node's own machine that was wrong, and [it now looks](bugs/slow_reader_is_told_it_is_current.md). Three cases remain.
 
 **The reader stops after a line was written.** In one history it reads the line at once, and in the other a minute later. They are equal up to the write. The first demands a boundary without `behind`,
-and bytes that were sent cannot be changed. The node now writes such lines for at most 0.2 s after the reader's socket begins to fill.
+and bytes that were sent cannot be changed. The node goes on writing such lines until it has seen a change wait. That has no fixed bound, and 0.9 s was seen.
+
+**The reader stops while the stream is idle.** Unread heartbeats never count, so the first boundaries after the next change have no `behind`. The node could count them, so this has no proof.
 
 **The lines wait out of sight,** in a proxy, in the reader's library or on another machine. A reader that has applied them takes bytes from the node just as one that has only stored them.
 Only a reply from the reader would differ, and a stream of HTTP has none. In both cases the reader can tell by `sent`.
@@ -55,14 +57,16 @@ This does not cover peers that each damaged a row alike while their logs stayed 
 ## Images that look like a power cut
 
 In one history, a fleet loses power at some moment, and a minority never returns. In the other, the majority's disks are imaged at that moment, the fleet runs on, and the images later boot out of the minority's reach.
-The disks and all messages are the same. Only the clock differs, and a power cut may last any time. The first fleet must answer, so the second shows old rows.
+The disks and all messages are the same. Only the clock differs, and a power cut may last any time. The first fleet must still serve, so the second shows old rows.
 One image beside voters that were cut off since it was taken is the same case.
 
-In both, the nodes warn that their disks could be images, and give no `stale_seconds`.
+That it serves without an operator's word on its disks is a trade-off that we chose. No promise rules out asking for that word.
+
+In both, the nodes warn after about 3 s that their disks could be images, and give no `stale_seconds`.
 
 ## Images that decide
 
-Each of these is, byte for byte, a history in which the fleet must decide without an operator.
+Each of these is, byte for byte, a history in which the fleet decides without an operator.
 
 | History | Its twin |
 |---|---|
@@ -71,6 +75,7 @@ Each of these is, byte for byte, a history in which the fleet must decide withou
 | A pair's retired second disk meets an image of the first | The pair returns from a power cut |
 | A clone of a voter starts at a new address, and no disk in reach knows that the original ran on | That voter has moved |
 
+The second, in which a schema change is forgotten, is a trade-off that we chose. The fleet could serve rows, and put off decisions until an operator vouches for its disks.
 The last twin rests on our own promise that a move needs no operator. The requirements do not demand that.
 
 ## Force
@@ -83,6 +88,8 @@ It is refused until the operator has named the silent members.
 In one history, three cut-off members confirm a strict write. One is rolled back, and two are retired. In the other they wrote nothing, one rebooted, and two were destroyed. The rest of the fleet sees the same.
 In the second it must prune again. A retired disk that returns after that cannot be merged, since the deletes that its writes might lose to are forgotten.
 [Two designs that merged them anyway](starting.md#options) gave wrong results. So the write is stranded, and can be replayed.
+
+This covers only a return after pruning. A retired disk that returns sooner has its writes stranded too, and we have not shown that it must.
 
 ## A replaced disk
 

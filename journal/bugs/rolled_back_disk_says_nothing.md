@@ -10,3 +10,5 @@ The warning then went, and nothing in status or the log told this from a power c
 **Fix.** A node logs a warning once peers show it transactions of its own member that its disk lacked. It logs another when the fleet refuses its run.
 
 **Test.** `booting::an_image_that_passed_for_a_power_cut_says_so_once_it_knows_and_keeps_its_writes` covers the first warning.
+
+**Still open** for [an image that lacks only other nodes' writes](image_without_own_writes_stays_silent.md).

@@ -91,6 +91,36 @@ fn an_image_that_passed_for_a_power_cut_says_so_once_it_knows_and_keeps_its_writ
 }
 
 #[test]
+#[should_panic = "nothing says that its disk was old"]
+fn known_issue_that_an_image_that_lost_only_the_writes_of_others_never_says_so() {
+    // It must say so each time, and not only when it happened to seal before the power cut.
+    (0..4).for_each(|_| boot_an_image_that_lacks_a_peers_write());
+}
+
+fn boot_an_image_that_lacks_a_peers_write() {
+    let fleet = TestFleet::up(5, 1);
+    await_voters(&fleet, 5);
+    let (node, home, image) = (fleet.n(4), dir(&fleet, "n4"), fleet.dir().join("image"));
+    fleet.partition("n2,n3").unwrap();
+    // A transaction of its own after the image, even a seal, would give the image away.
+    crate::catch_up::await_seal(&node);
+    std::thread::sleep(Duration::from_secs(8));
+    take_image(&fleet, "n4", &image);
+    fleet.n(0).write_with("strict=true&timeout=90", "INSERT INTO items VALUES (1, 0)").ok();
+    cut_power(&fleet, [4, 3, 2]);
+    fs::remove_dir_all(&home).and_then(|()| fs::rename(&image, &home)).unwrap();
+    fleet.heal().and_then(|_| fleet.partition("n2,n3,n4")).unwrap();
+    launch(&fleet, "n2,n3,n4");
+    node.await_health();
+    assert_eq!(node.count(), 0);
+    fleet.heal().unwrap();
+    eventually("it has the write again", || node.count() == 1);
+    std::thread::sleep(Duration::from_secs(3));
+    let log = fs::read_to_string(fleet.node("n4").unwrap().log).unwrap();
+    assert!(log.contains("rolled back"), "nothing says that its disk was old");
+}
+
+#[test]
 fn an_image_that_boots_beside_peers_that_are_as_old_shows_no_deleted_row() {
     let fleet = TestFleet::up(5, 1);
     await_voters(&fleet, 5);

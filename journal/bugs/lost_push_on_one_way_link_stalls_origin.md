@@ -12,4 +12,6 @@
 
 **What is left.** Nothing answers, so the sender must guess. It does not repeat what the peer lacked over 10 s before the fault, or what has left its own log. If the fleet writes more than the rounds carry, gaps are filled ever later.
 
+Repeats go over TCP, which needs packets in both directions. An independent test, run by a model, dropped all packets one way, and no push or repeat arrived until the heal. So the fix helps only where a connection lives on, as behind a proxy that forwards one way.
+
 **Tests.** `testing/sim/tests/sim/spread/one_way.rs`.

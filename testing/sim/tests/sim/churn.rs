@@ -440,7 +440,7 @@ fn a_leaver_goes_on_serving_if_another_voter_fails_before_it_has_lost_its_seat()
             let member = world.disk(0).member;
             let written = |world: &World| world.disk(0).fleet_state.holdings_of(member);
             let before = written(world);
-            world.leave(0);
+            let request = world.leave(0);
             world.just_until(|it| match unseated {
                 true => it.hosts().any(|host| it.disk(host).fleet_state.voters().len() == 2),
                 false => written(it) != before,
@@ -453,6 +453,9 @@ fn a_leaver_goes_on_serving_if_another_voter_fails_before_it_has_lost_its_seat()
             for _ in 0..30 {
                 world.run(SECOND)?;
                 assert!(!world.disk(0).fleet_state.is_leaving(member), "it answers no client");
+            }
+            if unseated && !restarts {
+                assert_eq!(world.reply_to(request)?, Some(Err(Refusal::Undecided)));
             }
             world.commit(0, Upsert(1, 1))?;
             world.start(1)?;

@@ -38,6 +38,7 @@ struct Wish {
     heard: BTreeSet<MemberId>,
     /// It has resigned, and has yet to call the voters that followed.
     awaits_successors: bool,
+    has_resigned: bool,
 }
 
 #[derive(Debug)]
@@ -86,6 +87,7 @@ impl Leaving {
                     expires,
                     heard,
                     awaits_successors: false,
+                    has_resigned: false,
                 });
                 return consensus.catch_up(now, LEAVE, VOTE_TIME.min(timeout));
             }
@@ -148,7 +150,14 @@ impl Leaving {
     }
 
     fn end_wish(&mut self, node: &mut Node, result: Result<u64, Refusal>) {
-        if let Some(Wish { request, .. }) = self.wish.take() {
+        if let Some(Wish { request, has_resigned, .. }) = self.wish.take() {
+            // These say that nothing has changed, but its seat may be gone.
+            let result = result.map_err(|why| match why {
+                Refusal::NoMajority { .. } | Refusal::TooFewLeft if has_resigned => {
+                    Refusal::Undecided
+                }
+                why => why,
+            });
             node.out.act(Action::Decided { request, result });
         }
     }
@@ -209,7 +218,7 @@ impl Leaving {
         wish: &mut Wish,
     ) {
         if node.durable.has_format_5() && node.durable.voters().contains(&node.member) {
-            wish.awaits_successors = true;
+            (wish.awaits_successors, wish.has_resigned) = (true, true);
             set_resigned(node, true);
         } else if std::mem::take(&mut wish.awaits_successors) {
             wish.step = Step::CallingVoters;

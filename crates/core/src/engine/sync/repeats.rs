@@ -18,6 +18,8 @@ use crate::wire::{Message, Pulled};
 const RECENT: Micros = 10 * SECOND;
 /// The least time between the starts of two rounds of one kind.
 const ROUND_GAP: Micros = 2 * SECOND;
+/// No round begins once no row has changed for so long, since the peer may never answer.
+const PATIENCE: Micros = 180 * SECOND;
 /// The most that a round sends at each step.
 const STEP_BYTES: usize = 256 << 10;
 /// The link's speed is unknown. So each round that takes several steps halves the next one's pace,
@@ -64,7 +66,8 @@ impl Repeats {
                 round.end();
             }
             let next = one_way.clone().find(|peer| Some(*peer) > round.peer);
-            if let Some(peer) = next.or(one_way.clone().next()).filter(|_| round.is_over(now)) {
+            let is_due = |_: &_| round.is_over(now) && has_recent_rows(node);
+            if let Some(peer) = next.or(one_way.clone().next()).filter(is_due) {
                 round.begin(node, now, peer, [&recent, &self.silent[&peer]][kind]);
             }
             round.step(node, REQUESTS + kind as u64);
@@ -102,6 +105,11 @@ impl Repeats {
             _ => round.end(),
         }
     }
+}
+
+fn has_recent_rows(node: &Node) -> bool {
+    let since = node.durable.clock().saturating_sub(PATIENCE);
+    node.durable.write_times().any(|(_, time)| time > since)
 }
 
 impl Round {

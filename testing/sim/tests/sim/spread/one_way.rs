@@ -70,12 +70,33 @@ fn nothing_is_repeated_once_the_link_answers() {
         world.run(20 * SECOND)?;
         world.heal();
         world.run(10 * SECOND)?;
-        world.tap = Some(Vec::new());
-        world.run(20 * SECOND)?;
-        for (_, frame) in world.tap.take().unwrap() {
-            let message = Envelope::decode(&frame).unwrap().message;
-            assert!(!matches!(message, Message::Pulled(_)), "{message:?}");
-        }
+        assert_eq!(answered_pulls(world)?, [0; 0]);
         Ok(())
     });
+}
+
+#[test]
+fn repeats_end_in_an_idle_fleet_and_begin_again_with_the_next_write() {
+    play(|world| {
+        world.network.weather.loss = 1.0;
+        world.commit(0, Upsert(1, 2))?;
+        world.run(360 * SECOND)?;
+        world.network.weather.loss = 0.0;
+        assert!(!answered_pulls(world)?.contains(&u64::MAX));
+        let last = world.commit(0, Upsert(1, 3))?;
+        spreads(world, last, 30 * SECOND)
+    });
+}
+
+/// The pulls that are answered in the next 20 s. A repeat answers `u64::MAX`.
+fn answered_pulls(world: &mut World) -> Outcome<Vec<u64>> {
+    world.tap = Some(Vec::new());
+    world.run(20 * SECOND)?;
+    let frames = world.tap.take().unwrap();
+    let pulls =
+        frames.iter().filter_map(|(_, frame)| match Envelope::decode(frame).unwrap().message {
+            Message::Pulled(answer) => Some(answer.request),
+            _ => None,
+        });
+    Ok(pulls.collect())
 }

@@ -20,36 +20,71 @@ These were seen once, or came from reading.
 | The fleet forgets old discards | [Fixed](bugs/old_discards_are_forgotten.md) |
 | A strict write's last copy is on a member that never reported | Fixed earlier. Its test passes |
 | A stop exits with 0 beside rolled-back peers | Closed, by reading and an earlier test. Not staged anew |
-| Pruning never advances under churn | [Reproduced, and open](bugs/overlapping_silences_stall_pruning.md) |
-| A replay overwrites an edit that it has not seen | [Fixed](bugs/replay_overwrites_edits_it_has_not_seen.md), but open for writes that 0.4.0 stranded |
+| Pruning never advances under churn | [Reproduced, and open](bugs/overlapping_silences_stall_pruning.md). One fix was built, and failed |
+| A replay overwrites an edit that it has not seen | [Fixed](bugs/replay_overwrites_edits_it_has_not_seen.md) |
 | A failure during an undo leaves edits overwritten | [Fixed](bugs/undo_leaves_edits_overwritten.md) |
 | A keyed retry runs twice after a rollback | [Fixed](bugs/rolled_back_disk_forgets_keys.md), but [open](bugs/rollback_as_new_member_forgets_keys.md) for very old keys on a new member |
 | An old image answers old rows | [Fixed](bugs/known_rolled_back_disk.md), unless most voters are as old and boot with it |
 | Old views mislead readers of the file | [Fixed](bugs/old_views_mislead_readers_of_the_file.md) |
 | An old key of `-0.0` differs between nodes | [The audit mends it](bugs/old_key_of_zero_differs_between_nodes.md) on three nodes |
-| Nodes differ while an index builds | [`INDEXED BY` is fixed, and the order of rows is open](bugs/nodes_differ_while_an_index_builds.md) |
+| Nodes differ while an index builds | [`INDEXED BY` is fixed, and the order of rows is open](bugs/nodes_differ_while_an_index_builds.md). We built a fix, and undid it |
 | Imports change values, stop at a check, or take CSV for a script | [All](bugs/csv_import_changes_values_without_convert.md) [three](bugs/import_stops_halfway_at_a_check.md) [fixed](bugs/csv_header_taken_for_a_script.md) |
 | An import takes a flipped value that no index repeats | No fix exists, since a foreign file has no checksum |
 | Backups of over 64 GiB carry deleted values | [Fixed](bugs/large_backup_keeps_deleted_values.md), and staged only on a sparse file |
 | A sorted `UNION ALL` gives dates a time | [Fixed](bugs/sorted_union_gives_dates_a_time.md) |
 | A name's other addresses are not tried | [Fixed](bugs/silent_names_of_lost_region_cut_off_healthy_peers.md) |
-| `log/` is deleted, and the power fails | [Fixed for later writes, and open for earlier ones](bugs/removed_log_still_acknowledges.md) |
-| A power cut beside damage to the log, unsent writes that outgrow it, and starts on a full disk | Not staged |
-| One-way links, and the other hangs in [the list of suspects](bugs/suspected.md) | Not staged |
+| `log/` is deleted, and the power fails | [Fixed, unless it has its own disk](bugs/removed_log_still_acknowledges.md) |
+| A power cut beside damage to the log | Staged. The node warns and keeps the rest. [A wholly erased batch](bugs/damaged_last_batch_is_cut_silently.md) gave no warning, which is fixed |
+| Unsent writes outgrow the log, and `data.db` is damaged | [Narrowed](bugs/damaged_file_loses_unsent_writes.md). [A silent case](bugs/rebuild_loses_unlogged_writes_in_silence.md) now warns |
+| Another program fills the log's own disk | [Fixed](bugs/log_gives_its_room_away.md), as is the refusal that named the other disk |
+| A start with under 4 MiB free answers nothing | Shows, and stays, since the node cannot catch up before it answers |
+| A merge fills a disk that cannot punch holes | Not settled. Staging it found that [snapshots failed on ext3](bugs/snapshots_fail_on_ext3.md), which is fixed |
+| A read through a second name is torn | [Fixed for hard links](bugs/other_users_read_through_hard_link_is_torn.md), and open for a mount of the file alone |
+| A program reads an image's file before the node starts | No fix exists, since none of our code has run |
+| A container's reader keeps a wiped file | [Reproduced, and open](bugs/container_reader_keeps_wiped_file.md) where the node lacks a capability |
+| A write that an earlier release discarded returns | [Fixed](bugs/write_discarded_before_upgrade_returns_after_repair.md) |
+| A keyed retry across an upgrade gets 409 | Not reproduced from 0.1.0, 0.3.0 or 0.4.0, after adding or renaming a typed column |
+| A joiner gets deleted values | [Fixed for its file, and open for its log](bugs/early_joiner_keeps_deleted_values.md) |
+| Statements that fail in PostgreSQL are answered | [Narrowed](bugs/postgres_rejections_are_answered.md) |
+| A write by key returns other values than SQLite's | Not reproduced. Keyed and scanned forms agreed |
+| Views compare otherwise on the PostgreSQL port; `coalesce(flag, 'n')` matches false | No wrong rows against PostgreSQL 15. HTTP keeps SQLite's meaning |
+| A query string gets `40001`; a time against text fails | [Narrowed](bugs/query_string_conflicts_without_end.md); [reproduced, and open](bugs/time_against_text_column_fails_on_excluded_rows.md) |
+| A trusted disk stamps too early | [Open](bugs/idle_fleet_stamps_too_early.md). We built a fix, and undid it |
+| Forks, clones and several images | See [which limits are real](limits-of-the-design.md) |
+| A one-way link holds up an origin | [Fixed](bugs/lost_push_on_one_way_link_stalls_origin.md) |
+| A schema change behind a large write delays others | [Reproduced, and open](bugs/schema_change_behind_large_write_delays_others.md) |
+| The other hangs in [the list of suspects](bugs/suspected.md) | Not staged |
 
 ## Tests that had been eased
 
-| Test | Outcome |
-|---|---|
-| The pager's four planted bugs | Restored. Each is caught |
-| The page editor's two random tests | Back to 150 and 100 seeds. They pass |
-| A head start with a retired member's write | Back to 16 tries. It passes |
-| Salvage across a snapshot | Allows one or two snapshots, in place of any number |
-| The alert on lag | Restored, after [a fix](bugs/lopsided_round_trip_moves_the_clock.md) |
-| Images that boot together | Each failure beyond the fault model is printed, and compared with a list, which is empty |
-| Showing a large write together, beside a third writer | Not restored. The old form fails: two nodes show it 380 ms apart, where 150 are allowed. By reading, a node stops holding the write back once another origin's rows wait behind it |
+A model that had not written the change compared each test with its old form, by reading.
 
-The other tests that were eased before 0.4.0 are as that release left them.
+| Test | Outcome | Second reader |
+|---|---|---|
+| The pager's four planted bugs | Restored. Each is caught | As strict |
+| The page editor's two random tests | Back to 150 and 100 seeds | Not read |
+| A head start with a retired member's write | Back to 16 tries | As strict |
+| Salvage across a snapshot | Back to exactly one snapshot | As strict, though it now stages away a donor's old image |
+| The alert on lag | Restored, after [a fix](bugs/lopsided_round_trip_moves_the_clock.md) | As strict |
+| Images that boot together | Each failure beyond the fault model is printed, and compared with a list, which is empty | As strict on its 40 seeds |
+| Waits in the tests of large work, and between leavers | Back to 60 s and 2 s | As strict |
+| The file levels off under churn | Restored | As strict |
+| The WAL between large writes | Back to 64 MiB, after [a fix](bugs/long_commits_keep_the_wal_from_starting_over.md) | As strict |
+| A refused body of 250 MB | Restored, after [a fix](bugs/slow_sender_gets_a_reset.md) | As strict |
+| A file that shrinks under reads | Restored, after [a fix](bugs/compact_beside_reads_shrinks_nothing.md) | As strict |
+| A log's disk fills under a running node | Restored, with [a fix](bugs/log_gives_its_room_away.md) | Stricter |
+| The order of two slow writes | Restored | As strict, but on the newer statements |
+| Greedy clients | Restored, but the endless sort may get the documented 408. It did in three of five runs on two cores | Slightly weaker |
+| A peer gets large writes by its log | [Fixed in part](bugs/connected_peer_takes_needless_snapshot.md). The old burst of 99 MB still took a snapshot in one run of five, which is not traced. The test sends 54 MB | Weaker |
+| Joiners get no deleted values | The first test is restored, after [a fix](bugs/early_joiner_keeps_deleted_values.md) | As strict. The second test was still weaker |
+| A row past 1 GB, and a clock after days off | Each has a known issue's test again | The first is weaker, as it merges no row |
+| Showing a large write together, beside a third writer | The old test was wrong, since the simulator called some small writes large. Its workload and limit are back | As strict |
+| Upgrades with wipes, retirements and a fork | Ported to 0.4.0. One new variant failed and was dropped: [a node of 0.4.0 cannot order the newer side to give way](bugs/fork_across_formats_cannot_be_mended.md) | Weaker in part. The compacted file no longer stages its bug |
+| Going back to an earlier release | Stages its case or fails, beside 0.4.0 | As strict. The form for 0.3.0 is still weaker |
+| Four planted bugs that only unit tests caught | Histories catch them again | Slightly weaker for one |
+| A clone among many newcomers | A new history fails without the fix | As strict |
+| The checker's seeds for each planted bug | Back to five for 28 of 30. Two get 15 | Weaker |
+| The checker's bugs that had been made louder | Six lost their extra edits. One keeps its own, and several need tuned faults | Weaker |
 
 ## Old scripts that no longer stage their cases
 
@@ -77,6 +112,15 @@ After the change to starting, the simulator ran 10,120 new seeds, of which over 
 
 A further 1,000 ran on a7f59e88, and one failed inside the model. In 5081000185, four of seven voters lost power while cut off, and went on without a write that none of them had ever held. That is as promised, but the check had counted a clone of one of the four as a holder. `voters_that_lose_power_go_on_without_a_write_that_only_a_minority_and_a_clone_hold` keeps that history.
 
+Later sweeps:
+
+| Seeds | After | Failed inside the model | Failed beyond it |
+|---|---|---|---|
+| 2,360 | The changes to forks and booting | Two, by [an open bug](bugs/booted_voter_counts_a_stale_clone.md) | 5092000045, not traced |
+| 2,000 | The changes to one-way links and leaving | None | None |
+| 2,600 | 188945c4 | None | Two of 747: 2093000118 and 5093000036, not traced |
+| 800, all with images | The same | None | Forks in 4094000037 and 4094000659, and a stale answer in 4094000477, not traced |
+
 The test against plain SQLite passed 1,000 new seeds.
 
 ## What the fixes cost
@@ -101,3 +145,14 @@ meshrow bench bad-hour --nodes 6 --regions 3 --rows 1M --large-rows 250k --gap 3
 | CPU-seconds in all | 862, 992, 955 | 1,214, 903, 1,112 |
 
 The host held back CPU in four of the six runs, so they say little. Between the two quiet ones, the new code took 5% more CPU, wrote 10% fewer rows in the retry loop, and was slower in the burst. By the medians it took 16% more CPU. We have not traced that to any one fix.
+
+0.4.0 and a59e7b07 also ran [the calm benchmark on 60 nodes](../docs/performance.md#calm-on-60-nodes) alternately, each run with a new seed. Every run passed all its checks.
+
+| | 0.4.0, three runs | a59e7b07, three runs |
+|---|---|---|
+| Seconds that the cores waited for their host | 110, 156, 175 | 122, 180, 187 |
+| p99 lag, ms | 132, 138, 141 | 145, 144, 141 |
+| p99 acknowledgement, ms | 8.8, 9.6, 14.1 | 8.7, 13.9, 16.9 |
+| CPU for a row change, µs | 52, 50, 45 | 50, 46, 47 |
+
+The tail may be a few milliseconds longer. We have not timed keyed writes, backups, the WAL's more frequent restarts after large work, or the sync of a large file after a kill.

@@ -9,6 +9,6 @@ So did an empty node that took a lost one's name at a new address, if that one's
 
 **Fix.** The same name is enough, as it is at a first start.
 
-**Cost.** Nodes that share a name, as two on one host do by default, now refuse all of each other's keys, and count them among their 200,000. Nothing tells such a node from the same one on another disk.
+**Cost.** Nodes that share a name, as two on one host do by default, now refuse all of each other's keys, but [keep them apart from their own](namesake_pushes_out_own_keys.md). Nothing tells such a node from the same one on another disk.
 
 **Test.** `a_directory_that_returns_knows_the_keys_that_its_node_used_on_an_empty_one`.

@@ -45,6 +45,8 @@ const UNJUDGED: &str = "this node's disk was rolled back further than the fleet 
 const TABLES: &str = "
     CREATE TABLE IF NOT EXISTS _meshrow_replies (
         number INTEGER PRIMARY KEY, key TEXT NOT NULL UNIQUE, note BLOB NOT NULL);
+    CREATE TABLE IF NOT EXISTS _meshrow_namesakes (
+        number INTEGER PRIMARY KEY, key TEXT NOT NULL UNIQUE, note BLOB NOT NULL);
     CREATE TABLE IF NOT EXISTS _meshrow_large_replies (
         total INTEGER PRIMARY KEY, number INTEGER NOT NULL, cut BLOB NOT NULL)";
 
@@ -55,6 +57,19 @@ const REPLIES: OwnQueue = OwnQueue {
            WHERE number <= (SELECT max(number) FROM _meshrow_replies) - ?",
     kept: REPLIES_KEPT,
 };
+
+/// The keys of other members with this node's name. Each may be this node on another disk, or another
+/// node, whose keys must push out none of this one's. It stays empty until format 5, since version 0.4.0
+/// would keep a donor's.
+const NAMESAKES: OwnQueue = OwnQueue {
+    table: "_meshrow_namesakes",
+    add: "INSERT OR REPLACE INTO _meshrow_namesakes (key, note) VALUES (?2, ?3)",
+    trim: "DELETE FROM _meshrow_namesakes
+           WHERE number <= (SELECT max(number) FROM _meshrow_namesakes) - ?",
+    kept: REPLIES_KEPT,
+};
+/// The fingerprint of such a key.
+const OF_NAMESAKE: u128 = 1;
 
 /// An idempotency key, with a hash of the statements that it was sent with.
 #[derive(Debug, Serialize, Deserialize)]
@@ -142,6 +157,17 @@ impl Key {
         Self { text: format!("{REGAINED_PREFIX}{tag:016x}"), fingerprint: 0, after: Vec::new() }
     }
 
+    fn of_namesake(tag: u64) -> Self {
+        Self { fingerprint: OF_NAMESAKE, ..Self::of_regained(tag) }
+    }
+
+    /// Whether a peer has brought a write with this key, of this member or a namesake.
+    fn is_regained(&self, db: &Database) -> Result<bool, Error> {
+        let sql = "SELECT 1 FROM _meshrow_replies WHERE key = ?1
+                   UNION ALL SELECT 1 FROM _meshrow_namesakes WHERE key = ?1";
+        Ok(db.connection().prepare_cached(sql)?.exists([Self::of_regained(self.tag()).text])?)
+    }
+
     /// Stands among the replies for the keys that a rolled-back disk could not regain, and is kept as long
     /// as they would be. No client can send it.
     fn of_forgotten() -> Self {
@@ -176,6 +202,7 @@ impl Key {
         let regained = Self::of_regained(self.tag());
         Ok(db.may_have(&REPLIES, &self.text)?
             || db.may_have(&REPLIES, &regained.text)?
+            || db.may_have(&NAMESAKES, &regained.text)?
             || db.may_have(&REPLIES, &Self::of_forgotten().text)?)
     }
 
@@ -189,7 +216,7 @@ impl Key {
         let mut find =
             db.connection().prepare_cached("SELECT note FROM _meshrow_replies WHERE key = ?")?;
         let found = find.query_row([&self.text], |row| row.get::<_, Vec<u8>>(0)).optional()?;
-        if found.is_none() && !find.exists([Self::of_regained(self.tag()).text])? {
+        if found.is_none() && !self.is_regained(db)? {
             // A replay is also checked against the rows, and no other node could take it.
             if self.text.starts_with(REPLAY_PREFIX) || !find.exists([Self::of_forgotten().text])? {
                 return Ok(None);
@@ -262,9 +289,9 @@ impl Key {
 
     /// Whether a write with this key is part of the fleet's history, even if its reply is lost.
     pub fn has_taken_effect(&self, db: &Database, fleet_state: &FleetState) -> Result<bool, Error> {
-        let lost = "SELECT 1 FROM _meshrow_replies WHERE key = ? AND length(note) = 0 OR key = ?";
-        let keys = [&self.text, &Self::of_regained(self.tag()).text];
-        let is_lost = db.connection().prepare_cached(lost)?.exists(keys)?;
+        let lost = "SELECT 1 FROM _meshrow_replies WHERE key = ? AND length(note) = 0";
+        let is_lost =
+            db.connection().prepare_cached(lost)?.exists([&self.text])? || self.is_regained(db)?;
         Ok(is_lost || matches!(self.earlier_reply(None, db, fleet_state)?, Some(Ok(_))))
     }
 
@@ -316,7 +343,18 @@ pub fn note_of_regained(fleet_state: &FleetState, member: MemberId, txn: &Txn) -
     // A member with its name may be this node on another disk, even if nothing has replaced it.
     let is_former =
         || fleet_state.name_of(author).is_some_and(|it| fleet_state.name_of(member) == Some(it));
-    (author == member || is_former()).then(|| postcard::to_stdvec(&Key::of_regained(tag)).ok())?
+    let key = match () {
+        () if author == member => Key::of_regained(tag),
+        () if !is_former() => return None,
+        () if fleet_state.has_format_5() => Key::of_namesake(tag),
+        () if has_ended(fleet_state, author) => Key::of_regained(tag),
+        () => return None,
+    };
+    postcard::to_stdvec(&key).ok()
+}
+
+fn has_ended(fleet_state: &FleetState, member: MemberId) -> bool {
+    fleet_state.is_replaced(member) || fleet_state.is_retired(member)
 }
 
 /// Whether [saving](save) the note reads the fleet's list, which must then have every key so far.
@@ -326,13 +364,13 @@ pub fn inherits(note: &[u8]) -> bool {
         && postcard::from_bytes::<Key>(note).is_ok_and(|key| key.inherits_from().is_some())
 }
 
-fn known_tags(db: &Database) -> Result<HashSet<u64>, Error> {
+fn known_tags(db: &Database, queue: &OwnQueue) -> Result<HashSet<u64>, Error> {
     let tag = |text: String| {
         let regained =
             text.strip_prefix(REGAINED_PREFIX).and_then(|it| u64::from_str_radix(it, 16).ok());
         regained.unwrap_or_else(|| Key { text, ..Key::of_forgotten() }.tag())
     };
-    let mut select = db.connection().prepare("SELECT key FROM _meshrow_replies")?;
+    let mut select = db.connection().prepare(&format!("SELECT key FROM {}", queue.table))?;
     Ok(select.query_map([], |row| row.get(0).map(tag))?.collect::<Result<_, _>>()?)
 }
 
@@ -382,7 +420,13 @@ pub fn save(db: &mut Database, note: &[u8]) -> Result<(), Error> {
     }
     let key = postcard::take_from_bytes::<Key>(note)?.0;
     if let Some(owner) = key.inherits_from() {
-        return used::UsedKeys::of(db.connection())?.hand_to(&[owner], db);
+        // With no reply to push out, they can go where no namesake pushes them out.
+        let has_own = db.connection().prepare("SELECT 1 FROM _meshrow_replies")?.exists([])?;
+        let key_of = if has_own { Key::of_namesake } else { Key::of_regained };
+        return used::UsedKeys::of(db.connection())?.hand_to(&[owner], key_of, db);
+    }
+    if key.fingerprint == OF_NAMESAKE {
+        return Ok(db.push(&NAMESAKES, 1, vec![key.text.into(), Value::Blob(Vec::new())])?);
     }
     db.push(&REPLIES, 1, vec![key.text.into(), Value::Blob(note.to_vec())])?;
     if note.len() > SMALL_BYTES { make_room_for(db, note) } else { Ok(()) }
@@ -421,6 +465,7 @@ fn make_room_for(db: &mut Database, note: &[u8]) -> Result<(), Error> {
 }
 
 pub fn forget_all(conn: &Connection) -> Result<(), Error> {
+    conn.execute_batch("DELETE FROM _meshrow_namesakes")?;
     Ok(conn.execute_batch("DELETE FROM _meshrow_replies; DELETE FROM _meshrow_large_replies")?)
 }
 
@@ -428,7 +473,7 @@ pub fn forget_all(conn: &Connection) -> Result<(), Error> {
 pub fn copy(from: &Connection, to: &mut Database) -> Result<(), Error> {
     let txn = to.connection().unchecked_transaction()?;
     forget_all(&txn)?;
-    for table in ["_meshrow_replies", "_meshrow_large_replies"] {
+    for table in ["_meshrow_replies", "_meshrow_large_replies", "_meshrow_namesakes"] {
         let mut select = from.prepare(&format!("SELECT * FROM {table}"))?;
         let mut insert = txn.prepare(&format!("INSERT INTO {table} VALUES (?, ?, ?)"))?;
         for row in select.query_map([], |row| <(i64, types::Value, Vec<u8>)>::try_from(row))? {

@@ -15,7 +15,7 @@ use rusqlite::{Connection, ErrorCode, OptionalExtension, Row};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::used::UsedKeys;
-use super::{Key, REPLIES_KEPT, known_tags, shortened};
+use super::{Key, REPLIES, REPLIES_KEPT, known_tags, shortened};
 use crate::Error;
 
 const FILE: &str = "replies.db";
@@ -122,7 +122,7 @@ pub fn restore(db: &mut Database, fleet: FleetId, old: Old) -> Result<(), Error>
 /// Gives a rebuilt file, in its open batch, those of `member`'s latest keys that only the fleet's list
 /// still has. They push out no reply.
 pub fn restore_listed(db: &mut Database, held: &FleetState, member: MemberId) -> Result<(), Error> {
-    let (list, known) = (UsedKeys::of(db.connection())?, known_tags(db)?);
+    let (list, known) = (UsedKeys::of(db.connection())?, known_tags(db, &REPLIES)?);
     let tags = list.tags_of(&list.owners_for(member, &[held]));
     for tag in tags.iter().rev().take(REPLIES_KEPT as usize).filter(|it| !known.contains(it)) {
         let key = Key::of_regained(*tag);

@@ -50,3 +50,37 @@ fn a_rollback_loses_no_keys_from_before_the_images_latest_run_unless_on_a_branch
     assert_eq!(image.may_lack_writes_since(MEMBER, &after_start(400, &image)), Some(300));
     assert_eq!(image.may_lack_writes_since(MEMBER, &after_start(200, &early)), Some(200));
 }
+
+#[test]
+fn a_namesakes_keys_push_out_no_reply_of_the_node() {
+    for by_snapshot in [false, true] {
+        let (temp, mut held) = (tempfile::tempdir().unwrap(), joined(5));
+        let mut db = Database::open(&temp.path().join("data.db")).unwrap();
+        create_table(&mut db).unwrap();
+        let (mut author, member) = (Author::new(OriginId(3)), MemberId(3));
+        let member_info = MemberInfo { name: info(2).name, ..info(3) };
+        let join = Control::Join { member, member_info: member_info.clone() };
+        held.apply(&start_at(100, &held));
+        held.apply(&Author::new(OriginId(1)).control(&held, 0, join).unwrap());
+        held.apply(&author.control(&held, 200, Control::Start { member, member_info }).unwrap());
+        let key = |number: i64| Key::new(number.to_string(), &Vec::new().into()).unwrap();
+        let (own, mut next, mut listed) =
+            (Key::of_regained(key(0).tag()), held.clone(), used::UsedKeys::default());
+        db.begin().unwrap();
+        save(&mut db, &postcard::to_stdvec(&own).unwrap()).unwrap();
+        for number in 1..=REPLIES_KEPT {
+            let stamp = author.next_stamp(&next, 300 + number as u64).unwrap();
+            let txn =
+                author.rows(&next, stamp, &[], bytes::Bytes::new()).with_tag(key(number).tag());
+            match by_snapshot {
+                true => listed.note(&next, &txn),
+                false => save(&mut db, &note_of_regained(&next, MEMBER, &txn).unwrap()).unwrap(),
+            }
+            next.apply(&txn);
+        }
+        listed.regain(MEMBER, (&held, &next), &mut db).unwrap();
+        db.commit().unwrap();
+        let is_known = |number| key(number).has_taken_effect(&db, &next).unwrap();
+        assert_eq!([0, 1, REPLIES_KEPT, -1].map(is_known), [true, true, true, false]);
+    }
+}

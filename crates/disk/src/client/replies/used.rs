@@ -149,7 +149,7 @@ fn late_namesakes(member: MemberId, held: &FleetState, next: &FleetState) -> Vec
     let runs = held.origins().iter().chain(next.origins().iter());
     runs.filter(|(origin, _)| next.version(**origin) > held.version(**origin))
         .map(|(_, run)| run.member)
-        .filter(|id| *id != member)
+        .filter(|id| *id != member && (next.has_format_5() || super::has_ended(next, *id)))
         .filter(|id| name_of(*id).is_some_and(|it| name_of(member) == Some(it)))
         .collect()
 }
@@ -262,14 +262,17 @@ impl UsedKeys {
         }
         let mut owners = self.owners_for(member, &[held, next]);
         owners.extend(namesakes.iter().map(|id| id.0 as Owner));
+        let may_be_others = next.has_format_5() && (since.is_none() || !namesakes.is_empty());
+        let key_of = if may_be_others { Key::of_namesake } else { Key::of_regained };
         // Before format 4, some nodes kept no list.
         if since.is_some_and(|since| since < self.gap || !held.has_format_4()) {
             tracing::warn!("{}", super::UNJUDGED);
             super::save(db, &postcard::to_stdvec(&Key::of_forgotten())?)?;
             // That stands for the older keys too, and they could push it out of the replies.
-            return Self { entries: self.entries.clone(), ..Self::default() }.hand_to(&owners, db);
+            return Self { entries: self.entries.clone(), ..Self::default() }
+                .hand_to(&owners, key_of, db);
         }
-        self.hand_to(&owners, db)
+        self.hand_to(&owners, key_of, db)
     }
 
     /// What a member's keys may be listed under: its id, and each name that it has had.
@@ -288,14 +291,24 @@ impl UsedKeys {
         all.filter(|tag| seen.insert(*tag)).collect()
     }
 
-    /// Adds the keys of these owners to the replies, but for those that the node has, or has dropped.
-    pub(super) fn hand_to(&self, owners: &[Owner], db: &mut Database) -> Result<(), Error> {
+    /// Saves the keys of these owners, but for those that the node has, or has dropped.
+    pub(super) fn hand_to(
+        &self,
+        owners: &[Owner],
+        key_of: fn(u64) -> Key,
+        db: &mut Database,
+    ) -> Result<(), Error> {
         let tags = self.tags_of(owners);
-        let known = super::known_tags(db)?;
-        let is_full = known.len() >= super::REPLIES_KEPT as usize;
-        let dropped = tags.iter().position(|tag| is_full && known.contains(tag)).unwrap_or(0);
-        for tag in tags[dropped..].iter().filter(|tag| !known.contains(tag)) {
-            super::save(db, &postcard::to_stdvec(&Key::of_regained(*tag))?)?;
+        let (mut known, mut dropped) = (HashSet::new(), 0);
+        for queue in [&super::REPLIES, &super::NAMESAKES] {
+            let held = super::known_tags(db, queue)?;
+            if held.len() >= super::REPLIES_KEPT as usize {
+                dropped = dropped.max(tags.iter().position(|tag| held.contains(tag)).unwrap_or(0));
+            }
+            known.extend(held);
+        }
+        for tag in tags[dropped..].iter().filter(|tag| !known.contains(*tag)) {
+            super::save(db, &postcard::to_stdvec(&key_of(*tag))?)?;
         }
         Ok(())
     }

@@ -30,6 +30,11 @@ impl Mark {
         bytes.starts_with(&mark.encode()).then_some(mark)
     }
 
+    /// Every release that writes a parity also makes this file, and 0.1.0 does neither.
+    pub fn has_file(dir: &Path) -> bool {
+        dir.join(FILE).exists()
+    }
+
     pub fn open_file(dir: &Path) -> io::Result<File> {
         File::options().write(true).create(true).truncate(false).open(dir.join(FILE))
     }

@@ -67,7 +67,8 @@ pub fn scan(dir: &Path) -> Result<Option<Scanned>, Error> {
     if marked > u32::MAX.into() {
         return Err(Error::Damaged(newest));
     }
-    let (part, last_batch, written_to) = scan_newest(open(newest)?, marked, &mut findings)?;
+    let (part, last_batch, written_to) =
+        scan_newest(open(newest)?, marked, Mark::has_file(dir), &mut findings)?;
     parts.push(part);
     Ok(Some(Scanned { parts, findings, last_batch, written_to }))
 }
@@ -95,6 +96,7 @@ fn scan_sealed(segment: Segment, len: u64, findings: &mut Findings) -> io::Resul
 fn scan_newest(
     segment: Segment,
     marked: u64,
+    expects_parity: bool,
     findings: &mut Findings,
 ) -> io::Result<(Part, u64, u64)> {
     let (parity, segment) = (Parity::mend(&segment)?, Arc::new(segment));
@@ -119,8 +121,8 @@ fn scan_newest(
         }
     }
     // The file ends with its last batch, or goes on to that one's parity. So zeros there hide something.
-    let is_erased =
-        (synced..walk.file_len).contains(&part.len) && parity.is_none_or(|it| it.end != part.len);
+    let is_erased = (synced..walk.file_len).contains(&part.len)
+        && parity.map_or(expects_parity, |it| it.end != part.len);
     if part.len < synced {
         findings.damage.push(part.end());
         part.len = synced;

@@ -56,3 +56,22 @@ fn a_lost_first_byte_of_a_header_is_a_torn_write() {
     let outcome = (1..).find_map(|log_id| tear(log_id, start, b"rows", start..SECTOR));
     assert_eq!(outcome, torn_at(start));
 }
+
+#[test]
+fn zeros_without_a_parity_hide_nothing_in_a_log_of_the_first_release() {
+    for is_first_release in [false, true] {
+        let dir = tempfile::tempdir().unwrap();
+        let mut log = Log::create(dir.path(), 1, Options::default()).unwrap();
+        log.append(TxnId { origin: OriginId(1), version: 1 }, &[b"whole"], b"").unwrap();
+        log.sync().unwrap();
+        let segment = dir.path().join(format!("{:016x}.log", 0));
+        let mut bytes = fs::read(&segment).unwrap();
+        bytes[log.end() as usize..].fill(0);
+        fs::write(segment, bytes).unwrap();
+        if is_first_release {
+            fs::remove_file(dir.path().join("synced")).unwrap();
+        }
+        let (_, findings) = Log::open(dir.path(), Options::default()).unwrap().unwrap();
+        assert_eq!(findings.torn, !is_first_release);
+    }
+}

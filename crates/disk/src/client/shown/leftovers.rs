@@ -21,6 +21,10 @@ const ROSTER: &str = "roster";
 const UNUSED_LIFE: Duration = Duration::from_secs(30 * 24 * 3600);
 const DESERTED_LIFE: Duration = Duration::from_secs(3600);
 
+fn roster_of(fleet: FleetId) -> PathBuf {
+    format!("{SHARED_MEMORY}/{}{fleet}.{ROSTER}", prefix()).into()
+}
+
 /// Pairs of a mark's path and its directory, each ended by a zero byte.
 fn read_roster(mut file: &File) -> Vec<[PathBuf; 2]> {
     let mut bytes = Vec::new();
@@ -31,8 +35,7 @@ fn read_roster(mut file: &File) -> Vec<[PathBuf; 2]> {
 
 /// Adds a mark to its fleet's roster, and the `earlier` ones of its node, which must not outlast it.
 pub(super) fn enrol(fleet: FleetId, dir: &Path, mark: &PathBuf, earlier: &[PathBuf]) {
-    let path = format!("{SHARED_MEMORY}/{}{fleet}.{ROSTER}", prefix());
-    let Ok(mut file) = open(path.as_ref(), true) else { return };
+    let Ok(mut file) = open(&roster_of(fleet), true) else { return };
     let _ = rustix::fs::fcntl_setfl(&file, rustix::fs::OFlags::APPEND);
     let listed = read_roster(&file);
     for entry in earlier.iter().chain([mark]).map(|it| [it.clone(), dir.into()]) {
@@ -44,14 +47,17 @@ pub(super) fn enrol(fleet: FleetId, dir: &Path, mark: &PathBuf, earlier: &[PathB
 }
 
 /// Removes this user's old marks that no process holds, and the links that lead to no mark.
-pub(super) fn remove() {
+/// The `starting` fleet has a directory, even if its roster does not name that yet.
+pub(super) fn remove(starting: FleetId) {
     let (entries, prefix) = (fs::read_dir(SHARED_MEMORY).into_iter().flatten().flatten(), prefix());
     let own = entries.filter(|it| it.file_name().as_bytes().starts_with(prefix.as_bytes()));
     let (links, files): (Vec<_>, Vec<_>) =
         own.partition(|it| it.file_type().is_ok_and(|it| it.is_symlink()));
     for path in files.iter().map(DirEntry::path) {
         if path.extension().is_some_and(|it| it == ROSTER) {
-            remove_if_deserted(&path);
+            if path != roster_of(starting) {
+                remove_if_deserted(&path);
+            }
         } else if is_unused(&path, UNUSED_LIFE) {
             let _ = fs::remove_file(path);
         }

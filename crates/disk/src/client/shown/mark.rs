@@ -99,7 +99,7 @@ impl MarkFile {
         fleet_state: &FleetState,
     ) -> Assurance {
         if self.member != member {
-            leftovers::remove();
+            leftovers::remove(fleet_state.fleet());
             let path = mark_path(member);
             let file = open(&path, true).inspect_err(|error| {
                 tracing::warn!(%error, "cannot use {path:?}, so each start will wait for peers");
@@ -330,6 +330,32 @@ mod tests {
         begin(2).note_vote(&Vote::default());
         assert!(begin(3).mark.as_ref().unwrap().age >= age);
         fs::remove_file(mark_path(member)).unwrap();
+    }
+
+    #[test]
+    fn a_start_in_a_renamed_directory_keeps_its_own_fleets_marks() {
+        let is_kept = || {
+            let member = MemberId(crate::random_id().unwrap());
+            let address = "127.0.0.1:1".parse().unwrap();
+            let info = MemberInfo { name: "a".into(), region: "".into(), address, http: "".into() };
+            let mut state = FleetState::default();
+            state.apply(&Author::new(OriginId(1)).found(5, FleetId(member.0), member, info));
+            let begin = |origin| {
+                let (temp, mut file) = (tempfile::tempdir().unwrap(), MarkFile::default());
+                file.begin(&Directory::lock(&temp).unwrap(), member, OriginId(origin), &state);
+                file
+            };
+            begin(1).advance(&state);
+            let roster = format!("{SHARED_MEMORY}/{}{}.roster", prefix(), state.fleet());
+            let files = [mark_path(member), roster.into()];
+            let then = std::time::SystemTime::now() - Duration::from_secs(3700);
+            files.iter().try_for_each(|it| File::open(it)?.set_modified(then)).unwrap();
+            let is_kept = begin(2).mark.is_some();
+            files.iter().for_each(|it| _ = fs::remove_file(it));
+            is_kept
+        };
+        // A start in another fleet may rightly remove them meanwhile.
+        assert!((0..50).any(|_| is_kept()));
     }
 
     #[test]

@@ -8,7 +8,7 @@
 
 **Fix.** It can see that the file has a second name, and which processes lock it. If it has one, the node also waits for every such process that it cannot look into. Its health says why.
 
-**Cost.** While such a link exists, another user's idle connection keeps the node from starting too. Removing the link ends the wait.
+**Cost.** While such a link exists, [another container's idle connection](hard_link_keeps_running_node_from_resuming.md) keeps the node from starting or resuming too. Removing the link ends the wait.
 
 **What remains.** A mount of the file alone, or a link that was removed after it was opened, [leaves no such sign](../second-names.md#what-remains).
 

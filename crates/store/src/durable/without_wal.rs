@@ -2,7 +2,7 @@
 //!
 //! Such a read holds the same lock as any idle connection, so only its process's open files tell them
 //! apart. Those of another user or another container cannot be seen. They are waited for too, if the
-//! file has a hard link through which they may have come.
+//! file has a hard link through which they may have come, and they hold no lock on the log's index.
 
 use std::fs::{self, File, Metadata};
 use std::io;
@@ -29,9 +29,9 @@ pub(super) fn await_reads<'a>(
     main: &File,
     companions: impl Iterator<Item = &'a File>,
 ) -> Result<()> {
-    await_unseen(main)?;
-    let (main, started) = (id(main.metadata()?), Instant::now());
     let companions = companions.map(|it| it.metadata().map(id)).collect::<io::Result<Vec<_>>>()?;
+    await_unseen(main, &companions)?;
+    let (main, started) = (id(main.metadata()?), Instant::now());
     let is_reading = |pid: &u32| {
         let files = open_files(*pid);
         files.iter().any(|(link, info)| is_locked(info) && target(link) == Some(main))
@@ -53,9 +53,9 @@ pub(super) fn await_reads<'a>(
     Ok(())
 }
 
-fn await_unseen(main: &File) -> Result<()> {
+fn await_unseen(main: &File, companions: &[(u64, u64)]) -> Result<()> {
     let started = Instant::now();
-    while main.metadata()?.nlink() > 1 && holders(main)?.into_iter().any(is_unseen) {
+    while main.metadata()?.nlink() > 1 && holders(main, companions)?.into_iter().any(is_unseen) {
         if started.elapsed() > BUSY_WAIT {
             let why = "data.db has a hard link, and a program of another user or container may be \
                        reading through it: close that program's connection, and remove the link";
@@ -66,14 +66,19 @@ fn await_unseen(main: &File) -> Result<()> {
     Ok(())
 }
 
-/// The processes with a lock on the file. Asking the file names only one, and the list omits other containers.
-fn holders(file: &File) -> Result<Vec<u32>> {
-    let ((device, inode), list) =
-        (id(file.metadata()?), fs::read_to_string("/proc/locks").unwrap_or_default());
-    let name = format!(" {:02x}:{:02x}:{inode} ", major(device), minor(device));
-    let listed =
-        list.lines().filter_map(|it| it.split_once(&name)?.0.rsplit(' ').next()?.parse().ok());
-    Ok(listed.chain(fence::holder(file)?).collect())
+/// The processes with a lock on the file, and none on its companions. Asking the file names only one,
+/// and the list omits other containers.
+fn holders(file: &File, companions: &[(u64, u64)]) -> Result<Vec<u32>> {
+    let list = fs::read_to_string("/proc/locks").unwrap_or_default();
+    let listed = |&(device, inode): &(u64, u64)| -> Vec<u32> {
+        let name = format!(" {:02x}:{:02x}:{inode} ", major(device), minor(device));
+        list.lines()
+            .filter_map(|it| it.split_once(&name)?.0.rsplit(' ').next()?.parse().ok())
+            .collect()
+    };
+    let with_wal = Vec::from_iter(companions.iter().flat_map(listed));
+    let all = listed(&id(file.metadata()?)).into_iter().chain(fence::holder(file)?);
+    Ok(all.filter(|pid| *pid == 0 || !with_wal.contains(pid)).collect())
 }
 
 fn is_unseen(pid: u32) -> bool {

@@ -225,3 +225,19 @@ fn large_work_is_published_on_a_disk_that_cannot_allocate_ahead() {
     node.http.post("/v1/compact", "").ok();
     assert_eq!(node.http.rows("SELECT id FROM items"), json!([[1], [3]]));
 }
+
+#[test]
+#[ignore = "needs root, to mount"]
+#[should_panic(expected = "it still reads the deleted file")]
+fn known_issue_that_a_node_without_capabilities_leaves_a_wiped_file_to_a_read_only_mount() {
+    let (temp, other) = (tempdir().unwrap(), tempdir().unwrap());
+    assert!(start_with(temp.path(), "old").terminate().success());
+    let mut program = open_in_container(temp.path(), other.path(), "ro");
+    assert_eq!(program.ask(VALUE), "old");
+    run(Command::new("find").arg(temp.path()).args(["-mindepth", "1", "-delete"]));
+    let mut command = Command::new("setpriv");
+    command.args(["--bounding-set=-dac_read_search", "--inh-caps=-all", crate::harness::BINARY]);
+    command.args(crate::process::meshrow("node", temp.path(), &[]).get_args());
+    let _node = with_value(Process::of(command), "new");
+    assert_ne!(program.ask(VALUE), "old", "it still reads the deleted file");
+}

@@ -182,3 +182,39 @@ fn answer_to_another_user_after_a_wipe() -> String {
     assert_eq!(Program::open_in_mode(dir, "ro").ask(VALUE), "new");
     answer
 }
+
+#[test]
+#[ignore = "needs root, to run the node as another user"]
+fn another_users_idle_connection_delays_no_node_whose_file_has_a_hard_link() {
+    let home = Home::new();
+    let mut node = home.start_with("old");
+    let mut program = Program::open_in_mode(&home.dir, "ro");
+    assert_eq!(program.ask(VALUE), "old");
+    fs::hard_link(home.dir.join("data.db"), home.temp.path().join("link.db")).unwrap();
+    node.terminate();
+    let _node = home.start_with("new");
+    assert_eq!(program.ask(VALUE), "new");
+}
+
+/// The kernel lists no lock of a process that is outside the node's container.
+#[test]
+#[ignore = "needs root, to run the node in a container"]
+#[should_panic(expected = "it waits for an idle connection")]
+fn known_issue_that_another_containers_idle_connection_delays_a_node_whose_file_has_a_hard_link() {
+    let temp = tempfile::tempdir().unwrap();
+    let dir = &temp.path().join("node");
+    let mut node = super::wipes::start_with(dir, "old");
+    let mut program = Program::open_in_mode(dir, "ro");
+    assert_eq!(program.ask(VALUE), "old");
+    fs::hard_link(dir.join("data.db"), temp.path().join("link.db")).unwrap();
+    node.terminate();
+    let mut command = Command::new("unshare");
+    command.args(["--pid", "--kill-child", "--mount-proc", BINARY]);
+    command.args(meshrow("node", dir, &[]).get_args());
+    let node = Process::of(command);
+    eventually("it serves", || {
+        let health = node.http.get("/v1/health");
+        assert!(!health.body.contains("hard link"), "it waits for an idle connection");
+        health.status == 200
+    });
+}

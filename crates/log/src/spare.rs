@@ -36,17 +36,31 @@ pub(crate) fn link(from: &Path, to: &Path) -> io::Result<()> {
 }
 
 /// Gives the closed log in `dir` the files back that it has lost, unless another has taken its place.
-pub fn put_back(spare: &Path, dir: &Path) -> io::Result<()> {
-    let Some(newest) = segment::list(spare)?.pop() else { return Ok(()) };
+/// Says whether `spare` then has second names of that log's files.
+pub fn put_back(spare: &Path, dir: &Path) -> io::Result<bool> {
+    let Some(newest) = segment::list(spare)?.pop() else { return Ok(false) };
     let id = |dir, start| segment::path(dir, start).metadata().ok().map(|it| (it.dev(), it.ino()));
     let left = if dir.exists() { segment::list(dir)? } else { Vec::new() };
     // A crash may have come before the last one got its second name.
     let is_same = left.iter().all(|&start| start > newest || id(dir, start) == id(spare, start));
     if !is_same || left.first().is_some_and(|oldest| *oldest > newest) {
-        return Ok(());
+        return Ok(false);
     }
     match link(spare, dir) {
-        Err(error) if error.kind() == io::ErrorKind::CrossesDevices => crate::move_log(spare, dir),
-        other => other,
+        Err(error) if error.kind() == io::ErrorKind::CrossesDevices => {
+            crate::move_log(spare, dir).map(|()| false)
+        }
+        // A new folder takes room, and a new name for this one does not.
+        Err(error)
+            if matches!(
+                error.kind(),
+                io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded
+            ) && !dir.exists() =>
+        {
+            fs::rename(spare, dir)
+                .and_then(|()| sync_dir(dir.parent().unwrap_or(dir)))
+                .map(|()| false)
+        }
+        other => other.map(|()| true),
     }
 }

@@ -117,14 +117,21 @@ impl Directory {
         Ok(dir)
     }
 
-    /// Undoes a removal of the closed log's files, and drops their second names. A log that was removed
-    /// together with the tables or the identity stays so: that is a wipe.
+    /// Undoes a removal of the closed log's files. A log that was removed together with the tables or
+    /// the identity stays so: that is a wipe.
     pub(crate) fn mend_log(&self) -> io::Result<()> {
         let spare = self.path.join(SPARE_LOG);
-        if [SPARE_LOG, DB, identity::FILE].iter().all(|name| self.path.join(name).exists()) {
-            meshrow_log::put_back(&spare, &self.log_path())?;
+        if [SPARE_LOG, DB, identity::FILE].iter().all(|name| self.path.join(name).exists())
+            && meshrow_log::put_back(&spare, &self.log_path())?
+        {
+            return Ok(());
         }
-        remove_if_there(&spare)
+        self.drop_spare_log()
+    }
+
+    /// Call it once the tables are synced, or before the log is moved or replaced.
+    pub(crate) fn drop_spare_log(&self) -> io::Result<()> {
+        remove_if_there(&self.path.join(SPARE_LOG))
     }
 
     /// Says which node is about to run on it, so that it is held to all that this node has shown.

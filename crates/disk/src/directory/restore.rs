@@ -132,6 +132,7 @@ impl Directory {
             // The disk may have room for only one copy.
             set_aside::discard_live_files(self)?;
         }
+        self.drop_spare_log()?;
         let scratch = self.scratch_folder()?;
         let staged = scratch.path().join(DB);
         let (hash, bookmarks) = match copy_and_check(backup, &staged) {

@@ -36,6 +36,7 @@ impl Directory {
     /// its old fleet is left. Members of the old fleet cannot join the new one.
     pub fn found_from_existing(&self, member_info: MemberInfo, wall: Micros) -> Result<(), Error> {
         let has_begun = self.is_founding()?;
+        self.drop_spare_log()?;
         if recovery::holds_nothing(self)? && !set_aside::take_back(self)? {
             return Err(Error::NoData(self.path().to_owned()));
         }

@@ -17,6 +17,7 @@ use meshrow_store::{PageScan, Readers, consolidate, read_meta};
 use rustix::fs::{FallocateFlags, fallocate};
 
 use crate::client::shown::mark;
+use crate::directory::SPARE_LOG;
 use crate::directory::identity::Identity;
 use crate::threads::shared::Shared;
 use crate::threads::supervisor;
@@ -60,6 +61,7 @@ pub fn reclaim(dir: &Directory, shared: &Shared) {
     // Whatever it cannot remove only leaves less room.
     let _ = shared.history.tend();
     let work = || {
+        dir.mend_log()?;
         if tables_have_room && let Some(identity) = Identity::load(dir)? {
             // The log's last segment can go only once the file has saved the fleet state at its end.
             super::catch_up(dir, &shared.options.log, PageScan::All, Some(&identity))?;
@@ -88,6 +90,11 @@ fn trim_log(dir: &Directory, shared: &Shared) -> Result<bool, Error> {
     };
     if saved.log_id != log.id() || saved.position > log.end() {
         return Ok(false);
+    }
+    let spare = dir.path().join(SPARE_LOG);
+    if spare.exists() {
+        // A segment gives back its room only with its second name.
+        log.keep_spare_in(spare);
     }
     let start = log.reader().start();
     log.trim(saved.position)?;

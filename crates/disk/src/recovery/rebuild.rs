@@ -49,6 +49,7 @@ pub fn rebuild(dir: &Directory, options: &Options, reason: &str) -> Result<Recov
     if files == Files::Both {
         stranded::given_up::by_identity(dir, options)?;
     }
+    dir.drop_spare_log()?;
     let folder = set_aside::put(dir, files, reason)?;
     let recovered = match recover_in_place(dir, options) {
         Err(Error::Damaged(_)) if files != Files::Both => {
@@ -82,6 +83,7 @@ pub fn set_log_aside(dir: &Directory, options: &Options, reason: &str) -> Result
     holds(save_fleet_state_from_its_tail(dir, options))?;
     let stands_alone = holds(tables_stand_alone(dir, options))?;
     if stands_alone {
+        dir.drop_spare_log()?;
         set_aside::put(dir, Files::Log, reason)?;
     }
     Ok(stands_alone)

@@ -48,8 +48,13 @@ pub fn run(dir: &Directory, shared: &Arc<Shared>) -> Result<(), Error> {
             meshrow_store::allow_restart(true);
         }
         let served = opened.and_then(|it| serve(dir, shared, it, readers.renewed()));
-        // Until then, cutting the closed log would free no room.
-        let mended = dir.check_in_place().map_or(Ok(()), |()| Ok(dir.mend_log()?));
+        let mended = dir.check_in_place().map_or(Ok(()), |()| {
+            dir.mend_log()?;
+            if served.is_ok() {
+                dir.drop_spare_log()?;
+            }
+            Ok(())
+        });
         let Err(error) = served.and(mended) else {
             (failure, admission) = (None, None);
             continue;

@@ -327,10 +327,10 @@ fn strand_unproven(
     fleet: &FleetState,
 ) -> Result<(), Error> {
     let Ok(conn) = meshrow_store::open_to_salvage(path) else { return Ok(()) };
-    // A fleet never gives one id to two tables or columns, so its present catalog can stand in.
-    let present = Some(live.catalog).filter(|_| live.fleet == fleet.fleet());
     let own = Catalog::load(&conn).ok().filter(|it| it.version > 0);
-    let Some(catalog) = own.or(present) else { return Ok(()) };
+    let Some(catalog) = own.or_else(|| meshrow_store::SchemaHistory::retrace(&conn)) else {
+        return Ok(());
+    };
     let basis = Basis { catalog, decree: None, is_unproven: true, ..live };
     stranded::keep_from_file(dir, &conn, &basis, fleet)
 }

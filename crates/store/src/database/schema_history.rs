@@ -48,6 +48,22 @@ impl SchemaHistory {
         Ok(Names::new(&Catalog::load(conn)?, changes.collect::<Result<Vec<_>, _>>()?))
     }
 
+    /// Makes the catalog of a damaged file again, if that still has every change that led to it.
+    pub fn retrace(conn: &Connection) -> Option<Catalog> {
+        let (copy, mut catalog) = (Connection::open_in_memory().ok()?, Catalog::default());
+        while let Some(change) = file::read_meta(conn, &key(catalog.version)).ok()? {
+            catalog = meshrow_schema::apply(&copy, &Change::decode(&change).ok()?).ok()?;
+        }
+        // Damage may have hidden the last changes.
+        let columns = |conn: &Connection, table: &str| {
+            let sql = "SELECT json_group_array(name) FROM pragma_table_info(?)";
+            conn.query_row(sql, [table], |row| row.get::<_, String>(0)).ok()
+        };
+        let fits =
+            catalog.tables.iter().all(|it| columns(conn, &it.name) == columns(&copy, &it.name));
+        (fits && catalog.version > 0).then_some(catalog)
+    }
+
     pub fn write_to(&self, out: &mut impl Write) -> io::Result<()> {
         let bytes = postcard::to_stdvec(self).map_err(io::Error::other)?;
         out.write_all(&(bytes.len() as u32).to_le_bytes())?;

@@ -39,7 +39,8 @@
 //! has one, its stamp, the results as JSON, and, except in notes of 0.1.0, whether it changed rows
 //! and its token's position. `_meshrow_replies` in `data.db` holds the latest notes by key, and
 //! `_meshrow_large_replies` lists the large ones, each with the shorter note that will take its
-//! place.
+//! place. From format 5 on, `_meshrow_namesakes` has the hashes of the latest keys of other members
+//! with this node's name, in the same layout.
 //!
 //! `_meshrow_keys` lists the whole fleet's latest 1,000,000 keys. Each is 12 bytes: the low 4 of
 //! the XXH3-64 of its node's name (before format 5, of its member's id), and its own XXH3-64.
@@ -211,6 +212,8 @@ pub fn open_to_read(path: &Path) -> Result<Connection> {
 pub fn open_to_salvage(path: &Path) -> Result<Connection> {
     let conn = open_to_read(path)?;
     conn.set_db_config(DbConfig::SQLITE_DBCONFIG_WRITABLE_SCHEMA, true)?;
+    // Or a column that the file lacks would read as its own name.
+    conn.set_db_config(DbConfig::SQLITE_DBCONFIG_DQS_DML, false)?;
     Ok(conn)
 }
 

@@ -20,6 +20,8 @@ pub(super) struct Joined {
     versions: Vec<u8>,
     /// Room for joining two layers.
     decoded: [RowVersions; 2],
+    /// Whether a run that cannot move on just ends there.
+    is_damaged: bool,
 }
 
 struct Layer {
@@ -36,7 +38,7 @@ impl Joined {
         from: &[u8],
     ) -> Result<Self> {
         let (layers, order, key, versions, decoded) = Default::default();
-        let mut joined = Self { layers, order, key, versions, decoded };
+        let mut joined = Self { layers, order, key, versions, decoded, is_damaged: false };
         for (run, expired) in runs {
             let mut cursor = Cursor::new(run);
             cursor.seek(blocks, from)?;
@@ -96,8 +98,11 @@ impl Joined {
                 }
                 None => {}
             }
-            cursor.advance(blocks)?;
-            reorder(&mut self.order, &self.layers);
+            match cursor.advance(blocks) {
+                Ok(()) => reorder(&mut self.order, &self.layers),
+                Err(_) if self.is_damaged => _ = self.order.pop(),
+                Err(error) => return Err(error),
+            }
         }
         if is_joined {
             self.versions.clear();
@@ -148,7 +153,11 @@ impl Scan {
             |run: &&_| Joined::open(&mut blocks, spilled::layers([*run].into_iter()), &[]).is_ok();
         let sound = Vec::from_iter(runs.iter().filter(opens));
         let runs = Joined::open(&mut blocks, spilled::layers(sound.into_iter()), &[])?;
-        Ok(Self { blocks, runs, recent: Sorted::readable(conn) })
+        Ok(Self {
+            blocks,
+            runs: Joined { is_damaged: true, ..runs },
+            recent: Sorted::readable(conn),
+        })
     }
 
     /// Goes on after a failure, without the rest of the run that it was reading.

@@ -2,12 +2,14 @@
 
 use std::fs;
 use std::path::{Path, PathBuf};
+use std::process::Command;
 
+use serde_json::json;
 use tempfile::{TempDir, tempdir};
 
 use super::volume::Volume;
 use crate::harness::{TestFleet, eventually};
-use crate::joining::{dir, mark_of};
+use crate::joining::{await_reason, dir, launch, mark_of};
 
 const BLOCK: usize = 4096;
 const PAGE: usize = 2048;
@@ -138,13 +140,17 @@ fn outgrow_the_log_and_damage(table: &str) -> Site {
     site.write("the last", 0);
     site.fleet.stop("n2").ok();
     fs::remove_file(ballast).unwrap();
-    let path = site.home.join("data.db");
+    damage_last_page(&site.home.join("data.db"), table);
+    site
+}
+
+fn damage_last_page(path: &Path, table: &str) {
     let root = "SELECT rootpage FROM sqlite_schema WHERE name = ?";
-    let page: u32 = meshrow_store::open_to_read(&path)
+    let page: u32 = meshrow_store::open_to_read(path)
         .unwrap()
         .query_row(root, [table], |it| it.get(0))
         .unwrap();
-    edit(&path, |file| {
+    edit(path, |file| {
         let (pages, mut page) = (file.as_chunks_mut::<PAGE>().0, page as usize - 1);
         // An interior page names its last child there.
         while matches!(pages[page][0], 2 | 5) {
@@ -152,7 +158,6 @@ fn outgrow_the_log_and_damage(table: &str) -> Site {
         }
         pages[page].fill(0);
     });
-    site
 }
 
 #[test]
@@ -188,4 +193,115 @@ fn a_fresh_copy_of_a_killed_nodes_file_is_whole_after_a_start_and_a_power_cut() 
     let db = meshrow_store::Database::open(&copy.join("data.db")).unwrap();
     let length = "SELECT length(hex(value)) FROM items";
     assert_eq!(db.connection().query_row(length, [], |row| row.get(0)), Ok(6_000_000));
+}
+
+#[test]
+fn a_file_without_its_catalog_is_salvaged_by_the_schema_that_it_had() {
+    let fleet = TestFleet::up(3, 1);
+    let (node, home) = (fleet.n(2), dir(&fleet, "n2"));
+    node.migrate("CREATE TABLE t (k INT PRIMARY KEY, gone TEXT, a TEXT, b TEXT, c TEXT)").ok();
+    node.migrate("ALTER TABLE t DROP COLUMN gone").ok();
+    crate::members::await_voters(&fleet, 3);
+    fleet.partition("n2").unwrap();
+    node.write("INSERT INTO t VALUES (1, 'first', 'second', 'dropped')").ok();
+    let steps = ["RENAME a TO x", "RENAME b TO a", "RENAME x TO b", "DROP c", "ADD c", "ADD d"];
+    for step in steps {
+        fleet.n(0).migrate(&format!("ALTER TABLE t {step}")).ok();
+    }
+    fleet.stop("n2").ok();
+    fs::remove_dir_all(home.join("log")).unwrap();
+    damage_last_page(&home.join("data.db"), "_meshrow_schema");
+    fleet.heal().and_then(|_| fleet.start("n2")).unwrap();
+    node.await_health();
+    eventually("it is replayed", || {
+        node.post("/v1/stranded/replay?force=true", "");
+        node.query("", "SELECT * FROM t").body.contains("first")
+    });
+    assert_eq!(node.rows("SELECT * FROM t"), json!([[1, "first", "second", null, null]]));
+}
+
+/// Starts a node on a full disk after a power cut, and gives it room once it has waited.
+fn start_on_a_full_disk(before: fn(&Site), meanwhile: fn(&Site)) {
+    let site = Site::new();
+    let (node, ballast) = (site.fleet.n(2), site.volume.path.join("ballast"));
+    let member = node.status()["member"].clone();
+    site.write("the unsent", 0);
+    site.cut_power();
+    before(&site);
+    let fill = "fallocate -l 3G ballast; mkdir $(seq 300)";
+    Command::new("sh").args(["-c", fill]).current_dir(&site.volume.path).output().unwrap();
+    launch(&site.fleet, "n2");
+    await_reason(&node, "the disk does not take");
+    meanwhile(&site);
+    fs::remove_file(ballast).unwrap();
+    site.fleet.heal().unwrap();
+    node.await_health();
+    assert_eq!(node.rows("SELECT value FROM items"), json!([["the unsent"]]));
+    assert_eq!(node.status()["member"], member);
+}
+
+#[test]
+#[ignore = "needs root, to mount a disk"]
+fn a_log_that_is_removed_while_a_start_waits_for_room_is_put_back() {
+    start_on_a_full_disk(|_| (), |site| fs::remove_file(site.first_segment()).unwrap());
+}
+
+#[test]
+#[ignore = "needs root, to mount a disk"]
+fn a_start_waits_for_room_though_the_logs_folder_is_removed() {
+    start_on_a_full_disk(|site| fs::remove_dir_all(site.home.join("log")).unwrap(), |_| ());
+}
+
+/// No hard link reaches another file system.
+#[test]
+#[ignore = "needs root, to mount a disk"]
+#[should_panic(expected = "the write is lost")]
+fn known_issue_that_a_write_dies_in_a_power_cut_if_a_log_on_its_own_disk_is_removed() {
+    // The tables may happen to be synced in time.
+    for _ in 0..10 {
+        let site = Site::new();
+        let (node, log) = (site.fleet.n(2), site.home.join("log"));
+        let elsewhere = site.fleet.dir().join("other-disk");
+        site.fleet.heal().and_then(|_| site.fleet.stop("n2")).unwrap();
+        crate::joining::run("mv", "-T", &log, &elsewhere);
+        std::os::unix::fs::symlink(&elsewhere, &log).unwrap();
+        site.fleet.start("n2").and_then(|_| site.fleet.partition("n2")).unwrap();
+        site.write("the unsent", 0);
+        site.cut_power();
+        log.read_dir().unwrap().try_for_each(|it| fs::remove_file(it?.path())).unwrap();
+        site.fleet.heal().and_then(|_| site.fleet.start("n2")).unwrap();
+        node.await_health();
+        let is_kept = node.count() == 1 || node.get("/v1/stranded").body.contains("the unsent");
+        assert!(is_kept, "the write is lost");
+    }
+}
+
+#[test]
+fn a_salvage_leaves_out_no_row_as_it_goes_past_a_damaged_run() {
+    let fleet = TestFleet::up(3, 1);
+    let (node, home) = (fleet.n(2), dir(&fleet, "n2"));
+    node.migrate("CREATE TABLE t (k TEXT PRIMARY KEY, a INT, b INT)").ok();
+    let fill = "WITH n(i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n LIMIT 60000)
+                INSERT INTO t SELECT hex(randomblob(20)), i, 0 FROM n";
+    node.rows_after(&fleet.n(0).write(fill).token(), "SELECT 1");
+    crate::members::await_voters(&fleet, 3);
+    fleet.partition("n2").unwrap();
+    (0..200)
+        .for_each(|it| drop(node.write(&format!("UPDATE t SET b = 1 WHERE a % 200 = {it}")).ok()));
+    fleet.stop("n2").ok();
+    fs::remove_dir_all(home.join("log")).unwrap();
+    let (path, sql) = (
+        home.join("data.db"),
+        "SELECT pageno FROM dbstat WHERE name = '_meshrow_runs' AND pagetype = 'leaf'",
+    );
+    let pages = |file: rusqlite::Connection| -> rusqlite::Result<Vec<u32>> {
+        file.prepare(sql)?.query_map([], |row| row.get(0))?.collect()
+    };
+    let pages = pages(meshrow_store::open_to_read(&path).unwrap()).unwrap();
+    edit(&path, |file| file[(pages[pages.len() / 2] as usize - 1) * PAGE..][..PAGE].fill(0));
+    fleet.heal().and_then(|_| fleet.start("n2")).unwrap();
+    node.await_health();
+    eventually("it has salvaged", || home.join("set-aside/0001/salvaged").exists());
+    node.post("/v1/stranded/replay?force=true", "").ok();
+    assert_eq!(node.rows("SELECT count(*) FROM t WHERE b = 0"), json!([[0]]));
 }

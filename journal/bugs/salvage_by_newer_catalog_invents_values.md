@@ -1,0 +1,13 @@
+# A salvage listed values that nobody wrote
+
+**Found by** an independent test, run by a model.
+
+**How it showed.** The fleet changed a table while a node with a damaged catalog was away. Its salvaged rows had a new column's name as a value, values in each other's columns, or a dropped column's value in a new one.
+
+**Cause.** [An earlier fix](damaged_file_loses_unsent_writes.md) read the old file by the fleet's present catalog, since ids are never reused. But a file is read by names.
+
+**Fix.** The salvage makes the file's own catalog again, by running the schema changes that the file has kept on an empty database. It uses the result only if the file has just those columns. Its connection also no longer takes an unknown name for a string.
+
+**Cost.** A file keeps 256 changes. If it has had more, or they are damaged too, writes that have left the log stay in `set-aside/` with a warning, as in 0.4.0.
+
+**Test.** `a_file_without_its_catalog_is_salvaged_by_the_schema_that_it_had`.

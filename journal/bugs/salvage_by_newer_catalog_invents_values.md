@@ -6,7 +6,7 @@
 
 **Cause.** [An earlier fix](damaged_file_loses_unsent_writes.md) read the old file by the fleet's present catalog, since ids are never reused. But a file is read by names.
 
-**Fix.** The salvage makes the file's own catalog again, by running the schema changes that the file has kept on an empty database. It uses the result only if the file has just those columns. Its connection also no longer takes an unknown name for a string.
+**Fix.** The salvage makes the file's own catalog again, by running the schema changes that the file has kept on an empty database. It uses the result only if the file has just those columns. That alone did not help, since a replay from a damaged file matched columns by name. It now goes by ids if the live file has the old one's last change. The salvage's connection also no longer takes an unknown name for a string.
 
 **Cost.** A file keeps 256 changes. If it has had more, or they are damaged too, writes that have left the log stay in `set-aside/` with a warning, as in 0.4.0.
 

@@ -331,7 +331,11 @@ fn strand_unproven(
     let Some(catalog) = own.or_else(|| meshrow_store::SchemaHistory::retrace(&conn)) else {
         return Ok(());
     };
-    let basis = Basis { catalog, decree: None, is_unproven: true, ..live };
+    // Only if the present schema follows from the file's do their ids mean the same.
+    let present = meshrow_store::open_to_read(&dir.db_path())?;
+    let follows = meshrow_store::SchemaHistory::agree_on(catalog.version, [&conn, &present]);
+    let basis =
+        Basis { catalog, decree: live.decree.filter(|_| follows), is_unproven: true, ..live };
     stranded::keep_from_file(dir, &conn, &basis, fleet)
 }
 

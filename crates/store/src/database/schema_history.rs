@@ -64,6 +64,13 @@ impl SchemaHistory {
         (fits && catalog.version > 0).then_some(catalog)
     }
 
+    /// Whether both files came to this version by the very same change, which its nonce tells from any other.
+    pub fn agree_on(version: u64, files: [&Connection; 2]) -> bool {
+        let Some(base) = version.checked_sub(1) else { return false };
+        let [one, other] = files.map(|it| file::read_meta(it, &key(base)).ok().flatten());
+        one.is_some() && one == other
+    }
+
     pub fn write_to(&self, out: &mut impl Write) -> io::Result<()> {
         let bytes = postcard::to_stdvec(self).map_err(io::Error::other)?;
         out.write_all(&(bytes.len() as u32).to_le_bytes())?;

@@ -9,11 +9,6 @@
 **Fix.** A starting node deletes its user's marks that are unlocked and 30 days old, and the links that lead nowhere. Losing a mark has the effect of a boot, which is safe.
 Deleting those whose directories are gone would take its guard from an unmounted disk. A node that waits because of another member's mark keeps that one fresh, so that its own never outlives it.
 
-**A month was too long.** A machine that ran tests had 113,000 entries, and each start read them all. Each fleet now has a roster there of its marks and their directories. A starting node removes a fleet's marks once none of those
-directories has an identity, and none of the marks is locked or under an hour old. They go together, since a node that kept only its older mark could answer old rows. A disk that is unmounted for that long may so start as after a boot.
-A member that never started now removes its empty mark when it ends. Marks of earlier releases are in no roster, and still stay a month.
-The test is `a_starting_node_removes_the_marks_of_a_fleet_an_hour_after_its_last_directory`.
-
 **The opposite fault.** logind removes a user's files there at their last logout, and a running node went on writing to the nameless file. Its next restart then counted as a boot.
 It now looks twice a second and as it stops, and puts back the file and the links. Looking at each write would cost a system call a commit, and miss an idle node.
 

@@ -1,11 +1,15 @@
-# A node in a renamed directory deleted its own mark
+# A node in a renamed directory lost its mark
 
 **Found by** an independent test, run by a model.
 
 **How it showed.** It had been stopped for an hour. Out of reach of most voters, it then answered nothing.
 
-**Cause.** A start removed the marks of deserted fleets before it added its new path to its own fleet's roster.
+**Cause.** An earlier fix removed a fleet's marks an hour after all of its known directories had gone. A renamed one looked gone.
 
-**Fix.** A start never takes its own fleet for deserted.
+**A failed attempt.** A start spared its own fleet's marks. The case still failed, most likely since any other fleet's start on that machine removed them.
 
-**Test.** `a_start_in_a_renamed_directory_keeps_its_own_fleets_marks`.
+**Fix.** The earlier fix is undone.
+
+**Cost.** The marks of nodes that are gone [stay for a month](marks_outlive_their_nodes.md) again.
+
+**Test.** None of its own, since the code is gone. `a_starting_node_removes_month_old_marks_unless_their_nodes_run` covers the rule that stays.

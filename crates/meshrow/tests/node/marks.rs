@@ -92,25 +92,6 @@ fn a_starting_node_removes_month_old_marks_unless_their_nodes_run() {
 }
 
 #[test]
-fn a_starting_node_removes_the_marks_of_a_fleet_an_hour_after_its_last_directory() {
-    let [deserted, partly] = [["n0", "n1"].as_slice(), &["n0"]].map(|removed| {
-        let fleet = TestFleet::up(2, 1);
-        let mut files = vec![mark_of(&fleet.n(0)), mark_of(&fleet.n(1))];
-        let links = links_to(&files[0]);
-        let (of_fleet, _) = links[0].to_str().unwrap().rsplit_once('-').unwrap();
-        files.push(format!("{of_fleet}.roster").into());
-        fleet.kill("n0,n1").unwrap();
-        let then = SystemTime::now() - Duration::from_secs(3700);
-        files.iter().for_each(|it| _ = fs::File::open(it).and_then(|it| it.set_modified(then)));
-        removed.iter().for_each(|name| fs::remove_dir_all(dir(&fleet, name)).unwrap());
-        (fleet, [files, links].concat())
-    });
-    let _other = TestFleet::up(1, 1);
-    eventually("they are gone", || deserted.1.iter().all(|it| it.symlink_metadata().is_err()));
-    assert!(partly.1.iter().all(|it| it.exists()));
-}
-
-#[test]
 fn a_running_node_puts_back_a_mark_that_a_cleaner_has_removed() {
     let fleet = TestFleet::up(3, 1);
     await_voters(&fleet, 3);

@@ -7,8 +7,8 @@
 //!   point. So each node also has links that point to the file of its latest member.
 //! - A full mark grows with the fleet. So most commits write only its recent part, which is stored
 //!   separately.
-//! - A running node recreates the file if a cleaner removes it. A starting node removes the
-//!   [`leftovers`] of nodes that are gone.
+//! - A running node recreates the file if a cleaner removes it. A starting node removes marks that
+//!   have been unused for a month, since nothing else cleans up after a node that is gone.
 
 use std::fs::{self, File, OpenOptions};
 use std::io::{self, Read};
@@ -26,15 +26,15 @@ use rustix::process::geteuid;
 use rustix::time::{ClockId, clock_gettime};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
-use super::leftovers;
 use crate::Directory;
 
-pub(super) const SHARED_MEMORY: &str = "/dev/shm";
+const SHARED_MEMORY: &str = "/dev/shm";
 /// Where the recent part lies. It is within one page, so no kill can cut its write short.
 const RECENT_AT: usize = 1 << 20;
+const UNUSED_LIFE: Duration = Duration::from_secs(30 * 24 * 3600);
 
 /// Begins the names of this user's marks and links.
-pub(super) fn prefix() -> String {
+fn prefix() -> String {
     format!("meshrow-{}-", geteuid().as_raw())
 }
 
@@ -99,7 +99,7 @@ impl MarkFile {
         fleet_state: &FleetState,
     ) -> Assurance {
         if self.member != member {
-            leftovers::remove(fleet_state.fleet());
+            remove_unused();
             let path = mark_path(member);
             let file = open(&path, true).inspect_err(|error| {
                 tracing::warn!(%error, "cannot use {path:?}, so each start will wait for peers");
@@ -108,9 +108,8 @@ impl MarkFile {
             let is_locked = file.as_ref().is_some_and(|file| file.try_lock().is_ok());
             let mark = file.as_ref().filter(|_| is_locked).and_then(read);
             let moved_at = uptime().saturating_sub(mark.as_ref().map_or(0, |it| it.age));
-            *self = Self::default();
-            (self.dir, self.member, self.file) = (dir.path().to_owned(), member, file);
-            (self.is_locked, self.mark, self.moved_at) = (is_locked, mark, moved_at);
+            let dir = dir.path().to_owned();
+            *self = Self { dir, member, file, is_locked, mark, moved_at, ..Self::default() };
         }
         (self.origin, self.names, self.whole) = (origin, None, None);
         self.others = others(dir, member, fleet_state);
@@ -148,13 +147,7 @@ impl MarkFile {
             self.names = fleet_state
                 .member(self.member)
                 .map(|me| node_paths(&self.dir, &me.member_info, fleet_state));
-            let (fleet, own) = (fleet_state.fleet(), mark_path(self.member));
-            let mut earlier = std::mem::take(&mut self.others);
-            earlier.extend(self.names.iter().flatten().filter_map(|name| follow(name)));
-            earlier.dedup();
-            if self.names.is_some() {
-                leftovers::enrol(fleet, &self.dir, &own, &earlier);
-            }
+            self.others.clear();
             if self.file.is_some() {
                 self.names.iter().flatten().for_each(|name| _ = fs::remove_file(name));
                 self.tend();
@@ -207,17 +200,6 @@ impl MarkFile {
     }
 }
 
-impl Drop for MarkFile {
-    /// A member that never started has nothing to keep.
-    fn drop(&mut self) {
-        let is_empty =
-            |file: &File| file.metadata().is_ok_and(|it| it.len() == 0 && it.nlink() > 0);
-        if self.is_locked && self.file.as_ref().is_some_and(is_empty) {
-            let _ = fs::remove_file(mark_path(self.member));
-        }
-    }
-}
-
 /// What the member's mark says, whoever holds it, together with [`MarkFile::elsewhere`].
 pub fn peek(dir: &Directory, member: MemberId, fleet_state: &FleetState) -> Assurance {
     let Some(own) = read_path(&mark_path(member)) else { return Assurance::None };
@@ -235,6 +217,26 @@ fn read_all(files: &[PathBuf]) -> Option<Mark> {
     files.iter().filter_map(|file| read_path(file)).reduce(|all, it| all.and(&it))
 }
 
+/// Removes this user's old marks that no process holds, and the links that lead to no mark.
+fn remove_unused() {
+    let (entries, prefix) = (fs::read_dir(SHARED_MEMORY).into_iter().flatten().flatten(), prefix());
+    let own = entries.filter(|it| it.file_name().as_encoded_bytes().starts_with(prefix.as_bytes()));
+    let (links, files): (Vec<_>, Vec<_>) =
+        own.partition(|it| it.file_type().is_ok_and(|it| it.is_symlink()));
+    for entry in files {
+        let age = entry.metadata().and_then(|it| it.modified()).map(|it| it.elapsed());
+        if matches!(age, Ok(Ok(age)) if age >= UNUSED_LIFE)
+            && let Ok(file) = open(&entry.path(), false)
+            && file.try_lock().is_ok()
+        {
+            let _ = fs::remove_file(entry.path());
+        }
+    }
+    for link in links.iter().map(fs::DirEntry::path).filter(|link| !link.exists()) {
+        let _ = fs::remove_file(link);
+    }
+}
+
 /// It counts on while the machine sleeps, and nobody can set it.
 fn uptime() -> Micros {
     Duration::try_from(clock_gettime(ClockId::Boottime)).map_or(0, |it| it.as_micros() as Micros)
@@ -250,7 +252,7 @@ pub fn note_founding(dir: &Directory, member: MemberId, fleet_state: &FleetState
 }
 
 /// Every user can make files there, so one that is not this user's own is refused.
-pub(super) fn open(path: &Path, create: bool) -> io::Result<File> {
+fn open(path: &Path, create: bool) -> io::Result<File> {
     let mut options = OpenOptions::new();
     options.read(true).write(true).create(create).mode(0o600).custom_flags(libc::O_NOFOLLOW);
     let file = options.open(path)?;
@@ -328,34 +330,8 @@ mod tests {
         first.write();
         drop(first);
         begin(2).note_vote(&Vote::default());
-        assert!(begin(3).mark.as_ref().unwrap().age >= age);
+        assert!(begin(3).mark.unwrap().age >= age);
         fs::remove_file(mark_path(member)).unwrap();
-    }
-
-    #[test]
-    fn a_start_in_a_renamed_directory_keeps_its_own_fleets_marks() {
-        let is_kept = || {
-            let member = MemberId(crate::random_id().unwrap());
-            let address = "127.0.0.1:1".parse().unwrap();
-            let info = MemberInfo { name: "a".into(), region: "".into(), address, http: "".into() };
-            let mut state = FleetState::default();
-            state.apply(&Author::new(OriginId(1)).found(5, FleetId(member.0), member, info));
-            let begin = |origin| {
-                let (temp, mut file) = (tempfile::tempdir().unwrap(), MarkFile::default());
-                file.begin(&Directory::lock(&temp).unwrap(), member, OriginId(origin), &state);
-                file
-            };
-            begin(1).advance(&state);
-            let roster = format!("{SHARED_MEMORY}/{}{}.roster", prefix(), state.fleet());
-            let files = [mark_path(member), roster.into()];
-            let then = std::time::SystemTime::now() - Duration::from_secs(3700);
-            files.iter().try_for_each(|it| File::open(it)?.set_modified(then)).unwrap();
-            let is_kept = begin(2).mark.is_some();
-            files.iter().for_each(|it| _ = fs::remove_file(it));
-            is_kept
-        };
-        // A start in another fleet may rightly remove them meanwhile.
-        assert!((0..50).any(|_| is_kept()));
     }
 
     #[test]

@@ -1,6 +1,5 @@
 //! Tracks what readers may have seen. Their tokens are made from that.
 
-mod leftovers;
 pub mod mark;
 
 use std::sync::Arc;

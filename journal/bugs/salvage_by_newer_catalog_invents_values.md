@@ -10,4 +10,6 @@
 
 **Cost.** A file keeps 256 changes. If it has had more, or they are damaged too, writes that have left the log stay in `set-aside/` with a warning, as in 0.4.0.
 
+**What remains.** A forced replay puts a dropped column's value into a new column of that name, as it does for any stranded write.
+
 **Test.** `a_file_without_its_catalog_is_salvaged_by_the_schema_that_it_had`.

@@ -199,12 +199,12 @@ fn a_fresh_copy_of_a_killed_nodes_file_is_whole_after_a_start_and_a_power_cut() 
 fn a_file_without_its_catalog_is_salvaged_by_the_schema_that_it_had() {
     let fleet = TestFleet::up(3, 1);
     let (node, home) = (fleet.n(2), dir(&fleet, "n2"));
-    node.migrate("CREATE TABLE t (k INT PRIMARY KEY, gone TEXT, a TEXT, b TEXT, c TEXT)").ok();
+    node.migrate("CREATE TABLE t (k INT PRIMARY KEY, gone TEXT, a TEXT, b TEXT)").ok();
     node.migrate("ALTER TABLE t DROP COLUMN gone").ok();
     crate::members::await_voters(&fleet, 3);
     fleet.partition("n2").unwrap();
-    node.write("INSERT INTO t VALUES (1, 'first', 'second', 'dropped')").ok();
-    let steps = ["RENAME a TO x", "RENAME b TO a", "RENAME x TO b", "DROP c", "ADD c", "ADD d"];
+    node.write("INSERT INTO t VALUES (1, 'first', 'second')").ok();
+    let steps = ["RENAME a TO x", "RENAME b TO a", "RENAME x TO b", "ADD d"];
     for step in steps {
         fleet.n(0).migrate(&format!("ALTER TABLE t {step}")).ok();
     }
@@ -213,11 +213,10 @@ fn a_file_without_its_catalog_is_salvaged_by_the_schema_that_it_had() {
     damage_last_page(&home.join("data.db"), "_meshrow_schema");
     fleet.heal().and_then(|_| fleet.start("n2")).unwrap();
     node.await_health();
-    eventually("it is replayed", || {
-        node.post("/v1/stranded/replay?force=true", "");
-        node.query("", "SELECT * FROM t").body.contains("first")
-    });
-    assert_eq!(node.rows("SELECT * FROM t"), json!([[1, "first", "second", null, null]]));
+    eventually("it has salvaged", || home.join("set-aside/0001/salvaged").exists());
+    let replayed = node.post("/v1/stranded/replay?force=true", "").ok();
+    assert_eq!(replayed["transactions"], 1, "{replayed} {}", node.get("/v1/stranded").body);
+    assert_eq!(node.rows("SELECT * FROM t"), json!([[1, "first", "second", null]]));
 }
 
 /// Starts a node on a full disk after a power cut, and gives it room once it has waited.

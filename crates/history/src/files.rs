@@ -9,7 +9,7 @@ use std::fs::{self, DirBuilder, File};
 use std::io::{self, BufWriter, Read, Write};
 use std::os::unix::fs::{DirBuilderExt, MetadataExt};
 use std::path::{Path, PathBuf};
-use std::time::{Instant, SystemTime};
+use std::time::{Duration, Instant, SystemTime};
 
 use meshrow_core::ids::HlcTimestamp;
 use meshrow_store::budget::free_disk;
@@ -29,6 +29,8 @@ struct Segment {
     number: u64,
     bytes: u64,
     changed: SystemTime,
+    /// How old it was at some moment. A step of the machine's clock does not change that.
+    age_at: (Duration, Instant),
     /// If it has only an unfinished undo, what that undoes.
     undoes: Option<HlcTimestamp>,
 }
@@ -98,7 +100,9 @@ impl Files {
             let undoes =
                 File::open(file.path()).ok().and_then(|it| entry::sole_undo(it, facts.len()));
             let undoes = undoes.filter(&is_unfinished);
-            Some(Segment { number, bytes: facts.len(), changed: facts.modified().ok()?, undoes })
+            let changed = facts.modified().ok()?;
+            let age_at = (changed.elapsed().unwrap_or_default(), Instant::now());
+            Some(Segment { number, bytes: facts.len(), changed, age_at, undoes })
         };
         let found = dir.read_dir().into_iter().flatten().flatten();
         let mut segments = Vec::from_iter(found.filter_map(describe));
@@ -162,7 +166,7 @@ impl Files {
         {
             self.finish()?;
         }
-        let (room, now) = (self.room(), SystemTime::now());
+        let (room, now, steady) = (self.room(), SystemTime::now(), Instant::now());
         let (mut bytes, full) = (self.bytes(), SEGMENT_BYTES.min(room / u64::from(SEGMENTS)));
         for entry in entries {
             // One transaction must not push out all others.
@@ -186,6 +190,7 @@ impl Files {
             let written = open.encoder.write(entry, &mut open.out)? as u64;
             let last = self.segments.back_mut().expect("an open segment is listed");
             (last.bytes, last.changed) = (last.bytes + written, now);
+            last.age_at = (Duration::ZERO, steady);
             bytes += if apart.is_some() { 0 } else { written };
             if last.bytes >= full || apart.is_some() {
                 self.finish()?;
@@ -197,8 +202,8 @@ impl Files {
     fn begin(&mut self, undoes: Option<HlcTimestamp>) -> io::Result<&mut Open> {
         create_folder(&self.dir)?;
         self.last_number += 1;
-        let segment =
-            Segment { number: self.last_number, bytes: 0, changed: SystemTime::now(), undoes };
+        let (changed, age_at) = (SystemTime::now(), (Duration::ZERO, Instant::now()));
+        let segment = Segment { number: self.last_number, bytes: 0, changed, age_at, undoes };
         let out = BufWriter::with_capacity(64 << 10, File::create_new(segment.path(&self.dir))?);
         self.segments.push_back(segment);
         Ok(self.open.insert(Open { out, encoder: Encoder::default(), since: Instant::now() }))
@@ -240,7 +245,10 @@ impl Files {
     /// Removes what is past the bounds.
     pub fn trim(&mut self) -> io::Result<()> {
         let (room, age) = (self.room(), self.bounds.age);
-        let is_old = |it: &Segment| it.changed.elapsed().is_ok_and(|elapsed| elapsed > age);
+        let is_old = |it: &Segment| {
+            it.changed.elapsed().is_ok_and(|elapsed| elapsed > age)
+                && it.age_at.0 + it.age_at.1.elapsed() > age
+        };
         self.remove_oldest(|files, oldest| files.bytes() > room || room == 0 || is_old(oldest))
     }
 
@@ -283,5 +291,31 @@ mod tests {
         assert!(path.exists());
         files.release(|_| true).unwrap();
         assert!(!path.exists());
+    }
+
+    /// A file that was made just now, by a clock that has since leapt two days.
+    fn before_a_leap(dir: &Path) -> Files {
+        let mut files = Files::open(dir.join("history"), Bounds::default(), |_| false);
+        let then = SystemTime::now() - Duration::from_hours(48);
+        files.begin(None).unwrap().out.get_ref().set_modified(then).unwrap();
+        files.segments[0].changed = then;
+        files
+    }
+
+    #[test]
+    fn a_leap_of_the_clock_removes_no_file() {
+        let dir = tempfile::tempdir().unwrap();
+        let mut files = before_a_leap(dir.path());
+        files.trim().unwrap();
+        assert!(!files.is_empty());
+    }
+
+    #[test]
+    #[should_panic(expected = "its history is gone")]
+    fn known_issue_that_a_leap_of_the_clock_across_a_restart_removes_files() {
+        let dir = tempfile::tempdir().unwrap();
+        let mut files = Files::open(before_a_leap(dir.path()).dir, Bounds::default(), |_| false);
+        files.trim().unwrap();
+        assert!(!files.is_empty(), "its history is gone");
     }
 }

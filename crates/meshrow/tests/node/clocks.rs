@@ -105,6 +105,24 @@ fn history_outlasts_a_cut_off_node_that_boots_days_ahead() {
 }
 
 #[test]
+#[should_panic(expected = "it lists an older write")]
+fn known_issue_that_an_age_lists_older_writes_while_stamps_lead() {
+    let fleet = TestFleet::up_with(3, 1, &["--trust-disk"]);
+    let (node, mark) = (fleet.n(0), mark_of(&fleet.n(2)));
+    fleet.converge();
+    fleet.partition("n2").and_then(|_| fleet.kill("n2")).unwrap();
+    std::fs::remove_file(mark).unwrap();
+    fleet.skew("n2", 2 * HOUR_MS).and_then(|_| fleet.start("n2")).unwrap();
+    fleet.n(2).await_health();
+    let token = fleet.n(2).write("INSERT INTO items VALUES (2, 2)").token();
+    fleet.skew("n2", 0).and_then(|_| fleet.heal()).unwrap();
+    node.rows_after(&token, VALUE);
+    let write = node.write("INSERT INTO items VALUES (1, 1)").token();
+    std::thread::sleep(Duration::from_secs(3));
+    assert!(!node.get("/v1/history?since=1s").body.contains(&write), "it lists an older write");
+}
+
+#[test]
 fn a_cut_off_node_keeps_its_right_clock_when_all_clocks_are_stepped() {
     let fleet = TestFleet::up(4, 1);
     fleet.n(0).write("INSERT INTO items VALUES (1, 'first')").ok();

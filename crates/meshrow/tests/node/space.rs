@@ -447,22 +447,6 @@ fn a_snapshot_of_unsealed_history_has_no_deleted_or_overwritten_values() {
 }
 
 #[test]
-fn a_connected_peer_takes_no_snapshot_for_large_writes_that_fit_into_a_log() {
-    let fleet = TestFleet::up(2, 1);
-    let (node, peer) = (fleet.n(0), fleet.n(1));
-    let snapshots = || peer.status()["counters"]["snapshots_installed"].clone();
-    let write =
-        |bytes: u32| node.write(&format!("REPLACE INTO items VALUES (0, randomblob({bytes}))"));
-    peer.rows_after(&write(1).token(), "SELECT 1");
-    let before = snapshots();
-    for _ in 0..4 {
-        let [.., last] = [9_000_000; 6].map(|bytes| write(bytes).token());
-        peer.rows_after(&last, "SELECT 1");
-    }
-    assert_eq!(snapshots(), before);
-}
-
-#[test]
 #[ignore = "mounts a small disk"]
 fn a_node_with_little_room_still_hands_on_writes_that_its_log_has_dropped() {
     let (dir, disk) = (tempfile::tempdir().unwrap(), SmallDisk::of(100));

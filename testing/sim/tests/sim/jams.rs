@@ -92,6 +92,42 @@ fn nodes_that_replay_slowly_converge_in_time_and_quick_ones_take_no_snapshot() {
     }
 }
 
+/// Four bursts of six writes of 9 MB. The speeds are in MB a second.
+fn replays_large_writes(writer: u64, link: u64) {
+    play(2, |world| {
+        world.machines.iter_mut().for_each(|it| it.writer_speed = Some(writer * 1_000_000));
+        world.network.narrow(1, link * 1_000_000);
+        world.commit(0, Upsert(1, 0))?;
+        let before = snapshots(world);
+        for _ in 0..4 {
+            let written = world.history.writes.len() + 6;
+            (0..6).for_each(|_| world.write(0, vec![Upsert(1, 0), Pad(9_000_000)], Mode::Local));
+            world.until("written", |world| world.history.writes.len() == written)?;
+            let last = *world.history.writes.keys().next_back().unwrap();
+            world.until("caught up", |world| world.disk(1).fleet_state.holds(last))?;
+        }
+        assert_eq!(snapshots(world), before, "a connected peer took a snapshot");
+        Ok(())
+    });
+}
+
+#[test]
+fn a_connected_peer_takes_no_snapshot_for_large_writes_that_fit_into_a_log() {
+    replays_large_writes(30, 30);
+}
+
+#[test]
+fn a_connected_peer_takes_no_snapshot_because_its_writer_is_too_quick_to_be_timed() {
+    replays_large_writes(200, 60);
+    replays_large_writes(200, 100);
+}
+
+#[test]
+#[should_panic(expected = "a connected peer took a snapshot")]
+fn known_issue_that_a_peer_takes_a_link_that_pushes_have_filled_for_a_slow_one() {
+    replays_large_writes(60, 20);
+}
+
 /// Has the first node write 2 MB a second.
 fn burst(world: &mut World, seconds: u64) -> Outcome {
     (0..seconds * 100).try_for_each(|_| {

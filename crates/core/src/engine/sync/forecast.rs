@@ -178,6 +178,12 @@ pub struct Standpoint {
     pub last_took: Micros,
 }
 
+impl Standpoint {
+    fn lacks_only_new(self) -> bool {
+        self.is_serving && !self.lacks_old
+    }
+}
+
 /// A run of long pulls, until what they brought is applied.
 #[derive(Debug)]
 pub struct Forecast {
@@ -248,7 +254,9 @@ impl Forecast {
         let (left, file) = (self.left_bytes(), self.file_bytes);
         let (owed, link) = (left + node.waiting, self.link.or(LINK_SAMPLE, Speed::default()));
         let paced = if node.pace.bytes > 0 { PACE_START + node.pace.time_for(owed) } else { 0 };
-        let replay = meter.time_for(owed).max(paced);
+        // Large values go far quicker than is guessed, and a node that is hardly behind can wait to see.
+        let is_guess = node.lacks_only_new() && meter.writer.time < WRITER_SAMPLE;
+        let replay = if is_guess { paced } else { meter.time_for(owed).max(paced) };
         // However often rows have changed, no more can differ than the file has.
         let (differing, touched) = (owed.min(file / 2), owed * PAGES_PER_BYTE);
         let (image, merged, installed) = match node.takes_changes {
@@ -276,7 +284,7 @@ impl Forecast {
         // Speeds may mislead, and one snapshot must not lead to the next for ever.
         let is_late = replay > allowed.max(snapshot).max(node.last_took * 3 / 2);
         let kept = self.file_bytes / LOG_DIVISOR[usize::from(!node.is_serving)];
-        let least = if node.is_serving && !node.lacks_old { LEAST_LOG } else { 0 };
+        let least = if node.lacks_only_new() { LEAST_LOG } else { 0 };
         let is_long = self.left_bytes() > LOG_SLACK + kept.max(least);
         let turns = is_late || is_long && snapshot < Micros::MAX;
         self.left.values().max().filter(|_| turns).map(|(_, peer)| *peer)
@@ -387,6 +395,14 @@ mod tests {
         let connected = Standpoint { lacks_old: false, ..NODE };
         let turns = |left, node| turns(&forecast(100 * MB, &[left], 9 * MB), [50 * MB, 0], node);
         assert!(turns(45 * MB, NODE) && !turns(45 * MB, connected) && turns(90 * MB, connected));
+    }
+
+    #[test]
+    fn writes_of_the_last_seconds_are_replayed_until_the_writer_has_proved_slow() {
+        let (burst, node) =
+            (forecast(100 * MB, &[54 * MB], 9 * MB), Standpoint { lacks_old: false, ..NODE });
+        assert_eq!(burst.donor(SECOND, &Meter::default(), node), None);
+        assert!(turns(&burst, [4 * MB, 0], node));
     }
 
     #[test]

@@ -13,3 +13,5 @@
 **A limit.** To join the newer side, a node of 0.4.0 must be upgraded first.
 
 **Test.** `a_node_of_the_fourth_release_ignores_the_side_of_a_fork_that_has_a_newer_format` in `crates/meshrow/tests/upgrade.rs`.
+
+**Still open.** If a node of 0.4.0 orders a side that is already in format 5 to give way, it answers 200, and that side carries on as before. We found this while writing upgrade tests. The likely cause is that 0.4.0 drops that side's summaries as too new. We have tried no fix. The same order works on an upgraded node. `upgrade_midway::known_issue_an_order_from_the_fourth_release_does_not_move_a_side_with_a_newer_format` shows it.

@@ -5,7 +5,7 @@ use std::os::unix::fs::symlink;
 use std::path::Path;
 use std::process::Command;
 use std::thread::sleep;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use meshrow_fleet::{Cut, Verb};
 use serde_json::json;
@@ -464,13 +464,45 @@ fn an_order_to_give_way_is_obeyed_while_stamps_are_ahead() {
     bystander.rows_after(&token, "SELECT 1");
     kept.migrate("CREATE TABLE kept (id INTEGER PRIMARY KEY)").ok();
     let loser = bystander.status()["member"].as_str().unwrap().to_owned();
-    // The other node could otherwise join its side again.
+    // While n3 runs unretired, n4 can wait for its transactions, or join its side again.
     fleet.kill("n3").and_then(|_| fleet.heal()).unwrap();
     [&kept, &bystander].into_iter().for_each(|it| await_warning(it, "to keep this node's side"));
     eventually("it has given way", || {
         kept.post(&format!("/v1/members/{loser}/retire?force=true"), "");
         bystander.query("", "SELECT * FROM kept").status == 200
     });
+}
+
+/// It answers 400 if it has taken n3's snapshot, and 503 if it waits for n3's transaction.
+#[test]
+#[should_panic(expected = "it has not joined the kept side")]
+fn known_issue_a_node_that_is_ordered_to_give_way_waits_for_its_old_side_or_rejoins_it() {
+    let fleet = TestFleet::up(5, 1);
+    await_voters(&fleet, 5);
+    let (kept, forced, ordered) = (fleet.n(0), fleet.n(3), fleet.n(4));
+    let loser = ordered.status()["member"].as_str().unwrap().to_owned();
+    fleet.converge();
+    fleet.partition("n3,n4").unwrap();
+    let path = "/v1/members/n0/retire?force=true&gone=n1,n2";
+    eventually("it decides alone", || forced.post(path, "").status == 200);
+    ["n1", "n2"].into_iter().for_each(|name| retire_by_force(&forced, name));
+    let token = forced.migrate("CREATE TABLE lost (id INTEGER PRIMARY KEY)").token();
+    ordered.rows_after(&token, "SELECT 1");
+    ordered.write("INSERT INTO items VALUES (1, 'stranded')").ok();
+    kept.migrate("CREATE TABLE kept (id INTEGER PRIMARY KEY)").ok();
+    fleet.heal().unwrap();
+    await_warning(&kept, "to keep this node's side");
+    eventually("it has left its side", || {
+        kept.post(&format!("/v1/members/{loser}/retire?force=true"), "");
+        ordered.query("", "SELECT * FROM lost").status != 200
+            || !ordered.get("/v1/status?brief").body.contains(&loser)
+    });
+    let (left, mut status) = (Instant::now(), 0);
+    eventually("it has had its time", || {
+        status = ordered.query("", "SELECT * FROM kept").status;
+        status == 200 || left.elapsed() > Duration::from_secs(15)
+    });
+    assert_eq!(status, 200, "it has not joined the kept side");
 }
 
 #[test]

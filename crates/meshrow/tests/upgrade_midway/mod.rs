@@ -153,7 +153,8 @@ fn schema_changes_retirements_and_wipes_on_either_side_survive_the_upgrade() {
 }
 
 /// Forks a fleet of the fourth release, and upgrades these nodes. Then n0 orders n2 to give way.
-fn mend_a_fork(upgraded: &[usize]) {
+/// Also returns n2's member.
+fn fork_and_order(upgraded: &[usize]) -> (Mixed, String) {
     let mixed = Mixed::up(&fourth_release(), 3, 1);
     let Mixed { fleet, nodes, .. } = &mixed;
     let loser = nodes[2].status()["member"].as_str().unwrap().to_owned();
@@ -174,6 +175,12 @@ fn mend_a_fork(upgraded: &[usize]) {
         nodes[0].status()["warnings"].to_string().contains("forked")
     });
     nodes[0].post(&format!("/v1/members/{loser}/retire?force=true"), "").ok();
+    (mixed, loser)
+}
+
+fn mend_a_fork(upgraded: &[usize]) {
+    let (mixed, loser) = fork_and_order(upgraded);
+    let nodes = &mixed.nodes;
     eventually("the other side has given way", || {
         let members = nodes[0].members();
         members.len() == 3 && members.iter().all(|it| it["id"] != loser)
@@ -208,6 +215,20 @@ fn an_order_to_give_way_from_a_half_upgraded_side_reaches_one_with_a_newer_forma
 #[ignore = "needs the fourth release's program"]
 fn an_order_to_give_way_mends_a_fork_from_before_the_upgrade() {
     mend_a_fork(&[0, 2, 1]);
+}
+
+#[test]
+#[ignore = "needs the fourth release's program"]
+#[should_panic(expected = "the order has had no effect")]
+fn known_issue_an_order_from_the_fourth_release_does_not_move_a_side_with_a_newer_format() {
+    let (mixed, _) = fork_and_order(&[2]);
+    let (ordered, mut stays) = (Instant::now(), true);
+    eventually("it has had its time", || {
+        let reply = mixed.nodes[2].query("", "SELECT id FROM items");
+        stays = reply.status == 200 && reply.rows() == json!([[2]]);
+        !stays || ordered.elapsed() > Duration::from_secs(10)
+    });
+    assert!(!stays, "the order has had no effect");
 }
 
 #[test]

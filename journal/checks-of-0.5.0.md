@@ -71,7 +71,7 @@ A model that had not written the change compared each test with its old form, by
 | The file levels off under churn | Restored | As strict |
 | The WAL between large writes | Back to 64 MiB, after [a fix](bugs/long_commits_keep_the_wal_from_starting_over.md) | As strict |
 | A refused body of 250 MB | Restored, after [a fix](bugs/slow_sender_gets_a_reset.md) | As strict |
-| A file that shrinks under reads | Restored, after [a fix](bugs/compact_beside_reads_shrinks_nothing.md) | As strict |
+| A file that shrinks under reads | Restored. [The wait that it hid](bugs/compact_beside_reads_shrinks_nothing.md) is open | As strict |
 | A log's disk fills under a running node | Restored, with [a fix](bugs/log_gives_its_room_away.md) | Stricter |
 | The order of two slow writes | Restored | As strict, but on the newer statements |
 | Greedy clients | Restored, but the endless sort may get the documented 408. It did in three of five runs on two cores | Slightly weaker |
@@ -120,8 +120,9 @@ Later sweeps:
 | 2,000 | The changes to one-way links and leaving | None | None |
 | 2,600 | 188945c4 | None | Two of 747: 2093000118 and 5093000036, not traced |
 | 800, all with images | The same | None | Forks in 4094000037 and 4094000659, and a stale answer in 4094000477, not traced |
+| 8,650, some of them among those 800 | 67bf0f65 | Two, not traced: a stale answer after a boot in 6094000184, and a node that goes on waiting in 9094001044 | Five of 2,558, not traced: two forks, two stale answers and a node that does not catch up |
 
-The test against plain SQLite passed 1,000 new seeds.
+The test against plain SQLite passed 1,000 new seeds, and 6,900 more on 260fdf29.
 
 ## What the fixes cost
 

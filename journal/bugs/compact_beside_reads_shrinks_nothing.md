@@ -6,10 +6,8 @@
 
 **Cause.** Only a whole checkpoint cuts the file, and that needs a gap among the reads. The node made such a gap only for a WAL of 32 MiB.
 
-**Fix.** A compaction asks for a gap, whatever the WAL's length.
+**A failed attempt.** In 1e419f4f, a compaction held new reads back until it had a gap. An independent test, run by a model, showed point reads in transactions waiting 2.5 s at a time. That is worse than a file that shrinks late, so we undid it.
 
-**Cost.** At the end of a compaction, a new long read waits for the open ones, up to 2.5 s at a time.
+**Open.** `compact` gives up after 10 s, and the file shrinks at a later checkpoint.
 
-**What remains.** No read is stopped for it. Beside a read of over 2 s, or one that another program holds open, `compact` still gives up after 10 s, and the file shrinks later.
-
-**Tests.** `the_file_shrinks_beside_reads_that_always_overlap`. The reads of `a_file_that_shrinks_and_grows_again_under_reads_is_not_called_damaged` no longer pause.
+**Tests.** `known_issue_that_the_file_stays_large_beside_reads_that_always_overlap`. The reads of `a_file_that_shrinks_and_grows_again_under_reads_is_not_called_damaged` no longer pause.

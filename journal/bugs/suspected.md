@@ -4,6 +4,8 @@ These come from reading the code, or were seen once or twice. None has a test or
 
 | Kind | What may happen | More |
 |---|---|---|
+| Wrong answer | Seed 6094000184 of 67bf0f65 gives a stale answer after a boot. It may be [the stale clone](booted_voter_counts_a_stale_clone.md). | [checks](../checks-of-0.5.0.md#new-seeds) |
+| Hang | In seed 9094001044 of 67bf0f65, a node still waits after the heal. | [checks](../checks-of-0.5.0.md#new-seeds) |
 | Wrong answer | A node of 0.4.0 that leaves, and stays cut off until the format changes, may go on answering old rows. | [leaving](last_old_node_never_learns_that_it_left.md) |
 | Hang | A cloud disk with a cap on operations stopped commits for 10 s in 0.2.0. [The remedy](../capped-disk.md) has run only on an imitated one. | [writer](../writer.md) |
 | Hang | The checker's promise of local answers has failed on starved machines. | [checker](../checker.md) |

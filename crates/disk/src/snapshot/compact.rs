@@ -129,12 +129,6 @@ fn take_over(
 fn cut(writer: &mut Writer, waited: Duration) -> Result<bool, Error> {
     let db = &mut writer.replica.db;
     db.tend()?;
-    let is_short = db.usage()?.wal < SHORT_WAL;
-    if is_short && db.cut_wal()? || waited > READS_TIME && db.wal_held_for() > Some(READS_TIME) {
-        return Ok(true);
-    }
-    if is_short {
-        db.make_way_for_cut();
-    }
-    Ok(false)
+    let is_cut = db.usage()?.wal < SHORT_WAL && db.cut_wal()?;
+    Ok(is_cut || waited > READS_TIME && db.wal_held_for() > Some(READS_TIME))
 }

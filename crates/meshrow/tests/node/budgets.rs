@@ -425,6 +425,20 @@ fn a_connection_outlasts_a_body_that_comes_after_its_reply() {
 }
 
 #[test]
+fn a_connection_closes_if_its_client_was_never_asked_for_its_body() {
+    let node = Confined::start();
+    let stream = socket(&node.url);
+    let head = "POST /v1/nothing HTTP/1.1\r\nHost: localhost\r\nContent-Length: 2\r\n";
+    (&stream).write_all(format!("{head}Expect: 100-continue\r\n\r\n").as_bytes()).unwrap();
+    let (mut replies, mut second) = (BufReader::new(&stream), Vec::new());
+    replies.read_until(b'}', &mut Vec::new()).unwrap();
+    // A node that still awaited the body would skip two bytes, and answer the rest.
+    let _ = (&stream).write_all(format!("xx{head}\r\n[]").as_bytes());
+    let _ = replies.read_until(b'}', &mut second);
+    assert_eq!(String::from_utf8_lossy(&second).trim(), "");
+}
+
+#[test]
 fn the_most_feed_consumers_stay_within_the_budget_whether_they_read_or_not() {
     let node = Confined::start();
     let follow = || {

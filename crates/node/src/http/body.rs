@@ -175,12 +175,16 @@ async fn next_chunk(body: &mut Body) -> Result<Option<Bytes>, ApiError> {
 
 /// A request's body, of which the rest is still read once it is dropped. Otherwise the connection would
 /// close without notice, under a client that is still sending or that will use it again.
-pub(super) struct Lingering(Option<(Incoming, Option<Arc<Tally>>)>);
+pub(super) struct Lingering {
+    rest: Option<(Incoming, Option<Arc<Tally>>)>,
+    /// Its client sends it only once it is asked to, which the first read does.
+    is_withheld: bool,
+}
 
 impl Lingering {
     /// Keeps the tally until the body has ended.
-    pub fn new(body: Incoming, tally: Option<Arc<Tally>>) -> Self {
-        Self(Some((body, tally)))
+    pub fn new(body: Incoming, tally: Option<Arc<Tally>>, is_withheld: bool) -> Self {
+        Self { rest: Some((body, tally)), is_withheld }
     }
 }
 
@@ -192,21 +196,24 @@ impl HttpBody for Lingering {
         mut self: Pin<&mut Self>,
         cx: &mut Context,
     ) -> Poll<Option<hyper::Result<Frame<Bytes>>>> {
-        self.0.as_mut().map_or(Poll::Ready(None), |(body, _)| Pin::new(body).poll_frame(cx))
+        self.is_withheld = false;
+        self.rest.as_mut().map_or(Poll::Ready(None), |(body, _)| Pin::new(body).poll_frame(cx))
     }
 
     fn is_end_stream(&self) -> bool {
-        self.0.as_ref().is_none_or(|(body, _)| body.is_end_stream())
+        self.rest.as_ref().is_none_or(|(body, _)| body.is_end_stream())
     }
 
     fn size_hint(&self) -> SizeHint {
-        self.0.as_ref().map(|(body, _)| body.size_hint()).unwrap_or_default()
+        self.rest.as_ref().map(|(body, _)| body.size_hint()).unwrap_or_default()
     }
 }
 
 impl Drop for Lingering {
     fn drop(&mut self) {
-        let Some((mut body, tally)) = self.0.take_if(|(body, _)| !body.is_end_stream()) else {
+        let Some((mut body, tally)) =
+            self.rest.take_if(|(body, _)| !self.is_withheld && !body.is_end_stream())
+        else {
             return;
         };
         let Ok(runtime) = Handle::try_current() else { return };

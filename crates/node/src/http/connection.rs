@@ -204,7 +204,9 @@ impl Connection {
         self.is_answered.lock().clone_from(&is_answered);
         let refusal = refusal.or_else(|| guard::lack_of_room(self.full.as_ref(), &request));
         let tally = (is_public || refusal.is_some()).then(|| self.unheeded.count());
-        let mut request = request.map(|it| body::Lingering::new(it, tally.clone()));
+        let is_withheld =
+            refusal.is_none() && request.headers().contains_key(hyper::header::EXPECT);
+        let mut request = request.map(|it| body::Lingering::new(it, tally.clone(), is_withheld));
         let routed = match refusal {
             // The router would add a tenth to a small write's cost.
             None if request.uri().path() == routes::TRANSACTIONS

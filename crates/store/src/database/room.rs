@@ -121,9 +121,4 @@ impl Database {
     pub fn cut_wal(&mut self) -> Result<bool> {
         self.checkpointer.as_mut().map_or(Ok(true), |it| it.cut_wal())
     }
-
-    /// Holds new long reads back for a moment. Call [`cut_wal`](Self::cut_wal) often afterwards.
-    pub fn make_way_for_cut(&mut self) {
-        self.checkpointer.iter_mut().for_each(Checkpointer::make_way_for_cut);
-    }
 }

@@ -29,8 +29,6 @@ pub(super) struct Gaps {
     pub drain: Arc<Drain>,
     /// Attempts that are left in the gap that is open, or 0.
     tries: u32,
-    /// The gap that is open is for [`Checkpointer::cut_wal`] alone.
-    is_for_cut: bool,
     /// The log's length from which to ask for the next, if it is later than the first.
     next_at: u64,
     /// How far the log had been copied when a gap last did not help. Then another program's read
@@ -43,23 +41,11 @@ pub(super) struct Gaps {
 
 impl Gaps {
     pub fn new(drain: Arc<Drain>) -> Self {
-        Self {
-            drain,
-            tries: 0,
-            is_for_cut: false,
-            next_at: 0,
-            stuck_at: None,
-            seen: 0,
-            outside: None,
-        }
+        Self { drain, tries: 0, next_at: 0, stuck_at: None, seen: 0, outside: None }
     }
 
     pub fn is_open(&self) -> bool {
         self.tries > 0
-    }
-
-    pub fn is_for_cut(&self) -> bool {
-        self.is_open() && self.is_for_cut
     }
 
     /// Takes the log's length, and says whether a gap is waiting for reads to end.
@@ -92,7 +78,7 @@ impl Gaps {
             0 => {
                 let is_due = self.seen >= self.next_at.max(FIRST_GAP_BYTES.min(self.drain.limit()));
                 if is_due && self.stuck_at != Some(copied) && self.drain.close(self.seen) {
-                    (self.tries, self.is_for_cut) = (TRIES, false);
+                    self.tries = TRIES;
                 }
             }
             1 => {
@@ -123,17 +109,6 @@ impl Gaps {
 }
 
 impl Checkpointer {
-    /// Holds the node's new long reads back, so that a later [`cut_wal`](Self::cut_wal) finds a gap.
-    pub fn make_way_for_cut(&mut self) {
-        let gaps = &mut self.gaps;
-        // That gains nothing while the read that spoilt the last gap is still open.
-        let may_help =
-            !gaps.is_open() && gaps.stuck_at != Some(self.held_at) && gaps.drain.has_leases();
-        if may_help && gaps.drain.close_patiently() {
-            (gaps.tries, gaps.is_for_cut) = (TRIES, true);
-        }
-    }
-
     /// How long one read of another program has been in the way, if it still was a moment ago.
     pub fn held_from_outside_for(&self) -> Option<Duration> {
         let read = self.gaps.outside.filter(|it| it.last_seen.elapsed() < SIGHTING_LIFE)?;

@@ -397,8 +397,7 @@ impl Checkpointer {
             self.gaps.give_up();
             return Ok(());
         }
-        let is_left_to_cut = self.gaps.is_for_cut() && frames < START_FRAMES;
-        if self.gaps.is_waiting(self.wal_bytes()) || is_left_to_cut {
+        if self.gaps.is_waiting(self.wal_bytes()) {
             self.start_at = self.start_at.max(frames);
             return Ok(());
         }

@@ -150,17 +150,9 @@ impl Drain {
     /// Makes new reads wait, and says whether it did. It does not if the open ones are unlikely to
     /// end in the time that a log of `wal_bytes` is worth.
     pub fn close(&self, wal_bytes: u64) -> bool {
-        let patience = (PATIENCE_FOR_MIB * (wal_bytes >> 20) as u32).clamp(PATIENCE.0, PATIENCE.1);
-        self.close_for(patience, wal_bytes >= self.limit())
-    }
-
-    /// The same with the most patience, whatever the log's length. It stops no read.
-    pub fn close_patiently(&self) -> bool {
-        self.close_for(PATIENCE.1, false)
-    }
-
-    fn close_for(&self, patience: Duration, is_forced: bool) -> bool {
         let (mut state, now) = (self.state.lock(), Instant::now());
+        let patience = (PATIENCE_FOR_MIB * (wal_bytes >> 20) as u32).clamp(PATIENCE.0, PATIENCE.1);
+        let is_forced = wal_bytes >= self.limit();
         if !is_forced && state.leases.values().next().is_some_and(|(at, _)| *at + patience < now) {
             return false;
         }

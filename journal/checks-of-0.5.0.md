@@ -75,7 +75,7 @@ A model that had not written the change compared each test with its old form, by
 | A log's disk fills under a running node | Restored, with [a fix](bugs/log_gives_its_room_away.md) | Stricter |
 | The order of two slow writes | Restored | As strict, but on the newer statements |
 | Greedy clients | Restored, but the endless sort may get the documented 408. It did in three of five runs on two cores | Slightly weaker |
-| A peer gets large writes by its log | [Fixed in part](bugs/connected_peer_takes_needless_snapshot.md). The old burst of 99 MB still took a snapshot in one run of five, which is not traced. The test sends 54 MB | Weaker |
+| A peer gets large writes by its log | [Fixed in part](bugs/connected_peer_takes_needless_snapshot.md). The old burst of 99 MB still took a snapshot in one run of five, which is not traced. The test sends 54 MB. It failed once in CI, where a snapshot probably saved time, and now runs in the simulator | Weaker. The simulated form is not read |
 | Joiners get no deleted values | The first test is restored, after [a fix](bugs/early_joiner_keeps_deleted_values.md) | As strict. The second test was still weaker |
 | A row past 1 GB, and a clock after days off | Each has a known issue's test again | The first is weaker, as it merges no row |
 | Showing a large write together, beside a third writer | The old test was wrong, since the simulator called some small writes large. Its workload and limit are back | As strict |

@@ -457,6 +457,14 @@ fn an_order_to_give_way_is_obeyed_while_stamps_are_ahead() {
     fleet.skew("n1", 0).and_then(|_| fleet.heal()).unwrap();
     fleet.converge();
     await_warning(&forced, "stamps are");
+    eventually("n1 has recovered its vote", || {
+        fleet.partition("n3,n4").unwrap();
+        let probe = r#"["CREATE TABLE IF NOT EXISTS probe (id INT PRIMARY KEY)"]"#;
+        let has_passed = kept.post("/v1/migrations?timeout=5", probe).status == 200;
+        fleet.heal().unwrap();
+        fleet.converge();
+        has_passed
+    });
     fleet.partition("n3,n4").unwrap();
     let path = "/v1/members/n0/retire?force=true&gone=n1,n2";
     eventually("it decides alone", || forced.post(path, "").status == 200);

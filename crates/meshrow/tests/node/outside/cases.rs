@@ -341,6 +341,48 @@ fn pages_that_a_sync_could_not_write_are_mended_once_the_kernel_has_dropped_them
     }
 }
 
+#[test]
+#[ignore = "needs root, to mount a disk"]
+fn a_node_starts_though_the_disk_never_took_the_end_of_its_wal_and_its_patches() {
+    let pool = tempdir().unwrap();
+    super::volume::keep_mounts_private();
+    run(Command::new("mount").args(["-t", "tmpfs", "-osize=1100m", "none"]).arg(pool.path()));
+    let volume = Volume::new(pool.path());
+    // Only files' new blocks then lack room in the pool, and not the file system's own.
+    run(Command::new("fallocate").arg("-l1G").arg(pool.path().join("image")));
+    run(Command::new("fstrim").arg(&volume.path));
+    let dir = &volume.path.join("node");
+    let mut node = start(dir);
+    node.http.migrate("CREATE TABLE items (id INTEGER PRIMARY KEY, value, pad)").ok();
+    for id in 1..=40 {
+        node.http.write(&format!("INSERT INTO items VALUES ({id}, 1, randomblob(9000))")).ok();
+        if id == 10 {
+            run(Command::new("sync").arg("-f").arg(dir));
+        }
+    }
+    let filler = fs::File::create(pool.path().join("filler")).unwrap();
+    let fill =
+        |at, len| rustix::fs::fallocate(&filler, rustix::fs::FallocateFlags::empty(), at, len);
+    for step in [16 << 20, 4 << 10] {
+        while fill(filler.metadata().unwrap().len(), step).is_ok() {}
+    }
+    assert!(!node.terminate().success());
+    let each_file = |command: &[&str]| {
+        run(Command::new("find").arg(dir).args(["-type", "f", "-exec"]).args(command).arg(";"));
+    };
+    each_file(&["sync", "{}"]);
+    filler.set_len(0).unwrap();
+    each_file(&["dd", "if={}", "iflag=nocache", "count=0"]);
+
+    let state = "40|40|40.0";
+    assert_whole(dir, &start(dir), state);
+    volume.cut_power();
+    volume.remount();
+    assert_whole(dir, &start(dir), state);
+    drop(volume);
+    unmount(pool.path());
+}
+
 /// `settle_cache` decides what the kernel keeps of the pages that the disk did not take.
 fn outlives_a_failed_sync<T>(settle_cache: impl Fn(&fs::File) -> T) {
     let pool = tempdir().unwrap();

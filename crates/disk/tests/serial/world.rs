@@ -30,9 +30,16 @@ pub struct Reached {
 }
 
 impl Reached {
-    pub fn is_everything(&self) -> bool {
-        let Self { passers, waiters, forks, previews, prunings, column_changes, rehearsed } = self;
-        ![passers, waiters, forks, previews, prunings, column_changes, rehearsed].contains(&&0)
+    pub fn counts(&self) -> [(&'static str, u64); 7] {
+        [
+            ("passers", self.passers),
+            ("waiters", self.waiters),
+            ("forks", self.forks),
+            ("previews", self.previews),
+            ("prunings", self.prunings),
+            ("column changes", self.column_changes),
+            ("rehearsed", self.rehearsed),
+        ]
     }
 }
 

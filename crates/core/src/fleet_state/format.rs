@@ -92,7 +92,7 @@ impl Serialize for FleetState {
         let mut parts = serializer.serialize_tuple(
             1 + usize::from(self.has_landmarks())
                 + 4 * usize::from(self.has_format_4())
-                + 2 * usize::from(self.has_format_5()),
+                + 3 * usize::from(self.has_format_5()),
         )?;
         parts.serialize_element(&Common(self))?;
         if self.has_landmarks() {
@@ -107,6 +107,7 @@ impl Serialize for FleetState {
         if self.has_format_5() {
             parts.serialize_element(&self.decreed.former_names)?;
             parts.serialize_element(&self.resigning_runs())?;
+            parts.serialize_element(&self.decreed.forced_before)?;
         }
         parts.end()
     }
@@ -114,7 +115,7 @@ impl Serialize for FleetState {
 
 impl<'de> Deserialize<'de> for FleetState {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
-        deserializer.deserialize_tuple(8, Parts)
+        deserializer.deserialize_tuple(9, Parts)
     }
 }
 
@@ -151,6 +152,8 @@ impl<'de> Visitor<'de> for Parts {
             fleet_state.decreed.former_names =
                 parts.next_element().ok().flatten().unwrap_or_default();
             fleet_state.set_resigning_runs(parts.next_element().ok().flatten().unwrap_or_default());
+            fleet_state.decreed.forced_before =
+                parts.next_element().ok().flatten().unwrap_or_default();
         }
         Ok(fleet_state)
     }

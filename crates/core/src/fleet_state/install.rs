@@ -60,7 +60,7 @@ impl FleetState {
         if donor.fleet != self.fleet {
             return Install::Refuse("the donor belongs to another fleet");
         }
-        let forked = self.has_forked_beyond(donor) || donor.has_forked_beyond(self);
+        let forked = self.has_forked(donor);
         // A copy of a disk is on no side, nor is an original that has given way to its clone.
         let is_adrift = !self.has_started(me) || expelled && !self.closed_out;
         let is_retired_there = donor.is_retired(me) && !self.is_retired(me);

@@ -35,7 +35,7 @@ pub struct Line {
     number: u64,
     /// The last of them that is no seal.
     landmark: Option<(u64, u32)>,
-    /// The last of them that was forced, unless a later one was too.
+    /// The last of them that was forced, if that is remembered.
     forced: Option<(u64, u32)>,
 }
 
@@ -106,10 +106,11 @@ impl FleetState {
     /// `None` unless this node has that many decrees.
     pub fn line_at(&self, number: u64) -> Option<Line> {
         let last = self.last_landmark(number);
+        let mut forced = self.decreed.forced_before.iter().copied().chain([self.decreed.forced]);
         (number <= self.decree_number()).then(|| Line {
             number,
             landmark: last.map(|(number, it)| (*number, it.line)),
-            forced: Some(self.decreed.forced).filter(|(forced, _)| *forced <= number),
+            forced: forced.rfind(|(forced, _)| *forced <= number),
         })
     }
 
@@ -151,6 +152,11 @@ impl FleetState {
                     && behind.line_at(number).is_some_and(|own| own.landmark == it.landmark)
             }),
         }
+    }
+
+    /// Whether the two are known to have passed different decrees.
+    pub fn has_forked(&self, other: &Self) -> bool {
+        self.has_forked_beyond(other) || other.has_forked_beyond(self)
     }
 
     /// Whether `behind` has no more decrees than this fleet state, and is known to have passed

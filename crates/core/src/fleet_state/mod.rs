@@ -159,6 +159,9 @@ struct Decreed {
     /// The names of retired members whose records a seal has dropped. Encoded likewise.
     #[serde(skip)]
     former_names: BTreeMap<MemberId, String>,
+    /// What `forced` has been before, since format 5, oldest first. Encoded likewise.
+    #[serde(skip)]
+    forced_before: Vec<(u64, u32)>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

@@ -13,6 +13,7 @@ impl Decreed {
         let is_pair = self.voters.len() == 2 && self.format >= 4;
         if voters.len() == 1 && (is_pair || others.len() >= majority(self.voters.len())) {
             self.unseated.extend(others.into_iter().map(|id| (*id, self.number)));
+            self.forced_before.extend((self.format >= 5).then_some(self.forced));
             self.forced = (self.number, self.digests.back().map_or(0, |digest| *digest as u32));
         }
     }

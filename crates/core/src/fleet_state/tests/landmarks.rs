@@ -66,6 +66,30 @@ fn neither_side_of_a_fork_takes_the_others_decrees_or_snapshot_however_far_ahead
     }
 }
 
+#[test]
+fn a_fork_by_force_shows_however_far_ahead_a_side_is_and_though_it_has_used_force_since() {
+    for is_forced_ahead in [false, true] {
+        let mut nodes = fleet::<3>();
+        let ids = nodes.each_ref().map(|node| node.id);
+        nodes[0].decree(Decree::Voters(ids.into()));
+        share(&mut nodes);
+        let [mut ahead, lagging, mut behind] = nodes;
+        for (node, is_forced) in [(&mut ahead, is_forced_ahead), (&mut behind, !is_forced_ahead)] {
+            match is_forced {
+                true => node.decree(Decree::Voters(vec![node.id])),
+                false => change_schema(node, "a"),
+            }
+        }
+        let follower = ahead.fleet_state.clone();
+        ahead.decree(Decree::Voters(ids.into()));
+        ahead.decree(Decree::Voters(vec![ahead.id]));
+        pass_decrees(&mut ahead, LANDMARKS);
+        let ahead: FleetState = postcard::from_bytes(&encoded(&ahead.fleet_state)).unwrap();
+        assert!(ahead.has_forked(&behind.fleet_state), "the fork goes unnoticed");
+        assert!(!ahead.has_forked(&lagging.fleet_state) && !ahead.has_forked(&follower));
+    }
+}
+
 /// Neither side has used force, as when voters boot from old images.
 #[test]
 #[should_panic(expected = "the fork goes unnoticed")]

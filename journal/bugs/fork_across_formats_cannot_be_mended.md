@@ -14,4 +14,12 @@
 
 **Test.** `a_node_of_the_fourth_release_ignores_the_side_of_a_fork_that_has_a_newer_format` in `crates/meshrow/tests/upgrade.rs`.
 
-**Still open.** If a node of 0.4.0 orders a side that is already in format 5 to give way, it answers 200, and that side carries on as before. We found this while writing upgrade tests. The likely cause is that 0.4.0 drops that side's summaries as too new. We have tried no fix. The same order works on an upgraded node. `upgrade_midway::known_issue_an_order_from_the_fourth_release_does_not_move_a_side_with_a_newer_format` shows it.
+## An order from 0.4.0 did nothing
+
+**Found by** writing upgrade tests. A node of 0.4.0 ordered a side with format 5 to give way. It answered 200, and that side carried on.
+
+**Cause.** The ordered node asked for a snapshot only once the other answered its summary. 0.4.0 drops a summary of format 5.
+
+**Fix.** The order alone makes it ask.
+
+**Test.** `upgrade_midway::an_order_from_the_fourth_release_moves_a_side_with_a_newer_format`.

@@ -6,6 +6,6 @@
 
 **Cause, by reading.** `Transfer::on_offer` declines a snapshot that lacks a transaction which this node holds, as long as its author promises to send it. Here the author is on the losing side, so the donor drops its frames.
 
-**Still open.** We have tried no fix. The wait should not apply across a fork. Retiring all of the losing side in one command avoids it.
+**Fix.** A node waits for no transaction if the snapshot is of the other side of a fork.
 
-**Test.** None shows the wait itself. `images::known_issue_a_node_that_is_ordered_to_give_way_waits_for_its_old_side_or_rejoins_it` stages this fork and would catch it, but in our runs its node [rejoined the losing side](ordered_node_rejoins_losing_side.md) instead.
+**Tests.** Those of [the node that rejoined the losing side](ordered_node_rejoins_losing_side.md).

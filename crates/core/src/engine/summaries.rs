@@ -37,7 +37,10 @@ impl Engine {
         self.handover.note_reach_of_writes(&self.node, now.steady, |id| {
             self.admissions.is_up(&self.node, id)
         });
-        if verdict == PeerVerdict::TooEarly {
+        let is_giving_way =
+            self.node.state == State::Expelled && self.fork.gives_way_to().is_some();
+        // Its old side would make snapshots in vain.
+        if verdict == PeerVerdict::TooEarly || is_giving_way && !forked {
             return;
         }
         let around = surroundings(&self.inbox, &self.node.nearest, &self.node, &self.startup);
@@ -142,6 +145,13 @@ impl Engine {
         }
         self.starter().shun(now.steady, from);
         self.node.out.act(Action::Rejected { from, reason: FORKED });
+    }
+
+    /// Nothing but the order may come, since version 0.4.0 does not answer a side with a newer format.
+    pub(super) fn follow_order(&mut self, now: Now) {
+        if let Some(donor) = self.fork.ordered_donor(&self.node) {
+            self.on_disowned(now, donor, true);
+        }
     }
 
     pub(super) fn look_for_donors(&mut self, now: Micros, ahead: Address) {

@@ -383,6 +383,9 @@ impl Transfer {
             && fetch.site.gives_way_to.is_some_and(|it| offer.fleet_state.member(it).is_some());
         let expelled = fetch.expelled || self.state == State::Expelled || is_overruled;
         let plan = offer.plan(held, self.me, expelled);
+        let is_forked = held.has_forked(&offer.fleet_state);
+        // The member that gave the order may have left its side since.
+        let is_ordered_side = is_overruled || is_forked && offer.fleet_state.is_retired(self.me);
         if plan != Install::Replace {
             self.accusation.iter_mut().for_each(|it| it.on_dissent(now, offer.owner));
         }
@@ -390,6 +393,8 @@ impl Transfer {
             _ if offer.db_bytes == 0 || offer.db_bytes > offer.total_bytes => false,
             // A relay may offer an expelled node the image that it made itself.
             _ if self.own.as_ref().is_some_and(|own| own.id == offer.id) => false,
+            // It would join the side that it has been ordered to leave, as a new member.
+            _ if expelled && fetch.site.gives_way_to.is_some() && !is_ordered_side => false,
             // A node of 0.4.0 that has retired this one says only that, and nothing of the fork.
             Install::Refuse(Install::FORKED) if offer.fleet_state.is_retired(self.me) => {
                 let owner = offer.fleet_state.member(offer.owner);
@@ -422,8 +427,9 @@ impl Transfer {
                 self.out.extend((!fetch.expelled).then_some(Output::LeftOut));
                 (fetch.expelled, fetch.held) = (true, None);
                 // The image may be old, or its donor behind. Taking it would send reads backwards.
+                // But no transaction crosses a fork, however willing its author is.
                 let mut awaited = held.awaited_by(&offer.fleet_state, self.me);
-                awaited.retain(|(_, author)| *author != fetch.site.address);
+                awaited.retain(|(_, author)| !is_forked && *author != fetch.site.address);
                 awaited.retain(|(id, _)| {
                     let offered = (now + AUTHOR_SILENCE, offer.fleet_state.version(id.origin));
                     let wait = self.awaited.entry(*id).or_insert(offered);

@@ -483,8 +483,7 @@ fn an_order_to_give_way_is_obeyed_while_stamps_are_ahead() {
 
 /// It answers 400 if it has taken n3's snapshot, and 503 if it waits for n3's transaction.
 #[test]
-#[should_panic(expected = "it has not joined the kept side")]
-fn known_issue_a_node_that_is_ordered_to_give_way_waits_for_its_old_side_or_rejoins_it() {
+fn a_node_that_is_ordered_to_give_way_neither_waits_for_its_old_side_nor_rejoins_it() {
     let fleet = TestFleet::up(5, 1);
     await_voters(&fleet, 5);
     let (kept, forced, ordered) = (fleet.n(0), fleet.n(3), fleet.n(4));
@@ -511,6 +510,7 @@ fn known_issue_a_node_that_is_ordered_to_give_way_waits_for_its_old_side_or_rejo
         status == 200 || left.elapsed() > Duration::from_secs(15)
     });
     assert_eq!(status, 200, "it has not joined the kept side");
+    assert_eq!(ordered.status()["stranded"], 1);
 }
 
 #[test]

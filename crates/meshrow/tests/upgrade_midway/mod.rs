@@ -180,6 +180,10 @@ fn fork_and_order(upgraded: &[usize]) -> (Mixed, String) {
 
 fn mend_a_fork(upgraded: &[usize]) {
     let (mixed, loser) = fork_and_order(upgraded);
+    assert_mends(&mixed, &loser, upgraded);
+}
+
+fn assert_mends(mixed: &Mixed, loser: &str, upgraded: &[usize]) {
     let nodes = &mixed.nodes;
     eventually("the other side has given way", || {
         let members = nodes[0].members();
@@ -219,9 +223,8 @@ fn an_order_to_give_way_mends_a_fork_from_before_the_upgrade() {
 
 #[test]
 #[ignore = "needs the fourth release's program"]
-#[should_panic(expected = "the order has had no effect")]
-fn known_issue_an_order_from_the_fourth_release_does_not_move_a_side_with_a_newer_format() {
-    let (mixed, _) = fork_and_order(&[2]);
+fn an_order_from_the_fourth_release_moves_a_side_with_a_newer_format() {
+    let (mixed, loser) = fork_and_order(&[2]);
     let (ordered, mut stays) = (Instant::now(), true);
     eventually("it has had its time", || {
         let reply = mixed.nodes[2].query("", "SELECT id FROM items");
@@ -229,6 +232,7 @@ fn known_issue_an_order_from_the_fourth_release_does_not_move_a_side_with_a_newe
         !stays || ordered.elapsed() > Duration::from_secs(10)
     });
     assert!(!stays, "the order has had no effect");
+    assert_mends(&mixed, &loser, &[2]);
 }
 
 #[test]

@@ -45,7 +45,12 @@ impl World {
         };
         let held = self.held(host);
         let lacked = |peer: &Host| {
-            let mut floor = then.get(&self.disk(*peer).past.lineage)?.clone();
+            let theirs = self.disk(*peer);
+            // What the other side of a fork holds must not reach it.
+            if !self.history.forks.is_empty() && fleet_state.has_forked(&theirs.fleet_state) {
+                return None;
+            }
+            let mut floor = then.get(&theirs.past.lineage)?.clone();
             self.history.drop_sealed_off(&mut floor, fleet_state.latest_digest());
             Some(format!("against n{peer} {}", lacking(&held, &floor)?))
         };

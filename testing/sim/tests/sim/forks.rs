@@ -47,6 +47,28 @@ fn the_sides_of_a_fork_stay_apart_until_either_retires_the_other() {
     }
 }
 
+/// In the second history the kept side is out of reach for longer than an order is repeated.
+#[test]
+fn a_member_that_is_ordered_over_alone_joins_the_kept_side_while_its_old_side_runs() {
+    for cut_for in [0, 660 * SECOND] {
+        play(5, |world| {
+            fork(world)?;
+            world.commit(3, Upsert(1, 6))?;
+            let write = world.commit(4, Upsert(1, 7))?;
+            let [last, first] = FORCED.map(|host| world.disk(host).member);
+            world.retire(0, first);
+            world.just_until(|world| !world.answers(4))?;
+            world.isolate(&FORCED);
+            world.run(cut_for)?;
+            world.heal();
+            world.until("back", |world| world.answers(4))?;
+            assert_eq!(world.disk(4).schema, world.disk(0).schema);
+            assert!(world.disk(4).stranded.contains(&write));
+            world.must_retire(0, last)
+        });
+    }
+}
+
 /// The last host is cut off, and retires all the others by force.
 fn force_all_out(world: &mut World) -> Outcome<Vec<MemberId>> {
     world

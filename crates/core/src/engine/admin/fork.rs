@@ -7,7 +7,7 @@
 use std::collections::BTreeMap;
 
 use crate::engine::node::Node;
-use crate::engine::{Action, FORKED, Now};
+use crate::engine::{Action, FORKED, Now, State};
 use crate::ids::{Address, MemberId, Micros, SECOND};
 use crate::timeline::AGREEMENT;
 use crate::wire::{Message, Purpose, Standing, VersionVector};
@@ -44,6 +44,13 @@ impl Fork {
     /// The member to whose side an operator has ordered this node.
     pub fn gives_way_to(&self) -> Option<MemberId> {
         self.order.map(|((_, member), _)| member)
+    }
+
+    /// Whom to ask for the snapshot that an order calls for. A node that still serves its own side
+    /// does not keep asking one that has fallen silent.
+    pub fn ordered_donor(&self, node: &Node) -> Option<Address> {
+        let (peer, _) = self.order?;
+        (node.state == State::Expelled || self.is_on_other_side(peer)).then_some(peer.0)
     }
 
     /// Whether an operator has ordered that member to this node's side.
@@ -104,6 +111,9 @@ impl Fork {
         its: &VersionVector,
     ) {
         let (from, sender) = peer;
+        // Whoever gave the order has started again, so its side may have given way instead.
+        let is_ready = its.standing == Standing::Ready;
+        self.order.take_if(|((at, by), _)| *at == from && *by != sender && is_ready);
         if is_far_ahead_of(node, its) && node.is_ready() && node.durable.has_landmarks() {
             let line = node.durable.line_at(its.decree);
             line.into_iter().for_each(|line| node.out.send(from, Message::Line(line)));
@@ -111,7 +121,7 @@ impl Fork {
         let is_forked = node.durable.has_forked_from(its.decree, its.decree_digest);
         // One that was retired here may never become ready, unless it is ordered to give way.
         let is_stuck = its.standing == Standing::Starting && node.durable.is_retired(sender);
-        if is_forked && (its.standing == Standing::Ready || is_stuck) {
+        if is_forked && (is_ready || is_stuck) {
             self.note_other_side(node, now, peer);
         } else if !self.is_on_other_side(peer)
             || node.durable.decree_digest(its.decree) == Some(its.decree_digest)
@@ -157,7 +167,8 @@ impl Fork {
         *ask_at = now + ASK_GAP;
         peers.retain(|_, (_, at)| now < *at + MEMORY);
         overruled.retain(|_, (_, until)| now < *until);
-        order.take_if(|(_, until)| *until <= now);
+        // Without the order, a node that has left its side would join it again.
+        order.take_if(|(_, until)| *until <= now && node.state != State::Expelled);
         let stalest = peers.iter().min_by_key(|(_, (_, at))| *at).map(|(peer, _)| *peer);
         let latest = peers.iter().max_by_key(|(_, (_, at))| *at).map(|(peer, _)| *peer);
         for peer in [order.map(|((peer, _), _)| peer).or(stalest), latest].into_iter().flatten() {

@@ -42,7 +42,7 @@ Only a reply from the reader would differ, and a stream of HTTP has none. In bot
 In the other a client wrote `b`, and the first node's row became `a`. The rows, versions and logs are the same in both. So any rule that picks a side destroys the right row in one of them,
 and failing both sides lets one bit stop a fleet.
 
-Between the two lies a case that we did not build: only the sound node's log, or the author's history, still has the write. Telling the damaged node would take a new message.
+The author's history may still have a write that has left the logs. The audit does not ask it.
 
 ## Bad memory
 

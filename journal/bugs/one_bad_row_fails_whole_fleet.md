@@ -21,13 +21,13 @@ In both of the finder's cases, the donor alone now gives 503.
 64 MiB of writes or more under checksums of their own. In a tie, a node now merges the row's logged changes again. If the result is a peer's row, it takes that, and keeps its own in `mended.sql`.
 A change counts only if the log lacks no later one from any origin. An insert counts only if the log also has every delete that it could have lost to, or [the row's versions say that it won](tie_unbroken_while_pruning_waits.md).
 
-The log never counts for a node's own row. A write that bad memory changed on its arrival is wrong in both.
+If only the sound node's log has the write, [its answer now says so](snapshot_copy_overrules_right_row.md), and the other node fails health. That one does not take the row, since a write that bad memory changed on its arrival
+is wrong in a log too. For the same reason, a peer's log never fails the larger side.
 
 **Cost.** While a tie lasts, the node reads its whole log every 10 s or more, for at most a twentieth of the time. It [does not rest](ties_are_mended_one_range_in_ten_seconds.md) after a reading that mended rows.
 
-**Still open** if the row's last write is older than the damaged node's log. [No rule can then choose](../limits-of-the-design.md#a-tie-in-the-audit).
-`known_issue_that_nothing_tells_a_node_of_two_that_a_row_older_than_its_log_is_wrong` is expected to fail.
+**What remains.** If the row's last write has left every log, [no rule can choose](../limits-of-the-design.md#a-tie-in-the-audit).
 
 **Tests.** In `crates/meshrow/tests/node/audit.rs`: `a_donor_that_loses_a_row_fails_health_and_its_copies_do_not` and the three after it. `two_nodes_that_differ_warn_until_the_rows_agree_again` replaces a test
 that required both nodes of a pair to fail. `no_fleet_is_in_doubt_as_a_whole` tries every split of up to five nodes.
-For ties: `in_a_tie_each_node_mends_the_rows_that_its_log_shows_to_be_wrong` and the two after it, and the unit tests of `audit/logged.rs`.
+For ties: `in_a_tie_each_node_mends_the_rows_that_its_log_shows_to_be_wrong` and the two after it, `its_peers_log_tells_a_node_of_two_that_a_row_older_than_its_own_log_is_wrong`, and the unit tests of `audit/logged.rs`.

@@ -12,10 +12,15 @@ other member, or with seven in a larger fleet. In the case above the row now sta
 In a fleet of over eight, all seven could be copies of one donor. That was staged with seven nodes that joined while the right one was down. So the two oldest members must now be among those that agree:
 whoever has the right row joined before the copies did.
 
-**Still open.** Nodes that made the same mistake on their own outvote a right one, and nothing in a row says which is right. So can copies, if the oldest members took the wrong row by snapshot too,
-or if a pass overlooked the row because a change to it was on its way. So `mended.sql` and its warning stay. `known_issue_that_two_nodes_with_the_same_wrong_row_overrule_the_right_one` is expected to fail.
+**Nodes that made the same mistake on their own** still outvoted the right one, though every log showed the right row. Logs now come before the count. A node that is outvoted reads its log, and asks its peers to read theirs.
+Each then says which of its values its log bears out, or that its log refutes its row. A row counts for nothing if the logs speak against it and none for it. Those who have it mend it from their own logs.
+
+We rejected letting a node's own log simply veto the others. A write that bad memory changed on arrival is wrong in that log too, and would never be mended. So where both sides have a log for them, the count decides.
+
+**What remains.** If no log has the row's last write, [nothing says which is right](../limits-of-the-design.md#a-tie-in-the-audit), and the count decides. So `mended.sql` and its warning stay. A node of 0.4.0 neither reads its log nor heeds another's.
 
 **Cost.** After a snapshot, a node helps to mend others' rows only after up to seven passes, which take about four hours at 4M rows. Two of those are with the oldest members, and wait while one of them is down.
+Each range with wrong rows takes one reading of the log before it is mended, on that node and on up to seven peers.
 
 **Tests.** `a_wrong_row_and_its_copy_by_snapshot_do_not_overrule_the_right_one` and `a_copy_by_snapshot_helps_to_mend_rows_once_its_peers_have_agreed_with_it` in the node's suite, and
-`seven_peers_that_may_all_be_copies_of_one_donor_check_nothing`.
+`seven_peers_that_may_all_be_copies_of_one_donor_check_nothing`. For the logs: `two_nodes_with_the_same_wrong_row_do_not_overrule_the_right_one`, the one after it, and the unit tests of `audit/testimony.rs`.

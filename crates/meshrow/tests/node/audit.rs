@@ -133,13 +133,14 @@ fn among_unchecked_copies_only_the_damaged_one_fails_health() {
 #[test]
 fn two_nodes_that_differ_warn_until_the_rows_agree_again() {
     let fleet = pair_with_a_copy();
-    fleet.tamper("n1", "DELETE FROM items WHERE id = 2");
+    // As if n1 had lost a row that is older than both logs.
+    fleet.tamper("n0", "INSERT INTO items VALUES (0, 0)");
     fleet.all().iter().for_each(await_warning);
     assert_they_stay_healthy(&fleet.all());
-    fleet.n(0).write("DELETE FROM items WHERE id = 2").ok();
-    fleet.n(0).write("INSERT INTO items VALUES (2, 2)").ok();
+    fleet.n(0).write("DELETE FROM items WHERE id = 0").ok();
+    fleet.n(0).write("INSERT INTO items VALUES (0, 0)").ok();
     for node in fleet.all() {
-        eventually("the warning ends", || node.status()["diverged"] == false && node.count() == 2);
+        eventually("the warning ends", || node.status()["diverged"] == false && node.count() == 3);
     }
 }
 
@@ -243,17 +244,12 @@ fn ties_in_many_ranges_are_broken_without_a_rest_between_them() {
 }
 
 #[test]
-#[should_panic = "the damaged node is healthy"]
-fn known_issue_that_nothing_tells_a_node_of_two_that_a_row_older_than_its_log_is_wrong() {
+fn its_peers_log_tells_a_node_of_two_that_a_row_older_than_its_own_log_is_wrong() {
     let fleet = pair_with_a_copy();
     fleet.tamper("n1", "UPDATE items SET value = 'wrong'");
-    await_warning(&fleet.n(1));
-    std::thread::sleep(Duration::from_secs(16));
+    eventually("it fails health", || fleet.n(1).get("/v1/health").body.contains("rows differ"));
     assert_eq!(counter(&fleet.n(1), "rows_mended"), 0);
-    assert!(
-        fleet.n(1).get("/v1/health").body.contains("rows differ"),
-        "the damaged node is healthy"
-    );
+    assert!(!fleet.n(0).get("/v1/health").body.contains("rows differ"));
 }
 
 #[test]
@@ -328,20 +324,35 @@ fn a_copy_is_checked_though_its_peer_misses_a_question_in_each_pass() {
 }
 
 #[test]
-#[should_panic = "the right row was overruled"]
-fn known_issue_that_two_nodes_with_the_same_wrong_row_overrule_the_right_one() {
+fn two_nodes_with_the_same_wrong_row_do_not_overrule_the_right_one() {
     let fleet = TestFleet::up(3, 1);
+    fleet.n(0).write("INSERT INTO items VALUES (1, 'right')").ok();
+    assert_right_row_outlasts_two_wrong_ones(&fleet);
+}
+
+#[test]
+fn two_nodes_whose_logs_refute_their_row_do_not_overrule_one_whose_log_lacks_it() {
+    let fleet = TestFleet::up(3, 1).without_images();
+    fleet.n(1).write("INSERT INTO items VALUES (1, 'right')").ok();
+    write_much(&fleet.n(1), 100, 5);
+    fleet.n(1).write("DELETE FROM items WHERE id > 1").ok();
+    crate::members::await_voters(&fleet, 3);
+    fleet.all().iter().for_each(await_seal);
+    fleet.wipe("n0").unwrap();
+    assert_right_row_outlasts_two_wrong_ones(&fleet);
+}
+
+fn assert_right_row_outlasts_two_wrong_ones(fleet: &TestFleet) {
     let node = fleet.n(0);
-    node.write("INSERT INTO items VALUES (1, 'right')").ok();
     fleet.converge();
     fleet.partition("n0").unwrap();
     for name in ["n1", "n2"] {
         fleet.tamper(name, "UPDATE items SET value = 'wrong'");
     }
     fleet.heal().unwrap();
-    eventually("it has judged the row", || {
-        let warnings = node.status()["warnings"].to_string();
-        warnings.contains("rows of items differ") || warnings.contains("mended.sql")
+    eventually("the row is settled", || {
+        let rows = Vec::from_iter(fleet.all().iter().map(|it| it.rows("SELECT * FROM items")));
+        rows.iter().all(|it| *it == rows[0])
     });
     fleet.converge();
     assert_eq!(
@@ -349,4 +360,5 @@ fn known_issue_that_two_nodes_with_the_same_wrong_row_overrule_the_right_one() {
         json!([[1, "right"]]),
         "the right row was overruled"
     );
+    assert_eq!(counter(&node, "rows_mended"), 0);
 }

@@ -394,14 +394,16 @@ fn a_direct_write_to_the_file_is_mended_while_other_rows_keep_changing() {
 fn a_good_row_that_two_bad_copies_overrule_can_be_put_back() {
     let fleet = TestFleet::up(3, 1);
     let node = fleet.n(0);
-    node.write("INSERT INTO items VALUES (1, 'it''s' || char(10) || 'right'), (2, 0.1)").ok();
-    fleet.converge();
-    let right = node.rows("SELECT * FROM items");
+    // No log has these rows, as if they were old.
+    let insert = "INSERT INTO items VALUES (1, 'it''s' || char(10) || 'right'), (2, 0.1)";
     let fault =
         "UPDATE items SET value = 'wrong' WHERE id = 1; UPDATE items SET id = 3 WHERE id = 2";
+    fleet.converge();
     fleet.partition("n0").unwrap();
+    fleet.tamper("n0", insert);
+    let right = node.rows("SELECT * FROM items");
     for name in ["n1", "n2"] {
-        fleet.tamper(name, fault);
+        fleet.tamper(name, &format!("{insert}; {fault}"));
     }
     fleet.heal().unwrap();
     eventually("the rows are overwritten", || counter(&node, "rows_mended") == 3);

@@ -1,72 +1,116 @@
-//! Breaks a tie by the node's own log, which has the latest writes under checksums of their own.
+//! Judges rows by the node's own log, which has the latest writes under checksums of their own.
 //!
-//! A node takes a peer's row if its log shows that very row to be right. The log never counts for
-//! the node's own row, since a write that was damaged on arrival is wrong in both.
+//! A node takes a peer's row if its log shows that very row to be right. What the log says about the
+//! node's own row becomes its [testimony](super::testimony).
 
 use std::collections::{BTreeMap, HashMap};
 use std::convert::Infallible;
 use std::time::{Duration, Instant};
 
-use meshrow_core::ids::{HlcTimestamp, OriginId};
+use meshrow_core::ids::{Address, HlcTimestamp, OriginId};
 use meshrow_core::rows::{ColumnId, Effect, EffectReader, Knew, Op, RowVersions, Value, Write};
 use meshrow_core::txn::Txn;
-use meshrow_schema::Table;
+use meshrow_schema::{Catalog, Table};
 use meshrow_store::key_bytes;
 
 use super::Audit;
 use super::message::{Key, Subject, size};
-use super::shown::{Shown, hash, show};
+use super::shown::{Shown, hash, show_within};
+use super::testimony::Testimony;
 use crate::Error;
 use crate::coverage::Coverage;
 
-/// The least rest before the log is read. A member that would break the tie may only be restarting.
+/// The least rest before the log is read in a tie. A member that would break the tie may only be restarting.
 pub const LOG_REST: Duration = Duration::from_secs(10);
 /// The rest is also this many times as long as the last reading took.
-const REST_FACTOR: u32 = 20;
+pub const REST_FACTOR: u32 = 20;
 /// While it reads, it turns to peers' questions this often, and for this long.
 const TURN: Duration = Duration::from_millis(50);
 const PAUSE: Duration = Duration::from_millis(5);
 /// About the most bytes of changes that it gathers.
 const MAX_BYTES: usize = 32 << 20;
 
-/// A key, with what this node has there and what a peer has.
-pub type Tie = (Key, Shown, Shown);
+/// What the log proves of a row: each value that it has, in its place, or that there is no row.
+type Proved = Option<Vec<Option<Value>>>;
+
+/// This node's row as the log was read, and what that proves of it.
+pub struct Reading(Shown, Proved);
+
+impl Reading {
+    /// Gives the peer's row, whole, if the log bears it out against this node's.
+    pub fn bears_out(&self, own: &Shown, theirs: &Shown) -> Option<Shown> {
+        let Self(now, proved) = self;
+        let rest = now.row.as_deref().or(theirs.row.as_deref()).unwrap_or_default();
+        let fill = |(at, value): (usize, &Option<Value>)| {
+            value.as_ref().or(rest.get(at)).cloned().unwrap_or(Value::Null)
+        };
+        let row = proved.as_ref().map(|it| Vec::from_iter(it.iter().enumerate().map(fill)));
+        let is_right = now.hash == own.hash && row.as_deref().map(hash) == theirs.hash;
+        is_right.then(|| Shown { row, ..theirs.clone() })
+    }
+}
 
 /// One row's changes, in the log's order.
 type Changes = Vec<(HlcTimestamp, Effect)>;
 
 impl Audit<'_> {
-    /// Gives the peers' rows that the log bears out.
-    pub(super) fn break_ties(
+    /// Reads the log because `peer` differs over these rows.
+    pub(super) fn read_log_for(
         &mut self,
+        peer: Address,
         subject: Subject,
-        ties: Vec<Tie>,
-    ) -> Result<Vec<(Key, Shown)>, Error> {
-        let began = Instant::now();
-        if ties.is_empty() || began < self.log_is_due {
-            return Ok(Vec::new());
+        keys: Vec<Key>,
+    ) -> Result<(), Error> {
+        let catalog = self.readers.with(|conn| Ok(Catalog::load(conn)?))?;
+        let Some(table) = catalog.table_by_id(subject.table).filter(|_| self.is_active()) else {
+            return Ok(());
+        };
+        let unread = self.keys_where(subject, keys, |own| own.testimony.is_none())?;
+        if unread.is_empty() {
+            return Ok(());
         }
-        let right = self.judge_by_log(subject, ties);
-        self.log_is_due = Instant::now() + LOG_REST.max(REST_FACTOR * began.elapsed());
-        Ok(right?.unwrap_or_default())
+        self.read_log(subject, &unread)?;
+        // Its first pass has yet to choose a panel, and will come to these rows.
+        if self.peers.is_empty() {
+            self.place.hurry();
+            return Ok(());
+        }
+        let wrong = self.keys_where(subject, unread, Shown::is_refuted)?;
+        let settled = self.settle(peer, (subject, &table.name), wrong)?;
+        settled.and_then(|it| it.dispute).into_iter().for_each(|it| self.add_dispute(it));
+        Ok(())
     }
 
-    fn judge_by_log(
+    fn keys_where(
         &mut self,
         subject: Subject,
-        ties: Vec<Tie>,
-    ) -> Result<Option<Vec<(Key, Shown)>>, Error> {
-        let keys = Vec::from_iter(ties.iter().map(|tie| tie.0.clone()));
+        keys: Vec<Key>,
+        test: fn(&Shown) -> bool,
+    ) -> Result<Vec<Key>, Error> {
+        let (own, _) = self.beside(subject, &keys, Vec::new())?.unwrap_or_default();
+        Ok(keys.into_iter().zip(own).filter(|it| test(&it.1)).map(|it| it.0).collect())
+    }
+
+    /// Notes a finding for each key, and gives those of which the log proves something.
+    pub(super) fn read_log(
+        &mut self,
+        subject: Subject,
+        keys: &[Key],
+    ) -> Result<BTreeMap<Key, Reading>, Error> {
+        let (asked, mut readings) = (keys.to_vec(), BTreeMap::new());
         let (now, catalog, fleet_state, log) = self.run.on_writer(move |writer| {
             let it = &mut writer.replica;
-            let (now, log) = (show(it, subject, &keys, true), it.log.reader().recent(u64::MAX));
+            let (now, log) = (
+                show_within(it, subject, &asked, Some(MAX_BYTES)),
+                it.log.reader().recent(u64::MAX),
+            );
             Ok((now, it.db.catalog().clone(), it.fleet_state.clone(), log))
         })?;
         let (Some(now), Some(table)) = (now, catalog.table_by_id(subject.table)) else {
-            return Ok(None);
+            return Ok(readings);
         };
         let mut rows = HashMap::<_, Changes>::new();
-        rows.extend(ties.iter().map(|tie| (key_bytes(table, &tie.0), Vec::new())));
+        rows.extend(keys.iter().map(|key| (key_bytes(table, key), Vec::new())));
         let (mut coverage, mut bytes, mut turn) = (Coverage::default(), 0, Instant::now());
         // A part that cannot be read is a gap like any other.
         let txns = log.map_while(Result::ok).filter_map(|(_, it)| Txn::decode(it.payload).ok());
@@ -91,22 +135,24 @@ impl Audit<'_> {
                 turn = Instant::now();
             }
             if self.stopped {
-                return Ok(None);
+                return Ok(readings);
             }
         }
         let forgotten = HlcTimestamp { time: fleet_state.forgotten(), origin: OriginId(u64::MAX) };
         let from = coverage.complete_after(&fleet_state).into_iter().fold(forgotten, Ord::max);
         let key_columns = Vec::from_iter(table.key.iter().map(|part| part.column));
-        let judge = |((key, own, theirs), now): (Tie, Shown)| {
-            let changes = rows.get(&key_bytes(table, &key))?;
-            let rest = now.row.as_deref().or(theirs.row.as_deref());
-            let kept = now.versions.as_ref();
-            let row = written(&key_columns, changes, from, now.hash.is_some(), kept)?
-                .map(|cells| fill(table, cells, rest));
-            let is_right = now.hash == own.hash && row.as_deref().map(hash) == theirs.hash;
-            is_right.then_some((key, Shown { row, ..theirs }))
-        };
-        Ok(Some(ties.into_iter().zip(now).filter_map(judge).collect()))
+        for (key, now) in keys.iter().zip(now) {
+            let changes = rows.get(&key_bytes(table, key));
+            let prove =
+                |has_row| written(&key_columns, changes?, from, has_row, now.versions.as_ref());
+            let proved = prove(now.hash.is_some()).map(|row| row.map(|it| in_order(table, it)));
+            let testimony = proved.as_ref().filter(|_| now.is_whole()).map(|proved| {
+                Testimony::new(now.row.as_deref(), proved.as_deref(), prove(false).is_some())
+            });
+            self.findings.note(subject, key.clone(), now.hash, testimony.unwrap_or_default());
+            readings.extend(proved.map(|proved| (key.clone(), Reading(now, proved))));
+        }
+        Ok(readings)
     }
 }
 
@@ -156,11 +202,9 @@ fn written(
     is_known.then(|| versions.life.live.then_some(cells))
 }
 
-/// The row that has these cells, and is otherwise like `rest`.
-fn fill(table: &Table, mut cells: Cells, rest: Option<&[Value]>) -> Vec<Value> {
-    let stored = table.columns.iter().filter(|column| column.generated.is_none()).enumerate();
-    let cells = stored.map(|(at, it)| cells.remove(&it.id).or_else(|| rest?.get(at).cloned()));
-    cells.map(|value| value.unwrap_or(Value::Null)).collect()
+fn in_order(table: &Table, mut cells: Cells) -> Vec<Option<Value>> {
+    let stored = table.columns.iter().filter(|column| column.generated.is_none());
+    stored.map(|column| cells.remove(&column.id)).collect()
 }
 
 #[cfg(test)]

@@ -8,6 +8,7 @@ use serde::{Deserialize, Deserializer, Serialize};
 
 use super::copy;
 use super::shown::{Shown, show};
+use super::testimony::{Findings, Testimony};
 use crate::{Error, Run};
 
 /// About how many rows one comparison covers.
@@ -31,6 +32,9 @@ pub struct Subject {
 pub enum Message {
     Question(u64, Subject, Question),
     Answer(u64, Option<Answer>),
+    /// Asks a peer to read its log for these rows, so that it has a testimony when it next shows them.
+    /// Earlier releases ignore it.
+    ReadLog(Subject, Vec<Key>),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -67,6 +71,7 @@ pub enum Answer {
 pub struct Rest {
     versions: Vec<Option<Vec<u8>>>,
     has_doubts: bool,
+    testimonies: Vec<Option<Testimony>>,
 }
 
 fn empty_if_absent<'de, D: Deserializer<'de>>(rest: D) -> Result<Rest, D::Error> {
@@ -81,11 +86,19 @@ impl Answer {
             bytes
         };
         let versions = shown.iter().map(|it| it.versions.as_ref().map(encode)).collect();
-        Self::Show(shown, Rest { versions, has_doubts })
+        let testimonies = shown.iter().map(|it| it.testimony.clone()).collect();
+        Self::Show(shown, Rest { versions, has_doubts, testimonies })
     }
 
     pub fn into_shown(self) -> Option<Vec<Shown>> {
-        let Self::Show(mut shown, Rest { versions, has_doubts }) = self else { return None };
+        let Self::Show(mut shown, Rest { versions, has_doubts, testimonies }) = self else {
+            return None;
+        };
+        // An earlier release never reads its log, so nobody must wait for that.
+        let silent = std::iter::repeat(Some(Testimony::default()));
+        for (shown, testimony) in shown.iter_mut().zip(testimonies.into_iter().chain(silent)) {
+            shown.testimony = testimony;
+        }
         for (shown, bytes) in shown.iter_mut().zip(versions) {
             shown.versions = bytes.and_then(|it| RowVersions::decode(&it));
             shown.has_doubts = has_doubts;
@@ -164,6 +177,7 @@ pub fn answer(
     subject: Subject,
     question: Question,
     has_doubts: bool,
+    findings: &mut Findings,
 ) -> Result<Option<Answer>, Error> {
     Ok(match question {
         Question::Sums { after } => {
@@ -173,12 +187,14 @@ pub fn answer(
             list(readers, subject, (&after, &until), buckets)?.map(Answer::List)
         }
         Question::Show { keys, with_rows } => {
+            let asked = keys.clone();
             let (mut shown, unchecked) = run.on_writer(move |w| {
                 Ok((
                     show(&mut w.replica, subject, &keys, with_rows),
                     copy::unchecked(&w.replica.db)?,
                 ))
             })?;
+            findings.attach(subject, &asked, shown.as_deref_mut().unwrap_or_default());
             if unchecked.is_some() {
                 shown.iter_mut().flatten().for_each(Shown::withhold);
             }

@@ -4,7 +4,8 @@
 //! seconds each node compares the hash of one range of rows with one peer. Rows often differ just
 //! because changes are in flight. A row has diverged only if both nodes built it from the same
 //! changes. If a *panel* of peers then outvotes this node, it takes their row and saves its own.
-//! If too few agree, the node fails health only if there is proof against it. In a tie it asks its log.
+//! If too few agree, the node fails health only if there is proof against it. What the logs say
+//! comes before any count of nodes.
 
 pub mod copy;
 mod disputes;
@@ -14,9 +15,10 @@ mod panel;
 mod place;
 mod settle;
 mod shown;
+mod testimony;
 pub mod undo;
 
-use std::collections::{BTreeSet, HashSet};
+use std::collections::{BTreeSet, HashSet, VecDeque};
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::mpsc::{Receiver, RecvTimeoutError};
 use std::time::{Duration, Instant};
@@ -30,10 +32,11 @@ use meshrow_store::{Bound, Readers};
 use self::copy::Check;
 use self::disputes::{Dispute, Disputes};
 use self::logged::LOG_REST;
-use self::message::{Answer, BUCKETS, MAX_ROWS, Message, Question, Subject};
+use self::message::{Answer, BUCKETS, Key, MAX_ROWS, Message, Question, Subject};
 use self::panel::SEATS;
 use self::place::Place;
 use self::settle::Settled;
+use self::testimony::Findings;
 use crate::{Error, Run};
 
 /// Frames that may wait for this thread.
@@ -75,6 +78,9 @@ struct Audit<'a> {
     reviewed: Instant,
     /// When the log may next be read, to break a tie.
     log_is_due: Instant,
+    findings: Findings,
+    /// The rows for which peers want the log read.
+    requests: VecDeque<(Address, Subject, Vec<Key>)>,
     /// The writer's count when it was last heeded.
     missing_rows: u64,
     /// Whether this pass has asked one peer throughout, and found no row on which they may differ.
@@ -105,12 +111,14 @@ pub fn run(run: &Run, inputs: Receiver<Input>) {
         has_doubts: false,
         reviewed: Instant::now(),
         log_is_due: Instant::now() + LOG_REST,
+        findings: Findings::default(),
+        requests: VecDeque::new(),
         missing_rows: 0,
         agrees: false,
         check: None,
     };
     while !audit.stopped {
-        audit.listen(REST.mul_f64(0.5 + fastrand::f64()), None);
+        audit.rest(REST.mul_f64(0.5 + fastrand::f64()));
         if let Err(error) = audit.pass() {
             audit.on_error(error);
         }
@@ -177,7 +185,7 @@ impl Audit<'_> {
                     if self.place.is_quick() { quick } else { REST }
                 }
             };
-            self.listen(rest, None);
+            self.rest(rest);
             if !self.is_active() || silences > MAX_SILENCES {
                 return Ok(());
             }
@@ -356,36 +364,68 @@ impl Audit<'_> {
         self.run.carry(to, Lane::Bulk, Channel::Audit, message);
     }
 
+    /// Answers peers for at least `time`, and reads the log for them.
+    fn rest(&mut self, time: Duration) {
+        let deadline = Instant::now() + time;
+        while !self.stopped && Instant::now() < deadline {
+            if let Some((peer, subject, keys)) = self.requests.pop_front() {
+                self.read_log_for(peer, subject, keys).unwrap_or_else(|error| self.on_error(error));
+                continue;
+            }
+            self.receive(deadline, None);
+        }
+    }
+
     /// Answers peers for `time`, or until the awaited answer comes.
     fn listen(&mut self, time: Duration, awaited: Option<(Address, u64)>) -> Option<Answer> {
-        let deadline = Some(Instant::now() + time).filter(|_| !self.stopped)?;
-        loop {
-            let left = deadline.checked_duration_since(Instant::now())?;
-            let (from, frame) = match self.inputs.recv_timeout(left) {
-                Ok(Input::Frame(from, frame)) => (from, frame),
-                Err(RecvTimeoutError::Timeout) => return None,
-                Ok(Input::Stop) | Err(RecvTimeoutError::Disconnected) => break,
-            };
-            match postcard::from_bytes(&frame) {
-                Ok(Message::Answer(id, answer)) if awaited == Some((from, id)) => return answer,
-                Ok(Message::Question(id, subject, question)) => {
-                    let answer = match self.is_active() {
-                        true => message::answer(
-                            self.run,
-                            &self.readers,
-                            subject,
-                            question,
-                            self.has_doubts,
-                        ),
-                        false => Ok(None),
-                    };
-                    let answer = answer.map_err(|error| self.on_error(error)).unwrap_or_default();
-                    self.send(from, &Message::Answer(id, answer));
-                }
-                Ok(Message::Answer(..)) | Err(_) => {}
+        let deadline = Instant::now() + time;
+        while !self.stopped && Instant::now() < deadline {
+            if let Some(answer) = self.receive(deadline, awaited) {
+                return answer;
             }
         }
-        self.stopped = true;
+        None
+    }
+
+    /// Deals with the next frame, if one comes in time. Gives what it says if it is the awaited one.
+    fn receive(
+        &mut self,
+        deadline: Instant,
+        awaited: Option<(Address, u64)>,
+    ) -> Option<Option<Answer>> {
+        let left = deadline.saturating_duration_since(Instant::now());
+        let (from, frame) = match self.inputs.recv_timeout(left) {
+            Ok(Input::Frame(from, frame)) => (from, frame),
+            Err(RecvTimeoutError::Timeout) => return None,
+            Ok(Input::Stop) | Err(RecvTimeoutError::Disconnected) => {
+                self.stopped = true;
+                return None;
+            }
+        };
+        match postcard::from_bytes(&frame).ok()? {
+            Message::Answer(id, answer) => return (awaited == Some((from, id))).then_some(answer),
+            Message::Question(id, subject, question) => {
+                let answer = match self.is_active() {
+                    true => message::answer(
+                        self.run,
+                        &self.readers,
+                        subject,
+                        question,
+                        self.has_doubts,
+                        &mut self.findings,
+                    ),
+                    false => Ok(None),
+                };
+                let answer = answer.map_err(|error| self.on_error(error)).unwrap_or_default();
+                self.send(from, &Message::Answer(id, answer));
+            }
+            Message::ReadLog(subject, keys) => {
+                // A peer asks again for as long as it needs to.
+                self.requests.retain(|it| it.0 != from);
+                self.requests.push_back((from, subject, keys));
+                self.requests.truncate(SEATS);
+            }
+        }
         None
     }
 }

@@ -1,6 +1,6 @@
 //! Judges rows that differ from a peer's, and mends those on which this node is overruled.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::path::Path;
 use std::time::{Duration, Instant};
 
@@ -8,9 +8,11 @@ use meshrow_core::ids::Address;
 use meshrow_core::rows::RowVersions;
 
 use super::disputes::Dispute;
-use super::message::{Key, Question, Subject};
+use super::logged::{LOG_REST, REST_FACTOR, Reading};
+use super::message::{Key, Message, Question, Subject};
 use super::panel::{self, SEATS, Verdict};
 use super::shown::{History, Shown, show_beside};
+use super::testimony::prevails;
 use super::{Audit, undo};
 use crate::Error;
 use crate::writer::replica::Replica;
@@ -32,6 +34,54 @@ pub(super) struct Settled {
     pub dispute: Option<Dispute>,
 }
 
+/// What the panel and the logs make of one row.
+struct Case<'a> {
+    /// The peers' rows that contradict this node's.
+    rivals: Vec<&'a Shown>,
+    /// The one that outvotes it.
+    winner: Option<&'a Shown>,
+    /// No log that has yet to be read could speak for this node's row.
+    is_ripe: bool,
+    /// Any other is for the peer that differs to settle.
+    is_contested: bool,
+    is_in_doubt: bool,
+    /// More peers might not settle it, since it is a tie or others have the same row.
+    needs_log: bool,
+}
+
+impl<'a> Case<'a> {
+    fn all((own, answers): &'a Heard, seats: usize) -> impl Iterator<Item = Self> {
+        own.iter().enumerate().map(move |(at, own)| {
+            Self::new(own, answers.iter().filter_map(|answer| answer.get(at)).collect(), seats)
+        })
+    }
+
+    fn new(own: &'a Shown, mut opinions: Vec<&'a Shown>, seats: usize) -> Self {
+        let all = Vec::from_iter(opinions.iter().copied().chain([own]));
+        let rivals = Vec::from_iter(opinions.iter().copied().filter(|it| it.contradicts(own)));
+        let is_upheld = panel::judge(own, &opinions, seats) == Verdict::Upheld;
+        opinions.retain(|it| !prevails(own, it, &all));
+        let winner = match panel::judge(own, &opinions, seats) {
+            Verdict::Overruled(by) => Some(opinions[by]),
+            Verdict::Upheld | Verdict::Disputed => None,
+        };
+        let is_outnumbered = panel::is_in_doubt(own, &opinions);
+        let prevailing = rivals.iter().filter(|it| prevails(it, own, &all)).count();
+        // One damaged log must not fail a larger side.
+        let is_in_doubt = is_outnumbered || 2 * prevailing >= all.len();
+        let has_ally = opinions.iter().any(|it| it.history == own.history && it.hash == own.hash);
+        let are_read = own.testimony.is_some() && rivals.iter().all(|it| it.testimony.is_some());
+        Self {
+            is_ripe: are_read || own.is_refuted() || own.is_plainly_lost(),
+            is_contested: !is_upheld || is_in_doubt || prevailing > 0,
+            needs_log: !is_outnumbered || has_ally,
+            rivals,
+            winner,
+            is_in_doubt,
+        }
+    }
+}
+
 impl Audit<'_> {
     /// Gives `None` if these rows cannot be compared with the peer's now.
     pub(super) fn settle(
@@ -48,32 +98,37 @@ impl Audit<'_> {
         let found = format!("{} rows of {name} differ from {peer}'s", keys.len());
 
         let seats = self.peers.len().min(SEATS);
-        let Some((own, answers)) = self.hear(peer, seats, subject, &keys)? else { return Ok(None) };
-        let (mut overruled, mut disputed, mut is_in_doubt) = (Vec::new(), Vec::new(), false);
-        let mut ties = Vec::new();
-        for (at, (key, own)) in keys.into_iter().zip(&own).enumerate() {
-            let opinions: Vec<_> = answers.iter().filter_map(|answer| answer.get(at)).collect();
-            let doubts = panel::is_in_doubt(own, &opinions);
-            match panel::judge(own, &opinions, seats) {
-                Verdict::Overruled(by) => overruled.push((key, opinions[by].clone())),
-                Verdict::Upheld if !doubts => {}
-                Verdict::Upheld | Verdict::Disputed => {
-                    let rivals = opinions.iter().filter(|it| !doubts && it.contradicts(own));
-                    ties.extend(rivals.map(|it| (key.clone(), own.clone(), (*it).clone())));
-                    disputed.push(key);
-                    is_in_doubt |= doubts;
-                }
+        let Some(mut heard) = self.hear(peer, seats, subject, &keys)? else { return Ok(None) };
+        let readings = self.consult_logs(subject, &keys, &mut heard, seats)?;
+        for _ in 0..WAITS {
+            if Case::all(&heard, seats).all(|case| case.winner.is_none() || case.is_ripe) {
+                break;
+            }
+            self.listen(LOOK_AGAIN, None);
+            let Some(again) = self.hear(peer, seats, subject, &keys)? else { break };
+            heard = again;
+        }
+        let (mut overruled, mut disputed) = (Vec::new(), Vec::new());
+        let (mut is_in_doubt, mut has_log_helped) = (false, false);
+        for ((key, own), case) in keys.into_iter().zip(&heard.0).zip(Case::all(&heard, seats)) {
+            if let Some(winner) = case.winner.filter(|_| case.is_ripe) {
+                overruled.push((key, winner.clone()));
+            } else if let Some(reading) = readings.get(&key).filter(|_| case.needs_log)
+                && let Some(right) = case.rivals.iter().find_map(|it| reading.bears_out(own, it))
+            {
+                overruled.push((key, right));
+                has_log_helped = true;
+            } else if case.is_contested {
+                disputed.push(key);
+                is_in_doubt |= case.is_in_doubt;
             }
         }
-        let logged = BTreeMap::from_iter(self.break_ties(subject, ties)?);
-        disputed.retain(|key| !logged.contains_key(key));
-        let has_log_helped = !logged.is_empty();
-        overruled.extend(logged);
         let wrong = Vec::from_iter(overruled.iter().map(|(key, _)| key.clone()));
         let mended = if wrong.is_empty() { 0 } else { self.mend(subject, overruled)? };
         if mended > 0 {
             tracing::warn!("{found}, for no change that explains it; mended {mended} from peers");
             self.place.hurry();
+            wrong.into_iter().for_each(|key| self.findings.forget(subject, key));
             if has_log_helped {
                 // Damage seldom stops at the end of a range.
                 self.log_is_due = Instant::now();
@@ -83,13 +138,49 @@ impl Audit<'_> {
             is_in_doubt = true;
         }
         // Each node may be wrong in rows of its own. The last one goes on serving.
-        if answers.iter().flatten().all(|it| it.has_doubts) {
+        if heard.1.iter().flatten().all(|it| it.has_doubts) {
             self.disputes.drop_doubts();
             is_in_doubt = false;
         }
         let (table, doubted) = (subject.table, is_in_doubt.then(Instant::now));
         let dispute = Dispute { peer, table, keys: disputed, found, doubted };
         Ok(Some(Settled { mended, dispute: Some(dispute).filter(|it| !it.keys.is_empty()) }))
+    }
+
+    /// Asks peers to read their logs for the contested rows. It reads its own if a verdict waits for that,
+    /// or if it is time to break ties. Only then does it give the readings.
+    fn consult_logs(
+        &mut self,
+        subject: Subject,
+        keys: &[Key],
+        heard: &mut Heard,
+        seats: usize,
+    ) -> Result<BTreeMap<Key, Reading>, Error> {
+        let (mut open, mut unread) = (Vec::new(), BTreeSet::new());
+        let (mut is_awaited, mut needs_log) = (false, false);
+        for (at, case) in Case::all(heard, seats).enumerate() {
+            if case.is_contested && !(case.winner.is_some() && case.is_ripe) {
+                open.push(keys[at].clone());
+                let opinions = heard.1.iter().filter_map(|answer| answer.get(at));
+                unread.extend(opinions.filter(|it| it.testimony.is_none()).filter_map(|it| it.by));
+                is_awaited |=
+                    (case.is_in_doubt || case.winner.is_some()) && heard.0[at].testimony.is_none();
+                needs_log |= case.needs_log;
+            }
+        }
+        let request = Message::ReadLog(subject, open.clone());
+        unread.into_iter().for_each(|peer| self.send(peer, &request));
+        let began = Instant::now();
+        let is_due = needs_log && began >= self.log_is_due;
+        if !is_due && !is_awaited {
+            return Ok(BTreeMap::new());
+        }
+        let readings = self.read_log(subject, &open);
+        if is_due {
+            self.log_is_due = Instant::now() + LOG_REST.max(REST_FACTOR * began.elapsed());
+        }
+        self.findings.attach(subject, keys, &mut heard.0);
+        readings.map(|it| if is_due { it } else { BTreeMap::new() })
     }
 
     /// The rows that differ though the same changes made them. Most differ only because changes are on their
@@ -186,17 +277,19 @@ impl Audit<'_> {
         Ok(())
     }
 
-    fn beside(
-        &self,
+    pub(super) fn beside(
+        &mut self,
         subject: Subject,
         keys: &[Key],
         mut answers: Vec<Vec<Shown>>,
     ) -> Result<Option<Heard>, Error> {
-        let keys = keys.to_vec();
-        self.run.on_writer(move |writer| {
-            let own = show_beside(&mut writer.replica, subject, &keys, &mut answers, false);
+        let asked = keys.to_vec();
+        let mut heard = self.run.on_writer(move |writer| {
+            let own = show_beside(&mut writer.replica, subject, &asked, &mut answers, true);
             Ok(own.map(|own| (own, answers)))
-        })
+        })?;
+        heard.iter_mut().for_each(|(own, _)| self.findings.attach(subject, keys, own));
+        Ok(heard)
     }
 
     fn mend(&self, subject: Subject, rows: Vec<(Key, Shown)>) -> Result<u64, Error> {
@@ -217,7 +310,8 @@ impl Audit<'_> {
         with_rows: bool,
     ) -> Option<Vec<Shown>> {
         let answer = self.ask(peer, subject, Question::Show { keys: keys.to_vec(), with_rows })?;
-        answer.into_shown().filter(|it| it.len() == keys.len())
+        let shown = answer.into_shown().filter(|it| it.len() == keys.len())?;
+        Some(shown.into_iter().map(|it| Shown { by: Some(peer), ..it }).collect())
     }
 }
 

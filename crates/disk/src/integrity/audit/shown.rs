@@ -2,12 +2,13 @@
 
 use std::convert::Infallible;
 
-use meshrow_core::ids::{HlcTimestamp, Micros};
+use meshrow_core::ids::{Address, HlcTimestamp, Micros};
 use meshrow_core::rows::{Cell, ColumnId, Effect, Op, RowVersions, Value};
 use meshrow_store::hash_row;
 use serde::{Deserialize, Serialize};
 
 use super::message::{Key, MAX_BYTES, MAX_ROWS, Subject, size};
+use super::testimony::Testimony;
 use crate::writer::replica::Replica;
 
 /// In place of the hash of a row of which it is known only that it exists.
@@ -27,6 +28,12 @@ pub struct Shown {
     /// Its node fails health over some rows, or is about to.
     #[serde(skip)]
     pub has_doubts: bool,
+    /// `None` until its node has read its log for this row.
+    #[serde(skip)]
+    pub testimony: Option<Testimony>,
+    /// The peer that showed it.
+    #[serde(skip)]
+    pub by: Option<Address>,
 }
 
 impl Shown {
@@ -46,6 +53,11 @@ impl Shown {
     /// It has no row, though an insert has come after every delete. That needs no second witness.
     pub fn is_plainly_lost(&self) -> bool {
         self.hash.is_none() && self.history.life > self.history.deleted
+    }
+
+    /// Its own node's log shows it to be wrong.
+    pub fn is_refuted(&self) -> bool {
+        self.testimony.as_ref().is_some_and(|it| it.is_refuted)
     }
 
     /// Makes it one that is not whole, and so cannot be copied.
@@ -72,6 +84,9 @@ impl Shown {
                     Effect { op: Op::Update, cells: vec![cell.clone()], ..Effect::default() };
                 let Ok(_) = versions.merge(stamp, &update, 0, |_| Ok::<_, Infallible>(None));
             }
+        }
+        if let Some(testimony) = &mut new.testimony {
+            testimony.narrow_to(new.row.as_deref().unwrap_or_default());
         }
         new.hash = match (new.hash, &new.row) {
             (None, _) => None,
@@ -144,7 +159,7 @@ fn inspect(
     let inspect = |(at, key): (usize, &Key)| {
         let (row, versions) = replica.db.inspect(subject.table, key).ok()?;
         let (history, hash) = (History::new(&versions, prune_point), row.as_deref().map(hash));
-        let mut shown = Shown { history, hash, row, versions: Some(versions), has_doubts: false };
+        let mut shown = Shown { history, hash, row, versions: Some(versions), ..Shown::default() };
         each(replica, at, &mut shown);
         Some(shown)
     };
@@ -158,7 +173,16 @@ pub fn show(
     keys: &[Key],
     with_rows: bool,
 ) -> Option<Vec<Shown>> {
-    let mut room = with_rows.then_some(MAX_BYTES);
+    show_within(replica, subject, keys, with_rows.then_some(MAX_BYTES))
+}
+
+/// With as many of the rows as fit into `room` bytes.
+pub fn show_within(
+    replica: &mut Replica,
+    subject: Subject,
+    keys: &[Key],
+    mut room: Option<usize>,
+) -> Option<Vec<Shown>> {
     inspect(replica, subject, keys, |_, _, shown| fit(shown, &mut room))
 }
 

@@ -22,6 +22,7 @@ A clean stop removes the links. The tests are `a_write_just_before_the_log_is_re
 
 **Cost.** One link and one sync of a folder for each 8 MiB of log. A copy of a killed node's directory has the log twice, unless it keeps hard links.
 
-**What remains.** A log on a disk of its own can have no such links. Emptying that disk just before a power cut is the loss of a disk. Only a sync of the other disk at each commit would cover it.
+**A log on a disk of its own** can have no such links, so emptying it just before a power cut still lost writes. A batch with one of the node's own transactions now syncs the WAL too, if the log has no link.
+The node then comes back as a new member that keeps its tables. That costs such a node a second sync for each of those batches, and nothing less would do, since some other disk must have the write.
 
-**Test.** `outside::removals` has a fleet of one and a cut-off node. Both tests fail on the release before. `known_issue_that_a_write_is_lost_if_the_logs_own_disk_is_emptied_just_before_a_power_cut` shows what remains.
+**Test.** `outside::removals` has a fleet of one and a cut-off node. Both tests fail on the release before. `a_write_is_kept_if_the_logs_own_disk_is_emptied_just_before_a_power_cut` and `a_write_outlives_a_power_cut_though_a_log_on_its_own_disk_is_removed` cover a log on its own disk.

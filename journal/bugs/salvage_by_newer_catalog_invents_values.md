@@ -10,6 +10,7 @@
 
 **Cost.** A file keeps 256 changes. If it has had more, or they are damaged too, writes that have left the log stay in `set-aside/` with a warning, as in 0.4.0.
 
-**What remains.** A forced replay puts a dropped column's value into a new column of that name, as it does for any stranded write.
+**A column that was dropped and added again** still got the old value. A plain replay warns of that for any other stranded write, and `--force` then accepts it. But a write from a damaged file needs force anyway, so nobody was warned.
+It is now skipped until `--renamed t.c=c` names the column, and likewise for a table. We rejected leaving the value out, since the new column may be the old one's copy, and the write would leave the list.
 
-**Test.** `a_file_without_its_catalog_is_salvaged_by_the_schema_that_it_had`.
+**Tests.** `a_file_without_its_catalog_is_salvaged_by_the_schema_that_it_had` and the one after it.

@@ -299,6 +299,11 @@ impl Log {
         self.spare.as_ref().is_some_and(|folder| spare::link(&self.dir, folder).is_ok())
     }
 
+    /// Whether the file being written got a second name. One on another file system can have none.
+    pub fn has_spare(&self) -> bool {
+        self.is_linked
+    }
+
     /// Whether the file being written has lost a name, so that it may not outlast the process.
     pub fn is_removed(&self) -> bool {
         files::count_names(&self.active.file).is_some_and(|it| it <= self.is_linked.into())

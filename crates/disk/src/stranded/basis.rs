@@ -79,6 +79,8 @@ pub struct Fitter<'a> {
     pub as_described: &'a Catalog,
     pub fleet_state: &'a FleetState,
     pub force: bool,
+    /// As the operator gave them.
+    pub renames: &'a [String],
 }
 
 impl Fitter<'_> {
@@ -131,12 +133,24 @@ impl Fitter<'_> {
         if !is_same_table && !is_same_key() {
             return Err(format!("the fleet's table {} has another primary key", old.name));
         }
+        if new.id != old.id {
+            self.confirm(basis, format!("the table {}", old.name), format!("{0}={0}", new.name))?;
+        }
         let (mut cells, mut is_checked) = (Vec::new(), is_same_table && !basis.is_inferred);
         for (id, value) in &effect.cells {
             let Some(column) = old.column_by_id(*id) else { continue };
             let same = new.column_by_id(*id).filter(|_| is_same_table);
             is_checked &= same.is_some();
-            cells.push((self.column_for((old, column), new, same)?, value.clone()));
+            let now = self.column_for((old, column), new, same)?;
+            if new.id == old.id && now != *id {
+                let name = format!("{}.{}", new.name, column.name);
+                self.confirm(
+                    basis,
+                    format!("the column {name}"),
+                    format!("{name}={}", column.name),
+                )?;
+            }
+            cells.push((now, value.clone()));
         }
         cells.sort_by_key(|(id, _)| *id);
         if let Some(pair) = cells.windows(2).find(|it| it[0].0 == it[1].0) {
@@ -147,6 +161,17 @@ impl Fitter<'_> {
         let (op, knew, key) = (effect.op, effect.knew, effect.key.clone());
         let effect = (!is_void).then_some(Effect { table: new.id, op, key, cells, knew });
         Ok(Fitted { effect, is_partial, is_checked })
+    }
+
+    /// Every replay from a damaged file is forced, so there force does not show that the operator knows
+    /// of a new table or column with an old name. It takes this `rename` too.
+    fn confirm(&self, basis: &Basis, what: String, rename: String) -> Result<(), String> {
+        if !basis.is_unproven || self.renames.iter().any(|it| it.eq_ignore_ascii_case(&rename)) {
+            return Ok(());
+        }
+        Err(format!(
+            "{what} may have been created anew since; to write to the new one, add --renamed {rename}"
+        ))
     }
 
     /// The effect's table in `catalog`, and whether a part of the effect has been dropped from that.

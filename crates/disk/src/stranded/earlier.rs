@@ -36,7 +36,7 @@ fn try_to_infer_basis(dir: &Directory, replica: &Replica) -> Result<(), Error> {
     }
     let (mut conn, catalog, fleet_state) =
         (open(&path)?, replica.db.catalog(), &replica.fleet_state);
-    let fitter = Fitter { catalog, as_described: catalog, fleet_state, force: false };
+    let fitter = Fitter { catalog, as_described: catalog, fleet_state, force: false, renames: &[] };
     let txn = conn.transaction().map_err(plain)?;
     let sql = "SELECT time, origin, sql, effect
                FROM effects LEFT JOIN basis_of USING (time, origin) WHERE basis IS NULL";

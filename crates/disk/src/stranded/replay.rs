@@ -131,7 +131,8 @@ impl Stranded<'_> {
             Ok((writer.replica.db.catalog().clone(), writer.replica.fleet_state.clone()))
         })?;
         let as_described = &before_renames(&catalog, renames)?;
-        let fitter = Fitter { catalog: &catalog, as_described, fleet_state: &fleet_state, force };
+        let fitter =
+            Fitter { catalog: &catalog, as_described, fleet_state: &fleet_state, force, renames };
         let bases = bases::load(&self.conn).map_err(plain)?;
         let rivals = (!force).then(|| self.rivals(catalog.clone(), &fleet_state)).transpose()?;
         let rivals = rivals.map(|it| Arc::new(Mutex::new(it)));

@@ -230,6 +230,11 @@ impl Storage for Batch<'_> {
         // Until the scrub has started a new log, only the tables can keep a write.
         if !txns.is_empty() && self.replica.log.is_removed() {
             self.replica.settle()
+        } else if !self.replica.log.has_spare()
+            && txns.iter().any(|it| it.id().origin == self.origin)
+        {
+            // A removal of the log would take the only synced copy that any node has.
+            Ok(self.replica.db.make_durable()?)
         } else {
             Ok(())
         }

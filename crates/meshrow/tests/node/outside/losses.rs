@@ -195,8 +195,8 @@ fn a_fresh_copy_of_a_killed_nodes_file_is_whole_after_a_start_and_a_power_cut() 
     assert_eq!(db.connection().query_row(length, [], |row| row.get(0)), Ok(6_000_000));
 }
 
-#[test]
-fn a_file_without_its_catalog_is_salvaged_by_the_schema_that_it_had() {
+/// A fleet whose n2 has salvaged one write without its catalog, after these changes to the table.
+fn salvaged_after(steps: &[&str]) -> TestFleet {
     let fleet = TestFleet::up(3, 1);
     let (node, home) = (fleet.n(2), dir(&fleet, "n2"));
     node.migrate("CREATE TABLE t (k INT PRIMARY KEY, gone TEXT, a TEXT, b TEXT)").ok();
@@ -204,7 +204,6 @@ fn a_file_without_its_catalog_is_salvaged_by_the_schema_that_it_had() {
     crate::members::await_voters(&fleet, 3);
     fleet.partition("n2").unwrap();
     node.write("INSERT INTO t VALUES (1, 'first', 'second')").ok();
-    let steps = ["RENAME a TO x", "RENAME b TO a", "RENAME x TO b", "ADD d"];
     for step in steps {
         fleet.n(0).migrate(&format!("ALTER TABLE t {step}")).ok();
     }
@@ -214,9 +213,26 @@ fn a_file_without_its_catalog_is_salvaged_by_the_schema_that_it_had() {
     fleet.heal().and_then(|_| fleet.start("n2")).unwrap();
     node.await_health();
     eventually("it has salvaged", || home.join("set-aside/0001/salvaged").exists());
+    fleet
+}
+
+#[test]
+fn a_file_without_its_catalog_is_salvaged_by_the_schema_that_it_had() {
+    let fleet = salvaged_after(&["RENAME a TO x", "RENAME b TO a", "RENAME x TO b", "ADD d"]);
+    let node = fleet.n(2);
     let replayed = node.post("/v1/stranded/replay?force=true", "").ok();
     assert_eq!(replayed["transactions"], 1, "{replayed} {}", node.get("/v1/stranded").body);
     assert_eq!(node.rows("SELECT * FROM t"), json!([[1, "first", "second", null]]));
+}
+
+#[test]
+fn a_salvaged_value_goes_into_a_new_column_of_its_old_name_only_if_that_is_asked_for() {
+    let fleet = salvaged_after(&["DROP COLUMN b", "ADD b TEXT"]);
+    let node = fleet.n(2);
+    crate::stranded::assert_skipped(&node, true, "--renamed t.b=b");
+    assert_eq!(node.rows("SELECT * FROM t"), json!([]));
+    node.post("/v1/stranded/replay?force=true&renamed=t.b%3Db", "").ok();
+    assert_eq!(node.rows("SELECT * FROM t"), json!([[1, "first", "second"]]));
 }
 
 /// Starts a node on a full disk after a power cut, and gives it room once it has waited.
@@ -254,8 +270,7 @@ fn a_start_waits_for_room_though_the_logs_folder_is_removed() {
 /// No hard link reaches another file system.
 #[test]
 #[ignore = "needs root, to mount a disk"]
-#[should_panic(expected = "the write is lost")]
-fn known_issue_that_a_write_dies_in_a_power_cut_if_a_log_on_its_own_disk_is_removed() {
+fn a_write_outlives_a_power_cut_though_a_log_on_its_own_disk_is_removed() {
     // The tables may happen to be synced in time.
     for _ in 0..10 {
         let site = Site::new();

@@ -88,8 +88,7 @@ fn after_a_removal_and_a_power_cut(later: Option<&str>, check: impl FnOnce(&Path
 
 #[test]
 #[ignore = "needs root, to mount a disk"]
-#[should_panic(expected = "the write is lost")]
-fn known_issue_that_a_write_is_lost_if_the_logs_own_disk_is_emptied_just_before_a_power_cut() {
+fn a_write_is_kept_if_the_logs_own_disk_is_emptied_just_before_a_power_cut() {
     // The node may happen to sync its tables in time.
     for _ in 0..10 {
         let (temp, other) = (tempdir().unwrap(), tempdir().unwrap());

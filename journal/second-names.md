@@ -65,7 +65,7 @@ If a program has deleted a stopped node's WAL, as the last read-write connection
 
 A read through a second name may begin while the node is stopped. A starting node therefore looks in `/proc` for a process that has a lock on the file, but has neither the WAL nor its index open. It waits for that read, and its health names the process. `a_read_through_a_hard_link_stays_whole_when_the_node_starts` shows this.
 
-The node cannot see the open files of another user or another container. It [waits for their locks](bugs/other_users_read_through_hard_link_is_torn.md) if the file has a hard link. Their read through a mount of the file alone can still be torn, as `known_issue_that_another_users_read_through_a_mount_of_the_file_is_torn_by_a_start` shows.
+The node cannot see the open files of another user or another container. It [waits for their locks](bugs/other_users_read_through_hard_link_is_torn.md) if the file has a hard link, or if the process's `mountinfo`, which every user may read, shows a mount of the file alone. A node in a container cannot see that for processes outside it. Their read can still be torn, as `known_issue_that_a_node_in_a_container_waits_for_no_read_through_a_mount_of_its_file` shows.
 
 So can a read beside another program's checkpoint of a killed node's WAL, which copies a readable page 1 first. None of our code runs then, and that page must be readable, since proper readers use the same bytes.
 

@@ -1,6 +1,7 @@
 //! Where an open file lies in its file system, whatever path and mounts a process has reached it by.
 
-use std::fs;
+use std::fs::{self, File};
+use std::os::fd::AsRawFd;
 use std::path::{Path, PathBuf};
 
 #[derive(Debug, PartialEq)]
@@ -13,6 +14,20 @@ pub(super) struct Place {
 impl Place {
     pub fn join(&self, name: &str) -> Self {
         Self { device: self.device.clone(), path: self.path.join(escaped(name)) }
+    }
+
+    pub fn of(file: &File) -> Option<Self> {
+        let own = Mounts::of(Path::new("/proc/thread-self"))?;
+        own.place(&file.as_raw_fd().to_string(), &own)
+    }
+
+    /// Whether the process has a mount of just this place. Every user may see that.
+    pub fn is_mounted_by(&self, pid: u32) -> bool {
+        let table = fs::read(format!("/proc/{pid}/mountinfo")).unwrap_or_default();
+        String::from_utf8_lossy(&table).lines().any(|line| {
+            let mut fields = line.split(' ').skip(2);
+            fields.next() == Some(&self.device) && fields.next().map(Path::new) == Some(&self.path)
+        })
     }
 }
 

@@ -1,8 +1,8 @@
 //! Finds reads that began on a closed file, without its write-ahead log. No checkpoint waits for those.
 //!
 //! Such a read holds the same lock as any idle connection, so only its process's open files tell them
-//! apart. Those of another user or another container cannot be seen. They are waited for too, if the
-//! file has a hard link through which they may have come, and they hold no lock on the log's index.
+//! apart. Those of another user or another container cannot be seen. They are waited for too, if they
+//! hold no lock on the log's index, and may have come through a hard link or a mount of the file alone.
 
 use std::fs::{self, File, Metadata};
 use std::io;
@@ -13,6 +13,7 @@ use std::time::{Duration, Instant};
 use rustix::fs::{major, minor};
 
 use super::fence;
+use super::places::Place;
 use crate::file::BUSY_WAIT;
 use crate::{Error, Result};
 
@@ -54,16 +55,28 @@ pub(super) fn await_reads<'a>(
 }
 
 fn await_unseen(main: &File, companions: &[(u64, u64)]) -> Result<()> {
-    let started = Instant::now();
-    while main.metadata()?.nlink() > 1 && holders(main, companions)?.into_iter().any(is_unseen) {
+    let (place, started) = (Place::of(main), Instant::now());
+    loop {
+        let mut unseen = holders(main, companions)?;
+        unseen.retain(|pid| is_unseen(*pid));
+        let has_mount = |pid: &&u32| place.as_ref().is_some_and(|it| it.is_mounted_by(**pid));
+        let why = if let Some(pid) = unseen.iter().find(has_mount) {
+            format!(
+                "another user's program (process {pid}) has data.db mounted by itself, and may be \
+                 reading it: close that program's connection, and mount the whole directory"
+            )
+        } else if !unseen.is_empty() && main.metadata()?.nlink() > 1 {
+            "data.db has a hard link, and a program of another user or container may be reading \
+             through it: close that program's connection, and remove the link"
+                .into()
+        } else {
+            return Ok(());
+        };
         if started.elapsed() > BUSY_WAIT {
-            let why = "data.db has a hard link, and a program of another user or container may be \
-                       reading through it: close that program's connection, and remove the link";
-            return Err(Error::Storage(why.into()));
+            return Err(Error::Storage(why));
         }
         std::thread::sleep(PAUSE);
     }
-    Ok(())
 }
 
 /// The processes with a lock on the file, and none on its companions. Asking the file names only one,

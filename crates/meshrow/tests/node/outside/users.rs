@@ -7,7 +7,7 @@ mod example;
 use std::fs::{self, Permissions};
 use std::os::unix::fs::{MetadataExt, PermissionsExt, chown};
 use std::os::unix::process::CommandExt;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::process::Command;
 
 use tempfile::TempDir;
@@ -145,21 +145,55 @@ fn another_users_read_through_a_hard_link_stays_whole_when_the_node_starts() {
     assert!(is_error(&program.ask(VALUE)));
 }
 
-/// Nothing tells that program's lock from an idle connection's.
-#[test]
-#[ignore = "needs root, to run the node as another user"]
-#[should_panic(expected = "the read is torn")]
-fn known_issue_that_another_users_read_through_a_mount_of_the_file_is_torn_by_a_start() {
-    let (home, other) = (Home::new(), tempfile::tempdir().unwrap());
-    home.start_with("old").terminate();
+/// Leaves a read open on the stopped node's file, which the program has mounted alone in `place`.
+fn begin_read_through_mount(dir: &Path, place: &Path) -> Program {
     let script = r#"touch "$1" && mount --bind "$0" "$1" && shift && exec sqlite3 "$@""#;
     let mut command = Command::new("unshare");
     command.args(["--mount", "sh", "-c", script]);
-    command.args([&home.dir, other.path()].map(|it| it.join("data.db")));
-    let mut program = Program::open_with(&mut command, other.path(), "ro");
+    command.args([dir, place].map(|it| it.join("data.db")));
+    let mut program = Program::open_with(&mut command, place, "ro");
     program.ask("BEGIN; SELECT count(*) FROM sqlite_schema");
-    home.start_with("new").terminate();
-    assert_ne!(program.ask(VALUE), "new", "the read is torn");
+    program
+}
+
+/// A node that sees no other process.
+fn start_in_container(dir: &Path) -> Process {
+    let mut command = Command::new("unshare");
+    command.args(["--pid", "--kill-child", "--mount-proc", BINARY]);
+    command.args(meshrow("node", dir, &[]).get_args());
+    Process::of(command)
+}
+
+fn await_wait_for_read(node: &Process) {
+    eventually("it waits", || {
+        let health = node.http.get("/v1/health");
+        assert_ne!(health.status, 200, "the read can be torn");
+        health.body.contains("mounted by itself")
+    });
+}
+
+#[test]
+#[ignore = "needs root, to run the node as another user"]
+fn another_users_read_through_a_mount_of_the_file_stays_whole_when_the_node_starts() {
+    let (home, other) = (Home::new(), tempfile::tempdir().unwrap());
+    home.start_with("old").terminate();
+    let mut program = begin_read_through_mount(&home.dir, other.path());
+    let node = home.start();
+    await_wait_for_read(&node);
+    assert_eq!(program.ask(&format!("{VALUE}; COMMIT")), "old", "the read is torn");
+    let _node = with_value(node, "new");
+    assert!(is_error(&program.ask(VALUE)));
+}
+
+/// Nothing tells that program's lock from an idle connection's.
+#[test]
+#[ignore = "needs root, to run the node in a container"]
+#[should_panic(expected = "the read can be torn")]
+fn known_issue_that_a_node_in_a_container_waits_for_no_read_through_a_mount_of_its_file() {
+    let (temp, other) = (tempfile::tempdir().unwrap(), tempfile::tempdir().unwrap());
+    super::wipes::start_with(temp.path(), "old").terminate();
+    let _program = begin_read_through_mount(temp.path(), other.path());
+    await_wait_for_read(&start_in_container(temp.path()));
 }
 
 /// Whether the program finds that its file has moved, and then what it reads.
@@ -208,10 +242,7 @@ fn known_issue_that_another_containers_idle_connection_delays_a_node_whose_file_
     assert_eq!(program.ask(VALUE), "old");
     fs::hard_link(dir.join("data.db"), temp.path().join("link.db")).unwrap();
     node.terminate();
-    let mut command = Command::new("unshare");
-    command.args(["--pid", "--kill-child", "--mount-proc", BINARY]);
-    command.args(meshrow("node", dir, &[]).get_args());
-    let node = Process::of(command);
+    let node = start_in_container(dir);
     eventually("it serves", || {
         let health = node.http.get("/v1/health");
         assert!(!health.body.contains("hard link"), "it waits for an idle connection");

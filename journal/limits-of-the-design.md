@@ -51,8 +51,7 @@ The author's history may still have a write that has left the logs. The audit do
 **Most peers have copied it.** In one history a write was damaged on its way into this node, so its log and row are wrong. In the other it was damaged on its way into a peer, from whose snapshot the rest took both.
 Every node's log agrees with its row. Convergence demands that the lone node yields in the first, so it yields in the second.
 
-This does not cover peers that each damaged a row alike while their logs stayed right. Their logs could clear the lone node, and are not asked.
-`known_issue_that_two_nodes_with_the_same_wrong_row_overrule_the_right_one` stages that case.
+This does not cover peers that each damaged a row alike while their logs stayed right. [Their logs clear the lone node](bugs/snapshot_copy_overrules_right_row.md).
 
 ## Images that look like a power cut
 

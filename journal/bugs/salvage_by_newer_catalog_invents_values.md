@@ -12,5 +12,6 @@
 
 **A column that was dropped and added again** still got the old value. A plain replay warns of that for any other stranded write, and `--force` then accepts it. But a write from a damaged file needs force anyway, so nobody was warned.
 It is now skipped until `--renamed t.c=c` names the column, and likewise for a table. We rejected leaving the value out, since the new column may be the old one's copy, and the write would leave the list.
+A first test of this case replayed nothing at all. That happens if the new column has another type, and is as it should be.
 
 **Tests.** `a_file_without_its_catalog_is_salvaged_by_the_schema_that_it_had` and the one after it.

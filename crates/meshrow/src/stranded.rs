@@ -29,7 +29,7 @@ enum Verb {
         /// Also replay those that might overwrite a newer value or revive a deleted row
         #[arg(long)]
         force: bool,
-        /// A rename from before this node's upgrade, for writes that an earlier release stranded:
+        /// The new name for writes that an earlier release stranded, or a damaged file held:
         /// OLD=NEW for a table, or TABLE.OLD=NEW for a column. Repeat it for each
         #[arg(long, value_name = "OLD=NEW")]
         renamed: Vec<String>,

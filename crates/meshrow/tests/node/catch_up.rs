@@ -423,12 +423,14 @@ fn a_good_row_that_two_bad_copies_overrule_can_be_put_back() {
 fn a_wrong_row_and_its_copy_by_snapshot_do_not_overrule_the_right_one() {
     let fleet = TestFleet::up(3, 1).without_images();
     let (right, copy) = (fleet.n(1), fleet.n(2));
-    right.write("INSERT INTO items VALUES (1, 'right'), (2, 0)").ok();
+    right.write("INSERT INTO items VALUES (2, 0)").ok();
     right.write("DELETE FROM items WHERE id = 2").ok();
     fleet.all().iter().for_each(await_seal);
     fleet.stop("n2").unwrap();
     std::fs::remove_dir_all(fleet.node("n2").unwrap().dir).unwrap();
-    fleet.tamper("n0", "UPDATE items SET value = 'wrong'");
+    // No log has the row, as if it were old.
+    fleet.tamper("n1", "INSERT INTO items VALUES (1, 'right')");
+    fleet.tamper("n0", "INSERT INTO items VALUES (1, 'wrong')");
     fleet.stop("n1").unwrap();
     fleet.run(Verb::Start { names: "n2".into(), wait: Duration::ZERO }).unwrap();
     eventually("it has n0's snapshot", || {

@@ -15,9 +15,15 @@ so recovery repeats it. A late write of a replaced member with the same name bri
 Keys that leave the list now go into a second store of 1,000,000, which snapshots carry too. When that is full, the names that have most lose their oldest. So up to five names keep all of their 200,000, and each of 900 keeps at least its latest 1,100, however long it is away.
 A node that has lost both `data.db` and `replies.db` takes its keys from there too. The store takes 8 MB, and is written anew after each 250,000 keys. That commit took 60 to 210 ms on an overloaded machine.
 
-**Still open.** A key runs twice if it has left both: 1,000,000 keyed writes of the fleet came after it, and more than its node's share on that very node. So does one from before format 5.
+**Keys from before format 5** are listed under a member's id. The format's decree now adds an entry under each member's name that leads to that id, so a first start takes those keys too.
 
-**Why refusing cannot close that.** Keys are opaque. Take a key of which no surviving disk has a trace. A history in which it was used, and one in which it is new, leave the same disks and send the same request.
+**Keys that have left both stores** cannot be judged. The second store notes which names have lost keys for lack of room. A node that starts under such a name, without its own record of those keys, refuses every key that it does not know.
+
+**Cost.** It does so until it joins under a new name. So once more than five nodes have each used more than their share, a replaced disk needs a new name in order to take keyed writes.
+
+**What remains.** Version 0.4.0 kept no trace of keys that left the list. Those run again on a new member, as they did before the upgrade.
+
+**Why the refusal cannot end.** Keys are opaque. Take a key of which no surviving disk has a trace. A history in which it was used, and one in which it is new, leave the same disks and send the same request.
 So a node that refuses the first refuses the second, at any later time too. It must refuse fresh keys for ever, or run some old ones, or the fleet must keep a trace of each.
 
 | Option | Why it lost |
@@ -27,4 +33,4 @@ So a node that refuses the first refuses the second, at any later time too. It m
 | Refuse unknown keys for some time | Each replaced disk of a busy fleet takes no keyed writes meanwhile, and the old key runs afterwards |
 | A Bloom filter for each name | In 8 MB it would refuse most fresh keys at 900 nodes |
 
-**Test.** `retries::a_node_that_comes_back_as_a_new_member_runs_none_of_its_keys_again`. The three tests there whose names end in `has_left_the_list` fail without the second store. `known_issue_a_new_member_runs_a_key_again_that_is_beyond_its_share_of_the_older_keys` shows what is open. So does `known_issue_a_new_member_runs_a_key_again_that_is_from_before_the_upgrade`.
+**Test.** `retries::a_node_that_comes_back_as_a_new_member_runs_none_of_its_keys_again`. The three tests there whose names end in `has_left_the_list` fail without the second store. `a_new_member_runs_no_key_again_that_is_beyond_its_share_of_the_older_keys` shows the refusal, and `a_new_member_runs_no_key_again_that_is_from_before_the_upgrade` the earlier keys.

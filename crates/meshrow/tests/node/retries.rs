@@ -272,8 +272,7 @@ fn a_new_member_runs_no_key_again_that_has_left_the_list() {
 
 /// It is among the node's latest 200,000, but ten other nodes have used as many.
 #[test]
-#[should_panic(expected = "it ran again")]
-fn known_issue_a_new_member_runs_a_key_again_that_is_beyond_its_share_of_the_older_keys() {
+fn a_new_member_runs_no_key_again_that_is_beyond_its_share_of_the_older_keys() {
     let fleet = TestFleet::up(3, 1);
     fleet.n(2).write_keyed("own", "strict=true&timeout=90", INSERT).ok();
     write_until_both_logs_are_cut(&fleet, [0, 1]);
@@ -291,12 +290,17 @@ fn known_issue_a_new_member_runs_a_key_again_that_is_beyond_its_share_of_the_old
     fleet.wipe("n2").unwrap();
     fleet.n(2).await_health();
     assert_ne!(fleet.n(2).write_keyed("own", "", RAISE).status, 200, "it ran again");
+    fleet.n(2).write_keyed("own", "", RAISE).refused(409, "conflict", "cannot tell a new key");
+    fleet.n(2).write(RAISE).ok();
+    fleet.n(0).write_keyed("new", "", RAISE).ok();
+    fleet.add(1, None).unwrap();
+    fleet.n(3).await_health();
+    fleet.n(3).write_keyed("new", "", RAISE).ok();
 }
 
 #[test]
 #[ignore = "needs the fourth release's program"]
-#[should_panic(expected = "it ran again")]
-fn known_issue_a_new_member_runs_a_key_again_that_is_from_before_the_upgrade() {
+fn a_new_member_runs_no_key_again_that_is_from_before_the_upgrade() {
     let fourth = std::env::var("MESHROW_FOURTH").expect("MESHROW_FOURTH is not set");
     let temp = tempfile::tempdir().unwrap();
     let program = temp.path().join("meshrow");
@@ -313,6 +317,7 @@ fn known_issue_a_new_member_runs_a_key_again_that_is_from_before_the_upgrade() {
     fleet.wipe("n2").unwrap();
     fleet.n(2).await_health();
     assert_ne!(fleet.n(2).write_keyed("own", "", RAISE).status, 200, "it ran again");
+    fleet.n(2).write_keyed("new", "", RAISE).ok();
 }
 
 #[test]

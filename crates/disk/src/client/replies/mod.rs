@@ -37,10 +37,10 @@ pub const MAX_KEY_BYTES: usize = 255;
 const REPLAY_PREFIX: &str = "meshrow-stranded-";
 const REPLAYS_PREFIX: &str = "meshrow-stranded-until-";
 const REGAINED_PREFIX: &str = "meshrow-regained-";
-const UNJUDGED: &str = "this node's disk was rolled back further than the fleet remembers idempotency \
-    keys, so it cannot tell a new key from one that it has used; look whether such a write is there, and \
+const UNJUDGED: &str = "this node's disk has lost idempotency keys that the fleet no longer remembers, \
+    so it cannot tell a new key from one that it has used; look whether such a write is there, and \
     if not send it to another node. To mend this node, run `meshrow member leave` on it, and start it \
-    with an empty directory";
+    with an empty directory and a new name";
 
 const TABLES: &str = "
     CREATE TABLE IF NOT EXISTS _meshrow_replies (
@@ -423,13 +423,23 @@ pub fn save(db: &mut Database, note: &[u8]) -> Result<(), Error> {
         // With no reply to push out, they can go where no namesake pushes them out.
         let has_own = db.connection().prepare("SELECT 1 FROM _meshrow_replies")?.exists([])?;
         let key_of = if has_own { Key::of_namesake } else { Key::of_regained };
-        return used::UsedKeys::of(db.connection())?.hand_to(&[owner], key_of, db);
+        let list = used::UsedKeys::of(db.connection())?;
+        let owners = list.with_former(vec![owner]);
+        let lacks_some = list.leaves_unjudged(&owners, db)?;
+        list.hand_to(&owners, key_of, db)?;
+        return if lacks_some { refuse_unknown_keys(db) } else { Ok(()) };
     }
     if key.fingerprint == OF_NAMESAKE {
         return Ok(db.push(&NAMESAKES, 1, vec![key.text.into(), Value::Blob(Vec::new())])?);
     }
     db.push(&REPLIES, 1, vec![key.text.into(), Value::Blob(note.to_vec())])?;
     if note.len() > SMALL_BYTES { make_room_for(db, note) } else { Ok(()) }
+}
+
+/// In the open batch.
+fn refuse_unknown_keys(db: &mut Database) -> Result<(), Error> {
+    tracing::warn!("{UNJUDGED}");
+    save(db, &postcard::to_stdvec(&Key::of_forgotten())?)
 }
 
 /// A large note without its position, and without its results if they are large.

@@ -3,7 +3,7 @@
 //! Other nodes can fill that list in minutes, while a node's disk is being replaced. So the keys that
 //! leave it go here, where no node's keys take more than an equal share from another's.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 
 use meshrow_core::ids::Micros;
 use serde::{Deserialize, Serialize};
@@ -15,9 +15,13 @@ const KEPT: usize = 1_000_000;
 /// More than they can take when encoded.
 pub(super) const MAX_BYTES: u64 = 32 * KEPT as u64;
 
-/// Lots of tags, oldest first, each under its owner and a time that none of it is later than.
 #[derive(Clone, Default, Serialize, Deserialize)]
-pub(super) struct OlderKeys(BTreeMap<(Owner, Micros), Vec<[u8; 8]>>);
+pub(super) struct OlderKeys {
+    /// Lots of tags, oldest first, each under its owner and a time that none of it is later than.
+    lots: BTreeMap<(Owner, Micros), Vec<[u8; 8]>>,
+    /// The owners that have lost keys which their nodes would still remember.
+    pub cut_short: BTreeSet<Owner>,
+}
 
 impl OlderKeys {
     /// Takes the keys oldest first.
@@ -28,15 +32,16 @@ impl OlderKeys {
             *latest = time.max(*latest);
             tags.push(tag.to_le_bytes());
         }
-        Self(lots.into_iter().map(|(owner, (time, tags))| ((owner, time), tags)).collect())
+        let lots = lots.into_iter().map(|(owner, (time, tags))| ((owner, time), tags)).collect();
+        Self { lots, ..Self::default() }
     }
 
     pub fn is_empty(&self) -> bool {
-        self.0.is_empty()
+        self.lots.is_empty() && self.cut_short.is_empty()
     }
 
     pub fn keys(&self) -> impl Iterator<Item = (Owner, u64)> {
-        self.0
+        self.lots
             .iter()
             .flat_map(|((owner, _), tags)| tags.iter().map(|it| (*owner, u64::from_le_bytes(*it))))
     }
@@ -47,7 +52,7 @@ impl OlderKeys {
         }
         let mut keys = Vec::from_iter(keys);
         keys.sort_unstable();
-        self.0.retain(|(owner, _), tags| {
+        self.lots.retain(|(owner, _), tags| {
             tags.retain(|tag| keys.binary_search(&(*owner, u64::from_le_bytes(*tag))).is_err());
             !tags.is_empty()
         });
@@ -55,20 +60,25 @@ impl OlderKeys {
 
     /// Oldest first.
     pub fn tags_of(&self, owners: &[Owner]) -> impl Iterator<Item = u64> {
-        let mut lots = Vec::from_iter(self.0.iter().filter(|(key, _)| owners.contains(&key.0)));
+        let mut lots = Vec::from_iter(self.lots.iter().filter(|(key, _)| owners.contains(&key.0)));
         lots.sort_by_key(|((_, time), _)| *time);
         lots.into_iter().flat_map(|(_, tags)| tags).map(|tag| u64::from_le_bytes(*tag))
     }
 
     /// If they are then too many, the owners that have most lose their oldest.
     pub fn add(&mut self, more: Self) {
-        more.0.into_iter().for_each(|(key, tags)| self.0.entry(key).or_default().extend(tags));
+        more.lots
+            .into_iter()
+            .for_each(|(key, tags)| self.lots.entry(key).or_default().extend(tags));
+        self.cut_short.extend(more.cut_short);
         let mut counts = HashMap::<Owner, usize>::new();
-        self.0
+        self.lots
             .iter()
             .for_each(|((owner, _), tags)| *counts.entry(*owner).or_default() += tags.len());
         let share = share_among(counts.values().copied().collect());
-        self.0.retain(|(owner, _), tags| {
+        let cut = counts.iter().filter(|it| *it.1 > share && share < REPLIES_KEPT as usize);
+        self.cut_short.extend(cut.map(|it| *it.0));
+        self.lots.retain(|(owner, _), tags| {
             let count = counts.entry(*owner).or_default();
             *count -= tags.drain(..count.saturating_sub(share).min(tags.len())).len();
             !tags.is_empty()
@@ -100,5 +110,6 @@ mod tests {
         }
         assert!(keys.tags_of(&[0]).eq(0..100));
         assert!(keys.tags_of(&[1]).eq((800_100..1_800_000).step_by(9)));
+        assert!(keys.cut_short.into_iter().eq(1..=9));
     }
 }

@@ -123,7 +123,11 @@ pub fn restore(db: &mut Database, fleet: FleetId, old: Old) -> Result<(), Error>
 /// still has. They push out no reply.
 pub fn restore_listed(db: &mut Database, held: &FleetState, member: MemberId) -> Result<(), Error> {
     let (list, known) = (UsedKeys::of(db.connection())?, known_tags(db, &REPLIES)?);
-    let tags = list.tags_of(&list.owners_for(member, &[held]));
+    let owners = list.owners_for(member, &[held]);
+    if list.leaves_unjudged(&owners, db)? {
+        super::refuse_unknown_keys(db)?;
+    }
+    let tags = list.tags_of(&owners);
     for tag in tags.iter().rev().take(REPLIES_KEPT as usize).filter(|it| !known.contains(it)) {
         let key = Key::of_regained(*tag);
         let note = postcard::to_stdvec(&key)?;

@@ -7,7 +7,7 @@
 use std::collections::HashSet;
 use std::io::{self, Read, Write};
 
-use meshrow_core::control::Control;
+use meshrow_core::control::{Control, Decree};
 use meshrow_core::fleet_state::FleetState;
 use meshrow_core::ids::{MemberId, Micros};
 use meshrow_core::rows::Value;
@@ -124,6 +124,8 @@ pub(super) fn owner_named(name: &str) -> Owner {
 
 /// The top of a tag that is no key's, but says that a member gave up the name in the tag's low half. Such
 /// an entry outlasts the keys under that name. A key that looks like one only adds a name that nobody has.
+///
+/// Under a name, it says instead that the name's keys from before format 5 are under that member's id.
 const RENAMED: u64 = 0xffff << 48;
 
 fn parts(entry: &Entry) -> (Owner, u64) {
@@ -143,6 +145,14 @@ fn listed_for(fleet_state: &FleetState, txn: &Txn) -> Option<(Owner, u64)> {
     Some((name_of(member).map_or(member.0 as Owner, owner_named), tag))
 }
 
+/// The entries that lead from each name to its earlier keys, if this transaction brings format 5.
+fn links_for(fleet_state: &FleetState, txn: &Txn) -> impl Iterator<Item = (Owner, u64)> {
+    let is_due = matches!(txn.control(), Some(Control::Decree { decree: Decree::Format(5..), .. }))
+        && !fleet_state.has_format_5();
+    let members = is_due.then(|| fleet_state.unretired()).into_iter().flatten();
+    members.map(|(id, it)| (owner_named(&it.member_info.name), RENAMED | u64::from(id.0 as Owner)))
+}
+
 /// The other members that `member`'s node may have been, and of which `next` holds more than `held`.
 fn late_namesakes(member: MemberId, held: &FleetState, next: &FleetState) -> Vec<MemberId> {
     let name_of = |id| next.name_of(id).or_else(|| held.name_of(id));
@@ -157,7 +167,7 @@ fn late_namesakes(member: MemberId, held: &FleetState, next: &FleetState) -> Vec
 impl UsedKeys {
     /// Adds the key of a transaction that `fleet_state` is about to apply, if it has one.
     pub fn note(&mut self, fleet_state: &FleetState, txn: &Txn) {
-        if let Some((owner, tag)) = listed_for(fleet_state, txn) {
+        for (owner, tag) in links_for(fleet_state, txn).chain(listed_for(fleet_state, txn)) {
             let mut entry = Entry::default();
             entry[..4].copy_from_slice(&owner.to_le_bytes());
             entry[4..].copy_from_slice(&tag.to_le_bytes());
@@ -239,6 +249,7 @@ impl UsedKeys {
         self.entries.retain(|entry| !known.contains(entry));
         drop(known);
         self.older.remove(other.older.keys());
+        self.older.cut_short.retain(|it| !other.older.cut_short.contains(it));
         for listed in [&other.entries, &self.entries] {
             self.older.remove(listed.iter().map(parts));
         }
@@ -266,8 +277,7 @@ impl UsedKeys {
         let key_of = if may_be_others { Key::of_namesake } else { Key::of_regained };
         // Before format 4, some nodes kept no list.
         if since.is_some_and(|since| since < self.gap || !held.has_format_4()) {
-            tracing::warn!("{}", super::UNJUDGED);
-            super::save(db, &postcard::to_stdvec(&Key::of_forgotten())?)?;
+            super::refuse_unknown_keys(db)?;
             // That stands for the older keys too, and they could push it out of the replies.
             return Self { entries: self.entries.clone(), ..Self::default() }
                 .hand_to(&owners, key_of, db);
@@ -279,8 +289,27 @@ impl UsedKeys {
     pub(super) fn owners_for(&self, member: MemberId, states: &[&FleetState]) -> Vec<Owner> {
         let id = member.0 as Owner;
         let names = states.iter().filter_map(|it| it.name_of(member)).map(owner_named);
-        let renames = self.tags_of(&[id]).into_iter().filter(|tag| tag & RENAMED == RENAMED);
-        names.chain(renames.map(|tag| tag as Owner)).chain([id]).collect()
+        self.with_former(names.chain([id]).collect())
+    }
+
+    /// Adds what the keys of these owners were listed under before.
+    pub(super) fn with_former(&self, mut owners: Vec<Owner>) -> Vec<Owner> {
+        let links = self.tags_of(&owners).into_iter().filter(|tag| tag & RENAMED == RENAMED);
+        owners.extend(links.map(|tag| tag as Owner));
+        owners
+    }
+
+    /// Whether the fleet has dropped some of these owners' latest keys, and the node's own file does not
+    /// reach back to them. Ask before the node takes the rest.
+    pub(super) fn leaves_unjudged(&self, owners: &[Owner], db: &Database) -> Result<bool, Error> {
+        if !owners.iter().any(|it| self.older.cut_short.contains(it)) {
+            return Ok(false);
+        }
+        let (tags, mut known) = (self.tags_of(owners), super::known_tags(db, &super::REPLIES)?);
+        known.extend(super::known_tags(db, &super::NAMESAKES)?);
+        let oldest = tags.iter().find(|tag| *tag & RENAMED != RENAMED);
+        Ok(tags.len() < super::REPLIES_KEPT as usize
+            && !oldest.is_some_and(|it| known.contains(it)))
     }
 
     /// Oldest first.

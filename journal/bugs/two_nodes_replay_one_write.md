@@ -10,7 +10,7 @@
 
 **Not chosen.** A decree could record replays for good. But a forced replay must work without the voters, and a crash could part the decree from the write.
 
-**Cost.** A discard needs every member to be up or retired. A forced replay listens for up to a second.
+**Cost.** A discard needs every member to be up or retired. A forced replay [waits some seconds](forced_replay_stops_listening.md) for members that are down.
 
 **Limits.** A forced replay goes on without the members that do not answer. Before format 5 there are no claims, so two nodes that act at the same moment can both succeed. A replay is forgotten once its node has lost `stranded.db` or left, if it was a joined one or the other node's log lacks it. Before format 5, only the log shows it.
 

@@ -2,9 +2,11 @@
 
 use std::fs;
 use std::process::Command;
+use std::time::Duration;
 
 use serde_json::json;
 
+use crate::damage::write_until_both_logs_are_cut;
 use crate::harness::{TestFleet, await_reports, eventually};
 use crate::stranded::{assert_skipped, with_n2_cut_off};
 
@@ -158,4 +160,50 @@ fn known_issue_that_a_discard_claims_a_write_whose_replay_no_list_or_log_shows()
     let reply = fleet.n(3).post("/v1/stranded/discard", "");
     assert_eq!(fleet.n(3).count(), 2);
     assert!(reply.status != 200, "a write that is in effect was reported as discarded");
+}
+
+#[test]
+fn a_forced_replay_hears_a_slow_member_out_on_a_long_list_though_another_is_down() {
+    const WRITES: u64 = 10_100;
+    let fleet = TestFleet::up(5, 1);
+    let (mate, author) = (fleet.n(2), fleet.n(3));
+    fleet.converge();
+    fleet.partition("n2,n3").unwrap();
+    std::thread::scope(|scope| {
+        for first in 1..=50 {
+            let node = fleet.n(3);
+            let insert = move |id| node.write(&format!("INSERT INTO items VALUES ({id}, 0)")).ok();
+            scope.spawn(move || (first..WRITES).step_by(50).for_each(|id| drop(insert(id))));
+        }
+    });
+    mate.rows_after(&author.write("INSERT INTO items VALUES (-1, 0)").token(), "SELECT 1");
+    strand(&fleet, [WRITES; 2]);
+    fleet.stop("n3").unwrap();
+    replay_joined_on_n2(&fleet, WRITES);
+    mate.write("UPDATE items SET value = 'edited'").ok();
+    return_n3_by_a_snapshot(&fleet);
+    fleet.kill("n4").and_then(|_| fleet.pause("n2")).unwrap();
+    std::thread::scope(|scope| {
+        let replay = scope.spawn(|| author.post("/v1/stranded/replay?force=true", "").ok());
+        std::thread::sleep(Duration::from_millis(1200));
+        fleet.resume("n2").unwrap();
+        assert_eq!(replay.join().unwrap()["transactions"], 0);
+    });
+    assert_eq!(author.rows("SELECT count(*) FROM items WHERE value = 'edited'"), json!([[WRITES]]));
+}
+
+/// As if its log had lost them, so that they are whole only together.
+fn replay_joined_on_n2(fleet: &TestFleet, transactions: u64) {
+    let list = fleet.node("n2").unwrap().dir.join("stranded.db");
+    rusqlite::Connection::open(list).unwrap().execute_batch("DELETE FROM whole").unwrap();
+    let outcome = fleet.n(2).post("/v1/stranded/replay?force=true", "").ok();
+    assert_eq!(outcome["transactions"], transactions);
+}
+
+/// Its log then lacks what was written while it was stopped.
+fn return_n3_by_a_snapshot(fleet: &TestFleet) {
+    [[2, 0], [1, 4]].into_iter().for_each(|pair| write_until_both_logs_are_cut(fleet, pair));
+    fleet.start("n3").unwrap();
+    fleet.n(3).await_health();
+    fleet.converge();
 }

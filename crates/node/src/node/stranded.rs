@@ -23,8 +23,6 @@ const LOOK_EVERY: Duration = Duration::from_millis(50);
 /// How long a replay or a discard waits for a seal, and how long if a member that the seal needs seems to be down.
 const SEAL_TIME: Duration = Duration::from_secs(40);
 const ABSENCE_TIME: Duration = Duration::from_secs(3);
-/// How long a forced replay listens for what the members have replayed.
-const FORCED_HEARING_TIME: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Copy, PartialEq)]
 enum Purpose {
@@ -114,12 +112,11 @@ impl Node {
                 hearing.unasked = self.catch_up_with_members(&earlier).await?;
             }
             let claim = self.claim(&stamps);
+            if hearing.unasked.is_empty() {
+                self.hear_members(&stamps, &selves, force, &mut hearing).await?;
+            }
             if force {
-                let hear = self.hear_members(&stamps, &selves, &mut hearing);
-                let _ = tokio::time::timeout(FORCED_HEARING_TIME, hear).await;
                 hearing.unasked.clear();
-            } else if hearing.unasked.is_empty() {
-                self.hear_members(&stamps, &selves, &mut hearing).await?;
             }
             let Hearing { busy, unasked, replayed } = hearing;
             if busy.is_empty() && unasked.is_empty() {

@@ -5,6 +5,7 @@
 
 use std::collections::{BTreeMap, BTreeSet, HashSet};
 use std::sync::{Arc, Weak};
+use std::time::{Duration, Instant};
 
 use futures_util::StreamExt;
 use meshrow_api::{ApiError, Unasked};
@@ -20,6 +21,8 @@ use crate::node::unblock;
 
 /// The most stamps in one question.
 const STAMPS_AT_ONCE: usize = 10_000;
+/// How long a forced replay waits for the decrees that members hold, which may discard its writes.
+const FORCED_CATCH_UP_TIME: Duration = Duration::from_secs(5);
 
 /// The writes that a replay or a discard is settling, for as long as this is kept.
 pub(in crate::node) type Claim = Arc<HashSet<HlcTimestamp>>;
@@ -54,31 +57,40 @@ impl Node {
         claim
     }
 
-    /// Asks the members about writes that this node has claimed.
+    /// Asks the members about writes that this node has claimed. With `force`, it hears out those that
+    /// answer, though others do not.
     pub(in crate::node) async fn hear_members(
         &self,
         stamps: &[HlcTimestamp],
         except: &[MemberId],
+        force: bool,
         hearing: &mut Hearing,
     ) -> Result<(), ApiError> {
         let (mut holders, can_ask) =
             (self.holders(), self.0.disk.with_fleet_state(FleetState::has_format_5));
         holders.retain(|it| can_ask && !except.contains(&it.id));
+        let began = Instant::now();
         for some in stamps.chunks(STAMPS_AT_ONCE) {
             let question = Question::Stranded(some.into());
-            let mut answers = self.ask_holders::<Dealings>(&holders, &question);
+            let asked = std::mem::take(&mut holders);
+            let mut answers = self.ask_holders::<Dealings>(&asked, &question);
             while let Some((holder, answer)) = answers.next().await {
                 match answer {
                     Ok(Dealings { is_busy: true, .. }) => hearing.busy.push(holder.name.clone()),
                     Ok(Dealings { replayed, outcomes, .. }) => {
                         let outcomes = Vec::from_iter(outcomes.into_iter().map(Token::from));
-                        self.wait_for(&outcomes, Some(CATCH_UP_TIME)).await?;
+                        let left = FORCED_CATCH_UP_TIME.saturating_sub(began.elapsed());
+                        match force && replayed.is_empty() {
+                            true => _ = self.wait_for(&outcomes, Some(left)).await,
+                            false => self.wait_for(&outcomes, Some(CATCH_UP_TIME)).await?,
+                        }
                         hearing.replayed.extend(replayed);
+                        holders.push(holder.clone());
                     }
                     Err(failure) => hearing.unasked.push(holder.unasked(failure)),
                 }
             }
-            if !hearing.busy.is_empty() || !hearing.unasked.is_empty() {
+            if !hearing.busy.is_empty() || !force && !hearing.unasked.is_empty() {
                 break;
             }
         }

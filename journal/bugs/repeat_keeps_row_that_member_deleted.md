@@ -8,10 +8,12 @@
 
 **Fix.** A repeat asks the update's node which row it had. History's sample of what a node held can be seconds old, so each entry now also names the newer inserts of the rows that it updated. If no update was made to the restored row, the repeat deletes it. Otherwise it keeps the row and lists it.
 
-**Not chosen.** Deleting regardless would lose real edits of the restored row. The dependencies in the log would tell too, but the log is soon gone.
+**Without that history,** as before format 5 or once the node has left, the row was still kept. The repeat then reads its own log. An update depends on its row's insert, unless an earlier transaction of its origin did, or its member has reported the insert as settled. If the log shows none of these since the insert, the update was made to an old copy.
+
+**Not chosen.** Deleting regardless would lose real edits of the restored row. The log alone would not do, since it is soon gone.
 
 **Cost.** Each entry takes 2 to 9 more bytes, and about 17 for each insert that it names.
 
-**Limit.** Before format 5, or if the update's node has left or lost that history, the row is kept and listed.
+**Limit.** If the history is lost, and the log lacks some of that origin's transactions since the undo or its disk may have been rolled back, nothing shows which row it had. The row is then kept and listed, since deleting it could lose a confirmed edit.
 
-**Tests.** `a_repeat_deletes_a_row_again_whose_old_copy_another_absent_member_updated_later` and `a_repeat_keeps_and_lists_a_deleted_row_that_was_edited_after_it_came_back`. `known_issue_that_a_repeat_keeps_a_deleted_row_whose_updater_has_lost_its_history` shows the limit.
+**Tests.** `a_repeat_deletes_a_row_again_whose_old_copy_another_absent_member_updated_later` and `a_repeat_keeps_and_lists_a_deleted_row_that_was_edited_after_it_came_back`. `a_repeat_deletes_a_row_again_whose_updater_has_lost_its_history` needs the log.

@@ -2,15 +2,17 @@
 //!
 //! If a member that the undo could not ask had deleted the row too, the row goes again, unless it has
 //! been edited since. But a later stamp does not show that: a node that is cut off goes on updating
-//! its old copy. Only that node's history knows which row it had.
+//! its old copy. That node's history knows which row it had, and a log can show it too.
 
 use std::collections::BTreeSet;
 
 use foldhash::HashMap;
 use meshrow_core::ids::{HlcTimestamp, Micros};
 use meshrow_core::rows::Op;
+use meshrow_core::txn::Txn;
 use serde::{Deserialize, Serialize};
 
+use super::unaware::Unaware;
 use super::{RowId, Undoing};
 use crate::History;
 
@@ -63,6 +65,26 @@ impl Undoing {
             .map(|it| it.1)
             .filter(|it| it.update.origin != it.insert.origin)
             .collect()
+    }
+
+    /// Settles those doubts that no member has, as far as the log can. This blocks.
+    pub fn settle_doubts_by(&mut self, log: &meshrow_log::Reader) {
+        let mut doubts = self.doubts();
+        doubts.retain(|it| !self.known_edits.contains_key(it));
+        if doubts.is_empty() {
+            return;
+        }
+        let mut inserts =
+            HashMap::from_iter(doubts.iter().map(|it| (it.insert, Unaware::of(it.insert))));
+        let records = log.recent(log.end() - log.start()).map_while(Result::ok);
+        for txn in records.filter_map(|(_, record)| Txn::decode(record.payload).ok()) {
+            for (&insert, unaware) in &mut inserts {
+                let edit = Edit { update: txn.stamp(), insert };
+                if unaware.follow(&txn) && doubts.contains(&edit) {
+                    self.known_edits.insert(edit, false);
+                }
+            }
+        }
     }
 
     /// The rows that a rival deleted and that may have been edited since their return, each with

@@ -9,6 +9,7 @@ mod judge;
 mod plan;
 mod rivals;
 mod search;
+mod unaware;
 
 use std::collections::hash_map::Entry::{Occupied, Vacant};
 use std::sync::Arc;

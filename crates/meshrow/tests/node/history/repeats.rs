@@ -263,8 +263,7 @@ fn a_repeat_deletes_a_row_again_whose_old_copy_another_absent_member_updated_lat
 }
 
 #[test]
-#[should_panic(expected = "the row stays revived")]
-fn known_issue_that_a_repeat_keeps_a_deleted_row_whose_updater_has_lost_its_history() {
+fn a_repeat_deletes_a_row_again_whose_updater_has_lost_its_history() {
     repeat_after_a_delete_and_an_update(|fleet| {
         fleet.stop("n2").unwrap();
         fs::remove_dir_all(fleet.node("n2").unwrap().dir.join("history")).unwrap();
@@ -330,4 +329,20 @@ fn a_repeat_remembers_what_its_undo_ignored() {
     repeat(&node, &first, 0);
     let value = node.rows("SELECT value FROM items");
     assert_eq!(value, json!([["edited"]]), "the edit stays overwritten");
+}
+
+#[test]
+fn a_repeat_remembers_what_an_earlier_repeat_ignored() {
+    let fleet = TestFleet::up(3, 1);
+    let node = fleet.n(0);
+    node.write("INSERT INTO items VALUES (1, 'old')").ok();
+    let first = stamp(node.write("UPDATE items SET value = 'bad'"));
+    fleet.converge();
+    fleet.partition("n1").unwrap();
+    let second = stamp(fleet.n(1).write("UPDATE items SET value = 'bad'"));
+    undo(&node, &first).ok();
+    undo(&node, &format!("{first}?ignore={second}")).ok();
+    fleet.heal().unwrap();
+    repeat(&node, &first, 0);
+    assert_eq!(node.rows("SELECT value FROM items"), json!([["old"]]));
 }

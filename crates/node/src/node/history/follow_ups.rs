@@ -123,6 +123,12 @@ impl Node {
                 return Err(ApiError::new(Code::Conflict, survey.explain(&unknown)));
             }
             self.settle_doubts(&mut undoing, &survey).await?;
+            let log = self.0.disk.log().ok_or_else(|| self.not_ready())?;
+            let undoing = unblock(move || {
+                undoing.settle_doubts_by(&log);
+                Ok(undoing)
+            });
+            let undoing = undoing.await?;
             let (mut plan, lines) = self.plan_undo(undoing, 0, caller).await?;
             undo.left_rows += plan.left_rows;
             undo.left.append(&mut plan.left);

@@ -227,7 +227,11 @@ impl Node {
         let cancelled = Vec::from_iter(undoing.ignored.iter().copied());
         if undo.already_undone.is_some() {
             match unfinished {
-                Some(_) if options.apply => {
+                Some(mut note) if options.apply => {
+                    if options.ignore.iter().any(|it| !note.ignored.contains(it)) {
+                        note.ignored.extend(options.ignore);
+                        self.set_unfinished(stamp, Some(note)).await?;
+                    }
                     self.finish(&mut undo, (stamp, &cancelled), survey, &caller).await?
                 }
                 Some(_) => undo.notes.push(

@@ -8,6 +8,6 @@
 
 **Fix.** That attempt is undone. Ages are counted up to the time of day, both for expiry and for an age in `since`.
 
-**Cost.** An entry that is stamped while stamps lead looks younger than it is. So `since` may list more than was asked, and such an entry stays until its file is removed for its age. Listed times are still those of the stamps.
+**Cost.** An entry that is stamped while stamps lead looks younger than it is. So it stays until its file is removed for its age, and [`since` listed too much](since_lists_everything_while_stamps_lead.md). Listed times are still those of the stamps.
 
 **Test.** `clocks::history_outlasts_a_cut_off_node_that_boots_days_ahead`.

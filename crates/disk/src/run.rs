@@ -61,6 +61,11 @@ impl Run {
         }
     }
 
+    /// This node's own transactions.
+    pub fn history(&self) -> &meshrow_history::History {
+        &self.shared.history
+    }
+
     /// Takes an action if it concerns only the disk, and otherwise hands it back. It never blocks.
     pub fn perform(&self, action: Action) -> Option<Action> {
         match action {

@@ -10,7 +10,7 @@
 //!   is NULL.
 //! - `history/runs`: A CRC-32, and then in postcard each origin that has run here, with the times
 //!   of its last write and its last transaction. Then what the node held for each unfinished undo,
-//!   and, since 0.5.0, what each ignored, and how far each origin ran here.
+//!   and, since 0.5.0, what each ignored, how far each origin ran here, and when stamps were ahead.
 
 use std::cmp::Reverse;
 use std::collections::BTreeMap;

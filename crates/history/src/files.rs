@@ -4,6 +4,7 @@
 //! until it is finished, a large one has a file of its own, which does not count against the room.
 //! That is named like any other, since version 0.4.0 must find it too.
 
+use std::cell::OnceCell;
 use std::collections::VecDeque;
 use std::fs::{self, DirBuilder, File};
 use std::io::{self, BufWriter, Read, Write};
@@ -11,7 +12,7 @@ use std::os::unix::fs::{DirBuilderExt, MetadataExt};
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant, SystemTime};
 
-use meshrow_core::ids::HlcTimestamp;
+use meshrow_core::ids::{HlcTimestamp, Micros};
 use meshrow_store::budget::free_disk;
 
 use crate::entry::{self, Encoder};
@@ -31,6 +32,8 @@ struct Segment {
     changed: SystemTime,
     /// How old it was at some moment. A step of the machine's clock does not change that.
     age_at: (Duration, Instant),
+    /// It is read only from the files of earlier runs, which take no more entries.
+    newest: OnceCell<Micros>,
     /// If it has only an unfinished undo, what that undoes.
     undoes: Option<HlcTimestamp>,
 }
@@ -55,6 +58,11 @@ pub(crate) struct Files {
 impl Segment {
     fn path(&self, dir: &Path) -> PathBuf {
         dir.join(format!("{:016x}.history", self.number))
+    }
+
+    fn newest_stamp(&self, dir: &Path) -> Micros {
+        let stamps = || read(File::open(self.path(dir))).into_iter().map(|it| it.stamp.time);
+        *self.newest.get_or_init(|| stamps().max().unwrap_or(0))
     }
 
     fn remove(&self, dir: &Path) -> io::Result<()> {
@@ -102,7 +110,14 @@ impl Files {
             let undoes = undoes.filter(&is_unfinished);
             let changed = facts.modified().ok()?;
             let age_at = (changed.elapsed().unwrap_or_default(), Instant::now());
-            Some(Segment { number, bytes: facts.len(), changed, age_at, undoes })
+            Some(Segment {
+                number,
+                bytes: facts.len(),
+                changed,
+                age_at,
+                newest: OnceCell::new(),
+                undoes,
+            })
         };
         let found = dir.read_dir().into_iter().flatten().flatten();
         let mut segments = Vec::from_iter(found.filter_map(describe));
@@ -203,7 +218,14 @@ impl Files {
         create_folder(&self.dir)?;
         self.last_number += 1;
         let (changed, age_at) = (SystemTime::now(), (Duration::ZERO, Instant::now()));
-        let segment = Segment { number: self.last_number, bytes: 0, changed, age_at, undoes };
+        let segment = Segment {
+            number: self.last_number,
+            bytes: 0,
+            changed,
+            age_at,
+            newest: OnceCell::new(),
+            undoes,
+        };
         let out = BufWriter::with_capacity(64 << 10, File::create_new(segment.path(&self.dir))?);
         self.segments.push_back(segment);
         Ok(self.open.insert(Open { out, encoder: Encoder::default(), since: Instant::now() }))
@@ -242,14 +264,16 @@ impl Files {
         Ok(())
     }
 
-    /// Removes what is past the bounds.
-    pub fn trim(&mut self) -> io::Result<()> {
+    /// Removes what is past the bounds. The machine's clock may have leapt while the node was down.
+    /// So a file of an earlier run stays for another term, or until its newest stamp `has_expired`.
+    pub fn trim(&mut self, has_expired: impl Fn(Micros) -> bool) -> io::Result<()> {
         let (room, age) = (self.room(), self.bounds.age);
-        let is_old = |it: &Segment| {
+        let is_old = |files: &Self, it: &Segment| {
+            let (then, since) = (it.age_at.0, it.age_at.1.elapsed());
             it.changed.elapsed().is_ok_and(|elapsed| elapsed > age)
-                && it.age_at.0 + it.age_at.1.elapsed() > age
+                && (since > age || then + since > age && has_expired(it.newest_stamp(&files.dir)))
         };
-        self.remove_oldest(|files, oldest| files.bytes() > room || room == 0 || is_old(oldest))
+        self.remove_oldest(|files, it| files.bytes() > room || room == 0 || is_old(files, it))
     }
 
     /// Removes all entries for good, and gives their size.
@@ -287,7 +311,7 @@ mod tests {
         let undo = Entry { source, rows: vec![0; 2 << 20].into(), ..Entry::default() };
         open().append(&mut [undo]).unwrap();
         let (mut files, path) = (open(), temp.path().join("0000000000000001.history"));
-        files.trim().unwrap();
+        files.trim(|_| true).unwrap();
         assert!(path.exists());
         files.release(|_| true).unwrap();
         assert!(!path.exists());
@@ -306,16 +330,17 @@ mod tests {
     fn a_leap_of_the_clock_removes_no_file() {
         let dir = tempfile::tempdir().unwrap();
         let mut files = before_a_leap(dir.path());
-        files.trim().unwrap();
+        files.trim(|_| true).unwrap();
         assert!(!files.is_empty());
     }
 
     #[test]
-    #[should_panic(expected = "its history is gone")]
-    fn known_issue_that_a_leap_of_the_clock_across_a_restart_removes_files() {
+    fn a_leap_of_the_clock_across_a_restart_removes_no_file() {
         let dir = tempfile::tempdir().unwrap();
         let mut files = Files::open(before_a_leap(dir.path()).dir, Bounds::default(), |_| false);
-        files.trim().unwrap();
+        files.trim(|_| false).unwrap();
         assert!(!files.is_empty(), "its history is gone");
+        files.trim(|_| true).unwrap();
+        assert!(files.is_empty());
     }
 }

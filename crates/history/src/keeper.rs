@@ -35,6 +35,8 @@ const REST: Duration = Duration::from_millis(10);
 const TEND_EVERY: Duration = Duration::from_secs(2);
 /// A [`Held`] serves this long for each origin in it, so that it takes about 300 bytes a second.
 const HELD_FOR_ORIGIN: Duration = Duration::from_millis(50);
+/// After a start, a wrong clock has this part of the age limit to be put right: ten minutes of a day.
+const SETTLING_DIVISOR: u32 = 144;
 
 /// One node's own transactions.
 pub struct History {
@@ -46,6 +48,9 @@ pub struct History {
     files: Mutex<Files>,
     pub(crate) runs: Mutex<Runs>,
     saving_runs: Mutex<()>,
+    opened: Instant,
+    /// The time of day at some moment, unless it is in doubt.
+    sure_time: Mutex<Option<(Micros, Instant)>>,
     /// With the time until which it serves.
     held: Mutex<Option<(Arc<Held>, Instant)>>,
     /// The rows of this node's latest migration, until its decree comes.
@@ -61,7 +66,7 @@ struct Queue {
     bytes: usize,
     /// These are in the files already.
     uncounted: Vec<Entry>,
-    has_new_run: bool,
+    has_unsaved_runs: bool,
     is_stopping: bool,
 }
 
@@ -89,6 +94,8 @@ impl History {
             wake: Condvar::new(),
             runs: Mutex::new(runs),
             saving_runs: Mutex::default(),
+            opened: Instant::now(),
+            sure_time: Mutex::default(),
             held: Mutex::default(),
             drafted: Mutex::default(),
             written: Mutex::default(),
@@ -105,13 +112,23 @@ impl History {
     ) {
         self.runs.lock().begin(member, origin, fleet_state);
         *self.held.lock() = None;
-        self.queue.lock().has_new_run = true;
+        self.queue.lock().has_unsaved_runs = true;
         self.wake.notify_one();
         let (mut thread, history) = (self.thread.lock(), self.clone());
         if thread.is_none() {
             let started =
                 thread::Builder::new().name("history".into()).spawn(move || history.keep());
             *thread = started.inspect_err(complain).ok();
+        }
+    }
+
+    /// Says that the time of day is `now`, and that stamps are ahead of it until `level_at`. It never
+    /// waits for the disk.
+    pub fn set_clock(&self, now: Micros, level_at: Micros, is_sure: bool) {
+        *self.sure_time.lock() = is_sure.then(|| (now, Instant::now()));
+        if self.runs.lock().leads.note(now, level_at) {
+            self.queue.lock().has_unsaved_runs = true;
+            self.wake.notify_one();
         }
     }
 
@@ -206,6 +223,13 @@ impl History {
         now.saturating_sub(self.bounds.age.as_micros().try_into().unwrap_or(Micros::MAX))
     }
 
+    /// The same by now, or zero while the time of day is in doubt.
+    fn surely_expired_until(&self) -> Micros {
+        let has_settled = self.opened.elapsed() >= self.bounds.age / SETTLING_DIVISOR;
+        let known = self.sure_time.lock().filter(|_| has_settled);
+        known.map_or(0, |(time, at)| self.expired_until(time + at.elapsed().as_micros() as Micros))
+    }
+
     /// The numbers of the segments that hold all entries so far, oldest first.
     pub(crate) fn segments(&self) -> Vec<u64> {
         let _ = self.save();
@@ -276,7 +300,10 @@ impl History {
     pub fn tend(&self) -> io::Result<()> {
         let mut files = self.files.lock();
         let released = files.release(|it| !self.runs.lock().unfinished_undos.contains_key(&it));
-        let (trimmed, unsynced) = (files.trim().and(released), files.take_unsynced());
+        let (expired, leads) = (self.surely_expired_until(), self.runs.lock().leads.clone());
+        let trimmed = files.trim(|stamp| leads.time_of(stamp) < expired).and(released);
+        self.runs.lock().leads.forget_until(expired);
+        let unsynced = files.take_unsynced();
         drop(files);
         unsynced.iter().try_for_each(std::fs::File::sync_data).and(trimmed)
     }
@@ -286,15 +313,15 @@ impl History {
         loop {
             let (has_files, mut queue) = (!{ self.files.lock().is_empty() }, self.queue.lock());
             match () {
-                () if !queue.entries.is_empty() || queue.has_new_run || queue.is_stopping => {}
+                () if !queue.entries.is_empty() || queue.has_unsaved_runs || queue.is_stopping => {}
                 () if has_files => _ = self.wake.wait_until(&mut queue, tend_at),
                 () => self.wake.wait(&mut queue),
             }
-            let (has_new_run, is_stopping) =
-                (std::mem::take(&mut queue.has_new_run), queue.is_stopping);
+            let (has_unsaved_runs, is_stopping) =
+                (std::mem::take(&mut queue.has_unsaved_runs), queue.is_stopping);
             drop(queue);
             let mut outcome = self.save();
-            if has_new_run {
+            if has_unsaved_runs {
                 outcome = outcome.and(self.save_runs());
             }
             if is_stopping || Instant::now() >= tend_at {

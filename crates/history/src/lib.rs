@@ -11,6 +11,7 @@ mod entry;
 pub mod feed;
 mod files;
 mod keeper;
+mod leads;
 mod list;
 mod runs;
 mod spans;
@@ -22,7 +23,7 @@ use meshrow_model::{ApiError, Code};
 pub use bounds::Bounds;
 pub use entry::{Entry, Held, Source};
 pub use keeper::History;
-pub use list::{Filter, Listed};
+pub use list::{Ages, Filter, Listed};
 pub use runs::Unfinished;
 pub use spans::{Span, Spans};
 

@@ -31,13 +31,24 @@ pub struct Filter {
     pub only_undos: bool,
     /// Only this many of the newest.
     pub limit: usize,
+    /// Version 0.4.0 does not know these, so they are sent apart.
+    #[serde(skip)]
+    pub ages: Ages,
+}
+
+/// Bounds on the time of day at which a transaction was made. Its stamp may be later than that.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Ages {
+    pub since: Option<Micros>,
+    /// It takes the place of [`Filter::until`].
+    pub until: Option<Micros>,
 }
 
 impl Default for Filter {
     fn default() -> Self {
-        let (table, key, client) = Default::default();
+        let (table, key, client, ages) = Default::default();
         let (until, limit) = (Micros::MAX, Self::MAX_LIMIT);
-        Self { table, key, client, after: 0, until, min_rows: 0, only_undos: false, limit }
+        Self { table, key, client, after: 0, until, min_rows: 0, only_undos: false, limit, ages }
     }
 }
 
@@ -67,6 +78,12 @@ impl Filter {
     /// Refuses a filter that names what is not there, or what the caller may not read.
     pub fn check(&self, schema: &Schema, caller: &Caller) -> Result<(), ApiError> {
         self.rows(schema, caller).map(drop)
+    }
+
+    fn has_time(&self, stamp: Micros, made_at: Micros) -> bool {
+        self.after < stamp
+            && self.ages.since.is_none_or(|since| since <= made_at)
+            && self.ages.until.map_or(stamp <= self.until, |until| made_at <= until)
     }
 
     fn rows<'a>(&self, schema: &'a Schema, caller: &Caller) -> Result<Option<Rows<'a>>, ApiError> {
@@ -162,9 +179,9 @@ impl History {
         now: Micros,
     ) -> Result<Listed, ApiError> {
         let rows = filter.rows(schema, caller)?;
-        let (covered, origins) = {
+        let (covered, origins, leads) = {
             let runs = self.runs.lock();
-            (runs.silences().collect(), runs.origins())
+            (runs.silences().collect(), runs.origins(), runs.leads.clone())
         };
         let last_write = |&origin: &OriginId| {
             Some(HlcTimestamp { origin, time: fleet_state.origins().get(&origin)?.wrote.time })
@@ -173,8 +190,7 @@ impl History {
         let mut listed = Listed { transactions: Vec::new(), covered, origins, last_writes };
         for entry in self.newest_first(filter.after, now) {
             listed.covered.add(entry.span());
-            let is_candidate = (filter.after < entry.stamp.time
-                && entry.stamp.time <= filter.until)
+            let is_candidate = filter.has_time(entry.stamp.time, leads.time_of(entry.stamp.time))
                 && entry.rows.len() as u64 >= filter.min_rows
                 && filter.client.as_ref().is_none_or(|it| *it == entry.source.client)
                 && (!filter.only_undos || entry.undoes().is_some())

@@ -9,6 +9,7 @@ use meshrow_core::fleet_state::FleetState;
 use meshrow_core::ids::{HlcTimestamp, MemberId, Micros, OriginId};
 use serde::{Deserialize, Serialize};
 
+use crate::leads::Leads;
 use crate::{Held, Span};
 
 #[derive(Default, Serialize, Deserialize)]
@@ -21,9 +22,12 @@ pub(crate) struct Runs {
     #[serde(skip)]
     pub ignored: BTreeMap<HlcTimestamp, Vec<HlcTimestamp>>,
     /// How far each had come when the next run began. It may have gone on elsewhere, if this directory
-    /// is a copy. This comes last in the file.
+    /// is a copy.
     #[serde(skip)]
     left_at: BTreeMap<OriginId, Micros>,
+    /// This comes last in the file.
+    #[serde(skip)]
+    pub leads: Leads,
 }
 
 /// The note of an undo that may have overwritten writes which it has yet to put back.
@@ -40,14 +44,14 @@ impl Runs {
         match postcard::take_from_bytes(bytes)? {
             (runs, []) => Ok(runs),
             (runs, rest) => {
-                let (ignored, left_at) = postcard::from_bytes(rest)?;
-                Ok(Self { ignored, left_at, ..runs })
+                let (ignored, left_at, leads) = postcard::from_bytes(rest)?;
+                Ok(Self { ignored, left_at, leads, ..runs })
             }
         }
     }
 
     pub fn encode(&self) -> postcard::Result<Vec<u8>> {
-        postcard::to_stdvec(&(self, &self.ignored, &self.left_at))
+        postcard::to_stdvec(&(self, &self.ignored, &self.left_at, &self.leads))
     }
 
     pub fn unfinished_undo(&self, target: HlcTimestamp) -> Option<Unfinished> {

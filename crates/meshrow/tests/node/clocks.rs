@@ -1,7 +1,7 @@
 //! A transaction's time, and wrong clocks on nodes that are cut off.
 
 use std::thread::sleep;
-use std::time::{Duration, SystemTime};
+use std::time::{Duration, Instant, SystemTime};
 
 use serde_json::json;
 
@@ -105,10 +105,50 @@ fn history_outlasts_a_cut_off_node_that_boots_days_ahead() {
 }
 
 #[test]
-#[should_panic(expected = "it lists an older write")]
-fn known_issue_that_an_age_lists_older_writes_while_stamps_lead() {
+fn history_outlasts_a_leap_of_the_clock_while_its_node_is_down() {
+    for (nodes, name) in [(1, "n0"), (3, "n2")] {
+        let fleet = TestFleet::up(nodes, 1);
+        let (node, dir) = (fleet.all().pop().unwrap(), fleet.node(name).unwrap().dir);
+        node.write("INSERT INTO items VALUES (1, 'first')").ok();
+        let delete = node.write("DELETE FROM items").token();
+        fleet.stop(name).unwrap();
+        // A skew does not reach the clock by which files are aged.
+        for file in dir.join("history").read_dir().unwrap() {
+            let file = std::fs::File::open(file.unwrap().path()).unwrap();
+            file.set_modified(SystemTime::now() - Duration::from_hours(30)).unwrap();
+        }
+        fleet.skew(name, 30 * HOUR_MS).and_then(|_| fleet.start(name)).unwrap();
+        node.await_health();
+        // A node looks for what has expired as it stops.
+        fleet.stop(name).unwrap();
+        fleet.skew(name, 0).and_then(|_| fleet.start(name)).unwrap();
+        node.await_health();
+        assert!(node.get("/v1/history").body.contains(&delete), "its history is gone");
+        eventually("it is undone", || node.post(&format!("/v1/undo/{delete}"), "").status == 200);
+        assert_eq!(node.rows(VALUE), json!([["first"]]));
+    }
+}
+
+#[test]
+fn history_that_expired_while_its_node_was_down_is_removed() {
+    for (nodes, all) in [(1, "n0"), (3, "n0,n1,n2")] {
+        let fleet = TestFleet::up_with(nodes, 1, &["--history-seconds=300"]);
+        let dir = fleet.node("n0").unwrap().dir;
+        let path = dir.join("history/0000000000000001.history");
+        fleet.n(0).write("INSERT INTO items VALUES (1, 'first')").ok();
+        fleet.stop("n0").unwrap();
+        let file = std::fs::File::open(&path).unwrap();
+        file.set_modified(SystemTime::now() - Duration::from_hours(1)).unwrap();
+        fleet.skew(all, HOUR_MS).and_then(|_| fleet.start("n0")).unwrap();
+        eventually("the file is removed", || !path.exists());
+    }
+}
+
+#[test]
+fn an_age_is_counted_by_the_time_of_day_while_stamps_lead() {
     let fleet = TestFleet::up_with(3, 1, &["--trust-disk"]);
     let (node, mark) = (fleet.n(0), mark_of(&fleet.n(2)));
+    let first = node.write("INSERT INTO items VALUES (0, 0)").token();
     fleet.converge();
     fleet.partition("n2").and_then(|_| fleet.kill("n2")).unwrap();
     std::fs::remove_file(mark).unwrap();
@@ -120,6 +160,21 @@ fn known_issue_that_an_age_lists_older_writes_while_stamps_lead() {
     let write = node.write("INSERT INTO items VALUES (1, 1)").token();
     std::thread::sleep(Duration::from_secs(3));
     assert!(!node.get("/v1/history?since=1s").body.contains(&write), "it lists an older write");
+    let began = Instant::now();
+    let last = node.write("INSERT INTO items VALUES (3, 3)").token();
+    let lists = |index, bound| {
+        let age = began.elapsed().as_millis() + 500;
+        let listed = fleet.n(index).get(&format!("/v1/history?{bound}={age}ms")).body;
+        [&first, &write, &last].map(|token| listed.contains(token))
+    };
+    let parts_them = |index| {
+        lists(index, "since") == [false, false, true]
+            && lists(index, "until") == [true, true, false]
+    };
+    eventually("an age parts the writes", || parts_them(0) && parts_them(1));
+    fleet.stop("n0").and_then(|_| fleet.start("n0")).unwrap();
+    node.await_health();
+    eventually("it does so after a restart", || parts_them(0) && parts_them(1));
 }
 
 #[test]

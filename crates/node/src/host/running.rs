@@ -7,6 +7,7 @@ use meshrow_core::consensus::Refusal;
 use meshrow_core::control::Control;
 use meshrow_core::engine::{Engine, Event, Reached};
 use meshrow_core::ids::{MILLI, MemberId, Micros, OriginId, SECOND};
+use meshrow_core::timeline::Timeline;
 use meshrow_disk::Run;
 use tokio::sync::oneshot;
 
@@ -30,6 +31,8 @@ pub(crate) struct Running {
     pub run: Run,
     pub(super) hops: Hops,
     pub(super) clock: Clock,
+    /// What history was last told of the time, and whether that was sure.
+    told_time: Option<(Timeline, bool)>,
     next_clock_warning: Micros,
     /// When to look again whether the disk was old, unless that has been logged.
     next_disk_check: Option<Micros>,
@@ -60,6 +63,7 @@ impl Running {
             run,
             hops: Hops::default(),
             clock,
+            told_time: None,
             next_clock_warning: 0,
             next_disk_check: Some(0),
             next_sweep: 0,
@@ -83,6 +87,7 @@ impl Running {
     }
 
     pub(super) fn log_clock_warnings(&mut self, now: Micros) {
+        self.tell_history_the_time(now);
         if now >= self.next_clock_warning {
             let warnings = self.clock_warnings();
             warnings.iter().for_each(|warning| tracing::warn!("{warning}"));
@@ -142,6 +147,14 @@ impl Running {
         }
         self.is_judge_outdated |= matches!(event, Event::Installed(_));
         self.engine.handle(now, event);
+        self.tell_history_the_time(now.steady);
+    }
+
+    fn tell_history_the_time(&mut self, now: Micros) {
+        let (timeline, is_sure) = (self.engine.clocks().timeline(), self.engine.clocks().is_sure());
+        if self.told_time.replace((timeline, is_sure)) != Some((timeline, is_sure)) {
+            self.run.history().set_clock(timeline.time(now), timeline.level_at, is_sure);
+        }
     }
 }
 

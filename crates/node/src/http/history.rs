@@ -8,7 +8,7 @@ use axum::extract::{Path, Request, State};
 use axum::http::{Method, Uri};
 use meshrow_api::{ApiError, Code};
 use meshrow_core::ids::{HlcTimestamp, Micros};
-use meshrow_history::Filter;
+use meshrow_history::{Ages, Filter};
 
 use super::body;
 use super::params::{Params, parse_token};
@@ -21,21 +21,28 @@ const DEFAULT_LIMIT: usize = 50;
 pub(super) async fn list(State(app): State<App>, Extension(caller): Who, uri: Uri) -> Reply {
     let known = ["table", "key", "client", "node", "since", "until", "min_rows", "limit"];
     let params = Params::of(&uri, &known)?;
-    let time = |name, now| {
+    let (stamp_time, now) = (app.node.now(), app.node.time_of_day());
+    let time = |name| {
         let expected =
             "a time such as 2027-01-05T09:00:00Z, an age such as 10m, or microseconds since 1970";
         params.get(name, expected, |text| parse_time(text, now))
     };
     let text = |name| params.get(name, "", |text| Some(text.to_owned()));
     let limit = |text: &str| text.parse().ok().filter(|it| (1..=Filter::MAX_LIMIT).contains(it));
-    // Stamps may have leapt ahead within that age, and what came before the leap must be listed too.
-    let since = time("since", app.node.time_of_day())?;
+    let (since, until) = (time("since")?, time("until")?);
+    let of_age = |time: Option<Time>| time.filter(|it| it.is_age).map(|it| it.micros);
+    // Stamps that are ahead have run at half speed, since a leap that only each holder can date.
+    let latest_stamp = |time: Time| match time.is_age && stamp_time > now {
+        true => stamp_time - (now - time.micros) / 2,
+        false => time.micros,
+    };
     let filter = Filter {
         table: text("table")?,
         key: params.all("key").map(str::to_owned).collect(),
         client: text("client")?,
-        after: since.map_or(app.node.history_begins(), |since| since.saturating_sub(1)),
-        until: time("until", app.node.now())?.unwrap_or(Micros::MAX),
+        after: since.map_or(app.node.history_begins(), |it| it.micros.saturating_sub(1)),
+        until: until.map_or(Micros::MAX, latest_stamp),
+        ages: Ages { since: of_age(since), until: of_age(until) },
         min_rows: params.number("min_rows")?.unwrap_or(0),
         only_undos: false,
         limit: params.get("limit", "from 1 to 10000", limit)?.unwrap_or(DEFAULT_LIMIT),
@@ -43,20 +50,28 @@ pub(super) async fn list(State(app): State<App>, Extension(caller): Who, uri: Ur
     Ok(json(&app.node.history(filter, text("node")?.as_deref(), &caller).await?))
 }
 
+/// An age is counted back from the time of day. Any other time is compared with the listed ones.
+#[derive(Clone, Copy)]
+struct Time {
+    micros: Micros,
+    is_age: bool,
+}
+
 /// A time without an offset is in UTC.
-fn parse_time(text: &str, now: Micros) -> Option<Micros> {
+fn parse_time(text: &str, now: Micros) -> Option<Time> {
     /// A smaller number was surely meant in another unit.
     const YEAR_2001: Micros = 1_000_000_000_000_000;
     if let Ok(micros) = text.parse() {
-        return (micros == 0 || micros >= YEAR_2001).then_some(micros);
+        return (micros == 0 || micros >= YEAR_2001).then_some(Time { micros, is_age: false });
     }
     if let Ok(age) = text.parse::<jiff::Span>() {
         let age = age.to_duration(jiff::SpanRelativeTo::days_are_24_hours()).ok()?;
-        return Some(now.saturating_sub(age.unsigned_abs().as_micros().try_into().ok()?));
+        let micros = now.saturating_sub(age.unsigned_abs().as_micros().try_into().ok()?);
+        return Some(Time { micros, is_age: true });
     }
     let in_utc = || jiff::tz::Offset::UTC.to_timestamp(text.parse().ok()?).ok();
     let time = text.parse::<jiff::Timestamp>().ok().or_else(in_utc)?;
-    Some(time.as_microsecond().max(0).cast_unsigned())
+    Some(Time { micros: time.as_microsecond().max(0).cast_unsigned(), is_age: false })
 }
 
 pub(super) async fn purge(State(app): State<App>, Extension(caller): Who) -> Reply {
@@ -140,10 +155,10 @@ mod tests {
             "1d 2h ago",
         ];
         for text in texts.into_iter().chain([&*nine.to_string()]) {
-            assert_eq!(parse_time(text, now), Some(nine), "{text}");
+            assert_eq!(parse_time(text, now).map(|it| it.micros), Some(nine), "{text}");
         }
         for text in ["", "10", "1799139600", "1 month", "09:00", "soon"] {
-            assert_eq!(parse_time(text, now), None, "{text}");
+            assert_eq!(parse_time(text, now).map(|it| it.micros), None, "{text}");
         }
     }
 }

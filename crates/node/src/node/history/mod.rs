@@ -13,8 +13,9 @@ use std::time::Duration;
 
 use futures_util::StreamExt;
 use meshrow_api::{ApiError, Code, History, HistoryEntry, HistoryGap, Purged, Unasked};
+use meshrow_core::fleet_state::FleetState;
 use meshrow_core::ids::{HlcTimestamp, MemberId, Micros, OriginId};
-use meshrow_history::{Filter, Listed, Span, Spans};
+use meshrow_history::{Ages, Filter, Listed, Span, Spans};
 use meshrow_store::{Caller, Schema};
 use tokio::sync::{Mutex, Semaphore};
 
@@ -168,8 +169,12 @@ impl Node {
         (filter, caller): (&Filter, &Caller),
         after: Option<HlcTimestamp>,
     ) -> Survey {
-        let (question, mut survey) =
-            (Question::List(filter.clone(), caller.into(), after), Survey::default());
+        let is_by_age = filter.ages != Ages::default();
+        let question = match is_by_age && self.0.disk.with_fleet_state(FleetState::has_format_5) {
+            true => Question::ListByAge(filter.clone(), caller.into(), filter.ages),
+            false => Question::List(filter.clone(), caller.into(), after),
+        };
+        let mut survey = Survey::default();
         let History { transactions, more, unasked, .. } = &mut survey.history;
         let makers = self.0.disk.with_fleet_state(|it| {
             let is_member = |id| it.member(id).is_some() && !it.is_replaced(id);

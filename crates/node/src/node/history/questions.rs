@@ -7,8 +7,8 @@ use futures_util::stream::{FuturesUnordered, Stream};
 use meshrow_api::{ApiError, Code, Unasked};
 use meshrow_core::ids::{Address, HlcTimestamp, MemberId};
 use meshrow_core::token::Token;
-use meshrow_history::Filter;
 use meshrow_history::undo::{Edit, Search};
+use meshrow_history::{Ages, Filter, Listed};
 use meshrow_store::{Caller, Grants, Role};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -19,7 +19,7 @@ use crate::node::{internal, unblock};
 
 #[derive(Serialize, Deserialize)]
 pub(super) enum Question {
-    /// The answer is a [`meshrow_history::Listed`], from when the member holds this transaction.
+    /// The answer is a [`Listed`], from when the member holds this transaction.
     List(Filter, Permit, Option<HlcTimestamp>),
     /// The answer is a [`meshrow_history::undo::Found`].
     Search(Search),
@@ -31,6 +31,8 @@ pub(super) enum Question {
     Edits(Vec<Edit>),
     /// The answer is a [`Dealings`](super::claims::Dealings). Since format 5.
     Stranded(Vec<HlcTimestamp>),
+    /// The answer is a [`Listed`]. Since format 5.
+    ListByAge(Filter, Permit, Ages),
 }
 
 /// A caller as the asking node knows it. Each node has its own tokens file.
@@ -118,6 +120,15 @@ impl Node {
         )
     }
 
+    async fn list_own(&self, filter: Filter, permit: Permit) -> Result<Listed, ApiError> {
+        let disk = self.0.disk.clone();
+        self.search_history(move |schema| {
+            let (fleet_state, now) = (disk.with_fleet_state(Clone::clone), disk.time_of_day());
+            disk.history().list((&filter, &permit.into()), (&fleet_state, schema), now)
+        })
+        .await
+    }
+
     /// It is boxed, since answering one question may take asking others.
     pub(in crate::node) fn answer_on_history(
         self,
@@ -133,15 +144,10 @@ impl Node {
                     self.wait_for(after.as_slice(), Some(CATCH_UP_TIME))
                         .await
                         .map_err(|it| it.error)?;
-                    let list = self.search_history(move |schema| {
-                        let fleet_state = disk.with_fleet_state(Clone::clone);
-                        disk.history().list(
-                            (&filter, &permit.into()),
-                            (&fleet_state, schema),
-                            disk.time_of_day(),
-                        )
-                    });
-                    encode(list.await)
+                    encode(self.list_own(filter, permit).await)
+                }
+                Question::ListByAge(filter, permit, ages) => {
+                    encode(self.list_own(Filter { ages, ..filter }, permit).await)
                 }
                 Question::Search(search) => {
                     let found = self.search_history(move |schema| {

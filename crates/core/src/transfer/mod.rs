@@ -322,6 +322,9 @@ impl Transfer {
 
     fn on_ask(&mut self, now: Micros, from: Address, ask: Ask, held: &FleetState) -> Message {
         self.waiting.remove(&from);
+        for source in [&mut self.own, &mut self.fetched].into_iter().flatten() {
+            source.retire_if_outgrown(held);
+        }
         let helpers = if ask.far { self.helpers(held) } else { Vec::new() };
         if let Some((image, have)) = ask.resume {
             let is_own = self.own.as_ref().is_some_and(|own| own.id == image);

@@ -4,8 +4,8 @@ use super::pacer::Pacer;
 use super::places::Places;
 use super::stream::{Detour, Stream};
 use super::{Ask, CHUNK_BYTES, ImageId, MAX_DETOURS, Manifest, Message, Output, Outputs};
-use crate::fleet_state::Base;
-use crate::ids::{Address, MILLI, Micros, SECOND};
+use crate::fleet_state::{Base, FleetState};
+use crate::ids::{Address, HlcTimestamp, MILLI, Micros, SECOND};
 
 /// Even those who insist are turned away past this many.
 const MAX_CLIENTS: usize = 4;
@@ -140,6 +140,19 @@ impl Source {
     /// Takes no new clients from now on.
     pub fn retire(&mut self) {
         self.fresh_until = 0;
+    }
+
+    /// Retires an idle image of pages from before the fleet's first seal, once the node has `held` a seal
+    /// and later writes. A joiner would replay those on top of it, and so keep what they deleted in the
+    /// free space of its file.
+    pub fn retire_if_outgrown(&mut self, held: &FleetState) {
+        let Some(imaged) = self.manifest.as_ref().map(|it| &it.fleet_state) else { return };
+        if (self.base.is_none() && self.is_whole() && !self.is_busy())
+            && (imaged.prune_point() == 0 && held.prune_point() > 0)
+            && held.write_times().any(|(origin, time)| !imaged.holds(HlcTimestamp { time, origin }))
+        {
+            self.retire();
+        }
     }
 
     /// Whether `peer` is a client that still waits for the image to be made.

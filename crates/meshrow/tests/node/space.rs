@@ -416,6 +416,25 @@ fn a_node_that_joins_before_the_first_seal_gets_no_deleted_values_in_its_file() 
 }
 
 #[test]
+fn a_later_joiner_gets_no_deleted_values_from_the_image_of_an_early_one() {
+    let dir = tempfile::tempdir().unwrap();
+    let donor = start(&dir.path().join("a"), &[]);
+    let secret = format!("--secret-file={}", dir.path().join("a/secret").display());
+    let join =
+        |name| start(&dir.path().join(name), &["--name", name, "--seed", &donor.peer, &secret]);
+    donor.http.migrate(ITEMS).ok();
+    let value = "replace(hex(zeroblob(5 + i % 40)), '00', iif(i % 3, 'secret', 'public'))";
+    donor.http.write(&format!("{} INSERT INTO items SELECT i, {value} FROM n", numbers(300))).ok();
+    let _early = join("b");
+    donor.http.write("DELETE FROM items WHERE id % 3 > 0").ok();
+    eventually("the deletes are pruned", || donor.http.status()["markers"] == 0);
+    let mut late = join("c");
+    assert_eq!(late.http.count(), 100);
+    assert!(late.terminate().success());
+    assert_eq!(remnants(&dir.path().join("c/data.db")), 0);
+}
+
+#[test]
 #[should_panic(expected = "its log has deleted values")]
 fn known_issue_that_a_joiners_log_has_values_that_were_deleted_before_it_came() {
     let dir = join_just_after_a_delete();

@@ -157,3 +157,21 @@ The host held back CPU in four of the six runs, so they say little. Between the 
 | CPU for a row change, µs | 52, 50, 45 | 50, 46, 47 |
 
 The tail may be a few milliseconds longer. We have not timed keyed writes, backups, the WAL's more frequent restarts after large work, or the sync of a large file after a kill.
+
+## Reads against 0.3.0
+
+[The figures of 0.4.0](figures-of-0.4.0.md#what-this-does-not-show) left open whether reads had become slower. They have not. 0.3.0 and ca072e17 ran alternately on a quiet machine, whose host held back at most 3 s of CPU in a run. Two cores are too few for this load.
+
+| Reads' p99, ms | 0.3.0, three cores | ca072e17 | 0.3.0, two cores | ca072e17 |
+|---|---|---|---|---|
+| Calm | 3.1, 5.1, 2.1 | 1.0, 1.1, 1.3 | 141, 241, 320 | 5.1, 3.5, 2.9 |
+| Burst | 50, 18, 20 | 14, 20, 10 | 400, 9,173, 928 | 88, 58, 34 |
+| Backfill | 10, 7.6, 13 | 4.4, 8.0, 10 | 108, 9,602, 737 | 21, 30, 24 |
+| Index | 4.2, 11, 8.3 | 3.1, 2.8, 3.5 | 95, 9,413, 803 | 26, 28, 22 |
+
+```sh
+meshrow bench bad-hour --binary PROGRAM --seed 5 --nodes 3 --regions 3 --rows 500k --large-rows 150k --phase-secs 4 \
+  --phases calm,burst,backfill,index --digests --settle 100 --node-cores 3 --read-nodes 1 --read-rate 20k
+```
+
+That is an eighth of the rows of the earlier runs, and has no split.

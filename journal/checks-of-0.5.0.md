@@ -116,11 +116,22 @@ Later sweeps:
 
 | Seeds | After | Failed inside the model | Failed beyond it |
 |---|---|---|---|
-| 2,360 | The changes to forks and booting | Two, by [an open bug](bugs/booted_voter_counts_a_stale_clone.md) | 5092000045, not traced |
+| 2,360 | The changes to forks and booting | Two, by [a stale clone](bugs/booted_voter_counts_a_stale_clone.md) | 5092000045 |
 | 2,000 | The changes to one-way links and leaving | None | None |
-| 2,600 | 188945c4 | None | Two of 747: 2093000118 and 5093000036, not traced |
-| 800, all with images | The same | None | Forks in 4094000037 and 4094000659, and a stale answer in 4094000477, not traced |
-| 8,650, some of them among those 800 | 67bf0f65 | Two, not traced: a stale answer after a boot in 6094000184, and a node that goes on waiting in 9094001044 | Five of 2,558, not traced: two forks, two stale answers and a node that does not catch up |
+| 2,600 | 188945c4 | None | Two of 747: 2093000118 and 5093000036 |
+| 800, all with images | The same | None | Forks in 4094000037 and 4094000659, and a stale answer in 4094000477 |
+| 8,650, some of them among those 800 | 67bf0f65 | Two: a stale answer after a boot in 6094000184, and a node that goes on waiting in 9094001044 | Five of 2,558: two forks, two stale answers and a node that does not catch up |
+
+Their traces showed these causes:
+
+| Seeds | Cause | Outcome |
+|---|---|---|
+| 5091000245, 2092000004, 6094000184, 2094001091, 5092000045, 5093000036, 5094002102 | [A stale clone counted as a voter](bugs/booted_voter_counts_a_stale_clone.md) | Fixed |
+| 9094001044 | The simulator's operator gave no new ticket to an empty disk that had a member's key, though the manual calls for one | Fixed in the simulator |
+| 4094003075 | [A restart hid a refused branch](bugs/restart_hides_a_refused_branch.md) | Fixed |
+| 2093000118 | [A token that had passed waited again](bugs/passed_token_waits_again.md) | Open |
+| 4094000037, 4094000659, 4094001059 | Every voter that held a decree was rolled back, so the fleet [forgot it](bugs/confirmed_schema_change_forgotten.md) | A known limit |
+| 4094000477 | One disk of a pair was replaced, and only a clone that had never been started held its last writes | No node can know of that clone |
 
 The test against plain SQLite passed 1,000 new seeds, and 6,900 more on 260fdf29.
 

@@ -8,4 +8,6 @@
 
 **Fix.** It asks at the address from which that voter, or the member that stands in for it, has answered.
 
-**Test.** `booting::mixed::a_booted_voter_serves_beside_one_that_has_moved_and_is_not_upgraded`.
+**Since then,** such a voter counts only once it is started with `--trust-disk`, whichever release it runs. It [may be a clone](booted_voter_counts_a_stale_clone.md).
+
+**Test.** `booting::mixed::a_booted_voter_serves_beside_a_moved_one_that_is_not_upgraded_once_that_is_trusted`.

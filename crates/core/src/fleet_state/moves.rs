@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{Admitted, FleetState};
 use crate::control::Move;
-use crate::ids::{HlcTimestamp, MemberId, OriginId};
+use crate::ids::{Address, HlcTimestamp, MemberId, OriginId};
 
 /// How a successor became a member.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -48,6 +48,12 @@ impl FleetState {
         let mut replaced =
             self.replaced().map(|(id, _)| id).take_while(|_| self.voters().contains(&voter));
         replaced.find(|id| self.idle_twin(*id) == Some(voter))
+    }
+
+    /// Whether this is the address of a member, or of its stand-in.
+    pub fn is_home_of(&self, member: MemberId, address: Address) -> bool {
+        let is_there = |id| self.member(id).is_some_and(|it| it.member_info.address == address);
+        is_there(member) || self.stand_in_for(member).is_some_and(is_there)
     }
 
     pub fn stand_ins(&self) -> BTreeSet<MemberId> {

@@ -90,6 +90,14 @@ impl FleetState {
         })
     }
 
+    /// Whether a run branches off `origin` too early for a peer with this [`Self::sealable`].
+    pub fn has_late_branch(&self, origin: OriginId, sealable: Micros) -> bool {
+        let Some(run) = self.origins.get(&origin) else { return false };
+        let later =
+            self.origins.values().filter(|it| it.member == run.member && it.started > run.started);
+        later.filter_map(|it| it.outset).any(|it| it.follows < run.time && !it.is_after(sealable))
+    }
+
     /// Whether this node holds rows of a branch that left its line before the donor's last seal.
     pub fn holds_branch_sealed_off_by(&self, donor: &Self) -> bool {
         self.origins.iter().any(|(&origin, run)| {

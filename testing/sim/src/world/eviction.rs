@@ -85,8 +85,8 @@ impl World {
         side.is_some_and(|it| self.disk(judge).fleet_state.is_retired_across_fork(it))
     }
 
-    /// The operator gives one only where the manual calls for it: to a node whose key is no member's,
-    /// as far as any other knows that has the latest decrees.
+    /// The operator gives one only where the manual calls for it: to a node that is empty, or whose key is
+    /// no member's, as far as any other knows that has the latest decrees.
     fn needs_ticket(&self, host: Host) -> bool {
         let Some(ticket) = self.ticket.filter(|_| !self.machines[host].is_outlaw) else {
             return false;
@@ -98,7 +98,8 @@ impl World {
             state.decree_number() >= ticket.decree
                 && members.any(|it| state.key_of(it.0) == self.key(host))
         });
-        !is_members && self.machines[host].ticket.is_none_or(|held| held.key != ticket.key)
+        (!is_members || self.disk(host).fleet_state.is_empty())
+            && self.machines[host].ticket.is_none_or(|held| held.key != ticket.key)
     }
 
     pub fn evict(&mut self, host: Host, member: MemberId) -> Option<u64> {

@@ -238,7 +238,14 @@ impl World {
         if voters == (0, 0) {
             voters = count(others().collect());
         }
-        let is_short = voters.1 > 0 && voters.0 <= fleet_state.voters().len() / 2;
+        // While a voter is gone, a disk that may be a clone stands for no other.
+        let has_moved = |member: &(MemberId, &Member)| {
+            (fleet_state.voters() == [*me] || fleet_state.voters().contains(&member.0))
+                && is_there(member)
+                && living.iter().all(|it| !is_at(it, &member.0) || self.is_misplaced(*it))
+        };
+        let at_home = voters.0 - others().filter(has_moved).count();
+        let is_short = voters.1 > 0 && at_home <= fleet_state.voters().len() / 2;
         let own = if let Assurance::Mark(mark) = assurance { Some(mark) } else { None };
         for mark in own.filter(|it| !it.is_reached_by(fleet_state)).into_iter().chain(elsewhere) {
             let has_decree =
@@ -270,8 +277,9 @@ impl World {
         };
         let lacks_voters =
             self.machines[host].run.as_ref().is_some_and(|it| it.startup.at_boot.is_some())
-                && seats >= voters.0 + majority(seats)
-                && others().filter(has_booted).count() + own < majority(seats);
+                && seats >= at_home + majority(seats)
+                && others().filter(|it| has_booted(it) && !has_moved(it)).count() + own
+                    < majority(seats);
         voters.1 > 0
             && (lacks_voters || voters.0 + own < majority(seats) && !living.iter().any(can_vouch))
     }

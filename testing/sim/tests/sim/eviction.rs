@@ -4,7 +4,7 @@ use meshrow_core::control::Candidate;
 use meshrow_core::ids::{MemberId, OriginId, SECOND};
 use meshrow_core::wire::{Envelope, Message};
 use meshrow_sim::network::Host;
-use meshrow_sim::world::{Settings, Statement::Upsert, World};
+use meshrow_sim::world::{Restore, Settings, Statement::Upsert, World};
 
 use crate::stage::{Outcome, Stage, play_with};
 
@@ -41,6 +41,25 @@ fn members_boot_and_move_without_a_ticket() {
         world.run(10 * SECOND)?;
         let moved = world.relocate(3);
         world.start(moved)
+    });
+}
+
+/// Its key is a member's, but it knows no peer's, and no peer knows its old ticket any more.
+#[test]
+fn a_disk_from_before_its_node_joined_joins_again_with_a_new_ticket() {
+    play(4, |world| {
+        evict(world, 3)?;
+        world.destroy(3);
+        world.issue_ticket()?;
+        let new = world.add_host();
+        world.boot(new);
+        let empty = world.disk(new).clone();
+        world.until("answering", |world| world.answers(new))?;
+        world.run(3 * SECOND)?;
+        world.issue_ticket()?;
+        world.run(SECOND)?;
+        world.restore(new, empty, Restore::Detected);
+        world.start(new)
     });
 }
 

@@ -288,3 +288,27 @@ fn a_trusted_clone_is_as_fresh_as_it_says_by_the_voters_that_it_knew() {
         Ok(())
     });
 }
+
+/// It lacks the token's seal, so it goes by the members' reports, and a start voids its member's.
+#[test]
+#[should_panic(expected = "the token waits again")]
+fn known_issue_a_token_that_has_passed_on_a_cut_off_node_waits_again_once_a_peer_restarts() {
+    play(5, |world| {
+        world.commit(0, Upsert(1, 7))?;
+        let sealed = |world: &World, host| world.disk(host).fleet_state.prune_point();
+        world.just_until(|world| world.hosts().all(|it| sealed(world, it) == sealed(world, 0)))?;
+        world.just_until(|world| world.hosts().any(|it| sealed(world, it) != sealed(world, 0)))?;
+        let mut hosts = Vec::from_iter(world.hosts());
+        hosts.sort_by_key(|it| sealed(world, *it));
+        world.isolate(&hosts[..2]);
+        let token = world.disk(hosts[4]).fleet_state.position().into();
+        assert!(world.disk(hosts[0]).fleet_state.covers(&token));
+        world.kill(hosts[1]);
+        world.boot(hosts[1]);
+        for _ in 0..5_000 {
+            world.run(MILLI)?;
+            assert!(world.disk(hosts[0]).fleet_state.covers(&token), "the token waits again");
+        }
+        Ok(())
+    });
+}

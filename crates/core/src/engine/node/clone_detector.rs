@@ -154,7 +154,15 @@ impl CloneDetector {
         if reply.is_some() {
             self.on_contact(now);
         }
-        if !has_other_copy {
+        // An earlier run may have branched off, and then fetched all that the other copy wrote.
+        let last_known = reply.and_then(|it| it.newest).zip(self.sealable.get(&peer));
+        let is_on_branch = trust == DiskTrust::Vouched
+            && is_member
+            && self.followed.is_some()
+            && last_known.is_some_and(|(run, sealable)| {
+                held.version(run) <= summary.version(run) && held.has_late_branch(run, *sealable)
+            });
+        if !has_other_copy && !is_on_branch {
             return false;
         }
         if self.followed.is_none() {

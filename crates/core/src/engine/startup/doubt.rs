@@ -21,10 +21,10 @@ impl Starter<'_> {
     pub(super) fn obstacle_of_doubt(&self, waited: Micros) -> Option<Obstacle> {
         let (held, startup, voters) = (&self.node.durable, &self.startup, self.other_voters());
         // Its own seat does not count, since its own disk is the one in doubt.
-        let heard = voters.iter().filter(|it| self.has_heard(it.0)).count();
+        let heard = self.reliably_heard(&voters).len();
         let is_short = heard < majority(held.voters().len()).min(voters.len());
         if startup.waits_for_voters && is_short {
-            return Some(Obstacle::Voters(self.silent(voters)));
+            return Some(Obstacle::Voters(self.awaited(voters)));
         }
         let awaits = |mark: &Mark| {
             // Then no disk has more, and what this one has lost is lost for good.
@@ -45,7 +45,7 @@ impl Starter<'_> {
             return lack;
         }
         if self.lacks_voters_after_boot() {
-            return Some(Obstacle::Unvouched(self.silent(voters)));
+            return Some(Obstacle::Unvouched(self.awaited(voters)));
         }
         let slow = self.silent([self.region(), voters].concat());
         if !slow.is_empty() && waited < PATIENCE {
@@ -55,12 +55,33 @@ impl Starter<'_> {
         (held.voters() == [self.node.member] && waited < ALONE).then_some(Obstacle::Listening)
     }
 
+    /// The voters whose word counts. A disk that starts at a new address may be an old clone, whose
+    /// original holds more. So it counts only if every voter has answered, since any majority then
+    /// includes one that has answered from a current disk.
+    fn reliably_heard(&self, voters: &Group) -> Vec<MemberId> {
+        let is_full_house = voters.iter().all(|it| self.has_heard(it.0));
+        let is_original = |id| {
+            self.startup
+                .gate
+                .as_ref()
+                .is_some_and(|it| it.has_heard_original(id, &self.node.durable))
+        };
+        voters.iter().map(|it| it.0).filter(|id| is_full_house || is_original(*id)).collect()
+    }
+
+    /// Names the other voters.
+    fn awaited(&self, voters: Group) -> Vec<String> {
+        let heard = self.reliably_heard(&voters);
+        let awaited = voters.into_iter().filter(|it| !heard.contains(&it.0));
+        awaited.map(|(_, member)| member.member_info.name.clone()).collect()
+    }
+
     /// Whether most voters may have held a write that it still lacks. Its own disk may have been one
     /// of those, and have lost the write. But voters that have all lost power must be able to go on
     /// without a minority.
     fn lacks_voters_after_boot(&self) -> bool {
         let (seats, others) = (self.node.durable.voters(), self.other_voters());
-        let heard = Vec::from_iter(others.iter().map(|it| it.0).filter(|id| self.has_heard(*id)));
+        let heard = self.reliably_heard(&others);
         if self.node.reboot.is_none() || heard.len() == others.len() {
             return false;
         }
@@ -77,8 +98,7 @@ impl Starter<'_> {
     }
 
     fn word_on_boot(&self, id: MemberId) -> Option<bool> {
-        let word_of = |id| self.startup.gate.as_ref()?.has_booted(id);
-        word_of(id).max(self.node.durable.stand_in_for(id).and_then(word_of))
+        self.startup.gate.as_ref()?.has_booted(id, &self.node.durable)
     }
 
     /// A peer of version 0.4.0 does not say whether it has booted, but a voter's answer shows a power cut.
@@ -112,7 +132,9 @@ impl Starter<'_> {
     }
 
     pub(super) fn on_never_fresh(&mut self, (from, member): (Address, MemberId)) {
-        if self.startup.gate.is_some() && !self.node.durable.has_format_5() {
+        let held = &self.node.durable;
+        let is_at_home = held.is_home_of(held.idle_twin(member).unwrap_or(member), from);
+        if self.startup.gate.is_some() && !held.has_format_5() && is_at_home {
             self.startup.never_fresh.insert(member, from);
         }
     }
@@ -139,8 +161,8 @@ impl Starter<'_> {
         let may_boot =
             |id| is_short && self.node.durable.voters().contains(&id) && !self.has_booted(id);
         let asked = self.region().into_iter().chain(self.other_voters());
-        let unheard =
-            asked.filter(|(id, _)| !self.has_heard(*id) || awaits_start(*id) || may_boot(*id));
+        let is_silent = |id| !gate.has_heard_original(id, &self.node.durable);
+        let unheard = asked.filter(|(id, _)| is_silent(*id) || awaits_start(*id) || may_boot(*id));
         let mut addresses: Vec<_> = unheard.map(|(_, member)| member.member_info.address).collect();
         addresses.sort_unstable();
         addresses.dedup();

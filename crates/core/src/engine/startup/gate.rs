@@ -198,9 +198,27 @@ impl Gate {
         self.targets.values().any(|target| target.member == member)
     }
 
+    /// The answers of a member or its stand-in, less those of disks that may be clones.
+    fn originals<'a>(
+        &'a self,
+        member: MemberId,
+        held: &'a FleetState,
+    ) -> impl Iterator<Item = &'a Target> {
+        let ids = [Some(member), held.stand_in_for(member)];
+        self.targets.iter().filter_map(move |(at, it)| {
+            let is_original =
+                || it.latest.standing == Standing::Ready || held.is_home_of(member, *at);
+            (ids.contains(&Some(it.member)) && is_original()).then_some(it)
+        })
+    }
+
+    pub fn has_heard_original(&self, member: MemberId, held: &FleetState) -> bool {
+        self.originals(member, held).next().is_some()
+    }
+
     /// `None` if the member has not said.
-    pub fn has_booted(&self, member: MemberId) -> Option<bool> {
-        self.targets.values().filter(|it| it.member == member).filter_map(|it| it.has_booted).max()
+    pub fn has_booted(&self, member: MemberId, held: &FleetState) -> Option<bool> {
+        self.originals(member, held).filter_map(|it| it.has_booted).max()
     }
 
     pub fn is_running(&self, member: MemberId) -> bool {

@@ -163,16 +163,22 @@ fn an_image_waits_beside_voters_that_are_not_upgraded_and_have_been_fresh_since_
 
 #[test]
 #[ignore = "needs the fourth release's program"]
-fn a_booted_voter_serves_beside_one_that_has_moved_and_is_not_upgraded() {
+fn a_booted_voter_serves_beside_a_moved_one_that_is_not_upgraded_once_that_is_trusted() {
     let mixed = Mixed::up(3);
     mixed.cut_power(&[0, 1, 2]);
     let home = mixed.fleet.node("n1").unwrap().dir;
-    let mut command = Command::new(fourth());
-    command.args(["node", "--name=n1", "--http=127.0.0.1:0", "--secret-file"]);
-    command.arg(mixed.fleet.dir().join("secret"));
-    command.args(["--peer", &any_peer_port(), "--dir"]).arg(home);
-    let _moved = Process::of(command);
-    mixed.launch(2, BINARY).await_health();
+    let start_moved = |flags: &[&str]| {
+        let mut command = Command::new(fourth());
+        command.args(["node", "--name=n1", "--http=127.0.0.1:0", "--secret-file"]);
+        command.arg(mixed.fleet.dir().join("secret")).args(flags);
+        command.args(["--peer", &any_peer_port(), "--dir"]).arg(&home);
+        Process::of(command)
+    };
+    let moved = start_moved(&[]);
+    assert!(!serves_within(mixed.launch(2, BINARY), 8), "it takes the word of what may be a clone");
+    drop(moved);
+    let _trusted = start_moved(&["--trust-disk"]);
+    mixed.nodes[2].await_health();
 }
 
 /// The only peer in reach has missed the delete, and restarts with `program`. The image must then

@@ -371,6 +371,39 @@ fn known_issue_most_voters_that_answer_from_images_before_the_rest_boot_lose_the
     });
 }
 
+/// A later image takes their runs, so they fetch the writes that they lost. After a restart, the sound
+/// voter holds nothing of theirs that they lack, and still refuses their snapshots.
+#[test]
+fn images_that_restart_with_all_that_they_lost_still_notice_that_their_runs_are_refused() {
+    play_with(5, &Settings { log_limit: 30, ..boots() }, |world| {
+        world.run(30 * SECOND)?;
+        let images = images_of(world, &[0, 1, 2]);
+        let lost =
+            (0..3).map(|host| world.commit(host, Upsert(1, 7))).collect::<Outcome<Vec<_>>>()?;
+        let first = world.disk(0).member;
+        world.just_until(|world| {
+            world.disk(3).fleet_state.member(first).unwrap().report().heard >= lost[0].time
+        })?;
+        world.crash(0);
+        let later = images_of(world, &[3]);
+        world.just_until(|world| world.disk(4).fleet_state.sealable() >= lost[0].time)?;
+        let cut = world.isolate(&[4]);
+        world.crash(3);
+        boot_from(world, images)?;
+        boot_from(world, later)?;
+        world.commit(0, Upsert(1, 8))?;
+        world.run(2 * SECOND)?;
+        world.destroy(3);
+        world.kill(0);
+        world.start(0)?;
+        (0..40).try_for_each(|_| world.commit(0, Upsert(1, 8)).map(drop))?;
+        world.network.heal(cut);
+        world.run(60 * SECOND)?;
+        assert!(!world.answers(0) || world.holders(8).contains(&4), "they differ for good");
+        Ok(())
+    });
+}
+
 /// Two images run, and get the fleet's history through a newcomer. Each one's reports then follow the
 /// rest of the other's line. A second newcomer takes their snapshot, and members take that one's.
 #[test]

@@ -56,10 +56,8 @@ fn known_issue_an_image_shows_old_rows_if_most_voters_are_as_old_and_boot_with_i
     play(5, |world| boot_beside(world, 4, &[2, 3], World::reboot));
 }
 
-/// They look like two voters that have lost power, one of which has a new address.
 #[test]
-#[should_panic(expected = "which most voters held as it booted")]
-fn known_issue_a_voter_that_boots_cut_off_takes_a_stale_clone_for_another_voter() {
+fn a_voter_that_boots_cut_off_takes_no_stale_clone_for_another_voter() {
     play(3, |world| {
         let (image, clone) = (world.disk(1).clone(), world.add_host());
         world.isolate(&[0, 1]);
@@ -72,6 +70,41 @@ fn known_issue_a_voter_that_boots_cut_off_takes_a_stale_clone_for_another_voter(
         }
         world.run(20 * SECOND)
     });
+}
+
+/// Its mark shows that it lacks something, and the clone stands for the one voter that has that.
+#[test]
+fn a_rolled_back_disk_does_not_give_up_what_it_lost_on_a_clones_word() {
+    play(5, |world| {
+        let ([image, copy], clone) = ([4, 1].map(|it| world.disk(it).clone()), world.add_host());
+        let cut = world.isolate(&[2, 3]);
+        assert!(world.commit_strict(4, Delete(1, 7))?);
+        world.restore(4, image, Restore::Undetected);
+        world.restore(clone, copy, Restore::Undetected);
+        world.isolate(&[0, 1]);
+        world.network.heal(cut);
+        [4, clone].into_iter().for_each(|it| world.boot(it));
+        world.run(20 * SECOND)?;
+        assert!(!world.answers(4), "it shows a deleted row");
+        Ok(())
+    });
+}
+
+#[test]
+fn a_bare_majority_with_a_moved_voter_serves_after_a_power_cut_once_that_one_is_trusted() {
+    for size in [3, 7] {
+        play(size, |world| {
+            world.hosts().for_each(|host| world.reboot(host));
+            let moved = world.relocate(0);
+            (1..=size / 2).chain([moved]).for_each(|host| world.boot(host));
+            world.run(10 * SECOND)?;
+            assert!(world.hosts().all(|host| !world.answers(host)), "it may be a clone");
+            world.trust(moved);
+            world.run(15 * SECOND)?;
+            assert!((1..=size / 2).chain([moved]).all(|host| world.answers(host)));
+            Ok(())
+        });
+    }
 }
 
 /// The simulator once took the clone for its voter, and so the write for one that most voters held.

@@ -391,7 +391,7 @@ fn the_fleet_takes_no_branch_that_has_missed_a_pruned_delete() {
     });
 }
 
-/// Three voters run, and the fourth is at an address that no fleet state has.
+/// Three voters run, and the other four are at addresses that no fleet state has.
 #[test]
 fn a_voter_that_has_moved_counts_towards_the_majority() {
     play(7, |world| {
@@ -405,7 +405,11 @@ fn a_voter_that_has_moved_counts_towards_the_majority() {
         assert!(!others.is_empty() && !abroad.contains(&voters[3]));
         cut_power(world);
         let (disk, moved) = (world.disk(voters[3]).clone(), world.add_host());
-        voters[3..].iter().for_each(|host| drop(world.destroy(*host)));
+        world.destroy(voters[3]);
+        for host in &voters[4..] {
+            let moved = world.relocate(*host);
+            world.boot(moved);
+        }
         world.restore(moved, disk, Restore::Undetected);
         world.boot(moved);
         start_all(world, &voters[..3])?;

@@ -55,7 +55,7 @@ In [that run](bad-hour.md#figures-of-2bedd4a) the host held back 380 s of CPU, a
 
 We staged this by pausing three of four nodes for 0.4 s, at 55,000 rows a second. [The pace](../crates/core/src/writer/pace.rs) cut the origin's clients to 6% of its writer, and took 2.5 s to lift the limit. It measures what peers have
 just applied, so it takes a stall for their speed, and then grows by only 6 to 30% a second at first. Stalls every second or two would hold a fleet well below what it can do.
-`known_issue_that_a_flood_stays_slowed_after_its_peers_have_made_up_for_a_stall` shows that in simulated time, with peers that crawl for 1.5 s. After a clean pause, with no other work to make up, that model recovers within a second.
+That is [now fixed](bugs/flood_stays_slowed_after_a_stall.md). Its test runs in simulated time, with peers that crawl for 1.5 s. After a clean pause, with no other work to make up, that model recovers within a second.
 
 ## Wide rows and calm
 

@@ -21,6 +21,10 @@ const WINDOW: Duration = Duration::from_millis(400);
 const LEAST_SHARE: f64 = 0.01;
 /// While peers keep up, the share grows by up to this much a second, and by more the longer they have.
 const GROWTH: (f64, f64) = (0.3, 0.5);
+/// Peers that fall below their best rate may only have stalled, so it is remembered for this long.
+const MEMORY: Duration = Duration::from_secs(5);
+/// Up to that rate the share may double in a round trip and this time, in which two more reports come.
+const DOUBLING: Duration = Duration::from_millis(80);
 /// How much work may be done at once, and how much of one long write's is held against later ones.
 const DEBT: (f64, f64) = (0.004, 0.1);
 const MARK_EVERY: Duration = Duration::from_millis(5);
@@ -50,6 +54,9 @@ pub(super) struct Pace {
     marks: VecDeque<(Duration, Duration)>,
     /// How much of that the peers had applied at each of their last reports.
     applied: VecDeque<(Duration, Duration)>,
+    /// Each rate of theirs that no later one has matched, with its time.
+    best: Vec<(Duration, f64)>,
+    round_trip: Duration,
 }
 
 impl Pace {
@@ -75,7 +82,13 @@ impl Pace {
         self.debt = (self.debt - share * passed).max(0.0);
         self.ease += self.slack * passed;
         let growth = self.slack * (GROWTH.0 + GROWTH.1 * self.ease);
-        self.share = Some(share * (growth * passed).exp()).filter(|share| *share < 1.0);
+        let doublings = self.slack * passed / (self.round_trip + DOUBLING).as_secs_f64();
+        let regained = (share * doublings.exp2()).min(self.best_rate());
+        self.share = Some(regained.max(share * (growth * passed).exp())).filter(|it| *it < 1.0);
+    }
+
+    fn best_rate(&self) -> f64 {
+        self.best.iter().find(|(at, _)| self.now < *at + MEMORY).map_or(0.0, |(_, rate)| *rate)
     }
 
     pub fn charge(&mut self, cost: Duration) {
@@ -100,6 +113,13 @@ impl Pace {
         let rate = applied
             .saturating_sub(before)
             .div_duration_f64((now - then).clamp(MARK_EVERY, 2 * WINDOW));
+        if now >= then + WINDOW {
+            self.best.retain(|(at, best)| *best > rate && now < *at + MEMORY);
+            self.best.push((now, rate));
+        }
+        if !excess.is_zero() {
+            self.round_trip = age.saturating_sub(excess);
+        }
         if excess <= target || self.spent - applied < LEAST_BACKLOG {
             self.slack = (1.0 - excess.div_duration_f64(target)).max(0.2);
             // After a pause of theirs, peers show at once what they can do.

@@ -224,9 +224,33 @@ fn writes_after(stall: Duration) -> u32 {
 }
 
 #[test]
-#[should_panic(expected = "clients are still slowed")]
-fn known_issue_that_a_flood_stays_slowed_after_its_peers_have_made_up_for_a_stall() {
+fn a_flood_is_not_slowed_after_its_peers_have_made_up_for_a_stall() {
     assert_eq!(writes_after(Duration::ZERO), 1000);
     let made = writes_after(1500 * MS);
     assert!(made > 950, "clients are still slowed, to {made} writes in 1000");
+}
+
+#[test]
+fn peers_that_stay_slower_than_they_were_keep_a_short_queue() {
+    for round_trip in [MS, 100 * MS, 250 * MS] {
+        let (mut node, mut unheard) = (Node::default(), VecDeque::new());
+        (0..8).for_each(|_| assert!(node.send(1, MS)));
+        let [mut free_at, mut ask_at] = [Duration::ZERO; 2];
+        // The longest wait there of the writes that are made in each second.
+        let mut longest = [0; 15];
+        while let Some(longest) = longest.get_mut(node.now.as_secs() as usize) {
+            if node.step().is_some() {
+                node.send(1, MS);
+                free_at = free_at.max(node.now) + if node.now < 2000 * MS { MS } else { 4 * MS };
+                unheard.push_back((node.now, free_at));
+                *longest = (free_at - node.now).as_millis().max(*longest);
+            }
+            if node.now >= ask_at {
+                node.ask_peers(&mut unheard, round_trip);
+                ask_at = node.now + 40 * MS;
+            }
+        }
+        let within = |from: usize, millis| longest[from..].iter().all(|it| *it <= millis);
+        assert!(within(5, 500) && within(10, 150), "{round_trip:?}: {longest:?}");
+    }
 }

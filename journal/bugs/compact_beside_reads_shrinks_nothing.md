@@ -8,6 +8,8 @@
 
 **A failed attempt.** In 1e419f4f, a compaction held new reads back until it had a gap. An independent test, run by a model, showed point reads in transactions waiting 2.5 s at a time. That is worse than a file that shrinks late, so we undid it.
 
-**Open.** `compact` gives up after 10 s, and the file shrinks at a later checkpoint.
+**Fix.** A checkpoint that reads keep from finishing now cuts the file itself, to the greatest length that any open read can see. So the file shrinks once the reads from before the compaction have ended, and no read waits. A snapshot that is being written past the database's end is spared.
 
-**Tests.** `known_issue_that_the_file_stays_large_beside_reads_that_always_overlap`. The reads of `a_file_that_shrinks_and_grows_again_under_reads_is_not_called_damaged` no longer pause.
+**Cost.** One look at the file's length in each such checkpoint. `compact` still tries for 10 s to empty the WAL as well, which does need a gap.
+
+**Tests.** `the_file_shrinks_beside_reads_that_always_overlap` and `a_file_shrinks_under_reads_as_soon_as_none_is_from_when_it_was_longer` fail without the fix. `overlapping_reads_and_power_cuts_lose_nothing_while_a_file_grows_and_shrinks` and `a_checkpoint_cuts_off_no_page_of_a_direct_install` guard it. The first of those passed 150 further seeds.

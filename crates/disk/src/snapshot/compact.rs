@@ -129,6 +129,9 @@ fn take_over(
 fn cut(writer: &mut Writer, waited: Duration) -> Result<bool, Error> {
     let db = &mut writer.replica.db;
     db.tend()?;
-    let is_cut = db.usage()?.wal < SHORT_WAL && db.cut_wal()?;
+    let is_cut = match db.usage()?.wal < SHORT_WAL {
+        true => db.cut_wal()?,
+        false => db.look_at_held_read().map(|()| false)?,
+    };
     Ok(is_cut || waited > READS_TIME && db.wal_held_for() > Some(READS_TIME))
 }

@@ -16,13 +16,7 @@ fn fill(node: &Http, rows: u64) {
 }
 
 #[test]
-#[should_panic(expected = "it has not shrunk")]
-fn known_issue_that_the_file_stays_large_beside_reads_that_always_overlap() {
-    // On a busy machine, the reads may leave a gap by chance.
-    (0..10).for_each(|_| shrink_beside_reads());
-}
-
-fn shrink_beside_reads() {
+fn the_file_shrinks_beside_reads_that_always_overlap() {
     let (fleet, stop) = (TestFleet::up(1, 1), &AtomicBool::new(false));
     let node = fleet.n(0);
     fill(&node, 10_000);

@@ -62,7 +62,8 @@ impl Database {
     /// Begins to take another file's pages. This one must never have been larger than it is, and
     /// must not be written to meanwhile.
     pub fn begin_direct_install(&mut self) -> Result<DirectInstall> {
-        DirectInstall::begin(&self.conn, &self.path)
+        let end_in_use = self.live()?.end_in_use.clone();
+        DirectInstall::begin(&self.conn, &self.path, end_in_use)
     }
 
     /// Says why [`commit_direct_install`](Self::commit_direct_install) must not be called, if so.

@@ -7,6 +7,7 @@
 use std::io;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 
 use rusqlite::Connection;
 
@@ -35,11 +36,12 @@ pub struct DirectInstall {
     /// The file's length before, until the direct install has taken.
     found_len: Option<u64>,
     saved_checksums: PathBuf,
+    _end_in_use: Arc<()>,
 }
 
 impl DirectInstall {
     /// Call it on the writer's thread, between transactions.
-    pub(crate) fn begin(writer: &Connection, path: &Path) -> Result<Self> {
+    pub(crate) fn begin(writer: &Connection, path: &Path, end_in_use: Arc<()>) -> Result<Self> {
         let (hold, main) = (Hold::begin(writer, path)?, Mapped::open(path)?);
         if main.has_failed_to_sync() {
             // No graft can be committed until the file has been opened and repaired again.
@@ -58,6 +60,7 @@ impl DirectInstall {
             partial: Vec::new(),
             behind: WriteBehind::default(),
             saved_checksums: Folder::of(path).saved_checksums(),
+            _end_in_use: end_in_use,
         })
     }
 
@@ -141,6 +144,18 @@ impl Drop for DirectInstall {
 #[cfg(test)]
 mod tests {
     use crate::Database;
+
+    #[test]
+    fn a_checkpoint_cuts_off_no_page_of_a_direct_install() {
+        let dir = tempfile::tempdir().unwrap();
+        let path = dir.path().join("data.db");
+        let mut db = Database::open(&path).unwrap();
+        let mut direct_install = db.begin_direct_install().unwrap();
+        direct_install.push(&vec![1; 1 << 20]).unwrap();
+        db.begin().and_then(|()| db.put_meta("later", &[])).and_then(|()| db.commit()).unwrap();
+        assert!(!db.cut_wal().unwrap());
+        assert_eq!(path.metadata().unwrap().len(), 1 << 20);
+    }
 
     #[test]
     fn after_a_failed_sync_no_direct_install_begins_until_the_file_is_opened_again() {

@@ -11,7 +11,7 @@ use rusqlite::Connection;
 use super::parking::Parking;
 use super::recorder::Recorder;
 use super::still::Stills;
-use super::wal::beside;
+use super::wal::{Wal, beside};
 use crate::file::mapped::Mapped;
 use crate::{Error, Result, file};
 
@@ -102,6 +102,31 @@ impl JournalWriter {
             }
             tries += 1;
         }
+    }
+
+    /// Cuts off the pages that no read can reach, once so many frames are `copied`. SQLite does that only
+    /// when all are, which reads that overlap never allow. Call it on the writer's thread.
+    pub fn cut_unreachable(&self, copied: u32) -> Result<()> {
+        let (checksums, found) = (self.main.checksums(), self.main.file().metadata()?.len());
+        let (Some(wal), Some(size), 1..) = (Wal::open(&self.wal)?, checksums.page_size(), copied)
+        else {
+            return Ok(());
+        };
+        // No read is older than the commit that the last copied frame ends.
+        let (mut frames, mut len) =
+            (copied - 1..checksums.committed_frames(), checksums.committed_bytes());
+        while len < found
+            && let Some(number) = frames.next()
+        {
+            let frame = wal.frame(number)?;
+            len = len.max(frame.map_or(found, |it| u64::from(it.commits) * size as u64));
+        }
+        if len < found {
+            let _writing = checksums.writing.lock();
+            checksums.on_cut(found, len);
+            self.main.shrink(len as usize, || self.main.file().set_len(len))?;
+        }
+        Ok(())
     }
 
     /// Journals all that has been committed.

@@ -134,6 +134,8 @@ pub(crate) struct Checkpointer {
     pub is_unchecked: bool,
     /// The file has all that it had.
     pub is_recovered: bool,
+    /// A direct install holds a clone, since its pages lie past the database's end.
+    pub end_in_use: Arc<()>,
     main: Mapped,
     /// The one ordinary connection that commits.
     file: Arc<Mutex<Connection>>,
@@ -201,6 +203,7 @@ impl Checkpointer {
             fence,
             is_unchecked,
             is_recovered: false,
+            end_in_use: Arc::default(),
             main: Mapped::open(path)?,
             file: Arc::new(Mutex::new(writer)),
             journal_writer,
@@ -491,6 +494,9 @@ impl Checkpointer {
             self.frames.store(0, Ordering::Relaxed);
             self.started_over();
             return Ok(true);
+        }
+        if !self.checksums().ahead.is_taken() && Arc::strong_count(&self.end_in_use) == 1 {
+            self.journal_writer.lock().cut_unreachable(copied)?;
         }
         self.held_at = copied;
         let again_at = if self.gaps.on_held(copied) { frames } else { frames + START_FRAMES };

@@ -72,6 +72,57 @@ fn a_hole_where_a_file_once_had_a_page_is_no_damage() {
     node.db.close().unwrap();
 }
 
+/// Another program's read, with the contents that it must go on seeing.
+fn open_read(node: &Node) -> (Connection, String) {
+    let conn = Connection::open_with_flags(node.path(), OpenFlags::SQLITE_OPEN_READ_ONLY).unwrap();
+    conn.execute_batch("BEGIN; PRAGMA schema_version").unwrap();
+    (conn, contents(node.db.connection()))
+}
+
+#[test]
+fn a_file_shrinks_under_reads_as_soon_as_none_is_from_when_it_was_longer() {
+    let [mut node, small] = fleet(T);
+    node.write(1, &[FILL]);
+    checkpoint(&mut node);
+    let length = |node: &Node| node.path().metadata().unwrap().len();
+    let (older, long) = (open_read(&node), length(&node));
+    node.db.replace_with(&small.db).unwrap();
+    let newer = open_read(&node);
+    node.write(2, &["INSERT INTO t VALUES (1, 2, 3)"]);
+    assert!(!node.db.cut_wal().unwrap());
+    assert_eq!((length(&node), &contents(&older.0)), (long, &older.1));
+    drop(older);
+    assert!(!node.db.cut_wal().unwrap());
+    assert!(length(&node) < long / 10, "it has not shrunk");
+    assert_eq!(contents(&newer.0), newer.1);
+}
+
+#[test]
+fn overlapping_reads_and_power_cuts_lose_nothing_while_a_file_grows_and_shrinks() {
+    for seed in seeds(0..3) {
+        let (rng, [mut node, small]) = (&mut Rng::with_seed(seed), fleet(T));
+        node.db.sync_commits(true).unwrap();
+        let (mut disk, oldest) = (image(node.dir.path()), journals(node.dir.path()));
+        let mut reads = [open_read(&node), open_read(&node)];
+        for time in 1..60 {
+            step(&mut node, &small, &mut None, rng, time);
+            if rng.u8(..4) > 0 {
+                reads.swap(0, 1);
+                let (conn, expected) = std::mem::replace(&mut reads[0], open_read(&node));
+                assert_eq!(contents(&conn), expected, "seed {seed}, step {time}");
+            }
+            let cache = image(node.dir.path());
+            write_back(rng, &mut disk, &cache);
+            disk[0].truncate(cache[0].len());
+            if time % 6 == 0 && journals(node.dir.path()) == oldest {
+                let again = restart(&node, |files| files.clone_from(&disk));
+                let expected = contents(node.db.connection());
+                assert_eq!(contents(again.db.connection()), expected, "seed {seed}, step {time}");
+            }
+        }
+    }
+}
+
 /// Grows, changes, shrinks or checkpoints the file, or begins or ends another program's read.
 fn step(node: &mut Node, small: &Node, reader: &mut Option<Connection>, rng: &mut Rng, time: u64) {
     let (from, rows, len) = (rng.u32(..300), rng.u32(1..100), rng.u32(..1500));

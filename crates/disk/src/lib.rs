@@ -55,7 +55,7 @@ pub use directory::backup::check_backup;
 pub use error::Error;
 pub use handle::Disk;
 pub use run::Run;
-pub use snapshot::{CatchUp, give_way};
+pub use snapshot::CatchUp;
 
 #[derive(Clone)]
 pub struct Options {

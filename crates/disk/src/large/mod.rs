@@ -23,7 +23,6 @@ use meshrow_store::{Commit, Database};
 pub use self::staged::{Ready, Staged};
 use crate::Error;
 use crate::snapshot::Moment;
-use crate::snapshot::load::give_way;
 use crate::threads::shared::Shared;
 use crate::writer::Writer;
 
@@ -58,14 +57,10 @@ impl Link {
         outcome.recv().map_err(|_| stopped())
     }
 
-    /// Runs `work` on a thread of its own.
+    /// Runs `work` on a thread of its own. Peers' writes and checkpoints wait for it, so it keeps its priority.
     fn spawn(self, work: impl FnOnce(&Self) + Send + 'static) -> io::Result<()> {
         let thread = thread::Builder::new().name("large work".into()).stack_size(STACK_BYTES);
-        let run = move || {
-            give_way();
-            work(&self);
-        };
-        thread.spawn(run).map(drop)
+        thread.spawn(move || work(&self)).map(drop)
     }
 
     fn log(&self) -> Result<Reader, Error> {

@@ -10,7 +10,7 @@ use super::changes::{ChunkReader, Incoming};
 use super::chunk_spool::ChunkSpool;
 use super::install::{self, Awaited};
 use super::receive::{Pages, Received, Receiving};
-use super::{Image, Input, Snapshots, adopt, leftover, load, memory};
+use super::{Image, Input, Snapshots, adopt, leftover, memory};
 use crate::Error;
 
 impl<'scope> Snapshots<'scope, '_> {
@@ -37,7 +37,7 @@ impl<'scope> Snapshots<'scope, '_> {
             let (merge, whole) = mpsc::channel();
             self.merge = Some(merge);
             let arrived = self.receiving.as_ref().and_then(Receiving::arrived);
-            self.spawn_merge(move || {
+            self.spawn("snapshot-merge", move || {
                 let awaited = Awaited { manifest, arrived, whole, cancel: &image.cancel };
                 let outcome = install::merge_with(context, awaited);
                 context.run.tell_snapshots(Input::Merged(id, outcome));
@@ -50,21 +50,13 @@ impl<'scope> Snapshots<'scope, '_> {
         let (context, id) = (self.context, manifest.id);
         let (incoming, arrivals) = Incoming::new(id)?;
         self.incoming = Some(incoming);
-        self.spawn_merge(move || {
+        self.spawn("snapshot-merge", move || {
             let reader = ChunkReader::new(id, &image.chunk_spool, &image.cancel, arrivals);
             let merge = |reader| install::merge_changes(context, manifest, reader);
             let outcome = reader.map_err(Error::from).and_then(merge);
             context.run.tell_snapshots(Input::Merged(id, outcome));
         });
         Ok(())
-    }
-
-    fn spawn_merge(&self, merge: impl FnOnce() + Send + 'scope) {
-        let has_clients = self.state == State::Ready;
-        self.spawn("snapshot-merge", move || {
-            has_clients.then(load::give_way);
-            merge();
-        });
     }
 
     pub(super) fn next_kept(&mut self) -> Option<Output> {

@@ -21,14 +21,6 @@ pub fn cpu_time(clock: ClockId) -> Duration {
     clock_gettime(clock).try_into().unwrap_or_default()
 }
 
-/// Lets the node's live work have about three times this thread's share of a core that both want, and
-/// the same for threads that it starts. A lower priority would starve it on a busy machine.
-pub fn give_way() {
-    // Elsewhere the call concerns the whole process.
-    #[cfg(target_os = "linux")]
-    let _ = rustix::process::nice(5);
-}
-
 impl Load {
     pub fn new() -> Self {
         Self {

@@ -62,7 +62,6 @@ pub fn serve(context: &Context, id: ImageId, orders: &Receiver<Order>) -> Result
     let state = || Ok((Packer::new()?, Vec::new()));
     let mut packing =
         Spare::start(state, move |(packer, buffer), index| plain.pack(packer, buffer, index))?;
-    super::load::give_way();
     let (mut last, mut packed, mut wanted) = (VecDeque::<Bytes>::new(), 0, AHEAD);
     loop {
         let order = match orders.try_recv() {

@@ -34,7 +34,6 @@ use self::changes::Incoming;
 use self::chunk_spool::ChunkSpool;
 pub(crate) use self::chunk_spool::check_room;
 use self::leftover::PartialDownload;
-pub use self::load::give_way;
 use self::load::{Load, SAMPLE_EVERY};
 pub(crate) use self::moment::Moment;
 pub use self::progress::CatchUp;
@@ -305,7 +304,6 @@ impl<'scope, 'env> Snapshots<'scope, 'env> {
         let (context, image) =
             (self.context, self.add_image(id, ChunkSpool::new(&self.context.dir.scratch())?));
         self.spawn("snapshot-make", move || {
-            load::give_way();
             if let Err(error) =
                 changes::make(context, id, (base, or_pages), &image.chunk_spool, &image.cancel)
                 && !image.cancel.load(Relaxed)

@@ -1,13 +1,19 @@
-//! Which threads serve clients' connections and queries.
+//! Which threads serve clients' connections and queries, and which give way to others.
 
+use std::collections::BTreeSet;
 use std::fs;
 use std::io::Write;
 use std::net::TcpStream;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::thread;
+use std::time::Duration;
 
 use rustix::process::{Signal, kill_process};
 use serde_json::json;
 
-use crate::harness::{Http, ITEMS, eventually, numbers};
+use crate::catch_up::counter;
+use crate::damage::write_until_both_logs_are_cut;
+use crate::harness::{Http, ITEMS, StopOnDrop, TestFleet, eventually, numbers};
 use crate::process::Process;
 
 #[tokio::test]
@@ -66,4 +72,46 @@ fn a_quick_query_that_loses_its_core_does_not_queue_behind_slow_ones() {
             }
         }
     });
+}
+
+/// The names of a process's threads that have a lower priority than its first.
+fn yielding_threads(pid: u32) -> impl Iterator<Item = String> {
+    let read = |path: std::path::PathBuf| {
+        let stat = fs::read_to_string(path.join("stat")).ok()?;
+        let (name, rest) = stat.split_once('(')?.1.split_once(") ")?;
+        Some((name.to_owned(), rest.split(' ').nth(16)?.parse::<i32>().ok()?))
+    };
+    let (_, usual) = read(format!("/proc/{pid}").into()).unwrap();
+    let threads = fs::read_dir(format!("/proc/{pid}/task")).unwrap().flatten();
+    threads.filter_map(move |it| read(it.path())).filter(move |it| it.1 > usual).map(|it| it.0)
+}
+
+#[test]
+fn work_that_copies_need_in_order_to_match_does_not_give_way_to_reads() {
+    let (fleet, stop) = (TestFleet::up(3, 1).without_images(), &AtomicBool::new(false));
+    let pids = ["n0", "n1", "n2"].map(|name| fleet.node(name).unwrap().pid.unwrap());
+    let watch = || {
+        let mut seen = BTreeSet::new();
+        while !stop.load(Relaxed) {
+            seen.extend(pids.into_iter().flat_map(yielding_threads));
+            thread::sleep(Duration::from_millis(10));
+        }
+        seen
+    };
+    let mut yielding = thread::scope(|scope| {
+        let (watcher, stopper) = (scope.spawn(watch), StopOnDrop(stop));
+        fleet.partition("n2").unwrap();
+        let rows = numbers(30_000);
+        fleet.n(0).write(&format!("{rows} INSERT INTO items SELECT i, randomblob(99) FROM n")).ok();
+        write_until_both_logs_are_cut(&fleet, [0, 1]);
+        fleet.heal().unwrap();
+        eventually("it has taken a snapshot", || counter(&fleet.n(2), "snapshots_installed") > 0);
+        fleet.converge();
+        drop(stopper);
+        watcher.join().unwrap()
+    });
+    assert!(yielding.remove("scrub"));
+    // A snapshot's maker does the packing itself if those threads starve.
+    yielding.retain(|name| !["slow reads", "snapshot-pack"].contains(&name.as_str()));
+    assert!(yielding.is_empty(), "{yielding:?}");
 }

@@ -16,7 +16,6 @@ use std::sync::Arc;
 use std::task::Poll;
 use std::time::{Duration, Instant};
 
-use meshrow_disk::give_way;
 use parking_lot::Mutex;
 use tokio::net::TcpStream;
 use tokio::runtime::{Builder, Handle, Runtime};
@@ -80,6 +79,14 @@ fn build_one(name: &str) -> io::Result<Runtime> {
     builder.on_thread_park(|| prompt::set(true));
     builder.thread_stack_size(meshrow_store::budget::STACK_BYTES);
     builder.worker_threads(1).thread_name(name).enable_all().build()
+}
+
+/// Lets each other thread have about three times this one's share of a core that both want. A lower
+/// priority would starve it on a busy machine.
+fn give_way() {
+    // Elsewhere the call concerns the whole process.
+    #[cfg(target_os = "linux")]
+    let _ = rustix::process::nice(5);
 }
 
 /// Runs `work` while another thread serves this one's clients. If Tokio cannot start that thread it

@@ -152,8 +152,16 @@ impl PageSnapshot {
 
     /// A free page is not set aside, so it is checked as the file has it now.
     fn verify_free(&self, page: u32) -> Result<()> {
+        // A checkpoint may have been writing it. Those wait for the lock, so only a second look takes that.
+        self.look_at_free(page).or_else(|_| {
+            let _writing = self.main.checksums().writing.lock();
+            self.look_at_free(page)
+        })
+    }
+
+    fn look_at_free(&self, page: u32) -> Result<()> {
         let (checksums, mut bytes) = (self.main.checksums(), vec![0; self.page_size]);
-        let (_writing, at) = (checksums.writing.lock(), u64::from(page - 1) * self.page_bytes());
+        let at = u64::from(page - 1) * self.page_bytes();
         match self.main.file().read_exact_at(&mut bytes, at) {
             Err(error) if error.kind() == io::ErrorKind::UnexpectedEof => return Ok(()),
             other => other?,
@@ -334,5 +342,29 @@ impl Stills {
         let mut stills = self.0.lock();
         stills.retain(|still| still.upgrade().is_some_and(|it| it.spoiled.get().is_none()));
         stills.iter().filter_map(Weak::upgrade).collect()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::mpsc;
+    use std::time::Duration;
+
+    use crate::Database;
+
+    #[test]
+    fn a_check_of_sound_free_pages_takes_no_lock_that_checkpoints_need() {
+        let dir = tempfile::tempdir().unwrap();
+        let mut db = Database::open(&dir.path().join("data.db")).unwrap();
+        for len in [100_000, 0] {
+            db.begin().and_then(|()| db.put_meta("filler", &vec![1; len])).unwrap();
+            assert!(db.commit().and_then(|()| db.cut_wal()).unwrap());
+        }
+        let pages = db.still(dir.path()).unwrap().finish().unwrap();
+        assert!((1..=(pages.bytes() / pages.page_bytes()) as u32).any(|it| pages.is_free(it)));
+        let _writing = pages.main.checksums().writing.lock();
+        let (pages, (done, outcome)) = (pages.clone(), mpsc::channel());
+        std::thread::spawn(move || done.send(pages.verify(|| true).is_ok()));
+        assert_eq!(outcome.recv_timeout(Duration::from_secs(60)), Ok(true));
     }
 }

@@ -1,0 +1,26 @@
+# A node that is starved of CPU answers late and applies late
+
+**Found by** [the benchmark of 0.4.0](../figures-of-0.4.0.md#what-this-does-not-show), on a host that held CPU back.
+
+**How it shows.** Reads and peers' writes were up to 20 s late. We staged it with three busy loops on the reading node's two cores, on a machine that was crowded anyway.
+
+```sh
+meshrow bench bad-hour --nodes 3 --regions 3 --rows 400k --load-sorted --pin 20-21,22-23,24-25 --large-rows 100k --gap 300k --seed 7341 --digests \
+  --phases calm,burst,backfill,index,split --phase-secs 5 --warmup 1 --observe fra,iad,sin --read-nodes 1 --read-rate 10k --peak-rate 30k --settle 90
+```
+
+**Profile.** These are percentages of one core in the burst, at 67bf0f65, from each thread's `schedstat`.
+
+| Threads | Running | Waiting for a core |
+|---|---|---|
+| Six for reads | 55 to 78 | 280 to 480 |
+| The writer | 14 to 23 | 70 to 85 |
+| The engine | 5 to 7 | 23 to 55 |
+
+So the writer hardly ever waits for anything but a core. No quick read went to the threads of low priority. The node is asked for more work than it has CPU for, and queues grow until that ends.
+
+**0.3.0 copes worse.** It ran once, straight afterwards, while the machine's load was higher. Its burst took 160 s against 30, and we stopped its split after 8 minutes. It had over 150 threads for reads, which left its writer about 10%.
+
+**Open.** [Two faults of priority](catching_up_gave_way_to_reads.md) are fixed. What remains needs cheaper reads and a cheaper writer, since a larger share for either makes the other later.
+
+**Test.** `known_issue_that_a_node_starved_of_cpu_shows_heavy_writes_seconds_late` shows the late writes in simulated time. No test shows the late reads.

@@ -19,7 +19,7 @@ meshrow bench bad-hour --nodes 3 --regions 3 --rows 400k --load-sorted --pin 20-
 
 So the writer hardly ever waits for anything but a core. No quick read went to the threads of low priority. The node is asked for more work than it has CPU for, and queues grow until that ends.
 
-**0.3.0 copes worse.** It ran once, straight afterwards, while the machine's load was higher. Its burst took 160 s against 30, and we stopped its split after 8 minutes. It had over 150 threads for reads, which left its writer about 10%.
+**0.3.0 copes worse,** as it does [on a quiet machine](../checks-of-0.5.0.md#reads-against-030). Here it ran once, straight afterwards, while the machine's load was higher. Its burst took 160 s against 30, and we stopped its split after 8 minutes. It had over 150 threads for reads, which left its writer about 10%.
 
 **Open.** [Two faults of priority](catching_up_gave_way_to_reads.md) are fixed. What remains needs cheaper reads and a cheaper writer, since a larger share for either makes the other later.
 

@@ -2,6 +2,7 @@
 
 use crate::engine::delivery::backpressure::on_ask_behind;
 use crate::engine::delivery::inbox::Way;
+use crate::engine::sync::repeats::Repeats;
 use crate::engine::{Action, Engine, Now, surroundings};
 use crate::fleet_state::{FORMAT, FleetState};
 use crate::ids::{Address, FleetId, MemberId, Micros};
@@ -41,6 +42,10 @@ impl Engine {
             return;
         }
         let steady = now.steady;
+        // Its sender has no engine, and must not seem to be up.
+        if Repeats::is_refusal(&message) {
+            return self.repeats.on_refusal(steady, from);
+        }
         if member == self.node.member {
             self.node.clone_detector.on_own_frame(steady, from);
         }
@@ -127,6 +132,7 @@ impl Engine {
                 swap,
             ),
             Message::Swapped(fragment) => {
+                self.anti_entropy.on_swapped(from, fragment.data.len());
                 self.swarms.on_swapped(&mut self.node, &mut self.inbox, steady, from, &fragment)
             }
             Message::Offers(_) => {}
@@ -160,7 +166,9 @@ impl Engine {
             }
             Message::Reach(message) => self.on_reach(steady, from, message),
             Message::AskBehind(due) => {
-                on_ask_behind(&mut self.node, from, due, self.meeting.is_installing())
+                let is_merging = self.meeting.is_installing()
+                    || self.anti_entropy.leaves_to_snapshot(steady, due.origin, &self.inbox);
+                on_ask_behind(&mut self.node, from, due, is_merging)
             }
             Message::Behind(version) => self.backpressure.on_answer(steady, from, version),
             Message::Hold(hold) => self.strict.on_hold(

@@ -32,7 +32,7 @@ impl Engine {
                 self.apply_lag.watch(now, fragment.id);
                 self.together.watch(&mut self.node, now, &fragment);
             }
-            self.anti_entropy.on_pushed(now, fragment.data.len());
+            self.anti_entropy.on_pushed(now, from, fragment.data.len());
             self.pushes += 1;
             self.duplicate_pushes += u64::from(!kept);
         }

@@ -1,6 +1,9 @@
 //! A node that is behind gains on its peers whatever its link and the sizes of the transactions.
 
+use std::time::Duration;
+
 use meshrow_fleet::LinkSettings;
+use rustix::process::{Pid, Resource, Rlimit, prlimit};
 
 use crate::harness::{Http, TestFleet, converges, eventually};
 
@@ -71,4 +74,30 @@ fn a_running_node_that_was_cut_off_gets_what_it_missed_by_one_way_only() {
     // Neither pushes that were queued for it nor its audit may bring the same rows again.
     let received = received(&away) - before;
     assert!(received < MISSED * 3 / 2, "{received} bytes");
+}
+
+#[test]
+fn a_node_whose_storage_has_failed_is_not_sent_the_same_writes_over_and_over() {
+    const BYTES: u64 = 200_000;
+    let fleet = TestFleet::up(2, 1);
+    let (node, failing) = (fleet.n(0), fleet.n(1));
+    let pid = Pid::from_raw(fleet.node("n1").unwrap().pid.unwrap() as i32);
+    let limit_files =
+        |current| prlimit(pid, Resource::Fsize, Rlimit { current, maximum: None }).unwrap();
+    limit_files(Some(0));
+    insert(&node, 0, 1);
+    eventually("its storage has failed", || failing.status()["state"] == "read_only");
+    let before = received(&failing);
+    insert(&node, 1, BYTES);
+    for id in 2..20 {
+        // Repeats begin after some seconds of silence, and come every two.
+        std::thread::sleep(Duration::from_secs(1));
+        insert(&node, id, 1);
+    }
+    // The push may go twice, and one round of each kind precedes the refusal.
+    let copies = (received(&failing) - before) / BYTES;
+    assert!(copies <= 4, "it was sent {copies} copies");
+    limit_files(None);
+    eventually("its storage works", || failing.status()["state"] == "ready");
+    fleet.converge();
 }

@@ -11,7 +11,7 @@ use std::io;
 use meshrow_core::control::MemberInfo;
 use meshrow_core::engine::{
     Action, Boot, Channel, Engine, Event, FOREIGN, FORKED, Lane, REPLACED_GRACE, State,
-    answer_roll_call,
+    answer_roll_call, refuse_repeat,
 };
 use meshrow_core::ids::{Address, FleetId, MILLI, MemberId, Micros, NodeKey, SECOND};
 use meshrow_core::wire::Envelope;
@@ -176,7 +176,9 @@ impl Host {
 
     fn on_transport(&mut self, event: meshrow_net::Event) {
         if let (meshrow_net::Event::Frame { from, bytes, .. }, None) = (&event, &self.running)
-            && let Some(answer) = self.member.and_then(|it| answer_roll_call(it, bytes))
+            && let Some(member) = self.member
+            && let Some(answer) =
+                answer_roll_call(member, bytes).or_else(|| refuse_repeat(member, bytes))
         {
             self.transport.send(*from, meshrow_net::Lane::Live, answer);
         }

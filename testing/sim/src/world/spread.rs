@@ -179,6 +179,11 @@ impl World {
         self.machines[host].run.as_ref().is_some_and(|run| run.engine.other_side().next().is_some())
     }
 
+    /// Whether a running host's peers are so late that it would slow its heavy clients.
+    pub fn is_slowed(&mut self, host: Host) -> bool {
+        self.run_mut(host).engine.backlog().1.excess > meshrow_core::writer::TARGET_EXCESS
+    }
+
     pub fn staleness(&mut self, host: Host) -> Option<Micros> {
         let now = self.answers(host).then(|| self.clocks(host))?;
         self.run_mut(host).engine.staleness(now)

@@ -92,6 +92,35 @@ fn nodes_that_replay_slowly_converge_in_time_and_quick_ones_take_no_snapshot() {
     }
 }
 
+#[test]
+fn peers_that_leave_a_nodes_writes_to_a_snapshot_do_not_slow_its_clients() {
+    let settings =
+        Settings { transfer: 8 * SECOND, inflates_small_writes: false, ..Settings::default() };
+    let merges = std::cell::Cell::new(0);
+    play_with(4, &settings, |world| {
+        // Both sides write for a tenth of a second.
+        let step = |world: &mut World| {
+            for _ in 0..5 {
+                for host in [0, 2] {
+                    world.write(host, vec![Upsert(1, host as i64), Pad(20_000)], Mode::Local);
+                }
+                world.run(20 * MILLI)?;
+            }
+            Outcome::Ok(world.is_slowed(0) || world.is_slowed(2))
+        };
+        let (cut, before) = (world.isolate(&[0, 1]), snapshots(world));
+        (0..70).try_for_each(|_| step(world).map(drop))?;
+        world.network.heal(cut);
+        for tenth in 0..20 {
+            assert!(!step(world)?, "slowed {tenth} tenths of a second after the heal");
+        }
+        world.run(10 * SECOND)?;
+        merges.set(merges.get() + snapshots(world) - before);
+        Ok(())
+    });
+    assert!(merges.get() > 0);
+}
+
 /// Four bursts of six writes of 9 MB. The speeds are in MB a second.
 fn replays_large_writes(writer: u64, link: u64) {
     play(2, |world| {
@@ -123,8 +152,7 @@ fn a_connected_peer_takes_no_snapshot_because_its_writer_is_too_quick_to_be_time
 }
 
 #[test]
-#[should_panic(expected = "a connected peer took a snapshot")]
-fn known_issue_that_a_peer_takes_a_link_that_pushes_have_filled_for_a_slow_one() {
+fn a_peer_does_not_take_a_link_that_pushes_have_filled_for_a_slow_one() {
     replays_large_writes(60, 20);
 }
 

@@ -170,9 +170,9 @@ impl Backpressure {
 }
 
 /// A node that is still joining or starting is behind for reasons of its own. So is one that
-/// `is_installing` a snapshot, as its whole side does at once.
-pub fn on_ask_behind(node: &mut Node, from: Address, due: TxnId, is_installing: bool) {
-    let is_behind = node.is_ready() && !is_installing && !node.durable.contains(due);
+/// `is_merging`: it leaves the asker's writes to a snapshot, or installs one, as its whole side does at once.
+pub fn on_ask_behind(node: &mut Node, from: Address, due: TxnId, is_merging: bool) {
+    let is_behind = node.is_ready() && !is_merging && !node.durable.contains(due);
     node.out.send(from, Message::Behind(is_behind.then(|| node.durable.version(due.origin))));
 }
 

@@ -114,6 +114,14 @@ impl AntiEntropy {
         self.planner.may_skip_backlog(now, self.pulls.long_answer_since())
     }
 
+    /// Whether an origin's writes wait for a snapshot, and not because they come too fast.
+    pub fn leaves_to_snapshot(&self, now: Micros, origin: OriginId, inbox: &Inbox) -> bool {
+        let is_blocked = inbox.newest_waiting(origin).is_some() && !inbox.is_writer_busy();
+        !self.is_overrun(now)
+            && (is_blocked && self.is_snapshot_running()
+                || inbox.may_be_backlog(origin) && self.may_skip_backlog(now))
+    }
+
     /// See [`Planner::is_overrun`].
     pub fn is_overrun(&self, now: Micros) -> bool {
         self.planner.is_overrun(now)
@@ -232,7 +240,8 @@ impl AntiEntropy {
         part: &Pulled,
         around: &Surroundings,
     ) -> bool {
-        let Some((wants, rest, link)) = self.pulls.on_part(now, from, part) else { return false };
+        let Some(answer) = self.pulls.on_part(now, from, part) else { return false };
+        let Answer { ref wants, rest, link, .. } = answer;
         self.scan_by(now);
         // A peer that has no place for this node says what it has left, and sends none of it.
         let leaves_more = matches!(rest, Rest::More(_)) && link.bytes > 0;
@@ -257,7 +266,6 @@ impl AntiEntropy {
                 (gap.tries, gap.feeder, gap.pull_at) = (4, author, now);
             }
         }
-        let answer = Answer { from, wants, rest, link, is_long: part.is_long };
         self.plan(|planner, views| planner.on_answer(now, answer, views, around))
     }
 
@@ -272,8 +280,13 @@ impl AntiEntropy {
         self.planner.follow(now, donor);
     }
 
-    pub fn on_pushed(&mut self, now: Micros, bytes: usize) {
+    pub fn on_pushed(&mut self, now: Micros, from: Address, bytes: usize) {
         self.planner.meter().on_pushed(now, bytes as u64);
+        self.pulls.on_unpulled(from, bytes);
+    }
+
+    pub fn on_swapped(&mut self, from: Address, bytes: usize) {
+        self.pulls.on_unpulled(from, bytes);
     }
 
     /// Gives a peer that is ahead, if a slow replay starts the search for a snapshot's donor.

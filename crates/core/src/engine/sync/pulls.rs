@@ -8,6 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use crate::engine::Want;
 use crate::engine::delivery::inbox::OVERHEAD_BYTES;
 use crate::engine::sync::forecast::Speed;
+use crate::engine::sync::planner::Answer;
 use crate::engine::sync::serve::MAX_PULL_BYTES;
 use crate::ids::{Address, MILLI, Micros, OriginId, SECOND};
 use crate::wire::{Pulled, Rest};
@@ -65,6 +66,8 @@ struct Outstanding {
     is_long: bool,
     bytes: u64,
     fragments: u64,
+    /// What else its peer has sent of transactions since the first part. The answer has queued with that.
+    beside_bytes: u64,
 }
 
 impl Outstanding {
@@ -134,6 +137,7 @@ impl Pulls {
             is_long: false,
             bytes: 0,
             fragments: 0,
+            beside_bytes: 0,
         };
         if self.by_request.insert(request, pull).is_some() {
             self.list_asked();
@@ -142,13 +146,14 @@ impl Pulls {
         if self.silences >= PROBING.0 { PROBING.1 } else { budget }
     }
 
-    /// After the last part of an answer, returns what was asked for, what follows, and how fast it came.
-    pub fn on_part(
-        &mut self,
-        now: Micros,
-        from: Address,
-        part: &Pulled,
-    ) -> Option<(Vec<Want>, Rest, Speed)> {
+    /// A peer has sent so much of a transaction in some other way.
+    pub fn on_unpulled(&mut self, from: Address, bytes: usize) {
+        let begun = self.by_request.values_mut().filter(|it| it.longest_wait.is_some());
+        begun.filter(|it| it.peer == from).for_each(|it| it.beside_bytes += bytes as u64);
+    }
+
+    /// Returns the answer after its last part.
+    pub fn on_part(&mut self, now: Micros, from: Address, part: &Pulled) -> Option<Answer> {
         let pull = self.by_request.get_mut(&part.request).filter(|pull| pull.peer == from)?;
         let wait = now - pull.heard_at;
         if pull.longest_wait.is_none() {
@@ -186,7 +191,9 @@ impl Pulls {
             let most = MAX_PULL_BYTES.min(4 * self.budget);
             self.budget = fitting.clamp(LEAST_BUDGET.into(), most.into()) as u32;
         }
-        Some((pull.wants, rest, Speed { bytes: pull.bytes, time: now - pull.begun_at }))
+        let beside_bytes = if part.is_long { pull.beside_bytes } else { 0 };
+        let link = Speed { bytes: pull.bytes + beside_bytes, time: now - pull.begun_at };
+        Some(Answer { from, wants: pull.wants, rest, link, is_long: part.is_long })
     }
 
     pub fn on_unreachable(&mut self, peer: Address) {

@@ -4,15 +4,20 @@
 //! again unasked, in *rounds*, until the peer answers or the connection breaks. One kind of round
 //! repeats the last seconds, which soon fills most gaps. The other repeats all since the peer fell
 //! silent. Each kind serves one peer at a time, so the cost does not grow with the fleet.
+//!
+//! A node whose storage has failed is as silent, but has no use for repeats. It refuses them, and
+//! then gets only empty ones, until it no longer refuses those.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
+use bytes::Bytes;
+
 use crate::engine::node::Node;
 use crate::engine::{Action, Found, Lane, Want};
-use crate::ids::{Address, Micros, OriginId, SECOND};
+use crate::ids::{Address, MemberId, Micros, OriginId, SECOND};
 use crate::txn::{FRAGMENT_BYTES, Fragment, Txn};
-use crate::wire::{Message, Pulled};
+use crate::wire::{Envelope, Message, Pulled, Rest};
 
 /// A round begins at least this far back. A silence is noticed sooner.
 const RECENT: Micros = 10 * SECOND;
@@ -27,6 +32,10 @@ const STEP_BYTES: usize = 256 << 10;
 const PACES: u32 = 5;
 /// The first of its requests to the host. Those for pulls count from zero.
 const REQUESTS: u64 = 1 << 63;
+/// The pull that a repeat passes for an answer to.
+const UNASKED: u64 = u64::MAX;
+/// A refusal counts for this long.
+const REFUSAL_LIFE: Micros = 10 * SECOND;
 
 type Versions = Arc<BTreeMap<OriginId, u64>>;
 
@@ -36,6 +45,8 @@ pub struct Repeats {
     past: Option<([Versions; 2], Micros)>,
     /// What it held a while before each peer fell silent.
     silent: BTreeMap<Address, Versions>,
+    /// When each peer last refused a repeat, and when it gets its next empty one.
+    refusing: BTreeMap<Address, (Micros, Micros)>,
     /// The recent kind, and the whole.
     rounds: [Round; 2],
 }
@@ -53,7 +64,28 @@ struct Round {
     index: u32,
 }
 
+/// What a process that holds the directory of `member`, and has no engine, answers to a repeat.
+pub fn refuse_repeat(member: MemberId, frame: &[u8]) -> Option<Bytes> {
+    let Envelope { fleet, message, .. } = Envelope::decode(frame).ok()?;
+    matches!(message, Message::Pulled(Pulled { request: UNASKED, rest: None, .. })).then(|| {
+        Envelope { fleet, member, message: unasked(Vec::new(), Some(Rest::Gone)) }.encode()
+    })
+}
+
+/// Every release takes the fragments of an answer to a pull, though it has made no such pull.
+fn unasked(fragments: Vec<Fragment>, rest: Option<Rest>) -> Message {
+    Message::Pulled(Pulled { request: UNASKED, fragments, is_long: false, rest })
+}
+
 impl Repeats {
+    pub fn is_refusal(message: &Message) -> bool {
+        matches!(message, Message::Pulled(Pulled { request: UNASKED, rest: Some(_), .. }))
+    }
+
+    pub fn on_refusal(&mut self, now: Micros, from: Address) {
+        self.refusing.insert(from, (now, now + ROUND_GAP));
+    }
+
     pub fn step(&mut self, node: &mut Node, now: Micros) {
         let recent = self.recent(node, now);
         let unanswered = node.overlay.unanswered(now);
@@ -61,6 +93,14 @@ impl Repeats {
         self.silent = unanswered.keys().map(since).collect();
         let may_send = node.has_voice() && !node.clone_detector.withholds_writes();
         let one_way = unanswered.iter().filter(|it| may_send && *it.1).map(|it| *it.0);
+        self.refusing.retain(|_, (at, _)| now < *at + REFUSAL_LIFE);
+        for peer in one_way.clone() {
+            if let Some((_, due)) = self.refusing.get_mut(&peer).filter(|(_, due)| now >= *due) {
+                *due = now + ROUND_GAP;
+                node.out.send(peer, unasked(Vec::new(), None));
+            }
+        }
+        let one_way = one_way.filter(|peer| !self.refusing.contains_key(peer));
         for (kind, round) in self.rounds.iter_mut().enumerate() {
             if !one_way.clone().any(|peer| round.peer == Some(peer)) {
                 round.end();
@@ -146,13 +186,9 @@ impl Round {
         }
     }
 
-    /// Every release takes the fragments of an answer to a pull, though it has made no such pull.
     fn send(&mut self, node: &mut Node) {
         let Some(peer) = self.peer else { return };
-        let mut send = |fragments| {
-            let part = Pulled { request: u64::MAX, fragments, is_long: false, rest: None };
-            node.out.send_on(Lane::Bulk, peer, Message::Pulled(part));
-        };
+        let mut send = |fragments| node.out.send_on(Lane::Bulk, peer, unasked(fragments, None));
         let (mut part, mut part_bytes, mut bytes) = (Vec::new(), 0, 0);
         while bytes < STEP_BYTES >> self.slowdown
             && let Some(fragment) = self.next_fragment()

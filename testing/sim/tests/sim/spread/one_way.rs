@@ -1,5 +1,6 @@
 //! A push that is lost on a link that works one way comes again, though nobody can ask for it.
 
+use meshrow_core::engine::refuse_repeat;
 use meshrow_core::ids::{HlcTimestamp, MILLI, Micros, SECOND};
 use meshrow_core::wire::{Envelope, Message};
 use meshrow_sim::verdict::Check;
@@ -85,6 +86,40 @@ fn repeats_end_in_an_idle_fleet_and_begin_again_with_the_next_write() {
         assert!(!answered_pulls(world)?.contains(&u64::MAX));
         let last = world.commit(0, Upsert(1, 3))?;
         spreads(world, last, 30 * SECOND)
+    });
+}
+
+#[test]
+fn a_peer_gets_no_repeats_for_as_long_as_it_refuses_them() {
+    play(|world| {
+        let mut repeated = Vec::new();
+        for _ in 0..60 {
+            world.tap = Some(Vec::new());
+            world.commit(0, Upsert(1, 1))?;
+            world.run(SECOND)?;
+            let mut fragments = 0;
+            for (from, frame) in world.tap.take().unwrap() {
+                if let Message::Pulled(part) = Envelope::decode(&frame).unwrap().message
+                    && part.request == u64::MAX
+                {
+                    fragments += part.fragments.len();
+                }
+                for peer in world.hosts().filter(|peer| *peer != from) {
+                    let refusal = refuse_repeat(world.disk(peer).member, &frame);
+                    refusal.into_iter().for_each(|it| world.inject(peer, from, it));
+                }
+            }
+            repeated.push(fragments);
+        }
+        // Each time that a link is newly taken to work one way, a round precedes the refusal.
+        let seconds = repeated.iter().filter(|it| **it > 0).count();
+        assert!((1..=6).contains(&seconds), "{repeated:?}");
+        world.network.weather.loss = 1.0;
+        world.commit(0, Upsert(1, 2))?;
+        world.run(SECOND)?;
+        world.network.weather.loss = 0.0;
+        let last = world.commit(0, Upsert(1, 3))?;
+        spreads(world, last, 20 * SECOND)
     });
 }
 

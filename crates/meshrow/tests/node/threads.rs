@@ -102,6 +102,7 @@ fn work_that_copies_need_in_order_to_match_does_not_give_way_to_reads() {
         let (watcher, stopper) = (scope.spawn(watch), StopOnDrop(stop));
         fleet.partition("n2").unwrap();
         let rows = numbers(30_000);
+        fleet.n(0).rows(&format!("{rows} SELECT max(i) FROM n"));
         fleet.n(0).write(&format!("{rows} INSERT INTO items SELECT i, randomblob(99) FROM n")).ok();
         write_until_both_logs_are_cut(&fleet, [0, 1]);
         fleet.heal().unwrap();
@@ -110,8 +111,8 @@ fn work_that_copies_need_in_order_to_match_does_not_give_way_to_reads() {
         drop(stopper);
         watcher.join().unwrap()
     });
-    assert!(yielding.remove("scrub"));
+    assert!(yielding.remove("slow reads"));
     // A snapshot's maker does the packing itself if those threads starve.
-    yielding.retain(|name| !["slow reads", "snapshot-pack"].contains(&name.as_str()));
+    yielding.retain(|name| !["scrub-read", "snapshot-pack"].contains(&name.as_str()));
     assert!(yielding.is_empty(), "{yielding:?}");
 }

@@ -5,12 +5,16 @@ mod removals;
 
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
+use std::{panic, thread};
 
 use meshrow_store::Alarm;
+use meshrow_store::budget::STACK_BYTES;
 
 use self::removals::Removals;
 use crate::snapshot::Moment;
 use crate::{Error, Run};
+
+type Work<'a> = &'a (dyn Fn() -> Result<(), Error> + Sync);
 
 /// A check, how long the scrub rests between two for each GiB of file, and its shortest rest.
 struct Pass {
@@ -25,7 +29,7 @@ const PAGES: Pass = Pass {
     least_rest: Duration::from_secs(10),
 };
 const STRUCTURE: Pass = Pass {
-    check: Run::check_structure,
+    check: |run| run.check_structure_by(|work| gently(work)),
     rest_per_gib: Duration::from_secs(6 * 3600),
     least_rest: Duration::from_secs(60),
 };
@@ -36,9 +40,6 @@ const LOOK_EVERY: Duration = Duration::from_secs(1);
 /// `is_unchecked` if the start left pages unread, which then come first.
 pub fn run(run: &Run, mut is_unchecked: bool) {
     let Ok(mut removals) = Removals::watch(run) else { return };
-    // On Linux this concerns only the calling thread.
-    #[cfg(target_os = "linux")]
-    let _ = rustix::process::nice(10);
     let (mut alarm, began) = (Alarm::listen(), Instant::now());
     // Nodes that start together do not check together, and one that restarts often still checks.
     let mut passes = [PAGES, STRUCTURE].map(|pass| (pass, began, fastrand::f64()));
@@ -53,7 +54,7 @@ pub fn run(run: &Run, mut is_unchecked: bool) {
             return run.shared.fail(run.origin, error);
         }
         if let Some(since) = Some(Instant::now()).filter(|now| *now >= log_is_due) {
-            if let Err(error) = removals.read_log_and_patches() {
+            if let Err(error) = gently(|| removals.read_log_and_patches()) {
                 return run.shared.fail(run.origin, error);
             }
             log_is_due = Instant::now() + PAGES.least_rest.max(since.elapsed() * LOG_REST_TIMES);
@@ -74,6 +75,24 @@ pub fn run(run: &Run, mut is_unchecked: bool) {
     }
 }
 
+/// Runs `work` at a low priority, if it can get a thread. It may starve, so it must hold nothing that
+/// others wait for, such as the read with which a [`Moment`] is taken.
+fn gently<T: Send>(mut work: impl FnMut() -> T + Send) -> T {
+    let done = thread::scope(|scope| {
+        let thread = thread::Builder::new().name("scrub-read".into()).stack_size(STACK_BYTES);
+        let run = || {
+            // On Linux this concerns only the calling thread.
+            #[cfg(target_os = "linux")]
+            let _ = rustix::process::nice(10);
+            work()
+        };
+        thread
+            .spawn_scoped(scope, run)
+            .map(|it| it.join().unwrap_or_else(|it| panic::resume_unwind(it)))
+    });
+    done.unwrap_or_else(|_| work())
+}
+
 impl Run {
     fn is_current(&self) -> bool {
         !self.is_over.load(Relaxed)
@@ -88,14 +107,17 @@ impl Run {
     }
 
     fn check_pages(&self) -> Result<(), Error> {
-        let check = || Ok(Moment::take(self)?.pages.verify(|| self.is_current())?);
+        let check = || {
+            let pages = Moment::take(self)?.pages;
+            Ok(gently(|| pages.verify(|| self.is_current()))?)
+        };
         self.fail_if_damaged(check())
     }
 
     /// Fails if it could not begin, as for lack of room.
     fn check_unread_pages(&self) -> Result<(), Error> {
         let (began, pages) = (Instant::now(), self.fail_if_damaged(Moment::take(self))?.pages);
-        match pages.verify(|| self.is_current()) {
+        match gently(|| pages.verify(|| self.is_current())) {
             _ if !self.is_current() => {}
             Ok(()) => {
                 self.on_writer(|writer| Ok(writer.replica.db.note_checked()?))?;
@@ -110,15 +132,18 @@ impl Run {
     /// Checks the file's B-trees, indexes and catalog, while writes go on. This blocks. A fault that
     /// it finds also makes the node repair itself.
     pub fn check_structure(&self) -> Result<(), Error> {
-        let check = || {
-            let pages = Moment::take(self)?.pages;
+        self.check_structure_by(|work| work())
+    }
+
+    fn check_structure_by(&self, perform: fn(Work) -> Result<(), Error>) -> Result<(), Error> {
+        let pages = self.fail_if_damaged(Moment::take(self))?.pages;
+        self.fail_if_damaged(perform(&|| {
             let mut conn = meshrow_store::fork(pages.clone(), &self.shared.scratch())?;
             let run = self.clone();
             conn.progress_handler(100_000, Some(move || !run.is_current()))?;
             // SQLite also counts a page that it cannot get as a fault, as when the disk is full.
             let outcome = meshrow_store::check_structure(&conn);
             Ok(outcome.or_else(|fault| pages.verify(|| self.is_current()).and(Err(fault)))?)
-        };
-        self.fail_if_damaged(check())
+        }))
     }
 }

@@ -10,7 +10,7 @@ In one of them, a promise demands the very act that is wrong in the other. Where
 | [Bad memory changes a row](#bad-memory) | Proved, but for one case | Status names `mended.sql` | `mended.sql` | Processes |
 | [An image boots with stale voters](#images-that-look-like-a-power-cut) | A trade-off. Its silence is [**fixed**](bugs/rolled_back_disk_says_nothing.md) if it lost transactions of its own, and otherwise [**open**](bugs/image_without_own_writes_stays_silent.md) | Status warns after about 3 s, and the log once it is certain | Its writes merge | Processes |
 | [Most voters boot from images](#images-that-look-like-a-power-cut) | A trade-off | Status warns after about 3 s, and counts stranded writes | Stranded writes | Processes |
-| [Those voters then lose their seats](#not-proved) | **An open bug** | Health and status give the remedy | Stranded writes | Processes |
+| [Those voters then lose their seats](bugs/restored_majority_is_cast_out_for_good.md) | **Fixed** | Status counts stranded writes | Stranded writes | Processes |
 | [Images of all the first voters, or of a fleet of one](#images-that-decide) | Proved | Both sides report the fork | Stranded writes, and `set-aside/` | Processes |
 | [A schema change is forgotten](#images-that-decide) | A trade-off | Its token never passes. Status names the lost disk | It is on no disk | Processes |
 | [An image or clone beside the other disk of a pair](#images-that-decide) | Proved | As for any fork | As for any fork | Argument only |
@@ -107,7 +107,6 @@ A machine whose clocks all stood still for an hour is in the state of one that n
 
 ## Not proved
 
-- **Voters that answered from images lose their seats.** Once the sound voter is back, all know what happened, so no twin exists. [A fix](bugs/restored_majority_is_cast_out_for_good.md) would let a node take a snapshot and stay the member. It has not been tried.
 - **Several images revive a row, or diverge.** [Earlier sweeps](starting.md#what-the-sweeps-added) saw that in 3 of 8,051 histories beyond the fault model. The proofs above cover old answers, forks and stranded writes. They do not show that a row must come back after the heal.
 - **[Two old disks clear each other](bugs/two_doubles_cast_out_member.md)** once they have forgotten a refusal. They could remember it, so no twin exists. We staged 24 variants in the simulator, with meetings of 20 ms to 6 s and then 12 s apart. None cast a sound member out.
 - **[A fork goes unnoticed](bugs/fork_unnoticed_far_ahead.md)** if one side is 16,384 landmarks ahead, or the fleet has not reached format 3. The first is only a bound on memory, of 12 bytes for each landmark. No fix has been tried.

@@ -48,7 +48,7 @@ could keep copies apart. If an empty newcomer gave no snapshot, it could wait fo
 
 **Cost.** A newcomer that holds a restarted member's runs waits for most voters to hold them, where two peers did. A known image waits while it reaches no proven member and some voter is silent: in a cut-off
 region whose machines have all booted, or after a power cut from which a voter does not return. `--trust-disk` ends that. An image that holds a neighbour's branch now joins again as a new member, which
-[takes force if most voters do so](restored_majority_is_cast_out_for_good.md). An ordinary restart or boot waits no longer than before.
+[took force if most voters did so](restored_majority_is_cast_out_for_good.md). An ordinary restart or boot waits no longer than before.
 
 **Tests.** In the simulator's `doubles::branches`, `a_newcomer_does_not_bring_the_fleet_a_write_that_only_restored_nodes_take` and those that call `catch_up_beside_a_branch`. Among the ledger's, those whose names start with `a_branch_`.
 We staged the first of the table's histories on real processes, and no row came back even without the rules: the image stepped down first.

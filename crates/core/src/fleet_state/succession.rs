@@ -134,6 +134,28 @@ impl FleetState {
             })
     }
 
+    /// Whether so many voters are on branches that the donor lacks, `me` among them, that the rest could
+    /// not admit them as new members. They must have passed no decree of their own.
+    pub fn must_keep_seat(&self, donor: &Self, me: MemberId) -> bool {
+        let has_branched = |voter: &&MemberId| {
+            let Some((ours, theirs)) = self.last_of(**voter).zip(donor.last_of(**voter)) else {
+                return false;
+            };
+            // It may have given that branch up already.
+            let has_started_again = self.version(theirs.origin) == 0;
+            donor.version(ours.origin) == 0
+                && (has_started_again || self.branches_before(theirs, donor))
+        };
+        let home = |state: &Self| state.member(me).map(|it| it.member_info.address);
+        let voters = donor.voters();
+        voters.contains(&me)
+            && has_branched(&&me)
+            && 2 * voters.iter().filter(has_branched).count() >= voters.len()
+            && home(self) == home(donor)
+            && !self.has_moved(me)
+            && donor.decree_digest(self.decree_number()) == Some(self.latest_digest())
+    }
+
     /// Whether a member's last run has reported that it holds every write up to `point`. A run of a
     /// rolled-back disk may not have known of deletes whose tombstones are gone, so its rows need
     /// that.

@@ -67,10 +67,12 @@ pub trait Handover {
     /// Writes in the draft that it holds exactly `fleet_state`, and that this node's log continues
     /// it.
     fn label(&mut self, fleet_state: &FleetState) -> Result<(), Self::Error>;
-    /// Makes the directory a new member for good, and hides its file from other programs.
+    /// Makes the directory a new member, and hides its file from other programs.
     fn become_new_member(&mut self) -> Result<(), Self::Error>;
     /// Puts the draft in place of the live file, in one step that a crash cannot divide.
     fn swap(&mut self, fleet_state: FleetState) -> Result<(), Self::Error>;
+    /// Makes the directory the member that it was, with the vote that it had.
+    fn resume_as(&mut self, member: MemberId) -> Result<(), Self::Error>;
 }
 
 #[derive(Debug)]
@@ -101,7 +103,10 @@ pub fn replace<H: Handover>(node: &mut H, donor: &FleetState) -> Result<(), Fail
         return Err(Failure::Refused(why));
     }
     node.keep_stranded(donor).and_then(|()| node.label(donor)).map_err(Failure::Draft)?;
-    // First, so that no crash can leave the old member with the new state.
+    let kept = Some(node.member()).filter(|me| node.fleet_state().must_keep_seat(donor, *me));
+    // First, so that no crash can leave the old member with a state that it may not have.
     node.become_new_member().map_err(Failure::Live)?;
-    node.swap(donor.clone()).map_err(Failure::Live)
+    node.swap(donor.clone()).map_err(Failure::Live)?;
+    // Its next start is that of any disk which has been rolled back.
+    kept.map_or(Ok(()), |me| node.resume_as(me)).map_err(Failure::Live)
 }

@@ -289,6 +289,11 @@ impl Handover for Files<'_, '_> {
         }
         self.writer.replica.install(unswapped(self.ready.take()), fleet_state, self.recent)
     }
+
+    fn resume_as(&mut self, member: MemberId) -> Result<(), Error> {
+        self.writer.member = member;
+        Identity::save(self.writer.dir, member, &mut self.writer.replica)
+    }
 }
 
 /// The outer error is the live file's, and the inner only the snapshot's.

@@ -121,6 +121,52 @@ fn boot_an_image_that_lacks_a_peers_write() {
 }
 
 #[test]
+fn most_voters_that_answered_from_images_keep_their_seats_and_can_replay_their_writes() {
+    let fleet = TestFleet::up(3, 1);
+    await_voters(&fleet, 3);
+    let (node, sound) = (fleet.n(0), fleet.n(2));
+    let ids = || Vec::from_iter(fleet.all().iter().map(|it| it.status()["member"].clone()));
+    let before = ids();
+    node.write("INSERT INTO items VALUES (1, 'deleted')").ok();
+    fleet.converge();
+    // The images are of one moment, so neither shows that the other is old.
+    fleet.pause("n0,n1").unwrap();
+    let images = ["n0", "n1"].map(|name| {
+        let image = fleet.dir().join(format!("image-{name}"));
+        take_image(&fleet, name, &image);
+        (image, dir(&fleet, name))
+    });
+    sound.write("DELETE FROM items").ok();
+    crate::catch_up::await_seal(&sound);
+    cut_power(&fleet, 0..3);
+    for (image, home) in images {
+        fs::remove_dir_all(&home).and_then(|()| fs::rename(image, &home)).unwrap();
+    }
+    launch(&fleet, "n0,n1");
+    node.await_health();
+    let insert = || node.write_keyed("once", "", "INSERT INTO items VALUES (2, 'stranded')");
+    insert().ok();
+    launch(&fleet, "n2");
+    for node in fleet.all() {
+        eventually("it has the sound voter's rows", || {
+            let reply = node.query("", "SELECT id FROM items");
+            reply.status == 200 && reply.rows() == serde_json::json!([])
+        });
+    }
+    assert_eq!(ids(), before);
+    insert().refused(409, "conflict", "stranded list");
+    let ddl = "CREATE TABLE IF NOT EXISTS later (id INTEGER PRIMARY KEY)";
+    eventually("the fleet decides", || sound.migrate(ddl).status == 200);
+    eventually("it replays", || node.post("/v1/stranded/replay", "").status == 200);
+    eventually("the write has spread", || sound.count() == 1);
+    insert().ok();
+    fleet.kill("n0").unwrap();
+    launch(&fleet, "n0");
+    node.await_health();
+    assert_eq!((ids(), node.count()), (before, 1));
+}
+
+#[test]
 fn an_image_that_boots_beside_peers_that_are_as_old_shows_no_deleted_row() {
     let fleet = TestFleet::up(5, 1);
     await_voters(&fleet, 5);

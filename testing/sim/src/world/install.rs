@@ -13,7 +13,7 @@ use meshrow_core::transfer::Manifest;
 use meshrow_core::txn::Txn;
 
 use super::{Step, World, trace};
-use crate::disk::Disk;
+use crate::disk::{Disk, Past};
 use crate::history::{End, Holdings, holdings};
 use crate::network::Host;
 
@@ -113,6 +113,16 @@ impl Handover for Model<'_> {
         let disk = self.world.disk_mut(self.host);
         (disk.fleet_state, disk.tables, disk.schema) = (fleet_state, tables, schema);
         disk.settle();
+        Ok(())
+    }
+
+    fn resume_as(&mut self, member: MemberId) -> Result<(), Infallible> {
+        let former = self.former.as_ref().expect("it has become a new member");
+        self.world.count("snapshot: an outcast keeps its seat");
+        let disk = self.world.disk_mut(self.host);
+        (disk.member, disk.vote, disk.key) = (member, former.vote.clone(), former.key);
+        let (lineage, shown) = (disk.past.lineage, Holdings::new());
+        disk.past = Past { lineage, shown, tampered: true, is_image: true, ..former.past };
         Ok(())
     }
 }

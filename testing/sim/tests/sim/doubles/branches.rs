@@ -355,8 +355,7 @@ fn a_large_region_that_is_cast_out_takes_its_snapshots_from_the_fleet() {
 }
 
 #[test]
-#[should_panic(expected = "they wait for force")]
-fn known_issue_most_voters_that_answer_from_images_before_the_rest_boot_lose_their_seats() {
+fn most_voters_that_answer_from_images_before_the_rest_boot_keep_their_seats() {
     play_with(3, &boots(), |world| {
         world.run(30 * SECOND)?;
         let images = images_of(world, &[0, 1]);
@@ -369,6 +368,36 @@ fn known_issue_most_voters_that_answer_from_images_before_the_rest_boot_lose_the
         assert!(world.answers(0) && world.answers(1), "they wait for force");
         Ok(())
     });
+}
+
+#[test]
+fn images_that_keep_their_seats_strand_their_writes_revive_no_row_and_decide_again() {
+    for (size, restored) in [(3, 2), (4, 3), (5, 3), (5, 4)] {
+        play_with(size, &boots(), |world| {
+            world.commit(0, Upsert(1, 7))?;
+            world.run(30 * SECOND)?;
+            let (images, sound) = (images_of(world, &Vec::from_iter(0..restored)), size - 1);
+            world.commit(sound, Delete(1, 7))?;
+            world.prune(sound)?;
+            (restored..size).for_each(|host| world.crash(host));
+            boot_from(world, images)?;
+            let late = world.commit(0, Upsert(1, 7))?;
+            world.run(SECOND)?;
+            let members =
+                |world: &World| Vec::from_iter(world.hosts().map(|it| world.disk(it).member));
+            let before = members(world);
+            // One image learns of it long after the others.
+            world.kill(1);
+            (restored..size).for_each(|host| world.boot(host));
+            world.run(20 * SECOND)?;
+            world.boot(1);
+            world.until("agreed", |world| world.divergence().is_none())?;
+            assert_eq!(members(world), before);
+            assert!(world.holders(7).is_empty() && world.disk(0).stranded.contains(&late));
+            world.run(3 * SECOND)?;
+            world.must_change_schema(sound)
+        });
+    }
 }
 
 /// A later image takes their runs, so they fetch the writes that they lost. After a restart, the sound
@@ -399,7 +428,7 @@ fn images_that_restart_with_all_that_they_lost_still_notice_that_their_runs_are_
         (0..40).try_for_each(|_| world.commit(0, Upsert(1, 8)).map(drop))?;
         world.network.heal(cut);
         world.run(60 * SECOND)?;
-        assert!(!world.answers(0) || world.holders(8).contains(&4), "they differ for good");
+        assert!(!world.answers(0) || world.divergence_among(&[0, 4]).is_none(), "they differ");
         Ok(())
     });
 }

@@ -6,8 +6,10 @@
 
 **Cause.** The first joiner now takes a snapshot, and its image is used again for a minute.
 
-**Fix.** An image from before the first seal takes no new joiners once it is idle, and its node holds a seal and later writes. That goes for the donor, and for a joiner that would pass the image on. The next joiner gets a new one, as it did in 0.4.0.
+**Fix.** An image takes no new joiners once it is idle, and its node holds later writes and a seal beyond it. That goes for the donor, and for a joiner that would pass the image on. The next joiner gets a new one.
 
-**Not chosen.** Retiring every image at the next write would end the sharing of images in a busy fleet, on which many joins at once rely. So a later image can still be a minute old.
+**Failed attempt.** We first retired only images from before the first seal. The test then failed whenever a seal came before the first joiner.
+
+**Not chosen.** Retiring every image at the next write would end the sharing of images in a busy fleet, on which many joins at once rely. So a joiner can still get an image that others are fetching, or that no seal has passed.
 
 **Test.** `a_later_joiner_gets_no_deleted_values_from_the_image_of_an_early_one`.

@@ -322,8 +322,8 @@ impl Transfer {
 
     fn on_ask(&mut self, now: Micros, from: Address, ask: Ask, held: &FleetState) -> Message {
         self.waiting.remove(&from);
-        for source in [&mut self.own, &mut self.fetched].into_iter().flatten() {
-            source.retire_if_outgrown(held);
+        if ask.held.is_none() && ask.resume.is_none() {
+            self.own.iter_mut().chain(&mut self.fetched).for_each(|it| it.retire_if_outgrown(held));
         }
         let helpers = if ask.far { self.helpers(held) } else { Vec::new() };
         if let Some((image, have)) = ask.resume {

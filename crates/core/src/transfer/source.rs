@@ -142,13 +142,13 @@ impl Source {
         self.fresh_until = 0;
     }
 
-    /// Retires an idle image of pages from before the fleet's first seal, once the node has `held` a seal
-    /// and later writes. A joiner would replay those on top of it, and so keep what they deleted in the
+    /// Retires an idle image of pages once the node has `held` later writes, and a seal beyond
+    /// it. A joiner would replay those on top of it, and so keep what they deleted in the
     /// free space of its file.
     pub fn retire_if_outgrown(&mut self, held: &FleetState) {
         let Some(imaged) = self.manifest.as_ref().map(|it| &it.fleet_state) else { return };
         if (self.base.is_none() && self.is_whole() && !self.is_busy())
-            && (imaged.prune_point() == 0 && held.prune_point() > 0)
+            && held.prune_point() > imaged.clock()
             && held.write_times().any(|(origin, time)| !imaged.holds(HlcTimestamp { time, origin }))
         {
             self.retire();

@@ -425,9 +425,15 @@ fn a_later_joiner_gets_no_deleted_values_from_the_image_of_an_early_one() {
     donor.http.migrate(ITEMS).ok();
     let value = "replace(hex(zeroblob(5 + i % 40)), '00', iif(i % 3, 'secret', 'public'))";
     donor.http.write(&format!("{} INSERT INTO items SELECT i, {value} FROM n", numbers(300))).ok();
-    let _early = join("b");
+    let early = join("b");
     donor.http.write("DELETE FROM items WHERE id % 3 > 0").ok();
-    eventually("the deletes are pruned", || donor.http.status()["markers"] == 0);
+    let deleted_at =
+        donor.http.get("/v1/history").ok()["transactions"][0]["time"].as_u64().unwrap();
+    for node in [&donor.http, &early.http] {
+        eventually("the delete is sealed", || {
+            node.status()["prune_point"].as_u64() >= Some(deleted_at)
+        });
+    }
     let mut late = join("c");
     assert_eq!(late.http.count(), 100);
     assert!(late.terminate().success());

@@ -12,6 +12,9 @@
 
 **Cost.** A discard needs every member to be up or retired. A forced replay [waits some seconds](forced_replay_stops_listening.md) for members that are down.
 
-**Limits.** A forced replay goes on without the members that do not answer. Before format 5 there are no claims, so two nodes that act at the same moment can both succeed. A replay is forgotten once its node has lost `stranded.db` or left, if it was a joined one or the other node's log lacks it. Before format 5, only the log shows it.
+**Joined replays.** One transaction that replays several has one key, so the log did not show what it stood for. It now names those writes itself, as dependencies on time zero, which every release takes as met.
 
-**Tests.** In `replays`: `a_discard_does_not_claim_a_write_that_another_node_has_replayed`, `a_write_that_two_nodes_list_is_replayed_once` and `of_a_replay_and_a_discard_on_two_nodes_at_once_only_one_settles_the_write`. `known_issue_that_force_replays_a_write_again_that_a_node_out_of_reach_has_replayed` shows the limit of force.
+**Limits.** A forced replay goes on without the members that do not answer. No fix exists while force needs no other member: a node that is cut off sees the same whether or not another has replayed the write.
+Before format 5 there are no claims, so two nodes that act at the same moment can both succeed. A replay is forgotten if the other node's log lacks it, and its own node has lost `stranded.db` or left. A decree after each replay could mend that last case, and we have not tried it.
+
+**Tests.** In `replays`: `a_discard_does_not_claim_a_write_that_another_node_has_replayed`, `a_write_that_two_nodes_list_is_replayed_once` and `of_a_replay_and_a_discard_on_two_nodes_at_once_only_one_settles_the_write`. `a_discard_does_not_claim_a_write_whose_joined_replay_only_the_log_shows` is in `shared_lists`. `known_issue_that_force_replays_a_write_again_that_a_node_out_of_reach_has_replayed` shows the limit of force.

@@ -10,7 +10,8 @@
 //! - Dependencies: A count, then for each how much older its time is, and its origin. A write with
 //!   an idempotency key ends them with one on time zero, whose origin is the key's XXH3. A `Start`
 //!   begins them with one on time zero if the mark shows that the disk has lost nothing of that
-//!   origin.
+//!   origin. A replay of several stranded writes has three more on time zero before its key's, for
+//!   each origin of those writes. They carry that origin, and the first and last of its times.
 //! - Control: 0 in a transaction of rows. Otherwise 1 and a `Control`, and there are no effects.
 //!
 //! Transactions travel as *fragments*. One of up to 64 KiB is variant 0 and its bytes. A longer one
@@ -20,7 +21,7 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::control::Control;
+use crate::control::{Control, Span};
 use crate::ids::{HlcTimestamp, Micros, OriginId, TxnId};
 use crate::mapped;
 
@@ -137,6 +138,26 @@ impl Txn {
 
     pub fn tag(&self) -> Option<u64> {
         self.deps.last().filter(|dep| dep.time == 0).map(|dep| dep.origin.0)
+    }
+
+    /// Says which stranded writes it makes again. Its tag must follow.
+    pub fn with_replayed(mut self, spans: &[Span]) -> Self {
+        if spans.is_empty() {
+            return self;
+        }
+        let words = spans.iter().flat_map(|span| [span.origin.0, span.first, span.last]);
+        self.deps.extend(words.map(|word| HlcTimestamp { time: 0, origin: OriginId(word) }));
+        Self::build(self.id, self.time, self.deps, self.control, self.rows)
+    }
+
+    pub fn replayed(&self) -> impl Iterator<Item = Span> {
+        let words = self.deps.iter().rev().take_while(|dep| dep.time == 0).count();
+        let spans = self.deps[self.deps.len() - words..].as_chunks::<3>().0.iter();
+        spans.map(|words| words.map(|dep| dep.origin.0)).map(|[origin, first, last]| Span {
+            origin: OriginId(origin),
+            first,
+            last,
+        })
     }
 
     pub fn control(&self) -> Option<&Control> {

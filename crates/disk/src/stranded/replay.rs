@@ -8,6 +8,7 @@ use std::io::{self, Write as _};
 use std::sync::Arc;
 
 use bytes::Bytes;
+use meshrow_core::control::Span;
 use meshrow_core::fleet_state::FleetState;
 use meshrow_core::ids::{HlcTimestamp, Micros};
 use meshrow_core::rows::{self, EffectReader, EffectWriter};
@@ -40,6 +41,8 @@ const FOLLOWS: &str = "it changes a row of an earlier transaction that was skipp
 #[derive(Default)]
 pub struct Replay {
     written: HlcTimestamp,
+    /// If it stands for several transactions, those that other nodes need not replay.
+    pub joined: Vec<Span>,
     rows: Bytes,
     /// Why it does not fit today's schema, if so.
     misfit: Option<String>,
@@ -152,7 +155,9 @@ impl Stranded<'_> {
             let (mut answers, mut bytes) = (Vec::new(), 0);
             while let Some(unit) = units.next_if(|_| answers.len() < GROUP.0 && bytes < GROUP.1) {
                 let (rivals, skipped) = (rivals.clone(), Arc::clone(&skipped));
-                let replay = Replay { rivals, skipped, ..self.rows(unit, &fitter, &bases)? };
+                let joined = if are_joined { self.spans_of(unit, span.0)? } else { Vec::new() };
+                let replay =
+                    Replay { joined, rivals, skipped, ..self.rows(unit, &fitter, &bases)? };
                 bytes += replay.rows.len();
                 let key = if are_joined {
                     Key::of_replays(all[0], span)

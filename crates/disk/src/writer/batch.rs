@@ -336,6 +336,7 @@ impl<'a> Batch<'a> {
             Err(error) => return Ok(Done::Refused(ApiError::new(Code::NotReady, error))),
         };
         db.set_causal_deletes(fleet_state.has_causal_deletes());
+        let mut replayed = Vec::new();
         let local = match work {
             Work::Client(request, timeout) => {
                 let limits = self.shared.limits_for(&request);
@@ -367,7 +368,10 @@ impl<'a> Batch<'a> {
                 }
                 local
             }
-            Work::Replay(replay) => replay.run(db, stamp)?,
+            Work::Replay(mut replay) => {
+                replayed = std::mem::take(&mut replay.joined);
+                replay.run(db, stamp)?
+            }
         };
         let mut local = match local {
             Err(error @ meshrow_store::Error::Unappliable(_)) => {
@@ -410,7 +414,7 @@ impl<'a> Batch<'a> {
         local.deps.extend(causes.into_iter().flatten());
         let mut txn = self.author.rows(fleet_state, stamp, &local.deps, local.rows);
         if let Some(key) = key {
-            txn = txn.with_tag(key.tag());
+            txn = txn.with_replayed(&replayed).with_tag(key.tag());
         }
         (written.txn, written.bytes) = (Some(txn.id()), txn.encoded_len());
         let note = key.map(|key| key.note(&written)).transpose()?.unwrap_or_default();

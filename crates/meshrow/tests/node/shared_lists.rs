@@ -147,15 +147,26 @@ fn a_replay_does_not_wait_for_its_own_earlier_member_once_the_salvaged_files_are
 }
 
 #[test]
+fn a_discard_does_not_claim_a_write_whose_joined_replay_only_the_log_shows() {
+    discard_once_the_replayer_has_lost_its_list(|fleet| replay_joined_on_n2(fleet, 1));
+}
+
+#[test]
 #[should_panic(expected = "a write that is in effect was reported as discarded")]
 fn known_issue_that_a_discard_claims_a_write_whose_replay_no_list_or_log_shows() {
+    discard_once_the_replayer_has_lost_its_list(|fleet| {
+        fleet.stop("n3").unwrap();
+        replay_joined_on_n2(fleet, 1);
+        return_n3_by_a_snapshot(fleet);
+        fleet.n(3).write("DELETE FROM items WHERE id = 0").ok();
+    });
+}
+
+fn discard_once_the_replayer_has_lost_its_list(replay: fn(&TestFleet)) {
     let fleet = with_an_insert_of_n3_that_only_n2_has();
     strand(&fleet, [1, 1]);
-    // The log does not show which writes a joined replay stands for.
-    let list = fleet.node("n2").unwrap().dir.join("stranded.db");
-    rusqlite::Connection::open(&list).unwrap().execute_batch("DELETE FROM whole").unwrap();
-    assert_eq!(fleet.n(2).post("/v1/stranded/replay", "").ok()["transactions"], 1);
-    fs::remove_file(list).unwrap();
+    replay(&fleet);
+    fs::remove_file(fleet.node("n2").unwrap().dir.join("stranded.db")).unwrap();
     fleet.converge();
     let reply = fleet.n(3).post("/v1/stranded/discard", "");
     assert_eq!(fleet.n(3).count(), 2);

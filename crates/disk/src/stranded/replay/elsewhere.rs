@@ -6,7 +6,8 @@
 
 use std::collections::{HashMap, HashSet};
 
-use meshrow_core::ids::HlcTimestamp;
+use meshrow_core::control::Span;
+use meshrow_core::ids::{HlcTimestamp, Micros};
 use meshrow_model::ApiError;
 use rusqlite::OptionalExtension;
 
@@ -23,9 +24,8 @@ const SCHEMA: &str = "CREATE TABLE IF NOT EXISTS replays (
     time INTEGER, origin INTEGER, replay_time INTEGER NOT NULL, replay_origin INTEGER NOT NULL,
     PRIMARY KEY (time, origin)) WITHOUT ROWID";
 /// What was read from a damaged file does not stand for another node's sound copy.
-const NOTE_REPLAYED: &str = "
-    REPLACE INTO replays SELECT ?1, ?2, ?3, ?4
-    WHERE EXISTS (SELECT 1 FROM whole WHERE time = ?1 AND origin = ?2) OR NOT EXISTS (
+const IS_SOUND: &str = "
+    EXISTS (SELECT 1 FROM whole WHERE time = ?1 AND origin = ?2) OR NOT EXISTS (
         SELECT 1 FROM basis_of JOIN basis_texts ON checksum = basis
         WHERE time = ?1 AND origin = ?2 AND json_valid(text) AND text ->> 'is_unproven')";
 
@@ -61,6 +61,23 @@ impl Stranded<'_> {
         Ok(replayed)
     }
 
+    /// What a replay of these `joined` transactions stands for. It may lack some up to the time `given_up`.
+    pub(super) fn spans_of(
+        &self,
+        joined: &[HlcTimestamp],
+        given_up: Micros,
+    ) -> Result<Vec<Span>, Error> {
+        let mut is_sound =
+            self.conn.prepare(&format!("SELECT 1 WHERE {IS_SOUND}")).map_err(plain)?;
+        let mut spans = Span::around(&joined[joined.partition_point(|it| it.time <= given_up)..]);
+        for &stamp in joined {
+            if !is_sound.exists(columns(stamp)).map_err(plain)? {
+                spans.retain(|span| span.origin != stamp.origin);
+            }
+        }
+        Ok(spans)
+    }
+
     /// The transactions that have left the list as replayed, by the tags of their replays.
     pub(super) fn replayed_by_tag(&self) -> Result<HashMap<u64, HlcTimestamp>, ApiError> {
         self.conn.execute_batch(SCHEMA).map_err(plain)?;
@@ -77,10 +94,10 @@ impl Stranded<'_> {
     ) -> rusqlite::Result<()> {
         let txn = self.conn.unchecked_transaction()?;
         txn.execute_batch(SCHEMA)?;
+        let note = format!("REPLACE INTO replays SELECT ?1, ?2, ?3, ?4 WHERE {IS_SOUND}");
         for &(stamp, replay) in replayed {
             if let (stamp, Some(replay)) = (columns(stamp), replay.map(columns)) {
-                txn.prepare_cached(NOTE_REPLAYED)?
-                    .execute([stamp.0, stamp.1, replay.0, replay.1])?;
+                txn.prepare_cached(&note)?.execute([stamp.0, stamp.1, replay.0, replay.1])?;
             }
         }
         txn.commit()?;
@@ -96,8 +113,17 @@ impl Stranded<'_> {
             (HashMap::<_, _>::from_iter(self.already_replayed()?), self.stamps()?);
         stamps.retain(|it| !own.contains_key(it));
         let tags = by_tag(&stamps)?;
-        let logged = transactions(&log).filter_map(|it| Some((*tags.get(&it.tag()?)?, it.stamp())));
-        let held = logged.chain(told.iter().copied()).filter(|it| fleet.has_record_of(it.1));
+        let mut logged = Vec::new();
+        for txn in transactions(&log) {
+            logged.extend(txn.tag().and_then(|tag| tags.get(&tag)).map(|it| (*it, txn.stamp())));
+            for Span { origin, first, last } in txn.replayed() {
+                let joined = stamps
+                    .iter()
+                    .filter(|it| it.origin == origin && (first..=last).contains(&it.time));
+                logged.extend(joined.map(|it| (*it, txn.stamp())));
+            }
+        }
+        let held = logged.iter().chain(told).copied().filter(|it| fleet.has_record_of(it.1));
         let held = HashMap::<_, _>::from_iter(held);
         let replayed = Vec::from_iter(stamps.iter().filter_map(|it| Some((*it, *held.get(it)?))));
         if !replayed.is_empty() {

@@ -17,7 +17,7 @@ use std::collections::hash_map::Entry::{Occupied, Vacant};
 use foldhash::HashMap;
 use meshrow_core::ids::HlcTimestamp;
 use meshrow_core::rows::{ColumnId, Effect, Op, TableId, Value};
-use meshrow_schema::{Table, all_of, quote};
+use meshrow_schema::{Affinity, Table, all_of, quote};
 use meshrow_store::{OldRow, bound, owned};
 use rusqlite::{Connection, OptionalExtension, Statement, params_from_iter};
 
@@ -130,6 +130,12 @@ impl<'c> Change<'c> {
         self.after.as_ref()?.get(&id).or(self.unwritten.get(&id))
     }
 
+    /// All the values that it left.
+    pub fn all_written(&self) -> impl Iterator<Item = (&ColumnId, &Value)> {
+        let is_added = |it: &(_, _)| self.after.as_ref().is_some_and(|row| !row.contains_key(it.0));
+        self.after.iter().flatten().chain(self.unwritten.iter().filter(is_added))
+    }
+
     /// `stamp` is the transaction's, and `now` is the row as the table has it.
     pub fn judge(&self, stamp: HlcTimestamp, rivals: &Outcome, now: Option<&Cells>) -> Verdict {
         let event = rivals.event.map(|it| it.stamp);
@@ -142,9 +148,9 @@ impl<'c> Change<'c> {
                 Verdict { write: None, left: None } if self.before.is_none() => leave(event),
                 verdict => verdict,
             },
-            (Some(after), Some(now)) => {
+            (Some(_), Some(now)) => {
                 let latest = rivals.cells.iter().map(|it| it.stamp).max().filter(|at| *at > stamp);
-                let is_same = after.iter().all(|(id, value)| now.get(id) == Some(value));
+                let is_same = self.all_written().all(|(id, value)| now.get(id) == Some(value));
                 if !is_same || latest.is_some() || self.events.is_empty() {
                     return leave(latest);
                 }
@@ -158,7 +164,7 @@ impl<'c> Change<'c> {
     /// For a row that is there, and would be so without the transaction.
     fn restore_cells(&self, stamp: HlcTimestamp, rivals: &Outcome, now: &Cells) -> Verdict {
         let (mut cells, mut left) = (Cells::new(), Left::default());
-        for (id, written) in self.after.iter().flatten().chain(&self.unwritten) {
+        for (id, written) in self.all_written() {
             let (rival, is_same) = (rivals.cell(*id), now.get(id) == Some(written));
             // An insert that had won would have overruled the transaction.
             let later = rival.filter(|it| it.op == Op::Update && it.stamp > stamp);
@@ -266,6 +272,20 @@ pub(super) fn by_key(table: &Table, mut parameter: impl FnMut() -> String) -> Ve
         .collect()
 }
 
+/// An expression for what a column with this affinity stores of the value `it`.
+fn stored(affinity: Affinity) -> &'static str {
+    // A comparison with a cast converts text only if all of it is a number, as a column does.
+    match affinity {
+        Affinity::None => "it",
+        Affinity::Text => "iif(typeof(it) = 'blob', it, CAST(it AS TEXT))",
+        Affinity::Real => "iif(CAST(it AS NUMERIC) = it, CAST(it AS REAL), it)",
+        Affinity::Numeric => {
+            "CASE WHEN CAST(it AS NUMERIC) <> it THEN it
+                  WHEN CAST(it + 0 AS INTEGER) = it THEN CAST(it + 0 AS INTEGER) ELSE it + 0 END"
+        }
+    }
+}
+
 /// Reads rows as they are now.
 pub(super) struct Tables<'c> {
     conn: &'c Connection,
@@ -289,7 +309,11 @@ impl<'c> Tables<'c> {
             let value = match self.first_defaults.entry((table.id, column.id)) {
                 Occupied(value) => value.into_mut(),
                 Vacant(place) => {
-                    let sql = format!("SELECT {}", table.first_default(column));
+                    let sql = format!(
+                        "SELECT {} FROM (SELECT {} AS it)",
+                        stored(table.affinity(column)),
+                        table.first_default(column)
+                    );
                     place.insert(self.conn.query_row(&sql, [], |row| row.get_ref(0).map(owned))?)
                 }
             };
@@ -319,5 +343,26 @@ impl<'c> Tables<'c> {
                 .collect()
         };
         select.query_row(key, cells).optional()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_default_is_converted_as_its_column_would() {
+        let values = "1|1.0|-1.5|1e30|'7'|' 7 '|'7.0'|'1e2'|'2.5'|'7a'|'0x10'|''|x'37'|NULL";
+        for declared in ["INTEGER", "NUMERIC", "REAL", "TEXT", "BLOB"] {
+            for value in values.split('|') {
+                let conn = Connection::open_in_memory().unwrap();
+                let fill = format!("CREATE TABLE t (c {declared}); INSERT INTO t VALUES ({value})");
+                conn.execute_batch(&fill).unwrap();
+                let ours = stored(Affinity::of(declared));
+                let sql = format!("SELECT quote(c), quote({ours}) FROM t, (SELECT {value} AS it)");
+                let both: (String, String) = conn.query_row(&sql, [], |it| it.try_into()).unwrap();
+                assert_eq!(both.0, both.1, "{value} as {declared}");
+            }
+        }
     }
 }

@@ -6,6 +6,7 @@
 
 mod edits;
 mod judge;
+mod losers;
 mod plan;
 mod rivals;
 mod search;
@@ -25,9 +26,10 @@ use meshrow_store::{Caller, OldRow, OldRows, Readers, Schema, key_bytes};
 
 pub use self::edits::Edit;
 use self::judge::{Cells, Change, Left, Verdict};
+use self::losers::Losers;
 pub(crate) use self::plan::MAX_UNDO_BYTES;
 pub use self::plan::{Plan, max_undo_bytes};
-use self::rivals::Rivals;
+use self::rivals::{Event, Rivals};
 pub use self::search::{Found, Search, Sieve};
 use crate::{Entry, Held, Spans, unreadable};
 
@@ -109,6 +111,11 @@ pub struct Undoing {
     undone: Option<Bytes>,
     /// When each row was last inserted by a cancelled transaction before this one.
     births: HashMap<RowId, HlcTimestamp>,
+    /// The inserts and deletes of those transactions. They hide no rival's write, but they have had
+    /// their part in whether it took effect.
+    cancelled_events: HashMap<RowId, Vec<Event>>,
+    /// See [`Self::for_losers`].
+    losers: Option<Losers>,
     /// Its cancelled follow-ups, with what the node held when it planned each. The rivals that one
     /// knew were put back and then taken back on purpose, so in its rows they do not count again.
     pub undone_follow_ups: HashMap<HlcTimestamp, Held>,
@@ -190,6 +197,8 @@ impl Undoing {
             cancelled: HashSet::default(),
             undone: None,
             births: HashMap::default(),
+            cancelled_events: HashMap::default(),
+            losers: None,
             undone_follow_ups: HashMap::default(),
             settled: HashMap::default(),
             known_edits: HashMap::default(),
@@ -235,6 +244,9 @@ impl Undoing {
     /// older than the transaction: that rival may have lost to a write which the transaction did see.
     /// It grows further for an unseen insert, which may have lost to a still older delete.
     pub fn needs(&self, writes: &Spans) -> Spans {
+        if let Some(losers) = self.losers.as_ref().filter(|it| it.rows.is_empty()) {
+            return losers.unknown_of(writes);
+        }
         let mut needed = self.entry.source.held.lacked_of(writes);
         let doubts = self.rivals.iter().filter_map(|(row, it)| self.unseen_insert(row, it));
         let after = doubts.fold(self.earliest_rival - 1, Micros::min);
@@ -263,8 +275,21 @@ impl Undoing {
             if !self.rows.contains_key(&row) {
                 return Ok(());
             }
+            if let Some(losers) = &mut self.losers
+                && !losers.note(row, (stamp, effect.op), self.entry.stamp)
+                && !losers.rows.contains(&row)
+            {
+                return Ok(());
+            }
             meshrow_store::budget::check(0)?;
-            if !self.cancelled.contains(&stamp) {
+            let is_cancelled = self.cancelled.contains(&stamp);
+            if is_cancelled && effect.op != Op::Update && stamp < self.entry.stamp {
+                let events = self.cancelled_events.entry(row).or_default();
+                events.retain(|it| (it.stamp, it.op) != (stamp, effect.op));
+                events.reserve_exact(1);
+                events.push(Event { stamp, op: effect.op, knew: effect.knew });
+            }
+            if !is_cancelled {
                 self.rivals.entry(row).or_default().add(stamp, (table, effect), self.entry.stamp);
                 if !self.entry.source.held.covers(stamp) {
                     self.earliest_rival = self.earliest_rival.min(stamp.time);
@@ -298,8 +323,10 @@ impl Undoing {
                     let (mut outcome, now) = (rivals.outcome(held), tables.read(&change)?);
                     change.complete(&mut outcome, &mut tables)?;
                     let has_raced = |other| !held.covers(other);
-                    let verdict =
-                        match (rivals.overruled_by(stamp, &change.events), self.only_gives_way) {
+                    let earlier = self.cancelled_events.get(&row).map_or(&[][..], |it| it);
+                    let events = [earlier, &change.events].concat();
+                    let mut verdict =
+                        match (rivals.overruled_by(stamp, &events), self.only_gives_way) {
                             (Some(_), true) => Verdict::default(),
                             (Some(by), false) => change.overruled(by),
                             (None, true) => {
@@ -320,6 +347,9 @@ impl Undoing {
                             }
                             (None, false) => change.judge(stamp, &outcome, now.as_ref()),
                         };
+                    if self.losers.is_some() {
+                        verdict = verdict.for_losers(&outcome);
+                    }
                     if matches!(verdict.write, Some((Op::Insert, _)))
                         && outcome.by(Op::Insert).is_none()
                         && inserted.as_ref().is_some_and(|it| !it.contains_key(&row))
@@ -339,7 +369,9 @@ impl Undoing {
         };
         let (mut bytes, _watch) = (0, Watch::over(&self.before));
         for_each_row(self.schema.catalog(), &self.entry.rows, |row, table, effect| {
-            if self.only_gives_way && !self.rivals.contains_key(&row) {
+            if self.only_gives_way && !self.rivals.contains_key(&row)
+                || self.losers.as_ref().is_some_and(|it| !it.rows.contains(&row))
+            {
                 return Ok(());
             }
             let slot = self.rows.get_mut(&row).expect("every row has been counted");

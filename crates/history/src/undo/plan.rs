@@ -85,7 +85,7 @@ impl Plan {
     }
 
     pub(super) fn add(&mut self, change: &Change, verdict: Verdict) -> io::Result<()> {
-        let Change { table, key, after, .. } = change;
+        let Change { table, key, .. } = change;
         verdict.left.inspect(|left| self.leave(table, key, left));
         let Some((op, mut stored)) = verdict.write else { return Ok(()) };
         put(&mut self.keys, &(table.id, key))?;
@@ -96,7 +96,7 @@ impl Plan {
         writer.write(Effect::new(table.id, op, key.clone(), cells), encoded);
         *bytes += encoded.drain(..).len();
         let expected =
-            after.iter().flatten().filter(|it| op == Op::Delete || stored.contains_key(it.0));
+            change.all_written().filter(|it| op == Op::Delete || stored.contains_key(it.0));
         let (expected, now): (Vec<ColumnId>, Vec<_>) =
             expected.map(|(id, it)| (*id, it.clone())).unzip();
         let (stored, values): (Vec<_>, Vec<_>) = stored.into_iter().unzip();

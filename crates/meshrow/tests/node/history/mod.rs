@@ -3,6 +3,7 @@
 mod faults;
 mod feed;
 mod listing;
+mod losers;
 mod repeats;
 mod undo;
 

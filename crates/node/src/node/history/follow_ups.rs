@@ -7,8 +7,8 @@
 use meshrow_api::{ApiError, Code, Unasked, Undo, words};
 use meshrow_core::fleet_state::FleetState;
 use meshrow_core::ids::HlcTimestamp;
-use meshrow_history::Unfinished;
 use meshrow_history::undo::{Edit, Plan, Undoing, follow_up_to};
+use meshrow_history::{Entry, Held, Unfinished};
 use meshrow_store::Caller;
 
 use super::Survey;
@@ -34,17 +34,21 @@ fn stopped_answering(lost: &Unasked) -> ApiError {
     ApiError::new(Code::NotReady, format!("{} has stopped answering ({})", lost.node, lost.reason))
 }
 
+fn lost() -> ApiError {
+    ApiError::new(Code::TokenExpired, "its own history was not kept")
+}
+
 impl Node {
     /// Finishes the undo of `target`. It ignored the `cancelled` transactions, which include that one.
     pub(super) async fn finish(
         &self,
         undo: &mut Undo,
-        (target, cancelled): (HlcTimestamp, &[HlcTimestamp]),
+        (target, cancelled): (&Entry, &[HlcTimestamp]),
         survey: Survey,
         caller: &Caller,
     ) -> Result<(), ApiError> {
         let Some(first) = stamp_in(&undo.token).or(stamp_in(&undo.already_undone)) else {
-            return self.set_unfinished(target, None).await;
+            return self.set_unfinished(target.stamp, None).await;
         };
         let mut links = Vec::new();
         match self.give_way(undo, (target, first, &mut links), cancelled, survey, caller).await {
@@ -93,7 +97,7 @@ impl Node {
     async fn give_way(
         &self,
         undo: &mut Undo,
-        (target, first, links): (HlcTimestamp, HlcTimestamp, &mut Vec<Link>),
+        (target, first, links): (&Entry, HlcTimestamp, &mut Vec<Link>),
         cancelled: &[HlcTimestamp],
         mut survey: Survey,
         caller: &Caller,
@@ -103,37 +107,23 @@ impl Node {
             let has_committed = |stamp| disk.with_fleet_state(|it| it.has_record_of(stamp));
             Ok(disk.history().with_follow_ups(first, has_committed, disk.time_of_day()))
         });
-        let next = |links: &[Link]| links.last().map_or(target, |it| follow_up_to(it.stamp));
+        let next = |links: &[Link]| links.last().map_or(target.stamp, |it| follow_up_to(it.stamp));
         for stamp in written.await? {
             links.push(Link { stamp, undoes: next(links) });
         }
         let (most, mut checked) = (links.len() + MAX_FOLLOW_UPS, 0);
-        while let Some(&link) = links.get(checked) {
-            let holders = Vec::from_iter(survey.answered.into_iter().map(|it| it.0));
-            survey = self.catch_up_with(&holders, link.stamp, Some(link.stamp)).await?;
-            if let Some(lost) = survey.history.unasked.first() {
-                return Err(stopped_answering(lost));
-            }
-            // The last link that wrote a cell answers for it, so only later links are rivals.
-            let mut cancelled = cancelled.to_vec();
-            cancelled.extend(links[..checked].iter().map(|it| it.stamp));
-            let undoing = self.recall(link, links[checked + 1..].to_vec(), cancelled).await?;
-            let (mut undoing, unknown, held) = self.find_rivals(undoing, &survey).await?;
-            if !unknown.is_empty() {
-                return Err(ApiError::new(Code::Conflict, survey.explain(&unknown)));
-            }
-            self.settle_doubts(&mut undoing, &survey).await?;
-            let log = self.0.disk.log().ok_or_else(|| self.not_ready())?;
-            let undoing = unblock(move || {
-                undoing.settle_doubts_by(&log);
-                Ok(undoing)
-            });
-            let undoing = undoing.await?;
+        let mut has_sought_losers = false;
+        loop {
+            let (undoing, held) = match links.get(checked) {
+                Some(_) => self.check_link((links, checked), cancelled, &mut survey).await?,
+                None if std::mem::replace(&mut has_sought_losers, true) => return Ok(()),
+                None => self.find_losers(undo, (target, links), cancelled, &survey).await?,
+            };
             let (mut plan, lines) = self.plan_undo(undoing, 0, caller).await?;
             undo.left_rows += plan.left_rows;
             undo.left.append(&mut plan.left);
             undo.left.truncate(Plan::MAX_LISTED);
-            checked += 1;
+            checked = links.len().min(checked + 1);
             if lines.is_empty() {
                 continue;
             }
@@ -152,7 +142,57 @@ impl Node {
                 undo.token = token;
             }
         }
-        Ok(())
+    }
+
+    /// Finds what the link after the `checked` ones has overwritten. It comes with all that this node held.
+    async fn check_link(
+        &self,
+        (links, checked): (&[Link], usize),
+        cancelled: &[HlcTimestamp],
+        survey: &mut Survey,
+    ) -> Result<(Undoing, Held), ApiError> {
+        let link = links[checked];
+        let holders = Vec::from_iter(survey.answered.iter().map(|it| it.0.clone()));
+        *survey = self.catch_up_with(&holders, link.stamp, Some(link.stamp)).await?;
+        if let Some(lost) = survey.history.unasked.first() {
+            return Err(stopped_answering(lost));
+        }
+        // The last link that wrote a cell answers for it, so only later links are rivals.
+        let mut cancelled = cancelled.to_vec();
+        cancelled.extend(links[..checked].iter().map(|it| it.stamp));
+        let undoing = self.recall(link, links[checked + 1..].to_vec(), cancelled).await?;
+        let (mut undoing, unknown, held) = self.find_rivals(undoing, survey).await?;
+        if !unknown.is_empty() {
+            return Err(ApiError::new(Code::Conflict, survey.explain(&unknown)));
+        }
+        self.settle_doubts(&mut undoing, survey).await?;
+        let log = self.0.disk.log().ok_or_else(|| self.not_ready())?;
+        let undoing = unblock(move || {
+            undoing.settle_doubts_by(&log);
+            Ok(undoing)
+        });
+        Ok((undoing.await?, held))
+    }
+
+    /// The same for what has lost to the `target` itself, where no link has written.
+    async fn find_losers(
+        &self,
+        undo: &mut Undo,
+        (target, links): (&Entry, &[Link]),
+        cancelled: &[HlcTimestamp],
+        survey: &Survey,
+    ) -> Result<(Undoing, Held), ApiError> {
+        let known = self.0.disk.history().unfinished_undo(target.stamp).ok_or_else(lost)?.held;
+        let (entry, links) = (target.clone(), links.iter().map(|it| it.stamp).collect());
+        let undoing = self
+            .search_history(|schema| Undoing::new(entry, schema.clone(), Caller::unlimited(), &[]));
+        let undoing = undoing.await?.for_losers(known, links, cancelled);
+        let (undoing, unknown, held) = self.find_rivals(undoing, survey).await?;
+        // The undo knew these, or was forced past them. A refusal now would leave it unfinished for good.
+        if !unknown.is_empty() {
+            undo.notes.push(survey.explain(&unknown));
+        }
+        Ok((undoing, held))
     }
 
     /// Asks the members which of their updates were made to old copies of rows.
@@ -182,7 +222,6 @@ impl Node {
     ) -> Result<Undoing, ApiError> {
         let disk = self.0.disk.clone();
         self.search_history(move |schema| {
-            let lost = || ApiError::new(Code::TokenExpired, "its own history was not kept");
             let entry = disk.history().find(stamp, disk.time_of_day()).ok_or_else(lost)?;
             let held = disk.history().unfinished_undo(undoes).ok_or_else(lost)?.held;
             let undone = || disk.history().find(undoes, disk.time_of_day()).map(|it| it.rows);

@@ -208,13 +208,13 @@ impl Node {
         let already_undone = undos.iter().find(|it| it.1 == stamp).map(|it| it.0.to_string());
 
         let (disk, asker, node) = (self.0.disk.clone(), caller.clone(), self.0.config.name.clone());
-        let (transaction, mut undoing) = self
+        let (transaction, target, mut undoing) = self
             .search_history(move |schema| {
                 let entry =
                     disk.history().find(stamp, disk.time_of_day()).ok_or_else(|| gone(stamp))?;
                 let described =
                     HistoryEntry { node, ..entry.describe(schema.catalog(), &asker, |_| {})? };
-                Ok((described, Undoing::new(entry, schema.clone(), &asker, &undos)?))
+                Ok((described, entry.clone(), Undoing::new(entry, schema.clone(), &asker, &undos)?))
             })
             .await?;
         let unasked = survey.history.unasked.clone();
@@ -232,7 +232,7 @@ impl Node {
                         note.ignored.extend(options.ignore);
                         self.set_unfinished(stamp, Some(note)).await?;
                     }
-                    self.finish(&mut undo, (stamp, &cancelled), survey, &caller).await?
+                    self.finish(&mut undo, (&target, &cancelled), survey, &caller).await?
                 }
                 Some(_) => undo.notes.push(
                     "that undo may have overwritten edits: apply it again to put them back".into(),
@@ -285,7 +285,7 @@ impl Node {
         .await
         .unwrap_or_default();
         if options.apply && planned > 0 {
-            self.finish(&mut undo, (stamp, &cancelled), survey, &caller).await?;
+            self.finish(&mut undo, (&target, &cancelled), survey, &caller).await?;
         } else if unfinished.is_some() {
             undo.notes.push(
                 "an earlier undo was cut short, and may have overwritten edits made while it ran"

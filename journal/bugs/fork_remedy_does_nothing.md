@@ -15,6 +15,8 @@ We looked for a rule that needs no order. The side that used force may be the on
 **Cost.** One new message. It went out in any format at first, though earlier releases cannot read it. It now waits for format 3, so a fleet that forks during its upgrade
 is mended by emptying one side's directories. `an_order_to_give_way_is_sent_only_in_a_format_that_has_it` shows that.
 
-**What is left.** Sides that have retired each other meet only if one has a seed on the other. A node that joined the losing side after the fork needs an empty directory.
+**Second fix.** Sides that had retired each other met only if one had a seed on the other, as reading showed. From format 5 the ledger keeps the addresses of voters that were forced out and retired, for 30 days. Each voter sends the forced decree's digest there once a minute. Only a node that has forked answers. Where the machine is gone, that costs a line in the log. The test is `forks::sides_that_have_retired_each_other_meet_though_they_have_no_seeds` in the simulator.
+
+**What is left.** After those 30 days, or if all those voters have moved, the sides need a seed to meet. A node that joined the losing side after the fork needs an empty directory.
 
 **Test.** `images::a_fork_whose_sides_have_retired_each_other_is_reported_and_the_operator_picks_one`, on real processes.

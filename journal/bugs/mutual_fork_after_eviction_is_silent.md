@@ -10,6 +10,8 @@
 
 **A failed attempt.** At first only the dialler told its engine. A node that never dialled the other side then stayed silent.
 
-**Still open.** With or without an eviction, only the nodes that meet the other side know of the fork. The rest do not warn, and if their side has retired the other, `meshrow verify` can pass there. Nodes would have to pass the word on, which we have not tried. `images::known_issue_a_node_that_has_not_met_the_other_side_of_a_fork_does_not_warn` shows it.
+**Second fix.** With or without an eviction, only the nodes that met the other side knew of the fork, and `meshrow verify` could pass on the rest. From format 5, nodes tell their neighbours. A node believes that only of a sender whose decrees it shares, and uses it only to warn. The word lapses 30 s after the last sighting, or once the node that it names has come over.
 
-**Test.** `images::after_an_eviction_sides_that_have_retired_each_other_both_warn`.
+**Cost.** While a fork lasts, each node sends each neighbour one more message a second. Until an upgrade is complete, the word is not passed on.
+
+**Tests.** `images::after_an_eviction_sides_that_have_retired_each_other_both_warn` and `images::a_node_that_has_not_met_the_other_side_of_a_fork_warns_too`. In the simulator, `forks::the_word_of_a_fork_reaches_nodes_that_cannot_meet_the_other_side_and_ends_with_it`.

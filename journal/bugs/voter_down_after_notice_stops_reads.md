@@ -14,6 +14,8 @@
 
 **Still open.** If the remaining voters lose their majority between the notice and its decree, the leaver answers nothing until they have one again. Where two remain, one failure is enough. To let the leaver read on, `wait` would have to count a departed member until that says that its reads have ended. A leaver that died just then would hold up `wait` as a retired member, and after an eviction no peer would take its word. That has not been built. Reading on without it would bring back a wrong answer.
 
+Nor can it take writes. To a leaver that hears from no majority, a fleet that is stuck looks the same as one that has retired it and moved on. In the second, its writes would be stranded and its reads old.
+
 **Failed attempt.** To shorten that moment, voters acted on a notice at once. They then retired a node that had restarted to stay, before its start had reached them.
 
 **Tests.** `a_node_goes_on_answering_if_a_voter_that_its_leave_needs_has_just_hung` in `crates/meshrow/tests/node/leaving.rs`, and `a_leaver_goes_on_serving_if_another_voter_fails_before_it_has_lost_its_seat` in `testing/sim/tests/sim/churn.rs`. The open case is `known_issue_a_leaver_that_restarts_while_one_voter_of_three_is_down_cannot_stay`, in the same file.

@@ -127,6 +127,17 @@ pub enum Message {
         id: TxnId,
         sample: Vec<(OriginId, bool)>,
     },
+    /// Since format 5.
+    OtherSide(OtherSide),
+}
+
+/// Some nodes that have passed other decrees than the sender, whose latest is `decree`.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct OtherSide {
+    pub decree: u64,
+    pub decree_digest: u64,
+    /// Each with how much longer its last sighting counts.
+    pub peers: Vec<(Address, MemberId, Micros)>,
 }
 
 /// A consensus's message on its way through a third member, with the addresses that its sender

@@ -111,7 +111,7 @@ impl Engine {
 
     /// The members that are known to run on the other side of a fork.
     pub fn other_side(&self) -> impl Iterator<Item = (MemberId, Address)> {
-        self.fork.other_side()
+        self.fork.reported_side(&self.node)
     }
 
     /// When peers' lag behind this node's writes was last measured, and the result. Pass each new
@@ -133,6 +133,11 @@ impl Engine {
     /// Whether its notice to leave stands. The fleet may then have stopped counting it, unknown to it.
     pub fn has_given_notice(&self) -> bool {
         self.leaving.has_given_notice(&self.node)
+    }
+
+    /// Whether it has asked to be retired, or has left.
+    pub fn expects_retirement(&self) -> bool {
+        self.leaving.expects_retirement()
     }
 
     /// The members that the overlay takes to be running. Of those that have had one address, only

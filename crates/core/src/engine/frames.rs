@@ -100,6 +100,7 @@ impl Engine {
                 }
             }
             Message::Line(line) => self.on_line(now, (from, member), line),
+            Message::OtherSide(word) => self.fork.hearsay.on_word(&self.node.durable, steady, word),
             Message::Rival(rival) => self.starter().on_rival(from, rival),
             // A disk that must join anew has written nothing here, and may hold unsent writes.
             Message::Pull(_)

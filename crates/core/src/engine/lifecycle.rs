@@ -29,6 +29,7 @@ impl Engine {
             self.repeats.step(&mut self.node, steady);
             if self.node.is_ready() {
                 self.do_chores(steady);
+                self.fork.call_forced_out(&mut self.node, steady);
                 self.leaving.tick(&mut self.node, &mut self.consensus, &self.handover, steady);
                 let staleness = self.freshness.staleness(&self.node, &self.consensus, now);
                 self.liveness.tick(&mut self.node, steady, staleness);

@@ -107,7 +107,7 @@ impl Serialize for FleetState {
         if self.has_format_5() {
             parts.serialize_element(&self.decreed.former_names)?;
             parts.serialize_element(&self.resigning_runs())?;
-            parts.serialize_element(&self.decreed.forced_before)?;
+            parts.serialize_element(&(&self.decreed.forced_before, &self.decreed.forced_out))?;
         }
         parts.end()
     }
@@ -152,7 +152,7 @@ impl<'de> Visitor<'de> for Parts {
             fleet_state.decreed.former_names =
                 parts.next_element().ok().flatten().unwrap_or_default();
             fleet_state.set_resigning_runs(parts.next_element().ok().flatten().unwrap_or_default());
-            fleet_state.decreed.forced_before =
+            (fleet_state.decreed.forced_before, fleet_state.decreed.forced_out) =
                 parts.next_element().ok().flatten().unwrap_or_default();
         }
         Ok(fleet_state)

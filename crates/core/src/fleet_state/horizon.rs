@@ -174,6 +174,7 @@ impl FleetState {
             return;
         }
         self.keep_names_of_retired();
+        self.keep_addresses_of_forced_out(seal.point);
         let decreed = &mut self.decreed;
         decreed.prune_point = decreed.prune_point.max(seal.point);
         // The reports that this seal rests on are only known to follow the seal before it.

@@ -162,6 +162,10 @@ struct Decreed {
     /// What `forced` has been before, since format 5, oldest first. Encoded likewise.
     #[serde(skip)]
     forced_before: Vec<(u64, u32)>,
+    /// Where the voters ran that force unseated, once a seal has dropped their records. Each has the
+    /// forced decree's number, and the time at which it is forgotten. Encoded likewise.
+    #[serde(skip)]
+    forced_out: BTreeMap<Address, (u64, Micros)>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

@@ -2,8 +2,11 @@
 //! decrees.
 
 use super::seats::majority;
-use super::{Decreed, FleetState};
-use crate::ids::MemberId;
+use super::{Decreed, FleetState, Line};
+use crate::ids::{Address, MemberId, Micros, SECOND};
+
+/// How long a fleet looks out for voters that it has forced out and retired.
+const LOOKOUT: Micros = 30 * 24 * 3600 * SECOND;
 
 impl Decreed {
     /// Force always seats a single voter. The others are then noted, if they are enough to go on
@@ -35,5 +38,25 @@ impl FleetState {
     pub fn unseated(&self) -> impl Iterator<Item = (MemberId, u64)> {
         let unseated = self.decreed.unseated.iter().map(|(id, number)| (*id, *number));
         unseated.filter(|(id, _)| !self.has_left(*id))
+    }
+
+    /// A seal at `point` is about to drop the records of retired members.
+    pub(super) fn keep_addresses_of_forced_out(&mut self, point: Micros) {
+        if self.has_format_5() {
+            let Decreed { forced_out, unseated, retired, .. } = &mut self.decreed;
+            forced_out.retain(|_, (_, until)| point < *until);
+            for (id, number) in unseated.iter().filter(|(id, _)| retired.contains_key(id)) {
+                let address = self.members.get(id).map(|it| it.member_info.address);
+                forced_out.extend(address.map(|it| (it, (*number, point + LOOKOUT))));
+            }
+        }
+    }
+
+    /// The addresses of such voters that no member has now, each with the decrees up to that force.
+    pub fn forced_out(&self, time: Micros) -> impl Iterator<Item = (Address, Line)> {
+        self.decreed.forced_out.iter().filter_map(move |(&address, &(number, until))| {
+            let is_vacant = self.members().all(|(_, it)| it.member_info.address != address);
+            Some((address, self.line_at(number).filter(|_| is_vacant && time < until)?))
+        })
     }
 }

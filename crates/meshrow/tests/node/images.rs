@@ -431,8 +431,7 @@ fn after_an_eviction_sides_that_have_retired_each_other_both_warn() {
 }
 
 #[test]
-#[should_panic(expected = "it does not warn")]
-fn known_issue_a_node_that_has_not_met_the_other_side_of_a_fork_does_not_warn() {
+fn a_node_that_has_not_met_the_other_side_of_a_fork_warns_too() {
     let fleet = TestFleet::up(3, 1);
     await_voters(&fleet, 3);
     fork_with_two_schemas(&fleet);
@@ -441,8 +440,7 @@ fn known_issue_a_node_that_has_not_met_the_other_side_of_a_fork_does_not_warn() 
     fleet.start("n2").unwrap();
     await_warning(&fleet.n(0), "to keep this node's side");
     fleet.n(1).rows_after(&fleet.n(0).write("INSERT INTO items VALUES (1, 1)").token(), "SELECT 1");
-    let warnings = fleet.n(1).status()["warnings"].to_string();
-    assert!(warnings.contains("to keep this node's side"), "it does not warn");
+    await_warning(&fleet.n(1), "to keep this node's side");
 }
 
 #[test]
@@ -540,7 +538,8 @@ fn known_issue_after_an_eviction_a_node_that_the_fourth_release_forced_out_gives
     let token = fleet.n(0).post("/v1/members/n3/evict", "").token();
     fleet.n(2).rows_after(&token, "SELECT 1");
     fork_with_two_schemas(&fleet);
-    fleet.heal().unwrap();
+    // It stops as soon as it meets n2, and that may be before n0 has asked the voters.
+    fleet.kill("n1").and_then(|_| fleet.heal()).unwrap();
     answers_until_it_warns(&fleet.n(0));
 }
 

@@ -54,6 +54,10 @@ fn most_voters_leave_at_once_and_their_last_writes_stay() {
     eventually("its file is hidden", || read().is_err());
     let token = gone.post("/v1/leave", "").token();
     assert_eq!(fleet.stop("n0,n1,n2,n3,n4").unwrap().clean_stops, 5);
+    for name in ["n0", "n1", "n2", "n3", "n4"] {
+        let log = std::fs::read_to_string(fleet.node(name).unwrap().log).unwrap();
+        assert!(!log.contains("rolled back or cloned"), "{name} warns of its own leave");
+    }
 
     let node = fleet.n(6);
     assert_eq!(node.rows_after(&token, "SELECT count(*) >= 1 FROM items"), json!([[1]]));

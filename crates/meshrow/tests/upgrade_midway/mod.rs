@@ -235,6 +235,45 @@ fn an_order_from_the_fourth_release_moves_a_side_with_a_newer_format() {
     assert_mends(&mixed, &loser, &[2]);
 }
 
+/// A fleet of the fourth release that has evicted n3. Then n0 and n1 are upgraded.
+fn half_upgraded_after_an_eviction() -> Mixed {
+    let mixed = Mixed::up(&fourth_release(), 4, 1);
+    let token = mixed.nodes[0].post("/v1/members/n3/evict", "").token();
+    mixed.nodes[1..3].iter().for_each(|it| drop(it.rows_after(&token, "SELECT 1")));
+    (0..2).for_each(|index| mixed.restart(index, BINARY));
+    let token = mixed.nodes[0].migrate("CREATE TABLE more (id INTEGER PRIMARY KEY)").token();
+    mixed.nodes[1..3].iter().for_each(|it| drop(it.rows_after(&token, "SELECT 1")));
+    mixed
+}
+
+#[test]
+#[ignore = "needs the fourth release's program"]
+fn after_an_eviction_an_upgraded_majority_that_the_fourth_release_forced_out_goes_on() {
+    let Mixed { fleet, nodes, .. } = &half_upgraded_after_an_eviction();
+    fleet.partition("n2").unwrap();
+    let force = ["member", "retire", "n0", "n1", "--force", "--url", &nodes[2].url];
+    assert!(std::process::Command::new(BINARY).args(force).status().unwrap().success());
+    nodes[0].migrate("CREATE TABLE own (id INTEGER PRIMARY KEY)").ok();
+    fleet.heal().unwrap();
+    for node in &nodes[..2] {
+        eventually("it warns of the fork", || {
+            assert_eq!(node.query("", "SELECT 1").status, 200, "it has stopped answering");
+            node.get("/v1/status").body.contains("to keep this node's side")
+        });
+    }
+    nodes[1].migrate("ALTER TABLE own ADD COLUMN note").ok();
+}
+
+#[test]
+#[ignore = "needs the fourth release's program"]
+fn after_an_eviction_a_retired_node_that_only_the_fourth_release_turns_away_stops_answering() {
+    let Mixed { fleet, nodes, .. } = &half_upgraded_after_an_eviction();
+    fleet.partition("n0").unwrap();
+    eventually("it is retired", || nodes[2].post("/v1/members/n0/retire", "").status == 200);
+    fleet.kill("n1").and_then(|_| fleet.heal()).unwrap();
+    eventually("it stops answering", || nodes[0].query("", "SELECT 1").status == 503);
+}
+
 #[test]
 #[ignore = "needs the fourth release's program"]
 fn a_file_that_the_previous_release_compacted_lists_its_schema_as_its_peers_do() {

@@ -192,8 +192,8 @@ impl Host {
                     self.node.change_gate(Gate::evicted);
                     running.handle(Event::LeftOut);
                 }
-                Some((_, Refusal::Retired(member))) if member == running.member.0 => {
-                    running.handle(Event::LeftOut);
+                Some((peer, Refusal::Retired(member))) if member == running.member.0 => {
+                    running.handle(Event::TurnedAway(peer));
                 }
                 Some((peer, Refusal::Forked(member))) => {
                     running.handle(Event::Forked(peer, MemberId(member)));
@@ -331,7 +331,7 @@ impl Host {
                 running.run.set_notice(is_given);
             }
         }
-        let mut has_left = false;
+        let (mut has_left, is_leaving) = (false, running.engine.expects_retirement());
         let actions = std::iter::from_fn(|| running.engine.poll());
         let mut actions = actions.inspect(|action| running.hops.on_action(action)).peekable();
         while let Some(action) = actions.next() {
@@ -353,7 +353,7 @@ impl Host {
                      member; if the original is gone for good, run `meshrow member retire {former}`"
                 );
             }
-            if let Action::State(State::Expelled) = action {
+            if matches!(action, Action::State(State::Expelled)) && !is_leaving {
                 tracing::warn!(
                     "the fleet does not take this run, because its member was retired, or its disk \
                      rolled back or cloned"
@@ -374,6 +374,8 @@ impl Host {
                 }
                 Some(Action::Left) => has_left = true,
                 Some(Action::KeepOpen(peers)) => self.transport.keep_open(&peers),
+                // The gate must first know why, or it would report a fault.
+                Some(Action::State(State::Expelled)) if has_left => {}
                 Some(Action::State(state)) => self.node.change_gate(|gate| gate.moved(state)),
                 Some(Action::Hindered(obstacle)) => {
                     self.node.change_gate(|gate| gate.hindered(obstacle));
@@ -428,6 +430,7 @@ impl Host {
         if has_left {
             // A process that ended would be started again, and join as a new member.
             self.node.note_left(running);
+            self.node.change_gate(|gate| gate.moved(State::Expelled));
             self.transport.keep_open(&[]);
             self.running = None;
         }

@@ -108,6 +108,55 @@ fn a_side_that_was_forced_out_and_has_its_own_decrees_gives_way_only_when_it_is_
 }
 
 #[test]
+fn the_word_of_a_fork_reaches_nodes_that_cannot_meet_the_other_side_and_ends_with_it() {
+    for is_mended in [true, false] {
+        play(5, |world| {
+            force_all_out(world)?;
+            world.must_change_schema(0)?;
+            world.heal();
+            world.network.cut([1, 2, 3].into(), [4].into(), true);
+            world.until("known", |world| world.hosts().all(|host| world.knows_of_a_fork(host)))?;
+            world.run(60 * SECOND)?;
+            assert!(world.hosts().all(|host| world.knows_of_a_fork(host)));
+            let member = world.disk(4).member;
+            if is_mended {
+                world.must_retire(1, member)?;
+                world.heal();
+                world.until("back", |world| world.answers(4) && world.disk(4).member != member)?;
+                world.run(3 * SECOND)?;
+            } else {
+                world.destroy(4);
+                world.must_retire(1, member)?;
+                world.run(35 * SECOND)?;
+            }
+            assert!(!world.hosts().any(|host| world.knows_of_a_fork(host)));
+            Ok(())
+        });
+    }
+}
+
+#[test]
+fn sides_that_have_retired_each_other_meet_though_they_have_no_seeds() {
+    play(5, |world| {
+        force_all_out(world)?;
+        let member = world.disk(4).member;
+        world.must_retire(0, member)?;
+        [0, 4].into_iter().try_for_each(|host| world.prune(host))?;
+        world.settings.seeds = 0;
+        world.hosts().for_each(|host| world.kill(host));
+        world.run(SECOND)?;
+        world.hosts().for_each(|host| world.boot(host));
+        world.settings.seeds = usize::MAX;
+        world.run(30 * SECOND)?;
+        world.network.heal_all();
+        world.run(70 * SECOND)?;
+        assert!(world.hosts().all(|host| world.knows_of_a_fork(host)), "they have not met");
+        world.overrule(0, member);
+        world.until("back", |world| world.answers(4) && world.disk(4).member != member)
+    });
+}
+
+#[test]
 fn members_that_were_forced_out_and_have_no_decree_of_their_own_come_back_by_themselves() {
     play(5, |world| {
         (0..4).for_each(|host| world.kill(host));

@@ -6,6 +6,7 @@
 
 use std::collections::BTreeMap;
 
+use super::hearsay::Hearsay;
 use crate::engine::node::Node;
 use crate::engine::{Action, FORKED, Now, State};
 use crate::ids::{Address, MemberId, Micros, SECOND};
@@ -13,18 +14,25 @@ use crate::timeline::AGREEMENT;
 use crate::wire::{Message, Purpose, Standing, VersionVector};
 
 /// How long a peer counts as on the other side after it last showed that.
-const MEMORY: Micros = 30 * SECOND;
+pub(super) const MEMORY: Micros = 30 * SECOND;
 /// How often one of those peers is asked again. It may be in no roster.
 const ASK_GAP: Micros = SECOND;
 /// How long an order to give way is repeated, and how long it holds if no snapshot comes of it.
 const ORDER_LIFE: Micros = 600 * SECOND;
-const MAX_PEERS: usize = 1024;
+/// How often a voter calls at the addresses of those that its side has forced out.
+const CALL_GAP: Micros = 60 * SECOND;
+pub(super) const MAX_PEERS: usize = 1024;
+
+/// Each peer's member, and until when it counts as on the other side.
+pub(super) type Peers = BTreeMap<Address, (MemberId, Micros)>;
 
 #[derive(Debug, Default)]
 pub struct Fork {
-    /// Each peer's member, and when it last showed that it has passed other decrees.
-    peers: BTreeMap<Address, (MemberId, Micros)>,
+    /// Those that have shown this node that they have passed other decrees.
+    peers: Peers,
+    pub hearsay: Hearsay,
     ask_at: Micros,
+    call_at: Micros,
     /// When this node's side was last chosen: the time of an order here, or a retirement's stamp.
     chosen_at: Micros,
     /// When this node learned of that, by its steady clock.
@@ -68,12 +76,19 @@ impl Fork {
         self.peers.iter().map(|(address, (member, _))| (*member, *address))
     }
 
+    /// The same, with those that only other nodes of this side have met.
+    pub fn reported_side(&self, node: &Node) -> impl Iterator<Item = (MemberId, Address)> + use<> {
+        let all = self.hearsay.with(&self.peers, &node.durable);
+        all.into_iter().map(|(address, (member, _))| (member, address))
+    }
+
     /// An operator who forces a side away from members takes them for destroyed, and so makes no choice
     /// between two sides. That takes a retirement once the fork is known, or on the side that they left.
     pub fn overrule(&mut self, node: &mut Node, now: Now, member: MemberId, address: Address) {
         let at = node.clocks().wall(now.steady);
         (self.chosen_at, self.learned_at, self.order) = (at, now.steady, None);
-        let is_choice = !self.peers.is_empty() || node.durable.has_followed_force(member);
+        let is_choice =
+            self.reported_side(node).next().is_some() || node.durable.has_followed_force(member);
         if is_choice && node.durable.has_landmarks() {
             self.overruled.insert(member, (at, now.steady + ORDER_LIFE));
             self.repeat_order(node, (address, member));
@@ -150,7 +165,7 @@ impl Fork {
         (from, member): (Address, MemberId),
     ) {
         if self.peers.len() < MAX_PEERS || self.peers.contains_key(&from) {
-            self.peers.insert(from, (member, now));
+            self.peers.insert(from, (member, now + MEMORY));
         }
         self.repeat_order(node, (from, member));
         if node.durable.is_retired(member) {
@@ -160,12 +175,12 @@ impl Fork {
     }
 
     pub fn watch_other_side(&mut self, node: &mut Node, now: Micros) {
-        let Fork { peers, ask_at, order, overruled, .. } = self;
+        let Fork { peers, hearsay, ask_at, order, overruled, .. } = self;
         if now < *ask_at {
             return;
         }
         *ask_at = now + ASK_GAP;
-        peers.retain(|_, (_, at)| now < *at + MEMORY);
+        peers.retain(|_, (_, until)| now < *until);
         overruled.retain(|_, (_, until)| now < *until);
         // Without the order, a node that has left its side would join it again.
         order.take_if(|(_, until)| *until <= now && node.state != State::Expelled);
@@ -173,6 +188,25 @@ impl Fork {
         let latest = peers.iter().max_by_key(|(_, (_, at))| *at).map(|(peer, _)| *peer);
         for peer in [order.map(|((peer, _), _)| peer).or(stalest), latest].into_iter().flatten() {
             node.send_summary(peer, Some(Purpose::Exchange), None);
+        }
+        hearsay.pass_on(node, now, peers);
+        // A node obeys only a peer that it has met.
+        let reported = (!overruled.is_empty()).then(|| hearsay.with(peers, &node.durable));
+        for (peer, (member, _)) in reported.unwrap_or_default() {
+            if overruled.contains_key(&member) && !peers.contains_key(&peer) {
+                node.send_summary(peer, Some(Purpose::Exchange), None);
+            }
+        }
+    }
+
+    /// Sides that have retired each other, and have no seed on the other, would otherwise never meet.
+    /// Only a node that has forked does anything about a [`Message::Line`].
+    pub fn call_forced_out(&mut self, node: &mut Node, now: Micros) {
+        if now >= self.call_at && node.durable.voters().contains(&node.member) {
+            self.call_at = now + CALL_GAP;
+            for (address, line) in node.durable.forced_out(node.clocks().wall(now)) {
+                node.out.send(address, Message::Line(line));
+            }
         }
     }
 }

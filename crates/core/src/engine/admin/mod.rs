@@ -3,6 +3,7 @@
 pub(super) mod admissions;
 pub(super) mod force;
 pub(super) mod fork;
+mod hearsay;
 pub(super) mod leaving;
 pub(super) mod maintenance;
 pub(super) mod move_requests;

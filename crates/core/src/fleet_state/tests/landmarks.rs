@@ -162,3 +162,17 @@ fn a_node_whose_landmarks_an_earlier_release_left_out_shares_tokens_and_sees_no_
         }
     }
 }
+
+#[test]
+#[should_panic(expected = "it takes no token")]
+fn known_issue_that_a_node_takes_no_token_if_an_earlier_release_lost_the_digest_of_its_schema() {
+    let [mut peer] = fleet();
+    peer.fleet_state.decreed.format = 3;
+    change_schema(&mut peer, "a");
+    pass_decrees(&mut peer, DIGESTS);
+    let landmarks = postcard::to_stdvec(&peer.fleet_state.decreed.landmarks).unwrap();
+    let saved = encoded(&peer.fleet_state);
+    let node: FleetState =
+        postcard::from_bytes(saved.strip_suffix(&landmarks[..]).unwrap()).unwrap();
+    assert!(node.covers(&peer.fleet_state.position().into()), "it takes no token");
+}

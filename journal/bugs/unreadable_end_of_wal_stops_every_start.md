@@ -1,4 +1,6 @@
-# After a failed sync, an unreadable end of the WAL or of a journal stopped every start
+# After a failed sync, an unreadable end of the WAL or of a journal stops every start
+
+**This is open.** Nothing is lost: the node starts after a reboot, or once the disk is mounted again. Its message now says to reboot first.
 
 **Found by** the project's own test of [pages that a sync could not write](pages_of_a_failed_sync_cannot_be_read.md), which failed once in CI.
 
@@ -6,10 +8,10 @@
 
 **Cause.** The kernel had dropped the blocks that it could not write, and reading them failed. The earlier fix covered only `data.db`. A script that dropped the cache of every file showed the same fault in 16 runs of 16, mostly in the WAL.
 
-**Fix.** A start after a crash first reads the WAL, its index and the journals by system calls. It fills each block that gives `EIO` with zeros, and warns. The repair then treats them as after a power cut, and accepts only a state that the seal proves whole. The script then passed 24 runs of 24.
+**A fix that we undid.** In 36af7c5e a start filled each unreadable block of the WAL, its index and the journals with zeros, as a reboot would. The script then passed 24 runs of 24. But an independent test, run by a model, made the disk fail to read one synced block during one start. The node overwrote that block, and a fleet of one lost its database. That is worse than the bug. The same test found unreadable pages of `data.db` that no journal names, which the fix had missed.
 
-**Wrong guess.** We hoped that a direct read or `SEEK_HOLE` would tell such a block from a bad sector. Neither does. So a block that fails twice is given up, even if the disk might have given it back later.
+**What a fix needs.** It must prove that the block was never synced. Neither a direct read nor `SEEK_HOLE` tells it from a bad sector. A whole state without the block is no proof either, since that state may be older than the log's start.
 
-**Cost.** A start after a crash reads those files once more.
+**Why the test failed in CI.** We first missed this. The test gave its volume a pool of 300 MiB, and a passing run used 273 to 282 of them. In the failing run the pool filled a second time, during the start that was meant to have room. The pool now holds the whole volume.
 
-**Test.** `a_node_starts_though_the_disk_never_took_the_end_of_its_wal_and_its_patches` in `crates/meshrow/tests/node/outside/cases.rs`.
+**Test.** `known_issue_that_a_node_cannot_start_if_the_disk_never_took_the_end_of_its_wal` in `crates/meshrow/tests/node/outside/cases.rs`. It needs a kernel that fails such reads, as Linux 7.3 does on ext4.

@@ -25,7 +25,6 @@ mod index;
 mod journal;
 mod journal_limits;
 mod journal_writer;
-mod lost_blocks;
 mod notes;
 mod orphans;
 mod parking;

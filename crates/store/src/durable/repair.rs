@@ -18,7 +18,6 @@ use memmap2::Mmap;
 
 use super::fence::{self, Fence};
 use super::journal::{self, Folder, Mark, Patch, if_there};
-use super::lost_blocks::blank_unreadable;
 use super::state::{State, Verdict};
 use super::wal::{Frame, Wal, beside};
 use super::{patch, saved_checksums, second_names};
@@ -147,7 +146,6 @@ pub(crate) fn lock_and_repair(
     main.guard().resume(header.is_some_and(seal::is_guarded));
     if has_journals {
         fence.raise()?;
-        blank_lost_blocks(path, &folder, &fence)?;
     } else if purpose == Purpose::Write {
         fence.provide_wal()?;
     }
@@ -158,17 +156,6 @@ pub(crate) fn lock_and_repair(
         Err(error @ Error::Damaged(_)) => fence.raise().map_err(Error::from).and(Err(error)),
         Err(error) => Err(error),
     }
-}
-
-fn blank_lost_blocks(path: &Path, folder: &Folder, fence: &Fence) -> io::Result<()> {
-    fence.index.iter().try_for_each(|index| blank_unreadable(index, "data.db-shm"))?;
-    let journals = folder.list()?.into_iter().map(|it| (folder.path(it), "data.db-patches"));
-    let wal = [beside(path, "-wal"), folder.wal_link()].map(|it| (it, "data.db-wal"));
-    for (path, name) in journals.chain(wal) {
-        let file = if_there(File::options().read(true).write(true).open(path))?;
-        file.iter().try_for_each(|file| blank_unreadable(file, name))?;
-    }
-    Ok(())
 }
 
 /// Sets `scan` to what it has done.
@@ -564,8 +551,8 @@ fn mended(
 /// It is not called damage, since the disk may yet give the page back.
 fn unreadable(path: &Path, page: u32) -> Error {
     Error::Storage(format!(
-        "cannot read page {page} of {}. If this lasts, move the data directory away and start the \
-         node empty, on a sound disk",
+        "cannot read page {page} of {}. If this outlasts a reboot, move the data directory away \
+         and start the node empty, on a sound disk",
         path.display()
     ))
 }

@@ -104,8 +104,8 @@ fn give_up(address: usize, why: &str) -> ! {
     );
     restart(&cause, || {});
     say(&format!(
-        "{cause}. If this comes again, move the data directory away and start the node empty, on a \
-         sound disk\n"
+        "{cause}. If this comes again after a reboot, move the data directory away and start the \
+         node empty, on a sound disk\n"
     ));
     end();
 }

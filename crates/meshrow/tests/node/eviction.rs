@@ -183,6 +183,26 @@ fn a_retired_machine_is_evicted_by_its_name_or_id_and_does_not_join_again() {
 }
 
 #[test]
+fn a_name_that_has_passed_from_a_retired_machine_to_its_replacement_evicts_neither() {
+    let fleet = TestFleet::up(4, 1);
+    let (first, member) =
+        (fleet.n(0), || fleet.n(3).status()["member"].as_str().unwrap().to_owned());
+    let stolen = member();
+    fleet.stop("n3").unwrap();
+    eventually("it is retired", || first.post("/v1/members/n3/retire", "").status == 200);
+    std::fs::remove_dir_all(fleet.node("n3").unwrap().dir).unwrap();
+    fleet.start("n3").unwrap();
+    fleet.n(3).await_health();
+    let replacement = member();
+    eventually("it is known", || first.members().iter().any(|it| it["id"] == replacement));
+    for id in [&stolen, &replacement] {
+        first.post("/v1/members/n3/evict", "").refused(409, "conflict", id);
+    }
+    first.post(&format!("/v1/members/{stolen}/evict"), "").ok();
+    assert_eq!(first.post("/v1/members/n3/evict", "").ok()["id"], replacement);
+}
+
+#[test]
 fn an_eviction_takes_the_member_that_the_machine_became_unknown_to_the_asked_node() {
     let fleet = TestFleet::up(5, 1);
     let (first, asked) = (fleet.n(0), fleet.n(3));

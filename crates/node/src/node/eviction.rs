@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 
 use meshrow_api::{ApiError, Code, Evicted, IssuedTicket};
 use meshrow_core::control::Decree;
-use meshrow_core::fleet_state::{FleetState, MAX_TICKETS};
+use meshrow_core::fleet_state::{Distrust, FleetState, MAX_TICKETS};
 use meshrow_core::ids::{MemberId, NodeKey};
 
 use super::decree::DECREE_TIME;
@@ -153,6 +153,7 @@ fn of_one_machine(
     fleet_state: &FleetState,
     who: &str,
 ) -> Result<Vec<(MemberId, String)>, ApiError> {
+    check_name_has_not_passed(fleet_state, who)?;
     let named = fleet_state
         .unretired()
         .filter(|(id, it)| it.member_info.name == who || id.to_string() == who);
@@ -162,6 +163,27 @@ fn of_one_machine(
         [Some(key)] => Ok(with_key(fleet_state, key)),
         _ => find_member(fleet_state, who, true).map(|member| vec![member]),
     }
+}
+
+/// Refuses a name that a retired machine, whose key is not revoked, shares with another machine.
+fn check_name_has_not_passed(fleet_state: &FleetState, name: &str) -> Result<(), ApiError> {
+    let list = fleet_state.allow_list(NodeKey([0; 32]), None);
+    let is_revoked = |id| {
+        let judged = list.as_ref().zip(fleet_state.key_of(id));
+        judged.is_some_and(|(list, key)| list.judge(key, || false) == Err(Distrust::Evicted))
+    };
+    let mut retired = fleet_state.merely_retired();
+    retired.retain(|(id, its)| *its == Some(name) && !is_revoked(*id));
+    let current = fleet_state.unretired().filter(|(_, it)| it.member_info.name == name);
+    let mut all = Vec::from_iter(current.map(|(id, _)| (id, "a member")));
+    all.extend(retired.iter().map(|(id, _)| (*id, "retired")));
+    let keys = BTreeSet::from_iter(all.iter().map(|(id, _)| fleet_state.key_of(*id)));
+    if retired.is_empty() || keys.len() == 1 {
+        return Ok(());
+    }
+    let ids = Vec::from_iter(all.iter().map(|(id, what)| format!("{id} ({what})"))).join(", ");
+    let error = format!("several machines have had the name {name:?}: give one of {ids}");
+    Err(ApiError::new(Code::Conflict, error))
 }
 
 /// The members that a retired machine has become, if it has joined again, and otherwise the last one

@@ -98,6 +98,20 @@ impl FleetState {
         later.filter_map(|it| it.outset).any(|it| it.follows < run.time && !it.is_after(sealable))
     }
 
+    /// Whether this node holds rows of a branch that its own last seal left out. A seal that knew of
+    /// that run would have waited for its member to report hearing that far.
+    pub fn holds_sealed_off_branch(&self) -> bool {
+        let point = self.prune_point();
+        self.origins.values().any(|run| {
+            let is_line =
+                |it: &Origin| it.member == run.member && (it.started..=it.time).contains(&point);
+            run.has_rows()
+                && run.outset.is_some_and(|it| it.follows < point && point < run.started)
+                && self.origins.values().any(is_line)
+                && self.member(run.member).is_some_and(|it| it.report().heard < point)
+        })
+    }
+
     /// Whether this node holds rows of a branch that left its line before the donor's last seal.
     pub fn holds_branch_sealed_off_by(&self, donor: &Self) -> bool {
         self.origins.iter().any(|(&origin, run)| {

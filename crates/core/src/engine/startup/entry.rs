@@ -226,6 +226,12 @@ impl Starter<'_> {
             (Passage::Closed(_), ..) if self.node.is_rival_copy => Obstacle::RivalCopy,
             (_, Err(obstacle), _) | (Passage::Closed(obstacle), ..) => obstacle,
             (Passage::Open { alone: false }, _, Some(former)) => Obstacle::Moved(former),
+            // With all that it had lost, its start would be in line, and bring that branch to everyone.
+            (Passage::Open { .. }, ..)
+                if is_rolled_back && self.node.durable.holds_sealed_off_branch() =>
+            {
+                return State::Expelled;
+            }
             (Passage::Open { alone }, ..) => {
                 self.start_origin(now, alone);
                 return self.node.state;

@@ -400,6 +400,39 @@ fn images_that_keep_their_seats_strand_their_writes_revive_no_row_and_decide_aga
     }
 }
 
+/// Their marks hold three images back, but they vouch for a fourth and take its writes. A newcomer then
+/// brings them all that they lost, with seals that leave those writes out.
+#[test]
+fn images_that_regain_their_history_do_not_pass_on_a_branch_that_it_leaves_out() {
+    play_with(5, &Settings { reboots: 0, ..boots() }, |world| {
+        world.run(30 * SECOND)?;
+        let (images, copy) = (images_of(world, &[1, 2, 3, 4]), world.disk(1).clone());
+        world.commit(0, Upsert(1, 7))?;
+        world.commit(0, Delete(1, 7))?;
+        world.prune(0)?;
+        world.run(SECOND)?;
+        world.network.cut([0].into(), (1..5).collect(), true);
+        for (host, image) in images {
+            world.restore(host, image, Restore::Undetected);
+        }
+        world.reboot(2);
+        (1..5).for_each(|host| world.boot(host));
+        world.start(2)?;
+        world.commit(2, Upsert(1, 7))?;
+        world.run(SECOND)?;
+        let new = world.add_host();
+        let cut = world.network.cut([0].into(), [new].into(), true);
+        world.restore(new, copy, Restore::Detected);
+        world.boot(new);
+        world.run(3 * SECOND)?;
+        world.network.heal(cut);
+        world.run(20 * SECOND)?;
+        world.converge()?;
+        assert!(!world.holders(7).contains(&0), "the deleted row is back");
+        Ok(())
+    });
+}
+
 /// A later image takes their runs, so they fetch the writes that they lost. After a restart, the sound
 /// voter holds nothing of theirs that they lack, and still refuses their snapshots.
 #[test]

@@ -8,7 +8,7 @@
 
 **Fix.** No round of repeats begins once no row has changed for three minutes. Our first try counted every transaction, but an idle fleet goes on writing reports.
 
-While writes go on, a sender cannot tell the two cases apart by itself. So the failed node refuses each repeat. The sender then sends only an empty one every 2 s, until 10 s pass without a refusal. Earlier releases send no repeats, and so get no refusal.
+While writes go on, a sender cannot tell the two cases apart by itself. So the failed node refuses each repeat. The sender then sends only an empty one every 2 s, until 10 s pass without a refusal. Earlier releases send no repeats, and so get no refusal. The finder's script now shows 2 kB/s.
 
 **Cost.** If that node recovers behind a one-way link, repeats resume up to 10 s late.
 

@@ -25,7 +25,7 @@ use crate::large::peer::{self, Prepared};
 use crate::threads::shared::Shared;
 use crate::writer::queue::{self, Reply, Terms, Work, Write};
 use crate::writer::replica::{Replica, carry_out, note_locks};
-use crate::writer::room::Room;
+use crate::writer::room::{Room, leave_staged_copy};
 use crate::{Error, Found, Written};
 
 /// A job that takes longer than this may have been preempted.
@@ -472,7 +472,7 @@ impl<'a> Batch<'a> {
         Done::Later(Work::Aside(aside))
     }
 
-    fn publish(&mut self, Committed { txns, replies, has_skipped }: Committed<Answer>) {
+    fn publish(&mut self, Committed { mut txns, replies, has_skipped }: Committed<Answer>) {
         self.shared.stats.lock().rows_applied += self.rows;
         self.shared.stats.lock().note_unbuilt(&self.replica.db);
         self.shared.count_tombstones(&mut self.replica.db);
@@ -488,6 +488,8 @@ impl<'a> Batch<'a> {
                     "readers' ledger is the file's"
                 );
             });
+            let peers = txns.iter_mut().filter(|txn| txn.id().origin != self.origin);
+            peers.for_each(|txn| leave_staged_copy(txn, self.replica.log.reader()));
             self.shared.emit(self.origin, Event::Committed(txns));
         }
         if has_skipped {

@@ -7,8 +7,10 @@
 use std::collections::HashMap;
 use std::time::{Duration, Instant};
 
-use meshrow_core::ids::HlcTimestamp;
+use meshrow_core::ids::{HlcTimestamp, TxnId};
 use meshrow_core::txn::Txn;
+use meshrow_core::wire::Want;
+use meshrow_log::Reader;
 use meshrow_model::{ApiError, Code};
 use meshrow_store::Database;
 use meshrow_store::budget::free_disk;
@@ -144,6 +146,19 @@ impl Room {
             ),
             false => format!("its record needs more than the {for_log} MiB on the log's disk"),
         }
+    }
+}
+
+/// Gives a very large transaction the log's bytes in place of its own. The engine keeps it while peers
+/// ask for fragments, and [`Room::fit_peers`] has counted on the room of the file that it was staged in.
+pub fn leave_staged_copy(txn: &mut Txn, log: &Reader) {
+    if txn.encoded_len() as u64 <= FOR_FRAGMENTS {
+        return;
+    }
+    let TxnId { origin, version } = txn.id();
+    let pulled = log.pull(&[Want { origin, after: version - 1, until: version }], u64::MAX);
+    if let Some(logged) = pulled.and_then(|mut it| Txn::decode(it.records.pop()?.payload).ok()) {
+        *txn = logged;
     }
 }
 

@@ -3,12 +3,14 @@
 use std::path::Path;
 use std::process::Command;
 
+use meshrow_fleet::LinkSettings;
 use rustix::process::{Signal, kill_process};
 use serde_json::json;
 
 use crate::catch_up::write_much;
 use crate::confined::SmallDisk;
-use crate::harness::{ITEMS, converges, eventually, numbers};
+use crate::harness::{ITEMS, TestFleet, converges, eventually, numbers};
+use crate::joining::secret;
 use crate::process::{Process, meshrow};
 
 const SECRET: &str = "--secret=0123456789abcdef";
@@ -159,4 +161,21 @@ fn other_programs_can_open_the_file_while_the_disk_is_full() {
         reads += u32::from(node.http.status()["state"] == "read_only");
         reads == 20
     });
+}
+
+#[test]
+#[ignore = "mounts a small disk"]
+fn a_large_transaction_that_partners_still_ask_for_does_not_fill_the_disk() {
+    let (fleet, disk) = (TestFleet::up(4, 4), SmallDisk::of(160));
+    let origin = fleet.node("n0").unwrap();
+    let links = format!("--links={}", fleet.dir().join("links.toml").display());
+    let place = ["--region", &origin.region, "--seed", &origin.peer.to_string()];
+    let node = disk.start(&[&["--name=small", &links, &secret(&fleet)], &place[..]].concat());
+    fleet.set_links(LinkSettings { wan_mbit: Some(40.), ..Default::default() }).unwrap();
+    // The disk has room for four copies, and not for five.
+    let insert = format!("{} INSERT INTO items SELECT i, randomblob(1000000) FROM n", numbers(36));
+    fleet.n(0).write(&insert).ok();
+    converges("all have it", || fleet.all().iter().chain([&node.http]).all(|it| it.count() == 36));
+    eventually("it is in the file", || disk.file().metadata().unwrap().len() > 36_000_000);
+    assert_storage_never_failed(node);
 }

@@ -35,7 +35,7 @@ const FLOWING: Micros = 2 * SECOND;
 const IDLE: Micros = 8 * SECOND;
 /// The writer counts on the room of a larger one's staged copy, once it has committed that.
 const MOST_KEPT_BYTES: usize = 16 << 20;
-/// So such a copy is kept only until no partner has asked for any of it for this long.
+/// The log's copy may be in the way too, so it is kept only until no partner has asked for any of it for this long.
 const UNWANTED: Micros = SECOND;
 /// A node that pulls a transaction of this size tells its neighbours, this often.
 const HERALDED: (u32, Micros) = (4 << 20, 500 * MILLI);
@@ -75,6 +75,8 @@ impl Swarms {
     /// Takes a peer's transaction.
     pub fn on_committed(&mut self, now: Micros, txn: &Txn) {
         if txn.encoded_len() > MOST_KEPT_BYTES {
+            // The host has read this one from its log, so the staged copy can go.
+            self.on_whole(txn);
             self.by_txn.entry(txn.id()).and_modify(|swarm| swarm.is_in_the_way = true);
             self.by_txn.retain(|_, swarm| !swarm.is_over(now));
         }

@@ -29,7 +29,7 @@ meshrow-traffic run --scenario large --large-mb 220 --nodes 240 --rate 100 --row
 With one node in a region, everything must leave by the origin's own link abroad, and some fragments leave twice.
 
 The first row is from before the fix below. Both are from before a node gave back its staged copy of a transaction over 16 MiB at the commit, which it does because the kept copy filled a disk.
-It now stops serving its partners at that moment, so the last nodes may be later than this.
+It then [serves its partners from the log](bugs/staged_copy_fills_small_disk.md).
 
 ## What we got wrong
 

@@ -73,15 +73,19 @@ impl Database {
         let outcome = work(self).and_then(|done| {
             Ok(self.fits_in(room.saturating_sub(elsewhere(&done)))?.then_some(done))
         });
+        // After a rollback to a savepoint, the commit still writes the pages that had changed.
+        let is_taken_back = matches!(outcome, Err(Error::Client(_) | Error::Slow | Error::Blocked));
+        let has_left_too_much = is_taken_back && !matches!(self.fits_in(room), Ok(true));
         let checksums = self.live()?.checksums();
         checksums.frame_limit.store(0, Relaxed);
         let is_short = outcome.as_ref().map_or_else(Error::is_full_disk, Option::is_none);
-        if !checksums.has_met_limit.swap(false, Relaxed) && !is_short {
+        if !checksums.has_met_limit.swap(false, Relaxed) && !is_short && !has_left_too_much {
             return outcome;
         }
         checksums.on_rollback();
         self.batch.truncate(steps);
-        self.redo().map(|()| None).map_err(Error::blame_storage)
+        self.redo().map_err(Error::blame_storage)?;
+        if has_left_too_much { outcome } else { Ok(None) }
     }
 
     /// At least the bytes of the pages that the open batch has changed.

@@ -23,12 +23,14 @@ pub(super) struct Journal {
     /// Has those before, from `dropped` on.
     file: Option<ScratchFile>,
     dropped: u64,
+    /// The last write found no room, and so may have left a part of its record.
+    has_failed: bool,
 }
 
 impl Journal {
     pub fn new(pager: Shared, dir: Arc<Path>) -> Self {
         let end = std::mem::take(&mut pager.lock().sql.spare);
-        Self { pager, dir, end, start: 0, file: None, dropped: 0 }
+        Self { pager, dir, end, start: 0, file: None, dropped: 0, has_failed: false }
     }
 
     fn push_out(&mut self) -> io::Result<()> {
@@ -72,12 +74,17 @@ impl VirtualFile for Journal {
     }
 
     fn write(&mut self, at: u64, bytes: &[u8]) -> io::Result<()> {
+        if std::mem::take(&mut self.has_failed) && at >= self.start {
+            // SQLite puts its next record in that one's place.
+            self.end.truncate((at - self.start) as usize);
+        }
         if std::mem::take(&mut self.pager.lock().sql.may_forget) && at > 0 {
             self.empty_memory();
             (self.file, self.dropped) = (None, self.start);
         }
         if self.end.len() + bytes.len() > MEMORY_BYTES {
-            self.push_out().map_err(|error| io::Error::new(io::ErrorKind::StorageFull, error))?;
+            let pushed = self.push_out().inspect_err(|_| self.has_failed = true);
+            pushed.map_err(|error| io::Error::new(io::ErrorKind::StorageFull, error))?;
         }
         // A journal that is never synced is only appended to.
         if at < self.len() {

@@ -179,3 +179,33 @@ fn a_large_transaction_that_partners_still_ask_for_does_not_fill_the_disk() {
     eventually("it is in the file", || disk.file().metadata().unwrap().len() > 36_000_000);
     assert_storage_never_failed(node);
 }
+
+#[test]
+#[ignore = "mounts a small disk"]
+fn a_write_with_no_room_to_keep_its_old_pages_is_refused_and_the_next_is_taken() {
+    let disk = SmallDisk::of(400);
+    let mut node = disk.start(&[]);
+    node.http.migrate(&ITEMS.replace("value", "value, pad")).ok();
+    (0..6).for_each(|lot| drop(add_rows(&node, lot)));
+    node.terminate();
+    let node = disk.start(&[]);
+    // One row of each page, so that it is quick enough to stay on the writer. The node gives up
+    // its log meanwhile, so the update may fit. The insert never does.
+    let failing = json!([
+        "UPDATE items SET value = 1 WHERE id % 4 = 0",
+        "INSERT INTO items VALUES (1, 0, 0)"
+    ]);
+    let mut refusals = 0;
+    eventually("it has often lacked the room", || {
+        disk.leave(30);
+        let reply = node.http.post("/v1/transactions", failing.clone());
+        if !reply.body.contains("UNIQUE") {
+            reply.refused(413, "too_large", "disk");
+            refusals += 1;
+        }
+        refusals == 5
+    });
+    node.http.write("INSERT INTO items VALUES (-1, 7, 0)").ok();
+    assert_eq!(node.http.rows("SELECT sum(value) FROM items"), json!([[7]]));
+    assert_storage_never_failed(node);
+}

@@ -1,0 +1,13 @@
+# A write that was refused for room failed the node's storage
+
+**Found by** a test that failed now and then, `a_peers_small_change_to_many_pages_waits_for_room_while_other_writes_go_on`.
+
+**How it showed.** With 30 MiB free, a client's wide update got "disk I/O error" in place of 413, and the node opened its directory again.
+
+**Cause.** SQLite writes each record of its rollback journal in three parts. When a later part found no room, the first stayed. The batch's commit put its next record in the same place, and our journal took that for a rewrite.
+It showed only if the statement was quick enough to stay on the writer.
+
+**Fix.** After a write that found no room, the journal lets the next one begin earlier. The commit then filled the disk, since it still writes the pages that a failed statement had changed.
+Those are now measured like a successful one's, and the batch is done again without them if they do not fit.
+
+**Test.** `a_write_with_no_room_to_keep_its_old_pages_is_refused_and_the_next_is_taken`.

@@ -1,0 +1,15 @@
+# A large transaction's staged copy filled a small disk
+
+**Found by** reading, and then staged on ten nodes with links of 40 Mbit/s.
+
+**How it showed.** After a write of 36 MB, storage failed on every node with a disk of 145 to 168 MiB. Each recovered with all rows.
+
+**Cause.** The writer counts on getting the staged copy's room back at the commit. But the node kept that copy while [partners](../swarm.md) still asked for fragments.
+
+**Fix.** From the commit on, it cuts those fragments from the log's record.
+
+**Cost.** The writer reads and checks the record of each peer's transaction of over 16 MiB once more.
+
+**What remains.** In two runs, disks of 145 and 152 MiB each failed once, where four copies take 137 MiB. Without partners they did not fail. We did not trace that, and no test shows it.
+
+**Test.** `a_large_transaction_that_partners_still_ask_for_does_not_fill_the_disk`.

@@ -153,7 +153,12 @@ impl Changes {
             };
             self.move_on();
             self.retry_at = Some(Instant::now() + RETRY_PAUSE);
-            let may_pass = error.is_retryable() || matches!(error, Error::Interrupted { .. });
+            let may_pass = match error {
+                Error::Interrupted { .. } => true,
+                // Where a node has answered before, this comes from what stands in for it.
+                Error::Reply { .. } | Error::Tls { .. } => self.has_connected,
+                _ => error.is_retryable(),
+            };
             return if may_pass { Ok(FeedEvent::Interrupted(error)) } else { Err(error) };
         }
     }
@@ -171,8 +176,7 @@ impl Changes {
     async fn next_line(&mut self) -> Result<FeedLine, Error> {
         loop {
             if let Some(lines) = &mut self.lines {
-                self.has_connected = true;
-                return lines.next().await;
+                return lines.next().await.inspect(|_| self.has_connected = true);
             }
             match joined(&mut self.opening).await {
                 Some(lines) => self.lines = Some(lines?),

@@ -46,8 +46,8 @@ pub struct Subscription {
     /// The last change that the caller has been given.
     position: Option<u64>,
     token: Option<String>,
-    /// Whether the next node must hold that token, as one that may have been behind refused the query.
-    doubts_refusal: bool,
+    /// A refusal of the query by a node that may have been behind. The next node must hold that token.
+    doubted: Option<Error>,
     /// The boundary of the last step, which counts as applied at the next call.
     given: Place,
     applied: watch::Sender<Place>,
@@ -107,7 +107,7 @@ impl Subscription {
             opening: JoinSet::new(),
             position: None,
             token: None,
-            doubts_refusal: false,
+            doubted: None,
             given: Place::default(),
             applied: watch::Sender::default(),
             coming: vec![Coming::default(); count],
@@ -166,24 +166,30 @@ impl Subscription {
             self.pause = (self.pause * 2).clamp(FIRST_PAUSE, LONGEST_PAUSE);
             if matches!(error, Error::Query(_)) || error.code() == Some(Code::StartOver) {
                 self.position = None;
-            } else if error.code() == Some(Code::BadSql)
+            } else if self.depends_on_schema(&error)
                 && self.token.is_some()
-                && !self.doubts_refusal
+                && self.doubted.is_none()
             {
-                self.doubts_refusal = true;
+                self.doubted = Some(error);
             } else if error.code() == Some(Code::TokenExpired)
                 && self.has_begun()
                 && self.after.is_some()
             {
                 self.after = None;
-            } else if self.may_pass(&error) {
-                // The token may cover a write that was lost with its node.
-                self.doubts_refusal = false;
-                return Ok(vec![Update::Interrupted(error)]);
             } else {
-                return Err(error);
+                // The token may cover a write that was lost with its node, so the next try goes without.
+                let may_pass = self.may_pass(&error);
+                let is_late = matches!(error.code(), Some(Code::TokenTimeout | Code::TokenExpired));
+                let cause = self.doubted.take().filter(|_| is_late).unwrap_or(error);
+                return if may_pass { Ok(vec![Update::Interrupted(cause)]) } else { Err(cause) };
             }
         }
+    }
+
+    /// A query needs its tables, and an incremental one its indexes too.
+    fn depends_on_schema(&self, error: &Error) -> bool {
+        error.code() == Some(Code::BadSql)
+            || self.incremental && error.code() == Some(Code::BadRequest)
     }
 
     fn has_begun(&self) -> bool {
@@ -207,7 +213,7 @@ impl Subscription {
                 return open;
             }
             // The address may lead to another node each time.
-            let seen = self.token.iter().filter(|_| self.doubts_refusal);
+            let seen = self.token.iter().filter(|_| self.doubted.is_some());
             let after = self.after.iter().chain(seen).cloned().reduce(|a, b| format!("{a},{b}"));
             let (client, queries) = (self.client.clone(), self.queries.clone());
             let Self { pause, position, incremental, .. } = *self;
@@ -248,7 +254,7 @@ impl Subscription {
                     continue;
                 }
             };
-            self.doubts_refusal = false;
+            self.doubted = None;
             let [behind, sent] = [behind, sent].map(|it| Duration::try_from_secs_f64(it?).ok());
             let delay = sent.map(|sent| clock.delay(sent)).unwrap_or_default();
             self.given = Place::new(stream.clone(), change_id.unwrap_or(0), behind, delay);

@@ -161,3 +161,44 @@ async fn every_node_behind_a_balancer_is_asked_for_the_token_until_it_expires() 
     drop(subscription);
     assert_eq!(server.await.unwrap(), [true, true, true, false]);
 }
+
+#[tokio::test]
+async fn only_a_node_that_is_not_behind_can_say_that_a_subscription_is_no_longer_incremental() {
+    let first = || RESULT.replace(r#""sent":0"#, r#""token":"seen""#);
+    let no_index = || failure(400, "bad_request");
+    let replies = [first(), no_index(), first(), no_index(), no_index()];
+    let (client, server) = serve(replies, "after=seen").await;
+    let (mut subscription, mut kinds) = (client.subscribe("SELECT a").incremental(), String::new());
+    while let Ok(update) = timeout(PATIENCE, subscription.next()).await.unwrap() {
+        kinds.push(if matches!(update, Update::Reset { .. }) { 'R' } else { 'i' });
+    }
+    assert_eq!(kinds, "RiRi");
+    assert_eq!(server.await.unwrap(), [false, false, true, false, true]);
+}
+
+#[tokio::test]
+async fn a_subscription_whose_token_never_arrives_tells_of_the_refusal_and_ends_with_it() {
+    let first = RESULT.replace(r#""sent":0"#, r#""token":"seen""#);
+    let (no_table, late) = (|| failure(400, "bad_sql"), failure(504, "token_timeout"));
+    let replies = [first, no_table(), late, no_table(), failure(410, "token_expired")];
+    let mut subscription = serve(replies, "").await.0.subscribe("SELECT a");
+    let mut next = async || timeout(PATIENCE, subscription.next()).await.unwrap();
+    assert!(next().await.is_ok() && next().await.is_ok());
+    let Ok(Update::Interrupted(cause)) = next().await else { panic!("it did not go on") };
+    for error in [cause, next().await.unwrap_err()] {
+        assert_eq!(error.code(), Some(meshrow_api::Code::BadSql));
+    }
+}
+
+#[tokio::test]
+async fn what_a_balancer_says_in_a_nodes_place_only_interrupts_a_feed_too() {
+    let resume = |at| format!("HTTP/1.1 200 OK\r\n\r\n{{\"resume\":{{\"from\":\"{at}\"}}}}\n");
+    let mut feed = serve([resume(1), refusal(404), refusal(200), resume(2)], "").await.0.changes();
+    for is_cursor in [true, false, false, false, true] {
+        let event = timeout(PATIENCE, feed.next()).await.unwrap().unwrap();
+        assert_eq!(matches!(event, meshrow_client::FeedEvent::Resume { .. }), is_cursor);
+    }
+    for status in [404, 200] {
+        assert!(serve([refusal(status)], "").await.0.changes().next().await.is_err());
+    }
+}

@@ -75,6 +75,19 @@ async fn a_file_as_people_save_it_gives_what_a_clean_one_gives() {
 }
 
 #[tokio::test]
+async fn a_value_that_its_column_does_not_take_is_refused_with_its_line() {
+    let (_cluster, client) = Cluster::start(1).await;
+    let table = "CREATE TABLE codes (id INTEGER PRIMARY KEY, v VARCHAR(5), c CHAR(2))";
+    client.batch_execute(table).await.unwrap();
+    for (data, code) in [("1,a,ab\n2,too long,ab\n", "22001"), ("1,a,ab\n2,b,c\n", "0A000")] {
+        let error =
+            copy_in(&client, "COPY codes FROM STDIN CSV", data.as_bytes()).await.unwrap_err();
+        let error = error.as_db_error().unwrap();
+        assert!(error.code().code() == code && error.message().ends_with(", in line 2"), "{error}");
+    }
+}
+
+#[tokio::test]
 async fn bad_data_is_refused_with_its_line_and_nothing_is_written() {
     let (_cluster, client) = Cluster::start(1).await;
     for (options, data, code, words) in [

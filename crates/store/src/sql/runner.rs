@@ -309,6 +309,12 @@ impl<'a> Runner<'a> {
                     Error::Client(error) if error.code == Code::Constraint => {
                         Error::client(error.code, format!("{error}, in line {place}"))
                     }
+                    Error::Client(error) if error.code == Code::BadSql => {
+                        // A function's SQLSTATE must stay at the end.
+                        let end = error.error.rfind(" (SQLSTATE ").unwrap_or(error.error.len());
+                        let (message, state) = error.error.split_at(end);
+                        Error::client(error.code, format!("{message}, in line {place}{state}"))
+                    }
                     error => error,
                 })?;
             }

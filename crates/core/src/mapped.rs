@@ -19,8 +19,6 @@ use bytes::Bytes;
 use xxhash_rust::xxh3::xxh3_64;
 
 const BLOCK: usize = 2048;
-/// Mapped bytes are sent in copies of this size.
-pub const PIECE_BYTES: usize = 64 << 10;
 
 /// By the address of the first byte.
 static MAPS: RwLock<BTreeMap<usize, Arc<Map>>> = RwLock::new(BTreeMap::new());
@@ -93,10 +91,10 @@ pub fn into_memory(bytes: Bytes) -> Bytes {
     if let Cow::Owned(copy) = in_memory(&bytes) { copy.into() } else { bytes }
 }
 
-/// Removes the first of these bytes and gives them in memory. It takes all, unless they are mapped.
-pub fn take_piece(bytes: &mut Bytes) -> Result<Bytes, Damaged> {
+/// Removes the first of these bytes and gives them in memory. It takes all, or up to `most` if they are mapped.
+pub fn take_piece(bytes: &mut Bytes, most: usize) -> Result<Bytes, Damaged> {
     match is_mapped(bytes) {
-        true => attempt(|| into_memory(bytes.split_to(bytes.len().min(PIECE_BYTES)))),
+        true => attempt(|| into_memory(bytes.split_to(bytes.len().min(most)))),
         false => Ok(std::mem::take(bytes)),
     }
 }

@@ -7,7 +7,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use meshrow_api::{ApiError, Code, QueryEvent};
 use meshrow_core::mapped;
-use meshrow_store::Feed;
+use meshrow_store::{Feed, budget};
 use tokio::sync::{oneshot, watch};
 use tokio::time::Instant;
 
@@ -201,7 +201,8 @@ impl Listener {
     fn pass(&mut self, changes: Bytes, last: u64) -> Bytes {
         self.last = last;
         self.owed = self.owed.or(self.start.boundaries.then(Instant::now));
-        let is_joined = changes.len() <= JOINED_BYTES && self.boundary_is_due();
+        let is_joined =
+            changes.len() <= JOINED_BYTES.min(budget::piece_bytes()) && self.boundary_is_due();
         self.unread.note_news();
         match is_joined {
             true => [mapped::into_memory(changes), self.boundary()].concat().into(),

@@ -304,5 +304,5 @@ impl Subscription {
 }
 
 fn open<'a>(lines: &'a mut Option<Lines>, view: &View) -> &'a mut Lines {
-    lines.get_or_insert_with(|| Lines::new(view.readers.spool()))
+    lines.get_or_insert_with(|| Lines::new(view.readers.spool().shared()))
 }

@@ -110,9 +110,11 @@ impl RowWriter {
         let (Rows { fields, messages, .. }, zone) = (&rows, Zone::default());
         let columns = fields.iter().map(|it| Column { name: &it.name, declared_type: None });
         self.columns(&Vec::from_iter(columns))?;
-        let mut rest = &messages[..];
+        let (mut rest, _watch) = (&messages[..], mapped::Watch::over(messages));
         // A message has its type, its length and its number of cells, and each cell its length.
-        while rest.split_off(..7).is_some() {
+        while let Some(head) = rest.split_off(..7) {
+            // The row has been encoded once, which doubles a blob.
+            let _room = budget::reserve_to_encode((&head[1..]).get_u32() as usize / 2)?;
             let value = |field: &Field| {
                 let length = usize::try_from(rest.get_i32()).ok();
                 let Some(text) = length.and_then(|it| rest.split_off(..it)) else {

@@ -6,7 +6,7 @@ use bytes::BytesMut;
 use meshrow_api::ApiError;
 use meshrow_core::mapped;
 use meshrow_node::bring_along;
-use meshrow_store::budget::{self, Reservation};
+use meshrow_store::budget::{self, Reservation, Sending};
 use pgwire::messages::data::{FieldDescription, RowDescription};
 use pgwire::messages::response::{ErrorResponse, NoticeResponse};
 use pgwire::messages::{DecodeContext, Message, PgWireFrontendMessage as Request};
@@ -21,7 +21,7 @@ use crate::types::{Field, Type};
 /// Room for the largest row that a node stores, in hexadecimal.
 const MAX_MESSAGE_BYTES: usize = 2 * meshrow_store::MAX_ROW_BYTES + (1 << 20);
 const READ_BYTES: usize = 4 << 10;
-/// Output is sent once there is this much, and buffers larger than this are given back.
+/// Buffers larger than this are given back.
 const BUFFER_BYTES: usize = 64 << 10;
 /// A message is in memory this many times: as it came, decoded, and on its way to the writer.
 const COPIES: usize = 3;
@@ -42,9 +42,17 @@ fn out_of_memory(error: ApiError) -> Error {
     Error { fatal: true, ..error.into() }
 }
 
+/// Removes as much from the front as may be copied for a client at once.
+pub(crate) fn next_piece<'a>(bytes: &mut &'a [u8]) -> Option<&'a [u8]> {
+    bytes.split_off(..bytes.len().min(budget::piece_bytes())).filter(|it| !it.is_empty())
+}
+
 impl Wire {
     /// `input` has been read from the socket already.
-    pub fn new(socket: MaybeTls, input: BytesMut) -> Self {
+    pub fn new(mut socket: MaybeTls, input: BytesMut) -> Self {
+        if let MaybeTls::Tls(socket) = &mut socket {
+            socket.get_mut().1.set_buffer_limit(Some(budget::TLS_BUFFER_BYTES));
+        }
         let mut context = DecodeContext::default();
         (context.awaiting_frontend_ssl, context.awaiting_frontend_startup) = (false, false);
         Self {
@@ -186,13 +194,14 @@ impl Wire {
     }
 
     /// Sends messages that are encoded already. They may be mapped.
-    pub async fn send_encoded(&mut self, messages: &[u8]) -> Result<()> {
-        if messages.len() < BUFFER_BYTES {
+    pub async fn send_encoded(&mut self, mut messages: &[u8]) -> Result<()> {
+        if messages.len() < budget::piece_bytes() {
             self.output.extend_from_slice(&mapped::in_memory(messages));
             return self.make_room().await;
         }
         self.flush().await?;
-        for piece in messages.chunks(mapped::PIECE_BYTES) {
+        let _sending = Sending::begin();
+        while let Some(piece) = next_piece(&mut messages) {
             self.socket.write_all(&mapped::in_memory(piece)).await?;
         }
         Ok(())
@@ -200,7 +209,11 @@ impl Wire {
 
     /// Keeps a long pipeline's replies from piling up.
     pub async fn make_room(&mut self) -> Result<()> {
-        if self.output.len() >= BUFFER_BYTES { self.flush().await } else { Ok(()) }
+        if self.output.len() < budget::piece_bytes() {
+            return Ok(());
+        }
+        let _sending = Sending::begin();
+        self.flush().await
     }
 
     pub async fn flush(&mut self) -> Result<()> {

@@ -67,4 +67,5 @@ mod streams;
 mod strict;
 mod threads;
 mod unit;
+mod unread;
 mod verdict;

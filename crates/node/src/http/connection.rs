@@ -27,12 +27,13 @@ use parking_lot::Mutex;
 use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 
+use super::outbox::Outbox;
 use super::queues::Ends;
 use super::routes::{self, App};
 use super::shortcut::{self, Shortcut};
 use super::unheeded::Unheeded;
 use super::wire::{Stream, Wire};
-use super::{DRAIN_TIME, body, guard, removal};
+use super::{DRAIN_TIME, body, guard, removal, reply};
 use crate::{Node, RequestKind, keep_place, listen, record};
 
 /// The most that a connection of HTTP/1 reads at once, and the limit on any request's head.
@@ -52,6 +53,7 @@ pub(super) struct Connection {
     /// Why the node has no room for it, if so.
     full: Option<ApiError>,
     unheeded: Arc<Unheeded>,
+    outbox: Outbox,
     has_asked: AtomicBool,
     /// Its task is polled right after this is set, so nothing needs waking.
     is_closing: AtomicBool,
@@ -70,9 +72,20 @@ impl Drop for Done {
 
 impl Connection {
     pub fn new(node: Node, router: Router, ends: Option<Ends>, full: Option<ApiError>) -> Self {
-        let (users, unheeded, has_asked, is_closing, is_answered) = Default::default();
+        let (users, unheeded, outbox, has_asked, is_closing, is_answered) = Default::default();
         let routes = TowerToHyperService::new(router);
-        Self { node, users, routes, ends, full, unheeded, has_asked, is_closing, is_answered }
+        Self {
+            node,
+            users,
+            routes,
+            ends,
+            full,
+            unheeded,
+            outbox,
+            has_asked,
+            is_closing,
+            is_answered,
+        }
     }
 
     pub fn is_closing(&self) -> bool {
@@ -203,7 +216,8 @@ impl Connection {
         let is_answered = shortcut::body_bytes(&request).map(|_| Arc::default());
         self.is_answered.lock().clone_from(&is_answered);
         let refusal = refusal.or_else(|| guard::lack_of_room(self.full.as_ref(), &request));
-        let tally = (is_public || refusal.is_some()).then(|| self.unheeded.count());
+        let mut tally = (is_public || refusal.is_some()).then(|| self.unheeded.count());
+        let (slot, unheeded) = (self.outbox.slot_for(&request, &self.node), self.unheeded.clone());
         let is_withheld =
             refusal.is_none() && request.headers().contains_key(hyper::header::EXPECT);
         let mut request = request.map(|it| body::Lingering::new(it, tally.clone(), is_withheld));
@@ -236,7 +250,13 @@ impl Connection {
         let user = user.map(|user| (self.node.clone(), user));
         async move {
             let reply = match routed {
-                Ok(reply) => removal::bound(reply.await?, user),
+                Ok(reply) => match slot.fill(reply.await?).await {
+                    Ok(reply) => removal::bound(reply, user),
+                    Err(error) => {
+                        tally = Some(unheeded.count());
+                        reply::last_failure(&error)
+                    }
+                },
                 Err(refusal) => refusal,
             };
             let error = Some(reply.status()).filter(|status| !status.is_success());

@@ -38,6 +38,11 @@ pub(super) fn is_public<B>(request: &Request<B>) -> bool {
     required_role(request.method(), request.uri().path()).is_none()
 }
 
+/// Whether it asks for data, and changes nothing.
+pub(super) fn only_reads<B>(request: &Request<B>) -> bool {
+    required_role(request.method(), request.uri().path()) == Some(Role::Read)
+}
+
 /// The user whose token a request needs, if any, or else the reply to one that must not go on.
 pub(super) fn admit<B>(
     access: &Access,

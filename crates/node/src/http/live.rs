@@ -5,7 +5,7 @@ use std::convert::Infallible;
 use axum::Extension;
 use axum::body::Body;
 use axum::extract::{Path, Request, State};
-use axum::http::{HeaderValue, Uri, header};
+use axum::http::{HeaderValue, Uri};
 use meshrow_api::{
     ApiError, Code, INCREMENTAL_HEADER, QUERY_HASH_HEADER, QUERY_ID_HEADER, StreamPosition,
 };
@@ -103,12 +103,7 @@ async fn stream(
     let wants_tokens = params.flag("token")?.unwrap_or(true);
     let reading = app.node.begin_reading();
     let (mut listener, node) = match listening.await {
-        // Each subscription comes with a connection, and refused ones must not use up the node's.
-        Err(error) if error.code == Code::Overloaded => {
-            let mut response = reply::failure(&error, &error);
-            response.headers_mut().insert(header::CONNECTION, HeaderValue::from_static("close"));
-            return Ok(response);
-        }
+        Err(error) if error.code == Code::Overloaded => return Ok(reply::last_failure(&error)),
         listener => (listener?, app.node.clone()),
     };
     if wants_tokens {

@@ -8,6 +8,7 @@ mod history;
 mod live;
 mod metrics;
 mod ndjson;
+mod outbox;
 mod page;
 mod params;
 mod queues;
@@ -21,6 +22,7 @@ mod wire;
 use std::sync::Arc;
 use std::time::Duration;
 
+use meshrow_store::budget::TLS_BUFFER_BYTES;
 use tokio::net::TcpListener;
 use tokio::sync::watch;
 use tokio::time::timeout;
@@ -61,7 +63,8 @@ pub(crate) async fn serve(listener: TcpListener, node: Node) {
             let connection = Connection::new(own, router, queues.ends(&stream), full);
             let stream = Socket::new(stream);
             let Some(tls) = tls else { return connection.attend(stream, is_stopping).await };
-            if let Ok(Ok(stream)) = timeout(HANDSHAKE_TIME, tls.accept(stream)).await {
+            if let Ok(Ok(mut stream)) = timeout(HANDSHAKE_TIME, tls.accept(stream)).await {
+                stream.get_mut().1.set_buffer_limit(Some(TLS_BUFFER_BYTES));
                 connection.attend(stream, is_stopping).await;
             }
         });

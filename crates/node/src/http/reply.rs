@@ -1,14 +1,17 @@
 //! JSON replies and errors.
 
-use axum::body::Body;
-use axum::http::header::{CONTENT_TYPE, RETRY_AFTER};
+use std::io::{BufWriter, Write};
+
+use axum::body::{Body, Bytes};
+use axum::http::header::{CONNECTION, CONTENT_TYPE, RETRY_AFTER};
 use axum::http::{HeaderValue, StatusCode};
 use axum::response::{IntoResponse, Response};
 use meshrow_api::{ApiError, Value, WriteReply};
+use meshrow_store::Spool;
 use serde::Serialize;
 
-use crate::Caller;
 use crate::node::{aside_if, is_large};
+use crate::{Caller, Node};
 
 pub(super) const JSON: &str = "application/json";
 pub(super) const NDJSON: &str = "application/x-ndjson";
@@ -34,7 +37,7 @@ impl IntoResponse for Failure {
 }
 
 pub(super) fn with_type(content_type: &'static str, body: impl Into<Body>) -> Response {
-    let mut response = Response::new(super::confirmed::body(body.into()));
+    let mut response = Response::new(body.into());
     response.headers_mut().insert(CONTENT_TYPE, HeaderValue::from_static(content_type));
     response
 }
@@ -64,8 +67,15 @@ pub(super) fn failure(error: &ApiError, body: &impl Serialize) -> Response {
     response
 }
 
+/// Also closes a connection of HTTP/1. Each stream comes with one, and refused ones must not use up the node's.
+pub(super) fn last_failure(error: &ApiError) -> Response {
+    let mut response = failure(error, error);
+    response.headers_mut().insert(CONNECTION, HeaderValue::from_static("close"));
+    response
+}
+
 /// A write's reply. Corrosion's clients look for a failure's message in `results`.
-pub(super) fn of_write(outcome: Result<WriteReply, ApiError>) -> Response {
+pub(super) fn of_write(outcome: Result<Bytes, ApiError>) -> Response {
     #[derive(Serialize)]
     struct Failed<'a> {
         #[serde(flatten)]
@@ -74,7 +84,7 @@ pub(super) fn of_write(outcome: Result<WriteReply, ApiError>) -> Response {
         time: f64,
     }
     match outcome {
-        Ok(reply) => with_type(JSON, written(reply)),
+        Ok(body) => with_type(JSON, body),
         Err(error) => {
             let results = [serde_json::json!({ "error": error.error })];
             failure(&error, &Failed { error: &error, results, time: 0.0 })
@@ -83,8 +93,20 @@ pub(super) fn of_write(outcome: Result<WriteReply, ApiError>) -> Response {
 }
 
 /// The body of the reply to a write that has succeeded.
-pub(super) fn written(reply: WriteReply) -> Vec<u8> {
+pub(super) fn written(reply: WriteReply, node: &Node) -> Bytes {
     let cells = reply.results.iter().flat_map(|result| result.rows.iter().flatten().flatten());
     let sizes = reply.results.iter().map(size_of_val).chain(cells.map(Value::size));
-    aside_if(is_large(sizes), move || to_json(&reply))
+    let is_large = is_large(sizes);
+    aside_if(is_large, move || {
+        // It is too late to refuse, even if the disk is full.
+        let spooled = is_large.then(|| spooled(&reply, node.spool()).ok()).flatten();
+        spooled.unwrap_or_else(|| to_json(&reply).into())
+    })
+}
+
+fn spooled(body: &impl Serialize, spool: Spool) -> std::io::Result<Bytes> {
+    let mut out = BufWriter::new(spool);
+    serde_json::to_writer(&mut out, body)?;
+    out.write_all(b"\n")?;
+    out.into_inner()?.finish()
 }

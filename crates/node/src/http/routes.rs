@@ -11,7 +11,7 @@ use axum::{Extension, Router};
 use bytes::Bytes;
 use futures_util::StreamExt;
 use meshrow_api::{
-    ApiError, Code, IDEMPOTENCY_KEY_HEADER, SchemaReply, Statement, TEXT_BYTES_HEADER, WriteReply,
+    ApiError, Code, IDEMPOTENCY_KEY_HEADER, SchemaReply, Statement, TEXT_BYTES_HEADER,
 };
 use tokio_util::io::ReaderStream;
 
@@ -92,11 +92,11 @@ async fn write(
     State(app): State<App>,
     Extension(caller): Who,
     request: Request,
-) -> Result<WriteReply, ApiError> {
+) -> Result<Bytes, ApiError> {
     let (head, body) = request.into_parts();
     let (statements, _room) = body::statements(body, MAX_TRANSACTION_BYTES).await?;
     let options = transaction_options(caller, &head.uri, &head.headers)?;
-    app.node.write(statements, &options).await
+    Ok(reply::written(app.node.write(statements, &options).await?, &app.node))
 }
 
 /// All that a transaction's request says besides its statements.
@@ -138,7 +138,7 @@ async fn migrate(
     State(app): State<App>,
     Extension(caller): Who,
     request: Request,
-) -> Result<WriteReply, ApiError> {
+) -> Result<Bytes, ApiError> {
     let (head, body) = request.into_parts();
     let (statements, _room) = body::statements(body, MAX_OTHER_BYTES).await?;
     let known = ["strict", "other_region", "after", "timeout", "if_version"];
@@ -149,7 +149,8 @@ async fn migrate(
         return Err(ApiError { statement: Some(index), ..error });
     }
     let ddl = statements.into_iter().map(|statement| statement.sql).collect();
-    app.node.migrate(ddl, params.number("if_version")?, &options).await
+    let migrated = app.node.migrate(ddl, params.number("if_version")?, &options).await?;
+    Ok(reply::written(migrated, &app.node))
 }
 
 async fn query(State(app): State<App>, Extension(caller): Who, request: Request) -> Reply {

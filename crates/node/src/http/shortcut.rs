@@ -15,6 +15,7 @@ use axum::http::{Method, Request, Version};
 use axum::response::{IntoResponse, Response};
 use bytes::{Buf, Bytes};
 use http_body_util::BodyExt;
+use meshrow_store::budget::{self, LONG_REPLY_BYTES, Sending};
 use tokio::io::AsyncWriteExt;
 use tokio::sync::watch;
 use tokio::time::timeout;
@@ -169,7 +170,11 @@ impl<'a> Shortcut<'a> {
                 let parsed = body::statement_in(&wire.unread[head..][..body]);
                 let work = pin!(async {
                     let (statement, _room) = parsed?;
-                    asking.answer(node, statement).await
+                    let lines = asking.answer(node, statement).await?;
+                    if lines.len() >= LONG_REPLY_BYTES {
+                        budget::check_long_reply()?;
+                    }
+                    Ok(lines)
                 });
                 attend(wire, head + body, work).await?
             }
@@ -177,7 +182,7 @@ impl<'a> Shortcut<'a> {
                 let parsed = body::statements_in(&wire.unread[head..][..body]);
                 let work = pin!(async {
                     let (statements, _room) = parsed?;
-                    node.write(statements, options).await.map(|it| reply::written(it).into())
+                    node.write(statements, options).await.map(|it| reply::written(it, node))
                 });
                 attend(wire, head + body, work).await?
             }
@@ -231,6 +236,7 @@ impl<'a> Shortcut<'a> {
         }
         stream.write_all(&self.out).await.ok()?;
         while !body.is_empty() {
+            let _sending = Sending::begin();
             stream.write_all(&take_piece(&mut body).ok()?).await.ok()?;
         }
         stream.flush().await.ok()?;

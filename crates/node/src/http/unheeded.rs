@@ -9,7 +9,6 @@ use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 use axum::body::Body;
 use axum::response::Response;
-use bytes::Bytes;
 use http_body_util::BodyExt;
 use meshrow_store::budget;
 
@@ -54,7 +53,7 @@ impl Tally {
     pub async fn follow(self: Arc<Self>, reply: Response) -> Response {
         let (head, body) = reply.into_parts();
         let bytes = body.collect().await.unwrap_or_default().to_bytes();
-        Response::from_parts(head, Body::from(Bytes::from_owner(Counted { bytes, _tally: self })))
+        Response::from_parts(head, Body::from(budget::attached(bytes, self)))
     }
 }
 
@@ -62,16 +61,5 @@ impl Drop for Tally {
     fn drop(&mut self) {
         self.0.waiting.fetch_sub(1, Relaxed);
         WAITING.fetch_sub(1, Relaxed);
-    }
-}
-
-struct Counted {
-    bytes: Bytes,
-    _tally: Arc<Tally>,
-}
-
-impl AsRef<[u8]> for Counted {
-    fn as_ref(&self) -> &[u8] {
-        &self.bytes
     }
 }

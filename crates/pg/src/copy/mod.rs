@@ -9,7 +9,7 @@ mod sorted;
 
 pub use self::csv::{Csv, CsvField};
 pub(crate) use input::{Receiver, Target};
-pub(crate) use output::Encoder;
+pub(crate) use output::{Encoder, Part};
 
 use crate::error::{Error, Result};
 

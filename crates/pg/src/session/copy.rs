@@ -6,18 +6,19 @@ use meshrow_core::mapped;
 use meshrow_node::Role;
 use meshrow_node::block_in_place;
 use meshrow_schema::lexer::quote;
-use meshrow_store::Line;
+use meshrow_store::{Line, budget};
 use pgwire::messages::PgWireFrontendMessage as Request;
 use pgwire::messages::copy::{CopyData, CopyDone, CopyInResponse, CopyOutResponse};
 
 use super::prepare::Source;
 use super::{Outcome, Session};
-use crate::copy::{Encoder, Options, Receiver, Target};
+use crate::copy::{Encoder, Options, Part, Receiver, Target};
 use crate::error::{Error, Result, fail, state};
 use crate::names;
 use crate::prepared::Prepared;
 use crate::rows::Layout;
 use crate::sql::{Command, Copy, CopyKind};
+use crate::wire::{Wire, next_piece};
 
 impl Session {
     pub(super) async fn copy(&mut self, copy: &Copy, last: bool) -> Result<Outcome> {
@@ -138,12 +139,55 @@ impl Session {
         let mut encoder = Encoder::new(options, &fields);
         encoder.header().map(|header| wire.send(data(header))).transpose()?;
         while rows.count > 0 {
-            wire.send(data(encoder.row(&mapped::into_memory(rows.take(1).0))))?;
+            let (mut line, row) = (encoder.take_prefix(), rows.take(1).0);
+            if row.len() > budget::piece_bytes() {
+                send_long_row(wire, &encoder, &line, &row).await?;
+                continue;
+            }
+            line.reserve(row.len());
+            encoder.row(&mapped::into_memory(row), |part| encoder.put(part, &mut line));
+            wire.send(data(line))?;
             wire.make_room().await?;
         }
         encoder.trailer().map(|trailer| wire.send(data(trailer))).transpose()?;
         wire.send(CopyDone::new()).map(|()| count)
     }
+}
+
+/// Sends one `CopyData`, with only a piece of it in memory. A first pass finds its length.
+async fn send_long_row(
+    wire: &mut Wire,
+    encoder: &Encoder<'_>,
+    prefix: &[u8],
+    row: &[u8],
+) -> Result<()> {
+    let (mut parts, mut length) =
+        (vec![Part { bytes: prefix, is_escaped: false }], size_of::<i32>());
+    encoder.row(row, |part| parts.push(part));
+    mapped::confirm(row);
+    let pieces = || {
+        parts.iter().copied().flat_map(|mut part| {
+            std::iter::from_fn(move || {
+                let piece = mapped::in_memory(next_piece(&mut part.bytes)?);
+                let mut out = Vec::with_capacity(piece.len());
+                encoder.put(Part { bytes: &piece, ..part }, &mut out);
+                Some(out)
+            })
+        })
+    };
+    let pieces = || Box::new(pieces()) as Box<dyn Iterator<Item = Vec<u8>> + Send + '_>;
+    for piece in pieces() {
+        length += piece.len();
+        tokio::task::coop::consume_budget().await;
+    }
+    let Ok(length) = i32::try_from(length) else {
+        fail!(TOO_LARGE, "a row of COPY is limited to 2 GiB")
+    };
+    wire.send_encoded(&[&b"d"[..], &length.to_be_bytes()].concat()).await?;
+    for piece in pieces() {
+        wire.send_encoded(&piece).await?;
+    }
+    Ok(())
 }
 
 fn quoted(names: &[String]) -> String {

@@ -90,6 +90,7 @@ impl Session {
                 Ok(Outcome::done("DECLARE CURSOR"))
             }
             CursorCommand::Fetch { name, count, sends } => {
+                let spool = self.server.node.spool();
                 let cursor = self.all_cursors().find(|it| it.name == *name);
                 let Cursor { rows: left, zone, .. } = cursor.ok_or_else(|| no_cursor(name))?;
                 let is_outdated = *zone != prepared.reading.zone_name
@@ -97,6 +98,7 @@ impl Session {
                 if *sends && layout.announced && layout.expected.as_deref() != Some(&left.fields) {
                     return Err(result_changed());
                 }
+                let before = (left.messages.clone(), left.count);
                 let (messages, count) = left.take(*count);
                 if !sends {
                     return Ok(Outcome::done(format!("MOVE {count}")));
@@ -105,8 +107,10 @@ impl Session {
                 if layout.formats.contains(&1) || is_outdated {
                     let expected = Some(rows.fields.as_slice().into());
                     let layout = Layout { expected, announced: true, is_exact: true, ..layout };
-                    let writer = RowWriter::new(layout, self.server.node.spool());
-                    rows = meshrow_node::block_in_place(|| writer.write_again(rows))?;
+                    let writer = RowWriter::new(layout, spool);
+                    // A refused `FETCH` may be sent again, and must then skip no row.
+                    rows = meshrow_node::block_in_place(|| writer.write_again(rows))
+                        .inspect_err(|_| (left.messages, left.count) = before)?;
                 }
                 Ok(Outcome { rows, tag: Tag::Text(format!("FETCH {count}")) })
             }

@@ -148,7 +148,7 @@ pub struct ScratchFile {
 
 impl ScratchFile {
     pub fn new(dir: &Path) -> io::Result<Self> {
-        Self::open(dir, || true)
+        Self::open(dir, || true).map(|it| Self { file: descriptors::above_sockets(it.file), ..it })
     }
 
     /// Its writes are a client's only inside [`confine`](super::confine).

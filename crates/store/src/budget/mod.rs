@@ -2,7 +2,8 @@
 //!
 //! Each check looks at what the whole process uses, and not at a tally for one kind of client, so
 //! no mix of requests adds up to more. Only clients' work is ever refused: what lies above their
-//! ceilings is left to storage and replication. `journal/budgets.md` has the reasons.
+//! ceilings is left to storage and replication. `journal/budgets.md` has the reasons. What waits for
+//! slow clients also has a share of its own, past which it moves to files.
 
 mod descriptors;
 mod disk;
@@ -14,6 +15,7 @@ mod page_file;
 mod statement;
 mod temporary;
 mod tidy;
+mod unsent;
 mod work;
 
 pub use self::descriptors::{check_files, socket_ceiling};
@@ -37,4 +39,8 @@ pub use self::statement::{STACK_BYTES, compiling, confine, unconfined};
 pub(crate) use self::statement::{forget, is_confined, may_allocate, may_descend, refusal};
 pub(crate) use self::temporary::limit_temporary_files;
 pub use self::tidy::keep_tidy;
+pub(crate) use self::unsent::Waiting;
+pub use self::unsent::{
+    LONG_REPLY_BYTES, Sending, TLS_BUFFER_BYTES, attached, check_long_reply, piece_bytes,
+};
 pub use self::work::{Quota, cpu_stopwatch, cpu_time};

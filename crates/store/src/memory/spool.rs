@@ -9,11 +9,11 @@ use meshrow_core::mapped;
 use meshrow_core::rows::{Effect, EffectWriter};
 use meshrow_core::threshold::{self, Threshold};
 
-use crate::budget::{self, ScratchFile};
+use crate::budget::{self, LONG_REPLY_BYTES, ScratchFile, Waiting};
 
 const MEMORY_BYTES: Threshold<usize> = threshold::Path::Spilling.at(1 << 20, 48);
 /// While memory is short, a reply moves to a file at this size already.
-const LEAST_MEMORY_BYTES: Threshold<usize> = threshold::Path::Spilling.at(32 << 10, 48);
+const LEAST_MEMORY_BYTES: Threshold<usize> = threshold::Path::Spilling.at(LONG_REPLY_BYTES, 48);
 /// Most effects are shorter.
 const EFFECT_BYTES: usize = 128;
 
@@ -24,17 +24,44 @@ pub struct Spool {
     file: Option<ScratchFile>,
     spilled: usize,
     for_reply: bool,
+    /// Present if the bytes will last for as long as one client likes.
+    waiting: Option<Waiting>,
 }
 
 impl Spool {
     /// Any file is made in `dir`.
     pub fn new(dir: impl Into<Arc<Path>>) -> Self {
-        Self { dir: dir.into(), buffer: Vec::new(), file: None, spilled: 0, for_reply: false }
+        Self {
+            dir: dir.into(),
+            buffer: Vec::new(),
+            file: None,
+            spilled: 0,
+            for_reply: false,
+            waiting: None,
+        }
     }
 
     /// A spool whose file counts against the room for clients' temporary files.
     pub(crate) fn for_reply(dir: Arc<Path>) -> Self {
-        Self { for_reply: true, ..Self::new(dir) }
+        Self { for_reply: true, waiting: Some(Waiting::default()), ..Self::new(dir) }
+    }
+
+    /// For bytes that many clients share, and whose keeper has a limit of its own.
+    #[must_use]
+    pub fn shared(self) -> Self {
+        Self { waiting: None, ..self }
+    }
+
+    /// Gives what an empty spool would make of these bytes, with no copy on the heap. If the disk does not
+    /// take them, they stay where they are.
+    pub fn park(mut self, bytes: Bytes) -> Bytes {
+        if mapped::is_mapped(&bytes) {
+            return bytes;
+        }
+        if self.may_keep(bytes.len()) && self.is_within_share(bytes.len()) {
+            return self.waiting.unwrap_or_default().attach(bytes);
+        }
+        self.write_out(&bytes).and_then(|()| self.finish()).unwrap_or(bytes)
     }
 
     pub fn len(&self) -> usize {
@@ -49,9 +76,28 @@ impl Spool {
     pub fn append(&mut self, fill: impl FnOnce(&mut Vec<u8>)) -> io::Result<()> {
         fill(&mut self.buffer);
         let len = self.buffer.len();
+        if !self.may_keep(len) {
+            return self.spill();
+        }
+        if !self.is_within_share(len)
+            && let Err(error) = self.spill()
+        {
+            if self.spilled > 0 {
+                return Err(error);
+            }
+            // The heap has the room that the disk lacks.
+            (self.file, self.waiting) = (None, None);
+        }
+        Ok(())
+    }
+
+    fn may_keep(&self, len: usize) -> bool {
         let has_room = || !self.for_reply || budget::check_to_keep().is_ok();
-        let is_kept = len < LEAST_MEMORY_BYTES.get() || len < MEMORY_BYTES.get() && has_room();
-        if is_kept { Ok(()) } else { self.spill() }
+        len < LEAST_MEMORY_BYTES.get() || len < MEMORY_BYTES.get() && has_room()
+    }
+
+    fn is_within_share(&mut self, len: usize) -> bool {
+        len < LONG_REPLY_BYTES || self.waiting.as_mut().is_none_or(|it| it.cover(len))
     }
 
     /// Appends an effect, with no copy of a long value.
@@ -73,11 +119,13 @@ impl Spool {
     }
 
     fn spill(&mut self) -> io::Result<()> {
-        let mut buffer = std::mem::take(&mut self.buffer);
-        self.write_out(&buffer)?;
-        buffer.clear();
-        buffer.shrink_to(2 * MEMORY_BYTES.get());
+        let buffer = std::mem::take(&mut self.buffer);
+        let (written, len) = (self.write_out(&buffer), buffer.len());
         self.buffer = buffer;
+        written?;
+        self.buffer.clear();
+        let keeps_room = self.is_within_share(len.min(MEMORY_BYTES.get()));
+        self.buffer.shrink_to(if keeps_room { 2 * MEMORY_BYTES.get() } else { 0 });
         Ok(())
     }
 
@@ -94,7 +142,9 @@ impl Spool {
 
     /// Everything written. If it is large, it is [mapped] from the file and takes no heap.
     pub fn finish(mut self) -> io::Result<Bytes> {
-        let Some(mut file) = self.file.take() else { return Ok(self.buffer.into()) };
+        let Some(mut file) = self.file.take() else {
+            return Ok(self.waiting.unwrap_or_default().attach(self.buffer.into()));
+        };
         file.write_all_at(&self.buffer, self.spilled as u64)?;
         file.into_map()
     }

@@ -19,7 +19,7 @@ use meshrow_core::rows::Value;
 use meshrow_core::token::{Position, Token};
 use meshrow_core::txn::Txn;
 use meshrow_model::{ApiError, Code};
-use meshrow_store::{Database, OwnQueue, Statements};
+use meshrow_store::{Database, OwnQueue, Statements, budget};
 use rusqlite::{Connection, OptionalExtension, types};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_128};
@@ -213,6 +213,14 @@ impl Key {
         db: &Database,
         fleet_state: &FleetState,
     ) -> Result<Option<Result<Written, ApiError>>, Error> {
+        if statements.is_some() && !self.has_room_for_reply(db)? {
+            let error = format!(
+                "a write with the Idempotency-Key {:?} has run already, and the node is too near \
+                 its memory budget to repeat the reply: send it again with the same key",
+                self.text
+            );
+            return Ok(Some(Err(ApiError::new(Code::Overloaded, error))));
+        }
         let mut find =
             db.connection().prepare_cached("SELECT note FROM _meshrow_replies WHERE key = ?")?;
         let found = find.query_row([&self.text], |row| row.get::<_, Vec<u8>>(0)).optional()?;
@@ -285,6 +293,15 @@ impl Key {
             return Ok(Some(Err(ApiError { token, ..ApiError::new(Code::Conflict, error) })));
         }
         Ok(Some(Ok(written)))
+    }
+
+    /// A saved reply is loaded, parsed and printed again. However long it is, an idle node has the room.
+    fn has_room_for_reply(&self, db: &Database) -> Result<bool, Error> {
+        let sql = "SELECT length(note) FROM _meshrow_replies WHERE key = ?";
+        let mut find = db.connection().prepare_cached(sql)?;
+        let bytes = find.query_row([&self.text], |row| row.get::<_, u32>(0)).optional()?;
+        let bytes = (bytes.unwrap_or(0) as usize).min(budget::memory() / 32);
+        Ok(budget::reserve_to_encode(bytes).is_ok())
     }
 
     /// Whether a write with this key is part of the fleet's history, even if its reply is lost.

@@ -277,6 +277,20 @@ fn a_limited_feed_resumes_though_its_table_has_lost_its_name_since() {
 }
 
 #[test]
+fn a_limited_feed_resumes_after_it_has_passed_the_drop_of_one_of_its_tables() {
+    let fleet = TestFleet::up(1, 1);
+    let node = fleet.n(0);
+    node.migrate("CREATE TABLE old (id INTEGER PRIMARY KEY)").ok();
+    node.migrate("DROP TABLE old").ok();
+    let cursor = cursor_of(&node);
+    node.write("INSERT INTO items (id) VALUES (1)").ok();
+    node.write("INSERT INTO items (id) VALUES (0)").ok();
+    let told = story(lines(&node, &format!("table=items&table=Old&from={cursor}")));
+    assert_eq!(told, (vec!["items 1".into()], None));
+    node.get("/v1/changes?table=old").refused(404, "not_found", "there is no table");
+}
+
+#[test]
 fn a_consumer_that_is_behind_a_dropped_column_is_told_what_it_lacks() {
     let fleet = TestFleet::up(1, 1);
     let node = fleet.n(0);

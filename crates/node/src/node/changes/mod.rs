@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use meshrow_api::{ApiError, Code, FeedGap, FeedLine};
+use meshrow_core::mapped;
 use meshrow_core::token::Token;
 use meshrow_core::txn::Txn;
 use meshrow_history::feed::{Cursor, Gap, Goal};
@@ -19,6 +20,7 @@ use tokio::time::{Instant, sleep, sleep_until};
 use self::audience::Audience;
 use self::lines::Lines;
 use super::{Node, internal, unblock};
+use crate::block_in_place;
 
 const MAX_CONSUMERS: usize = 128;
 /// How much of the log is read at once.
@@ -33,6 +35,8 @@ const HEARTBEAT: Duration = Duration::from_secs(5);
 const TIME_FOR_CURSOR_BYTE: Duration = Duration::from_micros(10);
 
 static CONSUMERS: Semaphore = Semaphore::const_new(MAX_CONSUMERS);
+/// One commit wakes every consumer. Together their reads would reserve 256 MiB.
+static PULLS: Semaphore = Semaphore::const_new(8);
 
 /// Why a stream ends.
 enum End {
@@ -98,7 +102,8 @@ impl Node {
         Ok(receiver)
     }
 
-    /// Refuses a name that no table has, unless one may have had it at the cursor or since.
+    /// Refuses a name that no table has, unless one may have had it at the cursor or since. A feed
+    /// outlasts the drop of a table, so it may also resume with the last name of one.
     async fn check_followed(&self, tables: &[&str], from: Option<&Cursor>) -> Result<(), ApiError> {
         let number = || self.0.disk.with_fleet_state(|it| it.schema_number());
         let readers = self.readers()?;
@@ -111,7 +116,9 @@ impl Node {
         for name in tables {
             let mut former = names.tables.iter().flat_map(|it| it.names());
             let has_been = is_behind && former.any(|it| it.eq_ignore_ascii_case(name));
-            if !has_been && schema.catalog().table(name).is_none() {
+            let mut last = names.tables.iter().filter_map(|it| it.names().next());
+            let was_last = from.is_some() && last.any(|it| it.eq_ignore_ascii_case(name));
+            if !has_been && !was_last && schema.catalog().table(name).is_none() {
                 return Err(ApiError::new(Code::NotFound, format!("there is no table {name}")));
             }
         }
@@ -180,12 +187,14 @@ impl Consumer {
 
     /// Says whether that was all that the goal wants.
     async fn send_some_of(&mut self, goal: &Goal) -> Result<bool, End> {
+        let turn = PULLS.acquire().await;
         let Ok(room) = budget::reserve(PULL_MEMORY) else {
+            drop(turn);
             sleep(SHORTAGE_PAUSE).await;
             return Ok(false);
         };
         let (txns, is_all, schema) = self.pull(goal).await?;
-        drop(room);
+        drop((room, turn));
         if !self.audience.follows_all() {
             self.place_audience(schema.catalog().version).await?;
         }
@@ -202,7 +211,18 @@ impl Consumer {
         let (pulled, schema) =
             unblock(move || Ok((log.pull(&wants, PULL_BYTES), readers.schema()?))).await?;
         let pulled = pulled.ok_or(End::Gap(Gap::NotLogged))?;
-        let txns = pulled.records.into_iter().map(|it| Txn::decode(it.payload).map_err(internal));
+        let payloads = pulled.records.into_iter().map(|it| match it.payload.len() {
+            // It would keep the note too, for as long as the consumer stalls.
+            len if len < it.note.len() && !mapped::is_mapped(&it.payload) => {
+                it.payload.to_vec().into()
+            }
+            _ => it.payload,
+        });
+        let park = |payload: Bytes| match payload.len() >= budget::LONG_REPLY_BYTES {
+            true => block_in_place(|| self.node.spool().park(payload)),
+            false => payload,
+        };
+        let txns = payloads.map(|it| Txn::decode(park(it)).map_err(internal));
         Ok((txns.collect::<Result<_, _>>()?, pulled.remaining == 0, schema))
     }
 

@@ -19,6 +19,8 @@ pub(super) struct Losers {
     known: Held,
     /// The undo and its follow-ups.
     links: Vec<HlcTimestamp>,
+    /// The stamp of the transaction, or of the latest that its undo ignored.
+    pub latest: HlcTimestamp,
     /// The rows in which an unknown write may have lost.
     pub rows: HashSet<RowId>,
 }
@@ -33,7 +35,13 @@ impl Undoing {
         cancelled: &[HlcTimestamp],
     ) -> Self {
         self.ignored.extend(cancelled.iter().filter(|it| !links.contains(it)));
-        Self { losers: Some(Losers { known, links, rows: HashSet::default() }), ..self }
+        let latest = self
+            .ignored
+            .iter()
+            .copied()
+            .filter(|it| Some(it) < links.first())
+            .fold(self.entry.stamp, Ord::max);
+        Self { losers: Some(Losers { known, links, latest, rows: HashSet::default() }), ..self }
     }
 }
 
@@ -45,16 +53,11 @@ impl Losers {
         self.known.lacked_of(writes).without(&self.links.iter().map(span).collect())
     }
 
-    /// Takes an effect on a row of the transaction at `target`. Says whether the undo did not know it.
-    pub fn note(
-        &mut self,
-        row: RowId,
-        (stamp, op): (HlcTimestamp, Op),
-        target: HlcTimestamp,
-    ) -> bool {
+    /// Takes an effect on a row of the transaction. Says whether the undo did not know it.
+    pub fn note(&mut self, row: RowId, stamp: HlcTimestamp, op: Op) -> bool {
         let is_unknown = !self.known.covers(stamp) && !self.links.contains(&stamp);
         // Even a later insert loses to a delete that it has missed.
-        if is_unknown && (stamp < target || op == Op::Insert) {
+        if is_unknown && (stamp < self.latest || op == Op::Insert) {
             self.rows.insert(row);
         }
         is_unknown

@@ -276,7 +276,7 @@ impl Undoing {
                 return Ok(());
             }
             if let Some(losers) = &mut self.losers
-                && !losers.note(row, (stamp, effect.op), self.entry.stamp)
+                && !losers.note(row, stamp, effect.op)
                 && !losers.rows.contains(&row)
             {
                 return Ok(());
@@ -345,7 +345,16 @@ impl Undoing {
                                 verdict.left = whole.or(verdict.left);
                                 verdict
                             }
-                            (None, false) => change.judge(stamp, &outcome, now.as_ref()),
+                            (None, false) => {
+                                // An edit of an updated cell may have lost to an ignored transaction.
+                                let losers =
+                                    self.losers.as_ref().filter(|_| change.events.is_empty());
+                                change.judge(
+                                    losers.map_or(stamp, |it| it.latest),
+                                    &outcome,
+                                    now.as_ref(),
+                                )
+                            }
                         };
                     if self.losers.is_some() {
                         verdict = verdict.for_losers(&outcome);

@@ -121,3 +121,19 @@ fn a_forced_undo_keeps_an_inserted_row_that_was_edited_in_an_added_column() {
     assert_eq!(node.rows("SELECT * FROM routes WHERE id > 0"), json!([[1, 0, 2.5]]));
     assert_eq!(reply["left"][0]["key"], json!([1]));
 }
+
+#[test]
+fn a_repeat_puts_back_an_edit_of_an_unchanged_cell_that_lost_to_an_ignored_mistake() {
+    let fleet = TestFleet::up(3, 1);
+    let node = fleet.n(0);
+    node.write("INSERT INTO items VALUES (1, 10), (2, 0)").ok();
+    let first = stamp(node.write("UPDATE items SET value = 0"));
+    fleet.converge();
+    fleet.partition("n1").unwrap();
+    fleet.n(1).write("UPDATE items SET value = 50").ok();
+    let second = stamp(node.write("UPDATE items SET value = 0"));
+    undo(&node, &format!("{first}?ignore={second}")).ok();
+    fleet.heal().unwrap();
+    repeat(&node, &first, 0);
+    assert_eq!(node.rows("SELECT value FROM items"), json!([[50], [50]]));
+}

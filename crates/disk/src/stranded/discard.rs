@@ -2,12 +2,16 @@
 
 use std::collections::HashSet;
 
+use meshrow_core::control::Span;
 use meshrow_core::fleet_state::FleetState;
 use meshrow_core::ids::HlcTimestamp;
 use meshrow_model::{ApiError, Code};
 
 use super::{Fate, Stranded, plain, stamp_of, stamps};
 use crate::Error;
+
+/// The fleet keeps a discard's spans for good, so past this many it gets just one for each origin.
+const MAX_SPANS: usize = 256;
 
 impl Stranded<'_> {
     /// Oldest first.
@@ -18,9 +22,9 @@ impl Stranded<'_> {
     pub fn discard(
         &self,
         stamps: &[HlcTimestamp],
-        announce: impl FnOnce() -> Result<(), ApiError>,
+        announce: impl FnOnce(Vec<Span>) -> Result<(), ApiError>,
     ) -> Result<(), ApiError> {
-        self.forget_replayed(&self.already_replayed()?).map_err(plain)?;
+        self.forget_replayed(&self.already_replayed()?)?;
         let listed: HashSet<_> = self.stamps()?.into_iter().collect();
         let fleet = self.shared.committed.lock().fleet_state.clone();
         if !stamps.iter().all(|it| listed.contains(it) || fleet.is_discarded(*it)) {
@@ -28,8 +32,24 @@ impl Stranded<'_> {
                          delivered, and have taken effect. See `meshrow stranded list` for what is left";
             return Err(ApiError::new(Code::Conflict, error));
         }
-        announce()?;
+        announce(self.spans_to_discard(stamps).map_err(plain)?)?;
         Ok(self.forget(stamps, Fate::Discarded).map_err(plain)?)
+    }
+
+    /// They cover these `stamps`, which are in order, and leave out the replayed writes between them.
+    /// Another node that lists such a write must learn of its replay instead.
+    fn spans_to_discard(&self, stamps: &[HlcTimestamp]) -> rusqlite::Result<Vec<Span>> {
+        let sql = "SELECT time FROM settled WHERE origin = ? AND NOT is_discarded ORDER BY time";
+        let (mut select, mut spans) = (self.conn.prepare(sql)?, Vec::new());
+        for Span { origin, .. } in Span::around(stamps) {
+            let replayed = select.query_map([origin.0.cast_signed()], |row| row.get(0))?;
+            let replayed = replayed.collect::<Result<Vec<i64>, _>>()?;
+            let before =
+                |it: &HlcTimestamp| replayed.partition_point(|time| *time < it.time.cast_signed());
+            let own = Vec::from_iter(stamps.iter().copied().filter(|it| it.origin == origin));
+            spans.extend(own.chunk_by(|a, b| before(a) == before(b)).flat_map(Span::around));
+        }
+        Ok(if spans.len() > MAX_SPANS { Span::around(stamps) } else { spans })
     }
 
     /// Drops what the fleet has discarded. What is left of a transaction that the log had lost is whole

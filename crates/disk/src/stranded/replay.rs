@@ -194,7 +194,7 @@ impl Stranded<'_> {
                     error
                 })?;
             }
-            self.forget_replayed(&done).map_err(plain)?;
+            self.forget_replayed(&done)?;
             outcome.transactions += done.len() as u64;
         }
         Ok(outcome)
@@ -271,9 +271,10 @@ impl Stranded<'_> {
                 let nothing = Replay { written, ..Replay::default() };
                 self.submit(nothing, Key::of_replay(written)?, Some(replay))
             };
-            for answer in group.iter().map(note).collect::<Result<Vec<_>, _>>()? {
-                answer()?;
-            }
+            let answers = group.iter().map(note).collect::<Result<Vec<_>, _>>()?;
+            let notes =
+                answers.into_iter().zip(group).map(|(answer, it)| Ok((answer()?.token, it.1)));
+            self.keep_notes(&notes.collect::<Result<Vec<_>, ApiError>>()?).map_err(plain)?;
         }
         Ok(())
     }

@@ -218,3 +218,37 @@ fn return_n3_by_a_snapshot(fleet: &TestFleet) {
     fleet.n(3).await_health();
     fleet.converge();
 }
+
+#[test]
+fn a_discard_leaves_out_a_replayed_write_between_two_skipped_ones() {
+    let fleet = TestFleet::up(5, 1);
+    let (mate, author) = (fleet.n(2), fleet.n(3));
+    fleet.converge();
+    fleet.partition("n2,n3").unwrap();
+    author.write("INSERT INTO items VALUES (8, 'stranded')").ok();
+    author.write_keyed("key", "", INSERT).ok();
+    mate.rows_after(&author.write("INSERT INTO items VALUES (9, 'stranded')").token(), "SELECT 1");
+    fleet.n(0).write("INSERT INTO items VALUES (8, 'fleet'), (9, 'fleet')").ok();
+    strand(&fleet, [3, 3]);
+    assert_eq!(mate.post("/v1/stranded/replay", "").ok()["transactions"], 1);
+    assert_eq!(mate.post("/v1/stranded/discard", "").ok()["transactions"], 2);
+    author.post("/v1/stranded/replay", "").ok();
+    author.write_keyed("key", "", INSERT).ok();
+}
+
+#[test]
+fn a_retry_succeeds_once_a_stranded_replay_of_its_write_is_replayed() {
+    let fleet = with_an_insert_of_n3_that_only_n2_has();
+    let author = fleet.n(3);
+    let replay_and_follow = || {
+        fleet.n(2).post("/v1/stranded/replay?force=true", "").ok();
+        eventually("the author has the replay", || author.count() == 2);
+        author.post("/v1/stranded/replay?force=true", "").ok();
+    };
+    strand(&fleet, [1, 1]);
+    fleet.partition("n2,n3").unwrap();
+    replay_and_follow();
+    strand(&fleet, [1, 1]);
+    replay_and_follow();
+    author.write_keyed("key", "", INSERT).ok();
+}

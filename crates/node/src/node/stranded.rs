@@ -4,7 +4,7 @@ use std::time::{Duration, Instant};
 
 use meshrow_api::words::{count, some_of};
 use meshrow_api::{ApiError, Code, Stranded, StrandedOutcome, Unasked};
-use meshrow_core::control::{Decree, Span};
+use meshrow_core::control::Decree;
 use meshrow_core::fleet_state::FleetState;
 use meshrow_core::ids::{HlcTimestamp, MemberId, NodeKey};
 use tokio::runtime::Handle;
@@ -150,9 +150,9 @@ impl Node {
         let (node, runtime) = (self.clone(), Handle::current());
         unblock(move || {
             let _claim = claim;
-            node.0.disk.discard_stranded(&stamps, || {
+            node.0.disk.discard_stranded(&stamps, |spans| {
                 if transactions > 0 && node.0.disk.with_fleet_state(FleetState::has_format_4) {
-                    let decree = Decree::Discard(Span::around(&stamps));
+                    let decree = Decree::Discard(spans);
                     node.decided(runtime.block_on(node.0.engine.propose(decree, DECREE_TIME)))?;
                 }
                 Ok(())

@@ -23,6 +23,10 @@ pub(super) type Replayed = (HlcTimestamp, HlcTimestamp);
 const SCHEMA: &str = "CREATE TABLE IF NOT EXISTS replays (
     time INTEGER, origin INTEGER, replay_time INTEGER NOT NULL, replay_origin INTEGER NOT NULL,
     PRIMARY KEY (time, origin)) WITHOUT ROWID";
+/// The empty transactions that let retries succeed, by the replay that each depends on.
+const NOTES: &str = "CREATE TABLE IF NOT EXISTS notes (
+    replay_time INTEGER, replay_origin INTEGER, time INTEGER, origin INTEGER,
+    PRIMARY KEY (replay_time, replay_origin, time, origin)) WITHOUT ROWID";
 /// What was read from a damaged file does not stand for another node's sound copy.
 const IS_SOUND: &str = "
     EXISTS (SELECT 1 FROM whole WHERE time = ?1 AND origin = ?2) OR NOT EXISTS (
@@ -87,8 +91,36 @@ impl Stranded<'_> {
         by_tag(&stamps.map_err(plain)?)
     }
 
-    /// Each comes with the stamp of its replay, unless that is lost.
+    /// Each is the stamp of a note, and of the replay that it tells of.
+    pub(super) fn keep_notes(&self, notes: &[Replayed]) -> rusqlite::Result<()> {
+        let txn = self.conn.unchecked_transaction()?;
+        txn.execute_batch(NOTES)?;
+        for (note, replay) in notes.iter().map(|it| (columns(it.0), columns(it.1))) {
+            txn.prepare_cached("REPLACE INTO notes VALUES (?, ?, ?, ?)")?
+                .execute([replay.0, replay.1, note.0, note.1])?;
+        }
+        txn.commit()
+    }
+
+    /// Each comes with the stamp of its replay, unless that is lost. One that was itself a replay took
+    /// its notes along when it was stranded, so those are made again.
     pub(in crate::stranded) fn forget_replayed(
+        &self,
+        replayed: &[(HlcTimestamp, Option<HlcTimestamp>)],
+    ) -> Result<(), ApiError> {
+        self.conn.execute_batch(NOTES).map_err(plain)?;
+        let sql = "SELECT time, origin FROM notes WHERE replay_time = ? AND replay_origin = ?";
+        let (mut select, mut notes) = (self.conn.prepare(sql).map_err(plain)?, Vec::new());
+        for (stamp, replay) in replayed.iter().filter_map(|it| Some((it.0, it.1?))) {
+            for note in select.query_map(columns(stamp), stamp_of).map_err(plain)? {
+                notes.push((note.map_err(plain)?, replay));
+            }
+        }
+        self.note_replayed(&notes)?;
+        Ok(self.unlist_replayed(replayed).map_err(plain)?)
+    }
+
+    fn unlist_replayed(
         &self,
         replayed: &[(HlcTimestamp, Option<HlcTimestamp>)],
     ) -> rusqlite::Result<()> {
@@ -131,6 +163,6 @@ impl Stranded<'_> {
         }
         self.note_replayed(&replayed)?;
         let replayed = Vec::from_iter(replayed.iter().map(|it| (it.0, Some(it.1))));
-        Ok(self.forget_replayed(&replayed).map_err(plain)?)
+        self.forget_replayed(&replayed)
     }
 }

@@ -133,6 +133,18 @@ Their traces showed these causes:
 | 4094000037, 4094000659, 4094001059 | Every voter that held a decree was rolled back, so the fleet [forgot it](bugs/confirmed_schema_change_forgotten.md) | A known limit |
 | 4094000477 | One disk of a pair was replaced, and only a clone that had never been started held its last writes | No node can know of that clone |
 
+As those fixes landed, 15,100 new seeds ran, and 9,147 of them stayed inside the model. One of those failed, as it did before the fixes, and **is open**.
+In 103000935 a node that was cast out got no snapshot in 30 s. It holds a seal that both donors lack, and by our reading it refuses them for that.
+
+Ten of the 5,953 beyond the model failed:
+
+| Seeds | What happened |
+|---|---|
+| 4102000744 | [A deleted row came back](bugs/mended_image_passes_on_a_sealed_off_branch.md). That is fixed |
+| 4103000053, 4103000159 | Most voters were rolled back, and the fleet forgot a decree. 4103000071 and 4103000886 look alike, and are not traced |
+| 2103000479, 3103000208 | A stale answer, beside the clone of one of a pair, and beside a trusted clone |
+| 4102001036, 4103000384, 4103000046 | A node had yet to catch up by snapshot after 30 s. In the first two it seems to have waited for authors that were destroyed |
+
 The test against plain SQLite passed 1,000 new seeds, and 6,900 more on 260fdf29.
 
 ## What the fixes cost

@@ -20,7 +20,7 @@ In one of them, a promise demands the very act that is wrong in the other. Where
 | [A disk is replaced while other holders are cut off](#a-replaced-disk) | Proved | Status names the old disk. The token does not pass | The write arrives later | Processes |
 | [A program reads `data.db` itself](#a-program-reads-the-file) | Proved | Nothing can reach that program | Nothing is displaced | Existing tests, read |
 | [All clocks freeze](#frozen-clocks) | Proved | Staleness counts the freeze from the next answer | Nothing is displaced | Existing tests, read |
-| [Several images revive a row](#not-proved) | **Not proved** | Unknown | Unknown | Not run again |
+| [Several images revive a row](#not-proved) | **Not proved**. [One cause](bugs/mended_image_passes_on_a_sealed_off_branch.md) is fixed | Unknown | Unknown | Simulator |
 | [Two old disks clear each other](#not-proved) | **Not proved**, and not reproduced | Unknown | Unknown | Simulator |
 | [A fork goes unnoticed](#not-proved) | **An open bug** | Nothing | Unknown | Code, read |
 

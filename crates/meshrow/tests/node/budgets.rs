@@ -431,7 +431,9 @@ fn a_connection_closes_if_its_client_was_never_asked_for_its_body() {
     let head = "POST /v1/nothing HTTP/1.1\r\nHost: localhost\r\nContent-Length: 2\r\n";
     (&stream).write_all(format!("{head}Expect: 100-continue\r\n\r\n").as_bytes()).unwrap();
     let (mut replies, mut second) = (BufReader::new(&stream), Vec::new());
-    replies.read_until(b'}', &mut Vec::new()).unwrap();
+    let mut first = Vec::new();
+    replies.read_until(b'}', &mut first).unwrap();
+    assert!(String::from_utf8_lossy(&first).contains("connection: close"));
     // A node that still awaited the body would skip two bytes, and answer the rest.
     let _ = (&stream).write_all(format!("xx{head}\r\n[]").as_bytes());
     let _ = replies.read_until(b'}', &mut second);

@@ -4,6 +4,7 @@ use std::fmt;
 use std::marker::PhantomData;
 use std::pin::Pin;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::task::{Context, Poll};
 use std::time::Duration;
 
@@ -178,12 +179,16 @@ async fn next_chunk(body: &mut Body) -> Result<Option<Bytes>, ApiError> {
 pub(super) struct Lingering {
     rest: Option<(Incoming, Option<Arc<Tally>>)>,
     /// Its client sends it only once it is asked to, which the first read does.
-    is_withheld: bool,
+    is_withheld: Option<Arc<AtomicBool>>,
 }
 
 impl Lingering {
     /// Keeps the tally until the body has ended.
-    pub fn new(body: Incoming, tally: Option<Arc<Tally>>, is_withheld: bool) -> Self {
+    pub fn new(
+        body: Incoming,
+        tally: Option<Arc<Tally>>,
+        is_withheld: Option<Arc<AtomicBool>>,
+    ) -> Self {
         Self { rest: Some((body, tally)), is_withheld }
     }
 }
@@ -196,7 +201,7 @@ impl HttpBody for Lingering {
         mut self: Pin<&mut Self>,
         cx: &mut Context,
     ) -> Poll<Option<hyper::Result<Frame<Bytes>>>> {
-        self.is_withheld = false;
+        self.is_withheld.take().inspect(|it| it.store(false, Relaxed));
         self.rest.as_mut().map_or(Poll::Ready(None), |(body, _)| Pin::new(body).poll_frame(cx))
     }
 
@@ -212,7 +217,7 @@ impl HttpBody for Lingering {
 impl Drop for Lingering {
     fn drop(&mut self) {
         let Some((mut body, tally)) =
-            self.rest.take_if(|(body, _)| !self.is_withheld && !body.is_end_stream())
+            self.rest.take_if(|(body, _)| self.is_withheld.is_none() && !body.is_end_stream())
         else {
             return;
         };

@@ -8,7 +8,7 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::task::Poll;
 use std::time::{Duration, Instant};
 
-use axum::body::Body;
+use axum::body::{Body, HttpBody};
 use axum::extract::State;
 use axum::response::Response;
 use axum::{Extension, Router};
@@ -17,6 +17,7 @@ use futures_util::stream::FuturesUnordered;
 use futures_util::{FutureExt, StreamExt};
 use http_body_util::BodyExt;
 use hyper::body::Incoming;
+use hyper::header::{CONNECTION, EXPECT, HeaderValue};
 use hyper::server::conn::{http1, http2};
 use hyper::service::{Service, service_fn};
 use hyper::{Method, Request, Version};
@@ -218,9 +219,11 @@ impl Connection {
         let refusal = refusal.or_else(|| guard::lack_of_room(self.full.as_ref(), &request));
         let mut tally = (is_public || refusal.is_some()).then(|| self.unheeded.count());
         let (slot, unheeded) = (self.outbox.slot_for(&request, &self.node), self.unheeded.clone());
+        let awaits_word = request.headers().contains_key(EXPECT) && !request.body().is_end_stream();
         let is_withheld =
-            refusal.is_none() && request.headers().contains_key(hyper::header::EXPECT);
-        let mut request = request.map(|it| body::Lingering::new(it, tally.clone(), is_withheld));
+            (refusal.is_none() && awaits_word).then(|| Arc::new(AtomicBool::new(true)));
+        let mut request =
+            request.map(|it| body::Lingering::new(it, tally.clone(), is_withheld.clone()));
         let routed = match refusal {
             // The router would add a tenth to a small write's cost.
             None if request.uri().path() == routes::TRANSACTIONS
@@ -249,7 +252,7 @@ impl Connection {
         };
         let user = user.map(|user| (self.node.clone(), user));
         async move {
-            let reply = match routed {
+            let mut reply = match routed {
                 Ok(reply) => match slot.fill(reply.await?).await {
                     Ok(reply) => removal::bound(reply, user),
                     Err(error) => {
@@ -259,6 +262,10 @@ impl Connection {
                 },
                 Err(refusal) => refusal,
             };
+            // hyper closes a connection whose body it has not asked for, and would not say so.
+            if is_withheld.is_some_and(|it| it.load(Relaxed)) {
+                reply.headers_mut().insert(CONNECTION, HeaderValue::from_static("close"));
+            }
             let error = Some(reply.status()).filter(|status| !status.is_success());
             kind.inspect(|kind| kind.count(began, error.as_ref().map(|it| it.as_str())));
             // Only a good answer shows that all of its request has been read.

@@ -96,6 +96,18 @@ impl Cursor {
         Self { fleet, floor, schema_number: fleet_state.schema_number(), versions, begun_by }
     }
 
+    /// Gives a cursor of 0.4.0 the time that it lacks, once a node knows all of its origins.
+    pub fn complete(&mut self, fleet_state: &FleetState) {
+        if self.begun_by.is_none() && !self.has_origin_unknown_to(fleet_state) {
+            let named = fleet_state.write_times().filter(|it| self.versions.contains_key(&it.0));
+            self.begun_by = Self::at(fleet_state).begun_by.max(named.map(|it| it.1).max());
+        }
+    }
+
+    fn has_origin_unknown_to(&self, fleet_state: &FleetState) -> bool {
+        self.versions.keys().any(|&id| fleet_state.version(id) == 0)
+    }
+
     /// The number of the decree that made the last schema which it has passed.
     pub fn schema_number(&self) -> u64 {
         self.schema_number

@@ -6,6 +6,7 @@ use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
 use meshrow_client::{Changes, Client, FeedEvent, Transaction};
+use meshrow_history::feed::Cursor;
 use serde_json::{Value, json};
 
 use super::{assert_prints, command, stamp};
@@ -245,6 +246,22 @@ fn the_cursor_of_a_renames_gap_covers_no_more_than_its_token() {
 
 #[test]
 fn a_cursor_that_covers_a_run_which_the_fleet_never_heard_of_meets_a_gap() {
+    assert_lost_run_is_a_gap(cursor_of);
+}
+
+#[test]
+fn a_cursor_that_began_on_0_4_0_meets_that_gap_too() {
+    assert_lost_run_is_a_gap(|node| {
+        // This leaves out what that release's cursors lack.
+        let fields = postcard::to_stdvec(&cursor_of(node).parse::<Cursor>().unwrap()).unwrap();
+        let old: Cursor = postcard::from_bytes(&fields).unwrap();
+        node.write("INSERT INTO items VALUES (2, 0)").ok();
+        let mut cursors = lines(node, &format!("from={old}")).filter(|it| it["resume"].is_object());
+        cursors.nth(1).unwrap()["resume"]["from"].as_str().unwrap().to_owned()
+    });
+}
+
+fn assert_lost_run_is_a_gap(cursor_of: fn(&Http) -> String) {
     let fleet = TestFleet::up(3, 1);
     let node = fleet.n(0);
     fleet.partition("n2").unwrap();

@@ -159,7 +159,10 @@ impl Consumer {
         let (node, mut has_moved) = (self.node.clone(), false);
         loop {
             let committed = node.0.disk.next_commit();
-            let goal = node.0.disk.with_fleet_state(|fleet_state| self.cursor.goal(fleet_state));
+            let goal = node.0.disk.with_fleet_state(|fleet_state| {
+                self.cursor.complete(fleet_state);
+                self.cursor.goal(fleet_state)
+            });
             // A node that is being rebuilt knows less than it did, which is no gap.
             node.readers()?;
             let goal = goal.map_err(End::Gap)?;

@@ -17,9 +17,11 @@ A node that has lost both `data.db` and `replies.db` takes its keys from there t
 
 **Keys from before format 5** are listed under a member's id. The format's decree now adds an entry under each member's name that leads to that id, so a first start takes those keys too.
 
-**Keys that have left both stores** cannot be judged. The second store notes which names have lost keys for lack of room. A node that starts under such a name, without its own record of those keys, refuses every key that it does not know.
+**Keys that have left both stores** cannot be judged. The second store notes which names have lost keys for lack of room. A damaged or rolled-back node of such a name, without its own record of those keys, refuses every key that it does not know.
 
-**Cost.** It does so until it joins under a new name. So once more than five nodes have each used more than their share, a replaced disk needs a new name in order to take keyed writes.
+**Cost.** It does so until it leaves and starts empty.
+
+**Still open for an empty disk.** In 36625aef a node that started empty refused too, and we undid that part. Once six nodes had each used more than their share, every disk that was replaced under its host's name refused all keyed writes for good. The only remedy was a new name, under which even its latest keys run again. So that was worse than the bug, which needs a retry after more than 1,000,000 later keyed writes.
 
 **What remains.** Version 0.4.0 kept no trace of keys that left the list. Those run again on a new member, as they did before the upgrade.
 
@@ -33,4 +35,4 @@ So a node that refuses the first refuses the second, at any later time too. It m
 | Refuse unknown keys for some time | Each replaced disk of a busy fleet takes no keyed writes meanwhile, and the old key runs afterwards |
 | A Bloom filter for each name | In 8 MB it would refuse most fresh keys at 900 nodes |
 
-**Test.** `retries::a_node_that_comes_back_as_a_new_member_runs_none_of_its_keys_again`. The three tests there whose names end in `has_left_the_list` fail without the second store. `a_new_member_runs_no_key_again_that_is_beyond_its_share_of_the_older_keys` shows the refusal, and `a_new_member_runs_no_key_again_that_is_from_before_the_upgrade` the earlier keys.
+**Test.** `retries::a_node_that_comes_back_as_a_new_member_runs_none_of_its_keys_again`. The three tests there whose names end in `has_left_the_list` fail without the second store. `known_issue_a_new_member_runs_a_key_again_that_is_beyond_its_share_of_the_older_keys` shows what is open, `a_damaged_node_refuses_unknown_keys_if_the_fleet_has_dropped_some_of_its_own` the refusal, and `a_new_member_runs_no_key_again_that_is_from_before_the_upgrade` the earlier keys.

@@ -442,7 +442,8 @@ pub fn save(db: &mut Database, note: &[u8]) -> Result<(), Error> {
         let key_of = if has_own { Key::of_namesake } else { Key::of_regained };
         let list = used::UsedKeys::of(db.connection())?;
         let owners = list.with_former(vec![owner]);
-        let lacks_some = list.leaves_unjudged(&owners, db)?;
+        // A disk with no keys of its own is a new node's, or every replaced disk would refuse all keys.
+        let lacks_some = has_own && list.leaves_unjudged(&owners, db)?;
         list.hand_to(&owners, key_of, db)?;
         return if lacks_some { refuse_unknown_keys(db) } else { Ok(()) };
     }

@@ -8,6 +8,8 @@
 
 **Fix.** An incremental subscription doubts that code too.
 
+A node that had the index in its schema, but was still building it, gave the same final refusal, and no token helps there. It now answers `overloaded` while it builds any index.
+
 **Cost.** A subscription whose index was really dropped takes one more request to fail.
 
-**Test.** `only_a_node_that_is_not_behind_can_say_that_a_subscription_is_no_longer_incremental`. It fails without the fix.
+**Test.** `only_a_node_that_is_not_behind_can_say_that_a_subscription_is_no_longer_incremental` and `an_incremental_subscription_that_needs_an_unbuilt_index_may_try_again`. Each fails without its fix.

@@ -40,7 +40,7 @@ pub fn socket(address: &str) -> TcpStream {
 }
 
 /// Sends a request, and gives its status and its connection, with the rest of the reply unread.
-fn begin(node: &Http, path: &str, body: Value) -> (u16, TcpStream) {
+pub fn begin(node: &Http, path: &str, body: Value) -> (u16, TcpStream) {
     let (mut stream, body) = (socket(&node.url), body.to_string());
     let head = format!("POST {path} HTTP/1.1\r\nHost: localhost\r\nContent-Length: {}", body.len());
     stream.write_all(format!("{head}\r\n\r\n{body}").as_bytes()).unwrap();

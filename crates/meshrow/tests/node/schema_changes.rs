@@ -6,6 +6,7 @@ use std::time::{Duration, Instant};
 use meshrow_fleet::LinkSettings;
 use serde_json::json;
 
+use crate::budgets::begin;
 use crate::harness::{Http, TestFleet, eventually, numbers};
 use crate::live::open;
 
@@ -317,6 +318,24 @@ fn a_statement_that_names_an_unbuilt_index_is_no_mistake() {
         });
         let count = "SELECT count(*) FROM items INDEXED BY i WHERE value > ''";
         assert_eq!(first_reply(&|| peer.query("", count)).rows(), json!([[200_000]]));
+    });
+}
+
+#[test]
+fn an_incremental_subscription_that_needs_an_unbuilt_index_may_try_again() {
+    let fleet = TestFleet::up(1, 1);
+    let node = fleet.n(0);
+    node.migrate("CREATE TABLE uses (id INTEGER PRIMARY KEY, item INTEGER)").ok();
+    node.write(&format!("{} INSERT INTO uses SELECT i, random() FROM n", numbers(400_000))).ok();
+    let query = json!("SELECT uses.id FROM uses JOIN items ON uses.item = items.id");
+    std::thread::scope(|scope| {
+        scope.spawn(|| node.migrate("CREATE INDEX by_item ON uses (item)").ok());
+        eventually("it has the index", || node.get("/v1/schema").body.contains("by_item"));
+        eventually("it is taken", || {
+            let status = begin(&node, "/v1/subscriptions?incremental=true", query.clone()).0;
+            assert!(matches!(status, 200 | 429), "it got {status}");
+            status == 200
+        });
     });
 }
 

@@ -19,7 +19,7 @@ impl Node {
         let checked = self
             .read_aside(None, move |readers, _, _| Checked::new(statement, readers, &caller))
             .await?;
-        self.gated(self.0.live.for_caller(&options.caller).subscribe(checked, start)).await
+        self.listen_to(checked, start, &options.caller).await
     }
 
     /// Listens to several queries in one stream, with boundaries in common.
@@ -34,7 +34,23 @@ impl Node {
         let checked = self
             .read_aside(None, move |readers, _, _| Checked::several(statements, readers, &caller))
             .await?;
-        self.gated(self.0.live.for_caller(&options.caller).subscribe(checked, start)).await
+        self.listen_to(checked, start, &options.caller).await
+    }
+
+    /// A query may be incremental once an index is built, so until then its refusal is not final.
+    async fn listen_to(
+        &self,
+        checked: Checked,
+        start: Start,
+        caller: &Caller,
+    ) -> Result<Listener, ApiError> {
+        let unbuilt = if start.incremental { self.unbuilt_indexes().await? } else { Vec::new() };
+        match self.gated(self.0.live.for_caller(caller).subscribe(checked, start)).await {
+            Err(error) if error.code == meshrow_api::Code::BadRequest && !unbuilt.is_empty() => {
+                Err(super::unbuilt::still_building(&error, &unbuilt.join(", ")))
+            }
+            outcome => outcome,
+        }
     }
 
     /// A change from which a subscription's stream includes the writes in `options.after`.

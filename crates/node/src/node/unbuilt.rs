@@ -18,6 +18,11 @@ pub(super) fn lacks_index(error: &ApiError) -> bool {
     error.error.contains("no query solution")
 }
 
+pub(super) fn still_building(error: &ApiError, names: &str) -> ApiError {
+    let message = format!("{error}, while this node is still building index {names}: try again");
+    ApiError { statement: error.statement, ..ApiError::new(Code::Overloaded, message) }
+}
+
 impl Node {
     /// Makes such an error one that clients retry, if an index was unbuilt after the statement `began`.
     pub(super) fn blame_unbuilt(&self, error: ApiError, began: Instant) -> ApiError {
@@ -25,9 +30,7 @@ impl Node {
             return error;
         }
         let Some(names) = self.unbuilt_since(began) else { return error };
-        let message =
-            format!("{error}, while this node is still building index {names}: try again");
-        ApiError { statement: error.statement, ..ApiError::new(Code::Overloaded, message) }
+        still_building(&error, &names)
     }
 
     fn unbuilt_since(&self, began: Instant) -> Option<String> {
@@ -64,7 +67,7 @@ impl Node {
         Ok(())
     }
 
-    async fn unbuilt_indexes(&self) -> Result<Vec<String>, ApiError> {
+    pub(super) async fn unbuilt_indexes(&self) -> Result<Vec<String>, ApiError> {
         let readers = self.readers()?;
         unblock(move || Ok(readers.unbuilt_indexes()?)).await
     }

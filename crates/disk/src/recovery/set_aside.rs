@@ -10,6 +10,7 @@ use std::os::unix::fs::symlink;
 use std::path::{Path, PathBuf};
 use std::{fs, io};
 
+use meshrow_core::control::Control;
 use meshrow_core::fleet_state::{FleetState, Verdict};
 use meshrow_core::ids::{MemberId, Micros, TxnId};
 use meshrow_core::txn::Txn;
@@ -273,9 +274,14 @@ fn salvage_folder(dir: &Directory, folder: &Path, fleet: &FleetState) -> Result<
     let old = OldTables::open(&folder.join(DB));
     let newer = old.as_ref().ok().and_then(Option::as_ref).map(|old| &old.basis);
     let newer = newer.filter(|old| old.catalog.version > live.catalog.version);
+    let forked = basis_of_fork(dir, folder, &live, fleet)?;
     // The log goes first, because it has whole transactions.
-    let is_log_whole =
-        stranded::keep_from_log(dir, &folder.join(LOG), newer.unwrap_or(&live), fleet);
+    let is_log_whole = stranded::keep_from_log(
+        dir,
+        &folder.join(LOG),
+        newer.or(forked.as_ref()).unwrap_or(&live),
+        fleet,
+    );
     let is_file_whole = old.and_then(|old| match old {
         Some(old) => old.strand(dir, fleet),
         None => log_follows_on(&folder.join(LOG), identity.as_ref(), fleet),
@@ -294,6 +300,42 @@ fn salvage_folder(dir: &Directory, folder: &Path, fleet: &FleetState) -> Result<
             Ok(log? && file?)
         }
     }
+}
+
+/// The schema of a folder whose log has a schema change that the fleet never made. Its ids then mean
+/// other things than the fleet's. If its catalog is lost, no write fits.
+fn basis_of_fork(
+    dir: &Directory,
+    folder: &Path,
+    live: &Basis,
+    fleet: &FleetState,
+) -> Result<Option<Basis>, Error> {
+    let Ok(Some((_, log))) = Log::peek(&folder.join(LOG)) else { return Ok(None) };
+    let is_foreign = |txn: Txn| {
+        matches!(txn.control(), Some(Control::Decree { decree, .. }) if decree.schema_change().is_some())
+            && !fleet.has_record_of(txn.stamp())
+    };
+    if !log.intact().flatten().filter_map(|it| Txn::decode(it.payload).ok()).any(is_foreign) {
+        return Ok(None);
+    }
+    let conn = meshrow_store::open_to_salvage(&folder.join(DB)).ok();
+    let found = conn.map(|it| catalog_of_damaged(dir, &it)).transpose()?;
+    let (catalog, follows) = found.flatten().unwrap_or_default();
+    Ok((!follows).then_some(Basis { catalog, decree: None, ..*live }))
+}
+
+/// Also says whether the present schema follows from it. Only then do their ids mean the same.
+fn catalog_of_damaged(
+    dir: &Directory,
+    conn: &Connection,
+) -> Result<Option<(Catalog, bool)>, Error> {
+    let own = Catalog::load(conn).ok().filter(|it| it.version > 0);
+    let Some(catalog) = own.or_else(|| meshrow_store::SchemaHistory::retrace(conn)) else {
+        return Ok(None);
+    };
+    let present = meshrow_store::open_to_read(&dir.db_path())?;
+    let follows = meshrow_store::SchemaHistory::agree_on(catalog.version, [conn, &present]);
+    Ok(Some((catalog, follows)))
 }
 
 /// Whether a log goes on from where `fleet` ends. If not, only its tables had the writes in between.
@@ -327,13 +369,7 @@ fn strand_unproven(
     fleet: &FleetState,
 ) -> Result<(), Error> {
     let Ok(conn) = meshrow_store::open_to_salvage(path) else { return Ok(()) };
-    let own = Catalog::load(&conn).ok().filter(|it| it.version > 0);
-    let Some(catalog) = own.or_else(|| meshrow_store::SchemaHistory::retrace(&conn)) else {
-        return Ok(());
-    };
-    // Only if the present schema follows from the file's do their ids mean the same.
-    let present = meshrow_store::open_to_read(&dir.db_path())?;
-    let follows = meshrow_store::SchemaHistory::agree_on(catalog.version, [&conn, &present]);
+    let Some((catalog, follows)) = catalog_of_damaged(dir, &conn)? else { return Ok(()) };
     let basis =
         Basis { catalog, decree: live.decree.filter(|_| follows), is_unproven: true, ..live };
     stranded::keep_from_file(dir, &conn, &basis, fleet)

@@ -136,7 +136,8 @@ impl Fitter<'_> {
         if new.id != old.id {
             self.confirm(basis, format!("the table {}", old.name), format!("{0}={0}", new.name))?;
         }
-        let (mut cells, mut is_checked) = (Vec::new(), is_same_table && !basis.is_inferred);
+        let (mut cells, mut is_checked) =
+            (Vec::new(), is_same_table && !basis.is_inferred && !basis.is_unproven);
         for (id, value) in &effect.cells {
             let Some(column) = old.column_by_id(*id) else { continue };
             let same = new.column_by_id(*id).filter(|_| is_same_table);

@@ -23,6 +23,8 @@ use crate::coverage::Coverage;
 
 const OVERWRITES: &str = "the fleet has changed one of its rows since";
 const REVIVES: &str = "the fleet has deleted a row that it inserts";
+const LOST: &str =
+    "a row that it inserts was deleted by another stranded transaction, unseen by it";
 const MISSES: &str = "a row that it updates was deleted, or its insert was skipped";
 const UNKNOWN: &str = "this node no longer knows what the fleet has changed since";
 const OVERTAKEN: &str = "a later transaction on one of its rows has been replayed";
@@ -53,6 +55,8 @@ struct Changes {
     deleted: HlcTimestamp,
     /// The latest stamp that a replay of it first had.
     replayed: HlcTimestamp,
+    /// The same, of those that deleted it.
+    replayed_delete: HlcTimestamp,
 }
 
 impl Rivals {
@@ -100,6 +104,9 @@ impl Rivals {
             if let Some(changes) = self.rows.get_mut(&row) {
                 if let Some(written) = replayed {
                     changes.replayed = changes.replayed.max(written);
+                    if effect.op == Op::Delete {
+                        changes.replayed_delete = changes.replayed_delete.max(written);
+                    }
                     return Ok(());
                 }
                 match changes.changed.iter_mut().find(|it| it.origin == stamp.origin) {
@@ -155,6 +162,12 @@ impl Rivals {
                 Knew::Own if effect.op == Op::Insert && !own_deletes.contains(&row) => 0,
                 _ => written.time,
             };
+            // The log shows no replay since it was last read, and the versions none that is pruned.
+            let first_had = |stamp| self.replays.get(&stamp).copied().unwrap_or_default();
+            let replayed = versions.stamps().map(first_had).fold(logged.replayed, Ord::max);
+            let replayed_delete = first_had(versions.life.deleted).max(logged.replayed_delete);
+            let has_lost =
+                effect.op == Op::Insert && effect.knew != Knew::Own && replayed_delete.time > knew;
             own_deletes.extend((effect.op == Op::Delete).then_some(row));
             own_inserts.extend((effect.op == Op::Insert).then_some(row));
             if effect.op == Op::Update {
@@ -167,7 +180,8 @@ impl Rivals {
                 () if effect.op == Op::Insert && deleted.time > knew => Some(REVIVES),
                 () if is_changed => Some(OVERWRITES),
                 () if lacks_unseen || known_after > knew.min(written.time) => Some(UNKNOWN),
-                () => (logged.replayed > written).then_some(OVERTAKEN),
+                () if replayed.max(replayed_delete) > written => Some(OVERTAKEN),
+                () => has_lost.then_some(LOST),
             };
             Ok(())
         })?;

@@ -347,3 +347,78 @@ fn a_rebuild_tells_of_unsent_writes_that_neither_the_tables_nor_the_log_still_ha
     let warns = node.status()["warnings"].to_string().contains("set-aside/ may hold");
     assert!(is_told && warns, "the loss is silent: {warns}, {}", retry.body);
 }
+
+#[test]
+fn a_plain_replay_skips_an_insert_that_had_lost_to_a_stranded_delete() {
+    let fleet = TestFleet::up(5, 1);
+    let (deleter, inserter) = (fleet.n(3), fleet.n(4));
+    crate::members::await_voters(&fleet, 5);
+    fleet.converge();
+    fleet.partition("n3,n4").and_then(|_| fleet.stop("n4")).unwrap();
+    deleter.write("INSERT INTO items VALUES (1, 'old')").ok();
+    deleter.write("DELETE FROM items").ok();
+    fleet.stop("n3").and_then(|_| fleet.start("n4")).unwrap();
+    let token = inserter.write("INSERT INTO items VALUES (1, 'stale')").token();
+    fleet.start("n3").unwrap();
+    assert_eq!(deleter.rows_after(&token, "SELECT * FROM items"), json!([]));
+    for name in ["n3", "n4"] {
+        let retire = format!("/v1/members/{name}/retire");
+        eventually("it is retired", || fleet.n(0).post(&retire, "").status == 200);
+    }
+    fleet.n(0).write("INSERT INTO items VALUES (2, 0)").ok();
+    fleet.n(0).write("DELETE FROM items").ok();
+    (0..3).for_each(|at| crate::catch_up::await_seal(&fleet.n(at)));
+    fleet.heal().unwrap();
+    eventually("its writes are stranded", || deleter.status()["stranded"] == 3);
+    eventually("it replays", || deleter.post("/v1/stranded/replay", "").status == 200);
+    assert_eq!(deleter.count(), 0);
+    assert_skipped(&deleter, false, "deleted by another stranded transaction");
+}
+
+/// Stops n2, and changes the first letter of each such text in its file.
+fn spoil(fleet: &TestFleet, text: &[u8]) {
+    fleet.stop("n2").unwrap();
+    let path = fleet.node("n2").unwrap().dir.join("data.db");
+    let mut bytes = fs::read(&path).unwrap();
+    while let Some(at) = bytes.windows(text.len()).position(|it| it == text) {
+        bytes[at] ^= 2;
+    }
+    fs::write(path, bytes).unwrap();
+}
+
+#[test]
+fn a_forced_replay_from_a_damaged_file_heeds_checks() {
+    let fleet = TestFleet::up(3, 1);
+    let node = fleet.n(2);
+    node.migrate("CREATE TABLE t (id INTEGER PRIMARY KEY, state CHECK (state LIKE 'd%'))").ok();
+    crate::members::await_voters(&fleet, 3);
+    fleet.partition("n2").unwrap();
+    node.write("INSERT INTO t VALUES (1, 'draining')").ok();
+    spoil(&fleet, b"draining");
+    fs::remove_dir_all(fleet.node("n2").unwrap().dir.join("log")).unwrap();
+    fleet.heal().and_then(|_| fleet.start("n2")).unwrap();
+    eventually("it has salvaged", || node.status()["stranded"] == 1);
+    assert_skipped(&node, true, "CHECK");
+}
+
+#[test]
+fn a_forks_salvaged_writes_do_not_go_to_the_table_that_has_their_id() {
+    let fleet = with_n2_cut_off();
+    let (peer, node) = (fleet.n(0), fleet.n(2));
+    eventually("n2 has used force", || {
+        node.post("/v1/members/n0/retire?force=true&gone=n1", "").status == 200
+    });
+    node.migrate("CREATE TABLE scratch (id INTEGER PRIMARY KEY, note)").ok();
+    node.write("INSERT INTO scratch VALUES (1, 'a bit flips here')").ok();
+    peer.migrate("CREATE TABLE routes (id INTEGER PRIMARY KEY, port)").ok();
+    eventually("n2 is retired", || peer.post("/v1/members/n2/retire?force=true", "").status == 200);
+    spoil(&fleet, b"a bit flips here");
+    // Or the node would build its file again from the log.
+    let log = fleet.node("n2").unwrap().dir.join("log/0000000000000000.log");
+    let log = fs::File::options().write(true).open(log).unwrap();
+    std::os::unix::fs::FileExt::write_all_at(&log, &[0xff; 8], 100).unwrap();
+    fleet.heal().and_then(|_| fleet.start("n2")).unwrap();
+    eventually("it has salvaged", || node.status()["stranded"] == 1);
+    assert_skipped(&node, true, "no table scratch");
+    assert_eq!(node.rows("SELECT * FROM routes"), json!([]));
+}

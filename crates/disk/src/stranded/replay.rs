@@ -6,6 +6,7 @@ pub(super) mod seen;
 use std::collections::HashSet;
 use std::io::{self, Write as _};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
 
 use bytes::Bytes;
 use meshrow_core::control::Span;
@@ -35,6 +36,7 @@ use crate::{Error, Written};
 const GROUP: (usize, usize) = (256, 4 << 20);
 const DISCARDED: &str = "it is whole only with a transaction that was discarded on another node";
 const JUST_DROPPED: &str = "a table or column that it changed was dropped during the replay";
+const OUT_OF_TURN: &str = "it came to the writer before an earlier one";
 const FOLLOWS: &str = "it changes a row of an earlier transaction that was skipped";
 
 /// A stranded transaction on its way to the writer.
@@ -57,6 +59,8 @@ pub struct Replay {
     /// Those of the transactions that were skipped before it. Not even force takes it past them,
     /// since they would undo it when their turn came.
     skipped: Arc<Mutex<HashSet<u64>>>,
+    /// Its place in its group, and the place whose turn it is. The writer may hold some back and not others.
+    turn: Option<(usize, Arc<AtomicUsize>)>,
     /// `None` if it is forced.
     rivals: Option<Arc<Mutex<Rivals>>>,
 }
@@ -69,6 +73,14 @@ impl Replay {
         db: &mut Database,
         stamp: HlcTimestamp,
     ) -> Result<meshrow_store::Result<Local>, Error> {
+        if let Some((place, next)) = &self.turn
+            && next.compare_exchange(*place, place + 1, SeqCst, SeqCst).is_err()
+        {
+            return Ok(Err(meshrow_store::Error::Client(ApiError::new(
+                Code::Conflict,
+                OUT_OF_TURN,
+            ))));
+        }
         let why = match self.objection(db)? {
             Some(why) => why,
             None => {
@@ -152,23 +164,37 @@ impl Stranded<'_> {
                 })?;
                 rivals.lock().read(&log, end, &fleet_state)?;
             }
-            let (mut answers, mut bytes) = (Vec::new(), 0);
-            while let Some(unit) = units.next_if(|_| answers.len() < GROUP.0 && bytes < GROUP.1) {
+            let submit = |unit: &[HlcTimestamp], turn| {
                 let (rivals, skipped) = (rivals.clone(), Arc::clone(&skipped));
                 let joined = if are_joined { self.spans_of(unit, span.0)? } else { Vec::new() };
                 let replay =
-                    Replay { joined, rivals, skipped, ..self.rows(unit, &fitter, &bases)? };
-                bytes += replay.rows.len();
+                    Replay { joined, rivals, skipped, turn, ..self.rows(unit, &fitter, &bases)? };
                 let key = if are_joined {
                     Key::of_replays(all[0], span)
                 } else {
                     Key::of_replay(unit[0])
                 };
-                answers.push((unit, replay.is_partial, self.submit(replay, key?, None)?));
+                Ok::<_, ApiError>((
+                    replay.rows.len(),
+                    replay.is_partial,
+                    self.submit(replay, key?, None)?,
+                ))
+            };
+            let (mut answers, mut bytes, next) = (Vec::new(), 0, Arc::default());
+            while let Some(unit) = units.next_if(|_| answers.len() < GROUP.0 && bytes < GROUP.1) {
+                let (len, is_partial, answer) =
+                    submit(unit, Some((answers.len(), Arc::clone(&next))))?;
+                bytes += len;
+                answers.push((unit, is_partial, answer));
             }
             let mut done = Vec::new();
             for (unit, is_partial, answer) in answers {
-                match answer() {
+                let answer = match answer() {
+                    // So were all after it, which now go one at a time.
+                    Err(error) if error.error == OUT_OF_TURN => submit(unit, None)?.2(),
+                    answer => answer,
+                };
+                match answer {
                     Ok(replay) => {
                         done.extend(unit.iter().map(|it| (*it, Some(replay.token))));
                         outcome.partial += if is_partial { unit.len() as u64 } else { 0 };

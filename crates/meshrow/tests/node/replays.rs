@@ -422,3 +422,27 @@ fn a_forks_salvaged_writes_do_not_go_to_the_table_that_has_their_id() {
     assert_skipped(&node, true, "no table scratch");
     assert_eq!(node.rows("SELECT * FROM routes"), json!([]));
 }
+
+#[test]
+fn a_replay_keeps_its_order_beside_schema_changes() {
+    const WRITES: u64 = 3000;
+    let fleet = with_n2_cut_off();
+    let node = fleet.n(2);
+    for id in 100..100 + WRITES {
+        let insert = format!("INSERT INTO items VALUES ({id} + 1, 0)");
+        node.post(
+            "/v1/transactions",
+            json!([insert, format!("DELETE FROM items WHERE id = {id}")]),
+        )
+        .ok();
+    }
+    strand(&fleet, WRITES);
+    std::thread::scope(|scope| {
+        let replay = scope.spawn(|| node.post("/v1/stranded/replay?force=true", "").ok());
+        for at in (0..).take_while(|_| !replay.is_finished()) {
+            node.migrate(&format!("CREATE VIEW v{at} AS SELECT 1")).ok();
+        }
+        assert_eq!(replay.join().unwrap()["transactions"], WRITES);
+    });
+    assert_eq!(node.rows("SELECT id FROM items WHERE id > 10"), json!([[100 + WRITES]]));
+}

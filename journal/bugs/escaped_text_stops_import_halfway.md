@@ -8,6 +8,6 @@
 
 **Fix.** If over a third of a long text is control characters, it is sent as bytes and cast back, like text that is not UTF-8. Either way a byte then takes under 3.7, so the longest row of text fits.
 
-**What remains.** By reading, a blob takes four bytes for each byte of 100 or more. So one of nearly 64 MiB, with hardly a lower byte, can pass the limit together with the rows before it.
+**A second case,** found by reading. A blob takes four bytes for each byte of 100 or more, so one of nearly 64 MiB passed the limit too. Once a batch holds 56 MiB, half of each such value is now sent as hexadecimal digits, so that a byte takes at most three.
 
-**Test.** `moving_data::a_long_text_of_control_characters_is_imported`, in the node suite.
+**Tests.** `a_long_text_of_control_characters_is_imported` and `the_longest_blob_is_imported`, in `moving_data` of the node suite.

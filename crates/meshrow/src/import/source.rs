@@ -13,11 +13,14 @@ use super::integrity::Findings;
 use super::records::Notation;
 
 const BATCH_BYTES: usize = 1 << 20;
-/// With SQLite's 2,000 columns in one more row, this stays under its limit on parameters.
-const BATCH_VALUES: usize = 30_000;
+/// With two for each of 2,000 columns in one more row, this stays under SQLite's limit on parameters.
+const BATCH_VALUES: usize = 28_000;
 /// A node remembers what it has made of a short statement's text.
 const BATCH_ROWS: u64 = 100;
 const CHECKERS: usize = 4;
+/// JSON takes up to four bytes for a byte, so the longest row would not fit in a request. Past this
+/// size, a batch sends half of each value as hexadecimal digits.
+const CROWDED_BYTES: usize = meshrow_store::MAX_ROW_BYTES / 8 * 7;
 
 /// The last column says whether the object is bookkeeping. Only a file that cr-sqlite has set up
 /// has that extension's or Corrosion's.
@@ -310,6 +313,16 @@ impl Batch {
     /// Adds a parameter, and gives the SQL that stands for it.
     fn bind(&mut self, cell: ValueRef) -> &'static str {
         self.bytes += cell.as_bytes().map_or(8, <[u8]>::len);
+        let is_crowded = self.bytes > CROWDED_BYTES;
+        let mut as_bytes = |bytes: &[u8], [whole, split]: [&'static str; 2]| {
+            if !is_crowded {
+                return (bytes.into(), whole);
+            }
+            // The digits of all of it could be too long for a parameter.
+            let (start, rest) = bytes.split_at(bytes.len() / 2);
+            self.params.push(hex(start).into());
+            (rest.into(), split)
+        };
         let (value, mark) = match cell {
             ValueRef::Null => (Value::Null, "?"),
             ValueRef::Integer(integer) => (integer.into(), "?"),
@@ -318,11 +331,13 @@ impl Batch {
             // value for this function as slow.
             ValueRef::Blob(blob) if blob.len() < 4 << 10 => (hex(blob).into(), "unhex(?)"),
             // Without the cast, a JSON column would doubt that a blob is meant.
-            ValueRef::Blob(blob) => (blob.into(), "CAST(? AS BLOB)"),
+            ValueRef::Blob(blob) => {
+                as_bytes(blob, ["CAST(? AS BLOB)", "CAST(unhex(?) || ? AS BLOB)"])
+            }
             // JSON cannot carry text that is not UTF-8.
             ValueRef::Text(text) => match str::from_utf8(text) {
                 Ok(text) if !swells_in_json(text) => (text.into(), "?"),
-                _ => (text.into(), "CAST(? AS TEXT)"),
+                _ => as_bytes(text, ["CAST(? AS TEXT)", "CAST(unhex(?) || ? AS TEXT)"]),
             },
         };
         self.params.push(value);

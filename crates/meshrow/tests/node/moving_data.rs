@@ -436,6 +436,21 @@ fn a_long_text_of_control_characters_is_imported() {
 }
 
 #[test]
+fn the_longest_blob_is_imported() {
+    let fleet = TestFleet::up(1, 1);
+    let length = (64 << 20) - 20;
+    let filler = format!("printf('%.{}c', 'z')", length - 4);
+    let script = format!(
+        "CREATE TABLE long (k PRIMARY KEY, v);
+         INSERT INTO long VALUES (1, zeroblob(5000)), (2, CAST(x'00ff' || {filler} || x'00fe' AS BLOB))"
+    );
+    import_script(&fleet, &script).unwrap();
+    let sql = "SELECT typeof(v), length(v), hex(substr(v, 1, 3)), hex(substr(v, -3))
+        FROM long WHERE k = 2";
+    assert_eq!(fleet.n(0).rows(sql), json!([["blob", length, "00FF7A", "7A00FE"]]));
+}
+
+#[test]
 fn an_import_writes_nothing_if_a_later_row_is_too_long() {
     let fleet = TestFleet::up(1, 1);
     let wide = String::from_iter((0..200).map(|at| format!(", c{at}")));

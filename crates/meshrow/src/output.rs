@@ -13,6 +13,9 @@ use crate::terminal::{Out, remark};
 const MEASURED_ROWS: usize = 1000;
 /// A wider cell pushes the rest of its own line to the right, and no other.
 const MAX_COLUMN_WIDTH: usize = 80;
+/// Ends a row of CSV that has a marked formula in quotes. `raw-csv` prints the same field for text
+/// that really starts with a `'`, so only the row's end can tell them apart.
+const MARKED_END: &str = "\r\n";
 
 #[derive(Clone, Copy, Default, PartialEq, clap::ValueEnum)]
 pub enum Format {
@@ -139,10 +142,14 @@ impl<W: Write> Printer<W> {
     }
 
     fn csv_line(&mut self, cells: &[Cell]) -> io::Result<()> {
+        let mut end = "\n";
         let mut plain = |cell: &Value| match cell {
             Value::Null => String::new(),
             Value::Text(text) if self.format == Format::Csv && is_formula(text) => {
                 self.has_marked = true;
+                if self.count > 0 && breaks_csv(text) {
+                    end = MARKED_END;
+                }
                 csv_text(&format!("'{text}"), breaks_csv)
             }
             Value::Text(text) => csv_text(text, needs_quotes),
@@ -157,7 +164,7 @@ impl<W: Write> Printer<W> {
             Cell::NotUtf8(text) => text.to_csv(),
         };
         let line = cells.iter().map(field).collect::<Vec<_>>().join(",");
-        writeln!(self.out, "{line}")
+        write!(self.out, "{line}{end}")
     }
 
     fn json_object(&mut self, cells: &[Cell]) -> io::Result<()> {
@@ -215,11 +222,17 @@ pub fn needs_quotes(text: &str) -> bool {
         || [r"\x", "x'", "X'"].iter().any(|start| text.starts_with(start))
 }
 
-/// The text for which `--format csv` prints this field, if it marks that as no formula. In quotes,
-/// the field may as well be from `raw-csv`.
-pub fn unmarked(field: &CsvField) -> Option<&str> {
+/// Whether a row has the [`MARKED_END`], and the header does not.
+pub fn has_quoted_marks(csv: &str) -> bool {
+    let unquoted = csv.split('"').step_by(2).flat_map(|it| it.split_inclusive('\n'));
+    let mut ends = unquoted.filter(|it| it.ends_with('\n')).map(|it| it.ends_with(MARKED_END));
+    ends.next() == Some(false) && ends.any(|is_marked| is_marked)
+}
+
+/// The text for which `--format csv` prints this field, if it marks that as no formula.
+pub fn unmarked(field: &CsvField, has_quoted_marks: bool) -> Option<&str> {
     let text = field.text.strip_prefix('\'')?;
-    (is_formula(text) && !field.is_quoted).then_some(text)
+    (is_formula(text) && (has_quoted_marks || !field.is_quoted)).then_some(text)
 }
 
 /// The number that is printed just so.

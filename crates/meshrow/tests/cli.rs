@@ -114,9 +114,9 @@ fn text_in_csv_is_no_formula_to_a_spreadsheet() {
     let shell = Shell::with_nodes(1);
     let sql = r#"VALUES ('=1+1'), (' @SUM(A1)'), ('-2+3'), ('+f("a")'), ('a;=1'), ('-5'), (-5)"#;
     let sql = format!(r#"SELECT column1 AS "=name" FROM ({sql})"#);
-    let marked = "'=name\n'=1+1\n' @SUM(A1)\n'-2+3\n\"'+f(\"\"a\"\")\"\n\"a;=1\"\n\"-5\"\n-5\n";
+    let marked = "'=name\n'=1+1\n' @SUM(A1)\n'-2+3\n\"'+f(\"\"a\"\")\"\r\n\"a;=1\"\n\"-5\"\n-5\n";
     assert_eq!(shell.run(&["query", "-f", "csv", &sql]).ok(), marked);
-    let raw = marked.replace('\'', "");
+    let raw = marked.replace(['\'', '\r'], "");
     assert_eq!(shell.run(&["query", "-f", "raw-csv", &sql]).ok(), raw);
 }
 

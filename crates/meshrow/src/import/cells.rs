@@ -27,6 +27,8 @@ pub struct Style {
     pub quotes_only_text: bool,
     /// Tabs separate its values. Many such files have no quoting at all.
     pub has_tabs: bool,
+    /// Its rows end as those of `--format csv` do if a marked formula is in quotes.
+    pub has_quoted_marks: bool,
 }
 
 pub struct Cells<'t> {
@@ -66,7 +68,7 @@ impl<'t> Cells<'t> {
                 matches!(self.affinity, Affinity::Text | Affinity::None)
             }
             _ if field.is_quoted => needs_quotes(text),
-            Some(kind) if kind.is_number() => is_number || text.starts_with("\\x"),
+            Some(kind) if kind.is_number() => is_number || blob(text).is_some(),
             _ => true,
         }
     }
@@ -94,7 +96,8 @@ impl<'t> Cells<'t> {
             let advice = "If the quotes are part of the value, save the file as CSV";
             return self.doubt(&format!("\"{text}\"").into(), text.into(), advice);
         }
-        if let Some(meant) = unmarked(field).filter(|_| style.is_export) {
+        let may_have_marks = style.is_export || style.has_quoted_marks;
+        if let Some(meant) = unmarked(field, style.has_quoted_marks).filter(|_| may_have_marks) {
             let advice = "If the ' only guards a spreadsheet, export with --format raw-csv";
             return self.doubt(&meant.into(), self.of_text(text)?, advice);
         }

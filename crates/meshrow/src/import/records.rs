@@ -14,6 +14,7 @@ use serde_json::value::RawValue;
 use super::cells::{Cells, Style};
 use super::script::start_of;
 use crate::cell::{Cell, NotUtf8};
+use crate::output::has_quoted_marks;
 
 const HEADER_BYTES: usize = 256 << 10;
 const EXTENSIONS: [&str; 5] = ["csv", "tsv", "json", "jsonl", "ndjson"];
@@ -78,7 +79,9 @@ pub fn stage(text: String, filling: Filling, database: &Path) -> Result<Notation
             Notation::Json
         }
         _ => {
-            stage_csv(&conn, filling, Csv::new(text, |it| filling.table.column(it).is_some()))?;
+            let has_quoted_marks = has_quoted_marks(&text);
+            let csv = Csv::new(text, |it| filling.table.column(it).is_some());
+            stage_csv(&conn, filling, csv, has_quoted_marks)?;
             Notation::Csv
         }
     };
@@ -86,7 +89,7 @@ pub fn stage(text: String, filling: Filling, database: &Path) -> Result<Notation
     Ok(notation)
 }
 
-fn stage_csv(conn: &Connection, filling: Filling, csv: Csv) -> Result<()> {
+fn stage_csv(conn: &Connection, filling: Filling, csv: Csv, has_quoted_marks: bool) -> Result<()> {
     let cells = csv.names.iter().map(|name| filling.cells(name)).collect::<Result<Vec<_>>>();
     let mut cells = cells.context("its first line must name the columns")?;
     let columns = Vec::from_iter(cells.iter().map(|it| it.column));
@@ -101,6 +104,7 @@ fn stage_csv(conn: &Connection, filling: Filling, csv: Csv) -> Result<()> {
         is_export: csv.delimiter() == b',' && !csv.quotes_names && csv.read(may_be_exported)?,
         quotes_only_text: !csv.quotes_names,
         has_tabs: csv.delimiter() == b'\t',
+        has_quoted_marks,
     };
     let sql = insert(filling.table, &columns);
     csv.read(|line, row| {

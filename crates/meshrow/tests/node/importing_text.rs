@@ -331,14 +331,29 @@ fn csv_for_spreadsheets_comes_back_the_same_or_is_refused() {
 }
 
 #[test]
-#[should_panic(expected = "the values have changed")]
-fn known_issue_that_a_formula_with_a_comma_comes_back_from_a_spreadsheets_csv_with_its_mark() {
+fn a_blob_among_numbers_does_not_hide_a_marked_formula() {
     let shop = Shop::open();
-    shop.create("id INTEGER PRIMARY KEY, v");
-    shop.node.http.write("INSERT INTO t VALUES (1, '@a,b')").ok();
-    let before = shop.values();
-    shop.reload("csv", &[]).unwrap();
-    assert_eq!(shop.values(), before, "the values have changed");
+    shop.create("id INTEGER PRIMARY KEY, v, n INTEGER");
+    shop.node.http.write("INSERT INTO t VALUES (1, '=1+1', x'00')").ok();
+    assert!(shop.reload("csv", &[]).unwrap_err().contains("--convert"));
+}
+
+#[test]
+fn a_formula_in_quotes_keeps_its_mark_only_on_request() {
+    let shop = Shop::open();
+    for text in ["@a,b", "=f(\"a\")", "-a;b", "+a\r\nb", "\t=1"] {
+        shop.create("id INTEGER PRIMARY KEY, v");
+        shop.node.http.write(&format!("INSERT INTO t VALUES (1, '{text}'), (2, 'b')")).ok();
+        assert!(shop.reload("csv", &[]).expect_err(text).contains("--convert"));
+    }
+    for (file, text) in [
+        ("t.csv --convert", "id,v\n1,\"'@a,b\"\r\n2,b\n"),
+        ("t.csv", "id,v\r\n1,\"'@a,b\"\r\n2,b\r\n"),
+    ] {
+        assert_eq!(shop.import_into("", file, text).unwrap(), ["'''@a,b'", "'b'"]);
+    }
+    let values = shop.import_into("", "t.csv", "id,v\n1,\"'@a\r\nb\"\n");
+    assert_eq!(values.unwrap(), ["'''@a\r\nb'"]);
 }
 
 #[test]

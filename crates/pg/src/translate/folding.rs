@@ -20,8 +20,8 @@ pub(super) struct Folding {
     depth: usize,
     /// The next query is the statement itself.
     pub expects_query: bool,
-    /// A column may come from a subquery, and so be a constant.
-    has_subquery: bool,
+    /// A column may come from a subquery or a view, and so be a constant.
+    pub has_subquery: bool,
     /// In SQLite's dialect.
     pub constants: Vec<String>,
 }

@@ -178,15 +178,14 @@ pub(crate) fn translate(
     let mut translator = Translator::new(source, schema, reading);
     translator.in_catalog = in_catalog;
     translator.parameters = (0..count).map(parameter).collect();
+    translator.folding.has_subquery = !schema.catalog.named_in(tokens).1.is_empty();
     let (sql, fields) = parser::with_statement(source, tokens, |statement, more_rows| {
         translator.more_rows = more_rows;
         translator.statement(statement)
     })?;
     translator.array_uses.settle(&mut translator.parameters)?;
     let Translator { parameters, writes, takes_time, folding, .. } = translator;
-    // A view's column may be a constant too.
-    if !folding.constants.is_empty() && !in_catalog && schema.catalog.named_in(tokens).1.is_empty()
-    {
+    if !folding.constants.is_empty() && !in_catalog {
         for some in folding.constants.chunks(MAX_COLUMNS) {
             let failure = schema.compute(&format!("SELECT {}", some.join(", "))).err();
             let bad_value = failure.filter(|it| it.state.starts_with("22"));

@@ -461,14 +461,48 @@ async fn a_token_holds_in_a_transaction_that_has_a_snapshot() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "the string was not run again")]
-async fn known_issue_that_a_query_string_with_rollback_to_gets_a_conflict() {
+async fn a_query_string_with_rollback_to_gets_no_conflict() {
     let (cluster, client) = Cluster::start(1).await;
     let other = cluster.connect("n0").await;
     let bump = "UPDATE accounts SET balance = balance + 1 WHERE id = 1 RETURNING balance";
     tokio::spawn(async move { while other.batch_execute(bump).await.is_ok() {} });
     let sql = format!("BEGIN; {bump}; SAVEPOINT a; DELETE FROM things; ROLLBACK TO a; COMMIT");
-    for _ in 0..10_000 {
+    for _ in 0..500 {
+        client.batch_execute(&sql).await.expect("the string was not run again");
+    }
+}
+
+#[tokio::test]
+async fn a_query_string_that_runs_again_rolls_back_the_same_writes_on_every_node() {
+    let (cluster, client) = Cluster::start(2).await;
+    let peer = cluster.connect("n1").await;
+    let (bump, slow) = contend(&cluster).await;
+    let add = |n: u32| format!("INSERT INTO things (id, n) VALUES ('{n}', {n})");
+    let [a, b, c, d, e] = [1, 2, 4, 8, 16].map(add);
+    let sum = "SELECT sum(n) FROM things";
+    let large = format!(
+        "{d}; INSERT INTO things (id, n) WITH RECURSIVE n (i) AS
+         (SELECT 100 UNION ALL SELECT i + 1 FROM n WHERE i < 100000) SELECT i::text, 0 FROM n"
+    );
+    for (level, d) in [("READ COMMITTED", &d), ("SERIALIZABLE", &d), ("READ COMMITTED", &large)] {
+        let sql = format!(
+            "BEGIN ISOLATION LEVEL {level}; {bump}; {slow}; DELETE FROM things; {a};
+             SAVEPOINT x; SAVEPOINT y; {b}; SAVEPOINT x; {c}; {sum}; ROLLBACK TO x; RELEASE x; {sum};
+             ROLLBACK TO y; {d}; {sum}; ROLLBACK TO y; ROLLBACK TO x; {e}; {sum}; COMMIT"
+        );
+        assert_eq!(text(&client, &sql).await.split_once(',').unwrap().1, "200000,7,3,9,17");
+        crate::catch_up(&peer, &client).await;
+        assert_eq!([text(&client, sum).await, text(&peer, sum).await], ["17", "17"]);
+    }
+}
+
+#[tokio::test]
+#[should_panic(expected = "the string was not run again")]
+async fn known_issue_that_a_query_string_which_changes_its_timeout_gets_a_conflict() {
+    let (cluster, client) = Cluster::start(1).await;
+    let (bump, slow) = contend(&cluster).await;
+    let sql = format!("BEGIN; {bump}; {slow}; SET LOCAL statement_timeout = 9000; COMMIT");
+    for _ in 0..1000 {
         let outcome = client.batch_execute(&sql).await;
         assert!(outcome.is_ok() || state(outcome) != "40001", "the string was not run again");
     }

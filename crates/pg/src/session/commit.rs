@@ -86,7 +86,8 @@ impl Session {
             (&transaction.locks, &transaction.ddl, transaction.has_looked);
         let script = |steps, alone_since| {
             let (new, locks) = (last.clone(), locks.tables.iter().cloned().collect());
-            Script { steps, new, alone_since, locks, has_looked, ..Script::default() }
+            let undone = transaction.last_undone.clone();
+            Script { steps, new, undone, alone_since, locks, has_looked, ..Script::default() }
         };
         // A schema change cannot be tried twice.
         if !ddl.is_empty() {

@@ -20,13 +20,12 @@ use crate::schema::Schema;
 use crate::sql::{Argument, Command};
 
 pub(super) fn touches_no_table(command: &Command) -> bool {
-    use Command::{Release, ResetAll, Savepoint, Set, SetConfig, Show};
+    use Command::{Release, ResetAll, RollbackTo, Savepoint, Set, SetConfig, Show};
     match command {
         // That token must cover the reads before it, so it cannot be taken ahead of them.
         Show { name: Argument::Text(name), .. } => !name.eq_ignore_ascii_case("meshrow.read_token"),
-        _ => {
-            matches!(command, Set { .. } | SetConfig { .. } | ResetAll | Savepoint(_) | Release(_))
-        }
+        Savepoint(_) | Release(_) | RollbackTo(_) => true,
+        _ => matches!(command, Set { .. } | SetConfig { .. } | ResetAll),
     }
 }
 
@@ -97,10 +96,13 @@ impl Session {
     ) -> Result<Vec<Outcome>> {
         let (mut all, mut has_savepoints) = (Vec::new(), false);
         let results = async {
+            let mut done = 0;
             while let Some((it, values)) =
                 unhurried(text, || self.take_lines(text, last, schema, &mut all))?
             {
                 has_savepoints |= matches!(it.command, Command::Savepoint(_));
+                self.begin().last_lines = all.len() - done;
+                done += 1;
                 let timeout = self.settings.timeout;
                 let run = self.execute(&it, values, Layout::of(&it), false);
                 all.push(Last::Done(Box::pin(run).await?));

@@ -12,8 +12,19 @@ use crate::sql::{Command, check_ahead};
 
 const WRITES: &[&str] = &["INSERT", "UPDATE", "DELETE", "REPLACE", "WITH"];
 /// Besides writes, the statements that leave nothing behind when their transaction is rolled back.
-const UNDOABLE: &[&str] =
-    &["BEGIN", "START", "SET", "RESET", "SHOW", "SAVEPOINT", "RELEASE", "SELECT", "COMMIT", "END"];
+const UNDOABLE: &[&str] = &[
+    "BEGIN",
+    "START",
+    "SET",
+    "RESET",
+    "SHOW",
+    "SAVEPOINT",
+    "RELEASE",
+    "ROLLBACK",
+    "SELECT",
+    "COMMIT",
+    "END",
+];
 
 /// One `Query` message that is being answered.
 struct Query<'q> {

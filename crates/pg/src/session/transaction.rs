@@ -7,6 +7,7 @@
 //! `journal/postgres-transactions.md` gives the reasons.
 
 use std::collections::HashSet;
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::SystemTime;
 
@@ -54,6 +55,9 @@ pub(super) struct Transaction {
     writes: usize,
     /// It has further writes, which will first run at the commit.
     pub has_last_writes: bool,
+    /// How many statements so far will first run at the commit, and which of them are rolled back.
+    pub last_lines: usize,
+    pub last_undone: Vec<Range<usize>>,
     /// Some steps are writes that have been rolled back.
     has_undone: bool,
     /// How many reads have been remembered.
@@ -102,6 +106,7 @@ struct Savepoint {
     held: Held,
     read_only: bool,
     writes: usize,
+    last_lines: usize,
     cursors: u64,
     ddl: usize,
     /// The schema with that much of the DDL, if there was any.
@@ -134,6 +139,8 @@ impl Transaction {
             steps: Arc::default(),
             writes: 0,
             has_last_writes: false,
+            last_lines: 0,
+            last_undone: Vec::new(),
             has_undone: false,
             reads: 0,
             bytes: 0,
@@ -392,6 +399,7 @@ impl Transaction {
             held: self.locks.held,
             read_only: self.read_only,
             writes: self.writes,
+            last_lines: self.last_lines,
             cursors: self.cursors.declared,
             ddl: self.ddl.len(),
             schema: self.schema().cloned(),
@@ -445,6 +453,9 @@ impl Transaction {
             self.before_ddl.truncate(ddl);
             self.redraft(drafted.base, None)?;
         }
+        let last = self.savepoints[at].last_lines..self.last_lines;
+        self.last_undone.extend(Some(last).filter(|it| !it.is_empty()));
+        self.savepoints[at].last_lines = self.last_lines;
         self.cursors.roll_back_to(self.savepoints[at].cursors);
         self.savepoints.truncate(at + 1);
         self.savepoints[at].place = self.place();

@@ -31,7 +31,8 @@ pub enum Request {
 
 impl Request {
     pub(crate) fn has_savepoints(&self) -> bool {
-        matches!(self, Self::Script(it) if it.steps.iter().any(|step| matches!(step, Step::Mark)))
+        let is_mark = |step: &Step| matches!(step, Step::Mark);
+        matches!(self, Self::Script(it) if !it.undone.is_empty() || it.steps.iter().any(is_mark))
     }
 
     /// About how much memory it takes that its client does not hold anyway.
@@ -166,7 +167,7 @@ impl<'a> Runner<'a> {
             }
             Request::Script(script) => {
                 self.repeat(&script.steps)?;
-                self.each(&script.new, |runner, line, sink| runner.run_line(line, sink))
+                self.run_new(script)
             }
         }?;
         request.caller().charge(self.capture.rows(), request.paid()).map_err(Error::Client)?;
@@ -200,22 +201,48 @@ impl<'a> Runner<'a> {
     pub fn repeat(&mut self, steps: &[Step]) -> Result<()> {
         let (steps, mut marks) = (Step::last_stage(steps), 0_usize);
         for (index, step) in steps.iter().enumerate() {
-            let (sql, change) = match step {
+            match step {
                 Step::Line(line, seen) => {
                     let taken = self.recall(line, *seen, &steps[..=index]).and_then(|is_done| {
                         if is_done { Ok(()) } else { self.confirm(line, *seen, marks > 0) }
                     });
                     taken.map_err(|error| error.in_statement(index))?;
-                    continue;
                 }
-                Step::Mark => (&["SAVEPOINT mark"][..], 1),
-                Step::Undo => (&["ROLLBACK TO mark", "RELEASE mark"][..], -1),
-                Step::Stage(_) => continue,
-            };
-            sql.iter().try_for_each(|sql| self.visit.step_out(sql))?;
-            marks = marks.saturating_add_signed(change);
-            self.capture.pause(marks > 0);
+                Step::Mark => self.mark(&mut marks)?,
+                Step::Undo => self.undo(&mut marks)?,
+                Step::Stage(_) => {}
+            }
         }
+        Ok(())
+    }
+
+    fn run_new(&mut self, script: &Script) -> Result<Vec<StatementResult>> {
+        let mut marks = 0;
+        self.each(script.new.iter().enumerate(), |runner, (at, line), sink| {
+            for _ in script.undone.iter().filter(|it| it.start == at) {
+                runner.mark(&mut marks)?;
+            }
+            let changed = runner.run_line(line, sink)?;
+            for _ in script.undone.iter().filter(|it| it.end == at + 1) {
+                runner.undo(&mut marks)?;
+            }
+            Ok(changed)
+        })
+    }
+
+    /// Begins statements that will be rolled back. `marks` counts the open runs of those.
+    fn mark(&mut self, marks: &mut usize) -> Result<()> {
+        self.visit.step_out("SAVEPOINT mark")?;
+        *marks += 1;
+        self.capture.pause(true);
+        Ok(())
+    }
+
+    fn undo(&mut self, marks: &mut usize) -> Result<()> {
+        self.visit.step_out("ROLLBACK TO mark")?;
+        self.visit.step_out("RELEASE mark")?;
+        *marks = marks.saturating_sub(1);
+        self.capture.pause(*marks > 0);
         Ok(())
     }
 
@@ -271,7 +298,7 @@ impl<'a> Runner<'a> {
     fn each<T>(
         &mut self,
         items: impl IntoIterator<Item = T>,
-        run: impl Fn(&mut Self, T, &mut dyn RowSink) -> Result<u64>,
+        mut run: impl FnMut(&mut Self, T, &mut dyn RowSink) -> Result<u64>,
     ) -> Result<Vec<StatementResult>> {
         let mut sink = Collected::with_limit(self.result_bytes);
         let result = |(index, item)| {

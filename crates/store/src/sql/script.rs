@@ -4,6 +4,7 @@
 //! first run in a workspace (a *rehearsal*). At the commit the writer runs them again, and keeps
 //! them only if they still give the results that the client saw.
 
+use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64};
 
@@ -121,6 +122,8 @@ pub struct Script {
     pub steps: Arc<Vec<Step>>,
     /// These run next, and their results are returned.
     pub new: Vec<Arc<Line>>,
+    /// The runs of `new` that are rolled back as they end. None is empty, and they may nest.
+    pub undone: Vec<Range<usize>>,
     /// Once set, it stops the statement that is running.
     pub cancel: Arc<AtomicBool>,
     /// Set by the writer as it takes the script up, or by its client to withdraw it, whichever is

@@ -70,6 +70,7 @@ impl Keyed {
         self.unknown.clear();
         let count = match request {
             Request::Statements(statements) => statements.given().len(),
+            Request::Script(it) if !it.undone.is_empty() => return None,
             Request::Script(it) => it.steps.len() + it.new.len(),
         };
         let (mut planned, mut room) =

@@ -182,9 +182,7 @@ impl SlowWrite<'_> {
         let lines = self.lines();
         let (count, has_undone) = match self.request {
             Request::Statements(statements) => (statements.given().len(), false),
-            Request::Script(it) => {
-                (lines.len(), it.steps.iter().any(|it| matches!(it, Step::Mark)))
-            }
+            Request::Script(_) => (lines.len(), self.request.has_savepoints()),
         };
         let part = |at| {
             let (statement, line) = (self.statement(&lines, at, schema)?, lines.get(at));

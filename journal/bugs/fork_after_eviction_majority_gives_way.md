@@ -8,9 +8,9 @@
 
 **Fix.** A member shows the digests of its decrees in every handshake. A peer that has retired it on the other side of a fork still refuses it, but gives the fork as its reason. The member then warns, and goes on. The digests admit nobody, and an evicted machine is refused as before.
 
-**Second fix.** A node of 0.4.0 neither shows nor reads the digests, so its refusal says only "retired". An upgraded node that gets one now asks its own voters. If a majority knows of no later decree, only force can have retired it, so it warns and goes on. A node that really is retired answers for up to 3 s longer. The tests are `after_an_eviction_…` in `crates/meshrow/tests/upgrade_midway/`.
+**A second fix, which we undid.** A node of 0.4.0 neither shows nor reads the digests, so its refusal says only "retired". In b227fb2a an upgraded node that got one asked its own voters, and went on if a majority knew of no later decree. An independent test, run by a model, showed that members which had passed no decree then stayed healthy, and served deleted rows. That is worse than the bug. A test in `crates/meshrow/tests/upgrade_midway/` now demands that they stop.
 
-**What remains.** A node of 0.4.0 stops answering at such a refusal, and no upgraded node takes part in that. If it was a voter, the upgraded nodes may be left without a majority, and stop too. They cannot do better: all that they see is one refusal and silent voters, as a node does that was rightly retired just before those voters failed. That node must stop. `known_issue_after_an_eviction_a_node_that_the_fourth_release_forced_out_gives_way_unasked` shows this, and is expected to fail.
+**What remains.** It takes an upgraded node at both ends. `known_issue_after_an_eviction_a_node_that_the_fourth_release_forced_out_gives_way_unasked` shows that, and is expected to fail.
 
 **Cost.** About 40 bytes in each handshake. To mend such a fork, each side needs a ticket from the other.
 

@@ -286,7 +286,8 @@ impl Engine {
             return false;
         }
         let is_foreign = fleet != none && own != none && fleet != own;
-        if is_foreign {
+        // A fleet sends its line to whoever has the address of a voter that it once forced out.
+        if is_foreign && !matches!(message, Message::Line(_)) {
             self.node.out.act(Action::Rejected { from, reason: FOREIGN });
         }
         match message {

@@ -123,8 +123,6 @@ pub enum Event {
     /// The fleet has excluded this node's state from its history. The host has learnt that from a
     /// donor's fleet state, or from a peer's refusal to connect.
     LeftOut,
-    /// This peer refuses to connect, and says that this node's member is retired.
-    TurnedAway(Address),
     /// The fleet state of this member's snapshot shows that it has passed other decrees.
     Forked(Address, MemberId),
     /// The answer to an [`Action::Serve`] or an [`Action::ServeStaged`].

@@ -3,9 +3,7 @@
 use crate::consensus::{self};
 use crate::control::{Control, Decree};
 use crate::engine::delivery::inbox::Way;
-use crate::engine::{
-    ADMISSION, Action, CHORE, Engine, LEAVE, PROBE, SECOND_OPINION, STAY, surroundings,
-};
+use crate::engine::{ADMISSION, Action, CHORE, Engine, LEAVE, PROBE, STAY, surroundings};
 use crate::ids::Micros;
 use crate::overlay::Health;
 use crate::wire::Message;
@@ -108,7 +106,6 @@ impl Engine {
                         )
                     });
                     match request {
-                        SECOND_OPINION => self.on_second_opinion(now, result.is_ok()),
                         LEAVE | STAY => {
                             self.leaving.on_outcome(&mut self.node, now, request, result)
                         }

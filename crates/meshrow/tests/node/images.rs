@@ -538,8 +538,7 @@ fn known_issue_after_an_eviction_a_node_that_the_fourth_release_forced_out_gives
     let token = fleet.n(0).post("/v1/members/n3/evict", "").token();
     fleet.n(2).rows_after(&token, "SELECT 1");
     fork_with_two_schemas(&fleet);
-    // It stops as soon as it meets n2, and that may be before n0 has asked the voters.
-    fleet.kill("n1").and_then(|_| fleet.heal()).unwrap();
+    fleet.heal().unwrap();
     answers_until_it_warns(&fleet.n(0));
 }
 

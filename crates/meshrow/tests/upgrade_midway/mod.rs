@@ -248,20 +248,15 @@ fn half_upgraded_after_an_eviction() -> Mixed {
 
 #[test]
 #[ignore = "needs the fourth release's program"]
-fn after_an_eviction_an_upgraded_majority_that_the_fourth_release_forced_out_goes_on() {
+fn after_an_eviction_members_that_the_fourth_release_forced_out_and_that_passed_no_decree_stop() {
     let Mixed { fleet, nodes, .. } = &half_upgraded_after_an_eviction();
     fleet.partition("n2").unwrap();
     let force = ["member", "retire", "n0", "n1", "--force", "--url", &nodes[2].url];
     assert!(std::process::Command::new(BINARY).args(force).status().unwrap().success());
-    nodes[0].migrate("CREATE TABLE own (id INTEGER PRIMARY KEY)").ok();
     fleet.heal().unwrap();
     for node in &nodes[..2] {
-        eventually("it warns of the fork", || {
-            assert_eq!(node.query("", "SELECT 1").status, 200, "it has stopped answering");
-            node.get("/v1/status").body.contains("to keep this node's side")
-        });
+        eventually("it stops answering", || node.query("", "SELECT 1").status == 503);
     }
-    nodes[1].migrate("ALTER TABLE own ADD COLUMN note").ok();
 }
 
 #[test]

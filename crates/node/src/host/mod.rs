@@ -192,8 +192,8 @@ impl Host {
                     self.node.change_gate(Gate::evicted);
                     running.handle(Event::LeftOut);
                 }
-                Some((peer, Refusal::Retired(member))) if member == running.member.0 => {
-                    running.handle(Event::TurnedAway(peer));
+                Some((_, Refusal::Retired(member))) if member == running.member.0 => {
+                    running.handle(Event::LeftOut);
                 }
                 Some((peer, Refusal::Forked(member))) => {
                     running.handle(Event::Forked(peer, MemberId(member)));

@@ -33,13 +33,13 @@ These were seen once, or came from reading.
 | Backups of over 64 GiB carry deleted values | [Fixed](bugs/large_backup_keeps_deleted_values.md), and staged only on a sparse file |
 | A sorted `UNION ALL` gives dates a time | [Fixed](bugs/sorted_union_gives_dates_a_time.md) |
 | A name's other addresses are not tried | [Fixed](bugs/silent_names_of_lost_region_cut_off_healthy_peers.md) |
-| `log/` is deleted, and the power fails | [Fixed, unless it has its own disk](bugs/removed_log_still_acknowledges.md) |
+| `log/` is deleted, and the power fails | [Fixed](bugs/removed_log_still_acknowledges.md) |
 | A power cut beside damage to the log | Staged. The node warns and keeps the rest. [A wholly erased batch](bugs/damaged_last_batch_is_cut_silently.md) gave no warning, which is fixed |
 | Unsent writes outgrow the log, and `data.db` is damaged | [Narrowed](bugs/damaged_file_loses_unsent_writes.md). [A silent case](bugs/rebuild_loses_unlogged_writes_in_silence.md) now warns |
 | Another program fills the log's own disk | [Fixed](bugs/log_gives_its_room_away.md), as is the refusal that named the other disk |
 | A start with under 4 MiB free answers nothing | Shows, and stays, since the node cannot catch up before it answers |
 | A merge fills a disk that cannot punch holes | Not settled. Staging it found that [snapshots failed on ext3](bugs/snapshots_fail_on_ext3.md), which is fixed |
-| A read through a second name is torn | [Fixed for hard links](bugs/other_users_read_through_hard_link_is_torn.md), and open for a mount of the file alone |
+| A read through a second name is torn | [Fixed for hard links](bugs/other_users_read_through_hard_link_is_torn.md), and for a mount of the file alone unless the node is in a container |
 | A program reads an image's file before the node starts | No fix exists, since none of our code has run |
 | A container's reader keeps a wiped file | [Reproduced, and open](bugs/container_reader_keeps_wiped_file.md) where the node lacks a capability |
 | A write that an earlier release discarded returns | [Fixed](bugs/write_discarded_before_upgrade_returns_after_repair.md) |
@@ -53,6 +53,10 @@ These were seen once, or came from reading.
 | Forks, clones and several images | See [which limits are real](limits-of-the-design.md) |
 | A one-way link holds up an origin | [Fixed](bugs/lost_push_on_one_way_link_stalls_origin.md) |
 | A schema change behind a large write delays others | [Reproduced, and open](bugs/schema_change_behind_large_write_delays_others.md) |
+| Slow functions keep cores; a cut-off pair gives `overloaded`; small writes wait beside a large undo, or a slow write in a fleet of one | Not reproduced, in one run each. The pair's peers were paused, not cut off, and the load was light |
+| A key of 60 MB; a large subscription under load | The key spread, and one small write waited 1.8 s. A subscription to 300,000 rows began in 1.7 s |
+| A staged copy fills a small disk | [Fixed in part](bugs/staged_copy_fills_small_disk.md) |
+| A full Btrfs wedges a node | No wedge or loss in six fills. In three, the node answered no reads until there was room |
 | The other hangs in [the list of suspects](bugs/suspected.md) | Not staged |
 
 ## Tests that had been eased
@@ -145,7 +149,7 @@ Ten of the 5,953 beyond the model failed:
 | 2103000479, 3103000208 | A stale answer, beside the clone of one of a pair, and beside a trusted clone |
 | 4102001036, 4103000384, 4103000046 | A node had yet to catch up by snapshot after 30 s. In the first two it seems to have waited for authors that were destroyed |
 
-The test against plain SQLite passed 1,000 new seeds, and 6,900 more on 260fdf29.
+The test against plain SQLite passed 10,100 new seeds: 1,000 at first, 6,900 on 260fdf29 and 2,200 on ca072e17.
 
 ## What the fixes cost
 

@@ -4,8 +4,6 @@ These come from reading the code, or were seen once or twice. None has a test or
 
 | Kind | What may happen | More |
 |---|---|---|
-| Wrong answer | Seed 6094000184 of 67bf0f65 gives a stale answer after a boot. It may be [the stale clone](booted_voter_counts_a_stale_clone.md). | [checks](../checks-of-0.5.0.md#new-seeds) |
-| Hang | In seed 9094001044 of 67bf0f65, a node still waits after the heal. | [checks](../checks-of-0.5.0.md#new-seeds) |
 | Wrong answer | A node of 0.4.0 that leaves, and stays cut off until the format changes, may go on answering old rows. | [leaving](last_old_node_never_learns_that_it_left.md) |
 | Hang | A cloud disk with a cap on operations stopped commits for 10 s in 0.2.0. [The remedy](../capped-disk.md) has run only on an imitated one. | [writer](../writer.md) |
 | Hang | The checker's promise of local answers has failed on starved machines. | [checker](../checker.md) |
@@ -18,3 +16,5 @@ These come from reading the code, or were seen once or twice. None has a test or
 | Delay | While the sides of a partition merged on a starved machine, acknowledgements took 1.1 to 2.0 s at p99. At commit 1135f295 they took 0.3 to 1.1 s. The throttle changed in between, and is the suspect. | [timelines](../catch-up-timelines.md#old-against-new) |
 | Waste | 13 of 900 nodes took a snapshot during a retry loop, though they had never been away. | [bad hour](../bad-hour-again.md#no-stampede) |
 | Delay | Beside two slow writes, a PostgreSQL block with a slow statement took 0.5 to 0.6 s to commit, and 0.05 to 0.18 s before it reused its effects. It seems to wait for one of them to end. | [running once](../running-once.md) |
+| Wrong answer | After an eviction, with 0.4.0 on one side of a fork and no tickets, the command in the warning ended all warnings. `verify` then passed on both sides. That was seen once. | [forks](fork_after_eviction_majority_gives_way.md) |
+| Wrong answer | A write that a fork's losing side made 3 s before the heal reached the kept side. That is not traced. | |

@@ -20,6 +20,7 @@ mod liveness;
 mod many_sides;
 mod migrations;
 mod moves;
+mod orders;
 mod pairs;
 mod previews;
 mod relays;

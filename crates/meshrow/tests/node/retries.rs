@@ -279,7 +279,7 @@ fn use_keys_beyond_the_share(fleet: &TestFleet) {
                FROM n, own";
     for peer in ["n0", "n1"] {
         fleet.stop(peer).unwrap();
-        edit(&fleet, peer, &[add; 1200]);
+        edit(fleet, peer, &[add; 1200]);
         fleet.start(peer).unwrap();
     }
     fill_the_lists_of_keys(fleet);

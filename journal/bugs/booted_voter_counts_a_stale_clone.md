@@ -17,5 +17,5 @@ That happened in 5 of 400 seeds with moves, each of which had lost a voter for g
 **Tests.** In the simulator's `doubles::stale_peers`: `a_voter_that_boots_cut_off_takes_no_stale_clone_for_another_voter` and `a_rolled_back_disk_does_not_give_up_what_it_lost_on_a_clones_word`.
 `a_bare_majority_with_a_moved_voter_serves_after_a_power_cut_once_that_one_is_trusted` shows the remedy.
 
-**Changed tests.** `a_voter_that_has_moved_counts_towards_the_majority` demanded that three voters of seven serve beside one at a new address, with the rest gone. To those three, that is the very history of this bug. The rest now move too, and its assertions are the same.
+**Changed tests.** A test of the simulator demanded that three voters of seven serve beside one at a new address, with the rest gone. To those three, that is the very history of this bug. The rest now move too, its assertions are the same, and its name is `moved_voters_count_once_every_voter_has_answered`.
 [A test beside 0.4.0](moved_old_voter_strands_upgraded_one.md) demanded the like of three voters. It now demands the wait, and then the remedy.

@@ -45,6 +45,12 @@ impl World {
         self.machines[to].marks = marks;
     }
 
+    /// Copies a machine's disk and its marks to the new host `to`, which is left stopped.
+    pub fn clone_with_memory(&mut self, host: Host, to: Host) {
+        self.restore(to, self.disk(host).clone(), Restore::Undetected);
+        self.machines[to].marks = self.machines[host].marks.clone();
+    }
+
     /// It takes nothing from the run's random numbers, so a seed's other faults stay as they are.
     pub(super) fn draws_reboot(&self, host: Host) -> bool {
         let draw = fastrand::Rng::with_seed(self.now() ^ (host as u64) << 48).u64(..100);

@@ -8,6 +8,7 @@ use super::gate::ALONE;
 use super::vouchers::Group;
 use super::{Obstacle, Starter};
 use crate::consensus::{self, majority};
+use crate::fleet_state::Member;
 use crate::ids::{Address, MemberId, Micros, SECOND};
 use crate::replica::mark::Mark;
 use crate::replica::trust::DiskTrust;
@@ -21,9 +22,11 @@ impl Starter<'_> {
     pub(super) fn obstacle_of_doubt(&self, waited: Micros) -> Option<Obstacle> {
         let (held, startup, voters) = (&self.node.durable, &self.startup, self.other_voters());
         // Its own seat does not count, since its own disk is the one in doubt.
-        let heard = self.reliably_heard(&voters).len();
-        let is_short = heard < majority(held.voters().len()).min(voters.len());
-        if startup.waits_for_voters && is_short {
+        let needed = majority(held.voters().len()).min(voters.len());
+        let heard = self.reliably_heard(&voters);
+        let is_short = heard.len() < needed;
+        let counted = voters.iter().filter(|it| heard.contains(&it.0) || self.restarts_with(it.0));
+        if startup.waits_for_voters && counted.count() < needed {
             return Some(Obstacle::Voters(self.awaited(voters)));
         }
         let awaits = |mark: &Mark| {
@@ -69,11 +72,25 @@ impl Starter<'_> {
         voters.iter().map(|it| it.0).filter(|id| is_full_house || is_original(*id)).collect()
     }
 
-    /// Names the other voters.
+    /// Whether its own mark and a peer's show that only their processes have restarted. The peer then
+    /// counts at any address, or two that have moved would each wait for the other to serve.
+    fn restarts_with(&self, peer: MemberId) -> bool {
+        self.startup.moved.is_assured
+            && self.startup.gate.as_ref().is_some_and(|it| it.has_heard_proven(peer))
+    }
+
+    /// Names the voters whose word does not count yet.
     fn awaited(&self, voters: Group) -> Vec<String> {
         let heard = self.reliably_heard(&voters);
         let awaited = voters.into_iter().filter(|it| !heard.contains(&it.0));
-        awaited.map(|(_, member)| member.member_info.name.clone()).collect()
+        let describe = |(id, member): (MemberId, &Member)| {
+            let name = &member.member_info.name;
+            if !self.has_heard(id) {
+                return name.clone();
+            }
+            format!("{name} at its last address [if it has moved, start it once with --trust-disk]")
+        };
+        awaited.filter(|it| !self.restarts_with(it.0)).map(describe).collect()
     }
 
     /// Whether most voters may have held a write that it still lacks. Its own disk may have been one

@@ -216,6 +216,11 @@ impl Gate {
         self.originals(member, held).next().is_some()
     }
 
+    /// Whether a disk of the member, at any address, says that it is proven and has not booted.
+    pub fn has_heard_proven(&self, member: MemberId) -> bool {
+        self.targets.values().any(|it| it.member == member && it.has_booted == Some(false))
+    }
+
     /// `None` if the member has not said.
     pub fn has_booted(&self, member: MemberId, held: &FleetState) -> Option<bool> {
         self.originals(member, held).filter_map(|it| it.has_booted).max()

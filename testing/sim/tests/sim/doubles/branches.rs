@@ -370,6 +370,33 @@ fn most_voters_that_answer_from_images_before_the_rest_boot_keep_their_seats() {
     });
 }
 
+/// n1's mark holds it back, but it takes n0's start, and so is cast out with n0.
+#[test]
+#[should_panic(expected = "they have lost their seats")]
+fn known_issue_most_voters_on_images_lose_their_seats_if_one_has_kept_its_mark() {
+    play_with(3, &Settings { reboots: 0, ..boots() }, |world| {
+        world.commit(2, Upsert(1, 7))?;
+        world.run(30 * SECOND)?;
+        let images = images_of(world, &[0, 1]);
+        let members = |world: &World| [0, 1].map(|it| world.disk(it).member);
+        let before = members(world);
+        world.commit(2, Delete(1, 7))?;
+        world.prune(2)?;
+        for (host, image) in images {
+            world.restore(host, image, Restore::Undetected);
+        }
+        [0, 2].into_iter().for_each(|host| world.reboot(host));
+        world.boot(1);
+        start_all(world, &[0])?;
+        world.run(2 * SECOND)?;
+        assert!(!world.answers(1));
+        world.boot(2);
+        world.run(60 * SECOND)?;
+        assert_eq!(members(world), before, "they have lost their seats");
+        world.until("agreed", |world| world.divergence().is_none())
+    });
+}
+
 #[test]
 fn images_that_keep_their_seats_strand_their_writes_revive_no_row_and_decide_again() {
     for (size, restored) in [(3, 2), (4, 3), (5, 3), (5, 4)] {

@@ -88,3 +88,41 @@ fn a_directory_that_is_put_back_waits_for_what_its_node_showed_on_another() {
         });
     }
 }
+
+fn play_waiting_for_voters(size: usize, history: impl Fn(&mut World) -> Outcome) {
+    let settings =
+        Settings { waits_for_voters: true, reboots: 0, seeds: size + 1, ..Settings::default() };
+    play_with(size, &settings, |world| world.run(30 * SECOND).and_then(|()| history(world)));
+}
+
+#[test]
+fn voters_that_restart_at_new_addresses_do_not_wait_for_each_other() {
+    for (size, running, moving) in [(5, 4, 2), (7, 5, 2), (7, 5, 3), (7, 6, 3)] {
+        play_waiting_for_voters(size, |world| {
+            world.hosts().for_each(|host| world.kill(host));
+            let mut hosts = Vec::from_iter(0..running);
+            for host in &mut hosts[running - moving..] {
+                let to = world.add_host();
+                world.renumber(std::mem::replace(host, to), to);
+            }
+            hosts.iter().for_each(|host| world.boot(*host));
+            world.run(20 * SECOND)?;
+            assert!(hosts.iter().all(|host| world.answers(*host)), "they wait for each other");
+            Ok(())
+        });
+    }
+}
+
+#[test]
+fn a_restarted_node_that_waits_for_voters_counts_no_clone_without_a_mark() {
+    play_waiting_for_voters(5, |world| {
+        let (copy, clone) = (world.disk(1).clone(), world.add_host());
+        world.restore(clone, copy, Restore::Undetected);
+        world.isolate(&[0, 1]);
+        world.kill(4);
+        [4, clone].into_iter().for_each(|it| world.boot(it));
+        world.run(20 * SECOND)?;
+        assert!(!world.answers(4), "it takes a clone for a voter");
+        Ok(())
+    });
+}

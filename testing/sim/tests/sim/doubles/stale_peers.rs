@@ -72,6 +72,25 @@ fn a_voter_that_boots_cut_off_takes_no_stale_clone_for_another_voter() {
     });
 }
 
+/// The clone looks like a voter whose process has restarted at a new address.
+#[test]
+#[should_panic(expected = "which most voters held as it booted")]
+fn known_issue_a_booted_node_takes_a_clone_with_its_mark_for_a_voter() {
+    play(8, |world| {
+        let votes =
+            |host: &Host| world.disk(0).fleet_state.voters().contains(&world.disk(*host).member);
+        let (voters, others): (Vec<_>, Vec<_>) = world.hosts().partition(votes);
+        let (booted, clone) = (others[0], world.add_host());
+        world.clone_with_memory(voters[0], clone);
+        world.isolate(&voters[..4]);
+        assert!(world.commit_strict(voters[1], Delete(1, 7))?);
+        world.run(5 * SECOND)?;
+        world.reboot(booted);
+        [booted, clone].into_iter().for_each(|it| world.boot(it));
+        world.run(20 * SECOND)
+    });
+}
+
 /// Its mark shows that it lacks something, and the clone stands for the one voter that has that.
 #[test]
 fn a_rolled_back_disk_does_not_give_up_what_it_lost_on_a_clones_word() {

@@ -393,7 +393,7 @@ fn the_fleet_takes_no_branch_that_has_missed_a_pruned_delete() {
 
 /// Three voters run, and the other four are at addresses that no fleet state has.
 #[test]
-fn a_voter_that_has_moved_counts_towards_the_majority() {
+fn moved_voters_count_once_every_voter_has_answered() {
     play(7, |world| {
         // The moved voter asks its own region and the voters to testify, but not these.
         let abroad = add_region::<5>(world)?;

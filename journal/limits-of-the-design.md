@@ -10,7 +10,7 @@ In one of them, a promise demands the very act that is wrong in the other. Where
 | [Bad memory changes a row](#bad-memory) | Proved, but for one case | Status names `mended.sql` | `mended.sql` | Processes |
 | [An image boots with stale voters](#images-that-look-like-a-power-cut) | A trade-off. Its silence is [**fixed**](bugs/rolled_back_disk_says_nothing.md) if it lost transactions of its own, and otherwise [**open**](bugs/image_without_own_writes_stays_silent.md) | Status warns after about 3 s, and the log once it is certain | Its writes merge | Processes |
 | [Most voters boot from images](#images-that-look-like-a-power-cut) | A trade-off | Status warns after about 3 s, and counts stranded writes | Stranded writes | Processes |
-| [Those voters then lose their seats](bugs/restored_majority_is_cast_out_for_good.md) | **Fixed** | Status counts stranded writes | Stranded writes | Processes |
+| [Those voters then lose their seats](bugs/restored_majority_is_cast_out_for_good.md) | **Fixed** if all have booted, and otherwise [**open**](bugs/images_lose_seats_if_one_kept_its_mark.md) | Status counts stranded writes | Stranded writes | Processes |
 | [Images of all the first voters, or of a fleet of one](#images-that-decide) | Proved | Both sides report the fork | Stranded writes, and `set-aside/` | Processes |
 | [A schema change is forgotten](#images-that-decide) | A trade-off | Its token never passes. Status names the lost disk | It is on no disk | Processes |
 | [An image or clone beside the other disk of a pair](#images-that-decide) | Proved | As for any fork | As for any fork | Argument only |

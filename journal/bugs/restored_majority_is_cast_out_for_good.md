@@ -9,7 +9,7 @@ It was found by an independent check of recorded histories, run by a model.
 **Fix.** A voter that replaces its state by a snapshot stays the member if at least half of the voters, itself included, are on branches that the donor lacks. It must not have moved, nor hold a decree that the donor lacks.
 Its mark is then ahead of its disk, so it starts as any rolled-back disk does, and recovers its votes. Its writes are stranded as before.
 
-**What is left.** It first becomes a new member, and takes its id back once the snapshot is in place. A crash in between costs it its seat, and so does running 0.4.0. Retiring the old members by force then lets such nodes in.
+**What is left.** It first becomes a new member, and takes its id back once the snapshot is in place. A crash in between costs it its seat, and so does running 0.4.0. Seats are also lost if [one of the images has kept its mark](images_lose_seats_if_one_kept_its_mark.md). Retiring the old members by force then lets such nodes in.
 
 **Cost.** One more save of the identity file, in that case only.
 

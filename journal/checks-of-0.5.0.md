@@ -79,15 +79,15 @@ A model that had not written the change compared each test with its old form, by
 | A log's disk fills under a running node | Restored, with [a fix](bugs/log_gives_its_room_away.md) | Stricter |
 | The order of two slow writes | Restored | As strict, but on the newer statements |
 | Greedy clients | Restored, but the endless sort may get the documented 408. It did in three of five runs on two cores | Slightly weaker |
-| A peer gets large writes by its log | [Fixed in part](bugs/connected_peer_takes_needless_snapshot.md). The old burst of 99 MB still took a snapshot in one run of five, which is not traced. The test sends 54 MB. It failed once in CI, where a snapshot probably saved time, and now runs in the simulator | Weaker. The simulated form is not read |
-| Joiners get no deleted values | The first test is restored, after [a fix](bugs/early_joiner_keeps_deleted_values.md) | As strict. The second test was still weaker |
+| A peer gets large writes by its log | [Fixed in part](bugs/connected_peer_takes_needless_snapshot.md). The old burst of 99 MB is back, in the simulator, and takes no snapshot at five pairs of speeds. On real nodes the outcome depends on timing, since a slow peer is meant to take one | Weaker on real nodes. The simulated forms are not read |
+| Joiners get no deleted values | The first test is restored, after [a fix](bugs/early_joiner_keeps_deleted_values.md). The second's old form passed three runs of three, but it is not restored. It wants old values in both donors' files, and a slow donor that takes a snapshot has none | As strict. The second test is still weaker |
 | A row past 1 GB, and a clock after days off | Each has a known issue's test again | The first is weaker, as it merges no row |
 | Showing a large write together, beside a third writer | The old test was wrong, since the simulator called some small writes large. Its workload and limit are back | As strict |
-| Upgrades with wipes, retirements and a fork | Ported to 0.4.0. One new variant failed and was dropped: [a node of 0.4.0 cannot order the newer side to give way](bugs/fork_across_formats_cannot_be_mended.md) | Weaker in part. The compacted file no longer stages its bug |
-| Going back to an earlier release | Stages its case or fails, beside 0.4.0 | As strict. The form for 0.3.0 is still weaker |
-| Four planted bugs that only unit tests caught | Histories catch them again | Slightly weaker for one |
+| Upgrades with wipes, retirements and a fork | Ported to 0.4.0. One new variant failed, and passes after [a fix](bugs/fork_across_formats_cannot_be_mended.md). Only 0.2.0 made the compacted file's bug, so a unit test stages that | Weaker in part, for the compacted file |
+| Going back to an earlier release | Stages its case or fails, beside 0.4.0. Beside 0.3.0 that form passed three runs of three, but it is not restored. The schema change must win a race against a key that 0.3.0 cannot read | As strict. The form for 0.3.0 is still weaker |
+| Four planted bugs that only unit tests caught | Histories catch them again. With `branches-look-in-line`, an image stays its member, but no wrong row shows | Slightly weaker for one |
 | A clone among many newcomers | A new history fails without the fix | As strict |
-| The checker's seeds for each planted bug | Back to five for 28 of 30. Two get 15 | Weaker |
+| The checker's seeds for each planted bug | Back to five for 28 of 30. Two get 15, since timing decides whether a run shows them: [three of five did on a starved machine](checker.md) | Weaker |
 | The checker's bugs that had been made louder | Six lost their extra edits. One keeps its own, and several need tuned faults | Weaker |
 
 ## Old scripts that no longer stage their cases

@@ -18,4 +18,4 @@
 
 **What remains.** With all 99 MB in one burst, one run in five on two cores took a snapshot before the third fix. We did not trace it. By reading, a peer does so if it lacks over 80 MiB, which is more than a log keeps. It may also do so if the writer had been silent for 5 s, since that looks like a cut.
 
-**Tests.** In the simulator, `a_connected_peer_takes_no_snapshot_for_large_writes_that_fit_into_a_log` and `a_connected_peer_takes_no_snapshot_because_its_writer_is_too_quick_to_be_timed`. The first replaces the test of real nodes, which also forbade the snapshot that a slow machine is meant to take. Also `a_few_large_writes_of_the_last_seconds_are_replayed_however_small_the_file_is` and `writes_of_the_last_seconds_are_replayed_until_the_writer_has_proved_slow`. `write_until_both_logs_are_cut` adds no writes any more, but waits for the peer after each.
+**Tests.** In the simulator, `a_connected_peer_takes_no_snapshot_for_large_writes_that_fit_into_a_log` and `a_connected_peer_takes_no_snapshot_because_its_writer_is_too_quick_to_be_timed`. The first replaces the test of real nodes, which also forbade the snapshot that a slow machine is meant to take. `a_connected_peer_takes_no_snapshot_for_99_mb_in_one_burst` has the first case's writes. Also `a_few_large_writes_of_the_last_seconds_are_replayed_however_small_the_file_is` and `writes_of_the_last_seconds_are_replayed_until_the_writer_has_proved_slow`. `write_until_both_logs_are_cut` adds no writes any more, but waits for the peer after each.

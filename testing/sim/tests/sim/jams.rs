@@ -121,16 +121,21 @@ fn peers_that_leave_a_nodes_writes_to_a_snapshot_do_not_slow_its_clients() {
     assert!(merges.get() > 0);
 }
 
-/// Four bursts of six writes of 9 MB. The speeds are in MB a second.
 fn replays_large_writes(writer: u64, link: u64) {
+    replays_bursts(&[6; 4], writer, link);
+}
+
+/// Each burst is that many writes of 9 MB. The speeds are in MB a second.
+fn replays_bursts(bursts: &[usize], writer: u64, link: u64) {
     play(2, |world| {
         world.machines.iter_mut().for_each(|it| it.writer_speed = Some(writer * 1_000_000));
         world.network.narrow(1, link * 1_000_000);
         world.commit(0, Upsert(1, 0))?;
         let before = snapshots(world);
-        for _ in 0..4 {
-            let written = world.history.writes.len() + 6;
-            (0..6).for_each(|_| world.write(0, vec![Upsert(1, 0), Pad(9_000_000)], Mode::Local));
+        for &writes in bursts {
+            let written = world.history.writes.len() + writes;
+            (0..writes)
+                .for_each(|_| world.write(0, vec![Upsert(1, 0), Pad(9_000_000)], Mode::Local));
             world.until("written", |world| world.history.writes.len() == written)?;
             let last = *world.history.writes.keys().next_back().unwrap();
             world.until("caught up", |world| world.disk(1).fleet_state.holds(last))?;
@@ -154,6 +159,13 @@ fn a_connected_peer_takes_no_snapshot_because_its_writer_is_too_quick_to_be_time
 #[test]
 fn a_peer_does_not_take_a_link_that_pushes_have_filled_for_a_slow_one() {
     replays_large_writes(60, 20);
+}
+
+#[test]
+fn a_connected_peer_takes_no_snapshot_for_99_mb_in_one_burst() {
+    for (writer, link) in [(30, 30), (60, 20), (200, 60), (30, 1000), (200, 1000)] {
+        replays_bursts(&[11], writer, link);
+    }
 }
 
 /// Has the first node write 2 MB a second.

@@ -7,3 +7,5 @@
 **Cause.** Voters send their line of decrees to that address once a minute, and a node reported every frame from another fleet.
 
 **Fix.** It drops such a line in silence. A seed or a neighbour of another fleet sends other frames, and is reported as before.
+
+**Test.** `a_line_from_another_fleet_raises_no_warning_though_its_other_frames_do`, in the simulator. It fails without the fix.

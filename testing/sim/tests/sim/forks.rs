@@ -1,7 +1,9 @@
 //! Force, used while the majority is only cut off.
 
 use meshrow_core::consensus::Refusal;
-use meshrow_core::ids::{MemberId, SECOND};
+use meshrow_core::engine::FOREIGN;
+use meshrow_core::ids::{FleetId, MemberId, SECOND};
+use meshrow_core::wire::{Envelope, Message};
 use meshrow_sim::network::Host;
 use meshrow_sim::world::Statement::Upsert;
 use meshrow_sim::world::{Restore, Settings, World, address};
@@ -409,4 +411,20 @@ fn force_keeps_a_decree_that_only_a_voter_that_waits_at_its_start_has_accepted()
         assert_eq!(world.disk(4).fleet_state.schema_number(), confirmed);
         Ok(())
     });
+}
+
+/// The simulator takes any such warning for a violation.
+#[test]
+fn a_line_from_another_fleet_raises_no_warning_though_its_other_frames_do() -> Outcome {
+    let world = &mut World::new(0, Settings::default(), vec![&meshrow_geo::regions()[0]; 2]);
+    world.until("answering", |world| world.hosts().all(|host| world.answers(host)))?;
+    let line = world.disk(1).fleet_state.line_at(1).unwrap();
+    let mut send = |message| {
+        world.inject(1, 0, Envelope { fleet: FleetId(7), member: MemberId(7), message }.encode());
+        world.run(SECOND)
+    };
+    send(Message::Line(line))?;
+    let warning = send(Message::AskInFull).unwrap_err().to_string();
+    assert!(warning.contains(FOREIGN), "{warning}");
+    Ok(())
 }
